@@ -1,0 +1,45 @@
+#pragma once
+
+#include <cstddef>
+#include <memory>
+#include <span>
+#include <string_view>
+#include <vector>
+
+namespace exnode {
+
+inline constexpr size_t kKiB = 1024;
+inline constexpr size_t kMiB = 1024 * kKiB;
+inline constexpr size_t kGiB = 1024 * kMiB;
+
+/// A reference-counted view of bytes. Copies and slices share the storage.
+class Buffer {
+ public:
+  static constexpr size_t kAlignment = 4096;
+
+  Buffer() = default;
+  /// Shares ownership of `size` bytes at `data`.
+  Buffer(std::shared_ptr<char> data, size_t size) : data_(std::move(data)), size_(size) {}
+
+  /// Returns uninitialized bytes, aligned for O_DIRECT if `size` is at least kAlignment.
+  static Buffer allocate(size_t size);
+  static Buffer copy_from(std::string_view bytes);
+
+  Buffer get_slice(size_t offset, size_t length) const;
+  char* data() const { return data_.get(); }
+  size_t size() const { return size_; }
+  bool empty() const { return size_ == 0; }
+  std::string_view get_view() const { return {data(), size_}; }
+  std::span<char> get_span() const { return {data(), size_}; }
+
+ private:
+  std::shared_ptr<char> data_;
+  size_t size_ = 0;
+};
+
+/// Bytes in scatter-gather form.
+using BufferList = std::vector<Buffer>;
+
+size_t get_total_size(const BufferList& buffers);
+
+}  // namespace exnode

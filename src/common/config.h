@@ -1,0 +1,64 @@
+#pragma once
+
+#include <cstdint>
+#include <filesystem>
+#include <string>
+#include <vector>
+
+#include "common/clock.h"
+#include "common/error.h"
+#include "common/ids.h"
+
+namespace exnode {
+
+/// Keys that every daemon's TOML file has. Addresses are "HOST:PORT".
+struct DaemonConfig {
+  std::string name;
+  /// Holds ca.pem, certificate.pem and key.pem.
+  std::filesystem::path credentials_dir;
+  /// Metadata nodes to ask for the cluster map.
+  std::vector<std::string> meta_addresses;
+  std::string metrics_address;      ///< Empty disables the metrics endpoint.
+  std::filesystem::path log_file;   ///< Empty logs to standard error.
+  bool encrypt_remote_data = true;  ///< Data on loopback is authenticated but never encrypted.
+};
+
+/// Keys of daemons that accept connections and store data.
+struct ServerConfig : DaemonConfig {
+  std::string listen_address;
+  std::string advertised_address;  ///< Defaults to listen_address.
+  std::filesystem::path data_dir;
+  std::string host;
+  std::string room;
+};
+
+struct MetaConfig : ServerConfig {
+  NodeId node_id = 0;
+  uint64_t cache_bytes = uint64_t{1} << 30;
+};
+
+struct DepotConfig : ServerConfig {
+  std::string tier;
+  uint64_t capacity_bytes = 0;              ///< 0 uses the size of the local file system.
+  uint64_t bandwidth_bytes_per_second = 0;  ///< 0 disables the throttle.
+  Duration added_latency{};
+};
+
+struct MigratorConfig : DaemonConfig {
+  uint32_t worker_count = 0;  ///< 0 derives it from the number of cores.
+};
+
+struct MountConfig : DaemonConfig {
+  std::filesystem::path mount_point;
+  uint64_t dirty_limit_bytes = uint64_t{512} << 20;
+  /// How long a write waits for its policy to become placeable before it fails.
+  Duration write_timeout = 20s;
+};
+
+// Each rejects the whole file, with the line and cause, on an unknown, missing or invalid key.
+Result<MetaConfig> load_meta_config(const std::filesystem::path& path);
+Result<DepotConfig> load_depot_config(const std::filesystem::path& path);
+Result<MigratorConfig> load_migrator_config(const std::filesystem::path& path);
+Result<MountConfig> load_mount_config(const std::filesystem::path& path);
+
+}  // namespace exnode

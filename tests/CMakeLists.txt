@@ -1,0 +1,17 @@
+find_package(GTest REQUIRED)
+find_library(rapidcheck_library rapidcheck REQUIRED)
+
+# Each directory under unit/ becomes the executable DIRECTORY_test.
+file(GLOB test_directories CONFIGURE_DEPENDS LIST_DIRECTORIES true unit/*)
+foreach(directory ${test_directories})
+  get_filename_component(name ${directory} NAME)
+  file(GLOB_RECURSE sources CONFIGURE_DEPENDS ${directory}/*.cpp)
+  # A directory named MODULE or MODULE_TOPIC tests the library exnode_MODULE.
+  string(REGEX REPLACE "_.*" "" module ${name})
+  add_executable(${name}_test ${sources})
+  target_include_directories(${name}_test PRIVATE ${CMAKE_CURRENT_SOURCE_DIR})
+  target_link_libraries(${name}_test PRIVATE exnode_${module} GTest::gmock_main
+                                             ${rapidcheck_library})
+  add_test(NAME ${name} COMMAND ${name}_test)
+  set_tests_properties(${name} PROPERTIES TIMEOUT 600 ENVIRONMENT "RC_PARAMS=seed=1")
+endforeach()
