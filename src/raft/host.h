@@ -1,0 +1,135 @@
+#pragma once
+
+#include <filesystem>
+#include <functional>
+#include <map>
+#include <memory>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "common/clock.h"
+#include "raft/options.h"
+#include "raft/state_machine.h"
+
+namespace exnode::rpc {
+class Client;
+class Server;
+}  // namespace exnode::rpc
+
+namespace exnode::raft {
+
+/// Maps each metadata node to its "HOST:PORT".
+using AddressBook = std::map<NodeId, std::string>;
+
+/// Runs once, inside the call or on the group's apply thread, with no Raft lock held.
+using Completion = std::move_only_function<void(Status)>;
+
+/// The local replica of one Raft group. Every method is thread-safe and none waits for I/O. Once
+/// the replica is removed or the Host has stopped, requests fail with kNotLeader.
+class Group {
+ public:
+  virtual ~Group() = default;
+
+  /// Appends a command of 1 to kMaxCommandSize bytes. Commands are applied in the order of the
+  /// calls. `proposal` may be null. Unless `expected_term` is 0, the command is refused in any
+  /// other term. Accepted only from just before handle_leadership_gain(), and not during a
+  /// transfer.
+  virtual void propose(Buffer command, std::unique_ptr<Proposal> proposal,
+                       Term expected_term = 0) = 0;
+
+  /// Returns the time before which no other replica can become leader, if this one leads, has
+  /// applied all earlier terms, is not transferring leadership, and that time is in the future.
+  /// The applied state may then be read linearizably. Lock-free.
+  virtual std::optional<TimePoint> get_lease_expiry() const = 0;
+
+  /// ReadIndex: succeeds once a majority has confirmed this leader after the call and everything
+  /// committed before the call is applied. Waits for a new leader's first entry, so success
+  /// always follows handle_leadership_gain(). Fails with kNotLeader or kBusy.
+  virtual void confirm_leadership(Completion done) = 0;
+
+  /// Returns the last known leader, or 0. Lock-free.
+  virtual NodeId get_leader_hint() const = 0;
+
+  virtual GroupStatus get_status() const = 0;
+
+  /// Succeeds once the change is committed, or if it is already in effect; a later promotion shows
+  /// in get_status(). The target creates its replica by itself. Fails with kNotLeader, with kBusy
+  /// during another change, or with kInvalidArgument. A leader that is asked to remove itself
+  /// transfers leadership and answers kNotLeader.
+  virtual void change_membership(MembershipChange change, NodeId node, Completion done) = 0;
+
+  /// Hands leadership to the voter `target`, or to the most up-to-date one if `target` is 0.
+  /// Succeeds once this replica has stepped down in its favor; kTimeout if it does not catch up.
+  virtual void transfer_leadership(NodeId target, Completion done) = 0;
+};
+
+/// Creates and deletes the stores of a Host's replicas. Calls are serialized, and come from inside
+/// Host methods or from a Host thread.
+class StateMachineFactory {
+ public:
+  virtual ~StateMachineFactory() = default;
+
+  /// Opens the store of `id`, creating an empty one if there is none. Also called when a leader
+  /// contacts this node about a group that it lacks (a new member, or an emptied disk). The Host
+  /// drops its reference, after the last call on the apply thread, when the replica closes.
+  virtual Result<std::shared_ptr<StateMachine>> open_state_machine(
+      GroupId id, std::shared_ptr<Group> group) = 0;
+
+  /// Deletes the store of `id`, if there is one. The Host no longer uses it.
+  virtual Status destroy_state_machine(GroupId id) = 0;
+};
+
+struct HostOptions {
+  NodeId node_id = 0;
+  std::string advertised_address;
+  std::filesystem::path directory;  ///< For the Host alone, on the stores' file system.
+  Options tuning;
+};
+
+/// Runs all Raft groups of one metadata node over one transport and one log. Thread-safe.
+class Host {
+ public:
+  /// Prepares `directory` as one of the initial voters of `groups`. Every initial voter must be
+  /// given the same arguments, exactly once in the cluster's life: a directory that was not
+  /// bootstrapped only ever joins existing groups. kConflict if `directory` already holds a log.
+  static Status bootstrap(const std::filesystem::path& directory, NodeId node_id,
+                          const AddressBook& peers,
+                          const std::map<GroupId, std::vector<NodeId>>& groups);
+
+  /// Operator recovery from a lost majority, on a stopped node: makes it the only voter of each of
+  /// `groups` (all its groups if empty). Entries that only lost replicas held are lost. Other
+  /// former members become learners that are promoted once they return with empty directories.
+  static Status force_single_voter(const std::filesystem::path& directory, NodeId node_id,
+                                   const std::vector<GroupId>& groups = {});
+
+  /// Recovers the log, opens every replica and registers the Raft methods with `server`, which
+  /// must not be serving yet. The three references must outlive the Host.
+  static Result<std::unique_ptr<Host>> open(HostOptions options, StateMachineFactory& factory,
+                                            rpc::Server& server, rpc::Client& client);
+
+  /// Calls stop().
+  virtual ~Host() = default;
+
+  /// Transfers every leadership, waiting briefly for that, then closes all replicas. Call it while
+  /// the server still serves, and not from an apply or RPC thread.
+  virtual void stop() = 0;
+
+  /// Returns null if this node has no replica of `id`.
+  virtual std::shared_ptr<Group> find_group(GroupId id) const = 0;
+  virtual std::vector<GroupId> list_groups() const = 0;
+
+  /// Durably creates a new group with this node as its only voter; add the others with
+  /// change_membership(). Succeeds at once if a replica exists. Blocks. Must never be called for a
+  /// group that is in use elsewhere.
+  virtual Status create_group(GroupId id) = 0;
+
+  /// Deletes the local replica and its store, after its removal from the group has committed.
+  /// Blocks; not from that group's apply thread.
+  virtual Status remove_group(GroupId id) = 0;
+
+  /// Adds or replaces addresses. The Host stores them, and also learns them from its peers.
+  virtual void update_peers(const AddressBook& peers) = 0;
+};
+
+}  // namespace exnode::raft

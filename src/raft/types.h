@@ -1,0 +1,45 @@
+#pragma once
+
+#include <cstdint>
+#include <vector>
+
+#include "common/ids.h"
+
+namespace exnode::raft {
+
+using GroupId = ShardId;
+using Term = uint64_t;
+using Index = uint64_t;  ///< A position in a group's log; the first entry has index 1.
+
+enum class Role : uint8_t { kFollower, kPreCandidate, kCandidate, kLeader };
+
+enum class MembershipChange : uint8_t {
+  kAddLearner,  ///< Adds a replica that receives the log and never votes.
+  kAddVoter,    ///< Adds or promotes a learner, which starts to vote once it has caught up.
+  kRemove,
+};
+
+struct MemberStatus {
+  NodeId node = 0;
+  bool is_voter = false;
+  bool awaits_promotion = false;
+  // The leader alone knows these.
+  Index match_index = 0;
+  bool is_reachable = false;
+  bool is_receiving_snapshot = false;
+};
+
+struct GroupStatus {
+  Role role = Role::kFollower;
+  Term term = 0;
+  NodeId leader = 0;  ///< 0 if unknown.
+  Index first_index = 0;
+  Index last_index = 0;
+  Index commit_index = 0;
+  Index applied_index = 0;
+  /// The node has restarted and is still asking its peers whether its disk was rolled back.
+  bool is_verifying_disk = false;
+  std::vector<MemberStatus> members;  ///< Empty until a new replica has received a configuration.
+};
+
+}  // namespace exnode::raft
