@@ -5,13 +5,13 @@
 namespace exnode {
 
 using ShardId = uint32_t;
-using NodeId = uint32_t;     ///< A metadata node; starts at 1.
-using DepotId = uint32_t;    ///< One depot disk; starts at 1. A wiped depot gets a new ID.
-using PolicyId = uint32_t;   ///< Starts at 1. A policy's definition never changes.
-using SessionId = uint64_t;  ///< Random and nonzero; one per mount or migrator incarnation.
+using NodeId = uint32_t;    ///< A metadata node; starts at 1.
+using DepotId = uint32_t;   ///< One depot disk; starts at 1. A wiped depot gets a new ID.
+using PolicyId = uint32_t;  ///< Starts at 1. A policy's definition never changes.
 
 // These IDs hold their shard in the top 16 bits and are never reused.
 using InodeId = uint64_t;
+using SessionId = uint64_t;      ///< One client incarnation on one shard; 0 means none.
 using ReservationId = uint64_t;  ///< A multiple of kMaxFragmentCount.
 using SegmentId = uint64_t;      ///< The ID of the reservation that created the segment.
 using AllocationId = uint64_t;   ///< Its reservation's ID plus the fragment index.

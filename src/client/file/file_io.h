@@ -1,0 +1,64 @@
+#pragma once
+
+#include <memory>
+#include <stop_token>
+#include <string_view>
+
+#include "client/meta/meta_client.h"
+#include "common/buffer.h"
+#include "proto/inode.pb.h"
+#include "proto/layout.pb.h"
+
+namespace exnode::client {
+
+/// The coherent attribute cache, as file I/O needs it.
+class InodeSource {
+ public:
+  virtual ~InodeSource() = default;
+
+  /// Returns the committed record, at least as new as every change acknowledged before the call.
+  virtual Result<pb::Inode> get_inode(InodeId inode, std::stop_token stop_token) = 0;
+  /// Offers a record from a layout operation's reply to the cache.
+  virtual void update_inode(const pb::Inode& inode, const LeaseReceipt& receipt) = 0;
+};
+
+/// One open file description. It is bound to the session that was current when it was opened, and a
+/// lost write fails its every later flush.
+class FileHandle {
+ public:
+  virtual ~FileHandle() = default;
+
+  /// Returns fewer than `length` bytes only at the end of the file. Includes this client's
+  /// uncommitted writes and everything that any client saved before the call.
+  virtual Result<BufferList> read(uint64_t offset, size_t length, std::stop_token stop_token) = 0;
+  /// Buffers `bytes`, blocking while dirty memory is at its limit.
+  virtual Status write(uint64_t offset, std::string_view bytes, std::stop_token stop_token) = 0;
+  /// As write; the bytes land contiguously at the end of the file, atomically across clients.
+  virtual Status append(std::string_view bytes, std::stop_token stop_token) = 0;
+  /// Returns once this client's earlier writes to the file are saved (P1).
+  virtual Status flush(std::stop_token stop_token) = 0;
+  /// `whence` is SEEK_DATA or SEEK_HOLE.
+  virtual Result<uint64_t> seek(uint64_t offset, int whence, std::stop_token stop_token) = 0;
+};
+
+/// The contents of regular files: write-back, packing, layout caching and read-ahead. Thread-safe
+/// and blocking; a stop request ends a wait with kCancelled. Destroying a handle does not block:
+/// bytes still dirty are committed in the background.
+class FileIo {
+ public:
+  virtual ~FileIo() = default;
+
+  virtual Result<std::shared_ptr<FileHandle>> open(const pb::Inode& inode) = 0;
+  /// Truncates, extends or punches a hole, ordered after earlier writes. Returns the new record.
+  virtual Result<pb::Inode> resize(const pb::ResizeRequest& request,
+                                   std::stop_token stop_token) = 0;
+  /// Saves the dirty bytes of `inode`, such as before its times are set or a lock is released.
+  virtual Status flush_inode(InodeId inode, std::stop_token stop_token) = 0;
+  /// Updates `inode` with this client's uncommitted writes (size, times, mapped_bytes) and with any
+  /// commit of its own that is newer than the record.
+  virtual void overlay_attributes(pb::Inode& inode) = 0;
+  /// Returns true if `inode` has uncommitted bytes, which keep an unlinked inode in use.
+  virtual bool has_dirty_bytes(InodeId inode) = 0;
+};
+
+}  // namespace exnode::client

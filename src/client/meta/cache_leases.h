@@ -1,0 +1,61 @@
+#pragma once
+
+#include <functional>
+#include <optional>
+#include <string>
+#include <vector>
+
+#include "common/clock.h"
+#include "common/ids.h"
+
+namespace exnode::client {
+
+/// How long a shard's grants stay valid after the heartbeat that renewed them was sent.
+inline constexpr Duration kCacheLeaseDuration = 1500ms;
+
+/// An inode's record if `name` is empty, else one directory entry, present or absent.
+struct LeaseKey {
+  InodeId inode = 0;
+  std::string name;
+
+  bool operator==(const LeaseKey&) const = default;
+  template <typename Hash>
+  friend Hash AbslHashValue(Hash hash, const LeaseKey& key) {
+    return Hash::combine(std::move(hash), key.inode, key.name);
+  }
+};
+
+/// Permission to serve one cached value until its key is revoked or get_remaining returns zero.
+struct Lease {
+  ShardId shard = 0;
+  uint64_t epoch = 0;
+  TimePoint expiry;  ///< The grant's maximum age, after which the shard forgets it.
+};
+
+/// The grants of one reply. While it exists, revocations since the call's start are remembered.
+class LeaseReceipt {
+ public:
+  virtual ~LeaseReceipt() = default;
+
+  /// Returns a lease if the reply granted `key` and no later change has revoked it. A revocation is
+  /// recorded before the listener runs, so a cache is race-free if it calls this and stores the
+  /// value under a lock that its listener also takes.
+  virtual std::optional<Lease> accept(const LeaseKey& key) const = 0;
+};
+
+/// Called on I/O threads, so it must not block.
+class LeaseListener {
+ public:
+  virtual ~LeaseListener() = default;
+
+  /// Another client changed `keys`. Call `done`, from any thread, once no cache (the kernel's
+  /// included) can serve their old values.
+  virtual void revoke(std::vector<LeaseKey> keys, std::function<void()> done) = 0;
+  /// This client's own command changed `keys`. Runs before that call returns.
+  virtual void forget(const std::vector<LeaseKey>& keys) = 0;
+  /// Every lease of `shard` ended: it lapsed, the leader changed, or a command's outcome is
+  /// unknown.
+  virtual void revoke_shard(ShardId shard, std::function<void()> done) = 0;
+};
+
+}  // namespace exnode::client

@@ -1,0 +1,89 @@
+#pragma once
+
+#include <functional>
+#include <memory>
+#include <optional>
+#include <stop_token>
+#include <string>
+
+#include "client/meta/cache_leases.h"
+#include "client/operations/operation.h"
+#include "common/config.h"
+#include "common/error.h"
+#include "exnode/cluster_view.h"
+#include "proto/exnode.pb.h"
+
+namespace exnode::client {
+
+struct CallOptions {
+  pb::Priority priority = pb::PRIORITY_FOREGROUND;
+  /// Bounds all retries. A command that ends in kTimeout or kCancelled may still have been applied,
+  /// but never after a later command of this client on that shard.
+  Duration timeout = 5min;
+  std::stop_token stop_token;
+  /// If nonzero, the call fails with kSessionExpired unless this session is still the current one.
+  SessionId required_session = 0;
+  std::optional<uint32_t> user;  ///< See MetaRequest.user.
+  /// If set, requests cache leases; receives a non-null receipt before the call completes.
+  std::unique_ptr<LeaseReceipt>* receipt = nullptr;
+};
+
+/// Sends operations to shard leaders, retrying through failover and kBusy, with each kCommand
+/// applied once. Mounts and migrators get a session on each shard at first use, kept alive by
+/// heartbeats and replaced after an eviction. Thread-safe; blocking functions must not run on an
+/// I/O thread.
+class MetaClient {
+ public:
+  using RawCallback = std::move_only_function<void(Result<std::string>)>;
+
+  virtual ~MetaClient() = default;
+
+  template <typename Request, typename Reply>
+  Result<Reply> call(const op::Operation<Request, Reply>& operation, ShardId shard,
+                     const Request& request, const CallOptions& options = {}) {
+    return parse_reply<Reply>(call_raw(operation, shard, request.SerializeAsString(), options));
+  }
+
+  /// `callback` takes a Result<Reply> and runs on an I/O thread.
+  template <typename Request, typename Reply, typename Callback>
+  void call_async(const op::Operation<Request, Reply>& operation, ShardId shard,
+                  const Request& request, const CallOptions& options, Callback callback) {
+    call_raw_async(operation, shard, request.SerializeAsString(), options,
+                   [callback = std::move(callback)](Result<std::string> body) mutable {
+                     callback(parse_reply<Reply>(std::move(body)));
+                   });
+  }
+
+  virtual Result<std::string> call_raw(const op::Descriptor& operation, ShardId shard,
+                                       std::string body, const CallOptions& options) = 0;
+  virtual void call_raw_async(const op::Descriptor& operation, ShardId shard, std::string body,
+                              const CallOptions& options, RawCallback callback) = 0;
+
+  /// Returns the newest known map, which follows changes within a second. Never null; cheap.
+  virtual std::shared_ptr<const ClusterView> get_cluster() const = 0;
+  /// Fetches the current map from the leader of shard 0.
+  virtual Result<std::shared_ptr<const ClusterView>> refresh_cluster(Duration timeout) = 0;
+
+  /// Returns the current session on `shard`, opening one if there is none.
+  virtual Result<SessionId> get_session(ShardId shard, const CallOptions& options = {}) = 0;
+
+  /// Returns how long `lease` remains valid without a further heartbeat, or zero. Lock-free.
+  virtual Duration get_remaining(const Lease& lease) const = 0;
+  /// Null detaches the listener; no call to it is in progress on return.
+  virtual void set_lease_listener(LeaseListener* listener) = 0;
+  /// The handler runs on an I/O thread. An empty one detaches, as above.
+  virtual void set_signal_handler(std::function<void(ShardId, op::Signal)> handler) = 0;
+
+ private:
+  template <typename Reply>
+  static Result<Reply> parse_reply(Result<std::string> body) {
+    if (!body) return std::unexpected(std::move(body.error()));
+    Reply reply;
+    if (!reply.ParseFromString(*body)) {
+      return make_error(ErrorCode::kCorrupt, "cannot parse a {}", reply.GetTypeName());
+    }
+    return reply;
+  }
+};
+
+}  // namespace exnode::client

@@ -1,0 +1,40 @@
+#pragma once
+
+#include "client/operations/operation.h"
+#include "proto/exnode.pb.h"
+#include "proto/namespace.pb.h"
+
+namespace exnode::op {
+
+inline constexpr Operation<pb::LookupRequest, pb::LookupReply> kLookup{
+    {100, "lookup", Kind::kQuery, kMount}};
+inline constexpr Operation<pb::GetInodesRequest, pb::GetInodesReply> kGetInodes{
+    {101, "get_inodes", Kind::kQuery, kMount | kMeta}};
+inline constexpr Operation<pb::ReadDirectoryRequest, pb::ReadDirectoryReply> kReadDirectory{
+    {102, "read_directory", Kind::kQuery, kMount}};
+inline constexpr Operation<pb::CreateRequest, pb::MutationReply> kCreate{
+    {103, "create", Kind::kCommand, kMount}};
+inline constexpr Operation<pb::LinkRequest, pb::MutationReply> kLink{
+    {104, "link", Kind::kCommand, kMount}};
+inline constexpr Operation<pb::RemoveRequest, pb::MutationReply> kRemove{
+    {105, "remove", Kind::kCommand, kMount}};
+inline constexpr Operation<pb::RenameRequest, pb::MutationReply> kRename{
+    {106, "rename", Kind::kCommand, kMount}};
+inline constexpr Operation<pb::SetAttributesRequest, pb::MutationReply> kSetAttributes{
+    {107, "set_attributes", Kind::kCommand, kMount}};
+inline constexpr Operation<pb::UpdateAccessTimesRequest, pb::MutationReply> kUpdateAccessTimes{
+    {108, "update_access_times", Kind::kCommand, kMount}};
+inline constexpr Operation<pb::GetXattrsRequest, pb::GetXattrsReply> kGetXattrs{
+    {109, "get_xattrs", Kind::kQuery, kMount}};
+inline constexpr Operation<pb::SetXattrRequest, pb::MutationReply> kSetXattr{
+    {110, "set_xattr", Kind::kCommand, kMount}};
+inline constexpr Operation<pb::LockRequest, pb::LockReply> kSetLock{
+    {111, "set_lock", Kind::kCommand, kMount}};
+inline constexpr Operation<pb::LockRequest, pb::LockReply> kTestLock{
+    {112, "test_lock", Kind::kQuery, kMount}};
+inline constexpr Operation<pb::LockRequest, pb::Empty> kWaitForLock{
+    {113, "wait_for_lock", Kind::kLeaderCall, kMount}};
+inline constexpr Operation<pb::ReportUnlinkedRequest, pb::ReportUnlinkedReply> kReportUnlinked{
+    {114, "report_unlinked", Kind::kLeaderCall, kMount}};
+
+}  // namespace exnode::op

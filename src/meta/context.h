@@ -1,0 +1,92 @@
+#pragma once
+
+#include <any>
+#include <functional>
+#include <optional>
+#include <vector>
+
+#include "client/meta/cache_leases.h"
+#include "exnode/cluster_view.h"
+#include "meta/store/store.h"
+#include "proto/inode.pb.h"
+
+namespace exnode::meta {
+
+using client::LeaseKey;
+struct CommandContext;
+
+struct Caller {
+  SessionId session = 0;         ///< For a command, 0 or an open session.
+  std::optional<uint32_t> user;  ///< Set for a user's `exnode` command.
+  std::string name;              ///< From the certificate; empty in commands.
+
+  /// Returns true unless the caller is a user other than root and `owner`.
+  bool can_access(uint32_t owner) const { return !user || *user == 0 || *user == owner; }
+};
+
+/// Lets a higher module act within a lower module's transaction: work uses layout, which uses
+/// namespace. The lower module calls each function of the list.
+struct Hooks {
+  template <typename... Arguments>
+  using List = std::vector<std::function<void(CommandContext&, Arguments...)>>;
+
+  List<> on_shard_created;  ///< Runs once, before the shard's first command.
+  List<SessionId> on_session_opened;
+  List<SessionId> on_session_closed;
+  /// (directory, child, S_IFMT bits): a create, link or rename added an entry to a local directory.
+  List<InodeId, InodeId, uint32_t> on_entry_added;
+  List<const pb::Inode&> on_inode_deleted;
+  /// (file, offset, length): a write mapped staged bytes within that range.
+  List<const pb::Inode&, uint64_t, uint64_t> on_bytes_staged;
+};
+
+/// Names a command whose reply a later command supplies.
+struct DeferredReply {
+  SessionId session = 0;
+  uint64_t sequence = 0;
+};
+
+/// What a command may use. Handlers run on every replica and must be deterministic: no clock,
+/// randomness, cluster view or hash-map iteration order. If a handler returns an error, its writes
+/// and effects are discarded; kBusy makes the client retry later.
+struct CommandContext {
+  Transaction& store;
+  const Hooks& hooks;
+  ShardId shard;
+  uint64_t index;   ///< Of the log entry.
+  int64_t time_ns;  ///< The leader's wall clock; only for timestamps.
+  Caller caller;
+  uint64_t sequence = 0;
+
+  // Effects.
+  std::vector<LeaseKey> invalidated;   ///< Revoked from other sessions before the reply is sent.
+  std::vector<LeaseKey> lease_offers;  ///< Values that the reply states, which may be cached.
+  std::vector<std::any> events;        ///< Hints for LeaderService::handle_event.
+  bool is_reply_deferred = false;
+  std::vector<std::pair<DeferredReply, Result<std::string>>> completed_replies;
+
+  /// Keeps this kCommand's writes but withholds its reply, also from retries, until complete_reply.
+  DeferredReply defer_reply() {
+    is_reply_deferred = true;
+    return {caller.session, sequence};
+  }
+  /// `reply` is the serialized reply message. Has no effect if the session has ended.
+  void complete_reply(DeferredReply deferred, Result<std::string> reply) {
+    completed_replies.emplace_back(deferred, std::move(reply));
+  }
+};
+
+/// What a query may use. Queries run concurrently, often on I/O threads, so each must be short.
+struct QueryContext {
+  const Reader& store;
+  const ClusterView& cluster;
+  ShardId shard;
+  int64_t time_ns;
+  Caller caller;
+  std::vector<LeaseKey> lease_offers;
+};
+
+/// Returns the shard's open sessions.
+std::vector<SessionId> list_sessions(const Reader& store);
+
+}  // namespace exnode::meta

@@ -1,0 +1,82 @@
+#pragma once
+
+#include <any>
+#include <functional>
+#include <memory>
+
+#include "client/operations/operation.h"
+#include "meta/context.h"
+#include "proto/exnode.pb.h"
+
+namespace exnode::meta {
+
+template <typename Reply>
+using ReplyCallback = std::move_only_function<void(Result<Reply>)>;
+
+/// A leader service's only access to the world, so that a simulator can supply it. Callbacks run on
+/// the service's strand, never within the call that took them and never after the service's end.
+class LeaderContext {
+ public:
+  virtual ~LeaderContext() = default;
+
+  virtual ShardId get_shard_id() const = 0;
+  /// Monotonic time that does not count periods in which this process was paused, so that a peer's
+  /// silence is never inferred from our own.
+  virtual TimePoint get_time() const = 0;
+  virtual int64_t get_wall_time_ns() const = 0;
+  virtual uint64_t generate_random() = 0;
+  virtual std::shared_ptr<const ClusterView> get_cluster() const = 0;
+  /// Returns applied state that includes every command acknowledged by this leader or an earlier
+  /// one. It may be ahead of the events delivered so far.
+  virtual std::shared_ptr<const Reader> get_snapshot() const = 0;
+  /// Sends `signal` to `session` with its next heartbeat reply; may be lost.
+  virtual void signal_session(SessionId session, op::Signal signal) = 0;
+  /// Runs `function` on the strand after the work that is already queued.
+  virtual void post(std::move_only_function<void()> function) = 0;
+
+  /// Replicates a command on this shard. `callback` runs after it is applied and the leases that it
+  /// invalidated are revoked. Background priorities pass through admission control.
+  template <typename Request, typename Reply>
+  void propose(const op::Operation<Request, Reply>& operation, const Request& request,
+               pb::Priority priority, std::type_identity_t<ReplyCallback<Reply>> callback) {
+    propose_raw(operation, request.SerializeAsString(), priority, wrap<Reply>(std::move(callback)));
+  }
+
+  /// Sends an operation other than a kCommand to any shard's leader. It may execute more than once
+  /// or late, and fails within a few seconds if the shard is unavailable.
+  template <typename Request, typename Reply>
+  void call_shard(const op::Operation<Request, Reply>& operation, ShardId shard,
+                  const Request& request, std::type_identity_t<ReplyCallback<Reply>> callback) {
+    call_shard_raw(operation, shard, request.SerializeAsString(), wrap<Reply>(std::move(callback)));
+  }
+
+  virtual void propose_raw(const op::Descriptor& operation, std::string body, pb::Priority priority,
+                           ReplyCallback<std::string> callback) = 0;
+  virtual void call_shard_raw(const op::Descriptor& operation, ShardId shard, std::string body,
+                              ReplyCallback<std::string> callback) = 0;
+
+ private:
+  template <typename Reply>
+  static ReplyCallback<std::string> wrap(ReplyCallback<Reply> callback) {
+    return [callback = std::move(callback)](Result<std::string> body) mutable {
+      if (!body) return callback(std::unexpected(std::move(body.error())));
+      callback(parse_record<Reply>(*body));
+    };
+  }
+};
+
+inline constexpr Duration kTickInterval = 100ms;
+
+/// Logic that runs only on a shard's leader, with in-memory state that lasts one term. Each service
+/// has its own strand, off the I/O and apply threads. Calls unanswered at its end get kNotLeader.
+class LeaderService {
+ public:
+  virtual ~LeaderService() = default;
+
+  /// Runs at the start and every kTickInterval. Must be nearly free on an idle shard.
+  virtual void tick() = 0;
+  /// Receives, in log order, the CommandContext::events of the types that it registered for.
+  virtual void handle_event(const std::any& /*event*/) {}
+};
+
+}  // namespace exnode::meta

@@ -1,0 +1,23 @@
+#pragma once
+
+#include "meta/context.h"
+#include "proto/inode.pb.h"
+
+namespace exnode::meta {
+
+std::optional<pb::Inode> find_inode(const Reader& store, InodeId id);
+
+/// As find_inode, with ESTALE for an inode that does not exist.
+Result<pb::Inode> load_inode(const Reader& store, InodeId id);
+
+/// Stores `inode` with its version increased, invalidates its leases and offers one to the caller.
+void store_inode(CommandContext& context, pb::Inode& inode);
+
+/// Stores a change of the policy fields only, which no client cache depends on.
+void store_inode_policy(CommandContext& context, const pb::Inode& inode);
+
+/// Visits the inodes from `start` on, in ID order, until `visitor` returns false.
+void scan_inodes(const Reader& store, InodeId start,
+                 absl::FunctionRef<bool(const pb::Inode&)> visitor);
+
+}  // namespace exnode::meta

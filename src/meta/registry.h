@@ -1,0 +1,94 @@
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include <typeindex>
+
+#include "meta/leader_service.h"
+
+namespace exnode::meta {
+
+/// Maps operation IDs to the modules' handlers. Filled at start-up and shared by all shards.
+struct Registry {
+  /// Exactly one of the functions is set.
+  struct Handler {
+    op::Descriptor descriptor;
+    std::function<Result<std::string>(CommandContext&, std::string_view)> apply;
+    std::function<Result<std::string>(QueryContext&, std::string_view)> query;
+    std::function<void(LeaderService&, const Caller&, std::string_view, ReplyCallback<std::string>)>
+        call;
+    std::type_index service_type = typeid(void);
+  };
+  struct Service {
+    std::type_index type;
+    std::function<std::unique_ptr<LeaderService>(LeaderContext&)> create;
+    std::vector<std::type_index> event_types;
+  };
+
+  template <typename Request, typename Reply>
+  void add_command(const op::Operation<Request, Reply>& operation,
+                   Result<Reply> (*handler)(CommandContext&, const Request&)) {
+    add_handler({.descriptor = operation, .apply = wrap(handler)});
+  }
+
+  template <typename Request, typename Reply>
+  void add_query(const op::Operation<Request, Reply>& operation,
+                 Result<Reply> (*handler)(QueryContext&, const Request&)) {
+    add_handler({.descriptor = operation, .query = wrap(handler)});
+  }
+
+  /// `ServiceType` is constructed from a LeaderContext& and receives events of types `Events`.
+  template <typename ServiceType, typename... Events>
+  void add_service() {
+    services.push_back(
+        {typeid(ServiceType),
+         [](LeaderContext& context) { return std::make_unique<ServiceType>(context); },
+         {typeid(Events)...}});
+  }
+
+  template <typename ServiceType, typename Request, typename Reply>
+  void add_leader_call(const op::Operation<Request, Reply>& operation,
+                       void (ServiceType::*handler)(const Caller&, Request, ReplyCallback<Reply>)) {
+    auto call = [handler](LeaderService& service, const Caller& caller, std::string_view body,
+                          ReplyCallback<std::string> callback) {
+      auto request = parse_request<Request>(body);
+      if (!request) return callback(std::unexpected(std::move(request.error())));
+      (static_cast<ServiceType&>(service).*handler)(
+          caller, std::move(*request),
+          [callback = std::move(callback)](Result<Reply> reply) mutable {
+            if (!reply) return callback(std::unexpected(std::move(reply.error())));
+            callback(reply->SerializeAsString());
+          });
+    };
+    add_handler({.descriptor = operation, .call = call, .service_type = typeid(ServiceType)});
+  }
+
+  absl::flat_hash_map<uint32_t, Handler> handlers;
+  std::vector<Service> services;
+  Hooks hooks;
+
+ private:
+  void add_handler(Handler handler) {
+    const uint32_t id = handler.descriptor.id;
+    CHECK(handlers.emplace(id, std::move(handler)).second);
+  }
+
+  template <typename Request>
+  static Result<Request> parse_request(std::string_view body) {
+    Request request;
+    if (!request.ParseFromArray(body.data(), static_cast<int>(body.size()))) {
+      return make_error(ErrorCode::kInvalidArgument, "cannot parse a {}", request.GetTypeName());
+    }
+    return request;
+  }
+
+  template <typename Context, typename Request, typename Reply>
+  static auto wrap(Result<Reply> (*handler)(Context&, const Request&)) {
+    return [handler](Context& context, std::string_view body) -> Result<std::string> {
+      const Request request = TRY(parse_request<Request>(body));
+      return TRY(handler(context, request)).SerializeAsString();
+    };
+  }
+};
+
+}  // namespace exnode::meta
