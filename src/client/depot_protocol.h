@@ -1,0 +1,29 @@
+#pragma once
+
+#include "common/buffer.h"
+#include "proto/depot.pb.h"
+#include "rpc/channel.h"
+#include "rpc/method.h"
+
+namespace exnode::client {
+
+/// The largest payload of one append, and the largest length of one read.
+inline constexpr size_t kMaxDepotTransferSize = 8 * kMiB;
+
+inline constexpr rpc::Method<pb::AppendRequest, pb::AppendReply> kDepotAppend{
+    1, "depot_append", {rpc::Role::kMount, rpc::Role::kMigrator}};
+inline constexpr rpc::Method<pb::ReadRequest, pb::ReadReply> kDepotRead{
+    2, "depot_read", {rpc::Role::kMount, rpc::Role::kMigrator, rpc::Role::kAdmin}};
+inline constexpr rpc::Method<pb::ListAllocationsRequest, pb::ListAllocationsReply>
+    kDepotListAllocations{
+        3, "depot_list_allocations", {rpc::Role::kMeta, rpc::Role::kMount, rpc::Role::kAdmin}};
+
+/// Returns the options of a channel to a depot. Give background traffic its own channel, so that
+/// its payloads do not delay foreground requests.
+inline rpc::ChannelOptions make_depot_channel_options(bool encrypt_remote_data) {
+  return {.server_roles = {rpc::Role::kDepot},
+          .is_data_channel = true,
+          .encrypt_remote_data = encrypt_remote_data};
+}
+
+}  // namespace exnode::client

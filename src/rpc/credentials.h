@@ -1,0 +1,62 @@
+#pragma once
+
+#include <cstdint>
+#include <filesystem>
+#include <memory>
+#include <string>
+
+#include "common/error.h"
+#include "rpc/role.h"
+
+struct ssl_ctx_st;
+
+namespace exnode::rpc {
+
+/// What a certificate of the cluster CA states about its holder.
+struct Identity {
+  std::string name;
+  Role role = Role::kMount;
+  uint64_t serial = 0;  ///< Random and unique; identifies the certificate for revocation.
+};
+
+/// A certificate and its private key in PEM format.
+struct KeyPair {
+  std::string certificate_pem;
+  std::string key_pem;
+};
+
+/// Creates the self-signed CA of a new cluster.
+Result<KeyPair> create_authority();
+
+/// Issues a certificate for `name` (1 to 64 bytes) and `role`, signed by `authority`.
+Result<KeyPair> issue_certificate(const KeyPair& authority, const std::string& name, Role role);
+
+/// Writes ca.pem, certificate.pem and key.pem (mode 0600) into `directory`, which it creates. To
+/// store the CA itself, pass it as both `authority` and `key_pair`.
+Status save_credentials(const std::filesystem::path& directory, const KeyPair& authority,
+                        const KeyPair& key_pair);
+
+/// Reads certificate.pem and key.pem from `directory`.
+Result<KeyPair> load_key_pair(const std::filesystem::path& directory);
+
+/// A process's certificate, its key and the CA that it trusts. Cheap to copy; thread-safe.
+class Credentials {
+ public:
+  /// Reads ca.pem, certificate.pem and key.pem from `directory`.
+  static Result<Credentials> load(const std::filesystem::path& directory);
+  static Result<Credentials> create(const std::string& authority_pem, const KeyPair& key_pair);
+  /// Issues a certificate and uses it without storing it.
+  static Result<Credentials> issue(const KeyPair& authority, const std::string& name, Role role);
+
+  const Identity& get_identity() const { return identity_; }
+  ssl_ctx_st* get_tls_context() const { return tls_context_.get(); }
+
+ private:
+  Credentials(std::shared_ptr<ssl_ctx_st> tls_context, Identity identity)
+      : tls_context_(std::move(tls_context)), identity_(std::move(identity)) {}
+
+  std::shared_ptr<ssl_ctx_st> tls_context_;
+  Identity identity_;
+};
+
+}  // namespace exnode::rpc
