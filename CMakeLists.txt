@@ -19,7 +19,7 @@ include(cmake/modules.cmake)
 
 # Each module may use only the modules that it lists.
 exnode_add_module(common exnode_proto fmt::fmt spdlog::spdlog absl::flat_hash_map
-                  absl::flat_hash_set absl::btree absl::cleanup PkgConfig::isal OpenSSL::Crypto
+                  absl::flat_hash_set absl::btree absl::cleanup absl::strings PkgConfig::isal OpenSSL::Crypto
                   tomlplusplus::tomlplusplus prometheus-cpp::pull Threads::Threads)
 exnode_add_module(rpc exnode_common OpenSSL::SSL)
 exnode_add_module(exnode exnode_common)

@@ -55,6 +55,9 @@ struct MountConfig : DaemonConfig {
   Duration write_timeout = 20s;
 };
 
+/// Returns true if `address` has the form HOST:PORT.
+bool is_valid_address(std::string_view address);
+
 // Each rejects the whole file, with the line and cause, on an unknown, missing or invalid key.
 Result<MetaConfig> load_meta_config(const std::filesystem::path& path);
 Result<DepotConfig> load_depot_config(const std::filesystem::path& path);

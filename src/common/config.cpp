@@ -1,0 +1,115 @@
+#include "common/config.h"
+
+#include <charconv>
+
+#include "common/file.h"
+#include "common/toml_reader.h"
+
+namespace exnode {
+namespace {
+
+void check_address(TomlReader& reader, std::string_view key, std::string_view address) {
+  if (is_valid_address(address)) return;
+  reader.reject_key(key, fmt::format("'{}' is not of the form HOST:PORT", address));
+}
+
+void read_address(TomlReader& reader, std::string_view key, std::string& address) {
+  reader.read_string(key, address);
+  if (!address.empty()) check_address(reader, key, address);
+}
+
+void read_daemon_keys(TomlReader& reader, DaemonConfig& config) {
+  reader.require_keys({"name", "credentials_dir", "meta_addresses"});
+  reader.read_string("name", config.name);
+  reader.read_path("credentials_dir", config.credentials_dir);
+  reader.read_strings("meta_addresses", config.meta_addresses);
+  for (const auto& address : config.meta_addresses)
+    check_address(reader, "meta_addresses", address);
+  read_address(reader, "metrics_address", config.metrics_address);
+  reader.read_path("log_file", config.log_file);
+  reader.read_bool("encrypt_remote_data", config.encrypt_remote_data);
+}
+
+void read_server_keys(TomlReader& reader, ServerConfig& config) {
+  reader.require_keys({"listen_address", "data_dir", "room"});
+  read_address(reader, "listen_address", config.listen_address);
+  config.advertised_address = config.listen_address;
+  read_address(reader, "advertised_address", config.advertised_address);
+  const auto& address = config.advertised_address;
+  if (address.starts_with("0.0.0.0:") || address.starts_with("[::]:")) {
+    reader.reject_key("advertised_address", "must name this host, as listen_address is a wildcard");
+  }
+  reader.read_path("data_dir", config.data_dir);
+  // Depots of one machine share a failure domain unless the operator says otherwise.
+  config.host = address.substr(0, address.rfind(':'));
+  reader.read_string("host", config.host);
+  reader.read_string("room", config.room);
+}
+
+void read_role_keys(TomlReader& reader, MetaConfig& config) {
+  read_server_keys(reader, config);
+  reader.require_keys({"node_id"});
+  reader.read_count("node_id", config.node_id, 1, 65535);
+  reader.read_byte_count("cache_size", config.cache_bytes);
+}
+
+void read_role_keys(TomlReader& reader, DepotConfig& config) {
+  read_server_keys(reader, config);
+  reader.require_keys({"tier"});
+  reader.read_string("tier", config.tier);
+  reader.read_byte_count("capacity", config.capacity_bytes);
+  reader.read_byte_rate("bandwidth_limit", config.bandwidth_bytes_per_second);
+  reader.read_duration("added_latency", config.added_latency);
+}
+
+void read_role_keys(TomlReader& reader, MigratorConfig& config) {
+  reader.read_count("worker_count", config.worker_count, 1, 1024);
+}
+
+void read_role_keys(TomlReader& reader, MountConfig& config) {
+  reader.require_keys({"mount_point"});
+  reader.read_path("mount_point", config.mount_point);
+  reader.read_byte_count("dirty_limit", config.dirty_limit_bytes);
+  if (config.dirty_limit_bytes < 32 << 20)
+    reader.reject_key("dirty_limit", "must be at least 32MiB");
+  reader.read_duration("write_timeout", config.write_timeout);
+}
+
+template <typename Config>
+Result<Config> load_config(const std::filesystem::path& path) {
+  const toml::table table = TRY(parse_toml(TRY(read_file(path)), path));
+  TomlReader reader(table);
+  Config config;
+  read_daemon_keys(reader, config);
+  read_role_keys(reader, config);
+  TRY(reader.finish());
+  return config;
+}
+
+}  // namespace
+
+bool is_valid_address(std::string_view address) {
+  const size_t colon_index = address.rfind(':');
+  if (colon_index == 0 || colon_index == std::string_view::npos) return false;
+  uint16_t port = 0;
+  const auto [end, error] = std::from_chars(address.begin() + colon_index + 1, address.end(), port);
+  return error == std::errc() && end == address.end();
+}
+
+Result<MetaConfig> load_meta_config(const std::filesystem::path& path) {
+  return load_config<MetaConfig>(path);
+}
+
+Result<DepotConfig> load_depot_config(const std::filesystem::path& path) {
+  return load_config<DepotConfig>(path);
+}
+
+Result<MigratorConfig> load_migrator_config(const std::filesystem::path& path) {
+  return load_config<MigratorConfig>(path);
+}
+
+Result<MountConfig> load_mount_config(const std::filesystem::path& path) {
+  return load_config<MountConfig>(path);
+}
+
+}  // namespace exnode
