@@ -1,0 +1,48 @@
+# Entry points. Each installs the Debian packages that it needs. PRESET is release, asan or tsan.
+PRESET ?= release
+BUILD := build/$(PRESET)
+PYTHON := /usr/bin/python3
+CORE_COUNT := $(shell nproc)
+# One integration test runs a cluster of about 40 processes.
+TEST_WORKER_COUNT ?= $(shell echo $$(( ($(CORE_COUNT) + 5) / 6 )))
+export EXNODE_BIN_DIR := $(abspath $(BUILD)/bin)
+
+.PHONY: all configure demo test unit-test integration-test lint bench clean
+
+all: configure
+	cmake --build $(BUILD) -j $(CORE_COUNT) --target exnode
+
+configure:
+	@scripts/install-packages build
+	@test -f $(BUILD)/build.ninja || cmake --preset $(PRESET)
+
+demo: configure
+	cmake --build $(BUILD) -j $(CORE_COUNT) --target exnode workload
+	$(PYTHON) -m bench.demo
+
+test: unit-test integration-test
+
+unit-test: configure
+	cmake --build $(BUILD) -j $(CORE_COUNT)
+	ctest --test-dir $(BUILD) -j $(TEST_WORKER_COUNT) --output-on-failure
+
+integration-test: configure
+	@scripts/install-packages test
+	cmake --build $(BUILD) -j $(CORE_COUNT)
+	$(PYTHON) -m pytest -n $(TEST_WORKER_COUNT) $(PYTEST_ARGUMENTS)
+
+lint: configure
+	@scripts/install-packages test lint
+	git ls-files -z '*.cpp' '*.h' | xargs -0 clang-format-19 --dry-run --Werror
+	$(PYTHON) -m flake8
+	$(PYTHON) -m mypy
+	cmake --build $(BUILD) -j $(CORE_COUNT) --target exnode_proto
+	git ls-files -z '*.cpp' | xargs -0 -n 1 -P $(CORE_COUNT) clang-tidy-19 -p $(BUILD) --quiet
+
+bench: configure
+	@scripts/install-packages bench
+	cmake --build $(BUILD) -j $(CORE_COUNT) --target exnode workload
+	$(PYTHON) -m bench.live_tiering $(BENCH_ARGUMENTS)
+
+clean:
+	rm -rf build

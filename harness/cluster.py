@@ -1,0 +1,118 @@
+"""A local cluster started by `exnode cluster up`."""
+
+import json
+import os
+import re
+import signal
+import subprocess
+import time
+import urllib.request
+from collections.abc import Callable, Iterable
+from pathlib import Path
+from typing import Any, TypeVar
+
+Json = dict[str, Any]
+Value = TypeVar("Value")
+
+BIN_DIRECTORY = Path(
+    os.environ.get("EXNODE_BIN_DIR", Path(__file__).resolve().parents[1] / "build/release/bin"))
+
+
+def wait_until(predicate: Callable[[], Value], timeout: float, description: str) -> Value:
+    """Return the first true value of `predicate`, or raise after `timeout` seconds."""
+    deadline = time.monotonic() + timeout
+    while not (value := predicate()):
+        if time.monotonic() > deadline:
+            raise TimeoutError(f"timeout={timeout}s passed while waiting until {description}")
+        time.sleep(0.05)
+    return value
+
+
+def run_exnode(*arguments: object, check: bool = True, timeout: float = 240,
+               **options: Any) -> "subprocess.CompletedProcess[str]":
+    """Run the exnode command; `options` go to subprocess.run."""
+    command = [str(BIN_DIRECTORY / "exnode"), *map(str, arguments)]
+    result = subprocess.run(command, capture_output=True, text=True, timeout=timeout, **options)
+    if check and result.returncode != 0:
+        raise RuntimeError(f"{command[:8]} exited with {result.returncode}: {result.stderr}")
+    return result
+
+
+def run_exnode_json(*arguments: object, **options: Any) -> Json:
+    result: Json = json.loads(run_exnode(*arguments, "--json", **options).stdout)
+    return result
+
+
+def get_exnode(path: Path) -> Json:
+    return run_exnode_json("show", path)
+
+
+def migrate_paths(policy: str, *paths: Path, timeout: float = 240) -> Json:
+    """Migrate `paths` recursively and wait; return the counts of files, bytes and seconds."""
+    return run_exnode_json("migrate", *paths, "--policy", policy, "--recursive", "--wait",
+                           timeout=timeout)
+
+
+class Cluster:
+    """Use as a context manager, or call start and stop. `options` go to `exnode cluster up`."""
+
+    def __init__(self, directory: Path, *options: object) -> None:
+        self.directory = directory
+        self.options = options
+        self.mounts: list[Path] = []
+
+    def __enter__(self) -> "Cluster":
+        self.start()
+        return self
+
+    def __exit__(self, *exception: object) -> None:
+        self.stop()
+
+    def start(self) -> None:
+        """Start the cluster, or every dead process of an existing one."""
+        run_exnode("cluster", "up", self.directory, *self.options)
+        self.mounts = [self.directory / f"mnt{index}"
+                       for index, _ in enumerate(self.list_processes(role="mount"))]
+
+    def stop(self) -> None:
+        run_exnode("cluster", "down", self.directory)
+
+    def list_processes(self, **expected: object) -> list[Json]:
+        """Return the rows of `exnode cluster status` whose fields equal `expected`."""
+        processes = run_exnode_json("cluster", "status", self.directory)["processes"]
+        return [process for process in processes
+                if all(process[field] == value for field, value in expected.items())]
+
+    def find_leader(self, shard: int) -> Json:
+        return wait_until(lambda: [process for process in self.list_processes(role="meta")
+                                   if shard in process["leader_of"]],
+                          30, f"shard {shard} has a leader")[0]
+
+    def kill_processes(self, processes: Iterable[Json]) -> None:
+        """Send SIGKILL to all at once, and wait until they are gone."""
+        pids = {process["pid"] for process in processes}
+        for pid in pids:
+            os.kill(pid, signal.SIGKILL)
+        wait_until(lambda: not pids & {row["pid"] for row in self.list_processes(running=True)},
+                   30, f"processes {pids} have exited")
+
+    def start_processes(self, processes: Iterable[Json]) -> None:
+        for process in processes:
+            run_exnode("cluster", "start", self.directory, process["name"])
+
+    def run_fsck(self) -> Json:
+        result: Json = json.loads(run_exnode("fsck", self.mounts[0], "--json", check=False).stdout)
+        return result
+
+    def read_log(self, name: str) -> str:
+        return (self.directory / "logs" / f"{name}.log").read_text()
+
+    def sum_metric(self, metric: str, **expected: object) -> float:
+        """Sum a Prometheus metric over its labels and the running processes that match."""
+        opener = urllib.request.build_opener(urllib.request.ProxyHandler({}))
+        total = 0.0
+        for process in self.list_processes(running=True, **expected):
+            with opener.open(f"http://{process['metrics_address']}/metrics", timeout=10) as reply:
+                text = reply.read().decode()
+            total += sum(map(float, re.findall(rf"^{metric}(?:{{.*}})? (\S+)$", text, re.M)))
+        return total

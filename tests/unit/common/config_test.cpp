@@ -1,0 +1,47 @@
+#include "common/config.h"
+
+#include <gmock/gmock.h>
+#include <gtest/gtest.h>
+#include <unistd.h>
+
+#include "common/file.h"
+
+namespace exnode {
+namespace {
+
+using testing::HasSubstr;
+
+constexpr std::string_view kDepotKeys =
+    "name = 'ssd0'\r\ncredentials_dir = 'keys'\r\nmeta_addresses = ['meta1:7000']\r\n"
+    "listen_address = 'storage1:7100'\r\ndata_dir = '/srv/ssd0'\r\nroom = 'a'\r\ntier = 'ssd'\r\n";
+
+Result<DepotConfig> load_depot_text(const std::string& text) {
+  const std::string path = fmt::format("{}depot-{}.toml", testing::TempDir(), getpid());
+  TRY(replace_file(path, text));
+  auto config = load_depot_config(path);
+  unlink(path.c_str());
+  return config;
+}
+
+TEST(ConfigTest, ReadsFileWithByteOrderMarkAndCarriageReturns) {
+  const auto config =
+      load_depot_text(fmt::format("\xef\xbb\xbf{}capacity = '2 tb'\r\n", kDepotKeys)).value();
+  EXPECT_EQ(config.capacity_bytes, 2'000'000'000'000);
+  EXPECT_EQ(config.credentials_dir, testing::TempDir() + "keys");
+  EXPECT_EQ(config.advertised_address, "storage1:7100");
+  EXPECT_EQ(config.host, "storage1");
+}
+
+TEST(ConfigTest, NamesLineAndCauseOfAnError) {
+  const auto get_message = [](std::string_view line) {
+    return load_depot_text(fmt::format("{}{}", kDepotKeys, line)).error().message;
+  };
+  EXPECT_THAT(get_message("capasity = 1"), HasSubstr(":8: unknown key 'capasity'"));
+  EXPECT_THAT(get_message("added_latency = 4"), HasSubstr(":8: key 'added_latency': '4' is not"));
+  EXPECT_THAT(get_message("metrics_address = 'x'"), HasSubstr("HOST:PORT"));
+  EXPECT_THAT(get_message("host ="), HasSubstr(":8: "));
+  EXPECT_THAT(load_depot_text("").error().message, HasSubstr("key 'name': is required"));
+}
+
+}  // namespace
+}  // namespace exnode
