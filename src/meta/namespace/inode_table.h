@@ -5,6 +5,8 @@
 
 namespace exnode::meta {
 
+inline constexpr uint64_t kDirectorySize = 4096;
+
 std::optional<pb::Inode> find_inode(const Reader& store, InodeId id);
 
 /// As find_inode, with ESTALE for an inode that does not exist.

@@ -1,0 +1,43 @@
+#include "meta/namespace/inode_table.h"
+
+#include <cerrno>
+
+#include "meta/namespace/keys.h"
+
+namespace exnode::meta {
+namespace {
+
+Key make_inode_key(InodeId id) { return make_key(NamespaceTable::kInodes, id); }
+
+}  // namespace
+
+std::optional<pb::Inode> find_inode(const Reader& store, InodeId id) {
+  return store.load<pb::Inode>(make_inode_key(id));
+}
+
+Result<pb::Inode> load_inode(const Reader& store, InodeId id) {
+  auto inode = find_inode(store, id);
+  if (!inode) return make_posix_error(ESTALE, fmt::format("inode {} does not exist", id));
+  return std::move(*inode);
+}
+
+void store_inode(CommandContext& context, pb::Inode& inode) {
+  inode.set_version(inode.version() + 1);
+  context.store.store(make_inode_key(inode.id()), inode);
+  context.invalidated.push_back({inode.id()});
+  context.lease_offers.push_back({inode.id()});
+}
+
+void store_inode_policy(CommandContext& context, const pb::Inode& inode) {
+  context.store.store(make_inode_key(inode.id()), inode);
+}
+
+void scan_inodes(const Reader& store, InodeId start,
+                 absl::FunctionRef<bool(const pb::Inode&)> visitor) {
+  store.scan(make_key(NamespaceTable::kInodes), make_inode_key(start),
+             [&](std::string_view, std::string_view value) {
+               return visitor(parse_record<pb::Inode>(value));
+             });
+}
+
+}  // namespace exnode::meta

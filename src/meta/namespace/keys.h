@@ -1,0 +1,29 @@
+#pragma once
+
+#include "meta/store/store.h"
+
+namespace exnode::meta {
+
+/// The tables of the namespace column family, with their key fields. The values are stored.
+enum class NamespaceTable : char {
+  kInodes = 'i',            ///< (inode)
+  kEntries = 'e',           ///< (directory, name hash)
+  kXattrs = 'x',            ///< (inode)
+  kFileLocks = 'l',         ///< (inode)
+  kUnlinkedInodes = 'u',    ///< (log index)
+  kTransactions = 't',      ///< (coordinator shard, slot)
+  kTransactionSlots = 's',  ///< ()
+  kRenameLock = 'r',        ///< ()
+  kUsage = 'a',             ///< (subject)
+  kQuotas = 'q',            ///< (subject)
+};
+
+template <typename... Numbers>
+Key make_key(NamespaceTable table, Numbers... numbers) {
+  Key key(Family::kNamespace, static_cast<char>(table));
+  // add_number modifies `key` in place.
+  (std::move(key).add_number(numbers), ...);  // NOLINT(bugprone-use-after-move)
+  return key;                                 // NOLINT(bugprone-use-after-move)
+}
+
+}  // namespace exnode::meta

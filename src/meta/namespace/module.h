@@ -1,0 +1,10 @@
+#pragma once
+
+#include "meta/registry.h"
+
+namespace exnode::meta {
+
+/// Adds the operations of client/operations/namespace.h, with their services and hooks.
+void register_namespace(Registry& registry);
+
+}  // namespace exnode::meta
