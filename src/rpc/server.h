@@ -16,13 +16,14 @@ namespace exnode::rpc {
 
 class ServerConnection;
 class ServerCore;
+enum class FrameType : uint16_t;
 
 /// The untyped part of Responder.
 class RawResponder {
  public:
   RawResponder() = default;
-  RawResponder(std::shared_ptr<ServerConnection> connection, uint64_t call_id, size_t request_size)
-      : connection_(std::move(connection)), call_id_(call_id), request_size_(request_size) {}
+  RawResponder(std::shared_ptr<ServerConnection> connection, uint64_t call_id, size_t charged_size)
+      : connection_(std::move(connection)), call_id_(call_id), charged_size_(charged_size) {}
   RawResponder(RawResponder&&) noexcept = default;
   RawResponder& operator=(RawResponder&& other) noexcept;
   /// Replies kUnavailable unless a reply was sent.
@@ -30,13 +31,16 @@ class RawResponder {
 
   void send_reply(const google::protobuf::MessageLite& reply, BufferList payload);
   void send_error(const Error& error);
+  void reserve_reply_size(size_t size);
   /// Returns false once the caller's connection is closed or the reply is sent.
   bool is_connected() const;
 
  private:
+  void send_frame(FrameType type, const google::protobuf::MessageLite& message, BufferList payload);
+
   std::shared_ptr<ServerConnection> connection_;
   uint64_t call_id_ = 0;
-  size_t request_size_ = 0;
+  size_t charged_size_ = 0;
 };
 
 /// Completes one request, once, from any thread, without blocking. It may outlive its Server and
@@ -55,6 +59,8 @@ class Responder {
     result ? respond(*result, std::move(payload)) : raw_.send_error(result.error());
   }
   void respond(const std::unexpected<Error>& error) { raw_.send_error(error.error()); }
+  /// Counts the expected reply against the memory limits now. Call it inside the handler.
+  void reserve_reply_size(size_t size) { raw_.reserve_reply_size(size); }
   bool is_connected() const { return raw_.is_connected(); }
 
  private:
@@ -74,7 +80,7 @@ struct ServerOptions {
   /// While all connections together exceed this, only those with nothing outstanding are read.
   size_t max_total_bytes = kGiB;
   size_t max_connections = 16384;
-  Duration handshake_timeout = 10s;
+  Duration handshake_timeout = 5s;
 };
 
 /// Accepts mutually authenticated connections and dispatches their requests.

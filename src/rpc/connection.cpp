@@ -1,0 +1,261 @@
+#include "rpc/connection.h"
+
+#include <absl/container/inlined_vector.h>
+
+#include <array>
+
+namespace exnode::rpc {
+namespace {
+
+constexpr size_t kReadBufferSize = 32 * kKiB;
+// After a large frame another is likely, and whatever is read ahead of it must be copied.
+constexpr size_t kReadAheadAfterLargeFrame = 4 * kKiB;
+// These bound how long one connection can occupy a thread.
+constexpr size_t kMaxBytesPerReadTurn = 512 * kKiB;
+constexpr int kMaxWriteRounds = 8;
+constexpr size_t kMaxWriteParts = 256;
+
+}  // namespace
+
+bool allows_plaintext(bool is_data_channel, bool encrypt_remote_data,
+                      const asio::ip::address& peer) {
+  const bool is_mapped_loopback =
+      peer.is_v6() && peer.to_v6().is_v4_mapped() &&
+      asio::ip::make_address_v4(asio::ip::v4_mapped, peer.to_v6()).is_loopback();
+  return is_data_channel && (peer.is_loopback() || is_mapped_loopback || !encrypt_remote_data);
+}
+
+/// Defers this thread's writes until destruction, so that frames share system calls.
+class Connection::WriteBatch {
+ public:
+  WriteBatch() { current = this; }
+  ~WriteBatch() {
+    current = nullptr;
+    for (const auto& connection : connections) connection->write_frames();
+  }
+
+  static inline thread_local WriteBatch* current = nullptr;
+  absl::InlinedVector<std::shared_ptr<Connection>, 8> connections;
+};
+
+Connection::Connection(std::shared_ptr<EventLoop> loop)
+    : loop_(std::move(loop)), readiness_(loop_->get_context()), timer_(loop_->get_context()) {}
+
+void Connection::shut_down() { close({ErrorCode::kCancelled, "the connection was shut down"}); }
+
+void Connection::close(const Error& cause) {
+  const auto self = shared_from_this();
+  std::shared_ptr<Transport> transport;
+  bool is_writer = false;
+  {
+    const std::lock_guard lock(mutex_);
+    if (is_closed_.exchange(true)) return;
+    transport = std::move(transport_);
+    is_writer = !std::exchange(is_writing_, true) || !is_established_;
+  }
+  if (readiness_.is_open()) readiness_.release();
+  timer_.cancel();
+  transport.reset();
+  if (is_writer) write_frames();  // Discards the queue.
+  handle_close(cause);
+  loop_->remove_resource(this);
+}
+
+void Connection::set_timer(TimePoint deadline) {
+  if (is_closed_) return;
+  timer_.expires_at(deadline);
+  timer_.async_wait([self = shared_from_this()](std::error_code error) {
+    if (!error && !self->is_closed_) self->handle_timer();
+  });
+}
+
+void Connection::wait_until_readable(void (Connection::*handler)()) {
+  readiness_.async_wait(asio::posix::stream_descriptor::wait_read,
+                        [self = shared_from_this(), handler](std::error_code) {
+                          if (!self->is_closed_) (self.get()->*handler)();
+                        });
+}
+
+void Connection::start_handshake(FileDescriptor socket, const Credentials& credentials,
+                                 bool is_server, bool allows_plaintext) {
+  is_server_ = is_server;
+  allows_plaintext_ = allows_plaintext;
+  std::error_code error;
+  error = readiness_.assign(socket.get(), error);
+  if (error) return close({ErrorCode::kUnavailable, error.message()});
+  transport_ = std::make_shared<Transport>(std::move(socket), credentials, is_server);
+  continue_handshake();
+}
+
+void Connection::continue_handshake() {
+  const Result<bool> is_complete = exchange_hellos();
+  if (!is_complete) return close(is_complete.error());
+  if (!*is_complete) return wait_until_readable(&Connection::continue_handshake);
+  is_established_ = true;
+  wait_until_readable(&Connection::read_frames);
+  write_frames();
+}
+
+Result<bool> Connection::exchange_hellos() {
+  Hello own_hello{.allows_plaintext = allows_plaintext_};
+  if (!peer_) {
+    peer_ = TRY(transport_->continue_handshake());
+    if (!peer_) return false;
+    if (!is_server_) {
+      TRY(check_peer(*peer_));
+      TRY(transport_->send_hello(own_hello));
+    }
+  }
+  const std::optional<Hello> peer_hello = TRY(transport_->receive_hello());
+  if (!peer_hello) return false;
+  if (is_server_) {
+    const Status verdict = check_peer(*peer_);
+    own_hello.is_revoked = !verdict;
+    TRY(transport_->send_hello(own_hello));
+    TRY(verdict);
+  }
+  if (peer_hello->version != kProtocolVersion) {
+    return make_error(ErrorCode::kUnsupportedVersion,
+                      "the peer uses protocol version {}; this process supports {}",
+                      peer_hello->version, kProtocolVersion);
+  }
+  if (peer_hello->is_revoked != 0) {
+    return make_error(ErrorCode::kPermissionDenied, "this process's certificate has been revoked");
+  }
+  transport_->start_stream(allows_plaintext_ && peer_hello->allows_plaintext != 0);
+  return true;
+}
+
+void Connection::resume_reading() {
+  if (is_closed_) return;
+  const Result<bool> should_continue = dispatch_frames(std::exchange(unconsumed_input_, {}));
+  if (!should_continue) return close(should_continue.error());
+  if (*should_continue) read_frames();
+}
+
+void Connection::read_frames() {
+  std::array<char, kReadBufferSize> buffer;
+  for (size_t total_size = 0; total_size < kMaxBytesPerReadTurn;) {
+    const std::span<char> missing = decoder_.get_missing_bytes();
+    const size_t buffer_size =
+        missing.size() > buffer.size() ? kReadAheadAfterLargeFrame : buffer.size();
+    const auto result = transport_->read(missing, {buffer.data(), buffer_size});
+    if (!result) return close(result.error());
+    if (result->size > 0) {
+      const size_t direct_size = std::min(result->size, missing.size());
+      decoder_.advance(direct_size);
+      handle_bytes_received(result->size);
+      const auto should_continue = dispatch_frames({buffer.data(), result->size - direct_size});
+      if (!should_continue) return close(should_continue.error());
+      if (!*should_continue) return;
+    }
+    if (!result->may_have_more) return wait_until_readable(&Connection::read_frames);
+    total_size += result->size;
+  }
+  loop_->post([self = shared_from_this()] { self->resume_reading(); });
+}
+
+Result<bool> Connection::dispatch_frames(std::string_view input) {
+  std::optional<WriteBatch> batch;
+  while (std::optional<IncomingFrame> frame = TRY(decoder_.decode(input))) {
+    if (!input.empty() && !batch) batch.emplace();
+    TRY(handle_frame(std::move(*frame)));
+    if (is_closed_) return false;
+    if (should_pause_reading()) {
+      unconsumed_input_ = input;
+      return false;
+    }
+  }
+  return true;
+}
+
+void Connection::send_frame(OutgoingFrame frame) {
+  const size_t size = frame.size;
+  queued_bytes_ += size;
+  std::unique_lock lock(mutex_);
+  if (is_closed_) {
+    lock.unlock();
+    return dequeue_bytes(size);
+  }
+  queued_frames_.push_back(std::move(frame));
+  if (std::exchange(is_writing_, true)) return;
+  lock.unlock();
+  if (WriteBatch::current == nullptr) return write_frames();
+  WriteBatch::current->connections.push_back(shared_from_this());
+}
+
+void Connection::write_frames() {
+  for (int round = 0; round < kMaxWriteRounds; ++round) {
+    std::shared_ptr<Transport> transport;
+    {
+      const std::lock_guard lock(mutex_);
+      std::ranges::move(queued_frames_, std::back_inserter(active_frames_));
+      queued_frames_.clear();
+      if (round > 0 && active_frames_.empty()) {
+        is_writing_ = false;
+        return;
+      }
+      transport = transport_;
+    }
+    if (!transport) {
+      for (const OutgoingFrame& frame : std::exchange(active_frames_, {}))
+        dequeue_bytes(frame.size);
+      return;
+    }
+    const Result<bool> is_drained = write_active_frames(*transport);
+    if (is_drained && *is_drained) continue;
+    loop_->post([self = shared_from_this(), is_drained] {
+      if (!is_drained) self->close(is_drained.error());
+      self->wait_until_writable();
+    });
+    return;
+  }
+  loop_->post([self = shared_from_this()] { self->write_frames(); });
+}
+
+void Connection::wait_until_writable() {
+  if (is_closed_) return write_frames();
+  readiness_.async_wait(asio::posix::stream_descriptor::wait_write,
+                        [self = shared_from_this()](std::error_code) { self->write_frames(); });
+}
+
+Result<bool> Connection::write_active_frames(Transport& transport) {
+  while (!active_frames_.empty()) {
+    std::array<iovec, kMaxWriteParts> parts;
+    size_t part_count = 0;
+    size_t skipped_size = written_size_;
+    const auto add_part = [&](std::span<char> bytes) {
+      const size_t offset = std::min(skipped_size, bytes.size());
+      skipped_size -= offset;
+      if (offset == bytes.size() || part_count == parts.size()) return;
+      parts[part_count++] = {bytes.data() + offset, bytes.size() - offset};
+    };
+    for (OutgoingFrame& frame : active_frames_) {
+      if (part_count == parts.size()) break;
+      add_part(frame.prefix);
+      for (const Buffer& buffer : frame.payload) add_part(buffer.get_span());
+    }
+    const size_t size = TRY(transport.write({parts.data(), part_count}));
+    if (size == 0) return false;
+    remove_written_bytes(size);
+  }
+  return transport.flush();
+}
+
+void Connection::remove_written_bytes(size_t size) {
+  written_size_ += size;
+  size_t removed_size = 0;
+  while (!active_frames_.empty() && written_size_ >= active_frames_.front().size) {
+    written_size_ -= active_frames_.front().size;
+    removed_size += active_frames_.front().size;
+    active_frames_.pop_front();
+  }
+  dequeue_bytes(removed_size);
+}
+
+void Connection::dequeue_bytes(size_t size) {
+  queued_bytes_ -= size;
+  handle_bytes_dequeued(size);
+}
+
+}  // namespace exnode::rpc

@@ -1,0 +1,102 @@
+#pragma once
+
+#include <asio/ip/address.hpp>
+#include <asio/posix/stream_descriptor.hpp>
+#include <asio/steady_timer.hpp>
+#include <atomic>
+#include <deque>
+#include <memory>
+#include <mutex>
+
+#include "rpc/event_loop.h"
+#include "rpc/frame.h"
+#include "rpc/transport.h"
+
+namespace exnode::rpc {
+
+/// Returns whether this end agrees to send frames to `peer` without encryption.
+bool allows_plaintext(bool is_data_channel, bool encrypt_remote_data,
+                      const asio::ip::address& peer);
+
+/// The part of a connection that both ends share: handshake, frame input and frame output. Members
+/// run on the loop's thread unless they are marked thread-safe.
+class Connection : public LoopResource, public std::enable_shared_from_this<Connection> {
+ public:
+  explicit Connection(std::shared_ptr<EventLoop> loop);
+
+  /// Queues `frame`, and writes it from the calling thread unless another thread is writing.
+  /// Thread-safe.
+  void send_frame(OutgoingFrame frame);
+  void close(const Error& cause);
+  void shut_down() override;
+
+  // Thread-safe.
+  bool is_closed() const { return is_closed_; }
+  size_t get_queued_bytes() const { return queued_bytes_; }
+  EventLoop& get_loop() const { return *loop_; }
+
+ protected:
+  /// Starts the handshake on `socket`, which is connected.
+  void start_handshake(FileDescriptor socket, const Credentials& credentials, bool is_server,
+                       bool allows_plaintext);
+  void resume_reading();
+  /// Schedules handle_timer(), replacing the previous deadline.
+  void set_timer(TimePoint deadline);
+  bool is_established() const { return is_established_; }
+  const Identity& get_peer() const { return *peer_; }
+
+  template <typename Derived>
+  std::shared_ptr<Derived> share(Derived* /*self*/) {
+    return std::static_pointer_cast<Derived>(shared_from_this());
+  }
+
+  /// An error refuses the peer.
+  virtual Status check_peer(const Identity& peer) = 0;
+  /// An error closes the connection.
+  virtual Status handle_frame(IncomingFrame frame) = 0;
+  virtual void handle_bytes_received(size_t size) = 0;
+  virtual void handle_timer() = 0;
+  virtual void handle_close(const Error& cause) = 0;
+  /// Asked after each frame. After true, nothing is read until resume_reading().
+  virtual bool should_pause_reading() { return false; }
+  /// Reports that frames were written or discarded. Runs on any thread.
+  virtual void handle_bytes_dequeued(size_t /*size*/) {}
+
+ private:
+  class WriteBatch;
+
+  void continue_handshake();
+  Result<bool> exchange_hellos();
+  void wait_until_readable(void (Connection::*handler)());
+  void read_frames();
+  Result<bool> dispatch_frames(std::string_view input);
+
+  // Only the thread that set is_writing_ calls these.
+  void write_frames();
+  Result<bool> write_active_frames(Transport& transport);
+  void remove_written_bytes(size_t size);
+  void wait_until_writable();
+  void dequeue_bytes(size_t size);
+
+  std::shared_ptr<EventLoop> loop_;
+  asio::posix::stream_descriptor readiness_;  // Borrows the transport's descriptor.
+  asio::steady_timer timer_;
+  bool is_server_ = false;
+  bool allows_plaintext_ = false;
+  bool is_established_ = false;
+  std::optional<Identity> peer_;
+  FrameDecoder decoder_;
+  std::string unconsumed_input_;  // Received before reading was paused.
+
+  std::mutex mutex_;
+  std::shared_ptr<Transport> transport_;  // A writer's copy keeps the descriptor open.
+  std::vector<OutgoingFrame> queued_frames_;
+  bool is_writing_ = true;  // The handshake is the first writer.
+  std::atomic<bool> is_closed_ = false;
+  std::atomic<size_t> queued_bytes_ = 0;
+
+  std::deque<OutgoingFrame> active_frames_;  // Owned by the writer.
+  size_t written_size_ = 0;                  // Of the first active frame.
+};
+
+}  // namespace exnode::rpc

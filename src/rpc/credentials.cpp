@@ -1,0 +1,198 @@
+#include "rpc/credentials.h"
+
+#include <openssl/pem.h>
+#include <openssl/x509v3.h>
+
+#include "common/file.h"
+#include "common/random.h"
+#include "rpc/openssl_support.h"
+
+namespace exnode::rpc {
+namespace {
+
+using Bio = OpensslPointer<BIO, BIO_free>;
+using Certificate = OpensslPointer<X509, X509_free>;
+using PrivateKey = OpensslPointer<EVP_PKEY, EVP_PKEY_free>;
+
+constexpr int kValidityDays = 3650;
+constexpr size_t kMaxNameSize = 64;  // The X.509 limit on a common name.
+constexpr const char* kAuthorityFile = "ca.pem";
+constexpr const char* kCertificateFile = "certificate.pem";
+constexpr const char* kKeyFile = "key.pem";
+
+Bio open_text(const std::string& text) {
+  return Bio(BIO_new_mem_buf(text.data(), static_cast<int>(text.size())));
+}
+
+std::string get_text(const Bio& bio) {
+  char* data = nullptr;
+  const long size = BIO_get_mem_data(bio.get(), &data);
+  return {data, static_cast<size_t>(size)};
+}
+
+Result<Certificate> parse_certificate(const std::string& pem) {
+  Certificate certificate(PEM_read_bio_X509(open_text(pem).get(), nullptr, nullptr, nullptr));
+  if (!certificate) return make_openssl_error(ErrorCode::kInvalidArgument, "invalid certificate");
+  return certificate;
+}
+
+Result<PrivateKey> parse_key(const std::string& pem) {
+  char empty_passphrase[] = "";  // Prevents a prompt on the terminal.
+  PrivateKey key(PEM_read_bio_PrivateKey(open_text(pem).get(), nullptr, nullptr, empty_passphrase));
+  if (!key) return make_openssl_error(ErrorCode::kInvalidArgument, "invalid private key");
+  return key;
+}
+
+Status add_subject_field(X509* certificate, int field, std::string_view value) {
+  if (X509_NAME_add_entry_by_NID(X509_get_subject_name(certificate), field, MBSTRING_UTF8,
+                                 reinterpret_cast<const unsigned char*>(value.data()),
+                                 static_cast<int>(value.size()), -1, 0) != 1) {
+    return make_openssl_error(ErrorCode::kInvalidArgument, "invalid certificate name");
+  }
+  return {};
+}
+
+std::string get_subject_field(const X509* certificate, int field) {
+  const X509_NAME* subject = X509_get_subject_name(certificate);
+  const int index = X509_NAME_get_index_by_NID(subject, field, -1);
+  if (index < 0) return {};
+  const ASN1_STRING* value = X509_NAME_ENTRY_get_data(X509_NAME_get_entry(subject, index));
+  return {reinterpret_cast<const char*>(ASN1_STRING_get0_data(value)),
+          static_cast<size_t>(ASN1_STRING_length(value))};
+}
+
+void add_extension(X509* certificate, int type, const char* value) {
+  const OpensslPointer<X509_EXTENSION, X509_EXTENSION_free> extension(
+      X509V3_EXT_conf_nid(nullptr, nullptr, type, value));
+  CHECK(extension && X509_add_ext(certificate, extension.get(), -1) == 1);
+}
+
+struct UnsignedCertificate {
+  Certificate certificate;
+  PrivateKey key;
+};
+
+Result<UnsignedCertificate> prepare_certificate(std::string_view name) {
+  UnsignedCertificate result{Certificate(X509_new()), PrivateKey(EVP_EC_gen("P-256"))};
+  X509* certificate = result.certificate.get();
+  CHECK(certificate != nullptr && result.key);
+  X509_set_version(certificate, X509_VERSION_3);
+  ASN1_INTEGER_set_uint64(X509_get_serialNumber(certificate), generate_random_id());
+  // Backdated by a day to tolerate clock skew.
+  X509_time_adj_ex(X509_getm_notBefore(certificate), -1, 0, nullptr);
+  X509_time_adj_ex(X509_getm_notAfter(certificate), kValidityDays, 0, nullptr);
+  X509_set_pubkey(certificate, result.key.get());
+  TRY(add_subject_field(certificate, NID_commonName, name));
+  return result;
+}
+
+Result<KeyPair> sign_certificate(const UnsignedCertificate& subject, const X509* issuer,
+                                 EVP_PKEY* issuer_key) {
+  X509* certificate = subject.certificate.get();
+  const Bio certificate_text(BIO_new(BIO_s_mem()));
+  const Bio key_text(BIO_new(BIO_s_mem()));
+  if (X509_check_private_key(issuer, issuer_key) != 1 ||
+      X509_set_issuer_name(certificate, X509_get_subject_name(issuer)) != 1 ||
+      X509_sign(certificate, issuer_key, EVP_sha256()) <= 0 ||
+      PEM_write_bio_X509(certificate_text.get(), certificate) != 1 ||
+      PEM_write_bio_PrivateKey(key_text.get(), subject.key.get(), nullptr, nullptr, 0, nullptr,
+                               nullptr) != 1) {
+    return make_openssl_error(ErrorCode::kInvalidArgument, "cannot sign the certificate");
+  }
+  return KeyPair{get_text(certificate_text), get_text(key_text)};
+}
+
+}  // namespace
+
+Result<Identity> parse_identity(const X509* certificate) {
+  Identity identity{.name = get_subject_field(certificate, NID_commonName)};
+  const auto role = parse_role(get_subject_field(certificate, NID_organizationalUnitName));
+  if (!role ||
+      ASN1_INTEGER_get_uint64(&identity.serial, X509_get0_serialNumber(certificate)) != 1) {
+    return make_error(ErrorCode::kPermissionDenied,
+                      "certificate '{}' has no valid role or serial number", identity.name);
+  }
+  identity.role = *role;
+  return identity;
+}
+
+Result<KeyPair> create_authority() {
+  const auto authority =
+      TRY(prepare_certificate(fmt::format("exnode CA {:016x}", generate_random_id())));
+  add_extension(authority.certificate.get(), NID_basic_constraints, "critical,CA:TRUE,pathlen:0");
+  add_extension(authority.certificate.get(), NID_key_usage, "critical,keyCertSign");
+  return sign_certificate(authority, authority.certificate.get(), authority.key.get());
+}
+
+Result<KeyPair> issue_certificate(const KeyPair& authority, const std::string& name, Role role) {
+  if (name.empty() || name.size() > kMaxNameSize) {
+    return make_error(ErrorCode::kInvalidArgument, "certificate name '{}' must have 1 to {} bytes",
+                      name, kMaxNameSize);
+  }
+  const Certificate issuer = TRY(parse_certificate(authority.certificate_pem));
+  const PrivateKey issuer_key = TRY(parse_key(authority.key_pem));
+  const auto subject = TRY(prepare_certificate(name));
+  X509* certificate = subject.certificate.get();
+  TRY(add_subject_field(certificate, NID_organizationalUnitName, get_role_name(role)));
+  add_extension(certificate, NID_basic_constraints, "critical,CA:FALSE");
+  add_extension(certificate, NID_key_usage, "critical,digitalSignature");
+  return sign_certificate(subject, issuer.get(), issuer_key.get());
+}
+
+Status save_credentials(const std::filesystem::path& directory, const KeyPair& authority,
+                        const KeyPair& key_pair) {
+  TRY(exnode::create_directories(directory));
+  TRY(replace_file(directory / kAuthorityFile, authority.certificate_pem, 0644));
+  TRY(replace_file(directory / kCertificateFile, key_pair.certificate_pem, 0644));
+  return replace_file(directory / kKeyFile, key_pair.key_pem, 0600);
+}
+
+Result<KeyPair> load_key_pair(const std::filesystem::path& directory) {
+  std::string certificate_pem = TRY(read_file(directory / kCertificateFile));
+  std::string key_pem = TRY(read_file(directory / kKeyFile));
+  return KeyPair{std::move(certificate_pem), std::move(key_pem)};
+}
+
+Result<Credentials> Credentials::load(const std::filesystem::path& directory) {
+  const std::string authority_pem = TRY(read_file(directory / kAuthorityFile));
+  const KeyPair key_pair = TRY(load_key_pair(directory));
+  auto credentials = create(authority_pem, key_pair);
+  if (!credentials) {
+    return make_error(credentials.error().code, "credentials in {}: {}", directory.native(),
+                      credentials.error());
+  }
+  return credentials;
+}
+
+Result<Credentials> Credentials::create(const std::string& authority_pem, const KeyPair& key_pair) {
+  const Certificate authority = TRY(parse_certificate(authority_pem));
+  const Certificate certificate = TRY(parse_certificate(key_pair.certificate_pem));
+  const PrivateKey key = TRY(parse_key(key_pair.key_pem));
+  Identity identity = TRY(parse_identity(certificate.get()));
+
+  std::shared_ptr<SSL_CTX> owner(SSL_CTX_new(TLS_method()), SSL_CTX_free);
+  SSL_CTX* context = owner.get();
+  if (context == nullptr || SSL_CTX_set_min_proto_version(context, TLS1_3_VERSION) != 1 ||
+      SSL_CTX_set_ciphersuites(context, "TLS_AES_128_GCM_SHA256") != 1 ||
+      SSL_CTX_use_certificate(context, certificate.get()) != 1 ||
+      SSL_CTX_use_PrivateKey(context, key.get()) != 1 || SSL_CTX_check_private_key(context) != 1 ||
+      X509_STORE_add_cert(SSL_CTX_get_cert_store(context), authority.get()) != 1) {
+    return make_openssl_error(ErrorCode::kInvalidArgument, "unusable certificate or key");
+  }
+  SSL_CTX_set_verify(context, SSL_VERIFY_PEER | SSL_VERIFY_FAIL_IF_NO_PEER_CERT, nullptr);
+  // Without tickets no TLS record follows the hello, so a connection can continue in plaintext.
+  SSL_CTX_set_num_tickets(context, 0);
+  SSL_CTX_set_session_cache_mode(context, SSL_SESS_CACHE_OFF);
+  SSL_CTX_set_mode(context, SSL_MODE_RELEASE_BUFFERS | SSL_MODE_NO_AUTO_CHAIN);
+  // Frames carry their size, so truncation is detected without close_notify.
+  SSL_CTX_set_options(context, SSL_OP_IGNORE_UNEXPECTED_EOF);
+  return Credentials(std::move(owner), std::move(identity));
+}
+
+Result<Credentials> Credentials::issue(const KeyPair& authority, const std::string& name,
+                                       Role role) {
+  const KeyPair key_pair = TRY(issue_certificate(authority, name, role));
+  return create(authority.certificate_pem, key_pair);
+}
+
+}  // namespace exnode::rpc

@@ -1,0 +1,64 @@
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include "rpc/connection.h"
+#include "rpc/server.h"
+
+namespace exnode::rpc {
+
+/// What the connections of one Server share.
+struct ServerState {
+  struct Handler {
+    MethodInfo method;
+    Server::RawHandler function;
+  };
+
+  Credentials credentials;
+  ServerOptions options;
+  absl::flat_hash_map<uint16_t, Handler> handlers;  ///< Constant while listening.
+  std::atomic<size_t> total_bytes = 0;
+
+  std::mutex mutex;
+  absl::flat_hash_set<std::shared_ptr<ServerConnection>> connections;
+};
+
+/// An accepted connection. It stops reading while its requests and replies hold too much memory.
+class ServerConnection final : public Connection {
+ public:
+  ServerConnection(std::shared_ptr<EventLoop> loop, std::shared_ptr<ServerState> server,
+                   std::string peer_address);
+
+  void start(FileDescriptor socket, bool allows_plaintext);
+
+  // Thread-safe.
+  void charge_bytes(size_t size);
+  /// Ends a request that was charged `charged_size` bytes, and sends its reply, if any.
+  void finish_request(size_t charged_size, std::optional<OutgoingFrame> reply);
+
+ private:
+  void send_charged_frame(OutgoingFrame frame);
+  void send_pong();
+  bool exceeds_limits() const;
+  void resume_if_within_limits();
+  void schedule_timer();
+
+  Status check_peer(const Identity& peer) override;
+  Status handle_frame(IncomingFrame frame) override;
+  void handle_bytes_received(size_t size) override;
+  void handle_timer() override;
+  void handle_close(const Error& cause) override;
+  bool should_pause_reading() override;
+  void handle_bytes_dequeued(size_t size) override;
+
+  std::shared_ptr<ServerState> server_;
+  std::string peer_address_;
+  size_t bytes_since_pong_ = 0;
+  TimePoint pong_time_;
+  TimePoint timer_deadline_;
+  std::atomic<size_t> charged_bytes_ = 0;
+  std::atomic<size_t> request_count_ = 0;
+  std::atomic<bool> is_paused_ = false;
+};
+
+}  // namespace exnode::rpc

@@ -1,0 +1,189 @@
+#include "rpc/transport.h"
+
+#include <netinet/in.h>
+#include <netinet/tcp.h>
+#include <sys/socket.h>
+
+#include <array>
+#include <system_error>
+
+namespace exnode::rpc {
+namespace {
+
+constexpr size_t kTlsRecordSize = 16 * kKiB;
+constexpr size_t kTlsBatchSize = 128 * kKiB;
+constexpr size_t kTlsReadAheadSize = 64 * kKiB;
+
+std::unexpected<Error> make_socket_error(int error_number) {
+  return make_error(ErrorCode::kUnavailable, "{}",
+                    error_number == 0 ? "connection closed by the peer"
+                                      : std::generic_category().message(error_number));
+}
+
+void set_socket_option(int socket, int level, int option, int value) {
+  setsockopt(socket, level, option, &value, sizeof value);
+}
+
+}  // namespace
+
+Transport::Transport(FileDescriptor socket, const Credentials& credentials, bool is_server)
+    : socket_(std::move(socket)), tls_(SSL_new(credentials.get_tls_context())) {
+  CHECK(tls_ != nullptr);
+  set_socket_option(socket_.get(), IPPROTO_TCP, TCP_NODELAY, 1);
+  // The kernel drops a connection whose peer has vanished or stopped reading for a minute.
+  set_socket_option(socket_.get(), SOL_SOCKET, SO_KEEPALIVE, 1);
+  set_socket_option(socket_.get(), IPPROTO_TCP, TCP_KEEPIDLE, 30);
+  set_socket_option(socket_.get(), IPPROTO_TCP, TCP_KEEPINTVL, 10);
+  set_socket_option(socket_.get(), IPPROTO_TCP, TCP_USER_TIMEOUT, 60'000);
+  // Output goes through memory, so that one system call sends many records, without SIGPIPE.
+  output_ = BIO_new(BIO_s_mem());
+  SSL_set_bio(tls_.get(), BIO_new_socket(socket_.get(), BIO_NOCLOSE), output_);
+  is_server ? SSL_set_accept_state(tls_.get()) : SSL_set_connect_state(tls_.get());
+}
+
+Status Transport::check_tls_result(int result) {
+  const int error_number = errno;
+  switch (SSL_get_error(tls_.get(), result)) {
+    case SSL_ERROR_NONE:
+    case SSL_ERROR_WANT_READ:
+      return {};
+    case SSL_ERROR_ZERO_RETURN:
+      return make_socket_error(0);
+    case SSL_ERROR_SYSCALL:
+      return make_socket_error(error_number);
+    default:
+      break;
+  }
+  if (const long verdict = SSL_get_verify_result(tls_.get()); verdict != X509_V_OK) {
+    ERR_clear_error();
+    return make_error(ErrorCode::kPermissionDenied,
+                      "the peer's certificate is not valid under this cluster's CA: {}",
+                      X509_verify_cert_error_string(verdict));
+  }
+  return make_openssl_error(ErrorCode::kUnavailable, "TLS failure");
+}
+
+Result<std::optional<Identity>> Transport::continue_handshake() {
+  ERR_clear_error();
+  const int result = SSL_do_handshake(tls_.get());
+  const Status handshake_status = check_tls_result(result);
+  const Status flush_status = flush_handshake();  // After a failure this sends the alert.
+  TRY(handshake_status);
+  TRY(flush_status);
+  if (result != 1) return std::nullopt;
+  return parse_identity(SSL_get0_peer_certificate(tls_.get()));
+}
+
+Status Transport::flush_handshake() {
+  collect_ciphertext();
+  // A handshake is far smaller than the minimum socket buffer.
+  if (!TRY(flush())) return make_socket_error(ENOBUFS);
+  return {};
+}
+
+Status Transport::send_hello(const Hello& hello) {
+  TRY(check_tls_result(SSL_write(tls_.get(), &hello, sizeof hello)));
+  return flush_handshake();
+}
+
+Result<std::optional<Hello>> Transport::receive_hello() {
+  std::array<char, sizeof(Hello)> bytes{};
+  const size_t size = TRY(decrypt_into(bytes));
+  if (size == 0) return std::nullopt;
+  const auto hello = std::bit_cast<Hello>(bytes);
+  if (size != sizeof hello || hello.magic != kHelloMagic || SSL_pending(tls_.get()) != 0) {
+    return make_error(ErrorCode::kUnsupportedVersion, "the peer does not use the exnode protocol");
+  }
+  return hello;
+}
+
+void Transport::start_stream(bool is_plaintext) {
+  if (is_plaintext) return tls_.reset();
+  SSL_set_read_ahead(tls_.get(), 1);
+  SSL_set_default_read_buffer_len(tls_.get(), kTlsReadAheadSize);
+}
+
+Result<size_t> Transport::decrypt_into(std::span<char> output) {
+  ERR_clear_error();
+  size_t size = 0;
+  TRY(check_tls_result(SSL_read_ex(tls_.get(), output.data(), output.size(), &size)));
+  return size;
+}
+
+Result<Transport::ReadResult> Transport::read(std::span<char> first, std::span<char> second) {
+  if (tls_) {
+    const std::lock_guard lock(tls_mutex_);
+    const size_t size = TRY(decrypt_into(first.empty() ? second : first));
+    return ReadResult{size, size > 0 && SSL_has_pending(tls_.get()) == 1};
+  }
+  const std::array<iovec, 2> parts{{{first.data(), first.size()}, {second.data(), second.size()}}};
+  const ssize_t size = readv(socket_.get(), parts.data(), parts.size());
+  if (size < 0 && errno == EAGAIN) return ReadResult{};
+  if (size <= 0) return make_socket_error(size == 0 ? 0 : errno);
+  return ReadResult{static_cast<size_t>(size),
+                    static_cast<size_t>(size) == first.size() + second.size()};
+}
+
+Result<size_t> Transport::write(std::span<iovec> parts) {
+  if (!tls_) return send_parts(parts);
+  if (!TRY(flush())) return 0;
+  return encrypt_parts(parts);
+}
+
+Result<size_t> Transport::send_parts(std::span<iovec> parts) {
+  const msghdr message{.msg_iov = parts.data(), .msg_iovlen = parts.size()};
+  const ssize_t size = sendmsg(socket_.get(), &message, MSG_NOSIGNAL);
+  if (size >= 0) return size;
+  if (errno == EAGAIN) return 0;
+  return make_socket_error(errno);
+}
+
+Result<size_t> Transport::encrypt_parts(std::span<const iovec> parts) {
+  const std::lock_guard lock(tls_mutex_);
+  ERR_clear_error();
+  const auto encrypt = [&](std::string_view bytes) {
+    return check_tls_result(SSL_write(tls_.get(), bytes.data(), static_cast<int>(bytes.size())));
+  };
+  std::array<char, kTlsRecordSize> record;  // Small parts share a record.
+  size_t record_size = 0;
+  size_t total_size = 0;
+  for (const iovec& part : parts) {
+    std::string_view bytes(static_cast<const char*>(part.iov_base),
+                           std::min(part.iov_len, kTlsBatchSize - total_size));
+    total_size += bytes.size();
+    while (!bytes.empty()) {
+      const size_t size = std::min(bytes.size(), kTlsRecordSize - record_size);
+      if (size == kTlsRecordSize) {
+        TRY(encrypt(bytes.substr(0, size)));
+      } else if ((record_size += bytes.copy(&record[record_size], size)) == kTlsRecordSize) {
+        TRY(encrypt({record.data(), std::exchange(record_size, 0)}));
+      }
+      bytes.remove_prefix(size);
+    }
+  }
+  if (record_size > 0) TRY(encrypt({record.data(), record_size}));
+  collect_ciphertext();
+  return total_size;
+}
+
+void Transport::collect_ciphertext() {
+  // BIO_read, unlike BIO_reset, does not clear the whole buffer.
+  const size_t offset = ciphertext_.size();
+  const size_t size = BIO_ctrl_pending(output_);
+  ciphertext_.resize(offset + size);
+  BIO_read(output_, &ciphertext_[offset], static_cast<int>(size));
+}
+
+Result<bool> Transport::flush() {
+  while (ciphertext_offset_ < ciphertext_.size()) {
+    iovec part{&ciphertext_[ciphertext_offset_], ciphertext_.size() - ciphertext_offset_};
+    const size_t size = TRY(send_parts({&part, 1}));
+    if (size == 0) return false;
+    ciphertext_offset_ += size;
+  }
+  std::string().swap(ciphertext_);
+  ciphertext_offset_ = 0;
+  return true;
+}
+
+}  // namespace exnode::rpc

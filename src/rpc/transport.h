@@ -1,0 +1,60 @@
+#pragma once
+
+#include <sys/uio.h>
+
+#include <mutex>
+#include <optional>
+#include <span>
+#include <string>
+
+#include "common/file.h"
+#include "rpc/credentials.h"
+#include "rpc/frame.h"
+#include "rpc/openssl_support.h"
+
+namespace exnode::rpc {
+
+/// A non-blocking byte stream over a connected socket. It starts with TLS and may continue in
+/// plaintext. After the handshake, one reader and one writer may use it concurrently.
+class Transport {
+ public:
+  Transport(FileDescriptor socket, const Credentials& credentials, bool is_server);
+
+  int get_descriptor() const { return socket_.get(); }
+
+  /// Advances the TLS handshake. Returns the peer's identity once it is complete.
+  Result<std::optional<Identity>> continue_handshake();
+  Status send_hello(const Hello& hello);
+  Result<std::optional<Hello>> receive_hello();
+  /// Ends the handshake phase, keeping or dropping encryption.
+  void start_stream(bool is_plaintext);
+
+  struct ReadResult {
+    size_t size = 0;
+    bool may_have_more = false;  ///< If false, wait for the socket before the next read.
+  };
+  /// Fills a prefix of `first` followed by `second`. End of stream is an error.
+  Result<ReadResult> read(std::span<char> first, std::span<char> second);
+
+  /// Consumes a prefix of `parts` and returns its size, which is 0 if the socket is full.
+  Result<size_t> write(std::span<iovec> parts);
+  /// Sends bytes that write() consumed but holds back. Returns false if the socket is full.
+  Result<bool> flush();
+
+ private:
+  Result<size_t> send_parts(std::span<iovec> parts);
+  Result<size_t> encrypt_parts(std::span<const iovec> parts);
+  Result<size_t> decrypt_into(std::span<char> output);
+  void collect_ciphertext();
+  Status flush_handshake();
+  Status check_tls_result(int result);
+
+  FileDescriptor socket_;
+  std::mutex tls_mutex_;  // An SSL object does not allow a concurrent read and write.
+  OpensslPointer<SSL, SSL_free> tls_;
+  BIO* output_ = nullptr;  // Owned by tls_.
+  std::string ciphertext_;
+  size_t ciphertext_offset_ = 0;
+};
+
+}  // namespace exnode::rpc
