@@ -1,0 +1,83 @@
+#pragma once
+
+#include <array>
+#include <functional>
+#include <memory>
+#include <mutex>
+#include <optional>
+#include <string>
+
+#include "client/depot_protocol.h"
+#include "common/clock.h"
+#include "common/ids.h"
+
+namespace exnode::client {
+
+/// How often a thread that waits for depots checks for stalls and for a stop request.
+inline constexpr Duration kStallCheckInterval = 20ms;
+
+enum class Transfer : uint8_t { kRead, kAppend };
+
+/// The channels to one depot and its observed health. Reads and appends, foreground and background,
+/// each have their own channel, so that one class's payloads do not delay another. Thread-safe.
+class DepotConnection : public std::enable_shared_from_this<DepotConnection> {
+ public:
+  /// Callbacks run on an I/O thread.
+  using ReadCallback = std::move_only_function<void(Result<pb::ReadReply>, Buffer)>;
+  using AppendCallback = std::move_only_function<void(Status)>;
+
+  DepotConnection(rpc::Runtime& runtime, const rpc::Credentials& credentials, DepotId id,
+                  const std::string& address, bool encrypt_remote_data);
+
+  void start_read(const pb::ReadRequest& request, ReadCallback callback);
+  void start_append(const pb::AppendRequest& request, BufferList payload, AppendCallback callback);
+  /// Cancels all requests and waits for their callbacks.
+  void close();
+
+  /// Returns true if a request that has been due since `due_time` should be given up: its channel
+  /// has been silent for several times the usual interval between replies. A loaded or throttled
+  /// depot keeps replying, and so does not count as stalled.
+  bool is_stalled(Transfer transfer, pb::Priority priority, TimePoint due_time);
+  /// Makes is_unresponsive true until the depot's next reply.
+  void mark_unresponsive();
+  /// While it returns true, calling it probes the depot periodically.
+  bool is_unresponsive();
+  /// Returns true if the depot is unresponsive or recently failed or stalled an append.
+  bool is_excluded();
+  void exclude_for(Duration duration);
+
+  /// Returns the last load report, or zeros if it is older than a few seconds.
+  pb::DepotLoad get_load();
+  /// Returns the number of reads that await a reply.
+  uint32_t get_pending_read_count();
+  const std::string& get_address() const { return address_; }
+
+ private:
+  struct Lane {
+    std::optional<rpc::Channel> channel;
+    uint32_t pending_count = 0;
+    TimePoint last_activity_time;  ///< The last reply, or the request that ended an idle period.
+    Duration reply_interval{};     ///< Follows increases quickly and decreases slowly.
+    Duration min_stall_timeout{};
+
+    Duration get_stall_timeout() const;
+  };
+
+  Lane& get_lane(Transfer transfer, pb::Priority priority);
+  void record_request(Lane& lane);
+  template <typename Reply>
+  void record_reply(Lane& lane, const Result<Reply>& reply);
+
+  const DepotId id_;
+  const std::string address_;
+  std::mutex mutex_;
+  std::array<Lane, 4> lanes_;
+  bool is_unresponsive_ = false;
+  bool is_probing_ = false;
+  TimePoint next_probe_time_;
+  TimePoint exclusion_end_time_;
+  pb::DepotLoad load_;
+  TimePoint load_time_;
+};
+
+}  // namespace exnode::client

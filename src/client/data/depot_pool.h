@@ -1,0 +1,50 @@
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include <memory>
+#include <shared_mutex>
+#include <vector>
+
+#include "client/data/depot_connection.h"
+#include "client/meta/meta_client.h"
+
+namespace exnode::client {
+
+/// A process's connections to depots, and what it has observed of their health. Thread-safe. It
+/// must outlive the readers, writers and reservation pools that use it, and must not be destroyed
+/// on an I/O thread.
+class DepotPool {
+ public:
+  DepotPool(MetaClient& meta, rpc::Runtime& runtime, rpc::Credentials credentials,
+            bool encrypt_remote_data);
+  ~DepotPool();
+
+  /// Never null. Requests to a depot that is not in the cluster map fail with kUnavailable.
+  std::shared_ptr<DepotConnection> get_connection(DepotId depot);
+
+  /// Returns true if the cluster map or a recent request says that `depot` does not answer.
+  bool is_unresponsive(DepotId depot);
+  /// Returns the depots that recently failed or stalled, for ReserveRequest.excluded_depots.
+  std::vector<DepotId> get_excluded_depots();
+  /// Returns true if a segment of this layout can be placed without the excluded depots and
+  /// `depot`.
+  bool has_alternative(const pb::Segment& segment, DepotId depot);
+  /// Returns true if a fragment of `segment` is on a depot that new bytes should avoid.
+  bool should_avoid(const pb::Segment& segment);
+
+  /// Returns the field-wise maximum of the recent load reports of the depots of `segment`.
+  pb::DepotLoad get_load(const pb::Segment& segment);
+
+  std::shared_ptr<const ClusterView> get_cluster() const { return meta_.get_cluster(); }
+
+ private:
+  MetaClient& meta_;
+  rpc::Runtime& runtime_;
+  rpc::Credentials credentials_;
+  bool encrypt_remote_data_;
+  std::shared_mutex mutex_;
+  absl::flat_hash_map<DepotId, std::shared_ptr<DepotConnection>> connections_;
+};
+
+}  // namespace exnode::client

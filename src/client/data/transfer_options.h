@@ -1,0 +1,17 @@
+#pragma once
+
+#include <stop_token>
+
+#include "common/clock.h"
+#include "proto/exnode.pb.h"
+
+namespace exnode::client {
+
+struct TransferOptions {
+  pb::Priority priority = pb::PRIORITY_FOREGROUND;
+  /// How long a read retries while too few fragments are reachable.
+  Duration retry_timeout = 20s;
+  std::stop_token stop_token;
+};
+
+}  // namespace exnode::client
