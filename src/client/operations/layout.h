@@ -6,6 +6,9 @@
 namespace exnode::op {
 
 inline constexpr int kMaxCommitExtents = 1024;
+inline constexpr int kMaxSwapRanges = 8192;
+inline constexpr size_t kMaxReplacedExtents = 262144;
+inline constexpr int kMaxDamageReportSize = 256;
 
 inline constexpr Operation<pb::ReserveRequest, pb::ReserveReply> kReserve{
     {200, "reserve", Kind::kLeaderCall, kMount | kMigrator}};
@@ -17,5 +20,13 @@ inline constexpr Operation<pb::ResizeRequest, pb::ResizeReply> kResize{
     {203, "resize", Kind::kCommand, kMount}};
 inline constexpr Operation<pb::GetLayoutRequest, pb::GetLayoutReply> kGetLayout{
     {204, "get_layout", Kind::kQuery, kMount | kMigrator | kUser}};
+inline constexpr Operation<pb::SwapRequest, pb::SwapReply> kSwap{
+    {205, "swap", Kind::kIdempotentCommand, kMigrator}};
+inline constexpr Operation<pb::ReserveFragmentRequest, pb::ReserveFragmentReply> kReserveFragment{
+    {206, "reserve_fragment", Kind::kLeaderCall, kMigrator}};
+inline constexpr Operation<pb::ReplaceFragmentRequest, pb::Empty> kReplaceFragment{
+    {207, "replace_fragment", Kind::kIdempotentCommand, kMigrator}};
+inline constexpr Operation<pb::ReportDamageRequest, pb::Empty> kReportDamage{
+    {208, "report_damage", Kind::kIdempotentCommand, kDepot | kMigrator | kMount}};
 
 }  // namespace exnode::op

@@ -1,0 +1,23 @@
+#pragma once
+
+#include <thread>
+
+#include "client/meta/meta_client.h"
+#include "depot/allocation_store.h"
+
+namespace exnode::depot {
+
+/// Renews a depot's leases with every shard on its own thread, deletes the allocations that shards
+/// release, and reports missing, shortened and damaged ones. Destruction stops it.
+class LeaseRenewer {
+ public:
+  /// `cluster_id` and `depot` are the identity stored on the depot's disk. `store` and `meta` must
+  /// outlive this object.
+  LeaseRenewer(AllocationStore& store, client::MetaClient& meta, uint64_t cluster_id,
+               DepotId depot);
+
+ private:
+  std::jthread thread_;
+};
+
+}  // namespace exnode::depot

@@ -1,0 +1,12 @@
+#pragma once
+
+#include "meta/context.h"
+#include "proto/layout.pb.h"
+
+namespace exnode::meta {
+
+/// The handler of op::kSwap (I3, I4, I5). Another command may call it, and must then fail if it
+/// fails. Costs two gets and one put for each small file, and a few operations for each segment.
+Result<pb::SwapReply> apply_swap(CommandContext& context, const pb::SwapRequest& request);
+
+}  // namespace exnode::meta
