@@ -88,5 +88,7 @@ struct QueryContext {
 
 /// Returns the shard's open sessions.
 std::vector<SessionId> list_sessions(const Reader& store);
+/// Returns true if `session` is open and a mount's. Migrators and the CLI have sessions too.
+bool is_mount_session(const Reader& store, SessionId session);
 
 }  // namespace exnode::meta

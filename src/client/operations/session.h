@@ -1,0 +1,26 @@
+#pragma once
+
+#include "client/operations/operation.h"
+#include "proto/cluster_map.pb.h"
+#include "proto/meta.pb.h"
+
+namespace exnode::op {
+
+/// The number of commands that one session may have outstanding.
+inline constexpr uint64_t kCommandSlotCount = 256;
+
+/// A shard's first command. Shard 0 stores the map that it carries.
+inline constexpr Operation<pb::ClusterMap, pb::Empty> kInitializeShard{
+    {50, "initialize_shard", Kind::kIdempotentCommand, kInternal}};
+inline constexpr Operation<pb::Session, pb::OpenSessionReply> kOpenSession{
+    {51, "open_session", Kind::kIdempotentCommand, kMount | kMigrator | kAdmin}};
+/// Closes the caller's session.
+inline constexpr Operation<pb::Empty, pb::Empty> kCloseSession{
+    {52, "close_session", Kind::kIdempotentCommand, kMount | kMigrator | kAdmin}};
+inline constexpr Operation<pb::EvictSessionRequest, pb::Empty> kEvictSession{
+    {53, "evict_session", Kind::kIdempotentCommand, kInternal}};
+/// Does nothing but deliver MetaRequest.abandoned_sequences.
+inline constexpr Operation<pb::Empty, pb::Empty> kFenceCommands{
+    {54, "fence_commands", Kind::kCommand, kMount | kMigrator | kAdmin}};
+
+}  // namespace exnode::op

@@ -1,0 +1,207 @@
+#include "meta/shard.h"
+
+#include <spdlog/spdlog.h>
+
+#include "client/meta/lease_key_conversion.h"
+#include "client/operations/session.h"
+#include "meta/store/system_keys.h"
+#include "rpc/error_conversion.h"
+
+namespace exnode::meta {
+namespace {
+
+using namespace system_keys;
+
+Key make_sequence_key(SessionId session, uint64_t sequence) {
+  return make_slot_key(session, sequence % op::kCommandSlotCount);
+}
+
+void set_slot_result(pb::CommandSlot& slot, const Result<std::string>& body) {
+  if (body) {
+    slot.set_body(*body);
+  } else {
+    *slot.mutable_error() = rpc::encode_error(body.error());
+  }
+}
+
+CommandReply get_slot_reply(const pb::CommandSlot& slot) {
+  CommandReply reply{slot.body(), client::decode_lease_keys(slot.invalidated())};
+  if (slot.has_error()) reply.body = std::unexpected(rpc::decode_error(slot.error()));
+  return reply;
+}
+
+/// Occupies the slots of abandoned commands, so that a late copy of one has no effect.
+void fence_abandoned_commands(Transaction& store, const pb::LogEntry& entry) {
+  for (const uint64_t sequence : entry.abandoned_sequences()) {
+    const Key key = make_sequence_key(entry.session(), sequence);
+    const auto current = store.load<pb::CommandSlot>(key);
+    if (current && current->sequence() >= sequence) continue;
+    pb::CommandSlot slot;
+    slot.set_sequence(sequence);
+    set_slot_result(slot, make_error(ErrorCode::kCancelled, "command {} was abandoned", sequence));
+    store.store(key, slot);
+  }
+}
+
+/// Returns the outcome of `entry` if it must not run again.
+std::optional<CommandOutcome> find_earlier_outcome(const Reader& store, const pb::LogEntry& entry) {
+  const auto slot =
+      store.load<pb::CommandSlot>(make_sequence_key(entry.session(), entry.sequence()));
+  if (!slot || slot->sequence() < entry.sequence()) return std::nullopt;
+  if (slot->sequence() > entry.sequence()) {
+    return CommandOutcome{
+        {make_error(ErrorCode::kCancelled, "command {} was superseded", entry.sequence())}};
+  }
+  return CommandOutcome{.reply = get_slot_reply(*slot), .is_deferred = slot->is_deferred()};
+}
+
+void store_outcome(Transaction& store, const pb::LogEntry& entry, const CommandOutcome& outcome) {
+  pb::CommandSlot slot;
+  slot.set_sequence(entry.sequence());
+  slot.set_is_deferred(outcome.is_deferred);
+  if (!outcome.is_deferred) set_slot_result(slot, outcome.reply.body);
+  client::append_lease_keys(outcome.reply.invalidated, *slot.mutable_invalidated());
+  store.store(make_sequence_key(entry.session(), entry.sequence()), slot);
+}
+
+void complete_deferred_replies(CommandContext& context, CommandOutcome& outcome) {
+  for (const auto& [deferred, body] : context.completed_replies) {
+    const Key key = make_sequence_key(deferred.session, deferred.sequence);
+    auto slot = context.store.load<pb::CommandSlot>(key);
+    if (!slot || slot->sequence() != deferred.sequence || !slot->is_deferred()) continue;
+    slot->set_is_deferred(false);
+    set_slot_result(*slot, body);
+    client::append_lease_keys(outcome.reply.invalidated, *slot->mutable_invalidated());
+    context.store.store(key, *slot);
+    outcome.completed_replies.emplace_back(deferred, get_slot_reply(*slot));
+  }
+}
+
+const Registry::Handler& get_command_handler(const Registry& registry, uint32_t operation) {
+  const auto handler = registry.handlers.find(operation);
+  const bool is_known = handler != registry.handlers.end() && handler->second.apply;
+  // Skipping the entry would make this replica diverge.
+  if (!is_known)
+    spdlog::critical("log entry has unknown operation {}; upgrade this node", operation);
+  CHECK(is_known);
+  return handler->second;
+}
+
+Result<pb::Empty> initialize_shard(CommandContext& context, const pb::ClusterMap& map) {
+  if (is_shard_initialized(context.store)) return pb::Empty();
+  context.store.put(make_initialized_key(), {});
+  if (context.shard == kRootShard) context.store.store(make_cluster_map_key(), map);
+  for (const auto& hook : context.hooks.on_shard_created) hook(context);
+  return pb::Empty();
+}
+
+Result<pb::OpenSessionReply> open_session(CommandContext& context, const pb::Session& request) {
+  const Key nonce_key = make_nonce_key(request.nonce());
+  if (auto earlier = context.store.load<pb::OpenSessionReply>(nonce_key)) return *earlier;
+  pb::OpenSessionReply reply;
+  reply.set_session(make_id(context.shard, context.index));
+  context.store.store(nonce_key, reply);
+  context.store.store(make_session_key(reply.session()), request);
+  context.events.emplace_back(SessionOpened{reply.session(), request.is_mount()});
+  for (const auto& hook : context.hooks.on_session_opened) hook(context, reply.session());
+  return reply;
+}
+
+void erase_session(CommandContext& context, SessionId session) {
+  const auto record = context.store.load<pb::Session>(make_session_key(session));
+  if (!record) return;
+  std::vector<uint64_t> slots;
+  const Key prefix = make_slot_prefix(session);
+  context.store.scan(prefix, prefix, [&](std::string_view key, std::string_view) {
+    slots.push_back(get_key_number(key, 1));
+    return true;
+  });
+  for (const uint64_t slot : slots) context.store.erase(make_slot_key(session, slot));
+  context.store.erase(make_nonce_key(record->nonce()));
+  context.store.erase(make_session_key(session));
+  context.events.emplace_back(SessionClosed{session});
+  for (const auto& hook : context.hooks.on_session_closed) hook(context, session);
+}
+
+Result<pb::Empty> close_session(CommandContext& context, const pb::Empty& /*request*/) {
+  erase_session(context, context.caller.session);
+  return pb::Empty();
+}
+
+Result<pb::Empty> evict_session(CommandContext& context, const pb::EvictSessionRequest& request) {
+  erase_session(context, request.session());
+  return pb::Empty();
+}
+
+Result<pb::Empty> fence_commands(CommandContext& /*context*/, const pb::Empty& /*request*/) {
+  return pb::Empty();
+}
+
+}  // namespace
+
+void register_sessions(Registry& registry) {
+  registry.add_command(op::kInitializeShard, initialize_shard);
+  registry.add_command(op::kOpenSession, open_session);
+  registry.add_command(op::kCloseSession, close_session);
+  registry.add_command(op::kEvictSession, evict_session);
+  registry.add_command(op::kFenceCommands, fence_commands);
+}
+
+bool is_shard_initialized(const Reader& store) {
+  return store.get(make_initialized_key()).has_value();
+}
+
+std::vector<SessionId> list_sessions(const Reader& store) {
+  std::vector<SessionId> sessions;
+  store.scan(make_session_prefix(), make_session_prefix(),
+             [&](std::string_view key, std::string_view) {
+               sessions.push_back(get_key_number(key, 0));
+               return true;
+             });
+  return sessions;
+}
+
+bool is_mount_session(const Reader& store, SessionId session) {
+  const auto record = store.load<pb::Session>(make_session_key(session));
+  return record && record->is_mount();
+}
+
+CommandOutcome apply_command(const Registry& registry, ShardId shard, Overlay& store,
+                             uint64_t index, const pb::LogEntry& entry) {
+  const Registry::Handler& handler = get_command_handler(registry, entry.operation());
+  const bool has_slot = entry.session() != 0 && entry.sequence() != 0;
+  if (entry.session() != 0) {
+    if (!store.get(make_session_key(entry.session()))) {
+      return {{make_error(ErrorCode::kSessionExpired, "session {:#x} has ended", entry.session())}};
+    }
+    fence_abandoned_commands(store, entry);
+  }
+  if (has_slot) {
+    if (auto earlier = find_earlier_outcome(store, entry)) return std::move(*earlier);
+  }
+
+  CommandContext context{.store = store,
+                         .hooks = registry.hooks,
+                         .shard = shard,
+                         .index = index,
+                         .time_ns = entry.time_ns(),
+                         .caller = {.session = entry.session()},
+                         .sequence = entry.sequence()};
+  if (entry.has_user()) context.caller.user = entry.user();
+  store.set_savepoint();
+  CommandOutcome outcome{{handler.apply(context, entry.body())}};
+  if (outcome.reply.body) {
+    outcome.is_deferred = context.is_reply_deferred && has_slot;
+    outcome.reply.invalidated = std::move(context.invalidated);
+    outcome.lease_offers = std::move(context.lease_offers);
+    outcome.events = std::move(context.events);
+  } else {
+    store.roll_back();
+    context.completed_replies.clear();
+  }
+  if (has_slot) store_outcome(store, entry, outcome);
+  complete_deferred_replies(context, outcome);
+  return outcome;
+}
+
+}  // namespace exnode::meta
