@@ -70,7 +70,8 @@ struct CommandContext {
     is_reply_deferred = true;
     return {caller.session, sequence};
   }
-  /// `reply` is the serialized reply message. Has no effect if the session has ended.
+  /// `reply` is the serialized reply message. Has no effect if the session has ended. If a command
+  /// completes exactly one reply, all its invalidations and offers count as that caller's own.
   void complete_reply(DeferredReply deferred, Result<std::string> reply) {
     completed_replies.emplace_back(deferred, std::move(reply));
   }
@@ -90,5 +91,7 @@ struct QueryContext {
 std::vector<SessionId> list_sessions(const Reader& store);
 /// Returns true if `session` is open and a mount's. Migrators and the CLI have sessions too.
 bool is_mount_session(const Reader& store, SessionId session);
+std::vector<SessionId> list_mount_sessions(const Reader& store);
+bool is_session_open(const Reader& store, SessionId session);
 
 }  // namespace exnode::meta

@@ -30,12 +30,13 @@ CommandReply get_slot_reply(const pb::CommandSlot& slot) {
   return reply;
 }
 
-/// Occupies the slots of abandoned commands, so that a late copy of one has no effect.
+/// Occupies the slots of abandoned commands, so that a late copy of one has no effect and a
+/// deferred one no longer counts as its caller's own.
 void fence_abandoned_commands(Transaction& store, const pb::LogEntry& entry) {
   for (const uint64_t sequence : entry.abandoned_sequences()) {
     const Key key = make_sequence_key(entry.session(), sequence);
     const auto current = store.load<pb::CommandSlot>(key);
-    if (current && current->sequence() >= sequence) continue;
+    if (current && current->sequence() > sequence) continue;
     pb::CommandSlot slot;
     slot.set_sequence(sequence);
     set_slot_result(slot, make_error(ErrorCode::kCancelled, "command {} was abandoned", sequence));
@@ -166,12 +167,22 @@ bool is_mount_session(const Reader& store, SessionId session) {
   return record && record->is_mount();
 }
 
+std::vector<SessionId> list_mount_sessions(const Reader& store) {
+  std::vector<SessionId> sessions = list_sessions(store);
+  std::erase_if(sessions, [&](SessionId session) { return !is_mount_session(store, session); });
+  return sessions;
+}
+
+bool is_session_open(const Reader& store, SessionId session) {
+  return store.get(make_session_key(session)).has_value();
+}
+
 CommandOutcome apply_command(const Registry& registry, ShardId shard, Overlay& store,
                              uint64_t index, const pb::LogEntry& entry) {
   const Registry::Handler& handler = get_command_handler(registry, entry.operation());
   const bool has_slot = entry.session() != 0 && entry.sequence() != 0;
   if (entry.session() != 0) {
-    if (!store.get(make_session_key(entry.session()))) {
+    if (!is_session_open(store, entry.session())) {
       return {{make_error(ErrorCode::kSessionExpired, "session {:#x} has ended", entry.session())}};
     }
     fence_abandoned_commands(store, entry);

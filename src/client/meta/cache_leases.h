@@ -12,6 +12,8 @@ namespace exnode::client {
 
 /// How long a shard's grants stay valid after the heartbeat that renewed them was sent.
 inline constexpr Duration kCacheLeaseDuration = 1500ms;
+/// A grant ends at this age even if it is renewed, which lets the shard forget it.
+inline constexpr Duration kMaxGrantAge = 60s;
 
 /// An inode's record if `name` is empty, else one directory entry, present or absent.
 struct LeaseKey {
@@ -48,8 +50,9 @@ class LeaseListener {
  public:
   virtual ~LeaseListener() = default;
 
-  /// Another client changed `keys`. Call `done`, from any thread, once no cache (the kernel's
-  /// included) can serve their old values.
+  /// Another client changed `keys`; the process's own cache must drop them before this returns.
+  /// Call `done`, from any thread, once no cache (the kernel's included) can serve their old
+  /// values.
   virtual void revoke(std::vector<LeaseKey> keys, std::function<void()> done) = 0;
   /// This client's own command changed `keys`. Runs before that call returns.
   virtual void forget(const std::vector<LeaseKey>& keys) = 0;
