@@ -11,19 +11,10 @@
 #include "common/clock.h"
 #include "raft/options.h"
 #include "raft/state_machine.h"
-
-namespace exnode::rpc {
-class Client;
-class Server;
-}  // namespace exnode::rpc
+#include "rpc/channel.h"
+#include "rpc/server.h"
 
 namespace exnode::raft {
-
-/// Maps each metadata node to its "HOST:PORT".
-using AddressBook = std::map<NodeId, std::string>;
-
-/// Runs once, inside the call or on the group's apply thread, with no Raft lock held.
-using Completion = std::move_only_function<void(Status)>;
 
 /// The local replica of one Raft group. Every method is thread-safe and none waits for I/O. Once
 /// the replica is removed or the Host has stopped, requests fail with kNotLeader.
@@ -85,6 +76,7 @@ struct HostOptions {
   std::string advertised_address;
   std::filesystem::path directory;  ///< For the Host alone, on the stores' file system.
   Options tuning;
+  rpc::ChannelOptions channel_options;  ///< For connections to peers.
 };
 
 /// Runs all Raft groups of one metadata node over one transport and one log. Thread-safe.
@@ -104,9 +96,10 @@ class Host {
                                    const std::vector<GroupId>& groups = {});
 
   /// Recovers the log, opens every replica and registers the Raft methods with `server`, which
-  /// must not be serving yet. The three references must outlive the Host.
+  /// must not be serving yet. `factory` and `runtime` must outlive the Host.
   static Result<std::unique_ptr<Host>> open(HostOptions options, StateMachineFactory& factory,
-                                            rpc::Server& server, rpc::Client& client);
+                                            rpc::Server& server, rpc::Runtime& runtime,
+                                            rpc::Credentials credentials);
 
   /// Calls stop().
   virtual ~Host() = default;

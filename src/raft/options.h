@@ -19,7 +19,7 @@ struct Options {
   /// A restarted node waits this long for all peers before it proceeds on a majority.
   Duration disk_verification_timeout = 1500ms;
   /// Minimum time between two transfers that spread leaders over nodes; zero disables them.
-  Duration rebalance_interval = 5s;
+  Duration rebalance_interval = 2s;
 
   size_t max_append_bytes = kMiB;          ///< For one message and one apply batch.
   size_t max_inflight_bytes = 8 * kMiB;    ///< Unacknowledged by one follower of one group.

@@ -1,8 +1,12 @@
 #pragma once
 
 #include <cstdint>
+#include <functional>
+#include <map>
+#include <string>
 #include <vector>
 
+#include "common/error.h"
 #include "common/ids.h"
 
 namespace exnode::raft {
@@ -10,6 +14,12 @@ namespace exnode::raft {
 using GroupId = ShardId;
 using Term = uint64_t;
 using Index = uint64_t;  ///< A position in a group's log; the first entry has index 1.
+
+/// Maps each metadata node to its "HOST:PORT".
+using AddressBook = std::map<NodeId, std::string>;
+
+/// Runs once, inside the call or on the group's apply thread, with no Raft lock held.
+using Completion = std::move_only_function<void(Status)>;
 
 enum class Role : uint8_t { kFollower, kPreCandidate, kCandidate, kLeader };
 

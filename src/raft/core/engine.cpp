@@ -1,0 +1,310 @@
+#include "raft/core/engine.h"
+
+#include <spdlog/spdlog.h>
+
+namespace exnode::raft {
+namespace {
+
+/// For a follower that catches up from a snapshot, the log may grow to this multiple of its limit.
+constexpr size_t kCatchUpRetentionFactor = 8;
+
+}  // namespace
+
+Engine::Engine(Context context, const StoredNode& stored, const std::string& address,
+               uint64_t last_file)
+    : context_(std::move(context)), peers_(context_, stored, address), last_file_(last_file) {}
+
+void Engine::start() {
+  start_time_ = last_tick_time_ = context_.now;
+  next_rebalance_time_ = context_.now + context_.options.rebalance_interval;
+}
+
+void Engine::restore_replica(GroupId group, const StoredReplica& stored, Index applied_index) {
+  CHECK(!slots_.contains(group));
+  slots_[group].driver = std::make_unique<ReplicaDriver>(context_, group, stored, applied_index);
+  has_unverified_replicas_ = true;
+}
+
+void Engine::create_replica(GroupId group, bool is_only_voter) {
+  CHECK(!slots_.contains(group));
+  removed_groups_.push_back(group);  // Discards whatever the log still holds of a predecessor.
+  Slot& slot = slots_[group];
+  slot.driver = std::make_unique<ReplicaDriver>(context_, group, StoredReplica{}, 0);
+  slot.is_verified = true;  // No configuration counts on a new identity.
+  if (is_only_voter) slot.driver->get_replica().start_new_group();
+}
+
+void Engine::remove_replica(GroupId group) {
+  slots_.erase(group);
+  removed_groups_.push_back(group);
+}
+
+ReplicaDriver* Engine::find_driver(GroupId group) {
+  auto found = slots_.find(group);
+  return found == slots_.end() ? nullptr : found->second.driver.get();
+}
+
+GroupStatus Engine::get_status(GroupId group) const {
+  const Slot& slot = slots_.at(group);
+  GroupStatus status = slot.driver->get_replica().get_status();
+  status.is_verifying_disk = !slot.is_verified;
+  return status;
+}
+
+bool Engine::is_verification_over() const {
+  return peers_.count_answers() == peers_.get_peers().size() ||
+         context_.now >= start_time_ + context_.options.disk_verification_timeout;
+}
+
+/// Returns whether a majority of all nodes, or of the replica's voters, has raised no objection.
+bool Engine::has_majority_of_answers(const Replica& replica) const {
+  return 2 * (peers_.count_answers() + 1) > peers_.get_peers().size() + 1 ||
+         !replica.is_own_voter() ||
+         get_quorum_value(replica.get_log().get_configuration(), [&](const pb::RaftMember& member) {
+           return member.node() == context_.node || peers_.has_answered(member.node());
+         });
+}
+
+void Engine::update_verification() {
+  if (!has_unverified_replicas_ || !is_verification_over()) return;
+  has_unverified_replicas_ = false;
+  for (auto& [group, slot] : slots_) {
+    if (slot.is_verified) continue;
+    slot.is_verified = has_majority_of_answers(slot.driver->get_replica());
+    has_unverified_replicas_ |= !slot.is_verified;
+  }
+}
+
+void Engine::handle_envelope(const pb::RaftEnvelope& envelope) {
+  if (envelope.recipient() != context_.node || envelope.sender() == context_.node) return;
+  if (peers_.handle_envelope(envelope)) {
+    is_renewal_unwritten_ = true;
+    for (auto& [group, slot] : slots_) {
+      slot.driver->get_replica().renew_incarnation();
+      slot.driver->update();
+      slot.is_verified = true;
+    }
+  }
+  update_verification();
+  for (const pb::RaftMessage& message : envelope.messages()) {
+    if (message.type() != pb::RaftMessage::SNAPSHOT) handle_message(envelope.sender(), message);
+  }
+}
+
+void Engine::handle_message(NodeId sender, const pb::RaftMessage& message) {
+  if (!peers_.has_answered(sender)) return;
+  auto found = slots_.find(message.group());
+  if (found == slots_.end()) {
+    if (message.type() == pb::RaftMessage::APPEND && !has_unverified_replicas_) {
+      missing_groups_.insert(message.group());
+    }
+  } else if (found->second.is_verified) {
+    found->second.driver->get_replica().handle_message(sender, message);
+    found->second.driver->update();
+  }
+}
+
+bool Engine::handle_snapshot(NodeId sender, const pb::RaftMessage& message) {
+  const ReplicaDriver* driver = find_driver(message.group());
+  if (driver == nullptr || driver->get_replica().has_pending_snapshot()) return false;
+  handle_message(sender, message);
+  return driver->get_replica().has_pending_snapshot();
+}
+
+void Engine::handle_tick() {
+  const Options& options = context_.options;
+  const Duration elapsed = context_.now - std::exchange(last_tick_time_, context_.now);
+  const Duration stalled_time = std::max(elapsed - options.tick_interval * 3 / 2, Duration{});
+  // All groups beat together, so that a pair of nodes exchanges one envelope for all of them.
+  const bool is_heartbeat_due = context_.now >= next_heartbeat_time_;
+  if (is_heartbeat_due) {
+    next_heartbeat_time_ = context_.now + options.heartbeat_interval - options.tick_interval / 2;
+    peers_.handle_heartbeat();
+  }
+  request_peer_write();
+  update_verification();
+  for (auto& [group, slot] : slots_) {
+    if (!slot.is_verified) continue;
+    slot.driver->get_replica().handle_tick(stalled_time, is_heartbeat_due);
+    slot.driver->update();
+    truncate_log(*slot.driver);
+  }
+  start_handovers();
+  rebalance_leaders();
+}
+
+std::vector<pb::RaftEnvelope> Engine::flush() {
+  for (auto& [group, slot] : slots_) {
+    slot.driver->get_replica().flush_appends();
+    slot.driver->update();
+  }
+  return peers_.take_envelopes(count_leaders());
+}
+
+uint32_t Engine::count_leaders() const {
+  return std::ranges::count_if(slots_, [](const auto& item) {
+    return item.second.driver->get_replica().is_leader() && !item.second.driver->is_transferring();
+  });
+}
+
+/// Returns the eligible voter whose node leads the fewest groups, or 0.
+NodeId Engine::select_successor(const Replica& replica) const {
+  NodeId successor = 0;
+  uint32_t lowest_count = UINT32_MAX;
+  for (const NodeId candidate : replica.list_transfer_candidates()) {
+    const PeerTable::Peer& peer = peers_.get_peers().at(candidate);
+    if (peer.is_stopping || peer.leader_count >= lowest_count) continue;
+    successor = candidate;
+    lowest_count = peer.leader_count;
+  }
+  return successor;
+}
+
+Status Engine::transfer_leadership(GroupId group, NodeId target, Completion& done) {
+  ReplicaDriver& driver = *slots_.at(group).driver;
+  const Replica& replica = driver.get_replica();
+  if (replica.is_leader()) {
+    if (target == 0) target = select_successor(replica);
+    const pb::RaftMember* member = find_member(replica.get_log().get_configuration(), target);
+    if (target != 0 && (member == nullptr || !is_voter(*member) || target == context_.node)) {
+      return make_error(ErrorCode::kInvalidArgument, "node {} is not another voter of group {}",
+                        target, group);
+    }
+    if (std::ranges::count(replica.list_transfer_candidates(), target) == 0) {
+      return make_error(ErrorCode::kBusy, "no requested voter of group {} is reachable and current",
+                        group);
+    }
+  }
+  TRY(driver.transfer_leadership(target, done));
+  peers_.count_transferred_leader(target);
+  return {};
+}
+
+Status Engine::change_membership(GroupId group, MembershipChange change, NodeId node,
+                                 Completion& done) {
+  ReplicaDriver& driver = *slots_.at(group).driver;
+  const Replica& replica = driver.get_replica();
+  if (node == 0) return make_error(ErrorCode::kInvalidArgument, "node ID 0 is not valid");
+  if (change != MembershipChange::kRemove || node != context_.node || !replica.is_leader()) {
+    return driver.change_membership(change, node, done);
+  }
+  if (std::ranges::count_if(replica.get_log().get_configuration().members(), is_voter) == 1) {
+    return make_error(ErrorCode::kInvalidArgument, "node {} is the only voter of group {}", node,
+                      group);
+  }
+  Completion none;
+  TRY(transfer_leadership(group, 0, none));
+  return make_error(ErrorCode::kNotLeader, "node {} hands over group {} before its removal", node,
+                    group);
+}
+
+void Engine::start_stopping() {
+  context_.is_stopping = true;
+  peers_.request_announcement();
+  start_handovers();
+}
+
+bool Engine::has_handover_in_progress() const {
+  return std::ranges::any_of(slots_, [&](const auto& item) {
+    const Replica& replica = item.second.driver->get_replica();
+    if (replica.is_leader()) return select_successor(replica) != 0;
+    auto successor = peers_.get_peers().find(replica.get_leader());
+    return replica.is_awaiting_successor() &&
+           (successor == peers_.get_peers().end() || !successor->second.is_stopping);
+  });
+}
+
+void Engine::start_handovers() {
+  for (auto& [group, slot] : slots_) {
+    const Replica& replica = slot.driver->get_replica();
+    if (!replica.is_leader() || (!context_.is_stopping && replica.is_own_voter())) continue;
+    Completion none;
+    std::ignore = transfer_leadership(group, 0, none);  // The next tick tries again.
+  }
+}
+
+void Engine::rebalance_leaders() {
+  const Duration interval = context_.options.rebalance_interval;
+  if (interval == Duration{} || context_.now < next_rebalance_time_) return;
+  next_rebalance_time_ = context_.now + interval + context_.draw_duration(interval / 4);
+  const uint32_t own_count = count_leaders();
+  for (auto& [group, slot] : slots_) {
+    const NodeId successor = select_successor(slot.driver->get_replica());
+    if (successor == 0 || peers_.get_peers().at(successor).leader_count + 2 > own_count) continue;
+    Completion none;
+    if (transfer_leadership(group, successor, none)) return;
+  }
+}
+
+uint64_t Engine::get_first_retained_file(size_t file_count) const {
+  return last_file_ > file_count ? last_file_ - file_count + 1 : 1;
+}
+
+/// Frees the files beyond the retention limit of this replica's entries.
+void Engine::truncate_log(ReplicaDriver& driver) {
+  Replica& replica = driver.get_replica();
+  ReplicaLog& log = replica.get_log();
+  const Options& options = context_.options;
+  const size_t file_count = options.retained_log_file_count;
+  const Index expired_index = log.find_last_before_file(get_first_retained_file(file_count));
+  if (expired_index == log.get_base_index()) return;
+  const Index forced_index =
+      log.find_last_before_file(get_first_retained_file(file_count * kCatchUpRetentionFactor));
+  const Index target = std::min({expired_index, replica.get_applied_index(),
+                                 std::max(forced_index, replica.get_retention_limit())});
+  if (driver.get_store_index() < target) driver.request_durability(target);
+  const Index reached = std::min(target, driver.get_store_index());
+  if (reached > log.get_base_index()) replica.truncate_prefix(reached);
+  // Entries that cannot commit, in a group without a leader, move to the newest file. The size
+  // limit keeps their rewrite from expiring them again at once.
+  if (log.get_base_index() == replica.get_commit_index() && expired_index > log.get_base_index() &&
+      log.count_bytes(log.get_base_index(), log.get_last_index()) <
+          file_count * options.log_file_bytes / 4) {
+    log.request_rewrite();
+  }
+}
+
+bool Engine::has_log_write() const {
+  return is_renewal_unwritten_ || is_peer_write_due_ || !removed_groups_.empty() ||
+         std::ranges::any_of(slots_, [](const auto& item) {
+           return item.second.is_verified &&
+                  item.second.driver->get_replica().has_unwritten_changes();
+         });
+}
+
+LogWrite Engine::start_log_write(bool starts_file) {
+  LogWrite write;
+  write.first_needed_file = get_first_retained_file(context_.options.retained_log_file_count);
+  bool is_counted = std::exchange(is_renewal_unwritten_, false);
+  for (const GroupId group : std::exchange(removed_groups_, {})) {
+    pb::RaftReplicaUpdate& update = *write.batch.add_updates();
+    update.set_group(group);
+    update.set_is_removed(true);
+  }
+  for (auto& [group, slot] : slots_) {
+    Replica& replica = slot.driver->get_replica();
+    write.first_needed_file = std::min(write.first_needed_file, replica.get_log().get_first_file());
+    const bool has_changes = replica.has_unwritten_changes();
+    // Writes before verification must not raise the count to what peers have witnessed.
+    is_counted |= has_changes && slot.is_verified;
+    slot.is_writing = has_changes || starts_file;
+    if (slot.is_writing) replica.start_write(*write.batch.add_updates(), starts_file);
+  }
+  peers_.start_write(write.batch, is_counted, starts_file);
+  is_peer_write_due_ = false;
+  return write;
+}
+
+void Engine::finish_log_write(LogPosition position) {
+  last_file_ = position.file;
+  for (auto& [group, slot] : slots_) {
+    if (!std::exchange(slot.is_writing, false)) continue;
+    Replica& replica = slot.driver->get_replica();
+    replica.finish_write(position);
+    replica.get_log().evict_commands(context_.options.entry_cache_bytes / slots_.size());
+    slot.driver->update();
+  }
+  peers_.finish_write(!has_log_write());
+}
+
+}  // namespace exnode::raft

@@ -1,0 +1,147 @@
+#include "raft/core/peer_table.h"
+
+#include <spdlog/spdlog.h>
+
+namespace exnode::raft {
+namespace {
+
+/// After a rollback the count resumes above any that an unreachable peer may have witnessed.
+constexpr uint64_t kSyncCountJump = uint64_t{1} << 40;
+
+bool has_entries(const pb::RaftEnvelope& envelope) {
+  return std::ranges::any_of(envelope.messages(), [](const pb::RaftMessage& message) {
+    return !message.entries().empty();
+  });
+}
+
+}  // namespace
+
+PeerTable::PeerTable(Context& context, const StoredNode& stored, const std::string& own_address)
+    : context_(context),
+      own_address_(own_address),
+      probe_nonce_(context.draw_identity()),
+      start_count_(stored.sync_count),
+      sync_count_(stored.sync_count),
+      writing_count_(stored.sync_count),
+      durable_count_(stored.sync_count) {
+  update_addresses(stored.addresses);
+  for (const auto& [node, count] : stored.witnessed_counts) peers_[node].witnessed_count = count;
+  are_addresses_dirty_ = false;
+}
+
+void PeerTable::update_addresses(const AddressBook& addresses) {
+  for (const auto& [node, address] : addresses) set_address(node, address);
+}
+
+void PeerTable::set_address(NodeId node, const std::string& address) {
+  if (node == context_.node || address.empty() || peers_[node].address == address) return;
+  peers_[node].address = address;
+  are_addresses_dirty_ = true;
+}
+
+bool PeerTable::has_answered(NodeId node) const {
+  auto found = peers_.find(node);
+  return found != peers_.end() && found->second.has_answered;
+}
+
+size_t PeerTable::count_answers() const {
+  return std::ranges::count_if(peers_, [](const auto& item) { return item.second.has_answered; });
+}
+
+bool PeerTable::handle_envelope(const pb::RaftEnvelope& envelope) {
+  set_address(envelope.sender(), envelope.sender_address());
+  for (const auto& [node, address] : envelope.addresses()) {
+    if (!peers_.contains(node)) set_address(node, address);
+  }
+  Peer& peer = peers_[envelope.sender()];
+  peer.leader_count = envelope.leader_count();
+  peer.is_stopping = envelope.is_stopping();
+  if (envelope.sync_count() > peer.witnessed_count) {
+    peer.witnessed_count = envelope.sync_count();
+    are_counts_dirty_ = true;
+  }
+  if (envelope.probe_nonce() != 0) {
+    peer.unanswered_nonce = envelope.probe_nonce();
+    peer.announced_count = 0;
+    peer.is_envelope_due = true;
+  }
+  const uint64_t own_count = peer.has_answered ? sync_count_ : start_count_;
+  peer.has_answered |= envelope.answered_nonce() == probe_nonce_;
+  if (envelope.witnessed_count() <= own_count) return false;
+  spdlog::warn(
+      "raft: node {} has witnessed sync count {} of node {}, whose disk has only {}; rejoining "
+      "every group as a learner",
+      envelope.sender(), envelope.witnessed_count(), context_.node, own_count);
+  start_count_ = sync_count_ = std::max(sync_count_, envelope.witnessed_count()) + kSyncCountJump;
+  return true;
+}
+
+void PeerTable::handle_heartbeat() {
+  for (auto& [node, peer] : peers_) {
+    peer.is_envelope_due |= !peer.has_answered || peer.announced_count < durable_count_;
+  }
+}
+
+void PeerTable::request_announcement() {
+  for (auto& [node, peer] : peers_) peer.is_envelope_due = true;
+}
+
+std::vector<pb::RaftEnvelope> PeerTable::take_envelopes(uint32_t leader_count) {
+  std::vector<pb::RaftEnvelope> output;
+  for (auto& [node, peer] : peers_) {
+    std::vector<pb::RaftEnvelope> envelopes = context_.outbox.take_envelopes(node);
+    if (!peer.has_answered) envelopes.clear();
+    if (std::exchange(peer.is_envelope_due, false) && envelopes.empty()) envelopes.emplace_back();
+    for (pb::RaftEnvelope& envelope : envelopes) {
+      envelope.set_leader_count(leader_count);
+      fill_header(node, peer, envelope);
+      output.push_back(std::move(envelope));
+    }
+  }
+  context_.outbox.clear();  // Drops messages to nodes without a known address.
+  return output;
+}
+
+void PeerTable::fill_header(NodeId node, Peer& peer, pb::RaftEnvelope& envelope) {
+  envelope.set_sender(context_.node);
+  envelope.set_recipient(node);
+  envelope.set_witnessed_count(peer.witnessed_count);
+  envelope.set_is_stopping(context_.is_stopping);
+  if (peer.has_answered) {
+    envelope.set_sync_count(peer.announced_count = durable_count_);
+    peer.was_sent_entries |= has_entries(envelope);
+  } else {
+    envelope.set_probe_nonce(probe_nonce_);
+    envelope.set_sender_address(own_address_);
+  }
+  if (peer.unanswered_nonce != 0) {
+    envelope.set_answered_nonce(std::exchange(peer.unanswered_nonce, 0));
+    envelope.set_sender_address(own_address_);
+    copy_addresses(*envelope.mutable_addresses());
+  }
+}
+
+void PeerTable::copy_addresses(google::protobuf::Map<NodeId, std::string>& output) const {
+  for (const auto& [node, peer] : peers_) output[node] = peer.address;
+}
+
+void PeerTable::start_write(pb::RaftLogBatch& batch, bool is_counted, bool include_addresses) {
+  if (is_counted) ++sync_count_;
+  batch.set_node(context_.node);
+  batch.set_sync_count(writing_count_ = sync_count_);
+  for (const auto& [node, peer] : peers_) {
+    (*batch.mutable_witnessed_counts())[node] = peer.witnessed_count;
+  }
+  if (include_addresses || are_addresses_dirty_) copy_addresses(*batch.mutable_addresses());
+  are_addresses_dirty_ = are_counts_dirty_ = false;
+}
+
+void PeerTable::finish_write(bool is_idle) {
+  durable_count_ = writing_count_;
+  if (!is_idle) return;
+  for (auto& [node, peer] : peers_) {
+    peer.is_envelope_due |= std::exchange(peer.was_sent_entries, false);
+  }
+}
+
+}  // namespace exnode::raft

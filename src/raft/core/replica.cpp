@@ -1,0 +1,305 @@
+// Message dispatch, the follower's side of replication, and storage.
+#include "raft/core/replica.h"
+
+#include <spdlog/spdlog.h>
+
+namespace exnode::raft {
+
+Replica::Replica(Context& context, GroupId group, const StoredReplica& stored, Index applied_index)
+    : context_(context),
+      group_(group),
+      log_(context, group, stored),
+      incarnation_(stored.state.incarnation()),
+      term_(stored.state.term()),
+      has_voted_(stored.state.has_voted()),
+      writing_term_(term_),
+      durable_term_(term_),
+      commit_index_(applied_index),
+      applied_index_(applied_index) {
+  CHECK(matches_store(stored, applied_index));
+  if (stored.state.has_pending_snapshot()) {
+    const pb::RaftSnapshot& snapshot = stored.state.pending_snapshot();
+    if (applied_index == snapshot.index() && !log_.contains(snapshot.index(), snapshot.term())) {
+      log_.reset(snapshot);
+    }
+    is_state_dirty_ = true;
+  }
+  if (incarnation_ == 0) {
+    incarnation_ = context_.draw_identity();
+    is_state_dirty_ = true;
+  }
+  schedule_first_election();
+}
+
+bool Replica::matches_store(const StoredReplica& stored, Index applied_index) {
+  const pb::RaftReplicaState& state = stored.state;
+  if (state.has_pending_snapshot() && state.pending_snapshot().index() == applied_index)
+    return true;
+  return applied_index >= state.base().index() && applied_index <= stored.get_last_index();
+}
+
+pb::RaftMessage& Replica::send_message(NodeId recipient, Message::Type type, size_t entry_bytes) {
+  Message& message = context_.outbox.add_message(recipient, entry_bytes);
+  message.set_group(group_);
+  message.set_type(type);
+  message.set_term(term_);
+  message.set_incarnation(incarnation_);
+  return message;
+}
+
+void Replica::handle_message(NodeId sender, const Message& message) {
+  if (!update_term(sender, message)) return;
+  switch (message.type()) {
+    case Message::APPEND:
+      return handle_append(sender, message);
+    case Message::SNAPSHOT:
+      return handle_snapshot(sender, message.snapshot());
+    case Message::APPEND_ACCEPTED:
+    case Message::APPEND_REJECTED:
+      return handle_append_response(sender, message);
+    case Message::PRE_VOTE:
+      return handle_pre_vote(sender, message);
+    case Message::VOTE:
+      return handle_vote(sender, message);
+    case Message::PRE_VOTE_GRANTED:
+      if (role_ == Role::kPreCandidate && message.term() == term_ + 1) {
+        count_vote(sender, message.incarnation());
+      }
+      return;
+    case Message::VOTE_GRANTED:
+      if (role_ == Role::kCandidate) count_vote(sender, message.incarnation());
+      return;
+    case Message::TIMEOUT_NOW:
+      if (can_campaign()) start_election(/*is_transfer=*/true);
+      return;
+    default:
+      return;
+  }
+}
+
+/// Adopts a newer term of `message`, and returns whether the message is to be handled.
+bool Replica::update_term(NodeId sender, const Message& message) {
+  const Message::Type type = message.type();
+  if (message.term() >> kRecoveryEpochShift > term_ >> kRecoveryEpochShift &&
+      log_.get_last_index() > 0) {
+    // This replica may have applied entries that the recovered group lacks.
+    if (!std::exchange(has_reported_recovery_, true)) {
+      spdlog::error(
+          "raft group {}: node {} was recovered by force without this replica; empty this node's "
+          "data directory to rejoin",
+          group_, sender);
+    }
+    return false;
+  }
+  if (message.term() < term_) {
+    if (type == Message::APPEND || type == Message::PRE_VOTE || type == Message::VOTE) {
+      send_message(sender, Message::STALE_TERM);
+    }
+    return false;
+  }
+  if (type == Message::PRE_VOTE || type == Message::PRE_VOTE_GRANTED) return true;
+  if (type == Message::VOTE && !message.is_transfer() && is_vote_blocked()) return false;
+  if (message.term() > term_) become_follower(message.term(), 0);
+  return true;
+}
+
+void Replica::become_follower(Term term, NodeId leader) {
+  if (is_leader()) {
+    spdlog::info("raft group {}: node {} stops leading term {}", group_, context_.node, term_);
+    vote_block_expiry_ =
+        std::max(vote_block_expiry_, get_quorum_time() + context_.options.election_timeout);
+    postpone_election();
+    progress_.clear();
+    snapshot_requests_.clear();
+    transfer_target_ = 0;
+  }
+  if (term > term_) {
+    term_ = term;
+    has_voted_ = false;
+    is_state_dirty_ = true;
+    unsent_vote_ = 0;
+    verified_index_ = acknowledged_index_ = 0;
+    leader_sent_time_ = 0;
+    leader_read_round_ = 0;
+  }
+  role_ = Role::kFollower;
+  leader_ = leader;
+}
+
+void Replica::follow_leader(NodeId sender) {
+  CHECK(!is_leader());
+  become_follower(term_, sender);
+  election_count_ = pre_vote_count_ = 0;
+  is_awaiting_successor_ = false;
+  vote_block_expiry_ = context_.now + context_.options.election_timeout;
+  postpone_election();
+  // The leader of this term holds every entry that is committed here.
+  verified_index_ = std::max(verified_index_, commit_index_);
+}
+
+void Replica::handle_append(NodeId sender, const Message& message) {
+  follow_leader(sender);
+  leader_sent_time_ = std::max(leader_sent_time_, message.sent_time());
+  leader_read_round_ = std::max(leader_read_round_, message.read_round());
+  if (pending_snapshot_) return send_acceptance();
+  if (message.index() > commit_index_ && !log_.contains(message.index(), message.log_term())) {
+    const Index hint = std::max(log_.find_possible_match(message.index() - 1, message.log_term()),
+                                log_.get_base_index());
+    Message& response = send_append_response(Message::APPEND_REJECTED);
+    response.set_rejected_index(message.index());
+    response.set_index(hint);
+    response.set_log_term(log_.get_term(hint));
+    return;
+  }
+  append_entries(message);
+  verified_index_ = std::max(verified_index_, message.index() + message.entries_size());
+  // Entries beyond verified_index_ may be an old leader's.
+  commit_index_ = std::max(commit_index_, std::min(message.commit_index(), verified_index_));
+  // finish_write() acknowledges new entries. A heartbeat never waits for the disk.
+  if (message.entries().empty() || verified_index_ <= log_.get_durable_index()) send_acceptance();
+}
+
+void Replica::append_entries(const Message& message) {
+  Index index = message.index();
+  for (const pb::RaftEntry& entry : message.entries()) {
+    if (++index <= log_.get_base_index() || log_.contains(index, entry.term())) continue;
+    CHECK(index > commit_index_);
+    if (index <= log_.get_last_index()) log_.truncate_suffix(index);
+    log_.append_entry(entry);
+  }
+}
+
+pb::RaftMessage& Replica::send_append_response(Message::Type type) {
+  Message& response = send_message(leader_, type);
+  response.set_sent_time(leader_sent_time_);
+  response.set_read_round(leader_read_round_);
+  return response;
+}
+
+void Replica::send_acceptance() {
+  acknowledged_index_ = is_term_durable() ? std::min(verified_index_, log_.get_durable_index()) : 0;
+  Message& response = send_append_response(Message::APPEND_ACCEPTED);
+  response.set_index(verified_index_);
+  response.set_durable_index(acknowledged_index_);
+}
+
+void Replica::handle_snapshot(NodeId sender, const pb::RaftSnapshot& snapshot) {
+  follow_leader(sender);
+  if (pending_snapshot_ || snapshot.index() <= commit_index_) return;
+  if (log_.contains(snapshot.index(), snapshot.term())) {
+    // Later entries may be acknowledged already, so the log must stay.
+    commit_index_ = snapshot.index();
+    return;
+  }
+  pending_snapshot_ = snapshot;
+  is_state_dirty_ = true;
+}
+
+const pb::RaftSnapshot* Replica::get_installable_snapshot() const {
+  return pending_snapshot_ && is_state_durable() ? &*pending_snapshot_ : nullptr;
+}
+
+void Replica::finish_snapshot_install() {
+  log_.reset(*pending_snapshot_);
+  commit_index_ = applied_index_ = pending_snapshot_->index();
+  pending_snapshot_.reset();
+  is_state_dirty_ = true;
+}
+
+Index Replica::get_applicable_index() const {
+  // Were the term lost in a crash, an older leader could contradict what is applied.
+  if (!is_term_durable()) return applied_index_;
+  return std::min(commit_index_, log_.get_durable_index());
+}
+
+void Replica::handle_tick(Duration stalled_time, bool is_heartbeat_due) {
+  if (is_leader()) return handle_leader_tick(is_heartbeat_due);
+  if (leader_ != 0) {
+    election_deadline_ += std::min(stalled_time, context_.options.election_timeout);
+  }
+  if (context_.now < election_deadline_) return;
+  leader_ = 0;
+  is_awaiting_successor_ = false;
+  if (is_state_durable() && can_campaign()) start_pre_vote();
+}
+
+void Replica::renew_incarnation() {
+  become_follower(term_, 0);
+  unsent_vote_ = 0;
+  incarnation_ = context_.draw_identity();
+  is_state_dirty_ = true;
+}
+
+void Replica::start_new_group() {
+  CHECK(log_.get_last_index() == 0);
+  Configuration configuration;
+  set_member(configuration, context_.node, pb::RaftMember::VOTER, incarnation_);
+  become_follower(1, 0);
+  log_.append_configuration(term_, configuration);
+  schedule_first_election();
+}
+
+void Replica::start_write(pb::RaftReplicaUpdate& update, bool include_state) {
+  update.set_group(group_);
+  log_.start_write(update);
+  is_state_writing_ = std::exchange(is_state_dirty_, false);
+  writing_term_ = term_;
+  if (!is_state_writing_ && !include_state) return;
+  pb::RaftReplicaState& state = *update.mutable_state();
+  state.set_incarnation(incarnation_);
+  state.set_term(term_);
+  state.set_has_voted(has_voted_);
+  *state.mutable_base() = log_.describe_prefix(log_.get_base_index());
+  if (pending_snapshot_) *state.mutable_pending_snapshot() = *pending_snapshot_;
+}
+
+void Replica::finish_write(LogPosition position) {
+  log_.finish_write(position);
+  is_state_writing_ = false;
+  durable_term_ = writing_term_;
+  if (is_leader()) return advance_commit_index();
+  if (is_state_durable()) send_durable_votes();
+  // Responses are computed now, from the current term and leader, not when the write began.
+  if (role_ == Role::kFollower && leader_ != 0 &&
+      std::min(verified_index_, log_.get_durable_index()) > acknowledged_index_) {
+    send_acceptance();
+  }
+}
+
+void Replica::truncate_prefix(Index index) {
+  CHECK(index <= applied_index_);
+  log_.truncate_prefix(index);
+  is_state_dirty_ = true;
+}
+
+bool Replica::is_own_voter() const {
+  return has_voter(log_.get_configuration(), context_.node, incarnation_);
+}
+
+GroupStatus Replica::get_status() const {
+  GroupStatus status{
+      role_,         term_,         leader_, log_.get_base_index() + 1, log_.get_last_index(),
+      commit_index_, applied_index_};
+  for (const pb::RaftMember& member : log_.get_configuration().members()) {
+    MemberStatus entry{member.node(), is_voter(member), member.state() == pb::RaftMember::JOINING};
+    uint64_t incarnation = 0;
+    if (member.node() == context_.node) {
+      incarnation = incarnation_;
+      entry.match_index = log_.get_durable_index();
+      entry.is_reachable = true;
+    } else if (auto found = progress_.find(member.node()); found != progress_.end()) {
+      incarnation = found->second.incarnation;
+      entry.match_index = found->second.match_index;
+      entry.is_reachable = is_reachable(found->second);
+      entry.is_receiving_snapshot = found->second.mode == Progress::Mode::kSnapshot;
+    }
+    if (entry.is_voter && incarnation != 0 && incarnation != member.incarnation()) {
+      entry.is_voter = false;
+      entry.awaits_promotion = true;
+    }
+    status.members.push_back(entry);
+  }
+  return status;
+}
+
+}  // namespace exnode::raft

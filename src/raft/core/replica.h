@@ -1,0 +1,202 @@
+#pragma once
+
+#include <map>
+#include <optional>
+#include <set>
+
+#include "common/error.h"
+#include "raft/core/replica_log.h"
+
+namespace exnode::raft {
+
+/// The Raft algorithm for one member of one group. Inputs are method calls; outputs are messages in
+/// the Context's outbox and updates for the node's log. The methods are defined in replica.cpp
+/// (follower and storage), replica_election.cpp, replica_leader.cpp and replica_membership.cpp.
+class Replica {
+ public:
+  /// `applied_index` is the durable index of the state machine's store; see matches_store().
+  Replica(Context& context, GroupId group, const StoredReplica& stored, Index applied_index);
+
+  /// Returns whether a store at `applied_index` can continue from the log `stored`.
+  static bool matches_store(const StoredReplica& stored, Index applied_index);
+
+  // Inputs.
+  void handle_message(NodeId sender, const pb::RaftMessage& message);
+  /// `stalled_time` is how late this tick is, which does not count as silence of the leader.
+  void handle_tick(Duration stalled_time, bool is_heartbeat_due);
+  /// Sends the appends that calls since the last flush have made possible.
+  void flush_appends();
+  /// Makes this replica a stranger to every configuration, because its disk was rolled back.
+  void renew_incarnation();
+  /// Makes an empty replica the only voter of a new group.
+  void start_new_group();
+
+  // Storage. One write is in progress at a time.
+  bool has_unwritten_changes() const { return is_state_dirty_ || log_.has_unwritten_changes(); }
+  void start_write(pb::RaftReplicaUpdate& update, bool include_state);
+  void finish_write(LogPosition position);
+  /// Drops the entries up to `index`, which the state machine has made durable.
+  void truncate_prefix(Index index);
+
+  // State machine.
+  /// Entries up to this index are committed and in the local log, so the store never gets ahead.
+  Index get_applicable_index() const;
+  void set_applied_index(Index index) { applied_index_ = index; }
+  /// Returns the snapshot that the state machine may now install, if any.
+  const pb::RaftSnapshot* get_installable_snapshot() const;
+  bool has_pending_snapshot() const { return pending_snapshot_.has_value(); }
+  void finish_snapshot_install();
+
+  // These require the role kLeader.
+  Index append_command(Buffer command);
+  /// Returns the index whose commit completes the change.
+  Result<Index> change_membership(MembershipChange change, NodeId node);
+  /// Returns a round that get_confirmed_read_round() reaches after a majority's response.
+  uint64_t request_read_round();
+  uint64_t get_confirmed_read_round() const;
+  /// Returns the reachable voters other than this one that can catch up quickly.
+  std::vector<NodeId> list_transfer_candidates() const;
+  /// The caller must append nothing until the role changes or cancel_transfer() is called.
+  void start_transfer(NodeId target) { transfer_target_ = target; }
+  void cancel_transfer() { transfer_target_ = 0; }
+  Index get_term_start_index() const { return term_start_index_; }
+
+  // Snapshot transfer, on the leader.
+  /// Returns a follower that needs a snapshot, once for each finish_snapshot_send(), or 0.
+  NodeId take_snapshot_request();
+  bool has_snapshot_request() const { return !snapshot_requests_.empty(); }
+  /// Returns the message that follows a checkpoint of the applied state.
+  pb::RaftMessage make_snapshot_message() const;
+  void finish_snapshot_send(NodeId follower, Term term);
+  /// Returns the highest index that can be dropped without forcing a follower that is catching up
+  /// from a snapshot to start again.
+  Index get_retention_limit() const;
+
+  /// Returns a time in the past unless this replica holds the leader lease.
+  TimePoint get_lease_expiry() const;
+  Role get_role() const { return role_; }
+  bool is_leader() const { return role_ == Role::kLeader; }
+  bool is_own_voter() const;
+  /// Returns whether this replica has transferred leadership and not yet heard from the successor.
+  bool is_awaiting_successor() const { return is_awaiting_successor_; }
+  Term get_term() const { return term_; }
+  NodeId get_leader() const { return leader_; }
+  Index get_commit_index() const { return commit_index_; }
+  Index get_applied_index() const { return applied_index_; }
+  const ReplicaLog& get_log() const { return log_; }
+  ReplicaLog& get_log() { return log_; }
+  GroupStatus get_status() const;
+
+ private:
+  using Message = pb::RaftMessage;
+
+  /// The leader's view of one other member.
+  struct Progress {
+    enum class Mode : uint8_t { kProbe, kReplicate, kSnapshot };
+    Mode mode = Mode::kReplicate;
+    uint64_t incarnation = 0;  ///< Of the replica that last responded; 0 if none has.
+    Index match_index = 0;     ///< Durable on the follower.
+    Index next_index = 0;
+    bool is_append_due = true;  ///< Send even without entries.
+    TimePoint acknowledged_time;
+    uint64_t acknowledged_round = 0;
+    TimePoint next_snapshot_time;
+    std::optional<Index> snapshot_index;  ///< Set from a snapshot until it has caught up.
+  };
+
+  // replica.cpp
+  Message& send_message(NodeId recipient, Message::Type type, size_t entry_bytes = 0);
+  bool is_state_durable() const { return !is_state_dirty_ && !is_state_writing_; }
+  bool is_term_durable() const { return durable_term_ == term_; }
+  bool update_term(NodeId sender, const Message& message);
+  void become_follower(Term term, NodeId leader);
+  void follow_leader(NodeId sender);
+  void handle_append(NodeId sender, const Message& message);
+  void append_entries(const Message& message);
+  void handle_snapshot(NodeId sender, const pb::RaftSnapshot& snapshot);
+  Message& send_append_response(Message::Type type);
+  void send_acceptance();
+
+  // replica_election.cpp
+  void schedule_first_election();
+  void postpone_election();
+  bool can_campaign() const;
+  bool is_vote_blocked() const;
+  bool is_log_current(const Message& request) const;
+  void start_pre_vote();
+  void start_election(bool is_transfer);
+  void request_votes(Message::Type type, Term term);
+  void handle_pre_vote(NodeId sender, const Message& request);
+  void handle_vote(NodeId sender, const Message& request);
+  void count_vote(NodeId voter, uint64_t incarnation);
+  void send_durable_votes();
+
+  // replica_leader.cpp
+  void become_leader();
+  void handle_leader_tick(bool is_heartbeat_due);
+  void handle_append_response(NodeId sender, const Message& response);
+  void handle_acceptance(Progress& progress, const Message& response);
+  void handle_rejection(NodeId sender, Progress& progress, const Message& response);
+  void send_appends(NodeId follower, Progress& progress);
+  void send_append(NodeId follower, Progress& progress, Index last_index);
+  void advance_commit_index();
+  bool is_reachable(const Progress& progress) const;
+  TimePoint get_quorum_time() const;
+  /// Returns the majority's value of `field`, with `own_value` for this replica.
+  template <typename Value>
+  Value get_quorum_progress(Value Progress::* field, Value own_value) const;
+
+  // replica_membership.cpp
+  void update_progress_members();
+  bool can_change_configuration() const;
+  Index append_configuration(const Configuration& configuration);
+  void repair_membership();
+  void complete_transfer();
+
+  Context& context_;
+  GroupId group_;
+  ReplicaLog log_;
+
+  // Durable state.
+  uint64_t incarnation_;
+  Term term_;
+  bool has_voted_;  ///< A vote is granted once and never repeated, so its recipient is not stored.
+  std::optional<pb::RaftSnapshot> pending_snapshot_;
+  bool is_state_dirty_ = false;
+  bool is_state_writing_ = false;
+  Term writing_term_;
+  Term durable_term_;
+
+  Role role_ = Role::kFollower;
+  NodeId leader_ = 0;
+  Index commit_index_;
+  Index applied_index_;
+  bool has_reported_recovery_ = false;
+
+  // Follower.
+  Index verified_index_ = 0;  ///< The log is known to equal the current leader's up to here.
+  Index acknowledged_index_ = 0;
+  int64_t leader_sent_time_ = 0;
+  uint64_t leader_read_round_ = 0;
+
+  // Election.
+  TimePoint election_deadline_;
+  TimePoint vote_block_expiry_;  ///< Upholds the lease of the last leader heard.
+  uint32_t election_count_ = 0;  ///< Since the last leader.
+  uint32_t pre_vote_count_ = 0;
+  NodeId unsent_vote_ = 0;  ///< Voted for in this term, but not told before the vote is durable.
+  bool is_transfer_election_ = false;
+  bool is_awaiting_successor_ = false;
+  std::set<NodeId> votes_;
+
+  // Leader.
+  std::map<NodeId, Progress> progress_;
+  Index term_start_index_ = 0;
+  TimePoint term_start_time_;
+  uint64_t read_round_ = 0;
+  bool is_read_round_due_ = false;
+  NodeId transfer_target_ = 0;
+  std::vector<NodeId> snapshot_requests_;
+};
+
+}  // namespace exnode::raft

@@ -1,0 +1,124 @@
+// Pre-vote and election.
+#include "raft/core/replica.h"
+
+namespace exnode::raft {
+
+void Replica::schedule_first_election() {
+  const Configuration& configuration = log_.get_configuration();
+  const bool is_only_voter =
+      is_own_voter() && std::ranges::count_if(configuration.members(), is_voter) == 1;
+  // Term 1 never has a leader. After any later one, a lease may rest on a response that this
+  // replica sent before it restarted.
+  const bool may_back_lease = term_ > 1 && !is_only_voter;
+  vote_block_expiry_ =
+      context_.now + (may_back_lease ? context_.options.election_timeout : Duration{});
+  // The first member goes first, which spreads the leaders of a cluster that starts as a whole.
+  if (is_only_voter ||
+      (!configuration.members().empty() && configuration.members(0).node() == context_.node)) {
+    election_deadline_ = vote_block_expiry_;
+  } else {
+    postpone_election();
+    election_deadline_ += 2 * context_.options.heartbeat_interval;
+  }
+}
+
+void Replica::postpone_election() {
+  const Duration timeout = context_.options.election_timeout;
+  election_deadline_ = context_.now + timeout + context_.draw_duration(timeout / 2);
+}
+
+bool Replica::can_campaign() const {
+  if (context_.is_stopping || pending_snapshot_ || is_leader()) return false;
+  // While its removal is uncommitted, a replica may be the only one with an electable log.
+  const Index index = log_.get_configuration_index();
+  return is_own_voter() || (index > commit_index_ && has_voter(log_.get_configuration_at(index - 1),
+                                                               context_.node, incarnation_));
+}
+
+bool Replica::is_vote_blocked() const { return is_leader() || context_.now < vote_block_expiry_; }
+
+bool Replica::is_log_current(const Message& request) const {
+  return std::pair(request.log_term(), request.index()) >=
+         std::pair(log_.get_last_term(), log_.get_last_index());
+}
+
+void Replica::start_pre_vote() {
+  role_ = Role::kPreCandidate;
+  const Options& options = context_.options;
+  const Duration retry_limit =
+      std::min(options.tick_interval * (2 + pre_vote_count_++ / 4), options.election_timeout);
+  election_deadline_ = context_.now + context_.draw_duration(retry_limit);
+  request_votes(Message::PRE_VOTE, term_ + 1);
+}
+
+void Replica::start_election(bool is_transfer) {
+  become_follower(term_ + 1, 0);
+  role_ = Role::kCandidate;
+  has_voted_ = true;
+  is_transfer_election_ = is_transfer;
+  votes_.clear();
+  // The requests wait for the write, which also makes every entry that they cite durable.
+  unsent_vote_ = context_.node;
+}
+
+void Replica::send_durable_votes() {
+  const NodeId candidate = std::exchange(unsent_vote_, 0);
+  if (candidate == 0) return;
+  if (candidate != context_.node) {
+    send_message(candidate, Message::VOTE_GRANTED);
+  } else if (role_ == Role::kCandidate) {
+    // Short after a split vote, and growing in case the voters' disks are slow.
+    const Duration timeout =
+        context_.options.heartbeat_interval * (1 << std::min(election_count_++, 5U));
+    election_deadline_ = context_.now + timeout + context_.draw_duration(timeout);
+    request_votes(Message::VOTE, term_);
+  }
+}
+
+void Replica::request_votes(Message::Type type, Term term) {
+  for (const pb::RaftMember& member : log_.get_configuration().members()) {
+    if (!is_voter(member) || member.node() == context_.node) continue;
+    Message& request = send_message(member.node(), type);
+    request.set_term(term);
+    request.set_index(log_.get_last_index());
+    request.set_log_term(log_.get_last_term());
+    request.set_is_transfer(type == Message::VOTE && is_transfer_election_);
+  }
+  votes_.clear();
+  count_vote(context_.node, incarnation_);
+}
+
+// A replica answers whatever its own configuration says, because it may not yet know of its
+// promotion. The candidate decides whether the answer counts.
+void Replica::handle_pre_vote(NodeId sender, const Message& request) {
+  if (request.term() == term_) {
+    send_message(sender, Message::STALE_TERM);
+  } else if (!is_vote_blocked() && is_log_current(request)) {
+    send_message(sender, Message::PRE_VOTE_GRANTED).set_term(request.term());
+  }
+}
+
+void Replica::handle_vote(NodeId sender, const Message& request) {
+  if (has_voted_ || !is_log_current(request)) return;
+  role_ = Role::kFollower;
+  has_voted_ = true;
+  is_state_dirty_ = true;
+  unsent_vote_ = sender;
+  postpone_election();
+}
+
+void Replica::count_vote(NodeId voter, uint64_t incarnation) {
+  if (!has_voter(log_.get_configuration(), voter, incarnation)) return;
+  votes_.insert(voter);
+  const bool has_majority = get_quorum_value(
+      log_.get_configuration(),
+      [&](const pb::RaftMember& member) { return votes_.contains(member.node()); });
+  if (!has_majority) return;
+  if (role_ == Role::kPreCandidate) {
+    start_election(/*is_transfer=*/false);
+  } else {
+    become_leader();
+  }
+}
+
+}  // namespace exnode::raft

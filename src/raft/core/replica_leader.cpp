@@ -1,0 +1,222 @@
+// The leader's side of replication, commit, leases and ReadIndex.
+#include <spdlog/spdlog.h>
+
+#include "raft/core/replica.h"
+
+namespace exnode::raft {
+
+template <typename Value>
+Value Replica::get_quorum_progress(Value Progress::* field, Value own_value) const {
+  return get_quorum_value(log_.get_configuration(), [&](const pb::RaftMember& member) {
+    if (member.node() == context_.node) {
+      return member.incarnation() == incarnation_ ? own_value : Value{};
+    }
+    const Progress& progress = progress_.at(member.node());
+    return progress.incarnation == member.incarnation() ? progress.*field : Value{};
+  });
+}
+
+void Replica::become_leader() {
+  spdlog::info("raft group {}: node {} leads term {}", group_, context_.node, term_);
+  role_ = Role::kLeader;
+  leader_ = context_.node;
+  election_count_ = pre_vote_count_ = 0;
+  term_start_time_ = context_.now;
+  update_progress_members();
+  term_start_index_ = append_command({});
+}
+
+Index Replica::append_command(Buffer command) {
+  CHECK(is_leader());
+  log_.append_command(term_, std::move(command));
+  return log_.get_last_index();
+}
+
+void Replica::handle_leader_tick(bool is_heartbeat_due) {
+  if (context_.now >
+      std::max(get_quorum_time(), term_start_time_) + context_.options.quorum_timeout) {
+    spdlog::warn("raft group {}: no majority has responded to the leader", group_);
+    return become_follower(term_, 0);
+  }
+  for (auto& [follower, progress] : progress_) progress.is_append_due |= is_heartbeat_due;
+  repair_membership();
+}
+
+void Replica::flush_appends() {
+  if (!is_leader()) return;
+  // One round at a time serves all reads that arrived during the previous one.
+  const bool starts_round = is_read_round_due_ && get_confirmed_read_round() >= read_round_;
+  if (starts_round) {
+    is_read_round_due_ = false;
+    ++read_round_;
+  }
+  for (auto& [follower, progress] : progress_) {
+    progress.is_append_due |= starts_round;
+    send_appends(follower, progress);
+  }
+  if (transfer_target_ != 0) complete_transfer();
+}
+
+void Replica::send_appends(NodeId follower, Progress& progress) {
+  if (progress.next_index <= log_.get_base_index()) {
+    progress.next_index = log_.get_base_index() + 1;
+    if (progress.mode == Progress::Mode::kReplicate) progress.mode = Progress::Mode::kProbe;
+  }
+  if (std::exchange(progress.is_append_due, false)) {
+    send_append(follower, progress, progress.next_index - 1);
+  }
+  while (progress.mode == Progress::Mode::kReplicate &&
+         progress.next_index <= log_.get_last_index()) {
+    const Index acknowledged = progress.incarnation == 0
+                                   ? std::max(progress.match_index, term_start_index_ - 1)
+                                   : progress.match_index;
+    if (log_.count_bytes(acknowledged, progress.next_index - 1) >=
+        context_.options.max_inflight_bytes) {
+      return;
+    }
+    send_append(follower, progress,
+                log_.find_batch_end(progress.next_index, log_.get_last_index()));
+  }
+}
+
+void Replica::send_append(NodeId follower, Progress& progress, Index last_index) {
+  const Index previous = progress.next_index - 1;
+  Message& message =
+      send_message(follower, Message::APPEND, log_.count_bytes(previous, last_index));
+  message.set_index(previous);
+  message.set_log_term(log_.get_term(previous));
+  message.set_commit_index(commit_index_);
+  message.set_sent_time(context_.now.time_since_epoch().count());
+  message.set_read_round(read_round_);
+  log_.copy_entries(previous + 1, last_index, *message.mutable_entries());
+  progress.next_index = last_index + 1;
+}
+
+void Replica::handle_append_response(NodeId sender, const Message& response) {
+  auto found = progress_.find(sender);
+  if (found == progress_.end()) return;
+  Progress& progress = found->second;
+  const TimePoint sent_time{Duration(response.sent_time())};
+  if (response.incarnation() != progress.incarnation) {
+    if (sent_time <= progress.acknowledged_time) return;  // Delayed, from a replaced replica.
+    progress.incarnation = response.incarnation();
+    progress.match_index = 0;
+    progress.acknowledged_round = 0;
+  }
+  progress.acknowledged_time = std::max(progress.acknowledged_time, sent_time);
+  progress.acknowledged_round = std::max(progress.acknowledged_round, response.read_round());
+  if (response.type() == Message::APPEND_ACCEPTED) {
+    handle_acceptance(progress, response);
+  } else {
+    handle_rejection(sender, progress, response);
+  }
+  repair_membership();
+}
+
+void Replica::handle_acceptance(Progress& progress, const Message& response) {
+  CHECK(response.index() <= log_.get_last_index());
+  if (progress.mode != Progress::Mode::kSnapshot && response.index() + 1 >= progress.next_index) {
+    progress.mode = Progress::Mode::kReplicate;
+    progress.next_index = response.index() + 1;
+  }
+  if (response.durable_index() <= progress.match_index) return;
+  progress.match_index = response.durable_index();
+  if (log_.count_bytes(progress.match_index, commit_index_) <=
+          context_.options.max_inflight_bytes &&
+      progress.mode == Progress::Mode::kReplicate) {
+    progress.snapshot_index.reset();
+  }
+  advance_commit_index();
+}
+
+void Replica::handle_rejection(NodeId sender, Progress& progress, const Message& response) {
+  if (progress.mode == Progress::Mode::kSnapshot) return;
+  if (progress.mode == Progress::Mode::kProbe &&
+      response.rejected_index() + 1 != progress.next_index) {
+    return;
+  }
+  const Index candidate = log_.find_possible_match(response.index(), response.log_term());
+  progress.mode = Progress::Mode::kProbe;
+  progress.match_index = std::min(progress.match_index, candidate);
+  progress.next_index = std::max(candidate, log_.get_base_index()) + 1;
+  if (candidate >= log_.get_base_index()) {
+    progress.is_append_due = true;
+  } else if (context_.now >= progress.next_snapshot_time) {
+    progress.mode = Progress::Mode::kSnapshot;
+    progress.snapshot_index = applied_index_;
+    snapshot_requests_.push_back(sender);
+  }
+}
+
+void Replica::advance_commit_index() {
+  // The leader's own write counts like any other, so followers alone can commit an entry.
+  const Index index = get_quorum_progress(&Progress::match_index, log_.get_durable_index());
+  // An entry of an earlier term can be on a majority and still be overwritten (Raft, figure 8).
+  if (index >= term_start_index_) commit_index_ = std::max(commit_index_, index);
+}
+
+bool Replica::is_reachable(const Progress& progress) const {
+  return progress.incarnation != 0 &&
+         context_.now < progress.acknowledged_time + context_.options.election_timeout;
+}
+
+/// Returns the latest time such that a majority has answered a message sent at or after it.
+TimePoint Replica::get_quorum_time() const {
+  return get_quorum_progress(&Progress::acknowledged_time, context_.now);
+}
+
+TimePoint Replica::get_lease_expiry() const {
+  if (!is_leader() || transfer_target_ != 0 || !is_own_voter()) return {};
+  const TimePoint quorum_time = get_quorum_time();
+  if (quorum_time == TimePoint{}) return {};
+  // The remaining tenth allows for clock drift.
+  return quorum_time + context_.options.election_timeout * 9 / 10;
+}
+
+uint64_t Replica::request_read_round() {
+  is_read_round_due_ = true;
+  return read_round_ + 1;
+}
+
+uint64_t Replica::get_confirmed_read_round() const {
+  return get_quorum_progress(&Progress::acknowledged_round, read_round_);
+}
+
+NodeId Replica::take_snapshot_request() {
+  if (snapshot_requests_.empty()) return 0;
+  const NodeId follower = snapshot_requests_.back();
+  snapshot_requests_.pop_back();
+  return follower;
+}
+
+pb::RaftMessage Replica::make_snapshot_message() const {
+  Message message;
+  message.set_group(group_);
+  message.set_type(Message::SNAPSHOT);
+  message.set_term(term_);
+  message.set_incarnation(incarnation_);
+  *message.mutable_snapshot() = log_.describe_prefix(applied_index_);
+  return message;
+}
+
+void Replica::finish_snapshot_send(NodeId follower, Term term) {
+  auto found = progress_.find(follower);
+  if (term != term_ || found == progress_.end()) return;
+  Progress& progress = found->second;
+  if (progress.mode != Progress::Mode::kSnapshot) return;
+  progress.mode = Progress::Mode::kProbe;
+  progress.is_append_due = true;
+  progress.next_snapshot_time = context_.now + context_.options.election_timeout;
+}
+
+Index Replica::get_retention_limit() const {
+  Index limit = UINT64_MAX;
+  for (const auto& [follower, progress] : progress_) {
+    if (progress.snapshot_index && is_reachable(progress)) {
+      limit = std::min(limit, std::max(*progress.snapshot_index, progress.match_index));
+    }
+  }
+  return limit;
+}
+
+}  // namespace exnode::raft

@@ -1,0 +1,186 @@
+#include "raft/core/replica_log.h"
+
+#include "common/error.h"
+
+namespace exnode::raft {
+namespace {
+
+constexpr size_t kEntryOverheadBytes = 64;
+
+}  // namespace
+
+ReplicaLog::ReplicaLog(Context& context, GroupId group, const StoredReplica& stored)
+    : context_(context),
+      group_(group),
+      base_index_(stored.state.base().index()),
+      base_term_(stored.state.base().term()),
+      configurations_(stored.configurations) {
+  configurations_[base_index_] = stored.state.base().configuration();
+  for (const StoredEntry& entry : stored.entries) {
+    push_entry(entry.term, entry.command_size, entry.position, {});
+  }
+  evicted_index_ = durable_index_ = get_last_index();
+  next_write_ = durable_index_ + 1;
+}
+
+Term ReplicaLog::get_term(Index index) const {
+  CHECK(index >= base_index_ && index <= get_last_index());
+  return index == base_index_ ? base_term_ : get_entry(index).term;
+}
+
+bool ReplicaLog::contains(Index index, Term term) const {
+  return index >= base_index_ && index <= get_last_index() && get_term(index) == term;
+}
+
+Index ReplicaLog::find_possible_match(Index limit, Term term) const {
+  if (base_term_ > term) return std::min(limit, base_index_ - 1);
+  auto end = std::ranges::upper_bound(entries_, term, {}, &Entry::term);
+  return std::min<Index>(limit, base_index_ + (end - entries_.begin()));
+}
+
+uint64_t ReplicaLog::get_end_bytes(Index index) const {
+  return index <= base_index_ ? base_bytes_ : get_entry(index).end_bytes;
+}
+
+size_t ReplicaLog::count_bytes(Index after, Index last) const {
+  return last <= after ? 0 : get_end_bytes(last) - get_end_bytes(after);
+}
+
+Index ReplicaLog::find_batch_end(Index first, Index limit) const {
+  const uint64_t end_bytes = get_end_bytes(first - 1) + context_.options.max_append_bytes;
+  if (get_end_bytes(limit) <= end_bytes) return limit;
+  auto end = std::ranges::upper_bound(entries_, end_bytes, {}, &Entry::end_bytes);
+  return std::max<Index>(first, base_index_ + (end - entries_.begin()));
+}
+
+Buffer ReplicaLog::read_command(Index index) const {
+  const Entry& entry = get_entry(index);
+  if (index > evicted_index_) return entry.command;
+  const std::shared_ptr<const pb::RaftLogBatch> batch = context_.load_batch(entry.position);
+  auto update = std::ranges::find_if(batch->updates(), [&](const pb::RaftReplicaUpdate& update) {
+    return update.group() == group_ && !update.is_removed();
+  });
+  CHECK(update != batch->updates().end());
+  const pb::RaftEntry& stored = update->entries().at(index - update->first_index());
+  CHECK(stored.term() == entry.term);
+  return stored.command().empty() ? Buffer() : Buffer::copy_from(stored.command());
+}
+
+void ReplicaLog::copy_entries(Index first, Index last,
+                              google::protobuf::RepeatedPtrField<pb::RaftEntry>& output) const {
+  for (Index index = first; index <= last; ++index) {
+    pb::RaftEntry& entry = *output.Add();
+    entry.set_term(get_entry(index).term);
+    if (const Buffer command = read_command(index); !command.empty()) {
+      entry.set_command(command.data(), command.size());
+    } else if (auto found = configurations_.find(index); found != configurations_.end()) {
+      *entry.mutable_configuration() = found->second;
+    }
+  }
+}
+
+const Configuration& ReplicaLog::get_configuration_at(Index index) const {
+  CHECK(index >= base_index_);
+  return std::prev(configurations_.upper_bound(index))->second;
+}
+
+pb::RaftSnapshot ReplicaLog::describe_prefix(Index index) const {
+  pb::RaftSnapshot snapshot;
+  snapshot.set_index(index);
+  snapshot.set_term(get_term(index));
+  *snapshot.mutable_configuration() = get_configuration_at(index);
+  return snapshot;
+}
+
+void ReplicaLog::push_entry(Term term, size_t command_size, LogPosition position, Buffer command) {
+  const uint64_t end_bytes = get_end_bytes(get_last_index()) + command_size + kEntryOverheadBytes;
+  entries_.push_back({term, end_bytes, position, std::move(command)});
+}
+
+void ReplicaLog::append_command(Term term, Buffer command) {
+  const size_t command_size = command.size();
+  push_entry(term, command_size, {}, std::move(command));
+}
+
+void ReplicaLog::append_configuration(Term term, const Configuration& configuration) {
+  append_command(term, {});
+  configurations_[get_last_index()] = configuration;
+}
+
+void ReplicaLog::append_entry(const pb::RaftEntry& entry) {
+  if (entry.has_configuration()) {
+    append_configuration(entry.term(), entry.configuration());
+  } else {
+    append_command(entry.term(),
+                   entry.command().empty() ? Buffer() : Buffer::copy_from(entry.command()));
+  }
+}
+
+void ReplicaLog::truncate_suffix(Index first) {
+  CHECK(first > base_index_);
+  entries_.erase(entries_.begin() + (first - base_index_ - 1), entries_.end());
+  configurations_.erase(configurations_.lower_bound(first), configurations_.end());
+  next_write_ = std::min(next_write_, first);
+  for (Index* index : {&evicted_index_, &durable_index_, &writing_last_}) {
+    *index = std::min(*index, first - 1);
+  }
+}
+
+void ReplicaLog::truncate_prefix(Index index) {
+  CHECK(index > base_index_ && index <= durable_index_);
+  Configuration configuration = get_configuration_at(index);
+  configurations_.erase(configurations_.begin(), configurations_.upper_bound(index));
+  configurations_[index] = std::move(configuration);
+  base_term_ = get_term(index);
+  base_bytes_ = get_end_bytes(index);
+  entries_.erase(entries_.begin(), entries_.begin() + (index - base_index_));
+  base_index_ = index;
+  evicted_index_ = std::max(evicted_index_, index);
+  next_write_ = std::max(next_write_, index + 1);
+}
+
+void ReplicaLog::reset(const pb::RaftSnapshot& snapshot) {
+  entries_.clear();
+  configurations_ = {{snapshot.index(), snapshot.configuration()}};
+  base_term_ = snapshot.term();
+  // The pending snapshot and the store are both durable, so recovery repeats this reset.
+  base_index_ = evicted_index_ = durable_index_ = snapshot.index();
+  next_write_ = base_index_ + 1;
+  writing_last_ = 0;
+  discards_entries_ = true;
+}
+
+void ReplicaLog::evict_commands(size_t limit_bytes) {
+  while (evicted_index_ < durable_index_ &&
+         count_bytes(evicted_index_, get_last_index()) > limit_bytes) {
+    get_entry(++evicted_index_).command = {};
+  }
+}
+
+void ReplicaLog::start_write(pb::RaftReplicaUpdate& update) {
+  update.set_discards_entries(std::exchange(discards_entries_, false));
+  writing_first_ = std::exchange(next_write_, get_last_index() + 1);
+  writing_last_ = get_last_index();
+  update.set_first_index(writing_first_);
+  copy_entries(writing_first_, writing_last_, *update.mutable_entries());
+}
+
+void ReplicaLog::finish_write(LogPosition position) {
+  for (Index index = std::max(writing_first_, base_index_ + 1); index <= writing_last_; ++index) {
+    get_entry(index).position = position;
+  }
+  durable_index_ = std::max(durable_index_, std::exchange(writing_last_, 0));
+}
+
+Index ReplicaLog::find_last_before_file(uint64_t file) const {
+  auto end =
+      std::partition_point(entries_.begin(), entries_.begin() + (durable_index_ - base_index_),
+                           [&](const Entry& entry) { return entry.position.file < file; });
+  return base_index_ + (end - entries_.begin());
+}
+
+uint64_t ReplicaLog::get_first_file() const {
+  return durable_index_ > base_index_ ? entries_.front().position.file : UINT64_MAX;
+}
+
+}  // namespace exnode::raft

@@ -1,0 +1,133 @@
+#include "raft/core/stored_node.h"
+
+namespace exnode::raft {
+
+void LogReplayer::replay_batch(const pb::RaftLogBatch& batch, LogPosition position) {
+  stored_.node = batch.node();
+  stored_.sync_count = batch.sync_count();
+  for (const auto& [node, count] : batch.witnessed_counts()) stored_.witnessed_counts[node] = count;
+  for (const auto& [node, address] : batch.addresses()) stored_.addresses[node] = address;
+  for (const pb::RaftReplicaUpdate& update : batch.updates()) replay_update(update, position);
+}
+
+void LogReplayer::replay_update(const pb::RaftReplicaUpdate& update, LogPosition position) {
+  if (update.is_removed()) {
+    stored_.replicas.erase(update.group());
+    return;
+  }
+  StoredReplica& replica = stored_.replicas[update.group()];
+  Index& first_index = first_indexes_[update.group()];
+  if (update.has_state()) replica.state = update.state();
+  if (update.entries().empty() && !update.discards_entries()) return;
+  Index index = update.first_index();
+  // The oldest files are gone, so entries may start anywhere; finish() checks the outcome.
+  if (update.discards_entries() || index < first_index ||
+      index > first_index + replica.entries.size()) {
+    first_index = index;
+    replica.configurations.clear();
+  }
+  replica.entries.resize(index - first_index);
+  replica.configurations.erase(replica.configurations.lower_bound(index),
+                               replica.configurations.end());
+  for (const pb::RaftEntry& entry : update.entries()) {
+    replica.entries.push_back(
+        {entry.term(), static_cast<uint32_t>(entry.command().size()), position});
+    if (entry.has_configuration()) replica.configurations[index] = entry.configuration();
+    ++index;
+  }
+}
+
+Result<StoredNode> LogReplayer::finish() {
+  for (auto& [group, replica] : stored_.replicas) {
+    const Index base_index = replica.state.base().index();
+    Index first_index = first_indexes_[group];
+    for (; first_index <= base_index && !replica.entries.empty(); ++first_index) {
+      replica.entries.pop_front();
+    }
+    if (!replica.entries.empty() && first_index != base_index + 1) {
+      return make_error(ErrorCode::kCorrupt, "the Raft log lacks entries {} to {} of group {}",
+                        base_index + 1, first_index - 1, group);
+    }
+    replica.configurations.erase(replica.configurations.begin(),
+                                 replica.configurations.upper_bound(base_index));
+  }
+  return std::move(stored_);
+}
+
+pb::RaftLogBatch make_bootstrap_batch(NodeId node, const AddressBook& peers,
+                                      const std::map<GroupId, std::vector<NodeId>>& groups) {
+  pb::RaftLogBatch batch;
+  batch.set_node(node);
+  batch.set_sync_count(1);
+  batch.mutable_addresses()->insert(peers.begin(), peers.end());
+  std::map<NodeId, size_t> leader_counts;
+  for (auto [group, voters] : groups) {
+    // The first member campaigns first.
+    std::ranges::sort(voters, {},
+                      [&](NodeId voter) { return std::pair(leader_counts[voter], voter); });
+    ++leader_counts[voters.front()];
+    if (std::ranges::find(voters, node) == voters.end()) continue;
+    pb::RaftReplicaUpdate& update = *batch.add_updates();
+    update.set_group(group);
+    update.mutable_state()->set_incarnation(kInitialIncarnation);
+    update.mutable_state()->set_term(1);
+    update.set_first_index(1);
+    pb::RaftEntry& entry = *update.add_entries();
+    entry.set_term(1);
+    for (const NodeId voter : voters) {
+      set_member(*entry.mutable_configuration(), voter, pb::RaftMember::VOTER, kInitialIncarnation);
+    }
+  }
+  return batch;
+}
+
+namespace {
+
+Status add_forced_configuration(NodeId node, const StoredReplica& replica,
+                                pb::RaftReplicaUpdate& update) {
+  if (replica.state.has_pending_snapshot() || replica.get_last_index() == 0) {
+    return make_error(ErrorCode::kConflict, "the replica of group {} has not received its data",
+                      update.group());
+  }
+  Configuration configuration = replica.get_configuration();
+  for (pb::RaftMember& member : *configuration.mutable_members()) {
+    if (is_voter(member)) set_member(configuration, member.node(), pb::RaftMember::JOINING);
+  }
+  set_member(configuration, node, pb::RaftMember::VOTER, replica.state.incarnation());
+  const Term term = ((replica.state.term() >> kRecoveryEpochShift) + 1) << kRecoveryEpochShift;
+  update.mutable_state()->set_term(term);
+  update.set_first_index(replica.get_last_index() + 1);
+  pb::RaftEntry& entry = *update.add_entries();
+  entry.set_term(term);
+  *entry.mutable_configuration() = configuration;
+  return {};
+}
+
+}  // namespace
+
+Result<pb::RaftLogBatch> make_recovery_batch(const StoredNode& stored,
+                                             const std::vector<GroupId>& groups) {
+  for (const GroupId group : groups) {
+    if (!stored.replicas.contains(group)) {
+      return make_error(ErrorCode::kNotFound, "node {} has no replica of group {}", stored.node,
+                        group);
+    }
+  }
+  pb::RaftLogBatch batch;
+  batch.set_node(stored.node);
+  batch.set_sync_count(stored.sync_count + 1);
+  batch.mutable_addresses()->insert(stored.addresses.begin(), stored.addresses.end());
+  batch.mutable_witnessed_counts()->insert(stored.witnessed_counts.begin(),
+                                           stored.witnessed_counts.end());
+  for (const auto& [group, replica] : stored.replicas) {
+    pb::RaftReplicaUpdate& update = *batch.add_updates();
+    update.set_group(group);
+    *update.mutable_state() = replica.state;
+    if (groups.empty() || std::ranges::find(groups, group) != groups.end()) {
+      TRY(add_forced_configuration(stored.node, replica, update));
+    }
+  }
+  return batch;
+}
+
+}  // namespace exnode::raft

@@ -1,0 +1,188 @@
+#include "raft/host/engine_runner.h"
+
+#include <pthread.h>
+#include <spdlog/spdlog.h>
+
+#include "common/metrics.h"
+#include "common/random.h"
+#include "raft/host/methods.h"
+
+namespace exnode::raft {
+
+void abort_on_error(const Status& status, std::string_view operation) {
+  if (status) return;
+  spdlog::critical("raft: cannot {}: {}", operation, status.error());
+  spdlog::default_logger()->flush();
+  std::abort();
+}
+
+EngineRunner::EngineRunner(HostOptions options, rpc::Runtime& runtime, rpc::Credentials credentials)
+    : options_(std::move(options)), runtime_(runtime), credentials_(std::move(credentials)) {}
+
+Result<StoredNode> EngineRunner::recover() {
+  const size_t file_bytes = options_.tuning.log_file_bytes;
+  device_ = TRY(open_log_directory(options_.directory / "log", file_bytes));
+  log_ = std::make_unique<SharedLog>(*device_, file_bytes, generate_random_id());
+  StoredNode stored = TRY(log_->recover());
+  if (stored.node != 0 && stored.node != options_.node_id) {
+    return make_error(ErrorCode::kInvalidArgument, "{} belongs to node {}, not to node {}",
+                      options_.directory.native(), stored.node, options_.node_id);
+  }
+  auto load_batch = [this](LogPosition position) {
+    auto batch = log_->load_batch(position);
+    if (!batch) abort_on_error(std::unexpected(batch.error()), "read the log");
+    return *batch;
+  };
+  engine_ = std::make_unique<Engine>(Context{options_.node_id, options_.tuning, load_batch,
+                                             std::mt19937_64(generate_random_id()), Clock::now()},
+                                     stored, options_.advertised_address, log_->get_last_file());
+  return stored;
+}
+
+void EngineRunner::start(std::function<void(GroupId)> handle_missing_group) {
+  {
+    const Lock lock = lock_engine();
+    handle_missing_group_ = std::move(handle_missing_group);
+    is_running_ = true;
+    engine_->start();
+  }
+  log_thread_ = std::thread([this] { run_log_thread(); });
+  pthread_setname_np(log_thread_.native_handle(), "raft-log");
+  tick_timer_ = runtime_.start_periodic_timer(options_.tuning.tick_interval, [this] {
+    Lock lock = lock_engine();
+    engine_->handle_tick();
+    dispatch(lock);
+  });
+}
+
+void EngineRunner::stop() {
+  tick_timer_.cancel();
+  Lock lock(mutex_);
+  if (engine_) engine_->request_peer_write();
+  is_running_ = false;
+  lock.unlock();
+  write_ready_.notify_one();
+  if (log_thread_.joinable()) log_thread_.join();
+  lock.lock();
+  dispatched_.wait(lock, [&] { return !is_sending_; });
+  channels_.clear();
+  engine_.reset();
+  log_.reset();
+  device_.reset();
+}
+
+EngineRunner::Lock EngineRunner::lock_engine() {
+  Lock lock(mutex_);
+  if (engine_) update_time();
+  return lock;
+}
+
+void EngineRunner::handle_envelope(const pb::RaftEnvelope& envelope) {
+  Lock lock = lock_engine();
+  if (!is_running_) return;
+  engine_->handle_envelope(envelope);
+  for (const GroupId group : engine_->take_missing_groups()) handle_missing_group_(group);
+  dispatch(lock);
+}
+
+void EngineRunner::attach_group(GroupId group, GroupSignals& signals) {
+  signals.driver = engine_->find_driver(group);
+  groups_[group] = &signals;
+}
+
+GroupSignals* EngineRunner::find_signals(GroupId group) {
+  auto found = groups_.find(group);
+  return found == groups_.end() ? nullptr : found->second;
+}
+
+void EngineRunner::dispatch(Lock& lock) {
+  if (!is_running_) return;
+  std::ranges::move(engine_->flush(), std::back_inserter(unsent_envelopes_));
+  // A lease is withdrawn here, before any message that could start another term is sent.
+  for (auto& [group, signals] : groups_) {
+    signals->lease_expiry = signals->driver->get_lease_expiry();
+    signals->leader = signals->driver->get_replica().get_leader();
+    if (signals->driver->has_task()) signals->task_ready.notify_one();
+  }
+  if (engine_->has_log_write()) wake_log_thread();
+  if (!is_sending_) send_envelopes(lock);
+  dispatched_.notify_all();
+}
+
+void EngineRunner::send_envelopes(Lock& lock) {
+  is_sending_ = true;
+  while (!unsent_envelopes_.empty()) {
+    std::vector<pb::RaftEnvelope> envelopes = std::exchange(unsent_envelopes_, {});
+    absl::InlinedVector<rpc::Channel*, 8> channels;
+    for (const pb::RaftEnvelope& envelope : envelopes) {
+      channels.push_back(get_channel(envelope.recipient()));
+    }
+    lock.unlock();
+    for (size_t index = 0; index < envelopes.size(); ++index) {
+      if (channels[index] != nullptr) channels[index]->send(kEnvelopeMethod, envelopes[index]);
+    }
+    envelopes.clear();
+    lock.lock();
+  }
+  is_sending_ = false;
+  update_time();
+}
+
+rpc::Channel* EngineRunner::get_channel(NodeId node) {
+  const std::string& address = engine_->get_peer_table().get_peers().at(node).address;
+  if (address.empty()) return nullptr;
+  std::unique_ptr<rpc::Channel>& channel = channels_[node];
+  if (!channel || channel->get_address() != address) {
+    channel =
+        std::make_unique<rpc::Channel>(runtime_, credentials_, address, options_.channel_options);
+  }
+  return channel.get();
+}
+
+std::unique_ptr<rpc::Channel> EngineRunner::open_channel(NodeId node) {
+  const Lock lock = lock_engine();
+  const auto& peers = engine_->get_peer_table().get_peers();
+  auto found = peers.find(node);
+  if (found == peers.end()) return nullptr;
+  return std::make_unique<rpc::Channel>(runtime_, credentials_, found->second.address,
+                                        options_.channel_options);
+}
+
+void EngineRunner::wait_for_log_write(Lock& lock) {
+  const uint64_t write_count = started_write_count_ + (engine_->has_log_write() ? 1 : 0);
+  wake_log_thread();
+  dispatched_.wait(lock, [&] { return finished_write_count_ >= write_count; });
+}
+
+void EngineRunner::run_log_thread() {
+  Lock lock(mutex_);
+  while (true) {
+    write_ready_.wait(lock, [&] { return !is_running_ || engine_->has_log_write(); });
+    if (!engine_->has_log_write()) return;
+    write_log(lock);
+  }
+}
+
+void EngineRunner::write_log(Lock& lock) {
+  static prometheus::Histogram& sync_latency = get_latency_histogram(
+      "exnode_raft_log_sync_seconds", "Time to write and sync one batch of the Raft log.");
+  update_time();
+  LogWrite write = engine_->start_log_write(log_->is_file_start());
+  ++started_write_count_;
+  dispatch(lock);  // The followers write the new entries while this node does.
+  lock.unlock();
+  const TimePoint start_time = Clock::now();
+  const Result<LogPosition> position = log_->append_batch(write.batch);
+  if (!position) abort_on_error(std::unexpected(position.error()), "write the log");
+  sync_latency.Observe(get_seconds(Clock::now() - start_time));
+  lock = lock_engine();
+  engine_->finish_log_write(*position);
+  ++finished_write_count_;
+  dispatch(lock);
+  lock.unlock();
+  write.batch = {};
+  abort_on_error(log_->release_files_before(write.first_needed_file), "recycle a log file");
+  lock.lock();
+}
+
+}  // namespace exnode::raft

@@ -1,0 +1,118 @@
+#include "raft/host/hosted_group.h"
+
+#include <pthread.h>
+#include <spdlog/spdlog.h>
+
+namespace exnode::raft {
+
+void HostedGroup::open(std::shared_ptr<StateMachine> machine, SnapshotTransfer& snapshots) {
+  machine_ = std::move(machine);
+  runner_->attach_group(id_, signals_);
+  apply_thread_ = std::thread([this, &snapshots] { run_apply_thread(snapshots); });
+  pthread_setname_np(apply_thread_.native_handle(), fmt::format("apply-{}", id_).c_str());
+}
+
+void HostedGroup::close() {
+  EngineRunner::Lock lock = runner_->lock_engine();
+  is_closing_ = true;
+  signals_.driver->close();
+  signals_.lease_expiry = TimePoint{};
+  lock.unlock();
+  signals_.task_ready.notify_one();
+  apply_thread_.join();
+  lock.lock();
+  runner_->detach_group(id_);
+  signals_.driver = nullptr;
+  signals_.leader = 0;
+  lock.unlock();
+  if (!signals_.install_directory.empty()) remove_directory(signals_.install_directory);
+  machine_.reset();
+}
+
+Status HostedGroup::check_open() const {
+  if (signals_.driver != nullptr && !is_closing_) return {};
+  return make_error(ErrorCode::kNotLeader, "the replica of group {} is closed", id_);
+}
+
+void HostedGroup::propose(Buffer command, std::unique_ptr<Proposal> proposal, Term expected_term) {
+  EngineRunner::Lock lock = runner_->lock_engine();
+  Status status = check_open();
+  if (status) status = signals_.driver->propose(std::move(command), proposal, expected_term);
+  lock.unlock();
+  if (status) {
+    runner_->wake_log_thread();
+  } else if (proposal) {
+    proposal->fail(status.error());
+  }
+}
+
+std::optional<TimePoint> HostedGroup::get_lease_expiry() const {
+  const TimePoint expiry = signals_.lease_expiry;
+  return Clock::now() < expiry ? std::optional(expiry) : std::nullopt;
+}
+
+void HostedGroup::submit_request(Completion& done, const std::function<Status()>& request) {
+  EngineRunner::Lock lock = runner_->lock_engine();
+  Status status = check_open();
+  if (status) status = request();
+  runner_->dispatch(lock);
+  lock.unlock();
+  if (!status) done(std::move(status));
+}
+
+void HostedGroup::confirm_leadership(Completion done) {
+  submit_request(done, [&] { return signals_.driver->confirm_leadership(done); });
+}
+
+void HostedGroup::change_membership(MembershipChange change, NodeId node, Completion done) {
+  submit_request(done,
+                 [&] { return runner_->get_engine().change_membership(id_, change, node, done); });
+}
+
+void HostedGroup::transfer_leadership(NodeId target, Completion done) {
+  submit_request(done,
+                 [&] { return runner_->get_engine().transfer_leadership(id_, target, done); });
+}
+
+void HostedGroup::start_prepared_transfer(uint64_t transfer_id) {
+  EngineRunner::Lock lock = runner_->lock_engine();
+  if (!check_open()) return;
+  signals_.driver->start_prepared_transfer(transfer_id);
+  runner_->dispatch(lock);
+}
+
+GroupStatus HostedGroup::get_status() const {
+  const EngineRunner::Lock lock = runner_->lock_engine();
+  return check_open() ? runner_->get_engine().get_status(id_) : GroupStatus{};
+}
+
+void HostedGroup::run_apply_thread(SnapshotTransfer& snapshots) {
+  const std::function<void(uint64_t)> start_transfer = [self = shared_from_this()](uint64_t id) {
+    self->start_prepared_transfer(id);
+  };
+  EngineRunner::Lock lock = runner_->lock_engine();
+  ReplicaDriver& driver = *signals_.driver;
+  while (true) {
+    signals_.task_ready.wait(lock, [&] { return is_closing_ || driver.has_task(); });
+    if (!driver.has_task()) return;
+    ApplyTask task = driver.take_task();
+    std::filesystem::path install_directory;
+    if (task.install_index) std::swap(install_directory, signals_.install_directory);
+    lock.unlock();
+    if (task.install_index) install_snapshot(install_directory, *task.install_index);
+    if (task.snapshot_send) snapshots.start_send(*machine_, std::move(*task.snapshot_send));
+    task.run(*machine_, start_transfer);
+    lock = runner_->lock_engine();
+    driver.finish_task(task);
+    runner_->dispatch(lock);
+  }
+}
+
+void HostedGroup::install_snapshot(const std::filesystem::path& directory, Index index) {
+  abort_on_error(machine_->install_checkpoint(directory, index), "install a snapshot");
+  CHECK(machine_->get_durable_index() == index);
+  remove_directory(directory);
+  spdlog::info("raft group {}: installed a snapshot at index {}", id_, index);
+}
+
+}  // namespace exnode::raft

@@ -1,0 +1,162 @@
+#include <fcntl.h>
+#include <sys/file.h>
+#include <sys/stat.h>
+#include <unistd.h>
+
+#include <charconv>
+#include <future>
+#include <map>
+#include <mutex>
+
+#include "common/buffer.h"
+#include "common/file.h"
+#include "raft/log/log_device.h"
+
+namespace exnode::raft {
+namespace {
+
+namespace fs = std::filesystem;
+
+constexpr size_t kMaxSpareCount = 4;
+constexpr size_t kZeroChunkBytes = 16 * kKiB;
+
+Status write_zero_file(const fs::path& path, size_t file_bytes) {
+  const FileDescriptor descriptor = TRY(open_file(path, O_WRONLY | O_CREAT | O_TRUNC));
+  const std::string zeros(kZeroChunkBytes, '\0');
+  for (size_t offset = 0; offset < file_bytes; offset += zeros.size()) {
+    TRY(write_at(descriptor.get(), zeros, offset));
+  }
+  if (fsync(descriptor.get()) != 0) return make_system_error("fsync", path.native());
+  return {};
+}
+
+class LogDirectory final : public LogDevice {
+ public:
+  LogDirectory(fs::path directory, size_t file_bytes)
+      : directory_(std::move(directory)), file_bytes_(file_bytes) {}
+
+  Status open() {
+    TRY(exnode::create_directories(directory_));
+    lock_ = TRY(open_file(directory_, O_RDONLY | O_DIRECTORY));
+    if (flock(lock_.get(), LOCK_EX | LOCK_NB) != 0) {
+      return make_error(ErrorCode::kConflict, "{} is in use by another process",
+                        directory_.native());
+    }
+    std::error_code error;
+    for (const fs::directory_entry& entry : fs::directory_iterator(directory_, error)) {
+      TRY(adopt_file(entry.path()));
+    }
+    if (error) {
+      return make_error(ErrorCode::kIo, "list {}: {}", directory_.native(), error.message());
+    }
+    // A killed process may have left a rename unsynced.
+    return sync_directory(directory_);
+  }
+
+  std::vector<uint64_t> list_files() const override {
+    const std::lock_guard lock(mutex_);
+    std::vector<uint64_t> files;
+    files.reserve(descriptors_.size());
+    for (const auto& [file, descriptor] : descriptors_) files.push_back(file);
+    return files;
+  }
+
+  Result<uint64_t> get_file_size(uint64_t file) const override {
+    struct stat attributes{};
+    if (fstat(get_descriptor(file), &attributes) != 0) {
+      return make_system_error("fstat", get_path(file).native());
+    }
+    return attributes.st_size;
+  }
+
+  Result<size_t> read_file(uint64_t file, uint64_t offset, std::span<char> output) const override {
+    return read_at(get_descriptor(file), output, offset);
+  }
+
+  Status add_file(uint64_t file) override {
+    if (spares_.empty()) prepare_spare();
+    if (preparation_.valid() && spares_.size() == 1) TRY(preparation_.get());
+    TRY(rename_file(spares_.back(), get_path(file)));
+    spares_.pop_back();
+    TRY(open_descriptor(file));
+    if (spares_.empty()) prepare_spare();
+    return {};
+  }
+
+  Status write_file(uint64_t file, uint64_t offset, std::string_view bytes) override {
+    const int descriptor = get_descriptor(file);
+    TRY(write_at(descriptor, bytes, offset));
+    if (fdatasync(descriptor) != 0) return make_system_error("fdatasync", get_path(file).native());
+    return {};
+  }
+
+  Status release_file(uint64_t file) override {
+    {
+      const std::lock_guard lock(mutex_);
+      descriptors_.erase(file);
+    }
+    const fs::path path = get_path(file);
+    if (spares_.size() < kMaxSpareCount) {
+      spares_.push_back(fs::path(path).replace_extension(".spare"));
+      return rename_file(path, spares_.back());
+    }
+    if (unlink(path.c_str()) != 0) return make_system_error("unlink", path.native());
+    return sync_directory(directory_);
+  }
+
+ private:
+  fs::path get_path(uint64_t file) const { return directory_ / fmt::format("{:012}.log", file); }
+
+  int get_descriptor(uint64_t file) const {
+    const std::lock_guard lock(mutex_);
+    auto found = descriptors_.find(file);
+    return found == descriptors_.end() ? -1 : found->second.get();
+  }
+
+  Status adopt_file(const fs::path& path) {
+    if (path.extension() == ".spare" && unlink(path.c_str()) != 0) {
+      return make_system_error("unlink", path.native());
+    }
+    const std::string stem = path.stem();
+    uint64_t file = 0;
+    std::from_chars(stem.data(), stem.data() + stem.size(), file);
+    return path == get_path(file) ? open_descriptor(file) : Status{};
+  }
+
+  Status open_descriptor(uint64_t file) {
+    FileDescriptor descriptor = TRY(open_file(get_path(file), O_RDWR));
+    const std::lock_guard lock(mutex_);
+    descriptors_[file] = std::move(descriptor);
+    return {};
+  }
+
+  Status rename_file(const fs::path& from, const fs::path& to) {
+    if (rename(from.c_str(), to.c_str()) != 0) return make_system_error("rename", from.native());
+    return sync_directory(directory_);
+  }
+
+  /// The file in preparation is always the first spare, and so the last to be used.
+  void prepare_spare() {
+    spares_.push_back(directory_ / "new.spare");
+    preparation_ = std::async(std::launch::async, write_zero_file, spares_.back(), file_bytes_);
+  }
+
+  const fs::path directory_;
+  const size_t file_bytes_;
+  FileDescriptor lock_;
+  mutable std::mutex mutex_;
+  std::map<uint64_t, FileDescriptor> descriptors_;  ///< Guarded by mutex_.
+  std::vector<fs::path> spares_;
+  std::future<Status> preparation_;
+};
+
+}  // namespace
+
+Result<std::unique_ptr<LogDevice>> open_log_directory(const fs::path& directory,
+                                                      size_t file_bytes) {
+  auto device = std::make_unique<LogDirectory>(directory, file_bytes);
+  TRY(device->open());
+  return device;
+}
+
+}  // namespace exnode::raft
