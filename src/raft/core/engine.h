@@ -36,7 +36,6 @@ class Engine {
   GroupStatus get_status(GroupId group) const;
   /// Returns the groups whose leaders have addressed this node, although it has no replica.
   std::set<GroupId> take_missing_groups() { return std::exchange(missing_groups_, {}); }
-  bool has_missing_groups() const { return !missing_groups_.empty(); }
 
   void handle_envelope(const pb::RaftEnvelope& envelope);
   /// Returns whether the replica now waits to install the checkpoint that came with `message`.

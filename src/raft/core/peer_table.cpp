@@ -104,6 +104,7 @@ std::vector<pb::RaftEnvelope> PeerTable::take_envelopes(uint32_t leader_count) {
 
 void PeerTable::fill_header(NodeId node, Peer& peer, pb::RaftEnvelope& envelope) {
   envelope.set_sender(context_.node);
+  envelope.set_sender_address(own_address_);
   envelope.set_recipient(node);
   envelope.set_witnessed_count(peer.witnessed_count);
   envelope.set_is_stopping(context_.is_stopping);
@@ -112,11 +113,9 @@ void PeerTable::fill_header(NodeId node, Peer& peer, pb::RaftEnvelope& envelope)
     peer.was_sent_entries |= has_entries(envelope);
   } else {
     envelope.set_probe_nonce(probe_nonce_);
-    envelope.set_sender_address(own_address_);
   }
   if (peer.unanswered_nonce != 0) {
     envelope.set_answered_nonce(std::exchange(peer.unanswered_nonce, 0));
-    envelope.set_sender_address(own_address_);
     copy_addresses(*envelope.mutable_addresses());
   }
 }

@@ -30,6 +30,7 @@ class PeerTable {
   void count_transferred_leader(NodeId peer) { ++peers_.at(peer).leader_count; }
   bool has_answered(NodeId node) const;
   size_t count_answers() const;
+  uint64_t get_durable_count() const { return durable_count_; }
 
   /// Returns whether the envelope proves that the local disk was emptied or rolled back. The
   /// caller must then renew every replica's incarnation before the next write.

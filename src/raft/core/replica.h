@@ -80,6 +80,7 @@ class Replica {
   /// Returns whether this replica has transferred leadership and not yet heard from the successor.
   bool is_awaiting_successor() const { return is_awaiting_successor_; }
   Term get_term() const { return term_; }
+  uint64_t get_incarnation() const { return incarnation_; }
   NodeId get_leader() const { return leader_; }
   Index get_commit_index() const { return commit_index_; }
   Index get_applied_index() const { return applied_index_; }
