@@ -6,10 +6,16 @@
 
 namespace exnode::op {
 
+inline constexpr size_t kMaxNameLength = 255;
+inline constexpr size_t kMaxSymlinkLength = 4095;
+inline constexpr uint32_t kMaxLinkCount = 65000;  ///< Directories have no limit.
+/// Bounds GetInodesRequest and UpdateAccessTimesRequest.
+inline constexpr int kMaxInodeBatch = 4096;
+
 inline constexpr Operation<pb::LookupRequest, pb::LookupReply> kLookup{
     {100, "lookup", Kind::kQuery, kMount}};
 inline constexpr Operation<pb::GetInodesRequest, pb::GetInodesReply> kGetInodes{
-    {101, "get_inodes", Kind::kQuery, kMount | kMeta}};
+    {101, "get_inodes", Kind::kQuery, kMount | kMeta | kAdmin | kRootUser}};
 inline constexpr Operation<pb::ReadDirectoryRequest, pb::ReadDirectoryReply> kReadDirectory{
     {102, "read_directory", Kind::kQuery, kMount}};
 inline constexpr Operation<pb::CreateRequest, pb::MutationReply> kCreate{

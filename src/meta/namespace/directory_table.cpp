@@ -22,6 +22,23 @@ uint64_t make_cookie(uint64_t name_hash, const pb::StoredEntry& entry) {
   return name_hash << kSlotBits | entry.slot();
 }
 
+/// Visits the entries under `prefix` that come after (`directory`, `cookie`).
+void scan_buckets(const Reader& store, const Key& prefix, InodeId directory, uint64_t cookie,
+                  absl::FunctionRef<bool(InodeId, const pb::StoredEntry&, uint64_t)> visitor) {
+  pb::EntryBucket bucket;
+  store.scan(prefix, make_bucket_key(directory, cookie >> kSlotBits),
+             [&](std::string_view key, std::string_view value) {
+               CHECK(bucket.ParseFromArray(value.data(), static_cast<int>(value.size())));
+               const InodeId parent = get_key_number(key, 0);
+               for (const auto& entry : bucket.entries()) {
+                 const uint64_t entry_cookie = make_cookie(get_key_number(key, 1), entry);
+                 if (parent == directory && entry_cookie <= cookie) continue;
+                 if (!visitor(parent, entry, entry_cookie)) return false;
+               }
+               return true;
+             });
+}
+
 }  // namespace
 
 void scan_entries(const Reader& store, InodeId directory, uint64_t cookie,
@@ -34,16 +51,19 @@ void scan_entries(const Reader& store, InodeId directory, uint64_t cookie,
 
 void scan_stored_entries(const Reader& store, InodeId directory, uint64_t cookie,
                          absl::FunctionRef<bool(const pb::StoredEntry&, uint64_t)> visitor) {
-  store.scan(make_key(NamespaceTable::kEntries, directory),
-             make_bucket_key(directory, cookie >> kSlotBits),
-             [&](std::string_view key, std::string_view value) {
-               const auto bucket = parse_record<pb::EntryBucket>(value);
-               for (const auto& entry : bucket.entries()) {
-                 const uint64_t entry_cookie = make_cookie(get_key_number(key, 1), entry);
-                 if (entry_cookie > cookie && !visitor(entry, entry_cookie)) return false;
-               }
-               return true;
-             });
+  scan_buckets(store, make_key(NamespaceTable::kEntries, directory), directory, cookie,
+               [&](InodeId, const pb::StoredEntry& entry, uint64_t entry_cookie) {
+                 return visitor(entry, entry_cookie);
+               });
+}
+
+void scan_all_entries(const Reader& store, InodeId directory, uint64_t cookie,
+                      absl::FunctionRef<bool(InodeId, pb::DirectoryEntry)> visitor) {
+  scan_buckets(store, make_key(NamespaceTable::kEntries), directory, cookie,
+               [&](InodeId parent, const pb::StoredEntry& entry, uint64_t entry_cookie) {
+                 return entry.inode() == 0 ||
+                        visitor(parent, make_directory_entry(entry, entry_cookie));
+               });
 }
 
 pb::DirectoryEntry make_directory_entry(const pb::StoredEntry& stored, uint64_t cookie) {

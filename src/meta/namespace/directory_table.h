@@ -17,6 +17,10 @@ void scan_entries(const Reader& store, InodeId directory, uint64_t cookie,
 void scan_stored_entries(const Reader& store, InodeId directory, uint64_t cookie,
                          absl::FunctionRef<bool(const pb::StoredEntry&, uint64_t cookie)> visitor);
 
+/// As scan_entries, continuing with the directories that have higher IDs.
+void scan_all_entries(const Reader& store, InodeId directory, uint64_t cookie,
+                      absl::FunctionRef<bool(InodeId, pb::DirectoryEntry)> visitor);
+
 pb::DirectoryEntry make_directory_entry(const pb::StoredEntry& stored, uint64_t cookie);
 
 /// The stored record that holds every name of one directory with one hash.

@@ -3,11 +3,17 @@
 #include <cerrno>
 
 #include "meta/namespace/keys.h"
+#include "meta/namespace/usage.h"
 
 namespace exnode::meta {
 namespace {
 
 Key make_inode_key(InodeId id) { return make_key(NamespaceTable::kInodes, id); }
+
+void update_stored_usage(Transaction& store, const pb::Inode& inode) {
+  const auto old_inode = find_inode(store, inode.id());
+  update_usage(store, old_inode ? &*old_inode : nullptr, &inode);
+}
 
 }  // namespace
 
@@ -22,14 +28,31 @@ Result<pb::Inode> load_inode(const Reader& store, InodeId id) {
 }
 
 void store_inode(CommandContext& context, pb::Inode& inode) {
-  inode.set_version(inode.version() + 1);
-  context.store.store(make_inode_key(inode.id()), inode);
-  context.invalidated.push_back({inode.id()});
-  context.lease_offers.push_back({inode.id()});
+  update_stored_usage(context.store, inode);
+  store_inode_links(context, inode, true);
 }
 
 void store_inode_policy(CommandContext& context, const pb::Inode& inode) {
+  update_stored_usage(context.store, inode);
   context.store.store(make_inode_key(inode.id()), inode);
+}
+
+void store_inode_links(CommandContext& context, pb::Inode& inode, bool invalidates_leases) {
+  inode.set_version(inode.version() + 1);
+  context.store.store(make_inode_key(inode.id()), inode);
+  if (invalidates_leases) context.invalidated.push_back({inode.id()});
+  context.lease_offers.push_back({inode.id()});
+}
+
+void insert_inode(CommandContext& context, pb::Inode& inode) {
+  update_usage(context.store, nullptr, &inode);
+  store_inode_links(context, inode, false);
+}
+
+void erase_inode(CommandContext& context, const pb::Inode& inode) {
+  update_usage(context.store, &inode, nullptr);
+  context.store.erase(make_inode_key(inode.id()));
+  context.invalidated.push_back({inode.id()});
 }
 
 void scan_inodes(const Reader& store, InodeId start,

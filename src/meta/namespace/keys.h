@@ -6,16 +6,17 @@ namespace exnode::meta {
 
 /// The tables of the namespace column family, with their key fields. The values are stored.
 enum class NamespaceTable : char {
-  kInodes = 'i',            ///< (inode)
-  kEntries = 'e',           ///< (directory, name hash)
-  kXattrs = 'x',            ///< (inode)
-  kFileLocks = 'l',         ///< (inode)
-  kUnlinkedInodes = 'u',    ///< (log index)
-  kTransactions = 't',      ///< (coordinator shard, slot)
-  kTransactionSlots = 's',  ///< ()
-  kRenameLock = 'r',        ///< ()
-  kUsage = 'a',             ///< (subject)
-  kQuotas = 'q',            ///< (subject)
+  kInodes = 'i',               ///< (inode)
+  kEntries = 'e',              ///< (directory, name hash)
+  kXattrs = 'x',               ///< (inode)
+  kFileLocks = 'l',            ///< (inode)
+  kUnlinkedInodes = 'u',       ///< (log index)
+  kOwnTransactions = 'c',      ///< (slot)
+  kForeignTransactions = 't',  ///< (coordinator shard, slot)
+  kTransactionSlots = 's',     ///< ()
+  kRenameLock = 'r',           ///< ()
+  kUsage = 'a',                ///< (subject)
+  kQuotas = 'q',               ///< (subject)
 };
 
 template <typename... Numbers>

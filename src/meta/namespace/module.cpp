@@ -2,7 +2,16 @@
 
 #include <sys/stat.h>
 
+#include "meta/namespace/attributes.h"
+#include "meta/namespace/file_locks.h"
 #include "meta/namespace/inode_table.h"
+#include "meta/namespace/queries.h"
+#include "meta/namespace/quotas.h"
+#include "meta/namespace/transaction_driver.h"
+#include "meta/namespace/transactions.h"
+#include "meta/namespace/unlinked_inodes.h"
+#include "meta/namespace/usage.h"
+#include "meta/namespace/xattrs.h"
 
 namespace exnode::meta {
 namespace {
@@ -19,13 +28,22 @@ void create_root(CommandContext& context) {
   root.set_atime_ns(context.time_ns);
   root.set_mtime_ns(context.time_ns);
   root.set_ctime_ns(context.time_ns);
-  store_inode(context, root);
+  insert_inode(context, root);
 }
 
 }  // namespace
 
 void register_namespace(Registry& registry) {
   registry.hooks.on_shard_created.emplace_back(create_root);
+  register_namespace_queries(registry);
+  register_transactions(registry);
+  register_transaction_driver(registry);
+  register_attributes(registry);
+  register_xattrs(registry);
+  register_file_locks(registry);
+  register_unlinked_inodes(registry);
+  register_usage(registry);
+  register_quotas(registry);
 }
 
 }  // namespace exnode::meta

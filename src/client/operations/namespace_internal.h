@@ -1,0 +1,24 @@
+#pragma once
+
+// Namespace operations that shards and the namespace check use.
+
+#include "client/operations/operation.h"
+#include "proto/namespace_check.pb.h"
+#include "proto/namespace_store.pb.h"
+
+namespace exnode::op {
+
+inline constexpr Operation<pb::AdvanceTransactionRequest, pb::NamespaceTransaction>
+    kAdvanceTransaction{{130, "advance_transaction", Kind::kIdempotentCommand, kMeta}};
+inline constexpr Operation<pb::GetAncestorsRequest, pb::GetAncestorsReply> kGetAncestors{
+    {131, "get_ancestors", Kind::kQuery, kMeta | kMount | kAdmin | kRootUser}};
+inline constexpr Operation<pb::DeleteUnlinkedRequest, pb::Empty> kDeleteUnlinked{
+    {132, "delete_unlinked", Kind::kIdempotentCommand, kInternal}};
+inline constexpr Operation<pb::ScanInodesRequest, pb::ScanInodesReply> kScanInodes{
+    {133, "scan_inodes", Kind::kQuery, kMount | kAdmin | kRootUser}};
+inline constexpr Operation<pb::ScanEntriesRequest, pb::ScanEntriesReply> kScanEntries{
+    {134, "scan_entries", Kind::kQuery, kMount | kAdmin | kRootUser}};
+inline constexpr Operation<pb::Empty, pb::ListTransactionsReply> kListTransactions{
+    {135, "list_transactions", Kind::kQuery, kMount | kAdmin | kRootUser}};
+
+}  // namespace exnode::op

@@ -1,0 +1,65 @@
+#include "meta/namespace/attributes.h"
+
+#include <sys/stat.h>
+
+#include "client/operations/namespace.h"
+#include "meta/namespace/inode_table.h"
+#include "meta/namespace/usage.h"
+#include "meta/namespace/xattrs.h"
+
+namespace exnode::meta {
+namespace {
+
+Result<pb::MutationReply> set_attributes(CommandContext& context,
+                                         const pb::SetAttributesRequest& request) {
+  pb::MutationReply reply;
+  pb::Inode& inode = *reply.mutable_inode() = TRY(load_inode(context.store, request.inode()));
+  if (request.has_uid() && request.uid() != inode.uid()) {
+    TRY(check_subject_quota(context.store, make_user_subject(request.uid()), inode.mapped_bytes(),
+                            1));
+    inode.set_uid(request.uid());
+  }
+  if (request.has_gid() && request.gid() != inode.gid()) {
+    TRY(check_subject_quota(context.store, make_group_subject(request.gid()), inode.mapped_bytes(),
+                            1));
+    inode.set_gid(request.gid());
+  }
+  if (request.has_mode()) {
+    inode.set_mode((inode.mode() & S_IFMT) | (request.mode() & ALLPERMS));
+    update_access_acl(context.store, inode);
+  }
+  if (request.has_atime_ns()) inode.set_atime_ns(request.atime_ns());
+  if (request.has_mtime_ns()) inode.set_mtime_ns(request.mtime_ns());
+  inode.set_ctime_ns(context.time_ns);
+  store_inode(context, inode);
+  return reply;
+}
+
+/// Revokes no lease: an access time may lag, and a reader must not evict other readers' caches.
+Result<pb::MutationReply> update_access_times(CommandContext& context,
+                                              const pb::UpdateAccessTimesRequest& request) {
+  if (request.inodes_size() != request.atime_ns_size() ||
+      request.inodes_size() > op::kMaxInodeBatch) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "got {} inodes and {} access times; expected equal counts of at most {}",
+                      request.inodes_size(), request.atime_ns_size(), op::kMaxInodeBatch);
+  }
+  pb::MutationReply reply;
+  for (int index = 0; index < request.inodes_size(); ++index) {
+    auto inode = find_inode(context.store, request.inodes(index));
+    if (!inode || inode->atime_ns() >= request.atime_ns(index)) continue;
+    inode->set_atime_ns(request.atime_ns(index));
+    store_inode_links(context, *inode, false);
+    *reply.add_changed_inodes() = std::move(*inode);
+  }
+  return reply;
+}
+
+}  // namespace
+
+void register_attributes(Registry& registry) {
+  registry.add_command(op::kSetAttributes, set_attributes);
+  registry.add_command(op::kUpdateAccessTimes, update_access_times);
+}
+
+}  // namespace exnode::meta

@@ -1,0 +1,30 @@
+#pragma once
+
+#include <linux/posix_acl_xattr.h>
+
+#include <vector>
+
+#include "common/error.h"
+
+namespace exnode::meta {
+
+/// A valid POSIX.1e access control list.
+class PosixAcl {
+ public:
+  /// Parses Linux's extended attribute format. Fails as setxattr does.
+  static Result<PosixAcl> parse(std::string_view value);
+  std::string serialize() const;
+
+  bool is_empty() const { return entries_.empty(); }
+  /// Returns true if the permission bits say all that the list says.
+  bool is_equivalent_to_mode() const { return entries_.size() <= 3; }
+  /// Returns the nine permission bits that a non-empty list implies.
+  uint32_t get_permissions() const;
+  /// Changes a non-empty list as chmod does.
+  void set_permissions(uint32_t mode);
+
+ private:
+  std::vector<posix_acl_xattr_entry> entries_;
+};
+
+}  // namespace exnode::meta

@@ -1,0 +1,141 @@
+#include "meta/namespace/transaction_driver.h"
+
+#include <sys/stat.h>
+
+#include <algorithm>
+#include <cerrno>
+#include <map>
+
+#include "client/operations/namespace_internal.h"
+#include "meta/namespace/transaction_stages.h"
+#include "meta/namespace/transactions.h"
+
+namespace exnode::meta {
+namespace {
+
+using Record = pb::NamespaceTransaction;
+
+/// A lock is normally held for a few log commits, and each attempt takes one. Later attempts wait
+/// for a tick.
+constexpr int kImmediateRetryCount = 32;
+/// Ends a cycle check on damaged parent links.
+constexpr size_t kMaxDirectoryDepth = 1 << 20;
+
+/// Passes each transaction to the shard of its next stage. It decides nothing and keeps no state of
+/// its own, so a new leader simply repeats the hops after the last one that the coordinator stored.
+class TransactionDriver : public LeaderService {
+ public:
+  explicit TransactionDriver(LeaderContext& context) : context_(context) {}
+
+  void tick() override {
+    if (!std::exchange(has_recovered_, true)) {
+      for (Record& record : list_transactions(*context_.get_snapshot())) {
+        start(std::move(record));
+      }
+    }
+    for (Progress* progress : std::exchange(delayed_, {})) advance(*progress);
+  }
+
+  void handle_event(const std::any& event) override {
+    start(std::any_cast<const TransactionStarted&>(event).transaction);
+  }
+
+ private:
+  /// Either has one call in flight or is in `delayed_`.
+  struct Progress {
+    Record record;
+    int busy_count = 0;
+  };
+
+  /// A search for `moved` among `position` and its ancestors.
+  struct AncestorSearch {
+    InodeId moved;
+    InodeId position;
+    size_t depth = 0;
+  };
+
+  void start(Record record) {
+    const uint64_t id = record.id();
+    const auto [position, is_new] = transactions_.try_emplace(id, Progress{std::move(record)});
+    if (is_new) advance(position->second);
+  }
+
+  void advance(Progress& progress) {
+    const Record& record = progress.record;
+    if (!needs_cycle_check(record)) return send(progress, std::nullopt);
+    std::vector<AncestorSearch> searches;
+    if (S_ISDIR(record.source().type())) {
+      searches.push_back({record.source().inode(), record.target().directory()});
+    }
+    if (is_exchange(record) && S_ISDIR(record.target().type())) {
+      searches.push_back({record.target().inode(), record.source().directory()});
+    }
+    check_cycle(progress, std::move(searches));
+  }
+
+  /// Parent links change only under the rename lock, which the transaction holds. If a predecessor
+  /// has already decided and released it, the deciding shard ignores this result.
+  void check_cycle(Progress& progress, std::vector<AncestorSearch> searches) {
+    while (!searches.empty() && searches.back().position == kRootInode) searches.pop_back();
+    if (searches.empty()) return send(progress, 0);
+    const AncestorSearch search = searches.back();
+    if (search.position == search.moved) return send(progress, EINVAL);
+    if (search.depth > kMaxDirectoryDepth) return send(progress, ELOOP);
+    pb::GetAncestorsRequest request;
+    request.set_directory(search.position);
+    context_.call_shard(op::kGetAncestors, get_shard(search.position), request,
+                        [this, &progress, searches](Result<pb::GetAncestorsReply> reply) mutable {
+                          if (!reply && reply.error().code == ErrorCode::kPosix)
+                            return send(progress, ESTALE);
+                          if (!reply) return delayed_.push_back(&progress);
+                          for (const InodeId ancestor : reply->ancestors()) {
+                            searches.back().position = ancestor;
+                            ++searches.back().depth;
+                            if (ancestor == searches.back().moved) break;
+                          }
+                          check_cycle(progress, std::move(searches));
+                        });
+  }
+
+  void send(Progress& progress, std::optional<int> cycle_errno) {
+    pb::AdvanceTransactionRequest request;
+    *request.mutable_transaction() = progress.record;
+    if (cycle_errno) request.set_cycle_errno(*cycle_errno);
+    auto callback = [this, &progress](Result<Record> reply) {
+      handle_reply(progress, std::move(reply));
+    };
+    const ShardId shard = get_next_shard(progress.record);
+    if (shard == context_.get_shard_id()) {
+      context_.propose(op::kAdvanceTransaction, request, pb::PRIORITY_FOREGROUND, callback);
+    } else {
+      context_.call_shard(op::kAdvanceTransaction, shard, request, callback);
+    }
+  }
+
+  void handle_reply(Progress& progress, Result<Record> reply) {
+    if (reply ? reply->stage() == Record::STAGE_DONE : reply.error().code == ErrorCode::kConflict) {
+      transactions_.erase(progress.record.id());
+    } else if (reply) {
+      progress = {std::move(*reply)};
+      advance(progress);
+    } else if (reply.error().code == ErrorCode::kBusy &&
+               ++progress.busy_count <= kImmediateRetryCount) {
+      advance(progress);
+    } else {
+      delayed_.push_back(&progress);
+    }
+  }
+
+  LeaderContext& context_;
+  bool has_recovered_ = false;
+  std::map<uint64_t, Progress> transactions_;
+  std::vector<Progress*> delayed_;
+};
+
+}  // namespace
+
+void register_transaction_driver(Registry& registry) {
+  registry.add_service<TransactionDriver, TransactionStarted>();
+}
+
+}  // namespace exnode::meta

@@ -1,0 +1,407 @@
+#include "meta/namespace/transaction_stages.h"
+
+#include <sys/stat.h>
+
+#include <algorithm>
+#include <cerrno>
+#include <cstdio>
+
+#include "client/operations/namespace.h"
+#include "meta/namespace/inode_table.h"
+#include "meta/namespace/keys.h"
+#include "meta/namespace/namespace_editor.h"
+#include "meta/namespace/unlinked_inodes.h"
+#include "meta/namespace/usage.h"
+#include "meta/namespace/xattrs.h"
+#include "rpc/error_conversion.h"
+
+namespace exnode::meta {
+namespace {
+
+using Record = pb::NamespaceTransaction;
+
+bool is_rename(const Record& record) { return record.kind() == Record::KIND_RENAME; }
+
+bool moves_directory(const Record& record) {
+  return is_rename(record) && record.source().directory() != record.target().directory() &&
+         (S_ISDIR(record.source().type()) || S_ISDIR(record.target().type()));
+}
+
+/// Returns the entry whose inode loses a link, or null.
+const pb::TransactionEntry* find_removed_entry(const Record& record) {
+  if (!record.has_target()) return &record.source();
+  return record.target().inode() != 0 && !is_exchange(record) ? &record.target() : nullptr;
+}
+
+/// Returns the shard of the one check that can still refuse the transaction, if there is one.
+std::optional<ShardId> find_deciding_shard(const Record& record) {
+  if (!record.has_source()) return get_shard(record.inode().id());
+  const auto* removed = find_removed_entry(record);
+  if (removed && S_ISDIR(removed->type())) return get_shard(removed->inode());
+  if (record.holds_rename_lock()) return get_shard(record.target().directory());
+  return std::nullopt;
+}
+
+/// Returns the shard of the current stage, or nothing if the stage has no work.
+std::optional<ShardId> find_stage_shard(const Record& record) {
+  const auto get_if = [](bool has_work, ShardId shard) {
+    return has_work ? std::optional(shard) : std::nullopt;
+  };
+  switch (record.stage()) {
+    case Record::STAGE_RESOLVE_SOURCE:
+      return get_if(record.has_source(), get_shard(record.source().directory()));
+    case Record::STAGE_RESOLVE_TARGET:
+      return get_if(record.has_target(), get_shard(record.target().directory()));
+    case Record::STAGE_LOCK_RENAMES:
+      return get_if(moves_directory(record), kRootShard);
+    case Record::STAGE_DECIDE:
+      return find_deciding_shard(record);
+    case Record::STAGE_FINISH:
+      if (record.unfinished_shards().empty()) return std::nullopt;
+      return record.unfinished_shards(0);
+    case Record::STAGE_UNLOCK_RENAMES:
+      return get_if(record.holds_rename_lock(), kRootShard);
+    default:
+      return get_shard(record.id());
+  }
+}
+
+/// Runs the stages of one transaction within one command. A stage that refuses writes nothing.
+/// Within this class kBusy means "wait for a lock", and kConflict "abort; the client retries".
+class StageRunner {
+ public:
+  StageRunner(CommandContext& context, Record& record, std::optional<int> cycle_errno)
+      : context_(context), record_(record), cycle_errno_(cycle_errno), editor_(context) {}
+
+  Result<std::vector<pb::Inode>> run() {
+    while (can_run_stage()) {
+      Status status = run_stage();
+      if (status) continue;
+      if (status.error().code == ErrorCode::kBusy) return std::unexpected(status.error());
+      if (status.error().code == ErrorCode::kConflict) status.error().code = ErrorCode::kBusy;
+      *record_.mutable_error() = rpc::encode_error(status.error());
+      start_finish(false);
+    }
+    if (record_.stage() < Record::STAGE_FINISH) {
+      if (record_.has_source()) lock_entry(*record_.mutable_source());
+      if (record_.has_target()) lock_entry(*record_.mutable_target());
+    }
+    return flush();
+  }
+
+ private:
+  struct AddedEntry {
+    InodeId directory;
+    InodeId inode;
+    uint32_t type;
+  };
+
+  bool is_local(uint64_t id) const { return get_shard(id) == context_.shard; }
+
+  bool can_run_stage() const {
+    if (record_.stage() == Record::STAGE_DONE) return false;
+    if (needs_cycle_check(record_) && !cycle_errno_) return false;
+    if (record_.stage() == Record::STAGE_FINISH &&
+        std::ranges::count(record_.unfinished_shards(), context_.shard) != 0) {
+      return true;
+    }
+    return find_stage_shard(record_).value_or(context_.shard) == context_.shard;
+  }
+
+  Status run_stage() {
+    const auto stage = record_.stage();
+    const Key rename_lock_key = make_key(NamespaceTable::kRenameLock);
+    switch (stage) {
+      case Record::STAGE_RESOLVE_SOURCE:
+        if (record_.has_source()) TRY(resolve_source());
+        break;
+      case Record::STAGE_RESOLVE_TARGET:
+        if (record_.has_target()) TRY(resolve_target());
+        if (is_rename(record_) && record_.source().inode() == record_.target().inode()) {
+          start_finish(false);  // POSIX: two names of one file; rename does nothing.
+          return {};
+        }
+        break;
+      case Record::STAGE_LOCK_RENAMES:
+        if (!moves_directory(record_)) break;
+        // The holder waits for no other lock, so waiting here cannot deadlock.
+        if (context_.store.get(rename_lock_key)) {
+          return make_error(ErrorCode::kBusy, "another directory rename is in progress");
+        }
+        context_.store.put(rename_lock_key, std::to_string(record_.id()));
+        record_.set_holds_rename_lock(true);
+        break;
+      case Record::STAGE_DECIDE:
+        TRY(decide());
+        start_finish(true);
+        return {};
+      case Record::STAGE_FINISH:
+        if (record_.unfinished_shards().empty()) break;
+        finish_shard();
+        return {};
+      case Record::STAGE_UNLOCK_RENAMES:
+        if (record_.holds_rename_lock()) context_.store.erase(rename_lock_key);
+        break;
+      default:
+        break;
+    }
+    record_.set_stage(static_cast<Record::Stage>(stage + 1));
+    return {};
+  }
+
+  Status resolve_entry(pb::TransactionEntry& entry) {
+    const pb::Inode* directory = editor_.find_inode(entry.directory());
+    if (!directory) return make_posix_error(ESTALE);
+    if (!S_ISDIR(directory->mode())) return make_posix_error(ENOTDIR);
+    if (directory->link_count() == 0) return make_posix_error(ENOENT);
+    const auto& bucket = editor_.get_bucket(entry.directory(), entry.name());
+    if (const pb::StoredEntry* stored = bucket.find_entry(entry.name())) {
+      if (stored->has_lock()) return resolve_conflict(stored->lock());
+      entry.set_inode(stored->inode());
+      entry.set_type(stored->type());
+    } else if (&entry == &record_.target() && bucket.is_full()) {
+      return make_posix_error(ENOSPC, "too many names in the directory have the same hash");
+    }
+    entry.set_is_resolved(true);
+    return {};
+  }
+
+  /// Wait-die: only an older transaction waits while it holds a lock, so no cycle can form and the
+  /// oldest always proceeds.
+  Status resolve_conflict(const pb::EntryLock& holder) const {
+    const bool is_older = std::pair(record_.start_time_ns(), record_.id()) <
+                          std::pair(holder.start_time_ns(), holder.transaction());
+    return make_error(is_older ? ErrorCode::kBusy : ErrorCode::kConflict,
+                      "the name is locked by transaction {:#x}", holder.transaction());
+  }
+
+  Status resolve_source() {
+    pb::TransactionEntry& source = *record_.mutable_source();
+    TRY(resolve_entry(source));
+    if (source.inode() == 0) return make_posix_error(ENOENT);
+    if (is_rename(record_)) return {};
+    return check_removable_type(source, record_.kind() == Record::KIND_REMOVE_DIRECTORY);
+  }
+
+  Status resolve_target() {
+    pb::TransactionEntry& target = *record_.mutable_target();
+    const pb::TransactionEntry& source = record_.source();
+    TRY(resolve_entry(target));
+    if (is_exchange(record_)) return target.inode() == 0 ? make_posix_error(ENOENT) : Status();
+    if (target.inode() != 0 && (!is_rename(record_) || record_.rename_flags() & RENAME_NOREPLACE)) {
+      return make_posix_error(EEXIST);
+    }
+    if (record_.kind() == Record::KIND_CREATE) inherit_attributes();
+    if (target.inode() == 0) return {};
+    if (target.inode() == source.directory()) return make_posix_error(ENOTEMPTY);
+    return check_removable_type(target, S_ISDIR(source.type()));
+  }
+
+  static Status check_removable_type(const pb::TransactionEntry& entry, bool expects_directory) {
+    if (S_ISDIR(entry.type()) == expects_directory) return {};
+    return make_posix_error(expects_directory ? ENOTDIR : EISDIR);
+  }
+
+  void inherit_attributes() {
+    const pb::Inode& directory = *editor_.find_inode(record_.target().directory());
+    pb::Inode& inode = *record_.mutable_inode();
+    inode.set_policy(directory.policy());
+    inode.set_is_policy_explicit(directory.is_policy_explicit());
+    // A directory's epoch is the stamp of a recursive job, which covers new subdirectories.
+    if (S_ISDIR(inode.mode())) inode.set_policy_epoch(directory.policy_epoch());
+    if (directory.mode() & S_ISGID) {
+      inode.set_gid(directory.gid());
+      if (S_ISDIR(inode.mode())) inode.set_mode(inode.mode() | S_ISGID);
+    }
+    *record_.mutable_inherited_xattrs() =
+        inherit_acls(context_.store, directory, record_.umask(), inode);
+  }
+
+  /// The last check. Once it passes, nothing can refuse the transaction.
+  Status decide() {
+    if (record_.kind() == Record::KIND_CREATE) return create_inode();
+    if (record_.kind() == Record::KIND_LINK) return add_link();
+    if (record_.holds_rename_lock() && *cycle_errno_ != 0) return make_posix_error(*cycle_errno_);
+    const auto* removed = find_removed_entry(record_);
+    return removed && S_ISDIR(removed->type()) ? check_empty(removed->inode()) : Status();
+  }
+
+  Status create_inode() {
+    pb::Inode& inode = *record_.mutable_inode();
+    TRY(check_quota(context_.store, inode, 0, 1));
+    // A command creates at most one inode, and the root has the ID of index 0.
+    inode.set_id(make_id(context_.shard, context_.index + kRootInode));
+    inode.set_atime_ns(context_.time_ns);
+    inode.set_mtime_ns(context_.time_ns);
+    inode.set_ctime_ns(context_.time_ns);
+    store_xattrs(context_.store, inode, std::move(*record_.mutable_inherited_xattrs()));
+    record_.clear_inherited_xattrs();
+    insert_inode(context_, inode);
+    return {};
+  }
+
+  Status add_link() {
+    const pb::Inode* inode = editor_.find_inode(record_.inode().id());
+    if (!inode) return make_posix_error(ESTALE);
+    if (S_ISDIR(inode->mode())) return make_posix_error(EPERM);
+    if (inode->link_count() == 0) return make_posix_error(ENOENT);
+    if (inode->link_count() >= op::kMaxLinkCount) return make_posix_error(EMLINK);
+    touch_inode(inode->id()).set_link_count(inode->link_count() + 1);
+    *record_.mutable_inode() = *inode;
+    return {};
+  }
+
+  Status check_empty(InodeId id) {
+    const pb::Inode* directory = editor_.find_inode(id);
+    if (!directory) return {};  // A dangling entry stays removable.
+    if (directory->entry_count() > directory->locked_entry_count()) {
+      return make_posix_error(ENOTEMPTY);
+    }
+    if (directory->locked_entry_count() == 0) return {};
+    return make_error(ErrorCode::kConflict, "directory {} has locked names", id);
+  }
+
+  /// Records the decision, and lists the shards that have a change to apply or a lock to release.
+  void start_finish(bool is_committed) {
+    record_.set_is_committed(is_committed);
+    record_.set_stage(Record::STAGE_FINISH);
+    auto& shards = *record_.mutable_unfinished_shards();
+    const auto add_shard = [&](uint64_t id) {
+      if (id != 0 && std::ranges::count(shards, get_shard(id)) == 0) shards.Add(get_shard(id));
+    };
+    for (const auto* entry : {&record_.target(), &record_.source()}) {
+      if (is_committed || entry->is_locked()) add_shard(entry->directory());
+      if (is_committed) add_shard(entry->inode());
+    }
+    // The coordinator goes last, where it can reply in the same command.
+    std::ranges::stable_partition(shards,
+                                  [&](ShardId shard) { return shard != get_shard(record_.id()); });
+  }
+
+  void finish_shard() {
+    auto& shards = *record_.mutable_unfinished_shards();
+    shards.erase(std::ranges::find(shards, context_.shard));
+    const pb::TransactionEntry& source = record_.source();
+    const pb::TransactionEntry& target = record_.target();
+    unlock_entry(source);
+    unlock_entry(target);
+    if (!record_.is_committed()) return;
+    if (is_rename(record_)) {
+      const bool exchanges = is_exchange(record_);
+      write_entry(source, exchanges ? target.inode() : 0, exchanges ? target.type() : 0);
+      write_entry(target, source.inode(), source.type());
+      move_inode(source.inode(), target.directory());
+      if (exchanges) move_inode(target.inode(), source.directory());
+    } else if (record_.has_target()) {
+      write_entry(target, record_.inode().id(), record_.inode().mode() & S_IFMT);
+    } else {
+      write_entry(source, 0, 0);
+    }
+    if (const auto* removed = find_removed_entry(record_)) remove_link(removed->inode());
+  }
+
+  pb::StoredEntry& edit_entry(const pb::TransactionEntry& entry) {
+    return editor_.get_bucket(entry.directory(), entry.name()).edit_entry(entry.name());
+  }
+
+  void lock_entry(pb::TransactionEntry& entry) {
+    if (!entry.is_resolved() || entry.is_locked()) return;
+    entry.set_is_locked(true);
+    pb::EntryLock& lock = *edit_entry(entry).mutable_lock();
+    lock.set_transaction(record_.id());
+    lock.set_start_time_ns(record_.start_time_ns());
+    // A new inode is unreachable until its entry exists, so that name may still read as absent.
+    lock.set_blocks_readers(record_.kind() != Record::KIND_CREATE);
+    if (lock.blocks_readers()) context_.invalidated.push_back({entry.directory(), entry.name()});
+    pb::Inode& directory = editor_.edit_inode(entry.directory(), false);
+    directory.set_locked_entry_count(directory.locked_entry_count() + 1);
+  }
+
+  void unlock_entry(const pb::TransactionEntry& entry) {
+    if (!entry.is_locked() || !is_local(entry.directory())) return;
+    edit_entry(entry).clear_lock();
+    pb::Inode& directory = editor_.edit_inode(entry.directory(), false);
+    directory.set_locked_entry_count(directory.locked_entry_count() - 1);
+  }
+
+  /// Points a local `entry` at `inode`, or removes it if `inode` is 0.
+  void write_entry(const pb::TransactionEntry& entry, InodeId inode, uint32_t type) {
+    if (!is_local(entry.directory())) return;
+    pb::StoredEntry& stored = edit_entry(entry);
+    stored.set_inode(inode);
+    stored.set_type(type);
+    context_.invalidated.push_back({entry.directory(), entry.name()});
+    context_.lease_offers.push_back({entry.directory(), entry.name()});
+    if (inode != 0) added_entries_.push_back({entry.directory(), inode, type});
+
+    const int added_links = int{S_ISDIR(type)} - int{S_ISDIR(entry.type())};
+    pb::Inode& directory = editor_.edit_inode(entry.directory(), added_links != 0);
+    directory.set_link_count(directory.link_count() + added_links);
+    directory.set_entry_count(directory.entry_count() + (inode != 0) - (entry.inode() != 0));
+    directory.set_mtime_ns(context_.time_ns);
+    directory.set_ctime_ns(context_.time_ns);
+  }
+
+  pb::Inode& touch_inode(InodeId id) {
+    pb::Inode& inode = editor_.edit_inode(id, true);
+    inode.set_ctime_ns(context_.time_ns);
+    return inode;
+  }
+
+  void move_inode(InodeId id, InodeId directory) {
+    // Another operation may already have removed the inode by its new name.
+    if (!is_local(id) || !editor_.find_inode(id)) return;
+    pb::Inode& inode = touch_inode(id);
+    // Within one directory there is no rename lock, so a later move may have come first.
+    if (S_ISDIR(inode.mode()) && record_.holds_rename_lock()) inode.set_parent(directory);
+  }
+
+  void remove_link(InodeId id) {
+    if (!is_local(id) || !editor_.find_inode(id)) return;
+    pb::Inode& inode = touch_inode(id);
+    if (inode.link_count() == 0) return;  // The entry was dangling.
+    inode.set_link_count(S_ISDIR(inode.mode()) ? 0 : inode.link_count() - 1);
+    if (inode.link_count() == 0) add_unlinked_inode(context_, id);
+  }
+
+  std::vector<pb::Inode> flush() {
+    std::vector<pb::Inode> changed_inodes = editor_.flush();
+    const InodeId subject = record_.has_source() ? record_.source().inode() : record_.inode().id();
+    const auto changed = std::ranges::find(changed_inodes, subject, &pb::Inode::id);
+    if (changed != changed_inodes.end()) {
+      *record_.mutable_inode() = std::move(*changed);
+      changed_inodes.erase(changed);
+    }
+    for (const AddedEntry& entry : added_entries_) {
+      for (const auto& hook : context_.hooks.on_entry_added) {
+        hook(context_, entry.directory, entry.inode, entry.type);
+      }
+    }
+    return changed_inodes;
+  }
+
+  CommandContext& context_;
+  Record& record_;
+  std::optional<int> cycle_errno_;
+  NamespaceEditor editor_;
+  std::vector<AddedEntry> added_entries_;
+};
+
+}  // namespace
+
+ShardId get_next_shard(const Record& transaction) { return find_stage_shard(transaction).value(); }
+
+bool needs_cycle_check(const Record& transaction) {
+  return transaction.stage() == Record::STAGE_DECIDE && transaction.holds_rename_lock();
+}
+
+bool is_exchange(const Record& transaction) {
+  return (transaction.rename_flags() & RENAME_EXCHANGE) != 0;
+}
+
+Result<std::vector<pb::Inode>> run_stages(CommandContext& context, Record& transaction,
+                                          std::optional<int> cycle_errno) {
+  return StageRunner(context, transaction, cycle_errno).run();
+}
+
+}  // namespace exnode::meta

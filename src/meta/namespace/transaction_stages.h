@@ -1,0 +1,26 @@
+#pragma once
+
+#include "meta/context.h"
+#include "proto/namespace_store.pb.h"
+
+namespace exnode::meta {
+
+/// Returns the shard that must run the current stage of an unfinished transaction.
+ShardId get_next_shard(const pb::NamespaceTransaction& transaction);
+
+/// Returns true if the current stage needs the result of a cycle check.
+bool needs_cycle_check(const pb::NamespaceTransaction& transaction);
+
+bool is_exchange(const pb::NamespaceTransaction& transaction);
+
+/// Runs consecutive stages of `transaction` for as long as this shard can, and locks the local
+/// entries of a transaction that is still undecided. These are all the rules of create, link,
+/// remove and rename, on one shard or several. Returns the other inodes that changed.
+///
+/// A refusal becomes the transaction's decision. The only error is kBusy: the transaction waits
+/// for a lock, and the caller discards the command.
+Result<std::vector<pb::Inode>> run_stages(CommandContext& context,
+                                          pb::NamespaceTransaction& transaction,
+                                          std::optional<int> cycle_errno);
+
+}  // namespace exnode::meta

@@ -1,0 +1,167 @@
+#include "meta/namespace/unlinked_inodes.h"
+
+#include <absl/container/btree_map.h>
+#include <absl/container/flat_hash_set.h>
+
+#include <algorithm>
+
+#include "client/operations/namespace.h"
+#include "client/operations/namespace_internal.h"
+#include "meta/namespace/file_locks.h"
+#include "meta/namespace/inode_table.h"
+#include "meta/namespace/keys.h"
+#include "meta/namespace/xattrs.h"
+
+namespace exnode::meta {
+namespace {
+
+constexpr int kMaxDeleteBatch = 128;
+constexpr int kMaxReplySize = 4096;
+constexpr size_t kMaxWindowSize = 65536;
+/// Bounds the reports that a session sends to one shard, whatever the rate of unlinks.
+constexpr Duration kRoundInterval = 250ms;
+/// A session reports when it closes an inode; asking again repairs a lost or reordered report.
+constexpr Duration kHolderPollInterval = 2s;
+
+/// The event of a new element in the list.
+struct InodeUnlinked {};
+
+Key make_unlinked_key(uint64_t index) { return make_key(NamespaceTable::kUnlinkedInodes, index); }
+
+Result<pb::Empty> delete_unlinked(CommandContext& context,
+                                  const pb::DeleteUnlinkedRequest& request) {
+  for (const uint64_t index : request.indexes()) {
+    const Key key = make_unlinked_key(index);
+    const auto unlinked = context.store.load<pb::UnlinkedInode>(key);
+    if (!unlinked) continue;
+    context.store.erase(key);
+    pb::Inode inode = find_inode(context.store, unlinked->inode()).value();
+    store_xattrs(context.store, inode, {});
+    erase_file_locks(context.store, inode.id());
+    erase_inode(context, inode);
+    for (const auto& hook : context.hooks.on_inode_deleted) hook(context, inode);
+  }
+  return pb::Empty();
+}
+
+/// Deletes an element of the list once every mount session has reported a cursor at or after it
+/// and does not hold it. A report stays true for ever, so none is logged: a new leader asks again.
+class UnlinkedInodeService : public LeaderService {
+ public:
+  explicit UnlinkedInodeService(LeaderContext& context) : context_(context) {}
+
+  void report_unlinked(const Caller& caller, pb::ReportUnlinkedRequest request,
+                       ReplyCallback<pb::ReportUnlinkedReply> callback) {
+    pb::ReportUnlinkedReply reply;
+    reply.set_cursor(request.cursor());
+    for (auto element = window_.upper_bound(request.cursor());
+         element != window_.end() && reply.inodes_size() < kMaxReplySize; ++element) {
+      reply.set_cursor(element->first);
+      reply.add_inodes(element->second);
+    }
+    reports_[caller.session] = {std::move(request), context_.get_time()};
+    callback(std::move(reply));
+  }
+
+  void handle_event(const std::any&) override { has_unloaded_elements_ = true; }
+
+  void tick() override {
+    const bool is_idle = window_.empty() && !has_unloaded_elements_;
+    if (is_idle || !deletable_.empty() || context_.get_time() < next_round_time_) return;
+    next_round_time_ = context_.get_time() + kRoundInterval;
+    // The sessions come from a snapshot no older than the window, so none is missed.
+    const auto snapshot = context_.get_snapshot();
+    if (has_unloaded_elements_) load_window(*snapshot);
+    if (window_.empty()) return;
+    run_round(list_mount_sessions(*snapshot));
+    delete_next_batch();
+  }
+
+ private:
+  struct Report {
+    pb::ReportUnlinkedRequest content;
+    TimePoint time;
+  };
+
+  void load_window(const Reader& snapshot) {
+    has_unloaded_elements_ = false;
+    snapshot.scan(make_key(NamespaceTable::kUnlinkedInodes), make_unlinked_key(loaded_index_ + 1),
+                  [&](std::string_view key, std::string_view value) {
+                    // Inodes that stay open must not keep later ones out of the window.
+                    has_unloaded_elements_ = window_.size() >= kMaxWindowSize + held_count_;
+                    if (has_unloaded_elements_) return false;
+                    loaded_index_ = get_key_number(key, 0);
+                    window_[loaded_index_] = parse_record<pb::UnlinkedInode>(value).inode();
+                    return true;
+                  });
+  }
+
+  /// Signals the sessions that owe a report, and fills `deletable_`.
+  void run_round(const std::vector<SessionId>& sessions) {
+    const uint64_t last_index = window_.rbegin()->first;
+    uint64_t reported_index = last_index;
+    absl::flat_hash_set<InodeId> held_inodes;
+    absl::flat_hash_map<SessionId, Report> open_reports;
+    for (const SessionId session : sessions) {
+      const Report& report = open_reports[session] = std::move(reports_[session]);
+      const auto& open_inodes = report.content.open_inodes();
+      reported_index = std::min(reported_index, report.content.cursor());
+      held_inodes.insert(open_inodes.begin(), open_inodes.end());
+      if (report.content.cursor() < last_index ||
+          (!open_inodes.empty() && context_.get_time() > report.time + kHolderPollInterval)) {
+        context_.signal_session(session, op::Signal::kUnlinkedInodes);
+      }
+    }
+    reports_ = std::move(open_reports);
+    held_count_ = held_inodes.size();
+    for (const auto& [index, inode] : window_) {
+      if (index > reported_index) break;
+      if (!held_inodes.contains(inode)) deletable_.push_back(index);
+    }
+    std::ranges::reverse(deletable_);
+  }
+
+  void delete_next_batch() {
+    if (deletable_.empty()) return;
+    const size_t batch_size = std::min<size_t>(deletable_.size(), kMaxDeleteBatch);
+    pb::DeleteUnlinkedRequest request;
+    request.mutable_indexes()->Add(deletable_.rbegin(), deletable_.rbegin() + batch_size);
+    context_.propose(op::kDeleteUnlinked, request, pb::PRIORITY_REPAIR,
+                     [this, batch_size](Result<pb::Empty> reply) {
+                       if (!reply) return deletable_.clear();
+                       for (size_t count = 0; count < batch_size; ++count) {
+                         window_.erase(deletable_.back());
+                         deletable_.pop_back();
+                       }
+                       delete_next_batch();
+                     });
+  }
+
+  LeaderContext& context_;
+  /// Every element of the list up to `loaded_index_`, by log index.
+  absl::btree_map<uint64_t, InodeId> window_;
+  uint64_t loaded_index_ = 0;
+  bool has_unloaded_elements_ = true;
+  size_t held_count_ = 0;
+  absl::flat_hash_map<SessionId, Report> reports_;
+  /// In descending order. A deletion is in flight unless it is empty.
+  std::vector<uint64_t> deletable_;
+  TimePoint next_round_time_;
+};
+
+}  // namespace
+
+void add_unlinked_inode(CommandContext& context, InodeId inode) {
+  pb::UnlinkedInode unlinked;
+  unlinked.set_inode(inode);
+  context.store.store(make_unlinked_key(context.index), unlinked);
+  context.events.emplace_back(InodeUnlinked{});
+}
+
+void register_unlinked_inodes(Registry& registry) {
+  registry.add_command(op::kDeleteUnlinked, delete_unlinked);
+  registry.add_service<UnlinkedInodeService, InodeUnlinked>();
+  registry.add_leader_call(op::kReportUnlinked, &UnlinkedInodeService::report_unlinked);
+}
+
+}  // namespace exnode::meta

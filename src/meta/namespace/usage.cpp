@@ -1,0 +1,134 @@
+#include "meta/namespace/usage.h"
+
+#include <algorithm>
+#include <cerrno>
+
+#include "meta/namespace/keys.h"
+
+namespace exnode::meta {
+namespace {
+
+Key make_usage_key(QuotaSubject subject) { return make_key(NamespaceTable::kUsage, subject); }
+
+pb::Usage load_usage(const Reader& store, QuotaSubject subject) {
+  pb::Usage usage = store.load<pb::Usage>(make_usage_key(subject)).value_or(pb::Usage());
+  usage.set_subject(subject);
+  return usage;
+}
+
+void store_usage(Transaction& store, const pb::Usage& usage) {
+  const Key key = make_usage_key(usage.subject());
+  if (usage.policies().empty() && usage.allowance().ByteSizeLong() == 0) return store.erase(key);
+  store.store(key, usage);
+}
+
+/// `sign` is 1 or -1.
+void charge_inode(pb::Usage& usage, const pb::Inode& inode, int64_t sign) {
+  auto& policies = *usage.mutable_policies();
+  auto part = std::find_if(policies.begin(), policies.end(),
+                           [&](const auto& other) { return other.policy() == inode.policy(); });
+  if (part == policies.end()) {
+    policies.Add()->set_policy(inode.policy());
+    part = policies.end() - 1;
+  }
+  part->set_bytes(part->bytes() + sign * inode.mapped_bytes());
+  part->set_inodes(part->inodes() + sign);
+  if (part->inodes() == 0) policies.erase(part);
+}
+
+void move_charge(Transaction& store, const pb::Inode* old_inode, const pb::Inode* new_inode,
+                 QuotaSubject (*get_subject)(const pb::Inode&)) {
+  if (old_inode && new_inode) {
+    if (get_subject(*old_inode) != get_subject(*new_inode)) {
+      move_charge(store, old_inode, nullptr, get_subject);
+      old_inode = nullptr;
+    } else if (old_inode->policy() == new_inode->policy() &&
+               old_inode->mapped_bytes() == new_inode->mapped_bytes()) {
+      return;
+    }
+  }
+  pb::Usage usage = load_usage(store, get_subject(new_inode ? *new_inode : *old_inode));
+  if (new_inode) charge_inode(usage, *new_inode, 1);
+  if (old_inode) charge_inode(usage, *old_inode, -1);
+  store_usage(store, usage);
+}
+
+Result<pb::GetUsageReply> get_usage(QueryContext& context, const pb::GetUsageRequest& request) {
+  if (request.subjects_size() > op::kMaxSubjectBatch) {
+    return make_error(ErrorCode::kInvalidArgument, "requested {} subjects; the limit is {}",
+                      request.subjects_size(), op::kMaxSubjectBatch);
+  }
+  pb::GetUsageReply reply;
+  for (const QuotaSubject subject : request.subjects()) {
+    if (!is_subject_visible(context.caller, subject)) {
+      return make_error(ErrorCode::kPermissionDenied, "only root may see the usage of user {}",
+                        get_subject_id(subject));
+    }
+    *reply.add_usages() = load_usage(context.store, subject);
+  }
+  if (!request.subjects().empty()) return reply;
+  int visited_count = 0;
+  context.store.scan(make_key(NamespaceTable::kUsage), make_usage_key(request.start()),
+                     [&](std::string_view key, std::string_view value) {
+                       const QuotaSubject subject = get_key_number(key, 0);
+                       if (is_subject_visible(context.caller, subject)) {
+                         *reply.add_usages() = parse_record<pb::Usage>(value);
+                       }
+                       if (++visited_count < op::kMaxSubjectBatch) return true;
+                       reply.set_next_start(subject + 1);
+                       return false;
+                     });
+  return reply;
+}
+
+Result<pb::Empty> set_allowances(CommandContext& context, const pb::SetAllowancesRequest& request) {
+  for (const pb::Quota& allowance : request.allowances()) {
+    pb::Usage usage = load_usage(context.store, allowance.subject());
+    *usage.mutable_allowance() = allowance.limits();
+    store_usage(context.store, usage);
+  }
+  return pb::Empty();
+}
+
+}  // namespace
+
+void update_usage(Transaction& store, const pb::Inode* old_inode, const pb::Inode* new_inode) {
+  move_charge(store, old_inode, new_inode,
+              [](const pb::Inode& inode) { return make_user_subject(inode.uid()); });
+  move_charge(store, old_inode, new_inode,
+              [](const pb::Inode& inode) { return make_group_subject(inode.gid()); });
+}
+
+Status check_subject_quota(const Reader& store, QuotaSubject subject, uint64_t added_bytes,
+                           uint64_t added_inodes) {
+  if (added_bytes == 0 && added_inodes == 0) return {};
+  const pb::Usage usage = load_usage(store, subject);
+  const pb::PolicyUsage total = sum_usage(usage);
+  const pb::QuotaLimits& allowance = usage.allowance();
+  const bool exceeds_bytes =
+      added_bytes != 0 && allowance.has_bytes() && total.bytes() + added_bytes > allowance.bytes();
+  const bool exceeds_inodes = added_inodes != 0 && allowance.has_inodes() &&
+                              total.inodes() + added_inodes > allowance.inodes();
+  if (!exceeds_bytes && !exceeds_inodes) return {};
+  return make_posix_error(
+      EDQUOT,
+      fmt::format("{} {} would exceed its {} quota", is_group_subject(subject) ? "group" : "user",
+                  get_subject_id(subject), exceeds_bytes ? "byte" : "inode"));
+}
+
+Status check_quota(const Reader& store, const pb::Inode& inode, uint64_t added_bytes,
+                   uint64_t added_inodes) {
+  TRY(check_subject_quota(store, make_user_subject(inode.uid()), added_bytes, added_inodes));
+  return check_subject_quota(store, make_group_subject(inode.gid()), added_bytes, added_inodes);
+}
+
+bool is_subject_visible(const Caller& caller, QuotaSubject subject) {
+  return is_group_subject(subject) || caller.can_access(get_subject_id(subject));
+}
+
+void register_usage(Registry& registry) {
+  registry.add_query(op::kGetUsage, get_usage);
+  registry.add_command(op::kSetAllowances, set_allowances);
+}
+
+}  // namespace exnode::meta
