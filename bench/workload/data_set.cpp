@@ -1,0 +1,153 @@
+#include "workload/data_set.h"
+
+#include <fcntl.h>
+#include <unistd.h>
+
+#include <cstring>
+#include <future>
+#include <numeric>
+#include <random>
+
+#include "common/buffer.h"
+#include "common/file.h"
+
+namespace exnode::workload {
+namespace {
+
+constexpr size_t kThreadCount = 32;
+constexpr uint32_t kFilesPerDirectory = 1000;
+
+uint64_t mix_bits(uint64_t value) {
+  const auto product = static_cast<unsigned __int128>(value) * (value ^ 0x9e3779b97f4a7c15);
+  return static_cast<uint64_t>(product) ^ static_cast<uint64_t>(product >> 64);
+}
+
+/// Calls `function` with each file and a 1 MiB buffer. Threads work in different directories.
+Status process_files(std::deque<FileModel>& files, const auto& function) {
+  std::atomic<size_t> next_index = 0;
+  const auto run_worker = [&]() -> Status {
+    const Buffer buffer = Buffer::allocate(kMiB);
+    for (size_t index = next_index++; index < files.size(); index = next_index++) {
+      if (const Status status = function(files[index], buffer.get_span()); !status) {
+        next_index = files.size();
+        return make_error(status.error().code, "{}: {}", files[index].relative_path.native(),
+                          status.error());
+      }
+    }
+    return {};
+  };
+  std::array<std::future<Status>, kThreadCount> workers;
+  for (auto& worker : workers) worker = std::async(std::launch::async, run_worker);
+  for (auto& worker : workers) TRY(worker.get());
+  return {};
+}
+
+Status compare_status(const FileModel& file, const struct stat& actual) {
+  const struct stat& expected = file.initial_status;
+  const auto get_fields = [&](const struct stat& status, uint64_t size) {
+    const timespec mtime = file.is_modified ? timespec{} : status.st_mtim;
+    return fmt::format("inode={} mode={:o} owner={}:{} size={} mtime={}.{:09}", status.st_ino,
+                       status.st_mode, status.st_uid, status.st_gid, size, mtime.tv_sec,
+                       mtime.tv_nsec);
+  };
+  if (get_fields(actual, actual.st_size) == get_fields(expected, file.size)) return {};
+  return make_error(ErrorCode::kCorrupt, "has {}, expected {}", get_fields(actual, actual.st_size),
+                    get_fields(expected, file.size));
+}
+
+Status compare_bytes(const FileModel& file, uint64_t offset, std::span<const char> bytes) {
+  std::array<char, kBlockSize> expected;
+  for (size_t start = 0; start < bytes.size(); start += kBlockSize) {
+    const size_t length = std::min(kBlockSize, bytes.size() - start);
+    const uint64_t block_index = (offset + start) / kBlockSize;
+    const bool has_state = file.block_states && block_index < file.initial_size / kBlockSize;
+    const uint32_t version = has_state ? file.block_states[block_index] / 2 : 0;
+    file.generate_bytes(offset + start, version, {expected.data(), length});
+    if (std::memcmp(expected.data(), bytes.data() + start, length) != 0) {
+      return make_error(ErrorCode::kCorrupt, "wrong bytes at offset={}, expected version={}",
+                        offset + start, version);
+    }
+  }
+  return {};
+}
+
+}  // namespace
+
+void FileModel::generate_bytes(uint64_t offset, uint32_t version, std::span<char> output) const {
+  const uint64_t key = mix_bits(seed + version);
+  for (size_t index = 0; index < output.size();) {
+    const uint64_t word = mix_bits(key + (offset + index) / 8 * 0xa0761d6478bd642f);
+    const size_t skipped_count = (offset + index) % 8;
+    const size_t count = std::min(8 - skipped_count, output.size() - index);
+    if (count == 8) {
+      std::memcpy(&output[index], &word, 8);
+    } else {
+      std::memcpy(&output[index], reinterpret_cast<const char*>(&word) + skipped_count, count);
+    }
+    index += count;
+  }
+}
+
+DataSet::DataSet(const DataSetOptions& options) : files_(options.file_count) {
+  std::mt19937_64 random(options.seed);
+  std::vector<double> weights(options.file_count, 1);
+  std::lognormal_distribution<double> distribution(0, 3);
+  if (options.is_heavy_tailed) {
+    // The cap keeps one outlier from being most of a small data set.
+    for (double& weight : weights) weight = std::min(distribution(random), 30000.0);
+  }
+  const double scale = options.total_bytes / std::reduce(weights.begin(), weights.end());
+  const uint32_t directory_count = (options.file_count - 1) / kFilesPerDirectory + 1;
+  for (uint32_t index = 0; index < options.file_count; ++index) {
+    FileModel& file = files_[index];
+    file.relative_path = fmt::format("d{}/f{}", index % directory_count, index);
+    file.seed = random();
+    file.size = file.initial_size = std::llround(weights[index] * scale);
+  }
+}
+
+Status DataSet::write_files(const std::filesystem::path& root) {
+  for (size_t index = 0; index * kFilesPerDirectory < files_.size(); ++index) {
+    std::filesystem::create_directories(root / files_[index].relative_path.parent_path());
+  }
+  return process_files(files_, [&](FileModel& file, std::span<char> buffer) -> Status {
+    const FileDescriptor output =
+        TRY(open_file(root / file.relative_path, O_WRONLY | O_CREAT | O_EXCL, 0640));
+    for (uint64_t offset = 0; offset < file.size; offset += buffer.size()) {
+      const auto bytes = buffer.first(std::min<uint64_t>(buffer.size(), file.size - offset));
+      file.generate_bytes(offset, 0, bytes);
+      TRY(write_at(output.get(), {bytes.data(), bytes.size()}, offset));
+    }
+    if (fsync(output.get()) != 0) return make_system_error("sync", "the file");
+    if (fstat(output.get(), &file.initial_status) != 0)
+      return make_system_error("stat", "the file");
+    return {};
+  });
+}
+
+Result<uint64_t> DataSet::verify_files(const std::filesystem::path& root) {
+  std::atomic<uint64_t> verified_bytes = 0;
+  TRY(process_files(files_, [&](FileModel& file, std::span<char> buffer) -> Status {
+    // O_DIRECT, so that the page cache cannot answer for the depots.
+    const FileDescriptor input = TRY(open_file(root / file.relative_path, O_RDONLY | O_DIRECT));
+    struct stat status{};
+    if (fstat(input.get(), &status) != 0) return make_system_error("stat", "the file");
+    TRY(compare_status(file, status));
+    for (uint64_t offset = 0; offset < file.size; offset += buffer.size()) {
+      const size_t expected_count = std::min<uint64_t>(buffer.size(), file.size - offset);
+      const size_t request_size = (expected_count + kBlockSize - 1) / kBlockSize * kBlockSize;
+      const ssize_t count = pread(input.get(), buffer.data(), request_size, offset);
+      if (count < 0) return make_system_error("read", fmt::format("offset={}", offset));
+      if (std::cmp_not_equal(count, expected_count)) {
+        return make_error(ErrorCode::kCorrupt, "read {} bytes at offset={}, expected {}", count,
+                          offset, expected_count);
+      }
+      TRY(compare_bytes(file, offset, buffer.first(count)));
+      verified_bytes += count;
+    }
+    return {};
+  }));
+  return verified_bytes.load();
+}
+
+}  // namespace exnode::workload

@@ -1,0 +1,208 @@
+#include "workload/job_operations.h"
+
+#include <absl/cleanup/cleanup.h>
+#include <fcntl.h>
+#include <unistd.h>
+
+#include <algorithm>
+#include <thread>
+
+namespace exnode::workload {
+namespace {
+
+constexpr size_t kHotFileLimit = 256;
+constexpr size_t kCreatedFileSize = 16384;
+
+struct alignas(kBlockSize) Block : std::array<char, kBlockSize> {};
+
+std::string generate_created_contents(uint64_t index) {
+  std::string contents(kCreatedFileSize, 0);
+  FileModel{.seed = index << 32}.generate_bytes(0, 0, contents);
+  return contents;
+}
+
+Status check_call(int result, std::string_view operation, const FileModel& file) {
+  if (result < 0) return make_system_error(operation, file.relative_path.native());
+  return {};
+}
+
+}  // namespace
+
+JobOperations::Operation JobOperations::find_operation(std::string_view name) {
+  if (name == "read") return &JobOperations::read_block;
+  if (name == "rewrite") return &JobOperations::rewrite_block;
+  if (name == "append") return &JobOperations::append_block;
+  if (name == "create") return &JobOperations::create_file;
+  if (name == "stat") return &JobOperations::stat_file;
+  if (name == "chmod") return &JobOperations::change_mode;
+  if (name == "rename") return &JobOperations::rename_file;
+  if (name == "list") return &JobOperations::list_directory;
+  return nullptr;
+}
+
+JobOperations::JobOperations(DataSet& data_set, std::vector<std::filesystem::path> roots)
+    : files_(data_set.get_files()), roots_(std::move(roots)) {}
+
+Status JobOperations::open_files() {
+  std::vector<FileModel*> candidates;
+  for (FileModel& file : files_) {
+    if (file.initial_size >= kBlockSize) candidates.push_back(&file);
+  }
+  if (candidates.empty()) return make_error(ErrorCode::kInvalidArgument, "no file has 4096 bytes");
+  std::vector<FileModel*> by_size = candidates;
+  std::ranges::stable_sort(by_size, std::greater(), &FileModel::initial_size);
+  // Ranks alternate between the largest files and arbitrary ones.
+  for (size_t rank = 0; rank < std::min(kHotFileLimit, 2 * candidates.size()); ++rank) {
+    FileModel* model = (rank % 2 == 0 ? by_size : candidates)[rank / 2];
+    if (model->block_states) continue;
+    model->block_states =
+        std::make_unique<FileModel::BlockState[]>(model->initial_size / kBlockSize);
+    HotFile& file = hot_files_.emplace_back(model);
+    for (const auto& root : roots_) {
+      const auto path = root / model->relative_path;
+      file.handles.push_back(TRY(open_file(path, O_RDWR | O_DIRECT)));
+      file.append_handles.push_back(TRY(open_file(path, O_WRONLY | O_APPEND)));
+    }
+    const double previous_weight = cumulative_weights_.empty() ? 0 : cumulative_weights_.back();
+    cumulative_weights_.push_back(previous_weight + 1.0 / hot_files_.size());
+  }
+  for (size_t index = 0; index < roots_.size(); ++index) {
+    std::filesystem::create_directory(roots_[0] / fmt::format("new{}", index));
+  }
+  return {};
+}
+
+JobOperations::HotFile& JobOperations::select_hot_file(Random& random) {
+  const double weight = std::uniform_real_distribution(0.0, cumulative_weights_.back())(random);
+  return hot_files_[std::ranges::lower_bound(cumulative_weights_, weight) -
+                    cumulative_weights_.begin()];
+}
+
+const std::filesystem::path& JobOperations::select_root(Random& random) const {
+  return roots_[random() % roots_.size()];
+}
+
+FileModel& JobOperations::select_file(Random& random, size_t parity) {
+  return files_[std::min(files_.size() - 1, random() % files_.size() / 2 * 2 + parity)];
+}
+
+Status JobOperations::read_block(Random& random) {
+  const HotFile& file = select_hot_file(random);
+  const FileModel& model = *file.model;
+  const uint64_t block_index = random() % (model.initial_size / kBlockSize);
+  const uint64_t offset = block_index * kBlockSize;
+  const uint32_t oldest_version = model.block_states[block_index] / 2;
+  Block actual{};
+  TRY(read_at(file.handles[random() % roots_.size()].get(), actual, offset));
+  const uint32_t newest_version = (model.block_states[block_index] + 1) / 2;
+  for (uint32_t version = oldest_version; version <= newest_version; ++version) {
+    Block expected;
+    model.generate_bytes(offset, version, expected);
+    if (actual == expected) return {};
+  }
+  return make_error(ErrorCode::kCorrupt, "{}: wrong bytes at offset={}, expected version {} to {}",
+                    model.relative_path.native(), offset, oldest_version, newest_version);
+}
+
+Status JobOperations::rewrite_block(Random& random) {
+  while (true) {
+    const HotFile& file = select_hot_file(random);
+    FileModel& model = *file.model;
+    const uint64_t block_index = random() % (model.initial_size / kBlockSize);
+    const uint32_t state = model.block_states[block_index].fetch_or(1);
+    if (state % 2 == 1) continue;  // Another rewrite of this block is in flight.
+    model.is_modified = true;
+    Block block;
+    model.generate_bytes(block_index * kBlockSize, state / 2 + 1, block);
+    const int handle = file.handles[random() % roots_.size()].get();
+    const absl::Cleanup finish = [&] { ++model.block_states[block_index]; };
+    TRY(write_at(handle, {block.data(), block.size()}, block_index * kBlockSize));
+    return check_call(fsync(handle), "sync", model);
+  }
+}
+
+Status JobOperations::append_block(Random& random) {
+  const HotFile* file = &select_hot_file(random);
+  for (; file->model->is_appending.exchange(true); file = &select_hot_file(random)) {
+    std::this_thread::sleep_for(std::chrono::microseconds(20));
+  }
+  FileModel& model = *file->model;
+  const absl::Cleanup finish = [&] { model.is_appending = false; };
+  model.is_modified = true;
+  Block block;
+  model.generate_bytes(model.size, 0, block);
+  const int handle = file->append_handles[random() % roots_.size()].get();
+  TRY(check_call(write(handle, block.data(), kBlockSize) == kBlockSize ? 0 : -1, "append to",
+                 model));
+  TRY(check_call(fsync(handle), "sync", model));
+  model.size += kBlockSize;
+  return {};
+}
+
+Status JobOperations::create_file(Random& /*random*/) {
+  const uint64_t index = created_count_++;
+  const size_t mount_index = index % roots_.size();
+  const auto path = roots_[mount_index] / fmt::format("new{}/f{}", mount_index, index);
+  const int descriptor = open(path.c_str(), O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC, 0640);
+  if (descriptor < 0) return make_system_error("create", path.native());
+  Status status = write_at(descriptor, generate_created_contents(index), 0);
+  if (close(descriptor) != 0) return make_system_error("close", path.native());
+  return status;
+}
+
+Status JobOperations::verify_created_files() {
+  for (uint64_t index = 0; index < created_count_; ++index) {
+    const auto path = roots_.back() / fmt::format("new{}/f{}", index % roots_.size(), index);
+    if (TRY(read_file(path)) != generate_created_contents(index)) {
+      return make_error(ErrorCode::kCorrupt, "{} has wrong bytes", path.native());
+    }
+  }
+  return {};
+}
+
+Status JobOperations::stat_file(Random& random) {
+  const FileModel& model = select_file(random, 0);
+  const uint64_t minimum_size = model.size;
+  struct stat status{};
+  TRY(check_call(stat((select_root(random) / model.relative_path).c_str(), &status), "stat",
+                 model));
+  if (status.st_ino == model.initial_status.st_ino &&
+      std::cmp_greater_equal(status.st_size, minimum_size)) {
+    return {};
+  }
+  return make_error(ErrorCode::kCorrupt, "{}: inode={} size={}, expected inode={} size>={}",
+                    model.relative_path.native(), status.st_ino, status.st_size,
+                    model.initial_status.st_ino, minimum_size);
+}
+
+Status JobOperations::change_mode(Random& random) {
+  const FileModel& model = select_file(random, 0);
+  const auto path = select_root(random) / model.relative_path;
+  return check_call(chmod(path.c_str(), model.initial_status.st_mode & ALLPERMS), "chmod", model);
+}
+
+Status JobOperations::rename_file(Random& random) {
+  FileModel* model = &select_file(random, 1);
+  while (model->is_renaming.exchange(true)) model = &select_file(random, 1);
+  const absl::Cleanup finish = [&] { model->is_renaming = false; };
+  const std::string path = select_root(random) / model->relative_path;
+  TRY(check_call(rename(path.c_str(), (path + ".moved").c_str()), "rename", *model));
+  return check_call(rename((path + ".moved").c_str(), path.c_str()), "rename back", *model);
+}
+
+Status JobOperations::list_directory(Random& random) {
+  const FileModel& model = select_file(random, 0);
+  const auto path = select_root(random) / model.relative_path;
+  bool is_found = false;
+  for (const auto& entry : std::filesystem::directory_iterator(path.parent_path())) {
+    struct stat status{};
+    if (lstat(entry.path().c_str(), &status) != 0 && errno != ENOENT) {
+      return make_system_error("stat", entry.path().native());
+    }
+    is_found |= entry.path() == path && status.st_ino == model.initial_status.st_ino;
+  }
+  if (is_found) return {};
+  return make_error(ErrorCode::kCorrupt, "the listing lacks {}", path.native());
+}
+
+}  // namespace exnode::workload

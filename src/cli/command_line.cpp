@@ -1,0 +1,59 @@
+#include "cli/command_line.h"
+
+#include <spdlog/spdlog.h>
+
+#include "cli/command.h"
+#include "common/logging.h"
+#include "common/text.h"
+
+namespace exnode::cli {
+
+int run_command_line(int argument_count, char** arguments) {
+  CHECK(configure_logging("exnode", {}));
+  spdlog::set_level(spdlog::level::err);
+
+  CLI::App app("A distributed POSIX file system whose files change coding and tier under live I/O.",
+               "exnode");
+  app.set_version_flag("--version", "exnode " EXNODE_VERSION);
+  app.footer(
+      "Example:\n"
+      "  exnode cluster up /var/tmp/demo\n"
+      "  cp -r /usr/include /var/tmp/demo/mnt0/\n"
+      "  exnode migrate /var/tmp/demo/mnt0/include --policy capacity --recursive --wait\n"
+      "  exnode cluster down /var/tmp/demo");
+  app.require_subcommand(1);
+  add_migrate_command(app);
+  add_policy_command(app);
+  add_show_command(app);
+  add_job_command(app);
+  add_fsck_command(app);
+  add_cluster_command(app);
+  add_init_command(app);
+  add_certificate_command(app);
+  add_meta_command(app);
+  add_depot_command(app);
+  add_migrator_command(app);
+  add_mount_command(app);
+
+  try {
+    app.parse(argument_count, arguments);
+  } catch (const CLI::RuntimeError& error) {
+    return error.get_exit_code();
+  } catch (const CLI::ParseError& error) {
+    // CLI11 reports a mistyped subcommand as a missing one.
+    const auto unknown_arguments = app.remaining(/*recurse=*/true);
+    if (error.get_exit_code() != 0 && !unknown_arguments.empty()) {
+      fmt::print(stderr,
+                 "exnode: unexpected argument '{}'\nRun with --help for more information.\n",
+                 escape_text(unknown_arguments.front()));
+      return 2;
+    }
+    return app.exit(error) == 0 ? 0 : 2;
+  } catch (const std::exception& error) {
+    fmt::print(stderr, "exnode: {}\n", error.what());
+    return 1;
+  }
+  return 0;
+}
+
+}  // namespace exnode::cli

@@ -1,0 +1,77 @@
+#include "cli/daemon_runner.h"
+
+#include <absl/debugging/failure_signal_handler.h>
+#include <absl/debugging/symbolize.h>
+#include <prometheus/exposer.h>
+#include <spdlog/spdlog.h>
+#include <sys/resource.h>
+#include <unistd.h>
+
+#include <csignal>
+
+#include "common/logging.h"
+#include "common/metrics.h"
+
+namespace exnode::cli {
+namespace {
+
+void raise_descriptor_limit() {
+  rlimit limit{};
+  CHECK(getrlimit(RLIMIT_NOFILE, &limit) == 0);
+  limit.rlim_cur = limit.rlim_max;
+  CHECK(setrlimit(RLIMIT_NOFILE, &limit) == 0);
+}
+
+Result<std::unique_ptr<prometheus::Exposer>> start_metrics_server(const std::string& address) {
+  if (address.empty()) return nullptr;
+  try {
+    auto exposer = std::make_unique<prometheus::Exposer>(address, /*num_threads=*/1);
+    exposer->RegisterCollectable(get_metrics_registry());
+    return exposer;
+  } catch (const std::exception&) {
+    return make_error(ErrorCode::kIo, "cannot listen on metrics_address={}", address);
+  }
+}
+
+}  // namespace
+
+CLI::App& add_daemon_command(CLI::App& app, const std::string& name, const std::string& help,
+                             DaemonOptions& options) {
+  CLI::App& command = *app.add_subcommand(name, help)->group("Daemons");
+  command.add_option("--config", options.config_path, "The daemon's TOML file")->type_name("FILE");
+  command.add_option("--ready-fd", options.ready_descriptor,
+                     "Write a newline to this file descriptor once the daemon serves");
+  command.footer(fmt::format("Example:\n  exnode {0} --config /etc/exnode/{0}.toml", name));
+  return command;
+}
+
+Status run_daemon(const DaemonOptions& options, const DaemonConfig& config,
+                  const std::function<Result<std::unique_ptr<Daemon>>()>& start) {
+  absl::InitializeSymbolizer(program_invocation_name);
+  absl::InstallFailureSignalHandler({});
+  std::signal(SIGPIPE, SIG_IGN);
+  // Blocked before any thread starts, so that only sigwait receives them.
+  sigset_t stop_signals;
+  sigemptyset(&stop_signals);
+  sigaddset(&stop_signals, SIGTERM);
+  sigaddset(&stop_signals, SIGINT);
+  CHECK(pthread_sigmask(SIG_BLOCK, &stop_signals, nullptr) == 0);
+  raise_descriptor_limit();
+  TRY(configure_logging(config.name, config.log_file));
+  const auto metrics_server = TRY(start_metrics_server(config.metrics_address));
+
+  std::unique_ptr<Daemon> daemon = TRY(start());
+  spdlog::info("started, version={}", EXNODE_VERSION);
+  if (options.ready_descriptor >= 0) {
+    std::ignore = write(options.ready_descriptor, "\n", 1);
+    close(options.ready_descriptor);
+  }
+  int signal_number = 0;
+  CHECK(sigwait(&stop_signals, &signal_number) == 0);
+  spdlog::info("stopping on signal={}", signal_number);
+  daemon.reset();
+  spdlog::info("stopped");
+  return {};
+}
+
+}  // namespace exnode::cli

@@ -1,0 +1,88 @@
+#include "cli/founding.h"
+
+#include <map>
+#include <set>
+
+#include "common/file.h"
+#include "common/random.h"
+#include "common/units.h"
+#include "exnode/capability.h"
+#include "exnode/policy.h"
+
+namespace exnode::cli {
+namespace {
+
+constexpr size_t kReplicaCount = 3;
+constexpr Duration kMinLeasePeriod = 5s;
+
+/// Orders nodes so that neighbors, which share shards, are in different rooms where possible.
+std::vector<NodeId> interleave_rooms(std::span<const MetaConfig> nodes) {
+  std::map<std::string, size_t> room_sizes;
+  std::multimap<size_t, NodeId> nodes_by_rank;
+  for (const auto& node : nodes) nodes_by_rank.emplace(room_sizes[node.room]++, node.node_id);
+  std::vector<NodeId> node_ids;
+  node_ids.reserve(nodes.size());
+  for (const auto& [rank, node_id] : nodes_by_rank) node_ids.push_back(node_id);
+  return node_ids;
+}
+
+}  // namespace
+
+void add_founding_options(CLI::App& command, FoundingOptions& options) {
+  command.add_option("--meta-shards", options.shard_count, "Number of metadata shards")
+      ->check(CLI::Range(1, 1024))
+      ->capture_default_str();
+  add_duration_option(command, "--lease-period", options.lease_period,
+                      "Time within which orphaned allocations are reclaimed; at least 5s")
+      ->check([](const std::string& text) {
+        return parse_duration(text).value_or(kMinLeasePeriod) < kMinLeasePeriod
+                   ? fmt::format("'{}' is below the minimum of 5s", text)
+                   : "";
+      });
+}
+
+pb::MetaNodeInfo get_node_info(const MetaConfig& config) {
+  pb::MetaNodeInfo info;
+  info.set_id(config.node_id);
+  info.set_name(config.name);
+  info.set_address(config.advertised_address);
+  info.set_room(config.room);
+  return info;
+}
+
+Result<pb::ClusterMap> create_founding_map(const FoundingOptions& options,
+                                           std::span<const MetaConfig> nodes) {
+  pb::ClusterMap map;
+  map.set_version(1);
+  map.set_cluster_id(generate_random_id());
+  map.set_lease_period_ms(options.lease_period / 1ms);
+  *map.add_capability_keys() = generate_capability_key(1);
+  for (const auto& policy : make_default_policies()) *map.add_policies() = policy;
+  std::set<NodeId> known_ids;
+  for (const auto& node : nodes) {
+    if (!known_ids.insert(node.node_id).second) {
+      return make_error(ErrorCode::kInvalidArgument, "two nodes have node_id={}", node.node_id);
+    }
+    *map.add_meta_nodes() = get_node_info(node);
+  }
+  const std::vector<NodeId> node_ids = interleave_rooms(nodes);
+  for (ShardId shard_id = 0; shard_id < options.shard_count; ++shard_id) {
+    auto& shard = *map.add_shards();
+    shard.set_id(shard_id);
+    for (size_t index = 0; index < std::min(kReplicaCount, nodes.size()); ++index) {
+      shard.add_nodes(node_ids[(shard_id + index) % nodes.size()]);
+    }
+  }
+  return map;
+}
+
+Result<pb::ClusterMap> load_founding_map(const std::filesystem::path& path) {
+  pb::ClusterMap map;
+  if (!map.ParseFromString(TRY(read_file(path))) || map.shards().empty()) {
+    return make_error(ErrorCode::kCorrupt, "{} is not a founding map from `exnode init`",
+                      path.native());
+  }
+  return map;
+}
+
+}  // namespace exnode::cli

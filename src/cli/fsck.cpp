@@ -1,0 +1,71 @@
+#include "cli/command.h"
+#include "cli/output.h"
+#include "common/text.h"
+#include "mount/control_client.h"
+
+namespace exnode::cli {
+namespace {
+
+struct FsckOptions {
+  std::string mount_path = ".";
+  bool is_json = false;
+};
+
+Json convert_counts(const pb::FsckReport& report) {
+  return {{"missing_allocations", report.missing_allocations()},
+          {"orphan_allocations", report.orphan_allocations()},
+          {"orphan_bytes", report.orphan_bytes()},
+          {"degraded_segments", report.degraded_segments()},
+          {"namespace_errors", report.namespace_errors()},
+          {"lost_segments", report.lost_segments()},
+          {"checked_segments", report.checked_segments()},
+          {"checked_inodes", report.checked_inodes()}};
+}
+
+Status check_file_system(const FsckOptions& options) {
+  auto client = TRY(mount::ControlClient::connect(options.mount_path));
+  const pb::FsckReport report = TRY(client.run_fsck());
+  Json document = convert_counts(report);
+  std::vector<Row> rows;
+  for (const auto& [name, count] : document.items()) rows.push_back({name, count.dump()});
+  for (const char* list : {"unreachable_depots", "damaged_files", "problems"}) {
+    document[list] = Json::array();
+  }
+  for (const std::string& depot : report.unreachable_depots()) {
+    document["unreachable_depots"].push_back(depot);
+    rows.push_back({"unreachable depot", depot});
+  }
+  for (const auto& file : report.damaged_files()) {
+    const std::string path = escape_text(file.path());
+    document["damaged_files"].push_back(
+        {{"inode", file.inode()}, {"path", path}, {"unreadable", file.is_unreadable()}});
+    rows.push_back({file.is_unreadable() ? "unreadable file" : "degraded file",
+                    path.empty() ? fmt::format("(unlinked inode {})", file.inode()) : path});
+  }
+  for (const std::string& problem : report.problems()) {
+    document["problems"].push_back(escape_text(problem));
+    rows.push_back({"problem", escape_text(problem)});
+  }
+  options.is_json ? print_json(document) : print_table(rows);
+  if (report.lost_segments() == 0 && report.namespace_errors() == 0) return {};
+  return make_error(ErrorCode::kCorrupt, "found {} unreadable segments and {} namespace errors",
+                    report.lost_segments(), report.namespace_errors());
+}
+
+}  // namespace
+
+void add_fsck_command(CLI::App& app) {
+  auto options = std::make_shared<FsckOptions>();
+  auto& command =
+      *app.add_subcommand("fsck", "Compare metadata with the depots, online (root only)");
+  command.group("Operations")
+      ->footer(
+          "Changes nothing. Exits with 1 if data is unreadable or the namespace is inconsistent;\n"
+          "degraded segments and orphans, which the cluster heals by itself, are only counted.\n\n"
+          "Example:\n  exnode fsck /mnt/exnode --json");
+  command.add_option("MOUNT", options->mount_path, "Any path on the mount");
+  add_json_flag(command, options->is_json);
+  set_action(command, [options] { return check_file_system(*options); });
+}
+
+}  // namespace exnode::cli

@@ -1,0 +1,107 @@
+#include "cli/command.h"
+#include "cli/job_progress.h"
+#include "cli/mount_access.h"
+#include "cli/output.h"
+#include "client/operations/work.h"
+#include "common/text.h"
+#include "common/units.h"
+
+namespace exnode::cli {
+namespace {
+
+struct JobOptions {
+  std::string mount_path;
+  uint64_t job_id = 0;
+  uint64_t bandwidth_limit = 0;
+  bool is_json = false;
+};
+
+Status print_jobs(mount::ControlClient& client, const auto& jobs, bool is_json) {
+  const auto cluster = TRY(client.fetch_cluster());
+  Json documents = Json::array();
+  std::vector<Row> rows{
+      {"ID", "STATE", "POLICY", "USER", "FILES", "BYTES", "RATE", "ETA", "PATH", "REASON"}};
+  for (const pb::Job& job : jobs) {
+    const std::string state =
+        CLI::detail::to_lower(pb::Job::State_Name(job.state()).substr(std::strlen("STATE_")));
+    const std::string policy = get_policy_name(*cluster, job.policy());
+    const double seconds = get_seconds(get_elapsed_time(job));
+    const auto remaining_time = estimate_remaining_time(job);
+    documents.push_back({{"id", job.id()},
+                         {"state", state},
+                         {"policy", policy},
+                         {"user", job.user()},
+                         {"path", escape_text(job.description())},
+                         {"found_files", job.found_files()},
+                         {"found_bytes", job.found_bytes()},
+                         {"files", job.finished_files()},
+                         {"bytes", job.swapped_bytes()},
+                         {"seconds", seconds},
+                         {"eta_seconds", remaining_time ? Json(*remaining_time / 1s) : Json()},
+                         {"bandwidth_limit", job.bandwidth_limit()},
+                         {"reason", escape_text(job.reason())}});
+    rows.push_back({std::to_string(job.id()), state, policy, std::to_string(job.user()),
+                    fmt::format("{}/{}", job.finished_files(), job.found_files()),
+                    format_byte_count(job.swapped_bytes()),
+                    format_byte_count(job.swapped_bytes() / seconds) + "/s",
+                    remaining_time ? format_duration(*remaining_time) : "-",
+                    escape_text(job.description()), escape_text(job.reason())});
+  }
+  is_json ? print_json({{"jobs", documents}}) : print_table(rows);
+  return {};
+}
+
+Status list_jobs(const JobOptions& options) {
+  auto client = TRY(mount::ControlClient::connect(options.mount_path));
+  const auto reply = TRY(client.call(op::kListJobs, kRootShard, {}));
+  return print_jobs(client, reply.jobs(), options.is_json);
+}
+
+Status watch_job(const JobOptions& options) {
+  auto client = TRY(mount::ControlClient::connect(options.mount_path));
+  const std::array jobs{TRY(wait_for_job(client, options.job_id))};
+  return print_jobs(client, jobs, options.is_json);
+}
+
+/// Sets the state, or without one the bandwidth limit.
+Status update_job(const JobOptions& options, std::optional<pb::Job::State> state) {
+  auto client = TRY(mount::ControlClient::connect(options.mount_path));
+  pb::UpdateJobRequest request;
+  request.set_job(options.job_id);
+  state ? request.set_state(*state) : request.set_bandwidth_limit(options.bandwidth_limit);
+  const std::array jobs{TRY(client.call(op::kUpdateJob, kRootShard, request))};
+  return print_jobs(client, jobs, options.is_json);
+}
+
+}  // namespace
+
+void add_job_command(CLI::App& app) {
+  auto options = std::make_shared<JobOptions>();
+  auto& command = *app.add_subcommand("job", "List, watch and control migration jobs");
+  command.group("Files")->require_subcommand(1);
+  command.footer("Examples:\n  exnode job list\n  exnode job limit 12 200MB/s");
+  const auto add_subcommand = [&](const char* name, const char* help, auto action) -> CLI::App& {
+    auto& subcommand = *command.add_subcommand(name, help);
+    if (subcommand.get_name() != "list") {
+      subcommand.add_option("ID", options->job_id, "From `exnode job list`")->required();
+    }
+    add_mount_option(subcommand, options->mount_path);
+    add_json_flag(subcommand, options->is_json);
+    set_action(subcommand, [options, action] { return action(*options); });
+    return subcommand;
+  };
+  const auto make_update = [](std::optional<pb::Job::State> state) {
+    return [state](const JobOptions& job_options) { return update_job(job_options, state); };
+  };
+  add_subcommand("list", "List your running and recent jobs; root sees all", list_jobs);
+  add_subcommand("watch", "Show a job's progress until it ends", watch_job);
+  add_subcommand("pause", "Stop copying until resumed", make_update(pb::Job::STATE_PAUSED));
+  add_subcommand("resume", "Continue a paused job", make_update(pb::Job::STATE_RUNNING));
+  add_subcommand("cancel", "End a job", make_update(pb::Job::STATE_CANCELLED));
+  auto& limit = add_subcommand("limit", "Cap a job's bandwidth", make_update(std::nullopt));
+  add_bytes_option(limit, "RATE", options->bandwidth_limit, parse_byte_rate,
+                   "Such as 200MB/s; 0 removes the limit")
+      ->required();
+}
+
+}  // namespace exnode::cli

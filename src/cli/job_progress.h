@@ -1,0 +1,20 @@
+#pragma once
+
+#include <optional>
+#include <string>
+
+#include "mount/control_client.h"
+#include "proto/work.pb.h"
+
+namespace exnode::cli {
+
+Duration get_elapsed_time(const pb::Job& job);
+
+/// Extrapolates from the bytes found so far; empty while there is no rate.
+std::optional<Duration> estimate_remaining_time(const pb::Job& job);
+
+/// Waits for the job to end, also through metadata outages, and fails unless it succeeded. Prints
+/// each new reason for a delay to standard error, and a progress bar if that is a terminal.
+Result<pb::Job> wait_for_job(mount::ControlClient& client, uint64_t job_id);
+
+}  // namespace exnode::cli

@@ -1,0 +1,93 @@
+#include "cli/daemon_runner.h"
+#include "cli/founding.h"
+#include "client/operations/cluster.h"
+#include "meta/server/meta_node.h"
+#include "mount/control_client.h"
+
+namespace exnode::cli {
+namespace {
+
+struct GrowthOptions {
+  std::string mount_path;
+  std::string config_path;
+  std::string node_name;
+  uint32_t shard_count = 0;
+};
+
+Status add_node(mount::ControlClient& client, const GrowthOptions& options) {
+  pb::AddMetaNodeRequest request;
+  *request.mutable_node() = get_node_info(TRY(load_meta_config(options.config_path)));
+  TRY(client.call(op::kAddMetaNode, kRootShard, request));
+  return {};
+}
+
+Status remove_node(mount::ControlClient& client, const GrowthOptions& options) {
+  const auto cluster = TRY(client.fetch_cluster());
+  for (const auto& node : cluster->get_map().meta_nodes()) {
+    if (node.name() != options.node_name) continue;
+    pb::RemoveMetaNodeRequest request;
+    request.set_node(node.id());
+    TRY(client.call(op::kRemoveMetaNode, kRootShard, request));
+    return {};
+  }
+  return make_error(ErrorCode::kNotFound,
+                    "no metadata node is named '{}'; `exnode status` lists them",
+                    options.node_name);
+}
+
+Status set_shard_count(mount::ControlClient& client, const GrowthOptions& options) {
+  pb::SetShardCountRequest request;
+  request.set_shard_count(options.shard_count);
+  TRY(client.call(op::kSetShardCount, kRootShard, request));
+  return {};
+}
+
+void add_growth_commands(CLI::App& command) {
+  auto options = std::make_shared<GrowthOptions>();
+  const auto add_subcommand = [&](const char* name, const char* help, auto action) -> CLI::App& {
+    auto& subcommand = *command.add_subcommand(name, help);
+    add_mount_option(subcommand, options->mount_path);
+    set_action(subcommand, [options, action]() -> Status {
+      auto client = TRY(mount::ControlClient::connect(options->mount_path));
+      return action(client, *options);
+    });
+    return subcommand;
+  };
+  add_subcommand("add", "Add a node; replicas move to it once it runs (root only)", add_node)
+      .add_option("CONFIG", options->config_path, "The new node's TOML file")
+      ->required();
+  add_subcommand("remove", "Move a node's replicas away and forget it (root only)", remove_node)
+      .add_option("NAME", options->node_name, "The node, which need not be running")
+      ->required();
+  add_subcommand("shards", "Raise the number of shards (root only)", set_shard_count)
+      .add_option("COUNT", options->shard_count, "The new total")
+      ->required();
+}
+
+}  // namespace
+
+void add_meta_command(CLI::App& app) {
+  struct Options : DaemonOptions {
+    std::string founding_map_path;
+  };
+  auto options = std::make_shared<Options>();
+  auto& command =
+      add_daemon_command(app, "meta", "Serve metadata shards, or add nodes and shards", *options);
+  add_growth_commands(command);
+  command
+      .add_option("--format", options->founding_map_path,
+                  "Prepare data_dir from the founding map that `exnode init` wrote, and exit. Run "
+                  "it once on each founding node, and never to replace a lost disk")
+      ->type_name("FILE")
+      ->needs("--config");
+  set_action(command, [options, &command]() -> Status {
+    if (!command.get_subcommands().empty()) return {};
+    if (options->founding_map_path.empty()) {
+      return run_daemon(*options, load_meta_config, meta::start_meta_node);
+    }
+    return meta::format_meta_node(TRY(load_meta_config(options->config_path)),
+                                  TRY(load_founding_map(options->founding_map_path)));
+  });
+}
+
+}  // namespace exnode::cli

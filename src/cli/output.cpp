@@ -1,0 +1,28 @@
+#include "cli/output.h"
+
+#include <fmt/format.h>
+
+namespace exnode::cli {
+
+void print_json(const Json& document) {
+  fmt::print("{}\n", document.dump(-1, ' ', false, Json::error_handler_t::replace));
+}
+
+void print_table(const std::vector<Row>& rows) {
+  std::vector<size_t> widths;
+  for (const Row& row : rows) {
+    widths.resize(std::max(widths.size(), row.size()));
+    for (size_t index = 0; index < row.size(); ++index) {
+      widths[index] = std::max(widths[index], row[index].size());
+    }
+  }
+  for (const Row& row : rows) {
+    std::string line;
+    for (size_t index = 0; index < row.size(); ++index) {
+      line += fmt::format("{:{}}", row[index], widths[index] + 2);
+    }
+    fmt::print("{}\n", line.substr(0, line.find_last_not_of(' ') + 1));
+  }
+}
+
+}  // namespace exnode::cli

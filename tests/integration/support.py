@@ -1,0 +1,40 @@
+"""Helpers that several test modules use."""
+
+import hashlib
+import os
+import random
+import subprocess
+
+from harness.cluster import BIN_DIRECTORY, get_exnode
+
+MIB = 1 << 20
+CODINGS = {"mirror": (1, 2), "capacity": (6, 3), "archive": (10, 4)}
+
+
+def generate_bytes(size, seed):
+    generator = random.Random(seed)
+    return b"".join(generator.randbytes(min(MIB, size - start)) for start in range(0, size, MIB))
+
+
+def hash_file(path):
+    with open(path, "rb") as file:
+        return hashlib.file_digest(file, "sha256").hexdigest()
+
+
+def get_identity(path):
+    """Return the attributes that migration must not change (P3)."""
+    status = os.lstat(path)
+    return (status.st_ino, status.st_mode, status.st_uid, status.st_gid, status.st_size,
+            status.st_blocks, status.st_mtime_ns, status.st_ctime_ns, status.st_atime_ns)
+
+
+def get_codings(path):
+    return {(segment["data_count"], segment["parity_count"])
+            for segment in get_exnode(path)["segments"]}
+
+
+def start_migration(policy, path, *options):
+    """Start `exnode migrate --recursive --wait --json` in the background."""
+    return subprocess.Popen(
+        [BIN_DIRECTORY / "exnode", "migrate", path, "--policy", policy, "--recursive", "--wait",
+         "--json", *options], stdout=subprocess.PIPE, stderr=subprocess.PIPE, text=True)
