@@ -2,6 +2,7 @@
 
 #include "client/operations/operation.h"
 #include "proto/layout.pb.h"
+#include "proto/renewal.pb.h"
 
 namespace exnode::op {
 
@@ -9,6 +10,8 @@ inline constexpr int kMaxCommitExtents = 1024;
 inline constexpr int kMaxSwapRanges = 8192;
 inline constexpr size_t kMaxReplacedExtents = 262144;
 inline constexpr int kMaxDamageReportSize = 256;
+inline constexpr int kMaxRenewalAllocations = 2048;
+inline constexpr int kMaxRenewalBuckets = 32;
 
 inline constexpr Operation<pb::ReserveRequest, pb::ReserveReply> kReserve{
     {200, "reserve", Kind::kLeaderCall, kMount | kMigrator}};
@@ -28,5 +31,17 @@ inline constexpr Operation<pb::ReplaceFragmentRequest, pb::Empty> kReplaceFragme
     {207, "replace_fragment", Kind::kIdempotentCommand, kMigrator}};
 inline constexpr Operation<pb::ReportDamageRequest, pb::Empty> kReportDamage{
     {208, "report_damage", Kind::kIdempotentCommand, kDepot | kMigrator | kMount}};
+inline constexpr Operation<pb::RenewLeasesRequest, pb::RenewLeasesReply> kRenewLeases{
+    {209, "renew_leases", Kind::kLeaderCall, kDepot}};
+
+// The queries of fsck.
+inline constexpr Operation<pb::CheckAllocationsRequest, pb::AllocationVerdicts> kCheckAllocations{
+    {210, "check_allocations", Kind::kQuery, kMount | kAdmin}};
+inline constexpr Operation<pb::ListExpectedAllocationsRequest, pb::ListExpectedAllocationsReply>
+    kListExpectedAllocations{{211, "list_expected_allocations", Kind::kQuery, kMount | kAdmin}};
+inline constexpr Operation<pb::ListSegmentsRequest, pb::ListSegmentsReply> kListSegments{
+    {212, "list_segments", Kind::kQuery, kMount | kAdmin}};
+inline constexpr Operation<pb::ListSegmentFilesRequest, pb::ListSegmentFilesReply>
+    kListSegmentFiles{{213, "list_segment_files", Kind::kQuery, kMount | kAdmin}};
 
 }  // namespace exnode::op

@@ -14,6 +14,13 @@ namespace exnode::meta {
 void scan_extents(const Reader& store, InodeId inode, uint64_t begin, uint64_t end,
                   absl::FunctionRef<bool(const Extent&)> visitor);
 
+/// A command event: a write split a page, so [offset, offset + length) has many extents.
+struct ExnodeFragmented {
+  InodeId inode;
+  uint64_t offset;
+  uint64_t length;
+};
+
 /// A part of an exnode. The pages of a file tile [0, kEndOfOffsets) and are keyed by their ends, so
 /// the last page, which for a small file is the only one, is found without a scan.
 struct ExtentPage {
@@ -37,8 +44,9 @@ class ExnodeEditor {
   uint64_t unmap_backward(uint64_t begin, uint64_t end, size_t page_limit,
                           ExtentMap::Visitor on_removed);
 
-  /// Splits, merges and stores the changed pages. The editor must not be used afterwards.
-  void flush();
+  /// Splits, merges and stores the changed pages. The editor must not be used afterwards. Returns
+  /// the ranges of the pages that were split.
+  std::vector<ExnodeFragmented> flush();
 
  private:
   struct CachedPage : ExtentPage {
@@ -47,7 +55,6 @@ class ExnodeEditor {
 
   CachedPage& load_page(uint64_t offset);
   void merge_with_previous(CachedPage& page);
-  void store_page(const ExtentPage& page);
 
   Transaction& store_;
   InodeId inode_;

@@ -1,0 +1,15 @@
+#pragma once
+
+#include <cstdint>
+
+namespace exnode {
+
+/// The SplitMix64 finalizer. Unlike absl::Hash, its values are the same in every process, so they
+/// may be stored and sent.
+constexpr uint64_t mix_bits(uint64_t value) {
+  value = (value ^ value >> 30) * 0xbf58476d1ce4e5b9;
+  value = (value ^ value >> 27) * 0x94d049bb133111eb;
+  return value ^ value >> 31;
+}
+
+}  // namespace exnode

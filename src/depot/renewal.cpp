@@ -1,0 +1,177 @@
+#include "depot/renewal.h"
+
+#include <spdlog/spdlog.h>
+
+#include <condition_variable>
+#include <deque>
+#include <mutex>
+#include <random>
+
+#include "client/operations/layout.h"
+#include "common/metrics.h"
+#include "common/random.h"
+#include "depot/renewal_state.h"
+
+namespace exnode::depot {
+namespace {
+
+constexpr Duration kCallTimeout = 10s;
+constexpr Duration kMinInterval = 1s;
+/// Bounds an idle depot's request rate, however many shards there are.
+constexpr Duration kIntervalPerShard = 250ms;
+
+/// Passes replies from I/O threads to the renewal thread. Outlives that thread.
+class Mailbox {
+ public:
+  using Task = std::move_only_function<void()>;
+
+  void push_task(Task task) {
+    const std::lock_guard lock(mutex_);
+    tasks_.push_back(std::move(task));
+    condition_.notify_one();
+  }
+
+  std::deque<Task> wait_for_tasks(const std::stop_token& stop_token, TimePoint deadline) {
+    std::unique_lock lock(mutex_);
+    condition_.wait_until(lock, stop_token, deadline, [&] { return !tasks_.empty(); });
+    return std::exchange(tasks_, {});
+  }
+
+ private:
+  std::mutex mutex_;
+  std::condition_variable_any condition_;
+  std::deque<Task> tasks_;
+};
+
+/// Runs the shards' rounds independently, so that an unreachable shard delays no other.
+class RenewalLoop {
+ public:
+  RenewalLoop(AllocationStore& store, client::MetaClient& meta, uint64_t cluster_id, DepotId depot,
+              std::stop_token stop_token)
+      : meta_(meta), table_(store, cluster_id, depot), stop_token_(std::move(stop_token)) {}
+
+  void run() {
+    while (!stop_token_.stop_requested()) {
+      for (auto& task : mailbox_->wait_for_tasks(stop_token_, start_due_rounds())) task();
+    }
+  }
+
+ private:
+  struct Schedule {
+    TimePoint next_round_time;
+    bool is_running = false;
+    bool is_failing = false;
+  };
+
+  /// Returns when the next round is due.
+  TimePoint start_due_rounds() {
+    const auto cluster = meta_.get_cluster();
+    const TimePoint now = Clock::now();
+    const Duration interval =
+        std::min(cluster->get_lease_period() / 4,
+                 std::max(kMinInterval, kIntervalPerShard * cluster->get_shard_count()));
+    while (schedules_.size() < cluster->get_shard_count()) {
+      schedules_.push_back({now + draw_duration(std::min(interval, kMinInterval))});
+    }
+    TimePoint wake_time = now + kMinInterval;
+    for (ShardId shard = 0; shard < schedules_.size(); ++shard) {
+      Schedule& schedule = schedules_[shard];
+      if (schedule.is_running) continue;
+      if (schedule.next_round_time > now) {
+        wake_time = std::min(wake_time, schedule.next_round_time);
+        continue;
+      }
+      schedule.next_round_time = now + interval - draw_duration(interval / 4);
+      schedule.is_running = true;
+      table_.collect_changes();
+      send_renewal(shard, table_.get_leases(shard).start_round());
+    }
+    return wake_time;
+  }
+
+  Duration draw_duration(Duration limit) {
+    return Duration(std::uniform_int_distribution<Duration::rep>(0, limit.count())(random_));
+  }
+
+  /// Runs `handler` with the request and its reply on this thread; a failure ends the round.
+  template <typename Request, typename Reply, typename Handler>
+  void call_shard(const op::Operation<Request, Reply>& operation, ShardId shard,
+                  const Request& request, Handler handler) {
+    meta_.call_async(operation, shard, request, {.timeout = kCallTimeout, .stop_token = stop_token_},
+                     [this, mailbox = mailbox_, shard, request, handler](Result<Reply> reply) {
+                       mailbox->push_task([this, shard, request, handler, reply = std::move(reply)] {
+                         if (!reply) return fail_round(shard, reply.error());
+                         handler(request, *reply);
+                       });
+                     });
+  }
+
+  void send_renewal(ShardId shard, const pb::RenewLeasesRequest& request) {
+    request_count_.Increment();
+    call_shard(op::kRenewLeases, shard, request, [this, shard](const auto& sent, const auto& reply) {
+      const auto next_request = table_.get_leases(shard).handle_reply(sent, reply);
+      if (!next_request) return fail_round(shard, next_request.error());
+      if (*next_request) return send_renewal(shard, **next_request);
+      send_damage_report(shard);
+    });
+  }
+
+  void send_damage_report(ShardId shard) {
+    const auto report = table_.get_leases(shard).make_damage_report();
+    if (!report) return finish_round(shard);
+    call_shard(op::kReportDamage, shard, *report, [this, shard](const auto& sent, const auto&) {
+      spdlog::warn("reported {} missing, short or damaged allocations to shard {}, such as {:x}",
+                   sent.allocations_size(), shard, sent.allocations(0));
+      damage_count_.Increment(sent.allocations_size());
+      table_.get_leases(shard).acknowledge_damage_report(sent);
+      send_damage_report(shard);
+    });
+  }
+
+  void finish_round(ShardId shard) {
+    schedules_[shard].is_running = false;
+    if (std::exchange(schedules_[shard].is_failing, false)) {
+      failing_shard_count_.Decrement();
+      spdlog::info("lease renewal with shard {} works again", shard);
+    }
+    const size_t count = table_.count_unknown_allocations(schedules_.size());
+    if (double(count) > unknown_count_.Value()) {
+      spdlog::error("keeping {} allocations that no shard has issued; the metadata may be outdated",
+                    count);
+    }
+    unknown_count_.Set(double(count));
+  }
+
+  void fail_round(ShardId shard, const Error& error) {
+    schedules_[shard].is_running = false;
+    if (stop_token_.stop_requested() || std::exchange(schedules_[shard].is_failing, true)) return;
+    failing_shard_count_.Increment();
+    spdlog::warn("lease renewal with shard {} failed, so its allocations are kept: {}", shard, error);
+  }
+
+  client::MetaClient& meta_;
+  LeaseTable table_;
+  std::stop_token stop_token_;
+  std::shared_ptr<Mailbox> mailbox_ = std::make_shared<Mailbox>();
+  std::vector<Schedule> schedules_;  ///< By shard.
+  std::minstd_rand random_{generate_random_id()};
+
+  prometheus::Counter& request_count_ =
+      get_counter("exnode_depot_renewal_requests_total", "Lease renewal requests sent to shards");
+  prometheus::Counter& damage_count_ =
+      get_counter("exnode_depot_reported_damage_total", "Allocations reported for repair");
+  prometheus::Gauge& unknown_count_ =
+      get_gauge("exnode_depot_unknown_allocations", "Kept allocations that no shard has issued");
+  prometheus::Gauge& failing_shard_count_ =
+      get_gauge("exnode_depot_unrenewed_shards", "Shards whose last lease renewal failed");
+};
+
+}  // namespace
+
+LeaseRenewer::LeaseRenewer(AllocationStore& store, client::MetaClient& meta, uint64_t cluster_id,
+                           DepotId depot)
+    : thread_([&store, &meta, cluster_id, depot](const std::stop_token& stop_token) {
+        RenewalLoop(store, meta, cluster_id, depot, stop_token).run();
+      }) {}
+
+}  // namespace exnode::depot

@@ -1,0 +1,334 @@
+#include "exnode/placement.h"
+
+#include <absl/container/inlined_vector.h>
+
+#include <algorithm>
+#include <map>
+
+#include "common/buffer.h"
+#include "common/crc32c.h"
+#include "common/hash.h"
+#include "exnode/policy.h"
+
+namespace exnode {
+namespace {
+
+/// A depot with less than this share of its tier's mean free space is skipped in proportion.
+constexpr double kBalancedFreeShare = 0.8;
+
+bool is_usable(const pb::DepotInfo& depot, const PlacementOptions& options) {
+  return depot.state() == pb::DEPOT_STATE_UP && !depot.is_draining() &&
+         std::ranges::count(options.excluded_depots, depot.id()) == 0;
+}
+
+bool has_space(const pb::DepotInfo& depot, SpaceClass space_class) {
+  return depot.free_bytes() > get_reserved_bytes(depot, space_class);
+}
+
+/// The depots chosen for one segment, under the host and room rules.
+class Selection {
+ public:
+  Selection(const pb::Policy& policy, bool is_staged)
+      : fragment_count_(get_fragment_count(policy, is_staged)),
+        room_limit_(get_room_limit(policy, is_staged)) {}
+
+  bool is_complete() const { return depots_.size() == fragment_count_; }
+  const std::vector<DepotId>& get_depots() const { return depots_; }
+
+  bool can_add(const pb::DepotInfo& depot) const {
+    return std::ranges::count(hosts_, depot.host()) == 0 &&
+           std::ranges::count(rooms_, depot.room()) < room_limit_;
+  }
+
+  void add_if_allowed(const pb::DepotInfo& depot) {
+    if (!is_complete() && can_add(depot)) add_fragment(&depot, nullptr);
+  }
+
+  /// Adds a fragment that ends up on either of two depots, which may be null.
+  void add_fragment(const pb::DepotInfo* depot, const pb::DepotInfo* alternative) {
+    if (depot != nullptr) {
+      depots_.push_back(depot->id());
+      hosts_.push_back(depot->host());
+      rooms_.push_back(depot->room());
+    }
+    if (alternative != nullptr) {
+      hosts_.push_back(alternative->host());
+      if (depot == nullptr || depot->room() != alternative->room()) {
+        rooms_.push_back(alternative->room());
+      }
+    }
+  }
+
+ private:
+  uint32_t fragment_count_;
+  uint32_t room_limit_;
+  std::vector<DepotId> depots_;
+  absl::InlinedVector<std::string_view, 16> hosts_;
+  absl::InlinedVector<std::string_view, 16> rooms_;
+};
+
+std::string describe_requirement(const pb::Policy& policy, std::string_view tier, bool is_staged) {
+  std::string text =
+      fmt::format("policy '{}' ({}) requires {} depots on distinct hosts in tier '{}'",
+                  policy.name(), describe_coding(policy), get_fragment_count(policy, is_staged), tier);
+  if (policy.room_count() > 1) {
+    text += fmt::format(", at most {} in one room", get_room_limit(policy, is_staged));
+  }
+  return text;
+}
+
+std::string describe_tier(const ClusterView& cluster, std::string_view tier,
+                          const PlacementOptions& options) {
+  size_t total_count = 0, down_count = 0, draining_count = 0, excluded_count = 0, full_count = 0;
+  for (const auto& depot : cluster.get_map().depots()) {
+    if (depot.tier() != tier || depot.state() == pb::DEPOT_STATE_REPLACED) continue;
+    ++total_count;
+    if (depot.state() != pb::DEPOT_STATE_UP) {
+      ++down_count;
+    } else if (depot.is_draining()) {
+      ++draining_count;
+    } else if (!is_usable(depot, options)) {
+      ++excluded_count;
+    } else if (!has_space(depot, options.space_class)) {
+      ++full_count;
+    }
+  }
+  return fmt::format(
+      "the tier has {} depots: {} down, {} draining, {} failing requests, {} {}", total_count,
+      down_count, draining_count, excluded_count, full_count,
+      options.space_class == SpaceClass::kMigration ? "with only the headroom for user writes free"
+                                                    : "full");
+}
+
+/// Checks that `tier` can complete `selection`. A host is in one room, so a greedy choice finds a
+/// placement whenever one exists.
+Status check_tier(const pb::Policy& policy, std::string_view tier, const ClusterView& cluster,
+                  const PlacementOptions& options, Selection selection) {
+  Selection ignoring_space = selection;
+  for (const auto& depot : cluster.get_map().depots()) {
+    if (depot.tier() != tier || !is_usable(depot, options)) continue;
+    ignoring_space.add_if_allowed(depot);
+    if (has_space(depot, options.space_class)) selection.add_if_allowed(depot);
+    if (selection.is_complete()) return {};
+  }
+  return make_error(
+      ignoring_space.is_complete() ? ErrorCode::kNoSpace : ErrorCode::kPolicyUnsatisfiable,
+      "{}, but only {} can be used ({})", describe_requirement(policy, tier, options.is_staged),
+      selection.get_depots().size(), describe_tier(cluster, tier, options));
+}
+
+Status check_own_layout(const pb::Policy& policy, const ClusterView& cluster,
+                        PlacementOptions options) {
+  options.is_staged = false;
+  return check_tier(policy, policy.tier(), cluster, options, Selection(policy, false));
+}
+
+/// A cyclic order of a tier's depots.
+struct Ring {
+  std::vector<const pb::DepotInfo*> depots;
+  absl::flat_hash_map<DepotId, size_t> positions;
+};
+
+/// Orders each room by a hash of the names, so that a new depot changes only the copysets around it
+/// and a replacement disk takes its predecessor's position, and interleaves the rooms evenly.
+Ring build_ring(std::span<const pb::DepotInfo* const> depots, uint64_t ring_index) {
+  using Entry = std::pair<uint64_t, const pb::DepotInfo*>;
+  std::map<std::string_view, std::vector<Entry>> rooms;
+  for (const auto* depot : depots) {
+    rooms[depot->room()].emplace_back(mix_bits(ring_index << 32 | compute_crc32c(depot->name())),
+                                      depot);
+  }
+  std::vector<std::pair<double, const pb::DepotInfo*>> ordered;
+  for (auto& [room, entries] : rooms) {
+    std::ranges::stable_sort(entries, {}, &Entry::first);
+    for (size_t rank = 0; rank < entries.size(); ++rank) {
+      ordered.emplace_back((double(rank) + 0.5) / double(entries.size()), entries[rank].second);
+    }
+  }
+  std::ranges::stable_sort(ordered, {}, [](const auto& entry) { return entry.first; });
+  Ring ring;
+  for (const auto& [fraction, depot] : ordered) {
+    ring.positions[depot->id()] = ring.depots.size();
+    ring.depots.push_back(depot);
+  }
+  return ring;
+}
+
+struct Arc {
+  size_t start = 0;
+  size_t length = 0;
+};
+
+/// Returns the shortest arc of `ring` that holds those of `fragments` that are on it.
+Arc find_covering_arc(const Ring& ring, std::span<const FragmentLocation> fragments) {
+  std::vector<size_t> positions;
+  for (const auto& fragment : fragments) {
+    const auto entry = ring.positions.find(fragment.depot);
+    if (entry != ring.positions.end()) positions.push_back(entry->second);
+  }
+  if (positions.empty()) return {};
+  std::ranges::sort(positions);
+  Arc shortest{positions.front(), positions.back() - positions.front()};
+  for (size_t index = 1; index < positions.size(); ++index) {
+    const size_t length = ring.depots.size() - (positions[index] - positions[index - 1]);
+    if (length < shortest.length) shortest = {positions[index], length};
+  }
+  return shortest;
+}
+
+class Tier {
+ public:
+  Tier(std::vector<const pb::DepotInfo*> depots, size_t ring_count) : depots_(std::move(depots)) {
+    double total_free_bytes = 0;
+    size_t usable_count = 0;
+    for (const auto* depot : depots_) {
+      if (is_usable(*depot, {})) {
+        total_free_bytes += double(depot->free_bytes());
+        ++usable_count;
+      }
+      cumulative_free_bytes_.push_back(total_free_bytes);
+    }
+    balanced_free_bytes_ =
+        kBalancedFreeShare * total_free_bytes / double(std::max<size_t>(usable_count, 1));
+    for (size_t index = 0; index < ring_count; ++index) rings_.push_back(build_ring(depots_, index));
+  }
+
+  /// Selects a copyset that starts at a depot drawn in proportion to its free space.
+  void select_copyset(Selection& selection, const PlacementOptions& options,
+                      std::mt19937_64& random) const {
+    const Ring& ring = rings_[random() % rings_.size()];
+    const double point = draw_fraction(random) * cumulative_free_bytes_.back();
+    const size_t index = std::ranges::lower_bound(cumulative_free_bytes_, point) -
+                         cumulative_free_bytes_.begin();
+    walk_ring(ring, ring.positions.at(depots_[index]->id()), selection, options, random);
+  }
+
+  /// Completes `selection` from the copyset that `fragments` came from.
+  void complete_copyset(std::span<const FragmentLocation> fragments, Selection& selection,
+                        const PlacementOptions& options, std::mt19937_64& random) const {
+    const Ring& ring = *std::ranges::min_element(
+        rings_, {}, [&](const Ring& other) { return find_covering_arc(other, fragments).length; });
+    walk_ring(ring, find_covering_arc(ring, fragments).start, selection, options, random);
+  }
+
+ private:
+  static double draw_fraction(std::mt19937_64& random) {
+    return std::uniform_real_distribution<double>()(random);
+  }
+
+  /// The first lap skips depots with little free space at random, and the second skips none.
+  void walk_ring(const Ring& ring, size_t start, Selection& selection,
+                 const PlacementOptions& options, std::mt19937_64& random) const {
+    const size_t size = ring.depots.size();
+    for (size_t step = 0; step < 2 * size && !selection.is_complete(); ++step) {
+      const pb::DepotInfo& depot = *ring.depots[(start + step) % size];
+      if (!is_usable(depot, options) || !has_space(depot, options.space_class)) continue;
+      if (step < size && double(depot.free_bytes()) < draw_fraction(random) * balanced_free_bytes_) {
+        continue;
+      }
+      selection.add_if_allowed(depot);
+    }
+  }
+
+  std::vector<const pb::DepotInfo*> depots_;
+  std::vector<double> cumulative_free_bytes_;
+  double balanced_free_bytes_ = 0;
+  std::vector<Ring> rings_;
+};
+
+/// Returns the tiers that may hold a segment, in order of preference.
+absl::InlinedVector<std::string_view, 2> list_tiers(const pb::Policy& policy, bool is_staged) {
+  if (is_staged && !policy.staging_tier().empty()) return {policy.staging_tier(), policy.tier()};
+  return {policy.tier()};
+}
+
+/// Returns the cause of a failed ring walk.
+Error explain_failure(const pb::Policy& policy, const ClusterView& cluster,
+                      const PlacementOptions& options, const Selection& initial_selection) {
+  const Status status = check_tier(policy, policy.tier(), cluster, options, initial_selection);
+  if (!status) return status.error();
+  return {ErrorCode::kPolicyUnsatisfiable,
+          describe_requirement(policy, policy.tier(), options.is_staged) +
+              ", but depots of one host have different room labels"};
+}
+
+}  // namespace
+
+uint64_t get_reserved_bytes(const pb::DepotInfo& depot, SpaceClass space_class) {
+  // Grows more slowly above 2 GiB, as it absorbs bursts of writes, which do not scale with size.
+  const uint64_t capacity = depot.capacity_bytes();
+  const uint64_t unit = std::min<uint64_t>(capacity / 100, 16 * kMiB + capacity / 500);
+  switch (space_class) {
+    case SpaceClass::kRecovery:
+      return unit / 2;
+    case SpaceClass::kUser:
+      return 2 * unit;
+    case SpaceClass::kMigration:
+      return 6 * unit;
+  }
+  std::unreachable();
+}
+
+Status check_placeable(const pb::Policy& policy, const ClusterView& cluster,
+                       SpaceClass space_class) {
+  return check_own_layout(policy, cluster, {.space_class = space_class});
+}
+
+struct Placer::Tiers {
+  absl::flat_hash_map<std::string_view, Tier> by_name;
+};
+
+Placer::Placer(std::shared_ptr<const ClusterView> cluster, size_t ring_count)
+    : cluster_(std::move(cluster)) {
+  absl::flat_hash_map<std::string_view, std::vector<const pb::DepotInfo*>> depots_by_tier;
+  for (const auto& depot : cluster_->get_map().depots()) {
+    if (depot.state() != pb::DEPOT_STATE_REPLACED) depots_by_tier[depot.tier()].push_back(&depot);
+  }
+  auto tiers = std::make_unique<Tiers>();
+  for (auto& [name, depots] : depots_by_tier) {
+    tiers->by_name.try_emplace(name, std::move(depots), ring_count);
+  }
+  tiers_ = std::move(tiers);
+}
+
+Placer::~Placer() = default;
+
+Result<std::vector<DepotId>> Placer::place_segment(const pb::Policy& policy,
+                                                   const PlacementOptions& options,
+                                                   std::mt19937_64& random) const {
+  if (options.is_staged) TRY(check_own_layout(policy, *cluster_, options));
+  const Selection empty_selection(policy, options.is_staged);
+  for (const std::string_view name : list_tiers(policy, options.is_staged)) {
+    const auto tier = tiers_->by_name.find(name);
+    if (tier == tiers_->by_name.end()) continue;
+    Selection selection = empty_selection;
+    tier->second.select_copyset(selection, options, random);
+    if (selection.is_complete()) return selection.get_depots();
+  }
+  return std::unexpected(explain_failure(policy, *cluster_, options, empty_selection));
+}
+
+Result<DepotId> Placer::place_replacement(const pb::Policy& policy, const PlacementOptions& options,
+                                          std::span<const FragmentLocation> fragments,
+                                          size_t fragment_index, std::mt19937_64& random) const {
+  Selection remaining(policy, options.is_staged);
+  for (size_t index = 0; index < fragments.size(); ++index) {
+    if (index == fragment_index) continue;
+    const pb::DepotInfo* depot = cluster_->find_depot(fragments[index].depot);
+    if (depot == nullptr) {
+      return make_error(ErrorCode::kBusy, "depot {} is not in version {} of the cluster map",
+                        fragments[index].depot, cluster_->get_map().version());
+    }
+    remaining.add_fragment(depot, cluster_->find_depot(fragments[index].pending_depot));
+  }
+  for (const std::string_view name : list_tiers(policy, options.is_staged)) {
+    const auto tier = tiers_->by_name.find(name);
+    if (tier == tiers_->by_name.end()) continue;
+    Selection selection = remaining;
+    tier->second.complete_copyset(fragments, selection, options, random);
+    if (selection.is_complete()) return selection.get_depots().back();
+  }
+  return std::unexpected(explain_failure(policy, *cluster_, options, remaining));
+}
+
+}  // namespace exnode

@@ -1,0 +1,227 @@
+#include "meta/layout/file_operations.h"
+
+#include <absl/container/flat_hash_set.h>
+#include <sys/stat.h>
+
+#include <cerrno>
+
+#include "client/operations/layout.h"
+#include "meta/layout/capabilities.h"
+#include "meta/layout/exnode_table.h"
+#include "meta/layout/segment_editor.h"
+#include "meta/layout/segment_table.h"
+#include "meta/namespace/inode_table.h"
+
+namespace exnode::meta {
+namespace {
+
+constexpr size_t kResizePageLimit = 16;
+
+struct ReplyLimits {
+  int extent_count;
+  int segment_count;
+};
+constexpr ReplyLimits kRequestedRangeLimits{1024, 64};
+/// Beyond the requested range, a reply takes only what is cheap to add.
+constexpr ReplyLimits kPrefetchLimits{256, 8};
+
+Result<pb::Inode> load_regular_file(const Reader& store, InodeId id) {
+  pb::Inode inode = TRY(load_inode(store, id));
+  if (!S_ISREG(inode.mode())) {
+    return make_posix_error(S_ISDIR(inode.mode()) ? EISDIR : EINVAL,
+                            fmt::format("inode {} is not a regular file", id));
+  }
+  return inode;
+}
+
+void store_data_change(CommandContext& context, pb::Inode& inode, int64_t mtime_ns) {
+  inode.set_data_version(inode.data_version() + 1);
+  inode.set_mtime_ns(mtime_ns);
+  inode.set_ctime_ns(context.time_ns);
+  store_inode(context, inode);
+}
+
+/// Returns the request's extents at their final offsets.
+Result<std::vector<Extent>> resolve_extents(const pb::CommitWriteRequest& request,
+                                            uint64_t file_size) {
+  if (std::max(request.extents_size(), request.progress_size()) > op::kMaxCommitExtents) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "a commit has {} extents and {} segments, but the limit is {}",
+                      request.extents_size(), request.progress_size(), op::kMaxCommitExtents);
+  }
+  const uint64_t base_offset = request.is_append() ? file_size : 0;
+  std::vector<Extent> extents;
+  for (const pb::Extent& message : request.extents()) {
+    Extent extent = from_proto(message);
+    TRY(check_file_range(base_offset, extent.offset));
+    extent.offset += base_offset;
+    TRY(check_file_range(extent.offset, extent.length));
+    if (extent.length == 0 || (!extents.empty() && extent.offset < extents.back().get_end())) {
+      return make_error(ErrorCode::kInvalidArgument,
+                        "the extent of {} bytes at offset {} is empty, unsorted or overlapping",
+                        extent.length, message.offset());
+    }
+    extents.push_back(extent);
+  }
+  return extents;
+}
+
+/// Enforces I3, and fences writers whose reservation has ended.
+Status check_writable(SegmentEditor& segments, SegmentId id, const pb::Inode& inode,
+                      SessionId session) {
+  const pb::SegmentRecord* record = segments.find(id);
+  if (record == nullptr || !record->is_open() || record->session() != session) {
+    return make_closed_error(id);
+  }
+  if (record->segment().policy() != inode.policy()) {
+    return make_error(ErrorCode::kPolicyChanged,
+                      "segment {:x} has policy {}, but inode {} has policy {}", id,
+                      record->segment().policy(), inode.id(), inode.policy());
+  }
+  return {};
+}
+
+Status check_replaced_count(ExnodeEditor& exnode, const std::vector<Extent>& extents) {
+  size_t count = 0;
+  for (const Extent& extent : extents) {
+    exnode.visit(extent.offset, extent.get_end(),
+                 [&](const Extent&) { return ++count <= op::kMaxReplacedExtents; });
+    if (count > op::kMaxReplacedExtents) {
+      return make_error(ErrorCode::kConflict, "a commit may replace at most {} extents",
+                        op::kMaxReplacedExtents);
+    }
+  }
+  return {};
+}
+
+void announce_staged_bytes(CommandContext& context, const pb::Inode& inode,
+                           const std::vector<Extent>& extents, SegmentEditor& segments) {
+  uint64_t begin = kEndOfOffsets;
+  uint64_t end = 0;
+  for (const Extent& extent : extents) {
+    if (!segments.find(extent.segment)->segment().is_staged()) continue;
+    begin = std::min(begin, extent.offset);
+    end = extent.get_end();
+  }
+  if (begin >= end) return;
+  for (const auto& hook : context.hooks.on_bytes_staged) hook(context, inode, begin, end - begin);
+}
+
+/// Unmaps a bounded suffix of [begin, end) and returns its start.
+uint64_t unmap_range(CommandContext& context, pb::Inode& inode, uint64_t begin, uint64_t end) {
+  if (begin >= end) return begin;
+  SegmentEditor segments(context);
+  ExnodeEditor exnode(context.store, inode.id());
+  const uint64_t start =
+      exnode.unmap_backward(begin, end, kResizePageLimit, [&](const Extent& removed) {
+        segments.remove_reference(removed);
+        inode.set_mapped_bytes(inode.mapped_bytes() - removed.length);
+      });
+  exnode.flush();
+  segments.flush();
+  return start;
+}
+
+}  // namespace
+
+Status check_file_range(uint64_t offset, uint64_t length) {
+  if (offset > kMaxFileSize || length > kMaxFileSize - offset) {
+    return make_posix_error(EFBIG, fmt::format("{} bytes at offset {} exceed the file size limit {}",
+                                               length, offset, kMaxFileSize));
+  }
+  return {};
+}
+
+Result<pb::CommitWriteReply> commit_write(CommandContext& context,
+                                          const pb::CommitWriteRequest& request) {
+  pb::CommitWriteReply reply;
+  pb::Inode& inode = *reply.mutable_inode() = TRY(load_regular_file(context.store, request.inode()));
+  const std::vector<Extent> extents = TRY(resolve_extents(request, inode.size()));
+
+  SegmentEditor segments(context);
+  for (const pb::SegmentProgress& progress : request.progress()) {
+    TRY(check_writable(segments, progress.segment(), inode, context.caller.session));
+    TRY(segments.apply_progress(progress));
+  }
+  ExnodeEditor exnode(context.store, inode.id());
+  TRY(check_replaced_count(exnode, extents));
+  for (const Extent& extent : extents) {
+    TRY(check_writable(segments, extent.segment, inode, context.caller.session));
+    TRY(segments.add_reference(extent, inode.id()));
+    exnode.map(extent, [&](const Extent& removed) {
+      segments.remove_reference(removed);
+      inode.set_mapped_bytes(inode.mapped_bytes() - removed.length);
+    });
+    inode.set_mapped_bytes(inode.mapped_bytes() + extent.length);
+    inode.set_size(std::max(inode.size(), extent.get_end()));
+  }
+  for (const ExnodeFragmented& event : exnode.flush()) context.events.emplace_back(event);
+  segments.flush();
+  store_data_change(context, inode, request.mtime_ns() != 0 ? request.mtime_ns() : context.time_ns);
+  announce_staged_bytes(context, inode, extents, segments);
+  return reply;
+}
+
+Result<pb::ResizeReply> resize_file(CommandContext& context, const pb::ResizeRequest& request) {
+  pb::ResizeReply reply;
+  pb::Inode& inode = *reply.mutable_inode() = TRY(load_regular_file(context.store, request.inode()));
+  const uint64_t offset = request.offset();
+  TRY(check_file_range(offset, request.length()));
+  switch (request.mode()) {
+    case pb::ResizeRequest::MODE_TRUNCATE:
+      inode.set_size(unmap_range(context, inode, offset, inode.size()));
+      reply.set_is_complete(inode.size() == offset);
+      break;
+    case pb::ResizeRequest::MODE_EXTEND:
+      inode.set_size(std::max(inode.size(), offset));
+      reply.set_is_complete(true);
+      break;
+    case pb::ResizeRequest::MODE_PUNCH_HOLE:
+      reply.set_is_complete(unmap_range(context, inode, offset, offset + request.length()) == offset);
+      break;
+    default:
+      return make_error(ErrorCode::kInvalidArgument, "unknown resize mode {}", int(request.mode()));
+  }
+  store_data_change(context, inode, context.time_ns);
+  return reply;
+}
+
+Result<pb::GetLayoutReply> get_layout(QueryContext& context, const pb::GetLayoutRequest& request) {
+  pb::GetLayoutReply reply;
+  const pb::Inode& inode = *reply.mutable_inode() = TRY(load_inode(context.store, request.inode()));
+  if (!context.caller.can_access(inode.uid())) {
+    return make_posix_error(
+        EPERM, fmt::format("only root and user {} may inspect inode {}", inode.uid(), inode.id()));
+  }
+  context.lease_offers.push_back({inode.id(), {}});
+  reply.set_end_offset(kEndOfOffsets);
+  if (inode.mapped_bytes() == 0) return reply;
+
+  absl::flat_hash_set<SegmentId> listed_segments;
+  scan_extents(context.store, inode.id(), request.offset(), kEndOfOffsets, [&](const Extent& extent) {
+    const ReplyLimits& limits = extent.offset - request.offset() < request.length()
+                                    ? kRequestedRangeLimits
+                                    : kPrefetchLimits;
+    const bool is_new_segment = listed_segments.insert(extent.segment).second;
+    if (reply.extents_size() >= limits.extent_count ||
+        (is_new_segment && reply.segments_size() >= limits.segment_count)) {
+      reply.set_end_offset(extent.offset);
+      return false;
+    }
+    *reply.add_extents() = to_proto(extent);
+    if (is_new_segment) {
+      auto record = find_segment(context.store, extent.segment);
+      CHECK(record);
+      reply.mutable_segments()->AddAllocated(record->release_segment());
+    }
+    return true;
+  });
+  if (!context.caller.user) {
+    for (pb::Segment& segment : *reply.mutable_segments()) {
+      attach_capabilities(segment, CapabilityRight::kRead, context.cluster, context.time_ns);
+    }
+  }
+  return reply;
+}
+
+}  // namespace exnode::meta

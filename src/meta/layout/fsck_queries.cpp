@@ -1,0 +1,95 @@
+#include "meta/layout/fsck_queries.h"
+
+#include "client/operations/layout.h"
+#include "exnode/segment_geometry.h"
+#include "meta/layout/allocation_table.h"
+#include "meta/layout/exnode_table.h"
+#include "meta/layout/segment_table.h"
+
+namespace exnode::meta {
+namespace {
+
+constexpr int kAllocationPageSize = 1024;
+constexpr size_t kSegmentPageSize = 256;
+constexpr int kMaxSegmentFiles = 256;
+constexpr size_t kMaxVisitedExtents = 65536;
+
+Result<pb::AllocationVerdicts> query_allocations(QueryContext& context,
+                                                 const pb::CheckAllocationsRequest& request) {
+  if (request.allocations_size() > op::kMaxRenewalAllocations) {
+    return make_error(ErrorCode::kInvalidArgument, "a query has {} allocations, but the limit is {}",
+                      request.allocations_size(), op::kMaxRenewalAllocations);
+  }
+  return check_allocations(context.store, context.shard, request.depot(),
+                           {request.allocations().data(), size_t(request.allocations_size())});
+}
+
+uint64_t get_committed_length(const Reader& store, AllocationId allocation,
+                              const pb::AllocationRecord& record) {
+  if (record.length() > 0 || record.is_replacement()) return record.length();
+  return get_fragment_length(find_segment(store, record.segment())->segment(),
+                             allocation % kMaxFragmentCount);
+}
+
+Result<pb::ListExpectedAllocationsReply> list_expected_allocations(
+    QueryContext& context, const pb::ListExpectedAllocationsRequest& request) {
+  pb::ListExpectedAllocationsReply reply;
+  reply.set_end(kEndOfOffsets);
+  scan_allocations(context.store, request.depot(), request.start(),
+                   [&](AllocationId allocation, const pb::AllocationRecord& record) {
+                     if (reply.allocations_size() == kAllocationPageSize) {
+                       reply.set_end(allocation);
+                       return false;
+                     }
+                     pb::ExpectedAllocation& expected = *reply.add_allocations();
+                     expected.set_allocation(allocation);
+                     expected.set_length(get_committed_length(context.store, allocation, record));
+                     return true;
+                   });
+  return reply;
+}
+
+Result<pb::ListSegmentsReply> list_segments(QueryContext& context,
+                                            const pb::ListSegmentsRequest& request) {
+  pb::ListSegmentsReply reply;
+  reply.set_end(kEndOfOffsets);
+  size_t visited_count = 0;
+  scan_segments(context.store, request.start(), [&](const pb::SegmentRecord& record) {
+    if (++visited_count > kSegmentPageSize) {
+      reply.set_end(record.segment().id());
+      return false;
+    }
+    if (record.live_bytes() > 0) *reply.add_segments() = record.segment();
+    return true;
+  });
+  return reply;
+}
+
+/// Once kMaxVisitedExtents extents have been read, it lists the remaining candidates unverified.
+Result<pb::ListSegmentFilesReply> list_segment_files(QueryContext& context,
+                                                     const pb::ListSegmentFilesRequest& request) {
+  pb::ListSegmentFilesReply reply;
+  const auto record = find_segment(context.store, request.segment());
+  if (!record) return reply;
+  size_t visited_count = 0;
+  for (const InodeId inode : list_segment_inodes(context.store, *record)) {
+    scan_extents(context.store, inode, 0, kEndOfOffsets, [&](const Extent& extent) {
+      if (extent.segment != request.segment() && ++visited_count < kMaxVisitedExtents) return true;
+      reply.add_inodes(inode);
+      return false;
+    });
+    if (reply.inodes_size() == kMaxSegmentFiles) break;
+  }
+  return reply;
+}
+
+}  // namespace
+
+void register_fsck_queries(Registry& registry) {
+  registry.add_query(op::kCheckAllocations, query_allocations);
+  registry.add_query(op::kListExpectedAllocations, list_expected_allocations);
+  registry.add_query(op::kListSegments, list_segments);
+  registry.add_query(op::kListSegmentFiles, list_segment_files);
+}
+
+}  // namespace exnode::meta

@@ -1,0 +1,20 @@
+#pragma once
+
+#include "client/operations/layout.h"
+#include "proto/layout_records.pb.h"
+
+/// The commands that a shard's layout services propose.
+namespace exnode::op {
+
+inline constexpr Operation<pb::OpenSegmentsRequest, pb::ReserveReply> kOpenSegments{
+    {250, "open_segments", Kind::kIdempotentCommand, kInternal}};
+inline constexpr Operation<pb::OpenReplacementRequest, pb::ReserveFragmentReply> kOpenReplacement{
+    {251, "open_replacement", Kind::kIdempotentCommand, kInternal}};
+inline constexpr Operation<pb::CloseReservationsRequest, pb::Empty> kCloseReservations{
+    {252, "close_reservations", Kind::kIdempotentCommand, kInternal}};
+inline constexpr Operation<pb::CollectGarbageRequest, pb::CollectGarbageReply> kDropSegments{
+    {253, "drop_segments", Kind::kIdempotentCommand, kInternal}};
+inline constexpr Operation<pb::CollectGarbageRequest, pb::CollectGarbageReply> kPurgeExnodes{
+    {254, "purge_exnodes", Kind::kIdempotentCommand, kInternal}};
+
+}  // namespace exnode::op

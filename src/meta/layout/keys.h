@@ -1,0 +1,29 @@
+#pragma once
+
+#include "meta/store/store.h"
+
+namespace exnode::meta {
+
+/// The tables of Family::kLayout, each with its key fields and value.
+enum class LayoutTable : char {
+  kAllocations = 'a',      ///< (depot, allocation): AllocationRecord.
+  kDamagedSegments = 'b',  ///< (segment).
+  kDigests = 'g',          ///< (depot, level, bucket start): a number; absent if 0.
+  kInodeLists = 'i',       ///< (segment, list index): InodeList.
+  kDeletedExnodes = 'k',   ///< (log index, inode).
+  kSparseSegments = 'm',   ///< (segment).
+  kReservationCount = 'n',  ///< (): a number.
+  kReservations = 'r',     ///< (reservation): ReservationRecord.
+  kSegments = 's',         ///< (segment): SegmentRecord.
+  kExtentPages = 'x',      ///< (inode, end offset): ExtentPage.
+  kDeadSegments = 'z',     ///< (log index, segment).
+};
+
+template <typename... Fields>
+Key make_layout_key(LayoutTable table, Fields... fields) {
+  Key key(Family::kLayout, static_cast<char>(table));
+  (std::move(key).add_number(fields), ...);
+  return key;
+}
+
+}  // namespace exnode::meta

@@ -1,0 +1,286 @@
+#include "meta/layout/reservation_service.h"
+
+#include <algorithm>
+
+#include "meta/layout/capabilities.h"
+#include "meta/layout/internal_operations.h"
+#include "meta/layout/keys.h"
+#include "meta/layout/repair.h"
+#include "meta/layout/segment_editor.h"
+#include "meta/layout/segment_table.h"
+
+namespace exnode::meta {
+namespace {
+
+constexpr uint32_t kMaxReserveCount = 64;
+constexpr uint32_t kMaxSessionReservations = 8192;
+constexpr int kMaxExcludedDepots = 1024;
+constexpr int kClosingBatchSize = 64;
+/// Leaves time for the space that one such segment frees to show in the cluster map.
+constexpr Duration kRecoveryGrantInterval = 1s;
+
+pb::Segment make_segment(const pb::Policy& policy, bool is_staged,
+                         const std::vector<DepotId>& depots) {
+  pb::Segment segment;
+  segment.set_policy(policy.id());
+  segment.set_is_staged(is_staged);
+  segment.set_data_count(is_staged ? 1 : policy.data_count());
+  segment.set_parity_count(policy.parity_count());
+  segment.set_cell_size(policy.cell_size());
+  for (const DepotId depot : depots) segment.add_fragments()->set_depot(depot);
+  return segment;
+}
+
+Result<std::span<const DepotId>> get_excluded_depots(
+    const google::protobuf::RepeatedField<DepotId>& depots) {
+  if (depots.size() > kMaxExcludedDepots) {
+    return make_error(ErrorCode::kInvalidArgument, "{} depots are excluded, but the limit is {}",
+                      depots.size(), kMaxExcludedDepots);
+  }
+  return std::span(depots.data(), size_t(depots.size()));
+}
+
+}  // namespace
+
+Result<pb::ReserveReply> open_segments(CommandContext& context,
+                                       const pb::OpenSegmentsRequest& request) {
+  pb::ReserveReply reply;
+  *reply.mutable_segments() = request.segments();
+  SegmentEditor segments(context);
+  for (pb::Segment& segment : *reply.mutable_segments()) {
+    segments.open_segment(segment, request.session());
+  }
+  segments.flush();
+  return reply;
+}
+
+Result<pb::Empty> close_reservations(CommandContext& context,
+                                     const pb::CloseReservationsRequest& request) {
+  SegmentEditor segments(context);
+  for (const ReservationId reservation : request.reservations()) {
+    segments.close_reservation(reservation);
+  }
+  segments.flush();
+  return pb::Empty{};
+}
+
+ReservationService::ReservationService(LeaderContext& context)
+    : context_(context), random_(context.generate_random()) {
+  const Key table = make_layout_key(LayoutTable::kReservations);
+  context_.get_snapshot()->scan(table, table, [&](std::string_view key, std::string_view value) {
+    track_reservation(get_key_number(key, 0), parse_record<pb::ReservationRecord>(value).session());
+    return true;
+  });
+}
+
+void ReservationService::tick() {
+  if (open_reservations_.empty()) return;
+  const TimePoint now = context_.get_time();
+  if (now >= next_expiry_check_time_) {
+    const Duration lease_period = context_.get_cluster()->get_lease_period();
+    next_expiry_check_time_ = now + lease_period / 32;
+    for (const auto& [id, reservation] : open_reservations_) {
+      if (now - reservation.heartbeat_time >= lease_period / 3) closing_queue_.insert(id);
+    }
+  }
+  propose_closing();
+}
+
+void ReservationService::handle_event(const std::any& event) {
+  if (const auto* opened = std::any_cast<ReservationOpened>(&event)) {
+    track_reservation(opened->reservation, opened->session);
+  } else if (const auto* closed = std::any_cast<ReservationClosed>(&event)) {
+    forget_reservation(closed->reservation);
+  } else if (const auto* ended = std::any_cast<WriterSessionClosed>(&event)) {
+    if (!session_reservation_counts_.contains(ended->session)) return;
+    for (const auto& [id, reservation] : open_reservations_) {
+      if (reservation.session == ended->session) closing_queue_.insert(id);
+    }
+  }
+}
+
+void ReservationService::reserve_segments(const Caller& caller, pb::ReserveRequest request,
+                                          ReplyCallback<pb::ReserveReply> callback) {
+  const auto command = plan_segments(caller.session, request);
+  if (!command) return callback(std::unexpected(command.error()));
+  context_.propose(op::kOpenSegments, *command, pb::PRIORITY_FOREGROUND,
+                   [this, callback = std::move(callback)](Result<pb::ReserveReply> reply) mutable {
+                     if (!reply) return callback(std::move(reply));
+                     for (pb::Segment& segment : *reply->mutable_segments()) {
+                       attach_capabilities(segment, CapabilityRight::kWrite, *context_.get_cluster(),
+                                           context_.get_wall_time_ns());
+                     }
+                     callback(std::move(reply));
+                   });
+}
+
+void ReservationService::reserve_fragment(const Caller& caller, pb::ReserveFragmentRequest request,
+                                          ReplyCallback<pb::ReserveFragmentReply> callback) {
+  const auto record = find_segment(*context_.get_snapshot(), request.segment());
+  if (record && record->is_open()) {
+    return seal_segment(request.segment(), [this, caller, request,
+                                            callback = std::move(callback)](Status status) mutable {
+      if (!status) return callback(std::unexpected(status.error()));
+      reserve_fragment(caller, std::move(request), std::move(callback));
+    });
+  }
+  auto command = plan_replacement(record ? &*record : nullptr, request);
+  if (!command) return callback(std::unexpected(command.error()));
+  command->set_session(caller.session);
+  context_.propose(
+      op::kOpenReplacement, *command, pb::PRIORITY_FOREGROUND,
+      [this, callback = std::move(callback)](Result<pb::ReserveFragmentReply> reply) mutable {
+        if (!reply) return callback(std::move(reply));
+        const auto cluster = context_.get_cluster();
+        const int64_t time_ns = context_.get_wall_time_ns();
+        attach_capabilities(*reply->mutable_segment(), CapabilityRight::kRead, *cluster, time_ns);
+        attach_capability(*reply->mutable_replacement(), CapabilityRight::kWrite, *cluster, time_ns);
+        callback(std::move(reply));
+      });
+}
+
+void ReservationService::keep_reservations(const Caller& /*caller*/,
+                                           pb::KeepReservationsRequest request,
+                                           ReplyCallback<pb::KeepReservationsReply> callback) {
+  if (request.in_use_size() + request.finished_size() > int(2 * kMaxSessionReservations)) {
+    return callback(make_error(
+        ErrorCode::kInvalidArgument, "a heartbeat lists {} reservations, but the limit is {}",
+        request.in_use_size() + request.finished_size(), 2 * kMaxSessionReservations));
+  }
+  pb::KeepReservationsReply reply;
+  const TimePoint now = context_.get_time();
+  for (const ReservationId id : request.in_use()) {
+    if (const auto entry = open_reservations_.find(id); entry != open_reservations_.end()) {
+      entry->second.heartbeat_time = now;
+    } else if (!context_.get_snapshot()->get(make_layout_key(LayoutTable::kReservations, id))) {
+      reply.add_closed(id);
+    }
+  }
+  for (const ReservationId id : request.finished()) {
+    if (open_reservations_.contains(id)) closing_queue_.insert(id);
+  }
+  propose_closing();
+  callback(std::move(reply));
+}
+
+const Placer& ReservationService::get_placer() {
+  auto cluster = context_.get_cluster();
+  if (!placer_ || &placer_->get_cluster() != cluster.get()) {
+    placer_ = std::make_unique<Placer>(std::move(cluster));
+  }
+  return *placer_;
+}
+
+Result<const pb::Policy*> ReservationService::find_policy(PolicyId id) {
+  const ClusterView& cluster = get_placer().get_cluster();
+  const pb::Policy* policy = cluster.find_policy(id);
+  if (policy == nullptr) {
+    return make_error(ErrorCode::kPolicyUnsatisfiable,
+                      "policy {} is not in version {} of the cluster map", id,
+                      cluster.get_map().version());
+  }
+  return policy;
+}
+
+Result<pb::OpenSegmentsRequest> ReservationService::place_segments(
+    const pb::ReserveRequest& request, uint32_t count, SpaceClass space_class) {
+  const pb::Policy& policy = *TRY(find_policy(request.policy()));
+  const PlacementOptions options{
+      .is_staged = request.is_staged() && policy.data_count() > 1,
+      .space_class = space_class,
+      .excluded_depots = TRY(get_excluded_depots(request.excluded_depots()))};
+  pb::OpenSegmentsRequest command;
+  for (uint32_t index = 0; index < count; ++index) {
+    const auto depots = TRY(placer_->place_segment(policy, options, random_));
+    *command.add_segments() = make_segment(policy, options.is_staged, depots);
+  }
+  return command;
+}
+
+Result<pb::OpenSegmentsRequest> ReservationService::plan_segments(
+    SessionId session, const pb::ReserveRequest& request) {
+  const auto held = session_reservation_counts_.find(session);
+  if (held != session_reservation_counts_.end() && held->second >= kMaxSessionReservations) {
+    return make_error(ErrorCode::kBusy, "session {:x} has {} open reservations", session,
+                      held->second);
+  }
+  const uint32_t count = std::clamp(request.count(), 1U, kMaxReserveCount);
+  auto command = place_segments(
+      request, count,
+      request.priority() == pb::PRIORITY_MIGRATION ? SpaceClass::kMigration : SpaceClass::kUser);
+  if (!command && command.error().code == ErrorCode::kNoSpace && request.is_reclaiming_space() &&
+      context_.get_time() >= next_recovery_grant_time_) {
+    next_recovery_grant_time_ = context_.get_time() + kRecoveryGrantInterval;
+    command = place_segments(request, 1, SpaceClass::kRecovery);
+  }
+  if (command) command->set_session(session);
+  return command;
+}
+
+Result<pb::OpenReplacementRequest> ReservationService::plan_replacement(
+    const pb::SegmentRecord* record, const pb::ReserveFragmentRequest& request) {
+  const uint32_t index =
+      TRY(find_replaceable_fragment(record, request.segment(), request.allocation()));
+  const pb::Segment& segment = record->segment();
+  const pb::Policy& policy = *TRY(find_policy(segment.policy()));
+  std::vector<FragmentLocation> locations;
+  for (const pb::Fragment& fragment : segment.fragments()) locations.push_back({fragment.depot()});
+  for (const pb::Fragment& replacement : record->replacements()) {
+    locations[replacement.allocation() % kMaxFragmentCount].pending_depot = replacement.depot();
+  }
+  const PlacementOptions options{
+      .is_staged = segment.is_staged(),
+      .space_class = request.priority() == pb::PRIORITY_MIGRATION ? SpaceClass::kMigration
+                                                                  : SpaceClass::kRecovery,
+      .excluded_depots = TRY(get_excluded_depots(request.excluded_depots()))};
+  pb::OpenReplacementRequest command;
+  command.set_segment(request.segment());
+  command.set_allocation(request.allocation());
+  command.set_depot(TRY(placer_->place_replacement(policy, options, locations, index, random_)));
+  command.set_placement_version(record->placement_version());
+  return command;
+}
+
+void ReservationService::seal_segment(SegmentId segment,
+                                      std::move_only_function<void(Status)> callback) {
+  pb::CloseReservationsRequest command;
+  command.add_reservations(segment);
+  context_.propose(op::kCloseReservations, command, pb::PRIORITY_FOREGROUND,
+                   [callback = std::move(callback)](Result<pb::Empty> reply) mutable {
+                     callback(reply ? Status{} : std::unexpected(reply.error()));
+                   });
+}
+
+void ReservationService::track_reservation(ReservationId reservation, SessionId session) {
+  if (open_reservations_.try_emplace(reservation, Reservation{session, context_.get_time()}).second) {
+    ++session_reservation_counts_[session];
+  }
+}
+
+void ReservationService::forget_reservation(ReservationId reservation) {
+  const auto entry = open_reservations_.find(reservation);
+  if (entry == open_reservations_.end()) return;
+  const SessionId session = entry->second.session;
+  if (--session_reservation_counts_[session] == 0) session_reservation_counts_.erase(session);
+  open_reservations_.erase(entry);
+  closing_queue_.erase(reservation);
+}
+
+void ReservationService::propose_closing() {
+  if (is_closing_ || closing_queue_.empty()) return;
+  pb::CloseReservationsRequest command;
+  for (const ReservationId id : closing_queue_) {
+    command.add_reservations(id);
+    if (command.reservations_size() == kClosingBatchSize) break;
+  }
+  is_closing_ = true;
+  context_.propose(op::kCloseReservations, command, pb::PRIORITY_FOREGROUND,
+                   [this, command](Result<pb::Empty> reply) {
+                     is_closing_ = false;
+                     if (!reply) return;
+                     for (const ReservationId id : command.reservations()) forget_reservation(id);
+                     propose_closing();
+                   });
+}
+
+}  // namespace exnode::meta

@@ -1,0 +1,71 @@
+#pragma once
+
+#include <absl/container/btree_map.h>
+#include <absl/container/btree_set.h>
+
+#include <random>
+
+#include "exnode/placement.h"
+#include "meta/leader_service.h"
+#include "proto/layout.pb.h"
+#include "proto/layout_records.pb.h"
+
+namespace exnode::meta {
+
+/// A command event: the reservations of `session` are abandoned.
+struct WriterSessionClosed {
+  SessionId session;
+};
+
+Result<pb::ReserveReply> open_segments(CommandContext& context,
+                                       const pb::OpenSegmentsRequest& request);
+Result<pb::Empty> close_reservations(CommandContext& context,
+                                     const pb::CloseReservationsRequest& request);
+
+/// Places and opens reservations, and closes them when they are finished, when their session ends,
+/// or after a third of a lease period without a heartbeat.
+class ReservationService : public LeaderService {
+ public:
+  explicit ReservationService(LeaderContext& context);
+
+  void tick() override;
+  void handle_event(const std::any& event) override;
+
+  void reserve_segments(const Caller& caller, pb::ReserveRequest request,
+                        ReplyCallback<pb::ReserveReply> callback);
+  void reserve_fragment(const Caller& caller, pb::ReserveFragmentRequest request,
+                        ReplyCallback<pb::ReserveFragmentReply> callback);
+  void keep_reservations(const Caller& caller, pb::KeepReservationsRequest request,
+                         ReplyCallback<pb::KeepReservationsReply> callback);
+
+ private:
+  struct Reservation {
+    SessionId session = 0;
+    TimePoint heartbeat_time;
+  };
+
+  const Placer& get_placer();
+  Result<const pb::Policy*> find_policy(PolicyId id);
+  Result<pb::OpenSegmentsRequest> place_segments(const pb::ReserveRequest& request, uint32_t count,
+                                                 SpaceClass space_class);
+  Result<pb::OpenSegmentsRequest> plan_segments(SessionId session,
+                                                const pb::ReserveRequest& request);
+  Result<pb::OpenReplacementRequest> plan_replacement(const pb::SegmentRecord* record,
+                                                      const pb::ReserveFragmentRequest& request);
+  void seal_segment(SegmentId segment, std::move_only_function<void(Status)> callback);
+  void track_reservation(ReservationId reservation, SessionId session);
+  void forget_reservation(ReservationId reservation);
+  void propose_closing();
+
+  LeaderContext& context_;
+  std::mt19937_64 random_;
+  std::unique_ptr<Placer> placer_;
+  absl::btree_map<ReservationId, Reservation> open_reservations_;
+  absl::flat_hash_map<SessionId, uint32_t> session_reservation_counts_;
+  absl::btree_set<ReservationId> closing_queue_;
+  bool is_closing_ = false;
+  TimePoint next_expiry_check_time_;
+  TimePoint next_recovery_grant_time_;
+};
+
+}  // namespace exnode::meta

@@ -1,0 +1,121 @@
+#include "meta/layout/swap.h"
+
+#include "client/operations/layout.h"
+#include "meta/layout/exnode_table.h"
+#include "meta/layout/file_operations.h"
+#include "meta/layout/segment_editor.h"
+#include "meta/layout/segment_table.h"
+#include "meta/namespace/inode_table.h"
+
+namespace exnode::meta {
+namespace {
+
+Status validate_request(const pb::SwapRequest& request) {
+  int range_count = 0;
+  for (const pb::FileSwap& file : request.files()) {
+    range_count += std::max(file.ranges_size(), 1);
+    for (const pb::SwapRange& range : file.ranges()) {
+      TRY(check_file_range(range.source().offset(), range.source().length()));
+      TRY(check_file_range(range.target_offset(), range.source().length()));
+    }
+  }
+  const int item_count =
+      std::max({range_count, request.progress_size(), request.finished_reservations_size()});
+  if (item_count > op::kMaxSwapRanges) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "a swap has {} ranges or segments, but the limit is {}", item_count,
+                      op::kMaxSwapRanges);
+  }
+  return {};
+}
+
+class Swapper {
+ public:
+  Swapper(CommandContext& context, SegmentEditor& segments)
+      : context_(context), segments_(segments) {}
+
+  Status swap_file(const pb::FileSwap& file, pb::FileSwapResult& result) {
+    const std::optional<pb::Inode> inode = find_inode(context_.store, file.inode());
+    if (!inode) {
+      result.set_outcome(pb::FileSwapResult::OUTCOME_DELETED);
+      return {};
+    }
+    result.set_policy_epoch(inode->policy_epoch());
+    ExnodeEditor exnode(context_.store, inode->id());
+    for (const pb::SwapRange& range : file.ranges()) {
+      TRY(swap_range(*inode, range, exnode, result));
+    }
+    exnode.flush();
+    return {};
+  }
+
+ private:
+  Status swap_range(const pb::Inode& inode, const pb::SwapRange& range, ExnodeEditor& exnode,
+                    pb::FileSwapResult& result) {
+    const Extent source = from_proto(range.source());
+    if (!find_unchanged_parts(exnode, source)) {
+      result.set_outcome(pb::FileSwapResult::OUTCOME_PARTIAL);
+    }
+    if (unchanged_parts_.empty()) return {};
+
+    const pb::SegmentRecord* record = segments_.find(range.target_segment());
+    if (record == nullptr) return make_closed_error(range.target_segment());
+    if (record->segment().is_staged()) {
+      return make_error(ErrorCode::kInvalidArgument, "the target segment {:x} of a swap is staged",
+                        range.target_segment());
+    }
+    if (record->segment().policy() != inode.policy()) {
+      result.set_outcome(pb::FileSwapResult::OUTCOME_POLICY_CHANGED);
+      return {};
+    }
+    const Extent target{source.offset, source.length, range.target_segment(), range.target_offset()};
+    for (const Extent& part : unchanged_parts_) {
+      const Extent replacement = target.clip(part.offset, part.get_end());
+      TRY(segments_.add_reference(replacement, inode.id()));
+      exnode.map(replacement, [&](const Extent& removed) { segments_.remove_reference(removed); });
+      result.set_swapped_bytes(result.swapped_bytes() + part.length);
+    }
+    return {};
+  }
+
+  /// Collects the parts of `source` that the file still maps; by I1 they hold the copied bytes.
+  /// Returns false if the command's limit of visited extents ended the search.
+  bool find_unchanged_parts(ExnodeEditor& exnode, const Extent& source) {
+    unchanged_parts_.clear();
+    exnode.visit(source.offset, source.get_end(), [&](const Extent& current) {
+      if (++visited_count_ > op::kMaxReplacedExtents) return false;
+      if (current == source.clip(current.offset, current.get_end())) {
+        unchanged_parts_.push_back(current);
+      }
+      return true;
+    });
+    return visited_count_ <= op::kMaxReplacedExtents;
+  }
+
+  CommandContext& context_;
+  SegmentEditor& segments_;
+  std::vector<Extent> unchanged_parts_;
+  size_t visited_count_ = 0;
+};
+
+}  // namespace
+
+Result<pb::SwapReply> apply_swap(CommandContext& context, const pb::SwapRequest& request) {
+  TRY(validate_request(request));
+  SegmentEditor segments(context);
+  for (const pb::SegmentProgress& progress : request.progress()) {
+    // A repetition may find the reservation closed, and then has nothing left to map.
+    const pb::SegmentRecord* record = segments.find(progress.segment());
+    if (record != nullptr && record->is_open()) TRY(segments.apply_progress(progress));
+  }
+  pb::SwapReply reply;
+  Swapper swapper(context, segments);
+  for (const pb::FileSwap& file : request.files()) TRY(swapper.swap_file(file, *reply.add_files()));
+  for (const ReservationId reservation : request.finished_reservations()) {
+    segments.close_reservation(reservation);
+  }
+  segments.flush();
+  return reply;
+}
+
+}  // namespace exnode::meta
