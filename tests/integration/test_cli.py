@@ -95,8 +95,9 @@ def test_explain_states_that_archive_does_not_survive_a_room(directories):
 
 
 def test_created_policy_survives_the_loss_of_a_room(cluster):
-    policy = run_exnode_json("policy", "create", "two-rooms", "--coding", "7+7", "--tier", "archive",
-                             "--rooms", 2, "--survive-room-loss", cwd=cluster.mounts[0])
+    policy = run_exnode_json("policy", "create", "two-rooms", "--coding", "7+7",
+                             "--tier", "archive", "--rooms", 2, "--survive-room-loss",
+                             cwd=cluster.mounts[0])
     assert policy["survives_rooms"] == 1
     data = generate_bytes(9 * MIB, 1)
     (cluster.mounts[0] / "file").write_bytes(data)
