@@ -15,3 +15,6 @@ foreach(directory ${test_directories})
   add_test(NAME ${name} COMMAND ${name}_test)
   set_tests_properties(${name} PROPERTIES TIMEOUT 600 ENVIRONMENT "RC_PARAMS=seed=1")
 endforeach()
+
+# Runs both sides of lease renewal.
+target_link_libraries(meta_layout_test PRIVATE exnode_depot)
