@@ -122,7 +122,7 @@ Status CapabilityKeyring::check_capability(std::string_view capability, Allocati
   }
   const Tag expected_tag = (*key)->compute_tag({token.claims, cluster_id_, allocation});
   if (CRYPTO_memcmp(expected_tag.data(), token.tag.data(), expected_tag.size()) != 0 ||
-      token.claims.right != right) {
+      token.claims.right < right) {
     return make_error(ErrorCode::kPermissionDenied,
                       "capability does not permit {} allocation {:#x}",
                       right == CapabilityRight::kRead ? "reading" : "writing", allocation);

@@ -12,7 +12,7 @@
 
 namespace exnode {
 
-/// kWrite permits only appends, and kRead only reads.
+/// kWrite includes kRead, because a writer reads back what it has written.
 enum class CapabilityRight : uint8_t { kRead = 1, kWrite = 2 };
 
 /// Returns a key with a random secret.

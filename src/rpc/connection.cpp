@@ -80,17 +80,32 @@ void Connection::start_handshake(FileDescriptor socket, const Credentials& crede
                                  bool is_server, bool allows_plaintext) {
   is_server_ = is_server;
   allows_plaintext_ = allows_plaintext;
+  if (attach_transport(std::make_shared<Transport>(std::move(socket), credentials, is_server))) {
+    continue_handshake();
+  }
+}
+
+void Connection::adopt_transport(std::shared_ptr<Transport> transport, Identity peer) {
+  peer_ = std::move(peer);
+  if (attach_transport(std::move(transport))) start_frames();
+}
+
+bool Connection::attach_transport(std::shared_ptr<Transport> transport) {
+  transport_ = std::move(transport);
   std::error_code error;
-  error = readiness_.assign(socket.get(), error);
-  if (error) return close({ErrorCode::kUnavailable, error.message()});
-  transport_ = std::make_shared<Transport>(std::move(socket), credentials, is_server);
-  continue_handshake();
+  error = readiness_.assign(transport_->get_descriptor(), error);
+  if (error) close({ErrorCode::kUnavailable, error.message()});
+  return !error;
 }
 
 void Connection::continue_handshake() {
   const Result<bool> is_complete = exchange_hellos();
   if (!is_complete) return close(is_complete.error());
   if (!*is_complete) return wait_until_readable(&Connection::continue_handshake);
+  hand_over(transport_) ? shut_down() : start_frames();
+}
+
+void Connection::start_frames() {
   is_established_ = true;
   wait_until_readable(&Connection::read_frames);
   write_frames();

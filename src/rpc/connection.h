@@ -39,6 +39,8 @@ class Connection : public LoopResource, public std::enable_shared_from_this<Conn
   /// Starts the handshake on `socket`, which is connected.
   void start_handshake(FileDescriptor socket, const Credentials& credentials, bool is_server,
                        bool allows_plaintext);
+  /// Starts exchanging frames over the transport of a connection whose handshake is complete.
+  void adopt_transport(std::shared_ptr<Transport> transport, Identity peer);
   void resume_reading();
   /// Schedules handle_timer(), replacing the previous deadline.
   void set_timer(TimePoint deadline);
@@ -52,6 +54,8 @@ class Connection : public LoopResource, public std::enable_shared_from_this<Conn
 
   /// An error refuses the peer.
   virtual Status check_peer(const Identity& peer) = 0;
+  /// Called after the handshake. Returns true if another connection will adopt `transport`.
+  virtual bool hand_over(const std::shared_ptr<Transport>& /*transport*/) { return false; }
   /// An error closes the connection.
   virtual Status handle_frame(IncomingFrame frame) = 0;
   virtual void handle_bytes_received(size_t size) = 0;
@@ -65,6 +69,8 @@ class Connection : public LoopResource, public std::enable_shared_from_this<Conn
  private:
   class WriteBatch;
 
+  bool attach_transport(std::shared_ptr<Transport> transport);
+  void start_frames();
   void continue_handshake();
   Result<bool> exchange_hellos();
   void wait_until_readable(void (Connection::*handler)());

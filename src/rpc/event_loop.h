@@ -21,7 +21,7 @@ class LoopResource {
 };
 
 /// One I/O thread. Every object that holds an Asio handle shares ownership of its loop.
-class EventLoop {
+class EventLoop : public std::enable_shared_from_this<EventLoop> {
  public:
   explicit EventLoop(const std::string& thread_name);
 

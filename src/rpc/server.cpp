@@ -3,7 +3,6 @@
 #include <spdlog/spdlog.h>
 
 #include <asio/ip/tcp.hpp>
-#include <set>
 
 #include "rpc/address.h"
 #include "rpc/server_connection.h"
@@ -75,15 +74,16 @@ class ServerCore final : public LoopResource, public std::enable_shared_from_thi
   }
 
   void stop() {
-    if (std::exchange(is_stopped_, true)) return;
     loop_->run_and_wait([this] { shut_down(); });
     std::unique_lock lock(state_->mutex);
+    state_->is_stopped = true;
     const auto connections = std::exchange(state_->connections, {});
+    const auto loops = std::exchange(state_->loops, {});
     lock.unlock();
     for (const auto& connection : connections) {
       connection->get_loop().post([connection] { connection->shut_down(); });
     }
-    for (const auto& loop : connection_loops_) loop->run_and_wait([] {});
+    for (const auto& loop : loops) loop->run_and_wait([] {});
     state_->handlers.clear();
   }
 
@@ -116,18 +116,12 @@ class ServerCore final : public LoopResource, public std::enable_shared_from_thi
 
   void start_connection(FileDescriptor socket, const tcp::endpoint& peer) {
     const ServerOptions& options = state_->options;
-    const std::lock_guard lock(state_->mutex);
+    std::unique_lock lock(state_->mutex);
     if (state_->connections.size() >= options.max_connections) return;
-    const auto& loop = runtime_.select_loop();
-    connection_loops_.insert(loop);
-    auto connection = std::make_shared<ServerConnection>(loop, state_, format_endpoint(peer));
-    const bool is_plaintext_allowed =
-        allows_plaintext(options.is_data_channel, options.encrypt_remote_data, peer.address());
-    if (loop->post([connection, socket = std::move(socket), is_plaintext_allowed]() mutable {
-          connection->start(std::move(socket), is_plaintext_allowed);
-        })) {
-      state_->connections.insert(std::move(connection));
-    }
+    lock.unlock();
+    std::make_shared<ServerConnection>(runtime_.select_loop(), state_, format_endpoint(peer))
+        ->start(std::move(socket), allows_plaintext(options.is_data_channel,
+                                                    options.encrypt_remote_data, peer.address()));
   }
 
   Runtime& runtime_;
@@ -136,9 +130,7 @@ class ServerCore final : public LoopResource, public std::enable_shared_from_thi
   asio::posix::stream_descriptor readiness_;  // Borrows listener_.
   asio::steady_timer retry_timer_;
   std::shared_ptr<ServerState> state_;
-  std::set<std::shared_ptr<EventLoop>> connection_loops_;
   std::string address_;
-  bool is_stopped_ = false;
 };
 
 Server::Server(Runtime& runtime, Credentials credentials, ServerOptions options)

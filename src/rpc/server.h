@@ -74,6 +74,8 @@ struct ServerOptions {
   bool encrypt_remote_data = true;
   /// Called on I/O threads for each new connection, and about once a second for each open one.
   std::function<bool(const Identity&)> is_revoked;
+  /// If set, it serves the connections of migrators, so that their transfers delay no other peer.
+  Runtime* migrator_runtime = nullptr;
   /// A connection is not read while its unanswered requests and unsent replies exceed either limit.
   size_t max_connection_bytes = 64 * kMiB;
   size_t max_connection_requests = 16384;

@@ -34,11 +34,37 @@ ServerConnection::ServerConnection(std::shared_ptr<EventLoop> loop,
       server_(std::move(server)),
       peer_address_(std::move(peer_address)) {}
 
+/// Adds this connection to its server and its loop, and runs `task` on that loop.
+void ServerConnection::register_and_run(Task task) {
+  const std::lock_guard lock(server_->mutex);
+  if (server_->is_stopped) return;
+  const bool is_posted = get_loop().post([self = share(this), task = std::move(task)]() mutable {
+    self->get_loop().add_resource(self);
+    task();
+  });
+  if (!is_posted) return;
+  server_->connections.insert(share(this));
+  server_->loops.insert(get_loop().shared_from_this());
+}
+
 void ServerConnection::start(FileDescriptor socket, bool allows_plaintext) {
-  get_loop().add_resource(shared_from_this());
-  timer_deadline_ = Clock::now() + server_->options.handshake_timeout;
-  set_timer(timer_deadline_);
-  start_handshake(std::move(socket), server_->credentials, true, allows_plaintext);
+  register_and_run([this, socket = std::move(socket), allows_plaintext]() mutable {
+    timer_deadline_ = Clock::now() + server_->options.handshake_timeout;
+    set_timer(timer_deadline_);
+    start_handshake(std::move(socket), server_->credentials, true, allows_plaintext);
+  });
+}
+
+bool ServerConnection::hand_over(const std::shared_ptr<Transport>& transport) {
+  Runtime* runtime = server_->options.migrator_runtime;
+  if (runtime == nullptr || get_peer().role != Role::kMigrator) return false;
+  const auto successor =
+      std::make_shared<ServerConnection>(runtime->select_loop(), server_, peer_address_);
+  successor->register_and_run([successor, transport, peer = get_peer()] {
+    successor->adopt_transport(transport, peer);
+    successor->schedule_timer();
+  });
+  return true;
 }
 
 Status ServerConnection::check_peer(const Identity& peer) {

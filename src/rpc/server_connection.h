@@ -21,6 +21,8 @@ struct ServerState {
 
   std::mutex mutex;
   absl::flat_hash_set<std::shared_ptr<ServerConnection>> connections;
+  absl::flat_hash_set<std::shared_ptr<EventLoop>> loops;  ///< Those that ever had a connection.
+  bool is_stopped = false;
 };
 
 /// An accepted connection. It stops reading while its requests and replies hold too much memory.
@@ -29,14 +31,14 @@ class ServerConnection final : public Connection {
   ServerConnection(std::shared_ptr<EventLoop> loop, std::shared_ptr<ServerState> server,
                    std::string peer_address);
 
-  void start(FileDescriptor socket, bool allows_plaintext);
-
   // Thread-safe.
+  void start(FileDescriptor socket, bool allows_plaintext);
   void charge_bytes(size_t size);
   /// Ends a request that was charged `charged_size` bytes, and sends its reply, if any.
   void finish_request(size_t charged_size, std::optional<OutgoingFrame> reply);
 
  private:
+  void register_and_run(Task task);
   void send_charged_frame(OutgoingFrame frame);
   void send_pong();
   bool exceeds_limits() const;
@@ -44,6 +46,7 @@ class ServerConnection final : public Connection {
   void schedule_timer();
 
   Status check_peer(const Identity& peer) override;
+  bool hand_over(const std::shared_ptr<Transport>& transport) override;
   Status handle_frame(IncomingFrame frame) override;
   void handle_bytes_received(size_t size) override;
   void handle_timer() override;
@@ -55,7 +58,7 @@ class ServerConnection final : public Connection {
   std::string peer_address_;
   size_t bytes_since_pong_ = 0;
   TimePoint pong_time_;
-  TimePoint timer_deadline_;
+  TimePoint timer_deadline_ = TimePoint::max();
   std::atomic<size_t> charged_bytes_ = 0;
   std::atomic<size_t> request_count_ = 0;
   std::atomic<bool> is_paused_ = false;

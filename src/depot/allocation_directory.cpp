@@ -1,0 +1,79 @@
+#include "depot/allocation_directory.h"
+
+#include <dirent.h>
+#include <fcntl.h>
+#include <unistd.h>
+
+#include <algorithm>
+#include <charconv>
+
+namespace exnode::depot {
+namespace {
+
+constexpr size_t kMaxOpenFileCount = 128;
+constexpr size_t kFileNameSize = 16;
+
+}  // namespace
+
+std::filesystem::path AllocationDirectory::get_path(AllocationId id) const {
+  return path_ / fmt::format("{:0{}x}", id, kFileNameSize);
+}
+
+Result<std::vector<AllocationId>> AllocationDirectory::scan() const {
+  TRY(exnode::create_directories(path_));
+  const std::unique_ptr<DIR, int (*)(DIR*)> directory(opendir(path_.c_str()), closedir);
+  if (!directory) return make_system_error("open", path_.native());
+  std::vector<AllocationId> ids;
+  errno = 0;
+  while (const dirent* entry = readdir(directory.get())) {
+    const std::string_view name = entry->d_name;
+    AllocationId id = 0;
+    if (name.size() == kFileNameSize &&
+        std::from_chars(name.begin(), name.end(), id, 16).ptr == name.end()) {
+      ids.push_back(id);
+    }
+    errno = 0;
+  }
+  if (errno != 0) return make_system_error("list", path_.native());
+  std::ranges::sort(ids);
+  return ids;
+}
+
+Result<std::shared_ptr<AllocationFile>> AllocationDirectory::open_allocation(AllocationId id,
+                                                                             bool should_create) {
+  LruList evicted;  // Closed after the lock is released.
+  std::unique_lock lock(mutex_);
+  if (const auto position = positions_.find(id); position != positions_.end()) {
+    open_files_.splice(open_files_.begin(), open_files_, position->second);
+    return position->second->second;
+  }
+  const uint64_t removal_count = removal_count_;
+  lock.unlock();
+  const std::filesystem::path path = get_path(id);
+  FileDescriptor descriptor = TRY(open_file(path, O_RDWR | (should_create ? O_CREAT : 0)));
+  auto file = std::make_shared<AllocationFile>(path, std::move(descriptor));
+  lock.lock();
+  // A cached descriptor of a file that was just removed would keep its space allocated.
+  if (removal_count != removal_count_ || positions_.contains(id)) return file;
+  positions_[id] = open_files_.emplace(open_files_.begin(), id, file);
+  if (open_files_.size() > kMaxOpenFileCount) {
+    positions_.erase(open_files_.back().first);
+    evicted.splice(evicted.end(), open_files_, std::prev(open_files_.end()));
+  }
+  return file;
+}
+
+Status AllocationDirectory::remove_allocation(AllocationId id) {
+  const std::filesystem::path path = get_path(id);
+  if (unlink(path.c_str()) != 0 && errno != ENOENT)
+    return make_system_error("remove", path.native());
+  LruList evicted;
+  const std::lock_guard lock(mutex_);
+  ++removal_count_;
+  if (const auto position = positions_.extract(id)) {
+    evicted.splice(evicted.end(), open_files_, position.mapped());
+  }
+  return {};
+}
+
+}  // namespace exnode::depot

@@ -1,0 +1,40 @@
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include <list>
+#include <memory>
+#include <mutex>
+
+#include "common/ids.h"
+#include "depot/allocation_file.h"
+
+namespace exnode::depot {
+
+/// The directory of allocation files, with a bounded cache of open ones. Thread-safe.
+class AllocationDirectory {
+ public:
+  explicit AllocationDirectory(std::filesystem::path path) : path_(std::move(path)) {}
+
+  /// Creates the directory if it is absent. Returns the IDs of its files in ascending order.
+  Result<std::vector<AllocationId>> scan() const;
+
+  Result<std::shared_ptr<AllocationFile>> open_allocation(AllocationId id, bool should_create);
+  /// Ignores an absent file.
+  Status remove_allocation(AllocationId id);
+  /// Makes the creation of all files durable.
+  Status sync() const { return sync_directory(path_); }
+
+  std::filesystem::path get_path(AllocationId id) const;
+
+ private:
+  using LruList = std::list<std::pair<AllocationId, std::shared_ptr<AllocationFile>>>;
+
+  std::filesystem::path path_;
+  std::mutex mutex_;
+  LruList open_files_;  // Most recently used first.
+  absl::flat_hash_map<AllocationId, LruList::iterator> positions_;
+  uint64_t removal_count_ = 0;
+};
+
+}  // namespace exnode::depot

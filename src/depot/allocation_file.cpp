@@ -1,0 +1,123 @@
+#include "depot/allocation_file.h"
+
+#include <fcntl.h>
+#include <unistd.h>
+
+#include "common/crc32c.h"
+
+namespace exnode::depot {
+namespace {
+
+constexpr size_t kChecksumSize = sizeof(uint32_t);
+constexpr uint64_t kGroupDataSize = kBlockSize / kChecksumSize * kBlockSize;
+
+uint64_t get_group_position(uint64_t offset) {
+  return offset / kGroupDataSize * (kBlockSize + kGroupDataSize);
+}
+
+uint64_t get_data_position(uint64_t offset) {
+  return get_group_position(offset) + kBlockSize + offset % kGroupDataSize;
+}
+
+uint64_t get_checksum_position(uint64_t offset) {
+  return get_group_position(offset) + offset % kGroupDataSize / kBlockSize * kChecksumSize;
+}
+
+/// The part of a byte range that lies in one group.
+struct GroupSlice {
+  uint64_t offset;
+  size_t size;
+  size_t complete_block_count;  ///< Blocks that end within the slice.
+};
+
+GroupSlice get_group_slice(uint64_t offset, size_t remaining_size) {
+  const size_t size = std::min(remaining_size, kGroupDataSize - offset % kGroupDataSize);
+  return {offset, size, (offset + size) / kBlockSize - offset / kBlockSize};
+}
+
+}  // namespace
+
+std::vector<uint32_t> compute_block_checksums(AllocationEnd end, std::string_view bytes) {
+  std::vector<uint32_t> checksums;
+  checksums.reserve(bytes.size() / kBlockSize + 2);
+  for (size_t size = kBlockSize - end.length % kBlockSize; !bytes.empty(); size = kBlockSize) {
+    const std::string_view block = bytes.substr(0, size);
+    checksums.push_back(compute_crc32c(block, std::exchange(end.tail_checksum, 0)));
+    bytes.remove_prefix(block.size());
+  }
+  return checksums;
+}
+
+uint64_t get_stored_size(uint64_t length) {
+  return length == 0 ? 0 : round_up_to_block(get_data_position(length - 1) + 1);
+}
+
+Result<FileDescriptor> open_direct_file(const std::filesystem::path& path, int flags) {
+  FileDescriptor file = TRY(open_file(path, flags));
+  fcntl(file.get(), F_SETFL, O_DIRECT);
+  return file;
+}
+
+Result<AllocationEnd> AllocationFile::append(AllocationEnd end, std::string_view bytes,
+                                             std::span<const uint32_t> checksums, CacheMode mode) {
+  while (!bytes.empty()) {
+    const GroupSlice slice = get_group_slice(end.length, bytes.size());
+    TRY(write_data(bytes.substr(0, slice.size), get_data_position(slice.offset), mode));
+    TRY(write_at(file_.get(),
+                 {reinterpret_cast<const char*>(checksums.data()),
+                  slice.complete_block_count * kChecksumSize},
+                 get_checksum_position(slice.offset)));
+    bytes.remove_prefix(slice.size);
+    checksums = checksums.subspan(slice.complete_block_count);
+    end.length += slice.size;
+    end.tail_checksum = end.length % kBlockSize == 0 ? 0 : checksums.front();
+  }
+  return end;
+}
+
+Status AllocationFile::write_data(std::string_view bytes, uint64_t file_offset, CacheMode mode) {
+  const bool is_aligned =
+      file_offset % kBlockSize == 0 && reinterpret_cast<uintptr_t>(bytes.data()) % kBlockSize == 0;
+  size_t direct_size = 0;
+  if (mode == CacheMode::kDirect && is_aligned) {
+    if (direct_file_.get() < 0) direct_file_ = TRY(open_direct_file(path_, O_WRONLY));
+    direct_size = round_down_to_block(bytes.size());
+    TRY(write_at(direct_file_.get(), bytes.substr(0, direct_size), file_offset));
+  }
+  return write_at(file_.get(), bytes.substr(direct_size), file_offset + direct_size);
+}
+
+Status AllocationFile::read_exactly(std::span<char> output, uint64_t file_offset) const {
+  if (TRY(read_at(file_.get(), output, file_offset)) == output.size()) return {};
+  return make_error(ErrorCode::kCorrupt, "{} is truncated", path_.native());
+}
+
+Result<BlockRange> AllocationFile::read_blocks(uint64_t offset, uint64_t length,
+                                               AllocationEnd end) const {
+  const uint64_t start = round_down_to_block(offset);
+  const size_t size = std::min(round_up_to_block(offset + length), end.length) - start;
+  // A partial last block keeps the initial value.
+  BlockRange range{Buffer::allocate(size),
+                   std::vector(round_up_to_block(size) / kBlockSize, end.tail_checksum)};
+  for (size_t position = 0; position < size;) {
+    const GroupSlice slice = get_group_slice(start + position, size - position);
+    TRY(read_exactly({reinterpret_cast<char*>(&range.checksums[position / kBlockSize]),
+                      slice.complete_block_count * kChecksumSize},
+                     get_checksum_position(slice.offset)));
+    TRY(read_exactly(range.bytes.get_span().subspan(position, slice.size),
+                     get_data_position(slice.offset)));
+    position += slice.size;
+  }
+  if (const auto index = find_corrupt_block(range.bytes.get_view(), range.checksums)) {
+    return make_error(ErrorCode::kCorrupt, "checksum mismatch in {} at allocation offset {}",
+                      path_.native(), start + *index * kBlockSize);
+  }
+  return range;
+}
+
+Status AllocationFile::sync() const {
+  if (fdatasync(file_.get()) != 0) return make_system_error("sync", path_.native());
+  return {};
+}
+
+}  // namespace exnode::depot

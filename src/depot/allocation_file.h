@@ -1,0 +1,72 @@
+#pragma once
+
+#include <cstdint>
+#include <span>
+#include <vector>
+
+#include "common/buffer.h"
+#include "common/file.h"
+#include "exnode/checksums.h"
+
+namespace exnode::depot {
+
+/// The unit of checksums and of direct I/O.
+inline constexpr size_t kBlockSize = kChecksumBlockSize;
+
+constexpr uint64_t round_down_to_block(uint64_t size) { return size / kBlockSize * kBlockSize; }
+constexpr uint64_t round_up_to_block(uint64_t size) {
+  return round_down_to_block(size + kBlockSize - 1);
+}
+
+/// The end of an allocation. The checksum of a partial last block changes with each append, so it
+/// is stored with the length and not in the allocation's file.
+struct AllocationEnd {
+  uint64_t length = 0;
+  uint32_t tail_checksum = 0;  ///< 0 if `length` is a multiple of kBlockSize.
+};
+
+/// Returns the CRC32C of each block that `bytes` touches when it is appended at `end`.
+std::vector<uint32_t> compute_block_checksums(AllocationEnd end, std::string_view bytes);
+
+/// Returns the disk space of an allocation of `length` bytes.
+uint64_t get_stored_size(uint64_t length);
+
+/// Opens `path` with O_DIRECT, which a file system that has only a page cache (tmpfs) ignores.
+Result<FileDescriptor> open_direct_file(const std::filesystem::path& path, int flags);
+
+struct BlockRange {
+  Buffer bytes;
+  std::vector<uint32_t> checksums;
+};
+
+enum class CacheMode : uint8_t { kBuffered, kDirect };
+
+/// The file of one allocation: groups of one block of checksums followed by the 1024 blocks that
+/// they cover. Each byte and each checksum is written once. One writer and any number of readers
+/// may use it at once.
+class AllocationFile {
+ public:
+  AllocationFile(std::filesystem::path path, FileDescriptor file)
+      : path_(std::move(path)), file_(std::move(file)) {}
+
+  /// Writes `bytes` at `end` and returns the new end. `checksums` is the result of
+  /// compute_block_checksums(). kDirect applies to the part of `bytes` that is aligned.
+  Result<AllocationEnd> append(AllocationEnd end, std::string_view bytes,
+                               std::span<const uint32_t> checksums, CacheMode mode);
+
+  /// Reads the blocks that cover a range within `end`. Fails with kCorrupt if they are incomplete
+  /// or do not match their checksums.
+  Result<BlockRange> read_blocks(uint64_t offset, uint64_t length, AllocationEnd end) const;
+
+  Status sync() const;
+
+ private:
+  Status write_data(std::string_view bytes, uint64_t file_offset, CacheMode mode);
+  Status read_exactly(std::span<char> output, uint64_t file_offset) const;
+
+  std::filesystem::path path_;
+  FileDescriptor file_;
+  FileDescriptor direct_file_;  // Opened by the first direct write.
+};
+
+}  // namespace exnode::depot

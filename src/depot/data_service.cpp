@@ -1,0 +1,242 @@
+#include "depot/data_service.h"
+
+#include <spdlog/spdlog.h>
+
+#include "client/depot_protocol.h"
+
+namespace exnode::depot {
+namespace {
+
+constexpr size_t kForegroundThreadCount = 2;
+constexpr size_t kMaxListingSize = 16384;
+// Smaller appends go through the page cache, from which a sync copies them to the journal.
+constexpr size_t kMinDirectWriteSize = 256 * kKiB;
+constexpr Duration kCheckpointRetryDelay = 1s;
+
+// A pass of the scrub takes about kScrubPassDuration, or less on a depot with little data.
+constexpr uint64_t kScrubStepSize = kMiB;
+constexpr Duration kMaxScrubStepInterval = 1s;
+constexpr Duration kScrubPassDuration = 14 * 24h;
+constexpr Duration kFirstScrubDelay = 1min;
+constexpr Duration kScrubPassInterval = 1h;
+
+}  // namespace
+
+/// Sends one request's reply when the throttle allows, and records its metrics.
+template <typename Reply>
+class DataService::Completion {
+ public:
+  Completion(DataService& service, const MetricsByPriority& metrics, pb::Priority priority,
+             size_t size, rpc::Responder<Reply> responder)
+      : service_(service),
+        metrics_(metrics[priority]),
+        priority_(priority),
+        size_(size),
+        responder_(std::move(responder)) {}
+
+  bool is_connected() const { return responder_.is_connected(); }
+
+  void complete(TimePoint transfer_end, Result<Reply> reply, Buffer payload = {}) && {
+    const TimePoint now = Clock::now();
+    const Duration delay = std::max(transfer_end - now, {}) + service_.added_latency_;
+    const Duration latency = now + delay - arrival_time_;
+    const bool is_foreground = priority_ == pb::PRIORITY_FOREGROUND;
+    if (is_foreground) service_.load_tracker_.record_request(latency, now);
+    metrics_.latency->Observe(get_seconds(latency));
+    if (reply) {
+      metrics_.bytes->Increment(static_cast<double>(size_));
+      *reply->mutable_load() = service_.load_tracker_.get_load(now);
+    } else {
+      metrics_.errors->Increment();
+    }
+    auto respond = [responder = std::move(responder_), reply = std::move(reply),
+                    payload = std::move(payload)]() mutable {
+      responder.respond(reply, {std::move(payload)});
+    };
+    if (delay == Duration::zero()) return respond();
+    (is_foreground ? service_.foreground_runtime_ : service_.background_runtime_)
+        .post_after(delay, std::move(respond));
+  }
+
+ private:
+  DataService& service_;
+  const OperationMetrics& metrics_;
+  pb::Priority priority_;
+  size_t size_;
+  TimePoint arrival_time_ = Clock::now();
+  rpc::Responder<Reply> responder_;
+};
+
+DataService::DataService(const DepotConfig& config, DiskStore& store, rpc::Credentials credentials)
+    : store_(store),
+      added_latency_(config.added_latency),
+      scrubber_(store, config.data_dir),
+      foreground_runtime_(kForegroundThreadCount, "io"),
+      background_runtime_(1, "background-io"),
+      scheduler_(config.bandwidth_bytes_per_second, [this] { finish_job(); }),
+      server_(foreground_runtime_, std::move(credentials),
+              {.is_data_channel = true,
+               .encrypt_remote_data = config.encrypt_remote_data,
+               .migrator_runtime = &background_runtime_,
+               .max_connection_bytes = 32 * kMiB,
+               .max_connection_requests = 1024,
+               .max_total_bytes = 256 * kMiB}) {
+  server_.add_handler(client::kDepotAppend, std::bind_front(&DataService::handle_append, this));
+  server_.add_handler(client::kDepotRead, std::bind_front(&DataService::handle_read, this));
+  server_.add_handler(client::kDepotListAllocations,
+                      [this](const rpc::Identity&, const pb::ListAllocationsRequest& request,
+                             const Buffer&, rpc::Responder<pb::ListAllocationsReply> responder) {
+                        responder.respond(list_allocations(request));
+                      });
+  schedule_scrub(kFirstScrubDelay);
+}
+
+DataService::~DataService() {
+  server_.stop();
+  scheduler_.stop();
+  foreground_runtime_.stop();
+  background_runtime_.stop();
+}
+
+DataService::MetricsByPriority DataService::create_metrics(const std::string& operation) {
+  constexpr std::array<const char*, kPriorityCount> kNames{"foreground", "repair", "migration"};
+  MetricsByPriority metrics{};
+  for (size_t priority = 0; priority < kPriorityCount; ++priority) {
+    const prometheus::Labels labels{{"operation", operation}, {"priority", kNames[priority]}};
+    metrics[priority] = {
+        &get_counter("exnode_depot_bytes_total", "Bytes of successful requests", labels),
+        &get_counter("exnode_depot_errors_total", "Authorized requests that failed", labels),
+        &get_latency_histogram("exnode_depot_request_seconds", "Time from request to reply",
+                               labels)};
+  }
+  return metrics;
+}
+
+void DataService::set_membership(DepotId depot_id, const pb::ClusterMap& map) {
+  auto membership = std::make_shared<Membership>(depot_id, CapabilityKeyring(map));
+  const std::lock_guard lock(membership_mutex_);
+  membership_ = std::move(membership);
+}
+
+Result<std::shared_ptr<const DataService::Membership>> DataService::check_depot_id(
+    DepotId depot_id) {
+  const std::lock_guard lock(membership_mutex_);
+  if (!membership_) {
+    return make_error(ErrorCode::kUnavailable,
+                      "the depot has not reached the metadata service yet");
+  }
+  if (membership_->depot_id != depot_id) {
+    return make_error(ErrorCode::kNotFound, "the request is for depot {}, but this is depot {}",
+                      depot_id, membership_->depot_id);
+  }
+  return membership_;
+}
+
+template <typename Request>
+Status DataService::check_request(const Request& request, CapabilityRight right, size_t size) {
+  const auto membership = TRY(check_depot_id(request.depot()));
+  TRY(membership->keyring.check_capability(request.capability(), request.allocation(), right,
+                                           get_wall_time_ns()));
+  if (!pb::Priority_IsValid(request.priority())) {
+    return make_error(ErrorCode::kInvalidArgument, "unknown priority {}",
+                      static_cast<int>(request.priority()));
+  }
+  if (size > client::kMaxDepotTransferSize) {
+    return make_error(ErrorCode::kInvalidArgument, "transfer of {} bytes exceeds the limit of {}",
+                      size, client::kMaxDepotTransferSize);
+  }
+  return {};
+}
+
+void DataService::handle_append(const rpc::Identity& /*peer*/, pb::AppendRequest request,
+                                Buffer payload, rpc::Responder<pb::AppendReply> responder) {
+  const size_t size = payload.size();
+  if (const Status status = check_request(request, CapabilityRight::kWrite, size); !status) {
+    return responder.respond(std::unexpected(status.error()));
+  }
+  Job job{request.priority(), size, request.allocation()};
+  Completion completion(*this, append_metrics_, job.priority, size, std::move(responder));
+  job.run = [this, request = std::move(request), payload = std::move(payload),
+             completion = std::move(completion)](TimePoint transfer_end) mutable {
+    auto complete = [transfer_end, completion = std::move(completion)](Status status) mutable {
+      std::move(completion)
+          .complete(transfer_end,
+                    status ? Result<pb::AppendReply>() : std::unexpected(status.error()));
+    };
+    const CacheMode mode =
+        payload.size() >= kMinDirectWriteSize ? CacheMode::kDirect : CacheMode::kBuffered;
+    const Status status =
+        store_.append(request.allocation(), request.offset(), payload,
+                      {request.checksums().data(), size_t(request.checksums_size())}, mode);
+    if (!status || !request.sync()) return complete(status);
+    store_.sync(request.allocation(), std::move(complete));
+  };
+  scheduler_.submit(std::move(job));
+}
+
+void DataService::handle_read(const rpc::Identity& /*peer*/, pb::ReadRequest request,
+                              Buffer /*payload*/, rpc::Responder<pb::ReadReply> responder) {
+  const size_t size = request.length();
+  if (const Status status = check_request(request, CapabilityRight::kRead, size); !status) {
+    return responder.respond(std::unexpected(status.error()));
+  }
+  responder.reserve_reply_size(size);
+  Job job{request.priority(), size};
+  Completion completion(*this, read_metrics_, job.priority, size, std::move(responder));
+  job.run = [this, request = std::move(request),
+             completion = std::move(completion)](TimePoint transfer_end) mutable {
+    if (!completion.is_connected()) return;
+    Result<BlockRange> range =
+        store_.read(request.allocation(), request.offset(), request.length());
+    if (!range) return std::move(completion).complete(transfer_end, std::unexpected(range.error()));
+    pb::ReadReply reply;
+    reply.mutable_checksums()->Add(range->checksums.begin(), range->checksums.end());
+    std::move(completion).complete(transfer_end, std::move(reply), std::move(range->bytes));
+  };
+  scheduler_.submit(std::move(job));
+}
+
+Result<pb::ListAllocationsReply> DataService::list_allocations(
+    const pb::ListAllocationsRequest& request) {
+  TRY(check_depot_id(request.depot()));
+  const size_t limit =
+      request.limit() == 0 ? kMaxListingSize : std::min<size_t>(request.limit(), kMaxListingSize);
+  auto allocations =
+      store_.list_allocations(request.shard(), request.start_allocation(), limit + 1);
+  pb::ListAllocationsReply reply;
+  reply.set_has_more(allocations.size() > limit);
+  if (reply.has_more()) allocations.pop_back();
+  for (const AllocationInfo& allocation : allocations) {
+    pb::AllocationState& state = *reply.add_allocations();
+    state.set_allocation(allocation.id);
+    state.set_length(allocation.length);
+    state.set_is_damaged(allocation.is_damaged);
+  }
+  return reply;
+}
+
+void DataService::finish_job() {
+  store_.flush();
+  if (!store_.needs_checkpoint() || is_checkpointing_.exchange(true)) return;
+  const Status status = store_.checkpoint();
+  if (status) {
+    is_checkpointing_ = false;
+    return;
+  }
+  spdlog::error("checkpoint failed: {}", status.error());
+  background_runtime_.post_after(kCheckpointRetryDelay, [this] { is_checkpointing_ = false; });
+}
+
+void DataService::schedule_scrub(Duration delay) {
+  auto scrub = [this](TimePoint) {
+    if (!scrubber_.scrub_bytes(kScrubStepSize)) return schedule_scrub(kScrubPassInterval);
+    const uint64_t used_bytes = store_.get_usage().value_or(StoreUsage()).used_bytes;
+    const auto step_count = static_cast<int64_t>(used_bytes / kScrubStepSize + 1);
+    schedule_scrub(std::min(kMaxScrubStepInterval, kScrubPassDuration / step_count));
+  };
+  background_runtime_.post_after(delay, [this, scrub] {
+    scheduler_.submit({.priority = pb::PRIORITY_MIGRATION, .size = kScrubStepSize, .run = scrub});
+  });
+}
+
+}  // namespace exnode::depot

@@ -1,0 +1,71 @@
+#pragma once
+
+#include <atomic>
+#include <memory>
+
+#include "common/config.h"
+#include "common/metrics.h"
+#include "depot/disk_store.h"
+#include "depot/load_tracker.h"
+#include "depot/scheduler.h"
+#include "depot/scrubber.h"
+#include "exnode/capability.h"
+#include "rpc/server.h"
+
+namespace exnode::depot {
+
+/// Serves proto/depot.proto from a store, and runs the store's checkpoints and scrub.
+class DataService {
+ public:
+  DataService(const DepotConfig& config, DiskStore& store, rpc::Credentials credentials);
+  ~DataService();
+
+  Status listen(const std::string& address) { return server_.listen(address); }
+  const std::string& get_address() const { return server_.get_address(); }
+
+  /// Sets the ID and capability keys. Until the first call, requests fail with kUnavailable.
+  void set_membership(DepotId depot_id, const pb::ClusterMap& map);
+
+ private:
+  struct Membership {
+    DepotId depot_id;
+    CapabilityKeyring keyring;
+  };
+  struct OperationMetrics {
+    prometheus::Counter* bytes;
+    prometheus::Counter* errors;
+    prometheus::Histogram* latency;
+  };
+  using MetricsByPriority = std::array<OperationMetrics, kPriorityCount>;
+  template <typename Reply>
+  class Completion;
+
+  static MetricsByPriority create_metrics(const std::string& operation);
+
+  Result<std::shared_ptr<const Membership>> check_depot_id(DepotId depot_id);
+  template <typename Request>
+  Status check_request(const Request& request, CapabilityRight right, size_t size);
+  void handle_append(const rpc::Identity& peer, pb::AppendRequest request, Buffer payload,
+                     rpc::Responder<pb::AppendReply> responder);
+  void handle_read(const rpc::Identity& peer, pb::ReadRequest request, Buffer payload,
+                   rpc::Responder<pb::ReadReply> responder);
+  Result<pb::ListAllocationsReply> list_allocations(const pb::ListAllocationsRequest& request);
+  void finish_job();
+  void schedule_scrub(Duration delay);
+
+  DiskStore& store_;
+  Duration added_latency_;
+  std::mutex membership_mutex_;
+  std::shared_ptr<const Membership> membership_;
+  MetricsByPriority append_metrics_ = create_metrics("append");
+  MetricsByPriority read_metrics_ = create_metrics("read");
+  LoadTracker load_tracker_;
+  Scrubber scrubber_;
+  std::atomic<bool> is_checkpointing_ = false;
+  rpc::Runtime foreground_runtime_;
+  rpc::Runtime background_runtime_;  // Serves migrators, whose transfers would delay the others.
+  Scheduler scheduler_;
+  rpc::Server server_;
+};
+
+}  // namespace exnode::depot

@@ -1,0 +1,52 @@
+#include "depot/depot.h"
+
+#include <spdlog/spdlog.h>
+
+#include "depot/cluster_member.h"
+
+namespace exnode::depot {
+namespace {
+
+class Depot final : public Daemon {
+ public:
+  ~Depot() override {
+    member_.reset();
+    service_.reset();
+    if (!store_) return;
+    if (const Status status = store_->checkpoint_all(); !status) {
+      spdlog::error("the final checkpoint failed: {}", status.error());
+    }
+  }
+
+  Status start(const DepotConfig& config) {
+    const rpc::Credentials credentials = TRY(rpc::Credentials::load(config.credentials_dir));
+    if (const rpc::Role role = credentials.get_identity().role; role != rpc::Role::kDepot) {
+      return make_error(ErrorCode::kInvalidArgument,
+                        "the certificate in {} has role {}; expected depot",
+                        config.credentials_dir.native(), rpc::get_role_name(role));
+    }
+    lock_ = TRY(lock_directory(config.data_dir));
+    const DiskIdentity identity = TRY(load_or_create_identity(config.data_dir));
+    store_ = TRY(DiskStore::open(config.data_dir, {.capacity_bytes = config.capacity_bytes}));
+    service_.emplace(config, *store_, credentials);
+    TRY(service_->listen(config.listen_address));
+    member_.emplace(config, credentials, identity, *store_, *service_);
+    return {};
+  }
+
+ private:
+  FileDescriptor lock_;
+  std::unique_ptr<DiskStore> store_;
+  std::optional<DataService> service_;
+  std::optional<ClusterMember> member_;
+};
+
+}  // namespace
+
+Result<std::unique_ptr<Daemon>> start_depot(const DepotConfig& config) {
+  auto depot = std::make_unique<Depot>();
+  TRY(depot->start(config));
+  return depot;
+}
+
+}  // namespace exnode::depot

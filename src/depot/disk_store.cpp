@@ -1,0 +1,248 @@
+#include "depot/disk_store.h"
+
+#include <spdlog/spdlog.h>
+#include <sys/statvfs.h>
+
+#include <algorithm>
+
+#include "common/metrics.h"
+
+namespace exnode::depot {
+namespace {
+
+// A sync of at most this many new bytes copies them to the journal and does not sync their file.
+constexpr size_t kMaxJournaledSize = 128 * kKiB;
+
+}  // namespace
+
+DiskStore::DiskStore(const std::filesystem::path& directory, const StoreOptions& options)
+    : path_(directory),
+      options_(options),
+      directory_(directory / "allocations"),
+      index_log_(directory / "index"),
+      journal_(directory, options.journal_file_size) {}
+
+Result<DiskStore::Entry> DiskStore::get_entry(AllocationId id) const {
+  const std::lock_guard lock(mutex_);
+  const auto entry = entries_.find(id);
+  if (entry != entries_.end()) return entry->second;
+  return make_error(ErrorCode::kNotFound, "allocation {:#x} does not exist", id);
+}
+
+Result<DiskStore::Entry> DiskStore::get_writable_entry(AllocationId id) const {
+  const Entry entry = TRY(get_entry(id));
+  if (entry.is_damaged) return make_error(ErrorCode::kIo, "allocation {:#x} is damaged", id);
+  return entry;
+}
+
+Result<std::shared_ptr<AllocationFile>> DiskStore::open_existing_file(AllocationId id) {
+  auto file = directory_.open_allocation(id, false);
+  // Other failures, such as EMFILE, say nothing about the stored bytes.
+  if (!file && file.error().code == ErrorCode::kNotFound) mark_damaged(id, file.error());
+  return file;
+}
+
+Status DiskStore::append(AllocationId id, uint64_t offset, const Buffer& bytes,
+                         std::span<const uint32_t> checksums, CacheMode mode) {
+  const Entry entry = get_entry(id).value_or(Entry());
+  if (entry.is_damaged) return make_error(ErrorCode::kIo, "allocation {:#x} is damaged", id);
+  if (entry.length != offset) {
+    return make_error(ErrorCode::kConflict, "append at offset {} to allocation {:#x} of length {}",
+                      offset, id, entry.get_end().length);
+  }
+  if (!std::ranges::equal(checksums, compute_block_checksums(entry.get_end(), bytes.get_view()))) {
+    return make_error(ErrorCode::kCorrupt,
+                      "the checksums of the append at offset {} to allocation {:#x} do not match",
+                      offset, id);
+  }
+  const uint64_t added_size = get_stored_size(offset + bytes.size()) - get_stored_size(offset);
+  TRY(begin_append(id, offset, added_size));
+  const auto write = [&]() -> Result<AllocationEnd> {
+    const auto file =
+        TRY(offset == 0 ? directory_.open_allocation(id, true) : open_existing_file(id));
+    return file->append(entry.get_end(), bytes.get_view(), checksums, mode);
+  };
+  return finish_append(id, write(), added_size);
+}
+
+Status DiskStore::begin_append(AllocationId id, uint64_t offset, uint64_t reserved_size) {
+  const std::lock_guard lock(mutex_);
+  if (options_.capacity_bytes > 0 && reserved_size > 0 &&
+      used_bytes_ + reserved_size > options_.capacity_bytes) {
+    return make_error(ErrorCode::kNoSpace, "the depot is full: {} of {} bytes are used",
+                      used_bytes_, options_.capacity_bytes);
+  }
+  used_bytes_ += reserved_size;
+  if (offset == 0 && entries_.try_emplace(id).second) changed_ids_.insert(id);
+  return {};
+}
+
+Status DiskStore::finish_append(AllocationId id, const Result<AllocationEnd>& end,
+                                uint64_t reserved_size) {
+  std::unique_lock lock(mutex_);
+  const auto position = entries_.find(id);
+  if (!end || position == entries_.end()) used_bytes_ -= reserved_size;
+  if (position == entries_.end()) {
+    lock.unlock();
+    TRY(directory_.remove_allocation(id));  // The append may have created it again.
+    return make_error(ErrorCode::kNotFound, "allocation {:#x} was released", id);
+  }
+  if (!end) return std::unexpected(end.error());
+  Entry& entry = position->second;
+  entry.unsynced_size =
+      std::min<uint64_t>(entry.unsynced_size + end->length - entry.length, UINT32_MAX);
+  entry.length = end->length;
+  entry.tail_checksum = end->tail_checksum;
+  changed_ids_.insert(id);
+  return {};
+}
+
+void DiskStore::sync(AllocationId id, SyncCallback callback) {
+  const Result<Entry> entry = get_writable_entry(id);
+  if (!entry) return callback(std::unexpected(entry.error()));
+  const auto file = open_existing_file(id);
+  if (!file) return callback(std::unexpected(file.error()));
+  Result<Buffer> bytes = prepare_sync(id, *entry, **file);
+  if (!bytes) {
+    mark_damaged(id, bytes.error());
+    return callback(std::unexpected(bytes.error()));
+  }
+  const IndexRecord state{.id = id, .length = entry->length, .tail_checksum = entry->tail_checksum};
+  journal_.add_record({state, std::move(*bytes)},
+                      [this, id, callback = std::move(callback)](const Status& status) mutable {
+                        if (!status) mark_damaged(id, status.error());
+                        // An earlier record that this one continues may have failed.
+                        const Result<Entry> current = get_writable_entry(id);
+                        callback(!status || current ? status : std::unexpected(current.error()));
+                      });
+}
+
+/// Syncs the allocation's file, or returns the unsynced bytes for the journal to carry.
+Result<Buffer> DiskStore::prepare_sync(AllocationId id, const Entry& entry,
+                                       const AllocationFile& file) {
+  const size_t size = entry.unsynced_size;
+  const bool uses_journal = size <= kMaxJournaledSize && !journal_.is_full();
+  Buffer bytes;
+  if (!uses_journal) {
+    TRY(file.sync());
+    if (!entry.is_name_durable) TRY(directory_.sync());
+  } else if (size > 0) {
+    const Buffer blocks = TRY(file.read_blocks(entry.length - size, size, entry.get_end())).bytes;
+    bytes = blocks.get_slice(blocks.size() - size, size);
+  }
+  const std::lock_guard lock(mutex_);
+  if (const auto position = entries_.find(id); position != entries_.end()) {
+    position->second.unsynced_size = 0;
+    if (!uses_journal) position->second.is_name_durable = true;
+  }
+  return bytes;
+}
+
+Result<BlockRange> DiskStore::read(AllocationId id, uint64_t offset, uint64_t length) {
+  const AllocationEnd end = TRY(get_entry(id)).get_end();
+  if (offset > end.length || length > end.length - offset) {
+    return make_error(ErrorCode::kNotFound,
+                      "read of {} bytes at offset {} from allocation {:#x} of length {}", length,
+                      offset, id, end.length);
+  }
+  if (length == 0) return BlockRange();
+  const auto file = TRY(open_existing_file(id));
+  Result<BlockRange> range = file->read_blocks(offset, length, end);
+  if (!range) mark_damaged(id, range.error());
+  return range;
+}
+
+void DiskStore::mark_damaged(AllocationId id, const Error& cause) {
+  {
+    const std::lock_guard lock(mutex_);
+    const auto position = entries_.find(id);
+    if (position == entries_.end() || position->second.is_damaged) return;
+    position->second.is_damaged = true;
+    changed_ids_.insert(id);
+  }
+  spdlog::error("allocation {:#x} is damaged: {}", id, cause);
+  get_counter("exnode_depot_damaged_allocations_total", "Allocations found to be damaged")
+      .Increment();
+  // If this record is lost, the next read or scrub finds the damage again.
+  journal_.add_record({{.id = id, .is_damaged = true}}, [](const Status&) {});
+}
+
+Status DiskStore::release_allocations(std::span<const AllocationId> ids) {
+  for (const AllocationId id : ids) {
+    std::unique_lock lock(mutex_);
+    const auto removed = entries_.extract(id);
+    if (!removed) continue;
+    const uint64_t stored_size = get_stored_size(removed.mapped().length);
+    used_bytes_ -= stored_size;
+    changed_ids_.erase(id);
+    lock.unlock();
+    const Status status = directory_.remove_allocation(id);
+    if (status) continue;
+    lock.lock();  // It stays listed, so that the release is repeated.
+    if (entries_.emplace(id, removed.mapped()).second) used_bytes_ += stored_size;
+    return status;
+  }
+  return {};
+}
+
+Result<StoreUsage> DiskStore::get_usage() const {
+  struct statvfs file_system{};
+  if (statvfs((path_ / "index").c_str(), &file_system) != 0) {
+    return make_system_error("query the free space of", path_.native());
+  }
+  const std::lock_guard lock(mutex_);
+  const uint64_t capacity = options_.capacity_bytes > 0
+                                ? options_.capacity_bytes
+                                : file_system.f_blocks * file_system.f_frsize;
+  return StoreUsage{.capacity_bytes = capacity,
+                    .free_bytes = std::min(file_system.f_bavail * file_system.f_frsize,
+                                           capacity - std::min(capacity, used_bytes_)),
+                    .used_bytes = used_bytes_,
+                    .allocation_count = entries_.size()};
+}
+
+std::optional<AllocationInfo> DiskStore::find_next_allocation(AllocationId start) const {
+  const std::lock_guard lock(mutex_);
+  const auto entry = entries_.lower_bound(start);
+  if (entry == entries_.end()) return std::nullopt;
+  return entry->second.get_info(entry->first);
+}
+
+std::optional<AllocationInfo> DiskStore::find_allocation(AllocationId id) const {
+  const auto next = find_next_allocation(id);
+  return next && next->id == id ? next : std::nullopt;
+}
+
+std::vector<ShardId> DiskStore::list_shards() const {
+  constexpr uint64_t kMaxSequence = (uint64_t{1} << kShardShift) - 1;
+  std::vector<ShardId> shards;
+  const std::lock_guard lock(mutex_);
+  for (auto entry = entries_.begin(); entry != entries_.end();
+       entry = entries_.upper_bound(entry->first | kMaxSequence)) {
+    shards.push_back(get_shard(entry->first));
+  }
+  return shards;
+}
+
+std::vector<AllocationInfo> DiskStore::list_allocations(ShardId shard, AllocationId start,
+                                                        size_t limit) const {
+  std::vector<AllocationInfo> allocations;
+  const std::lock_guard lock(mutex_);
+  for (auto entry = entries_.lower_bound(std::max(start, make_id(shard, 0)));
+       entry != entries_.end() && get_shard(entry->first) == shard && allocations.size() < limit;
+       ++entry) {
+    allocations.push_back(entry->second.get_info(entry->first));
+  }
+  return allocations;
+}
+
+std::vector<AllocationInfo> DiskStore::take_changed_allocations() {
+  std::vector<AllocationInfo> allocations;
+  const std::lock_guard lock(mutex_);
+  allocations.reserve(changed_ids_.size());
+  for (const AllocationId id : changed_ids_) allocations.push_back(entries_.at(id).get_info(id));
+  changed_ids_.clear();
+  return allocations;
+}
+
+}  // namespace exnode::depot

@@ -1,0 +1,107 @@
+#pragma once
+
+#include <absl/container/btree_map.h>
+#include <absl/container/btree_set.h>
+
+#include <memory>
+#include <mutex>
+
+#include "depot/allocation_directory.h"
+#include "depot/allocation_store.h"
+#include "depot/journal.h"
+
+namespace exnode::depot {
+
+struct StoreOptions {
+  uint64_t capacity_bytes = 0;  ///< 0 uses the size of the file system.
+  size_t journal_file_size = 16 * kMiB;
+};
+
+struct StoreUsage {
+  uint64_t capacity_bytes = 0;
+  uint64_t free_bytes = 0;
+  uint64_t used_bytes = 0;
+  uint64_t allocation_count = 0;
+};
+
+/// The allocations in one directory; docs/internals/depot.md describes the format. Thread-safe, but
+/// calls of append() and sync() for one allocation must not overlap.
+class DiskStore final : public AllocationStore {
+ public:
+  using SyncCallback = std::move_only_function<void(Status)>;
+
+  /// Recovers the synced bytes of all allocations.
+  static Result<std::unique_ptr<DiskStore>> open(const std::filesystem::path& directory,
+                                                 const StoreOptions& options);
+
+  /// Offset 0 creates the allocation. `checksums` is as in pb::AppendRequest. After a failure the
+  /// allocation is unchanged.
+  Status append(AllocationId id, uint64_t offset, const Buffer& bytes,
+                std::span<const uint32_t> checksums, CacheMode mode);
+
+  /// Starts making all of the allocation durable; a following flush() completes that. A failure
+  /// marks the allocation as damaged, and a damaged allocation refuses appends and syncs.
+  void sync(AllocationId id, SyncCallback callback);
+  /// Commits the pending syncs of all threads together, and runs their callbacks.
+  void flush() { journal_.flush(); }
+
+  /// Returns the verified blocks that cover the range. Marks the allocation as damaged on a read
+  /// error or checksum mismatch; a following flush() makes that durable.
+  Result<BlockRange> read(AllocationId id, uint64_t offset, uint64_t length);
+
+  bool needs_checkpoint() const { return journal_.needs_checkpoint(); }
+  /// Frees journal space. One thread at a time.
+  Status checkpoint();
+  /// Empties the journal, which shortens the next start. No other thread may be using the store.
+  Status checkpoint_all();
+
+  Result<StoreUsage> get_usage() const;
+  /// Returns the allocation with the lowest ID that is at least `start`.
+  std::optional<AllocationInfo> find_next_allocation(AllocationId start) const;
+
+  std::vector<ShardId> list_shards() const override;
+  std::vector<AllocationInfo> list_allocations(ShardId shard, AllocationId start,
+                                               size_t limit) const override;
+  std::optional<AllocationInfo> find_allocation(AllocationId id) const override;
+  std::vector<AllocationInfo> take_changed_allocations() override;
+  Status release_allocations(std::span<const AllocationId> ids) override;
+
+ private:
+  struct Entry {
+    uint64_t length : 62 = 0;
+    uint64_t is_damaged : 1 = 0;
+    uint64_t is_name_durable : 1 = 0;  // The directory was synced after the file's creation.
+    uint32_t tail_checksum = 0;
+    uint32_t unsynced_size = 0;  // Saturates.
+
+    AllocationEnd get_end() const { return {length, tail_checksum}; }
+    AllocationInfo get_info(AllocationId id) const { return {id, length, is_damaged != 0}; }
+  };
+
+  DiskStore(const std::filesystem::path& directory, const StoreOptions& options);
+
+  Status load_index();
+  Status replay_record(const JournalRecord& record);
+  Status write_checkpoint(const Journal::Summaries& summaries);
+
+  Result<Entry> get_entry(AllocationId id) const;
+  Result<Entry> get_writable_entry(AllocationId id) const;
+  Status begin_append(AllocationId id, uint64_t offset, uint64_t reserved_size);
+  Status finish_append(AllocationId id, const Result<AllocationEnd>& end, uint64_t reserved_size);
+  Result<std::shared_ptr<AllocationFile>> open_existing_file(AllocationId id);
+  Result<Buffer> prepare_sync(AllocationId id, const Entry& entry, const AllocationFile& file);
+  void mark_damaged(AllocationId id, const Error& cause);
+
+  std::filesystem::path path_;
+  StoreOptions options_;
+  AllocationDirectory directory_;
+  IndexLog index_log_;
+  Journal journal_;
+
+  mutable std::mutex mutex_;
+  absl::btree_map<AllocationId, Entry> entries_;
+  absl::btree_set<AllocationId> changed_ids_;
+  uint64_t used_bytes_ = 0;  // Includes appends in progress.
+};
+
+}  // namespace exnode::depot

@@ -1,0 +1,98 @@
+// DiskStore's start-up and checkpoints.
+#include <spdlog/spdlog.h>
+
+#include "depot/disk_store.h"
+
+namespace exnode::depot {
+
+Result<std::unique_ptr<DiskStore>> DiskStore::open(const std::filesystem::path& directory,
+                                                   const StoreOptions& options) {
+  std::unique_ptr<DiskStore> store(new DiskStore(directory, options));
+  TRY(store->load_index());
+  TRY(store->journal_.replay(std::bind_front(&DiskStore::replay_record, store.get())));
+  TRY(sync_directory(directory));
+  TRY(store->checkpoint_all());
+  for (const auto& [id, entry] : store->entries_) {
+    store->used_bytes_ += get_stored_size(entry.length);
+  }
+  store->changed_ids_.clear();
+  return store;
+}
+
+/// A record without a file was released. A file without a record was never synced, or its record is
+/// corrupt; it gets length 0, and only its shard decides whether it is deleted (I6).
+Status DiskStore::load_index() {
+  const std::vector<AllocationId> ids = TRY(directory_.scan());
+  const std::vector<IndexRecord> records = TRY(index_log_.load());
+  auto record = records.begin();
+  for (const AllocationId id : ids) {
+    while (record != records.end() && record->id < id) ++record;
+    Entry entry;
+    if (record != records.end() && record->id == id) {
+      entry = {.length = record->length,
+               .is_damaged = record->is_damaged,
+               .tail_checksum = record->tail_checksum};
+    }
+    entries_.emplace_hint(entries_.end(), id, entry);
+  }
+  return {};
+}
+
+Status DiskStore::replay_record(const JournalRecord& record) {
+  const IndexRecord& state = record.state;
+  const uint64_t offset = state.length - record.bytes.size();
+  const bool is_creation = offset == 0 && !state.is_damaged;
+  if (!is_creation && !entries_.contains(state.id)) return {};  // It was released.
+  Entry& entry = entries_[state.id];
+  entry.is_damaged |= state.is_damaged;
+  if (state.length <= entry.length && !is_creation) return {};
+  if (offset == entry.length) {
+    const std::string_view bytes = record.bytes.get_view();
+    const auto file = TRY(directory_.open_allocation(state.id, true));
+    TRY(file->append(entry.get_end(), bytes, compute_block_checksums(entry.get_end(), bytes),
+                     CacheMode::kBuffered));
+  } else if (!record.bytes.empty() && state.length > entry.length) {
+    entry.is_damaged = true;  // The record that this one continues is lost.
+  }
+  if (state.length > entry.length) {
+    entry.length = state.length;
+    entry.tail_checksum = state.tail_checksum;
+  }
+  return {};
+}
+
+Status DiskStore::write_checkpoint(const Journal::Summaries& summaries) {
+  std::vector<IndexRecord> records;
+  for (const auto& [id, summary] : summaries) {
+    if (!find_allocation(id)) continue;
+    if (summary.has_bytes) {
+      const auto file = directory_.open_allocation(id, false);
+      if (!file && file.error().code != ErrorCode::kNotFound) return std::unexpected(file.error());
+      const Status status = file ? (*file)->sync() : std::unexpected(file.error());
+      if (!status) mark_damaged(id, status.error());
+    }
+    if (const auto current = find_allocation(id)) {
+      records.push_back(summary.state);
+      records.back().is_damaged = current->is_damaged;
+    }
+  }
+  TRY(directory_.sync());
+  TRY(index_log_.append(records));
+  std::unique_lock lock(mutex_);
+  const size_t live_count = entries_.size();
+  lock.unlock();
+  const Status status = index_log_.compact(
+      live_count, [this](AllocationId id) { return find_allocation(id).has_value(); });
+  if (!status) spdlog::warn("cannot compact the index: {}", status.error());
+  return {};
+}
+
+Status DiskStore::checkpoint() {
+  return journal_.checkpoint(std::bind_front(&DiskStore::write_checkpoint, this));
+}
+
+Status DiskStore::checkpoint_all() {
+  return journal_.checkpoint_all(std::bind_front(&DiskStore::write_checkpoint, this));
+}
+
+}  // namespace exnode::depot

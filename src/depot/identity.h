@@ -1,0 +1,24 @@
+#pragma once
+
+#include <filesystem>
+
+#include "common/file.h"
+#include "common/ids.h"
+
+namespace exnode::depot {
+
+struct DiskIdentity {
+  uint64_t disk_id = 0;
+  uint64_t cluster_id = 0;  ///< 0 until the depot first reaches a cluster.
+  DepotId depot_id = 0;     ///< 0 until it has registered.
+};
+
+/// Creates `directory` if it is absent, and excludes other depots while the result exists.
+Result<FileDescriptor> lock_directory(const std::filesystem::path& directory);
+
+/// Returns the identity of `directory`; an empty directory gets a new one.
+Result<DiskIdentity> load_or_create_identity(const std::filesystem::path& directory);
+
+Status save_identity(const std::filesystem::path& directory, const DiskIdentity& identity);
+
+}  // namespace exnode::depot

@@ -1,0 +1,119 @@
+#include "depot/scheduler.h"
+
+#include <pthread.h>
+
+namespace exnode::depot {
+namespace {
+
+// Few background requests reach the device at once, so its queue stays short for the foreground.
+constexpr std::array<size_t, kPriorityCount> kMaxRunningCounts{16, 4, 2};
+constexpr Duration kIdleTimeout = 5s;
+
+}  // namespace
+
+void Scheduler::submit(Job job) {
+  std::unique_lock lock(mutex_);
+  if (is_stopped_) return;
+  if (job.exclusive_allocation) {
+    const auto [blocked, is_first] = blocked_jobs_.try_emplace(*job.exclusive_allocation);
+    if (!is_first) return blocked->second.push_back(std::move(job));
+  }
+  auto& queue = queues_[job.priority];
+  queue.push_back({std::move(job), Clock::now()});
+  const bool should_notify = request_worker();
+  lock.unlock();
+  if (should_notify) wake_up_.notify_one();
+}
+
+void Scheduler::stop() {
+  std::unique_lock lock(mutex_);
+  is_stopped_ = true;
+  ThreadList threads = std::exchange(threads_, {});
+  threads.splice(threads.end(), exited_threads_);
+  lock.unlock();
+  wake_up_.notify_all();
+  for (std::thread& thread : threads) thread.join();
+}
+
+/// Returns the most urgent class that may start at `now`, or else the one that may start first.
+Scheduler::Selection Scheduler::select_job(TimePoint now) const {
+  Selection selection;
+  for (size_t priority = 0; priority < kPriorityCount && selection.start_time > now; ++priority) {
+    if (queues_[priority].empty() || running_counts_[priority] >= kMaxRunningCounts[priority]) {
+      continue;
+    }
+    const auto& [job, queue_time] = queues_[priority].front();
+    const TimePoint start_time = throttle_.get_start_time(job.priority, job.size, queue_time);
+    if (start_time < selection.start_time) selection = {priority, start_time};
+  }
+  return selection;
+}
+
+/// Ensures that a thread is available for the next job. Returns whether an idle one must be woken.
+bool Scheduler::request_worker() {
+  if (is_stopped_ || select_job(TimePoint()).start_time == TimePoint::max()) return false;
+  if (idle_count_ > 0) return true;
+  ++idle_count_;
+  const auto position = threads_.emplace(threads_.end());
+  *position = std::thread(&Scheduler::run_worker, this, position);
+  return false;
+}
+
+void Scheduler::run_worker(ThreadList::iterator self) {
+  pthread_setname_np(pthread_self(), "disk");
+  std::unique_lock lock(mutex_);
+  TimePoint exit_time = Clock::now() + kIdleTimeout;
+  while (!is_stopped_) {
+    const TimePoint now = Clock::now();
+    const Selection selection = select_job(now);
+    if (selection.start_time <= now) {
+      run_job(selection.priority, now, lock);
+      exit_time = now + kIdleTimeout;
+    } else if (selection.start_time != TimePoint::max()) {
+      wake_up_.wait_until(lock, selection.start_time);
+    } else if (now < exit_time) {
+      wake_up_.wait_until(lock, exit_time);
+    } else {
+      --idle_count_;
+      ThreadList predecessors = std::exchange(exited_threads_, {});
+      exited_threads_.splice(exited_threads_.end(), threads_, self);
+      lock.unlock();
+      for (std::thread& thread : predecessors) thread.join();
+      return;
+    }
+  }
+}
+
+void Scheduler::run_job(size_t priority, TimePoint now, std::unique_lock<std::mutex>& lock) {
+  const auto unlock_and_delegate = [&] {
+    const bool should_notify = request_worker();
+    lock.unlock();
+    if (should_notify) wake_up_.notify_one();
+  };
+  Job job = std::move(queues_[priority].front().job);
+  queues_[priority].pop_front();
+  const TimePoint transfer_end = throttle_.start_transfer(job.priority, job.size, now);
+  ++running_counts_[priority];
+  --idle_count_;
+  unlock_and_delegate();
+  std::exchange(job.run, nullptr)(transfer_end);
+
+  lock.lock();
+  --running_counts_[priority];
+  if (job.exclusive_allocation) finish_exclusive_job(*job.exclusive_allocation);
+  unlock_and_delegate();
+  after_job_();
+  lock.lock();
+  ++idle_count_;
+}
+
+void Scheduler::finish_exclusive_job(AllocationId allocation) {
+  const auto position = blocked_jobs_.find(allocation);
+  std::list<Job>& blocked = position->second;
+  if (blocked.empty()) return blocked_jobs_.erase(position);
+  auto& queue = queues_[blocked.front().priority];
+  queue.push_back({std::move(blocked.front()), Clock::now()});
+  blocked.pop_front();
+}
+
+}  // namespace exnode::depot

@@ -1,0 +1,72 @@
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include <condition_variable>
+#include <deque>
+#include <functional>
+#include <list>
+#include <mutex>
+#include <optional>
+#include <thread>
+
+#include "common/ids.h"
+#include "depot/throttle.h"
+
+namespace exnode::depot {
+
+struct Job {
+  pb::Priority priority = pb::PRIORITY_FOREGROUND;
+  size_t size = 0;  ///< The bytes that count against the throttle.
+  /// Jobs that name the same allocation here run one at a time, in the order of submission.
+  std::optional<AllocationId> exclusive_allocation;
+  /// Receives the time at which the throttled transfer would end.
+  std::move_only_function<void(TimePoint)> run;
+};
+
+/// Runs blocking disk work by priority, under the throttle. Each class has its own concurrency
+/// limit, so none can occupy the threads of another. Threads exist only while there is work.
+class Scheduler {
+ public:
+  /// `after_job` runs on a job's thread once the job no longer counts as running.
+  Scheduler(uint64_t bytes_per_second, std::function<void()> after_job)
+      : after_job_(std::move(after_job)), throttle_(bytes_per_second) {}
+  ~Scheduler() { stop(); }
+
+  /// Thread-safe. The caller bounds the number of queued jobs.
+  void submit(Job job);
+  /// Waits for the running jobs. Queued and later ones never run.
+  void stop();
+
+ private:
+  struct QueuedJob {
+    Job job;
+    TimePoint queue_time;
+  };
+  struct Selection {
+    size_t priority = 0;
+    TimePoint start_time = TimePoint::max();  // max() if no job can start.
+  };
+  using ThreadList = std::list<std::thread>;
+
+  Selection select_job(TimePoint now) const;
+  bool request_worker();
+  void run_worker(ThreadList::iterator self);
+  void run_job(size_t priority, TimePoint now, std::unique_lock<std::mutex>& lock);
+  void finish_exclusive_job(AllocationId allocation);
+
+  std::function<void()> after_job_;
+  std::mutex mutex_;
+  std::condition_variable wake_up_;
+  Throttle throttle_;
+  std::array<std::deque<QueuedJob>, kPriorityCount> queues_;
+  std::array<size_t, kPriorityCount> running_counts_{};
+  // Has a key while a job of that allocation is queued or running, and holds the jobs behind it.
+  absl::flat_hash_map<AllocationId, std::list<Job>> blocked_jobs_;
+  ThreadList threads_;
+  ThreadList exited_threads_;
+  size_t idle_count_ = 0;  // Includes threads that are starting.
+  bool is_stopped_ = false;
+};
+
+}  // namespace exnode::depot

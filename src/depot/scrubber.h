@@ -1,0 +1,27 @@
+#pragma once
+
+#include "depot/disk_store.h"
+
+namespace exnode::depot {
+
+/// Reads all allocations in ID order, so that the store finds damage before a client needs the
+/// bytes. Its position survives restarts. Not thread-safe.
+class Scrubber {
+ public:
+  Scrubber(DiskStore& store, const std::filesystem::path& directory);
+
+  /// Verifies about `size` bytes. Returns false if that ended a pass; the next call starts another.
+  bool scrub_bytes(uint64_t size);
+
+ private:
+  struct Position {
+    AllocationId id = 0;
+    uint64_t offset = 0;
+  };
+
+  DiskStore& store_;
+  FileDescriptor position_file_;
+  Position position_;
+};
+
+}  // namespace exnode::depot

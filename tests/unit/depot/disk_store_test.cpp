@@ -1,0 +1,195 @@
+#include <gmock/gmock.h>
+
+#include <map>
+
+#include "depot/identity.h"
+#include "depot/scrubber.h"
+#include "unit/depot/store_fixture.h"
+
+namespace exnode::depot {
+namespace {
+
+namespace fs = std::filesystem;
+using testing::ElementsAre;
+using DiskStoreTest = StoreFixture;
+
+TEST_F(DiskStoreTest, AppendsAcrossBlockAndGroupBoundaries) {
+  size_t length = 0;
+  for (const size_t size : {1UL, 4095UL, 0UL, 4 * kMiB + 10, 4086UL, 5 * kMiB, 77UL}) {
+    ASSERT_TRUE(append(1, length, size, CacheMode::kDirect));
+    length += size;
+    expect_contents(1, length);
+  }
+  const BlockRange range = store_->read(1, 4 * kMiB - 1, 2).value();
+  EXPECT_EQ(range.bytes.get_view(), contents_.get_view().substr(4 * kMiB - 4096, 8192));
+  EXPECT_EQ(store_->read(1, length, 1).error().code, ErrorCode::kNotFound);
+  EXPECT_EQ(store_->read(1, UINT64_MAX, 2).error().code, ErrorCode::kNotFound);
+}
+
+TEST_F(DiskStoreTest, RejectsWrongOffsetsAndChecksums) {
+  EXPECT_EQ(append(1, 5, 5).error().code, ErrorCode::kConflict);
+  EXPECT_FALSE(store_->find_allocation(1));
+  ASSERT_TRUE(append(1, 0, 10));
+  EXPECT_EQ(append(1, 0, 10).error().code, ErrorCode::kConflict);
+  const std::vector<uint32_t> wrong_checksums{1};
+  EXPECT_EQ(store_->append(1, 10, contents_.get_slice(10, 5), wrong_checksums, {}).error().code,
+            ErrorCode::kCorrupt);
+  expect_contents(1, 10);
+}
+
+TEST_F(DiskStoreTest, RestoresJournaledBytesWhoseFileWasLost) {
+  ASSERT_TRUE(append_and_sync(1, 0, 5000));
+  ASSERT_TRUE(append_and_sync(1, 5000, 5000));
+  ASSERT_TRUE(append(1, 10000, 100));
+  fs::remove(get_file_path(1));
+  reopen_store();
+  expect_contents(1, 10000);
+  EXPECT_EQ(append(1, 10100, 0).error().code, ErrorCode::kConflict);
+}
+
+TEST_F(DiskStoreTest, TornAppendLeavesAcknowledgedBytesIntact) {
+  ASSERT_TRUE(append_and_sync(1, 0, 5000));
+  reopen_store();
+  ASSERT_TRUE(append_and_sync(1, 5000, 9000));
+  // Tears the last append in the journal, the data and the checksums of the incomplete blocks.
+  for (const char* name : {"journal.0", "journal.1"}) {
+    overwrite_file(get_directory() / name, 4096, "torn");
+  }
+  overwrite_file(get_file_path(1), kBlockSize + 5000, std::string(3000, 'x'));
+  overwrite_file(get_file_path(1), sizeof(uint32_t), "torntorn");
+  overwrite_file(get_directory() / "index", fs::file_size(get_directory() / "index"),
+                 std::string(30, 'x'));
+  reopen_store();
+  expect_contents(1, 5000);
+  ASSERT_TRUE(append_and_sync(1, 5000, 20000));
+  reopen_store();
+  reopen_store();
+  expect_contents(1, 25000);
+}
+
+TEST_F(DiskStoreTest, KeepsSyncedBytesThroughRandomCrashesAndCheckpoints) {
+  options_.journal_file_size = 256 * kKiB;
+  reopen_store();
+  struct Lengths {
+    size_t written = 0;
+    size_t synced = 0;
+  };
+  std::map<AllocationId, Lengths> model;
+  std::mt19937 random(1);
+  for (int step = 0; step < 600; ++step) {
+    const AllocationId id = random() % 6;
+    Lengths& lengths = model[id];
+    const size_t size = random() % (size_t{1} << random() % 19);
+    ASSERT_TRUE(append(id, lengths.written, size, static_cast<CacheMode>(random() % 2)));
+    lengths.written += size;
+    if (random() % 3 != 0) {
+      ASSERT_TRUE(sync(id));
+      lengths.synced = lengths.written;
+    }
+    if (random() % 8 == 0) {
+      ASSERT_TRUE(store_->checkpoint());
+    }
+    if (random() % 60 != 0) continue;
+    reopen_store();
+    for (auto& [model_id, expected] : model) {
+      expected.written = expected.synced;
+      expect_contents(model_id, expected.synced);
+    }
+  }
+}
+
+TEST_F(DiskStoreTest, FailedSyncPoisonsTheAllocationPermanently) {
+  fs::create_symlink("/dev/null", get_file_path(1));  // Accepts writes, but fails fdatasync.
+  ASSERT_TRUE(append(1, 0, kMiB));
+  EXPECT_FALSE(sync(1));
+  EXPECT_FALSE(sync(1));
+  EXPECT_FALSE(append(1, kMiB, 1));
+  reopen_store();
+  EXPECT_TRUE(store_->find_allocation(1)->is_damaged);
+}
+
+TEST_F(DiskStoreTest, ReportsAFullDiskAndEnforcesTheCapacity) {
+  options_.capacity_bytes = kMiB;
+  reopen_store();
+  fs::create_symlink("/dev/full", get_file_path(1));
+  EXPECT_EQ(append(1, 0, 100).error().code, ErrorCode::kNoSpace);
+  EXPECT_EQ(store_->get_usage()->used_bytes, 0);
+  ASSERT_TRUE(append(2, 0, kMiB - kBlockSize));
+  EXPECT_EQ(store_->get_usage()->free_bytes, 0);
+  EXPECT_EQ(append(3, 0, 1).error().code, ErrorCode::kNoSpace);
+  ASSERT_TRUE(store_->release_allocations(std::array<AllocationId, 2>{2, 99}));
+  EXPECT_FALSE(fs::exists(get_file_path(2)));
+  EXPECT_TRUE(append(3, 0, 1));
+}
+
+TEST_F(DiskStoreTest, ScrubMarksCorruptTruncatedAndDeletedAllocations) {
+  for (AllocationId id = 1; id <= 4; ++id) ASSERT_TRUE(append_and_sync(id, 0, 2 * kMiB + 5));
+  reopen_store();
+  overwrite_file(get_file_path(1), 2 * kMiB, "corrupt");
+  fs::resize_file(get_file_path(2), kMiB);
+  fs::remove(get_file_path(3));
+  // Each step uses a new scrubber, which must resume from the stored position.
+  int step_count = 0;
+  while (Scrubber(*store_, get_directory()).scrub_bytes(kMiB)) ASSERT_LT(++step_count, 20);
+  constexpr size_t kLength = 2 * kMiB + 5;
+  EXPECT_THAT(store_->take_changed_allocations(),
+              ElementsAre(AllocationInfo{1, kLength, true}, AllocationInfo{2, kLength, true},
+                          AllocationInfo{3, kLength, true}));
+  EXPECT_TRUE(store_->read(1, 0, 100));
+  EXPECT_EQ(store_->read(1, 0, kLength).error().code, ErrorCode::kCorrupt);
+  expect_contents(4, kLength);
+}
+
+TEST_F(DiskStoreTest, CorruptIndexRecordAffectsOneAllocationAndDeletesNothing) {
+  for (const AllocationId id : {1, 2}) {
+    ASSERT_TRUE(append_and_sync(id, 0, 100));
+    ASSERT_TRUE(store_->checkpoint_all());
+  }
+  overwrite_file(get_directory() / "index", 9, "x");
+  reopen_store();
+  EXPECT_EQ(store_->find_allocation(1), (AllocationInfo{1, 0, false}));
+  EXPECT_TRUE(fs::exists(get_file_path(1)));
+  expect_contents(2, 100);
+}
+
+TEST_F(DiskStoreTest, ListsByShard) {
+  for (const AllocationId id : {make_id(0, 64), make_id(7, 64), make_id(7, 128)}) {
+    ASSERT_TRUE(append(id, 0, 1));
+  }
+  EXPECT_THAT(store_->list_shards(), ElementsAre(0, 7));
+  EXPECT_THAT(store_->list_allocations(7, 0, 1), ElementsAre(AllocationInfo{make_id(7, 64), 1}));
+  EXPECT_EQ(store_->list_allocations(0, 0, 10).size(), 1);
+  EXPECT_EQ(store_->take_changed_allocations().size(), 3);
+  EXPECT_TRUE(store_->take_changed_allocations().empty());
+}
+
+TEST_F(DiskStoreTest, IndexCompactionKeepsTheNewestLiveRecords) {
+  IndexLog log(get_directory() / "log");
+  ASSERT_TRUE(log.load());
+  std::vector<IndexRecord> records;
+  for (uint64_t length = 1; length <= 6000; ++length) records.push_back({length % 3, length});
+  ASSERT_TRUE(log.append(records));
+  ASSERT_TRUE(log.compact(2, [](AllocationId id) { return id != 1; }));
+  EXPECT_EQ(fs::file_size(get_directory() / "log"), 2 * sizeof(IndexRecord));
+  records = log.load().value();
+  EXPECT_EQ(records.at(0).get_end().length, 6000);
+  EXPECT_EQ(records.at(1).get_end().length, 5999);
+}
+
+TEST_F(DiskStoreTest, IdentityBelongsToTheDirectory) {
+  EXPECT_EQ(load_or_create_identity(get_directory()).error().code, ErrorCode::kCorrupt);
+  const fs::path directory = get_directory() / "new";
+  const FileDescriptor lock = lock_directory(directory).value();
+  EXPECT_EQ(lock_directory(directory).error().code, ErrorCode::kBusy);
+  const uint64_t disk_id = load_or_create_identity(directory)->disk_id;
+  EXPECT_EQ(load_or_create_identity(directory)->disk_id, disk_id);
+  overwrite_file(directory / "identity", 16, "x");
+  EXPECT_EQ(load_or_create_identity(directory).error().code, ErrorCode::kCorrupt);
+  overwrite_file(directory / "identity", 4, "\x02");
+  EXPECT_EQ(load_or_create_identity(directory).error().code, ErrorCode::kUnsupportedVersion);
+  fs::remove(directory / "identity");
+  EXPECT_NE(load_or_create_identity(directory)->disk_id, disk_id);
+}
+
+}  // namespace
+}  // namespace exnode::depot

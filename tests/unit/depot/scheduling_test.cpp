@@ -1,0 +1,77 @@
+#include <gtest/gtest.h>
+
+#include <latch>
+
+#include "common/buffer.h"
+#include "depot/load_tracker.h"
+#include "depot/scheduler.h"
+
+namespace exnode::depot {
+namespace {
+
+constexpr TimePoint kStart(1h);
+
+/// Simulates 100 s of 1 MiB requests of each of `priorities` against 100 MiB/s. Returns MiB/s.
+std::array<double, kPriorityCount> simulate_saturation(
+    const std::vector<pb::Priority>& priorities) {
+  Throttle throttle(100 * kMiB);
+  std::array<double, kPriorityCount> rates{};
+  for (TimePoint now = kStart; now < kStart + 100s; now += 1ms) {
+    for (const pb::Priority priority : priorities) {
+      if (throttle.get_start_time(priority, kMiB, kStart) > now) continue;
+      throttle.start_transfer(priority, kMiB, now);
+      rates[priority] += 0.01;
+    }
+  }
+  return rates;
+}
+
+TEST(ThrottleTest, SharesTheBandwidthWithoutStarvation) {
+  EXPECT_NEAR(simulate_saturation({pb::PRIORITY_MIGRATION})[2], 100, 1);
+  const auto background = simulate_saturation({pb::PRIORITY_REPAIR, pb::PRIORITY_MIGRATION});
+  EXPECT_NEAR(background[1], 90, 1);
+  EXPECT_NEAR(background[2], 10, 1);
+  const auto all =
+      simulate_saturation({pb::PRIORITY_FOREGROUND, pb::PRIORITY_REPAIR, pb::PRIORITY_MIGRATION});
+  EXPECT_NEAR(all[0], 80, 1);
+  EXPECT_NEAR(all[1], 10, 1);
+  EXPECT_NEAR(all[2], 10, 1);
+}
+
+TEST(ThrottleTest, ForegroundPreemptsABackgroundTransfer) {
+  Throttle throttle(100 * kMiB);
+  EXPECT_GT(throttle.start_transfer(pb::PRIORITY_MIGRATION, 8 * kMiB, kStart), kStart + 70ms);
+  EXPECT_LE(throttle.get_start_time(pb::PRIORITY_FOREGROUND, 4096, kStart), kStart);
+  EXPECT_LE(throttle.start_transfer(pb::PRIORITY_FOREGROUND, 4096, kStart), kStart);
+}
+
+TEST(SchedulerTest, BlockedBackgroundJobsDoNotDelayTheForeground) {
+  std::latch foreground_done(1);
+  std::latch background_done(100);
+  std::atomic<int> finished_count = 0;
+  Scheduler scheduler(0, [] {});
+  for (int index = 0; index < 100; ++index) {
+    scheduler.submit({.priority = pb::PRIORITY_MIGRATION, .run = [&](TimePoint) {
+                        foreground_done.wait();
+                        ++finished_count;
+                        background_done.count_down();
+                      }});
+  }
+  scheduler.submit({.run = [&](TimePoint) {
+    EXPECT_EQ(finished_count, 0);
+    foreground_done.count_down();
+  }});
+  background_done.wait();
+}
+
+TEST(LoadTrackerTest, ReportsTheLastWindowAndForgetsIt) {
+  LoadTracker tracker;
+  for (int index = 0; index < 100; ++index) tracker.record_request(index * 1us, kStart);
+  const pb::DepotLoad load = tracker.get_load(kStart + LoadTracker::kWindow);
+  EXPECT_EQ(load.foreground_requests_per_second(), 400);
+  EXPECT_EQ(load.foreground_latency_us(), 95);
+  EXPECT_EQ(tracker.get_load(kStart + 1s).foreground_requests_per_second(), 0);
+}
+
+}  // namespace
+}  // namespace exnode::depot

@@ -1,0 +1,168 @@
+#include <arpa/inet.h>
+#include <fcntl.h>
+#include <poll.h>
+
+#include "rpc/address.h"
+#include "rpc/connection.h"
+#include "support/temporary_directory.h"
+#include "unit/rpc/rpc_fixture.h"
+
+namespace exnode::rpc {
+namespace {
+
+template <typename T>
+std::string encode_struct(const T& value) {
+  return {reinterpret_cast<const char*>(&value), sizeof value};
+}
+
+/// Drives the test's own server below the Channel interface.
+class SecurityTest : public RpcFixture {
+ protected:
+  FileDescriptor connect_socket() {
+    FileDescriptor client(socket(AF_INET, SOCK_STREAM, 0));
+    const sockaddr_in address{.sin_family = AF_INET,
+                              .sin_port = htons(parse_address(server_->get_address())->port),
+                              .sin_addr = {htonl(INADDR_LOOPBACK)}};
+    CHECK(::connect(client.get(), reinterpret_cast<const sockaddr*>(&address), sizeof address) ==
+          0);
+    return client;
+  }
+
+  /// Completes a handshake that offers `hello`, and returns the server's hello.
+  Hello exchange_hellos(const Hello& hello) {
+    FileDescriptor client = connect_socket();
+    CHECK(fcntl(client.get(), F_SETFL, O_NONBLOCK) == 0);
+    transport_.emplace(std::move(client), issue_credentials(Role::kMount), false);
+    while (!transport_->continue_handshake().value()) wait_for_input(transport_->get_descriptor());
+    CHECK(transport_->send_hello(hello));
+    wait_for_input(transport_->get_descriptor());
+    return transport_->receive_hello().value().value();
+  }
+
+  static bool wait_for_input(int socket) {
+    pollfd request{.fd = socket, .events = POLLIN};
+    return poll(&request, 1, kLongTimeout / 1ms) == 1;
+  }
+
+  static bool is_closed_after_sending(int socket, std::string_view bytes) {
+    send(socket, bytes.data(), bytes.size(), MSG_NOSIGNAL);
+    std::array<char, 256> discarded{};
+    while (wait_for_input(socket)) {
+      if (recv(socket, discarded.data(), discarded.size(), 0) <= 0) return true;
+    }
+    return false;
+  }
+
+  std::optional<Transport> transport_;
+};
+
+TEST_F(SecurityTest, ChecksTheRolesOfBothEnds) {
+  start_server();
+  EXPECT_EQ(connect({}, Role::kDepot).call(kEcho, {}, kLongTimeout).error().code,
+            ErrorCode::kPermissionDenied);
+  EXPECT_EQ(connect({.server_roles = {Role::kMeta}}).call(kEcho, {}, kLongTimeout).error().code,
+            ErrorCode::kPermissionDenied);
+}
+
+TEST_F(SecurityTest, RefusesCertificatesOfAnotherAuthority) {
+  start_server();
+  const KeyPair other_authority = create_authority().value();
+  const KeyPair foreign = issue_certificate(other_authority, "foreign", Role::kMount).value();
+  const auto call_trusting = [&](const KeyPair& authority) {
+    return Channel(client_runtime_, Credentials::create(authority.certificate_pem, foreign).value(),
+                   server_->get_address())
+        .call(kEcho, {}, kLongTimeout);
+  };
+  EXPECT_EQ(call_trusting(other_authority).error().code, ErrorCode::kPermissionDenied);
+  EXPECT_FALSE(call_trusting(authority_));
+  // A member's certificate cannot sign others.
+  const KeyPair member = issue_certificate(authority_, "member", Role::kMount).value();
+  const KeyPair derived = issue_certificate(member, "derived", Role::kMount).value();
+  EXPECT_FALSE(Channel(client_runtime_,
+                       Credentials::create(authority_.certificate_pem, derived).value(),
+                       server_->get_address())
+                   .call(kEcho, {}, kLongTimeout));
+}
+
+TEST_F(SecurityTest, RevocationClosesOpenConnectionsAndRefusesNewOnes) {
+  const auto revoked_serial = std::make_shared<std::atomic<uint64_t>>(0);
+  start_server(
+      {.is_revoked = [=](const Identity& peer) { return peer.serial == *revoked_serial; }});
+  Channel channel = connect();
+  auto call = start_held_call(channel);
+  ASSERT_TRUE(wait_until([&] { return get_held_count() == 1; }));
+  *revoked_serial = last_peer_.serial;
+  EXPECT_EQ(call.get().error().code, ErrorCode::kUnavailable);
+  EXPECT_EQ(channel.call(kEcho, {}, kLongTimeout).error().code, ErrorCode::kPermissionDenied);
+  EXPECT_TRUE(connect().call(kEcho, {}, kLongTimeout));
+}
+
+TEST_F(SecurityTest, ClosesSilentAndNonTlsConnections) {
+  start_server({.handshake_timeout = 50ms});
+  EXPECT_TRUE(is_closed_after_sending(connect_socket().get(), ""));
+  start_server({.handshake_timeout = 1h});
+  EXPECT_TRUE(is_closed_after_sending(connect_socket().get(), "GET / HTTP/1.1\r\n\r\n"));
+  EXPECT_TRUE(connect().call(kEcho, {}, kLongTimeout));
+}
+
+TEST_F(SecurityTest, ClosesConnectionsWithInvalidFramesOrVersions) {
+  start_server({.is_data_channel = true});
+  for (const FrameHeader& header :
+       {FrameHeader{}, FrameHeader{.type = FrameType::kReply},
+        FrameHeader{.type = FrameType::kRequest, .message_size = UINT32_MAX},
+        FrameHeader{.type = FrameType::kRequest, .payload_size = UINT64_MAX}}) {
+    ASSERT_EQ(exchange_hellos({.allows_plaintext = 1}).allows_plaintext, 1);
+    EXPECT_TRUE(is_closed_after_sending(transport_->get_descriptor(), encode_struct(header)));
+  }
+  EXPECT_EQ(exchange_hellos({.version = kProtocolVersion + 1}).version, kProtocolVersion);
+  EXPECT_TRUE(is_closed_after_sending(transport_->get_descriptor(), ""));
+  EXPECT_TRUE(connect().call(kEcho, {}, kLongTimeout));
+}
+
+TEST_F(SecurityTest, AllowsPlaintextOnlyForDataOnLoopbackOrByOptOut) {
+  const auto loopback = asio::ip::make_address("127.0.0.1");
+  const auto remote = asio::ip::make_address("192.0.2.1");  // Never contacted.
+  EXPECT_TRUE(allows_plaintext(true, true, loopback));
+  EXPECT_FALSE(allows_plaintext(true, true, remote));
+  EXPECT_TRUE(allows_plaintext(true, false, remote));
+  EXPECT_FALSE(allows_plaintext(false, false, loopback));
+  start_server();
+  EXPECT_EQ(exchange_hellos({.allows_plaintext = 1}).allows_plaintext, 0);
+  EXPECT_TRUE(connect({.is_data_channel = true}).call(kEcho, {}, kLongTimeout));
+}
+
+TEST_F(SecurityTest, StoresAndValidatesCredentials) {
+  const TemporaryDirectory directory;
+  KeyPair key_pair = issue_certificate(authority_, "depot-1", Role::kDepot).value();
+  ASSERT_TRUE(save_credentials(directory.get_path(), authority_, key_pair));
+  const Identity identity = Credentials::load(directory.get_path())->get_identity();
+  EXPECT_EQ(identity.name, "depot-1");
+  EXPECT_EQ(identity.role, Role::kDepot);
+  key_pair.key_pem = authority_.key_pem;
+  EXPECT_FALSE(Credentials::create(authority_.certificate_pem, key_pair));
+  EXPECT_FALSE(Credentials::create(authority_.certificate_pem, authority_));
+  EXPECT_FALSE(issue_certificate(authority_, "", Role::kMount));
+}
+
+TEST(FrameDecoderTest, DecodesAStreamSplitAtAnyInterval) {
+  const std::string prefix =
+      encode_frame({.type = FrameType::kRequest}, make_request(7), {Buffer::copy_from("payload")})
+          ->prefix;
+  const std::string stream = prefix + "payload" + prefix + "payload";
+  for (size_t interval = 1; interval <= stream.size(); ++interval) {
+    FrameDecoder decoder;
+    int frame_count = 0;
+    for (size_t offset = 0; offset < stream.size(); offset += interval) {
+      std::string_view input = std::string_view(stream).substr(offset, interval);
+      while (const auto frame = decoder.decode(input).value()) {
+        EXPECT_EQ(frame->message, make_request(7).SerializeAsString());
+        EXPECT_EQ(frame->payload.get_view(), "payload");
+        ++frame_count;
+      }
+    }
+    EXPECT_EQ(frame_count, 2);
+  }
+}
+
+}  // namespace
+}  // namespace exnode::rpc
