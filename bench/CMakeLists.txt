@@ -5,7 +5,7 @@ foreach(entry ${entries})
   file(GLOB sources CONFIGURE_DEPENDS ${name}/*.cpp ${name}.cpp)
   if(sources AND NOT TARGET ${name})
     add_executable(${name} ${sources})
-    target_include_directories(${name} PRIVATE ${CMAKE_CURRENT_SOURCE_DIR})
+    target_include_directories(${name} PRIVATE ${CMAKE_CURRENT_SOURCE_DIR} ../tests)
     target_link_libraries(${name} PRIVATE exnode_meta exnode_depot CLI11::CLI11
                                           nlohmann_json::nlohmann_json)
   endif()

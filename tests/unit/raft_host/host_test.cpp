@@ -1,5 +1,11 @@
 #include <gmock/gmock.h>
 #include <gtest/gtest.h>
+#include <spdlog/sinks/stdout_sinks.h>
+#include <spdlog/spdlog.h>
+#include <sys/resource.h>
+
+#include <csignal>
+#include <set>
 
 #include "support/raft_host_cluster.h"
 
@@ -305,6 +311,21 @@ TEST_F(HostTest, OperatorRecoversFromALostMajority) {
   commit_command();
   for (NodeId node = 1; node <= 3; ++node) EXPECT_TRUE(wait_for_commands(node));
   EXPECT_TRUE(wait_for_voters(3));
+}
+
+TEST_F(HostTest, FailedLogWriteStopsTheProcess) {
+  bootstrap(1, 1);
+  const auto write_beyond_file_size_limit = [&] {
+    spdlog::set_default_logger(spdlog::stderr_logger_mt("child"));
+    CHECK(start_node(1));
+    commit_command();
+    std::signal(SIGXFSZ, SIG_IGN);
+    const rlimit limit{kKiB, kKiB};
+    const rlimit no_core_file{0, 0};
+    CHECK(setrlimit(RLIMIT_FSIZE, &limit) == 0 && setrlimit(RLIMIT_CORE, &no_core_file) == 0);
+    std::ignore = propose(*get_leader_group(0), "never acknowledged");
+  };
+  EXPECT_DEATH(write_beyond_file_size_limit(), "cannot write the log");
 }
 
 TEST_F(HostTest, RefusesAWrongOrRepeatedBootstrap) {

@@ -1,0 +1,195 @@
+// Timing and availability, in simulated time.
+#include <spdlog/spdlog.h>
+
+#include "checked_cluster.h"
+
+namespace exnode::raft {
+namespace {
+
+class BehaviorTest : public testing::TestWithParam<uint64_t> {
+ protected:
+  static Options make_options() {
+    Options options;
+    options.log_file_bytes = 64 * kKiB;
+    options.retained_log_file_count = 4;
+    return options;
+  }
+
+  void start_cluster(GroupId group_count = 1) {
+    spdlog::set_level(spdlog::level::off);
+    std::map<GroupId, std::vector<NodeId>> groups;
+    for (GroupId group = 0; group < group_count; ++group) groups[group] = {1, 2, 3};
+    simulator.bootstrap(3, groups);
+    simulator.run_for(400ms);
+  }
+
+  bool wait_for_leader(Duration timeout, GroupId group = 0) {
+    return simulator.run_until([&] { return simulator.find_lease_holder(group) != 0; }, timeout);
+  }
+
+  bool commit_command(GroupId group = 0) {
+    if (!wait_for_leader(5s, group)) return false;
+    const Index old_index = cluster.histories[group].acknowledged_index;
+    cluster.propose_command(simulator.find_lease_holder(group), group);
+    return simulator.run_until(
+        [&] { return cluster.histories[group].acknowledged_index > old_index; }, 20s);
+  }
+
+  void isolate_node(NodeId node) {
+    for (NodeId other = 1; other <= 3; ++other) {
+      simulator.conditions.cut_links.insert({{node, other}, {other, node}});
+    }
+  }
+
+  MemoryLogDevice& get_disk(NodeId node) { return simulator.get_nodes().at(node).disk; }
+  Replica& get_replica(NodeId node, GroupId group = 0) {
+    return simulator.find_driver(node, group)->get_replica();
+  }
+
+  CheckedCluster cluster{GetParam(), make_options()};
+  Simulator& simulator = cluster.simulator;
+};
+
+TEST_P(BehaviorTest, FreshClusterHasSpreadLeadersAtOnce) {
+  start_cluster(8);
+  std::map<NodeId, int> counts;
+  for (GroupId group = 0; group < 8; ++group) ++counts[simulator.find_lease_holder(group)];
+  EXPECT_EQ(counts, (std::map<NodeId, int>{{1, 3}, {2, 3}, {3, 2}}));
+}
+
+TEST_P(BehaviorTest, IdleGroupsShareEnvelopesAndWriteNothing) {
+  start_cluster(30);
+  simulator.run_for(1s);
+  const uint64_t old_count = cluster.envelope_count;
+  const MemoryLogDevice old_disk = get_disk(1);
+  simulator.run_for(10s);
+  // Each of 6 directed links carries 10 heartbeats and 10 responses a second.
+  EXPECT_LE(cluster.envelope_count - old_count, 6U * 20 * 10 * 105 / 100);
+  EXPECT_TRUE(get_disk(1).files == old_disk.files);
+}
+
+TEST_P(BehaviorTest, FailsOverWithinOneSecond) {
+  start_cluster();
+  simulator.run_for(simulator.draw_duration(1s));
+  simulator.crash_node(1);
+  EXPECT_TRUE(wait_for_leader(1s));
+}
+
+TEST_P(BehaviorTest, SlowDisksAndAFlappingFollowerCauseNoElection) {
+  start_cluster();
+  for (NodeId node = 1; node <= 3; ++node) simulator.conditions.additional_sync_delays[node] = 3s;
+  for (int round = 0; round < 5; ++round) {
+    isolate_node(3);
+    EXPECT_TRUE(commit_command());
+    simulator.run_for(2s);
+    simulator.conditions.cut_links.clear();
+    simulator.run_for(1s);
+  }
+  EXPECT_EQ(cluster.histories[0].leaders.size(), 1U);
+}
+
+TEST_P(BehaviorTest, StallOfTheWholeMachineCausesNoElection) {
+  start_cluster();
+  for (NodeId node = 1; node <= 3; ++node) simulator.pause_node(node, 900ms);
+  simulator.run_for(3s);
+  EXPECT_EQ(cluster.histories[0].leaders.size(), 1U);
+}
+
+TEST_P(BehaviorTest, ElectsALeaderOnSlowDisks) {
+  start_cluster();
+  for (NodeId node = 1; node <= 3; ++node) simulator.conditions.additional_sync_delays[node] = 1s;
+  simulator.crash_node(1);
+  EXPECT_TRUE(wait_for_leader(60s));
+}
+
+TEST_P(BehaviorTest, LeaderThatCannotHearStepsDown) {
+  start_cluster();
+  simulator.conditions.cut_links = {{2, 1}, {3, 1}};
+  simulator.run_for(3s);
+  EXPECT_FALSE(get_replica(1).is_leader());
+  EXPECT_TRUE(commit_command());
+}
+
+TEST_P(BehaviorTest, RestartsWithOneNodeGoneForGood) {
+  start_cluster();
+  ASSERT_TRUE(commit_command());
+  for (NodeId node = 1; node <= 3; ++node) simulator.crash_node(node);
+  for (NodeId node = 2; node <= 3; ++node) simulator.start_node(node);
+  EXPECT_TRUE(commit_command());
+}
+
+TEST_P(BehaviorTest, EmptyMajorityNeverElectsALeader) {
+  start_cluster();
+  ASSERT_TRUE(commit_command());
+  for (NodeId node = 2; node <= 3; ++node) {
+    simulator.crash_node(node);
+    get_disk(node) = {};
+    simulator.start_node(node);
+  }
+  simulator.run_for(10s);
+  EXPECT_EQ(simulator.find_lease_holder(0), 0U);
+  EXPECT_EQ(cluster.histories[0].leaders.size(), 1U);
+}
+
+/// The only witness of the lost write restarts too, and answers late.
+TEST_P(BehaviorTest, RolledBackDiskWaitsForItsWitness) {
+  for (const NodeId victim : {1, 2}) {
+    CheckedCluster local(GetParam(), make_options());
+    Simulator& nodes = local.simulator;
+    nodes.bootstrap(3, {{0, {1, 2, 3}}});
+    nodes.run_for(1s);
+    const MemoryLogDevice old_disk = nodes.get_nodes().at(victim).disk;
+    const CheckedCluster::Stores old_stores = local.durable_stores[victim];
+    nodes.crash_node(3);
+    local.propose_command(1, 0);
+    nodes.run_for(70ms);
+    ASSERT_EQ(local.histories[0].acknowledged_index, 3U);
+    for (const NodeId node : {1, 2}) nodes.crash_node(node);
+    nodes.get_nodes().at(victim).disk = old_disk;
+    local.durable_stores[victim] = old_stores;
+    for (const NodeId node : {victim, NodeId{3}}) nodes.start_node(node);
+    nodes.run_for(1300ms);
+    EXPECT_EQ(nodes.find_lease_holder(0), 0U);
+    nodes.start_node(3 - victim);
+    nodes.run_for(5s);
+    const Replica& replica = nodes.find_driver(victim, 0)->get_replica();
+    EXPECT_NE(replica.get_incarnation(), kInitialIncarnation);
+    EXPECT_TRUE(replica.is_own_voter());
+  }
+}
+
+TEST_P(BehaviorTest, UncommittedEntriesOfALeaderlessGroupDoNotPinTheLog) {
+  spdlog::set_level(spdlog::level::off);
+  simulator.bootstrap(3, {{0, {1}}, {1, {2, 3}}, {2, {1, 3}}});
+  simulator.run_for(1s);
+  const NodeId leader = simulator.find_lease_holder(2);
+  ASSERT_EQ(leader, 3U);
+  simulator.conditions.cut_links = {{1, 3}};  // Node 1 receives the entry, which never commits.
+  cluster.propose_command(leader, 2);
+  simulator.run_for(10ms);
+  simulator.crash_node(3);
+  for (int count = 0; count < 500; ++count) ASSERT_TRUE(commit_command());
+  EXPECT_LE(get_disk(1).files.size(), 7U);
+  const Index last_index = get_replica(1, 2).get_log().get_last_index();
+  ASSERT_GT(last_index, get_replica(1, 2).get_commit_index());
+  simulator.crash_node(1);
+  simulator.start_node(1);
+  EXPECT_EQ(get_replica(1, 2).get_log().get_last_index(), last_index);
+}
+
+TEST_P(BehaviorTest, FollowerCatchesUpFromOneSlowSnapshotUnderLoad) {
+  start_cluster();
+  simulator.crash_node(3);
+  for (int count = 0; count < 200; ++count) ASSERT_TRUE(commit_command());
+  simulator.conditions.snapshot_delay = 1500ms;
+  simulator.start_node(3);
+  for (int count = 0; count < 1000; ++count) ASSERT_TRUE(commit_command());
+  EXPECT_EQ(cluster.install_count, 1U);
+  EXPECT_GE(cluster.get_state(3, 0).index + 2, cluster.histories[0].acknowledged_index);
+}
+
+INSTANTIATE_TEST_SUITE_P(Seed, BehaviorTest, testing::Range<uint64_t>(1, 11),
+                         testing::PrintToStringParamName());
+
+}  // namespace
+}  // namespace exnode::raft
