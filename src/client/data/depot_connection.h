@@ -48,8 +48,8 @@ class DepotConnection : public std::enable_shared_from_this<DepotConnection> {
 
   /// Returns the last load report, or zeros if it is older than a few seconds.
   pb::DepotLoad get_load();
-  /// Returns the number of reads that await a reply.
-  uint32_t get_pending_read_count();
+  /// Returns a rank for choosing among depots, which grows with pending reads and recent slowness.
+  uint64_t get_read_cost(pb::Priority priority);
   const std::string& get_address() const { return address_; }
 
  private:

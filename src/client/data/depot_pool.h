@@ -1,6 +1,7 @@
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
+#include <absl/container/flat_hash_set.h>
 
 #include <memory>
 #include <shared_mutex>
@@ -8,6 +9,7 @@
 
 #include "client/data/depot_connection.h"
 #include "client/meta/meta_client.h"
+#include "exnode/placement.h"
 
 namespace exnode::client {
 
@@ -36,15 +38,22 @@ class DepotPool {
   /// Returns the field-wise maximum of the recent load reports of the depots of `segment`.
   pb::DepotLoad get_load(const pb::Segment& segment);
 
+  /// Asks the owning shard, without waiting, to repair a fragment that failed verification.
+  void report_damage(const pb::Fragment& fragment);
+
   std::shared_ptr<const ClusterView> get_cluster() const { return meta_.get_cluster(); }
 
  private:
+  std::shared_ptr<const Placer> get_placer();
+
   MetaClient& meta_;
   rpc::Runtime& runtime_;
   rpc::Credentials credentials_;
   bool encrypt_remote_data_;
   std::shared_mutex mutex_;
   absl::flat_hash_map<DepotId, std::shared_ptr<DepotConnection>> connections_;
+  std::shared_ptr<const Placer> placer_;
+  absl::flat_hash_set<AllocationId> reported_allocations_;
 };
 
 }  // namespace exnode::client

@@ -1,6 +1,5 @@
 #pragma once
 
-#include <atomic>
 #include <memory>
 #include <stop_token>
 
@@ -16,6 +15,7 @@ struct SegmentClass {
   ShardId shard = 0;
   PolicyId policy = 0;
   bool is_staged = false;
+  bool is_reclaiming_space = false;  ///< See pb::ReserveRequest. These are never prefetched.
 
   auto operator<=>(const SegmentClass&) const = default;
 };

@@ -9,10 +9,9 @@
 
 namespace exnode::client {
 
-class FragmentRead;
-
 /// Returns true if a read failed because allocations are gone or capabilities are invalid, so that
-/// the caller should refetch the segment. If the refetched one fails likewise, its data is lost.
+/// the caller should refetch the segment. If the refetched one fails with kNotFound, its data is
+/// lost; kConflict means that some fragments are gone and others unreachable, so a retry may work.
 bool is_stale_layout(const Error& error);
 
 /// One read of a logical range of a segment. Construction sends the requests (one for each 4 MiB of

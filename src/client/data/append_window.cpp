@@ -1,0 +1,151 @@
+#include "client/data/append_window.h"
+
+#include "common/metrics.h"
+
+namespace exnode::client {
+namespace {
+
+constexpr size_t kMaxBatchCount = 4;
+/// Added to the stall timeout of a batch that no depot has acknowledged.
+constexpr Duration kFirstReplyAllowance = 2s;
+constexpr Duration kStallExclusion = 1s;
+constexpr Duration kFailureExclusion = 5s;
+
+constexpr uint64_t get_bit(uint32_t index) { return uint64_t{1} << index; }
+
+/// Unreachable depots are excluded until they answer, so they need no fixed exclusion.
+bool is_storage_failure(ErrorCode code) {
+  return code == ErrorCode::kIo || code == ErrorCode::kNoSpace || code == ErrorCode::kNotFound ||
+         code == ErrorCode::kCorrupt;
+}
+
+}  // namespace
+
+AppendWindow::AppendWindow(DepotPool& depots, const pb::Segment& segment, pb::Priority priority)
+    : depots_(depots), segment_(segment), priority_(priority) {
+  for (const pb::Fragment& fragment : segment.fragments()) {
+    connections_.push_back(depots.get_connection(fragment.depot()));
+    durable_progress_.add_checksums(compute_fragment_checksum({}));
+  }
+  durable_progress_.set_segment(segment.id());
+}
+
+template <typename Predicate>
+Status AppendWindow::wait_until(std::unique_lock<std::mutex>& lock,
+                                const std::stop_token& stop_token, Predicate is_satisfied) {
+  while (!is_satisfied()) {
+    if (error_) return std::unexpected(*error_);
+    if (stop_token.stop_requested()) return make_error(ErrorCode::kCancelled, "write cancelled");
+    if (changed_.wait_for(lock, kStallCheckInterval) == std::cv_status::timeout) {
+      check_for_stall(lock);
+    }
+  }
+  return {};
+}
+
+Status AppendWindow::wait_for_capacity(const std::stop_token& stop_token) {
+  std::unique_lock lock(mutex_);
+  return wait_until(lock, stop_token, [&] { return !error_ && batches_.size() < kMaxBatchCount; });
+}
+
+Result<pb::SegmentProgress> AppendWindow::wait_for_progress(uint64_t length,
+                                                            const std::stop_token& stop_token) {
+  std::unique_lock lock(mutex_);
+  TRY(wait_until(lock, stop_token, [&] { return durable_progress_.length() >= length; }));
+  return durable_progress_;
+}
+
+Status AppendWindow::get_status() const {
+  const std::lock_guard lock(mutex_);
+  return error_ ? std::unexpected(*error_) : Status();
+}
+
+void AppendWindow::send_batch(std::vector<FragmentAppend> appends,
+                              std::optional<pb::SegmentProgress> progress) {
+  const bool is_sync = progress.has_value();
+  uint64_t fragments = 0;
+  for (uint32_t index = 0; index < appends.size(); ++index) {
+    if (!appends[index].payload.empty()) fragments |= get_bit(index);
+  }
+  unsynced_fragments_ |= fragments;
+  if (is_sync) fragments = std::exchange(unsynced_fragments_, 0);
+  CHECK(fragments != 0);
+
+  Batch* batch = nullptr;
+  {
+    const std::lock_guard lock(mutex_);
+    batch = &batches_.emplace_back(
+        Batch{fragments, Clock::now() + kFirstReplyAllowance, std::move(progress)});
+  }
+  pb::AppendRequest request;
+  request.set_priority(priority_);
+  request.set_sync(is_sync);
+  for (uint32_t index = 0; index < appends.size(); ++index) {
+    if ((fragments & get_bit(index)) == 0) continue;
+    FragmentAppend& append = appends[index];
+    const pb::Fragment& fragment = segment_.fragments(index);
+    request.set_depot(fragment.depot());
+    request.set_allocation(fragment.allocation());
+    request.set_capability(fragment.capability());
+    request.set_offset(append.offset);
+    request.mutable_checksums()->Assign(append.checksums.begin(), append.checksums.end());
+    connections_[index]->start_append(request, std::move(append.payload),
+                                      [self = shared_from_this(), batch, index](Status status) {
+                                        self->handle_reply(*batch, index, status);
+                                      });
+  }
+}
+
+void AppendWindow::handle_reply(Batch& batch, uint32_t index, const Status& status) {
+  std::unique_lock lock(mutex_);
+  if (error_) return;
+  if (!status) {
+    const ErrorCode code = status.error().code;
+    if (is_storage_failure(code)) connections_[index]->exclude_for(kFailureExclusion);
+    // To callers, kCancelled means that the writer is still usable.
+    error_ = Error{code == ErrorCode::kCancelled ? ErrorCode::kUnavailable : code,
+                   fmt::format("cannot append to segment {} on the depot at {}: {}",
+                               durable_progress_.segment(), connections_[index]->get_address(),
+                               status.error())};
+  } else {
+    batch.pending_fragments &= ~get_bit(index);
+    batch.due_time = std::min(batch.due_time, Clock::now());
+    if (batches_.front().pending_fragments != 0) return;
+    for (; !batches_.empty() && batches_.front().pending_fragments == 0; batches_.pop_front()) {
+      if (batches_.front().progress) durable_progress_ = std::move(*batches_.front().progress);
+    }
+  }
+  lock.unlock();
+  changed_.notify_all();
+}
+
+void AppendWindow::check_for_stall(std::unique_lock<std::mutex>& lock) {
+  if (batches_.empty() || error_) return;
+  const uint64_t pending_fragments = batches_.front().pending_fragments;
+  const TimePoint due_time = batches_.front().due_time;
+  lock.unlock();
+  std::optional<Error> error;
+  for (uint32_t index = 0; index < connections_.size(); ++index) {
+    DepotConnection& connection = *connections_[index];
+    const DepotId depot = segment_.fragments(index).depot();
+    if ((pending_fragments & get_bit(index)) == 0 ||
+        !connection.is_stalled(Transfer::kAppend, priority_, due_time) ||
+        !depots_.has_alternative(segment_, depot)) {
+      continue;
+    }
+    static auto& stall_counter = get_counter("exnode_client_append_stalls_total",
+                                             "Segments abandoned because a depot stalled.");
+    stall_counter.Increment();
+    connection.mark_unresponsive();
+    connection.exclude_for(kStallExclusion);
+    error = Error{ErrorCode::kTimeout, fmt::format("depot {} at {} stalled an append to segment {}",
+                                                   depot, connection.get_address(), segment_.id())};
+  }
+  lock.lock();
+  if (error && !error_) {
+    error_ = std::move(error);
+    changed_.notify_all();
+  }
+}
+
+}  // namespace exnode::client

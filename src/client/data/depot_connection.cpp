@@ -1,0 +1,154 @@
+#include "client/data/depot_connection.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+
+namespace exnode::client {
+namespace {
+
+constexpr Duration kForegroundRequestTimeout = 30s;
+constexpr Duration kBackgroundRequestTimeout = 120s;
+/// By lane: foreground read, foreground append, background read, background append.
+constexpr std::array<Duration, 4> kMinStallTimeouts{200ms, 250ms, 1s, 2s};
+constexpr Duration kMaxStallTimeout = 4s;
+constexpr Duration kProbeInterval = 500ms;
+/// Load reports and reply intervals older than this no longer influence decisions.
+constexpr Duration kObservationLifetime = 3s;
+constexpr Duration kIntervalPerCostUnit = 10ms;
+
+Duration get_request_timeout(pb::Priority priority) {
+  return priority == pb::PRIORITY_FOREGROUND ? kForegroundRequestTimeout
+                                             : kBackgroundRequestTimeout;
+}
+
+}  // namespace
+
+Duration DepotConnection::Lane::get_stall_timeout() const {
+  return std::clamp(3 * reply_interval, min_stall_timeout, kMaxStallTimeout);
+}
+
+DepotConnection::DepotConnection(rpc::Runtime& runtime, const rpc::Credentials& credentials,
+                                 DepotId id, const std::string& address, bool encrypt_remote_data)
+    : id_(id), address_(address) {
+  for (size_t index = 0; index < lanes_.size(); ++index) {
+    lanes_[index].channel.emplace(runtime, credentials, address,
+                                  make_depot_channel_options(encrypt_remote_data));
+    lanes_[index].min_stall_timeout = kMinStallTimeouts[index];
+  }
+}
+
+DepotConnection::Lane& DepotConnection::get_lane(Transfer transfer, pb::Priority priority) {
+  return lanes_[(priority == pb::PRIORITY_FOREGROUND ? 0 : 2) + static_cast<size_t>(transfer)];
+}
+
+void DepotConnection::record_request(Lane& lane) {
+  const std::lock_guard lock(mutex_);
+  if (lane.pending_count++ == 0) lane.last_activity_time = Clock::now();
+}
+
+template <typename Reply>
+void DepotConnection::record_reply(Lane& lane, const Result<Reply>& reply) {
+  const TimePoint now = Clock::now();
+  const std::lock_guard lock(mutex_);
+  --lane.pending_count;
+  if (reply) {
+    // The cap keeps one long pause from delaying the detection of the next.
+    const Duration sample = std::min(now - lane.last_activity_time, lane.get_stall_timeout());
+    lane.reply_interval += (sample - lane.reply_interval) / (sample > lane.reply_interval ? 3 : 8);
+    load_ = reply->load();
+    load_time_ = now;
+  } else if (reply.error().code == ErrorCode::kUnavailable ||
+             reply.error().code == ErrorCode::kTimeout) {
+    if (!std::exchange(is_unresponsive_, true)) {
+      spdlog::warn("depot {} at {} is unreachable: {}", id_, address_, reply.error());
+    }
+    return;
+  }
+  lane.last_activity_time = now;
+  is_unresponsive_ = false;
+}
+
+void DepotConnection::start_read(const pb::ReadRequest& request, ReadCallback callback) {
+  Lane& lane = get_lane(Transfer::kRead, request.priority());
+  record_request(lane);
+  lane.channel->call_async(kDepotRead, request, get_request_timeout(request.priority()),
+                           [self = shared_from_this(), &lane, callback = std::move(callback)](
+                               Result<pb::ReadReply> reply, Buffer payload) mutable {
+                             self->record_reply(lane, reply);
+                             callback(std::move(reply), std::move(payload));
+                           });
+}
+
+void DepotConnection::start_append(const pb::AppendRequest& request, BufferList payload,
+                                   AppendCallback callback) {
+  Lane& lane = get_lane(Transfer::kAppend, request.priority());
+  record_request(lane);
+  lane.channel->call_async(kDepotAppend, request, std::move(payload),
+                           get_request_timeout(request.priority()),
+                           [self = shared_from_this(), &lane,
+                            callback = std::move(callback)](Result<pb::AppendReply> reply) mutable {
+                             self->record_reply(lane, reply);
+                             callback(reply ? Status() : std::unexpected(std::move(reply.error())));
+                           });
+}
+
+void DepotConnection::close() {
+  for (Lane& lane : lanes_) lane.channel->close();
+}
+
+bool DepotConnection::is_stalled(Transfer transfer, pb::Priority priority, TimePoint due_time) {
+  const Lane& lane = get_lane(transfer, priority);
+  const std::lock_guard lock(mutex_);
+  const Duration silence = Clock::now() - std::max(due_time, lane.last_activity_time);
+  return silence > (is_unresponsive_ ? kStallCheckInterval : lane.get_stall_timeout());
+}
+
+void DepotConnection::mark_unresponsive() {
+  const std::lock_guard lock(mutex_);
+  is_unresponsive_ = true;
+}
+
+bool DepotConnection::is_unresponsive() {
+  {
+    const std::lock_guard lock(mutex_);
+    if (!is_unresponsive_) return false;
+    if (is_probing_ || Clock::now() < next_probe_time_) return true;
+    is_probing_ = true;
+  }
+  // The depot refuses this request; any reply clears is_unresponsive_.
+  pb::ReadRequest probe;
+  probe.set_depot(id_);
+  start_read(probe, [this](Result<pb::ReadReply>, Buffer) {
+    const std::lock_guard lock(mutex_);
+    is_probing_ = false;
+    next_probe_time_ = Clock::now() + kProbeInterval;
+  });
+  return true;
+}
+
+bool DepotConnection::is_excluded() {
+  if (is_unresponsive()) return true;
+  const std::lock_guard lock(mutex_);
+  return Clock::now() < exclusion_end_time_;
+}
+
+void DepotConnection::exclude_for(Duration duration) {
+  const std::lock_guard lock(mutex_);
+  exclusion_end_time_ = std::max(exclusion_end_time_, Clock::now() + duration);
+}
+
+pb::DepotLoad DepotConnection::get_load() {
+  const std::lock_guard lock(mutex_);
+  return Clock::now() - load_time_ < kObservationLifetime ? load_ : pb::DepotLoad();
+}
+
+uint64_t DepotConnection::get_read_cost(pb::Priority priority) {
+  const Lane& lane = get_lane(Transfer::kRead, priority);
+  const std::lock_guard lock(mutex_);
+  const bool is_recent = Clock::now() - lane.last_activity_time < kObservationLifetime;
+  const uint64_t unit_cost = 1 + (is_recent ? lane.reply_interval / kIntervalPerCostUnit : 0);
+  return (lane.pending_count + 1) * unit_cost;
+}
+
+}  // namespace exnode::client

@@ -1,0 +1,131 @@
+#include "client/data/depot_pool.h"
+
+#include <spdlog/spdlog.h>
+
+#include <algorithm>
+#include <mutex>
+
+#include "client/operations/layout.h"
+#include "common/metrics.h"
+
+namespace exnode::client {
+namespace {
+
+constexpr size_t kMaxRememberedReports = 4096;
+constexpr Duration kDamageReportTimeout = 30s;
+
+}  // namespace
+
+DepotPool::DepotPool(MetaClient& meta, rpc::Runtime& runtime, rpc::Credentials credentials,
+                     bool encrypt_remote_data)
+    : meta_(meta),
+      runtime_(runtime),
+      credentials_(std::move(credentials)),
+      encrypt_remote_data_(encrypt_remote_data) {}
+
+DepotPool::~DepotPool() {
+  for (const auto& [depot, connection] : connections_) connection->close();
+}
+
+std::shared_ptr<DepotConnection> DepotPool::get_connection(DepotId depot) {
+  const auto cluster = get_cluster();
+  const pb::DepotInfo* info = cluster->find_depot(depot);
+  const std::string_view address = info != nullptr ? info->address() : std::string_view();
+  {
+    const std::shared_lock lock(mutex_);
+    const auto entry = connections_.find(depot);
+    if (entry != connections_.end() && entry->second->get_address() == address)
+      return entry->second;
+  }
+  const std::lock_guard lock(mutex_);
+  auto& connection = connections_[depot];
+  if (!connection || connection->get_address() != address) {
+    connection = std::make_shared<DepotConnection>(runtime_, credentials_, depot,
+                                                   std::string(address), encrypt_remote_data_);
+  }
+  return connection;
+}
+
+bool DepotPool::is_unresponsive(DepotId depot) {
+  const auto cluster = get_cluster();
+  const pb::DepotInfo* info = cluster->find_depot(depot);
+  return info == nullptr || info->state() != pb::DEPOT_STATE_UP ||
+         get_connection(depot)->is_unresponsive();
+}
+
+std::vector<DepotId> DepotPool::get_excluded_depots() {
+  std::vector<DepotId> depots;
+  const std::shared_lock lock(mutex_);
+  for (const auto& [depot, connection] : connections_) {
+    if (connection->is_excluded()) depots.push_back(depot);
+  }
+  return depots;
+}
+
+std::shared_ptr<const Placer> DepotPool::get_placer() {
+  const auto cluster = get_cluster();
+  const std::lock_guard lock(mutex_);
+  if (!placer_ || &placer_->get_cluster() != cluster.get()) {
+    placer_ = std::make_shared<Placer>(cluster);
+  }
+  return placer_;
+}
+
+bool DepotPool::has_alternative(const pb::Segment& segment, DepotId depot) {
+  const auto placer = get_placer();
+  const pb::Policy* policy = placer->get_cluster().find_policy(segment.policy());
+  if (policy == nullptr) return false;
+  std::vector<DepotId> excluded_depots = get_excluded_depots();
+  excluded_depots.push_back(depot);
+  std::mt19937_64 random(segment.id());
+  const PlacementOptions options{.is_staged = segment.is_staged(),
+                                 .excluded_depots = excluded_depots};
+  return placer->place_segment(*policy, options, random).has_value();
+}
+
+bool DepotPool::should_avoid(const pb::Segment& segment) {
+  const auto cluster = get_cluster();
+  return std::ranges::any_of(segment.fragments(), [&](const pb::Fragment& fragment) {
+    const pb::DepotInfo* info = cluster->find_depot(fragment.depot());
+    if (info == nullptr || info->state() != pb::DEPOT_STATE_UP || info->is_draining() ||
+        info->free_bytes() <= get_reserved_bytes(*info, SpaceClass::kUser)) {
+      return true;
+    }
+    return get_connection(fragment.depot())->is_excluded() &&
+           has_alternative(segment, fragment.depot());
+  });
+}
+
+pb::DepotLoad DepotPool::get_load(const pb::Segment& segment) {
+  pb::DepotLoad result;
+  for (const pb::Fragment& fragment : segment.fragments()) {
+    const pb::DepotLoad load = get_connection(fragment.depot())->get_load();
+    result.set_foreground_requests_per_second(
+        std::max(result.foreground_requests_per_second(), load.foreground_requests_per_second()));
+    result.set_foreground_latency_us(
+        std::max(result.foreground_latency_us(), load.foreground_latency_us()));
+  }
+  return result;
+}
+
+void DepotPool::report_damage(const pb::Fragment& fragment) {
+  static auto& corrupt_counter =
+      get_counter("exnode_client_corrupt_reads_total", "Fragment reads that failed verification.");
+  corrupt_counter.Increment();
+  {
+    const std::lock_guard lock(mutex_);
+    if (reported_allocations_.size() >= kMaxRememberedReports) reported_allocations_.clear();
+    if (!reported_allocations_.insert(fragment.allocation()).second) return;
+  }
+  spdlog::warn("allocation {} on depot {} failed checksum verification", fragment.allocation(),
+               fragment.depot());
+  pb::ReportDamageRequest request;
+  request.set_depot(fragment.depot());
+  request.add_allocations(fragment.allocation());
+  meta_.call_async(op::kReportDamage, get_shard(fragment.allocation()), request,
+                   {.timeout = kDamageReportTimeout}, [](Result<pb::Empty> reply) {
+                     if (!reply) spdlog::warn("cannot report damage: {}", reply.error());
+                   });
+}
+
+}  // namespace exnode::client

@@ -1,0 +1,94 @@
+#include "client/data/segment_writer.h"
+
+#include "client/data/append_window.h"
+#include "client/data/stripe_encoder.h"
+
+namespace exnode::client {
+namespace {
+
+constexpr uint64_t kAppendSize = kMiB;
+
+/// Returns the number of logical bytes that one batch of appends carries.
+uint64_t get_batch_length(const SegmentGeometry& geometry) {
+  if (geometry.is_mirror()) return kAppendSize;
+  return std::max<uint64_t>(1, kAppendSize / geometry.cell_size) * geometry.get_stripe_size();
+}
+
+}  // namespace
+
+SegmentWriter::SegmentWriter(DepotPool& depots, pb::Segment segment, pb::Priority priority)
+    : segment_(std::move(segment)),
+      geometry_(get_geometry(segment_)),
+      window_(std::make_shared<AppendWindow>(depots, segment_, priority)),
+      encoder_(std::make_unique<StripeEncoder>(geometry_)) {
+  CHECK(static_cast<uint32_t>(segment_.fragments_size()) == geometry_.get_fragment_count());
+}
+
+SegmentWriter::~SegmentWriter() = default;
+
+bool SegmentWriter::has_failed() const { return !window_->get_status(); }
+
+Result<uint64_t> SegmentWriter::append(const BufferList& bytes, const std::stop_token& stop_token) {
+  const std::lock_guard lock(mutex_);
+  CHECK(!is_finished_);
+  TRY(window_->get_status());
+  encoder_->add_bytes(bytes);
+  const uint64_t offset = length_.fetch_add(get_total_size(bytes));
+  // The last batch is held back, so that a sync can travel with it.
+  const uint64_t batch_length = get_batch_length(geometry_);
+  while (encoder_->get_pending_length() > batch_length) {
+    TRY(send_pending(batch_length, false, stop_token));
+  }
+  return offset;
+}
+
+Status SegmentWriter::send_pending(uint64_t length, bool is_sync,
+                                   const std::stop_token& stop_token) {
+  TRY(window_->wait_for_capacity(stop_token));
+  auto appends = encoder_->encode_pending(length);
+  std::optional<pb::SegmentProgress> progress;
+  if (is_sync) {
+    progress = encoder_->get_progress(segment_.id());
+    sync_length_ = progress->length();
+  }
+  window_->send_batch(std::move(appends), std::move(progress));
+  return {};
+}
+
+Result<uint64_t> SegmentWriter::send_sync(bool is_final, const std::stop_token& stop_token) {
+  const auto get_syncable_length = [&, is_any_length = is_final || geometry_.is_mirror()] {
+    const uint64_t length = length_;
+    return is_any_length ? length : length - length % geometry_.get_stripe_size();
+  };
+  const uint64_t required_length = get_syncable_length();
+  // Waiting without the mutex lets other threads add their bytes to this sync.
+  if (sync_length_ < required_length) TRY(window_->wait_for_capacity(stop_token));
+
+  const std::lock_guard lock(mutex_);
+  is_finished_ |= is_final;
+  while (sync_length_ < required_length) {
+    const uint64_t length = encoder_->get_pending_length() - (length_ - get_syncable_length());
+    const uint64_t batch_length = get_batch_length(geometry_);
+    TRY(send_pending(std::min(length, batch_length), length <= batch_length, stop_token));
+  }
+  return required_length;
+}
+
+Result<uint64_t> SegmentWriter::start_sync(const std::stop_token& stop_token) {
+  return send_sync(false, stop_token);
+}
+
+Result<pb::SegmentProgress> SegmentWriter::wait_for_sync(uint64_t length,
+                                                         const std::stop_token& stop_token) {
+  return window_->wait_for_progress(length, stop_token);
+}
+
+Result<pb::SegmentProgress> SegmentWriter::sync(const std::stop_token& stop_token) {
+  return wait_for_sync(TRY(send_sync(false, stop_token)), stop_token);
+}
+
+Result<pb::SegmentProgress> SegmentWriter::finish(const std::stop_token& stop_token) {
+  return wait_for_sync(TRY(send_sync(true, stop_token)), stop_token);
+}
+
+}  // namespace exnode::client
