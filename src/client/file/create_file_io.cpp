@@ -1,0 +1,167 @@
+#include "client/file/create_file_io.h"
+
+#include <spdlog/spdlog.h>
+
+#include "client/file/file_context.h"
+#include "client/file/file_reader.h"
+#include "client/file/file_writer.h"
+#include "common/metrics.h"
+
+namespace exnode::client {
+namespace {
+
+constexpr Duration kMaintenanceInterval = 200ms;
+
+class OpenFile final : public FileHandle {
+ public:
+  OpenFile(FileContext& context, std::shared_ptr<FileWriter> writer, ReadAheadRegistry& streams)
+      : writer_(std::move(writer)),
+        initial_loss_count_(writer_->get_loss_count()),
+        reader_(context, *writer_, streams) {}
+  ~OpenFile() override {
+    if (has_written_) writer_->start_write_back(true);
+  }
+
+  Result<BufferList> read(uint64_t offset, size_t length, std::stop_token stop_token) override {
+    return reader_.read(offset, length, stop_token);
+  }
+  Status write(uint64_t offset, std::string_view bytes, std::stop_token stop_token) override {
+    return write_bytes(offset, bytes, stop_token);
+  }
+  Status append(std::string_view bytes, std::stop_token stop_token) override {
+    return write_bytes(std::nullopt, bytes, stop_token);
+  }
+  Status flush(std::stop_token stop_token) override {
+    TRY(writer_->drain_writes(stop_token));
+    return writer_->check_losses(initial_loss_count_);
+  }
+  Result<uint64_t> seek(uint64_t offset, int whence, std::stop_token stop_token) override {
+    return reader_.seek(offset, whence, stop_token);
+  }
+
+ private:
+  Status write_bytes(std::optional<uint64_t> offset, std::string_view bytes,
+                     const std::stop_token& stop_token) {
+    TRY(writer_->check_losses(initial_loss_count_));
+    has_written_.store(true, std::memory_order_relaxed);
+    return writer_->write(offset, bytes, stop_token);
+  }
+
+  const std::shared_ptr<FileWriter> writer_;
+  const uint64_t initial_loss_count_;
+  std::atomic<bool> has_written_ = false;
+  FileReader reader_;
+};
+
+/// Indexes the FileWriter of each inode that is open or dirty.
+class FileTable final : public FileIo {
+ public:
+  FileTable(MetaClient& meta, InodeSource& inodes, const MountConfig& config, rpc::Runtime& runtime,
+            const rpc::Credentials& credentials)
+      : context_(meta, inodes, config, runtime, credentials),
+        timer_(runtime.start_periodic_timer(kMaintenanceInterval, [this] { run_maintenance(); })) {}
+
+  ~FileTable() override {
+    timer_.cancel();
+    context_.scheduler.start_write_back(true);
+    if (!context_.budget.wait_for_usage(0, context_.outage_timeout, {})) {
+      spdlog::error("discarding {} bytes of dirty memory at shutdown",
+                    context_.budget.get_used_bytes());
+    }
+    context_.scheduler.stop();
+    std::unique_lock lock(mutex_);
+    writer_destroyed_.wait(lock, [&] { return writer_count_ == 0; });
+  }
+
+  Result<std::shared_ptr<FileHandle>> open(const pb::Inode& inode) override {
+    auto writer = TRY(get_or_create_writer(inode.id(), {}));
+    pb::Inode record = inode;
+    writer->merge_record(record);
+    return std::make_shared<OpenFile>(context_, std::move(writer), streams_);
+  }
+
+  Result<pb::Inode> resize(const pb::ResizeRequest& request, std::stop_token stop_token) override {
+    return TRY(get_or_create_writer(request.inode(), stop_token))->resize(request, stop_token);
+  }
+
+  Status flush_inode(InodeId inode, std::stop_token stop_token) override {
+    const auto writer = find_writer(inode);
+    if (!writer) return {};
+    const uint64_t loss_count = writer->get_loss_count();
+    TRY(writer->drain_writes(stop_token));
+    return writer->check_losses(loss_count);
+  }
+
+  void overlay_attributes(pb::Inode& inode) override {
+    const auto writer = find_writer(inode.id());
+    // The writer that committed after `inode` was read may be gone by now.
+    context_.layouts.refresh_record(inode);
+    if (writer) writer->overlay_attributes(inode);
+  }
+
+  bool has_dirty_bytes(InodeId inode) override {
+    const auto writer = find_writer(inode);
+    return writer && writer->has_dirty_bytes();
+  }
+
+ private:
+  std::shared_ptr<FileWriter> find_writer(InodeId inode) {
+    const std::lock_guard lock(mutex_);
+    const auto entry = writers_.find(inode);
+    return entry == writers_.end() ? nullptr : entry->second.lock();
+  }
+
+  /// A writer of an earlier session stays with its handles, and all its commits fail.
+  Result<std::shared_ptr<FileWriter>> get_or_create_writer(InodeId inode,
+                                                           const std::stop_token& stop_token) {
+    const SessionId session =
+        TRY(context_.meta.get_session(get_shard(inode), {.stop_token = stop_token}));
+    std::shared_ptr<FileWriter> existing;  // Its deleter takes the mutex, so it outlives the lock.
+    const std::lock_guard lock(mutex_);
+    std::weak_ptr<FileWriter>& entry = writers_[inode];
+    existing = entry.lock();
+    if (existing && existing->get_session() == session) return existing;
+    std::shared_ptr<FileWriter> writer(new FileWriter(context_, inode, session),
+                                       [this](FileWriter* unused) { destroy_writer(unused); });
+    ++writer_count_;
+    entry = writer;
+    return writer;
+  }
+
+  void destroy_writer(FileWriter* writer) {
+    const InodeId inode = writer->get_inode();
+    delete writer;
+    const std::lock_guard lock(mutex_);
+    const auto entry = writers_.find(inode);
+    if (entry != writers_.end() && entry->second.expired()) writers_.erase(entry);
+    --writer_count_;
+    writer_destroyed_.notify_all();
+  }
+
+  void run_maintenance() {
+    static auto& dirty_gauge =
+        get_gauge("exnode_client_dirty_bytes", "Memory that uncommitted writes occupy.");
+    dirty_gauge.Set(static_cast<double>(context_.budget.get_used_bytes()));
+    context_.scheduler.start_write_back(false);
+    context_.uploader.close_idle_segments();
+    streams_.release_idle_streams();
+  }
+
+  FileContext context_;
+  ReadAheadRegistry streams_;
+  std::mutex mutex_;
+  std::condition_variable writer_destroyed_;
+  absl::flat_hash_map<InodeId, std::weak_ptr<FileWriter>> writers_;
+  size_t writer_count_ = 0;
+  rpc::Timer timer_;
+};
+
+}  // namespace
+
+std::unique_ptr<FileIo> create_file_io(MetaClient& meta, InodeSource& inodes,
+                                       const MountConfig& config, rpc::Runtime& runtime,
+                                       const rpc::Credentials& credentials) {
+  return std::make_unique<FileTable>(meta, inodes, config, runtime, credentials);
+}
+
+}  // namespace exnode::client

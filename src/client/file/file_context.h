@@ -1,0 +1,48 @@
+#pragma once
+
+#include "client/data/depot_pool.h"
+#include "client/file/dirty_budget.h"
+#include "client/file/file_io.h"
+#include "client/file/layout_cache.h"
+#include "client/file/segment_uploader.h"
+#include "client/file/write_back_scheduler.h"
+
+namespace exnode::client {
+
+/// What all files of a mount share.
+struct FileContext {
+  static constexpr size_t kLayoutCacheBytes = 64 * kMiB;
+
+  FileContext(MetaClient& meta_client, InodeSource& inode_source, const MountConfig& config,
+              rpc::Runtime& runtime, const rpc::Credentials& credentials)
+      : meta(meta_client),
+        inodes(inode_source),
+        outage_timeout(config.write_timeout),
+        depots(meta, runtime, credentials, config.encrypt_remote_data),
+        uploader(meta, depots, runtime, config.write_timeout),
+        budget(config.dirty_limit_bytes) {}
+
+  /// Calls an operation whose reply has an inode record, and offers that record to `inodes`.
+  template <typename Request, typename Reply>
+  Result<Reply> call_shard(const op::Operation<Request, Reply>& operation, const Request& request,
+                           SessionId session, const std::stop_token& stop_token) {
+    std::unique_ptr<LeaseReceipt> receipt;
+    Result<Reply> reply =
+        meta.call(operation, get_shard(request.inode()), request,
+                  {.stop_token = stop_token, .required_session = session, .receipt = &receipt});
+    if (reply) inodes.update_inode(reply->inode(), *receipt);
+    return reply;
+  }
+
+  MetaClient& meta;
+  InodeSource& inodes;
+  /// How long a read or write waits for enough depots.
+  const Duration outage_timeout;
+  DepotPool depots;
+  SegmentUploader uploader;
+  LayoutCache layouts{kLayoutCacheBytes};
+  DirtyBudget budget;
+  WriteBackScheduler scheduler;
+};
+
+}  // namespace exnode::client

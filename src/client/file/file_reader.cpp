@@ -1,0 +1,164 @@
+#include "client/file/file_reader.h"
+
+#include <spdlog/spdlog.h>
+#include <unistd.h>
+
+#include <algorithm>
+#include <thread>
+
+#include "client/operations/layout.h"
+
+namespace exnode::client {
+namespace {
+
+/// A sequential reader fetches the layout of this many bytes at once.
+constexpr uint64_t kMinLayoutFetchLength = 256 * kMiB;
+/// How long a read waits for unreachable depots before it checks whether the layout has changed.
+constexpr Duration kFirstAttemptTimeout = 1s;
+constexpr Duration kRetryDelay = 50ms;
+/// Attempts with a fresh layout after which missing or corrupt fragments count as lost.
+constexpr uint32_t kMaxLossCount = 4;
+
+Result<LayoutUpdate> parse_layout(uint64_t offset, pb::GetLayoutReply reply) {
+  LayoutUpdate update{std::move(*reply.mutable_inode()), {{offset, reply.end_offset()}}};
+  for (pb::Segment& segment : *reply.mutable_segments()) {
+    auto& entry = update.segments[segment.id()];
+    entry = std::make_shared<pb::Segment>(std::move(segment));
+  }
+  for (const pb::Extent& extent : reply.extents()) {
+    const auto segment = update.segments.find(extent.segment());
+    if (segment == update.segments.end() ||
+        extent.segment_offset() + extent.length() > segment->second->length()) {
+      return make_error(ErrorCode::kCorrupt, "the extent at offset {} is not within segment {}",
+                        extent.offset(), extent.segment());
+    }
+    update.extents.push_back(from_proto(extent));
+  }
+  return update;
+}
+
+}  // namespace
+
+Result<pb::Inode> FileReader::get_current_inode(const std::stop_token& stop_token) {
+  const InodeId id = writer_.get_inode();
+  if (TRY(context_.meta.get_session(get_shard(id), {.stop_token = stop_token})) !=
+      writer_.get_session()) {
+    return make_error(ErrorCode::kSessionExpired, "the session that opened inode {} has ended", id);
+  }
+  pb::Inode inode = TRY(context_.inodes.get_inode(id, stop_token));
+  writer_.merge_record(inode);
+  return inode;
+}
+
+Result<LayoutSlice> FileReader::get_slice(const pb::Inode& inode, FileRange range,
+                                          const std::stop_token& stop_token) {
+  if (auto slice = context_.layouts.find_slice(inode, range)) return std::move(*slice);
+  pb::GetLayoutRequest request;
+  request.set_inode(inode.id());
+  request.set_offset(range.begin);
+  request.set_length(std::max(range.end - range.begin, kMinLayoutFetchLength));
+  auto reply = TRY(context_.call_shard(op::kGetLayout, request, writer_.get_session(), stop_token));
+  const LayoutUpdate update = TRY(parse_layout(range.begin, std::move(reply)));
+  context_.layouts.apply_update(update);
+
+  // Built from the reply, because a concurrent update may already have replaced the cached entry.
+  LayoutSlice slice{update.inode.size(), {range.begin, std::min(range.end, update.ranges[0].end)}};
+  for (const Extent& extent : update.extents) {
+    if (extent.offset >= slice.range.end || extent.get_end() <= range.begin) continue;
+    slice.extents.push_back(
+        {extent.clip(range.begin, slice.range.end), update.segments.at(extent.segment)});
+  }
+  return slice;
+}
+
+Result<BufferList> FileReader::read(uint64_t offset, size_t length,
+                                    const std::stop_token& stop_token) {
+  if (offset >= kMaxFileSize || length == 0) return BufferList();
+  const FileRange range{offset, offset + std::min<uint64_t>(length, kMaxFileSize - offset)};
+  TransferOptions options{.retry_timeout = std::min(kFirstAttemptTimeout, context_.outage_timeout),
+                          .stop_token = stop_token};
+  std::optional<TimePoint> deadline;
+  for (uint32_t loss_count = 0;;) {
+    Result<BufferList> bytes = try_read(range, options);
+    if (bytes) return bytes;
+    const Error& error = bytes.error();
+    const bool is_loss = error.code == ErrorCode::kNotFound || error.code == ErrorCode::kCorrupt;
+    if (!is_loss && !is_stale_layout(error) && error.code != ErrorCode::kUnavailable) return bytes;
+
+    // A swap or a repair may have moved the bytes.
+    context_.layouts.discard_extents(writer_.get_inode());
+    read_ahead_.discard_prefetched();
+    if (!deadline) {
+      deadline = Clock::now() + context_.outage_timeout;
+      continue;
+    }
+    if ((is_loss && ++loss_count == kMaxLossCount) || Clock::now() >= *deadline) {
+      spdlog::error("cannot read inode {} at offset {}: {}", writer_.get_inode(), offset, error);
+      return bytes;
+    }
+    options.retry_timeout = std::min(2 * options.retry_timeout, *deadline - Clock::now());
+    std::this_thread::sleep_for(kRetryDelay);
+  }
+}
+
+Result<BufferList> FileReader::try_read(FileRange range, const TransferOptions& options) {
+  // In this order, bytes that commit meanwhile are in the snapshot, the record or both.
+  DirtySnapshot dirty = writer_.take_snapshot(range);
+  pb::Inode inode = TRY(get_current_inode(options.stop_token));
+  // Only the shard knows where an append lands, and whether another client's write follows ours.
+  if ((dirty.has_appends && range.end > inode.size()) ||
+      inode.data_version() > dirty.pending_data_version.value_or(inode.data_version())) {
+    TRY(writer_.drain_writes(options.stop_token));
+    dirty = writer_.take_snapshot(range);
+    inode = TRY(get_current_inode(options.stop_token));
+  }
+  uint64_t size = inode.size();
+  if (range.begin < size) {
+    size =
+        TRY(read_committed(inode, {range.begin, std::min(range.end, size)}, options, dirty.bytes));
+  }
+  return dirty.bytes.read_range(
+      {range.begin, std::min(range.end, std::max(size, dirty.end_offset))});
+}
+
+Result<uint64_t> FileReader::read_committed(const pb::Inode& inode, FileRange range,
+                                            const TransferOptions& options, ByteMap& bytes) {
+  uint64_t size = inode.size();
+  std::vector<std::pair<FileRange, std::shared_ptr<ExtentRead>>> reads;
+  for (FileRange gap : bytes.find_gaps(range)) {
+    while (gap.begin < gap.end) {
+      const LayoutSlice slice = TRY(get_slice(inode, gap, options.stop_token));
+      size = std::min(size, slice.file_size);
+      gap.begin = slice.range.end;
+      for (const MappedExtent& source : slice.extents) {
+        for (auto& read : read_ahead_.get_reads(source)) {
+          reads.push_back({{source.extent.offset, source.extent.get_end()}, std::move(read)});
+        }
+      }
+    }
+  }
+  read_ahead_.record_read(inode, range);
+  for (const auto& [part, read] : reads) TRY(read->wait_for_bytes(part, options, bytes));
+  return size;
+}
+
+Result<uint64_t> FileReader::seek(uint64_t offset, int whence, const std::stop_token& stop_token) {
+  if (whence != SEEK_DATA && whence != SEEK_HOLE) return make_posix_error(EINVAL);
+  TRY(writer_.drain_writes(stop_token));
+  const pb::Inode inode = TRY(get_current_inode(stop_token));
+  if (offset >= inode.size()) return make_posix_error(ENXIO);
+  while (offset < inode.size()) {
+    const LayoutSlice slice = TRY(get_slice(inode, {offset, inode.size()}, stop_token));
+    for (const MappedExtent& source : slice.extents) {
+      if (whence == SEEK_DATA) return source.extent.offset;
+      if (source.extent.offset > offset) return offset;
+      offset = source.extent.get_end();
+    }
+    if (whence == SEEK_HOLE && offset < slice.range.end) return offset;
+    offset = slice.range.end;
+  }
+  if (whence == SEEK_DATA) return make_posix_error(ENXIO);
+  return inode.size();
+}
+
+}  // namespace exnode::client

@@ -1,0 +1,35 @@
+#pragma once
+
+#include "client/file/file_context.h"
+#include "client/file/file_writer.h"
+#include "client/file/read_ahead.h"
+
+namespace exnode::client {
+
+/// The reads of one handle: committed bytes, overlaid with those of `writer`. Thread-safe.
+class FileReader {
+ public:
+  FileReader(FileContext& context, FileWriter& writer, ReadAheadRegistry& streams)
+      : context_(context), writer_(writer), read_ahead_(context.depots, context.layouts, streams) {}
+
+  /// See FileHandle.
+  Result<BufferList> read(uint64_t offset, size_t length, const std::stop_token& stop_token);
+  Result<uint64_t> seek(uint64_t offset, int whence, const std::stop_token& stop_token);
+
+ private:
+  Result<pb::Inode> get_current_inode(const std::stop_token& stop_token);
+  /// Returns the layout of a nonempty prefix of `range`, at least as new as `inode`.
+  Result<LayoutSlice> get_slice(const pb::Inode& inode, FileRange range,
+                                const std::stop_token& stop_token);
+  Result<BufferList> try_read(FileRange range, const TransferOptions& options);
+  /// Fills the gaps of `bytes` within `range`. Returns the committed size, which is lower than that
+  /// of `inode` if a truncation has intervened.
+  Result<uint64_t> read_committed(const pb::Inode& inode, FileRange range,
+                                  const TransferOptions& options, ByteMap& bytes);
+
+  FileContext& context_;
+  FileWriter& writer_;
+  ReadAhead read_ahead_;
+};
+
+}  // namespace exnode::client

@@ -1,0 +1,103 @@
+#include "client/file/layout_cache.h"
+
+#include <algorithm>
+
+namespace exnode::client {
+namespace {
+
+// Approximate sizes in memory.
+constexpr size_t kEntryCost = 512;
+constexpr size_t kExtentCost = 64;
+constexpr size_t kSegmentCost = 1536;
+/// One file may use at most 1 / kMinEntryCount of the cache.
+constexpr size_t kMinEntryCount = 4;
+constexpr size_t kMaxSliceExtents = 1024;
+
+}  // namespace
+
+void LayoutCache::Entry::clear_extents() {
+  known_ranges.clear();
+  extents.clear();
+  segments.clear();
+}
+
+LayoutCache::Entry* LayoutCache::find_entry(InodeId inode) {
+  const auto position = entries_by_inode_.find(inode);
+  if (position == entries_by_inode_.end()) return nullptr;
+  entries_.splice(entries_.begin(), entries_, position->second);
+  return &entries_.front();
+}
+
+void LayoutCache::update_cost(Entry& entry) {
+  used_bytes_ -= entry.cost_bytes;
+  entry.cost_bytes = kEntryCost + kExtentCost * (entry.extents.size() + entry.known_ranges.size()) +
+                     kSegmentCost * entry.segments.size();
+  used_bytes_ += entry.cost_bytes;
+  for (; used_bytes_ > capacity_bytes_ && entries_.size() > 1; entries_.pop_back()) {
+    used_bytes_ -= entries_.back().cost_bytes;
+    entries_by_inode_.erase(entries_.back().inode.id());
+  }
+}
+
+std::optional<LayoutSlice> LayoutCache::find_slice(const pb::Inode& inode, FileRange range) {
+  const std::lock_guard lock(mutex_);
+  const Entry* entry = find_entry(inode.id());
+  if (entry == nullptr || entry->inode.data_version() < inode.data_version()) return std::nullopt;
+  const Extent* known_range = entry->known_ranges.find_next(range.begin);
+  if (known_range == nullptr || known_range->offset > range.begin) return std::nullopt;
+
+  LayoutSlice slice{entry->inode.size(),
+                    {range.begin, std::min(range.end, known_range->get_end())}};
+  for (uint64_t position = range.begin; position < slice.range.end;) {
+    const Extent* extent = entry->extents.find_next(position);
+    if (extent == nullptr || extent->offset >= slice.range.end) break;
+    slice.extents.push_back(
+        {extent->clip(position, slice.range.end), entry->segments.at(extent->segment)});
+    position = slice.extents.back().extent.get_end();
+    if (slice.extents.size() == kMaxSliceExtents) slice.range.end = position;
+  }
+  return slice;
+}
+
+void LayoutCache::apply_update(const LayoutUpdate& update) {
+  const std::lock_guard lock(mutex_);
+  Entry* entry = find_entry(update.inode.id());
+  if (entry == nullptr) {
+    entry = &entries_.emplace_front(Entry{update.inode});
+    entries_by_inode_[update.inode.id()] = entries_.begin();
+  }
+  const uint64_t cached_version = entry->inode.data_version();
+  if (update.inode.data_version() < cached_version) return;
+  if (update.inode.data_version() > cached_version + (update.is_commit ? 1 : 0) ||
+      entry->cost_bytes > capacity_bytes_ / kMinEntryCount) {
+    entry->clear_extents();
+  }
+  if (update.inode.version() >= entry->inode.version()) entry->inode = update.inode;
+
+  for (const FileRange& range : update.ranges) {
+    entry->extents.erase(range.begin, range.end);
+    entry->known_ranges.insert({range.begin, range.end - range.begin, 0, range.begin});
+  }
+  for (const Extent& extent : update.extents) entry->extents.insert(extent);
+  for (const auto& [id, segment] : update.segments) {
+    auto& cached_segment = entry->segments[id];
+    if (!cached_segment || cached_segment->length() <= segment->length()) cached_segment = segment;
+  }
+  update_cost(*entry);
+}
+
+void LayoutCache::discard_extents(InodeId inode) {
+  const std::lock_guard lock(mutex_);
+  if (Entry* entry = find_entry(inode)) {
+    entry->clear_extents();
+    update_cost(*entry);
+  }
+}
+
+void LayoutCache::refresh_record(pb::Inode& inode) {
+  const std::lock_guard lock(mutex_);
+  const Entry* entry = find_entry(inode.id());
+  if (entry != nullptr && entry->inode.version() > inode.version()) inode = entry->inode;
+}
+
+}  // namespace exnode::client

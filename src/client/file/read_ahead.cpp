@@ -1,0 +1,152 @@
+#include "client/file/read_ahead.h"
+
+#include <algorithm>
+
+namespace exnode::client {
+namespace {
+
+constexpr uint64_t kTotalWindowBytes = 256 * kMiB;
+constexpr uint64_t kMaxWindowBytes = 32 * kMiB;
+/// The window is this multiple of the bytes read in sequence, once those reach the minimum.
+constexpr uint64_t kWindowGrowthFactor = 4;
+constexpr uint64_t kMinSequentialBytes = 32 * kKiB;
+constexpr uint64_t kFragmentRequestBytes = kMiB;
+constexpr size_t kMaxPrefetchedExtents = 512;
+/// The kernel's concurrent requests of one stream may be this many request lengths out of order.
+constexpr uint64_t kReorderRequestCount = 4;
+constexpr Duration kMaxIdleTime = 2s;
+
+}  // namespace
+
+ExtentRead::ExtentRead(DepotPool& depots, const MappedExtent& source)
+    : extent_(source.extent),
+      read_(std::in_place, depots, source.segment, extent_.segment_offset, extent_.length) {}
+
+Status ExtentRead::wait_for_bytes(FileRange range, const TransferOptions& options,
+                                  ByteMap& output) {
+  std::unique_lock lock(mutex_, std::try_to_lock);
+  // ThreadSanitizer does not model timed locks on the steady clock.
+  while (!lock && !lock.try_lock_until(std::chrono::system_clock::now() + kStallCheckInterval)) {
+    if (options.stop_token.stop_requested()) {
+      return make_error(ErrorCode::kCancelled, "read cancelled");
+    }
+  }
+  if (read_) {
+    bytes_.insert(extent_.offset, TRY(read_->wait_for_bytes(options)));
+    read_.reset();
+  }
+  output.copy_range(bytes_, range);
+  return {};
+}
+
+void ReadAheadRegistry::add_stream(ReadAhead& stream) {
+  const std::lock_guard lock(mutex_);
+  streams_.insert(&stream);
+  stream_count_ = streams_.size();
+}
+
+void ReadAheadRegistry::remove_stream(ReadAhead& stream) {
+  const std::lock_guard lock(mutex_);
+  streams_.erase(&stream);
+  stream_count_ = streams_.size();
+}
+
+void ReadAheadRegistry::release_idle_streams() {
+  const std::lock_guard lock(mutex_);
+  absl::erase_if(streams_, [](ReadAhead* stream) { return stream->release_if_idle(); });
+  stream_count_ = streams_.size();
+}
+
+uint64_t ReadAheadRegistry::get_window_limit() const {
+  return std::min(kMaxWindowBytes, kTotalWindowBytes / std::max<size_t>(1, stream_count_));
+}
+
+ReadAhead::~ReadAhead() { registry_.remove_stream(*this); }
+
+std::vector<std::shared_ptr<ExtentRead>> ReadAhead::get_reads(const MappedExtent& source) {
+  std::vector<std::shared_ptr<ExtentRead>> reads;
+  const Extent& extent = source.extent;
+  uint64_t position = extent.offset;
+  std::unique_lock lock(mutex_);
+  for (auto entry = reads_.upper_bound(position);
+       entry != reads_.end() && position < extent.get_end(); ++entry) {
+    const Extent& prefetched = entry->second->get_extent();
+    if (prefetched.offset > position || prefetched.segment != extent.segment ||
+        prefetched.segment_offset - prefetched.offset != extent.segment_offset - extent.offset) {
+      break;
+    }
+    reads.push_back(entry->second);
+    position = prefetched.get_end();
+  }
+  lock.unlock();
+  if (position < extent.get_end()) {
+    reads.push_back(std::make_shared<ExtentRead>(
+        depots_, MappedExtent{extent.clip(position, extent.get_end()), source.segment}));
+  }
+  return reads;
+}
+
+void ReadAhead::record_read(const pb::Inode& inode, FileRange range) {
+  const uint64_t length = range.end - range.begin;
+  const uint64_t tolerance = kReorderRequestCount * length;
+  std::unique_lock lock(mutex_);
+  last_read_time_ = Clock::now();
+  const bool is_sequential =
+      range.begin == read_end_ || (!reads_.empty() && range.begin <= read_end_ + tolerance &&
+                                   read_end_ <= range.end + tolerance);
+  if (!is_sequential) {
+    reads_.clear();
+    read_end_ = prefetch_end_ = range.end;
+    sequential_bytes_ = 0;
+    return;
+  }
+  read_end_ = std::max(read_end_, range.end);
+  sequential_bytes_ += length;
+  reads_.erase(reads_.begin(), reads_.upper_bound(range.begin - std::min(range.begin, tolerance)));
+  if (sequential_bytes_ < kMinSequentialBytes || read_end_ >= inode.size()) return;
+
+  const uint64_t window =
+      std::min(kWindowGrowthFactor * sequential_bytes_, registry_.get_window_limit());
+  prefetch_end_ = std::max(prefetch_end_, read_end_);
+  prefetch_until(inode, std::min(inode.size(), read_end_ + window), window);
+  lock.unlock();
+  if (!is_registered_.exchange(true)) registry_.add_stream(*this);
+}
+
+void ReadAhead::prefetch_until(const pb::Inode& inode, uint64_t end, uint64_t window) {
+  while (prefetch_end_ < end && reads_.size() < kMaxPrefetchedExtents) {
+    const auto slice = layouts_.find_slice(inode, {prefetch_end_, prefetch_end_ + window});
+    if (!slice) return;
+    if (slice->extents.empty()) prefetch_end_ = slice->range.end;
+    for (const auto& [extent, segment] : slice->extents) {
+      // Ends at a multiple of the chunk length in the segment, so that later reads are aligned.
+      const uint64_t chunk_length = kFragmentRequestBytes * segment->data_count();
+      const uint64_t length =
+          std::min(extent.length, chunk_length - extent.segment_offset % chunk_length);
+      prefetch_end_ = extent.offset + length;
+      reads_[prefetch_end_] = std::make_shared<ExtentRead>(
+          depots_, MappedExtent{extent.clip(extent.offset, prefetch_end_), segment});
+      if (length < extent.length || prefetch_end_ >= end ||
+          reads_.size() >= kMaxPrefetchedExtents) {
+        break;
+      }
+    }
+  }
+}
+
+void ReadAhead::discard_prefetched() {
+  const std::lock_guard lock(mutex_);
+  reads_.clear();
+  prefetch_end_ = 0;
+}
+
+bool ReadAhead::release_if_idle() {
+  const std::lock_guard lock(mutex_);
+  if (Clock::now() - last_read_time_ < kMaxIdleTime) return false;
+  reads_.clear();
+  prefetch_end_ = sequential_bytes_ = 0;
+  is_registered_ = false;
+  return true;
+}
+
+}  // namespace exnode::client

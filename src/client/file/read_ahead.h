@@ -1,0 +1,81 @@
+#pragma once
+
+#include <absl/container/btree_map.h>
+#include <absl/container/flat_hash_set.h>
+
+#include <memory>
+#include <mutex>
+#include <optional>
+#include <vector>
+
+#include "client/data/segment_reader.h"
+#include "client/file/layout_cache.h"
+
+namespace exnode::client {
+
+/// A started read of one extent, whose bytes several threads may wait for.
+class ExtentRead {
+ public:
+  ExtentRead(DepotPool& depots, const MappedExtent& source);
+
+  /// Adds the bytes within the file range `range` to `output`.
+  Status wait_for_bytes(FileRange range, const TransferOptions& options, ByteMap& output);
+  const Extent& get_extent() const { return extent_; }
+
+ private:
+  const Extent extent_;
+  std::timed_mutex mutex_;
+  std::optional<SegmentRead> read_;  ///< Absent once it has succeeded.
+  ByteMap bytes_;
+};
+
+class ReadAhead;
+
+/// Divides a fixed amount of memory among the sequential streams of a mount. Thread-safe.
+class ReadAheadRegistry {
+ public:
+  void add_stream(ReadAhead& stream);
+  void remove_stream(ReadAhead& stream);
+  /// Frees the prefetched bytes of the streams that have not been read for some seconds.
+  void release_idle_streams();
+  uint64_t get_window_limit() const;
+
+ private:
+  std::mutex mutex_;
+  absl::flat_hash_set<ReadAhead*> streams_;
+  std::atomic<size_t> stream_count_ = 0;
+};
+
+/// Detects sequential reads of one handle and prefetches the extents that follow. Prefetched bytes
+/// are matched by segment and segment offset, so they need no invalidation (I1). Thread-safe.
+class ReadAhead {
+ public:
+  ReadAhead(DepotPool& depots, LayoutCache& layouts, ReadAheadRegistry& registry)
+      : depots_(depots), layouts_(layouts), registry_(registry) {}
+  ~ReadAhead();
+
+  /// Returns reads that cover `source`, in order: prefetched ones, and new ones for the rest.
+  std::vector<std::shared_ptr<ExtentRead>> get_reads(const MappedExtent& source);
+  /// Records a read of `range` and prefetches from the cached layout. Does not block.
+  void record_read(const pb::Inode& inode, FileRange range);
+  void discard_prefetched();
+  /// Returns true if the stream was idle, and has been released.
+  bool release_if_idle();
+
+ private:
+  void prefetch_until(const pb::Inode& inode, uint64_t end, uint64_t window);
+
+  DepotPool& depots_;
+  LayoutCache& layouts_;
+  ReadAheadRegistry& registry_;
+  std::atomic<bool> is_registered_ = false;
+
+  std::mutex mutex_;
+  absl::btree_map<uint64_t, std::shared_ptr<ExtentRead>> reads_;  ///< Keyed by file end offset.
+  uint64_t read_end_ = 0;
+  uint64_t sequential_bytes_ = 0;
+  uint64_t prefetch_end_ = 0;
+  TimePoint last_read_time_;
+};
+
+}  // namespace exnode::client

@@ -1,0 +1,53 @@
+#pragma once
+
+#include <memory>
+#include <string_view>
+
+#include "client/file/byte_map.h"
+#include "client/file/dirty_budget.h"
+
+namespace exnode::client {
+
+/// Writes to one file that commit together, charged to a DirtyBudget while the batch exists. Bytes
+/// are never overwritten in memory, so readers and depots may share them. Not thread-safe.
+class WriteBatch {
+ public:
+  /// Writes of at least this size get a buffer of their own; see add_buffer.
+  static constexpr size_t kMinSeparateSize = 64 * kKiB;
+
+  /// The offsets of an append batch are relative to the file's size at its commit.
+  WriteBatch(DirtyBudget& budget, bool is_append) : budget_(budget), is_append_(is_append) {}
+  ~WriteBatch() { budget_.release(memory_bytes_); }
+  WriteBatch(const WriteBatch&) = delete;
+  WriteBatch& operator=(const WriteBatch&) = delete;
+
+  /// Copies `bytes` next to those of the previous small write.
+  void add_bytes(uint64_t offset, std::string_view bytes);
+  /// Takes bytes that the caller has copied, which it can do without holding a lock.
+  void add_buffer(uint64_t offset, Buffer bytes);
+  /// Keeps the first `length` bytes in offset order and returns a batch with the others.
+  std::unique_ptr<WriteBatch> split_after(uint64_t length);
+
+  const ByteMap& get_bytes() const { return bytes_; }
+  bool is_append() const { return is_append_; }
+  /// Returns true if the last write ended at the highest offset.
+  bool is_sequential() const { return last_write_end_ == bytes_.get_end(); }
+  uint64_t get_memory_bytes() const { return memory_bytes_; }
+  /// The wall-clock time of the last write.
+  int64_t get_mtime_ns() const { return mtime_ns_; }
+
+ private:
+  void charge_memory(uint64_t byte_count);
+
+  DirtyBudget& budget_;
+  const bool is_append_;
+  ByteMap bytes_;
+  Buffer arena_;
+  size_t arena_used_ = 0;
+  size_t run_length_ = 0;  ///< Of the consecutive writes that end at arena_used_.
+  uint64_t last_write_end_ = 0;
+  uint64_t memory_bytes_ = 0;
+  int64_t mtime_ns_ = 0;
+};
+
+}  // namespace exnode::client
