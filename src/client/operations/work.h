@@ -1,12 +1,15 @@
 #pragma once
 
 #include "client/operations/operation.h"
+#include "common/clock.h"
 #include "proto/exnode.pb.h"
 #include "proto/work.pb.h"
+#include "proto/work_claims.pb.h"
 
 namespace exnode::op {
 
 inline constexpr int kMaxJobRoots = 4096;
+inline constexpr Duration kClaimHeartbeatInterval = 250ms;
 
 inline constexpr Operation<pb::SetPolicyRequest, pb::Empty> kSetPolicy{
     {300, "set_policy", Kind::kCommand, kUser}};
@@ -18,5 +21,16 @@ inline constexpr Operation<pb::Empty, pb::ListJobsReply> kListJobs{
     {303, "list_jobs", Kind::kLeaderCall, kUser}};
 inline constexpr Operation<pb::UpdateJobRequest, pb::Job> kUpdateJob{
     {304, "update_job", Kind::kCommand, kUser}};
+/// Answered by each shard for itself.
+inline constexpr Operation<pb::Empty, pb::WorkStatus> kGetWorkStatus{
+    {305, "get_work_status", Kind::kLeaderCall, kUser | kAdmin}};
+
+/// A long poll: returns as soon as there is work, and within a second.
+inline constexpr Operation<pb::Empty, pb::Claim> kPollWork{
+    {310, "poll_work", Kind::kLeaderCall, kMigrator}};
+inline constexpr Operation<pb::ReportClaimsRequest, pb::ReportClaimsReply> kReportClaims{
+    {311, "report_claims", Kind::kLeaderCall, kMigrator}};
+inline constexpr Operation<pb::SwapClaimRequest, pb::SwapReply> kSwapClaim{
+    {312, "swap_claim", Kind::kIdempotentCommand, kMigrator}};
 
 }  // namespace exnode::op

@@ -1,0 +1,230 @@
+#include "meta/work/dispatcher.h"
+
+#include "rpc/error_conversion.h"
+
+namespace exnode::meta {
+namespace {
+
+constexpr Duration kPollTimeout = 800ms;
+constexpr size_t kMaxPollCount = 4096;
+/// While both have work, copies get one claim in this many and repairs get the rest.
+constexpr uint64_t kClaimsPerCopy = 4;
+
+}  // namespace
+
+Dispatcher::Dispatcher(LeaderContext& context)
+    : context_(context),
+      start_time_(context.get_time()),
+      queues_(context, [this] { request_dispatch(); }),
+      repairs_(context),
+      rebalancing_(context),
+      compactor_(context, queues_.get_unrepairable_segments()),
+      // Random, so that a claim from an earlier leader is unknown to this one.
+      last_claim_id_(context.generate_random() >> 1) {}
+
+void Dispatcher::tick() {
+  const TimePoint now = context_.get_time();
+  expire_claims();
+  std::erase_if(migrator_contact_times_,
+                [&](const auto& entry) { return now - entry.second > kClaimTimeout; });
+  compactor_.tick(queues_.count_tasks(QueueKind::kRewrite));
+  rebalancing_.tick();
+  dispatch();
+  for (; !polls_.empty() && polls_.front().deadline <= now; polls_.pop_front()) {
+    polls_.front().callback(pb::Claim());
+  }
+  answer_job_waiters();
+}
+
+void Dispatcher::handle_event(const std::any& event) {
+  if (const auto* change = std::any_cast<QueueChanged>(&event)) {
+    queues_.update_queue(*change);
+    // New staged bytes are hot, and a tick finds them once they have cooled.
+    if (get_queue_kind(change->queue.id()) == QueueKind::kStaged) return;
+    answer_job_waiters();
+    request_dispatch();
+  } else if (const auto* damage = std::any_cast<SegmentDamaged>(&event)) {
+    repairs_.add_segment(damage->segment);
+    request_dispatch();
+  } else if (const auto* fragmentation = std::any_cast<ExnodeFragmented>(&event)) {
+    compactor_.note_fragmented_file(*fragmentation);
+  } else {
+    compactor_.note_sparse_segment();
+  }
+}
+
+void Dispatcher::request_dispatch() {
+  if (std::exchange(is_dispatch_requested_, true)) return;
+  context_.post([this] {
+    is_dispatch_requested_ = false;
+    dispatch();
+  });
+}
+
+void Dispatcher::dispatch() {
+  if (repairs_.continue_round()) request_dispatch();
+  while (!polls_.empty()) {
+    ActiveClaim active;
+    std::optional<pb::Claim> claim = plan_claim(active);
+    if (!claim) break;
+    claim->set_id(++last_claim_id_);
+    active.deadline = context_.get_time() + kClaimTimeout;
+    active.segment = claim->repair().segment();
+    claims_[claim->id()] = std::move(active);
+    polls_.front().callback(std::move(*claim));
+    polls_.pop_front();
+  }
+  queues_.finish_idle_tasks();
+}
+
+std::optional<pb::Claim> Dispatcher::plan_claim(ActiveClaim& active) {
+  std::optional<pb::Claim> claim;
+  const uint64_t turn = last_claim_id_ % kClaimsPerCopy;
+  // Draining is not urgent, so it takes precedence on one turn only.
+  if (turn != 0) claim = repairs_.plan_repair(/*only_degraded=*/turn != 1);
+  if (!claim) claim = plan_copy(active);
+  if (!claim) claim = repairs_.plan_repair(/*only_degraded=*/false);
+  if (claim || !claims_.empty()) return claim;
+  claim = rebalancing_.take_move();
+  if (!claim || !repairs_.claim_segment(claim->repair().segment())) return std::nullopt;
+  active.is_rebalancing = true;
+  return claim;
+}
+
+std::optional<pb::Claim> Dispatcher::plan_copy(ActiveClaim& active) {
+  auto plan = queues_.plan_copy();
+  if (!plan) return std::nullopt;
+  active.queue = plan->order.queue();
+  active.ranges = std::move(plan->ranges);
+  pb::Claim claim;
+  claim.set_priority(pb::PRIORITY_MIGRATION);
+  *claim.mutable_copy() = std::move(plan->order);
+  return claim;
+}
+
+void Dispatcher::finish_claim(const pb::ClaimResult& result) {
+  const auto node = claims_.extract(result.claim());
+  if (node.empty()) return;
+  const ActiveClaim& active = node.mapped();
+  if (active.segment != 0) {
+    finish_repair(active, result);
+  } else {
+    queues_.finish_copy(active.queue, active.ranges, result);
+  }
+  request_dispatch();
+}
+
+void Dispatcher::finish_repair(const ActiveClaim& active, const pb::ClaimResult& result) {
+  repairs_.release_segment(active.segment);
+  if (active.is_rebalancing) return;
+  last_repair_error_.clear();
+  if (!result.has_error()) return;
+  const Error error = rpc::decode_error(result.error());
+  last_repair_error_ = fmt::format("cannot repair segment {}: {}", active.segment, error);
+  // The live bytes may be intact although the fragment is not, and a new segment has a free choice
+  // of depots.
+  if (error.code == ErrorCode::kCorrupt || error.code == ErrorCode::kPolicyUnsatisfiable) {
+    compactor_.note_unrepairable_segment(active.segment);
+  }
+}
+
+void Dispatcher::expire_claims() {
+  std::vector<uint64_t> expired_ids;
+  for (const auto& [id, active] : claims_) {
+    if (active.deadline <= context_.get_time()) expired_ids.push_back(id);
+  }
+  for (const uint64_t id : expired_ids) {
+    pb::ClaimResult result;
+    result.set_claim(id);
+    *result.mutable_error() =
+        rpc::encode_error({ErrorCode::kTimeout, "a migrator stopped reporting on its claim"});
+    finish_claim(result);
+  }
+}
+
+void Dispatcher::poll_work(const Caller& caller, pb::Empty /*request*/,
+                           ReplyCallback<pb::Claim> callback) {
+  if (polls_.size() >= kMaxPollCount) {
+    return callback(make_error(ErrorCode::kBusy, "{} polls are already waiting", polls_.size()));
+  }
+  migrator_contact_times_[caller.name] = context_.get_time();
+  polls_.push_back({context_.get_time() + kPollTimeout, std::move(callback)});
+  request_dispatch();
+}
+
+void Dispatcher::report_claims(const Caller& caller, pb::ReportClaimsRequest request,
+                               ReplyCallback<pb::ReportClaimsReply> callback) {
+  migrator_contact_times_[caller.name] = context_.get_time();
+  for (const pb::ClaimResult& result : request.finished()) finish_claim(result);
+  pb::ReportClaimsReply reply;
+  for (const uint64_t id : request.active()) {
+    const auto entry = claims_.find(id);
+    const pb::WorkQueue* queue =
+        entry == claims_.end() ? nullptr : queues_.find_queue(entry->second.queue);
+    if (entry == claims_.end() || (queue && queue->state() == pb::WorkQueue::STATE_CANCELLED)) {
+      reply.add_expired(id);
+    } else {
+      entry->second.deadline = context_.get_time() + kClaimTimeout;
+    }
+  }
+  callback(std::move(reply));
+}
+
+std::string Dispatcher::check_migrators() const {
+  if (!migrator_contact_times_.empty() || context_.get_time() - start_time_ < kPollTimeout)
+    return {};
+  return "no migrator is available";
+}
+
+bool Dispatcher::is_wait_over(const JobWaiter& waiter) const {
+  if (waiter.deadline <= context_.get_time()) return true;
+  const pb::WorkQueue* queue = queues_.find_queue(make_job_queue_id(waiter.request.job()));
+  if (queue == nullptr) return false;
+  if (!queue->failure().empty()) return true;
+  switch (waiter.request.condition()) {
+    case pb::WaitForJobRequest::CONDITION_SCANNED:
+      return get_length(queue->scans()) == 0 && get_length(queue->forwards()) == 0;
+    case pb::WaitForJobRequest::CONDITION_DRAINED:
+      return queue->task_count() == 0;
+    default:
+      return false;
+  }
+}
+
+void Dispatcher::answer_job_waiters() {
+  job_waiters_.remove_if([&](JobWaiter& waiter) {
+    if (!is_wait_over(waiter)) return false;
+    pb::WaitForJobReply reply;
+    reply.set_delay_reason(queues_.get_delay_reason(make_job_queue_id(waiter.request.job())));
+    if (reply.delay_reason().empty()) reply.set_delay_reason(check_migrators());
+    waiter.callback(std::move(reply));
+    return true;
+  });
+}
+
+void Dispatcher::wait_for_job(const Caller& /*caller*/, pb::WaitForJobRequest request,
+                              ReplyCallback<pb::WaitForJobReply> callback) {
+  queues_.set_busy_shard_count(make_job_queue_id(request.job()), request.busy_shard_count());
+  const bool is_short = request.condition() == pb::WaitForJobRequest::CONDITION_NEXT_TICK;
+  const TimePoint deadline = context_.get_time() + (is_short ? Duration(1ms) : kTickInterval);
+  job_waiters_.push_back({std::move(request), deadline, std::move(callback)});
+  answer_job_waiters();
+}
+
+void Dispatcher::get_status(const Caller& /*caller*/, pb::Empty /*request*/,
+                            ReplyCallback<pb::WorkStatus> callback) {
+  pb::WorkStatus status;
+  repairs_.fill_status(status);
+  const bool needs_repair = status.degraded_segments() + status.draining_segments() > 0;
+  if (needs_repair) status.set_delay_reason(last_repair_error_);
+  queues_.fill_status(status);
+  if (status.delay_reason().empty() &&
+      (needs_repair || status.pending_files() + status.staged_files() > 0)) {
+    status.set_delay_reason(check_migrators());
+  }
+  status.set_active_claims(claims_.size());
+  for (const auto& [name, time] : migrator_contact_times_) status.add_migrators(name);
+  callback(std::move(status));
+}
+
+}  // namespace exnode::meta

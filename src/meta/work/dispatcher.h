@@ -1,0 +1,76 @@
+#pragma once
+
+#include <deque>
+#include <list>
+
+#include "meta/work/compactor.h"
+#include "meta/work/queue_scheduler.h"
+#include "meta/work/rebalance_planner.h"
+#include "meta/work/repair_planner.h"
+
+namespace exnode::meta {
+
+/// A claim that its migrator has not listed for this long is planned again.
+inline constexpr Duration kClaimTimeout = 3s;
+
+/// Hands a shard's background work to the migrators that poll for it, and tracks their claims.
+class Dispatcher : public LeaderService {
+ public:
+  explicit Dispatcher(LeaderContext& context);
+
+  void tick() override;
+  void handle_event(const std::any& event) override;
+
+  void poll_work(const Caller& caller, pb::Empty request, ReplyCallback<pb::Claim> callback);
+  void report_claims(const Caller& caller, pb::ReportClaimsRequest request,
+                     ReplyCallback<pb::ReportClaimsReply> callback);
+  void wait_for_job(const Caller& caller, pb::WaitForJobRequest request,
+                    ReplyCallback<pb::WaitForJobReply> callback);
+  void get_status(const Caller& caller, pb::Empty request, ReplyCallback<pb::WorkStatus> callback);
+
+ private:
+  struct Poll {
+    TimePoint deadline;
+    ReplyCallback<pb::Claim> callback;
+  };
+  struct ActiveClaim {
+    TimePoint deadline;
+    QueueId queue = 0;  ///< With `ranges`, for a copy.
+    std::vector<FileRange> ranges;
+    SegmentId segment = 0;  ///< For a repair.
+    bool is_rebalancing = false;
+  };
+  struct JobWaiter {
+    pb::WaitForJobRequest request;
+    TimePoint deadline;
+    ReplyCallback<pb::WaitForJobReply> callback;
+  };
+
+  void request_dispatch();
+  void dispatch();
+  std::optional<pb::Claim> plan_claim(ActiveClaim& active);
+  std::optional<pb::Claim> plan_copy(ActiveClaim& active);
+  void finish_claim(const pb::ClaimResult& result);
+  void finish_repair(const ActiveClaim& active, const pb::ClaimResult& result);
+  void expire_claims();
+  bool is_wait_over(const JobWaiter& waiter) const;
+  void answer_job_waiters();
+  /// Returns a reason if no migrator has been heard from lately, else an empty string.
+  std::string check_migrators() const;
+
+  LeaderContext& context_;
+  const TimePoint start_time_;
+  QueueScheduler queues_;
+  RepairPlanner repairs_;
+  RebalancePlanner rebalancing_;
+  Compactor compactor_;
+  std::deque<Poll> polls_;
+  std::map<uint64_t, ActiveClaim> claims_;
+  uint64_t last_claim_id_;
+  std::list<JobWaiter> job_waiters_;
+  std::map<std::string, TimePoint> migrator_contact_times_;
+  std::string last_repair_error_;
+  bool is_dispatch_requested_ = false;
+};
+
+}  // namespace exnode::meta

@@ -1,0 +1,97 @@
+#include "meta/work/job_coordinator.h"
+
+#include "meta/work/job_table.h"
+
+namespace exnode::meta {
+namespace {
+
+constexpr Duration kMaxWait = 1s;
+constexpr size_t kMaxWaiterCount = 4096;
+
+}  // namespace
+
+void JobCoordinator::tick() {
+  if (context_.get_shard_id() != kRootShard) return;
+  if (!std::exchange(has_resumed_, true)) resume_jobs();
+  for (const auto& [id, run] : runs_) run->advance(/*is_tick=*/true);
+  std::erase_if(runs_, [](const auto& entry) { return entry.second->is_finished(); });
+  answer_waiters(0);
+}
+
+void JobCoordinator::handle_event(const std::any& event) {
+  update_run(std::any_cast<const JobChanged&>(event).job);
+}
+
+void JobCoordinator::resume_jobs() {
+  const pb::JobTable table = load_job_table(*context_.get_snapshot());
+  for (const pb::JobSpec& spec : table.jobs()) update_run(spec.id());
+  if (table.last_job() == 0) return;
+  // The previous leader may have ended a job without telling its shards.
+  pb::JobSpec all_shards;
+  all_shards.set_is_recursive(true);
+  runs_[0] = std::make_shared<JobRun>(context_, all_shards, std::vector<InodeId>());
+  runs_[0]->announce_end();
+}
+
+void JobCoordinator::update_run(JobId id) {
+  const auto snapshot = context_.get_snapshot();
+  const pb::JobTable table = load_job_table(*snapshot);
+  const auto spec = std::ranges::find(table.jobs(), id, &pb::JobSpec::id);
+  const auto run = runs_.find(id);
+  if (spec == table.jobs().end()) {
+    answer_waiters(id);
+    if (run == runs_.end()) return resume_jobs();
+    run->second->propose_end(pb::Job::STATE_CANCELLED, {});
+    return run->second->announce_end();
+  }
+  if (run != runs_.end()) return run->second->announce_change();
+  const pb::StoredJob stored = load_job(*snapshot, Caller(), id).value();
+  std::vector<InodeId> roots(stored.roots().begin(), stored.roots().end());
+  runs_[id] = std::make_shared<JobRun>(context_, *spec, std::move(roots));
+  runs_[id]->advance();
+}
+
+Result<pb::Job> JobCoordinator::describe_job(const Caller& caller, uint64_t id) const {
+  pb::Job job = TRY(load_job(*context_.get_snapshot(), caller, id)).job();
+  const auto run = runs_.find(static_cast<JobId>(id));
+  const bool has_final_counters = has_ended(job) && job.state() != pb::Job::STATE_CANCELLED;
+  if (run != runs_.end() && !has_final_counters) run->second->fill_progress(job);
+  return job;
+}
+
+void JobCoordinator::answer_waiters(JobId ended_job) {
+  const TimePoint now = context_.get_time();
+  waiters_.remove_if([&](Waiter& waiter) {
+    if (waiter.job != ended_job && waiter.deadline > now) return false;
+    waiter.callback(describe_job(Caller(), waiter.job));
+    return true;
+  });
+}
+
+void JobCoordinator::get_job(const Caller& caller, pb::GetJobRequest request,
+                             ReplyCallback<pb::Job> callback) {
+  Result<pb::Job> job = describe_job(caller, request.job());
+  if (!job || has_ended(*job) || request.wait_ms() == 0 || waiters_.size() >= kMaxWaiterCount) {
+    return callback(std::move(job));
+  }
+  const Duration wait = std::min<Duration>(std::chrono::milliseconds(request.wait_ms()), kMaxWait);
+  waiters_.push_back(
+      {static_cast<JobId>(job->id()), context_.get_time() + wait, std::move(callback)});
+}
+
+void JobCoordinator::list_jobs(const Caller& caller, pb::Empty /*request*/,
+                               ReplyCallback<pb::ListJobsReply> callback) {
+  const auto snapshot = context_.get_snapshot();
+  const pb::JobHistory history = load_job_history(*snapshot);
+  const pb::JobTable table = load_job_table(*snapshot);
+  std::vector<JobId> ids(history.jobs().begin(), history.jobs().end());
+  for (const pb::JobSpec& spec : table.jobs()) ids.push_back(spec.id());
+  std::ranges::sort(ids);
+  pb::ListJobsReply reply;
+  for (const JobId id : ids) {
+    if (auto job = describe_job(caller, id)) *reply.add_jobs() = std::move(*job);
+  }
+  callback(std::move(reply));
+}
+
+}  // namespace exnode::meta

@@ -1,0 +1,40 @@
+#pragma once
+
+#include <list>
+
+#include "meta/work/job_run.h"
+
+namespace exnode::meta {
+
+/// Runs the jobs of the job table and answers users' questions about them. Idle except on shard 0.
+class JobCoordinator : public LeaderService {
+ public:
+  explicit JobCoordinator(LeaderContext& context) : context_(context) {}
+
+  void tick() override;
+  void handle_event(const std::any& event) override;
+
+  void get_job(const Caller& caller, pb::GetJobRequest request, ReplyCallback<pb::Job> callback);
+  void list_jobs(const Caller& caller, pb::Empty request,
+                 ReplyCallback<pb::ListJobsReply> callback);
+
+ private:
+  struct Waiter {
+    JobId job = 0;
+    TimePoint deadline;
+    ReplyCallback<pb::Job> callback;
+  };
+
+  void resume_jobs();
+  void update_run(JobId id);
+  Result<pb::Job> describe_job(const Caller& caller, uint64_t id) const;
+  /// Answers the waiters whose deadline has passed, and those of `ended_job`.
+  void answer_waiters(JobId ended_job);
+
+  LeaderContext& context_;
+  bool has_resumed_ = false;
+  std::map<JobId, std::shared_ptr<JobRun>> runs_;
+  std::list<Waiter> waiters_;
+};
+
+}  // namespace exnode::meta

@@ -1,0 +1,293 @@
+#include "meta/work/job_discovery.h"
+
+#include <sys/stat.h>
+
+#include "meta/namespace/directory_table.h"
+#include "meta/namespace/inode_table.h"
+#include "meta/namespace/transactions.h"
+#include "meta/work/policy_editor.h"
+
+namespace exnode::meta {
+namespace {
+
+/// Visits inodes for one job within one command.
+class JobVisitor {
+ public:
+  JobVisitor(CommandContext& context, PolicyEditor& editor, pb::WorkQueue& queue)
+      : context_(context), editor_(editor), queue_(queue), job_(queue.spec()) {}
+
+  void visit_root(InodeId id) {
+    auto inode = find_inode(context_.store, id);
+    if (!inode) return;
+    if (can_change(*inode)) return visit_inode(*inode);
+    queue_.set_failure(fmt::format("permission denied: inode {} belongs to user {}, not to user {}",
+                                   id, inode->uid(), job_.user()));
+  }
+
+  /// `type` holds the S_IFMT bits. A child on another shard is forwarded.
+  void visit_child(InodeId id, uint32_t type) {
+    if (!S_ISREG(type) && !S_ISDIR(type)) return;
+    if (get_shard(id) != context_.shard) {
+      pb::VisitRequest& forward = forwards_[get_shard(id)];
+      return S_ISDIR(type) ? forward.add_directories(id) : forward.add_files(id);
+    }
+    if (auto inode = find_inode(context_.store, id)) return visit_inode(*inode);
+    // The children of a directory that was deleted unstamped may be on their way to other shards.
+    if (S_ISDIR(type) && !context_.store.get(make_work_key(WorkTable::kStamps, {job_.id(), id}))) {
+      count_discovery();
+    }
+  }
+
+  /// Continues the pending scans for up to `entry_budget` entries.
+  void scan_directories(int entry_budget) {
+    while (entry_budget > 0 && get_length(queue_.scans()) > 0 && is_discovering(queue_) &&
+           !job_.is_paused()) {
+      entry_budget -= 1 + scan_first_directory(entry_budget);
+    }
+  }
+
+  void store_forwards() {
+    for (auto& [shard, forward] : forwards_) {
+      forward.set_job(job_.id());
+      forward.set_shard(shard);
+      push(WorkTable::kForwards, *queue_.mutable_forwards(), forward);
+    }
+  }
+
+ private:
+  bool can_change(const pb::Inode& inode) const {
+    return job_.user() == 0 || job_.user() == inode.uid();
+  }
+
+  void count_discovery() { queue_.set_discovery_count(queue_.discovery_count() + 1); }
+
+  void push(WorkTable table, pb::FifoRange& fifo, const google::protobuf::MessageLite& record) {
+    context_.store.store(make_work_key(table, {job_.id(), fifo.tail()}), record);
+    fifo.set_tail(fifo.tail() + 1);
+  }
+
+  void visit_inode(pb::Inode& inode) {
+    if (!S_ISREG(inode.mode()) && !S_ISDIR(inode.mode())) return;
+    if (!queue_.failure().empty() || editor_.is_stamped(job_, inode)) return;
+    if (!can_change(inode)) return queue_.set_skipped_files(queue_.skipped_files() + 1);
+    if (editor_.is_superseded(job_, inode)) {
+      return editor_.fail_superseded_job(job_.id(), inode.id());
+    }
+    editor_.stamp_inode(job_, inode);
+    if (S_ISREG(inode.mode())) {
+      queue_.set_found_files(queue_.found_files() + 1);
+      queue_.set_found_bytes(queue_.found_bytes() + inode.mapped_bytes());
+    } else if (job_.is_recursive()) {
+      pb::DirectoryScan scan;
+      scan.set_directory(inode.id());
+      push(WorkTable::kScans, *queue_.mutable_scans(), scan);
+      count_discovery();
+    }
+  }
+
+  /// Returns the number of entries visited.
+  int scan_first_directory(int limit) {
+    const Key key = make_work_key(WorkTable::kScans, {job_.id(), queue_.scans().head()});
+    auto scan = context_.store.load<pb::DirectoryScan>(key).value();
+    std::vector<std::pair<InodeId, uint32_t>> children;
+    scan_entries(context_.store, scan.directory(), scan.cookie(),
+                 [&](const pb::DirectoryEntry& entry) {
+                   children.emplace_back(entry.inode(), entry.type());
+                   scan.set_cookie(entry.cookie());
+                   return std::ssize(children) < limit;
+                 });
+    const bool is_partial = std::ssize(children) == limit;
+    queue_.set_partial_directory(is_partial ? scan.directory() : 0);
+    if (is_partial) {
+      context_.store.store(key, scan);
+    } else {
+      context_.store.erase(key);
+      queue_.mutable_scans()->set_head(queue_.scans().head() + 1);
+    }
+    std::ranges::sort(children);
+    for (const auto& [id, type] : children) visit_child(id, type);
+    return static_cast<int>(children.size());
+  }
+
+  CommandContext& context_;
+  PolicyEditor& editor_;
+  pb::WorkQueue& queue_;
+  const pb::JobSpec& job_;
+  std::map<ShardId, pb::VisitRequest> forwards_;
+};
+
+/// Calls `function` with a visitor for `job`, if that job is discovering.
+void run_visitor(CommandContext& context, PolicyEditor& editor, JobId job,
+                 absl::FunctionRef<void(JobVisitor&)> function) {
+  pb::WorkQueue* queue = editor.get_queues().edit_queue(make_job_queue_id(job));
+  if (queue == nullptr || !is_discovering(*queue)) return;
+  JobVisitor visitor(context, editor, *queue);
+  function(visitor);
+  visitor.store_forwards();
+}
+
+/// Erases up to kMaxInodesPerCommand elements before position `end`.
+void erase_fifo_elements(Transaction& store, WorkTable table, JobId job, pb::FifoRange& fifo,
+                         uint64_t end) {
+  end = std::min({end, fifo.tail(), fifo.head() + op::kMaxInodesPerCommand});
+  for (; fifo.head() < end; fifo.set_head(fifo.head() + 1)) {
+    store.erase(make_work_key(table, {job, fifo.head()}));
+  }
+}
+
+/// Returns true if no stamp record remains.
+bool erase_stamps(Transaction& store, JobId job, pb::WorkQueue& queue) {
+  std::vector<InodeId> inodes;
+  store.scan(make_work_key(WorkTable::kStamps, {job}),
+             make_work_key(WorkTable::kStamps, {job, queue.purge_cursor()}),
+             [&](std::string_view key, std::string_view) {
+               inodes.push_back(get_key_number(key, 1));
+               return inodes.size() < op::kMaxInodesPerCommand;
+             });
+  for (const InodeId inode : inodes) {
+    store.erase(make_work_key(WorkTable::kStamps, {job, inode}));
+    queue.set_purge_cursor(inode);
+  }
+  return inodes.size() < op::kMaxInodesPerCommand;
+}
+
+const pb::JobSpec* find_spec(const pb::JobTable& table, JobId job) {
+  const auto spec = std::ranges::find(table.jobs(), job, &pb::JobSpec::id);
+  return spec == table.jobs().end() ? nullptr : &*spec;
+}
+
+/// A file without bytes that already has the job's policy is usually a new one, and needs nothing.
+bool needs_visit(const CommandContext& context, const pb::JobSpec& job, InodeId child,
+                 uint32_t type) {
+  if (!S_ISREG(type) || get_shard(child) != context.shard) return true;
+  const auto inode = find_inode(context.store, child);
+  return inode && (inode->mapped_bytes() > 0 || inode->policy() != job.policy());
+}
+
+}  // namespace
+
+bool is_discovering(const pb::WorkQueue& queue) {
+  return queue.state() == pb::WorkQueue::STATE_ACTIVE && queue.failure().empty() &&
+         !queue.spec().is_discovered();
+}
+
+Result<pb::Empty> set_shard_jobs(CommandContext& context, const pb::JobTable& table) {
+  const pb::JobTable previous = load_shard_jobs(context.store);
+  if (table.version() <= previous.version()) return pb::Empty();
+  pb::JobTable current;
+  current.set_version(table.version());
+  current.set_last_job(table.last_job());
+  QueueEditor editor(context);
+  for (const pb::JobSpec& spec : table.jobs()) {
+    if (!spec.is_recursive() && std::ranges::count(spec.shards(), context.shard) == 0) continue;
+    *current.add_jobs() = spec;
+    const QueueId id = make_job_queue_id(spec.id());
+    const pb::JobSpec* previous_spec = find_spec(previous, spec.id());
+    if (previous_spec == nullptr) {
+      *editor.create_queue(id, spec.policy()).mutable_spec() = spec;
+    } else if (previous_spec->SerializeAsString() != spec.SerializeAsString()) {
+      *editor.edit_queue(id)->mutable_spec() = spec;
+    }
+  }
+  for (const pb::JobSpec& spec : previous.jobs()) {
+    if (find_spec(current, spec.id()) != nullptr) continue;
+    const bool is_cancelled = std::ranges::count(table.cancelled_jobs(), spec.id()) > 0;
+    editor.edit_queue(make_job_queue_id(spec.id()))
+        ->set_state(is_cancelled ? pb::WorkQueue::STATE_CANCELLED : pb::WorkQueue::STATE_DETACHED);
+  }
+  editor.flush();
+  context.store.store(make_work_key(WorkTable::kShardJobs), current);
+  return pb::Empty();
+}
+
+Result<pb::Empty> visit_inodes(CommandContext& context, const pb::VisitRequest& request) {
+  PolicyEditor editor(context);
+  if (request.job() > editor.get_jobs().last_job()) {
+    return make_error(ErrorCode::kBusy, "shard {} has not received job {} yet", context.shard,
+                      request.job());
+  }
+  run_visitor(context, editor, request.job(), [&](JobVisitor& visitor) {
+    for (const InodeId id : request.roots()) visitor.visit_root(id);
+    for (const InodeId id : request.files()) visitor.visit_child(id, S_IFREG);
+    for (const InodeId id : request.directories()) visitor.visit_child(id, S_IFDIR);
+    visitor.scan_directories(op::kMaxInodesPerCommand - request.roots_size() -
+                             request.files_size() - request.directories_size());
+  });
+  editor.flush();
+  return pb::Empty();
+}
+
+Result<pb::Empty> scan_directories(CommandContext& context, const pb::JobReference& request) {
+  PolicyEditor editor(context);
+  run_visitor(context, editor, request.job(),
+              [](JobVisitor& visitor) { visitor.scan_directories(op::kMaxInodesPerCommand); });
+  editor.flush();
+  return pb::Empty();
+}
+
+Result<pb::Empty> trim_forwards(CommandContext& context, const pb::TrimForwardsRequest& request) {
+  QueueEditor editor(context);
+  if (pb::WorkQueue* queue = editor.edit_queue(make_job_queue_id(request.job()))) {
+    erase_fifo_elements(context.store, WorkTable::kForwards, request.job(),
+                        *queue->mutable_forwards(), request.head());
+  }
+  editor.flush();
+  return pb::Empty();
+}
+
+Result<pb::Empty> purge_job(CommandContext& context, const pb::JobReference& request) {
+  QueueEditor editor(context);
+  const JobId job = request.job();
+  pb::WorkQueue* queue = editor.edit_queue(make_job_queue_id(job));
+  if (queue == nullptr || queue->state() == pb::WorkQueue::STATE_ACTIVE) return pb::Empty();
+  erase_fifo_elements(context.store, WorkTable::kScans, job, *queue->mutable_scans(), UINT64_MAX);
+  erase_fifo_elements(context.store, WorkTable::kForwards, job, *queue->mutable_forwards(),
+                      UINT64_MAX);
+  queue->set_is_purged(erase_stamps(context.store, job, *queue) &&
+                       get_length(queue->scans()) == 0 && get_length(queue->forwards()) == 0);
+  editor.flush();
+  return pb::Empty();
+}
+
+Result<pb::JobProgress> get_job_progress(QueryContext& context, const pb::JobReference& request) {
+  auto queue = find_queue(context.store, make_job_queue_id(request.job()));
+  if (!queue) {
+    return make_error(ErrorCode::kNotFound, "job {} does not run on shard {}", request.job(),
+                      context.shard);
+  }
+  pb::JobProgress progress;
+  if (queue->spec().is_recursive() && is_discovering(*queue)) {
+    for (const uint64_t id : list_pending_transactions(context.store)) {
+      progress.add_pending_transactions(id);
+    }
+  }
+  *progress.mutable_queue() = std::move(*queue);
+  return progress;
+}
+
+void visit_added_entry(CommandContext& context, InodeId directory, InodeId child, uint32_t type) {
+  PolicyEditor editor(context);
+  if (editor.get_jobs().jobs().empty()) return;
+  const auto parent = find_inode(context.store, directory);
+  if (!parent) return;
+  for (const pb::JobSpec& job : editor.get_jobs().jobs()) {
+    if (job.is_recursive() && !job.is_discovered() && editor.is_stamped(job, *parent) &&
+        needs_visit(context, job, child, type)) {
+      run_visitor(context, editor, job.id(),
+                  [&](JobVisitor& visitor) { visitor.visit_child(child, type); });
+    }
+  }
+  editor.flush();
+}
+
+void preserve_directory_stamps(CommandContext& context, const pb::Inode& inode) {
+  if (!S_ISDIR(inode.mode())) return;
+  PolicyEditor editor(context);
+  for (const pb::JobSpec& job : editor.get_jobs().jobs()) {
+    if (!job.is_discovered() && editor.is_stamped(job, inode)) {
+      editor.preserve_stamp(job.id(), inode.id());
+    }
+  }
+}
+
+}  // namespace exnode::meta

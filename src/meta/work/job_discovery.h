@@ -1,0 +1,27 @@
+#pragma once
+
+#include "meta/work/task_queue.h"
+
+/// The replicated half of a job on each shard: it turns roots into tasks.
+namespace exnode::meta {
+
+/// Returns true while the job of `queue` may still visit inodes.
+bool is_discovering(const pb::WorkQueue& queue);
+
+/// Creates, updates and ends the shard's job queues to match `table`, unless it is outdated.
+Result<pb::Empty> set_shard_jobs(CommandContext& context, const pb::JobTable& table);
+Result<pb::Empty> visit_inodes(CommandContext& context, const pb::VisitRequest& request);
+/// Visits a bounded number of the entries of the directories that await a scan.
+Result<pb::Empty> scan_directories(CommandContext& context, const pb::JobReference& request);
+/// Erases the forwards that their shards have acknowledged.
+Result<pb::Empty> trim_forwards(CommandContext& context, const pb::TrimForwardsRequest& request);
+/// Erases a bounded number of the scan, forward and stamp records of an ended job.
+Result<pb::Empty> purge_job(CommandContext& context, const pb::JobReference& request);
+Result<pb::JobProgress> get_job_progress(QueryContext& context, const pb::JobReference& request);
+
+/// Implements Hooks::on_entry_added: a child that enters a stamped directory is visited.
+void visit_added_entry(CommandContext& context, InodeId directory, InodeId child, uint32_t type);
+/// Implements Hooks::on_inode_deleted.
+void preserve_directory_stamps(CommandContext& context, const pb::Inode& inode);
+
+}  // namespace exnode::meta

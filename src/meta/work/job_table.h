@@ -1,0 +1,32 @@
+#pragma once
+
+#include "meta/work/task_queue.h"
+
+/// The replicated list of jobs on shard 0.
+namespace exnode::meta {
+
+inline constexpr int kMaxActiveJobs = 256;
+inline constexpr int kMaxActiveJobsPerUser = 64;  ///< Does not apply to root.
+inline constexpr int kMaxEndedJobs = 256;
+
+/// The event for every change of a job.
+struct JobChanged {
+  JobId job = 0;
+};
+
+inline bool has_ended(const pb::Job& job) {
+  return job.state() != pb::Job::STATE_RUNNING && job.state() != pb::Job::STATE_PAUSED;
+}
+
+pb::JobTable load_job_table(const Reader& store);
+pb::JobHistory load_job_history(const Reader& store);
+/// Fails with kNotFound, or with kPermissionDenied if the job is not the caller's.
+Result<pb::StoredJob> load_job(const Reader& store, const Caller& caller, uint64_t job);
+
+Result<pb::Job> start_job(CommandContext& context, const pb::StartJobRequest& request);
+Result<pb::Job> update_job(CommandContext& context, const pb::UpdateJobRequest& request);
+Result<pb::Empty> mark_job_discovered(CommandContext& context, const pb::JobReference& request);
+/// Stores the final state and counters of a job. A cancelled job takes only the counters.
+Result<pb::Empty> end_job(CommandContext& context, const pb::Job& result);
+
+}  // namespace exnode::meta

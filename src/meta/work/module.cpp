@@ -1,0 +1,55 @@
+#include "meta/work/module.h"
+
+#include "meta/work/dispatcher.h"
+#include "meta/work/job_coordinator.h"
+#include "meta/work/job_discovery.h"
+#include "meta/work/job_scanner.h"
+#include "meta/work/job_table.h"
+#include "meta/work/policy_editor.h"
+
+namespace exnode::meta {
+namespace {
+
+void register_jobs(Registry& registry) {
+  registry.add_command(op::kStartJob, start_job);
+  registry.add_command(op::kUpdateJob, update_job);
+  registry.add_command(op::kMarkJobDiscovered, mark_job_discovered);
+  registry.add_command(op::kEndJob, end_job);
+  registry.add_service<JobCoordinator, JobChanged>();
+  registry.add_leader_call(op::kGetJob, &JobCoordinator::get_job);
+  registry.add_leader_call(op::kListJobs, &JobCoordinator::list_jobs);
+
+  registry.add_command(op::kSetShardJobs, set_shard_jobs);
+  registry.add_command(op::kVisitInodes, visit_inodes);
+  registry.add_command(op::kScanDirectories, scan_directories);
+  registry.add_command(op::kTrimForwards, trim_forwards);
+  registry.add_command(op::kPurgeJob, purge_job);
+  registry.add_query(op::kGetJobProgress, get_job_progress);
+  registry.add_service<JobScanner, QueueChanged>();
+  registry.hooks.on_entry_added.emplace_back(visit_added_entry);
+  registry.hooks.on_inode_deleted.emplace_back(preserve_directory_stamps);
+}
+
+void register_tasks(Registry& registry) {
+  registry.add_command(op::kSetPolicy, set_policy);
+  registry.add_command(op::kSwapClaim, swap_claim);
+  registry.add_command(op::kCompleteTasks, complete_tasks);
+  registry.add_command(op::kAddRewriteTasks, add_rewrite_tasks);
+  registry.hooks.on_bytes_staged.emplace_back(add_staged_task);
+
+  registry.add_service<Dispatcher, QueueChanged, SegmentDamaged, SegmentBecameSparse,
+                       ExnodeFragmented>();
+  registry.add_leader_call(op::kPollWork, &Dispatcher::poll_work);
+  registry.add_leader_call(op::kReportClaims, &Dispatcher::report_claims);
+  registry.add_leader_call(op::kWaitForJob, &Dispatcher::wait_for_job);
+  registry.add_leader_call(op::kGetWorkStatus, &Dispatcher::get_status);
+}
+
+}  // namespace
+
+void register_work(Registry& registry) {
+  register_jobs(registry);
+  register_tasks(registry);
+}
+
+}  // namespace exnode::meta

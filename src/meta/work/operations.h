@@ -1,0 +1,36 @@
+#pragma once
+
+#include "client/operations/work.h"
+#include "proto/work_store.pb.h"
+
+/// The operations that only shards issue.
+namespace exnode::op {
+
+/// Bounds the inodes that one command reads or writes, for about 1 ms of apply time.
+inline constexpr int kMaxInodesPerCommand = 256;
+
+inline constexpr Operation<pb::JobReference, pb::Empty> kMarkJobDiscovered{
+    {330, "mark_job_discovered", Kind::kIdempotentCommand, kInternal}};
+inline constexpr Operation<pb::Job, pb::Empty> kEndJob{
+    {331, "end_job", Kind::kIdempotentCommand, kInternal}};
+inline constexpr Operation<pb::JobTable, pb::Empty> kSetShardJobs{
+    {332, "set_shard_jobs", Kind::kIdempotentCommand, kMeta}};
+inline constexpr Operation<pb::VisitRequest, pb::Empty> kVisitInodes{
+    {333, "visit_inodes", Kind::kIdempotentCommand, kMeta}};
+inline constexpr Operation<pb::JobReference, pb::Empty> kScanDirectories{
+    {334, "scan_directories", Kind::kIdempotentCommand, kInternal}};
+inline constexpr Operation<pb::TrimForwardsRequest, pb::Empty> kTrimForwards{
+    {335, "trim_forwards", Kind::kIdempotentCommand, kInternal}};
+inline constexpr Operation<pb::JobReference, pb::Empty> kPurgeJob{
+    {336, "purge_job", Kind::kIdempotentCommand, kInternal}};
+inline constexpr Operation<pb::JobReference, pb::JobProgress> kGetJobProgress{
+    {337, "get_job_progress", Kind::kQuery, kMeta}};
+inline constexpr Operation<pb::WaitForJobRequest, pb::WaitForJobReply> kWaitForJob{
+    {338, "wait_for_job", Kind::kLeaderCall, kMeta}};
+/// Returns the inodes whose tasks changed meanwhile and remain.
+inline constexpr Operation<pb::CompleteTasksRequest, pb::InodeBatch> kCompleteTasks{
+    {339, "complete_tasks", Kind::kIdempotentCommand, kInternal}};
+inline constexpr Operation<pb::AddRewriteTasksRequest, pb::Empty> kAddRewriteTasks{
+    {340, "add_rewrite_tasks", Kind::kIdempotentCommand, kInternal}};
+
+}  // namespace exnode::op

@@ -1,0 +1,116 @@
+#include "meta/work/order_builder.h"
+
+#include "common/buffer.h"
+#include "meta/layout/exnode_table.h"
+
+namespace exnode::meta {
+namespace {
+
+/// Store reads and extents for one order, which bounds the time on the service's strand.
+constexpr int kReadBudget = 12000;
+constexpr size_t kMaxExtentsPerScan = 512;
+constexpr int kMaxRangeCount = 2048;
+constexpr int kMaxSourceCount = 256;
+/// An extent up to this length is not divided between orders.
+constexpr uint64_t kMaxUndividedLength = kMiB;
+
+/// A rewrite merges runs of at least kMinFragmentedRun adjacent extents below kSmallExtentLength.
+constexpr uint64_t kSmallExtentLength = 256 * kKiB;
+constexpr size_t kMinFragmentedRun = 8;
+
+}  // namespace
+
+OrderBuilder::OrderBuilder(const Reader& store, const pb::WorkQueue& queue, uint64_t max_bytes,
+                           const SegmentSet& unrepairable_segments)
+    : store_(store),
+      kind_(get_queue_kind(queue.id())),
+      max_bytes_(max_bytes),
+      unrepairable_segments_(unrepairable_segments),
+      budget_(kReadBudget) {
+  order_.set_queue(queue.id());
+  order_.set_policy(queue.policy());
+}
+
+OrderBuilder::Source& OrderBuilder::load_source(SegmentId id) {
+  const auto [entry, is_new] = sources_.try_emplace(id);
+  if (is_new) {
+    spend_budget(1);
+    entry->second.record = find_segment(store_, id).value();
+  }
+  return entry->second;
+}
+
+bool OrderBuilder::needs_copy(const pb::SegmentRecord& record) const {
+  const pb::Segment& segment = record.segment();
+  const bool is_conforming = is_in_policy_layout(segment, order_.policy());
+  if (kind_ == QueueKind::kStaged)
+    return segment.is_staged() && segment.policy() == order_.policy();
+  if (kind_ != QueueKind::kRewrite) return !is_conforming;
+  // Other non-conforming bytes belong to another queue, which may be paused or limited.
+  const bool is_sparse = !record.is_open() && record.live_bytes() * 2 < segment.length();
+  return (is_conforming && is_sparse) || unrepairable_segments_.contains(segment.id());
+}
+
+std::vector<bool> OrderBuilder::select_extents(const std::vector<Extent>& extents) {
+  std::vector<bool> is_selected(extents.size());
+  size_t run_length = 0;
+  for (size_t index = 0; index < extents.size(); ++index) {
+    const Extent& extent = extents[index];
+    const pb::SegmentRecord& record = load_source(extent.segment).record;
+    is_selected[index] = needs_copy(record);
+    if (kind_ != QueueKind::kRewrite) continue;
+    if (index > 0 && extents[index - 1].offset + extents[index - 1].length != extent.offset) {
+      run_length = 0;
+    }
+    const bool is_small = extent.length < kSmallExtentLength &&
+                          is_in_policy_layout(record.segment(), order_.policy());
+    run_length = is_small ? run_length + 1 : 0;
+    if (run_length >= kMinFragmentedRun) {
+      std::fill_n(is_selected.begin() + static_cast<ptrdiff_t>(index + 1 - kMinFragmentedRun),
+                  kMinFragmentedRun, true);
+    }
+  }
+  return is_selected;
+}
+
+uint64_t OrderBuilder::add_extent(InodeId inode, const Extent& extent) {
+  if (byte_count_ >= max_bytes_ || order_.ranges_size() >= kMaxRangeCount ||
+      order_.segments_size() >= kMaxSourceCount) {
+    return 0;
+  }
+  const uint64_t free_bytes = max_bytes_ - byte_count_;
+  const uint64_t length =
+      extent.length <= free_bytes + kMaxUndividedLength ? extent.length : free_bytes;
+  pb::CopyRange& range = *order_.add_ranges();
+  range.set_inode(inode);
+  pb::Extent& source_extent = *range.mutable_source();
+  source_extent.set_offset(extent.offset);
+  source_extent.set_length(length);
+  source_extent.set_segment(extent.segment);
+  source_extent.set_segment_offset(extent.segment_offset);
+  Source& source = load_source(extent.segment);
+  if (!std::exchange(source.is_in_order, true)) *order_.add_segments() = source.record.segment();
+  byte_count_ += length;
+  return length;
+}
+
+uint64_t OrderBuilder::add_file_range(InodeId inode, uint64_t begin, uint64_t end) {
+  std::vector<Extent> extents;
+  scan_extents(store_, inode, begin, end, [&](const Extent& extent) {
+    extents.push_back(extent);
+    return extents.size() < kMaxExtentsPerScan;
+  });
+  spend_budget(1 + static_cast<int>(extents.size()));
+  const std::vector<bool> is_selected = select_extents(extents);
+  for (size_t index = 0; index < extents.size(); ++index) {
+    if (!is_selected[index]) continue;
+    const uint64_t length = add_extent(inode, extents[index]);
+    if (length < extents[index].length) {
+      is_full_ = true;
+      return extents[index].offset + length;
+    }
+  }
+  return extents.size() < kMaxExtentsPerScan ? end : extents.back().offset + extents.back().length;
+}
+
+}  // namespace exnode::meta

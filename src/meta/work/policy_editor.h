@@ -1,0 +1,48 @@
+#pragma once
+
+#include "meta/work/task_queue.h"
+
+namespace exnode::meta {
+
+/// A job stamps each inode that it visits by setting the policy epoch to this value. A new
+/// directory inherits the epoch, and so the stamp.
+constexpr uint32_t get_job_epoch(JobId job) { return uint32_t{1} << 31 | job; }
+
+/// Returns the shard's copy of the job table, reduced to the jobs that run on the shard.
+pb::JobTable load_shard_jobs(const Reader& store);
+
+/// Changes policies within one command, and keeps the stamps and tasks of jobs consistent with
+/// them. Every policy change goes through this class.
+class PolicyEditor {
+ public:
+  explicit PolicyEditor(CommandContext& context);
+
+  const pb::JobTable& get_jobs() const { return jobs_; }
+  QueueEditor& get_queues() { return queues_; }
+
+  bool is_stamped(const pb::JobSpec& job, const pb::Inode& inode) const;
+  /// Stores the stamp of `job` on `inode` in a record of its own.
+  void preserve_stamp(JobId job, InodeId inode);
+  /// Returns true if an active job that started after `job` has set another policy on `inode`.
+  bool is_superseded(const pb::JobSpec& job, const pb::Inode& inode) const;
+  /// Records that `job` cannot succeed because `inode` has another policy.
+  void fail_superseded_job(JobId job, InodeId inode);
+
+  /// Sets an explicit policy on behalf of `job`.
+  void stamp_inode(const pb::JobSpec& job, pb::Inode& inode);
+  /// Sets a policy outside any job; a regular file starts migrating.
+  void set_policy(pb::Inode& inode, PolicyId policy, bool is_explicit);
+
+  void flush() { queues_.flush(); }
+
+ private:
+  void change_policy(pb::Inode& inode, PolicyId policy, uint32_t epoch, QueueId queue);
+
+  CommandContext& context_;
+  const pb::JobTable jobs_;
+  QueueEditor queues_;
+};
+
+Result<pb::Empty> set_policy(CommandContext& context, const pb::SetPolicyRequest& request);
+
+}  // namespace exnode::meta

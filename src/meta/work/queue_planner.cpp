@@ -1,0 +1,210 @@
+#include "meta/work/queue_planner.h"
+
+#include "common/buffer.h"
+#include "meta/namespace/inode_table.h"
+
+namespace exnode::meta {
+namespace {
+
+constexpr size_t kTasksPerLoad = 512;
+constexpr size_t kMaxPassCount = 131072;
+constexpr size_t kMaxUnplannedCount = 4096;
+constexpr Duration kRetryDelay = 1s;
+
+/// Staged bytes are coded once their file has had no staged write for kCoolingTime, and at the
+/// latest after kMaxStagedTime.
+constexpr Duration kCoolingTime = 5s;
+constexpr Duration kMaxStagedTime = 30s;
+
+/// A directory is scanned in hash order. Up to this backlog its files wait for the end of the scan,
+/// so that they are copied in inode order, in which their sources are adjacent.
+constexpr uint64_t kMaxHeldTaskCount = 131072;
+constexpr uint64_t kMaxHeldBytes = 4 * kGiB;
+
+}  // namespace
+
+QueuePlanner::QueuePlanner(LeaderContext& context, SharedPlanState& shared, InodeId first_inode)
+    : context_(context), shared_(shared), cursor_(first_inode) {}
+
+void QueuePlanner::update_queue(const pb::WorkQueue& queue, InodeId first_added_inode) {
+  queue_ = queue;
+  if (first_added_inode >= cursor_) return;
+  if (get_queue_kind(queue_.id()) == QueueKind::kStaged) return schedule_retry(first_added_inode);
+  restart_inode_ = std::min(restart_inode_, first_added_inode);
+}
+
+void QueuePlanner::schedule_retry(InodeId inode) {
+  if (retry_inode_ == kNoInode) retry_time_ = context_.get_time() + kRetryDelay;
+  retry_inode_ = std::min(retry_inode_, inode);
+}
+
+bool QueuePlanner::is_cool(const pb::Task& task) const {
+  if (get_queue_kind(queue_.id()) != QueueKind::kStaged) return true;
+  // The absolute value keeps a backward step of the wall clock from deferring a task for long.
+  const auto get_age = [now = context_.get_wall_time_ns()](int64_t time_ns) {
+    return std::chrono::nanoseconds(std::abs(now - time_ns));
+  };
+  return get_age(task.last_time_ns()) >= kCoolingTime ||
+         get_age(task.first_time_ns()) >= kMaxStagedTime;
+}
+
+InodeId QueuePlanner::get_load_limit() const {
+  const bool is_holding = queue_.partial_directory() != 0 && queue_.failure().empty() &&
+                          queue_.state() == pb::WorkQueue::STATE_ACTIVE &&
+                          queue_.task_count() < kMaxHeldTaskCount &&
+                          queue_.task_bytes() < kMaxHeldBytes;
+  // A directory's files are usually created after it.
+  return is_holding ? queue_.partial_directory() : kNoInode;
+}
+
+void QueuePlanner::start_pass(InodeId inode, const pb::Task& task) {
+  if (const auto pass = passes_.find(inode); pass != passes_.end()) {
+    if (pass->second.generation != task.generation()) schedule_retry(inode);
+  } else if (is_cool(task)) {
+    passes_[inode] = {task.generation(), {{task.start(), task.end()}}};
+    unplanned_inodes_.insert(inode);
+  } else {
+    schedule_retry(inode);
+  }
+}
+
+bool QueuePlanner::load_tasks(const Reader& store, OrderBuilder& builder) {
+  if (passes_.size() >= kMaxPassCount || unplanned_inodes_.size() >= kMaxUnplannedCount) {
+    return false;
+  }
+  const InodeId limit = get_load_limit();
+  if (cursor_ >= limit) {
+    cursor_ = std::min(cursor_, std::exchange(restart_inode_, kNoInode));
+    if (context_.get_time() >= retry_time_) {
+      cursor_ = std::min(cursor_, std::exchange(retry_inode_, kNoInode));
+    }
+    if (cursor_ >= limit) return false;
+  }
+  size_t visited_count = 0;
+  const Key start = make_work_key(WorkTable::kTasks, {queue_.id(), cursor_});
+  cursor_ = kNoInode;
+  store.scan(make_work_key(WorkTable::kTasks, {queue_.id()}), start,
+             [&](std::string_view key, std::string_view value) {
+               const InodeId inode = get_key_number(key, 1);
+               if (inode >= limit || ++visited_count > kTasksPerLoad) {
+                 cursor_ = inode;
+                 return false;
+               }
+               start_pass(inode, parse_record<pb::Task>(value));
+               return true;
+             });
+  builder.spend_budget(1 + static_cast<int>(visited_count));
+  return true;
+}
+
+QueuePlanner::Plan QueuePlanner::plan_order(uint64_t max_bytes) {
+  Plan plan;
+  const bool is_retry_due = retry_inode_ != kNoInode && context_.get_time() >= retry_time_;
+  if (unplanned_inodes_.empty() && std::min(cursor_, restart_inode_) == kNoInode && !is_retry_due) {
+    return plan;
+  }
+  const auto snapshot = context_.get_snapshot();
+  OrderBuilder builder(*snapshot, queue_, max_bytes, shared_.unrepairable_segments);
+  do {
+    plan_passes(*snapshot, builder, plan);
+  } while (builder.can_continue() && load_tasks(*snapshot, builder));
+  plan.byte_count = builder.get_byte_count();
+  plan.is_out_of_budget = builder.is_out_of_budget();
+  plan.order = builder.take_order();
+  return plan;
+}
+
+void QueuePlanner::plan_passes(const Reader& store, OrderBuilder& builder, Plan& plan) {
+  auto position = unplanned_inodes_.begin();
+  while (position != unplanned_inodes_.end() && builder.can_continue()) {
+    const InodeId inode = *position;
+    Pass& pass = passes_.at(inode);
+    const auto owner = shared_.claimed_files.find(inode);
+    if (owner == shared_.claimed_files.end() || owner->second.queue == queue_.id()) {
+      plan_file(store, inode, pass, builder, plan);
+    }
+    if (pass.unplanned_ranges.empty()) {
+      position = unplanned_inodes_.erase(position);
+      end_pass_if_done(inode);
+    } else {
+      ++position;
+    }
+  }
+}
+
+void QueuePlanner::plan_file(const Reader& store, InodeId inode, Pass& pass, OrderBuilder& builder,
+                             Plan& plan) {
+  builder.spend_budget(1);
+  const auto record = find_inode(store, inode);
+  if (!record || record->policy() != queue_.policy() ||
+      queue_.state() == pb::WorkQueue::STATE_CANCELLED) {
+    pass.unplanned_ranges.clear();
+    pass.has_unreadable_range = false;
+  }
+  while (!pass.unplanned_ranges.empty() && builder.can_continue()) {
+    auto& [begin, end] = pass.unplanned_ranges.back();
+    const int previous_range_count = builder.get_range_count();
+    const uint64_t next = builder.add_file_range(inode, begin, end);
+    if (builder.get_range_count() > previous_range_count) {
+      plan.ranges.push_back({inode, begin, next});
+      ++pass.claimed_range_count;
+      ++claimed_range_count_;
+      SharedPlanState::Owner& owner = shared_.claimed_files[inode];
+      owner.queue = queue_.id();
+      ++owner.range_count;
+    }
+    begin = next;
+    if (begin >= end) pass.unplanned_ranges.pop_back();
+  }
+}
+
+void QueuePlanner::end_pass_if_done(InodeId inode) {
+  const Pass& pass = passes_.at(inode);
+  if (pass.claimed_range_count > 0 || !pass.unplanned_ranges.empty()) return;
+  if (pass.has_unreadable_range) {
+    passes_.erase(inode);
+    schedule_retry(inode);
+  } else {
+    completed_inodes_.push_back(inode);
+  }
+}
+
+void QueuePlanner::release_ranges(const std::vector<FileRange>& ranges, bool is_swapped,
+                                  const absl::flat_hash_set<InodeId>& unreadable_inodes) {
+  claimed_range_count_ -= ranges.size();
+  for (const FileRange& range : ranges) {
+    if (--shared_.claimed_files.at(range.inode).range_count == 0) {
+      shared_.claimed_files.erase(range.inode);
+    }
+    Pass& pass = passes_.at(range.inode);
+    --pass.claimed_range_count;
+    pass.has_unreadable_range |= unreadable_inodes.contains(range.inode);
+    if (!is_swapped) {
+      pass.unplanned_ranges.emplace_back(range.begin, range.end);
+      std::ranges::sort(pass.unplanned_ranges, std::greater());
+      unplanned_inodes_.insert(range.inode);
+    }
+    end_pass_if_done(range.inode);
+  }
+}
+
+std::optional<pb::CompleteTasksRequest> QueuePlanner::take_completed_tasks() {
+  if (completed_inodes_.empty()) return std::nullopt;
+  const size_t count = std::min<size_t>(completed_inodes_.size(), op::kMaxInodesPerCommand);
+  pb::CompleteTasksRequest request;
+  request.set_queue(queue_.id());
+  for (const InodeId inode : std::span(completed_inodes_).last(count)) {
+    request.add_inodes(inode);
+    request.add_generations(passes_.at(inode).generation);
+  }
+  completed_inodes_.resize(completed_inodes_.size() - count);
+  return request;
+}
+
+void QueuePlanner::forget_tasks(const pb::CompleteTasksRequest& request,
+                                const google::protobuf::RepeatedField<uint64_t>& remaining_inodes) {
+  for (const InodeId inode : request.inodes()) passes_.erase(inode);
+  for (const InodeId inode : remaining_inodes) update_queue(queue_, inode);
+}
+
+}  // namespace exnode::meta

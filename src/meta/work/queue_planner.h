@@ -1,0 +1,96 @@
+#pragma once
+
+#include <absl/container/btree_set.h>
+#include <absl/container/flat_hash_map.h>
+#include <absl/container/inlined_vector.h>
+
+#include "meta/leader_service.h"
+#include "meta/work/order_builder.h"
+
+namespace exnode::meta {
+
+struct FileRange {
+  InodeId inode = 0;
+  uint64_t begin = 0;
+  uint64_t end = 0;
+};
+
+/// State that the planners of one shard share.
+struct SharedPlanState {
+  struct Owner {
+    QueueId queue = 0;
+    int range_count = 0;
+  };
+  /// The files with claimed ranges. One queue at a time works on a file, so that no byte is copied
+  /// twice.
+  absl::flat_hash_map<InodeId, Owner> claimed_files;
+  SegmentSet unrepairable_segments;
+};
+
+/// Walks the tasks of one queue in inode order and makes one pass over each file. The cursors are
+/// in memory only: a new leader restarts a pass, which skips the extents that already conform.
+class QueuePlanner {
+ public:
+  struct Plan {
+    pb::CopyOrder order;
+    std::vector<FileRange> ranges;  ///< To be passed to release_ranges.
+    uint64_t byte_count = 0;
+    bool is_out_of_budget = false;  ///< Another call may find more.
+  };
+
+  /// No task has an inode below `first_inode`.
+  QueuePlanner(LeaderContext& context, SharedPlanState& shared, InodeId first_inode);
+
+  void update_queue(const pb::WorkQueue& queue, InodeId first_added_inode);
+  const pb::WorkQueue& get_queue() const { return queue_; }
+
+  /// Claims about `max_bytes` of the next ranges. With 0, only finishes the tasks that need no
+  /// copy.
+  Plan plan_order(uint64_t max_bytes);
+  /// Ends a claim. Unless `is_swapped`, its ranges are planned again at once. The files in
+  /// `unreadable_inodes` get another pass after a delay.
+  void release_ranges(const std::vector<FileRange>& ranges, bool is_swapped,
+                      const absl::flat_hash_set<InodeId>& unreadable_inodes);
+
+  /// Returns a batch of the tasks whose passes have ended, for op::kCompleteTasks.
+  std::optional<pb::CompleteTasksRequest> take_completed_tasks();
+  /// `remaining_inodes` are those of `request` whose tasks still exist.
+  void forget_tasks(const pb::CompleteTasksRequest& request,
+                    const google::protobuf::RepeatedField<uint64_t>& remaining_inodes);
+
+  bool has_claims() const { return claimed_range_count_ > 0; }
+  bool has_passes() const { return !passes_.empty(); }
+
+ private:
+  struct Pass {
+    uint64_t generation = 0;
+    absl::InlinedVector<std::pair<uint64_t, uint64_t>, 1> unplanned_ranges;  ///< The last is next.
+    int claimed_range_count = 0;
+    bool has_unreadable_range = false;
+  };
+
+  /// Starts passes for the next tasks. Returns false if there are none for now.
+  bool load_tasks(const Reader& store, OrderBuilder& builder);
+  void start_pass(InodeId inode, const pb::Task& task);
+  InodeId get_load_limit() const;
+  bool is_cool(const pb::Task& task) const;
+  void schedule_retry(InodeId inode);
+  void plan_passes(const Reader& store, OrderBuilder& builder, Plan& plan);
+  void plan_file(const Reader& store, InodeId inode, Pass& pass, OrderBuilder& builder, Plan& plan);
+  void end_pass_if_done(InodeId inode);
+
+  LeaderContext& context_;
+  SharedPlanState& shared_;
+  pb::WorkQueue queue_;
+  absl::flat_hash_map<InodeId, Pass> passes_;
+  absl::btree_set<InodeId> unplanned_inodes_;
+  std::vector<InodeId> completed_inodes_;
+  size_t claimed_range_count_ = 0;
+
+  InodeId cursor_;
+  InodeId restart_inode_ = kNoInode;  ///< Where the cursor goes next, for tasks added behind it.
+  InodeId retry_inode_ = kNoInode;    ///< Likewise from `retry_time_` on, for deferred tasks.
+  TimePoint retry_time_;
+};
+
+}  // namespace exnode::meta

@@ -1,0 +1,207 @@
+#include "meta/work/queue_scheduler.h"
+
+#include "common/buffer.h"
+#include "exnode/placement.h"
+#include "meta/layout/capabilities.h"
+
+namespace exnode::meta {
+namespace {
+
+/// A backlog is divided into about kOrdersPerBacklog orders, so that even one file occupies every
+/// migrator. A long backlog yields fragments of kMaxFragmentBytes.
+constexpr uint64_t kOrdersPerBacklog = 32;
+constexpr uint64_t kMinOrderBytes = 16 * kMiB;
+constexpr uint64_t kMaxFragmentBytes = 64 * kMiB;
+/// Under a bandwidth limit, an order holds the bytes of this long.
+constexpr double kLimitedOrderSeconds = 0.25;
+
+constexpr int kMaxPendingCompletions = 4;
+constexpr Duration kBackoffStep = 100ms;
+constexpr int kMaxBackoffSteps = 10;
+
+bool is_paused(const pb::WorkQueue& queue) {
+  return queue.state() == pb::WorkQueue::STATE_ACTIVE && queue.spec().is_paused();
+}
+
+}  // namespace
+
+QueueScheduler::QueueScheduler(LeaderContext& context, std::function<void()> request_dispatch)
+    : context_(context), request_dispatch_(std::move(request_dispatch)) {
+  for (pb::WorkQueue& queue : list_queues(*context.get_snapshot())) {
+    update_queue({.queue = std::move(queue), .first_added_inode = 0});
+  }
+}
+
+void QueueScheduler::update_queue(const QueueChanged& change) {
+  auto entry = queues_.find(change.queue.id());
+  if (entry == queues_.end()) {
+    Queue queue{.planner = QueuePlanner(context_, shared_, change.first_added_inode)};
+    entry = queues_.emplace(change.queue.id(), std::move(queue)).first;
+  }
+  entry->second.planner.update_queue(change.queue, change.first_added_inode);
+}
+
+const pb::WorkQueue* QueueScheduler::find_queue(QueueId id) const {
+  const auto entry = queues_.find(id);
+  return entry == queues_.end() ? nullptr : &entry->second.planner.get_queue();
+}
+
+void QueueScheduler::set_busy_shard_count(QueueId id, uint32_t shard_count) {
+  if (const auto entry = queues_.find(id); entry != queues_.end()) {
+    entry->second.busy_shard_count = shard_count;
+  }
+}
+
+Status QueueScheduler::check_policy(PolicyId id) const {
+  const auto cluster = context_.get_cluster();
+  const pb::Policy* policy = cluster->find_policy(id);
+  if (policy == nullptr) return make_error(ErrorCode::kNotFound, "policy {} does not exist", id);
+  // The reservation applies the stricter limits on space.
+  return check_placeable(*policy, *cluster, SpaceClass::kRecovery);
+}
+
+bool QueueScheduler::can_claim(const Queue& queue) const {
+  const pb::WorkQueue& record = queue.planner.get_queue();
+  return record.task_count() > 0 && !is_paused(record) &&
+         context_.get_time() >= queue.next_claim_time && check_policy(record.policy()).has_value();
+}
+
+double QueueScheduler::get_bandwidth_limit(const Queue& queue) const {
+  const pb::JobSpec& spec = queue.planner.get_queue().spec();
+  uint32_t shard_count = queue.busy_shard_count;
+  if (shard_count == 0) {
+    shard_count =
+        spec.is_recursive() ? context_.get_cluster()->get_shard_count() : spec.shards_size();
+  }
+  return static_cast<double>(spec.bandwidth_limit()) / std::max(shard_count, 1U);
+}
+
+uint64_t QueueScheduler::get_order_size(const Queue& queue) const {
+  const pb::WorkQueue& record = queue.planner.get_queue();
+  const auto cluster = context_.get_cluster();
+  const pb::Policy& policy = *cluster->find_policy(record.policy());
+  uint64_t size = std::clamp(record.task_bytes() / kOrdersPerBacklog, kMinOrderBytes,
+                             policy.data_count() * kMaxFragmentBytes);
+  if (const double limit = get_bandwidth_limit(queue); limit > 0) {
+    size = static_cast<uint64_t>(std::min(static_cast<double>(size), limit * kLimitedOrderSeconds));
+  }
+  const uint64_t stripe_size = uint64_t{policy.data_count()} * policy.cell_size();
+  return std::max(size - size % stripe_size, stripe_size);
+}
+
+std::optional<QueuePlanner::Plan> QueueScheduler::plan_queue(Queue& queue, uint64_t max_bytes) {
+  QueuePlanner::Plan plan = queue.planner.plan_order(max_bytes);
+  propose_completions(queue);
+  if (!plan.ranges.empty()) return plan;
+  if (plan.is_out_of_budget) request_dispatch_();
+  return std::nullopt;
+}
+
+std::optional<QueuePlanner::Plan> QueueScheduler::plan_copy() {
+  auto position = queues_.upper_bound(last_served_queue_);
+  for (size_t count = 0; count < queues_.size(); ++count, ++position) {
+    if (position == queues_.end()) position = queues_.begin();
+    Queue& queue = position->second;
+    if (!can_claim(queue)) continue;
+    auto plan = plan_queue(queue, get_order_size(queue));
+    if (!plan) continue;
+    last_served_queue_ = position->first;
+    if (const double limit = get_bandwidth_limit(queue); limit > 0) {
+      const std::chrono::duration<double> duration(static_cast<double>(plan->byte_count) / limit);
+      // Claims start on ticks, so a limited queue may catch up by one tick.
+      queue.next_claim_time = std::max(queue.next_claim_time, context_.get_time() - kTickInterval) +
+                              std::chrono::duration_cast<Duration>(duration);
+    }
+    prepare_order(plan->order);
+    return plan;
+  }
+  return std::nullopt;
+}
+
+void QueueScheduler::prepare_order(pb::CopyOrder& order) const {
+  const auto cluster = context_.get_cluster();
+  const std::string& target_tier = cluster->find_policy(order.policy())->tier();
+  order.set_is_reclaiming_space(true);
+  for (pb::Segment& segment : *order.mutable_segments()) {
+    const pb::DepotInfo* depot = cluster->find_depot(segment.fragments(0).depot());
+    if (depot == nullptr || depot->tier() != target_tier) order.set_is_reclaiming_space(false);
+    attach_capabilities(segment, CapabilityRight::kRead, *cluster, context_.get_wall_time_ns());
+  }
+}
+
+void QueueScheduler::finish_copy(QueueId id, const std::vector<FileRange>& ranges,
+                                 const pb::ClaimResult& result) {
+  Queue& queue = queues_.at(id);
+  const absl::flat_hash_set<InodeId> unreadable_inodes(result.unreadable_inodes().begin(),
+                                                       result.unreadable_inodes().end());
+  const bool is_swapped = !result.has_error() || !unreadable_inodes.empty();
+  queue.planner.release_ranges(ranges, is_swapped, unreadable_inodes);
+  queue.failure_count =
+      result.has_error() ? std::min(queue.failure_count + 1, kMaxBackoffSteps) : 0;
+  queue.last_error = result.error().message();
+  if (!is_swapped) {
+    queue.next_claim_time = std::max(
+        queue.next_claim_time, context_.get_time() + kBackoffStep * (queue.failure_count - 1));
+  }
+  propose_completions(queue);
+}
+
+void QueueScheduler::finish_idle_tasks() {
+  for (auto& [id, queue] : queues_) {
+    if (!queue.planner.has_claims() && queue.planner.get_queue().task_count() > 0) {
+      plan_queue(queue, 0);
+    }
+  }
+  std::erase_if(queues_, [](const auto& entry) {
+    const QueuePlanner& planner = entry.second.planner;
+    return is_obsolete(planner.get_queue()) && !planner.has_passes();
+  });
+}
+
+void QueueScheduler::propose_completions(Queue& queue) {
+  while (queue.pending_completion_count < kMaxPendingCompletions) {
+    const auto request = queue.planner.take_completed_tasks();
+    if (!request) return;
+    ++queue.pending_completion_count;
+    // The queue outlives the callback, because it has passes until then.
+    context_.propose(op::kCompleteTasks, *request, pb::PRIORITY_MIGRATION,
+                     [this, &queue, request = *request](const Result<pb::InodeBatch>& reply) {
+                       --queue.pending_completion_count;
+                       queue.planner.forget_tasks(request,
+                                                  reply ? reply->inodes() : request.inodes());
+                       propose_completions(queue);
+                       if (reply) request_dispatch_();
+                     });
+  }
+}
+
+std::string QueueScheduler::get_delay_reason(QueueId id) const {
+  const auto entry = queues_.find(id);
+  if (entry == queues_.end()) return {};
+  const Queue& queue = entry->second;
+  const pb::WorkQueue& record = queue.planner.get_queue();
+  if (record.task_count() == 0 || is_paused(record)) return {};
+  if (const Status status = check_policy(record.policy()); !status) return status.error().message;
+  // One failure is routine, such as a source that was overwritten and freed during the copy.
+  return queue.failure_count > 1 ? queue.last_error : std::string();
+}
+
+uint64_t QueueScheduler::count_tasks(QueueKind kind) const {
+  uint64_t count = 0;
+  for (const auto& [id, queue] : queues_) {
+    if (get_queue_kind(id) == kind) count += queue.planner.get_queue().task_count();
+  }
+  return count;
+}
+
+void QueueScheduler::fill_status(pb::WorkStatus& status) const {
+  status.set_staged_files(count_tasks(QueueKind::kStaged));
+  for (const auto& [id, queue] : queues_) {
+    if (status.delay_reason().empty()) status.set_delay_reason(get_delay_reason(id));
+    if (get_queue_kind(id) == QueueKind::kStaged) continue;
+    status.set_pending_files(status.pending_files() + queue.planner.get_queue().task_count());
+    status.set_pending_bytes(status.pending_bytes() + queue.planner.get_queue().task_bytes());
+  }
+}
+
+}  // namespace exnode::meta

@@ -1,0 +1,59 @@
+#pragma once
+
+#include <map>
+
+#include "meta/work/queue_planner.h"
+
+namespace exnode::meta {
+
+/// Decides which queue supplies the next copy order, and how large it is: round robin over the
+/// queues that are not paused, over their bandwidth limit, unplaceable or backing off.
+class QueueScheduler {
+ public:
+  /// `request_dispatch` asks for another call of plan_copy or finish_idle_tasks, later.
+  QueueScheduler(LeaderContext& context, std::function<void()> request_dispatch);
+
+  void update_queue(const QueueChanged& change);
+  /// The order's segments have read capabilities.
+  std::optional<QueuePlanner::Plan> plan_copy();
+  void finish_copy(QueueId id, const std::vector<FileRange>& ranges, const pb::ClaimResult& result);
+  /// Completes the tasks that need no copy, so that they do not wait for a migrator or for depots.
+  void finish_idle_tasks();
+
+  /// Returns null if there is no such queue.
+  const pb::WorkQueue* find_queue(QueueId id) const;
+  /// Divides the queue's bandwidth limit by `shard_count`.
+  void set_busy_shard_count(QueueId id, uint32_t shard_count);
+  /// Returns why the queue's tasks do not progress, or an empty string.
+  std::string get_delay_reason(QueueId id) const;
+  uint64_t count_tasks(QueueKind kind) const;
+  void fill_status(pb::WorkStatus& status) const;
+  SegmentSet& get_unrepairable_segments() { return shared_.unrepairable_segments; }
+
+ private:
+  struct Queue {
+    QueuePlanner planner;
+    TimePoint next_claim_time;
+    uint32_t busy_shard_count = 0;
+    int pending_completion_count = 0;
+    int failure_count = 0;  ///< Of consecutive claims.
+    std::string last_error;
+  };
+
+  Status check_policy(PolicyId id) const;
+  bool can_claim(const Queue& queue) const;
+  /// Returns the shard's share of the limit in bytes a second, or 0.
+  double get_bandwidth_limit(const Queue& queue) const;
+  uint64_t get_order_size(const Queue& queue) const;
+  std::optional<QueuePlanner::Plan> plan_queue(Queue& queue, uint64_t max_bytes);
+  void prepare_order(pb::CopyOrder& order) const;
+  void propose_completions(Queue& queue);
+
+  LeaderContext& context_;
+  std::function<void()> request_dispatch_;
+  SharedPlanState shared_;
+  std::map<QueueId, Queue> queues_;
+  QueueId last_served_queue_ = 0;
+};
+
+}  // namespace exnode::meta

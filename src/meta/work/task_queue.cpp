@@ -1,0 +1,138 @@
+#include "meta/work/task_queue.h"
+
+#include "meta/layout/swap.h"
+#include "meta/namespace/inode_table.h"
+
+namespace exnode::meta {
+
+bool is_obsolete(const pb::WorkQueue& queue) {
+  return queue.task_count() == 0 &&
+         (get_queue_kind(queue.id()) != QueueKind::kJob || queue.is_purged());
+}
+
+std::optional<pb::WorkQueue> find_queue(const Reader& store, QueueId id) {
+  return store.load<pb::WorkQueue>(make_work_key(WorkTable::kQueues, {id}));
+}
+
+std::vector<pb::WorkQueue> list_queues(const Reader& store) {
+  std::vector<pb::WorkQueue> queues;
+  const Key prefix = make_work_key(WorkTable::kQueues);
+  store.scan(prefix, prefix, [&](std::string_view, std::string_view value) {
+    queues.push_back(parse_record<pb::WorkQueue>(value));
+    return true;
+  });
+  return queues;
+}
+
+pb::WorkQueue* QueueEditor::edit_queue(QueueId id) {
+  if (!edits_.contains(id)) {
+    auto queue = find_queue(context_.store, id);
+    if (!queue) return nullptr;
+    edits_[id].queue = std::move(*queue);
+  }
+  return &edits_.at(id).queue;
+}
+
+pb::WorkQueue& QueueEditor::create_queue(QueueId id, PolicyId policy) {
+  pb::WorkQueue& queue = edits_[id].queue;
+  queue.set_id(id);
+  queue.set_policy(policy);
+  return queue;
+}
+
+void QueueEditor::add_task(QueueId id, const pb::Inode& inode, uint64_t start, uint64_t end) {
+  const Key key = make_work_key(WorkTable::kTasks, {id, inode.id()});
+  auto task = context_.store.load<pb::Task>(key);
+  if (!task) {
+    task.emplace();
+    task->set_start(start);
+    task->set_counted_bytes(std::min(end - start, inode.mapped_bytes()));
+    task->set_first_time_ns(context_.time_ns);
+    pb::WorkQueue* queue = edit_queue(id);
+    if (queue == nullptr) queue = &create_queue(id, inode.policy());
+    queue->set_task_count(queue->task_count() + 1);
+    queue->set_task_bytes(queue->task_bytes() + task->counted_bytes());
+    InodeId& first_added_inode = edits_[id].first_added_inode;
+    first_added_inode = std::min(first_added_inode, inode.id());
+  }
+  task->set_start(std::min(task->start(), start));
+  task->set_end(std::max(task->end(), end));
+  task->set_generation(context_.index);
+  task->set_last_time_ns(context_.time_ns);
+  context_.store.store(key, *task);
+}
+
+void QueueEditor::flush() {
+  for (auto& [id, edit] : edits_) {
+    const Key key = make_work_key(WorkTable::kQueues, {id});
+    edit.is_erased = is_obsolete(edit.queue);
+    if (edit.is_erased) {
+      context_.store.erase(key);
+    } else {
+      context_.store.store(key, edit.queue);
+    }
+    context_.events.emplace_back(std::move(edit));
+  }
+  edits_.clear();
+}
+
+Result<pb::InodeBatch> complete_tasks(CommandContext& context,
+                                      const pb::CompleteTasksRequest& request) {
+  CHECK(request.inodes_size() == request.generations_size());
+  pb::InodeBatch changed;
+  QueueEditor editor(context);
+  pb::WorkQueue* queue = editor.edit_queue(request.queue());
+  if (queue == nullptr) return changed;
+  for (int index = 0; index < request.inodes_size(); ++index) {
+    const Key key = make_work_key(WorkTable::kTasks, {request.queue(), request.inodes(index)});
+    auto task = context.store.load<pb::Task>(key);
+    if (!task) continue;
+    if (task->generation() == request.generations(index)) {
+      context.store.erase(key);
+      queue->set_task_count(queue->task_count() - 1);
+      queue->set_task_bytes(queue->task_bytes() - task->counted_bytes());
+    } else {
+      task->set_first_time_ns(context.time_ns);
+      context.store.store(key, *task);
+      changed.add_inodes(request.inodes(index));
+    }
+  }
+  editor.flush();
+  return changed;
+}
+
+Result<pb::SwapReply> swap_claim(CommandContext& context, const pb::SwapClaimRequest& request) {
+  pb::SwapReply reply = TRY(apply_swap(context, request.swap()));
+  if (get_queue_kind(request.queue()) != QueueKind::kJob) return reply;
+  QueueEditor editor(context);
+  if (pb::WorkQueue* queue = editor.edit_queue(request.queue())) {
+    for (const pb::FileSwapResult& file : reply.files()) {
+      queue->set_swapped_bytes(queue->swapped_bytes() + file.swapped_bytes());
+    }
+  }
+  editor.flush();
+  return reply;
+}
+
+Result<pb::Empty> add_rewrite_tasks(CommandContext& context,
+                                    const pb::AddRewriteTasksRequest& request) {
+  QueueEditor editor(context);
+  for (const pb::AddRewriteTasksRequest::File& file : request.files()) {
+    const auto inode = find_inode(context.store, file.inode());
+    if (!inode || file.start() >= inode->size()) continue;
+    editor.add_task(make_queue_id(QueueKind::kRewrite, inode->policy()), *inode, file.start(),
+                    std::min(file.end(), inode->size()));
+  }
+  editor.flush();
+  return pb::Empty();
+}
+
+void add_staged_task(CommandContext& context, const pb::Inode& inode, uint64_t offset,
+                     uint64_t length) {
+  QueueEditor editor(context);
+  editor.add_task(make_queue_id(QueueKind::kStaged, inode.policy()), inode, offset,
+                  offset + length);
+  editor.flush();
+}
+
+}  // namespace exnode::meta

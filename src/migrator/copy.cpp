@@ -1,0 +1,154 @@
+#include "migrator/copy.h"
+
+#include <future>
+
+#include "client/data/segment_writer.h"
+#include "client/operations/work.h"
+#include "common/metrics.h"
+#include "migrator/source_stream.h"
+
+namespace exnode::migrator {
+namespace {
+
+/// Bounds one swap command to about 1 ms of apply time.
+constexpr int kMaxRangesPerSwap = 256;
+
+struct Metrics {
+  prometheus::Counter& copied_bytes =
+      get_counter("exnode_migrator_copied_bytes_total", "Logical bytes written to new segments.");
+  prometheus::Counter& swapped_bytes = get_counter(
+      "exnode_migrator_swapped_bytes_total", "Logical bytes remapped to new segments by swaps.");
+};
+
+const Metrics& get_metrics() {
+  static const Metrics metrics;
+  return metrics;
+}
+
+/// Collects the copied ranges into swap requests of bounded size.
+class SwapBuilder {
+ public:
+  SwapBuilder(const pb::CopyOrder& order, SegmentId target) : order_(order), target_(target) {}
+
+  /// `target_offset` is the position of the chunk's first byte.
+  void add_chunk(const SourceStream::Chunk& chunk, uint64_t target_offset) {
+    for (const SourceStream::Chunk::Piece& piece : chunk.pieces) {
+      if (piece.range_index == last_range_index_ && piece.range_offset == last_range_end_) {
+        last_range_->mutable_source()->set_length(last_range_->source().length() + piece.length);
+      } else {
+        add_range(piece, target_offset);
+      }
+      last_range_index_ = piece.range_index;
+      last_range_end_ = piece.range_offset + piece.length;
+      target_offset += piece.length;
+    }
+  }
+
+  std::deque<pb::SwapClaimRequest> take_requests(const pb::SegmentProgress& progress) {
+    for (pb::SwapClaimRequest& request : requests_) {
+      request.set_queue(order_.queue());
+      *request.mutable_swap()->add_progress() = progress;
+    }
+    return std::move(requests_);
+  }
+
+ private:
+  void add_range(const SourceStream::Chunk::Piece& piece, uint64_t target_offset) {
+    if (range_count_++ % kMaxRangesPerSwap == 0) requests_.emplace_back();
+    const pb::CopyRange& range = order_.ranges(piece.range_index);
+    auto& files = *requests_.back().mutable_swap()->mutable_files();
+    if (files.empty() || files.rbegin()->inode() != range.inode()) {
+      files.Add()->set_inode(range.inode());
+    }
+    last_range_ = files.rbegin()->add_ranges();
+    last_range_->set_target_segment(target_);
+    last_range_->set_target_offset(target_offset);
+    pb::Extent& source = *last_range_->mutable_source();
+    source.set_offset(range.source().offset() + piece.range_offset);
+    source.set_length(piece.length);
+    source.set_segment(range.source().segment());
+    source.set_segment_offset(range.source().segment_offset() + piece.range_offset);
+  }
+
+  const pb::CopyOrder& order_;
+  const SegmentId target_;
+  std::deque<pb::SwapClaimRequest> requests_;
+  int range_count_ = 0;
+  pb::SwapRange* last_range_ = nullptr;
+  int last_range_index_ = -1;
+  uint64_t last_range_end_ = 0;
+};
+
+Status check_swap_reply(Result<pb::SwapReply> result) {
+  const pb::SwapReply reply = TRY(std::move(result));
+  uint64_t swapped_bytes = 0;
+  bool is_partial = false;
+  for (const pb::FileSwapResult& file : reply.files()) {
+    swapped_bytes += file.swapped_bytes();
+    is_partial |= file.outcome() == pb::FileSwapResult::OUTCOME_PARTIAL;
+  }
+  get_metrics().swapped_bytes.Increment(static_cast<double>(swapped_bytes));
+  if (is_partial) return make_error(ErrorCode::kConflict, "a swap reached its limit of extents");
+  return {};
+}
+
+/// Sends all requests at once and waits for every reply.
+Status send_swaps(client::MetaClient& meta, const ClaimContext& claim,
+                  const std::deque<pb::SwapClaimRequest>& requests) {
+  std::vector<std::future<Result<pb::SwapReply>>> replies;
+  for (const pb::SwapClaimRequest& request : requests) {
+    std::promise<Result<pb::SwapReply>> promise;
+    replies.push_back(promise.get_future());
+    meta.call_async(op::kSwapClaim, claim.shard, request, claim.get_call_options(),
+                    [promise = std::move(promise)](Result<pb::SwapReply> reply) mutable {
+                      promise.set_value(std::move(reply));
+                    });
+  }
+  Status status;
+  for (auto& reply : replies) {
+    if (Status checked = check_swap_reply(reply.get()); !checked) status = std::move(checked);
+  }
+  return status;
+}
+
+void record_unreadable_ranges(const pb::CopyOrder& order, const SourceStream::Chunk& chunk,
+                              UnreadableFiles& unreadable) {
+  for (const auto& [range_index, error] : chunk.unreadable_ranges) {
+    const InodeId inode = order.ranges(range_index).inode();
+    if (unreadable.inodes.empty()) {
+      unreadable.first_error = {error.code, fmt::format("cannot read inode {}: {}", inode, error)};
+    }
+    unreadable.inodes.insert(inode);
+  }
+}
+
+}  // namespace
+
+Result<UnreadableFiles> execute_copy(const Services& services, const ClaimContext& claim,
+                                     const pb::CopyOrder& order) {
+  // The first reads overlap the reservation.
+  SourceStream source(services.depots, order, claim);
+  const client::SegmentClass segment_class{.shard = claim.shard,
+                                           .policy = order.policy(),
+                                           .is_reclaiming_space = order.is_reclaiming_space()};
+  const auto reservation = TRY(services.reservations.acquire(segment_class, claim.stop_token,
+                                                             claim.get_call_options().timeout));
+  client::SegmentWriter writer(services.depots, reservation->get_segment(), claim.priority);
+  SwapBuilder swaps(order, reservation->get_segment().id());
+  UnreadableFiles unreadable;
+  while (!source.is_at_end()) {
+    const SourceStream::Chunk chunk = TRY(source.read_chunk());
+    record_unreadable_ranges(order, chunk, unreadable);
+    if (chunk.pieces.empty()) continue;
+    swaps.add_chunk(chunk, TRY(writer.append(chunk.bytes, claim.stop_token)));
+    get_metrics().copied_bytes.Increment(static_cast<double>(get_total_size(chunk.bytes)));
+  }
+  if (writer.get_length() == 0) return unreadable;
+  const pb::SegmentProgress progress = TRY(writer.finish(claim.stop_token));
+  TRY(send_swaps(services.meta, claim, swaps.take_requests(progress)));
+  return unreadable;
+}
+
+void register_copy_metrics() { get_metrics(); }
+
+}  // namespace exnode::migrator

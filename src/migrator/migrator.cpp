@@ -1,0 +1,91 @@
+#include "migrator/migrator.h"
+
+#include <pthread.h>
+#include <spdlog/spdlog.h>
+
+#include "client/meta/connect.h"
+#include "migrator/claim_pool.h"
+#include "migrator/copy.h"
+#include "migrator/repair.h"
+#include "rpc/error_conversion.h"
+
+namespace exnode::migrator {
+namespace {
+
+uint32_t get_worker_count(const MigratorConfig& config) {
+  if (config.worker_count != 0) return config.worker_count;
+  // A worker also waits for depots and shards, so even a small machine needs several.
+  return std::clamp(std::thread::hardware_concurrency() / 4, 4U, 8U);
+}
+
+bool is_reservation_stale(ErrorCode code) {
+  return code == ErrorCode::kReservationClosed || code == ErrorCode::kSessionExpired ||
+         code == ErrorCode::kCapabilityExpired;
+}
+
+class Migrator : public Daemon {
+ public:
+  Migrator(const MigratorConfig& config, std::unique_ptr<rpc::Runtime> runtime,
+           std::unique_ptr<client::MetaClient> meta, const rpc::Credentials& credentials)
+      : runtime_(std::move(runtime)),
+        meta_(std::move(meta)),
+        depots_(*meta_, *runtime_, credentials, config.encrypt_remote_data),
+        reservations_(*meta_, depots_, *runtime_, pb::PRIORITY_MIGRATION),
+        claims_(*meta_) {
+    register_copy_metrics();
+    for (uint32_t count = get_worker_count(config); count > 0; --count) {
+      workers_.emplace_back([this] { run_worker(); });
+    }
+  }
+  ~Migrator() override { claims_.abandon_claims(); }
+
+ private:
+  void run_worker() {
+    pthread_setname_np(pthread_self(), "worker");
+    while (const auto assignment = claims_.take_claim()) {
+      const ClaimContext& context = assignment->context;
+      pb::ClaimResult result;
+      result.set_claim(assignment->claim.id());
+      if (const Status status = execute_claim(*assignment, result); !status) {
+        spdlog::warn("claim failed: shard={} claim={} error={}", context.shard, result.claim(),
+                     status.error());
+        if (is_reservation_stale(status.error().code)) {
+          reservations_.discard_prefetched(context.shard);
+        }
+        *result.mutable_error() = rpc::encode_error(status.error());
+      }
+      claims_.finish_claim(context.shard, std::move(result));
+    }
+  }
+
+  Status execute_claim(const ClaimPool::Assignment& assignment, pb::ClaimResult& result) {
+    const Services services{*meta_, depots_, reservations_};
+    const auto& [context, claim] = assignment;
+    if (claim.has_repair()) return execute_repair(services, context, claim.repair());
+    if (!claim.has_copy()) {
+      return make_error(ErrorCode::kUnsupportedVersion, "the claim has an unknown kind of order");
+    }
+    const UnreadableFiles unreadable = TRY(execute_copy(services, context, claim.copy()));
+    if (unreadable.inodes.empty()) return {};
+    result.mutable_unreadable_inodes()->Add(unreadable.inodes.begin(), unreadable.inodes.end());
+    return std::unexpected(unreadable.first_error);
+  }
+
+  const std::unique_ptr<rpc::Runtime> runtime_;
+  const std::unique_ptr<client::MetaClient> meta_;
+  client::DepotPool depots_;
+  client::ReservationPool reservations_;
+  ClaimPool claims_;
+  std::vector<std::jthread> workers_;
+};
+
+}  // namespace
+
+Result<std::unique_ptr<Daemon>> start_migrator(const MigratorConfig& config) {
+  const rpc::Credentials credentials = TRY(rpc::Credentials::load(config.credentials_dir));
+  auto runtime = std::make_unique<rpc::Runtime>(std::max(get_worker_count(config) / 2, 1U));
+  auto meta = TRY(client::connect_meta_client(config, *runtime, credentials));
+  return std::make_unique<Migrator>(config, std::move(runtime), std::move(meta), credentials);
+}
+
+}  // namespace exnode::migrator

@@ -1,0 +1,51 @@
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include <deque>
+
+#include "client/data/segment_reader.h"
+#include "migrator/read_plan.h"
+#include "migrator/services.h"
+
+namespace exnode::migrator {
+
+/// Reads the ranges of an order in sequence, a few batches ahead of the caller.
+class SourceStream {
+ public:
+  struct Chunk {
+    struct Piece {
+      int range_index = 0;
+      uint64_t range_offset = 0;
+      uint64_t length = 0;
+    };
+    std::vector<Piece> pieces;  ///< The readable ones.
+    BufferList bytes;           ///< Of `pieces`, in sequence.
+    std::vector<std::pair<int, Error>> unreadable_ranges;
+  };
+
+  /// Sends the first requests. `order` must outlive the stream.
+  SourceStream(client::DepotPool& depots, const pb::CopyOrder& order, const ClaimContext& claim);
+
+  bool is_at_end() const { return pending_batches_.empty(); }
+  /// Fails only with kCancelled.
+  Result<Chunk> read_chunk();
+
+ private:
+  struct Source {
+    std::shared_ptr<const pb::Segment> segment;
+    std::optional<Error> outage;  ///< Set after a timeout, so that the order waits only once.
+  };
+
+  void send_requests();
+  Result<BufferList> wait_for_read(client::SegmentRead& request, Source& source);
+
+  client::DepotPool& depots_;
+  const ClaimContext claim_;
+  absl::flat_hash_map<SegmentId, Source> sources_;
+  const std::vector<ReadBatch> batches_;
+  size_t finished_batch_count_ = 0;
+  std::deque<std::vector<client::SegmentRead>> pending_batches_;
+};
+
+}  // namespace exnode::migrator
