@@ -10,3 +10,5 @@ foreach(entry ${entries})
                                           nlohmann_json::nlohmann_json)
   endif()
 endforeach()
+
+target_include_directories(layout_costs PRIVATE ${PROJECT_SOURCE_DIR}/tests)

@@ -11,6 +11,7 @@
 #include "meta/layout/segment_editor.h"
 #include "meta/layout/segment_table.h"
 #include "meta/namespace/inode_table.h"
+#include "meta/namespace/usage.h"
 
 namespace exnode::meta {
 namespace {
@@ -126,8 +127,9 @@ uint64_t unmap_range(CommandContext& context, pb::Inode& inode, uint64_t begin, 
 
 Status check_file_range(uint64_t offset, uint64_t length) {
   if (offset > kMaxFileSize || length > kMaxFileSize - offset) {
-    return make_posix_error(EFBIG, fmt::format("{} bytes at offset {} exceed the file size limit {}",
-                                               length, offset, kMaxFileSize));
+    return make_posix_error(
+        EFBIG, fmt::format("{} bytes at offset {} exceed the file size limit {}", length, offset,
+                           kMaxFileSize));
   }
   return {};
 }
@@ -135,7 +137,8 @@ Status check_file_range(uint64_t offset, uint64_t length) {
 Result<pb::CommitWriteReply> commit_write(CommandContext& context,
                                           const pb::CommitWriteRequest& request) {
   pb::CommitWriteReply reply;
-  pb::Inode& inode = *reply.mutable_inode() = TRY(load_regular_file(context.store, request.inode()));
+  pb::Inode& inode = *reply.mutable_inode() =
+      TRY(load_regular_file(context.store, request.inode()));
   const std::vector<Extent> extents = TRY(resolve_extents(request, inode.size()));
 
   SegmentEditor segments(context);
@@ -145,6 +148,7 @@ Result<pb::CommitWriteReply> commit_write(CommandContext& context,
   }
   ExnodeEditor exnode(context.store, inode.id());
   TRY(check_replaced_count(exnode, extents));
+  const uint64_t old_mapped_bytes = inode.mapped_bytes();
   for (const Extent& extent : extents) {
     TRY(check_writable(segments, extent.segment, inode, context.caller.session));
     TRY(segments.add_reference(extent, inode.id()));
@@ -155,6 +159,9 @@ Result<pb::CommitWriteReply> commit_write(CommandContext& context,
     inode.set_mapped_bytes(inode.mapped_bytes() + extent.length);
     inode.set_size(std::max(inode.size(), extent.get_end()));
   }
+  if (inode.mapped_bytes() > old_mapped_bytes) {
+    TRY(check_quota(context.store, inode, inode.mapped_bytes() - old_mapped_bytes));
+  }
   for (const ExnodeFragmented& event : exnode.flush()) context.events.emplace_back(event);
   segments.flush();
   store_data_change(context, inode, request.mtime_ns() != 0 ? request.mtime_ns() : context.time_ns);
@@ -164,7 +171,8 @@ Result<pb::CommitWriteReply> commit_write(CommandContext& context,
 
 Result<pb::ResizeReply> resize_file(CommandContext& context, const pb::ResizeRequest& request) {
   pb::ResizeReply reply;
-  pb::Inode& inode = *reply.mutable_inode() = TRY(load_regular_file(context.store, request.inode()));
+  pb::Inode& inode = *reply.mutable_inode() =
+      TRY(load_regular_file(context.store, request.inode()));
   const uint64_t offset = request.offset();
   TRY(check_file_range(offset, request.length()));
   switch (request.mode()) {
@@ -177,7 +185,8 @@ Result<pb::ResizeReply> resize_file(CommandContext& context, const pb::ResizeReq
       reply.set_is_complete(true);
       break;
     case pb::ResizeRequest::MODE_PUNCH_HOLE:
-      reply.set_is_complete(unmap_range(context, inode, offset, offset + request.length()) == offset);
+      reply.set_is_complete(unmap_range(context, inode, offset, offset + request.length()) ==
+                            offset);
       break;
     default:
       return make_error(ErrorCode::kInvalidArgument, "unknown resize mode {}", int(request.mode()));
@@ -198,24 +207,25 @@ Result<pb::GetLayoutReply> get_layout(QueryContext& context, const pb::GetLayout
   if (inode.mapped_bytes() == 0) return reply;
 
   absl::flat_hash_set<SegmentId> listed_segments;
-  scan_extents(context.store, inode.id(), request.offset(), kEndOfOffsets, [&](const Extent& extent) {
-    const ReplyLimits& limits = extent.offset - request.offset() < request.length()
-                                    ? kRequestedRangeLimits
-                                    : kPrefetchLimits;
-    const bool is_new_segment = listed_segments.insert(extent.segment).second;
-    if (reply.extents_size() >= limits.extent_count ||
-        (is_new_segment && reply.segments_size() >= limits.segment_count)) {
-      reply.set_end_offset(extent.offset);
-      return false;
-    }
-    *reply.add_extents() = to_proto(extent);
-    if (is_new_segment) {
-      auto record = find_segment(context.store, extent.segment);
-      CHECK(record);
-      reply.mutable_segments()->AddAllocated(record->release_segment());
-    }
-    return true;
-  });
+  scan_extents(context.store, inode.id(), request.offset(), kEndOfOffsets,
+               [&](const Extent& extent) {
+                 const ReplyLimits& limits = extent.offset - request.offset() < request.length()
+                                                 ? kRequestedRangeLimits
+                                                 : kPrefetchLimits;
+                 const bool is_new_segment = listed_segments.insert(extent.segment).second;
+                 if (reply.extents_size() >= limits.extent_count ||
+                     (is_new_segment && reply.segments_size() >= limits.segment_count)) {
+                   reply.set_end_offset(extent.offset);
+                   return false;
+                 }
+                 *reply.add_extents() = to_proto(extent);
+                 if (is_new_segment) {
+                   auto record = find_segment(context.store, extent.segment);
+                   CHECK(record);
+                   reply.mutable_segments()->AddAllocated(record->release_segment());
+                 }
+                 return true;
+               });
   if (!context.caller.user) {
     for (pb::Segment& segment : *reply.mutable_segments()) {
       attach_capabilities(segment, CapabilityRight::kRead, context.cluster, context.time_ns);
