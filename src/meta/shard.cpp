@@ -134,7 +134,8 @@ Result<pb::Empty> evict_session(CommandContext& context, const pb::EvictSessionR
   return pb::Empty();
 }
 
-Result<pb::Empty> fence_commands(CommandContext& /*context*/, const pb::Empty& /*request*/) {
+template <typename Context>
+Result<pb::Empty> do_nothing(Context& /*context*/, const pb::Empty& /*request*/) {
   return pb::Empty();
 }
 
@@ -145,7 +146,8 @@ void register_sessions(Registry& registry) {
   registry.add_command(op::kOpenSession, open_session);
   registry.add_command(op::kCloseSession, close_session);
   registry.add_command(op::kEvictSession, evict_session);
-  registry.add_command(op::kFenceCommands, fence_commands);
+  registry.add_command(op::kFenceCommands, do_nothing<CommandContext>);
+  registry.add_query(op::kCheckSession, do_nothing<QueryContext>);
 }
 
 bool is_shard_initialized(const Reader& store) {
@@ -183,7 +185,7 @@ CommandOutcome apply_command(const Registry& registry, ShardId shard, Overlay& s
   const bool has_slot = entry.session() != 0 && entry.sequence() != 0;
   if (entry.session() != 0) {
     if (!is_session_open(store, entry.session())) {
-      return {{make_error(ErrorCode::kSessionExpired, "session {:#x} has ended", entry.session())}};
+      return {.reply = {make_session_error(entry.session())}, .has_session_ended = true};
     }
     fence_abandoned_commands(store, entry);
   }

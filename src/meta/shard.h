@@ -24,13 +24,18 @@ struct CommandReply {
 
 struct CommandOutcome {
   CommandReply reply;
-  bool is_deferred = false;  ///< `reply.body` is meaningless; see `completed_replies`.
+  bool is_deferred = false;        ///< `reply.body` is meaningless; see `completed_replies`.
+  bool has_session_ended = false;  ///< So the outcome of an earlier copy is unknown.
   std::vector<LeaseKey> lease_offers;
   std::vector<std::any> events;
   std::vector<std::pair<DeferredReply, CommandReply>> completed_replies;
 };
 
-/// Adds the commands of client/operations/session.h.
+inline std::unexpected<Error> make_session_error(SessionId session) {
+  return make_error(ErrorCode::kSessionExpired, "session {:#x} has ended", session);
+}
+
+/// Adds the operations of client/operations/session.h.
 void register_sessions(Registry& registry);
 
 /// Returns whether kInitializeShard has been applied.

@@ -10,6 +10,8 @@
 
 namespace exnode::client {
 
+class MapCache;
+
 /// Creates a client of the cluster at `config.meta_addresses`, and waits up to `timeout` for the
 /// first cluster map. `runtime` must run until the client is destroyed. Destruction, which must not
 /// happen on an I/O thread, fails pending calls with kCancelled and closes the client's sessions.
@@ -17,6 +19,12 @@ Result<std::unique_ptr<MetaClient>> connect_meta_client(const DaemonConfig& conf
                                                         rpc::Runtime& runtime,
                                                         const rpc::Credentials& credentials,
                                                         Duration timeout = 30s);
+
+/// Like connect_meta_client, but shares `maps` and does not wait, so get_cluster() may return null.
+std::unique_ptr<MetaClient> create_meta_client(const std::vector<std::string>& seed_addresses,
+                                               rpc::Runtime& runtime,
+                                               const rpc::Credentials& credentials,
+                                               std::shared_ptr<MapCache> maps);
 
 /// Asks the metadata node at `address` for the state of its replicas. Blocks.
 Result<pb::NodeStatus> fetch_node_status(rpc::Runtime& runtime, const rpc::Credentials& credentials,

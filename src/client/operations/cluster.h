@@ -22,5 +22,12 @@ inline constexpr Operation<pb::RemoveMetaNodeRequest, pb::Empty> kRemoveMetaNode
     {6, "remove_meta_node", Kind::kCommand, kAdmin | kRootUser}};
 inline constexpr Operation<pb::SetShardCountRequest, pb::Empty> kSetShardCount{
     {7, "set_shard_count", Kind::kCommand, kAdmin | kRootUser}};
+inline constexpr Operation<pb::Empty, pb::MapVersion> kGetMapVersion{
+    {8, "get_map_version", Kind::kQuery, kMeta | kDepot | kMigrator | kMount | kAdmin}};
+inline constexpr Operation<pb::UpdateDepotsRequest, pb::Empty> kUpdateDepots{
+    {9, "update_depots", Kind::kIdempotentCommand, kInternal}};
+/// A shard's leader reports that its Raft membership now matches this entry of the map.
+inline constexpr Operation<pb::ShardInfo, pb::Empty> kConfirmShardMembers{
+    {10, "confirm_shard_members", Kind::kIdempotentCommand, kMeta}};
 
 }  // namespace exnode::op

@@ -22,5 +22,8 @@ inline constexpr Operation<pb::EvictSessionRequest, pb::Empty> kEvictSession{
 /// Does nothing but deliver MetaRequest.abandoned_sequences.
 inline constexpr Operation<pb::Empty, pb::Empty> kFenceCommands{
     {54, "fence_commands", Kind::kCommand, kMount | kMigrator | kAdmin}};
+/// Does nothing but require an open session.
+inline constexpr Operation<pb::Empty, pb::Empty> kCheckSession{
+    {55, "check_session", Kind::kQuery, kMount | kMigrator | kAdmin}};
 
 }  // namespace exnode::op

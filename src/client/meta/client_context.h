@@ -1,0 +1,41 @@
+#pragma once
+
+#include <shared_mutex>
+
+#include "client/meta/cache_leases.h"
+#include "client/meta/deferring_mutex.h"
+#include "client/meta/map_cache.h"
+#include "client/operations/operation.h"
+#include "rpc/credentials.h"
+#include "rpc/runtime.h"
+
+namespace exnode::client {
+
+/// What the parts of one MetaClient share.
+struct ClientContext {
+  /// Returns a callback that runs `function` under `mutex`, unless the client has closed.
+  template <typename Function>
+  auto make_locked(Function function) {
+    return [this, weak = owner, function = std::move(function)](auto&&... arguments) mutable {
+      const auto strong = weak.lock();
+      if (!strong) return;
+      const std::lock_guard lock(mutex);
+      if (!is_closed) function(std::forward<decltype(arguments)>(arguments)...);
+    };
+  }
+
+  rpc::Runtime& runtime;
+  rpc::Credentials credentials;
+  std::shared_ptr<MapCache> maps;
+  std::weak_ptr<void> owner;  ///< Of this object and all the parts.
+
+  DeferringMutex mutex;     ///< Guards all the parts.
+  bool is_closing = false;  ///< Only the calls that close sessions still run.
+  bool is_closed = false;
+
+  std::shared_mutex listener_mutex;  ///< Held shared during calls to the two below.
+  LeaseListener* lease_listener = nullptr;
+  std::function<void(ShardId, op::Signal)> signal_handler;
+};
+
+}  // namespace exnode::client

@@ -1,0 +1,219 @@
+#include "client/meta/connect.h"
+
+#include <fmt/ranges.h>
+
+#include <future>
+
+#include "client/meta/protocol.h"
+#include "client/meta/shard_client.h"
+#include "client/operations/cluster.h"
+
+namespace exnode::client {
+namespace {
+
+/// The resolution of timeouts, cancellation and reconnection.
+constexpr Duration kTickInterval = 50ms;
+constexpr Duration kCloseSessionTimeout = 1s;
+
+/// The state of a client, which callbacks in progress keep alive.
+struct ClientCore final : NodeMonitor::Observer {
+  ClientCore(const std::vector<std::string>& seed_addresses, rpc::Runtime& runtime,
+             const rpc::Credentials& credentials, std::shared_ptr<MapCache> maps)
+      : context{runtime, credentials, std::move(maps)}, monitor(context, *this, seed_addresses) {}
+
+  ShardClient& get_shard_client(ShardId shard) {
+    auto& client = shards[shard];
+    if (!client) {
+      client = std::make_unique<ShardClient>(context, monitor, shard);
+      leases[shard] = &client->get_leases();
+      client->update_route();
+    }
+    return *client;
+  }
+
+  void tick() {
+    monitor.tick();
+    const TimePoint now = Clock::now();
+    for (const auto& [id, shard] : shards) shard->tick(now);
+  }
+
+  void handle_route_change() override {
+    for (const auto& [id, shard] : shards) shard->update_route();
+  }
+  void add_sessions(const NodeLink& node, pb::HeartbeatRequest& request) override {
+    for (const auto& [id, shard] : shards) shard->add_session(node, request);
+  }
+  void handle_session_update(const pb::SessionUpdate& update, TimePoint send_time) override {
+    const auto shard = shards.find(get_shard(update.session()));
+    if (shard != shards.end()) shard->second->handle_session_update(update, send_time);
+  }
+
+  ClientContext context;
+  NodeMonitor monitor;
+  std::map<ShardId, std::unique_ptr<ShardClient>> shards;
+  std::array<std::atomic<const HeldLeases*>, meta_protocol::kMaxShardCount> leases{};
+};
+
+class RemoteMetaClient final : public MetaClient {
+ public:
+  explicit RemoteMetaClient(std::shared_ptr<ClientCore> core)
+      : core_(std::move(core)), context_(core_->context) {
+    context_.owner = core_;
+    auto tick = context_.make_locked([core = core_.get()] { core->tick(); });
+    tick();
+    timer_ = context_.runtime.start_periodic_timer(kTickInterval, tick);
+  }
+
+  ~RemoteMetaClient() override {
+    set_lease_listener(nullptr);
+    set_signal_handler({});
+    close_sessions();
+    timer_.cancel();
+    std::vector<std::shared_ptr<NodeLink>> nodes;
+    {
+      const std::lock_guard lock(context_.mutex);
+      context_.is_closed = true;
+      for (const auto& [id, shard] : core_->shards) shard->cancel_calls();
+      nodes = core_->monitor.list_nodes();
+    }
+    for (const auto& node : nodes) node->channel.close();
+  }
+
+  Result<std::string> call_raw(const op::Descriptor& operation, ShardId shard, std::string body,
+                               const CallOptions& options) override {
+    CHECK(!rpc::Runtime::is_io_thread());
+    std::promise<Result<std::string>> promise;
+    auto future = promise.get_future();
+    call_raw_async(operation, shard, std::move(body), options,
+                   [promise = std::move(promise)](Result<std::string> reply) mutable {
+                     promise.set_value(std::move(reply));
+                   });
+    return future.get();
+  }
+
+  void call_raw_async(const op::Descriptor& operation, ShardId shard, std::string body,
+                      const CallOptions& options, RawCallback callback) override {
+    const std::lock_guard lock(context_.mutex);
+    if (!context_.is_closing && shard < meta_protocol::kMaxShardCount) {
+      return core_->get_shard_client(shard).start_call(operation, std::move(body), options,
+                                                       std::move(callback));
+    }
+    if (options.receipt != nullptr) {
+      *options.receipt = std::make_shared<HeldLeases>(shard)->make_receipt({}, {});
+    }
+    auto error = context_.is_closing
+                     ? make_error(ErrorCode::kCancelled, "the metadata client is closing")
+                     : make_error(ErrorCode::kNotFound, "no shard has ID {}", shard);
+    context_.runtime.post([callback = std::move(callback), error]() mutable { callback(error); });
+  }
+
+  std::shared_ptr<const ClusterView> get_cluster() const override {
+    return context_.maps->get_view();
+  }
+
+  Result<std::shared_ptr<const ClusterView>> refresh_cluster(Duration timeout) override {
+    const TimePoint deadline = Clock::now() + timeout;
+    const uint64_t version =
+        TRY(call(op::kGetMapVersion, kRootShard, {}, {.timeout = timeout})).version();
+    {
+      const std::lock_guard lock(context_.mutex);
+      core_->monitor.request_map(version);
+    }
+    if (!context_.maps->wait_for_version(version, deadline)) {
+      return make_error(ErrorCode::kTimeout, "cannot fetch version {} of the cluster map", version);
+    }
+    return get_cluster();
+  }
+
+  Result<SessionId> get_session(ShardId shard, const CallOptions& options) override {
+    for (;;) {
+      {
+        const std::lock_guard lock(context_.mutex);
+        const auto client = core_->shards.find(shard);
+        const SessionId session = client == core_->shards.end() ? 0 : client->second->get_session();
+        if (session != 0) return session;
+      }
+      TRY(call(op::kCheckSession, shard, {}, options));
+    }
+  }
+
+  Duration get_remaining(const Lease& lease) const override {
+    const HeldLeases* leases = core_->leases.at(lease.shard);
+    return leases == nullptr ? Duration::zero() : leases->get_remaining(lease, Clock::now());
+  }
+
+  void set_lease_listener(LeaseListener* listener) override {
+    const std::lock_guard lock(context_.listener_mutex);
+    context_.lease_listener = listener;
+  }
+
+  void set_signal_handler(std::function<void(ShardId, op::Signal)> handler) override {
+    const std::lock_guard lock(context_.listener_mutex);
+    context_.signal_handler = std::move(handler);
+  }
+
+  Error get_last_error() {
+    const std::lock_guard lock(context_.mutex);
+    return core_->monitor.get_last_error();
+  }
+
+ private:
+  /// Spares the shards from waiting for this client's leases and from evicting it.
+  void close_sessions() {
+    std::vector<std::future<void>> replies;
+    {
+      const std::lock_guard lock(context_.mutex);
+      context_.is_closing = true;
+      for (const auto& [id, shard] : core_->shards) {
+        shard->cancel_calls();
+        if (shard->get_session() == 0) continue;
+        std::promise<void> promise;
+        replies.push_back(promise.get_future());
+        shard->start_call(op::kCloseSession, {}, {.required_session = shard->get_session()},
+                          [promise = std::move(promise)](auto) mutable { promise.set_value(); });
+      }
+    }
+    const TimePoint deadline = Clock::now() + kCloseSessionTimeout;
+    for (const auto& reply : replies) reply.wait_until(deadline);
+  }
+
+  std::shared_ptr<ClientCore> core_;
+  ClientContext& context_;
+  rpc::Timer timer_;
+};
+
+}  // namespace
+
+std::unique_ptr<MetaClient> create_meta_client(const std::vector<std::string>& seed_addresses,
+                                               rpc::Runtime& runtime,
+                                               const rpc::Credentials& credentials,
+                                               std::shared_ptr<MapCache> maps) {
+  return std::make_unique<RemoteMetaClient>(
+      std::make_shared<ClientCore>(seed_addresses, runtime, credentials, std::move(maps)));
+}
+
+Result<std::unique_ptr<MetaClient>> connect_meta_client(const DaemonConfig& config,
+                                                        rpc::Runtime& runtime,
+                                                        const rpc::Credentials& credentials,
+                                                        Duration timeout) {
+  if (config.meta_addresses.empty()) {
+    return make_error(ErrorCode::kInvalidArgument, "meta_addresses lists no metadata node");
+  }
+  const auto maps = std::make_shared<MapCache>();
+  auto client = std::make_unique<RemoteMetaClient>(
+      std::make_shared<ClientCore>(config.meta_addresses, runtime, credentials, maps));
+  if (!maps->wait_for_version(1, Clock::now() + timeout)) {
+    return make_error(ErrorCode::kTimeout, "no cluster map from {} within {:.1f} s: {}",
+                      fmt::join(config.meta_addresses, ", "), get_seconds(timeout),
+                      client->get_last_error());
+  }
+  return client;
+}
+
+Result<pb::NodeStatus> fetch_node_status(rpc::Runtime& runtime, const rpc::Credentials& credentials,
+                                         const std::string& address, Duration timeout) {
+  rpc::Channel channel(runtime, credentials, address, {.server_roles = {rpc::Role::kMeta}});
+  return channel.call(meta_protocol::kGetNodeStatus, {}, timeout);
+}
+
+}  // namespace exnode::client

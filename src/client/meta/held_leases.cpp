@@ -1,0 +1,127 @@
+#include "client/meta/held_leases.h"
+
+#include <absl/container/flat_hash_set.h>
+
+#include "client/meta/lease_key_conversion.h"
+
+namespace exnode::client {
+
+class HeldLeases::Receipt final : public LeaseReceipt {
+ public:
+  Receipt(std::shared_ptr<const HeldLeases> leases, const RequestMark& mark,
+          const pb::MetaReply& reply)
+      : leases_(std::move(leases)), mark_(mark), index_(reply.index()) {
+    if (reply.term() != mark.term) return;
+    granted_.reserve(reply.granted_size());
+    for (const pb::LeaseKey& key : reply.granted()) granted_.insert({key.inode(), key.name()});
+  }
+
+  std::optional<Lease> accept(const LeaseKey& key) const override {
+    // A revocation counts whatever its log index, as the shard then forgets this holder.
+    const Bucket& bucket = leases_->buckets_[get_bucket_index(key)];
+    if (!granted_.contains(key) || leases_->epoch_ != mark_.epoch ||
+        bucket.revocation_position > mark_.revocation_position ||
+        bucket.own_change_index > index_) {
+      return std::nullopt;
+    }
+    return Lease{leases_->shard_, mark_.epoch, mark_.send_time + kMaxGrantAge};
+  }
+
+ private:
+  std::shared_ptr<const HeldLeases> leases_;
+  RequestMark mark_;
+  uint64_t index_;
+  absl::flat_hash_set<LeaseKey> granted_;
+};
+
+size_t HeldLeases::get_bucket_index(const LeaseKey& key) {
+  return absl::Hash<LeaseKey>()(key) % kBucketCount;
+}
+
+Duration HeldLeases::get_remaining(const Lease& lease, TimePoint now) const {
+  // Loaded before the epoch, so that a later epoch's renewal never extends this lease.
+  const TimePoint valid_until = valid_until_;
+  if (lease.epoch != epoch_) return Duration::zero();
+  return std::max(std::min(valid_until, lease.expiry) - now, Duration::zero());
+}
+
+HeldLeases::RequestMark HeldLeases::mark_request(TimePoint now) const {
+  return {epoch_, term_, revocation_position_, now};
+}
+
+std::unique_ptr<LeaseReceipt> HeldLeases::make_receipt(const RequestMark& mark,
+                                                       const pb::MetaReply& reply) const {
+  return std::make_unique<Receipt>(shared_from_this(), mark, reply);
+}
+
+HeldLeases::Ticket HeldLeases::restart(uint64_t term) {
+  drop_leases();
+  valid_until_ = TimePoint();
+  term_ = term;
+  has_dropped_earlier_terms_ = false;
+  received_revocation_ = 0;
+  completed_revocation_ = 0;
+  is_batch_done_.clear();
+  return {++generation_, 0};
+}
+
+bool HeldLeases::detect_lapse(TimePoint now) {
+  const TimePoint valid_until = valid_until_;
+  if (valid_until == TimePoint() || now < valid_until) return false;
+  drop_leases();
+  valid_until_ = TimePoint();
+  return true;
+}
+
+void HeldLeases::renew_leases(TimePoint send_time) {
+  valid_until_ = std::max(valid_until_.load(), send_time + kCacheLeaseDuration);
+}
+
+void HeldLeases::record_own_change(const std::vector<LeaseKey>& keys, uint64_t index) {
+  for (const LeaseKey& key : keys) {
+    auto& own_change_index = buckets_[get_bucket_index(key)].own_change_index;
+    own_change_index = std::max(own_change_index.load(), index);
+  }
+}
+
+std::vector<LeaseKey> HeldLeases::record_revocations(const pb::SessionUpdate& update,
+                                                     Ticket& ticket) {
+  std::vector<LeaseKey> keys;
+  uint64_t number = update.first_revocation();
+  for (const pb::LeaseKey& key : update.revoked()) {
+    if (number > received_revocation_) {
+      received_revocation_ = number;
+      keys.push_back({key.inode(), key.name()});
+      buckets_[get_bucket_index(keys.back())].revocation_position = ++revocation_position_;
+    }
+    ++number;
+  }
+  if (!keys.empty()) {
+    is_batch_done_[received_revocation_] = false;
+    ticket = {generation_, received_revocation_};
+  }
+  return keys;
+}
+
+bool HeldLeases::complete_revocation(const Ticket& ticket) {
+  if (ticket.generation != generation_) return false;
+  if (ticket.last_revocation == 0) return !std::exchange(has_dropped_earlier_terms_, true);
+  const auto batch = is_batch_done_.find(ticket.last_revocation);
+  if (batch == is_batch_done_.end()) return false;
+  batch->second = true;
+  const uint64_t reported_revocation = completed_revocation_;
+  while (!is_batch_done_.empty() && is_batch_done_.begin()->second) {
+    completed_revocation_ = is_batch_done_.extract(is_batch_done_.begin()).key();
+  }
+  return completed_revocation_ != reported_revocation;
+}
+
+void HeldLeases::fill_heartbeat(pb::SessionHeartbeat& heartbeat) const {
+  heartbeat.set_term(term_);
+  heartbeat.set_received_revocation(received_revocation_);
+  heartbeat.set_completed_revocation(completed_revocation_);
+  heartbeat.set_has_dropped_earlier_terms(has_dropped_earlier_terms_);
+  heartbeat.set_is_lapsed(valid_until_.load() == TimePoint());
+}
+
+}  // namespace exnode::client

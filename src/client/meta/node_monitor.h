@@ -1,0 +1,78 @@
+#pragma once
+
+#include <map>
+
+#include "client/meta/client_context.h"
+#include "proto/cache_lease.pb.h"
+#include "rpc/channel.h"
+
+namespace exnode::client {
+
+/// A client's connection to one metadata node.
+struct NodeLink {
+  NodeLink(ClientContext& context, const std::string& address)
+      : channel(context.runtime, context.credentials, address,
+                {.server_roles = {rpc::Role::kMeta}}) {}
+
+  rpc::Channel channel;
+  // As of the node's last heartbeat reply.
+  uint64_t map_version = 0;
+  uint64_t leadership_version = 0;
+  std::map<ShardId, uint64_t> leader_terms;
+
+  uint64_t heartbeat_count = 0;
+  bool is_heartbeat_open = false;
+  bool is_removed = false;
+};
+
+struct Route {
+  std::shared_ptr<NodeLink> node;  ///< Null if no leader is known.
+  uint64_t term = 0;
+
+  bool operator==(const Route&) const = default;
+};
+
+/// Keeps a heartbeat open with every metadata node, from which it learns new leaders and maps. A
+/// new leader announces itself, so no timeout on its predecessor is needed. Guarded by the
+/// context's mutex.
+class NodeMonitor {
+ public:
+  class Observer {
+   public:
+    virtual ~Observer() = default;
+    virtual void handle_route_change() = 0;
+    virtual void add_sessions(const NodeLink& node, pb::HeartbeatRequest& request) = 0;
+    virtual void handle_session_update(const pb::SessionUpdate& update, TimePoint send_time) = 0;
+  };
+
+  /// `seed_addresses` are used until there is a map.
+  NodeMonitor(ClientContext& context, Observer& observer,
+              const std::vector<std::string>& seed_addresses);
+
+  /// Follows the map's list of nodes, and reopens failed heartbeats.
+  void tick();
+  /// Returns the node that announced the highest term.
+  Route find_route(ShardId shard) const;
+  /// Replaces the node's open heartbeat with one that has the current session state.
+  void send_heartbeat(const std::shared_ptr<NodeLink>& node);
+  /// Fetches the map without delay from the leader of shard 0, which has `version`.
+  void request_map(uint64_t version);
+  const Error& get_last_error() const { return last_error_; }
+  std::vector<std::shared_ptr<NodeLink>> list_nodes() const;
+
+ private:
+  void set_addresses(const std::vector<std::string>& addresses);
+  void handle_heartbeat_reply(const std::shared_ptr<NodeLink>& node, uint64_t heartbeat_number,
+                              TimePoint send_time, const Result<pb::HeartbeatReply>& reply);
+  void fetch_newer_map();
+
+  ClientContext& context_;
+  Observer& observer_;
+  std::map<std::string, std::shared_ptr<NodeLink>> nodes_;  // By address.
+  uint64_t followed_map_version_ = 0;
+  bool is_fetching_map_ = false;
+  TimePoint next_fetch_time_;
+  Error last_error_{ErrorCode::kUnavailable, "no answer"};
+};
+
+}  // namespace exnode::client

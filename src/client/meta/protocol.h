@@ -1,0 +1,27 @@
+#pragma once
+
+#include "common/clock.h"
+#include "proto/cache_lease.pb.h"
+#include "proto/cluster.pb.h"
+#include "proto/meta.pb.h"
+#include "rpc/method.h"
+
+// The RPC methods of a metadata node.
+namespace exnode::meta_protocol {
+
+inline constexpr uint32_t kMaxShardCount = 4096;
+/// How long a node holds a heartbeat that has no news. One that renews leases is held briefly, as
+/// a lease must outlast two of them.
+inline constexpr Duration kRenewalHoldTime = 300ms;
+inline constexpr Duration kIdleHoldTime = 3s;
+
+inline constexpr rpc::Method<pb::MetaRequest, pb::MetaReply> kExecute{200, "execute",
+                                                                      rpc::kAllRoles};
+inline constexpr rpc::Method<pb::HeartbeatRequest, pb::HeartbeatReply> kHeartbeat{201, "heartbeat",
+                                                                                  rpc::kAllRoles};
+/// The reply's payload is the node's cached pb::ClusterMap.
+inline constexpr rpc::Method<pb::Empty, pb::Empty> kGetMap{202, "get_map", rpc::kAllRoles};
+inline constexpr rpc::Method<pb::Empty, pb::NodeStatus> kGetNodeStatus{203, "get_node_status",
+                                                                       rpc::kAllRoles};
+
+}  // namespace exnode::meta_protocol

@@ -1,0 +1,364 @@
+#include "client/meta/shard_client.h"
+
+#include <spdlog/spdlog.h>
+
+#include <bit>
+
+#include "client/meta/lease_key_conversion.h"
+#include "client/meta/protocol.h"
+#include "client/operations/cluster.h"
+#include "common/random.h"
+#include "rpc/error_conversion.h"
+
+namespace exnode::client {
+namespace {
+
+constexpr size_t kMaxCallCount = 65536;
+constexpr Duration kMaxBackoff = 200ms;
+/// Only a backstop: failover follows the new leader's announcement.
+constexpr Duration kAttemptTimeout = 60s;
+/// How long a call to a shard that the cached map lacks waits for a newer map.
+constexpr Duration kUnknownShardTimeout = 3s;
+
+bool is_retryable(ErrorCode code) {
+  return code == ErrorCode::kBusy || code == ErrorCode::kNotLeader ||
+         code == ErrorCode::kUnavailable || code == ErrorCode::kTimeout;
+}
+
+}  // namespace
+
+ShardClient::ShardClient(ClientContext& context, NodeMonitor& monitor, ShardId shard)
+    : context_(context),
+      monitor_(monitor),
+      shard_(shard),
+      random_(generate_random_id()),
+      leases_(std::make_shared<HeldLeases>(shard)) {}
+
+void ShardClient::start_call(const op::Descriptor& operation, std::string body,
+                             const CallOptions& options, MetaClient::RawCallback callback) {
+  auto call = std::make_unique<Call>(operation, options, std::move(callback), Clock::now());
+  pb::MetaRequest& request = call->request;
+  request.set_shard(shard_);
+  request.set_operation(operation.id);
+  request.set_body(std::move(body));
+  request.set_priority(options.priority);
+  request.set_wants_leases(options.receipt != nullptr);
+  if (options.user) request.set_user(*options.user);
+  const CallId id = ++last_call_id_;
+  calls_.emplace(id, std::move(call));
+  if (calls_.size() > kMaxCallCount) {
+    return fail_call(id, make_error(ErrorCode::kBusy, "over {} calls to shard {} are outstanding",
+                                    kMaxCallCount, shard_));
+  }
+  dispatch_call(id);
+}
+
+bool ShardClient::needs_session(const op::Descriptor& operation) const {
+  if (operation.id == op::kOpenSession.id || operation.id == op::kGetMapVersion.id) return false;
+  const rpc::Role role = context_.credentials.get_identity().role;
+  return role == rpc::Role::kMount || role == rpc::Role::kMigrator ||
+         operation.kind == op::Kind::kCommand || operation.id == op::kCloseSession.id ||
+         operation.id == op::kCheckSession.id;
+}
+
+void ShardClient::dispatch_call(CallId id) {
+  Call& call = *calls_.at(id);
+  ++call.attempt;
+  const SessionId required_session =
+      call.unresolved_attempt_count > 0 ? call.request.session() : call.options.required_session;
+  if (required_session != 0 && required_session != session_) {
+    return fail_call(id, make_error(ErrorCode::kSessionExpired, "session {:#x} ended during {}",
+                                    required_session, call.operation.name));
+  }
+  const bool has_session = needs_session(call.operation);
+  if (!route_.node || (has_session && session_ == 0)) {
+    blocked_calls_.insert(id);
+    if (route_.node) open_session();
+    return;
+  }
+  if (has_session && call.request.session() != session_) {
+    call.request.set_session(session_);
+    call.request.clear_sequence();
+  }
+  if (call.operation.kind != op::Kind::kCommand || assign_sequence(id, call)) send_call(id, call);
+}
+
+void ShardClient::dispatch_calls(bool includes_sent_calls) {
+  absl::btree_set<CallId> ids = std::exchange(blocked_calls_, {});
+  ids.merge(std::exchange(slot_waiters_, {}));
+  if (includes_sent_calls) {
+    for (const auto& [id, call] : calls_) ids.insert(id);
+  }
+  for (const CallId id : ids) {
+    if (calls_.contains(id)) dispatch_call(id);
+  }
+}
+
+bool ShardClient::assign_sequence(CallId id, Call& call) {
+  if (call.request.sequence() != 0) return true;
+  if (window_.is_full()) {
+    slot_waiters_.insert(id);
+    return false;
+  }
+  call.request.set_sequence(window_.acquire_sequence());
+  return true;
+}
+
+void ShardClient::release_sequence(Call& call) {
+  if (call.request.sequence() != 0 && call.request.session() == session_) {
+    window_.release_sequence(call.request.sequence());
+  }
+  call.request.clear_sequence();
+  call.unresolved_attempt_count = 0;
+}
+
+void ShardClient::dispatch_slot_waiters() {
+  while (!slot_waiters_.empty() && !window_.is_full()) {
+    dispatch_call(slot_waiters_.extract(slot_waiters_.begin()).value());
+  }
+}
+
+void ShardClient::send_call(CallId id, Call& call) {
+  call.request.set_cluster_id(context_.maps->get_cluster_id());
+  if (call.request.session() != 0) window_.list_abandoned_sequences(call.request);
+  if (call.operation.kind == op::Kind::kCommand) ++call.unresolved_attempt_count;
+  call.mark = leases_->mark_request(Clock::now());
+  // An abandoned command may still change a value without a revocation, being the client's own.
+  if (window_.has_abandoned_sequences()) call.mark.epoch = 0;
+  auto callback = context_.make_locked([this, id, attempt = call.attempt](auto reply) {
+    handle_reply(id, attempt, std::move(reply));
+  });
+  context_.mutex.defer([node = route_.node, request = call.request,
+                        callback = std::move(callback)]() mutable {
+    node->channel.call_async(meta_protocol::kExecute, request, kAttemptTimeout,
+                             [callback = std::move(callback)](Result<pb::MetaReply> reply) mutable {
+                               callback(std::move(reply));
+                             });
+  });
+}
+
+void ShardClient::handle_reply(CallId id, uint64_t attempt, Result<pb::MetaReply> reply) {
+  const auto entry = calls_.find(id);
+  if (entry == calls_.end() || entry->second->attempt != attempt) return;
+  Call& call = *entry->second;
+  if (!reply) {
+    if (is_retryable(reply.error().code)) return retry_call(id, call, reply.error());
+    return fail_call(id, std::unexpected(std::move(reply.error())));
+  }
+  const bool is_command = call.operation.kind == op::Kind::kCommand;
+  std::optional<Error> error;
+  if (reply->has_error()) error = rpc::decode_error(reply->error());
+  if (error && reply->index() == 0) {  // The shard did not apply this attempt, or may yet.
+    const bool is_unresolved = error->code != ErrorCode::kBusy && is_retryable(error->code);
+    if (is_command && !is_unresolved) --call.unresolved_attempt_count;
+    if (error->code == ErrorCode::kSessionExpired && call.request.session() != 0) {
+      expire_session(call.request.session());
+      return retry_call(id, call, *error);
+    }
+    if (is_retryable(error->code)) return retry_call(id, call, *error);
+    return fail_call(id, std::unexpected(std::move(*error)));
+  }
+  if (is_command) {
+    if (call.request.session() == session_) window_.confirm_fence(call.request);
+    release_sequence(call);
+  }
+  if (!error) {
+    finish_call(id, std::move(*reply->mutable_body()), *reply);
+  } else if (error->code == ErrorCode::kBusy) {
+    // A deferred command that aborted may have changed something on its way.
+    if (reply->invalidated_size() > 0) forget_own_changes(*reply);
+    retry_call(id, call, *error);
+  } else {
+    finish_call(id, std::unexpected(std::move(*error)), *reply);
+  }
+  dispatch_slot_waiters();
+}
+
+void ShardClient::retry_call(CallId id, Call& call, const Error& cause) {
+  call.last_failure = cause.message;
+  const Duration delay = call.backoff * static_cast<int>(50 + random_() % 100) / 100;
+  call.backoff = std::min(call.backoff * 2, kMaxBackoff);
+  context_.runtime.post_after(delay, context_.make_locked([this, id, attempt = ++call.attempt] {
+    const auto entry = calls_.find(id);
+    if (entry != calls_.end() && entry->second->attempt == attempt) dispatch_call(id);
+  }));
+}
+
+void ShardClient::forget_own_changes(const pb::MetaReply& reply) {
+  std::vector<LeaseKey> keys = decode_lease_keys(reply.invalidated());
+  leases_->record_own_change(keys, reply.index());
+  context_.mutex.defer([&context = context_, keys = std::move(keys)] {
+    const std::shared_lock lock(context.listener_mutex);
+    if (context.lease_listener != nullptr) context.lease_listener->forget(keys);
+  });
+}
+
+void ShardClient::finish_call(CallId id, Result<std::string> result, const pb::MetaReply& reply) {
+  std::unique_ptr<Call> call = std::move(calls_.extract(id).mapped());
+  blocked_calls_.erase(id);
+  slot_waiters_.erase(id);
+  if (reply.invalidated_size() > 0) forget_own_changes(reply);
+  if (call->options.receipt != nullptr) {
+    *call->options.receipt = leases_->make_receipt(call->mark, reply);
+  }
+  rpc::Task complete = [call = std::move(call), result = std::move(result)]() mutable {
+    call->callback(std::move(result));
+  };
+  if (reply.index() != 0 || context_.is_closed) return context_.mutex.defer(std::move(complete));
+  // A local failure may arise within the caller's own request, on its thread.
+  context_.mutex.defer([&runtime = context_.runtime, complete = std::move(complete)]() mutable {
+    runtime.post(std::move(complete));
+  });
+}
+
+void ShardClient::fail_call(CallId id, std::unexpected<Error> error) {
+  Call& call = *calls_.at(id);
+  if (call.unresolved_attempt_count > 0 && call.request.session() == session_) {
+    window_.abandon_sequence(call.request.sequence());
+    leases_->drop_leases();
+    notify_shard_revoked([] {});
+  }
+  release_sequence(call);
+  finish_call(id, std::move(error), {});
+}
+
+void ShardClient::tick(TimePoint now) {
+  if (leases_->detect_lapse(now)) notify_shard_revoked([] {});
+  const auto view = route_.node || calls_.empty() ? nullptr : context_.maps->get_view();
+  const bool is_unknown = view && shard_ >= view->get_shard_count();
+  std::vector<std::pair<CallId, std::unexpected<Error>>> failures;
+  for (const auto& [id, call] : calls_) {
+    const Duration age = now - call->start_time;
+    const char* name = call->operation.name;
+    if (call->options.stop_token.stop_requested()) {
+      failures.emplace_back(id, make_error(ErrorCode::kCancelled, "{} was cancelled", name));
+    } else if (age >= call->options.timeout) {
+      const std::string cause = route_.node ? call->last_failure : "the shard has no leader";
+      failures.emplace_back(
+          id, make_error(ErrorCode::kTimeout, "{} on shard {} timed out after {:.1f} s: {}", name,
+                         shard_, get_seconds(age), cause.empty() ? "no reply" : cause));
+    } else if (is_unknown && age >= kUnknownShardTimeout) {
+      failures.emplace_back(id, make_error(ErrorCode::kNotFound, "no shard has ID {}", shard_));
+    }
+  }
+  for (auto& [id, error] : failures) fail_call(id, std::move(error));
+  dispatch_slot_waiters();
+  if (window_.has_abandoned_sequences()) fence_commands();
+  if (session_ == 0 && !blocked_calls_.empty() && route_.node) dispatch_calls(false);
+}
+
+void ShardClient::cancel_calls() {
+  leases_->drop_leases();
+  while (!calls_.empty()) {
+    fail_call(calls_.begin()->first,
+              make_error(ErrorCode::kCancelled, "the metadata client is closing"));
+  }
+}
+
+void ShardClient::update_route() {
+  Route route = monitor_.find_route(shard_);
+  if (route == route_) return;
+  route_ = std::move(route);
+  if (!route_.node) return;
+  if (route_.term != leases_->get_term()) restart_leases(route_.term);
+  if (session_ != 0) monitor_.send_heartbeat(route_.node);
+  dispatch_calls(true);
+}
+
+void ShardClient::open_session() {
+  if (std::exchange(is_opening_session_, true)) return;
+  const rpc::Identity& identity = context_.credentials.get_identity();
+  pb::Session request;
+  request.set_nonce(generate_random_id());
+  request.set_client_name(identity.name);
+  request.set_is_mount(identity.role == rpc::Role::kMount);
+  auto callback = context_.make_locked([this](const Result<std::string>& body) {
+    is_opening_session_ = false;
+    pb::OpenSessionReply reply;
+    if (body && reply.ParseFromString(*body)) {
+      session_ = reply.session();
+      if (route_.node) monitor_.send_heartbeat(route_.node);
+      return dispatch_calls(false);
+    }
+    if (body || is_retryable(body.error().code)) return;  // The next tick tries again.
+    for (const CallId id : std::exchange(blocked_calls_, {})) {
+      fail_call(id, std::unexpected(body.error()));
+    }
+  });
+  start_call(op::kOpenSession, request.SerializeAsString(), {}, std::move(callback));
+}
+
+void ShardClient::expire_session(SessionId session) {
+  if (session != session_) return;
+  if (!context_.is_closing) spdlog::warn("shard {} evicted session {:#x}", shard_, session);
+  restart_leases(leases_->get_term());
+  session_ = 0;
+  window_ = {};
+  dispatch_calls(false);
+}
+
+void ShardClient::fence_commands() {
+  if (std::exchange(is_fencing_, true)) return;
+  start_call(op::kFenceCommands, {}, {.required_session = session_},
+             context_.make_locked([this](const auto& /*reply*/) { is_fencing_ = false; }));
+}
+
+void ShardClient::restart_leases(uint64_t term) {
+  const HeldLeases::Ticket ticket = leases_->restart(term);
+  if (session_ == 0) {
+    leases_->complete_revocation(ticket);
+  } else {
+    notify_shard_revoked(make_acknowledgement(ticket));
+  }
+}
+
+void ShardClient::notify_shard_revoked(std::function<void()> done) {
+  context_.mutex.defer([&context = context_, shard = shard_, done = std::move(done)] {
+    const std::shared_lock lock(context.listener_mutex);
+    context.lease_listener != nullptr ? context.lease_listener->revoke_shard(shard, done) : done();
+  });
+}
+
+std::function<void()> ShardClient::make_acknowledgement(const HeldLeases::Ticket& ticket) {
+  return context_.make_locked([this, ticket] {
+    if (leases_->complete_revocation(ticket) && route_.node) monitor_.send_heartbeat(route_.node);
+  });
+}
+
+void ShardClient::add_session(const NodeLink& node, pb::HeartbeatRequest& request) const {
+  if (session_ == 0 || route_.node.get() != &node) return;
+  pb::SessionHeartbeat& heartbeat = *request.add_sessions();
+  heartbeat.set_session(session_);
+  leases_->fill_heartbeat(heartbeat);
+}
+
+void ShardClient::handle_session_update(const pb::SessionUpdate& update, TimePoint send_time) {
+  if (update.session() != session_ || update.term() != leases_->get_term()) return;
+  if (update.is_expired()) return expire_session(session_);
+  HeldLeases::Ticket ticket;
+  if (auto keys = leases_->record_revocations(update, ticket); !keys.empty()) {
+    context_.mutex.defer([&context = context_, keys = std::move(keys),
+                          done = make_acknowledgement(ticket)]() mutable {
+      const std::shared_lock lock(context.listener_mutex);
+      if (context.lease_listener == nullptr) return done();
+      context.lease_listener->revoke(std::move(keys), std::move(done));
+    });
+  }
+  if (update.is_renewed()) {
+    context_.mutex.defer(
+        context_.make_locked([this, send_time, session = session_, term = update.term()] {
+          if (session != session_ || term != leases_->get_term()) return;
+          if (leases_->detect_lapse(Clock::now())) notify_shard_revoked([] {});
+          leases_->renew_leases(send_time);
+        }));
+  }
+  for (uint32_t signals = update.signals(); signals != 0; signals &= signals - 1) {
+    context_.mutex.defer([&context = context_, shard = shard_,
+                          signal = static_cast<op::Signal>(std::countr_zero(signals))] {
+      const std::shared_lock lock(context.listener_mutex);
+      if (context.signal_handler) context.signal_handler(shard, signal);
+    });
+  }
+}
+
+}  // namespace exnode::client

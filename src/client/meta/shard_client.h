@@ -1,0 +1,89 @@
+#pragma once
+
+#include <absl/container/btree_map.h>
+#include <absl/container/btree_set.h>
+
+#include <random>
+
+#include "client/meta/command_window.h"
+#include "client/meta/held_leases.h"
+#include "client/meta/meta_client.h"
+#include "client/meta/node_monitor.h"
+
+namespace exnode::client {
+
+/// A client's calls, session and cache leases on one shard. Guarded by the context's mutex, except
+/// for get_leases().
+class ShardClient {
+ public:
+  ShardClient(ClientContext& context, NodeMonitor& monitor, ShardId shard);
+
+  void start_call(const op::Descriptor& operation, std::string body, const CallOptions& options,
+                  MetaClient::RawCallback callback);
+  /// Times out and cancels calls, and detects a lapse of the leases.
+  void tick(TimePoint now);
+  /// Sends all outstanding calls again if the shard has a new leader.
+  void update_route();
+  void add_session(const NodeLink& node, pb::HeartbeatRequest& request) const;
+  void handle_session_update(const pb::SessionUpdate& update, TimePoint send_time);
+  /// Fails all calls with kCancelled and ends all leases.
+  void cancel_calls();
+
+  SessionId get_session() const { return session_; }
+  const HeldLeases& get_leases() const { return *leases_; }
+
+ private:
+  using CallId = uint64_t;
+  struct Call {
+    op::Descriptor operation;
+    CallOptions options;
+    MetaClient::RawCallback callback;
+    TimePoint start_time;
+    pb::MetaRequest request;
+    HeldLeases::RequestMark mark;
+    uint64_t attempt = 0;  ///< Replies and timers of other attempts are ignored.
+    /// Attempts under the current sequence that may have been applied.
+    uint32_t unresolved_attempt_count = 0;
+    Duration backoff = 1ms;
+    std::string last_failure;
+  };
+
+  bool needs_session(const op::Descriptor& operation) const;
+  void dispatch_call(CallId id);
+  void dispatch_calls(bool includes_sent_calls);
+  bool assign_sequence(CallId id, Call& call);
+  void release_sequence(Call& call);
+  void send_call(CallId id, Call& call);
+  void handle_reply(CallId id, uint64_t attempt, Result<pb::MetaReply> reply);
+  void retry_call(CallId id, Call& call, const Error& cause);
+  void forget_own_changes(const pb::MetaReply& reply);
+  void finish_call(CallId id, Result<std::string> result, const pb::MetaReply& reply);
+  void fail_call(CallId id, std::unexpected<Error> error);
+  void dispatch_slot_waiters();
+
+  void open_session();
+  void expire_session(SessionId session);
+  void fence_commands();
+  void restart_leases(uint64_t term);
+  void notify_shard_revoked(std::function<void()> done);
+  std::function<void()> make_acknowledgement(const HeldLeases::Ticket& ticket);
+
+  ClientContext& context_;
+  NodeMonitor& monitor_;
+  ShardId shard_;
+  Route route_;
+  std::minstd_rand random_;
+
+  CallId last_call_id_ = 0;
+  absl::btree_map<CallId, std::unique_ptr<Call>> calls_;
+  absl::btree_set<CallId> blocked_calls_;  // Waiting for a leader or a session.
+  absl::btree_set<CallId> slot_waiters_;
+
+  SessionId session_ = 0;
+  bool is_opening_session_ = false;
+  bool is_fencing_ = false;
+  CommandWindow window_;
+  const std::shared_ptr<HeldLeases> leases_;
+};
+
+}  // namespace exnode::client
