@@ -73,6 +73,8 @@ void read_role_keys(TomlReader& reader, MountConfig& config) {
   if (config.dirty_limit_bytes < 32 << 20)
     reader.reject_key("dirty_limit", "must be at least 32MiB");
   reader.read_duration("write_timeout", config.write_timeout);
+  reader.read_bool("allow_suid", config.allow_suid);
+  reader.read_bool("allow_devices", config.allow_devices);
 }
 
 template <typename Config>

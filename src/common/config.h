@@ -53,6 +53,9 @@ struct MountConfig : DaemonConfig {
   uint64_t dirty_limit_bytes = uint64_t{512} << 20;
   /// How long a write waits for its policy to become placeable before it fails.
   Duration write_timeout = 20s;
+  /// Off by default, because root on any other mount can create such files. Each needs root.
+  bool allow_suid = false;     ///< Honors setuid and setgid bits and file capabilities.
+  bool allow_devices = false;  ///< Lets device nodes be opened.
 };
 
 /// Returns true if `address` has the form HOST:PORT.

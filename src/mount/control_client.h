@@ -26,7 +26,7 @@ class ControlClient {
   /// mount.
   static Result<ControlClient> connect(const std::filesystem::path& path = ".");
 
-  /// Calls an operation of get_user_operations() in user_operations.h.
+  /// Calls an operation of kUserOperations in user_operations.h.
   template <typename Request, typename Reply>
   Result<Reply> call(const op::Operation<Request, Reply>& operation, ShardId shard,
                      const Request& request, Duration timeout = kDefaultTimeout) {

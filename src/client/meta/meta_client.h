@@ -26,6 +26,7 @@ struct CallOptions {
   std::optional<uint32_t> user;  ///< See MetaRequest.user.
   /// If set, requests cache leases; receives a non-null receipt before the call completes.
   std::unique_ptr<LeaseReceipt>* receipt = nullptr;
+  bool requires_leases = false;  ///< With `receipt`: grants even contended keys.
 };
 
 /// Sends operations to shard leaders, retrying through failover and kBusy, with each kCommand

@@ -1,0 +1,97 @@
+#include "client/namespace/access_times.h"
+
+#include <spdlog/spdlog.h>
+
+namespace exnode::client {
+namespace {
+
+constexpr Duration kSaveInterval = 500ms;
+constexpr Duration kFinalSaveTimeout = 500ms;
+constexpr int64_t kRelatimeIntervalNs = std::chrono::nanoseconds(24h).count();
+constexpr size_t kMaxPendingUpdates = size_t{1} << 18;
+constexpr int kMaxBatchSize = 256;
+
+}  // namespace
+
+AccessTimes::AccessTimes(NamespaceClient& names)
+    : names_(names), thread_([this](std::stop_token stop_token) { run(stop_token); }) {}
+
+AccessTimes::~AccessTimes() {
+  std::unique_lock lock(mutex_);
+  is_closing_ = true;
+  changed_.notify_all();
+  changed_.wait_for(lock, kFinalSaveTimeout, [&] { return updates_.empty(); });
+}
+
+void AccessTimes::record_access(const pb::Inode& inode) {
+  const int64_t now_ns = get_wall_time_ns();
+  const int64_t change_time_ns = std::max(inode.mtime_ns(), inode.ctime_ns());
+  if (inode.atime_ns() > change_time_ns && inode.atime_ns() > now_ns - kRelatimeIntervalNs) return;
+  if (inode.atime_ns() >= now_ns) return;
+  const std::lock_guard lock(mutex_);
+  if (updates_.size() >= kMaxPendingUpdates) return;
+  const auto [entry, is_new] = updates_.try_emplace(inode.id(), Update{now_ns});
+  if (!is_new && entry->second.atime_ns <= change_time_ns) entry->second.atime_ns = now_ns;
+  has_updates_ = true;
+}
+
+void AccessTimes::overlay_attributes(pb::Inode& inode) {
+  if (!has_updates_) return;
+  const std::lock_guard lock(mutex_);
+  const auto entry = updates_.find(inode.id());
+  if (entry != updates_.end())
+    inode.set_atime_ns(std::max(inode.atime_ns(), entry->second.atime_ns));
+}
+
+Status AccessTimes::cancel_update(InodeId inode, std::stop_token stop_token) {
+  std::unique_lock lock(mutex_);
+  const bool is_idle = changed_.wait(lock, stop_token, [&] {
+    const auto entry = updates_.find(inode);
+    return entry == updates_.end() || !entry->second.is_in_flight;
+  });
+  if (!is_idle) return make_error(ErrorCode::kCancelled, "interrupted");
+  updates_.erase(inode);
+  return {};
+}
+
+void AccessTimes::run(std::stop_token stop_token) {
+  std::unique_lock lock(mutex_);
+  while (!stop_token.stop_requested()) {
+    changed_.wait_for(lock, stop_token, kSaveInterval,
+                      [&] { return is_closing_ && !updates_.empty(); });
+    save_updates(lock, stop_token);
+  }
+}
+
+void AccessTimes::save_updates(std::unique_lock<std::mutex>& lock, std::stop_token stop_token) {
+  std::vector<InodeId> inodes;
+  for (const auto& [inode, update] : updates_) inodes.push_back(inode);
+  std::ranges::sort(inodes);
+  for (auto next = inodes.begin(); next != inodes.end();) {
+    const ShardId shard = get_shard(*next);
+    pb::UpdateAccessTimesRequest request;
+    for (; next != inodes.end() && get_shard(*next) == shard; ++next) {
+      if (request.inodes_size() == kMaxBatchSize) break;
+      const auto entry = updates_.find(*next);
+      if (entry == updates_.end()) continue;
+      entry->second.is_in_flight = true;
+      request.add_inodes(*next);
+      request.add_atime_ns(entry->second.atime_ns);
+    }
+    if (request.inodes().empty()) continue;
+
+    lock.unlock();
+    const Status status = names_.update_access_times(request, stop_token);
+    if (!status) spdlog::debug("cannot save access times on shard {}: {}", shard, status.error());
+    lock.lock();
+    for (int index = 0; index < request.inodes_size(); ++index) {
+      Update& update = updates_[request.inodes(index)];
+      update.is_in_flight = false;
+      if (update.atime_ns == request.atime_ns(index)) updates_.erase(request.inodes(index));
+    }
+    has_updates_ = !updates_.empty();
+    changed_.notify_all();
+  }
+}
+
+}  // namespace exnode::client

@@ -1,0 +1,46 @@
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+#include <absl/container/flat_hash_set.h>
+
+#include <condition_variable>
+#include <mutex>
+#include <thread>
+
+#include "client/namespace/namespace_client.h"
+
+namespace exnode::client {
+
+/// Applies the relatime rule and saves the resulting access times in batches, off the read path.
+/// An update that cannot be saved is dropped. Thread-safe.
+class AccessTimes {
+ public:
+  explicit AccessTimes(NamespaceClient& names);
+  /// Tries briefly to save the pending updates.
+  ~AccessTimes();
+
+  void record_access(const pb::Inode& inode);
+  /// Updates `inode` with an access time that is not saved yet.
+  void overlay_attributes(pb::Inode& inode);
+  /// Ensures that no earlier access overwrites an access time that the caller is about to set.
+  Status cancel_update(InodeId inode, std::stop_token stop_token);
+
+ private:
+  struct Update {
+    int64_t atime_ns = 0;
+    bool is_in_flight = false;
+  };
+
+  void run(std::stop_token stop_token);
+  void save_updates(std::unique_lock<std::mutex>& lock, std::stop_token stop_token);
+
+  NamespaceClient& names_;
+  std::mutex mutex_;
+  std::condition_variable_any changed_;
+  absl::flat_hash_map<InodeId, Update> updates_;
+  std::atomic<bool> has_updates_ = false;
+  bool is_closing_ = false;
+  std::jthread thread_;
+};
+
+}  // namespace exnode::client

@@ -1,0 +1,122 @@
+#include "client/namespace/lock_client.h"
+
+#include <absl/cleanup/cleanup.h>
+#include <fcntl.h>
+
+#include "client/operations/namespace.h"
+
+namespace exnode::client {
+namespace {
+
+pb::LockRequest make_request(InodeId inode, const pb::FileLock& lock) {
+  pb::LockRequest request;
+  request.set_inode(inode);
+  *request.mutable_lock() = lock;
+  return request;
+}
+
+CallOptions make_options(const LockClient::File& file, std::stop_token stop_token) {
+  return {.stop_token = std::move(stop_token), .required_session = file.session};
+}
+
+}  // namespace
+
+Result<std::optional<pb::FileLock>> LockClient::test_lock(const File& file,
+                                                          const pb::FileLock& lock,
+                                                          std::stop_token stop_token) {
+  const auto reply =
+      TRY(meta_.call(op::kTestLock, get_shard(file.inode), make_request(file.inode, lock),
+                     make_options(file, stop_token)));
+  if (!reply.has_conflict()) return std::nullopt;
+  return reply.conflict();
+}
+
+Status LockClient::set_lock(const File& file, const pb::FileLock& lock,
+                            std::stop_token stop_token) {
+  // flock releases the old lock before it waits for the new one, also in an upgrade.
+  if (add_holder(file, lock) && (lock.type() != F_WRLCK || lock.is_flock())) {
+    // Any other failure has discarded the bytes, and fails the writer's next fsync or close.
+    const Status status = file_io_.flush_inode(file.inode, stop_token);
+    if (!status && status.error().code == ErrorCode::kCancelled) return status;
+  }
+  const auto reply =
+      TRY(meta_.call(op::kSetLock, get_shard(file.inode), make_request(file.inode, lock),
+                     make_options(file, stop_token)));
+  if (reply.has_conflict()) return make_posix_error(EAGAIN);
+  return {};
+}
+
+Status LockClient::wait_for_lock(const File& file, const pb::FileLock& lock,
+                                 std::stop_token stop_token, std::stop_token wait_stop_token) {
+  const bool can_wait = ++waiter_count_ <= kMaxWaiterCount;
+  const absl::Cleanup decrement = [&] { --waiter_count_; };
+  while (true) {
+    Status status = set_lock(file, lock, stop_token);
+    if (status || status.error().posix_errno != EAGAIN) return status;
+    if (!can_wait) return make_posix_error(ENOLCK);
+    TRY(meta_.call(op::kWaitForLock, get_shard(file.inode), make_request(file.inode, lock),
+                   make_options(file, wait_stop_token)));
+  }
+}
+
+Status LockClient::release_owner(InodeId inode, uint64_t owner, std::stop_token stop_token) {
+  return release_holders(
+      inode, [&](const Holder& holder) { return holder.owner == owner && !holder.is_flock; },
+      std::move(stop_token));
+}
+
+Status LockClient::release_handle(const File& file, std::stop_token stop_token) {
+  return release_holders(
+      file.inode, [&](const Holder& holder) { return holder.file.handle_id == file.handle_id; },
+      std::move(stop_token));
+}
+
+bool LockClient::add_holder(const File& file, const pb::FileLock& lock) {
+  const Holder new_holder{lock.owner(), lock.is_flock(), file};
+  const std::lock_guard guard(mutex_);
+  auto& holders = holders_[file.inode];
+  auto holder = std::ranges::find_if(holders, [&](const Holder& candidate) {
+    return candidate.owner == lock.owner() && candidate.is_flock == lock.is_flock();
+  });
+  const bool is_known = holder != holders.end();
+  if (!is_known) holder = holders.emplace(holders.end());
+  *holder = new_holder;
+  holder->sequence = ++last_sequence_;
+  return is_known;
+}
+
+template <typename Predicate>
+Status LockClient::release_holders(InodeId inode, Predicate is_selected,
+                                   std::stop_token stop_token) {
+  while (true) {
+    std::unique_lock guard(mutex_);
+    const auto entry = holders_.find(inode);
+    if (entry == holders_.end()) return {};
+    const auto selected = std::ranges::find_if(entry->second, is_selected);
+    if (selected == entry->second.end()) return {};
+    const Holder holder = *selected;
+    guard.unlock();
+
+    const Status flush_status = file_io_.flush_inode(inode, stop_token);
+    if (!flush_status && flush_status.error().code == ErrorCode::kCancelled) return flush_status;
+    pb::FileLock lock;
+    lock.set_owner(holder.owner);
+    lock.set_is_flock(holder.is_flock);
+    lock.set_type(F_UNLCK);
+    lock.set_end(INT64_MAX);
+    auto reply = meta_.call(op::kSetLock, get_shard(inode), make_request(inode, lock),
+                            make_options(holder.file, stop_token));
+    // The locks of an ended session or a deleted inode are gone already.
+    if (!reply && get_errno(reply.error()) != ESTALE) return std::unexpected(reply.error());
+
+    guard.lock();
+    auto& holders = holders_[inode];
+    const size_t erased_count = std::erase_if(
+        holders, [&](const Holder& candidate) { return candidate.sequence == holder.sequence; });
+    if (holders.empty()) holders_.erase(inode);
+    // Another thread of the owner made a request meanwhile, whose lock must stay.
+    if (erased_count == 0) return {};
+  }
+}
+
+}  // namespace exnode::client

@@ -1,0 +1,67 @@
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include <atomic>
+#include <mutex>
+#include <optional>
+#include <vector>
+
+#include "client/file/file_io.h"
+#include "proto/namespace.pb.h"
+
+namespace exnode::client {
+
+/// Cluster-wide fcntl and flock locks. Saves a file's dirty bytes before a lock on it is released
+/// or downgraded, and remembers the owners so that closing an unlocked file costs no call.
+/// Thread-safe and blocking.
+class LockClient {
+ public:
+  /// The open file description through which a lock is requested.
+  struct File {
+    InodeId inode = 0;
+    uint64_t handle_id = 0;
+    SessionId session = 0;  ///< Requests fail with kSessionExpired once it has ended.
+  };
+  /// Bounds the threads that wait for locks; a further wait fails with ENOLCK.
+  static constexpr int kMaxWaiterCount = 2048;
+
+  LockClient(MetaClient& meta, FileIo& file_io) : meta_(meta), file_io_(file_io) {}
+
+  /// Returns a lock that conflicts with `lock`, if any.
+  Result<std::optional<pb::FileLock>> test_lock(const File& file, const pb::FileLock& lock,
+                                                std::stop_token stop_token);
+  /// Fails with EAGAIN on a conflict.
+  Status set_lock(const File& file, const pb::FileLock& lock, std::stop_token stop_token);
+  /// Waits out conflicts. `wait_stop_token` ends only that wait, so it leaves no unknown outcome.
+  Status wait_for_lock(const File& file, const pb::FileLock& lock, std::stop_token stop_token,
+                       std::stop_token wait_stop_token);
+
+  /// Releases the fcntl locks of `owner`, as closing any descriptor of the file does.
+  Status release_owner(InodeId inode, uint64_t owner, std::stop_token stop_token);
+  /// Releases the locks that belong to the description itself: flock and OFD locks.
+  Status release_handle(const File& file, std::stop_token stop_token);
+
+ private:
+  /// An owner that may hold locks, and the description that it last used.
+  struct Holder {
+    uint64_t owner = 0;
+    bool is_flock = false;
+    File file;
+    uint64_t sequence = 0;  ///< Of its last request.
+  };
+
+  /// Returns whether the owner of `lock` may already hold locks on the file.
+  bool add_holder(const File& file, const pb::FileLock& lock);
+  template <typename Predicate>
+  Status release_holders(InodeId inode, Predicate is_selected, std::stop_token stop_token);
+
+  MetaClient& meta_;
+  FileIo& file_io_;
+  std::mutex mutex_;
+  absl::flat_hash_map<InodeId, std::vector<Holder>> holders_;
+  uint64_t last_sequence_ = 0;
+  std::atomic<int> waiter_count_ = 0;
+};
+
+}  // namespace exnode::client

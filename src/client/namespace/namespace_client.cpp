@@ -1,0 +1,260 @@
+#include "client/namespace/namespace_client.h"
+
+#include <sys/stat.h>
+
+#include <future>
+
+#include "client/operations/namespace.h"
+#include "common/random.h"
+
+namespace exnode::client {
+namespace {
+
+constexpr int kMaxLookupAttempts = 16;
+
+Status check_name(std::string_view name) {
+  if (name.size() > NamespaceClient::kMaxNameLength) return make_posix_error(ENAMETOOLONG);
+  return {};
+}
+
+bool is_stale(const Error& error) {
+  return error.code == ErrorCode::kPosix && error.posix_errno == ESTALE;
+}
+
+}  // namespace
+
+NamespaceClient::NamespaceClient(MetaClient& meta)
+    : meta_(meta),
+      cache_([&meta](const Lease& lease) { return meta.get_remaining(lease); }),
+      placement_(generate_random_id() >> 1) {}
+
+Result<pb::Inode> NamespaceClient::get_inode(InodeId inode, std::stop_token stop_token) {
+  if (const auto cached = cache_.find_inode(inode)) return *cached->record;
+  return fetch_inode(inode, std::move(stop_token));
+}
+
+void NamespaceClient::update_inode(const pb::Inode& inode, const LeaseReceipt& receipt) {
+  cache_.store_inode(inode, receipt);
+}
+
+Result<pb::Inode> NamespaceClient::fetch_inode(InodeId inode, std::stop_token stop_token) {
+  return fetch_record(inode, {.stop_token = std::move(stop_token)});
+}
+
+Result<pb::Inode> NamespaceClient::lease_inode(InodeId inode, std::stop_token stop_token) {
+  if (const auto cached = cache_.find_inode(inode)) return *cached->record;
+  return fetch_record(inode, {.stop_token = std::move(stop_token), .requires_leases = true});
+}
+
+Result<pb::Inode> NamespaceClient::fetch_record(InodeId inode, CallOptions options) {
+  pb::GetInodesRequest request;
+  request.add_inodes(inode);
+  Receipt receipt;
+  options.receipt = &receipt;
+  auto reply = TRY(meta_.call(op::kGetInodes, get_shard(inode), request, options));
+  if (reply.inodes().empty()) return make_posix_error(ESTALE);
+  cache_.store_inode(reply.inodes(0), *receipt);
+  return std::move(*reply.mutable_inodes(0));
+}
+
+void NamespaceClient::lease_inodes(std::span<const InodeId> inodes,
+                                   std::move_only_function<void(const pb::GetInodesReply&)> done) {
+  pb::GetInodesRequest request;
+  request.mutable_inodes()->Add(inodes.begin(), inodes.end());
+  auto receipt = std::make_unique<Receipt>();
+  const CallOptions options{
+      .timeout = kCacheLeaseDuration, .receipt = receipt.get(), .requires_leases = true};
+  meta_.call_async(op::kGetInodes, get_shard(inodes.front()), request, options,
+                   [this, receipt = std::move(receipt),
+                    done = std::move(done)](Result<pb::GetInodesReply> reply) mutable {
+                     if (!reply) return done({});
+                     for (const auto& record : reply->inodes()) update_inode(record, **receipt);
+                     done(*reply);
+                   });
+}
+
+Result<std::optional<pb::Inode>> NamespaceClient::look_up(const LeaseKey& entry,
+                                                          std::stop_token stop_token) {
+  TRY(check_name(entry.name));
+  if (const auto cached = cache_.find_entry(entry)) {
+    if (cached->inode == 0) return std::nullopt;
+    auto record = get_inode(cached->inode, stop_token);
+    if (record || !is_stale(record.error())) return TRY(std::move(record));
+  }
+  pb::LookupRequest request;
+  request.set_directory(entry.inode);
+  request.set_name(entry.name);
+  // An inode on another shard can be replaced and deleted between the two calls.
+  for (int attempt = 0; attempt < kMaxLookupAttempts; ++attempt) {
+    Receipt receipt;
+    auto reply = TRY(meta_.call(op::kLookup, get_shard(entry.inode), request,
+                                {.stop_token = stop_token, .receipt = &receipt}));
+    cache_.store_entry(entry, reply.entry().inode(), *receipt);
+    if (!reply.has_entry()) return std::nullopt;
+    if (reply.entry().has_record()) {
+      cache_.store_inode(reply.entry().record(), *receipt);
+      return std::move(*reply.mutable_entry()->mutable_record());
+    }
+    auto record = get_inode(reply.entry().inode(), stop_token);
+    if (record || !is_stale(record.error())) return TRY(std::move(record));
+  }
+  return make_posix_error(ESTALE);
+}
+
+Result<pb::ReadDirectoryReply> NamespaceClient::read_directory(
+    const pb::ReadDirectoryRequest& request, std::stop_token stop_token) {
+  Receipt receipt;
+  auto page = TRY(meta_.call(
+      op::kReadDirectory, get_shard(request.directory()), request,
+      {.stop_token = stop_token, .receipt = request.include_records() ? &receipt : nullptr}));
+  if (!request.include_records()) return page;
+  for (const auto& entry : page.entries()) {
+    cache_.store_entry({request.directory(), entry.name()}, entry.inode(), *receipt);
+    if (entry.has_record()) cache_.store_inode(entry.record(), *receipt);
+  }
+  fetch_remote_records(page, std::move(stop_token));
+  return page;
+}
+
+void NamespaceClient::fetch_remote_records(const pb::ReadDirectoryReply& page,
+                                           std::stop_token stop_token) {
+  absl::flat_hash_map<ShardId, pb::GetInodesRequest> requests;
+  for (const auto& entry : page.entries()) {
+    if (entry.has_record() || cache_.find_inode(entry.inode())) continue;
+    requests[get_shard(entry.inode())].add_inodes(entry.inode());
+  }
+  std::vector<std::future<void>> completions;
+  for (const auto& [shard, request] : requests) {
+    auto receipt = std::make_unique<Receipt>();
+    // This is a prefetch, so an unavailable shard delays the listing only briefly.
+    const CallOptions options{.timeout = 1s, .stop_token = stop_token, .receipt = receipt.get()};
+    std::promise<void> completion;
+    completions.push_back(completion.get_future());
+    meta_.call_async(op::kGetInodes, shard, request, options,
+                     [this, receipt = std::move(receipt), completion = std::move(completion)](
+                         Result<pb::GetInodesReply> reply) mutable {
+                       if (reply) {
+                         for (const auto& record : reply->inodes()) update_inode(record, **receipt);
+                       }
+                       completion.set_value();
+                     });
+  }
+  for (const auto& completion : completions) completion.wait();
+}
+
+Result<MetadataCache::Xattrs> NamespaceClient::get_xattrs(InodeId inode,
+                                                          std::stop_token stop_token) {
+  static const MetadataCache::Xattrs no_xattrs = std::make_shared<pb::GetXattrsReply>();
+  if (!TRY(get_inode(inode, stop_token)).has_xattrs()) return no_xattrs;
+  if (auto cached = cache_.find_xattrs(inode)) return cached;
+  pb::GetXattrsRequest request;
+  request.set_inode(inode);
+  auto reply =
+      TRY(meta_.call(op::kGetXattrs, get_shard(inode), request, {.stop_token = stop_token}));
+  const auto xattrs = std::make_shared<const pb::GetXattrsReply>(std::move(reply));
+  cache_.store_xattrs(inode, xattrs);
+  return xattrs;
+}
+
+template <typename Request>
+Result<pb::MutationReply> NamespaceClient::mutate(
+    const op::Operation<Request, pb::MutationReply>& operation, InodeId subject,
+    const Request& request, std::stop_token stop_token, Receipt& receipt) {
+  auto reply = TRY(meta_.call(operation, get_shard(subject), request,
+                              {.stop_token = std::move(stop_token), .receipt = &receipt}));
+  if (reply.has_inode()) cache_.store_inode(reply.inode(), *receipt);
+  for (const auto& record : reply.changed_inodes()) cache_.store_inode(record, *receipt);
+  return reply;
+}
+
+void NamespaceClient::erase_unless_reported(InodeId directory, const pb::MutationReply& reply) {
+  if (std::ranges::count(reply.changed_inodes(), directory, &pb::Inode::id) == 0) {
+    cache_.erase({directory});
+  }
+}
+
+Result<ShardId> NamespaceClient::choose_directory_shard(InodeId parent,
+                                                        std::stop_token stop_token) {
+  const pb::Inode parent_record = TRY(get_inode(parent, stop_token));
+  uint32_t depth = 1;
+  InodeId ancestor = parent;
+  while (ancestor != kRootInode && ++depth <= DirectoryPlacement::kSpreadDepth) {
+    const auto record = get_inode(ancestor, stop_token);
+    ancestor = record ? record->parent() : kRootInode;
+  }
+  return placement_.choose_shard(parent_record, depth, meta_.get_cluster()->get_shard_count());
+}
+
+Result<pb::Inode> NamespaceClient::create(pb::CreateRequest request, std::stop_token stop_token) {
+  TRY(check_name(request.name()));
+  ShardId shard = get_shard(request.directory());
+  if (S_ISDIR(request.mode())) shard = TRY(choose_directory_shard(request.directory(), stop_token));
+  request.set_target_shard(shard);
+  const LeaseKey entry{request.directory(), request.name()};
+  Receipt receipt;
+  auto reply = mutate(op::kCreate, entry.inode, request, std::move(stop_token), receipt);
+  if (!reply) {
+    // After EEXIST, the revocation of a cached absence may still be on its way.
+    cache_.erase(entry);
+    return std::unexpected(std::move(reply.error()));
+  }
+  cache_.store_entry(entry, reply->inode().id(), *receipt);
+  erase_unless_reported(entry.inode, *reply);
+  placement_.record_creation(shard);
+  return std::move(*reply->mutable_inode());
+}
+
+Result<pb::Inode> NamespaceClient::link(const pb::LinkRequest& request,
+                                        std::stop_token stop_token) {
+  TRY(check_name(request.name()));
+  Receipt receipt;
+  auto reply = TRY(mutate(op::kLink, request.directory(), request, stop_token, receipt));
+  cache_.store_entry({request.directory(), request.name()}, request.inode(), *receipt);
+  erase_unless_reported(request.directory(), reply);
+  return std::move(*reply.mutable_inode());
+}
+
+Result<pb::MutationReply> NamespaceClient::remove(const pb::RemoveRequest& request,
+                                                  std::stop_token stop_token) {
+  Receipt receipt;
+  auto reply = TRY(mutate(op::kRemove, request.directory(), request, stop_token, receipt));
+  cache_.store_entry({request.directory(), request.name()}, 0, *receipt);
+  erase_unless_reported(request.directory(), reply);
+  return reply;
+}
+
+Result<pb::MutationReply> NamespaceClient::rename(const pb::RenameRequest& request,
+                                                  std::stop_token stop_token) {
+  TRY(check_name(request.target_name()));
+  Receipt receipt;
+  auto reply = TRY(mutate(op::kRename, request.source_directory(), request, stop_token, receipt));
+  if (reply.has_inode()) {
+    cache_.store_entry({request.target_directory(), request.target_name()}, reply.inode().id(),
+                       *receipt);
+  }
+  erase_unless_reported(request.source_directory(), reply);
+  erase_unless_reported(request.target_directory(), reply);
+  return reply;
+}
+
+Result<pb::Inode> NamespaceClient::set_attributes(const pb::SetAttributesRequest& request,
+                                                  std::stop_token stop_token) {
+  Receipt receipt;
+  auto reply = TRY(mutate(op::kSetAttributes, request.inode(), request, stop_token, receipt));
+  return std::move(*reply.mutable_inode());
+}
+
+Status NamespaceClient::set_xattr(const pb::SetXattrRequest& request, std::stop_token stop_token) {
+  Receipt receipt;
+  TRY(mutate(op::kSetXattr, request.inode(), request, stop_token, receipt));
+  return {};
+}
+
+Status NamespaceClient::update_access_times(const pb::UpdateAccessTimesRequest& request,
+                                            std::stop_token stop_token) {
+  Receipt receipt;
+  TRY(mutate(op::kUpdateAccessTimes, request.inodes(0), request, stop_token, receipt));
+  return {};
+}
+
+}  // namespace exnode::client

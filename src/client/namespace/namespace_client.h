@@ -1,0 +1,73 @@
+#pragma once
+
+#include <functional>
+#include <optional>
+#include <span>
+#include <stop_token>
+
+#include "client/file/file_io.h"
+#include "client/meta/meta_client.h"
+#include "client/namespace/directory_placement.h"
+#include "client/namespace/metadata_cache.h"
+
+namespace exnode::client {
+
+/// Namespace operations through a coherent cache. Its owner must pass every revoked key to
+/// `get_cache().erase`. Thread-safe and blocking. A deleted inode gives ESTALE.
+class NamespaceClient final : public InodeSource {
+ public:
+  static constexpr size_t kMaxNameLength = 255;
+
+  explicit NamespaceClient(MetaClient& meta);
+
+  Result<pb::Inode> get_inode(InodeId inode, std::stop_token stop_token) override;
+  void update_inode(const pb::Inode& inode, const LeaseReceipt& receipt) override;
+  /// Bypasses the cache, whose policy fields are only hints.
+  Result<pb::Inode> fetch_inode(InodeId inode, std::stop_token stop_token);
+  /// Fetches `inodes` into the cache with leases, even if they are contended. They must be on one
+  /// shard. `done` runs on an I/O thread with the records, which are none after a failure.
+  void lease_inodes(std::span<const InodeId> inodes,
+                    std::move_only_function<void(const pb::GetInodesReply&)> done);
+  /// Like get_inode, but obtains a lease even if `inode` is contended.
+  Result<pb::Inode> lease_inode(InodeId inode, std::stop_token stop_token);
+
+  /// Returns nullopt if the name does not exist.
+  Result<std::optional<pb::Inode>> look_up(const LeaseKey& entry, std::stop_token stop_token);
+  /// With `include_records`, also caches the entries and their inodes, on whichever shard.
+  Result<pb::ReadDirectoryReply> read_directory(const pb::ReadDirectoryRequest& request,
+                                                std::stop_token stop_token);
+  Result<MetadataCache::Xattrs> get_xattrs(InodeId inode, std::stop_token stop_token);
+
+  /// Chooses `request.target_shard`.
+  Result<pb::Inode> create(pb::CreateRequest request, std::stop_token stop_token);
+  Result<pb::Inode> link(const pb::LinkRequest& request, std::stop_token stop_token);
+  Result<pb::MutationReply> remove(const pb::RemoveRequest& request, std::stop_token stop_token);
+  Result<pb::MutationReply> rename(const pb::RenameRequest& request, std::stop_token stop_token);
+  Result<pb::Inode> set_attributes(const pb::SetAttributesRequest& request,
+                                   std::stop_token stop_token);
+  Status set_xattr(const pb::SetXattrRequest& request, std::stop_token stop_token);
+  Status update_access_times(const pb::UpdateAccessTimesRequest& request,
+                             std::stop_token stop_token);
+
+  MetadataCache& get_cache() { return cache_; }
+
+ private:
+  using Receipt = std::unique_ptr<LeaseReceipt>;
+
+  /// Runs a command and caches the records in its reply.
+  template <typename Request>
+  Result<pb::MutationReply> mutate(const op::Operation<Request, pb::MutationReply>& operation,
+                                   InodeId subject, const Request& request,
+                                   std::stop_token stop_token, Receipt& receipt);
+  /// An entry change revokes no lease on its directory, yet this client must see its own change.
+  void erase_unless_reported(InodeId directory, const pb::MutationReply& reply);
+  Result<pb::Inode> fetch_record(InodeId inode, CallOptions options);
+  void fetch_remote_records(const pb::ReadDirectoryReply& page, std::stop_token stop_token);
+  Result<ShardId> choose_directory_shard(InodeId parent, std::stop_token stop_token);
+
+  MetaClient& meta_;
+  MetadataCache cache_;
+  DirectoryPlacement placement_;
+};
+
+}  // namespace exnode::client

@@ -1,0 +1,62 @@
+#pragma once
+
+#include <absl/container/flat_hash_set.h>
+
+#include <memory>
+#include <mutex>
+
+#include "client/namespace/namespace_client.h"
+#include "mount/kernel_timeouts.h"
+#include "mount/page_cache.h"
+#include "mount/task_pool.h"
+#include "rpc/runtime.h"
+
+namespace exnode::mount {
+
+/// Carries revocations into the mount's cache and the kernel's, and keeps leases on the files that
+/// are open for reading. Kernel invalidations can block on locks that requests hold, so they run on
+/// their own threads, and a revocation also completes once the kernel's timeout has passed.
+class CacheInvalidator final : public client::LeaseListener {
+ public:
+  CacheInvalidator(fuse_session* session, client::NamespaceClient& names, client::FileIo& file_io,
+                   KernelTimeouts& timeouts, PageCache& pages, rpc::Runtime& timers);
+
+  /// Waits for the invalidations and calls in progress, so requests must still be served.
+  void stop();
+
+  void revoke(std::vector<LeaseKey> keys, std::function<void()> done) override;
+  void forget(const std::vector<LeaseKey>& keys) override;
+  void revoke_shard(ShardId shard, std::function<void()> done) override;
+
+  /// Ends the kernel's timeout of an entry in the background.
+  void expire_entry(LeaseKey key);
+
+ private:
+  /// The revocation completes when its last copy is destroyed, or at its deadline.
+  using RevocationHold = std::shared_ptr<void>;
+
+  RevocationHold start_revocation(std::function<void()> done, TimePoint deadline);
+  void invalidate_attributes(InodeId inode, RevocationHold hold);
+  /// Leases `inodes` of one shard again, and brings the kernel's pages and sizes up to date.
+  void refresh_files(std::vector<InodeId> inodes, RevocationHold hold);
+  void synchronize_file(pb::Inode record);
+  void check_open_files();
+  /// Runs `task` unless an earlier one of check_open_files for `inode` is unfinished.
+  void post_check_task(InodeId inode, TaskPool::Task task);
+
+  fuse_session* const session_;
+  client::NamespaceClient& names_;
+  client::FileIo& file_io_;
+  KernelTimeouts& timeouts_;
+  PageCache& pages_;
+  rpc::Runtime& timers_;
+  std::mutex mutex_;
+  std::condition_variable call_finished_;
+  size_t call_count_ = 0;
+  absl::flat_hash_set<InodeId> checked_inodes_;
+  absl::flat_hash_set<InodeId> refreshing_inodes_;
+  TaskPool tasks_;
+  rpc::Timer check_timer_;
+};
+
+}  // namespace exnode::mount

@@ -1,0 +1,120 @@
+// The server side of control_protocol.h.
+#include <cstring>
+
+#include "client/fsck.h"
+#include "mount/control_protocol.h"
+#include "mount/request.h"
+#include "mount/user_operations.h"
+#include "proto/control.pb.h"
+#include "rpc/error_conversion.h"
+
+namespace exnode::mount {
+namespace {
+
+constexpr uint64_t kMaxForwardTimeoutMs = 300'000;
+constexpr Duration kClusterMapTimeout = 1s;
+
+Result<std::string> forward_operation(Request& request, const pb::ControlRequest::Forward& call) {
+  const auto entry = std::ranges::find(kUserOperations, call.operation(), &op::Descriptor::id);
+  if (entry == kUserOperations.end()) {
+    return make_error(ErrorCode::kPermissionDenied, "operation {} is not available to users",
+                      call.operation());
+  }
+  const op::Descriptor& operation = **entry;
+  if ((operation.callers & op::kUser) == 0 && request.caller.uid != 0) {
+    return make_error(ErrorCode::kPermissionDenied, "only root may run {}", operation.name);
+  }
+  client::MetaClient& meta = request.mount.meta;
+  if (call.shard() >= meta.get_cluster()->get_shard_count() &&
+      call.shard() >= TRY(meta.refresh_cluster(kClusterMapTimeout))->get_shard_count()) {
+    return make_error(ErrorCode::kInvalidArgument, "shard {} does not exist", call.shard());
+  }
+  const std::chrono::milliseconds timeout(std::min(call.timeout_ms(), kMaxForwardTimeoutMs));
+  return meta.call_raw(
+      operation, call.shard(), call.body(),
+      {.timeout = timeout, .stop_token = request.get_stop_token(), .user = request.caller.uid});
+}
+
+std::string get_cluster_map(client::MetaClient& meta) {
+  pb::ClusterMap map =
+      meta.refresh_cluster(kClusterMapTimeout).value_or(meta.get_cluster())->get_map();
+  map.clear_capability_keys();
+  return map.SerializeAsString();
+}
+
+Result<std::string> run_fsck(Request& request) {
+  if (request.caller.uid != 0 && request.caller.uid != geteuid()) {
+    return make_error(ErrorCode::kPermissionDenied, "only root may run fsck");
+  }
+  MountState& mount = request.mount;
+  const client::FsckOptions options{.encrypt_remote_data = mount.config.encrypt_remote_data,
+                                    .stop_token = request.get_stop_token()};
+  return TRY(client::run_fsck(mount.meta, mount.runtime, mount.credentials, options))
+      .SerializeAsString();
+}
+
+Result<std::string> execute_request(Request& request, const std::string& encoded_request) {
+  pb::ControlRequest control;
+  if (!control.ParseFromString(encoded_request)) {
+    return make_error(ErrorCode::kInvalidArgument, "cannot parse the control request");
+  }
+  if (control.has_forward()) return forward_operation(request, control.forward());
+  if (control.has_get_cluster_map()) return get_cluster_map(request.mount.meta);
+  if (control.has_run_fsck()) return run_fsck(request);
+  return make_error(ErrorCode::kUnsupportedVersion, "the mount does not know this control request");
+}
+
+std::string encode_reply(Result<std::string> body) {
+  pb::ControlReply reply;
+  if (body) {
+    reply.set_body(std::move(*body));
+  } else {
+    *reply.mutable_error() = rpc::encode_error(body.error());
+  }
+  return reply.SerializeAsString();
+}
+
+/// Replaces `chunk` with its reply.
+Status process_chunk(Request& request, OpenDirectory& directory, ControlChunk& chunk) {
+  if (chunk.version != kControlVersion) return make_posix_error(EPROTONOSUPPORT);
+  if (chunk.length > ControlChunk::kCapacity) return make_posix_error(EINVAL);
+  const std::lock_guard lock(directory.mutex);
+  if (chunk.step == ControlChunk::kSend || chunk.step == ControlChunk::kExecute) {
+    directory.control_request.append(chunk.data, chunk.length);
+    directory.control_reply.clear();
+    directory.control_reply_offset = 0;
+    if (directory.control_request.size() > kMaxControlRequestBytes) {
+      directory.control_request.clear();
+      return make_posix_error(EMSGSIZE);
+    }
+  } else if (chunk.step != ControlChunk::kReceive) {
+    return make_posix_error(EINVAL);
+  }
+  if (chunk.step == ControlChunk::kExecute) {
+    directory.control_reply =
+        encode_reply(execute_request(request, std::exchange(directory.control_request, {})));
+  }
+  chunk.length = directory.control_reply.copy(chunk.data, ControlChunk::kCapacity,
+                                              directory.control_reply_offset);
+  directory.control_reply_offset += chunk.length;
+  chunk.has_more = directory.control_reply_offset < directory.control_reply.size();
+  return {};
+}
+
+Status handle_ioctl(Request& request, fuse_ino_t /*inode*/, unsigned command, void* /*address*/,
+                    fuse_file_info* info, unsigned flags, const void* input, size_t input_size,
+                    size_t /*output_size*/) {
+  if (command != kControlIoctl || (flags & FUSE_IOCTL_DIR) == 0) return make_posix_error(ENOTTY);
+  ControlChunk chunk;
+  if (input_size != sizeof chunk) return make_posix_error(EINVAL);
+  std::memcpy(&chunk, input, sizeof chunk);
+  TRY(process_chunk(request, get_handle<OpenDirectory>(info), chunk));
+  fuse_reply_ioctl(request.prepare_reply(), 0, &chunk, sizeof chunk);
+  return {};
+}
+
+}  // namespace
+
+void add_control_handlers(fuse_lowlevel_ops& operations) { operations.ioctl = serve<handle_ioctl>; }
+
+}  // namespace exnode::mount

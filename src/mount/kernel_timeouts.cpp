@@ -1,0 +1,80 @@
+#include "mount/kernel_timeouts.h"
+
+namespace exnode::mount {
+
+KernelTimeouts::Mutation::Mutation(KernelTimeouts& timeouts, LeaseKey key)
+    : timeouts_(timeouts), key_(std::move(key)) {
+  Stripe& stripe = timeouts_.get_stripe(key_);
+  const std::lock_guard lock(stripe.mutex);
+  ++stripe.mutation_counts[key_];
+}
+
+KernelTimeouts::Mutation::~Mutation() {
+  Stripe& stripe = timeouts_.get_stripe(key_);
+  const std::lock_guard lock(stripe.mutex);
+  if (--stripe.mutation_counts[key_] == 0) stripe.mutation_counts.erase(key_);
+}
+
+Duration KernelTimeouts::grant_attributes(const pb::Inode& record) {
+  const LeaseKey key{record.id()};
+  Stripe& stripe = get_stripe(key);
+  const std::lock_guard lock(stripe.mutex);
+  const auto cached = cache_.find_inode(record.id());
+  if (!cached || cached->record->version() != record.version()) return 0s;
+  return record_timeout(stripe, key, cached->remaining);
+}
+
+Duration KernelTimeouts::grant_entry(const LeaseKey& key, InodeId inode) {
+  Stripe& stripe = get_stripe(key);
+  const std::lock_guard lock(stripe.mutex);
+  const auto cached = cache_.find_entry(key);
+  if (!cached || cached->inode != inode) return 0s;
+  return record_timeout(stripe, key, cached->remaining);
+}
+
+bool KernelTimeouts::adopt_entry(const LeaseKey& key, InodeId inode) {
+  return grant_entry(key, inode) == kMaxKernelTimeout;
+}
+
+TimePoint KernelTimeouts::get_deadline(const LeaseKey& key) {
+  Stripe& stripe = get_stripe(key);
+  const std::lock_guard lock(stripe.mutex);
+  const TimePoint* deadline = stripe.deadlines.find(key);
+  return deadline != nullptr ? *deadline : TimePoint();
+}
+
+TimePoint KernelTimeouts::get_latest_deadline() {
+  TimePoint deadline;
+  for (Stripe& stripe : stripes_) {
+    const std::lock_guard lock(stripe.mutex);
+    deadline = std::max(deadline, stripe.latest_deadline);
+  }
+  return deadline;
+}
+
+bool KernelTimeouts::is_being_mutated(const LeaseKey& key) {
+  Stripe& stripe = get_stripe(key);
+  const std::lock_guard lock(stripe.mutex);
+  return stripe.mutation_counts.contains(key);
+}
+
+KernelTimeouts::Stripe& KernelTimeouts::get_stripe(const LeaseKey& key) {
+  return stripes_[(absl::Hash<LeaseKey>{}(key) >> 48) % stripes_.size()];
+}
+
+Duration KernelTimeouts::record_timeout(Stripe& stripe, const LeaseKey& key,
+                                        Duration remaining_lease) {
+  const Duration timeout = std::min(kMaxKernelTimeout, remaining_lease - kKernelTimeoutSlack);
+  if (timeout <= 0s) return 0s;
+  const TimePoint now = Clock::now();
+  if (now - stripe.generation_start > kMaxKernelTimeout + kKernelTimeoutSlack) {
+    stripe.deadlines.start_generation();
+    stripe.generation_start = now;
+  }
+  TimePoint& deadline = stripe.deadlines.find_or_insert(key);
+  deadline = std::max(deadline, now + timeout + kKernelTimeoutSlack);
+  stripe.latest_deadline = std::max(stripe.latest_deadline, deadline);
+  return timeout;
+}
+
+}  // namespace exnode::mount

@@ -1,0 +1,70 @@
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include <array>
+#include <mutex>
+
+#include "client/namespace/metadata_cache.h"
+
+namespace exnode::mount {
+
+using client::LeaseKey;
+
+/// The longest entry or attribute timeout, and so the longest wait for a blocked invalidation.
+inline constexpr Duration kMaxKernelTimeout = 250ms;
+/// Covers the delivery of a reply and the kernel's rounding to clock ticks.
+inline constexpr Duration kKernelTimeoutSlack = 25ms;
+
+/// Grants the kernel's entry and attribute timeouts within the leases, and remembers them.
+/// A grant checks the lease under the lock that get_deadline takes, and a revocation erases the
+/// lease first. So either the revocation sees the deadline or the grant is zero. Thread-safe.
+class KernelTimeouts {
+ public:
+  /// Marks an entry that a request of this mount is changing. The kernel holds the directory's lock
+  /// meanwhile, so an invalidation of the entry cannot complete before that request does.
+  class [[nodiscard]] Mutation {
+   public:
+    Mutation(KernelTimeouts& timeouts, LeaseKey key);
+    Mutation(const Mutation&) = delete;
+    Mutation& operator=(const Mutation&) = delete;
+    ~Mutation();
+
+   private:
+    KernelTimeouts& timeouts_;
+    LeaseKey key_;
+  };
+
+  explicit KernelTimeouts(client::MetadataCache& cache) : cache_(cache) {}
+
+  /// Returns zero unless `record` is the cached version.
+  Duration grant_attributes(const pb::Inode& record);
+  /// Returns zero unless the cached entry names `inode`, which is 0 for an absent name.
+  Duration grant_entry(const LeaseKey& key, InodeId inode);
+  /// Accounts for a timeout that a rename carried over to `key`. Returns false if no lease covers
+  /// it.
+  bool adopt_entry(const LeaseKey& key, InodeId inode);
+
+  /// Returns the time until which the kernel may serve `key` by itself.
+  TimePoint get_deadline(const LeaseKey& key);
+  /// Returns the latest deadline of any key.
+  TimePoint get_latest_deadline();
+  bool is_being_mutated(const LeaseKey& key);
+
+ private:
+  struct alignas(64) Stripe {
+    std::mutex mutex;
+    client::GenerationalMap<LeaseKey, TimePoint> deadlines;
+    TimePoint generation_start;
+    TimePoint latest_deadline;
+    absl::flat_hash_map<LeaseKey, int> mutation_counts;
+  };
+
+  Stripe& get_stripe(const LeaseKey& key);
+  static Duration record_timeout(Stripe& stripe, const LeaseKey& key, Duration remaining_lease);
+
+  client::MetadataCache& cache_;
+  std::array<Stripe, 32> stripes_;
+};
+
+}  // namespace exnode::mount

@@ -1,0 +1,179 @@
+#include "mount/mount.h"
+
+#include <spdlog/spdlog.h>
+#include <sys/mount.h>
+#include <sys/sysmacros.h>
+
+#include <csignal>
+#include <fstream>
+
+#include "client/file/create_file_io.h"
+#include "client/meta/connect.h"
+#include "mount/request.h"
+#include "mount/worker_pool.h"
+
+namespace exnode::mount {
+namespace {
+
+constexpr size_t kIoThreadCount = 4;
+/// Read-ahead, write-back and RELEASE requests share this limit, which is 12 by default.
+constexpr unsigned kMaxBackgroundRequests = 512;
+constexpr unsigned kReadAheadKib = 2048;
+
+void configure_connection(void* /*state*/, fuse_conn_info* connection) {
+  // Omitted: WRITEBACK_CACHE breaks P2 and O_APPEND; with ATOMIC_O_TRUNC or HANDLE_KILLPRIV the
+  // kernel would not clear setuid bits.
+  connection->want = connection->capable &
+                     (FUSE_CAP_ASYNC_READ | FUSE_CAP_POSIX_LOCKS | FUSE_CAP_FLOCK_LOCKS |
+                      FUSE_CAP_DONT_MASK | FUSE_CAP_IOCTL_DIR | FUSE_CAP_AUTO_INVAL_DATA |
+                      FUSE_CAP_READDIRPLUS | FUSE_CAP_READDIRPLUS_AUTO | FUSE_CAP_ASYNC_DIO |
+                      FUSE_CAP_PARALLEL_DIROPS | FUSE_CAP_POSIX_ACL | FUSE_CAP_CACHE_SYMLINKS);
+  connection->max_background = kMaxBackgroundRequests;
+}
+
+fuse_lowlevel_ops make_operations() {
+  fuse_lowlevel_ops operations{.init = configure_connection};
+  add_attribute_handlers(operations);
+  add_control_handlers(operations);
+  add_directory_handlers(operations);
+  add_entry_handlers(operations);
+  add_file_handlers(operations);
+  add_lock_handlers(operations);
+  add_xattr_handlers(operations);
+  return operations;
+}
+
+void log_fuse_message(fuse_log_level level, const char* format, va_list arguments) {
+  std::array<char, 1024> text{};
+  vsnprintf(text.data(), text.size(), format, arguments);
+  std::string_view message = text.data();
+  if (message.ends_with('\n')) message.remove_suffix(1);
+  spdlog::log(level <= FUSE_LOG_WARNING ? spdlog::level::warn : spdlog::level::debug, "{}",
+              message);
+}
+
+std::string make_mount_options(const MountConfig& config) {
+  std::string options = "-odefault_permissions,subtype=exnode,fsname=exnode";
+  if (geteuid() == 0) options += ",allow_other";
+  if (config.allow_suid) options += ",suid";
+  if (config.allow_devices) options += ",dev";
+  return options;
+}
+
+Status prepare_mount_point(const std::filesystem::path& path) {
+  struct stat status{};
+  // A killed mount process leaves a disconnected mount behind. statfs is never cached.
+  if (struct statvfs usage{}; statvfs(path.c_str(), &usage) != 0 && errno == ENOTCONN) {
+    if (umount2(path.c_str(), MNT_DETACH) != 0) {
+      return make_system_error("unmount the disconnected mount at", path.native());
+    }
+  }
+  if (stat(path.c_str(), &status) != 0) return make_system_error("use mount_point", path.native());
+  if (S_ISDIR(status.st_mode)) return {};
+  return make_error(ErrorCode::kInvalidArgument, "mount_point {} is not a directory",
+                    path.native());
+}
+
+/// The INIT reply can only lower the kernel's 128 KiB; sysfs, writable by root, can raise it.
+void raise_read_ahead(dev_t device) {
+  std::ofstream(fmt::format("/sys/class/bdi/{}:{}/read_ahead_kb", major(device), minor(device)))
+      << kReadAheadKib;
+}
+
+class Mount final : public Daemon {
+ public:
+  Mount(MountConfig config, rpc::Credentials credentials)
+      : config_(std::move(config)), credentials_(std::move(credentials)) {}
+
+  ~Mount() override {
+    if (workers_) write_back_mappings();
+    if (state_) {
+      state_->shutdown.request_stop();
+      meta_->set_lease_listener(nullptr);
+      state_->invalidator.stop();
+    }
+    workers_.reset();
+    if (session_) fuse_session_unmount(session_.get());
+    if (state_) state_->timers.stop();
+    state_.reset();  // FileIo saves the remaining dirty bytes.
+  }
+
+  Status start() {
+    TRY(prepare_mount_point(config_.mount_point));
+    meta_ = TRY(client::connect_meta_client(config_, runtime_, credentials_));
+    TRY(create_session());
+    state_ = std::make_unique<MountState>(config_, runtime_, credentials_, *meta_, session_.get());
+    meta_->set_lease_listener(&state_->invalidator);
+    TRY(state_->names.get_inode(kRootInode, {}));
+    if (fuse_session_mount(session_.get(), config_.mount_point.c_str()) != 0) {
+      return make_error(ErrorCode::kIo,
+                        "cannot mount {}; this needs /dev/fuse, and root or fusermount3",
+                        config_.mount_point.native());
+    }
+    workers_ = std::make_unique<WorkerPool>(session_.get(), [] {
+      spdlog::info("the file system was unmounted");
+      kill(getpid(), SIGTERM);
+    });
+    struct stat root{};
+    if (stat(config_.mount_point.c_str(), &root) != 0) {
+      return make_system_error("stat", config_.mount_point.native());
+    }
+    raise_read_ahead(root.st_dev);
+    return {};
+  }
+
+ private:
+  Status create_session() {
+    fuse_set_log_func(log_fuse_message);
+    std::string program = "exnode";
+    std::string options = make_mount_options(config_);
+    std::array values{program.data(), options.data()};
+    fuse_args arguments = FUSE_ARGS_INIT(values.size(), values.data());
+    const fuse_lowlevel_ops operations = make_operations();
+    session_.reset(fuse_session_new(&arguments, &operations, sizeof operations, &state_));
+    fuse_opt_free_args(&arguments);
+    if (!session_) return make_error(ErrorCode::kIo, "cannot create a FUSE session");
+    return {};
+  }
+
+  /// Dropping pages makes the kernel write the dirty ones of shared mappings.
+  void write_back_mappings() {
+    const rpc::Timer deadline = state_->timers.start_timer(
+        config_.write_timeout, [this] { state_->shutdown.request_stop(); });
+    for (const auto& file : state_->pages.list_open_files()) state_->pages.drop_pages(file.inode);
+  }
+
+  const MountConfig config_;
+  const rpc::Credentials credentials_;
+  rpc::Runtime runtime_{kIoThreadCount};
+  std::unique_ptr<client::MetaClient> meta_;
+  std::unique_ptr<fuse_session, void (*)(fuse_session*)> session_{nullptr, fuse_session_destroy};
+  std::unique_ptr<MountState> state_;  ///< Its address is the session's user data.
+  std::unique_ptr<WorkerPool> workers_;
+};
+
+}  // namespace
+
+MountState::MountState(const MountConfig& config, rpc::Runtime& runtime,
+                       const rpc::Credentials& credentials, client::MetaClient& meta,
+                       fuse_session* session)
+    : config(config),
+      runtime(runtime),
+      credentials(credentials),
+      meta(meta),
+      names(meta),
+      file_io(client::create_file_io(meta, names, config, runtime, credentials)),
+      open_inodes(meta, names, *file_io),
+      access_times(names),
+      locks(meta, *file_io),
+      timeouts(names.get_cache()),
+      pages(session),
+      invalidator(session, names, *file_io, timeouts, pages, timers) {}
+
+Result<std::unique_ptr<Daemon>> start_mount(const MountConfig& config) {
+  auto mount = std::make_unique<Mount>(config, TRY(rpc::Credentials::load(config.credentials_dir)));
+  TRY(mount->start());
+  return mount;
+}
+
+}  // namespace exnode::mount

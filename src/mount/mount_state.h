@@ -1,0 +1,41 @@
+#pragma once
+
+#include <fuse_lowlevel.h>
+
+#include <stop_token>
+
+#include "client/namespace/access_times.h"
+#include "client/namespace/lock_client.h"
+#include "client/namespace/open_inodes.h"
+#include "mount/cache_invalidator.h"
+#include "mount/handles.h"
+#include "mount/removed_inodes.h"
+#include "rpc/credentials.h"
+
+namespace exnode::mount {
+
+/// The components that request handlers use, in dependency order.
+struct MountState {
+  MountState(const MountConfig& config, rpc::Runtime& runtime, const rpc::Credentials& credentials,
+             client::MetaClient& meta, fuse_session* session);
+
+  const MountConfig& config;
+  rpc::Runtime& runtime;
+  const rpc::Credentials& credentials;
+  client::MetaClient& meta;
+  /// Cancels the requests in progress when the mount stops.
+  std::stop_source shutdown;
+  rpc::Runtime timers{1, "timers"};
+  client::NamespaceClient names;
+  std::unique_ptr<client::FileIo> file_io;
+  client::OpenInodes open_inodes;
+  client::AccessTimes access_times;
+  client::LockClient locks;
+  RemovedInodes removed_inodes;
+  KernelTimeouts timeouts;
+  PageCache pages;
+  CacheInvalidator invalidator;
+  HandleTable handles;
+};
+
+}  // namespace exnode::mount

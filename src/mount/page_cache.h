@@ -1,0 +1,75 @@
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+#include <fuse_lowlevel.h>
+
+#include <array>
+#include <mutex>
+#include <optional>
+#include <vector>
+
+#include "common/ids.h"
+#include "proto/inode.pb.h"
+
+namespace exnode::mount {
+
+/// Tracks which data version the kernel's cached pages of each regular file belong to, and drops
+/// them when it changes. Thread-safe.
+///
+/// Dropping pages waits for the reads and writes that lock them and writes dirty ones back, so it
+/// must not run on an I/O thread or inside a READ, cached WRITE or SETATTR request.
+class PageCache {
+ public:
+  struct OpenFile {
+    InodeId inode = 0;
+    bool has_pages = false;
+    bool has_reader = false;               ///< mmap and sendfile need a continuous lease.
+    std::optional<uint64_t> data_version;  ///< Of the pages.
+  };
+
+  explicit PageCache(fuse_session* session) : session_(session) {}
+
+  /// Registers a handle, drops outdated pages and ends the kernel's attribute timeout.
+  void open_file(const pb::Inode& record, bool is_reader);
+  void close_file(InodeId inode);
+  /// The kernel evicted the inode.
+  void forget_file(InodeId inode);
+
+  /// Must precede the reply to a request that puts bytes into pages.
+  void record_fill(InodeId inode, bool is_read);
+  /// Makes the next validation drop the pages.
+  void mark_outdated(InodeId inode);
+  /// Drops the pages unless they belong to `record`.
+  void validate_pages(const pb::Inode& record);
+  /// Drops the pages that overlap the range; `length` 0 extends it to the end of the file.
+  void drop_pages(InodeId inode, uint64_t offset = 0, uint64_t length = 0);
+  /// Raises the size that the kernel assumes in mmap and sendfile, which do not ask for it.
+  void extend_file(InodeId inode, uint64_t size);
+
+  std::optional<OpenFile> find_open_file(InodeId inode);
+  std::vector<OpenFile> list_open_files();
+
+ private:
+  struct FileState {
+    uint32_t open_count = 0;
+    bool has_reader = false;
+    std::optional<uint64_t> data_version;
+    uint64_t last_fill = 0;          ///< A sequence number from Stripe::fill_count.
+    uint64_t last_dropped_fill = 0;  ///< The last fill that a completed drop has covered.
+
+    bool has_pages() const { return last_fill > last_dropped_fill; }
+  };
+  struct alignas(64) Stripe {
+    std::mutex mutex;
+    uint64_t fill_count = 0;
+    absl::flat_hash_map<InodeId, FileState> open_files;
+    absl::flat_hash_map<InodeId, FileState> closed_files;  ///< Only those with pages.
+  };
+
+  Stripe& get_stripe(InodeId inode) { return stripes_[inode % stripes_.size()]; }
+
+  fuse_session* const session_;
+  std::array<Stripe, 31> stripes_;
+};
+
+}  // namespace exnode::mount

@@ -1,0 +1,98 @@
+#include "mount/request.h"
+
+#include <spdlog/spdlog.h>
+
+#include <csignal>
+#include <fstream>
+
+#include "common/text.h"
+
+namespace exnode::mount {
+namespace {
+
+constexpr Duration kSignalCheckInterval = 200ms;
+/// Longer than a failover, which a timer or child signal must not turn into an error.
+constexpr Duration kOtherSignalDelay = 10s;
+
+/// Returns whether a signal that asks `thread` to exit is pending.
+bool has_termination_signal(pid_t thread) {
+  uint64_t termination_mask = 0;
+  for (const int signal : {SIGHUP, SIGINT, SIGQUIT, SIGKILL, SIGTERM}) {
+    termination_mask |= uint64_t{1} << (signal - 1);
+  }
+  std::ifstream status(fmt::format("/proc/{}/status", thread));
+  for (std::string line; std::getline(status, line);) {
+    if (!line.starts_with("SigPnd:") && !line.starts_with("ShdPnd:")) continue;
+    if ((std::strtoull(line.c_str() + 7, nullptr, 16) & termination_mask) != 0) return true;
+  }
+  return false;
+}
+
+/// The kernel reports only a request's first signal, so later ones are found by polling.
+void watch_signals(rpc::Runtime& timers, pid_t thread, std::stop_source stop_source,
+                   TimePoint deadline) {
+  timers.post_after(kSignalCheckInterval, [&timers, thread, stop_source, deadline]() mutable {
+    if (stop_source.stop_requested()) return;
+    if (Clock::now() >= deadline || has_termination_signal(thread)) {
+      stop_source.request_stop();
+    } else {
+      watch_signals(timers, thread, stop_source, deadline);
+    }
+  });
+}
+
+MountState& get_mount_state(fuse_req_t request) {
+  return **static_cast<std::unique_ptr<MountState>*>(fuse_req_userdata(request));
+}
+
+}  // namespace
+
+Request::Request(fuse_req_t request)
+    : mount(get_mount_state(request)),
+      caller(*fuse_req_ctx(request)),
+      request_(request),
+      stop_on_shutdown_(mount.shutdown.get_token(), ForwardStop{stop_source_}) {
+  fuse_req_interrupt_func(request_, handle_interrupt, this);
+}
+
+void Request::handle_interrupt(fuse_req_t /*fuse_request*/, void* argument) {
+  auto& request = *static_cast<Request*>(argument);
+  request.signal_source_.request_stop();
+  if (std::exchange(request.is_interrupted_, true)) return;
+  watch_signals(request.mount.timers, request.caller.pid, request.stop_source_,
+                Clock::now() + kOtherSignalDelay);
+}
+
+std::stop_token Request::create_signal_token() {
+  // Detaching waits for a running handle_interrupt; attaching repeats an earlier one.
+  fuse_req_interrupt_func(request_, nullptr, nullptr);
+  signal_source_ = std::stop_source();
+  signal_on_stop_.emplace(stop_source_.get_token(), ForwardStop{signal_source_});
+  fuse_req_interrupt_func(request_, handle_interrupt, this);
+  return signal_source_.get_token();
+}
+
+std::vector<gid_t> Request::get_supplementary_groups() const {
+  std::vector<gid_t> groups(NGROUPS_MAX);
+  const int count = fuse_req_getgroups(request_, static_cast<int>(groups.size()), groups.data());
+  groups.resize(std::clamp(count, 0, NGROUPS_MAX));
+  return groups;
+}
+
+fuse_req_t Request::prepare_reply() {
+  fuse_req_interrupt_func(request_, nullptr, nullptr);
+  if (is_interrupted_) stop_source_.request_stop();  // Ends watch_signals.
+  return std::exchange(request_, nullptr);
+}
+
+void Request::finish(const Status& status) {
+  if (request_ == nullptr) return;
+  if (!status && status.error().code != ErrorCode::kPosix &&
+      status.error().code != ErrorCode::kCancelled) {
+    spdlog::warn("a request of process {} failed: {}", caller.pid,
+                 escape_text(status.error().message));
+  }
+  fuse_reply_err(prepare_reply(), status ? 0 : get_errno(status.error()));
+}
+
+}  // namespace exnode::mount

@@ -1,0 +1,67 @@
+#pragma once
+
+#include <fuse_lowlevel.h>
+
+#include <stop_token>
+
+#include "mount/mount_state.h"
+
+namespace exnode::mount {
+
+/// One FUSE request, for as long as its handler runs.
+class Request {
+ public:
+  explicit Request(fuse_req_t request);
+  Request(const Request&) = delete;
+  Request& operator=(const Request&) = delete;
+
+  /// Stops when the mount does, or when the request is stuck and its caller has a signal. Programs
+  /// expect no EINTR from a file system, so a signal does not stop a request that is merely slow.
+  std::stop_token get_stop_token() const { return stop_source_.get_token(); }
+  /// Stops at any signal, for a wait that POSIX makes interruptible. Call it at most once.
+  std::stop_token create_signal_token();
+
+  /// Returns the group IDs of the caller besides `caller.gid`.
+  std::vector<gid_t> get_supplementary_groups() const;
+  fuse_req_t get_fuse_request() const { return request_; }
+  /// Returns the argument for a fuse_reply function, which the handler must then call.
+  fuse_req_t prepare_reply();
+  /// Replies with `status` unless the handler has replied.
+  void finish(const Status& status);
+
+  MountState& mount;
+  const fuse_ctx caller;
+
+ private:
+  struct ForwardStop {
+    std::stop_source& target;
+    void operator()() const { target.request_stop(); }
+  };
+
+  static void handle_interrupt(fuse_req_t fuse_request, void* argument);
+
+  fuse_req_t request_;
+  std::stop_source stop_source_;
+  std::stop_source signal_source_{std::nostopstate};
+  std::stop_callback<ForwardStop> stop_on_shutdown_;
+  std::optional<std::stop_callback<ForwardStop>> signal_on_stop_;
+  bool is_interrupted_ = false;
+};
+
+/// `serve<handler>` is a libfuse callback that runs `Status handler(Request&, Arguments...)`.
+template <auto Handler, typename... Arguments>
+void serve(fuse_req_t fuse_request, Arguments... arguments) {
+  Request request(fuse_request);
+  request.finish(Handler(request, arguments...));
+}
+
+// Each installs the handlers of one source file.
+void add_attribute_handlers(fuse_lowlevel_ops& operations);
+void add_control_handlers(fuse_lowlevel_ops& operations);
+void add_directory_handlers(fuse_lowlevel_ops& operations);
+void add_entry_handlers(fuse_lowlevel_ops& operations);
+void add_file_handlers(fuse_lowlevel_ops& operations);
+void add_lock_handlers(fuse_lowlevel_ops& operations);
+void add_xattr_handlers(fuse_lowlevel_ops& operations);
+
+}  // namespace exnode::mount

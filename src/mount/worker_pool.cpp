@@ -1,0 +1,101 @@
+#include "mount/worker_pool.h"
+
+#include <fcntl.h>
+#include <poll.h>
+#include <sched.h>
+#include <sys/eventfd.h>
+
+#include <array>
+
+namespace exnode::mount {
+namespace {
+
+/// With two, the thread that takes a request need not wake another.
+constexpr int kMaxSpinningReceivers = 2;
+
+/// On a small machine, spinning would take the core that the application needs.
+Duration choose_spin_duration() {
+  if (getenv("EXNODE_SPIN_US")) return std::chrono::microseconds(atoi(getenv("EXNODE_SPIN_US")));
+  cpu_set_t cores;
+  CHECK(sched_getaffinity(0, sizeof cores, &cores) == 0);
+  return CPU_COUNT(&cores) >= 8 ? 100us : 0us;
+}
+
+}  // namespace
+
+WorkerPool::WorkerPool(fuse_session* session, std::function<void()> on_disconnect)
+    : session_(session),
+      on_disconnect_(std::move(on_disconnect)),
+      spin_duration_(choose_spin_duration()),
+      stop_event_(eventfd(0, EFD_CLOEXEC)) {
+  const int device = fuse_session_fd(session_);
+  CHECK(stop_event_.get() >= 0);
+  CHECK(fcntl(device, F_SETFL, fcntl(device, F_GETFL) | O_NONBLOCK) == 0);
+  add_receiver();
+}
+
+WorkerPool::~WorkerPool() {
+  {
+    const std::lock_guard lock(mutex_);
+    is_stopping_ = true;
+    for (ParkedWorker* worker : parked_workers_) worker->resumed.notify_one();
+  }
+  eventfd_write(stop_event_.get(), 1);
+  threads_.clear();
+}
+
+void WorkerPool::run() {
+  pthread_setname_np(pthread_self(), "fuse");
+  fuse_buf buffer{};
+  while (receive_request(buffer)) {
+    if (--receiver_count_ == 0) add_receiver();
+    fuse_session_process_buf(session_, &buffer);
+    ++receiver_count_;
+  }
+  free(buffer.mem);
+  if (!is_stopping_) std::call_once(disconnect_flag_, on_disconnect_);
+}
+
+bool WorkerPool::receive_request(fuse_buf& buffer) {
+  TimePoint spin_deadline = Clock::now() + spin_duration_;
+  while (!is_stopping_) {
+    const int result = fuse_session_receive_buf(session_, &buffer);
+    if (result > 0) return true;
+    if (result != -EAGAIN && result != -EINTR) return false;
+    if (receiver_count_ <= kMaxSpinningReceivers && Clock::now() < spin_deadline) continue;
+    if (!try_park()) {
+      std::array<pollfd, 2> sources{
+          {{fuse_session_fd(session_), POLLIN}, {stop_event_.get(), POLLIN}}};
+      poll(sources.data(), sources.size(), -1);
+    }
+    spin_deadline = Clock::now() + spin_duration_;
+  }
+  return false;
+}
+
+bool WorkerPool::try_park() {
+  int count = receiver_count_;
+  if (count <= 1) return false;
+  std::unique_lock lock(mutex_);
+  if (!receiver_count_.compare_exchange_strong(count, count - 1)) return true;
+  ParkedWorker worker;
+  parked_workers_.push_back(&worker);
+  worker.resumed.wait(lock, [&] { return worker.is_resumed || is_stopping_; });
+  return true;
+}
+
+void WorkerPool::add_receiver() {
+  const std::lock_guard lock(mutex_);
+  if (is_stopping_) return;
+  if (!parked_workers_.empty()) {
+    ++receiver_count_;
+    parked_workers_.back()->is_resumed = true;
+    parked_workers_.back()->resumed.notify_one();
+    parked_workers_.pop_back();
+  } else if (threads_.size() < kMaxThreadCount) {
+    ++receiver_count_;
+    threads_.emplace_back([this] { run(); });
+  }
+}
+
+}  // namespace exnode::mount

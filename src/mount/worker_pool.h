@@ -1,0 +1,54 @@
+#pragma once
+
+#include <fuse_lowlevel.h>
+
+#include <atomic>
+#include <condition_variable>
+#include <functional>
+#include <mutex>
+#include <thread>
+#include <vector>
+
+#include "common/clock.h"
+#include "common/file.h"
+
+namespace exnode::mount {
+
+/// Serves a FUSE session. The thread that receives a request also handles it and may block, while
+/// another one, started if necessary, keeps receiving. Receivers poll briefly before they sleep,
+/// which saves a wake-up per request (journal/kernel-caching.md).
+class WorkerPool {
+ public:
+  static constexpr size_t kMaxThreadCount = 4096;
+
+  /// `on_disconnect` runs once, on a worker, if the kernel ends the session.
+  WorkerPool(fuse_session* session, std::function<void()> on_disconnect);
+  /// Waits for the requests in progress.
+  ~WorkerPool();
+
+ private:
+  struct ParkedWorker {
+    std::condition_variable resumed;
+    bool is_resumed = false;
+  };
+
+  void run();
+  /// Returns false once the pool stops or the session ends.
+  bool receive_request(fuse_buf& buffer);
+  /// Sleeps until add_receiver selects this thread, unless it is the only receiver.
+  bool try_park();
+  void add_receiver();
+
+  fuse_session* const session_;
+  const std::function<void()> on_disconnect_;
+  const Duration spin_duration_;
+  FileDescriptor stop_event_;
+  std::atomic<int> receiver_count_ = 0;
+  std::atomic<bool> is_stopping_ = false;
+  std::once_flag disconnect_flag_;
+  std::mutex mutex_;
+  std::vector<ParkedWorker*> parked_workers_;
+  std::vector<std::jthread> threads_;
+};
+
+}  // namespace exnode::mount

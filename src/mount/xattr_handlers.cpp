@@ -1,0 +1,119 @@
+// Extended attributes, POSIX ACLs and the policy attribute.
+#include "client/operations/work.h"
+#include "mount/request.h"
+
+namespace exnode::mount {
+namespace {
+
+/// Never listed, so that `cp -a` and `rsync -X` do not copy it.
+constexpr std::string_view kPolicyXattr = "user.exnode.policy";
+constexpr std::string_view kAccessAcl = "system.posix_acl_access";
+constexpr std::string_view kDefaultAcl = "system.posix_acl_default";
+
+Status check_name(std::string_view name) {
+  // FUSE mounts have no per-file SELinux labels. After EOPNOTSUPP, `ls -l` stops asking for them.
+  const bool is_supported = name.starts_with("user.") || name.starts_with("trusted.") ||
+                            (name.starts_with("security.") && name != "security.selinux") ||
+                            name == kAccessAcl || name == kDefaultAcl;
+  if (!is_supported) return make_posix_error(EOPNOTSUPP);
+  return {};
+}
+
+/// A `capacity` of 0 asks for the size.
+Status reply_with_value(Request& request, std::string_view value, size_t capacity) {
+  if (capacity == 0) {
+    fuse_reply_xattr(request.prepare_reply(), value.size());
+  } else if (value.size() <= capacity) {
+    fuse_reply_buf(request.prepare_reply(), value.data(), value.size());
+  } else {
+    return make_posix_error(ERANGE);
+  }
+  return {};
+}
+
+/// Finds a policy by ID or name, also one that is newer than the cached cluster map.
+template <typename Key>
+Result<pb::Policy> find_policy(client::MetaClient& meta, Key key) {
+  auto cluster = meta.get_cluster();
+  if (cluster->find_policy(key) == nullptr) cluster = TRY(meta.refresh_cluster(5s));
+  const pb::Policy* policy = cluster->find_policy(key);
+  if (policy == nullptr) return make_posix_error(EINVAL);
+  return *policy;
+}
+
+Status set_policy(Request& request, InodeId inode, std::string_view name) {
+  pb::SetPolicyRequest change;
+  change.set_inode(inode);
+  change.set_policy(TRY(find_policy(request.mount.meta, name)).id());
+  const auto reply =
+      request.mount.meta.call(op::kSetPolicy, get_shard(inode), change,
+                              {.stop_token = request.get_stop_token(), .user = request.caller.uid});
+  if (reply) return {};
+  if (reply.error().code == ErrorCode::kPermissionDenied) return make_posix_error(EPERM);
+  return std::unexpected(reply.error());
+}
+
+Status handle_getxattr(Request& request, fuse_ino_t inode, const char* name, size_t capacity) {
+  TRY(check_name(name));
+  client::NamespaceClient& names = request.mount.names;
+  if (name == kPolicyXattr) {
+    const PolicyId policy = TRY(names.fetch_inode(inode, request.get_stop_token())).policy();
+    return reply_with_value(request, TRY(find_policy(request.mount.meta, policy)).name(), capacity);
+  }
+  const auto xattrs = TRY(names.get_xattrs(inode, request.get_stop_token()));
+  for (const pb::Xattr& xattr : xattrs->xattrs()) {
+    if (xattr.name() == name) return reply_with_value(request, xattr.value(), capacity);
+  }
+  return make_posix_error(ENODATA);
+}
+
+Status handle_listxattr(Request& request, fuse_ino_t inode, size_t capacity) {
+  const auto xattrs = TRY(request.mount.names.get_xattrs(inode, request.get_stop_token()));
+  std::string list;
+  for (const pb::Xattr& xattr : xattrs->xattrs()) {
+    if (xattr.name().starts_with("trusted.") && request.caller.uid != 0) continue;
+    list.append(xattr.name()).push_back('\0');
+  }
+  return reply_with_value(request, list, capacity);
+}
+
+/// Setting an access ACL clears the setgid bit unless the caller is root or in the file's group.
+Result<bool> must_clear_setgid(Request& request, InodeId inode) {
+  if (request.caller.uid == 0) return false;
+  const pb::Inode record = TRY(request.mount.names.get_inode(inode, request.get_stop_token()));
+  if ((record.mode() & S_ISGID) == 0 || record.gid() == request.caller.gid) return false;
+  return std::ranges::count(request.get_supplementary_groups(), record.gid()) == 0;
+}
+
+Status handle_setxattr(Request& request, fuse_ino_t inode, const char* name, const char* value,
+                       size_t size, int flags) {
+  TRY(check_name(name));
+  if (name == kPolicyXattr) return set_policy(request, inode, {value, size});
+  pb::SetXattrRequest change;
+  change.set_inode(inode);
+  change.set_name(name);
+  change.set_value(value, size);
+  change.set_flags(flags);
+  if (name == kAccessAcl) change.set_clears_setgid(TRY(must_clear_setgid(request, inode)));
+  return request.mount.names.set_xattr(change, request.get_stop_token());
+}
+
+Status handle_removexattr(Request& request, fuse_ino_t inode, const char* name) {
+  TRY(check_name(name));
+  if (name == kPolicyXattr) return make_posix_error(EPERM);
+  pb::SetXattrRequest change;
+  change.set_inode(inode);
+  change.set_name(name);
+  return request.mount.names.set_xattr(change, request.get_stop_token());
+}
+
+}  // namespace
+
+void add_xattr_handlers(fuse_lowlevel_ops& operations) {
+  operations.getxattr = serve<handle_getxattr>;
+  operations.listxattr = serve<handle_listxattr>;
+  operations.setxattr = serve<handle_setxattr>;
+  operations.removexattr = serve<handle_removexattr>;
+}
+
+}  // namespace exnode::mount
