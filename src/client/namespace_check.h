@@ -16,11 +16,11 @@ struct NamespaceReport {
 };
 
 /// Finds dangling entries, unreachable inodes, and wrong link counts, entry counts and parents, on
-/// a file system that is in use. Memory does not grow with the number of files.
+/// a file system that is in use. Skips inodes that change meanwhile. Memory is bounded.
 Result<NamespaceReport> check_namespace(MetaClient& meta, const CallOptions& options = {});
 
 /// Returns one path from the root, such as "/a/b", for each of `inodes`, or "" for an inode that
-/// has none. Scans every directory entry once, so pass all inodes in one call.
+/// has none. Scans every directory entry twice, so pass all inodes in one call.
 Result<std::vector<std::string>> resolve_paths(MetaClient& meta, std::span<const InodeId> inodes,
                                                const CallOptions& options = {});
 

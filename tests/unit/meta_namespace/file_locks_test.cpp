@@ -1,0 +1,83 @@
+#include <fcntl.h>
+
+#include "namespace_fixture.h"
+
+namespace exnode::meta {
+namespace {
+
+class FileLocksTest : public NamespaceFixture {
+ protected:
+  pb::LockRequest make_request(uint32_t type, uint64_t start, uint64_t end, bool is_flock = false) {
+    pb::LockRequest request;
+    request.set_inode(file);
+    pb::FileLock& lock = *request.mutable_lock();
+    lock.set_type(type);
+    lock.set_start(start);
+    lock.set_end(end);
+    lock.set_is_flock(is_flock);
+    return request;
+  }
+  bool try_lock(SessionId session, const pb::LockRequest& request) {
+    return !shards.call(op::kSetLock, 0, request, {session}).value().has_conflict();
+  }
+
+  const InodeId file = create_file(kRootInode, "file");
+  const SessionId holder = shards.open_session(0);
+  const SessionId other = shards.open_session(0);
+};
+
+TEST_F(FileLocksTest, SplitsAndMergesLikePerByteModel) {
+  constexpr uint64_t kSize = 24;
+  std::vector<uint32_t> types(kSize, F_UNLCK);
+  std::mt19937 random(1);
+  for (int step = 0; step < 500; ++step) {
+    const uint32_t type = std::array{F_RDLCK, F_WRLCK, F_UNLCK}[random() % 3];
+    const uint64_t start = random() % kSize;
+    const uint64_t end = std::min(kSize - 1, start + random() % 8);
+    ASSERT_TRUE(try_lock(holder, make_request(type, start, end)));
+    std::fill(types.begin() + start, types.begin() + end + 1, type);
+    for (uint64_t byte = 0; byte < kSize; ++byte) {
+      const auto reply = shards.call(op::kTestLock, 0, make_request(F_WRLCK, byte, byte), {other});
+      ASSERT_EQ(reply->has_conflict(), types[byte] != F_UNLCK);
+      if (!reply->has_conflict()) continue;
+      const pb::FileLock& lock = reply->conflict();
+      ASSERT_EQ(lock.type(), types[byte]);
+      ASSERT_TRUE(lock.start() == 0 || types[lock.start() - 1] != lock.type());
+      ASSERT_TRUE(lock.end() == kSize - 1 || types[lock.end() + 1] != lock.type());
+    }
+  }
+}
+
+TEST_F(FileLocksTest, SurvivesFailoverAndEndsWithSession) {
+  ASSERT_TRUE(try_lock(holder, make_request(F_WRLCK, 0, UINT64_MAX)));
+  shards.restart_leader(0);
+  EXPECT_FALSE(try_lock(other, make_request(F_RDLCK, 5, 5)));
+  EXPECT_TRUE(try_lock(other, make_request(F_WRLCK, 0, 0, true)));
+  shards.close_session(holder);
+  EXPECT_TRUE(try_lock(other, make_request(F_RDLCK, 5, 5)));
+}
+
+TEST_F(FileLocksTest, FailedFlockUpgradeDropsSharedLock) {
+  ASSERT_TRUE(try_lock(holder, make_request(F_RDLCK, 0, 0, true)));
+  ASSERT_TRUE(try_lock(other, make_request(F_RDLCK, 0, 0, true)));
+  EXPECT_FALSE(try_lock(holder, make_request(F_WRLCK, 0, 0, true)));
+  EXPECT_TRUE(try_lock(other, make_request(F_WRLCK, 0, 0, true)));
+}
+
+TEST_F(FileLocksTest, WakesWaiterOnReleaseOrTimeout) {
+  ASSERT_TRUE(try_lock(holder, make_request(F_WRLCK, 0, 9)));
+  int wake_count = 0;
+  for (const uint64_t byte : {0, 9}) {
+    shards.call_async(op::kWaitForLock, 0, make_request(F_RDLCK, byte, byte), {other},
+                      [&](auto reply) { wake_count += reply.has_value(); });
+  }
+  shards.advance_time(300ms);
+  EXPECT_EQ(wake_count, 0);
+  ASSERT_TRUE(try_lock(holder, make_request(F_UNLCK, 0, 4)));
+  EXPECT_EQ(wake_count, 1);
+  shards.advance_time(700ms);
+  EXPECT_EQ(wake_count, 2);
+}
+
+}  // namespace
+}  // namespace exnode::meta
