@@ -193,7 +193,8 @@ void ShardLeases::remove_confirmed(AllocationId allocation) {
 void ShardLeases::add_to_digests(AllocationId allocation, uint64_t delta) {
   for (uint32_t level = kRootLevel; level <= kLeafLevel; ++level) {
     const BucketKey bucket{level, get_bucket_start(level, allocation)};
-    if ((digests_[bucket] += delta) == 0) digests_.erase(bucket);
+    const uint64_t digest = digests_[bucket] += delta;
+    if (digest == 0) digests_.erase(bucket);
   }
 }
 

@@ -6,23 +6,25 @@ namespace exnode::meta {
 
 /// The tables of Family::kLayout, each with its key fields and value.
 enum class LayoutTable : char {
-  kAllocations = 'a',      ///< (depot, allocation): AllocationRecord.
-  kDamagedSegments = 'b',  ///< (segment).
-  kDigests = 'g',          ///< (depot, level, bucket start): a number; absent if 0.
-  kInodeLists = 'i',       ///< (segment, list index): InodeList.
-  kDeletedExnodes = 'k',   ///< (log index, inode).
-  kSparseSegments = 'm',   ///< (segment).
+  kAllocations = 'a',       ///< (depot, allocation): AllocationRecord.
+  kDamagedSegments = 'b',   ///< (segment).
+  kDigests = 'g',           ///< (depot, level, bucket start): a number; absent if 0.
+  kInodeLists = 'i',        ///< (segment, list index): InodeList.
+  kDeletedExnodes = 'k',    ///< (log index, inode).
+  kSparseSegments = 'm',    ///< (segment).
   kReservationCount = 'n',  ///< (): a number.
-  kReservations = 'r',     ///< (reservation): ReservationRecord.
-  kSegments = 's',         ///< (segment): SegmentRecord.
-  kExtentPages = 'x',      ///< (inode, end offset): ExtentPage.
-  kDeadSegments = 'z',     ///< (log index, segment).
+  kReservations = 'r',      ///< (reservation): ReservationRecord.
+  kSegments = 's',          ///< (segment): SegmentRecord.
+  kExtentPages = 'x',       ///< (inode, end offset): ExtentPage.
+  kDeadSegments = 'z',      ///< (log index, segment).
 };
 
 template <typename... Fields>
 Key make_layout_key(LayoutTable table, Fields... fields) {
   Key key(Family::kLayout, static_cast<char>(table));
-  (std::move(key).add_number(fields), ...);
+  for (const uint64_t field : std::initializer_list<uint64_t>{fields...}) {
+    key = Key(std::move(key).add_number(field));
+  }
   return key;
 }
 

@@ -96,6 +96,7 @@ TEST_F(PlacementTest, UsesFewCopysetsAlsoForReplacements) {
     auto depots = placer.place_segment(capacity_, {}, random_).value();
     if (const auto lost = std::ranges::find(depots, 1U); lost != depots.end()) {
       std::vector<FragmentLocation> fragments;
+      fragments.reserve(depots.size());
       for (const DepotId depot : depots) fragments.push_back({depot});
       *lost = degraded_placer
                   .place_replacement(capacity_, {}, fragments, lost - depots.begin(), random_)
