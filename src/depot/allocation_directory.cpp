@@ -39,20 +39,23 @@ Result<std::vector<AllocationId>> AllocationDirectory::scan() const {
   return ids;
 }
 
+std::shared_ptr<AllocationFile> AllocationDirectory::find_open_allocation(AllocationId id) {
+  const std::lock_guard lock(mutex_);
+  const auto position = positions_.find(id);
+  if (position == positions_.end()) return nullptr;
+  open_files_.splice(open_files_.begin(), open_files_, position->second);
+  return position->second->second;
+}
+
 Result<std::shared_ptr<AllocationFile>> AllocationDirectory::open_allocation(AllocationId id,
                                                                              bool should_create) {
-  LruList evicted;  // Closed after the lock is released.
-  std::unique_lock lock(mutex_);
-  if (const auto position = positions_.find(id); position != positions_.end()) {
-    open_files_.splice(open_files_.begin(), open_files_, position->second);
-    return position->second->second;
-  }
+  if (auto file = find_open_allocation(id)) return file;
   const uint64_t removal_count = removal_count_;
-  lock.unlock();
   const std::filesystem::path path = get_path(id);
   FileDescriptor descriptor = TRY(open_file(path, O_RDWR | (should_create ? O_CREAT : 0)));
   auto file = std::make_shared<AllocationFile>(path, std::move(descriptor));
-  lock.lock();
+  LruList evicted;  // Closed after the lock is released.
+  const std::lock_guard lock(mutex_);
   // A cached descriptor of a file that was just removed would keep its space allocated.
   if (removal_count != removal_count_ || positions_.contains(id)) return file;
   positions_[id] = open_files_.emplace(open_files_.begin(), id, file);

@@ -2,6 +2,7 @@
 
 #include <absl/container/flat_hash_map.h>
 
+#include <atomic>
 #include <list>
 #include <memory>
 #include <mutex>
@@ -20,6 +21,8 @@ class AllocationDirectory {
   Result<std::vector<AllocationId>> scan() const;
 
   Result<std::shared_ptr<AllocationFile>> open_allocation(AllocationId id, bool should_create);
+  /// Returns null unless the file is already open.
+  std::shared_ptr<AllocationFile> find_open_allocation(AllocationId id);
   /// Ignores an absent file.
   Status remove_allocation(AllocationId id);
   /// Makes the creation of all files durable.
@@ -34,7 +37,7 @@ class AllocationDirectory {
   std::mutex mutex_;
   LruList open_files_;  // Most recently used first.
   absl::flat_hash_map<AllocationId, LruList::iterator> positions_;
-  uint64_t removal_count_ = 0;
+  std::atomic<uint64_t> removal_count_ = 0;
 };
 
 }  // namespace exnode::depot

@@ -1,6 +1,7 @@
 #include "depot/allocation_file.h"
 
 #include <fcntl.h>
+#include <sys/uio.h>
 #include <unistd.h>
 
 #include "common/crc32c.h"
@@ -52,12 +53,6 @@ uint64_t get_stored_size(uint64_t length) {
   return length == 0 ? 0 : round_up_to_block(get_data_position(length - 1) + 1);
 }
 
-Result<FileDescriptor> open_direct_file(const std::filesystem::path& path, int flags) {
-  FileDescriptor file = TRY(open_file(path, flags));
-  fcntl(file.get(), F_SETFL, O_DIRECT);
-  return file;
-}
-
 Result<AllocationEnd> AllocationFile::append(AllocationEnd end, std::string_view bytes,
                                              std::span<const uint32_t> checksums, CacheMode mode) {
   while (!bytes.empty()) {
@@ -76,24 +71,35 @@ Result<AllocationEnd> AllocationFile::append(AllocationEnd end, std::string_view
 }
 
 Status AllocationFile::write_data(std::string_view bytes, uint64_t file_offset, CacheMode mode) {
-  const bool is_aligned =
-      file_offset % kBlockSize == 0 && reinterpret_cast<uintptr_t>(bytes.data()) % kBlockSize == 0;
-  size_t direct_size = 0;
-  if (mode == CacheMode::kDirect && is_aligned) {
-    if (direct_file_.get() < 0) direct_file_ = TRY(open_direct_file(path_, O_WRONLY));
-    direct_size = round_down_to_block(bytes.size());
-    TRY(write_at(direct_file_.get(), bytes.substr(0, direct_size), file_offset));
+  TRY(write_at(file_.get(), bytes, file_offset));
+  if (mode == CacheMode::kWriteThrough &&
+      sync_file_range(file_.get(), file_offset, bytes.size(), SYNC_FILE_RANGE_WRITE) != 0) {
+    return make_system_error("start the writeback of", path_.native());
   }
-  return write_at(file_.get(), bytes.substr(direct_size), file_offset + direct_size);
+  return {};
 }
 
-Status AllocationFile::read_exactly(std::span<char> output, uint64_t file_offset) const {
+Status AllocationFile::wait_for_writeback(uint64_t offset) const {
+  if (sync_file_range(file_.get(), 0, get_data_position(offset), SYNC_FILE_RANGE_WAIT_BEFORE) !=
+      0) {
+    return make_system_error("write back", path_.native());
+  }
+  return {};
+}
+
+Status AllocationFile::read_exactly(std::span<char> output, uint64_t file_offset,
+                                    ReadMode mode) const {
+  if (mode == ReadMode::kCachedOnly) {
+    const iovec part{output.data(), output.size()};
+    if (preadv2(file_.get(), &part, 1, file_offset, RWF_NOWAIT) == std::ssize(output)) return {};
+    return std::unexpected(Error{ErrorCode::kBusy, "not cached"});
+  }
   if (TRY(read_at(file_.get(), output, file_offset)) == output.size()) return {};
   return make_error(ErrorCode::kCorrupt, "{} is truncated", path_.native());
 }
 
-Result<BlockRange> AllocationFile::read_blocks(uint64_t offset, uint64_t length,
-                                               AllocationEnd end) const {
+Result<BlockRange> AllocationFile::read_blocks(uint64_t offset, uint64_t length, AllocationEnd end,
+                                               ReadMode mode) const {
   const uint64_t start = round_down_to_block(offset);
   const size_t size = std::min(round_up_to_block(offset + length), end.length) - start;
   // A partial last block keeps the initial value.
@@ -103,9 +109,9 @@ Result<BlockRange> AllocationFile::read_blocks(uint64_t offset, uint64_t length,
     const GroupSlice slice = get_group_slice(start + position, size - position);
     TRY(read_exactly({reinterpret_cast<char*>(&range.checksums[position / kBlockSize]),
                       slice.complete_block_count * kChecksumSize},
-                     get_checksum_position(slice.offset)));
+                     get_checksum_position(slice.offset), mode));
     TRY(read_exactly(range.bytes.get_span().subspan(position, slice.size),
-                     get_data_position(slice.offset)));
+                     get_data_position(slice.offset), mode));
     position += slice.size;
   }
   if (const auto index = find_corrupt_block(range.bytes.get_view(), range.checksums)) {

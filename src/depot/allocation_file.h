@@ -10,7 +10,7 @@
 
 namespace exnode::depot {
 
-/// The unit of checksums and of direct I/O.
+/// The unit of checksums and of journal writes.
 inline constexpr size_t kBlockSize = kChecksumBlockSize;
 
 constexpr uint64_t round_down_to_block(uint64_t size) { return size / kBlockSize * kBlockSize; }
@@ -23,6 +23,10 @@ constexpr uint64_t round_up_to_block(uint64_t size) {
 struct AllocationEnd {
   uint64_t length = 0;
   uint32_t tail_checksum = 0;  ///< 0 if `length` is a multiple of kBlockSize.
+
+  bool contains(uint64_t offset, uint64_t size) const {
+    return offset <= length && size <= length - offset;
+  }
 };
 
 /// Returns the CRC32C of each block that `bytes` touches when it is appended at `end`.
@@ -31,15 +35,17 @@ std::vector<uint32_t> compute_block_checksums(AllocationEnd end, std::string_vie
 /// Returns the disk space of an allocation of `length` bytes.
 uint64_t get_stored_size(uint64_t length);
 
-/// Opens `path` with O_DIRECT, which a file system that has only a page cache (tmpfs) ignores.
-Result<FileDescriptor> open_direct_file(const std::filesystem::path& path, int flags);
-
 struct BlockRange {
   Buffer bytes;
   std::vector<uint32_t> checksums;
 };
 
-enum class CacheMode : uint8_t { kBuffered, kDirect };
+enum class CacheMode : uint8_t {
+  kBuffered,      ///< The bytes stay dirty in the page cache.
+  kWriteThrough,  ///< They stay cached, but their writeback starts at once.
+};
+
+enum class ReadMode : uint8_t { kBlocking, kCachedOnly };
 
 /// The file of one allocation: groups of one block of checksums followed by the 1024 blocks that
 /// they cover. Each byte and each checksum is written once. One writer and any number of readers
@@ -50,23 +56,28 @@ class AllocationFile {
       : path_(std::move(path)), file_(std::move(file)) {}
 
   /// Writes `bytes` at `end` and returns the new end. `checksums` is the result of
-  /// compute_block_checksums(). kDirect applies to the part of `bytes` that is aligned.
+  /// compute_block_checksums().
   Result<AllocationEnd> append(AllocationEnd end, std::string_view bytes,
                                std::span<const uint32_t> checksums, CacheMode mode);
 
   /// Reads the blocks that cover a range within `end`. Fails with kCorrupt if they are incomplete
   /// or do not match their checksums.
-  Result<BlockRange> read_blocks(uint64_t offset, uint64_t length, AllocationEnd end) const;
+  /// With kCachedOnly, it fails with kBusy where it would block.
+  Result<BlockRange> read_blocks(uint64_t offset, uint64_t length, AllocationEnd end,
+                                 ReadMode mode = ReadMode::kBlocking) const;
+
+  /// Waits for the writeback that has started below `offset`. It consumes a writeback error, which
+  /// a later sync() would then miss.
+  Status wait_for_writeback(uint64_t offset) const;
 
   Status sync() const;
 
  private:
   Status write_data(std::string_view bytes, uint64_t file_offset, CacheMode mode);
-  Status read_exactly(std::span<char> output, uint64_t file_offset) const;
+  Status read_exactly(std::span<char> output, uint64_t file_offset, ReadMode mode) const;
 
   std::filesystem::path path_;
   FileDescriptor file_;
-  FileDescriptor direct_file_;  // Opened by the first direct write.
 };
 
 }  // namespace exnode::depot

@@ -9,8 +9,9 @@ namespace {
 
 constexpr size_t kForegroundThreadCount = 2;
 constexpr size_t kMaxListingSize = 16384;
-// Smaller appends go through the page cache, from which a sync copies them to the journal.
-constexpr size_t kMinDirectWriteSize = 256 * kKiB;
+// Copying this much from the page cache costs the I/O thread less than waking a worker.
+constexpr size_t kMaxInlineReadSize = 128 * kKiB;
+
 constexpr Duration kCheckpointRetryDelay = 1s;
 
 // A pass of the scrub takes about kScrubPassDuration, or less on a depot with little data.
@@ -164,7 +165,7 @@ void DataService::handle_append(const rpc::Identity& /*peer*/, pb::AppendRequest
                     status ? Result<pb::AppendReply>() : std::unexpected(status.error()));
     };
     const CacheMode mode =
-        payload.size() >= kMinDirectWriteSize ? CacheMode::kDirect : CacheMode::kBuffered;
+        payload.size() > kMaxJournaledSize ? CacheMode::kWriteThrough : CacheMode::kBuffered;
     const Status status =
         store_.append(request.allocation(), request.offset(), payload,
                       {request.checksums().data(), size_t(request.checksums_size())}, mode);
@@ -183,15 +184,22 @@ void DataService::handle_read(const rpc::Identity& /*peer*/, pb::ReadRequest req
   responder.reserve_reply_size(size);
   Job job{request.priority(), size};
   Completion completion(*this, read_metrics_, job.priority, size, std::move(responder));
-  job.run = [this, request = std::move(request),
-             completion = std::move(completion)](TimePoint transfer_end) mutable {
-    if (!completion.is_connected()) return;
-    Result<BlockRange> range =
-        store_.read(request.allocation(), request.offset(), request.length());
+  const auto send_range = [](auto& completion, TimePoint transfer_end, Result<BlockRange> range) {
     if (!range) return std::move(completion).complete(transfer_end, std::unexpected(range.error()));
     pb::ReadReply reply;
     reply.mutable_checksums()->Add(range->checksums.begin(), range->checksums.end());
     std::move(completion).complete(transfer_end, std::move(reply), std::move(range->bytes));
+  };
+  if (job.priority == pb::PRIORITY_FOREGROUND && size <= kMaxInlineReadSize) {
+    if (auto range = store_.read_cached(request.allocation(), request.offset(), size)) {
+      return send_range(completion, scheduler_.charge_foreground_transfer(size), std::move(*range));
+    }
+  }
+  job.run = [this, send_range, request = std::move(request),
+             completion = std::move(completion)](TimePoint transfer_end) mutable {
+    if (!completion.is_connected()) return;
+    send_range(completion, transfer_end,
+               store_.read(request.allocation(), request.offset(), request.length()));
   };
   scheduler_.submit(std::move(job));
 }

@@ -10,8 +10,8 @@
 namespace exnode::depot {
 namespace {
 
-// A sync of at most this many new bytes copies them to the journal and does not sync their file.
-constexpr size_t kMaxJournaledSize = 128 * kKiB;
+// Bounds the bytes that one stream keeps in the device's queue, ahead of other requests.
+constexpr size_t kMaxWritebackSize = 2 * kMiB;
 
 }  // namespace
 
@@ -60,6 +60,11 @@ Status DiskStore::append(AllocationId id, uint64_t offset, const Buffer& bytes,
   const auto write = [&]() -> Result<AllocationEnd> {
     const auto file =
         TRY(offset == 0 ? directory_.open_allocation(id, true) : open_existing_file(id));
+    if (mode == CacheMode::kWriteThrough && offset > kMaxWritebackSize) {
+      const Status status = file->wait_for_writeback(offset - kMaxWritebackSize);
+      if (!status) mark_damaged(id, status.error());
+      TRY(status);
+    }
     return file->append(entry.get_end(), bytes.get_view(), checksums, mode);
   };
   return finish_append(id, write(), added_size);
@@ -140,7 +145,7 @@ Result<Buffer> DiskStore::prepare_sync(AllocationId id, const Entry& entry,
 
 Result<BlockRange> DiskStore::read(AllocationId id, uint64_t offset, uint64_t length) {
   const AllocationEnd end = TRY(get_entry(id)).get_end();
-  if (offset > end.length || length > end.length - offset) {
+  if (!end.contains(offset, length)) {
     return make_error(ErrorCode::kNotFound,
                       "read of {} bytes at offset {} from allocation {:#x} of length {}", length,
                       offset, id, end.length);
@@ -150,6 +155,16 @@ Result<BlockRange> DiskStore::read(AllocationId id, uint64_t offset, uint64_t le
   Result<BlockRange> range = file->read_blocks(offset, length, end);
   if (!range) mark_damaged(id, range.error());
   return range;
+}
+
+std::optional<BlockRange> DiskStore::read_cached(AllocationId id, uint64_t offset,
+                                                 uint64_t length) {
+  const AllocationEnd end = get_entry(id).value_or(Entry()).get_end();
+  const auto file = directory_.find_open_allocation(id);
+  if (!file || length == 0 || !end.contains(offset, length)) return std::nullopt;
+  Result<BlockRange> range = file->read_blocks(offset, length, end, ReadMode::kCachedOnly);
+  if (!range) return std::nullopt;
+  return std::move(*range);
 }
 
 void DiskStore::mark_damaged(AllocationId id, const Error& cause) {

@@ -12,6 +12,9 @@
 
 namespace exnode::depot {
 
+/// A sync of at most this many new bytes copies them to the journal and does not sync their file.
+inline constexpr size_t kMaxJournaledSize = 128 * kKiB;
+
 struct StoreOptions {
   uint64_t capacity_bytes = 0;  ///< 0 uses the size of the file system.
   size_t journal_file_size = 16 * kMiB;
@@ -48,6 +51,9 @@ class DiskStore final : public AllocationStore {
   /// Returns the verified blocks that cover the range. Marks the allocation as damaged on a read
   /// error or checksum mismatch; a following flush() makes that durable.
   Result<BlockRange> read(AllocationId id, uint64_t offset, uint64_t length);
+
+  /// Like read(), but returns nothing if that would block or fail.
+  std::optional<BlockRange> read_cached(AllocationId id, uint64_t offset, uint64_t length);
 
   bool needs_checkpoint() const { return journal_.needs_checkpoint(); }
   /// Frees journal space. One thread at a time.

@@ -79,7 +79,9 @@ Status Journal::replay(const std::function<Status(const JournalRecord&)>& apply)
   for (size_t index = 0; index < files_.size(); ++index) {
     File& file = files_[index];
     const auto path = directory_ / fmt::format("journal.{}", index);
-    file.descriptor = TRY(open_direct_file(path, O_WRONLY | O_CREAT | O_DSYNC));
+    file.descriptor = TRY(open_file(path, O_WRONLY | O_CREAT | O_DSYNC));
+    // Only faster, not needed for durability: tmpfs before Linux 6.6 refuses the flag.
+    fcntl(file.descriptor.get(), F_SETFL, O_DIRECT);
     readers[index] = TRY(open_file(path, O_RDONLY));
     const off_t size = lseek(readers[index].get(), 0, SEEK_END);
     if (size < 0) return make_system_error("seek in", path.native());

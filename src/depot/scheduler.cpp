@@ -25,6 +25,13 @@ void Scheduler::submit(Job job) {
   if (should_notify) wake_up_.notify_one();
 }
 
+TimePoint Scheduler::charge_foreground_transfer(size_t size) {
+  const std::lock_guard lock(mutex_);
+  const TimePoint now = Clock::now();
+  const TimePoint start_time = throttle_.get_start_time(pb::PRIORITY_FOREGROUND, size, now);
+  return std::max(start_time, throttle_.start_transfer(pb::PRIORITY_FOREGROUND, size, now));
+}
+
 void Scheduler::stop() {
   std::unique_lock lock(mutex_);
   is_stopped_ = true;

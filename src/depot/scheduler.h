@@ -35,6 +35,9 @@ class Scheduler {
 
   /// Thread-safe. The caller bounds the number of queued jobs.
   void submit(Job job);
+  /// Charges the throttle for foreground work that the caller did itself. Returns when the transfer
+  /// would end.
+  TimePoint charge_foreground_transfer(size_t size);
   /// Waits for the running jobs. Queued and later ones never run.
   void stop();
 

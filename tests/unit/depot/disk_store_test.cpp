@@ -16,7 +16,7 @@ using DiskStoreTest = StoreFixture;
 TEST_F(DiskStoreTest, AppendsAcrossBlockAndGroupBoundaries) {
   size_t length = 0;
   for (const size_t size : {1UL, 4095UL, 0UL, 4 * kMiB + 10, 4086UL, 5 * kMiB, 77UL}) {
-    ASSERT_TRUE(append(1, length, size, CacheMode::kDirect));
+    ASSERT_TRUE(append(1, length, size, CacheMode::kWriteThrough));
     length += size;
     expect_contents(1, length);
   }
@@ -24,6 +24,18 @@ TEST_F(DiskStoreTest, AppendsAcrossBlockAndGroupBoundaries) {
   EXPECT_EQ(range.bytes.get_view(), contents_.get_view().substr(4 * kMiB - 4096, 8192));
   EXPECT_EQ(store_->read(1, length, 1).error().code, ErrorCode::kNotFound);
   EXPECT_EQ(store_->read(1, UINT64_MAX, 2).error().code, ErrorCode::kNotFound);
+}
+
+TEST_F(DiskStoreTest, CachedReadNeverReturnsUnverifiedBytes) {
+  ASSERT_TRUE(append(1, 0, 3 * kMiB, CacheMode::kWriteThrough));
+  ASSERT_TRUE(append(1, 3 * kMiB, 100, CacheMode::kWriteThrough));
+  overwrite_file(get_file_path(1), kBlockSize, "corrupt");
+  EXPECT_FALSE(store_->read_cached(1, 0, 1));
+  EXPECT_FALSE(store_->read_cached(1, 3 * kMiB, 101));
+  // Not every file system supports reads that do not block.
+  const auto cached = store_->read_cached(1, 3 * kMiB, 100);
+  const BlockRange range = cached ? *cached : store_->read(1, 3 * kMiB, 100).value();
+  EXPECT_EQ(range.bytes.get_view(), contents_.get_view().substr(3 * kMiB, 100));
 }
 
 TEST_F(DiskStoreTest, RejectsWrongOffsetsAndChecksums) {
