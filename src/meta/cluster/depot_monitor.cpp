@@ -1,0 +1,111 @@
+#include "meta/cluster/depot_monitor.h"
+
+#include <spdlog/spdlog.h>
+
+#include "meta/store/system_keys.h"
+
+namespace exnode::meta {
+namespace {
+
+// Every client fetches each new map, whose size follows the depot count.
+constexpr Duration kSpaceInterval = 1s;
+constexpr Duration kSpaceIntervalPerDepot = 50ms;
+constexpr int kUrgentSpaceSpeedup = 10;
+/// A change by this fraction of the free space is urgent, so a fuller depot is updated sooner.
+constexpr uint64_t kUrgentSpaceDivisor = 8;
+
+bool has_space_changed(const pb::DepotInfo& published, const pb::DepotHeartbeatRequest& current) {
+  return published.free_bytes() != current.free_bytes() ||
+         published.used_bytes() != current.used_bytes() ||
+         published.capacity_bytes() != current.capacity_bytes();
+}
+
+}  // namespace
+
+DepotMonitor::DepotMonitor(LeaderContext& context)
+    : context_(context), space_update_time_(context.get_time()) {
+  auto map = context.get_snapshot()->load<pb::ClusterMap>(system_keys::make_cluster_map_key());
+  if (map) set_map(std::make_shared<pb::ClusterMap>(std::move(*map)));
+}
+
+void DepotMonitor::set_map(std::shared_ptr<const pb::ClusterMap> map) {
+  map_ = std::move(map);
+  const Observation initial{.silent_since = context_.get_time()};
+  for (const pb::DepotInfo& depot : map_->depots()) {
+    depots_.try_emplace(depot.id(), initial).first->second.published = &depot;
+  }
+}
+
+void DepotMonitor::handle_event(const std::any& event) {
+  const auto& change = std::any_cast<const MapChanged&>(event);
+  if (change.map->version() > map_->version()) set_map(change.map);
+  if (change.registered_depot == 0) return;
+  Observation& depot = depots_.at(change.registered_depot);
+  depot.silent_since = context_.get_time();
+  depot.heartbeat.reset();
+}
+
+void DepotMonitor::handle_heartbeat(const Caller& /*caller*/, pb::DepotHeartbeatRequest request,
+                                    ReplyCallback<pb::DepotHeartbeatReply> callback) {
+  const auto depot = depots_.find(request.depot());
+  if (depot == depots_.end() || depot->second.published->state() == pb::DEPOT_STATE_REPLACED) {
+    return callback(
+        make_error(ErrorCode::kNotFound, "depot {} is unknown or was replaced", request.depot()));
+  }
+  depot->second.silent_since = context_.get_time();
+  depot->second.heartbeat = std::move(request);
+  pb::DepotHeartbeatReply reply;
+  reply.set_map_version(map_->version());
+  callback(std::move(reply));
+}
+
+pb::DepotState DepotMonitor::infer_state(const Observation& depot, TimePoint now) const {
+  const pb::DepotState published = depot.published->state();
+  const Duration silence = now - depot.silent_since;
+  const Duration repair_delay = std::chrono::milliseconds(map_->lease_period_ms() * 3 / 2);
+  if (published == pb::DEPOT_STATE_REPLACED) return published;
+  if (silence < kDownTimeout) return depot.heartbeat ? pb::DEPOT_STATE_UP : published;
+  const bool is_lost = silence >= repair_delay || published == pb::DEPOT_STATE_LOST;
+  return is_lost ? pb::DEPOT_STATE_LOST : pb::DEPOT_STATE_DOWN;
+}
+
+bool DepotMonitor::is_space_update_due(TimePoint now) const {
+  const Duration interval = kSpaceInterval + map_->depots_size() * kSpaceIntervalPerDepot;
+  const Duration age = now - space_update_time_;
+  if (age < interval / kUrgentSpaceSpeedup) return false;
+  return age >= interval || std::ranges::any_of(depots_, [](const auto& entry) {
+           if (!entry.second.heartbeat) return false;
+           const uint64_t published = entry.second.published->free_bytes();
+           const uint64_t current = entry.second.heartbeat->free_bytes();
+           return std::max(published, current) - std::min(published, current) >
+                  published / kUrgentSpaceDivisor;
+         });
+}
+
+void DepotMonitor::tick() {
+  if (!map_ || is_updating_) return;
+  const TimePoint now = context_.get_time();
+  const bool is_space_due = is_space_update_due(now);
+  pb::UpdateDepotsRequest request;
+  for (const auto& [id, depot] : depots_) {
+    const pb::DepotInfo& published = *depot.published;
+    const pb::DepotState state = infer_state(depot, now);
+    const bool has_new_space = depot.heartbeat && has_space_changed(published, *depot.heartbeat);
+    if (state == published.state() && !(is_space_due && has_new_space)) continue;
+    if (state != published.state()) {
+      spdlog::warn("depot {} (ID {}) becomes {}", published.name(), id, pb::DepotState_Name(state));
+    }
+    pb::DepotInfo& update = *request.add_depots();
+    update.set_id(id);
+    update.set_state(state);
+    has_new_space ? copy_space(*depot.heartbeat, update) : copy_space(published, update);
+  }
+  if (request.depots().empty()) return;
+  if (is_space_due) space_update_time_ = now;
+  request.set_map_version(map_->version());
+  is_updating_ = true;
+  context_.propose(op::kUpdateDepots, request, pb::PRIORITY_FOREGROUND,
+                   [this](auto) { is_updating_ = false; });
+}
+
+}  // namespace exnode::meta

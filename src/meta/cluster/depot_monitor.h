@@ -1,0 +1,55 @@
+#pragma once
+
+#include <map>
+
+#include "client/operations/cluster.h"
+#include "meta/leader_service.h"
+
+namespace exnode::meta {
+
+/// Event of every command that changes the cluster map.
+struct MapChanged {
+  std::shared_ptr<const pb::ClusterMap> map;
+  DepotId registered_depot = 0;
+};
+
+template <typename Source>
+void copy_space(const Source& source, pb::DepotInfo& target) {
+  target.set_capacity_bytes(source.capacity_bytes());
+  target.set_free_bytes(source.free_bytes());
+  target.set_used_bytes(source.used_bytes());
+}
+
+/// Turns depots' heartbeats, and their absence, into changes of the cluster map. Idle on every
+/// shard but the first.
+class DepotMonitor final : public LeaderService {
+ public:
+  static constexpr Duration kDownTimeout = 2s;
+
+  explicit DepotMonitor(LeaderContext& context);
+
+  void tick() override;
+  void handle_event(const std::any& event) override;
+  void handle_heartbeat(const Caller& caller, pb::DepotHeartbeatRequest request,
+                        ReplyCallback<pb::DepotHeartbeatReply> callback);
+
+ private:
+  struct Observation {
+    const pb::DepotInfo* published = nullptr;
+    /// Silence counts from this leader's start at the earliest.
+    TimePoint silent_since;
+    std::optional<pb::DepotHeartbeatRequest> heartbeat;
+  };
+
+  void set_map(std::shared_ptr<const pb::ClusterMap> map);
+  pb::DepotState infer_state(const Observation& depot, TimePoint now) const;
+  bool is_space_update_due(TimePoint now) const;
+
+  LeaderContext& context_;
+  std::shared_ptr<const pb::ClusterMap> map_;
+  std::map<DepotId, Observation> depots_;
+  TimePoint space_update_time_;
+  bool is_updating_ = false;
+};
+
+}  // namespace exnode::meta

@@ -1,0 +1,28 @@
+#pragma once
+
+#include <vector>
+
+#include "common/ids.h"
+#include "proto/cluster_map.pb.h"
+
+// Decides which metadata nodes hold each shard. All functions are deterministic.
+namespace exnode::meta {
+
+/// Also finds the shard that is being created. Returns null if there is none.
+const pb::ShardInfo* find_shard(const pb::ClusterMap& map, ShardId shard);
+/// Returns whether `node` holds, is receiving or is losing a replica of `shard`.
+bool is_assigned(const pb::ShardInfo& shard, NodeId node);
+/// Returns the nodes of `shard` once its move, if any, has ended.
+std::vector<NodeId> list_target_nodes(const pb::ShardInfo& shard);
+bool is_draining(const pb::ClusterMap& map, NodeId node);
+
+/// Starts the moves and the shard creation that lead to `replica_count` replicas of
+/// `target_shard_count` shards, spread over rooms and evenly over the nodes that are not draining.
+/// Each node receives one moved replica at a time. Removes draining nodes that hold no replica.
+void plan_shard_placement(pb::ClusterMap& map);
+
+/// Ends the move or the creation step that `confirmed` describes. Returns false if it is not the
+/// current one.
+bool complete_placement_step(pb::ClusterMap& map, const pb::ShardInfo& confirmed);
+
+}  // namespace exnode::meta

@@ -1,0 +1,96 @@
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include <deque>
+#include <optional>
+
+#include "common/buffer.h"
+#include "common/clock.h"
+#include "proto/exnode.pb.h"
+
+namespace exnode::meta {
+
+/// Holds background commands back, so that those between proposal and application cost only a
+/// small budget of apply time, which bounds what a foreground command can find ahead of it.
+/// Performs no I/O and is not thread-safe.
+template <typename Command>
+class AdmissionQueue {
+ public:
+  static constexpr Duration kContendedBudget = 1ms;
+  static constexpr Duration kIdleBudget = 8ms;
+  /// The shard counts as contended for this long after a foreground command.
+  static constexpr Duration kForegroundWindow = 250ms;
+  static constexpr size_t kMaxQueuedBytes = 32 * kMiB;
+  /// Repair goes first, but every this many commands one of migration does.
+  static constexpr uint64_t kMigrationInterval = 4;
+
+  struct Admission {
+    Command command;
+    Duration cost;  ///< Pass it to release_cost() once the command is applied or has failed.
+  };
+
+  bool is_full() const { return queued_bytes_ >= kMaxQueuedBytes; }
+
+  void push_command(Command command, pb::Priority priority, uint32_t operation, size_t size) {
+    const size_t charged_size = size + kQueueOverheadBytes;
+    queued_bytes_ += charged_size;
+    (priority == pb::PRIORITY_REPAIR ? repair_ : migration_)
+        .push_back({std::move(command), operation, charged_size});
+  }
+
+  /// Returns the next command if the budget has room for it, or if none is in flight.
+  std::optional<Admission> admit_command(TimePoint now) {
+    const bool is_migration_due = admitted_count_ % kMigrationInterval == kMigrationInterval - 1;
+    auto& queue =
+        repair_.empty() || (is_migration_due && !migration_.empty()) ? migration_ : repair_;
+    if (queue.empty()) return std::nullopt;
+    const Duration budget = now < contended_until_ ? kContendedBudget : kIdleBudget;
+    const auto estimate = costs_.find(queue.front().operation);
+    const Duration cost = estimate == costs_.end() ? kContendedBudget : estimate->second;
+    if (admitted_cost_ > Duration::zero() && admitted_cost_ + cost > budget) return std::nullopt;
+    admitted_cost_ += cost;
+    ++admitted_count_;
+    queued_bytes_ -= queue.front().size;
+    Admission admission{std::move(queue.front().command), cost};
+    queue.pop_front();
+    return admission;
+  }
+
+  void release_cost(Duration cost) { admitted_cost_ -= cost; }
+  void record_foreground_command(TimePoint now) { contended_until_ = now + kForegroundWindow; }
+
+  /// Updates the moving average of the time that `operation` takes to apply.
+  void record_cost(uint32_t operation, Duration measured) {
+    Duration& estimate = costs_.try_emplace(operation, measured).first->second;
+    estimate = std::max<Duration>(estimate + (measured - estimate) / 4, 1us);
+  }
+
+  std::vector<Command> take_commands() {
+    std::vector<Command> commands;
+    for (auto* queue : {&repair_, &migration_}) {
+      for (Entry& entry : *queue) commands.push_back(std::move(entry.command));
+      queue->clear();
+    }
+    queued_bytes_ = 0;
+    return commands;
+  }
+
+ private:
+  static constexpr size_t kQueueOverheadBytes = kKiB;
+  struct Entry {
+    Command command;
+    uint32_t operation;
+    size_t size;
+  };
+
+  std::deque<Entry> repair_;
+  std::deque<Entry> migration_;
+  size_t queued_bytes_ = 0;
+  uint64_t admitted_count_ = 0;
+  Duration admitted_cost_{};
+  TimePoint contended_until_;
+  absl::flat_hash_map<uint32_t, Duration> costs_;
+};
+
+}  // namespace exnode::meta

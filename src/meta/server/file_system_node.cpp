@@ -1,0 +1,16 @@
+#include "meta/layout/module.h"
+#include "meta/namespace/module.h"
+#include "meta/server/meta_node.h"
+#include "meta/work/module.h"
+
+namespace exnode::meta {
+
+Result<std::unique_ptr<Daemon>> start_meta_node(const MetaConfig& config) {
+  Registry registry;
+  register_namespace(registry);
+  register_layout(registry);
+  register_work(registry);
+  return start_meta_node(config, std::move(registry));
+}
+
+}  // namespace exnode::meta

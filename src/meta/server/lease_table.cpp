@@ -1,0 +1,204 @@
+#include "meta/server/lease_table.h"
+
+#include <algorithm>
+
+#include "client/meta/lease_key_conversion.h"
+
+namespace exnode::meta {
+namespace {
+
+constexpr size_t kBucketCount = 16384;
+constexpr size_t kMaxRevocationsPerUpdate = 4096;
+constexpr Duration kGenerationPeriod = client::kMaxGrantAge * 21 / 20;
+
+/// Stands for all leases of earlier terms; no inode has ID 0.
+LeaseKey make_earlier_terms_key() { return {}; }
+
+}  // namespace
+
+LeaseTable::LeaseTable(TimePoint now, std::function<void(Task)> schedule)
+    : schedule_(std::move(schedule)),
+      earlier_leases_expiry_(now + kLeaderLeaseDuration),
+      rotation_time_(now + kGenerationPeriod),
+      buckets_(kBucketCount) {}
+
+void LeaseTable::add_session(SessionId session, bool may_hold_earlier_leases) {
+  holders_[session].may_hold_earlier_leases = may_hold_earlier_leases;
+  if (may_hold_earlier_leases) ++unsettled_keys_[make_earlier_terms_key()].revocation_count;
+}
+
+void LeaseTable::remove_session(SessionId session) {
+  auto entry = holders_.extract(session);
+  if (!entry) return;
+  Holder& holder = entry.mapped();
+  while (holder.settled_count < holder.revocations.size()) settle_next_revocation(holder);
+  settle_earlier_leases(holder);
+  wake_holder(holder);
+}
+
+LeaseTable::Bucket& LeaseTable::get_bucket(const LeaseKey& key) {
+  return buckets_[absl::Hash<LeaseKey>()(key) % kBucketCount];
+}
+
+bool LeaseTable::grant_lease(SessionId session, const LeaseKey& key, uint64_t index, TimePoint now,
+                             bool is_required) {
+  const Bucket& bucket = get_bucket(key);
+  const auto holder = holders_.find(session);
+  const bool is_contended = now < bucket.contended_until || unsettled_keys_.contains(key);
+  if (holder == holders_.end() || bucket.changed_index > index || (is_contended && !is_required) ||
+      holder->second.revocations.size() >= kMaxRevocationsPerUpdate ||
+      grant_counts_[0] + grant_counts_[1] >= (is_required ? 2 : 1) * kMaxGrantCount) {
+    return false;
+  }
+  auto& sessions = grants_[0][key];
+  if (std::ranges::count(sessions, session) == 0) {
+    sessions.push_back(session);
+    ++grant_counts_[0];
+  }
+  return true;
+}
+
+void LeaseTable::invalidate_keys(std::span<const LeaseKey> keys, SessionId caller, uint64_t index,
+                                 uint32_t operation, TimePoint now) {
+  for (const LeaseKey& key : keys) {
+    get_bucket(key).changed_index = index;
+    for (size_t generation = 0; generation < grants_.size(); ++generation) {
+      const auto grant = grants_[generation].find(key);
+      if (grant == grants_[generation].end()) continue;
+      // The caller stays a holder: it serves the old value until its reply arrives, so another
+      // client's change must still revoke it.
+      absl::InlinedVector<SessionId, 1> remaining;
+      for (const SessionId session : grant->second) {
+        session == caller ? remaining.push_back(session)
+                          : revoke_lease(session, key, operation, now);
+      }
+      grant_counts_[generation] -= grant->second.size() - remaining.size();
+      grant->second = std::move(remaining);
+      if (grant->second.empty()) grants_[generation].erase(grant);
+    }
+  }
+}
+
+void LeaseTable::revoke_lease(SessionId session, const LeaseKey& key, uint32_t operation,
+                              TimePoint now) {
+  const auto entry = holders_.find(session);
+  if (entry == holders_.end()) return;
+  Holder& holder = entry->second;
+  get_bucket(key).contended_until = now + kContentionPeriod;
+  holder.revocations.push_back({key, holder.expiry});
+  UnsettledKey& unsettled = unsettled_keys_[key];
+  ++unsettled.revocation_count;
+  unsettled.operation = operation;
+  if (holder.expiry <= now) {
+    while (holder.settled_count < holder.revocations.size()) settle_next_revocation(holder);
+  }
+  wake_holder(holder);
+}
+
+void LeaseTable::wait_for_revocations(std::span<const LeaseKey> keys, Task task) {
+  if (unsettled_keys_.empty()) return schedule_(std::move(task));
+  const auto barrier = std::make_shared<Barrier>(0, std::move(task));
+  const auto add_key = [&](const LeaseKey& key) {
+    const auto unsettled = unsettled_keys_.find(key);
+    if (unsettled == unsettled_keys_.end()) return;
+    ++barrier->unsettled_key_count;
+    unsettled->second.barriers.push_back(barrier);
+  };
+  add_key(make_earlier_terms_key());
+  for (const LeaseKey& key : keys) add_key(key);
+  if (barrier->unsettled_key_count == 0) schedule_(std::move(barrier->task));
+}
+
+std::vector<LeaseKey> LeaseTable::list_unsettled_keys(uint32_t operation) const {
+  std::vector<LeaseKey> keys;
+  for (const auto& [key, unsettled] : unsettled_keys_) {
+    if (unsettled.operation == operation) keys.push_back(key);
+  }
+  return keys;
+}
+
+void LeaseTable::settle_key(const LeaseKey& key) {
+  const auto unsettled = unsettled_keys_.find(key);
+  if (--unsettled->second.revocation_count > 0) return;
+  for (const auto& barrier : unsettled->second.barriers) {
+    if (--barrier->unsettled_key_count == 0) schedule_(std::move(barrier->task));
+  }
+  unsettled_keys_.erase(unsettled);
+}
+
+void LeaseTable::settle_next_revocation(Holder& holder) {
+  settle_key(holder.revocations[holder.settled_count++].key);
+}
+
+void LeaseTable::settle_earlier_leases(Holder& holder) {
+  if (std::exchange(holder.may_hold_earlier_leases, false)) settle_key(make_earlier_terms_key());
+}
+
+void LeaseTable::wake_holder(Holder& holder) {
+  if (holder.wake) schedule_(std::exchange(holder.wake, nullptr));
+}
+
+void LeaseTable::record_heartbeat(const pb::SessionHeartbeat& heartbeat, bool can_renew,
+                                  TimePoint now, Task wake) {
+  const auto entry = holders_.find(heartbeat.session());
+  if (entry == holders_.end()) return schedule_(std::move(wake));
+  Holder& holder = entry->second;
+  if (heartbeat.has_dropped_earlier_terms()) settle_earlier_leases(holder);
+  while (!holder.revocations.empty() && holder.first_number <= heartbeat.completed_revocation()) {
+    if (holder.settled_count == 0) settle_next_revocation(holder);
+    holder.revocations.pop_front();
+    --holder.settled_count;
+    ++holder.first_number;
+  }
+  if (can_renew) holder.expiry = std::max(holder.expiry, now + kLeaderLeaseDuration);
+
+  wake_holder(holder);  // Ends the heartbeat that this one replaces.
+  holder.wake = std::move(wake);
+  const uint64_t last_number = holder.first_number + holder.revocations.size() - 1;
+  if ((!holder.revocations.empty() && last_number > heartbeat.received_revocation()) ||
+      holder.signals != 0 || (can_renew && heartbeat.is_lapsed())) {
+    wake_holder(holder);
+  }
+}
+
+void LeaseTable::fill_update(const pb::SessionHeartbeat& heartbeat, pb::SessionUpdate& update) {
+  const auto entry = holders_.find(heartbeat.session());
+  if (entry == holders_.end()) {
+    update.set_is_renewed(false);
+    return update.set_is_expired(true);
+  }
+  Holder& holder = entry->second;
+  update.set_signals(std::exchange(holder.signals, 0));
+  update.set_first_revocation(std::max(holder.first_number, heartbeat.received_revocation() + 1));
+  for (uint64_t index = update.first_revocation() - holder.first_number;
+       index < holder.revocations.size(); ++index) {
+    if (update.revoked_size() == kMaxRevocationsPerUpdate) return update.set_is_renewed(false);
+    client::append_lease_key(holder.revocations[index].key, *update.mutable_revoked());
+  }
+}
+
+void LeaseTable::signal_session(SessionId session, op::Signal signal) {
+  const auto holder = holders_.find(session);
+  if (holder == holders_.end()) return;
+  holder->second.signals |= 1U << static_cast<int>(signal);
+  wake_holder(holder->second);
+}
+
+void LeaseTable::tick(TimePoint now) {
+  if (now >= rotation_time_) {
+    rotation_time_ = now + kGenerationPeriod;
+    // The task frees the old generation outside the caller's lock.
+    schedule_([expired = std::exchange(grants_[1], std::exchange(grants_[0], {}))] {});
+    grant_counts_ = {0, grant_counts_[0]};
+  }
+  if (unsettled_keys_.empty()) return;
+  for (auto& [session, holder] : holders_) {
+    if (now >= earlier_leases_expiry_) settle_earlier_leases(holder);
+    while (holder.settled_count < holder.revocations.size() &&
+           holder.revocations[holder.settled_count].deadline <= now) {
+      settle_next_revocation(holder);
+    }
+  }
+}
+
+}  // namespace exnode::meta

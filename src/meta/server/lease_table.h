@@ -1,0 +1,113 @@
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+#include <absl/container/inlined_vector.h>
+#include <absl/container/node_hash_map.h>
+
+#include <deque>
+#include <functional>
+#include <memory>
+#include <span>
+
+#include "client/meta/cache_leases.h"
+#include "client/operations/operation.h"
+#include "proto/cache_lease.pb.h"
+
+namespace exnode::meta {
+
+using client::LeaseKey;
+
+/// Allows for clock drift, and for the time that a client takes to notice a lapse.
+inline constexpr Duration kLeaderLeaseDuration = client::kCacheLeaseDuration * 21 / 20;
+/// After a revocation, its key gets no lease for this long.
+inline constexpr Duration kContentionPeriod = 1s;
+
+/// The cache leases that a shard's leader has granted in one term. Performs no I/O, reads no clock
+/// and is not thread-safe.
+///
+/// A renewal always reaches a client together with its outstanding revocations. So a revocation is
+/// settled once the client acknowledges it, or once the renewals that preceded it have run out.
+class LeaseTable {
+ public:
+  using Task = std::move_only_function<void()>;
+  static constexpr size_t kMaxGrantCount = size_t{1} << 18;
+
+  /// `schedule` receives the tasks that become ready; it must not run them re-entrantly.
+  LeaseTable(TimePoint now, std::function<void(Task)> schedule);
+
+  /// `may_hold_earlier_leases` delays all replies until the client reports that it dropped the
+  /// leases of earlier terms, or until they have run out.
+  void add_session(SessionId session, bool may_hold_earlier_leases);
+  void remove_session(SessionId session);
+  bool has_session(SessionId session) const { return holders_.contains(session); }
+
+  /// Grants the value of `key` that was read at log index `index`, unless it has changed since, is
+  /// contended, or the table is full. `is_required` overrides contention and has reserved space.
+  bool grant_lease(SessionId session, const LeaseKey& key, uint64_t index, TimePoint now,
+                   bool is_required = false);
+  /// Records that `operation` changed `keys` at `index`, and revokes them from all but `caller`.
+  void invalidate_keys(std::span<const LeaseKey> keys, SessionId caller, uint64_t index,
+                       uint32_t operation, TimePoint now);
+  /// Schedules `task` once all revocations of `keys` and all earlier terms' leases are settled.
+  void wait_for_revocations(std::span<const LeaseKey> keys, Task task);
+  /// Returns the keys that `operation` changed and whose revocation is not yet settled.
+  std::vector<LeaseKey> list_unsettled_keys(uint32_t operation) const;
+
+  /// Processes acknowledgements, renews if `can_renew`, and keeps `wake` until there is news.
+  void record_heartbeat(const pb::SessionHeartbeat& heartbeat, bool can_renew, TimePoint now,
+                        Task wake);
+  /// Adds the news for the reply to `heartbeat`; may clear `is_renewed`.
+  void fill_update(const pb::SessionHeartbeat& heartbeat, pb::SessionUpdate& update);
+  void signal_session(SessionId session, op::Signal signal);
+  /// Settles the revocations whose leases have run out, and forgets old grants.
+  void tick(TimePoint now);
+
+ private:
+  struct Revocation {
+    LeaseKey key;
+    TimePoint deadline;
+  };
+  struct Holder {
+    TimePoint expiry;
+    std::deque<Revocation> revocations;  // Not yet acknowledged; numbered from `first_number`.
+    uint64_t first_number = 1;
+    size_t settled_count = 0;  // A prefix of `revocations`.
+    bool may_hold_earlier_leases = false;
+    uint32_t signals = 0;
+    Task wake;
+  };
+  struct Barrier {
+    size_t unsettled_key_count = 0;
+    Task task;
+  };
+  struct UnsettledKey {
+    size_t revocation_count = 0;
+    uint32_t operation = 0;
+    std::vector<std::shared_ptr<Barrier>> barriers;
+  };
+  /// Changes are remembered by hash, in constant memory; a collision only forgoes a lease.
+  struct Bucket {
+    uint64_t changed_index = 0;
+    TimePoint contended_until;
+  };
+  using Grants = absl::flat_hash_map<LeaseKey, absl::InlinedVector<SessionId, 1>>;
+
+  Bucket& get_bucket(const LeaseKey& key);
+  void revoke_lease(SessionId session, const LeaseKey& key, uint32_t operation, TimePoint now);
+  void settle_key(const LeaseKey& key);
+  void settle_next_revocation(Holder& holder);
+  void settle_earlier_leases(Holder& holder);
+  void wake_holder(Holder& holder);
+
+  std::function<void(Task)> schedule_;
+  TimePoint earlier_leases_expiry_;
+  absl::node_hash_map<SessionId, Holder> holders_;
+  // The new generation, then the old one, which is dropped when all its grants are past their age.
+  std::array<Grants, 2> grants_;
+  std::array<size_t, 2> grant_counts_{};
+  TimePoint rotation_time_;
+  absl::flat_hash_map<LeaseKey, UnsettledKey> unsettled_keys_;
+  std::vector<Bucket> buckets_;
+};
+
+}  // namespace exnode::meta

@@ -1,0 +1,137 @@
+#include "meta/server/map_follower.h"
+
+#include <spdlog/spdlog.h>
+
+#include <condition_variable>
+#include <future>
+
+#include "client/operations/cluster.h"
+#include "meta/cluster/shard_placement.h"
+#include "meta/server/map_file.h"
+
+namespace exnode::meta {
+namespace {
+
+constexpr Duration kPassInterval = 100ms;
+constexpr Duration kSaveInterval = 1s;
+constexpr Duration kRootShardTimeout = 1s;
+
+}  // namespace
+
+MapFollower::MapFollower(NodeId node_id, std::filesystem::path data_directory, NodeContext& node,
+                         raft::Host& host)
+    : node_id_(node_id),
+      data_directory_(std::move(data_directory)),
+      node_(node),
+      host_(host),
+      thread_([this](const std::stop_token& stop_token) { run(stop_token); }) {}
+
+void MapFollower::run(const std::stop_token& stop_token) {
+  const auto log_failure = [](const Status& status) {
+    if (!status) spdlog::warn("cannot follow the cluster map yet: {}", status.error());
+  };
+  std::mutex mutex;
+  std::condition_variable_any stopped;
+  for (std::unique_lock lock(mutex); !stopped.wait_for(
+           lock, stop_token, kPassInterval, [&] { return stop_token.stop_requested(); });) {
+    const auto view = node_.maps->get_view();
+    if (!view) continue;
+    const pb::ClusterMap& map = view->get_map();
+    log_failure(save_map(map));
+    log_failure(found_new_shard(map));
+    for (const ShardId id : host_.list_groups()) {
+      const auto group = host_.find_group(id);
+      const pb::ShardInfo* shard = find_shard(map, id);
+      if (!group || shard == nullptr || stop_token.stop_requested()) continue;
+      log_failure(is_assigned(*shard, node_id_) ? update_members(map, *shard, *group)
+                                                : delete_moved_replica(id));
+    }
+  }
+}
+
+Status MapFollower::save_map(const pb::ClusterMap& map) {
+  raft::AddressBook addresses;
+  for (const pb::MetaNodeInfo& node : map.meta_nodes()) addresses[node.id()] = node.address();
+  if (addresses != addresses_) {
+    host_.update_peers(addresses);
+    addresses_ = std::move(addresses);
+  }
+  if (map.version() == saved_version_ || Clock::now() < next_save_time_) return {};
+  next_save_time_ = Clock::now() + kSaveInterval;
+  TRY(save_map_file(data_directory_, map));
+  saved_version_ = map.version();
+  return {};
+}
+
+Status MapFollower::found_new_shard(const pb::ClusterMap& map) {
+  const auto is_founder = [&](const pb::ClusterMap& candidate) {
+    return candidate.has_new_shard() && !candidate.is_new_shard_founded() &&
+           is_assigned(candidate.new_shard(), node_id_);
+  };
+  if (!is_founder(map)) return {};
+  // An old map could name a shard that has other replicas by now.
+  const auto current = TRY(node_.client->refresh_cluster(kRootShardTimeout));
+  if (!is_founder(current->get_map())) return {};
+  TRY(host_.create_group(current->get_map().new_shard().id()));
+  return confirm_members(current->get_map().new_shard());
+}
+
+Status MapFollower::update_members(const pb::ClusterMap& map, const pb::ShardInfo& shard,
+                                   raft::Group& group) {
+  if (group.get_leader_hint() != node_id_) return {};
+  const raft::GroupStatus status = group.get_status();
+  if (status.role != raft::Role::kLeader) return {};
+  const auto change_membership = [&](raft::MembershipChange change, NodeId node) {
+    // A refused change is repeated in the next pass.
+    group.change_membership(change, node, [](auto) {});
+    return Status();
+  };
+
+  const std::vector<NodeId> targets = list_target_nodes(shard);
+  bool are_targets_voters = true;
+  for (const NodeId node : targets) {
+    const auto member = std::ranges::find(status.members, node, &raft::MemberStatus::node);
+    const bool is_member = member != status.members.end();
+    if ((is_member && member->is_voter) || is_draining(map, node)) continue;
+    if (!is_member || !member->awaits_promotion) {
+      return change_membership(raft::MembershipChange::kAddVoter, node);
+    }
+    are_targets_voters = false;
+  }
+  // Members leave only now, so that even an old map never lowers the number of voters.
+  if (!are_targets_voters) return {};
+  for (const raft::MemberStatus& member : status.members) {
+    if (std::ranges::count(targets, member.node) == 0) {
+      return change_membership(raft::MembershipChange::kRemove, member.node);
+    }
+  }
+  const bool is_new = &shard == &map.new_shard() && map.is_new_shard_founded();
+  if (!is_new && shard.joining_node() == 0 && shard.leaving_node() == 0) return {};
+  // The status shows changes that are not yet committed; a repeated change succeeds once they are.
+  auto committed = std::make_shared<std::promise<Status>>();
+  auto result = committed->get_future();
+  const bool is_removal = shard.leaving_node() != 0;
+  group.change_membership(
+      is_removal ? raft::MembershipChange::kRemove : raft::MembershipChange::kAddVoter,
+      is_removal ? shard.leaving_node() : node_id_,
+      [committed](Status change_status) { committed->set_value(std::move(change_status)); });
+  if (result.wait_for(kRootShardTimeout) != std::future_status::ready || !result.get()) return {};
+  return confirm_members(shard);
+}
+
+Status MapFollower::confirm_members(const pb::ShardInfo& shard) {
+  TRY(node_.client->call(op::kConfirmShardMembers, kRootShard, shard,
+                         {.timeout = kRootShardTimeout}));
+  return {};
+}
+
+Status MapFollower::delete_moved_replica(ShardId shard) {
+  // The cached map may predate the move that brought the replica here.
+  const auto current = TRY(node_.client->refresh_cluster(kRootShardTimeout));
+  const pb::ShardInfo* info = find_shard(current->get_map(), shard);
+  if (info == nullptr || is_assigned(*info, node_id_)) return {};
+  spdlog::info("deleting the replica of shard {}, which has moved to other nodes", shard);
+  return host_.remove_group(shard);
+}
+
+}  // namespace exnode::meta

@@ -1,0 +1,149 @@
+#include "meta/server/meta_node.h"
+
+#include <fcntl.h>
+#include <spdlog/spdlog.h>
+#include <sys/file.h>
+
+#include "client/meta/connect.h"
+#include "common/file.h"
+#include "meta/cluster/module.h"
+#include "meta/cluster/shard_placement.h"
+#include "meta/server/map_file.h"
+#include "meta/server/map_follower.h"
+#include "meta/server/request_handler.h"
+
+namespace exnode::meta {
+namespace {
+
+constexpr Duration kNodeTickInterval = 50ms;
+constexpr const char* kRaftDirectory = "raft";
+constexpr const char* kShardsDirectory = "shards";
+
+size_t get_thread_count() { return std::clamp(std::thread::hardware_concurrency() / 2, 2U, 8U); }
+
+/// Creates `directory` and excludes other nodes from it while the descriptor is open.
+Result<FileDescriptor> lock_directory(const std::filesystem::path& directory) {
+  TRY(exnode::create_directories(directory));
+  FileDescriptor descriptor = TRY(open_file(directory, O_RDONLY | O_DIRECTORY));
+  if (::flock(descriptor.get(), LOCK_EX | LOCK_NB) != 0) {
+    return make_error(ErrorCode::kConflict, "another process uses data_dir {}", directory.string());
+  }
+  return descriptor;
+}
+
+class MetaNode final : public Daemon {
+ public:
+  MetaNode(const MetaConfig& config, rpc::Credentials credentials, Registry registry,
+           FileDescriptor directory_lock)
+      : config_(config),
+        credentials_(std::move(credentials)),
+        directory_lock_(std::move(directory_lock)),
+        context_{std::move(registry), WorkerPool(get_thread_count())},
+        runtime_(get_thread_count(), "meta-io"),
+        server_(runtime_, credentials_),
+        replicas_(context_, config.data_dir / kShardsDirectory, config.cache_bytes),
+        heartbeats_(*context_.maps, replicas_) {
+    register_sessions(context_.registry);
+    register_cluster(context_.registry);
+    context_.announce_leadership = [this](ShardId shard, uint64_t term) {
+      heartbeats_.announce_leadership(shard, term);
+    };
+  }
+
+  ~MetaNode() override {
+    map_follower_.reset();
+    if (host_) host_->stop();  // Transfers leadership, so the server must still run.
+    server_.stop();
+    timer_.cancel();
+    context_.workers.join();
+    client_.reset();
+    host_.reset();
+    runtime_.stop();
+    replicas_.close_replicas();
+  }
+
+  Status start() {
+    TRY(load_state());
+    client_ =
+        client::create_meta_client(config_.meta_addresses, runtime_, credentials_, context_.maps);
+    context_.client = client_.get();
+    const std::string& advertised_address =
+        config_.advertised_address.empty() ? config_.listen_address : config_.advertised_address;
+    host_ = TRY(raft::Host::open({.node_id = config_.node_id,
+                                  .advertised_address = advertised_address,
+                                  .directory = config_.data_dir / kRaftDirectory},
+                                 replicas_, server_, runtime_, credentials_));
+    request_handler_.emplace(config_.node_id, context_, replicas_, heartbeats_, *host_, server_);
+    timer_ = runtime_.start_periodic_timer(kNodeTickInterval, [this] {
+      context_.active_clock.get_time();
+      replicas_.tick();
+      heartbeats_.tick();
+    });
+    TRY(server_.listen(config_.listen_address));
+    map_follower_.emplace(config_.node_id, config_.data_dir, context_, *host_);
+    spdlog::info("metadata node {} listens on {}", config_.node_id, server_.get_address());
+    return {};
+  }
+
+ private:
+  Status load_state() {
+    std::optional<pb::ClusterMap> map = TRY(load_map_file(config_.data_dir));
+    std::vector<ShardId> shards;
+    if (map) {
+      for (const pb::ShardInfo& shard : map->shards()) {
+        if (is_assigned(shard, config_.node_id)) shards.push_back(shard.id());
+      }
+      context_.maps->offer_map(std::move(*map));
+    }
+    return replicas_.preload_stores(shards);
+  }
+
+  const MetaConfig config_;
+  const rpc::Credentials credentials_;
+  const FileDescriptor directory_lock_;
+  NodeContext context_;
+  rpc::Runtime runtime_;
+  rpc::Server server_;
+  ReplicaSet replicas_;
+  HeartbeatService heartbeats_;
+  std::unique_ptr<client::MetaClient> client_;
+  std::unique_ptr<raft::Host> host_;
+  std::optional<RequestHandler> request_handler_;
+  rpc::Timer timer_;
+  std::optional<MapFollower> map_follower_;
+};
+
+}  // namespace
+
+Status format_meta_node(const MetaConfig& config, const pb::ClusterMap& initial_map) {
+  const pb::ClusterMap map = TRY(complete_initial_map(initial_map));
+  raft::AddressBook peers;
+  for (const pb::MetaNodeInfo& node : map.meta_nodes()) peers[node.id()] = node.address();
+  if (!peers.contains(config.node_id)) {
+    return make_error(ErrorCode::kInvalidArgument, "node_id {} is not among the founding nodes",
+                      config.node_id);
+  }
+  std::map<raft::GroupId, std::vector<NodeId>> groups;
+  for (const pb::ShardInfo& shard : map.shards()) {
+    if (is_assigned(shard, config.node_id)) groups[shard.id()] = list_target_nodes(shard);
+  }
+  const FileDescriptor directory_lock = TRY(lock_directory(config.data_dir));
+  TRY(raft::Host::bootstrap(config.data_dir / kRaftDirectory, config.node_id, peers, groups));
+  return save_map_file(config.data_dir, map);
+}
+
+Result<std::unique_ptr<Daemon>> start_meta_node(const MetaConfig& config, Registry registry) {
+  rpc::Credentials credentials = TRY(rpc::Credentials::load(config.credentials_dir));
+  if (credentials.get_identity().role != rpc::Role::kMeta) {
+    return make_error(ErrorCode::kInvalidArgument, "the certificate in {} has role {}, not meta",
+                      config.credentials_dir.string(),
+                      rpc::get_role_name(credentials.get_identity().role));
+  }
+  FileDescriptor directory_lock = TRY(lock_directory(config.data_dir));
+  auto node = std::make_unique<MetaNode>(config, std::move(credentials), std::move(registry),
+                                         std::move(directory_lock));
+  TRY(node->start());
+  return node;
+}
+
+}  // namespace exnode::meta

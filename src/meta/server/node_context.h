@@ -1,0 +1,41 @@
+#pragma once
+
+#include "client/meta/map_cache.h"
+#include "client/meta/meta_client.h"
+#include "meta/registry.h"
+#include "meta/server/active_clock.h"
+#include "meta/server/worker_pool.h"
+#include "proto/meta.pb.h"
+#include "rpc/error_conversion.h"
+
+namespace exnode::meta {
+
+/// What the shards of one node share.
+struct NodeContext {
+  Registry registry;
+  WorkerPool workers;
+  std::shared_ptr<client::MapCache> maps = std::make_shared<client::MapCache>();
+  ActiveClock active_clock;
+  client::MetaClient* client = nullptr;
+  /// Called with the term when a replica starts to serve as leader, and with 0 when it stops.
+  std::function<void(ShardId, uint64_t)> announce_leadership;
+};
+
+/// Runs once, on any thread.
+using MetaCallback = std::move_only_function<void(pb::MetaReply)>;
+
+inline pb::MetaReply make_reply(Result<std::string> body) {
+  pb::MetaReply reply;
+  if (body) {
+    reply.set_body(std::move(*body));
+  } else {
+    *reply.mutable_error() = rpc::encode_error(body.error());
+  }
+  return reply;
+}
+
+inline std::unexpected<Error> make_not_leader_error(ShardId shard) {
+  return make_error(ErrorCode::kNotLeader, "this node does not lead shard {}", shard);
+}
+
+}  // namespace exnode::meta

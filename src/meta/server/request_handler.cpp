@@ -1,0 +1,152 @@
+#include "meta/server/request_handler.h"
+
+#include "client/meta/protocol.h"
+#include "common/metrics.h"
+
+namespace exnode::meta {
+namespace {
+
+uint8_t get_caller_bits(rpc::Role role) {
+  switch (role) {
+    case rpc::Role::kMeta:
+      return op::kMeta;
+    case rpc::Role::kDepot:
+      return op::kDepot;
+    case rpc::Role::kMigrator:
+      return op::kMigrator;
+    case rpc::Role::kMount:
+      return op::kMount;
+    case rpc::Role::kAdmin:
+      return op::kAdmin | op::kUser | op::kRootUser;
+  }
+  return 0;
+}
+
+}  // namespace
+
+Status authorize_request(const op::Descriptor& operation, rpc::Role role,
+                         const pb::MetaRequest& request) {
+  uint8_t bits = get_caller_bits(role);
+  if (request.has_user()) {
+    if (role != rpc::Role::kMount) {
+      return make_error(ErrorCode::kPermissionDenied, "role {} may not act for a user",
+                        rpc::get_role_name(role));
+    }
+    bits |= request.user() == 0 ? op::kUser | op::kRootUser : op::kUser;
+    if ((operation.callers & bits) == 0 && (operation.callers & op::kRootUser) != 0) {
+      return make_error(ErrorCode::kPermissionDenied, "{} requires root", operation.name);
+    }
+  }
+  if ((operation.callers & bits) != 0) return {};
+  return make_error(ErrorCode::kPermissionDenied, "role {} may not call {}",
+                    rpc::get_role_name(role), operation.name);
+}
+
+RequestHandler::RequestHandler(NodeId node_id, NodeContext& node, const ReplicaSet& replicas,
+                               HeartbeatService& heartbeats, const raft::Host& host,
+                               rpc::Server& server)
+    : node_id_(node_id), node_(node), replicas_(replicas), host_(host) {
+  for (const auto& [id, handler] : node_.registry.handlers) {
+    if (handler.descriptor.callers == op::kInternal) continue;
+    latency_histograms_[id] =
+        &get_latency_histogram("exnode_meta_request_seconds", "Time from a request to its reply",
+                               {{"operation", handler.descriptor.name}});
+  }
+  server.add_handler(meta_protocol::kExecute,
+                     [this](const rpc::Identity& peer, auto request, auto, auto responder) {
+                       execute_request(peer, std::move(request), std::move(responder));
+                     });
+  server.add_handler(meta_protocol::kHeartbeat,
+                     [this, &heartbeats](const auto&, auto request, auto, auto responder) {
+                       const Status status = check_cluster_id(request.cluster_id());
+                       if (!status) return responder.respond(std::unexpected(status.error()));
+                       heartbeats.handle_heartbeat(std::move(request), std::move(responder));
+                     });
+  server.add_handler(meta_protocol::kGetMap,
+                     [this](const rpc::Identity& peer, auto, auto, auto responder) {
+                       const Result<Buffer> map = get_encoded_map(peer.role);
+                       if (!map) return responder.respond(std::unexpected(map.error()));
+                       responder.respond(pb::Empty(), {*map});
+                     });
+  server.add_handler(
+      meta_protocol::kGetNodeStatus,
+      [this](const auto&, auto, auto, auto responder) { responder.respond(get_node_status()); });
+}
+
+Status RequestHandler::check_cluster_id(uint64_t cluster_id) const {
+  const uint64_t own_id = node_.maps->get_cluster_id();
+  if (cluster_id == own_id || cluster_id == 0 || own_id == 0) return {};
+  return make_error(ErrorCode::kPermissionDenied, "node {} belongs to cluster {:016x}, not {:016x}",
+                    node_id_, own_id, cluster_id);
+}
+
+Result<const Registry::Handler*> RequestHandler::check_request(
+    const rpc::Identity& peer, const pb::MetaRequest& request) const {
+  TRY(check_cluster_id(request.cluster_id()));
+  const auto handler = node_.registry.handlers.find(request.operation());
+  if (handler == node_.registry.handlers.end()) {
+    return make_error(ErrorCode::kUnsupportedVersion, "node {} does not know operation {}",
+                      node_id_, request.operation());
+  }
+  const op::Descriptor& operation = handler->second.descriptor;
+  TRY(authorize_request(operation, peer.role, request));
+  const bool is_command = operation.kind == op::Kind::kCommand;
+  if (is_command != (request.sequence() != 0) || (is_command && request.session() == 0)) {
+    return make_error(ErrorCode::kInvalidArgument, "{} has invalid session {:#x} or sequence {}",
+                      operation.name, request.session(), request.sequence());
+  }
+  return &handler->second;
+}
+
+void RequestHandler::execute_request(const rpc::Identity& peer, pb::MetaRequest request,
+                                     rpc::Responder<pb::MetaReply> responder) {
+  const auto handler = check_request(peer, request);
+  if (!handler) return responder.respond(make_reply(std::unexpected(handler.error())));
+  const auto leader = replicas_.find_leader(request.shard());
+  if (!leader) return responder.respond(make_reply(make_not_leader_error(request.shard())));
+  prometheus::Histogram* latency = latency_histograms_.at(request.operation());
+  leader->execute_request(**handler, std::move(request), peer.name,
+                          [responder = std::move(responder), latency,
+                           start_time = Clock::now()](const pb::MetaReply& reply) mutable {
+                            const Duration elapsed = Clock::now() - start_time;
+                            responder.respond(reply);
+                            latency->Observe(get_seconds(elapsed));
+                          });
+}
+
+Result<Buffer> RequestHandler::get_encoded_map(rpc::Role role) {
+  const auto view = node_.maps->get_view();
+  if (!view) return make_error(ErrorCode::kUnavailable, "node {} has no cluster map", node_id_);
+  const std::lock_guard lock(map_mutex_);
+  if (view->get_map().version() > encoded_map_version_) {
+    pb::ClusterMap map = view->get_map();
+    encoded_map_version_ = map.version();
+    encoded_map_with_keys_ = Buffer::copy_from(map.SerializeAsString());
+    map.clear_capability_keys();
+    encoded_map_without_keys_ = Buffer::copy_from(map.SerializeAsString());
+  }
+  const bool needs_keys = role == rpc::Role::kMeta || role == rpc::Role::kDepot;
+  return needs_keys ? encoded_map_with_keys_ : encoded_map_without_keys_;
+}
+
+pb::NodeStatus RequestHandler::get_node_status() const {
+  pb::NodeStatus status;
+  status.set_node(node_id_);
+  status.set_map_version(node_.maps->get_version());
+  for (const ShardId shard : host_.list_groups()) {
+    const auto group = host_.find_group(shard);
+    if (!group) continue;
+    const raft::GroupStatus group_status = group->get_status();
+    pb::NodeStatus::Replica& replica = *status.add_replicas();
+    replica.set_shard(shard);
+    replica.set_is_leader(group_status.role == raft::Role::kLeader && replicas_.find_leader(shard));
+    replica.set_is_voter(std::ranges::any_of(group_status.members, [&](const auto& member) {
+      return member.node == node_id_ && member.is_voter;
+    }));
+    replica.set_term(group_status.term);
+    replica.set_applied_index(group_status.applied_index);
+  }
+  return status;
+}
+
+}  // namespace exnode::meta

@@ -1,0 +1,41 @@
+#pragma once
+
+#include <prometheus/histogram.h>
+
+#include "meta/server/heartbeat_service.h"
+#include "proto/cluster.pb.h"
+
+namespace exnode::meta {
+
+/// Fails with kPermissionDenied unless a peer with `role` may send `request` for `operation`.
+Status authorize_request(const op::Descriptor& operation, rpc::Role role,
+                         const pb::MetaRequest& request);
+
+/// Serves the methods of client/meta/protocol.h.
+class RequestHandler {
+ public:
+  RequestHandler(NodeId node_id, NodeContext& node, const ReplicaSet& replicas,
+                 HeartbeatService& heartbeats, const raft::Host& host, rpc::Server& server);
+
+ private:
+  Status check_cluster_id(uint64_t cluster_id) const;
+  Result<const Registry::Handler*> check_request(const rpc::Identity& peer,
+                                                 const pb::MetaRequest& request) const;
+  void execute_request(const rpc::Identity& peer, pb::MetaRequest request,
+                       rpc::Responder<pb::MetaReply> responder);
+  Result<Buffer> get_encoded_map(rpc::Role role);
+  pb::NodeStatus get_node_status() const;
+
+  NodeId node_id_;
+  NodeContext& node_;
+  const ReplicaSet& replicas_;
+  const raft::Host& host_;
+  absl::flat_hash_map<uint32_t, prometheus::Histogram*> latency_histograms_;  // By operation.
+
+  std::mutex map_mutex_;
+  uint64_t encoded_map_version_ = 0;
+  Buffer encoded_map_with_keys_;
+  Buffer encoded_map_without_keys_;
+};
+
+}  // namespace exnode::meta

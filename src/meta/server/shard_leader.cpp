@@ -1,0 +1,352 @@
+#include "meta/server/shard_leader.h"
+
+#include <spdlog/spdlog.h>
+
+#include "client/meta/lease_key_conversion.h"
+#include "client/operations/session.h"
+#include "common/metrics.h"
+
+namespace exnode::meta {
+namespace {
+
+constexpr Duration kMinSessionTimeout = 20s;
+constexpr int kSessionTimeoutLeasePeriods = 4;
+constexpr Duration kEvictionCheckInterval = 500ms;
+/// Operations below this ID concern sessions and the cluster map, and change no cached value.
+constexpr uint32_t kFirstModuleOperation = 100;
+
+Buffer encode_log_entry(pb::MetaRequest& request) {
+  pb::LogEntry entry;
+  entry.set_operation(request.operation());
+  entry.set_body(std::move(*request.mutable_body()));
+  entry.set_session(request.session());
+  entry.set_sequence(request.sequence());
+  entry.mutable_abandoned_sequences()->Swap(request.mutable_abandoned_sequences());
+  entry.set_time_ns(get_wall_time_ns());
+  if (request.has_user()) entry.set_user(request.user());
+  Buffer bytes = Buffer::allocate(entry.ByteSizeLong());
+  entry.SerializeWithCachedSizesToArray(reinterpret_cast<uint8_t*>(bytes.data()));
+  return bytes;
+}
+
+std::pair<SessionId, uint64_t> get_slot(const DeferredReply& caller) {
+  return {caller.session, caller.sequence % op::kCommandSlotCount};
+}
+
+}  // namespace
+
+struct ShardLeader::PendingCommand final : raft::Proposal {
+  /// Nobody will answer any more, so the caller must retry.
+  ~PendingCommand() override {
+    if (callback) callback(make_reply(make_not_leader_error(request.shard())));
+  }
+
+  void fail(const Error& error) override {
+    if (const auto strong = leader.lock()) strong->release_cost(admitted_cost);
+    respond(make_reply(std::unexpected(error)));
+  }
+  void respond(pb::MetaReply reply) { std::exchange(callback, nullptr)(std::move(reply)); }
+
+  pb::MetaRequest request;
+  MetaCallback callback;
+  std::weak_ptr<ShardLeader> leader;  // Set for a background command.
+  Duration admitted_cost{};
+};
+
+ShardLeader::ShardLeader(NodeContext& node, ShardId shard, uint64_t term,
+                         std::shared_ptr<raft::Group> group,
+                         std::shared_ptr<const RocksStore> store)
+    : node_(node),
+      shard_(shard),
+      term_(term),
+      group_(std::move(group)),
+      store_(std::move(store)),
+      leases_(Clock::now(), [this](LeaseTable::Task task) { mutex_.defer(std::move(task)); }) {
+  const auto snapshot = store_->get_snapshot();
+  for (const SessionId session : list_sessions(*snapshot)) {
+    leases_.add_session(session, is_mount_session(*snapshot, session));
+    sessions_[session] = {node_.active_clock.get_time()};
+  }
+}
+
+ShardLeader::~ShardLeader() = default;
+
+std::shared_ptr<ShardLeader> ShardLeader::start(NodeContext& node, ShardId shard, uint64_t term,
+                                                std::shared_ptr<raft::Group> group,
+                                                std::shared_ptr<const RocksStore> store) {
+  auto leader = std::make_shared<ShardLeader>(node, shard, term, std::move(group), store);
+  for (const Registry::Service& type : node.registry.services) {
+    leader->services_.push_back(std::make_shared<ServiceRunner>(node, shard, type, store, leader));
+  }
+  for (const auto& service : leader->services_) service->start();
+  return leader;
+}
+
+void ShardLeader::stop() {
+  for (const auto& service : services_) service->stop();
+  const std::lock_guard lock(mutex_);
+  is_stopped_ = true;
+  // Destroying the commands, outside the lock, answers kNotLeader.
+  mutex_.defer([queued = background_commands_.take_commands(),
+                deferred = std::exchange(deferred_commands_, {}),
+                leases = std::exchange(leases_, LeaseTable(Clock::now(), [this](auto task) {
+                                         mutex_.defer(std::move(task));
+                                       }))] {});
+}
+
+void ShardLeader::tick() {
+  const TimePoint now = Clock::now();
+  const std::lock_guard lock(mutex_);
+  if (is_stopped_) return;
+  leases_.tick(now);
+  admit_commands(now);
+  if (now >= next_service_tick_time_) {
+    next_service_tick_time_ =
+        std::max(next_service_tick_time_, now - kTickInterval / 2) + kTickInterval;
+    for (const auto& service : services_) service->post_tick();
+  }
+  if (now >= next_eviction_check_time_) {
+    next_eviction_check_time_ = now + kEvictionCheckInterval;
+    evict_silent_sessions();
+  }
+}
+
+void ShardLeader::evict_silent_sessions() {
+  const Duration timeout = std::max(
+      kMinSessionTimeout, kSessionTimeoutLeasePeriods * node_.maps->get_view()->get_lease_period());
+  const TimePoint now = node_.active_clock.get_time();
+  for (auto& [session, liveness] : sessions_) {
+    if (now - liveness.last_heartbeat_time < timeout) continue;
+    // From here on heartbeats are ignored, so the session holds no lease when it ends.
+    if (!std::exchange(liveness.is_being_evicted, true)) {
+      spdlog::warn("shard {} evicts session {:#x} after {:.0f} s of silence", shard_, session,
+                   get_seconds(timeout));
+      get_counter("exnode_meta_evicted_sessions_total", "Sessions evicted for silence").Increment();
+    }
+    pb::EvictSessionRequest eviction;
+    eviction.set_session(session);
+    pb::MetaRequest request;
+    request.set_operation(op::kEvictSession.id);
+    request.set_body(eviction.SerializeAsString());
+    mutex_.defer([this, request] { submit_command(request, [](auto) {}); });
+  }
+}
+
+void ShardLeader::execute_request(const Registry::Handler& handler, pb::MetaRequest request,
+                                  const std::string& caller_name, MetaCallback callback) {
+  if (handler.apply) return submit_command(std::move(request), std::move(callback));
+  Caller caller{.session = request.session(), .name = caller_name};
+  if (request.has_user()) caller.user = request.user();
+  if (group_->get_lease_expiry()) {
+    return serve_read(handler, std::move(request), std::move(caller), std::move(callback));
+  }
+  group_->confirm_leadership([self = shared_from_this(), &handler, request = std::move(request),
+                              caller = std::move(caller),
+                              callback = std::move(callback)](Status status) mutable {
+    if (!status) return callback(make_reply(std::unexpected(std::move(status.error()))));
+    self->serve_read(handler, std::move(request), std::move(caller), std::move(callback));
+  });
+}
+
+void ShardLeader::serve_read(const Registry::Handler& handler, pb::MetaRequest request,
+                             Caller caller, MetaCallback callback) {
+  std::unique_lock lock(mutex_);
+  const bool is_stopped = is_stopped_;
+  const bool has_session_ended = caller.session != 0 && !sessions_.contains(caller.session);
+  lock.unlock();
+  if (is_stopped) return callback(make_reply(make_not_leader_error(shard_)));
+  if (has_session_ended) return callback(make_reply(make_session_error(caller.session)));
+  if (handler.query) return callback(run_query(handler, request, std::move(caller)));
+  const auto service =
+      std::ranges::find(services_, handler.service_type, &ServiceRunner::get_service_type);
+  CHECK(service != services_.end());
+  (*service)->post_call(handler, std::move(caller), std::move(*request.mutable_body()),
+                        std::move(callback));
+}
+
+pb::MetaReply ShardLeader::run_query(const Registry::Handler& handler,
+                                     const pb::MetaRequest& request, Caller caller) {
+  const auto snapshot = store_->get_snapshot();
+  const auto cluster = node_.maps->get_view();
+  QueryContext context{*snapshot, *cluster, shard_, get_wall_time_ns(), std::move(caller)};
+  pb::MetaReply reply = make_reply(handler.query(context, request.body()));
+  reply.set_index(snapshot->get_index());
+  if (request.wants_leases() && !reply.has_error() && !context.lease_offers.empty()) {
+    const std::lock_guard lock(mutex_);
+    grant_leases(request, context.lease_offers, Clock::now(), reply);
+  }
+  return reply;
+}
+
+void ShardLeader::grant_leases(const pb::MetaRequest& request, std::span<const LeaseKey> offers,
+                               TimePoint now, pb::MetaReply& reply) {
+  reply.set_term(term_);
+  for (const LeaseKey& key : offers) {
+    if (leases_.grant_lease(request.session(), key, reply.index(), now,
+                            request.requires_leases())) {
+      client::append_lease_key(key, *reply.mutable_granted());
+    }
+  }
+}
+
+void ShardLeader::submit_command(pb::MetaRequest request, MetaCallback callback) {
+  auto command = std::make_unique<PendingCommand>();
+  command->request = std::move(request);
+  command->request.set_shard(shard_);
+  command->callback = std::move(callback);
+  const pb::Priority priority = command->request.priority();
+  if (priority == pb::PRIORITY_FOREGROUND) return propose_command(std::move(command));
+
+  const std::lock_guard lock(mutex_);
+  if (is_stopped_ || background_commands_.is_full()) {
+    return mutex_.defer([this, command = std::move(command)] {
+      command->respond(make_reply(
+          make_error(ErrorCode::kBusy, "shard {} accepts no further background command", shard_)));
+    });
+  }
+  command->leader = weak_from_this();
+  const uint32_t operation = command->request.operation();
+  const size_t size = command->request.body().size();
+  background_commands_.push_command(std::move(command), priority, operation, size);
+  admit_commands(Clock::now());
+}
+
+void ShardLeader::admit_commands(TimePoint now) {
+  while (auto admission = background_commands_.admit_command(now)) {
+    admission->command->admitted_cost = admission->cost;
+    admitted_commands_.push_back(std::move(admission->command));
+  }
+  if (admitted_commands_.empty() || std::exchange(is_proposing_, true)) return;
+  // One thread at a time proposes them, outside the lock, which keeps their order.
+  mutex_.defer([this] {
+    for (std::unique_lock lock(mutex_); (is_proposing_ = !admitted_commands_.empty());
+         lock.lock()) {
+      std::vector<CommandPointer> commands = std::exchange(admitted_commands_, {});
+      lock.unlock();
+      for (CommandPointer& command : commands) propose_command(std::move(command));
+    }
+  });
+}
+
+void ShardLeader::propose_command(CommandPointer command) {
+  Buffer entry = encode_log_entry(command->request);
+  group_->propose(std::move(entry), std::move(command), term_);
+}
+
+void ShardLeader::release_cost(Duration cost) {
+  const std::lock_guard lock(mutex_);
+  background_commands_.release_cost(cost);
+}
+
+void ShardLeader::handle_applied(std::span<AppliedCommand> commands) {
+  std::vector<std::any> events;
+  for (AppliedCommand& applied : commands) {
+    std::ranges::move(applied.outcome.events, std::back_inserter(events));
+  }
+  // Before the replies, so that a service sees a command's events before its consequences.
+  for (const auto& service : services_) service->post_events(events);
+  const TimePoint now = Clock::now();
+  const std::lock_guard lock(mutex_);
+  track_sessions(events);
+  for (AppliedCommand& applied : commands) finish_command(applied, now);
+  admit_commands(now);
+}
+
+void ShardLeader::track_sessions(const std::vector<std::any>& events) {
+  for (const std::any& event : events) {
+    if (const auto* opened = std::any_cast<SessionOpened>(&event)) {
+      leases_.add_session(opened->session, false);
+      sessions_[opened->session] = {node_.active_clock.get_time()};
+    } else if (const auto* closed = std::any_cast<SessionClosed>(&event)) {
+      leases_.remove_session(closed->session);
+      sessions_.erase(closed->session);
+      auto deferred = deferred_commands_.lower_bound({closed->session, 0});
+      while (deferred != deferred_commands_.end() && deferred->first.first == closed->session) {
+        mutex_.defer([unanswered = deferred_commands_.extract(deferred++)] {});
+      }
+    }
+  }
+}
+
+void ShardLeader::finish_command(AppliedCommand& applied, TimePoint now) {
+  CommandOutcome& outcome = applied.outcome;
+  CommandPointer command(static_cast<PendingCommand*>(applied.proposal.release()));
+  if (command && command->request.priority() != pb::PRIORITY_FOREGROUND) {
+    background_commands_.release_cost(command->admitted_cost);
+    background_commands_.record_cost(applied.operation, applied.apply_time);
+  } else {
+    background_commands_.record_foreground_command(now);
+  }
+
+  // A client learns of its own changes from its reply, if that reply is stored for its retries.
+  const bool has_one_completion = outcome.completed_replies.size() == 1;
+  SessionId owner = has_one_completion ? outcome.completed_replies[0].first.session : 0;
+  if (applied.caller.sequence != 0) owner = applied.caller.session;
+  leases_.invalidate_keys(outcome.reply.invalidated, owner, applied.index, applied.operation, now);
+
+  for (auto& [caller, reply] : outcome.completed_replies) {
+    const auto waiter = deferred_commands_.find(get_slot(caller));
+    if (waiter == deferred_commands_.end() ||
+        waiter->second->request.sequence() != caller.sequence) {
+      continue;
+    }
+    send_reply(std::move(deferred_commands_.extract(waiter).mapped()), std::move(reply),
+               applied.index, has_one_completion ? outcome.lease_offers : std::span<LeaseKey>(),
+               now);
+  }
+  if (!command) return;
+  if (outcome.is_deferred) {
+    command.swap(deferred_commands_[get_slot(applied.caller)]);
+    if (command) mutex_.defer([superseded = std::move(command)] {});
+    return;
+  }
+  send_reply(std::move(command), std::move(outcome.reply),
+             outcome.has_session_ended ? 0 : applied.index, outcome.lease_offers, now);
+}
+
+void ShardLeader::send_reply(CommandPointer command, CommandReply reply, uint64_t index,
+                             std::span<const LeaseKey> offers, TimePoint now) {
+  const pb::MetaRequest& request = command->request;
+  pb::MetaReply message = make_reply(std::move(reply.body));
+  message.set_index(index);
+  if (request.sequence() != 0) {
+    client::append_lease_keys(reply.invalidated, *message.mutable_invalidated());
+  } else if (reply.invalidated.empty()) {
+    // It may repeat an idempotent command whose revocations are still in progress.
+    reply.invalidated = leases_.list_unsettled_keys(request.operation());
+  }
+  if (request.wants_leases()) grant_leases(request, offers, now, message);
+  const bool is_cache_neutral = request.operation() < kFirstModuleOperation;
+  LeaseTable::Task respond = [command = std::move(command),
+                              message = std::move(message)]() mutable {
+    command->respond(std::move(message));
+  };
+  if (is_cache_neutral) return mutex_.defer(std::move(respond));
+  leases_.wait_for_revocations(reply.invalidated, std::move(respond));
+}
+
+bool ShardLeader::record_heartbeat(const pb::SessionHeartbeat& heartbeat, LeaseTable::Task wake) {
+  // The time precedes the Raft lease check, so the renewal began before any successor's election.
+  const TimePoint now = Clock::now();
+  const bool has_raft_lease = group_->get_lease_expiry().has_value();
+  const TimePoint active_time = node_.active_clock.get_time();
+  const std::lock_guard lock(mutex_);
+  if (is_stopped_) return false;
+  const auto session = sessions_.find(heartbeat.session());
+  const bool is_alive = session != sessions_.end() && !session->second.is_being_evicted;
+  if (is_alive) session->second.last_heartbeat_time = active_time;
+  leases_.record_heartbeat(heartbeat, is_alive && has_raft_lease, now, std::move(wake));
+  return is_alive && has_raft_lease;
+}
+
+void ShardLeader::fill_update(const pb::SessionHeartbeat& heartbeat, pb::SessionUpdate& update) {
+  const std::lock_guard lock(mutex_);
+  is_stopped_ ? update.set_is_renewed(false) : leases_.fill_update(heartbeat, update);
+}
+
+void ShardLeader::signal_session(SessionId session, op::Signal signal) {
+  const std::lock_guard lock(mutex_);
+  leases_.signal_session(session, signal);
+}
+
+}  // namespace exnode::meta

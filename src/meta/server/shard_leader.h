@@ -1,0 +1,94 @@
+#pragma once
+
+#include "client/meta/deferring_mutex.h"
+#include "meta/server/admission_queue.h"
+#include "meta/server/lease_table.h"
+#include "meta/server/service_runner.h"
+#include "meta/shard.h"
+#include "raft/host.h"
+
+namespace exnode::meta {
+
+/// A log entry that has reached the store.
+struct AppliedCommand {
+  uint64_t index = 0;
+  uint32_t operation = 0;
+  DeferredReply caller;
+  CommandOutcome outcome;
+  std::unique_ptr<raft::Proposal> proposal;
+  Duration apply_time{};
+};
+
+/// Serves one shard for one term: requests, cache leases, session liveness and leader services.
+/// Thread-safe.
+class ShardLeader : public std::enable_shared_from_this<ShardLeader> {
+ public:
+  /// No entry may be applied between this call and the first handle_applied().
+  static std::shared_ptr<ShardLeader> start(NodeContext& node, ShardId shard, uint64_t term,
+                                            std::shared_ptr<raft::Group> group,
+                                            std::shared_ptr<const RocksStore> store);
+  ShardLeader(NodeContext& node, ShardId shard, uint64_t term, std::shared_ptr<raft::Group> group,
+              std::shared_ptr<const RocksStore> store);
+  ~ShardLeader();
+  void stop();
+  void tick();
+  uint64_t get_term() const { return term_; }
+
+  /// Executes an authorized request. A query runs on the calling thread.
+  void execute_request(const Registry::Handler& handler, pb::MetaRequest request,
+                       const std::string& caller_name, MetaCallback callback);
+  void submit_command(pb::MetaRequest request, MetaCallback callback);
+  /// Sends the replies and events of `commands`, after revoking what they changed.
+  void handle_applied(std::span<AppliedCommand> commands);
+
+  /// Returns whether the session's leases were renewed. `wake` runs once there is news.
+  bool record_heartbeat(const pb::SessionHeartbeat& heartbeat, LeaseTable::Task wake);
+  void fill_update(const pb::SessionHeartbeat& heartbeat, pb::SessionUpdate& update);
+  void signal_session(SessionId session, op::Signal signal);
+
+ private:
+  struct PendingCommand;
+  using CommandPointer = std::unique_ptr<PendingCommand>;
+  struct Liveness {
+    TimePoint last_heartbeat_time;  // By the active clock.
+    bool is_being_evicted = false;
+  };
+
+  void serve_read(const Registry::Handler& handler, pb::MetaRequest request, Caller caller,
+                  MetaCallback callback);
+  pb::MetaReply run_query(const Registry::Handler& handler, const pb::MetaRequest& request,
+                          Caller caller);
+  void propose_command(CommandPointer command);
+  void release_cost(Duration cost);
+
+  // These require the mutex.
+  void admit_commands(TimePoint now);
+  void track_sessions(const std::vector<std::any>& events);
+  void finish_command(AppliedCommand& applied, TimePoint now);
+  void send_reply(CommandPointer command, CommandReply reply, uint64_t index,
+                  std::span<const LeaseKey> offers, TimePoint now);
+  void grant_leases(const pb::MetaRequest& request, std::span<const LeaseKey> offers, TimePoint now,
+                    pb::MetaReply& reply);
+  void evict_silent_sessions();
+
+  NodeContext& node_;
+  const ShardId shard_;
+  const uint64_t term_;
+  const std::shared_ptr<raft::Group> group_;
+  const std::shared_ptr<const RocksStore> store_;
+  std::vector<std::shared_ptr<ServiceRunner>> services_;
+
+  client::DeferringMutex mutex_;
+  bool is_stopped_ = false;
+  LeaseTable leases_;
+  absl::flat_hash_map<SessionId, Liveness> sessions_;
+  AdmissionQueue<CommandPointer> background_commands_;
+  std::vector<CommandPointer> admitted_commands_;
+  bool is_proposing_ = false;
+  /// Callers whose reply is deferred, by session and slot.
+  std::map<std::pair<SessionId, uint64_t>, CommandPointer> deferred_commands_;
+  TimePoint next_service_tick_time_;
+  TimePoint next_eviction_check_time_;
+};
+
+}  // namespace exnode::meta

@@ -1,0 +1,147 @@
+#include "meta/server/shard_replica.h"
+
+#include <spdlog/spdlog.h>
+
+#include "client/operations/session.h"
+#include "common/metrics.h"
+#include "meta/store/system_keys.h"
+
+namespace exnode::meta {
+namespace {
+
+/// A leader writes and replies after this much handler time, even if more entries are committed.
+constexpr Duration kMaxLeaderBatchTime = 300us;
+constexpr Duration kInitializationRetryInterval = 1s;
+
+}  // namespace
+
+ShardReplica::ShardReplica(NodeContext& node, ShardId shard, std::shared_ptr<raft::Group> group,
+                           std::shared_ptr<RocksStore> store)
+    : node_(node), shard_(shard), group_(std::move(group)), store_(std::move(store)) {
+  publish_map();
+}
+
+ShardReplica::~ShardReplica() { stop_leader(); }
+
+std::shared_ptr<ShardLeader> ShardReplica::get_leader() const {
+  const std::lock_guard lock(leader_mutex_);
+  return leader_;
+}
+
+void ShardReplica::tick() {
+  if (const auto leader = get_leader()) return leader->tick();
+  if (waiting_term_ == 0) return;
+  if (const std::unique_lock lock(apply_mutex_, std::try_to_lock); lock) start_leader_if_ready();
+}
+
+void ShardReplica::apply_entries(std::span<raft::CommittedEntry> entries) {
+  const std::lock_guard lock(apply_mutex_);
+  while (!entries.empty()) entries = entries.subspan(apply_batch(entries));
+  start_leader_if_ready();
+}
+
+size_t ShardReplica::apply_batch(std::span<raft::CommittedEntry> entries) {
+  static auto& batch_seconds =
+      get_latency_histogram("exnode_meta_apply_batch_seconds", "Time to apply and write one batch");
+  const auto leader = get_leader();
+  const auto snapshot = store_->get_snapshot();
+  Overlay overlay(*snapshot);
+  std::vector<AppliedCommand> commands;
+  const TimePoint start_time = Clock::now();
+  TimePoint time = start_time;
+  size_t entry_count = 0;
+  pb::LogEntry entry;
+  while (entry_count < entries.size() && (!leader || time - start_time < kMaxLeaderBatchTime)) {
+    raft::CommittedEntry& committed = entries[entry_count++];
+    if (committed.data.empty()) continue;
+    CHECK(entry.ParseFromArray(committed.data.data(), static_cast<int>(committed.data.size())));
+    CommandOutcome outcome = apply_command(node_.registry, shard_, overlay, committed.index, entry);
+    if (!leader) continue;
+    const TimePoint previous_time = std::exchange(time, Clock::now());
+    commands.push_back({committed.index,
+                        entry.operation(),
+                        {entry.session(), entry.sequence()},
+                        std::move(outcome),
+                        std::move(committed.proposal),
+                        time - previous_time});
+  }
+  store_->write_changes(overlay, entries[entry_count - 1].index);
+  const Key map_key = system_keys::make_cluster_map_key();
+  if (overlay.get_changes(map_key.get_family()).contains(map_key.get_bytes())) publish_map();
+  const Duration total_time = Clock::now() - start_time;
+  batch_seconds.Observe(get_seconds(total_time));
+
+  if (commands.empty()) return entry_count;
+  // Each command bears a share of the write in proportion to its handler time.
+  const double scale = get_seconds(total_time) / get_seconds(time - start_time + 1ns);
+  for (AppliedCommand& command : commands) {
+    command.apply_time = std::chrono::duration_cast<Duration>(command.apply_time * scale);
+  }
+  leader->handle_applied(commands);
+  return entry_count;
+}
+
+void ShardReplica::publish_map() {
+  auto map = store_->get_snapshot()->load<pb::ClusterMap>(system_keys::make_cluster_map_key());
+  if (map) node_.maps->offer_map(std::move(*map));
+}
+
+Status ShardReplica::install_checkpoint(const std::filesystem::path& directory, raft::Index index) {
+  TRY(store_->install_checkpoint(directory));
+  const uint64_t stored_index = store_->get_snapshot()->get_index();
+  if (stored_index != index) {
+    return make_error(ErrorCode::kCorrupt, "checkpoint of shard {} is at index {}, expected {}",
+                      shard_, stored_index, index);
+  }
+  publish_map();
+  return {};
+}
+
+void ShardReplica::handle_leadership_gain(raft::Term term) {
+  const std::lock_guard lock(apply_mutex_);
+  waiting_term_ = term;
+  next_initialization_time_ = {};
+  start_leader_if_ready();
+}
+
+void ShardReplica::handle_leadership_loss() {
+  const std::lock_guard lock(apply_mutex_);
+  waiting_term_ = 0;
+  stop_leader();
+}
+
+void ShardReplica::start_leader_if_ready() {
+  if (waiting_term_ == 0) return;
+  const auto cluster = node_.maps->get_view();
+  if (!cluster) return;
+  if (!is_shard_initialized(*store_->get_snapshot())) {
+    if (Clock::now() < next_initialization_time_) return;
+    next_initialization_time_ = Clock::now() + kInitializationRetryInterval;
+    pb::LogEntry entry;
+    entry.set_operation(op::kInitializeShard.id);
+    entry.set_time_ns(get_wall_time_ns());
+    if (shard_ == kRootShard) entry.set_body(cluster->get_map().SerializeAsString());
+    return group_->propose(Buffer::copy_from(entry.SerializeAsString()), nullptr, waiting_term_);
+  }
+  if (shard_ >= cluster->get_shard_count()) return;
+  const raft::Term term = waiting_term_.exchange(0);
+  auto leader = ShardLeader::start(node_, shard_, term, group_, store_);
+  {
+    const std::lock_guard lock(leader_mutex_);
+    leader_ = std::move(leader);
+  }
+  spdlog::info("leading shard {} in term {}", shard_, term);
+  node_.announce_leadership(shard_, term);
+}
+
+void ShardReplica::stop_leader() {
+  std::unique_lock lock(leader_mutex_);
+  const auto leader = std::exchange(leader_, nullptr);
+  lock.unlock();
+  if (!leader) return;
+  spdlog::info("no longer leading shard {}", shard_);
+  leader->stop();
+  node_.announce_leadership(shard_, 0);
+}
+
+}  // namespace exnode::meta

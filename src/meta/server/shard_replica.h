@@ -1,0 +1,50 @@
+#pragma once
+
+#include "meta/server/shard_leader.h"
+
+namespace exnode::meta {
+
+/// Connects a shard's Raft group to its store and, while this node leads, to a ShardLeader.
+class ShardReplica final : public raft::StateMachine {
+ public:
+  ShardReplica(NodeContext& node, ShardId shard, std::shared_ptr<raft::Group> group,
+               std::shared_ptr<RocksStore> store);
+  ~ShardReplica() override;
+
+  /// Returns null unless this replica serves as the leader. Thread-safe.
+  std::shared_ptr<ShardLeader> get_leader() const;
+  /// Thread-safe, and does not block.
+  void tick();
+
+  void apply_entries(std::span<raft::CommittedEntry> entries) override;
+  raft::Index get_durable_index() override { return store_->get_durable_index(); }
+  void request_flush() override { store_->request_flush(); }
+  Status create_checkpoint(const std::filesystem::path& directory) override {
+    return store_->create_checkpoint(directory);
+  }
+  Status install_checkpoint(const std::filesystem::path& directory, raft::Index index) override;
+  void handle_leadership_gain(raft::Term term) override;
+  void handle_leadership_loss() override;
+
+ private:
+  /// Applies and writes a prefix of `entries`, and returns its length.
+  size_t apply_batch(std::span<raft::CommittedEntry> entries);
+  void publish_map();
+  void start_leader_if_ready();
+  void stop_leader();
+
+  NodeContext& node_;
+  const ShardId shard_;
+  const std::shared_ptr<raft::Group> group_;
+  const std::shared_ptr<RocksStore> store_;
+
+  std::mutex apply_mutex_;  // Orders the start of a leader with the application of entries.
+  /// A term that this replica leads, while it waits for the shard's initialization or for a map
+  /// that lists the shard.
+  std::atomic<raft::Term> waiting_term_ = 0;
+  TimePoint next_initialization_time_;
+  mutable std::mutex leader_mutex_;
+  std::shared_ptr<ShardLeader> leader_;
+};
+
+}  // namespace exnode::meta

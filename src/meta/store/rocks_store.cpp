@@ -1,0 +1,304 @@
+#include "meta/store/rocks_store.h"
+
+#include <rocksdb/cache.h>
+#include <rocksdb/db.h>
+#include <rocksdb/filter_policy.h>
+#include <rocksdb/table.h>
+#include <rocksdb/utilities/checkpoint.h>
+#include <rocksdb/utilities/table_properties_collectors.h>
+#include <rocksdb/write_buffer_manager.h>
+#include <spdlog/spdlog.h>
+
+#include <charconv>
+
+#include "common/buffer.h"
+#include "common/file.h"
+#include "meta/store/system_keys.h"
+
+namespace exnode::meta {
+
+struct StoreMemory {
+  std::shared_ptr<rocksdb::Cache> block_cache;
+  std::shared_ptr<rocksdb::WriteBufferManager> write_buffers;
+};
+
+std::shared_ptr<StoreMemory> create_store_memory(size_t total_bytes) {
+  return std::make_shared<StoreMemory>(
+      rocksdb::NewLRUCache(total_bytes / 2),
+      std::make_shared<rocksdb::WriteBufferManager>(total_bytes / 2));
+}
+
+/// An open RocksDB database, shared with its snapshots.
+class Database {
+ public:
+  Database() = default;
+  Database(const Database&) = delete;
+  Database& operator=(const Database&) = delete;
+  ~Database() {
+    for (auto* family : families) rocks->DestroyColumnFamilyHandle(family).PermitUncheckedError();
+    rocks.reset();
+    std::error_code ignored;  // The next open removes what is left.
+    if (is_replaced) std::filesystem::remove_all(directory, ignored);
+  }
+
+  rocksdb::ColumnFamilyHandle* get_family(Family family) const {
+    return families[static_cast<size_t>(family)];
+  }
+
+  std::filesystem::path directory;
+  std::unique_ptr<rocksdb::DB> rocks;
+  std::vector<rocksdb::ColumnFamilyHandle*> families;
+  bool is_replaced = false;
+  std::shared_ptr<int> lifetime = std::make_shared<int>();
+};
+
+namespace {
+
+constexpr std::array<const char*, kFamilyCount> kFamilyNames{"default", "namespace", "layout",
+                                                             "work"};
+
+void check_status(const rocksdb::Status& status, const Database& database) {
+  if (status.ok()) return;
+  spdlog::critical("store {} failed: {}", database.directory.string(), status.ToString());
+  CHECK(status.ok());
+}
+
+Status convert_status(const rocksdb::Status& status, std::string_view operation,
+                      const std::filesystem::path& directory) {
+  if (status.ok()) return {};
+  return make_error(status.IsCorruption() ? ErrorCode::kCorrupt : ErrorCode::kIo,
+                    "cannot {} {}: {}", operation, directory.string(), status.ToString());
+}
+
+std::optional<std::string> read_value(const Database& database, const rocksdb::ReadOptions& options,
+                                      const Key& key) {
+  std::string value;
+  const rocksdb::Status status =
+      database.rocks->Get(options, database.get_family(key.get_family()), key.get_bytes(), &value);
+  if (status.IsNotFound()) return std::nullopt;
+  check_status(status, database);
+  return value;
+}
+
+/// Returns 0 if `text` is not a decimal number.
+uint64_t parse_number(std::string_view text) {
+  uint64_t number = 0;
+  std::from_chars(text.data(), text.data() + text.size(), number);
+  return number;
+}
+
+uint64_t read_number(const Database& database, const Key& key,
+                     const rocksdb::ReadOptions& options = {}) {
+  return parse_number(read_value(database, options, key).value_or(""));
+}
+
+/// Returns the smallest key above all that begin with `prefix`, or an empty string if none is.
+std::string get_prefix_end(std::string_view prefix) {
+  std::string end(prefix.substr(0, prefix.find_last_not_of('\xff') + 1));
+  if (!end.empty()) ++end.back();
+  return end;
+}
+
+class RocksSnapshot final : public Snapshot {
+ public:
+  RocksSnapshot(std::shared_ptr<Database> database, uint64_t index)
+      : database_(std::move(database)), index_(index) {
+    options_.snapshot = database_->rocks->GetSnapshot();
+  }
+  ~RocksSnapshot() override { database_->rocks->ReleaseSnapshot(options_.snapshot); }
+
+  uint64_t get_index() const override { return index_; }
+
+  std::optional<std::string> get(const Key& key) const override {
+    return read_value(*database_, options_, key);
+  }
+
+  void scan(const Key& prefix, const Key& start, Visitor visitor) const override {
+    const std::string end = get_prefix_end(prefix.get_bytes());
+    const rocksdb::Slice end_slice(end);
+    rocksdb::ReadOptions options = options_;
+    if (!end.empty()) options.iterate_upper_bound = &end_slice;
+    const std::unique_ptr<rocksdb::Iterator> iterator(
+        database_->rocks->NewIterator(options, database_->get_family(prefix.get_family())));
+    iterator->Seek(std::max(prefix.get_bytes(), start.get_bytes()));
+    while (iterator->Valid() &&
+           visitor(iterator->key().ToStringView(), iterator->value().ToStringView())) {
+      iterator->Next();
+    }
+    check_status(iterator->status(), *database_);
+  }
+
+ private:
+  std::shared_ptr<Database> database_;
+  uint64_t index_;
+  rocksdb::ReadOptions options_;
+};
+
+rocksdb::DBOptions make_database_options(const StoreMemory& memory) {
+  rocksdb::DBOptions options;
+  options.create_if_missing = true;
+  options.create_missing_column_families = true;
+  options.atomic_flush = true;
+  options.write_buffer_manager = memory.write_buffers;
+  // With one writer, this lets the skip list resume each insertion from the previous key.
+  options.allow_concurrent_memtable_write = false;
+  options.max_background_jobs = 8;
+  options.bytes_per_sync = kMiB;  // A burst of write-back would delay the Raft log's syncs.
+  options.avoid_unnecessary_blocking_io = true;
+  options.allow_fallocate = false;
+  options.max_file_opening_threads = 2;
+  options.max_manifest_file_size = 16 * kMiB;
+  options.info_log_level = rocksdb::WARN_LEVEL;
+  options.max_log_file_size = 4 * kMiB;
+  options.keep_log_file_num = 2;
+  options.stats_dump_period_sec = 0;
+  options.stats_persist_period_sec = 0;
+  return options;
+}
+
+rocksdb::ColumnFamilyOptions make_family_options(const StoreMemory& memory) {
+  // Partitioned indexes and filters in the block cache keep memory independent of the inode count.
+  rocksdb::BlockBasedTableOptions table;
+  table.block_cache = memory.block_cache;
+  table.filter_policy.reset(rocksdb::NewBloomFilterPolicy(10));
+  table.index_type = rocksdb::BlockBasedTableOptions::kTwoLevelIndexSearch;
+  table.partition_filters = true;
+  table.cache_index_and_filter_blocks = true;
+  table.pin_l0_filter_and_index_blocks_in_cache = true;
+
+  rocksdb::ColumnFamilyOptions options;
+  options.table_factory.reset(rocksdb::NewBlockBasedTableFactory(table));
+  options.write_buffer_size = 16 * kMiB;
+  options.max_write_buffer_number = 6;
+  options.arena_block_size = 256 * kKiB;
+  options.memtable_whole_key_filtering = true;
+  options.memtable_prefix_bloom_size_ratio = 0.02;
+  options.level_compaction_dynamic_level_bytes = true;
+  options.compression = rocksdb::kLZ4Compression;
+  // Queues and emptied directories leave runs of deletion markers, which slow scans.
+  options.table_properties_collector_factories.push_back(
+      rocksdb::NewCompactOnDeletionCollectorFactory(8192, 4096));
+  return options;
+}
+
+/// Returns the newest generation in `directory`, or 1, and deletes the others.
+Result<uint64_t> select_generation(const std::filesystem::path& directory) {
+  std::error_code error;
+  std::map<uint64_t, std::filesystem::path> generations;
+  for (const auto& entry : std::filesystem::directory_iterator(directory, error)) {
+    const uint64_t generation = parse_number(entry.path().filename().string());
+    if (generation != 0) generations[generation] = entry.path();
+  }
+  while (!error && generations.size() > 1) {
+    std::filesystem::remove_all(generations.extract(generations.begin()).mapped(), error);
+  }
+  if (error) {
+    return make_error(ErrorCode::kIo, "cannot open {}: {}", directory.string(), error.message());
+  }
+  return generations.empty() ? 1 : generations.begin()->first;
+}
+
+}  // namespace
+
+Result<std::unique_ptr<RocksStore>> RocksStore::open(std::filesystem::path directory,
+                                                     std::shared_ptr<StoreMemory> memory) {
+  TRY(exnode::create_directories(directory));
+  const uint64_t generation = TRY(select_generation(directory));
+  TRY(exnode::create_directories(directory / std::to_string(generation)));
+  std::unique_ptr<RocksStore> store(new RocksStore(std::move(directory), std::move(memory)));
+  TRY(store->open_generation(generation));
+  return store;
+}
+
+Status RocksStore::open_generation(uint64_t generation) {
+  auto database = std::make_shared<Database>();
+  database->directory = directory_ / std::to_string(generation);
+  std::vector<rocksdb::ColumnFamilyDescriptor> families;
+  families.reserve(kFamilyCount);
+  for (const char* name : kFamilyNames) families.emplace_back(name, make_family_options(*memory_));
+  rocksdb::DB* rocks = nullptr;
+  TRY(convert_status(rocksdb::DB::Open(make_database_options(*memory_), database->directory,
+                                       families, &database->families, &rocks),
+                     "open store", database->directory));
+  database->rocks.reset(rocks);
+
+  const uint64_t version = read_number(*database, system_keys::make_format_version_key());
+  if (version > kFormatVersion) {
+    return make_error(ErrorCode::kUnsupportedVersion,
+                      "store {} has format version {}; this build supports up to {}",
+                      database->directory.string(), version, kFormatVersion);
+  }
+  if (database_) database_->is_replaced = true;
+  database_ = std::move(database);
+  generation_ = generation;
+  has_format_version_ = version == kFormatVersion;
+  publish_snapshot(read_number(*database_, system_keys::make_applied_index_key()));
+  return {};
+}
+
+std::shared_ptr<const Snapshot> RocksStore::get_snapshot() const {
+  const std::lock_guard lock(snapshot_mutex_);
+  return snapshot_;
+}
+
+void RocksStore::publish_snapshot(uint64_t index) {
+  std::shared_ptr<const Snapshot> snapshot = std::make_shared<RocksSnapshot>(database_, index);
+  const std::lock_guard lock(snapshot_mutex_);
+  snapshot_.swap(snapshot);
+}
+
+void RocksStore::write_changes(const Overlay& overlay, uint64_t index) {
+  rocksdb::WriteBatch batch;
+  const auto put_number = [&](const Key& key, uint64_t number) {
+    auto* family = database_->get_family(key.get_family());
+    check_status(batch.Put(family, key.get_bytes(), std::to_string(number)), *database_);
+  };
+  put_number(system_keys::make_applied_index_key(), index);
+  if (!std::exchange(has_format_version_, true)) {
+    put_number(system_keys::make_format_version_key(), kFormatVersion);
+  }
+  for (size_t family = 0; family < kFamilyCount; ++family) {
+    auto* handle = database_->families[family];
+    for (const auto& [key, value] : overlay.get_changes(static_cast<Family>(family))) {
+      check_status(value ? batch.Put(handle, key, *value) : batch.Delete(handle, key), *database_);
+    }
+  }
+  rocksdb::WriteOptions options;
+  options.disableWAL = true;
+  check_status(database_->rocks->Write(options, &batch), *database_);
+  publish_snapshot(index);
+}
+
+std::weak_ptr<const void> RocksStore::get_database_lifetime() const { return database_->lifetime; }
+
+uint64_t RocksStore::get_durable_index() const {
+  rocksdb::ReadOptions options;
+  options.read_tier = rocksdb::kPersistedTier;  // Skips memtables, as the WAL is disabled.
+  return read_number(*database_, system_keys::make_applied_index_key(), options);
+}
+
+void RocksStore::request_flush() {
+  rocksdb::FlushOptions options;
+  options.wait = false;
+  options.allow_write_stall = true;  // Otherwise the call may block.
+  check_status(database_->rocks->Flush(options, database_->families), *database_);
+}
+
+Status RocksStore::create_checkpoint(const std::filesystem::path& directory) {
+  rocksdb::Checkpoint* created = nullptr;
+  check_status(rocksdb::Checkpoint::Create(database_->rocks.get(), &created), *database_);
+  const std::unique_ptr<rocksdb::Checkpoint> checkpoint(created);
+  return convert_status(checkpoint->CreateCheckpoint(directory), "create checkpoint", directory);
+}
+
+Status RocksStore::install_checkpoint(const std::filesystem::path& directory) {
+  const std::filesystem::path target = directory_ / std::to_string(generation_ + 1);
+  TRY(sync_directory(directory));
+  if (::rename(directory.c_str(), target.c_str()) != 0) {
+    return make_system_error("rename", directory.string());
+  }
+  TRY(sync_directory(directory_));
+  return open_generation(generation_ + 1);
+}
+
+}  // namespace exnode::meta

@@ -1,0 +1,64 @@
+#pragma once
+
+#include <filesystem>
+#include <memory>
+#include <mutex>
+
+#include "meta/store/overlay.h"
+
+namespace exnode::meta {
+
+/// The block cache and write-buffer budget that all stores of a node share.
+struct StoreMemory;
+std::shared_ptr<StoreMemory> create_store_memory(size_t total_bytes);
+
+class Database;
+
+/// An immutable view of a store. It stays readable after the store is closed or replaced.
+class Snapshot : public Reader {
+ public:
+  /// Returns the last log entry that the view reflects.
+  virtual uint64_t get_index() const = 0;
+};
+
+/// One shard's state in RocksDB. There is no write-ahead log: the Raft log is replayed from the
+/// applied index, which is flushed atomically with the data. Only get_snapshot() is thread-safe.
+class RocksStore {
+ public:
+  static constexpr uint64_t kFormatVersion = 1;
+
+  /// Creates an empty store if `directory` has none.
+  static Result<std::unique_ptr<RocksStore>> open(std::filesystem::path directory,
+                                                  std::shared_ptr<StoreMemory> memory);
+
+  /// Returns the state after the last write; cheap.
+  std::shared_ptr<const Snapshot> get_snapshot() const;
+  /// Atomically writes `overlay` as the state at log index `index`.
+  void write_changes(const Overlay& overlay, uint64_t index);
+
+  uint64_t get_durable_index() const;
+  /// Starts to make all writes durable, and returns at once.
+  void request_flush();
+  Status create_checkpoint(const std::filesystem::path& directory);
+  /// Replaces all state by renaming `directory`, a synced checkpoint.
+  Status install_checkpoint(const std::filesystem::path& directory);
+  /// Expires once the store and all its snapshots are destroyed and the database has closed.
+  std::weak_ptr<const void> get_database_lifetime() const;
+
+ private:
+  RocksStore(std::filesystem::path directory, std::shared_ptr<StoreMemory> memory)
+      : directory_(std::move(directory)), memory_(std::move(memory)) {}
+
+  Status open_generation(uint64_t generation);
+  void publish_snapshot(uint64_t index);
+
+  std::filesystem::path directory_;
+  std::shared_ptr<StoreMemory> memory_;
+  uint64_t generation_ = 0;  // Names the database's subdirectory; each checkpoint starts a new one.
+  std::shared_ptr<Database> database_;
+  bool has_format_version_ = false;
+  mutable std::mutex snapshot_mutex_;
+  std::shared_ptr<const Snapshot> snapshot_;
+};
+
+}  // namespace exnode::meta
