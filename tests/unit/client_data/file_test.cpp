@@ -1,0 +1,298 @@
+#include <unistd.h>
+
+#include <thread>
+
+#include "file_fixture.h"
+
+namespace exnode::client {
+namespace {
+
+void write_stream(FileHandle& handle, std::string_view bytes) {
+  constexpr size_t kRequestLength = kMiB - 4096;
+  for (size_t offset = 0; offset < bytes.size(); offset += kRequestLength) {
+    ASSERT_TRUE(handle.write(offset, bytes.substr(offset, kRequestLength), {}));
+  }
+}
+
+TEST_F(FileTest, SmallFilesShareOneSegmentAndTakeOneCommitAndOneAppendPerCopy) {
+  // Without spare depots, a slow machine cannot cause a move to another segment.
+  cluster.update_map([](pb::ClusterMap& map) { map.mutable_depots()->DeleteSubrange(3, 5); });
+  std::set<SegmentId> segments;
+  for (int index = 0; index < 20; ++index) {
+    const pb::Inode inode = cluster.create_file(kMirrorPolicy);
+    const auto handle = client->open(inode).value();
+    const std::string bytes = generate_bytes(4096, index);
+    ASSERT_TRUE(handle->append(bytes, {}));
+    ASSERT_TRUE(handle->flush({}));
+    EXPECT_TRUE(read_range(*handle, 0, 8192) == bytes);
+    segments.insert(cluster.access_state(
+        [&](auto& state) { return state.files.at(inode.id()).extents.query().at(0).segment; }));
+  }
+  EXPECT_EQ(segments.size(), 1);
+  EXPECT_EQ(cluster.get_call_count(op::kCommitWrite), 20);
+  EXPECT_EQ(cluster.get_call_count(op::kGetLayout), 0);
+  EXPECT_EQ(cluster.get_depot_total(&FakeDepot::State::append_count), 3 * 20);
+}
+
+TEST_F(FileTest, StreamLargerThanDirtyLimitIsCodedAndOnlyItsTailIsStaged) {
+  client = create_client(20s, 48 * kMiB);
+  const pb::Inode inode = cluster.create_file(kCodedPolicy);
+  const auto handle = client->open(inode).value();
+  const std::string bytes = generate_bytes(80 * kMiB + 100, 1);
+  write_stream(*handle, bytes);
+  EXPECT_GT(cluster.get_call_count(op::kCommitWrite), 0);
+  ASSERT_TRUE(handle->flush({}));
+  EXPECT_TRUE(read_saved(inode) == bytes);
+  uint64_t staged_length = 0;
+  cluster.access_state([&](auto& state) {
+    for (const Extent& extent : state.files.at(inode.id()).extents.query()) {
+      if (state.segments.at(extent.segment).is_staged()) staged_length += extent.length;
+    }
+  });
+  EXPECT_GT(staged_length, 0);
+  EXPECT_LT(staged_length, 8 * kTestStripeSize);
+}
+
+TEST_F(FileTest, StreamSurvivesAFailureOfEachAppend) {
+  const std::string bytes = generate_bytes(18 * kMiB + 100, 1);
+  for (size_t append_number = 1; append_number <= 6; ++append_number) {
+    client = create_client();
+    const pb::Inode inode = cluster.create_file(kCodedPolicy);
+    const auto handle = client->open(inode).value();
+    for (const DepotId depot : {1, 2, 3}) fail_append(depot, append_number);
+    write_stream(*handle, bytes);
+    ASSERT_TRUE(handle->flush({}));
+    EXPECT_TRUE(read_saved(inode) == bytes);
+  }
+}
+
+TEST_F(FileTest, WritesContinueAroundKilledAndPausedDepots) {
+  const pb::Inode inode = cluster.create_file(kCodedPolicy);
+  const auto handle = client->open(inode).value();
+  std::string expected;
+  for (int round = 0; round < 6; ++round) {
+    if (round == 2) cluster.get_depot(1).kill();
+    if (round == 4) cluster.get_depot(2).set_paused(true);
+    const std::string bytes = generate_bytes(kTestStripeSize + 10, round);
+    ASSERT_TRUE(handle->append(bytes, {}));
+    ASSERT_TRUE(handle->flush({}));
+    expected += bytes;
+  }
+  EXPECT_TRUE(read_saved(inode) == expected);
+}
+
+TEST_F(FileTest, IdleDirtyBytesCommitInTheBackground) {
+  const pb::Inode inode = cluster.create_file(kMirrorPolicy);
+  const auto handle = client->open(inode).value();
+  ASSERT_TRUE(handle->write(0, "bytes", {}));
+  EXPECT_TRUE(wait_until([&] { return !client->has_dirty_bytes(inode.id()); }));
+  EXPECT_EQ(read_saved(inode), "bytes");
+}
+
+TEST_F(FileTest, ShutdownSavesDirtyBytesAndClosesReservations) {
+  const pb::Inode inode = cluster.create_file(kMirrorPolicy);
+  ASSERT_TRUE(client->open(inode).value()->write(0, "bytes", {}));
+  client = nullptr;
+  EXPECT_EQ(read_saved(inode), "bytes");
+  EXPECT_TRUE(cluster.access_state([](auto& state) { return state.open_reservations.empty(); }));
+}
+
+TEST_F(FileTest, UnplaceablePolicyFailsStagedWriteWithStickyError) {
+  client = create_client(200ms);
+  const pb::Inode inode = cluster.create_file(kCodedPolicy);
+  const auto handle = client->open(inode).value();
+  ASSERT_TRUE(handle->append("saved", {}));
+  ASSERT_TRUE(handle->flush({}));
+  // The open staging segment keeps its depots, but 4+2 no longer fits.
+  const pb::ClusterMap healthy_map = cluster.get_cluster()->get_map();
+  const pb::Segment staging = cluster.access_state([&](auto& state) {
+    return state.segments.at(state.files.at(inode.id()).extents.query().at(0).segment);
+  });
+  cluster.update_map([&](pb::ClusterMap& map) {
+    for (pb::DepotInfo& depot : *map.mutable_depots()) {
+      if (std::ranges::count(staging.fragments(), depot.id(), &pb::Fragment::depot) == 0) {
+        depot.set_state(pb::DEPOT_STATE_DOWN);
+      }
+    }
+  });
+  ASSERT_TRUE(handle->append("lost", {}));
+  EXPECT_EQ(handle->flush({}).error().code, ErrorCode::kPolicyUnsatisfiable);
+
+  cluster.update_map([&](pb::ClusterMap& map) { map = healthy_map; });
+  EXPECT_FALSE(handle->flush({}));
+  EXPECT_FALSE(handle->append("refused", {}));
+  const auto new_handle = client->open(inode).value();
+  ASSERT_TRUE(new_handle->append(" again", {}));
+  EXPECT_TRUE(new_handle->flush({}));
+  EXPECT_EQ(read_saved(inode), "saved again");
+}
+
+TEST_F(FileTest, FullTierGivesEnospc) {
+  client = create_client(200ms);
+  cluster.update_map([](pb::ClusterMap& map) {
+    for (pb::DepotInfo& depot : *map.mutable_depots()) depot.set_free_bytes(0);
+  });
+  const auto handle = client->open(cluster.create_file(kMirrorPolicy)).value();
+  ASSERT_TRUE(handle->write(0, "bytes", {}));
+  EXPECT_EQ(get_errno(handle->flush({}).error()), ENOSPC);
+}
+
+TEST_F(FileTest, CancelledFlushKeepsBytesUntilThePolicyIsPlaceable) {
+  const pb::ClusterMap healthy_map = cluster.get_cluster()->get_map();
+  cluster.update_map([](pb::ClusterMap& map) { map.mutable_depots()->DeleteSubrange(2, 6); });
+  const pb::Inode inode = cluster.create_file(kMirrorPolicy);
+  const auto handle = client->open(inode).value();
+  ASSERT_TRUE(handle->write(0, "bytes", {}));
+  std::jthread flusher([&](const std::stop_token& stop_token) {
+    EXPECT_EQ(handle->flush(stop_token).error().code, ErrorCode::kCancelled);
+  });
+  std::this_thread::sleep_for(50ms);
+  flusher = {};
+  cluster.update_map([&](pb::ClusterMap& map) { map = healthy_map; });
+  EXPECT_TRUE(handle->flush({}));
+  EXPECT_EQ(read_saved(inode), "bytes");
+}
+
+TEST_F(FileTest, HandleOfEvictedSessionIsStale) {
+  const pb::Inode inode = cluster.create_file(kMirrorPolicy);
+  const auto handle = client->open(inode).value();
+  cluster.access_state([](auto& state) { ++state.session; });
+  ASSERT_TRUE(handle->write(0, "old session", {}));
+  const auto new_handle = client->open(inode).value();
+  ASSERT_TRUE(new_handle->write(0, "new", {}));
+  EXPECT_TRUE(new_handle->flush({}));
+  EXPECT_EQ(get_errno(handle->flush({}).error()), ESTALE);
+  EXPECT_EQ(get_errno(handle->read(0, 1, {}).error()), ESTALE);
+  EXPECT_EQ(read_saved(inode), "new");
+}
+
+TEST_F(FileTest, CommitThatReplacesTooManyExtentsIsSplit) {
+  cluster.access_state([](auto& state) { state.max_commit_length = 300 * kKiB; });
+  const pb::Inode inode = cluster.create_file(kCodedPolicy);
+  const auto handle = client->open(inode).value();
+  const std::string bytes = generate_bytes(2 * kMiB + 1, 1);
+  write_stream(*handle, bytes);
+  ASSERT_TRUE(handle->flush({}));
+  EXPECT_TRUE(read_saved(inode) == bytes);
+}
+
+TEST_F(FileTest, ScatteredWritesAreCommittedInBoundedRequests) {
+  const pb::Inode inode = cluster.create_file(kCodedPolicy);
+  const auto handle = client->open(inode).value();
+  std::string expected;
+  for (int index = 0; index < 3000; ++index) {
+    const std::string bytes = generate_bytes(50, index);
+    ASSERT_TRUE(handle->write(expected.size() + 1, bytes, {}));
+    expected += '\0' + bytes;
+  }
+  ASSERT_TRUE(handle->flush({}));
+  EXPECT_TRUE(read_range(*handle, 0, kMiB) == expected);
+}
+
+TEST_F(FileTest, ConcurrentAppendsOfTwoClientsAreAtomicAndOrdered) {
+  constexpr size_t kRecordLength = 20'000;
+  constexpr size_t kRecordCount = 60;
+  const pb::Inode inode = cluster.create_file(kCodedPolicy);
+  const auto make_record = [](size_t writer, size_t index) {
+    return static_cast<char>(writer) + generate_bytes(kRecordLength - 1, 1000 * writer + index);
+  };
+  std::vector<std::jthread> threads(6);
+  for (size_t writer = 0; writer < threads.size(); ++writer) {
+    threads[writer] = std::jthread([&, writer] {
+      const auto handle = (writer % 2 == 0 ? client : other_client)->open(inode).value();
+      for (size_t index = 0; index < kRecordCount; ++index) {
+        ASSERT_TRUE(handle->append(make_record(writer, index), {}));
+        if (index % 17 == 0) close_reservations();
+        ASSERT_TRUE(index % 3 != 2 || handle->flush({}));
+      }
+    });
+  }
+  std::vector<size_t> record_counts(threads.size());
+  threads.clear();
+  const std::string contents = read_saved(inode);
+  ASSERT_EQ(contents.size(), record_counts.size() * kRecordCount * kRecordLength);
+  for (size_t offset = 0; offset < contents.size(); offset += kRecordLength) {
+    const size_t writer = static_cast<unsigned char>(contents[offset]);
+    ASSERT_TRUE(contents.substr(offset, kRecordLength) ==
+                make_record(writer, record_counts.at(writer)++));
+  }
+}
+
+TEST_F(FileTest, UnacknowledgedCommitHidesNoLaterWriteAndCountsOnce) {
+  const pb::Inode inode = cluster.create_file(kMirrorPolicy);
+  const auto handle = client->open(inode).value();
+  const auto commit_without_reply = [&](uint64_t expected_size) {
+    EXPECT_TRUE(
+        wait_until([&] { return cluster.get_inode(inode.id(), {})->size() == expected_size; }));
+    EXPECT_EQ(get_visible_size(inode), expected_size);
+  };
+  cluster.access_state([](auto& state) { state.are_commit_replies_held = true; });
+  ASSERT_TRUE(handle->append("a", {}));
+  commit_without_reply(1);
+  cluster.release_commit_replies();
+  ASSERT_TRUE(handle->flush({}));
+
+  cluster.access_state([](auto& state) { state.are_commit_replies_held = true; });
+  ASSERT_TRUE(handle->write(0, "old", {}));
+  commit_without_reply(3);
+  pb::ResizeRequest punch;
+  punch.set_inode(inode.id());
+  punch.set_mode(pb::ResizeRequest::MODE_PUNCH_HOLE);
+  punch.set_length(1);
+  ASSERT_TRUE(other_client->resize(punch, {}));
+  const std::jthread releaser([&] {
+    std::this_thread::sleep_for(100ms);
+    cluster.release_commit_replies();
+  });
+  EXPECT_EQ(read_range(*handle, 0, 10), std::string("\0ld", 3));
+}
+
+TEST_F(FileTest, SequentialReadsAreServedByFewLargeRequestsAndSeeLaterWrites) {
+  const pb::Inode inode = cluster.create_file(kMirrorPolicy);
+  const auto writer = client->open(inode).value();
+  std::string expected = generate_bytes(16 * kMiB, 1);
+  write_stream(*writer, expected);
+  ASSERT_TRUE(writer->flush({}));
+  const auto reader = other_client->open(inode).value();
+  constexpr size_t kReadLength = 64 * kKiB;
+  for (size_t offset = 0; offset < expected.size(); offset += kReadLength) {
+    if (offset == 14 * kMiB) {
+      expected.replace(offset + 5, 3, "new");
+      ASSERT_TRUE(writer->write(offset + 5, "new", {}));
+      ASSERT_TRUE(writer->flush({}));
+    }
+    ASSERT_TRUE(read_range(*reader, offset, kReadLength) == expected.substr(offset, kReadLength));
+  }
+  EXPECT_LT(cluster.get_depot_total(&FakeDepot::State::read_count),
+            expected.size() / kReadLength / 4);
+}
+
+TEST_F(FileTest, ReadOfLostBytesFails) {
+  const pb::Inode inode = cluster.create_file(kMirrorPolicy);
+  const auto handle = client->open(inode).value();
+  ASSERT_TRUE(handle->write(0, "bytes", {}));
+  ASSERT_TRUE(handle->flush({}));
+  for (DepotId depot = 1; depot <= kTestDepotCount; ++depot) {
+    cluster.get_depot(depot).access_state([](auto& state) { state.allocations.clear(); });
+  }
+  EXPECT_EQ(get_errno(handle->read(0, 5, {}).error()), EIO);
+}
+
+TEST_F(FileTest, SeeksDataAndHolesOfSparseFile) {
+  constexpr uint64_t kFarOffset = uint64_t{1} << 50;
+  const auto handle = client->open(cluster.create_file(kMirrorPolicy)).value();
+  ASSERT_TRUE(handle->write(100, "abc", {}));
+  ASSERT_TRUE(handle->write(kFarOffset, "def", {}));
+  EXPECT_EQ(handle->seek(0, SEEK_HOLE, {}).value(), 0);
+  EXPECT_EQ(handle->seek(0, SEEK_DATA, {}).value(), 100);
+  EXPECT_EQ(handle->seek(101, SEEK_DATA, {}).value(), 101);
+  EXPECT_EQ(handle->seek(100, SEEK_HOLE, {}).value(), 103);
+  EXPECT_EQ(handle->seek(103, SEEK_DATA, {}).value(), kFarOffset);
+  EXPECT_EQ(handle->seek(kFarOffset, SEEK_HOLE, {}).value(), kFarOffset + 3);
+  EXPECT_EQ(get_errno(handle->seek(kFarOffset + 3, SEEK_DATA, {}).error()), ENXIO);
+  EXPECT_EQ(read_range(*handle, kFarOffset - 1, 10), std::string("\0def", 4));
+  EXPECT_EQ(get_errno(handle->write(kMaxFileSize, "x", {}).error()), EFBIG);
+}
+
+}  // namespace
+}  // namespace exnode::client
