@@ -33,11 +33,11 @@ const pb::TransactionEntry* find_removed_entry(const Record& record) {
   return record.target().inode() != 0 && !is_exchange(record) ? &record.target() : nullptr;
 }
 
-/// Returns the shard of the one check that can still refuse the transaction, if there is one.
+/// Returns the shard that makes the decision, or nothing if any shard may.
 std::optional<ShardId> find_deciding_shard(const Record& record) {
   if (!record.has_source()) return get_shard(record.inode().id());
-  const auto* removed = find_removed_entry(record);
-  if (removed && S_ISDIR(removed->type())) return get_shard(removed->inode());
+  // A link count drops while the name is still locked, so that link cannot revive the inode.
+  if (const auto* removed = find_removed_entry(record)) return get_shard(removed->inode());
   if (record.holds_rename_lock()) return get_shard(record.target().directory());
   return std::nullopt;
 }

@@ -122,6 +122,20 @@ TEST_F(CrossShardTest, RemovedDirectoryRefusesNewEntriesBeforeRmdirEnds) {
   EXPECT_THAT(outcomes, UnorderedElementsAre(0));
 }
 
+TEST_F(CrossShardTest, NameStaysLockedUntilRemoteLinkCountDrops) {
+  const InodeId directory = create_directory(kRootInode, "directory", 1);
+  const InodeId file = create_file(directory, "file");
+  ASSERT_EQ(rename(directory, "file", kRootInode, "file"), 0);
+  isolate_shard(1);
+  start(op::kRemove, kRootInode, make_remove_request(kRootInode, "file", false));
+  shards.run_until_idle();
+  shards.call_filter = nullptr;
+  // Success would fit neither order: link fails with EEXIST before the unlink and ENOENT after it.
+  EXPECT_EQ(link(kRootInode, "file", file), kBusyOutcome);
+  finish_all();
+  EXPECT_EQ(link(kRootInode, "file", file), ENOENT);
+}
+
 TEST_F(CrossShardTest, PendingMkdirBlocksRmdirButNotReaders) {
   const InodeId directory = create_directory(kRootInode, "directory", 1);
   isolate_shard(2);

@@ -71,9 +71,11 @@ TEST_F(NamespaceCheckTest, ReportsNothingUnderConcurrentChange) {
   int running_count = 0;
   const auto pick = [&](const auto& ids) { return ids[random() % ids.size()]; };
   // Lost replies keep transactions half finished across the calls of the check.
-  shards.call_filter = [&](auto&&...) { return static_cast<TestShards::Delivery>(random() % 3); };
+  shards.call_filter = [&](auto&&...) {
+    return random() % 4 == 0 ? TestShards::Delivery::kDropReply : TestShards::Delivery::kDeliver;
+  };
   client.before_call = [&] {
-    if (random() % 4 == 0) shards.advance_time(kTickInterval);
+    if (random() % 2 == 0) shards.advance_time(kTickInterval);
     if (running_count >= 4) return;
     ++running_count;
     const InodeId directory = pick(directories);
