@@ -1,6 +1,8 @@
 #include "meta/work/compactor.h"
 
+#include "exnode/placement.h"
 #include "meta/namespace/inode_table.h"
+#include "meta/work/repair_planner.h"
 
 namespace exnode::meta {
 namespace {
@@ -21,8 +23,17 @@ void Compactor::note_fragmented_file(const ExnodeFragmented& event) {
   end = std::max(end, event.offset + event.length);
 }
 
+bool Compactor::can_recode_damaged_segment(const Reader& store, SegmentId id) const {
+  const auto cluster = context_.get_cluster();
+  const auto record = find_segment(store, id);
+  if (!record || !assess_segment(*record, *cluster).is_degraded) return false;
+  const pb::Policy* policy = cluster->find_policy(record->segment().policy());
+  return policy != nullptr && check_placeable(*policy, *cluster, SpaceClass::kRecovery).has_value();
+}
+
 void Compactor::note_unrepairable_segment(SegmentId id) {
   if (unrepairable_segments_.size() < kMaxRememberedCount &&
+      can_recode_damaged_segment(*context_.get_snapshot(), id) &&
       unrepairable_segments_.insert(id).second) {
     due_segments_.push_front(id);
   }
@@ -51,7 +62,7 @@ void Compactor::start_interval() {
   if (!has_sparse_segments_ && unrepairable_segments_.empty()) return;
   const auto snapshot = context_.get_snapshot();
   absl::erase_if(unrepairable_segments_,
-                 [&](SegmentId id) { return !find_segment(*snapshot, id).has_value(); });
+                 [&](SegmentId id) { return !can_recode_damaged_segment(*snapshot, id); });
   const SegmentId start = std::exchange(cursor_, 0);
   scan_sparse_segments(*snapshot, start, [&](SegmentId id) {
     waiting_segments_.push_back(id);

@@ -28,6 +28,7 @@ class Compactor {
  private:
   using FileRanges = absl::btree_map<InodeId, std::pair<uint64_t, uint64_t>>;
 
+  bool can_recode_damaged_segment(const Reader& store, SegmentId id) const;
   void start_interval();
   void add_segment_files(const Reader& store, SegmentId id);
   void propose_tasks();

@@ -115,7 +115,7 @@ void Dispatcher::finish_claim(const pb::ClaimResult& result) {
 }
 
 void Dispatcher::finish_repair(const ActiveClaim& active, const pb::ClaimResult& result) {
-  repairs_.release_segment(active.segment);
+  repairs_.release_segment(active.segment, result.has_error() && !active.is_rebalancing);
   if (active.is_rebalancing) return;
   last_repair_error_.clear();
   if (!result.has_error()) return;

@@ -9,6 +9,8 @@ constexpr int kSegmentsPerStep = 2048;
 constexpr size_t kMaxCandidateCount = 65536;
 constexpr Duration kBusyRoundInterval = 1s;
 constexpr Duration kIdleRoundInterval = 30s;
+constexpr Duration kMinBackoff = 500ms;
+constexpr Duration kMaxBackoff = 30s;
 
 bool is_lost(const pb::DepotInfo& depot) {
   return depot.state() == pb::DEPOT_STATE_LOST || depot.state() == pb::DEPOT_STATE_REPLACED;
@@ -55,7 +57,10 @@ bool RepairPlanner::is_round_due() {
         depots[depot.id()] = {depot.state(), depot.is_draining()};
       }
     }
-    if (std::exchange(abnormal_depots_, depots) != depots) next_round_time_ = {};
+    if (std::exchange(abnormal_depots_, depots) != depots) {
+      next_round_time_ = {};
+      backoffs_.clear();
+    }
   }
   return !round_ && context_.get_time() >= next_round_time_;
 }
@@ -123,6 +128,8 @@ void RepairPlanner::visit_segment(const Reader& store, SegmentId id,
 
 void RepairPlanner::add_candidate(SegmentId id, const SegmentHealth& health) {
   if (health.allocations_to_replace.empty() || !health.is_rebuildable) return;
+  const auto backoff = backoffs_.find(id);
+  if (backoff != backoffs_.end() && context_.get_time() < backoff->second.retry_time) return;
   candidates_.insert({!health.is_degraded, health.spare_count, id});
   if (candidates_.size() > kMaxCandidateCount) candidates_.erase(std::prev(candidates_.end()));
 }
@@ -152,6 +159,18 @@ std::optional<pb::Claim> RepairPlanner::plan_repair(bool only_degraded) {
     return claim;
   }
   return std::nullopt;
+}
+
+void RepairPlanner::release_segment(SegmentId id, bool has_failed) {
+  claimed_segments_.erase(id);
+  if (!has_failed) {
+    backoffs_.erase(id);
+    return;
+  }
+  if (backoffs_.size() >= kMaxCandidateCount) backoffs_.clear();
+  Backoff& backoff = backoffs_[id];
+  backoff.delay = std::clamp(2 * backoff.delay, kMinBackoff, kMaxBackoff);
+  backoff.retry_time = context_.get_time() + backoff.delay;
 }
 
 void RepairPlanner::fill_status(pb::WorkStatus& status) const { status.MergeFrom(counts_); }

@@ -36,8 +36,9 @@ class RepairPlanner {
   std::optional<pb::Claim> plan_repair(bool only_degraded);
   /// Reserves a segment for a claim that is planned elsewhere. Returns false if it is taken.
   bool claim_segment(SegmentId id) { return claimed_segments_.insert(id).second; }
-  /// If the segment still needs repair, the next round finds it again.
-  void release_segment(SegmentId id) { claimed_segments_.erase(id); }
+  /// If the segment still needs repair, a later round finds it again; with `has_failed`, after a
+  /// delay that doubles with each failure, or after the next change of a depot's state.
+  void release_segment(SegmentId id, bool has_failed);
 
   void fill_status(pb::WorkStatus& status) const;
 
@@ -57,6 +58,11 @@ class RepairPlanner {
     bool has_found_fragments = false;
   };
 
+  struct Backoff {
+    Duration delay{};
+    TimePoint retry_time;
+  };
+
   bool is_round_due();
   void visit_segment(const Reader& store, SegmentId id, AllocationId found_allocation);
   void add_candidate(SegmentId id, const SegmentHealth& health);
@@ -69,6 +75,7 @@ class RepairPlanner {
   pb::WorkStatus counts_;
   std::set<Rank> candidates_;
   SegmentSet claimed_segments_;
+  absl::flat_hash_map<SegmentId, Backoff> backoffs_;
 };
 
 }  // namespace exnode::meta

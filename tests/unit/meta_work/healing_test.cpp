@@ -84,6 +84,26 @@ TEST_F(HealingTest, RecodesLiveBytesWhenFragmentCannotBeRebuilt) {
   EXPECT_TRUE(is_migrated(file, kCapacity));
 }
 
+TEST_F(HealingTest, ReturningDepotsCauseNoCopyAfterFailedRepairs) {
+  const pb::Segment segment = create_segment("file");
+  std::vector<DepotId> lost_depots{segment.fragments(0).depot()};
+  for (DepotId depot = 7; depot <= 18; ++depot) {
+    if (!uses_depot(segment.id(), depot)) lost_depots.push_back(depot);
+  }
+  for (const DepotId depot : lost_depots) set_depot_state(depot, pb::DEPOT_STATE_LOST);
+  pb::ClaimResult result;
+  result.set_claim(poll_claim(0).id());
+  *result.mutable_error() = rpc::encode_error({ErrorCode::kPolicyUnsatisfiable, "no spare depot"});
+  report_result(0, result);
+  EXPECT_THAT(get_status(0).delay_reason(), testing::HasSubstr("no spare depot"));
+
+  for (const DepotId depot : lost_depots) set_depot_state(depot, pb::DEPOT_STATE_UP);
+  run_migrator_for(5s);
+
+  EXPECT_EQ(copied_bytes_, 0);
+  EXPECT_EQ(get_status(0).degraded_segments(), 0);
+}
+
 TEST_F(HealingTest, DrainsDepot) {
   const pb::Segment segment = create_segment("file");
   const DepotId depot = segment.fragments(0).depot();

@@ -1,3 +1,7 @@
+#include <cstdio>
+
+#include "client/operations/namespace_internal.h"
+#include "meta/namespace/directory_table.h"
 #include "work_fixture.h"
 
 namespace exnode::meta {
@@ -145,6 +149,59 @@ TEST_F(JobTest, FileMovedIntoNewDirectoryBeforeItsScanIsFound) {
 
   EXPECT_EQ(run_job(job).state(), pb::Job::STATE_SUCCEEDED);
   expect_tree_migrated(kCapacity);
+}
+
+TEST_F(JobTest, FollowsForwardsToShardsThatWereAlreadyIdle) {
+  const InodeId tree = create_directory(kRootInode, "tree", 1);
+  const InodeId inner = create_directory(create_directory(tree, "outer", 2), "inner", 0);
+  const InodeId file = create_file(inner, "file", kKiB);
+  const TimePoint start_time = shards_.get_time();
+  shards_.call_filter = [&](const op::Descriptor& operation, ShardId source, ShardId) {
+    const bool is_dropped =
+        operation.id == op::kVisitInodes.id && shards_.get_time() < start_time + source * 1s;
+    return is_dropped ? TestShards::Delivery::kDropRequest : TestShards::Delivery::kDeliver;
+  };
+
+  EXPECT_EQ(run_job(start_job(tree, kCapacity)).state(), pb::Job::STATE_SUCCEEDED);
+  EXPECT_TRUE(is_migrated(file, kCapacity));
+}
+
+TEST_F(JobTest, WaitsForExchangeThatHasRemovedOneName) {
+  const InodeId tree = create_directory(kRootInode, "tree", 1);
+  const InodeId directory = create_directory(tree, "directory", 2);
+  const InodeId first_file = create_file(tree, "first", kKiB);
+  const InodeId second_file = create_file(directory, "second", kKiB);
+  pb::RenameRequest request;
+  request.set_source_directory(tree);
+  request.set_source_name("first");
+  request.set_target_directory(directory);
+  request.set_target_name("second");
+  request.set_flags(RENAME_EXCHANGE);
+  // Stops the transaction once the second file has no name.
+  const auto has_lost_name = [&] {
+    bool is_replaced = false;
+    scan_entries(shards_.get_store(2), directory, 0, [&](const pb::DirectoryEntry& entry) {
+      return is_replaced = entry.inode() == first_file;
+    });
+    return is_replaced;
+  };
+  shards_.call_async(op::kRename, 1, request, get_caller(1), [](auto) {});
+  bool is_retry = false;
+  shards_.call_filter = [&](const op::Descriptor& operation, ShardId, ShardId) {
+    if (operation.id != op::kAdvanceTransaction.id) return TestShards::Delivery::kDeliver;
+    const bool is_answered = !has_lost_name() && is_retry;
+    is_retry = !is_retry;
+    return is_answered ? TestShards::Delivery::kDeliver : TestShards::Delivery::kDropReply;
+  };
+  ASSERT_TRUE(shards_.run_until(has_lost_name));
+
+  const uint64_t job = start_job(tree, kCapacity);
+  EXPECT_EQ(run_job(job, 1s).state(), pb::Job::STATE_RUNNING);
+  shards_.call_filter = nullptr;
+
+  EXPECT_EQ(run_job(job).state(), pb::Job::STATE_SUCCEEDED);
+  EXPECT_TRUE(is_migrated(first_file, kCapacity));
+  EXPECT_TRUE(is_migrated(second_file, kCapacity));
 }
 
 TEST_F(JobTest, SurvivesFailoverOfEveryShardWithoutCopyingTwice) {
