@@ -1,0 +1,337 @@
+"""What one mount sees of another's changes (P2, I7), and cluster-wide locks."""
+
+import errno
+import fcntl
+import mmap
+import os
+import signal
+import subprocess
+import sys
+import time
+from concurrent.futures import ThreadPoolExecutor
+
+import pytest
+
+from harness.cluster import wait_until
+from support import MIB, generate_bytes
+
+ROUND_COUNT = 100
+PAGE_SIZE = mmap.PAGESIZE
+
+
+@pytest.fixture
+def paths(directories):
+    """One empty file, as seen through each mount."""
+    (directories[0] / "file").touch()
+    return [directory / "file" for directory in directories]
+
+
+def make_page(number):
+    return number.to_bytes(8, "little") * (PAGE_SIZE // 8)
+
+
+def save_bytes(file, data, offset):
+    os.pwrite(file.fileno(), data, offset)
+    os.fsync(file.fileno())
+
+
+def run_in_parallel(function, arguments):
+    with ThreadPoolExecutor(len(arguments)) as executor:
+        return list(executor.map(function, range(len(arguments)), arguments))
+
+
+def start_python(script, *arguments):
+    """Start `script` and wait for its first line of output."""
+    process = subprocess.Popen([sys.executable, "-uc", script, *arguments],
+                               stdin=subprocess.PIPE, stdout=subprocess.PIPE)
+    process.stdout.readline()
+    return process
+
+
+def test_open_handle_sees_overwrites_that_keep_size_and_mtime(paths):
+    with open(paths[0], "r+b") as writer, open(paths[1], "rb") as reader:
+        for number in range(ROUND_COUNT):
+            save_bytes(writer, make_page(number), 0)
+            os.utime(writer.fileno(), ns=(1, 1))
+            assert os.pread(reader.fileno(), PAGE_SIZE, 0) == make_page(number)
+
+
+def test_mapping_sees_every_overwrite(paths):
+    paths[0].write_bytes(make_page(0))
+    with open(paths[0], "r+b") as writer, open(paths[1], "rb") as reader, \
+            mmap.mmap(reader.fileno(), 0, prot=mmap.PROT_READ) as mapping:
+        for number in range(1, ROUND_COUNT):
+            assert mapping[:] == make_page(number - 1)
+            save_bytes(writer, make_page(number), 0)
+
+
+def test_sendfile_sees_overwrites_and_appends(paths):
+    read_end, write_end = os.pipe()
+    with open(paths[0], "r+b") as writer, open(paths[1], "rb") as reader:
+        for number in range(ROUND_COUNT):
+            offset = number // 2 * PAGE_SIZE
+            save_bytes(writer, make_page(number), offset)
+            assert os.sendfile(write_end, reader.fileno(), offset, PAGE_SIZE) == PAGE_SIZE
+            assert os.read(read_end, PAGE_SIZE) == make_page(number)
+    os.close(read_end)
+    os.close(write_end)
+
+
+def test_msync_saves_a_shared_mapping(paths):
+    os.truncate(paths[0], PAGE_SIZE)
+    with open(paths[0], "r+b") as writer, mmap.mmap(writer.fileno(), 0) as mapping:
+        for number in range(10):
+            mapping[:] = make_page(number)
+            mapping.flush()
+            assert paths[1].read_bytes() == make_page(number)
+
+
+@pytest.mark.parametrize("access_mode", [os.O_WRONLY, os.O_RDWR])
+def test_synchronous_write_is_visible_on_return(paths, access_mode):
+    descriptor = os.open(paths[0], access_mode | os.O_SYNC)
+    os.write(descriptor, b"saved")
+    assert paths[1].read_bytes() == b"saved"
+    os.close(descriptor)
+
+
+def test_namespace_changes_are_visible_on_return(directories):
+    for number in range(ROUND_COUNT):
+        changer, observer = directories[number % 2], directories[1 - number % 2]
+        name, new_name = f"name{number}", f"new{number}"
+        assert not (observer / name).exists() and not (observer / new_name).exists()
+        (changer / name).mkdir() if number % 3 == 0 else (changer / name).touch()
+        assert (observer / name).exists()
+        (changer / name).chmod(0o700)
+        assert (observer / name).stat().st_mode & 0o777 == 0o700
+        assert os.listxattr(observer / name) == []
+        os.setxattr(changer / name, "user.key", b"value")
+        assert os.getxattr(observer / name, "user.key") == b"value"
+        (changer / name).rename(changer / new_name)
+        assert not (observer / name).exists() and (changer / new_name).exists()
+        assert os.listdir(observer) == [new_name]
+        (observer / new_name).rmdir() if number % 3 == 0 else (observer / new_name).unlink()
+        assert not (changer / new_name).exists()
+
+
+def test_replacement_by_rename_is_atomic(paths):
+    paths[0].write_bytes(make_page(0))
+
+    def replace_or_read(index, path):
+        for number in range(ROUND_COUNT):
+            if index == 0:
+                path.with_name("new").write_bytes(make_page(number))
+                path.with_name("new").rename(path)
+            else:
+                data = path.read_bytes()
+                assert data == make_page(int.from_bytes(data[:8], "little"))
+
+    run_in_parallel(replace_or_read, [paths[0], paths[1], paths[1]])
+
+
+def test_directory_times_follow_within_a_lease(directories):
+    old_status = directories[1].stat()
+    (directories[0] / "sub").mkdir()
+    wait_until(lambda: directories[1].stat().st_nlink == 3, 10, "the link count is 3")
+    assert directories[1].stat().st_mtime_ns > old_status.st_mtime_ns
+
+
+def test_exclusive_create_has_one_winner_and_plain_create_no_loser(directories):
+    def create_files(_, directory):
+        created_numbers = []
+        for number in range(ROUND_COUNT):
+            os.close(os.open(directory / f"plain{number}", os.O_CREAT | os.O_WRONLY))
+            try:
+                os.close(os.open(directory / f"exclusive{number}", os.O_CREAT | os.O_EXCL))
+                created_numbers.append(number)
+            except FileExistsError:
+                pass
+        return created_numbers
+
+    assert sorted(sum(run_in_parallel(create_files, directories * 2), [])) == \
+        list(range(ROUND_COUNT))
+
+
+def test_appends_from_two_mounts_stay_whole(paths):
+    def make_record(writer_index, number):
+        return f"{writer_index} {number} ".encode().ljust(5000, b"x") + b"\n"
+
+    def append_records(writer_index, path):
+        with open(path, "ab", buffering=0) as file:
+            for number in range(ROUND_COUNT):
+                file.write(make_record(writer_index, number))
+                if number % 7 == 0:
+                    os.fsync(file.fileno())
+
+    run_in_parallel(append_records, paths * 2)
+    records = paths[1].read_bytes().splitlines(keepends=True)
+    assert len(records) == 4 * ROUND_COUNT
+    for writer_index in range(4):
+        assert [record for record in records if record.startswith(b"%d " % writer_index)] == \
+            [make_record(writer_index, number) for number in range(ROUND_COUNT)]
+
+
+def test_disjoint_unaligned_writes_from_two_mounts(paths):
+    data = generate_bytes(MIB, 1)
+    block_size = 3001
+
+    def write_blocks(writer_index, path):
+        with open(path, "r+b", buffering=0) as file:
+            for offset in range(writer_index * block_size, len(data), 4 * block_size):
+                os.pwrite(file.fileno(), data[offset:offset + block_size], offset)
+
+    run_in_parallel(write_blocks, paths * 2)
+    assert paths[0].read_bytes() == paths[1].read_bytes() == data
+
+
+def test_file_unlinked_by_another_mount_stays_usable(paths):
+    data = generate_bytes(MIB, 2)
+    paths[0].write_bytes(data)
+    with open(paths[1], "r+b", buffering=0) as file:
+        paths[0].unlink()
+        time.sleep(3)  # Longer than the deletion of a closed file takes.
+        save_bytes(file, b"tail", MIB)
+        assert os.fstat(file.fileno()).st_nlink == 0
+        assert file.readall() == data + b"tail"
+
+
+@pytest.mark.parametrize("lock_function", [fcntl.flock, fcntl.lockf])
+def test_lock_serializes_unsynced_updates(paths, lock_function):
+    def increment_counter(_, path):
+        with open(path, "r+b", buffering=0) as file:
+            for _ in range(ROUND_COUNT):
+                lock_function(file, fcntl.LOCK_EX)
+                value = int(os.pread(file.fileno(), 16, 0) or 0)
+                os.pwrite(file.fileno(), b"%d" % (value + 1), 0)
+                lock_function(file, fcntl.LOCK_UN)
+
+    run_in_parallel(increment_counter, paths)
+    assert int(paths[0].read_bytes()) == 2 * ROUND_COUNT
+
+
+def test_closing_any_descriptor_releases_byte_range_locks(paths):
+    with open(paths[0], "r+b") as holder, open(paths[1], "r+b") as other:
+        fcntl.lockf(holder, fcntl.LOCK_EX, 10, 0)
+        fcntl.lockf(other, fcntl.LOCK_EX | fcntl.LOCK_NB, 10, 10)
+        with pytest.raises(BlockingIOError):
+            fcntl.lockf(other, fcntl.LOCK_SH | fcntl.LOCK_NB, 1, 9)
+        paths[0].read_bytes()
+        fcntl.lockf(other, fcntl.LOCK_EX | fcntl.LOCK_NB)
+
+
+def test_signal_interrupts_a_lock_wait(paths):
+    script = """if True:
+        import fcntl, signal, sys
+        signal.signal(signal.SIGALRM, lambda *_: sys.exit(7))
+        signal.setitimer(signal.ITIMER_REAL, 0.3)
+        fcntl.flock(open(sys.argv[1]), fcntl.LOCK_EX)"""
+    with open(paths[0]) as holder:
+        fcntl.flock(holder, fcntl.LOCK_EX)
+        assert subprocess.run([sys.executable, "-c", script, paths[1]], timeout=30).returncode == 7
+
+
+def test_lock_waiters_leave_the_mount_responsive(paths):
+    def wait_for_lock():
+        with open(paths[1]) as file:
+            fcntl.flock(file, fcntl.LOCK_SH)
+
+    with ThreadPoolExecutor(100) as executor, open(paths[0]) as holder:
+        fcntl.flock(holder, fcntl.LOCK_EX)
+        waiters = [executor.submit(wait_for_lock) for _ in range(100)]
+        time.sleep(0.5)
+        paths[1].with_name("other").write_bytes(b"data")
+        assert not any(waiter.done() for waiter in waiters)
+    for waiter in waiters:
+        waiter.result()
+
+
+def test_paused_mount_serves_no_stale_page(cluster):
+    paths = [mount / "file" for mount in cluster.mounts]
+    paths[0].write_bytes(b"old")
+    script = """if True:
+        import os, sys
+        descriptor = os.open(sys.argv[1], os.O_RDONLY)
+        print(os.pread(descriptor, 3, 0))
+        sys.stdin.readline()
+        print(os.pread(descriptor, 3, 0).decode())"""
+    mount_pid = cluster.list_processes(role="mount")[1]["pid"]
+    with start_python(script, paths[1]) as reader:
+        os.kill(mount_pid, signal.SIGSTOP)
+        try:
+            with open(paths[0], "r+b") as writer:
+                save_bytes(writer, b"new", 0)
+            reader.stdin.close()
+            time.sleep(0.3)  # The read starts while the mount is still paused.
+        finally:
+            os.kill(mount_pid, signal.SIGCONT)
+        assert reader.stdout.read() == b"new\n"
+
+
+def test_stuck_operation_can_be_killed(cluster):
+    meta_pids = [process["pid"] for process in cluster.list_processes(role="meta")]
+    for pid in meta_pids:
+        os.kill(pid, signal.SIGSTOP)
+    try:
+        process = start_python("import os, sys; print(); os.mkdir(sys.argv[1])",
+                               cluster.mounts[0] / "sub")
+        time.sleep(0.5)
+        process.terminate()
+        assert process.wait(timeout=20) == -signal.SIGTERM
+    finally:
+        for pid in meta_pids:
+            os.kill(pid, signal.SIGCONT)
+
+
+def test_lock_survives_metadata_failover(cluster):
+    paths = [mount / "file" for mount in cluster.mounts]
+    with open(paths[0], "wb") as holder, open(paths[1], "wb") as other:
+        fcntl.flock(holder, fcntl.LOCK_EX)
+        cluster.kill_processes([cluster.find_leader(0)])
+        with pytest.raises(BlockingIOError):
+            fcntl.flock(other, fcntl.LOCK_EX | fcntl.LOCK_NB)
+        fcntl.flock(holder, fcntl.LOCK_UN)
+        fcntl.flock(other, fcntl.LOCK_EX | fcntl.LOCK_NB)
+
+
+def test_mount_that_lost_its_lock_cannot_commit(cluster):
+    paths = [mount / "file" for mount in cluster.mounts]
+    script = """if True:
+        import fcntl, os, sys
+        descriptor = os.open(sys.argv[1], os.O_WRONLY | os.O_CREAT)
+        fcntl.flock(descriptor, fcntl.LOCK_EX)
+        print()
+        sys.stdin.readline()
+        try:
+            os.write(descriptor, b"stale")
+            os.fsync(descriptor)
+        except OSError as error:
+            sys.exit(error.errno)"""
+    mount_pid = cluster.list_processes(role="mount")[1]["pid"]
+    with start_python(script, paths[1]) as holder:
+        os.kill(mount_pid, signal.SIGSTOP)
+        try:
+            with open(paths[0], "wb") as file:
+                fcntl.flock(file, fcntl.LOCK_EX)
+                file.write(b"fresh")
+        finally:
+            os.kill(mount_pid, signal.SIGCONT)
+    assert holder.returncode == errno.ESTALE
+    assert paths[0].read_bytes() == paths[1].read_bytes() == b"fresh"
+
+
+def test_stopping_a_mount_saves_unsynced_bytes(cluster):
+    paths = [mount / "file" for mount in cluster.mounts]
+    script = """if True:
+        import mmap, os, sys
+        descriptor = os.open(sys.argv[1], os.O_RDWR | os.O_CREAT)
+        os.write(descriptor, b"written.......")
+        mapping = mmap.mmap(descriptor, 0)
+        mapping[8:] = b"mapped"
+        print()
+        sys.stdin.readline()"""
+    process = cluster.list_processes(role="mount")[1]
+    with start_python(script, paths[1]):
+        os.kill(process["pid"], signal.SIGTERM)
+        wait_until(lambda: cluster.list_processes(name=process["name"], running=False), 30,
+                   "the mount has exited")
+    assert not os.path.ismount(cluster.mounts[1])
+    assert paths[0].read_bytes() == b"written.mapped"
