@@ -36,6 +36,8 @@ void add_migrate_command(CLI::App& app);
 void add_migrator_command(CLI::App& app);
 void add_mount_command(CLI::App& app);
 void add_policy_command(CLI::App& app);
+void add_quota_command(CLI::App& app);
 void add_show_command(CLI::App& app);
+void add_usage_command(CLI::App& app);
 
 }  // namespace exnode::cli

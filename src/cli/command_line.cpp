@@ -26,6 +26,8 @@ int run_command_line(int argument_count, char** arguments) {
   add_policy_command(app);
   add_show_command(app);
   add_job_command(app);
+  add_usage_command(app);
+  add_quota_command(app);
   add_fsck_command(app);
   add_cluster_command(app);
   add_init_command(app);

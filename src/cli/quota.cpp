@@ -1,0 +1,110 @@
+#include "cli/quota_subjects.h"
+#include "common/units.h"
+
+namespace exnode::cli {
+namespace {
+
+struct QuotaOptions {
+  std::string mount_path;
+  SubjectOptions subject;
+  uint64_t byte_limit = 0;
+  uint64_t inode_limit = 0;
+  bool is_json = false;
+};
+
+/// Returns the quota of `subject`, or all that the caller may see.
+Result<std::vector<pb::Quota>> fetch_quotas(mount::ControlClient& client,
+                                            std::optional<QuotaSubject> subject) {
+  std::vector<pb::Quota> quotas;
+  pb::ListQuotasRequest request;
+  request.set_start(subject.value_or(0));
+  while (true) {
+    const auto page = TRY(client.call(op::kListQuotas, kRootShard, request));
+    for (const pb::Quota& quota : page.quotas()) {
+      if (subject && quota.subject() != *subject) continue;
+      if (quota.limits().has_bytes() || quota.limits().has_inodes()) quotas.push_back(quota);
+    }
+    if (subject || !page.has_next_start()) return quotas;
+    request.set_start(page.next_start());
+  }
+}
+
+Status list_quotas(const QuotaOptions& options) {
+  const auto selected = TRY(resolve_subject(options.subject));
+  auto client = TRY(mount::ControlClient::connect(options.mount_path));
+  const auto cluster = TRY(client.fetch_cluster());
+  auto usages = TRY(fetch_usage(client, *cluster, selected));
+  const auto quotas = TRY(fetch_quotas(client, selected));
+  Json documents = Json::array();
+  std::vector<Row> rows{{"TYPE", "NAME", "BYTES", "BYTE LIMIT", "INODES", "INODE LIMIT"}};
+  for (const pb::Quota& quota : quotas) {
+    const pb::PolicyUsage used = sum_usage(usages[quota.subject()]);
+    const pb::QuotaLimits& limits = quota.limits();
+    Json document = describe_subject(quota.subject());
+    document.update({{"bytes", used.bytes()},
+                     {"byte_limit", limits.has_bytes() ? Json(limits.bytes()) : Json()},
+                     {"inodes", used.inodes()},
+                     {"inode_limit", limits.has_inodes() ? Json(limits.inodes()) : Json()}});
+    rows.push_back({document["type"], document["name"], format_byte_count(used.bytes()),
+                    limits.has_bytes() ? format_byte_count(limits.bytes()) : "-",
+                    std::to_string(used.inodes()),
+                    limits.has_inodes() ? std::to_string(limits.inodes()) : "-"});
+    documents.push_back(std::move(document));
+  }
+  options.is_json ? print_json({{"quotas", documents}}) : print_table(rows);
+  return {};
+}
+
+/// Applies `edit` to the subject's current limits, and prints the result.
+Status update_quota(const QuotaOptions& options,
+                    const std::function<void(pb::QuotaLimits&)>& edit) {
+  const QuotaSubject subject = TRY(resolve_subject(options.subject)).value();
+  auto client = TRY(mount::ControlClient::connect(options.mount_path));
+  const auto existing = TRY(fetch_quotas(client, subject));
+  pb::Quota quota = existing.empty() ? pb::Quota() : existing.front();
+  quota.set_subject(subject);
+  edit(*quota.mutable_limits());
+  TRY(client.call(op::kSetQuota, kRootShard, quota));
+  return list_quotas(options);
+}
+
+}  // namespace
+
+void add_quota_command(CLI::App& app) {
+  auto options = std::make_shared<QuotaOptions>();
+  auto& command = *app.add_subcommand("quota", "Limit the logical bytes and inodes of an owner");
+  command.group("Files")->require_subcommand(1);
+  command.footer(
+      "A change takes effect within about a second.\n"
+      "Examples:\n  exnode quota set --user alice --bytes 10TB --inodes 1000000\n"
+      "  exnode quota list");
+  const auto add_subcommand = [&](const char* name, const char* help) -> CLI::App& {
+    auto& subcommand = *command.add_subcommand(name, help);
+    add_subject_options(subcommand, options->subject, subcommand.get_name() != "list");
+    add_mount_option(subcommand, options->mount_path);
+    add_json_flag(subcommand, options->is_json);
+    return subcommand;
+  };
+  set_action(add_subcommand("list", "Show quotas with their usage; root sees those of all users"),
+             [options] { return list_quotas(*options); });
+  set_action(add_subcommand("remove", "Remove both limits (root only)"), [options] {
+    return update_quota(*options, [](pb::QuotaLimits& limits) { limits.Clear(); });
+  });
+
+  auto& set = add_subcommand("set", "Set one limit or both (root only)");
+  auto& limit_options = *set.add_option_group("Limits");
+  limit_options.require_option(1, 2);
+  const auto* bytes = add_bytes_option(limit_options, "--bytes", options->byte_limit,
+                                       parse_byte_count, "Logical bytes, such as 10TB");
+  const auto* inodes =
+      limit_options.add_option("--inodes", options->inode_limit, "Files, directories and symlinks")
+          ->check(CLI::NonNegativeNumber);
+  set_action(set, [=] {
+    return update_quota(*options, [&](pb::QuotaLimits& limits) {
+      if (*bytes) limits.set_bytes(options->byte_limit);
+      if (*inodes) limits.set_inodes(options->inode_limit);
+    });
+  });
+}
+
+}  // namespace exnode::cli
