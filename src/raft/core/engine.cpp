@@ -129,6 +129,7 @@ void Engine::handle_tick() {
     slot.driver->update();
     truncate_log(*slot.driver);
   }
+  leave_stalled_leaderships();
   start_handovers();
   rebalance_leaders();
 }
@@ -214,6 +215,21 @@ bool Engine::has_handover_in_progress() const {
   });
 }
 
+/// Heartbeats do not wait for the disk, so a leader whose disk hangs would otherwise lead forever.
+void Engine::leave_stalled_leaderships() {
+  if (!write_start_time_ ||
+      context_.now < *write_start_time_ + context_.options.disk_stall_timeout) {
+    return;
+  }
+  for (auto& [group, slot] : slots_) {
+    Replica& replica = slot.driver->get_replica();
+    if (select_successor(replica) == 0) continue;
+    spdlog::error("raft group {}: the leader's log write has stalled", group);
+    replica.step_down();
+    slot.driver->update();
+  }
+}
+
 void Engine::start_handovers() {
   for (auto& [group, slot] : slots_) {
     const Replica& replica = slot.driver->get_replica();
@@ -273,6 +289,7 @@ bool Engine::has_log_write() const {
 }
 
 LogWrite Engine::start_log_write(bool starts_file) {
+  write_start_time_ = context_.now;
   LogWrite write;
   write.first_needed_file = get_first_retained_file(context_.options.retained_log_file_count);
   bool is_counted = std::exchange(is_renewal_unwritten_, false);
@@ -296,6 +313,7 @@ LogWrite Engine::start_log_write(bool starts_file) {
 }
 
 void Engine::finish_log_write(LogPosition position) {
+  write_start_time_.reset();
   last_file_ = position.file;
   for (auto& [group, slot] : slots_) {
     if (!std::exchange(slot.is_writing, false)) continue;

@@ -75,6 +75,7 @@ class Engine {
   void handle_message(NodeId sender, const pb::RaftMessage& message);
   uint32_t count_leaders() const;
   NodeId select_successor(const Replica& replica) const;
+  void leave_stalled_leaderships();
   void start_handovers();
   void rebalance_leaders();
   uint64_t get_first_retained_file(size_t file_count) const;
@@ -89,6 +90,7 @@ class Engine {
   TimePoint last_tick_time_;
   TimePoint next_heartbeat_time_;
   TimePoint next_rebalance_time_;
+  std::optional<TimePoint> write_start_time_;
   uint64_t last_file_;
   bool has_unverified_replicas_ = false;
   bool is_renewal_unwritten_ = false;

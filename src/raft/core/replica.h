@@ -58,6 +58,7 @@ class Replica {
   std::vector<NodeId> list_transfer_candidates() const;
   /// The caller must append nothing until the role changes or cancel_transfer() is called.
   void start_transfer(NodeId target) { transfer_target_ = target; }
+  void step_down() { become_follower(term_, 0); }
   void cancel_transfer() { transfer_target_ = 0; }
   Index get_term_start_index() const { return term_start_index_; }
 

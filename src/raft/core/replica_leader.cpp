@@ -65,8 +65,9 @@ void Replica::send_appends(NodeId follower, Progress& progress) {
   if (std::exchange(progress.is_append_due, false)) {
     send_append(follower, progress, progress.next_index - 1);
   }
-  while (progress.mode == Progress::Mode::kReplicate &&
-         progress.next_index <= log_.get_last_index()) {
+  // Entries go out in the batches of the local log, which keeps the number of messages low.
+  const Index limit = log_.get_submitted_index();
+  while (progress.mode == Progress::Mode::kReplicate && progress.next_index <= limit) {
     const Index acknowledged = progress.incarnation == 0
                                    ? std::max(progress.match_index, term_start_index_ - 1)
                                    : progress.match_index;
@@ -74,8 +75,9 @@ void Replica::send_appends(NodeId follower, Progress& progress) {
         context_.options.max_inflight_bytes) {
       return;
     }
-    send_append(follower, progress,
-                log_.find_batch_end(progress.next_index, log_.get_last_index()));
+    const bool reads_disk = !log_.is_cached(progress.next_index);
+    send_append(follower, progress, log_.find_batch_end(progress.next_index, limit));
+    if (reads_disk) return;  // The next flush continues.
   }
 }
 

@@ -47,6 +47,9 @@ size_t ReplicaLog::count_bytes(Index after, Index last) const {
 }
 
 Index ReplicaLog::find_batch_end(Index first, Index limit) const {
+  if (!is_cached(first)) {
+    limit = std::min(limit, find_last_before_file(get_entry(first).position.file + 1));
+  }
   const uint64_t end_bytes = get_end_bytes(first - 1) + context_.options.max_append_bytes;
   if (get_end_bytes(limit) <= end_bytes) return limit;
   auto end = std::ranges::upper_bound(entries_, end_bytes, {}, &Entry::end_bytes);
@@ -55,7 +58,7 @@ Index ReplicaLog::find_batch_end(Index first, Index limit) const {
 
 Buffer ReplicaLog::read_command(Index index) const {
   const Entry& entry = get_entry(index);
-  if (index > evicted_index_) return entry.command;
+  if (is_cached(index)) return entry.command;
   const std::shared_ptr<const pb::RaftLogBatch> batch = context_.load_batch(entry.position);
   auto update = std::ranges::find_if(batch->updates(), [&](const pb::RaftReplicaUpdate& update) {
     return update.group() == group_ && !update.is_removed();

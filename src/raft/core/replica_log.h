@@ -36,6 +36,8 @@ class ReplicaLog {
   Index get_base_index() const { return base_index_; }
   Index get_last_index() const { return base_index_ + entries_.size(); }
   Index get_durable_index() const { return durable_index_; }
+  /// Returns the last index that a started or finished write covers.
+  Index get_submitted_index() const { return std::max(durable_index_, writing_last_); }
   Term get_last_term() const { return get_term(get_last_index()); }
   /// `index` must be from the base index to the last index.
   Term get_term(Index index) const;
@@ -46,7 +48,9 @@ class ReplicaLog {
   /// Returns the size of the entries in (`after`, `last`], with a fixed overhead for each.
   size_t count_bytes(Index after, Index last) const;
   /// Returns the end of the longest range from `first`, up to `limit`, that fits in one message.
+  /// It needs at most one log file to be read, which bounds the time under the node's lock.
   Index find_batch_end(Index first, Index limit) const;
+  bool is_cached(Index index) const { return index > evicted_index_; }
   Buffer read_command(Index index) const;
   void copy_entries(Index first, Index last,
                     google::protobuf::RepeatedPtrField<pb::RaftEntry>& output) const;

@@ -37,6 +37,7 @@ TEST_F(LeaderCommitTest, DoesNotCommitAnOldTermEntryByCounting) {
 TEST_F(LeaderCommitTest, NoOpCommitsInheritedEntriesWithoutAProposal) {
   create_led_group();
   append_command(1);
+  start_write(1);
   deliver_messages(1, 2);
   sync_node(2);
   drop_messages();
@@ -48,6 +49,7 @@ TEST_F(LeaderCommitTest, NoOpCommitsInheritedEntriesWithoutAProposal) {
 TEST_F(LeaderCommitTest, CommitsWhileTheLeaderStaysAheadOfItsFollowers) {
   create_led_group();
   const Index first = append_command(1);
+  sync_node(1);
   deliver_messages(1, 2);
   sync_node(2);
   append_command(1);
@@ -176,6 +178,14 @@ TEST_F(ElectionTest, NewIdentityCountsForNeitherVotesNorCommits) {
   ASSERT_GE(get_log(2).get_durable_index(), index);
   EXPECT_LT(get_replica(1).get_commit_index(), index);
   EXPECT_FALSE(elect_leader(1, {2}));
+}
+
+TEST_F(ElectionTest, VoteOfANewIdentityDoesNotElect) {
+  create_led_group();
+  get_replica(2).renew_incarnation();
+  EXPECT_FALSE(elect_leader(3, {2}));
+  restart_node(1);
+  EXPECT_TRUE(elect_leader(3, {1}));
 }
 
 using LeaseTest = ScriptedGroup;

@@ -110,6 +110,15 @@ TEST_P(BehaviorTest, LeaderThatCannotHearStepsDown) {
   EXPECT_TRUE(commit_command());
 }
 
+TEST_P(BehaviorTest, LeaderWhoseDiskHangsIsReplaced) {
+  start_cluster();
+  simulator.conditions.additional_sync_delays[1] = 10000h;
+  cluster.propose_command(1, 0);
+  simulator.run_for(13s);
+  EXPECT_FALSE(get_replica(1).is_leader());
+  EXPECT_TRUE(commit_command());
+}
+
 TEST_P(BehaviorTest, RestartsWithOneNodeGoneForGood) {
   start_cluster();
   ASSERT_TRUE(commit_command());
