@@ -67,7 +67,7 @@ bool RepairPlanner::is_round_due() {
 
 bool RepairPlanner::continue_round() {
   if (is_round_due()) {
-    round_.emplace();
+    round_ = Round();
     candidates_.clear();
     next_round_time_ = context_.get_time() + kIdleRoundInterval;
     for (const pb::DepotInfo& depot : cluster_->get_map().depots()) {
