@@ -155,9 +155,11 @@ Result<size_t> Transport::encrypt_parts(std::span<const iovec> parts) {
       const size_t size = std::min(bytes.size(), kTlsRecordSize - record_size);
       if (size == kTlsRecordSize) {
         TRY(encrypt(bytes.substr(0, size)));
-      } else if ((record_size += bytes.copy(&record[record_size], size)) == kTlsRecordSize) {
-        TRY(encrypt({record.data(), std::exchange(record_size, 0)}));
+      } else {
+        record_size += bytes.copy(&record[record_size], size);
       }
+      if (record_size == kTlsRecordSize)
+        TRY(encrypt({record.data(), std::exchange(record_size, 0)}));
       bytes.remove_prefix(size);
     }
   }
