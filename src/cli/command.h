@@ -39,5 +39,6 @@ void add_policy_command(CLI::App& app);
 void add_quota_command(CLI::App& app);
 void add_show_command(CLI::App& app);
 void add_usage_command(CLI::App& app);
+void add_status_command(CLI::App& app);
 
 }  // namespace exnode::cli

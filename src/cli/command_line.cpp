@@ -28,6 +28,7 @@ int run_command_line(int argument_count, char** arguments) {
   add_job_command(app);
   add_usage_command(app);
   add_quota_command(app);
+  add_status_command(app);
   add_fsck_command(app);
   add_cluster_command(app);
   add_init_command(app);

@@ -41,6 +41,7 @@ Status configure_logging(const std::string& process_name, const std::filesystem:
       R"(time=%Y-%m-%dT%H:%M:%S.%fZ level=%l process=%n message="%*")");
   spdlog::set_formatter(std::move(formatter));
   spdlog::flush_on(spdlog::level::trace);
+  spdlog::set_level(spdlog::level::info);
   spdlog::cfg::load_env_levels();
   return {};
 }

@@ -38,7 +38,7 @@ Result<std::filesystem::path> find_mount_point(const std::filesystem::path& path
     is_exnode = std::string_view(entry.mnt_type) == "fuse.exnode";
   }
   if (is_exnode) return std::filesystem::path(mount_point);
-  return make_error(ErrorCode::kInvalidArgument, "{} is not on an exnode mount", path.native());
+  return make_error(ErrorCode::kNotFound, "{} is not on an exnode mount", path.native());
 }
 
 Status exchange_chunk(int directory, ControlChunk& chunk) {
@@ -96,7 +96,7 @@ Result<pb::FsckReport> ControlClient::run_fsck() {
 Result<InodeId> ControlClient::resolve_inode(const std::filesystem::path& path) const {
   const struct stat status = TRY(get_file_status(path));
   if (status.st_dev == device_) return status.st_ino;
-  return make_error(ErrorCode::kInvalidArgument, "{} is not on the exnode mount {}", path.native(),
+  return make_error(ErrorCode::kNotFound, "{} is not on the exnode mount {}", path.native(),
                     mount_point_.native());
 }
 

@@ -22,7 +22,7 @@ class ControlClient {
  public:
   static constexpr Duration kDefaultTimeout = 60s;
 
-  /// Connects to the mount that holds `path`. Fails with kInvalidArgument if it is not an exnode
+  /// Connects to the mount that holds `path`. Fails with kNotFound if it is not an exnode
   /// mount.
   static Result<ControlClient> connect(const std::filesystem::path& path = ".");
 
@@ -40,7 +40,7 @@ class ControlClient {
   /// Fails with kPermissionDenied unless the caller is root.
   Result<pb::FsckReport> run_fsck();
 
-  /// Returns the inode that `path` names, following symbolic links. Fails with kInvalidArgument if
+  /// Returns the inode that `path` names, following symbolic links. Fails with kNotFound if
   /// it is not on this mount.
   Result<InodeId> resolve_inode(const std::filesystem::path& path) const;
   const std::filesystem::path& get_mount_point() const { return mount_point_; }

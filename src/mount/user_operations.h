@@ -18,7 +18,7 @@ inline constexpr auto kUserOperations = std::to_array<const op::Descriptor*>({
     &op::kSetShardCount, &op::kGetInodes,        &op::kGetAncestors, &op::kScanInodes,
     &op::kScanEntries,   &op::kListTransactions, &op::kGetUsage,     &op::kSetQuota,
     &op::kListQuotas,    &op::kGetLayout,        &op::kSetPolicy,    &op::kStartJob,
-    &op::kGetJob,        &op::kListJobs,         &op::kUpdateJob,
+    &op::kGetJob,        &op::kListJobs,         &op::kUpdateJob,    &op::kGetWorkStatus,
 });
 
 static_assert(std::ranges::all_of(kUserOperations, [](const op::Descriptor* operation) {

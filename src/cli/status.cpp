@@ -1,0 +1,255 @@
+#include <fmt/ranges.h>
+
+#include <map>
+#include <set>
+
+#include "cli/command.h"
+#include "cli/output.h"
+#include "client/operations/work.h"
+#include "common/text.h"
+#include "common/units.h"
+#include "exnode/placement.h"
+#include "mount/control_client.h"
+
+namespace exnode::cli {
+namespace {
+
+constexpr double kNearlyFullFraction = 0.9;
+
+struct StatusOptions {
+  std::string mount_path;
+  bool should_list_depots = false;
+  bool is_json = false;
+};
+
+struct Problem {
+  std::string summary;
+  std::string action;
+  bool is_critical = false;  ///< Some data or service is unavailable.
+};
+
+struct TierUsage {
+  uint32_t depot_count = 0;
+  uint32_t up_count = 0;
+  uint64_t capacity_bytes = 0;
+  uint64_t used_bytes = 0;
+  uint64_t free_bytes = 0;
+};
+
+struct ClusterStatus {
+  std::shared_ptr<const ClusterView> cluster;
+  std::vector<pb::DepotInfo> depots;  ///< Without replaced disks.
+  std::map<std::string, TierUsage> tiers;
+  pb::WorkStatus work;  ///< Summed over the shards that answered.
+  std::set<std::string> migrators;
+  std::vector<Problem> problems;
+};
+
+std::string get_state_name(const pb::DepotInfo& depot) {
+  if (depot.state() == pb::DEPOT_STATE_UP) return depot.is_draining() ? "draining" : "up";
+  return depot.state() == pb::DEPOT_STATE_DOWN ? "down" : "lost";
+}
+
+void check_shards(mount::ControlClient& client, ClusterStatus& status) {
+  std::set<std::string> delay_reasons;
+  pb::WorkStatus& total = status.work;
+  for (const auto& shard : status.cluster->get_map().shards()) {
+    const auto work = client.call(op::kGetWorkStatus, shard.id(), {}, 2s);
+    if (!work) {
+      status.problems.push_back({fmt::format("metadata shard {} does not answer", shard.id()),
+                                 fmt::format("Start or reconnect a majority of nodes {}.",
+                                             fmt::join(shard.nodes(), ", ")),
+                                 true});
+      continue;
+    }
+    total.set_pending_files(total.pending_files() + work->pending_files());
+    total.set_pending_bytes(total.pending_bytes() + work->pending_bytes());
+    total.set_staged_files(total.staged_files() + work->staged_files());
+    total.set_degraded_segments(total.degraded_segments() + work->degraded_segments());
+    total.set_unavailable_segments(total.unavailable_segments() + work->unavailable_segments());
+    total.set_draining_segments(total.draining_segments() + work->draining_segments());
+    status.migrators.insert(work->migrators().begin(), work->migrators().end());
+    if (!work->delay_reason().empty()) delay_reasons.insert(escape_text(work->delay_reason()));
+  }
+  if (total.unavailable_segments() != 0) {
+    status.problems.push_back(
+        {fmt::format("{} segments have too few fragments to be read", total.unavailable_segments()),
+         "Bring the lost depots back with their disks. `exnode fsck` lists the files.", true});
+  }
+  if (total.degraded_segments() != 0) {
+    status.problems.push_back(
+        {fmt::format("{} segments lack a fragment", total.degraded_segments()),
+         "Migrators rebuild them. If the count does not fall, add depots to their tier."});
+  }
+  if (status.migrators.empty()) {
+    status.problems.push_back(
+        {"no migrator is running, so nothing migrates or is repaired", "Start `exnode migrator`."});
+  }
+  for (const std::string& reason : delay_reasons) {
+    status.problems.push_back(
+        {"background work is delayed: " + reason, "It resumes once the cause is removed."});
+  }
+}
+
+void check_meta_nodes(ClusterStatus& status) {
+  for (const auto& node : status.cluster->get_map().meta_nodes()) {
+    if (!node.is_down()) continue;
+    status.problems.push_back(
+        {fmt::format("metadata node {} is down", node.name()),
+         "Restart it, on an empty data_dir if its disk failed; or run `exnode meta add` and "
+         "`exnode meta remove` to replace it."});
+  }
+}
+
+void check_depots(ClusterStatus& status) {
+  std::vector<std::string> silent_names;
+  for (const auto& depot : status.cluster->get_map().depots()) {
+    if (depot.state() == pb::DEPOT_STATE_REPLACED) continue;
+    status.depots.push_back(depot);
+    TierUsage& tier = status.tiers[depot.tier()];
+    ++tier.depot_count;
+    if (depot.state() != pb::DEPOT_STATE_UP) {
+      if (!depot.is_draining()) silent_names.push_back(depot.name());
+      continue;
+    }
+    ++tier.up_count;
+    tier.capacity_bytes += depot.capacity_bytes();
+    tier.used_bytes += depot.used_bytes();
+    tier.free_bytes += depot.free_bytes();
+  }
+  if (!silent_names.empty()) {
+    status.problems.push_back(
+        {fmt::format("depots are not answering: {}", fmt::join(silent_names, ", ")),
+         "Restart each, on an empty data_dir if its disk failed; or retire it with `exnode depot "
+         "drain`."});
+  }
+  for (const auto& [name, tier] : status.tiers) {
+    if (tier.free_bytes >= (1 - kNearlyFullFraction) * tier.capacity_bytes) continue;
+    status.problems.push_back(
+        {fmt::format("tier '{}' has only {} free", name, format_byte_count(tier.free_bytes)),
+         "Add depots, delete files, or move data to another tier with `exnode migrate`."});
+  }
+  for (const auto& policy : status.cluster->get_map().policies()) {
+    const Status placeable = check_placeable(policy, *status.cluster);
+    if (placeable || !status.tiers.contains(policy.tier())) continue;
+    status.problems.push_back({"writes fail: " + placeable.error().message,
+                               "Restore or add depots, or free space, in that tier.", true});
+  }
+}
+
+std::string get_health(const ClusterStatus& status) {
+  if (std::ranges::any_of(status.problems, &Problem::is_critical)) return "critical";
+  return status.problems.empty() ? "ok" : "warning";
+}
+
+Json convert_status(const ClusterStatus& status) {
+  Json document{{"health", get_health(status)},
+                {"shards", status.cluster->get_shard_count()},
+                {"migrators", status.migrators},
+                {"pending_files", status.work.pending_files()},
+                {"pending_bytes", status.work.pending_bytes()},
+                {"staged_files", status.work.staged_files()},
+                {"degraded_segments", status.work.degraded_segments()},
+                {"unavailable_segments", status.work.unavailable_segments()},
+                {"draining_segments", status.work.draining_segments()}};
+  for (const char* list : {"problems", "tiers", "meta_nodes", "depots"})
+    document[list] = Json::array();
+  for (const Problem& problem : status.problems) {
+    document["problems"].push_back({{"summary", problem.summary},
+                                    {"action", problem.action},
+                                    {"critical", problem.is_critical}});
+  }
+  for (const auto& [name, tier] : status.tiers) {
+    document["tiers"].push_back({{"name", name},
+                                 {"depots", tier.depot_count},
+                                 {"depots_up", tier.up_count},
+                                 {"capacity_bytes", tier.capacity_bytes},
+                                 {"used_bytes", tier.used_bytes},
+                                 {"free_bytes", tier.free_bytes}});
+  }
+  for (const auto& node : status.cluster->get_map().meta_nodes()) {
+    std::vector<ShardId> shard_ids;
+    for (const auto& shard : status.cluster->get_map().shards()) {
+      if (std::ranges::count(shard.nodes(), node.id()) != 0) shard_ids.push_back(shard.id());
+    }
+    document["meta_nodes"].push_back({{"name", node.name()},
+                                      {"id", node.id()},
+                                      {"room", node.room()},
+                                      {"state", node.is_down() ? "down" : "up"},
+                                      {"shards", shard_ids}});
+  }
+  for (const auto& depot : status.depots) {
+    document["depots"].push_back({{"name", depot.name()},
+                                  {"tier", depot.tier()},
+                                  {"room", depot.room()},
+                                  {"host", depot.host()},
+                                  {"state", get_state_name(depot)},
+                                  {"used_bytes", depot.used_bytes()},
+                                  {"free_bytes", depot.free_bytes()}});
+  }
+  return document;
+}
+
+void print_summary(const ClusterStatus& status) {
+  std::vector<std::string> node_names;
+  for (const auto& node : status.cluster->get_map().meta_nodes()) node_names.push_back(node.name());
+  const pb::WorkStatus& work = status.work;
+  print_table(
+      {{"health", get_health(status)},
+       {"metadata", fmt::format("{} shards on {}", status.cluster->get_shard_count(),
+                                fmt::join(node_names, ", "))},
+       {"migrators", std::to_string(status.migrators.size())},
+       {"backlog", fmt::format("{} files ({}), {} staged files, {} segments to drain",
+                               work.pending_files(), format_byte_count(work.pending_bytes()),
+                               work.staged_files(), work.draining_segments())},
+       {"degraded", fmt::format("{} segments", work.degraded_segments())}});
+  std::vector<Row> rows{{}, {"TIER", "DEPOTS UP", "CAPACITY", "USED", "FREE"}};
+  for (const auto& [name, tier] : status.tiers) {
+    rows.push_back({name, fmt::format("{}/{}", tier.up_count, tier.depot_count),
+                    format_byte_count(tier.capacity_bytes), format_byte_count(tier.used_bytes),
+                    format_byte_count(tier.free_bytes)});
+  }
+  print_table(rows);
+}
+
+void print_depots(const ClusterStatus& status) {
+  std::vector<Row> rows{{}, {"DEPOT", "TIER", "ROOM", "HOST", "STATE", "USED", "FREE"}};
+  for (const auto& depot : status.depots) {
+    rows.push_back({depot.name(), depot.tier(), depot.room(), depot.host(), get_state_name(depot),
+                    format_byte_count(depot.used_bytes()), format_byte_count(depot.free_bytes())});
+  }
+  print_table(rows);
+}
+
+Status print_status(const StatusOptions& options) {
+  auto client = TRY(mount::ControlClient::connect(options.mount_path));
+  ClusterStatus status{TRY(client.fetch_cluster())};
+  check_meta_nodes(status);
+  check_depots(status);
+  check_shards(client, status);
+  if (options.is_json) {
+    print_json(convert_status(status));
+    return {};
+  }
+  print_summary(status);
+  if (options.should_list_depots) print_depots(status);
+  for (const Problem& problem : status.problems) {
+    fmt::print("\n{}: {}\n  {}\n", problem.is_critical ? "CRITICAL" : "WARNING", problem.summary,
+               problem.action);
+  }
+  return {};
+}
+
+}  // namespace
+
+void add_status_command(CLI::App& app) {
+  auto options = std::make_shared<StatusOptions>();
+  auto& command = *app.add_subcommand("status", "Show health, capacity, backlog and what to do");
+  command.group("Operations")->footer("Example:\n  exnode status --mount /mnt/exnode --depots");
+  add_mount_option(command, options->mount_path);
+  command.add_flag("--depots", options->should_list_depots, "Also list every depot");
+  add_json_flag(command, options->is_json);
+  set_action(command, [options] { return print_status(*options); });
+}
+
+}  // namespace exnode::cli
