@@ -196,7 +196,7 @@ def test_too_few_depots_fail_writes_and_delay_migration(cluster):
     with pytest.raises(OSError) as error:
         (directory / "refused").write_bytes(b"short")
     assert error.value.errno in (errno.EIO, errno.ENOSPC)
-    assert "policy 'archive' requires" in cluster.read_log("mount0")
+    assert "requires 14 depots" in cluster.read_log("mount0")
     assert migration.poll() is None
     assert not get_exnode(path)["compliant"]
     assert (cluster.mounts[1] / "file").read_bytes() == data
@@ -204,7 +204,7 @@ def test_too_few_depots_fail_writes_and_delay_migration(cluster):
     cluster.start_processes(depots)
     _, errors = migration.communicate(timeout=60)
     assert migration.returncode == 0, errors
-    assert "delayed" in errors and "policy 'archive' requires" in errors
+    assert "delayed" in errors and "requires 14 depots" in errors
     assert get_codings(path) == {(10, 4)}
     (directory / "accepted").write_bytes(b"short")
     assert (cluster.mounts[1] / "archived/accepted").read_bytes() == b"short"
