@@ -115,7 +115,9 @@ void FileWriter::close_batch(bool is_streaming) {
 
 void FileWriter::start_write_back(bool is_urgent) {
   const Lock lock(mutex_);
-  if (open_batch_ && (is_urgent || Clock::now() - open_batch_time_ >= kMaxBatchAge)) {
+  // A stream that waits for its earlier batches is not idle, and closing would stage its tail.
+  const bool is_due = closed_batches_.empty() && Clock::now() - open_batch_time_ >= kMaxBatchAge;
+  if (open_batch_ && (is_urgent || is_due)) {
     const auto idle_time =
         std::chrono::nanoseconds(get_wall_time_ns() - open_batch_->get_mtime_ns());
     close_batch(!is_urgent && idle_time < kMaxBatchAge / 2);

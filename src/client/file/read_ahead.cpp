@@ -7,9 +7,11 @@ namespace {
 
 constexpr uint64_t kTotalWindowBytes = 256 * kMiB;
 constexpr uint64_t kMaxWindowBytes = 32 * kMiB;
-/// The window is this multiple of the bytes read in sequence, once those reach the minimum.
+/// The window is this multiple of the bytes read in sequence beyond a threshold.
 constexpr uint64_t kWindowGrowthFactor = 4;
-constexpr uint64_t kMinSequentialBytes = 32 * kKiB;
+constexpr uint64_t kThresholdFromFileStart = 32 * kKiB;
+/// Higher, because the kernel splits one large random read into sequential requests.
+constexpr uint64_t kThresholdElsewhere = 4 * kMiB;
 constexpr uint64_t kFragmentRequestBytes = kMiB;
 constexpr size_t kMaxPrefetchedExtents = 512;
 /// The kernel's concurrent requests of one stream may be this many request lengths out of order.
@@ -91,22 +93,19 @@ void ReadAhead::record_read(const pb::Inode& inode, FileRange range) {
   const uint64_t tolerance = kReorderRequestCount * length;
   std::unique_lock lock(mutex_);
   last_read_time_ = Clock::now();
-  const bool is_sequential =
-      range.begin == read_end_ || (!reads_.empty() && range.begin <= read_end_ + tolerance &&
-                                   read_end_ <= range.end + tolerance);
-  if (!is_sequential) {
+  if (range.begin > read_end_ + tolerance || range.end + tolerance < read_end_) {
     reads_.clear();
-    read_end_ = prefetch_end_ = range.end;
-    sequential_bytes_ = 0;
-    return;
+    run_begin_ = range.begin;
+    read_end_ = prefetch_end_ = 0;
   }
   read_end_ = std::max(read_end_, range.end);
-  sequential_bytes_ += length;
   reads_.erase(reads_.begin(), reads_.upper_bound(range.begin - std::min(range.begin, tolerance)));
-  if (sequential_bytes_ < kMinSequentialBytes || read_end_ >= inode.size()) return;
+  const uint64_t threshold_end =
+      run_begin_ == 0 ? kThresholdFromFileStart : run_begin_ + kThresholdElsewhere;
+  if (read_end_ <= threshold_end || read_end_ >= inode.size()) return;
 
   const uint64_t window =
-      std::min(kWindowGrowthFactor * sequential_bytes_, registry_.get_window_limit());
+      std::min(kWindowGrowthFactor * (read_end_ - threshold_end), registry_.get_window_limit());
   prefetch_end_ = std::max(prefetch_end_, read_end_);
   prefetch_until(inode, std::min(inode.size(), read_end_ + window), window);
   lock.unlock();
@@ -144,7 +143,8 @@ bool ReadAhead::release_if_idle() {
   const std::lock_guard lock(mutex_);
   if (Clock::now() - last_read_time_ < kMaxIdleTime) return false;
   reads_.clear();
-  prefetch_end_ = sequential_bytes_ = 0;
+  prefetch_end_ = 0;
+  run_begin_ = read_end_;
   is_registered_ = false;
   return true;
 }

@@ -72,8 +72,8 @@ class ReadAhead {
 
   std::mutex mutex_;
   absl::btree_map<uint64_t, std::shared_ptr<ExtentRead>> reads_;  ///< Keyed by file end offset.
+  uint64_t run_begin_ = 0;  ///< Where the current run of sequential reads started.
   uint64_t read_end_ = 0;
-  uint64_t sequential_bytes_ = 0;
   uint64_t prefetch_end_ = 0;
   TimePoint last_read_time_;
 };

@@ -61,7 +61,7 @@ FakeCluster::FakeCluster()
   add_policy(map, kMirrorPolicy, 1);
   add_policy(map, kCodedPolicy, 4);
   for (DepotId id = 1; id <= kTestDepotCount; ++id) {
-    depots_.push_back(std::make_unique<FakeDepot>(runtime_, depot_credentials.value()));
+    depots_.push_back(std::make_unique<FakeDepot>(depot_runtime_, depot_credentials.value()));
     pb::DepotInfo& depot = *map.add_depots();
     depot.set_id(id);
     depot.set_host(fmt::format("host{}", id));

@@ -89,6 +89,7 @@ class FakeCluster final : public MetaClient, public InodeSource {
   Result<pb::Empty> execute(const pb::ReportDamageRequest&) { return pb::Empty(); }
 
   rpc::Runtime runtime_{2};
+  rpc::Runtime depot_runtime_{4};
   rpc::KeyPair authority_;
   rpc::Credentials credentials_;
   std::vector<std::unique_ptr<FakeDepot>> depots_;

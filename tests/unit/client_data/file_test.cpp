@@ -267,6 +267,18 @@ TEST_F(FileTest, SequentialReadsAreServedByFewLargeRequestsAndSeeLaterWrites) {
             expected.size() / kReadLength / 4);
 }
 
+TEST_F(FileTest, RandomReadSplitIntoSequentialRequestsPrefetchesNothing) {
+  cluster.update_map([](pb::ClusterMap& map) { map.mutable_policies(0)->set_parity_count(0); });
+  const pb::Inode inode = cluster.create_file(kMirrorPolicy);
+  const auto handle = client->open(inode).value();
+  write_stream(*handle, generate_bytes(6 * kMiB, 1));
+  ASSERT_TRUE(handle->flush({}));
+  for (size_t offset = 2 * kMiB; offset < 3 * kMiB; offset += 128 * kKiB) {
+    EXPECT_EQ(read_range(*handle, offset, 128 * kKiB).size(), 128 * kKiB);
+  }
+  EXPECT_EQ(cluster.get_depot_total(&FakeDepot::State::read_count), 8);
+}
+
 TEST_F(FileTest, ReadOfLostBytesFails) {
   const pb::Inode inode = cluster.create_file(kMirrorPolicy);
   const auto handle = client->open(inode).value();

@@ -16,9 +16,12 @@ class SegmentTest : public testing::Test {
     return held.emplace_back(reservations.acquire({.policy = policy}).value())->get_segment();
   }
 
-  /// Appends `bytes` in pieces of random sizes.
+  /// Appends `bytes` in pieces of random sizes. Without a policy there is no alternative placement,
+  /// so the writer waits for a slow depot.
   pb::Segment write_segment(PolicyId policy, std::string_view bytes) {
-    SegmentWriter writer(depots, reserve_segment(policy));
+    pb::Segment segment = reserve_segment(policy);
+    segment.clear_policy();
+    SegmentWriter writer(depots, segment);
     while (!bytes.empty()) {
       const std::string_view piece = bytes.substr(0, 1 + random() % (1 << (random() % 18)));
       EXPECT_TRUE(writer.append({Buffer::copy_from(piece)}));
