@@ -22,6 +22,8 @@ exnode_add_module(common exnode_proto fmt::fmt spdlog::spdlog absl::flat_hash_ma
                   absl::flat_hash_set absl::btree absl::cleanup absl::strings PkgConfig::isal OpenSSL::Crypto
                   tomlplusplus::tomlplusplus prometheus-cpp::pull Threads::Threads)
 exnode_add_module(rpc exnode_common OpenSSL::SSL)
+# Asio 1.22 detects this only after a standard header, so its allocator would vary between files.
+target_compile_definitions(exnode_rpc PRIVATE ASIO_HAS_STD_ALIGNED_ALLOC)
 exnode_add_module(exnode exnode_common)
 exnode_add_module(raft exnode_rpc)
 exnode_add_module(client exnode_rpc exnode_exnode)
