@@ -31,6 +31,12 @@ inline Key make_counter_key(InodeId inode) {
   return Key(Family::kNamespace, 'c').add_number(inode);
 }
 
+inline Key make_intent_prefix() { return {Family::kNamespace, 'i'}; }
+
+inline Key make_intent_key(const pb::Inode& intent) {
+  return make_intent_prefix().add_number(intent.parent()).add_number(intent.version());
+}
+
 inline pb::Inode load_counter(const Reader& store, InodeId inode) {
   return store.load<pb::Inode>(make_counter_key(inode)).value_or(make_request(inode));
 }
@@ -50,11 +56,14 @@ inline Result<pb::Inode> defer_increment(CommandContext& context, const pb::Inod
   pb::Inode event = request;
   event.set_parent(deferred.session);
   event.set_version(deferred.sequence);
+  context.store.store(make_intent_key(event), event);
   context.events.emplace_back(event);
   return pb::Inode();
 }
 
 inline Result<pb::Inode> complete_increment(CommandContext& context, const pb::Inode& request) {
+  if (!context.store.get(make_intent_key(request))) return pb::Inode();
+  context.store.erase(make_intent_key(request));
   const pb::Inode record = TRY(increment_counter(context, request));
   context.complete_reply({request.parent(), request.version()}, record.SerializeAsString());
   return record;
@@ -69,7 +78,14 @@ class CounterService final : public LeaderService {
  public:
   explicit CounterService(LeaderContext& context) : context_(context) {}
 
-  void tick() override {}
+  /// Recovers the intents whose proposal failed or whose leader stopped.
+  void tick() override {
+    context_.get_snapshot()->scan(make_intent_prefix(), make_intent_prefix(),
+                                  [&](std::string_view, std::string_view value) {
+                                    handle_event(parse_record<pb::Inode>(value));
+                                    return true;
+                                  });
+  }
   void handle_event(const std::any& event) override {
     context_.propose(kComplete, std::any_cast<const pb::Inode&>(event), pb::PRIORITY_MIGRATION,
                      [](auto) {});

@@ -1,0 +1,72 @@
+#include <gtest/gtest.h>
+
+#include "client/operations/cluster.h"
+#include "client/operations/session.h"
+#include "meta/server/admission_queue.h"
+#include "meta/server/request_handler.h"
+
+namespace exnode::meta {
+namespace {
+
+using Queue = AdmissionQueue<int>;
+constexpr uint32_t kOperation = 1;
+constexpr TimePoint kNow{1h};
+
+std::vector<int> admit_commands(Queue& queue, TimePoint now) {
+  std::vector<int> commands;
+  while (const auto admission = queue.admit_command(now)) commands.push_back(admission->command);
+  return commands;
+}
+
+TEST(AdmissionQueueTest, ForegroundLoadShrinksBudgetButNeverToZero) {
+  Queue queue;
+  queue.record_cost(kOperation, Queue::kContendedBudget * 2);
+  for (int command = 0; command < 100; ++command) {
+    queue.push_command(command, pb::PRIORITY_MIGRATION, kOperation, 1);
+  }
+  queue.record_foreground_command(kNow);
+  EXPECT_EQ(admit_commands(queue, kNow), std::vector{0});
+  queue.release_cost(Queue::kContendedBudget * 2);
+  EXPECT_EQ(admit_commands(queue, kNow + Queue::kForegroundWindow).size(),
+            Queue::kIdleBudget / (Queue::kContendedBudget * 2));
+}
+
+TEST(AdmissionQueueTest, RepairGoesFirstWithoutStarvingMigration) {
+  Queue queue;
+  queue.record_cost(kOperation, 1us);
+  for (const int command : {10, 11}) queue.push_command(command, pb::PRIORITY_MIGRATION, kOperation, 1);
+  for (const int command : {0, 1, 2, 3}) queue.push_command(command, pb::PRIORITY_REPAIR, kOperation, 1);
+  EXPECT_EQ(admit_commands(queue, kNow), (std::vector{0, 1, 2, 10, 3, 11}));
+}
+
+TEST(AdmissionQueueTest, IsBoundedInBytes) {
+  Queue queue;
+  queue.push_command(0, pb::PRIORITY_MIGRATION, kOperation, Queue::kMaxQueuedBytes);
+  EXPECT_TRUE(queue.is_full());
+  admit_commands(queue, kNow);
+  EXPECT_FALSE(queue.is_full());
+}
+
+bool is_authorized(const op::Descriptor& operation, rpc::Role role,
+                   std::optional<uint32_t> user = std::nullopt) {
+  pb::MetaRequest request;
+  if (user) request.set_user(*user);
+  return authorize_request(operation, role, request).has_value();
+}
+
+TEST(AuthorizationTest, FollowsRoleAndUser) {
+  using enum rpc::Role;
+  constexpr op::Descriptor kUserOperation{900, "user", op::Kind::kQuery, op::kUser};
+  EXPECT_TRUE(is_authorized(kUserOperation, kMount, 1000));
+  EXPECT_TRUE(is_authorized(kUserOperation, kAdmin));
+  EXPECT_FALSE(is_authorized(kUserOperation, kMount));
+  EXPECT_FALSE(is_authorized(kUserOperation, kMigrator, 0));
+  EXPECT_TRUE(is_authorized(op::kCreatePolicy, kMount, 0));
+  EXPECT_FALSE(is_authorized(op::kCreatePolicy, kMount, 1000));
+  EXPECT_TRUE(is_authorized(op::kRegisterDepot, kDepot));
+  EXPECT_FALSE(is_authorized(op::kRegisterDepot, kAdmin));
+  EXPECT_FALSE(is_authorized(op::kEvictSession, kMeta));
+}
+
+}  // namespace
+}  // namespace exnode::meta

@@ -1,0 +1,243 @@
+#include <gtest/gtest.h>
+
+#include <random>
+
+#include "client/meta/held_leases.h"
+#include "client/meta/lease_key_conversion.h"
+#include "meta/server/lease_table.h"
+
+namespace exnode::meta {
+namespace {
+
+constexpr SessionId kReader = 1;
+constexpr SessionId kWriter = 2;
+constexpr uint32_t kOperation = 100;
+
+class LeaseTableTest : public testing::Test {
+ protected:
+  LeaseTableTest() {
+    for (const SessionId session : {kReader, kWriter}) {
+      table_.add_session(session, false);
+      send_heartbeat(session);
+    }
+  }
+
+  pb::SessionUpdate send_heartbeat(SessionId session, uint64_t completed_revocation = 0) {
+    pb::SessionHeartbeat heartbeat;
+    heartbeat.set_session(session);
+    heartbeat.set_received_revocation(completed_revocation);
+    heartbeat.set_completed_revocation(completed_revocation);
+    heartbeat.set_has_dropped_earlier_terms(true);
+    table_.record_heartbeat(heartbeat, true, now_, [] {});
+    pb::SessionUpdate update;
+    table_.fill_update(heartbeat, update);
+    return update;
+  }
+
+  /// Returns a flag that is set once the change may be acknowledged.
+  std::shared_ptr<bool> change_key(SessionId caller) {
+    auto is_acknowledged = std::make_shared<bool>();
+    table_.invalidate_keys({&key_, 1}, caller, ++index_, kOperation, now_);
+    table_.wait_for_revocations({&key_, 1}, [=] { *is_acknowledged = true; });
+    return is_acknowledged;
+  }
+
+  bool grant_lease(SessionId session) { return table_.grant_lease(session, key_, index_, now_); }
+  void advance_time(Duration duration) { table_.tick(now_ += duration); }
+
+  const LeaseKey key_{5, "name"};
+  TimePoint now_{1h};
+  uint64_t index_ = 1;
+  LeaseTable table_{now_, [](LeaseTable::Task task) { task(); }};
+};
+
+TEST_F(LeaseTableTest, ChangeAndItsRetryWaitForHolder) {
+  ASSERT_TRUE(grant_lease(kReader));
+  const auto first = change_key(kWriter);
+  const auto retry = change_key(kWriter);
+  EXPECT_EQ(send_heartbeat(kReader).revoked_size(), 1);
+  EXPECT_FALSE(*first || *retry);
+  EXPECT_EQ(table_.list_unsettled_keys(kOperation), std::vector{key_});
+  send_heartbeat(kReader, 1);
+  EXPECT_TRUE(*first && *retry);
+}
+
+TEST_F(LeaseTableTest, LaterRenewalDoesNotProlongWaitButCarriesRevocation) {
+  ASSERT_TRUE(grant_lease(kReader));
+  const auto is_acknowledged = change_key(kWriter);
+  advance_time(client::kCacheLeaseDuration);
+  EXPECT_EQ(send_heartbeat(kReader).revoked_size(), 1);
+  EXPECT_FALSE(*is_acknowledged);
+  advance_time(kLeaderLeaseDuration - client::kCacheLeaseDuration);
+  EXPECT_TRUE(*is_acknowledged);
+  EXPECT_EQ(send_heartbeat(kReader).revoked_size(), 1);
+}
+
+TEST_F(LeaseTableTest, OwnChangeNeedsNoRevocationAndKeepsCallerRevocable) {
+  ASSERT_TRUE(grant_lease(kWriter));
+  EXPECT_TRUE(*change_key(kWriter));
+  EXPECT_FALSE(*change_key(kReader));
+}
+
+TEST_F(LeaseTableTest, RefusesStaleAndContendedGrants) {
+  change_key(kWriter);
+  EXPECT_FALSE(table_.grant_lease(kReader, key_, index_ - 1, now_, true));
+  ASSERT_TRUE(grant_lease(kReader));
+  change_key(kWriter);
+  send_heartbeat(kReader, 1);
+  EXPECT_FALSE(grant_lease(kReader));
+  EXPECT_TRUE(table_.grant_lease(kReader, key_, index_, now_, true));
+  advance_time(kContentionPeriod);
+  EXPECT_TRUE(grant_lease(kWriter));
+}
+
+TEST_F(LeaseTableTest, NewLeaderWaitsForEveryEarlierHolder) {
+  for (const SessionId session : {3, 4, 5}) table_.add_session(session, true);
+  const auto is_acknowledged = change_key(kWriter);
+  send_heartbeat(3);
+  table_.remove_session(4);
+  EXPECT_FALSE(*is_acknowledged);
+  send_heartbeat(5);
+  EXPECT_TRUE(*is_acknowledged);
+
+  table_.add_session(6, true);
+  const auto is_later_acknowledged = change_key(kWriter);
+  advance_time(client::kCacheLeaseDuration);
+  EXPECT_FALSE(*is_later_acknowledged);
+  advance_time(kLeaderLeaseDuration);
+  EXPECT_TRUE(*is_later_acknowledged);
+}
+
+TEST_F(LeaseTableTest, FullTableRefusesGrantsUntilTheyAge) {
+  ASSERT_TRUE(grant_lease(kReader));
+  InodeId inode = 10;
+  while (table_.grant_lease(kReader, {inode}, index_, now_)) ++inode;
+  EXPECT_EQ(inode - 9, LeaseTable::kMaxGrantCount);
+  advance_time(client::kMaxGrantAge * 2);
+  send_heartbeat(kReader);
+  EXPECT_FALSE(*change_key(kWriter));
+  advance_time(client::kMaxGrantAge * 2);
+  EXPECT_TRUE(table_.grant_lease(kReader, {inode}, index_, now_));
+}
+
+/// A leader and its clients, whose messages are delayed, reordered and lost. A key's value is the
+/// log index of its last change.
+class CoherenceSimulation {
+ public:
+  explicit CoherenceSimulation(uint64_t seed) : random_(seed) {
+    for (SessionId session = 0; session < clients_.size(); ++session) {
+      table_.add_session(session + 1, false);
+      clients_[session].session = session + 1;
+    }
+  }
+
+  /// Returns the number of cache hits, each of which is checked.
+  int run_steps(int step_count) {
+    int hit_count = 0;
+    for (int step = 0; step < step_count; ++step) {
+      Client& client = clients_[random_() % clients_.size()];
+      const InodeId inode = 1 + random_() % 4;
+      const uint64_t action = random_() % 100;
+      if (action < 10) send_heartbeat(client);
+      if (action >= 10 && action < 25) send_request(client, inode, action < 13);
+      if (action >= 25 && action < 95) deliver_message();
+      if (action >= 95) table_.tick(now_ += (random_() % 100 == 0 ? 2s : 40ms));
+      const auto cached = client.cache.find(inode);
+      if (cached != client.cache.end() &&
+          client.leases->get_remaining(cached->second.second, now_) > 0s) {
+        EXPECT_GE(cached->second.first, acknowledged_[inode]) << "at step " << step;
+        ++hit_count;
+      }
+    }
+    return hit_count;
+  }
+
+ private:
+  struct Client {
+    SessionId session = 0;
+    std::shared_ptr<client::HeldLeases> leases = std::make_shared<client::HeldLeases>(0);
+    std::map<InodeId, std::pair<uint64_t, client::Lease>> cache;
+  };
+
+  void send_message(LeaseTable::Task task) { messages_.push_back(std::move(task)); }
+
+  void deliver_message() {
+    if (messages_.empty()) return;
+    std::swap(messages_[random_() % messages_.size()], messages_.back());
+    LeaseTable::Task task = std::move(messages_.back());
+    messages_.pop_back();
+    if (random_() % 20 != 0) task();
+  }
+
+  void send_heartbeat(Client& client) {
+    pb::SessionHeartbeat heartbeat;
+    heartbeat.set_session(client.session);
+    client.leases->fill_heartbeat(heartbeat);
+    send_message([this, &client, heartbeat, send_time = now_] {
+      table_.record_heartbeat(heartbeat, true, now_, [this, &client, heartbeat, send_time] {
+        pb::SessionUpdate update;
+        table_.fill_update(heartbeat, update);
+        send_message([this, &client, update, send_time] { apply_update(client, update, send_time); });
+      });
+    });
+  }
+
+  void apply_update(Client& client, const pb::SessionUpdate& update, TimePoint send_time) {
+    client::HeldLeases::Ticket ticket;
+    const std::vector<LeaseKey> keys = client.leases->record_revocations(update, ticket);
+    for (const LeaseKey& key : keys) client.cache.erase(key.inode);
+    if (!keys.empty()) client.leases->complete_revocation(ticket);
+    client.leases->detect_lapse(now_);
+    client.leases->renew_leases(send_time);
+  }
+
+  void send_request(Client& client, InodeId inode, bool is_change) {
+    send_message([=, this, &client, mark = client.leases->mark_request(now_)] {
+      const std::vector<LeaseKey> keys{{inode}};
+      if (is_change) {
+        values_[inode] = ++index_;
+        table_.invalidate_keys(keys, client.session, index_, kOperation, now_);
+      }
+      // The grant happens some time after the snapshot was read.
+      send_message([=, this, &client, index = index_, value = values_[inode]] {
+        pb::MetaReply reply;
+        reply.set_index(index);
+        if (table_.grant_lease(client.session, keys[0], index, now_, random_() % 2 == 0)) {
+          client::append_lease_keys(keys, *reply.mutable_granted());
+        }
+        LeaseTable::Task receive_reply = [=, this, &client] {
+          if (is_change) {
+            client.leases->record_own_change(keys, index);
+            client.cache.erase(inode);
+            acknowledged_[inode] = std::max(acknowledged_[inode], value);
+          }
+          const auto lease = client.leases->make_receipt(mark, reply)->accept(keys[0]);
+          if (lease) client.cache[inode] = {value, *lease};
+        };
+        if (!is_change) return send_message(std::move(receive_reply));
+        table_.wait_for_revocations(keys, std::move(receive_reply));
+      });
+    });
+  }
+
+  std::mt19937_64 random_;
+  TimePoint now_{1h};
+  uint64_t index_ = 0;
+  std::vector<LeaseTable::Task> messages_;
+  LeaseTable table_{now_, [this](LeaseTable::Task task) { send_message(std::move(task)); }};
+  std::array<Client, 3> clients_;
+  std::map<InodeId, uint64_t> values_;
+  std::map<InodeId, uint64_t> acknowledged_;
+};
+
+TEST(CacheCoherenceTest, NoCacheServesValueOlderThanAcknowledgedChange) {
+  int hit_count = 0;
+  for (uint64_t seed = 1; seed <= 50 && !HasFailure(); ++seed) {
+    SCOPED_TRACE(seed);
+    hit_count += CoherenceSimulation(seed).run_steps(20'000);
+  }
+  EXPECT_GT(hit_count, 50'000);
+}
+
+}  // namespace
+}  // namespace exnode::meta

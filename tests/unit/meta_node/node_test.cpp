@@ -1,0 +1,248 @@
+#include <gtest/gtest.h>
+
+#include <future>
+#include <thread>
+
+#include "client/meta/connect.h"
+#include "client/operations/cluster.h"
+#include "counter_module.h"
+#include "meta/server/meta_node.h"
+#include "rpc/server.h"
+#include "support/temporary_directory.h"
+#include "support/test_shards.h"
+
+namespace exnode::meta {
+namespace {
+
+using client::MetaClient;
+constexpr InodeId kInode = make_id(1, 7);
+
+bool wait_until(const std::function<bool()>& condition) {
+  for (const TimePoint deadline = Clock::now() + 60s; !condition();) {
+    if (Clock::now() > deadline) return false;
+    std::this_thread::sleep_for(5ms);
+  }
+  return true;
+}
+
+/// A cache of one counter that follows the contract of LeaseListener.
+class CounterCache final : public client::LeaseListener {
+ public:
+  explicit CounterCache(MetaClient& client) : client_(client) { client.set_lease_listener(this); }
+  ~CounterCache() override { client_.set_lease_listener(nullptr); }
+
+  uint64_t read_count() {
+    std::unique_lock lock(mutex_);
+    if (lease_ && client_.get_remaining(*lease_) > 0s) {
+      ++hit_count;
+      return count_;
+    }
+    lock.unlock();
+    std::unique_ptr<client::LeaseReceipt> receipt;
+    const auto reply = client_.call(counter::kGet, 1, counter::make_request(kInode),
+                                    {.receipt = &receipt, .requires_leases = true});
+    lock.lock();
+    lease_ = receipt->accept({kInode});
+    return count_ = reply.value().size();
+  }
+
+  void revoke(std::vector<LeaseKey> keys, std::function<void()> done) override {
+    forget(keys);
+    done();
+  }
+  void forget(const std::vector<LeaseKey>& /*keys*/) override {
+    const std::lock_guard lock(mutex_);
+    lease_.reset();
+  }
+  void revoke_shard(ShardId /*shard*/, std::function<void()> done) override { revoke({}, done); }
+
+  std::atomic<int> hit_count = 0;
+
+ private:
+  MetaClient& client_;
+  std::mutex mutex_;
+  std::optional<client::Lease> lease_;
+  uint64_t count_ = 0;
+};
+
+/// Three real nodes with two shards, in this process.
+class NodeTest : public testing::Test {
+ protected:
+  NodeTest() {
+    CHECK(rpc::save_credentials(directory_.get_path() / "credentials", authority_,
+                                *rpc::issue_certificate(authority_, "meta", rpc::Role::kMeta)));
+    pb::ClusterMap map = make_test_map(2);
+    map.clear_depots();
+    for (const NodeId node : {1, 2, 3}) {
+      *map.add_meta_nodes() = reserve_node(node);
+      seeds_.meta_addresses.push_back(addresses_[node]);
+      for (pb::ShardInfo& shard : *map.mutable_shards()) shard.add_nodes(node);
+    }
+    for (const NodeId node : {1, 2, 3}) CHECK(format_meta_node(make_config(node), map));
+    for (const NodeId node : {1, 2, 3}) start_node(node);
+  }
+
+  rpc::Credentials issue_credentials(rpc::Role role) const {
+    return *rpc::Credentials::issue(authority_, "client", role);
+  }
+
+  /// A loopback IP of its own keeps the node's port free for restarts.
+  pb::MetaNodeInfo reserve_node(NodeId id) {
+    rpc::Server server(runtime_, issue_credentials(rpc::Role::kMeta));
+    CHECK(server.listen(fmt::format("127.78.{}.{}:0", getpid() % 256, id)));
+    pb::MetaNodeInfo node;
+    node.set_id(id);
+    node.set_name(fmt::format("meta{}", id));
+    node.set_address(addresses_[id] = server.get_address());
+    return node;
+  }
+
+  MetaConfig make_config(NodeId node) {
+    MetaConfig config;
+    config.node_id = node;
+    config.credentials_dir = directory_.get_path() / "credentials";
+    config.data_dir = directory_.get_path() / std::to_string(node);
+    config.listen_address = addresses_.at(node);
+    config.meta_addresses = seeds_.meta_addresses;
+    return config;
+  }
+
+  void start_node(NodeId node) {
+    auto daemon = start_meta_node(make_config(node), counter::make_registry());
+    ASSERT_TRUE(daemon) << daemon.error().message;
+    nodes_[node] = std::move(*daemon);
+  }
+
+  std::unique_ptr<MetaClient> connect_client(rpc::Role role = rpc::Role::kMount) {
+    return client::connect_meta_client(seeds_, runtime_, issue_credentials(role)).value();
+  }
+
+  int count_voting_replicas(NodeId node) {
+    const auto status = client::fetch_node_status(runtime_, issue_credentials(rpc::Role::kAdmin),
+                                                  addresses_.at(node), 5s);
+    if (!status) return -1;
+    return std::ranges::count(status->replicas(), true, &pb::NodeStatus::Replica::is_voter);
+  }
+
+  static Result<pb::Inode> increment_counter(MetaClient& client, InodeId inode = kInode,
+                                             const client::CallOptions& options = {}) {
+    return client.call(counter::kIncrement, get_shard(inode), counter::make_request(inode), options);
+  }
+
+  TemporaryDirectory directory_;
+  rpc::KeyPair authority_ = *rpc::create_authority();
+  rpc::Runtime runtime_{2};
+  DaemonConfig seeds_;
+  std::map<NodeId, std::string> addresses_;
+  std::map<NodeId, std::unique_ptr<Daemon>> nodes_;
+};
+
+TEST_F(NodeTest, CommandsApplyOnceAndCachesStayFreshThroughRestarts) {
+  const auto writer = connect_client();
+  const auto reader = connect_client();
+  CounterCache reader_cache(*reader);
+  CounterCache writer_cache(*writer);
+  std::atomic<uint64_t> acknowledged_count = 0;
+  std::vector<std::jthread> threads;
+  for (const auto& operation : {counter::kIncrement, counter::kIncrement, counter::kIncrementLater}) {
+    threads.emplace_back([&, operation](const std::stop_token& stop_token) {
+      while (!stop_token.stop_requested()) {
+        const auto reply = writer->call(operation, 1, counter::make_request(kInode));
+        ASSERT_TRUE(reply) << reply.error().message;
+        ++acknowledged_count;
+      }
+    });
+  }
+  for (CounterCache* cache : {&reader_cache, &writer_cache}) {
+    threads.emplace_back([&, cache](const std::stop_token& stop_token) {
+      for (; !stop_token.stop_requested(); std::this_thread::sleep_for(100us)) {
+        const uint64_t minimum = acknowledged_count;
+        ASSERT_GE(cache->read_count(), minimum);
+      }
+    });
+  }
+  for (const NodeId node : {1, 2, 3}) {
+    nodes_.erase(node);
+    const uint64_t target_count = acknowledged_count + 50;
+    ASSERT_TRUE(wait_until([&] { return acknowledged_count > target_count; }));
+    if (node == 2) std::filesystem::remove_all(make_config(node).data_dir);
+    start_node(node);
+    ASSERT_TRUE(wait_until([&] { return count_voting_replicas(node) == 2; }));
+  }
+  threads.clear();
+  EXPECT_EQ(reader_cache.read_count(), acknowledged_count);
+  EXPECT_GT(reader_cache.hit_count, 0);
+}
+
+TEST_F(NodeTest, QueuesCommandsBeyondWindow) {
+  constexpr uint64_t kCommandCount = 4 * op::kCommandSlotCount;
+  const auto client = connect_client();
+  std::atomic<uint64_t> sum = 0;
+  for (uint64_t index = 0; index < kCommandCount; ++index) {
+    client->call_async(counter::kIncrement, 1, counter::make_request(kInode),
+                       {.priority = static_cast<pb::Priority>(index % 3)},
+                       [&](Result<pb::Inode> reply) { sum += reply ? reply->size() : 0; });
+  }
+  EXPECT_TRUE(wait_until([&] { return sum == kCommandCount * (kCommandCount + 1) / 2; }));
+}
+
+TEST_F(NodeTest, TimedOutCommandNeverFollowsLaterOne) {
+  const auto client = connect_client();
+  ASSERT_EQ(increment_counter(*client)->size(), 1);
+  nodes_.erase(2);
+  nodes_.erase(3);
+  EXPECT_EQ(increment_counter(*client, kInode, {.timeout = 200ms}).error().code, ErrorCode::kTimeout);
+  start_node(2);
+  start_node(3);
+  const uint64_t count = increment_counter(*client).value().size();
+  CounterCache cache(*client);
+  ASSERT_TRUE(wait_until([&] { return cache.read_count() != count || cache.hit_count > 0; }));
+  EXPECT_EQ(cache.read_count(), count);
+}
+
+TEST_F(NodeTest, ChecksRolesAndSessions) {
+  const auto mount = connect_client();
+  const auto depot = connect_client(rpc::Role::kDepot);
+  EXPECT_TRUE(mount->get_cluster()->get_map().capability_keys().empty());
+  EXPECT_EQ(depot->get_cluster()->get_map().capability_keys_size(), 1);
+  const pb::Inode request = counter::make_request(kInode);
+  EXPECT_EQ(depot->call(counter::kGet, 1, request).error().code, ErrorCode::kPermissionDenied);
+
+  const SessionId session = mount->get_session(1).value();
+  EXPECT_TRUE(increment_counter(*mount, kInode, {.required_session = session}));
+  EXPECT_EQ(increment_counter(*mount, kInode, {.required_session = session + 1}).error().code,
+            ErrorCode::kSessionExpired);
+  EXPECT_EQ(mount->call(counter::kForward, 0, request)->size(), 1);
+  EXPECT_EQ(start_meta_node(make_config(1), {}).error().code, ErrorCode::kConflict);
+}
+
+TEST_F(NodeTest, ReplacesDeadNodeAndAddsShardOnline) {
+  const auto mount = connect_client();
+  const auto admin = connect_client(rpc::Role::kAdmin);
+  ASSERT_EQ(increment_counter(*mount)->size(), 1);
+  nodes_.erase(1);
+  pb::AddMetaNodeRequest addition;
+  *addition.mutable_node() = reserve_node(4);
+  start_node(4);
+  pb::RemoveMetaNodeRequest removal;
+  removal.set_node(1);
+  pb::SetShardCountRequest growth;
+  growth.set_shard_count(3);
+  ASSERT_TRUE(admin->call(op::kAddMetaNode, 0, addition));
+  ASSERT_TRUE(admin->call(op::kRemoveMetaNode, 0, removal));
+  ASSERT_TRUE(admin->call(op::kSetShardCount, 0, growth));
+  ASSERT_TRUE(wait_until([&] {
+    const auto view = mount->get_cluster();
+    return view->get_shard_count() == 3 && view->get_map().meta_nodes_size() == 3 &&
+           count_voting_replicas(4) == 3;
+  }));
+  nodes_.erase(2);
+  EXPECT_EQ(increment_counter(*mount)->size(), 2);
+  EXPECT_EQ(increment_counter(*mount, make_id(2, 1))->size(), 1);
+
+  start_node(1);
+  EXPECT_TRUE(wait_until([&] { return std::filesystem::is_empty(make_config(1).data_dir / "shards"); }));
+}
+
+}  // namespace
+}  // namespace exnode::meta

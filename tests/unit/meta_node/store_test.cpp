@@ -1,0 +1,147 @@
+#include <gtest/gtest.h>
+
+#include <random>
+#include <thread>
+
+#include "common/buffer.h"
+#include "common/clock.h"
+#include "meta/server/map_file.h"
+#include "meta/store/memory_store.h"
+#include "meta/store/rocks_store.h"
+#include "meta/store/system_keys.h"
+#include "support/temporary_directory.h"
+
+namespace exnode::meta {
+namespace {
+
+using Records = std::vector<std::pair<std::string, std::string>>;
+
+Key make_key(Family family, std::string_view suffix) { return Key(family, 't').add_bytes(suffix); }
+
+Records scan_records(const Reader& reader, const Key& prefix, const Key& start, size_t limit) {
+  Records records;
+  reader.scan(prefix, start, [&](std::string_view key, std::string_view value) {
+    records.emplace_back(key, value);
+    return records.size() < limit;
+  });
+  return records;
+}
+
+class StoreTest : public testing::Test {
+ protected:
+  Result<std::unique_ptr<RocksStore>> open_store(const char* name) {
+    return RocksStore::open(directory_.get_path() / name, memory_);
+  }
+
+  static void write_value(RocksStore& store, const Key& key, std::string value, uint64_t index) {
+    const auto snapshot = store.get_snapshot();
+    Overlay overlay(*snapshot);
+    overlay.put(key, std::move(value));
+    store.write_changes(overlay, index);
+  }
+
+  TemporaryDirectory directory_;
+  std::shared_ptr<StoreMemory> memory_ = create_store_memory(64 * kMiB);
+  const Key key_ = make_key(Family::kLayout, "k");
+};
+
+TEST_F(StoreTest, OverlayOnRocksMatchesModelThroughRollbacks) {
+  std::mt19937 random(1);
+  const auto generate_key = [&](Family family, size_t max_length) {
+    std::string suffix(random() % (max_length + 1), 0);
+    for (char& byte : suffix) byte = std::string_view("\0a\x80\xff", 4)[random() % 4];
+    return make_key(family, suffix);
+  };
+  const auto store = open_store("a").value();
+  MemoryStore model;
+  for (uint64_t index = 1; index <= 100; ++index) {
+    const auto snapshot = store->get_snapshot();
+    Overlay overlay(*snapshot);
+    for (int command = 0; command < 10; ++command) {
+      const auto family = static_cast<Family>(random() % kFamilyCount);
+      const MemoryStore saved_model = model;
+      overlay.set_savepoint();
+      for (int write = 0; write < 4; ++write) {
+        const Key key = generate_key(family, 3);
+        const std::string value = std::to_string(random());
+        for (Transaction* target : std::array<Transaction*, 2>{&overlay, &model}) {
+          value.back() < '4' ? target->erase(key) : target->put(key, value);
+        }
+      }
+      if (random() % 3 == 0) {
+        overlay.roll_back();
+        model = saved_model;
+      }
+      const Key prefix = generate_key(family, 2);
+      const Key start = generate_key(family, 3);
+      const size_t limit = 1 + random() % 20;
+      ASSERT_EQ(overlay.get(start), model.get(start));
+      ASSERT_EQ(scan_records(overlay, prefix, start, limit),
+                scan_records(model, prefix, start, limit));
+    }
+    store->write_changes(overlay, index);
+  }
+}
+
+TEST_F(StoreTest, DurableIndexAdvancesOnlyWithFlush) {
+  const auto store = open_store("a").value();
+  write_value(*store, key_, "1", 5);
+  EXPECT_EQ(store->get_durable_index(), 0);
+  store->request_flush();
+  const TimePoint deadline = Clock::now() + 60s;
+  while (store->get_durable_index() == 0 && Clock::now() < deadline) {
+    std::this_thread::sleep_for(1ms);
+  }
+  write_value(*store, key_, "2", 6);
+  EXPECT_EQ(store->get_durable_index(), 5);
+}
+
+TEST_F(StoreTest, CrashImageHasDataOfItsAppliedIndex) {
+  const auto store = open_store("a").value();
+  write_value(*store, key_, "flushed", 5);
+  ASSERT_TRUE(store->create_checkpoint(directory_.get_path() / "checkpoint"));
+  write_value(*store, key_, "in memory", 6);
+  std::filesystem::copy(directory_.get_path() / "a", directory_.get_path() / "image",
+                        std::filesystem::copy_options::recursive);
+  const auto image = open_store("image").value();
+  EXPECT_EQ(image->get_durable_index(), 5);
+  EXPECT_EQ(image->get_snapshot()->get_index(), 5);
+  EXPECT_EQ(image->get_snapshot()->get(key_), "flushed");
+}
+
+TEST_F(StoreTest, CheckpointReplacesStateButNotOpenSnapshots) {
+  const auto source = open_store("source").value();
+  auto target = open_store("target").value();
+  write_value(*source, key_, "new", 9);
+  write_value(*target, key_, "old", 2);
+  auto old_snapshot = target->get_snapshot();
+  ASSERT_TRUE(source->create_checkpoint(directory_.get_path() / "checkpoint"));
+  ASSERT_TRUE(target->install_checkpoint(directory_.get_path() / "checkpoint"));
+  EXPECT_EQ(target->get_durable_index(), 9);
+  EXPECT_EQ(old_snapshot->get(key_), "old");
+
+  old_snapshot.reset();
+  EXPECT_FALSE(std::filesystem::exists(directory_.get_path() / "target/1"));
+  target.reset();
+  EXPECT_EQ(open_store("target").value()->get_snapshot()->get(key_), "new");
+}
+
+TEST_F(StoreTest, RefusesNewerFormat) {
+  write_value(*open_store("a").value(), system_keys::make_format_version_key(), "2", 1);
+  EXPECT_EQ(open_store("a").error().code, ErrorCode::kUnsupportedVersion);
+}
+
+TEST_F(StoreTest, MapFileRoundTripsAndDetectsTruncation) {
+  const std::filesystem::path& path = directory_.get_path();
+  EXPECT_FALSE(load_map_file(path).value());
+  pb::ClusterMap map;
+  map.set_version(10);
+  map.set_lease_period_ms(7);
+  ASSERT_TRUE(save_map_file(path, map));
+  EXPECT_EQ(load_map_file(path).value()->lease_period_ms(), 7);
+  std::filesystem::resize_file(path / "cluster_map", file_size(path / "cluster_map") - 2);
+  EXPECT_EQ(load_map_file(path).error().code, ErrorCode::kCorrupt);
+}
+
+}  // namespace
+}  // namespace exnode::meta
