@@ -29,5 +29,9 @@ inline constexpr Operation<pb::UpdateDepotsRequest, pb::Empty> kUpdateDepots{
 /// A shard's leader reports that its Raft membership now matches this entry of the map.
 inline constexpr Operation<pb::ShardInfo, pb::Empty> kConfirmShardMembers{
     {10, "confirm_shard_members", Kind::kIdempotentCommand, kMeta}};
+inline constexpr Operation<pb::MetaNodeHeartbeatRequest, pb::Empty> kMetaNodeHeartbeat{
+    {11, "meta_node_heartbeat", Kind::kLeaderCall, kMeta}};
+inline constexpr Operation<pb::SetDownNodesRequest, pb::Empty> kSetDownNodes{
+    {12, "set_down_nodes", Kind::kIdempotentCommand, kInternal}};
 
 }  // namespace exnode::op

@@ -6,6 +6,7 @@
 #include "client/meta/protocol.h"
 #include "exnode/policy.h"
 #include "meta/cluster/depot_monitor.h"
+#include "meta/cluster/meta_node_monitor.h"
 #include "meta/cluster/shard_placement.h"
 #include "meta/store/system_keys.h"
 #include "rpc/address.h"
@@ -160,6 +161,15 @@ Result<pb::Empty> remove_meta_node(CommandContext& context,
   return store_map(context, std::move(map));
 }
 
+Result<pb::Empty> set_down_nodes(CommandContext& context, const pb::SetDownNodesRequest& request) {
+  pb::ClusterMap map = TRY(load_map(context.store));
+  for (pb::MetaNodeInfo& node : *map.mutable_meta_nodes()) {
+    node.set_is_down(std::ranges::count(request.nodes(), node.id()) > 0);
+  }
+  plan_shard_placement(map);
+  return store_map(context, std::move(map));
+}
+
 Result<pb::Empty> set_shard_count(CommandContext& context,
                                   const pb::SetShardCountRequest& request) {
   pb::ClusterMap map = TRY(load_map(context.store));
@@ -234,6 +244,9 @@ void register_cluster(Registry& registry) {
   registry.add_command(op::kSetShardCount, set_shard_count);
   registry.add_command(op::kConfirmShardMembers, confirm_shard_members);
   registry.add_query(op::kGetMapVersion, get_map_version);
+  registry.add_command(op::kSetDownNodes, set_down_nodes);
+  registry.add_service<MetaNodeMonitor>();
+  registry.add_leader_call(op::kMetaNodeHeartbeat, &MetaNodeMonitor::handle_heartbeat);
   registry.add_service<DepotMonitor, MapChanged>();
   registry.add_leader_call(op::kDepotHeartbeat, &DepotMonitor::handle_heartbeat);
 }

@@ -13,10 +13,11 @@ class Planner {
   explicit Planner(pb::ClusterMap& map) : map_(map) {
     for (const pb::MetaNodeInfo& node : map.meta_nodes()) {
       rooms_[node.id()] = node.room();
+      if (node.is_down()) down_nodes_.insert(node.id());
       if (!node.is_draining()) replica_counts_[node.id()] = 0;
     }
     for (pb::ShardInfo& shard : *map.mutable_shards()) {
-      if (is_draining(map, shard.joining_node())) {
+      if (is_draining(map, shard.joining_node()) || down_nodes_.contains(shard.joining_node())) {
         shard.clear_joining_node();
         shard.clear_leaving_node();
       }
@@ -66,17 +67,18 @@ class Planner {
 
   /// Returns the best node for one more replica of `shard`.
   std::optional<NodeId> select_node(const pb::ShardInfo& shard, NodeId leaving) {
-    std::set<std::tuple<int, int, NodeId>> candidates;
+    std::set<std::tuple<bool, int, int, NodeId>> candidates;
     for (const auto& [node, replica_count] : replica_counts_) {
       if (is_assigned(shard, node)) continue;
-      candidates.emplace(count_room_replicas(shard, node, leaving), replica_count, node);
+      candidates.emplace(down_nodes_.contains(node), count_room_replicas(shard, node, leaving),
+                         replica_count, node);
     }
     if (candidates.empty()) return std::nullopt;
     return std::get<NodeId>(*candidates.begin());
   }
 
   void start_move(pb::ShardInfo& shard, NodeId joining, NodeId leaving) {
-    if (!receiving_nodes_.insert(joining).second) return;
+    if (down_nodes_.contains(joining) || !receiving_nodes_.insert(joining).second) return;
     shard.set_joining_node(joining);
     shard.set_leaving_node(leaving);
     add_replicas(joining, 1);
@@ -98,7 +100,7 @@ class Planner {
       for (const auto& [joining, replica_count] : replica_counts_) {
         const int difference = replica_counts_.at(leaving) - replica_count;
         if (difference >= 2 && !is_assigned(shard, joining) &&
-            !receiving_nodes_.contains(joining) &&
+            !receiving_nodes_.contains(joining) && !down_nodes_.contains(joining) &&
             count_room_replicas(shard, joining, leaving) <=
                 count_room_replicas(shard, leaving, leaving)) {
           moves.emplace(-difference, joining, leaving);
@@ -114,6 +116,7 @@ class Planner {
   std::map<NodeId, std::string> rooms_;
   std::map<NodeId, int> replica_counts_;  // After all moves, for the nodes that are not draining.
   std::set<NodeId> receiving_nodes_;
+  std::set<NodeId> down_nodes_;
 };
 
 void remove_drained_nodes(pb::ClusterMap& map) {

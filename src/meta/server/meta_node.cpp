@@ -6,6 +6,7 @@
 
 #include "client/meta/connect.h"
 #include "common/file.h"
+#include "meta/cluster/meta_node_monitor.h"
 #include "meta/cluster/module.h"
 #include "meta/cluster/shard_placement.h"
 #include "meta/server/map_file.h"
@@ -55,6 +56,7 @@ class MetaNode final : public Daemon {
     if (host_) host_->stop();  // Transfers leadership, so the server must still run.
     server_.stop();
     timer_.cancel();
+    heartbeat_timer_.cancel();
     context_.workers.join();
     client_.reset();
     host_.reset();
@@ -80,6 +82,12 @@ class MetaNode final : public Daemon {
       heartbeats_.tick();
     });
     TRY(server_.listen(config_.listen_address));
+    heartbeat_timer_ = runtime_.start_periodic_timer(MetaNodeMonitor::kHeartbeatInterval, [this] {
+      pb::MetaNodeHeartbeatRequest request;
+      request.set_node(config_.node_id);
+      client_->call_async(op::kMetaNodeHeartbeat, kRootShard, request,
+                          {.timeout = MetaNodeMonitor::kHeartbeatInterval}, [](auto) {});
+    });
     map_follower_.emplace(config_.node_id, config_.data_dir, context_, *host_);
     spdlog::info("metadata node {} listens on {}", config_.node_id, server_.get_address());
     return {};
@@ -110,6 +118,7 @@ class MetaNode final : public Daemon {
   std::unique_ptr<raft::Host> host_;
   std::optional<RequestHandler> request_handler_;
   rpc::Timer timer_;
+  rpc::Timer heartbeat_timer_;
   std::optional<MapFollower> map_follower_;
 };
 

@@ -182,6 +182,27 @@ TEST_F(ClusterMapTest, RemovingJoiningNodeCancelsItsMove) {
   EXPECT_EQ(complete_placement(), (std::map<NodeId, int>{{1, 8}, {2, 8}, {3, 8}}));
 }
 
+TEST_F(ClusterMapTest, SilentNodeIsDownAndReceivesNoReplicaUntilItReturns) {
+  const auto run_with_nodes = [&](std::initializer_list<NodeId> nodes, Duration duration) {
+    for (; duration > 0s; duration -= kTickInterval) {
+      shards_.set_cluster(get_map());
+      for (const NodeId node : nodes) {
+        pb::MetaNodeHeartbeatRequest request;
+        request.set_node(node);
+        CHECK(shards_.call(op::kMetaNodeHeartbeat, 0, request));
+      }
+      shards_.advance_time(kTickInterval);
+    }
+  };
+  ASSERT_TRUE(add_node(4));
+  run_with_nodes({1, 2, 3}, 5s);
+  EXPECT_FALSE(get_map().meta_nodes(0).is_down());
+  EXPECT_TRUE(get_map().meta_nodes(3).is_down());
+  EXPECT_FALSE(complete_placement().contains(4));
+  run_with_nodes({1, 2, 3, 4}, 1s);
+  EXPECT_TRUE(complete_placement().contains(4));
+}
+
 TEST_F(ClusterMapTest, AddsButNeverRemovesShards) {
   pb::SetShardCountRequest request;
   request.set_shard_count(kShardCount - 1);
