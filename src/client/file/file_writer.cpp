@@ -4,6 +4,7 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
+#include <bit>
 #include <thread>
 
 #include "client/file/commit_builder.h"
@@ -19,6 +20,9 @@ constexpr size_t kMaxBatchPieces = op::kMaxCommitExtents - 3;
 constexpr Duration kMaxBatchAge = 800ms;
 constexpr size_t kMaxClosedBatches = 64;
 constexpr uint64_t kMaxClosedBytes = 8 * kMaxBatchBytes;
+/// Batches sent at once, each to its own segment. One thread codes and sends under 1 GB/s, and a
+/// file whose writer is slower than that uses only the first stream, and so stays contiguous.
+constexpr int kMaxStreamCount = 3;
 /// Files with more dirty memory than this leave a quarter of the budget to the others.
 constexpr uint64_t kSmallFileBytes = kMiB;
 constexpr Duration kBudgetRecheckInterval = 100ms;
@@ -146,7 +150,7 @@ Status FileWriter::drain_writes(const std::stop_token& stop_token) {
 }
 
 FileWriter::BatchPointer FileWriter::find_queued_batch() const {
-  if (is_sending_) return nullptr;
+  if (std::countr_one(busy_streams_) == kMaxStreamCount) return nullptr;
   const auto batch = std::ranges::find(closed_batches_, Stage::kQueued, &ClosedBatch::stage);
   return batch == closed_batches_.end() ? nullptr : *batch;
 }
@@ -167,11 +171,13 @@ void FileWriter::schedule_upload() {
 void FileWriter::upload_batch(Lock& lock, const BatchPointer& batch,
                               const std::stop_token& stop_token) {
   batch->stage = Stage::kUploading;
-  is_sending_ = true;
+  const uint32_t stream_index = std::countr_one(busy_streams_);
+  busy_streams_ |= 1U << stream_index;
+  schedule_upload();
   lock.unlock();
-  Result<Upload> upload = send_batch(*batch, stop_token);
+  Result<Upload> upload = send_batch(*batch, stream_index, stop_token);
   lock.lock();
-  is_sending_ = false;
+  busy_streams_ &= ~(1U << stream_index);
   schedule_upload();
   if (find_queued_batch()) changed_.notify_all();
   lock.unlock();
@@ -188,7 +194,8 @@ void FileWriter::upload_batch(Lock& lock, const BatchPointer& batch,
   advance_pipeline(lock);
 }
 
-Result<Upload> FileWriter::send_batch(const ClosedBatch& batch, const std::stop_token& stop_token) {
+Result<Upload> FileWriter::send_batch(const ClosedBatch& batch, uint32_t stream_index,
+                                      const std::stop_token& stop_token) {
   pb::Inode current_record;
   if (batch.rejection_count > 0 || batch.failure_count > kImmediateRetryCount) {
     // The policy in a cached record is only a hint.
@@ -203,7 +210,8 @@ Result<Upload> FileWriter::send_batch(const ClosedBatch& batch, const std::stop_
   update_record(current_record);
   const PolicyId policy = record_.policy();
   lock.unlock();
-  return context_.uploader.start_upload(inode_, policy, batch.writes->get_bytes(), stop_token);
+  return context_.uploader.start_upload({inode_, stream_index}, policy, batch.writes->get_bytes(),
+                                        stop_token);
 }
 
 void FileWriter::handle_upload_failure(Lock& lock, const BatchPointer& batch, const Error& error) {

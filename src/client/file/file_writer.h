@@ -74,7 +74,8 @@ class FileWriter : public std::enable_shared_from_this<FileWriter> {
   BatchPointer find_queued_batch() const;
   void schedule_upload();
   void upload_batch(Lock& lock, const BatchPointer& batch, const std::stop_token& stop_token);
-  Result<Upload> send_batch(const ClosedBatch& batch, const std::stop_token& stop_token);
+  Result<Upload> send_batch(const ClosedBatch& batch, uint32_t stream_index,
+                            const std::stop_token& stop_token);
   void handle_upload_failure(Lock& lock, const BatchPointer& batch, const Error& error);
 
   /// Wakes waiters and starts the upload and the commit that are possible. Releases `lock`.
@@ -98,7 +99,7 @@ class FileWriter : public std::enable_shared_from_this<FileWriter> {
   uint64_t next_sequence_ = 0;
   bool is_registered_ = false;  ///< With the scheduler.
   bool is_upload_scheduled_ = false;
-  bool is_sending_ = false;  ///< One batch at a time, so that a stream stays in order in a segment.
+  uint32_t busy_streams_ = 0;  ///< A bit for each stream index to which a batch is being sent.
   bool is_mutating_ = false;
   // Of record_ when the commit in flight started.
   uint64_t base_size_ = 0;

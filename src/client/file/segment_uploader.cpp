@@ -38,7 +38,7 @@ Result<pb::Policy> SegmentUploader::get_placeable_policy(PolicyId policy_id) {
   return *policy;
 }
 
-Result<Upload> SegmentUploader::start_upload(InodeId inode, PolicyId policy_id,
+Result<Upload> SegmentUploader::start_upload(StreamId stream, PolicyId policy_id,
                                              const ByteMap& bytes,
                                              const std::stop_token& stop_token) {
   const pb::Policy policy = TRY(get_placeable_policy(policy_id));
@@ -52,7 +52,8 @@ Result<Upload> SegmentUploader::start_upload(InodeId inode, PolicyId policy_id,
   for (const bool is_staged : {false, true}) {
     const uint64_t length = is_staged ? staged_length : queue.get_size() - staged_length;
     if (length == 0) continue;
-    const SlotKey key{is_staged ? kSharedOwner : inode, {get_shard(inode), policy_id, is_staged}};
+    const SlotKey key{is_staged ? kSharedOwner : stream,
+                      {get_shard(stream.inode), policy_id, is_staged}};
     auto segment = TRY(get_segment(key, length, stop_token));
     const uint64_t offset = TRY(segment->writer.append(queue.take_bytes(length), stop_token));
     TRY(segment->writer.start_sync(stop_token));
@@ -136,8 +137,8 @@ bool SegmentUploader::should_retry(PolicyId policy, const Error& error,
 
 void SegmentUploader::close_file_segments(InodeId inode) {
   const std::lock_guard lock(mutex_);
-  for (auto slot = slots_.lower_bound({inode, {}});
-       slot != slots_.end() && slot->first.first == inode;) {
+  for (auto slot = slots_.lower_bound({{inode}, {}});
+       slot != slots_.end() && slot->first.first.inode == inode;) {
     slot = slot->second.segment ? slots_.erase(slot) : std::next(slot);
   }
 }

@@ -34,16 +34,24 @@ struct UploadPart {
 /// Where the pieces of a ByteMap went, concatenated in offset order.
 using Upload = std::vector<UploadPart>;
 
+/// One of the sequences of segments that a file's large uploads fill concurrently.
+struct StreamId {
+  InodeId inode = 0;
+  uint32_t index = 0;
+
+  auto operator<=>(const StreamId&) const = default;
+};
+
 /// Chooses the segments for files' bytes and writes them. Whole stripes are coded and the rest is
-/// staged. Small uploads of all files share one open segment for each SegmentClass, and a file with
-/// large uploads gets its own. Thread-safe.
+/// staged. Small uploads of all files share one open segment for each SegmentClass, and a stream
+/// with large uploads gets its own. Thread-safe.
 class SegmentUploader {
  public:
   SegmentUploader(MetaClient& meta, DepotPool& depots, rpc::Runtime& runtime,
                   Duration write_timeout);
 
   /// Sends `bytes` and requests their sync. Fails if the policy's own layout is not placeable (P4).
-  Result<Upload> start_upload(InodeId inode, PolicyId policy, const ByteMap& bytes,
+  Result<Upload> start_upload(StreamId stream, PolicyId policy, const ByteMap& bytes,
                               const std::stop_token& stop_token);
   /// Returns once `upload` is durable.
   Status wait_for_upload(Upload& upload, const std::stop_token& stop_token);
@@ -59,8 +67,8 @@ class SegmentUploader {
   void close_idle_segments();
 
  private:
-  static constexpr InodeId kSharedOwner = 0;
-  using SlotKey = std::pair<InodeId, SegmentClass>;
+  static constexpr StreamId kSharedOwner{0, 0};
+  using SlotKey = std::pair<StreamId, SegmentClass>;
 
   struct Slot {
     std::shared_ptr<OpenSegment> segment;  ///< Null while a thread is opening one.
