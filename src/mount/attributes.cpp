@@ -40,7 +40,7 @@ Status handle_getattr(Request& request, fuse_ino_t inode, fuse_file_info* info) 
     // A request with a handle precedes each read, also one that the page cache serves.
     if (info != nullptr) {
       const auto& file = get_handle<OpenFile>(info);
-      if (file.updates_atime && !file.is_writable) mount.access_times.record_access(record);
+      if (file.updates_atime && !file.is_writable()) mount.access_times.record_access(record);
     }
   }
   const struct stat attributes = make_attributes(mount, record);
@@ -154,6 +154,10 @@ double grant_attribute_timeout(MountState& mount, const pb::Inode& record) {
 }
 
 fuse_entry_param make_entry(MountState& mount, const LeaseKey& entry, const pb::Inode& record) {
+  if (S_ISDIR(record.mode())) {
+    auto outdated_entry = mount.directory_locations.record_location(record.id(), entry);
+    if (outdated_entry) mount.invalidator.prune_entry(std::move(*outdated_entry));
+  }
   return {.ino = record.id(),
           .attr = make_attributes(mount, record),
           .attr_timeout = grant_attribute_timeout(mount, record),

@@ -1,5 +1,7 @@
 #include "mount/cache_invalidator.h"
 
+#include <future>
+
 namespace exnode::mount {
 namespace {
 
@@ -9,6 +11,7 @@ constexpr Duration kCheckInterval = 100ms;
 constexpr Duration kRenewalMargin = 500ms;
 /// Pages have no timeout; the shard stops waiting for a holder after about this long anyway.
 constexpr Duration kPageRevocationTimeout = client::kCacheLeaseDuration;
+constexpr Duration kPruneTimeout = 50ms;
 constexpr size_t kMaxRefreshBatchSize = 256;
 
 }  // namespace
@@ -27,6 +30,7 @@ CacheInvalidator::CacheInvalidator(fuse_session* session, client::NamespaceClien
 
 void CacheInvalidator::stop() {
   check_timer_.cancel();
+  stop_source_.request_stop();
   tasks_.stop();
   std::unique_lock lock(mutex_);
   call_finished_.wait(lock, [&] { return call_count_ == 0; });
@@ -49,35 +53,44 @@ void CacheInvalidator::revoke(std::vector<LeaseKey> keys, std::function<void()> 
   forget(keys);
   const auto all_keys = RevocationHold(nullptr, [done = std::move(done)](void*) { done(); });
   const TimePoint now = Clock::now();
+  // Each part has its own deadline, and holds the whole until it completes.
+  const auto hold_until = [&](TimePoint deadline) -> RevocationHold {
+    if (deadline <= now) return nullptr;
+    return start_revocation(
+        [whole = std::make_shared<RevocationHold>(all_keys)] { whole->reset(); }, deadline);
+  };
+  std::vector<std::pair<InodeId, RevocationHold>> inodes;
+  std::vector<std::pair<LeaseKey, RevocationHold>> entries;
   for (LeaseKey& key : keys) {
     const TimePoint deadline = timeouts_.get_deadline(key);
-    // Each part has its own deadline, and holds the whole until it completes.
-    const auto hold_until = [&](TimePoint part_deadline) {
-      return start_revocation(
-          [whole = std::make_shared<RevocationHold>(all_keys)] { whole->reset(); }, part_deadline);
-    };
-    if (!key.name.empty()) {
-      if (deadline <= now) continue;
-      if (timeouts_.is_being_mutated(key)) {
-        expire_entry(std::move(key));
-        continue;
+    if (key.name.empty()) {
+      // The kernel caches ACLs with no timeout, so attributes are invalidated even after theirs.
+      inodes.emplace_back(key.inode, hold_until(deadline));
+      const auto file = pages_.find_open_file(key.inode);
+      if (file && (file->has_reader || file->has_pages())) {
+        revoke_pages(*file, hold_until(now + kPageRevocationTimeout));
       }
-      tasks_.post([this, key = std::move(key), hold = hold_until(deadline)] {
-        fuse_lowlevel_notify_inval_entry(session_, key.inode, key.name.c_str(), key.name.size());
-      });
-      continue;
-    }
-    // The kernel caches ACLs with no timeout, so attributes are invalidated even after theirs.
-    invalidate_attributes(key.inode, deadline > now ? hold_until(deadline) : nullptr);
-    const auto file = pages_.find_open_file(key.inode);
-    if (!file || !(file->has_reader || file->has_pages)) continue;
-    RevocationHold hold = hold_until(now + kPageRevocationTimeout);
-    if (file->has_reader) {
-      refresh_files({key.inode}, std::move(hold));
-    } else {
-      tasks_.post([this, inode = key.inode, hold = std::move(hold)] { pages_.drop_pages(inode); });
+    } else if (deadline > now && timeouts_.is_being_mutated(key)) {
+      expire_entry(std::move(key));
+    } else if (deadline > now) {
+      entries.emplace_back(std::move(key), hold_until(deadline));
     }
   }
+  if (inodes.empty() && entries.empty()) return;
+  // Attributes go first: that does not block, and an entry's invalidation may evict its inode.
+  tasks_.post([this, inodes = std::move(inodes), entries = std::move(entries)]() mutable {
+    for (auto& [inode, hold] : inodes) invalidate_attributes(inode, std::move(hold));
+    for (auto& [key, hold] : entries) {
+      tasks_.post([this, key = std::move(key), hold = std::move(hold)] {
+        fuse_lowlevel_notify_inval_entry(session_, key.inode, key.name.c_str(), key.name.size());
+      });
+    }
+  });
+}
+
+void CacheInvalidator::revoke_pages(const PageCache::OpenFile& file, RevocationHold hold) {
+  if (file.has_reader) return refresh_files({file.inode}, std::move(hold));
+  tasks_.post([this, inode = file.inode, hold = std::move(hold)] { pages_.drop_pages(inode); });
 }
 
 void CacheInvalidator::revoke_shard(ShardId shard, std::function<void()> done) {
@@ -86,7 +99,7 @@ void CacheInvalidator::revoke_shard(ShardId shard, std::function<void()> done) {
       start_revocation(std::move(done), Clock::now() + kPageRevocationTimeout);
   timers_.post_after(timeouts_.get_latest_deadline() - Clock::now(), [hold] {});
   for (const auto& file : pages_.list_open_files()) {
-    if (!file.has_pages || get_shard(file.inode) != shard) continue;
+    if (!file.has_pages() || get_shard(file.inode) != shard) continue;
     tasks_.post([this, inode = file.inode, hold] { pages_.drop_pages(inode); });
   }
 }
@@ -98,25 +111,43 @@ void CacheInvalidator::expire_entry(LeaseKey key) {
   });
 }
 
-void CacheInvalidator::invalidate_attributes(InodeId inode, RevocationHold hold) {
-  tasks_.post([this, inode, hold = std::move(hold)] {
-    if (fuse_lowlevel_notify_inval_inode(session_, inode, -1, 0) == 0) return;
-    // The kernel may not have instantiated the inode from a reply yet, so the timeout must pass.
-    const Duration remaining = timeouts_.get_deadline({inode}) - Clock::now();
-    if (remaining > 0s) timers_.post_after(remaining, [hold] {});
+void CacheInvalidator::prune_entry(LeaseKey key) {
+  const auto cached = names_.get_cache().find_entry(key);
+  if (cached && cached->inode != 0) return;  // A lookup has replaced it.
+  std::promise<void> completion;
+  const std::future<void> pruned = completion.get_future();
+  tasks_.post([this, key = std::move(key), completion = std::move(completion)]() mutable {
+    fuse_lowlevel_notify_inval_entry(session_, key.inode, key.name.c_str(), key.name.size());
+    completion.set_value();
   });
+  pruned.wait_for(kPruneTimeout);
 }
 
-void CacheInvalidator::refresh_files(std::vector<InodeId> inodes, RevocationHold hold) {
+void CacheInvalidator::invalidate_attributes(InodeId inode, RevocationHold hold) {
+  const auto invalidate = [this, inode, hold] {
+    return fuse_lowlevel_notify_inval_inode(session_, inode, -1, 0);
+  };
+  if (invalidate() == 0 || hold.use_count() == 0) return;
+  // The kernel evicted the inode, or has yet to instantiate it from a recent reply.
+  const Duration delay = timeouts_.get_delivery_deadline({inode}) - Clock::now();
+  if (delay > 0s) timers_.post_after(delay, [this, invalidate] { tasks_.post(invalidate); });
+}
+
+void CacheInvalidator::refresh_files(std::vector<InodeId> inodes, RevocationHold hold, int attempt) {
   {
     const std::lock_guard lock(mutex_);
     ++call_count_;
   }
-  names_.lease_inodes(inodes, [this, inodes, hold](const pb::GetInodesReply& reply) mutable {
+  names_.lease_inodes(inodes, [this, inodes, hold, attempt](const pb::GetInodesReply& reply) mutable {
     absl::flat_hash_set<InodeId> missing_inodes(inodes.begin(), inodes.end());
+    std::vector<InodeId> unleased_inodes;
     for (const pb::Inode& record : reply.inodes()) {
       missing_inodes.erase(record.id());
+      if (!names_.get_cache().find_inode(record.id())) unleased_inodes.push_back(record.id());
       tasks_.post([this, record, hold] { synchronize_file(record); });
+    }
+    if (!unleased_inodes.empty() && attempt < client::NamespaceClient::kMaxLeaseAttempts) {
+      refresh_files(std::move(unleased_inodes), hold, attempt + 1);
     }
     for (const InodeId inode : missing_inodes) {
       tasks_.post([this, inode, hold] { pages_.drop_pages(inode); });
@@ -129,25 +160,30 @@ void CacheInvalidator::refresh_files(std::vector<InodeId> inodes, RevocationHold
   });
 }
 
-void CacheInvalidator::synchronize_file(pb::Inode record) {
+void CacheInvalidator::synchronize_file(const pb::Inode& record) {
   const auto file = pages_.find_open_file(record.id());
-  if (!file || file->data_version >= record.data_version()) return;
-  pb::Inode local_record = record;
-  file_io_.overlay_attributes(local_record);
-  pages_.extend_file(record.id(), local_record.size());
+  if (!file) return;
   pages_.validate_pages(record);
+  // The stored byte could overwrite a newer one in a writer's page.
+  if (record.size() <= file->size || file->cached_writer_count > 0) return;
+  const auto contents = file_io_.open(record);
+  if (!contents) return;
+  const auto last_byte = (*contents)->read(record.size() - 1, 1, stop_source_.get_token());
+  if (last_byte && get_total_size(*last_byte) == 1) {
+    pages_.extend_file(record.id(), record.size(), last_byte->front().get_view().front());
+  }
 }
 
 void CacheInvalidator::check_open_files() {
   absl::flat_hash_map<ShardId, std::vector<InodeId>> renewals;
   for (const auto& file : pages_.list_open_files()) {
-    if (!file.has_pages && !file.has_reader) continue;
+    if (!file.has_pages() && !file.has_reader) continue;
     const auto cached = names_.get_cache().find_inode(file.inode);
     const Duration remaining = cached ? cached->remaining : 0s;
     const bool is_outdated = cached && file.data_version < cached->record->data_version();
-    if (file.has_pages && (remaining < 2 * kCheckInterval || is_outdated)) {
+    if (file.has_pages() && (remaining < 2 * kCheckInterval || is_outdated)) {
       post_check_task(file.inode, [this, inode = file.inode, cached, is_outdated] {
-        is_outdated ? pages_.validate_pages(*cached->record) : pages_.drop_pages(inode);
+        is_outdated ? synchronize_file(*cached->record) : pages_.drop_pages(inode);
       });
     }
     if (!file.has_reader || remaining >= kRenewalMargin) continue;

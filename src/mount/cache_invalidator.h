@@ -30,16 +30,20 @@ class CacheInvalidator final : public client::LeaseListener {
 
   /// Ends the kernel's timeout of an entry in the background.
   void expire_entry(LeaseKey key);
+  /// Removes the kernel's outdated `key` unless it is in use. Waits only briefly, since the caller's
+  /// request may hold the lock that this needs; the kernel then repeats that request.
+  void prune_entry(LeaseKey key);
 
  private:
   /// The revocation completes when its last copy is destroyed, or at its deadline.
   using RevocationHold = std::shared_ptr<void>;
 
   RevocationHold start_revocation(std::function<void()> done, TimePoint deadline);
+  void revoke_pages(const PageCache::OpenFile& file, RevocationHold hold);
   void invalidate_attributes(InodeId inode, RevocationHold hold);
   /// Leases `inodes` of one shard again, and brings the kernel's pages and sizes up to date.
-  void refresh_files(std::vector<InodeId> inodes, RevocationHold hold);
-  void synchronize_file(pb::Inode record);
+  void refresh_files(std::vector<InodeId> inodes, RevocationHold hold, int attempt = 1);
+  void synchronize_file(const pb::Inode& record);
   void check_open_files();
   /// Runs `task` unless an earlier one of check_open_files for `inode` is unfinished.
   void post_check_task(InodeId inode, TaskPool::Task task);
@@ -50,6 +54,7 @@ class CacheInvalidator final : public client::LeaseListener {
   KernelTimeouts& timeouts_;
   PageCache& pages_;
   rpc::Runtime& timers_;
+  std::stop_source stop_source_;
   std::mutex mutex_;
   std::condition_variable call_finished_;
   size_t call_count_ = 0;

@@ -104,6 +104,9 @@ Status handle_rename(Request& request, fuse_ino_t source_directory, const char* 
   rename.set_flags(flags);
   const auto reply = TRY(mount.names.rename(rename, request.get_stop_token()));
   mount.removed_inodes.add_records(reply);
+  if (S_ISDIR(reply.inode().mode())) {
+    mount.directory_locations.record_location(reply.inode().id(), target);
+  }
 
   // The kernel moves its entry to the new name, with the old name's inode and timeout.
   const bool is_covered = cached_source && cached_source->inode == reply.inode().id() &&

@@ -16,35 +16,41 @@ constexpr size_t kMaxCopySize = 256 * kMiB;
 constexpr Duration kPrivilegeCheckInterval = 1s;
 constexpr std::string_view kCapabilityXattr = "security.capability";
 
+/// The page cache would split an append, and costs a write-only handle three requests per write.
+PageCache::Access choose_access(int flags) {
+  if ((flags & O_ACCMODE) == O_RDONLY) return PageCache::Access::kRead;
+  const bool is_direct = (flags & O_ACCMODE) == O_WRONLY || (flags & O_APPEND);
+  return is_direct ? PageCache::Access::kDirectWrite : PageCache::Access::kCachedWrite;
+}
+
 /// Creates the handle for `info`, and returns the file's record.
 Result<pb::Inode> open_handle(Request& request, InodeId inode, fuse_file_info& info) {
   MountState& mount = request.mount;
   const std::stop_token stop_token = request.get_stop_token();
   const SessionId session =
       TRY(mount.meta.get_session(get_shard(inode), {.stop_token = stop_token}));
+  if ((info.flags & O_ACCMODE) == O_RDONLY) TRY(mount.names.lease_inode(inode, stop_token));
   pb::Inode record = TRY(mount.open_inodes.acquire(inode, stop_token));
   absl::Cleanup release_inode = [&] { mount.open_inodes.release(inode); };
   auto contents = TRY(mount.file_io->open(record));
   std::move(release_inode).Cancel();
 
-  const int access_mode = info.flags & O_ACCMODE;
   auto& file = mount.handles.create_handle<OpenFile>(info);
   file.identity = {inode, info.fh, session};
   file.contents = std::move(contents);
-  file.is_writable = access_mode != O_RDONLY;
-  // The page cache would split an append, and costs a write-only handle three requests per write.
-  file.is_direct = access_mode == O_WRONLY || (file.is_writable && (info.flags & O_APPEND));
+  file.access = choose_access(info.flags);
   file.updates_atime = (info.flags & O_NOATIME) == 0;
-  info.direct_io = file.is_direct;
+  info.direct_io = file.is_direct();
   info.keep_cache = 1;
-  mount.pages.open_file(record, access_mode == O_RDONLY);
+  mount.pages.open_file(record, file.access);
   return record;
 }
 
 void close_handle(MountState& mount, const fuse_file_info& info) {
-  const InodeId inode = get_handle<OpenFile>(&info).identity.inode;
+  const auto& file = get_handle<OpenFile>(&info);
+  const InodeId inode = file.identity.inode;
+  mount.pages.close_file(inode, file.access);
   mount.handles.destroy_handle(info);
-  mount.pages.close_file(inode);
   mount.open_inodes.release(inode);
 }
 
@@ -141,7 +147,7 @@ Status handle_write(Request& request, fuse_ino_t inode, const char* data, size_t
   MountState& mount = request.mount;
   auto& file = get_handle<OpenFile>(info);
   const std::stop_token stop_token = request.get_stop_token();
-  const bool is_direct = file.is_direct && !info->writepage;
+  const bool is_direct = file.is_direct() && !info->writepage;
   const bool is_append = (info->flags & O_APPEND) && !info->writepage;
   if (is_direct) {
     TRY(clear_privileges(request, file));
@@ -166,7 +172,7 @@ Status handle_fsync(Request& request, fuse_ino_t /*inode*/, int /*is_data_only*/
 
 Status handle_flush(Request& request, fuse_ino_t inode, fuse_file_info* info) {
   const auto& file = get_handle<OpenFile>(info);
-  const Status status = file.is_writable ? flush_file(request, file) : Status();
+  const Status status = file.is_writable() ? flush_file(request, file) : Status();
   TRY(request.mount.locks.release_owner(inode, info->lock_owner, request.get_stop_token()));
   return status;
 }
@@ -174,7 +180,7 @@ Status handle_flush(Request& request, fuse_ino_t inode, fuse_file_info* info) {
 Status handle_release(Request& request, fuse_ino_t inode, fuse_file_info* info) {
   const auto& file = get_handle<OpenFile>(info);
   // A mapping outlives close, so its pages arrive after the last FLUSH. No caller sees an error.
-  if (const Status status = file.is_writable ? flush_file(request, file) : Status(); !status) {
+  if (const Status status = file.is_writable() ? flush_file(request, file) : Status(); !status) {
     spdlog::warn("cannot save inode {} on its last close: {}", inode, status.error());
   }
   const Status status = request.mount.locks.release_handle(file.identity, request.get_stop_token());

@@ -9,6 +9,7 @@
 #include <string>
 
 #include "client/namespace/lock_client.h"
+#include "mount/page_cache.h"
 
 namespace exnode::mount {
 
@@ -19,11 +20,13 @@ struct Handle {
 struct OpenFile final : Handle {
   client::LockClient::File identity;
   std::shared_ptr<client::FileHandle> contents;
-  bool is_writable = false;
-  bool is_direct = false;  ///< Bypasses the page cache.
+  PageCache::Access access = PageCache::Access::kRead;
   bool updates_atime = false;
   /// When a direct write next needs the mode, if the cache has none.
   std::atomic<TimePoint> next_privilege_check;
+
+  bool is_writable() const { return access != PageCache::Access::kRead; }
+  bool is_direct() const { return access == PageCache::Access::kDirectWrite; }
 };
 
 struct OpenDirectory final : Handle {

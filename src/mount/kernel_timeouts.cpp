@@ -36,11 +36,17 @@ bool KernelTimeouts::adopt_entry(const LeaseKey& key, InodeId inode) {
   return grant_entry(key, inode) == kMaxKernelTimeout;
 }
 
-TimePoint KernelTimeouts::get_deadline(const LeaseKey& key) {
+KernelTimeouts::Grant KernelTimeouts::get_grant(const LeaseKey& key) {
   Stripe& stripe = get_stripe(key);
   const std::lock_guard lock(stripe.mutex);
-  const TimePoint* deadline = stripe.deadlines.find(key);
-  return deadline != nullptr ? *deadline : TimePoint();
+  const Grant* grant = stripe.grants.find(key);
+  return grant != nullptr ? *grant : Grant();
+}
+
+TimePoint KernelTimeouts::get_deadline(const LeaseKey& key) { return get_grant(key).deadline; }
+
+TimePoint KernelTimeouts::get_delivery_deadline(const LeaseKey& key) {
+  return get_grant(key).delivery_deadline;
 }
 
 TimePoint KernelTimeouts::get_latest_deadline() {
@@ -68,12 +74,13 @@ Duration KernelTimeouts::record_timeout(Stripe& stripe, const LeaseKey& key,
   if (timeout <= 0s) return 0s;
   const TimePoint now = Clock::now();
   if (now - stripe.generation_start > kMaxKernelTimeout + kKernelTimeoutSlack) {
-    stripe.deadlines.start_generation();
+    stripe.grants.start_generation();
     stripe.generation_start = now;
   }
-  TimePoint& deadline = stripe.deadlines.find_or_insert(key);
-  deadline = std::max(deadline, now + timeout + kKernelTimeoutSlack);
-  stripe.latest_deadline = std::max(stripe.latest_deadline, deadline);
+  Grant& grant = stripe.grants.find_or_insert(key);
+  grant.delivery_deadline = now + kKernelTimeoutSlack;
+  grant.deadline = std::max(grant.deadline, grant.delivery_deadline + timeout);
+  stripe.latest_deadline = std::max(stripe.latest_deadline, grant.deadline);
   return timeout;
 }
 

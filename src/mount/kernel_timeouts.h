@@ -47,19 +47,26 @@ class KernelTimeouts {
 
   /// Returns the time until which the kernel may serve `key` by itself.
   TimePoint get_deadline(const LeaseKey& key);
+  /// Returns the time by which the kernel has applied the last grant for `key`.
+  TimePoint get_delivery_deadline(const LeaseKey& key);
   /// Returns the latest deadline of any key.
   TimePoint get_latest_deadline();
   bool is_being_mutated(const LeaseKey& key);
 
  private:
+  struct Grant {
+    TimePoint deadline;
+    TimePoint delivery_deadline;
+  };
   struct alignas(64) Stripe {
     std::mutex mutex;
-    client::GenerationalMap<LeaseKey, TimePoint> deadlines;
+    client::GenerationalMap<LeaseKey, Grant> grants;
     TimePoint generation_start;
     TimePoint latest_deadline;
     absl::flat_hash_map<LeaseKey, int> mutation_counts;
   };
 
+  Grant get_grant(const LeaseKey& key);
   Stripe& get_stripe(const LeaseKey& key);
   static Duration record_timeout(Stripe& stripe, const LeaseKey& key, Duration remaining_lease);
 

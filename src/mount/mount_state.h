@@ -8,6 +8,7 @@
 #include "client/namespace/lock_client.h"
 #include "client/namespace/open_inodes.h"
 #include "mount/cache_invalidator.h"
+#include "mount/directory_locations.h"
 #include "mount/handles.h"
 #include "mount/removed_inodes.h"
 #include "rpc/credentials.h"
@@ -32,6 +33,7 @@ struct MountState {
   client::AccessTimes access_times;
   client::LockClient locks;
   RemovedInodes removed_inodes;
+  DirectoryLocations directory_locations;
   KernelTimeouts timeouts;
   PageCache pages;
   CacheInvalidator invalidator;

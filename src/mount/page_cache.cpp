@@ -4,28 +4,30 @@
 
 namespace exnode::mount {
 
-void PageCache::open_file(const pb::Inode& record, bool is_reader) {
+void PageCache::open_file(const pb::Inode& record, Access access) {
   Stripe& stripe = get_stripe(record.id());
   std::unique_lock lock(stripe.mutex);
-  FileState& state = stripe.open_files[record.id()];
+  OpenFile& state = stripe.open_files[record.id()];
   if (state.open_count == 0) {
     auto node = stripe.closed_files.extract(record.id());
     // A FORGET need not release the kernel's last reference, so an unknown file may have pages.
-    state = node ? node.mapped() : FileState{.last_fill = ++stripe.fill_count};
+    state = node ? node.mapped() : OpenFile{.inode = record.id(), .last_fill = ++stripe.fill_count};
   }
   ++state.open_count;
-  state.has_reader = state.has_reader || is_reader;
+  state.has_reader = state.has_reader || access == Access::kRead;
+  if (access == Access::kCachedWrite) ++state.cached_writer_count;
   lock.unlock();
   fuse_lowlevel_notify_inval_inode(session_, record.id(), -1, 0);
   validate_pages(record);
 }
 
-void PageCache::close_file(InodeId inode) {
+void PageCache::close_file(InodeId inode, Access access) {
   Stripe& stripe = get_stripe(inode);
   const std::lock_guard lock(stripe.mutex);
   const auto entry = stripe.open_files.find(inode);
   CHECK(entry != stripe.open_files.end());
-  FileState& state = entry->second;
+  OpenFile& state = entry->second;
+  if (access == Access::kCachedWrite) --state.cached_writer_count;
   if (--state.open_count > 0) return;
   state.has_reader = false;
   if (state.has_pages()) stripe.closed_files[inode] = state;
@@ -41,7 +43,7 @@ void PageCache::forget_file(InodeId inode) {
 void PageCache::record_fill(InodeId inode, bool is_read) {
   Stripe& stripe = get_stripe(inode);
   const std::lock_guard lock(stripe.mutex);
-  FileState& state = stripe.open_files.at(inode);
+  OpenFile& state = stripe.open_files.at(inode);
   state.last_fill = ++stripe.fill_count;
   state.has_reader = state.has_reader || is_read;
 }
@@ -59,9 +61,11 @@ void PageCache::validate_pages(const pb::Inode& record) {
   Stripe& stripe = get_stripe(record.id());
   const std::lock_guard lock(stripe.mutex);
   const auto entry = stripe.open_files.find(record.id());
-  if (entry == stripe.open_files.end()) return;
-  auto& data_version = entry->second.data_version;
-  data_version = std::max(data_version.value_or(0), record.data_version());
+  if (entry == stripe.open_files.end() || entry->second.data_version >= record.data_version()) {
+    return;
+  }
+  entry->second.data_version = record.data_version();
+  entry->second.size = record.size();
 }
 
 void PageCache::drop_pages(InodeId inode, uint64_t offset, uint64_t length) {
@@ -80,11 +84,11 @@ void PageCache::drop_pages(InodeId inode, uint64_t offset, uint64_t length) {
   entry->second.last_dropped_fill = std::max(entry->second.last_dropped_fill, last_fill);
 }
 
-void PageCache::extend_file(InodeId inode, uint64_t size) {
-  // The kernel extends a file to the end of a stored range, even an empty one.
-  fuse_bufvec empty_range{.count = 1};
-  fuse_lowlevel_notify_store(session_, inode, static_cast<off_t>(size), &empty_range,
+void PageCache::extend_file(InodeId inode, uint64_t size, char last_byte) {
+  fuse_bufvec range{.count = 1, .buf = {{.size = 1, .mem = &last_byte}}};
+  fuse_lowlevel_notify_store(session_, inode, static_cast<off_t>(size - 1), &range,
                              FUSE_BUF_NO_SPLICE);
+  fuse_lowlevel_notify_inval_inode(session_, inode, static_cast<off_t>(size - 1), 1);
 }
 
 std::optional<PageCache::OpenFile> PageCache::find_open_file(InodeId inode) {
@@ -92,17 +96,14 @@ std::optional<PageCache::OpenFile> PageCache::find_open_file(InodeId inode) {
   const std::lock_guard lock(stripe.mutex);
   const auto entry = stripe.open_files.find(inode);
   if (entry == stripe.open_files.end()) return std::nullopt;
-  const FileState& state = entry->second;
-  return OpenFile{inode, state.has_pages(), state.has_reader, state.data_version};
+  return entry->second;
 }
 
 std::vector<PageCache::OpenFile> PageCache::list_open_files() {
   std::vector<OpenFile> files;
   for (Stripe& stripe : stripes_) {
     const std::lock_guard lock(stripe.mutex);
-    for (const auto& [inode, state] : stripe.open_files) {
-      files.push_back({inode, state.has_pages(), state.has_reader, state.data_version});
-    }
+    for (const auto& [inode, state] : stripe.open_files) files.push_back(state);
   }
   return files;
 }

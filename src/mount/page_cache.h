@@ -22,16 +22,23 @@ class PageCache {
  public:
   struct OpenFile {
     InodeId inode = 0;
-    bool has_pages = false;
+    uint32_t open_count = 0;
+    uint32_t cached_writer_count = 0;      ///< Handles that write through the pages.
     bool has_reader = false;               ///< mmap and sendfile need a continuous lease.
     std::optional<uint64_t> data_version;  ///< Of the pages.
+    uint64_t size = 0;                     ///< At `data_version`.
+    uint64_t last_fill = 0;                ///< A sequence number from Stripe::fill_count.
+    uint64_t last_dropped_fill = 0;        ///< The last fill that a completed drop has covered.
+
+    bool has_pages() const { return last_fill > last_dropped_fill; }
   };
+  enum class Access : uint8_t { kRead, kCachedWrite, kDirectWrite };
 
   explicit PageCache(fuse_session* session) : session_(session) {}
 
   /// Registers a handle, drops outdated pages and ends the kernel's attribute timeout.
-  void open_file(const pb::Inode& record, bool is_reader);
-  void close_file(InodeId inode);
+  void open_file(const pb::Inode& record, Access access);
+  void close_file(InodeId inode, Access access);
   /// The kernel evicted the inode.
   void forget_file(InodeId inode);
 
@@ -43,27 +50,19 @@ class PageCache {
   void validate_pages(const pb::Inode& record);
   /// Drops the pages that overlap the range; `length` 0 extends it to the end of the file.
   void drop_pages(InodeId inode, uint64_t offset = 0, uint64_t length = 0);
-  /// Raises the size that the kernel assumes in mmap and sendfile, which do not ask for it.
-  void extend_file(InodeId inode, uint64_t size);
+  /// Raises the size that the kernel assumes in mmap and sendfile, which do not ask for it. The
+  /// kernel accepts a size only with the file's `last_byte`, which it copies into the page.
+  void extend_file(InodeId inode, uint64_t size, char last_byte);
 
   std::optional<OpenFile> find_open_file(InodeId inode);
   std::vector<OpenFile> list_open_files();
 
  private:
-  struct FileState {
-    uint32_t open_count = 0;
-    bool has_reader = false;
-    std::optional<uint64_t> data_version;
-    uint64_t last_fill = 0;          ///< A sequence number from Stripe::fill_count.
-    uint64_t last_dropped_fill = 0;  ///< The last fill that a completed drop has covered.
-
-    bool has_pages() const { return last_fill > last_dropped_fill; }
-  };
   struct alignas(64) Stripe {
     std::mutex mutex;
     uint64_t fill_count = 0;
-    absl::flat_hash_map<InodeId, FileState> open_files;
-    absl::flat_hash_map<InodeId, FileState> closed_files;  ///< Only those with pages.
+    absl::flat_hash_map<InodeId, OpenFile> open_files;
+    absl::flat_hash_map<InodeId, OpenFile> closed_files;  ///< Only those with pages.
   };
 
   Stripe& get_stripe(InodeId inode) { return stripes_[inode % stripes_.size()]; }

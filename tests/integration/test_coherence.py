@@ -113,6 +113,16 @@ def test_namespace_changes_are_visible_on_return(directories):
         assert not (changer / new_name).exists()
 
 
+def test_directory_moved_by_another_mount_can_be_moved_back(directories):
+    (directories[0] / "first" / "moved").mkdir(parents=True)
+    (directories[0] / "second").mkdir()
+    for _ in range(3):
+        time.sleep(0.3)  # The kernel keeps an entry whose timeout has passed.
+        os.rename(directories[1] / "first" / "moved", directories[1] / "second" / "moved")
+        os.rename(directories[0] / "second" / "moved", directories[0] / "first" / "moved")
+    assert os.listdir(directories[1] / "first") == ["moved"]
+
+
 def test_replacement_by_rename_is_atomic(paths):
     paths[0].write_bytes(make_page(0))
 

@@ -42,8 +42,11 @@ Result<pb::Inode> NamespaceClient::fetch_inode(InodeId inode, std::stop_token st
 }
 
 Result<pb::Inode> NamespaceClient::lease_inode(InodeId inode, std::stop_token stop_token) {
-  if (const auto cached = cache_.find_inode(inode)) return *cached->record;
-  return fetch_record(inode, {.stop_token = std::move(stop_token), .requires_leases = true});
+  for (int attempt = 1;; ++attempt) {
+    if (const auto cached = cache_.find_inode(inode)) return *cached->record;
+    auto record = fetch_record(inode, {.stop_token = stop_token, .requires_leases = true});
+    if (!record || attempt == kMaxLeaseAttempts) return record;
+  }
 }
 
 Result<pb::Inode> NamespaceClient::fetch_record(InodeId inode, CallOptions options) {

@@ -17,6 +17,8 @@ namespace exnode::client {
 class NamespaceClient final : public InodeSource {
  public:
   static constexpr size_t kMaxNameLength = 255;
+  /// A grant fails when a change races with its call.
+  static constexpr int kMaxLeaseAttempts = 3;
 
   explicit NamespaceClient(MetaClient& meta);
 
