@@ -63,6 +63,7 @@ void CacheInvalidator::revoke(std::vector<LeaseKey> keys, std::function<void()> 
   std::vector<std::pair<LeaseKey, RevocationHold>> entries;
   for (LeaseKey& key : keys) {
     const TimePoint deadline = timeouts_.get_deadline(key);
+    if (!key.name.empty() && !timeouts_.is_being_mutated(key)) timeouts_.mark_shared(key.inode);
     if (key.name.empty()) {
       // The kernel caches ACLs with no timeout, so attributes are invalidated even after theirs.
       inodes.emplace_back(key.inode, hold_until(deadline));
@@ -133,31 +134,33 @@ void CacheInvalidator::invalidate_attributes(InodeId inode, RevocationHold hold)
   if (delay > 0s) timers_.post_after(delay, [this, invalidate] { tasks_.post(invalidate); });
 }
 
-void CacheInvalidator::refresh_files(std::vector<InodeId> inodes, RevocationHold hold, int attempt) {
+void CacheInvalidator::refresh_files(std::vector<InodeId> inodes, RevocationHold hold,
+                                     int attempt) {
   {
     const std::lock_guard lock(mutex_);
     ++call_count_;
   }
-  names_.lease_inodes(inodes, [this, inodes, hold, attempt](const pb::GetInodesReply& reply) mutable {
-    absl::flat_hash_set<InodeId> missing_inodes(inodes.begin(), inodes.end());
-    std::vector<InodeId> unleased_inodes;
-    for (const pb::Inode& record : reply.inodes()) {
-      missing_inodes.erase(record.id());
-      if (!names_.get_cache().find_inode(record.id())) unleased_inodes.push_back(record.id());
-      tasks_.post([this, record, hold] { synchronize_file(record); });
-    }
-    if (!unleased_inodes.empty() && attempt < client::NamespaceClient::kMaxLeaseAttempts) {
-      refresh_files(std::move(unleased_inodes), hold, attempt + 1);
-    }
-    for (const InodeId inode : missing_inodes) {
-      tasks_.post([this, inode, hold] { pages_.drop_pages(inode); });
-    }
-    hold.reset();
-    const std::lock_guard lock(mutex_);
-    for (const InodeId inode : inodes) refreshing_inodes_.erase(inode);
-    --call_count_;
-    call_finished_.notify_all();
-  });
+  names_.lease_inodes(
+      inodes, [this, inodes, hold, attempt](const pb::GetInodesReply& reply) mutable {
+        absl::flat_hash_set<InodeId> missing_inodes(inodes.begin(), inodes.end());
+        std::vector<InodeId> unleased_inodes;
+        for (const pb::Inode& record : reply.inodes()) {
+          missing_inodes.erase(record.id());
+          if (!names_.get_cache().find_inode(record.id())) unleased_inodes.push_back(record.id());
+          tasks_.post([this, record, hold] { synchronize_file(record); });
+        }
+        if (!unleased_inodes.empty() && attempt < client::NamespaceClient::kMaxLeaseAttempts) {
+          refresh_files(std::move(unleased_inodes), hold, attempt + 1);
+        }
+        for (const InodeId inode : missing_inodes) {
+          tasks_.post([this, inode, hold] { pages_.drop_pages(inode); });
+        }
+        hold.reset();
+        const std::lock_guard lock(mutex_);
+        for (const InodeId inode : inodes) refreshing_inodes_.erase(inode);
+        --call_count_;
+        call_finished_.notify_all();
+      });
 }
 
 void CacheInvalidator::synchronize_file(const pb::Inode& record) {

@@ -109,10 +109,13 @@ Status handle_rename(Request& request, fuse_ino_t source_directory, const char* 
   }
 
   // The kernel moves its entry to the new name, with the old name's inode and timeout.
+  const auto has_timeout = [&](const LeaseKey& entry) {
+    return mount.timeouts.get_deadline(entry) > Clock::now();
+  };
   const bool is_covered = cached_source && cached_source->inode == reply.inode().id() &&
                           mount.timeouts.adopt_entry(target, cached_source->inode);
-  if (!is_covered) mount.invalidator.expire_entry(target);
-  if (flags & RENAME_EXCHANGE) mount.invalidator.expire_entry(source);
+  if (!is_covered && has_timeout(source)) mount.invalidator.expire_entry(target);
+  if ((flags & RENAME_EXCHANGE) && has_timeout(target)) mount.invalidator.expire_entry(source);
   return {};
 }
 

@@ -1,6 +1,11 @@
 #include "mount/kernel_timeouts.h"
 
 namespace exnode::mount {
+namespace {
+
+constexpr Duration kSharedDirectoryPeriod = 3s;
+
+}  // namespace
 
 KernelTimeouts::Mutation::Mutation(KernelTimeouts& timeouts, LeaseKey key)
     : timeouts_(timeouts), key_(std::move(key)) {
@@ -24,7 +29,12 @@ Duration KernelTimeouts::grant_attributes(const pb::Inode& record) {
   return record_timeout(stripe, key, cached->remaining);
 }
 
+void KernelTimeouts::mark_shared(InodeId directory) {
+  shared_until_[directory % shared_until_.size()] = Clock::now() + kSharedDirectoryPeriod;
+}
+
 Duration KernelTimeouts::grant_entry(const LeaseKey& key, InodeId inode) {
+  if (Clock::now() < shared_until_[key.inode % shared_until_.size()].load()) return 0s;
   Stripe& stripe = get_stripe(key);
   const std::lock_guard lock(stripe.mutex);
   const auto cached = cache_.find_entry(key);

@@ -3,6 +3,7 @@
 #include <absl/container/flat_hash_map.h>
 
 #include <array>
+#include <atomic>
 #include <mutex>
 
 #include "client/namespace/metadata_cache.h"
@@ -41,6 +42,9 @@ class KernelTimeouts {
   Duration grant_attributes(const pb::Inode& record);
   /// Returns zero unless the cached entry names `inode`, which is 0 for an absent name.
   Duration grant_entry(const LeaseKey& key, InodeId inode);
+  /// Another mount changed an entry of `directory`, whose entries then get no timeout for a while.
+  /// Two mounts that change one directory would otherwise each wait for the other's timeouts.
+  void mark_shared(InodeId directory);
   /// Accounts for a timeout that a rename carried over to `key`. Returns false if no lease covers
   /// it.
   bool adopt_entry(const LeaseKey& key, InodeId inode);
@@ -72,6 +76,8 @@ class KernelTimeouts {
 
   client::MetadataCache& cache_;
   std::array<Stripe, 32> stripes_;
+  /// By directory hash; a collision costs only cache hits.
+  std::array<std::atomic<TimePoint>, 1021> shared_until_;
 };
 
 }  // namespace exnode::mount

@@ -47,6 +47,12 @@ TEST_F(KernelTimeoutsTest, EndsATimeoutBeforeItsLease) {
   EXPECT_EQ(timeouts_.grant_entry(entry_, 5), 0s);
 }
 
+TEST_F(KernelTimeoutsTest, GrantsNoTimeoutInASharedDirectory) {
+  cache_.store_entry(entry_, 5, FakeLeaseReceipt(true));
+  timeouts_.mark_shared(entry_.inode);
+  EXPECT_EQ(timeouts_.grant_entry(entry_, 5), 0s);
+}
+
 TEST_F(KernelTimeoutsTest, MarksAnEntryUntilItsLastMutationEnds) {
   {
     const KernelTimeouts::Mutation outer(timeouts_, entry_);
