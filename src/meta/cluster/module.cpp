@@ -163,9 +163,13 @@ Result<pb::Empty> remove_meta_node(CommandContext& context,
 
 Result<pb::Empty> set_down_nodes(CommandContext& context, const pb::SetDownNodesRequest& request) {
   pb::ClusterMap map = TRY(load_map(context.store));
+  bool has_changed = false;
   for (pb::MetaNodeInfo& node : *map.mutable_meta_nodes()) {
-    node.set_is_down(std::ranges::count(request.nodes(), node.id()) > 0);
+    const bool is_down = std::ranges::count(request.nodes(), node.id()) > 0;
+    has_changed |= is_down != node.is_down();
+    node.set_is_down(is_down);
   }
+  if (!has_changed) return pb::Empty();
   plan_shard_placement(map);
   return store_map(context, std::move(map));
 }
