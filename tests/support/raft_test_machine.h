@@ -57,8 +57,8 @@ class ConcatenatingMachine final : public StateMachine {
   Status install_checkpoint(const std::filesystem::path& directory, Index) override {
     CHECK(std::filesystem::exists(directory / "empty"));
     std::filesystem::rename(directory / "state", path_);
+    ++install_count;  // Before the contents become visible.
     load_state();
-    ++install_count;
     return {};
   }
   void handle_leadership_gain(Term) override { CHECK(!is_leading.exchange(true)); }

@@ -162,7 +162,8 @@ void Replica::handle_append(NodeId sender, const Message& message) {
 void Replica::append_entries(const Message& message) {
   Index index = message.index();
   for (const pb::RaftEntry& entry : message.entries()) {
-    if (++index <= log_.get_base_index() || log_.contains(index, entry.term())) continue;
+    ++index;
+    if (index <= log_.get_base_index() || log_.contains(index, entry.term())) continue;
     CHECK(index > commit_index_);
     if (index <= log_.get_last_index()) log_.truncate_suffix(index);
     log_.append_entry(entry);

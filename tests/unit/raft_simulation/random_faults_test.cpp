@@ -278,7 +278,7 @@ class FaultRun {
     return text;
   }
 
-  /// Once the faults end, every group commits, all members catch up and the logs shrink.
+  /// Once the faults end, every group commits and all members catch up.
   void check_liveness() {
     simulator_.conditions = {};
     simulator_.run_for(4s);
