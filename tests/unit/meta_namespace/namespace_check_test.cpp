@@ -104,6 +104,21 @@ TEST_F(NamespaceCheckTest, ReportsNothingUnderConcurrentChange) {
   EXPECT_TRUE(shards.run_until([&] { return running_count == 0; }));
 }
 
+TEST_F(NamespaceCheckTest, WaitsForStalledMkdirWhoseInodeHasNoEntryYet) {
+  shards.call_filter = [](auto&&...) { return TestShards::Delivery::kDropReply; };
+  shards.call_async(op::kCreate, 0, make_create_request(kRootInode, "stalled", S_IFDIR, 3),
+                    get_caller(kRootInode), [](auto) {});
+  int call_count = 0;
+  client.before_call = [&] {
+    // A check that does not wait makes fewer calls.
+    if (++call_count != 150) return;
+    shards.call_filter = nullptr;
+    shards.advance_time(kTickInterval);
+  };
+  EXPECT_THAT(find_errors(), IsEmpty());
+  EXPECT_FALSE(has_pending_transactions());
+}
+
 TEST_F(NamespaceCheckTest, ResolvesPaths) {
   const InodeId unlinked = create_file(outer, "unlinked");
   ASSERT_EQ(remove(outer, "unlinked"), 0);
