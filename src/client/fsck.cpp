@@ -16,7 +16,10 @@
 namespace exnode::client {
 namespace {
 
-constexpr Duration kDepotTimeout = 3s;
+/// The depot inspects each listed file, which may take a seek.
+constexpr uint32_t kListingPageSize = 256;
+/// A depot that is silent fails sooner, by the channel's own timeout.
+constexpr Duration kDepotTimeout = 30s;
 constexpr Duration kShardTimeout = 30s;
 constexpr size_t kConcurrentDepotCount = 16;
 constexpr size_t kMaxSuspectCount = 4 << 20;
@@ -38,8 +41,8 @@ struct DepotFindings {
 /// every byte that it names (I2); an allocation is an orphan only on the shard's later word.
 class DepotComparison {
  public:
-  DepotComparison(MetaClient& meta, const CallOptions& options, rpc::Channel& channel, DepotId depot,
-                  ShardId shard)
+  DepotComparison(MetaClient& meta, const CallOptions& options, rpc::Channel& channel,
+                  DepotId depot, ShardId shard)
       : meta_(meta), options_(options), channel_(channel), depot_(depot), shard_(shard) {}
 
   Result<DepotFindings> run() && {
@@ -63,7 +66,7 @@ class DepotComparison {
     pb::ListAllocationsRequest request;
     request.set_depot(depot_);
     request.set_shard(shard_);
-    request.set_limit(op::kMaxRenewalAllocations);
+    request.set_limit(kListingPageSize);
     while (start < page.end()) {
       request.set_start_allocation(start);
       const auto listing = channel_.call(kDepotListAllocations, request, kDepotTimeout);
@@ -174,9 +177,9 @@ class Checker {
     for (auto& [depot, channel] : channels_) {
       if (unreachable_depots_.contains(depot)) continue;
       if (comparisons.size() == kConcurrentDepotCount) TRY(finish_oldest());
-      comparisons.emplace_back(depot,
-                               std::async(std::launch::async, &DepotComparison::run,
-                                          DepotComparison(meta_, call_options_, channel, depot, shard)));
+      comparisons.emplace_back(
+          depot, std::async(std::launch::async, &DepotComparison::run,
+                            DepotComparison(meta_, call_options_, channel, depot, shard)));
     }
     while (!comparisons.empty()) TRY(finish_oldest());
     return {};
@@ -279,7 +282,8 @@ class Checker {
 
 Result<pb::FsckReport> run_fsck(MetaClient& meta, rpc::Runtime& runtime,
                                 const rpc::Credentials& credentials, const FsckOptions& options) {
-  return Checker(meta, runtime, credentials, options, TRY(meta.refresh_cluster(kShardTimeout))).run();
+  return Checker(meta, runtime, credentials, options, TRY(meta.refresh_cluster(kShardTimeout)))
+      .run();
 }
 
 }  // namespace exnode::client

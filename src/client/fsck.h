@@ -15,7 +15,7 @@ struct FsckOptions {
 };
 
 /// Compares the metadata with what the depots hold and checks the namespace, while the file system
-/// is in use. Changes nothing. Blocks, so it must not run on an I/O thread.
+/// is in use. Changes no metadata. Blocks, so it must not run on an I/O thread.
 Result<pb::FsckReport> run_fsck(MetaClient& meta, rpc::Runtime& runtime,
                                 const rpc::Credentials& credentials,
                                 const FsckOptions& options = {});

@@ -38,6 +38,10 @@ GroupSlice get_group_slice(uint64_t offset, size_t remaining_size) {
 
 }  // namespace
 
+uint64_t get_min_file_size(uint64_t length) {
+  return length == 0 ? 0 : get_data_position(length - 1) + 1;
+}
+
 std::vector<uint32_t> compute_block_checksums(AllocationEnd end, std::string_view bytes) {
   std::vector<uint32_t> checksums;
   checksums.reserve(bytes.size() / kBlockSize + 2);

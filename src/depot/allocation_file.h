@@ -35,6 +35,9 @@ std::vector<uint32_t> compute_block_checksums(AllocationEnd end, std::string_vie
 /// Returns the disk space of an allocation of `length` bytes.
 uint64_t get_stored_size(uint64_t length);
 
+/// Returns the least size of the file of an allocation of `length` bytes.
+uint64_t get_min_file_size(uint64_t length);
+
 struct BlockRange {
   Buffer bytes;
   std::vector<uint32_t> checksums;

@@ -87,7 +87,12 @@ DataService::DataService(const DepotConfig& config, DiskStore& store, rpc::Crede
   server_.add_handler(client::kDepotListAllocations,
                       [this](const rpc::Identity&, const pb::ListAllocationsRequest& request,
                              const Buffer&, rpc::Responder<pb::ListAllocationsReply> responder) {
-                        responder.respond(list_allocations(request));
+                        Job job{pb::PRIORITY_REPAIR};
+                        job.run = [this, request,
+                                   responder = std::move(responder)](TimePoint) mutable {
+                          responder.respond(list_allocations(request));
+                        };
+                        scheduler_.submit(std::move(job));
                       });
   schedule_scrub(kFirstScrubDelay);
 }
@@ -218,7 +223,7 @@ Result<pb::ListAllocationsReply> DataService::list_allocations(
     pb::AllocationState& state = *reply.add_allocations();
     state.set_allocation(allocation.id);
     state.set_length(allocation.length);
-    state.set_is_damaged(allocation.is_damaged);
+    state.set_is_damaged(store_.detect_damage(allocation));
   }
   return reply;
 }

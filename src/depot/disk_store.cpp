@@ -167,6 +167,16 @@ std::optional<BlockRange> DiskStore::read_cached(AllocationId id, uint64_t offse
   return std::move(*range);
 }
 
+bool DiskStore::detect_damage(const AllocationInfo& allocation) {
+  if (allocation.is_damaged || allocation.length == 0) return allocation.is_damaged;
+  std::error_code error;
+  const uint64_t size = std::filesystem::file_size(directory_.get_path(allocation.id), error);
+  const bool is_damaged = error ? error == std::errc::no_such_file_or_directory
+                                : size < get_min_file_size(allocation.length);
+  if (is_damaged) mark_damaged(allocation.id, {ErrorCode::kCorrupt, "its file is absent or short"});
+  return is_damaged;
+}
+
 void DiskStore::mark_damaged(AllocationId id, const Error& cause) {
   {
     const std::lock_guard lock(mutex_);

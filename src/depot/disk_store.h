@@ -55,6 +55,10 @@ class DiskStore final : public AllocationStore {
   /// Like read(), but returns nothing if that would block or fail.
   std::optional<BlockRange> read_cached(AllocationId id, uint64_t offset, uint64_t length);
 
+  /// Marks a listed allocation as damaged if its file is absent or too short, and returns whether
+  /// it is damaged. Blocks on the disk.
+  bool detect_damage(const AllocationInfo& allocation);
+
   bool needs_checkpoint() const { return journal_.needs_checkpoint(); }
   /// Frees journal space. One thread at a time.
   Status checkpoint();

@@ -38,3 +38,10 @@ def start_migration(policy, path, *options):
     return subprocess.Popen(
         [BIN_DIRECTORY / "exnode", "migrate", path, "--policy", policy, "--recursive", "--wait",
          "--json", *options], stdout=subprocess.PIPE, stderr=subprocess.PIPE, text=True)
+
+
+def list_allocations(cluster, tier):
+    """Return the IDs of the allocation files that the depots of `tier` hold."""
+    return {int(name, 16) for depot in cluster.list_processes(tier=tier)
+            for _, _, names in os.walk(os.path.join(depot["data_dir"], "allocations"))
+            for name in names}

@@ -11,7 +11,8 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
-from support import CODINGS, MIB, generate_bytes, get_codings, get_identity, start_migration
+from support import (CODINGS, MIB, generate_bytes, get_codings, get_identity, list_allocations,
+                     start_migration)
 
 from bench.jobs import Workload
 from harness.cluster import get_exnode, migrate_paths, run_exnode, wait_until
@@ -169,13 +170,6 @@ def test_killed_migrator_loses_nothing_and_leaves_no_orphans(start_cluster):
     wait_until(lambda: not list_allocations(cluster, "ssd"), 10, "the sources are reclaimed")
     report = cluster.run_fsck()
     assert (report["orphan_allocations"], report["missing_allocations"]) == (0, 0)
-
-
-def list_allocations(cluster, tier):
-    """Return the IDs of the allocation files that the depots of `tier` hold."""
-    return {int(name, 16) for depot in cluster.list_processes(tier=tier)
-            for _, _, names in os.walk(os.path.join(depot["data_dir"], "allocations"))
-            for name in names}
 
 
 def test_too_few_depots_fail_writes_and_delay_migration(cluster):
