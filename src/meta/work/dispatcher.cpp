@@ -96,6 +96,7 @@ std::optional<pb::Claim> Dispatcher::plan_copy(ActiveClaim& active) {
   if (!plan) return std::nullopt;
   active.queue = plan->order.queue();
   active.ranges = std::move(plan->ranges);
+  active.byte_count = plan->byte_count;
   pb::Claim claim;
   claim.set_priority(pb::PRIORITY_MIGRATION);
   *claim.mutable_copy() = std::move(plan->order);
@@ -109,7 +110,7 @@ void Dispatcher::finish_claim(const pb::ClaimResult& result) {
   if (active.segment != 0) {
     finish_repair(active, result);
   } else {
-    queues_.finish_copy(active.queue, active.ranges, result);
+    queues_.finish_copy(active.queue, active.ranges, active.byte_count, result);
   }
   request_dispatch();
 }

@@ -35,8 +35,9 @@ class Dispatcher : public LeaderService {
   };
   struct ActiveClaim {
     TimePoint deadline;
-    QueueId queue = 0;  ///< With `ranges`, for a copy.
+    QueueId queue = 0;  ///< With `ranges` and `byte_count`, for a copy.
     std::vector<FileRange> ranges;
+    uint64_t byte_count = 0;
     SegmentId segment = 0;  ///< For a repair.
     bool is_rebalancing = false;
   };

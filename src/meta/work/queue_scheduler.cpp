@@ -26,7 +26,7 @@ bool is_paused(const pb::WorkQueue& queue) {
 }  // namespace
 
 QueueScheduler::QueueScheduler(LeaderContext& context, std::function<void()> request_dispatch)
-    : context_(context), request_dispatch_(std::move(request_dispatch)) {
+    : context_(context), request_dispatch_(std::move(request_dispatch)), space_budget_(context) {
   for (pb::WorkQueue& queue : list_queues(*context.get_snapshot())) {
     update_queue({.queue = std::move(queue), .first_added_inode = 0});
   }
@@ -76,12 +76,13 @@ double QueueScheduler::get_bandwidth_limit(const Queue& queue) const {
   return static_cast<double>(spec.bandwidth_limit()) / std::max(shard_count, 1U);
 }
 
-uint64_t QueueScheduler::get_order_size(const Queue& queue) const {
+uint64_t QueueScheduler::get_order_size(const Queue& queue, const pb::Policy& policy) {
+  const uint64_t space_limit = space_budget_.get_order_limit(policy);
+  if (space_limit == 0) return 0;
   const pb::WorkQueue& record = queue.planner.get_queue();
-  const auto cluster = context_.get_cluster();
-  const pb::Policy& policy = *cluster->find_policy(record.policy());
   uint64_t size = std::clamp(record.task_bytes() / kOrdersPerBacklog, kMinOrderBytes,
                              policy.data_count() * kMaxFragmentBytes);
+  size = std::min(size, space_limit);
   if (const double limit = get_bandwidth_limit(queue); limit > 0) {
     size = static_cast<uint64_t>(std::min(static_cast<double>(size), limit * kLimitedOrderSeconds));
   }
@@ -103,8 +104,11 @@ std::optional<QueuePlanner::Plan> QueueScheduler::plan_copy() {
     if (position == queues_.end()) position = queues_.begin();
     Queue& queue = position->second;
     if (!can_claim(queue)) continue;
-    auto plan = plan_queue(queue, get_order_size(queue));
+    const auto cluster = context_.get_cluster();
+    const pb::Policy& policy = *cluster->find_policy(queue.planner.get_queue().policy());
+    auto plan = plan_queue(queue, get_order_size(queue, policy));
     if (!plan) continue;
+    space_budget_.start_order(policy, plan->byte_count);
     last_served_queue_ = position->first;
     if (const double limit = get_bandwidth_limit(queue); limit > 0) {
       const std::chrono::duration<double> duration(static_cast<double>(plan->byte_count) / limit);
@@ -130,8 +134,10 @@ void QueueScheduler::prepare_order(pb::CopyOrder& order) const {
 }
 
 void QueueScheduler::finish_copy(QueueId id, const std::vector<FileRange>& ranges,
-                                 const pb::ClaimResult& result) {
+                                 uint64_t byte_count, const pb::ClaimResult& result) {
   Queue& queue = queues_.at(id);
+  space_budget_.finish_order(
+      *context_.get_cluster()->find_policy(queue.planner.get_queue().policy()), byte_count);
   const absl::flat_hash_set<InodeId> unreadable_inodes(result.unreadable_inodes().begin(),
                                                        result.unreadable_inodes().end());
   const bool is_swapped = !result.has_error() || !unreadable_inodes.empty();

@@ -3,6 +3,7 @@
 #include <map>
 
 #include "meta/work/queue_planner.h"
+#include "meta/work/space_budget.h"
 
 namespace exnode::meta {
 
@@ -16,7 +17,8 @@ class QueueScheduler {
   void update_queue(const QueueChanged& change);
   /// The order's segments have read capabilities.
   std::optional<QueuePlanner::Plan> plan_copy();
-  void finish_copy(QueueId id, const std::vector<FileRange>& ranges, const pb::ClaimResult& result);
+  void finish_copy(QueueId id, const std::vector<FileRange>& ranges, uint64_t byte_count,
+                   const pb::ClaimResult& result);
   /// Completes the tasks that need no copy, so that they do not wait for a migrator or for depots.
   void finish_idle_tasks();
 
@@ -44,7 +46,8 @@ class QueueScheduler {
   bool can_claim(const Queue& queue) const;
   /// Returns the shard's share of the limit in bytes a second, or 0.
   double get_bandwidth_limit(const Queue& queue) const;
-  uint64_t get_order_size(const Queue& queue) const;
+  /// Returns 0 if the tier has no space for another order now.
+  uint64_t get_order_size(const Queue& queue, const pb::Policy& policy);
   std::optional<QueuePlanner::Plan> plan_queue(Queue& queue, uint64_t max_bytes);
   void prepare_order(pb::CopyOrder& order) const;
   void propose_completions(Queue& queue);
@@ -52,6 +55,7 @@ class QueueScheduler {
   LeaderContext& context_;
   std::function<void()> request_dispatch_;
   SharedPlanState shared_;
+  SpaceBudget space_budget_;
   std::map<QueueId, Queue> queues_;
   QueueId last_served_queue_ = 0;
 };

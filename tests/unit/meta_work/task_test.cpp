@@ -46,6 +46,25 @@ TEST_F(TaskTest, LargeFileIsDividedIntoConcurrentDisjointClaims) {
   EXPECT_LT(next_offset, kGiB);
 }
 
+TEST_F(TaskTest, ConcurrentClaimsStayWithinFreeSpaceOfTier) {
+  const InodeId file = create_file(kRootInode, "file", 8 * kGiB);
+  for (DepotId depot = 7; depot <= 18; ++depot) {
+    edit_depot(depot, [](pb::DepotInfo& info) {
+      info.set_capacity_bytes(kGiB);
+      info.set_free_bytes(160 * kMiB);
+    });
+  }
+  ASSERT_TRUE(set_policy(file, kCapacity));
+
+  uint64_t claimed_bytes = 0;
+  for (pb::Claim claim = poll_claim(0); claim.id() != 0; claim = poll_claim(0)) {
+    claimed_bytes += claim.copy().ranges(0).source().length();
+  }
+
+  EXPECT_GT(claimed_bytes, 0);
+  EXPECT_LT(claimed_bytes * 9 / 6, 12 * (160 * kMiB) / kShardCount);
+}
+
 TEST_F(TaskTest, HotFileFinishesInOnePass) {
   constexpr uint64_t kSize = 256 * kMiB;
   const InodeId file = create_file(kRootInode, "file", kSize);

@@ -1,0 +1,64 @@
+#include "meta/work/space_budget.h"
+
+#include "exnode/placement.h"
+#include "exnode/policy.h"
+
+namespace exnode::meta {
+namespace {
+
+/// How long written bytes take to appear in the cluster map when space is scarce.
+constexpr Duration kMapDelay = 1500ms;
+/// Of a shard's share of the last free bytes, one order takes this fraction.
+constexpr uint64_t kRecoveryDivisor = 4;
+
+uint64_t get_stored_bytes(const pb::Policy& policy, uint64_t logical_bytes) {
+  return logical_bytes / policy.data_count() * get_fragment_count(policy);
+}
+
+/// Returns one shard's share of the stored bytes that `space_class` may add to the policy's tier.
+uint64_t get_shard_share(const pb::Policy& policy, const ClusterView& cluster,
+                         SpaceClass space_class) {
+  uint64_t spare_bytes = 0;
+  for (const pb::DepotInfo& depot : cluster.get_map().depots()) {
+    if (depot.tier() != policy.tier() || depot.state() != pb::DEPOT_STATE_UP ||
+        depot.is_draining()) {
+      continue;
+    }
+    spare_bytes +=
+        depot.free_bytes() - std::min(depot.free_bytes(), get_reserved_bytes(depot, space_class));
+  }
+  // Half is left because placement is uneven.
+  return spare_bytes / 2 / cluster.get_shard_count();
+}
+
+}  // namespace
+
+uint64_t SpaceBudget::get_order_limit(const pb::Policy& policy) {
+  Tier& tier = tiers_[policy.tier()];
+  for (auto& orders = tier.finished_orders;
+       !orders.empty() && orders.front().first <= context_.get_time(); orders.pop_front()) {
+    tier.pending_bytes -= orders.front().second;
+  }
+  const auto cluster = context_.get_cluster();
+  uint64_t limit = get_shard_share(policy, *cluster, SpaceClass::kMigration);
+  limit -= std::min(limit, tier.pending_bytes);
+  const uint64_t stripe_size = uint64_t{policy.data_count()} * policy.cell_size();
+  if (tier.pending_bytes > 0 && limit < get_stored_bytes(policy, stripe_size)) return 0;
+  if (tier.pending_bytes == 0) {
+    // One order is always tried: its reservation either fails with the cause or reclaims space.
+    limit = std::max(limit,
+                     get_shard_share(policy, *cluster, SpaceClass::kRecovery) / kRecoveryDivisor);
+  }
+  return std::max(limit / get_fragment_count(policy) * policy.data_count(), stripe_size);
+}
+
+void SpaceBudget::start_order(const pb::Policy& policy, uint64_t byte_count) {
+  tiers_[policy.tier()].pending_bytes += get_stored_bytes(policy, byte_count);
+}
+
+void SpaceBudget::finish_order(const pb::Policy& policy, uint64_t byte_count) {
+  tiers_[policy.tier()].finished_orders.emplace_back(context_.get_time() + kMapDelay,
+                                                     get_stored_bytes(policy, byte_count));
+}
+
+}  // namespace exnode::meta

@@ -1,0 +1,32 @@
+#pragma once
+
+#include <deque>
+#include <map>
+
+#include "meta/leader_service.h"
+
+namespace exnode::meta {
+
+/// Limits the bytes that a shard has ordered for a tier and that the cluster map does not show yet.
+/// A reservation checks only the map, so without this limit concurrent orders would fill the
+/// headroom for user writes. Sizes are logical bytes of the given policy.
+class SpaceBudget {
+ public:
+  explicit SpaceBudget(LeaderContext& context) : context_(context) {}
+
+  /// Returns the size limit of the next order, or 0 if it must wait.
+  uint64_t get_order_limit(const pb::Policy& policy);
+  void start_order(const pb::Policy& policy, uint64_t byte_count);
+  void finish_order(const pb::Policy& policy, uint64_t byte_count);
+
+ private:
+  struct Tier {
+    uint64_t pending_bytes = 0;  ///< Stored bytes of active and recently finished orders.
+    std::deque<std::pair<TimePoint, uint64_t>> finished_orders;  ///< With their expiry.
+  };
+
+  LeaderContext& context_;
+  std::map<std::string, Tier> tiers_;
+};
+
+}  // namespace exnode::meta
