@@ -24,7 +24,9 @@ Result<pb::ClusterMap> load_map(const Reader& store) {
 }
 
 pb::Empty store_map(CommandContext& context, pb::ClusterMap map, DepotId registered_depot = 0) {
-  map.set_version(map.version() + 1);
+  // Following the clock keeps versions rising after a forced recovery has lost recent ones.
+  map.set_version(
+      std::max<uint64_t>(map.version() + 1, std::max<int64_t>(context.time_ns, 0) / 1'000'000));
   context.store.store(system_keys::make_cluster_map_key(), map);
   context.events.emplace_back(
       MapChanged{std::make_shared<pb::ClusterMap>(std::move(map)), registered_depot});

@@ -1,15 +1,10 @@
 #include <gtest/gtest.h>
 
-#include <future>
 #include <thread>
 
-#include "client/meta/connect.h"
 #include "client/operations/cluster.h"
-#include "counter_module.h"
-#include "meta/server/meta_node.h"
-#include "rpc/server.h"
-#include "support/temporary_directory.h"
-#include "support/test_shards.h"
+#include "support/counter_module.h"
+#include "support/meta_node_cluster.h"
 
 namespace exnode::meta {
 namespace {
@@ -65,76 +60,15 @@ class CounterCache final : public client::LeaseListener {
   uint64_t count_ = 0;
 };
 
-/// Three real nodes with two shards, in this process.
-class NodeTest : public testing::Test {
+class NodeTest : public testing::Test, protected MetaNodeCluster {
  protected:
-  NodeTest() {
-    CHECK(rpc::save_credentials(directory_.get_path() / "credentials", authority_,
-                                *rpc::issue_certificate(authority_, "meta", rpc::Role::kMeta)));
-    pb::ClusterMap map = make_test_map(2);
-    map.clear_depots();
-    for (const NodeId node : {1, 2, 3}) {
-      *map.add_meta_nodes() = reserve_node(node);
-      seeds_.meta_addresses.push_back(addresses_[node]);
-      for (pb::ShardInfo& shard : *map.mutable_shards()) shard.add_nodes(node);
-    }
-    for (const NodeId node : {1, 2, 3}) CHECK(format_meta_node(make_config(node), map));
-    for (const NodeId node : {1, 2, 3}) start_node(node);
-  }
-
-  rpc::Credentials issue_credentials(rpc::Role role) const {
-    return *rpc::Credentials::issue(authority_, "client", role);
-  }
-
-  /// A loopback IP of its own keeps the node's port free for restarts.
-  pb::MetaNodeInfo reserve_node(NodeId id) {
-    rpc::Server server(runtime_, issue_credentials(rpc::Role::kMeta));
-    CHECK(server.listen(fmt::format("127.78.{}.{}:0", getpid() % 256, id)));
-    pb::MetaNodeInfo node;
-    node.set_id(id);
-    node.set_name(fmt::format("meta{}", id));
-    node.set_address(addresses_[id] = server.get_address());
-    return node;
-  }
-
-  MetaConfig make_config(NodeId node) {
-    MetaConfig config;
-    config.node_id = node;
-    config.credentials_dir = directory_.get_path() / "credentials";
-    config.data_dir = directory_.get_path() / std::to_string(node);
-    config.listen_address = addresses_.at(node);
-    config.meta_addresses = seeds_.meta_addresses;
-    return config;
-  }
-
-  void start_node(NodeId node) {
-    auto daemon = start_meta_node(make_config(node), counter::make_registry());
-    ASSERT_TRUE(daemon) << daemon.error().message;
-    nodes_[node] = std::move(*daemon);
-  }
-
-  std::unique_ptr<MetaClient> connect_client(rpc::Role role = rpc::Role::kMount) {
-    return client::connect_meta_client(seeds_, runtime_, issue_credentials(role)).value();
-  }
-
-  int count_voting_replicas(NodeId node) {
-    const auto status = client::fetch_node_status(runtime_, issue_credentials(rpc::Role::kAdmin),
-                                                  addresses_.at(node), 5s);
-    if (!status) return -1;
-    return std::ranges::count(status->replicas(), true, &pb::NodeStatus::Replica::is_voter);
-  }
+  NodeTest() : MetaNodeCluster(counter::make_registry(), 2) {}
 
   static Result<pb::Inode> increment_counter(MetaClient& client, InodeId inode = kInode,
                                              const client::CallOptions& options = {}) {
-    return client.call(counter::kIncrement, get_shard(inode), counter::make_request(inode), options);
+    return client.call(counter::kIncrement, get_shard(inode), counter::make_request(inode),
+                       options);
   }
-
-  TemporaryDirectory directory_;
-  rpc::KeyPair authority_ = *rpc::create_authority();
-  rpc::Runtime runtime_{2};
-  DaemonConfig seeds_;
-  std::map<NodeId, std::string> addresses_;
-  std::map<NodeId, std::unique_ptr<Daemon>> nodes_;
 };
 
 TEST_F(NodeTest, CommandsApplyOnceAndCachesStayFreshThroughRestarts) {
@@ -144,7 +78,8 @@ TEST_F(NodeTest, CommandsApplyOnceAndCachesStayFreshThroughRestarts) {
   CounterCache writer_cache(*writer);
   std::atomic<uint64_t> acknowledged_count = 0;
   std::vector<std::jthread> threads;
-  for (const auto& operation : {counter::kIncrement, counter::kIncrement, counter::kIncrementLater}) {
+  for (const auto& operation :
+       {counter::kIncrement, counter::kIncrement, counter::kIncrementLater}) {
     threads.emplace_back([&, operation](const std::stop_token& stop_token) {
       while (!stop_token.stop_requested()) {
         const auto reply = writer->call(operation, 1, counter::make_request(kInode));
@@ -162,7 +97,7 @@ TEST_F(NodeTest, CommandsApplyOnceAndCachesStayFreshThroughRestarts) {
     });
   }
   for (const NodeId node : {1, 2, 3}) {
-    nodes_.erase(node);
+    stop_node(node);
     const uint64_t target_count = acknowledged_count + 50;
     ASSERT_TRUE(wait_until([&] { return acknowledged_count > target_count; }));
     if (node == 2) std::filesystem::remove_all(make_config(node).data_dir);
@@ -189,9 +124,10 @@ TEST_F(NodeTest, QueuesCommandsBeyondWindow) {
 TEST_F(NodeTest, TimedOutCommandNeverFollowsLaterOne) {
   const auto client = connect_client();
   ASSERT_EQ(increment_counter(*client)->size(), 1);
-  nodes_.erase(2);
-  nodes_.erase(3);
-  EXPECT_EQ(increment_counter(*client, kInode, {.timeout = 200ms}).error().code, ErrorCode::kTimeout);
+  stop_node(2);
+  stop_node(3);
+  EXPECT_EQ(increment_counter(*client, kInode, {.timeout = 200ms}).error().code,
+            ErrorCode::kTimeout);
   start_node(2);
   start_node(3);
   const uint64_t count = increment_counter(*client).value().size();
@@ -220,7 +156,7 @@ TEST_F(NodeTest, ReplacesDeadNodeAndAddsShardOnline) {
   const auto mount = connect_client();
   const auto admin = connect_client(rpc::Role::kAdmin);
   ASSERT_EQ(increment_counter(*mount)->size(), 1);
-  nodes_.erase(1);
+  stop_node(1);
   pb::AddMetaNodeRequest addition;
   *addition.mutable_node() = reserve_node(4);
   start_node(4);
@@ -236,12 +172,13 @@ TEST_F(NodeTest, ReplacesDeadNodeAndAddsShardOnline) {
     return view->get_shard_count() == 3 && view->get_map().meta_nodes_size() == 3 &&
            count_voting_replicas(4) == 3;
   }));
-  nodes_.erase(2);
+  stop_node(2);
   EXPECT_EQ(increment_counter(*mount)->size(), 2);
   EXPECT_EQ(increment_counter(*mount, make_id(2, 1))->size(), 1);
 
   start_node(1);
-  EXPECT_TRUE(wait_until([&] { return std::filesystem::is_empty(make_config(1).data_dir / "shards"); }));
+  EXPECT_TRUE(
+      wait_until([&] { return std::filesystem::is_empty(make_config(1).data_dir / "shards"); }));
 }
 
 }  // namespace

@@ -2,7 +2,7 @@
 
 #include <gtest/gtest.h>
 
-#include "counter_module.h"
+#include "support/counter_module.h"
 #include "support/test_shards.h"
 
 namespace exnode::meta {
