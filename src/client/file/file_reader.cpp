@@ -132,7 +132,8 @@ Result<uint64_t> FileReader::read_committed(const pb::Inode& inode, FileRange ra
       gap.begin = slice.range.end;
       for (const MappedExtent& source : slice.extents) {
         for (auto& read : read_ahead_.get_reads(source)) {
-          reads.push_back({{source.extent.offset, source.extent.get_end()}, std::move(read)});
+          reads.emplace_back(FileRange{source.extent.offset, source.extent.get_end()},
+                             std::move(read));
         }
       }
     }

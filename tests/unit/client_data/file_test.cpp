@@ -218,6 +218,36 @@ TEST_F(FileTest, ConcurrentAppendsOfTwoClientsAreAtomicAndOrdered) {
   }
 }
 
+TEST_F(FileTest, ReadsDuringCommitsAndRelocationsNeverGoBackInTime) {
+  const pb::Inode inode = cluster.create_file(kCodedPolicy);
+  const auto handle = client->open(inode).value();
+  const auto format_value = [](uint64_t value) { return fmt::format("{:08}", value); };
+  ASSERT_TRUE(handle->write(0, format_value(0), {}));
+  ASSERT_TRUE(handle->flush({}));
+  std::atomic<uint64_t> written_value = 0;
+  std::atomic<uint64_t> saved_value = 0;
+  const auto start_reader = [&](FileIo& file_io, const std::atomic<uint64_t>& min_value) {
+    return std::jthread(
+        [&, reader = file_io.open(inode).value()](const std::stop_token& stop_token) {
+          while (!stop_token.stop_requested()) {
+            const std::string min_text = format_value(min_value);
+            ASSERT_GE(read_range(*reader, 0, 100), min_text);
+          }
+        });
+  };
+  const std::jthread local_reader = start_reader(*client, written_value);
+  const std::jthread remote_reader = start_reader(*other_client, saved_value);
+  for (uint64_t value = 1; value <= 300; ++value) {
+    ASSERT_TRUE(handle->write(0, format_value(value), {}));
+    written_value = value;
+    ASSERT_TRUE(handle->flush({}));
+    saved_value = value;
+    if (value % 50 != 0) continue;
+    close_reservations();
+    cluster.relocate_segments();
+  }
+}
+
 TEST_F(FileTest, UnacknowledgedCommitHidesNoLaterWriteAndCountsOnce) {
   const pb::Inode inode = cluster.create_file(kMirrorPolicy);
   const auto handle = client->open(inode).value();
