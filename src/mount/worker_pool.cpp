@@ -15,7 +15,6 @@ constexpr int kMaxSpinningReceivers = 2;
 
 /// On a small machine, spinning would take the core that the application needs.
 Duration choose_spin_duration() {
-  if (getenv("EXNODE_SPIN_US")) return std::chrono::microseconds(atoi(getenv("EXNODE_SPIN_US")));
   cpu_set_t cores;
   CHECK(sched_getaffinity(0, sizeof cores, &cores) == 0);
   return CPU_COUNT(&cores) >= 8 ? 100us : 0us;
