@@ -60,6 +60,7 @@ class Cluster:
         self.directory = directory
         self.options = options
         self.mounts: list[Path] = []
+        self.environment: dict[str, str] | None = None  # Of the daemons; None inherits it.
 
     def __enter__(self) -> "Cluster":
         self.start()
@@ -70,7 +71,7 @@ class Cluster:
 
     def start(self) -> None:
         """Start the cluster, or every dead process of an existing one."""
-        run_exnode("cluster", "up", self.directory, *self.options)
+        run_exnode("cluster", "up", self.directory, *self.options, env=self.environment)
         self.mounts = [self.directory / f"mnt{index}"
                        for index, _ in enumerate(self.list_processes(role="mount"))]
 
@@ -98,7 +99,7 @@ class Cluster:
 
     def start_processes(self, processes: Iterable[Json]) -> None:
         for process in processes:
-            run_exnode("cluster", "start", self.directory, process["name"])
+            run_exnode("cluster", "start", self.directory, process["name"], env=self.environment)
 
     def run_fsck(self) -> Json:
         result: Json = json.loads(run_exnode("fsck", self.mounts[0], "--json", check=False).stdout)

@@ -10,18 +10,19 @@ from pathlib import Path
 import pytest
 
 from harness.cluster import Cluster
+from harness.faults import FaultyCluster
 
 CRASH_PATTERN = re.compile(r".*(CHECK\(.*\) failed|Sanitizer|runtime error:|terminate called|"
                            r"\*\*\* SIG\w+ received).*")
 
 
 @contextmanager
-def run_cluster(*options):
+def run_cluster(*options, cluster_type=Cluster):
     """Run a cluster under TMPDIR; EXNODE_KEEP_CLUSTERS=1 keeps its directory afterwards."""
     directory = Path(tempfile.mkdtemp(prefix="exnode-test-"))
     directory.chmod(0o755)
     try:
-        with Cluster(directory, *options) as running_cluster:
+        with cluster_type(directory, *options) as running_cluster:
             yield running_cluster
     finally:
         crashes = []
@@ -47,6 +48,16 @@ def start_cluster():
 def cluster(start_cluster):
     """A private cluster for a test that injects faults: two mounts, a 5 s lease period."""
     return start_cluster("--mounts", 2, "--lease-period", "5s", "--no-throttle")
+
+
+@pytest.fixture
+def start_faulty_cluster():
+    """Like start_cluster, for the faults of harness/faults.py."""
+    if os.geteuid() != 0:
+        pytest.skip("network namespaces and tmpfs mounts need root")
+    with ExitStack() as stack:
+        yield lambda *options: stack.enter_context(
+            run_cluster(*options, cluster_type=FaultyCluster))
 
 
 @pytest.fixture(scope="module")
