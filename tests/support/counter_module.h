@@ -64,7 +64,7 @@ inline Result<pb::Inode> defer_increment(CommandContext& context, const pb::Inod
 inline Result<pb::Inode> complete_increment(CommandContext& context, const pb::Inode& request) {
   if (!context.store.get(make_intent_key(request))) return pb::Inode();
   context.store.erase(make_intent_key(request));
-  const pb::Inode record = TRY(increment_counter(context, request));
+  pb::Inode record = TRY(increment_counter(context, request));
   context.complete_reply({request.parent(), request.version()}, record.SerializeAsString());
   return record;
 }

@@ -302,3 +302,9 @@ Status RocksStore::install_checkpoint(const std::filesystem::path& directory) {
 }
 
 }  // namespace exnode::meta
+
+#ifdef __SANITIZE_THREAD__
+// The system's RocksDB is not instrumented, so ThreadSanitizer misses the atomics that order the
+// reads and writes of its memtables.
+extern "C" const char* __tsan_default_suppressions() { return "race:librocksdb.so\n"; }
+#endif
