@@ -18,13 +18,14 @@ BIN_DIRECTORY = Path(
     os.environ.get("EXNODE_BIN_DIR", Path(__file__).resolve().parents[1] / "build/release/bin"))
 
 
-def wait_until(predicate: Callable[[], Value], timeout: float, description: str) -> Value:
+def wait_until(predicate: Callable[[], Value], timeout: float, description: str,
+               interval: float = 0.05) -> Value:
     """Return the first true value of `predicate`, or raise after `timeout` seconds."""
     deadline = time.monotonic() + timeout
     while not (value := predicate()):
         if time.monotonic() > deadline:
             raise TimeoutError(f"timeout={timeout}s passed while waiting until {description}")
-        time.sleep(0.05)
+        time.sleep(interval)
     return value
 
 
