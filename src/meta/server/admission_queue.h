@@ -21,9 +21,6 @@ class AdmissionQueue {
   static constexpr Duration kIdleBudget = 8ms;
   /// The shard counts as contended for this long after a foreground command.
   static constexpr Duration kForegroundWindow = 250ms;
-  /// While contended, a pause of this multiple of a command's apply time follows it, so that most
-  /// foreground commands find the apply thread idle (journal/metadata-admission.md).
-  static constexpr int kPauseFactor = 2;
   static constexpr size_t kMaxQueuedBytes = 32 * kMiB;
   /// Repair goes first, but every this many commands one of migration does.
   static constexpr uint64_t kMigrationInterval = 4;
@@ -47,7 +44,7 @@ class AdmissionQueue {
     const bool is_migration_due = admitted_count_ % kMigrationInterval == kMigrationInterval - 1;
     auto& queue =
         repair_.empty() || (is_migration_due && !migration_.empty()) ? migration_ : repair_;
-    if (queue.empty() || now < paused_until_) return std::nullopt;
+    if (queue.empty()) return std::nullopt;
     const Duration budget = now < contended_until_ ? kContendedBudget : kIdleBudget;
     const auto estimate = costs_.find(queue.front().operation);
     const Duration cost = estimate == costs_.end() ? kContendedBudget : estimate->second;
@@ -64,18 +61,9 @@ class AdmissionQueue {
   void record_foreground_command(TimePoint now) { contended_until_ = now + kForegroundWindow; }
 
   /// Updates the moving average of the time that `operation` takes to apply.
-  void record_cost(uint32_t operation, Duration measured, TimePoint now) {
-    if (now < contended_until_) {
-      paused_until_ =
-          std::min(std::max(paused_until_, now) + measured * kPauseFactor, now + kMaxPause);
-    }
+  void record_cost(uint32_t operation, Duration measured) {
     Duration& estimate = costs_.try_emplace(operation, measured).first->second;
     estimate = std::max<Duration>(estimate + (measured - estimate) / 4, 1us);
-  }
-
-  /// Returns how long queued commands must wait for the end of a pause, or zero.
-  Duration get_remaining_pause(TimePoint now) const {
-    return queued_bytes_ == 0 ? Duration() : std::max(paused_until_ - now, Duration());
   }
 
   std::vector<Command> take_commands() {
@@ -90,7 +78,6 @@ class AdmissionQueue {
 
  private:
   static constexpr size_t kQueueOverheadBytes = kKiB;
-  static constexpr Duration kMaxPause = 20ms;  // One slow write must not stall the queue.
   struct Entry {
     Command command;
     uint32_t operation;
@@ -103,7 +90,6 @@ class AdmissionQueue {
   uint64_t admitted_count_ = 0;
   Duration admitted_cost_{};
   TimePoint contended_until_;
-  TimePoint paused_until_;
   absl::flat_hash_map<uint32_t, Duration> costs_;
 };
 

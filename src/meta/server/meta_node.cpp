@@ -46,7 +46,6 @@ class MetaNode final : public Daemon {
         heartbeats_(*context_.maps, replicas_) {
     register_sessions(context_.registry);
     register_cluster(context_.registry);
-    context_.runtime = &runtime_;
     context_.announce_leadership = [this](ShardId shard, uint64_t term) {
       heartbeats_.announce_leadership(shard, term);
     };

@@ -7,7 +7,6 @@
 #include "meta/server/worker_pool.h"
 #include "proto/meta.pb.h"
 #include "rpc/error_conversion.h"
-#include "rpc/runtime.h"
 
 namespace exnode::meta {
 
@@ -17,7 +16,6 @@ struct NodeContext {
   WorkerPool workers;
   std::shared_ptr<client::MapCache> maps = std::make_shared<client::MapCache>();
   ActiveClock active_clock;
-  rpc::Runtime* runtime = nullptr;
   client::MetaClient* client = nullptr;
   /// Called with the term when a replica starts to serve as leader, and with 0 when it stops.
   std::function<void(ShardId, uint64_t)> announce_leadership;

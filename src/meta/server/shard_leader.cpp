@@ -216,16 +216,6 @@ void ShardLeader::admit_commands(TimePoint now) {
     admission->command->admitted_cost = admission->cost;
     admitted_commands_.push_back(std::move(admission->command));
   }
-  const Duration pause = background_commands_.get_remaining_pause(now);
-  if (pause > Duration::zero() && !std::exchange(is_resumption_scheduled_, true)) {
-    node_.runtime->post_after(pause, [weak = weak_from_this()] {
-      const auto self = weak.lock();
-      if (!self) return;
-      const std::lock_guard lock(self->mutex_);
-      self->is_resumption_scheduled_ = false;
-      self->admit_commands(Clock::now());
-    });
-  }
   if (admitted_commands_.empty() || std::exchange(is_proposing_, true)) return;
   // One thread at a time proposes them, outside the lock, which keeps their order.
   mutex_.defer([this] {
@@ -283,7 +273,7 @@ void ShardLeader::finish_command(AppliedCommand& applied, TimePoint now) {
   CommandPointer command(static_cast<PendingCommand*>(applied.proposal.release()));
   if (command && command->request.priority() != pb::PRIORITY_FOREGROUND) {
     background_commands_.release_cost(command->admitted_cost);
-    background_commands_.record_cost(applied.operation, applied.apply_time, now);
+    background_commands_.record_cost(applied.operation, applied.apply_time);
   } else {
     background_commands_.record_foreground_command(now);
   }

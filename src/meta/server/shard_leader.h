@@ -85,7 +85,6 @@ class ShardLeader : public std::enable_shared_from_this<ShardLeader> {
   AdmissionQueue<CommandPointer> background_commands_;
   std::vector<CommandPointer> admitted_commands_;
   bool is_proposing_ = false;
-  bool is_resumption_scheduled_ = false;
   /// Callers whose reply is deferred, by session and slot.
   std::map<std::pair<SessionId, uint64_t>, CommandPointer> deferred_commands_;
   TimePoint next_service_tick_time_;

@@ -20,7 +20,7 @@ std::vector<int> admit_commands(Queue& queue, TimePoint now) {
 
 TEST(AdmissionQueueTest, ForegroundLoadShrinksBudgetButNeverToZero) {
   Queue queue;
-  queue.record_cost(kOperation, Queue::kContendedBudget * 2, kNow);
+  queue.record_cost(kOperation, Queue::kContendedBudget * 2);
   for (int command = 0; command < 100; ++command) {
     queue.push_command(command, pb::PRIORITY_MIGRATION, kOperation, 1);
   }
@@ -33,22 +33,10 @@ TEST(AdmissionQueueTest, ForegroundLoadShrinksBudgetButNeverToZero) {
 
 TEST(AdmissionQueueTest, RepairGoesFirstWithoutStarvingMigration) {
   Queue queue;
-  queue.record_cost(kOperation, 1us, kNow);
-  for (const int command : {10, 11})
-    queue.push_command(command, pb::PRIORITY_MIGRATION, kOperation, 1);
-  for (const int command : {0, 1, 2, 3})
-    queue.push_command(command, pb::PRIORITY_REPAIR, kOperation, 1);
+  queue.record_cost(kOperation, 1us);
+  for (const int command : {10, 11}) queue.push_command(command, pb::PRIORITY_MIGRATION, kOperation, 1);
+  for (const int command : {0, 1, 2, 3}) queue.push_command(command, pb::PRIORITY_REPAIR, kOperation, 1);
   EXPECT_EQ(admit_commands(queue, kNow), (std::vector{0, 1, 2, 10, 3, 11}));
-}
-
-TEST(AdmissionQueueTest, PausesAfterCommandWhileContended) {
-  Queue queue;
-  queue.push_command(0, pb::PRIORITY_MIGRATION, kOperation, 1);
-  queue.record_foreground_command(kNow);
-  queue.record_cost(kOperation, 1ms, kNow);
-  EXPECT_TRUE(admit_commands(queue, kNow).empty());
-  EXPECT_EQ(queue.get_remaining_pause(kNow), 1ms * Queue::kPauseFactor);
-  EXPECT_EQ(admit_commands(queue, kNow + queue.get_remaining_pause(kNow)), std::vector{0});
 }
 
 TEST(AdmissionQueueTest, IsBoundedInBytes) {
