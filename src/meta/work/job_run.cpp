@@ -6,7 +6,11 @@ namespace exnode::meta {
 
 JobRun::JobRun(LeaderContext& context, pb::JobSpec spec, std::vector<InodeId> roots)
     : context_(context), spec_(std::move(spec)) {
-  for (const InodeId root : roots) parts_[get_shard(root)].unsent_roots.push_back(root);
+  const uint32_t shard_count = context.get_cluster()->get_shard_count();
+  for (const InodeId root : roots) {
+    // A root on a shard that does not exist is skipped like a deleted one.
+    if (get_shard(root) < shard_count) parts_[get_shard(root)].unsent_roots.push_back(root);
+  }
   add_parts();
 }
 

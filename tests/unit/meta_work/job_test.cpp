@@ -326,6 +326,14 @@ TEST_F(JobTest, BandwidthLimitCoversAllShards) {
   EXPECT_NEAR(get_seconds(shards_.get_time() - start_time), 10, 1);
 }
 
+TEST_F(JobTest, RootThatDoesNotExistIsSkipped) {
+  for (const InodeId root : {make_id(1, 999), make_id(kShardCount, 1)}) {
+    const pb::Job job = run_job(start_job(root, kCapacity));
+    EXPECT_EQ(job.state(), pb::Job::STATE_SUCCEEDED);
+    EXPECT_EQ(job.found_files(), 0);
+  }
+}
+
 TEST_F(JobTest, HistoryIsBounded) {
   const InodeId file = create_file(kRootInode, "file", 0);
   for (int count = 0; count < kMaxEndedJobs + 5; ++count) start_job(file, kCapacity);
