@@ -124,7 +124,7 @@ void check_depots(ClusterStatus& status) {
          "drain`."});
   }
   for (const auto& [name, tier] : status.tiers) {
-    if (tier.free_bytes >= (1 - kNearlyFullFraction) * tier.capacity_bytes) continue;
+    if (tier.used_bytes <= kNearlyFullFraction * (tier.used_bytes + tier.free_bytes)) continue;
     status.problems.push_back(
         {fmt::format("tier '{}' has only {} free", name, format_byte_count(tier.free_bytes)),
          "Add depots, delete files, or move data to another tier with `exnode migrate`."});
