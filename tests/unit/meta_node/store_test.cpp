@@ -1,5 +1,6 @@
 #include <gtest/gtest.h>
 
+#include <csignal>
 #include <random>
 #include <thread>
 
@@ -96,17 +97,26 @@ TEST_F(StoreTest, DurableIndexAdvancesOnlyWithFlush) {
   EXPECT_EQ(store->get_durable_index(), 5);
 }
 
-TEST_F(StoreTest, CrashImageHasDataOfItsAppliedIndex) {
+TEST_F(StoreTest, CrashLeavesDataOfItsAppliedIndex) {
+  // The child process runs this test anew, and finds the parent's directory in its environment.
+  constexpr const char* kVariable = "EXNODE_TEST_STORE_DIRECTORY";
+  GTEST_FLAG_SET(death_test_style, "threadsafe");
+  setenv(kVariable, directory_.get_path().c_str(), /*replace=*/0);
+  const std::filesystem::path shared_directory = getenv(kVariable);
+  const auto write_and_crash = [&] {
+    std::filesystem::remove(directory_.get_path());
+    const auto store = RocksStore::open(shared_directory / "a", memory_).value();
+    write_value(*store, key_, "flushed", 5);
+    CHECK(store->create_checkpoint(shared_directory / "checkpoint"));
+    write_value(*store, key_, "in memory", 6);
+    raise(SIGKILL);
+  };
+  EXPECT_EXIT(write_and_crash(), testing::KilledBySignal(SIGKILL), "");
+  unsetenv(kVariable);
   const auto store = open_store("a").value();
-  write_value(*store, key_, "flushed", 5);
-  ASSERT_TRUE(store->create_checkpoint(directory_.get_path() / "checkpoint"));
-  write_value(*store, key_, "in memory", 6);
-  std::filesystem::copy(directory_.get_path() / "a", directory_.get_path() / "image",
-                        std::filesystem::copy_options::recursive);
-  const auto image = open_store("image").value();
-  EXPECT_EQ(image->get_durable_index(), 5);
-  EXPECT_EQ(image->get_snapshot()->get_index(), 5);
-  EXPECT_EQ(image->get_snapshot()->get(key_), "flushed");
+  EXPECT_EQ(store->get_durable_index(), 5);
+  EXPECT_EQ(store->get_snapshot()->get_index(), 5);
+  EXPECT_EQ(store->get_snapshot()->get(key_), "flushed");
 }
 
 TEST_F(StoreTest, CheckpointReplacesStateButNotOpenSnapshots) {
