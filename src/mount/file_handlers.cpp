@@ -11,6 +11,7 @@
 namespace exnode::mount {
 namespace {
 
+constexpr int kMaxCreateAttempts = 64;
 constexpr size_t kCopyChunkSize = 4 * kMiB;
 constexpr size_t kMaxCopySize = 256 * kMiB;
 constexpr Duration kPrivilegeCheckInterval = 1s;
@@ -60,20 +61,39 @@ Status handle_open(Request& request, fuse_ino_t inode, fuse_file_info* info) {
   return {};
 }
 
+/// Returns whether the caller may open `record`, in the one case that needs no kernel check.
+bool is_own_plain_file(const Request& request, const pb::Inode& record) {
+  constexpr uint32_t kExpectedBits = S_IFREG | S_IRUSR | S_IWUSR;
+  return record.uid() == request.caller.uid &&
+         (record.mode() & (S_IFMT | S_ISUID | S_ISGID | kExpectedBits)) == kExpectedBits;
+}
+
+/// Without O_EXCL, returns a file that another mount created since the kernel's lookup.
+Result<InodeId> create_or_find_file(Request& request, const LeaseKey& entry, mode_t mode,
+                                    int flags) {
+  pb::CreateRequest details;
+  details.set_mode(mode);
+  for (int attempt = 0; attempt < kMaxCreateAttempts; ++attempt) {
+    const auto created = create_inode(request, entry, details);
+    if (created) return created->id();
+    if (created.error().posix_errno != EEXIST || (flags & O_EXCL)) {
+      return std::unexpected(created.error());
+    }
+    const auto existing = TRY(request.mount.names.look_up(entry, request.get_stop_token()));
+    if (!existing) continue;
+    if (!is_own_plain_file(request, *existing)) break;
+    if ((flags & O_TRUNC) && existing->size() > 0) break;
+    return existing->id();
+  }
+  // The kernel repeats the open once: it looks the name up, checks permissions and truncates.
+  return make_posix_error(ESTALE);
+}
+
 Status handle_create(Request& request, fuse_ino_t directory, const char* name, mode_t mode,
                      fuse_file_info* info) {
   const LeaseKey entry{directory, name};
-  pb::CreateRequest details;
-  details.set_mode(mode);
-  const auto created = create_inode(request, entry, std::move(details));
-  if (!created) {
-    if (created.error().posix_errno != EEXIST || (info->flags & O_EXCL)) {
-      return std::unexpected(created.error());
-    }
-    // Another mount created the name. The kernel repeats the lookup and checks permissions.
-    return make_posix_error(ESTALE);
-  }
-  const pb::Inode record = TRY(open_handle(request, created->id(), *info));
+  const InodeId inode = TRY(create_or_find_file(request, entry, mode, info->flags));
+  const pb::Inode record = TRY(open_handle(request, inode, *info));
   const fuse_entry_param reply = make_entry(request.mount, entry, record);
   if (fuse_reply_create(request.prepare_reply(), &reply, info) != 0) {
     close_handle(request.mount, *info);
@@ -172,7 +192,7 @@ Status handle_fsync(Request& request, fuse_ino_t /*inode*/, int /*is_data_only*/
 
 Status handle_flush(Request& request, fuse_ino_t inode, fuse_file_info* info) {
   const auto& file = get_handle<OpenFile>(info);
-  const Status status = file.is_writable() ? flush_file(request, file) : Status();
+  Status status = file.is_writable() ? flush_file(request, file) : Status();
   TRY(request.mount.locks.release_owner(inode, info->lock_owner, request.get_stop_token()));
   return status;
 }
@@ -183,7 +203,7 @@ Status handle_release(Request& request, fuse_ino_t inode, fuse_file_info* info) 
   if (const Status status = file.is_writable() ? flush_file(request, file) : Status(); !status) {
     spdlog::warn("cannot save inode {} on its last close: {}", inode, status.error());
   }
-  const Status status = request.mount.locks.release_handle(file.identity, request.get_stop_token());
+  Status status = request.mount.locks.release_handle(file.identity, request.get_stop_token());
   close_handle(request.mount, *info);
   return status;
 }

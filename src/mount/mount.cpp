@@ -9,6 +9,7 @@
 
 #include "client/file/create_file_io.h"
 #include "client/meta/connect.h"
+#include "mount/abort_watchdog.h"
 #include "mount/request.h"
 #include "mount/worker_pool.h"
 
@@ -119,6 +120,11 @@ class Mount final : public Daemon {
       return make_system_error("stat", config_.mount_point.native());
     }
     raise_read_ahead(root.st_dev);
+    if (auto watchdog = AbortWatchdog::start(root.st_dev)) {
+      watchdog_ = std::move(*watchdog);
+    } else {
+      spdlog::info("if this process is killed, the mount may need umount -f: {}", watchdog.error());
+    }
     return {};
   }
 
@@ -150,6 +156,7 @@ class Mount final : public Daemon {
   std::unique_ptr<fuse_session, void (*)(fuse_session*)> session_{nullptr, fuse_session_destroy};
   std::unique_ptr<MountState> state_;  ///< Its address is the session's user data.
   std::unique_ptr<WorkerPool> workers_;
+  std::unique_ptr<AbortWatchdog> watchdog_;
 };
 
 }  // namespace

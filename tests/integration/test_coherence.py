@@ -345,3 +345,38 @@ def test_stopping_a_mount_saves_unsynced_bytes(cluster):
                    "the mount has exited")
     assert not os.path.ismount(cluster.mounts[1])
     assert paths[0].read_bytes() == b"written.mapped"
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="only root can abort a FUSE connection")
+def test_mount_killed_during_a_blocked_invalidation_fails_its_callers(cluster):
+    paths = [mount / "file" for mount in cluster.mounts]
+    paths[0].write_bytes(bytes(MIB))
+    victim = cluster.list_processes(role="mount")[1]
+    depot_pids = [process["pid"] for process in cluster.list_processes(role="depot", tier="ssd")]
+    for pid in depot_pids:
+        os.kill(pid, signal.SIGSTOP)
+    try:
+        # The read keeps pages locked, and the extension makes the victim wait for them.
+        reader = start_python("import sys; file = open(sys.argv[1]); print(); file.read()",
+                              paths[1])
+        time.sleep(0.2)
+        with subprocess.Popen(["truncate", "--size=2M", paths[0]]):
+            time.sleep(0.2)
+            cluster.kill_processes([victim])
+        assert reader.wait(timeout=20) != 0
+    finally:
+        for pid in depot_pids:
+            os.kill(pid, signal.SIGCONT)
+    cluster.start_processes([victim])
+    assert paths[1].read_bytes() == bytes(2 * MIB)
+
+
+def test_create_without_o_excl_never_fails_while_another_mount_unlinks(directories):
+    def create_or_unlink(index, directory):
+        for _ in range(5 * ROUND_COUNT):
+            if index < 2:
+                os.close(os.open(directory / "file", os.O_CREAT | os.O_WRONLY | os.O_APPEND))
+            else:
+                (directory / "file").unlink(missing_ok=True)
+
+    run_in_parallel(create_or_unlink, directories * 2)

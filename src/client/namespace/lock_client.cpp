@@ -33,6 +33,7 @@ Result<std::optional<pb::FileLock>> LockClient::test_lock(const File& file,
 
 Status LockClient::set_lock(const File& file, const pb::FileLock& lock,
                             std::stop_token stop_token) {
+  if (lock.type() == F_UNLCK && !has_holders(file.inode)) return {};
   // flock releases the old lock before it waits for the new one, also in an upgrade.
   if (add_holder(file, lock) && (lock.type() != F_WRLCK || lock.is_flock())) {
     // Any other failure has discarded the bytes, and fails the writer's next fsync or close.
@@ -71,6 +72,11 @@ Status LockClient::release_handle(const File& file, std::stop_token stop_token) 
       std::move(stop_token));
 }
 
+bool LockClient::has_holders(InodeId inode) {
+  const std::lock_guard guard(mutex_);
+  return holders_.contains(inode);
+}
+
 bool LockClient::add_holder(const File& file, const pb::FileLock& lock) {
   const Holder new_holder{lock.owner(), lock.is_flock(), file};
   const std::lock_guard guard(mutex_);
@@ -97,7 +103,7 @@ Status LockClient::release_holders(InodeId inode, Predicate is_selected,
     const Holder holder = *selected;
     guard.unlock();
 
-    const Status flush_status = file_io_.flush_inode(inode, stop_token);
+    Status flush_status = file_io_.flush_inode(inode, stop_token);
     if (!flush_status && flush_status.error().code == ErrorCode::kCancelled) return flush_status;
     pb::FileLock lock;
     lock.set_owner(holder.owner);

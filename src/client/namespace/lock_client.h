@@ -51,6 +51,7 @@ class LockClient {
     uint64_t sequence = 0;  ///< Of its last request.
   };
 
+  bool has_holders(InodeId inode);
   /// Returns whether the owner of `lock` may already hold locks on the file.
   bool add_holder(const File& file, const pb::FileLock& lock);
   template <typename Predicate>

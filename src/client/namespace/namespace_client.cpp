@@ -154,7 +154,7 @@ Result<MetadataCache::Xattrs> NamespaceClient::get_xattrs(InodeId inode,
   request.set_inode(inode);
   auto reply =
       TRY(meta_.call(op::kGetXattrs, get_shard(inode), request, {.stop_token = stop_token}));
-  const auto xattrs = std::make_shared<const pb::GetXattrsReply>(std::move(reply));
+  auto xattrs = std::make_shared<const pb::GetXattrsReply>(std::move(reply));
   cache_.store_xattrs(inode, xattrs);
   return xattrs;
 }

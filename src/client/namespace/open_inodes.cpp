@@ -9,6 +9,7 @@ namespace {
 
 constexpr Duration kCloseCheckInterval = 200ms;
 constexpr Duration kReportTimeout = 1s;
+constexpr size_t kReleasedGenerationSize = 65536;
 
 }  // namespace
 
@@ -28,29 +29,21 @@ OpenInodes::OpenInodes(MetaClient& meta, NamespaceClient& names, FileIo& file_io
 OpenInodes::~OpenInodes() { meta_.set_signal_handler({}); }
 
 Result<pb::Inode> OpenInodes::acquire(InodeId inode, std::stop_token stop_token) {
-  // The count precedes the read of the record, and report() drops the cached record before it reads
-  // the count. So either the report lists the inode, or this call sees that it was unlinked.
-  std::unique_lock lock(mutex_);
-  ++open_inodes_[inode].reference_count;
-  lock.unlock();
-  auto record = names_.get_inode(inode, std::move(stop_token));
-  if (record) {
-    lock.lock();
-    bool& is_verified = open_inodes_[inode].is_verified;
-    is_verified = is_verified || record->link_count() > 0;
-    if (is_verified) return record;
-    lock.unlock();
-    record = make_posix_error(ESTALE);
+  {
+    const std::lock_guard lock(mutex_);
+    if (released_inodes_.find(inode) != nullptr) return make_posix_error(ESTALE);
+    ++reference_counts_[inode];
   }
-  release(inode);
+  auto record = names_.get_inode(inode, std::move(stop_token));
+  if (!record) release(inode);
   return record;
 }
 
 void OpenInodes::release(InodeId inode) {
   const std::lock_guard lock(mutex_);
-  const auto entry = open_inodes_.find(inode);
-  CHECK(entry != open_inodes_.end());
-  if (--entry->second.reference_count == 0) open_inodes_.erase(entry);
+  const auto entry = reference_counts_.find(inode);
+  CHECK(entry != reference_counts_.end());
+  if (--entry->second == 0) reference_counts_.erase(entry);
 }
 
 void OpenInodes::run(std::stop_token stop_token) {
@@ -82,10 +75,7 @@ Status OpenInodes::report(ShardId shard, std::stop_token stop_token) {
     request.set_cursor(state.cursor);
     request.mutable_open_inodes()->Add(state.held_inodes.begin(), state.held_inodes.end());
     const auto reply = TRY(meta_.call(op::kReportUnlinked, shard, request, options));
-    for (const InodeId inode : reply.inodes()) {
-      names_.get_cache().erase({inode});
-      state.held_inodes.insert(inode);
-    }
+    state.held_inodes.insert(reply.inodes().begin(), reply.inodes().end());
     remove_closed_inodes(state);
     state.cursor = reply.cursor();
     if (reply.inodes().empty()) return {};
@@ -95,10 +85,14 @@ Status OpenInodes::report(ShardId shard, std::stop_token stop_token) {
 bool OpenInodes::remove_closed_inodes(ShardState& state) {
   const size_t previous_count = state.held_inodes.size();
   absl::erase_if(state.held_inodes, [&](InodeId inode) {
-    std::unique_lock lock(mutex_);
-    if (open_inodes_.contains(inode)) return false;
-    lock.unlock();
-    return !file_io_.has_dirty_bytes(inode);
+    if (file_io_.has_dirty_bytes(inode)) return false;
+    const std::lock_guard lock(mutex_);
+    if (reference_counts_.contains(inode)) return false;
+    if (released_inodes_.get_generation_size() >= kReleasedGenerationSize) {
+      released_inodes_.start_generation();
+    }
+    released_inodes_.find_or_insert(inode);
+    return true;
   });
   return state.held_inodes.size() != previous_count;
 }

@@ -6,6 +6,7 @@
 #include <condition_variable>
 #include <mutex>
 #include <thread>
+#include <variant>
 
 #include "client/namespace/namespace_client.h"
 
@@ -19,15 +20,11 @@ class OpenInodes {
   ~OpenInodes();
 
   /// Keeps `inode` from deletion until the matching release, and returns its record. Fails with
-  /// ESTALE if it has no name and is not open here, since its deletion may have been allowed.
+  /// ESTALE if this client has allowed its deletion.
   Result<pb::Inode> acquire(InodeId inode, std::stop_token stop_token);
   void release(InodeId inode);
 
  private:
-  struct OpenInode {
-    uint32_t reference_count = 0;
-    bool is_verified = false;  ///< It had a name at some time after it was first counted.
-  };
   struct ShardState {
     uint64_t cursor = 0;
     SessionId session = 0;                     ///< The session that `cursor` was reported under.
@@ -45,7 +42,9 @@ class OpenInodes {
   FileIo& file_io_;
   std::mutex mutex_;
   std::condition_variable_any signalled_;
-  absl::flat_hash_map<InodeId, OpenInode> open_inodes_;
+  absl::flat_hash_map<InodeId, uint32_t> reference_counts_;
+  /// Recently reported as closed. An open follows its lookup closely, so older ones do not matter.
+  GenerationalMap<InodeId, std::monostate> released_inodes_;
   absl::flat_hash_set<ShardId> signalled_shards_;
   absl::flat_hash_map<ShardId, ShardState> shards_;  ///< Used only by `thread_`.
   std::jthread thread_;
