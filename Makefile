@@ -7,7 +7,7 @@ CORE_COUNT := $(shell nproc)
 TEST_WORKER_COUNT ?= $(shell echo $$(( ($(CORE_COUNT) + 5) / 6 )))
 export EXNODE_BIN_DIR := $(abspath $(BUILD)/bin)
 
-.PHONY: all configure demo test unit-test integration-test lint bench clean
+.PHONY: all configure demo test unit-test integration-test fault-test lint bench clean
 
 all: configure
 	cmake --build $(BUILD) -j $(CORE_COUNT) --target exnode
@@ -30,6 +30,13 @@ integration-test: configure
 	@scripts/install-packages test
 	cmake --build $(BUILD) -j $(CORE_COUNT)
 	$(PYTHON) -m pytest -n $(TEST_WORKER_COUNT) $(PYTEST_ARGUMENTS)
+
+# Random faults under recorded load; docs/guarantees.md describes it.
+DURATION ?= 1h
+fault-test: configure
+	@scripts/install-packages test
+	cmake --build $(BUILD) -j $(CORE_COUNT) --target exnode fault_shim
+	$(PYTHON) -m harness.history --duration $(DURATION) $(FAULT_ARGUMENTS)
 
 lint: configure
 	@scripts/install-packages test lint

@@ -1,0 +1,135 @@
+"""Runs recorders and random faults on a local cluster, then checks the history. Needs root."""
+
+import argparse
+import re
+import shutil
+import subprocess
+import sys
+import tempfile
+import threading
+import time
+from collections.abc import Iterator
+from contextlib import contextmanager, suppress
+from pathlib import Path
+
+from harness.faults import FaultyCluster
+from harness.history.checker import Report, check_history
+from harness.history.log import Log, Violation
+from harness.history.scheduler import Scheduler
+
+MOUNT_COUNT = 3
+LEASE_PERIOD = 5
+MEMORY_SAMPLE_INTERVAL = 10
+RECORDER_TIMEOUT = 240
+REPOSITORY_DIRECTORY = Path(__file__).resolve().parents[2]
+
+
+def start_recorder(cluster: FaultyCluster, index: int, log_directory: Path,
+                   *options: object) -> "subprocess.Popen[bytes]":
+    return subprocess.Popen(
+        [sys.executable, "-m", "harness.history.recorder", cluster.mounts[index], log_directory,
+         "--name", f"mount{index}", *map(str, options)], cwd=REPOSITORY_DIRECTORY)
+
+
+def wait_for_recorders(recorders: "list[subprocess.Popen[bytes]]") -> None:
+    for recorder in recorders:
+        if recorder.wait(RECORDER_TIMEOUT) != 0:
+            raise OSError(f"{recorder.args!r} exited with {recorder.returncode}")
+
+
+@contextmanager
+def sample_memory(cluster: FaultyCluster, log: Log) -> Iterator[None]:
+    stop = threading.Event()
+
+    def record_samples() -> None:
+        while not stop.wait(MEMORY_SAMPLE_INTERVAL):
+            sizes = {}
+            for process in cluster.list_processes(running=True):
+                with suppress(FileNotFoundError, ProcessLookupError):
+                    status = Path(f"/proc/{process['pid']}/status").read_text()
+                    if match := re.search(r"RssAnon:\s+(\d+) kB", status):
+                        sizes[f"{process['name']}/{process['pid']}"] = int(match[1]) << 10
+            log.record_event("memory", bytes=sizes)
+
+    thread = threading.Thread(target=record_samples)
+    thread.start()
+    try:
+        yield
+    finally:
+        stop.set()
+        thread.join()
+
+
+def record_run(cluster: FaultyCluster, log_directory: Path, arguments: argparse.Namespace) -> None:
+    scheduler = Scheduler(cluster, Log(log_directory, ""), arguments.seed, LEASE_PERIOD,
+                          arguments.faults)
+    deadline = time.monotonic() + arguments.duration
+    recorders = [start_recorder(cluster, index, log_directory, "--seconds", "inf", "--seed",
+                                arguments.seed, "--rate", arguments.rate, "--epoch-seconds",
+                                min(20, arguments.duration / 6), *["--migrate"][index:])
+                 for index in range(MOUNT_COUNT)]
+    try:
+        with sample_memory(cluster, Log(log_directory, "")):
+            time.sleep(2)
+            while time.monotonic() < deadline:
+                scheduler.run_episode(arguments.combined)
+    finally:
+        for recorder in recorders:
+            recorder.terminate()
+    wait_for_recorders(recorders)
+    wait_for_recorders([start_recorder(cluster, 0, log_directory, "--audit", "--lease-period",
+                                       LEASE_PERIOD)])
+    with scheduler.record_fault("full restart", "power loss of all processes", "all", []):
+        scheduler.restart_crashed_processes()
+        cluster.cut_power(cluster.list_processes())
+        cluster.start()
+    wait_for_recorders([start_recorder(cluster, index, log_directory, "--audit")
+                        for index in range(MOUNT_COUNT)])
+
+
+def run_fault_test(directory: Path, arguments: argparse.Namespace) -> Report:
+    """A run that cannot finish is a violation, and its history is checked all the same."""
+    log_directory = directory / "history"
+    violations = []
+    with FaultyCluster(directory / "cluster", "--mounts", MOUNT_COUNT, "--lease-period",
+                       f"{LEASE_PERIOD}s", "--no-throttle") as cluster:
+        try:
+            record_run(cluster, log_directory, arguments)
+        except (OSError, RuntimeError, subprocess.TimeoutExpired) as error:
+            violations.append(Violation("availability", f"the run ended early: {error!r}"))
+    report = check_history(log_directory)
+    report.violations[:0] = violations
+    return report
+
+
+def parse_duration(text: str) -> float:
+    if not (match := re.fullmatch(r"(\d+)([smh])", text)):
+        raise argparse.ArgumentTypeError(f"duration={text!r} is not like 30s, 10m or 1h")
+    return int(match[1]) * {"s": 1, "m": 60, "h": 3600}[match[2]]
+
+
+def parse_arguments(words: list[str]) -> argparse.Namespace:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("--duration", type=parse_duration, default="1h")
+    parser.add_argument("--seed", default="1", help="fixes the faults and each client's choices")
+    parser.add_argument("--rate", type=float, default=40, help="steps per second and client")
+    parser.add_argument("--combined", type=float, default=0.4, metavar="PROBABILITY",
+                        help="of an episode with several faults at once")
+    parser.add_argument("--faults", type=lambda text: text.split(","), metavar="KIND,...",
+                        help="only these kinds, such as 'kill,pause,room loss'")
+    return parser.parse_args(words)
+
+
+def main() -> int:
+    arguments = parse_arguments(sys.argv[1:])
+    directory = Path(tempfile.mkdtemp(prefix="exnode-faults-"))
+    print(f"Running in {directory}, which is kept if a check fails", flush=True)
+    report = run_fault_test(directory, arguments)
+    print(report.format_text())
+    if not report.violations:
+        shutil.rmtree(directory)
+    return 1 if report.violations else 0
+
+
+if __name__ == "__main__":
+    sys.exit(main())

@@ -1,0 +1,278 @@
+"""Checks the history of one shared file.
+
+A mutation takes effect at some time between its invocation and the next successful fsync or close
+of its handle. Without one, it may take effect at any later time, wholly, in part or never.
+"""
+
+import math
+from bisect import bisect_left, bisect_right
+from collections import defaultdict
+from collections.abc import Iterator
+from dataclasses import dataclass
+
+from harness.history.client import is_append_file
+from harness.history.content import HOLE_ID, WORD_SIZE
+from harness.history.log import Operation, Violation
+
+BUFFERED_KINDS = ("write", "append", "truncate")
+INITIAL_MODE = 0o600
+MAX_OFFSET = 1 << 63
+
+
+def assign_saved_times(operations: list[Operation]) -> None:
+    """Set `saved` on each mutation. A handle belongs to one client, whose IDs ascend."""
+    pending: dict[int, list[Operation]] = defaultdict(list)
+    for operation in sorted(operations, key=lambda operation: operation.id):
+        handle = operation.values.get("handle", 0)
+        if not operation.has_succeeded():
+            if operation.kind in (*BUFFERED_KINDS, "fsync", "close"):
+                pending.pop(handle, None)
+        elif operation.kind in BUFFERED_KINDS:
+            pending[handle].append(operation)
+        elif operation.kind in ("fsync", "close"):
+            for mutation in pending.pop(handle, []):
+                mutation.saved = operation.end
+        elif operation.kind in ("open", "chmod", "unlink"):
+            operation.saved = operation.end
+
+
+def is_ordered_before(earlier: Operation, later: Operation) -> bool:
+    """Return whether mutation `earlier` certainly took effect before saved mutation `later`."""
+    return earlier.saved < later.start or (
+        earlier.mount == later.mount and earlier.saved < math.inf and earlier.end < later.start)
+
+
+def get_range(mutation: Operation) -> tuple[int, int]:
+    """Return the bytes that a write or truncate replaces."""
+    if mutation.kind == "truncate":
+        return mutation.values["size"], MAX_OFFSET
+    return mutation.values["offset"], mutation.values["offset"] + mutation.values["length"]
+
+
+def get_visibility_promise(observation: Operation) -> str:
+    return "P1" if observation.values.get("final") else "P2"
+
+
+@dataclass(frozen=True, slots=True)
+class Barrier:
+    """Proof that older mutations of a range are superseded: a saved mutation, or a read that
+    returned `mutation` after it was saved, which decides the order of concurrent writes."""
+
+    witness: Operation
+    mutation: Operation
+
+    def supersedes_mutation(self, mutation: Operation) -> bool:
+        return mutation is not self.mutation and (
+            mutation.saved < self.witness.start or is_ordered_before(mutation, self.mutation))
+
+
+class BarrierMap:
+    """The barrier with the latest witness for each byte range."""
+
+    def __init__(self) -> None:
+        self.offsets = [0]
+        self.barriers: list[Barrier | None] = [None]
+
+    def split_range(self, offset: int) -> int:
+        index = bisect_left(self.offsets, offset)
+        if index == len(self.offsets) or self.offsets[index] != offset:
+            self.offsets.insert(index, offset)
+            self.barriers.insert(index, self.barriers[index - 1])
+        return index
+
+    def add_barrier(self, begin: int, end: int, barrier: Barrier) -> None:
+        first, last = self.split_range(begin), self.split_range(end)
+        for index in reversed(range(first, last)):
+            old = self.barriers[index]
+            if old is None or old.witness.start < barrier.witness.start:
+                self.barriers[index] = barrier
+            if index + 1 < last and self.barriers[index + 1] is self.barriers[index]:
+                del self.offsets[index + 1], self.barriers[index + 1]
+                last -= 1
+
+    def find_barriers(self, begin: int, end: int) -> Iterator[tuple[int, Barrier]]:
+        """Yield each barrier in [begin, end) with the first offset at which it applies."""
+        for index in range(bisect_right(self.offsets, begin) - 1, bisect_left(self.offsets, end)):
+            if barrier := self.barriers[index]:
+                yield max(begin, self.offsets[index]), barrier
+
+
+class BlockFileChecker:
+    """Replays barriers in the order in which they were established, and checks each read and
+    stat against those that were established before it started."""
+
+    def __init__(self, operations: list[Operation]) -> None:
+        self.operations = operations
+        self.writes = {write.id: write for write in operations if write.kind == "write"}
+        self.truncates = [operation for operation in operations if operation.kind == "truncate"]
+        self.shared_map = BarrierMap()
+        self.local_maps: dict[str, BarrierMap] = defaultdict(BarrierMap)
+
+    def find_violations(self) -> Iterator[Violation]:
+        events: list[tuple[float, str, Operation]] = []
+        for operation in self.operations:
+            if operation.kind in BUFFERED_KINDS and operation.saved < math.inf:
+                events += [(operation.saved, "saved", operation),
+                           (operation.end, "returned", operation)]
+            elif operation.kind in ("read", "stat") and operation.has_succeeded():
+                events += [(operation.start, "check", operation),
+                           (operation.end, "observed", operation)]
+        for _, action, operation in sorted(events, key=lambda event: event[:2]):
+            if action == "check":
+                yield from self.check_observation(operation)
+            elif action == "observed":
+                for begin, end, write_id in operation.values.get("runs", ()):
+                    if (write := self.writes.get(write_id)) and write.saved < operation.start:
+                        self.shared_map.add_barrier(begin, end, Barrier(operation, write))
+            else:
+                target = self.shared_map if action == "saved" else self.local_maps[operation.mount]
+                target.add_barrier(*get_range(operation), Barrier(operation, operation))
+
+    def check_observation(self, observation: Operation) -> Iterator[Violation]:
+        runs = list(observation.values.get("runs", ()))
+        if (size := observation.values.get("eof", observation.values.get("size"))) is not None:
+            runs.append((size, MAX_OFFSET, HOLE_ID))
+        for begin, end, write_id in runs:
+            write = self.writes.get(write_id)
+            if write_id != HOLE_ID and not (
+                    write and write.start < observation.end
+                    and get_range(write)[0] <= begin and end <= get_range(write)[1]):
+                yield Violation("integrity", f"[{begin}, {end}) has write_id={write_id}, which "
+                                f"was not written there: {observation}")
+                return
+            if violation := self.check_run(observation, begin, end, write):
+                yield violation
+                return
+        if observation.kind == "stat" and not self.is_size_possible(observation):
+            yield Violation(get_visibility_promise(observation),
+                            f"no current mutation explains the size of {observation}")
+
+    def check_run(self, observation: Operation, begin: int, end: int,
+                  write: Operation | None) -> Violation | None:
+        """Check that `write`, or a hole if it is None, can be current in [begin, end)."""
+        for barrier_map, promise in ((self.shared_map, get_visibility_promise(observation)),
+                                     (self.local_maps[observation.mount], "local-order")):
+            for offset, barrier in barrier_map.find_barriers(begin, end):
+                candidates = [write] if write else [
+                    truncate for truncate in self.truncates
+                    if truncate.values["size"] <= offset and truncate.start < observation.end]
+                if all(map(barrier.supersedes_mutation, candidates)):
+                    return Violation(promise, (
+                        f"at offset={offset}, {observation}\n  saw {write or 'no data'}\n  after "
+                        f"{barrier.mutation}\n  was confirmed by id={barrier.witness.id}"))
+        return None
+
+    def is_size_possible(self, stat: Operation) -> bool:
+        """Return whether a mutation that is not superseded reaches the size that `stat` saw."""
+        size = stat.values["size"]
+        if size == 0:
+            return True
+        barriers = [barrier for _, barrier in self.shared_map.find_barriers(size - WORD_SIZE, size)]
+        if any(barrier.mutation.kind == "write" for barrier in barriers):
+            return True
+        candidates = [truncate for truncate in self.truncates if truncate.values["size"] == size]
+        candidates += [write for write in self.writes.values()
+                       if get_range(write)[0] < size <= get_range(write)[1]]
+        return any(candidate.start < stat.end
+                   and not any(barrier.supersedes_mutation(candidate) for barrier in barriers)
+                   for candidate in candidates)
+
+
+def check_appends(operations: list[Operation]) -> Iterator[Violation]:
+    """An append's offset is final once it is saved; until then it may also vanish."""
+    appends = {append.id: append for append in operations if append.kind == "append"}
+    observations = [operation for operation in operations
+                    if operation.kind in ("read", "stat") and operation.has_succeeded()]
+    offsets: dict[int, int] = {}
+    for read in observations:
+        for begin, end, append_id in read.values.get("runs", ()):
+            append = appends.get(append_id)
+            if not append or append.start > read.end or append.values["length"] != end - begin:
+                yield Violation("integrity", f"[{begin}, {end}) has write_id={append_id}, which "
+                                f"was not appended: {read}")
+            elif append.saved < read.start and offsets.setdefault(append_id, begin) != begin:
+                yield Violation("append", f"{append} is at offset={offsets[append_id]}, and at "
+                                f"offset={begin} in {read}")
+    located = sorted((appends[append_id] for append_id in offsets),
+                     key=lambda append: offsets[append.id])
+    latest = None  # the append with the latest invocation among those at lower offsets
+    for previous, append in zip(located, located[1:]):
+        latest = max(previous, latest or previous, key=lambda operation: operation.start)
+        if offsets[previous.id] + previous.values["length"] > offsets[append.id]:
+            yield Violation("append", f"{previous} overlaps {append}")
+        elif is_ordered_before(append, latest) or is_ordered_before(append, previous):
+            yield Violation("append", f"{append} has a higher offset than the later {latest}")
+    saved_appends = [append for append in appends.values() if append.saved < math.inf]
+    for observation in observations:
+        yield from check_append_visibility(observation, saved_appends, offsets)
+
+
+def check_append_visibility(observation: Operation, saved_appends: list[Operation],
+                            offsets: dict[int, int]) -> Iterator[Violation]:
+    """Every read of an append file runs from its offset to the end of the file."""
+    seen_ids = {append_id for _, _, append_id in observation.values.get("runs", ())}
+    size = observation.values.get("eof", observation.values.get("size"))
+    for append in saved_appends:
+        if append.saved >= observation.start or append.id in seen_ids:
+            continue
+        offset = offsets.get(append.id, 0)
+        if (size < offset + append.values["length"]
+                or observation.values.get("offset", MAX_OFFSET) <= offset):
+            yield Violation(get_visibility_promise(observation),
+                            f"{observation}\n  misses {append} at {offsets.get(append.id)}")
+            return
+
+
+def check_attributes(operations: list[Operation]) -> Iterator[Violation]:
+    """Check modes against chmods, and that stats with no mutation between them are equal."""
+    stats = [stat for stat in operations if stat.kind == "stat" and stat.has_succeeded()]
+    if len(inodes := {stat.values["inode"] for stat in stats}) > 1:
+        yield Violation("P3", f"{stats[0].subject} had the inode numbers {inodes}")
+    chmods = [chmod for chmod in operations if chmod.kind == "chmod"]
+    for stat in stats:
+        barrier = max((chmod.start for chmod in chmods if chmod.saved < stat.start),
+                      default=-math.inf)
+        modes = {chmod.values["mode"] for chmod in chmods
+                 if chmod.saved >= barrier and chmod.start < stat.end}
+        if stat.values["mode"] not in modes | ({INITIAL_MODE} if barrier == -math.inf else set()):
+            yield Violation("namespace", f"{stat} has none of the current modes {modes}")
+    mutations = sorted((operation for operation in operations
+                        if operation.kind in (*BUFFERED_KINDS, "chmod", "unlink")),
+                       key=lambda mutation: mutation.start)
+    starts = [mutation.start for mutation in mutations]
+    idle_times = [-math.inf]  # idle_times[count]: when the first `count` mutations were all saved
+    for mutation in mutations:
+        idle_times.append(max(idle_times[-1], mutation.saved))
+    first_stats: dict[int, Operation] = {}
+    for stat in stats:
+        mutation_count = bisect_right(starts, stat.end)
+        if idle_times[mutation_count] < stat.start:
+            first = first_stats.setdefault(mutation_count, stat)
+            if any(first.values[key] != stat.values[key]
+                   for key in ("size", "mode", "owner", "times")):
+                yield Violation("P3", f"no mutation lies between\n  {first}\n  {stat}")
+                first_stats[mutation_count] = stat
+
+
+def check_file(operations: list[Operation], has_audit: bool) -> Iterator[Violation]:
+    """Check all operations on one path, for which assign_saved_times has run."""
+    opens = {operation.id: operation for operation in operations if operation.kind == "open"}
+    created = min((operation.saved for operation in opens.values()), default=math.inf)
+    unlinked = min((operation.start for operation in operations if operation.kind == "unlink"),
+                   default=math.inf)
+    # A lookup that ends after the unlink began may have found nothing, or a new file.
+    operations = [operation for operation in operations if operation.kind == "unlink"
+                  or opens.get(operation.values.get("handle", 0), operation).end < unlinked]
+    for operation in operations:
+        if operation.error == "ENOENT" and operation.kind != "unlink" and (
+                operation.start > created or operation.values.get("create")):
+            yield Violation("namespace", f"the file exists, but {operation}")
+    if has_audit and created < math.inf and unlinked == math.inf and not any(
+            read.kind == "read" and read.values.get("final") and read.has_succeeded()
+            for read in operations):
+        yield Violation("P1", f"the final audit did not read {operations[0].subject}")
+    yield from check_attributes(operations)
+    if operations and is_append_file(operations[0].subject):
+        yield from check_appends(operations)
+    else:
+        yield from BlockFileChecker(operations).find_violations()

@@ -1,0 +1,173 @@
+"""Logged POSIX calls on one mount, and the layout of the tree that all recorders share.
+
+data/EPOCH/FILE    shared files; an epoch is a period of wall-clock time, after which they are cold
+names/INDEX/GROUP  a group is one name in each directory, which only its creator changes
+"""
+
+import errno
+import math
+import os
+import random
+import time
+from collections.abc import Iterator
+from contextlib import contextmanager, suppress
+from dataclasses import dataclass
+from pathlib import Path
+
+from harness.history import content
+from harness.history.log import Json, Log
+
+LARGE_FILES = ("large0", "large1")
+SMALL_FILES = ("small0", "small1", "small2")
+APPEND_FILES = ("append0", "append1")
+EPOCH_FILES = LARGE_FILES + SMALL_FILES + APPEND_FILES
+NAME_DIRECTORY_COUNT = 4
+READ_SIZE = 4 << 20
+
+
+@dataclass(frozen=True)
+class Options:
+    root: Path  # a directory on the mount, the same one for all recorders
+    log_directory: Path
+    mount: str  # names the mount process, uniquely in the cluster
+    seed: str
+    deadline: float
+    epoch_seconds: float
+    operations_per_second: float
+
+
+@dataclass
+class Handle:
+    id: int
+    path: str
+    descriptor: int
+    writable: bool
+
+
+def is_append_file(path: str) -> bool:
+    return path.endswith(APPEND_FILES)
+
+
+def read_range(descriptor: int, offset: int, length: float) -> bytes:
+    """Read until `length` bytes or the end of the file; a short read alone proves neither."""
+    chunks = []
+    while length and (chunk := os.pread(descriptor, int(min(length, READ_SIZE)), offset)):
+        chunks.append(chunk)
+        offset += len(chunk)
+        length -= len(chunk)
+    return b"".join(chunks)
+
+
+def write_fully(descriptor: int, data: bytes, offset: int) -> None:
+    if os.pwrite(descriptor, data, offset) != len(data):
+        raise OSError(errno.EIO, f"short write of length={len(data)} at offset={offset}")
+
+
+class Client:
+    """Paths are relative to a descriptor of the root, so that no call can reach the local
+    directory under the mount point while the mount restarts."""
+
+    def __init__(self, options: Options, final: bool = False) -> None:
+        self.options = options
+        self.log = Log(options.log_directory, options.mount)
+        self.random = random.Random(options.seed)
+        self.marker: Json = {"final": True} if final else {}
+        self.root = -1
+
+    def run_step(self) -> None:
+        raise NotImplementedError
+
+    def finish_run(self) -> None:
+        """Release what the steps left open."""
+
+    def run_until_deadline(self) -> None:
+        while time.time() < self.options.deadline:
+            try:
+                if self.root < 0:
+                    self.open_root()
+                self.run_step()
+            except FileNotFoundError:
+                pass
+            except OSError:
+                self.close_root()
+                time.sleep(0.05)
+            time.sleep(self.random.expovariate(self.options.operations_per_second))
+        self.finish_run()
+
+    def open_root(self) -> None:
+        self.root = os.open(self.options.root, os.O_PATH)
+
+    def close_root(self) -> None:
+        if self.root >= 0:
+            os.close(self.root)
+        self.root = -1
+
+    def get_epoch(self) -> int:
+        return int(time.time() / self.options.epoch_seconds)
+
+    def list_directory(self, path: str) -> list[str]:
+        with self.log.record_operation("list", path.split("/")[0], path=path,
+                                       **self.marker) as result:
+            descriptor = os.open(path, os.O_RDONLY | os.O_DIRECTORY, dir_fd=self.root)
+            try:
+                names = result["names"] = os.listdir(descriptor)
+            finally:
+                os.close(descriptor)
+        return names
+
+    def open_file(self, path: str, flags: int) -> Handle:
+        with self.log.record_operation("open", path, create=bool(flags & os.O_CREAT),
+                                       direct=bool(flags & os.O_DIRECT)) as result:
+            # With O_NOATIME, no read explains a change of atime.
+            descriptor = os.open(path, flags | os.O_NOATIME, 0o600, dir_fd=self.root)
+        return Handle(result["id"], path, descriptor, bool(flags & os.O_RDWR))
+
+    @contextmanager
+    def record_on_handle(self, kind: str, handle: Handle, **arguments: object) -> Iterator[Json]:
+        with self.log.record_operation(kind, handle.path, handle=handle.id, **arguments,
+                                       **self.marker) as result:
+            yield result
+
+    def close_file(self, handle: Handle) -> None:
+        with suppress(OSError), self.record_on_handle("close", handle):
+            os.close(handle.descriptor)
+
+    def read_file(self, handle: Handle, offset: int, length: float = math.inf) -> None:
+        decode = content.decode_records if is_append_file(handle.path) else content.decode_blocks
+        with self.record_on_handle("read", handle, offset=offset) as result:
+            data = read_range(handle.descriptor, offset, length)
+            result["runs"] = decode(data, offset)
+            if len(data) < length:
+                result["eof"] = offset + len(data)
+
+    def stat_file(self, path: str, handle: Handle | None = None) -> int:
+        """Log the attributes, through `handle` if given, and return the size."""
+        with (self.record_on_handle("stat", handle) if handle
+              else self.log.record_operation("stat", path)) as result:
+            status = os.fstat(handle.descriptor) if handle else os.stat(path, dir_fd=self.root)
+            result.update(inode=status.st_ino, size=status.st_size, mode=status.st_mode & 0o7777,
+                          owner=[status.st_uid, status.st_gid],
+                          times=[status.st_mtime_ns, status.st_ctime_ns, status.st_atime_ns])
+        return status.st_size
+
+    def audit_file(self, path: str) -> None:
+        """Log the attributes and all bytes of `path`, if it exists."""
+        with suppress(FileNotFoundError):
+            handle = self.open_file(path, os.O_RDONLY)
+            try:
+                self.stat_file(path, handle)
+                self.read_file(handle, 0)
+            finally:
+                self.close_file(handle)
+
+    def look_up_name(self, group: str, index: int) -> None:
+        with suppress(FileNotFoundError), self.log.record_operation(
+                "lookup", "names", group=group, index=index, **self.marker) as result:
+            descriptor = os.open(f"names/{index}/{group}", os.O_RDONLY, dir_fd=self.root)
+            try:
+                result["opened"] = True
+                status = os.fstat(descriptor)
+                result.update(inode=status.st_ino, link_count=status.st_nlink,
+                              runs=content.decode_blocks(read_range(descriptor, 0, math.inf), 0))
+            finally:
+                os.close(descriptor)

@@ -1,0 +1,90 @@
+"""Records a history through one mount. Run one for each mount, on any machine.
+
+Exactly one recorder of a cluster takes --migrate. When all have ended, and after any restart, run
+one with --audit, then collect the log directories for harness.history.checker.
+"""
+
+import argparse
+import multiprocessing
+import os
+import signal
+import socket
+import sys
+import time
+from dataclasses import replace
+from pathlib import Path
+
+from harness.history.client import NAME_DIRECTORY_COUNT, Client, Options
+from harness.history.control import AuditClient, FsckClient, MigrationClient
+from harness.history.workloads import FileClient, NameClient
+
+
+def run_client(client_type: type[Client], options: Options) -> None:
+    client = client_type(options)
+    signal.signal(signal.SIGTERM, lambda *_: setattr(client, "options",
+                                                     replace(options, deadline=0)))
+    client.run_until_deadline()
+
+
+def create_directories(root: Path) -> None:
+    for name in ("data", *(f"names/{index}" for index in range(NAME_DIRECTORY_COUNT))):
+        (root / name).mkdir(parents=True, exist_ok=True)
+
+
+def record_history(options: Options, client_count: int, migrate: bool) -> bool:
+    """Run the clients until the deadline or SIGTERM; return whether all ended normally."""
+    create_directories(options.root)
+    rate = options.operations_per_second
+    plan: list[tuple[type[Client], float]] = [(FileClient, rate)] * client_count
+    plan += [(NameClient, rate), *([(MigrationClient, 3), (FsckClient, 0.5)] if migrate else [])]
+    processes = [
+        multiprocessing.Process(target=run_client, args=(client_type, replace(
+            options, seed=f"{options.seed}/{options.mount}/{index}", operations_per_second=rate)))
+        for index, (client_type, rate) in enumerate(plan)]
+    for process in processes:
+        process.start()
+
+    def stop_clients(*_: object) -> None:
+        for process in processes:
+            process.terminate()
+
+    signal.signal(signal.SIGTERM, stop_clients)
+    for process in processes:
+        process.join()
+    return all(process.exitcode == 0 for process in processes)
+
+
+def main() -> int:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("mount_point", type=Path)
+    parser.add_argument("log_directory", type=Path, help="outside the file system under test")
+    parser.add_argument("--name", help="of the mount, unique in the cluster; default: HOST:PATH")
+    parser.add_argument("--seconds", type=float, default=60)
+    parser.add_argument("--seed", default="1")
+    parser.add_argument("--clients", type=int, default=2, help="processes on the shared files")
+    parser.add_argument("--rate", type=float, default=40, help="steps per second and process")
+    parser.add_argument("--epoch-seconds", type=float, default=20,
+                        help="how long a set of files is written; the same for all recorders")
+    parser.add_argument("--migrate", action="store_true",
+                        help="also migrate, delete old files, and sample show and fsck")
+    parser.add_argument("--audit", action="store_true", help="only read everything once")
+    parser.add_argument("--lease-period", type=float, metavar="SECONDS",
+                        help="with --audit: first check that orphans go within this time")
+    arguments = parser.parse_args()
+    os.umask(0o022)
+    options = Options(
+        root=arguments.mount_point / "history", log_directory=arguments.log_directory,
+        mount=arguments.name or f"{socket.gethostname()}:{arguments.mount_point}",
+        seed=arguments.seed, deadline=time.time() + arguments.seconds,
+        epoch_seconds=arguments.epoch_seconds, operations_per_second=arguments.rate)
+    if not arguments.audit:
+        return 0 if record_history(options, arguments.clients, arguments.migrate) else 1
+    auditor = AuditClient(options, final=True)
+    if arguments.lease_period:
+        auditor.wait_for_reclamation(arguments.lease_period)
+    auditor.audit_tree()
+    return 0
+
+
+if __name__ == "__main__":
+    sys.exit(main())

@@ -1,0 +1,275 @@
+"""Injects seeded random faults into a local cluster, within what the policies tolerate.
+
+An episode applies one or more faults at once, reverts them, and waits until the cluster has healed,
+so that the damage of two episodes never adds up.
+"""
+
+import json
+import os
+import random
+import shutil
+import time
+from collections.abc import Iterator
+from contextlib import AbstractContextManager, ExitStack, contextmanager, suppress
+from dataclasses import dataclass
+from pathlib import Path
+
+from harness import faults
+from harness.cluster import Json, run_exnode, wait_until
+from harness.history.log import Log
+
+TOLERATED_DEPOT_COUNTS = {"ssd": 2, "capacity": 3, "archive": 4}
+# Never killed before the final restart, so that a leak in any role has time to show.
+LONG_LIVED_NAMES = ("meta0", "migrator0", "mount0", "ssd-0", "capacity-0", "archive-0")
+OWN_DISK_NAMES = ("meta1", "ssd-1", "capacity-1", "archive-1")
+RESTARTING_KINDS = ("kill", "power loss", "empty disk", "old disk", "bit flips", "failed sync",
+                    "full disk")
+COMMON_KINDS = ("kill", "pause", "partition", "one-way partition", "flapping partition",
+                "clock jump")
+KINDS = {"depot": (*COMMON_KINDS, *RESTARTING_KINDS), "meta": (*COMMON_KINDS, *RESTARTING_KINDS),
+         "migrator": ("kill", *COMMON_KINDS), "mount": ("kill", "pause", *COMMON_KINDS)}
+DESTRUCTIVE_KINDS = ("empty disk", "old disk", "bit flips", "failed sync")
+RECOVERY_TIMEOUT = 180
+FLIPPED_FILE_COUNT = 200
+
+
+@dataclass(frozen=True)
+class Fault:
+    kind: str
+    role: str
+    name: str
+
+
+class Scheduler:
+    """`kinds` restricts the faults to these kinds, "room loss" and "site power loss" included."""
+
+    def __init__(self, cluster: faults.FaultyCluster, log: Log, seed: str, lease_period: float,
+                 kinds: list[str] | None = None) -> None:
+        self.cluster = cluster
+        self.log = log
+        self.seed = seed
+        self.lease_period = lease_period
+        self.kinds = kinds
+        self.episode_count = 0
+        self.random = random.Random(seed)
+        if not kinds or "full disk" in kinds:
+            for name in OWN_DISK_NAMES:
+                cluster.move_to_own_disk(self.get_process(name), "4G")
+                self.wait_for_recovery()
+        self.processes = cluster.list_processes()
+
+    def get_process(self, name: str) -> Json:
+        return self.cluster.list_processes(name=name)[0]
+
+    def draw_faults(self, role: str, count: int) -> list[Fault]:
+        """Return faults for up to `count` processes of `role`, and of one tier."""
+        tier = self.random.choice(list(TOLERATED_DEPOT_COUNTS)) if role == "depot" else None
+        kinds = [kind for kind in KINDS[role] if not self.kinds or kind in self.kinds]
+        chosen: dict[str, Fault] = {}
+        for _ in range(min(count, TOLERATED_DEPOT_COUNTS[tier] if tier else 1) if kinds else 0):
+            kind = self.random.choice(kinds)
+            name = self.random.choice([
+                process["name"] for process in self.processes
+                if process["role"] == role and process["tier"] == tier
+                and (kind != "full disk" or process["name"] in OWN_DISK_NAMES)
+                and (kind not in RESTARTING_KINDS or process["name"] not in LONG_LIVED_NAMES)])
+            chosen[name] = Fault(kind, role, name)
+        return list(chosen.values())
+
+    def run_episode(self, combined_probability: float) -> None:
+        # Each episode has its own generator, so that what one observes cannot change the next.
+        self.episode_count += 1
+        self.random = random.Random(f"{self.seed}/{self.episode_count}")
+        seconds = self.random.uniform(0.3, 2.2) * self.lease_period
+        wide_kinds = [kind for kind in ("room loss", "site power loss")
+                      if not self.kinds or kind in self.kinds]
+        if wide_kinds and self.random.random() < (0.5 if self.kinds else 0.1):
+            self.run_wide_fault(self.random.choice(wide_kinds), seconds)
+        elif self.random.random() < combined_probability:
+            roles = self.random.sample(list(KINDS), self.random.randint(2, len(KINDS)))
+            self.run_faults([fault for role in roles for fault in self.draw_faults(
+                role, self.random.randint(1, 4))], seconds)
+        else:
+            role = self.random.choice(("depot", "depot", "meta", "meta", "mount", "migrator"))
+            self.run_faults(self.draw_faults(role, 1), seconds)
+        time.sleep(self.random.uniform(0, 1.5))
+
+    @contextmanager
+    def record_fault(self, label: str, description: str, errors: str, mounts: list[str],
+                     destroys_fragments: bool = False) -> Iterator[None]:
+        print(f"{time.time():.3f} episode {self.episode_count}: {description}", flush=True)
+        with self.log.record_operation("fault", label=label, description=description, errors=errors,
+                                       mounts=mounts, destroys_fragments=destroys_fragments):
+            yield
+            self.wait_for_recovery()
+
+    def run_faults(self, chosen: list[Fault], seconds: float) -> None:
+        if not chosen:
+            return
+        if any(fault.kind == "pause" for fault in chosen):
+            seconds = max(seconds, 1.2 * self.lease_period)
+        depots = [fault for fault in chosen if fault.role == "depot"]
+        # Each tier has one spare depot; with two lost, P4 can require that a write is refused.
+        with self.record_fault(
+                f"{chosen[0].role} {chosen[0].kind}" if len(chosen) == 1 else "combined",
+                ", ".join(f"{fault.kind} of {fault.name}" for fault in chosen),
+                "writes" if len(depots) > 1 else "none",
+                [fault.name for fault in chosen if fault.role == "mount"],
+                any(fault.kind in DESTRUCTIVE_KINDS for fault in depots)), ExitStack() as stack:
+            self.restart_crashed_processes()
+            for fault in chosen:
+                stack.enter_context(self.inject_fault(fault.kind, self.get_process(fault.name)))
+            time.sleep(seconds)
+
+    def run_wide_fault(self, kind: str, seconds: float) -> None:
+        """Exceed every policy for a while: errors are allowed, wrong bytes are not."""
+        room = self.random.choice("ab")
+        with self.record_fault(kind, kind, "all", []), ExitStack() as stack:
+            self.restart_crashed_processes()
+            targets = [process for process in self.cluster.list_processes()
+                       if process["role"] in ("depot", "meta")
+                       and (kind == "site power loss" or process["room"] == room)]
+            if kind == "room loss" and room == "a":
+                stack.enter_context(self.cluster.partition_network(targets))
+            else:
+                targets = [target for target in targets if target["name"] not in LONG_LIVED_NAMES]
+                self.cluster.cut_power(targets)
+                stack.callback(self.cluster.start)
+            with self.log.record_operation("outage"):
+                time.sleep(seconds if kind == "room loss" else 0.2)
+
+    def inject_fault(self, kind: str, process: Json) -> AbstractContextManager[None]:
+        cluster = self.cluster
+        match kind:
+            case "pause":
+                return faults.pause_processes([process])
+            case "partition":
+                return cluster.partition_network([process])
+            case "one-way partition":
+                return cluster.partition_network(
+                    [process], directions=self.random.choice(("incoming", "outgoing")))
+            case "flapping partition":
+                return cluster.flap_network([process])
+            case "clock jump":
+                return cluster.shift_clocks([process], self.random.choice((-86400, -60, 60, 86400)))
+            case "failed sync":
+                return self.allow_metadata_exit(process, cluster.fail_syncs([process]))
+            case "full disk":
+                return self.allow_metadata_exit(process, cluster.fill_disk(process))
+            case "bit flips" if process["role"] == "depot":
+                return self.flip_bits(Path(process["data_dir"], "allocations"))
+            case "bit flips":
+                return self.corrupt_metadata_disk(process)
+            case "empty disk" | "old disk":
+                return self.replace_disk(process, is_old=kind == "old disk")
+        return self.stop_process(process, is_power_lost=kind == "power loss")
+
+    @contextmanager
+    def stop_process(self, process: Json, is_power_lost: bool) -> Iterator[None]:
+        (self.cluster.cut_power if is_power_lost else self.cluster.kill_processes)([process])
+        try:
+            yield
+        finally:
+            self.cluster.start_processes([process])
+
+    @contextmanager
+    def replace_disk(self, process: Json, is_old: bool) -> Iterator[None]:
+        copy_path = self.cluster.directory / f"{process['name']}.old"
+        if is_old:
+            with faults.pause_processes([process]):
+                wait_until(lambda: is_stopped(process["pid"]), 30, f"{process['name']} has stopped")
+                faults.copy_disk(process, copy_path)
+            time.sleep(self.random.uniform(0.5, 3))
+        with self.stop_process(process, is_power_lost=False):
+            if is_old:
+                faults.restore_disk(process, copy_path)
+                shutil.rmtree(copy_path)
+            else:
+                faults.erase_disk(process)
+        yield
+
+    @contextmanager
+    def allow_metadata_exit(self, process: Json,
+                            fault: AbstractContextManager[None]) -> Iterator[None]:
+        """A metadata node that cannot write its log may exit, and is then restarted."""
+        with fault:
+            yield
+        if process["role"] == "meta":
+            time.sleep(1)
+            self.cluster.start_processes(
+                self.cluster.list_processes(name=process["name"], running=False))
+
+    @contextmanager
+    def flip_bits(self, directory: Path) -> Iterator[None]:
+        """Flip a bit in many files, and back at the end, since fsck cannot tell when the last
+        corrupt fragment has been rebuilt."""
+        paths = sorted(directory.rglob("*"))
+        with ExitStack() as stack:
+            for path in self.random.sample(paths, min(len(paths), FLIPPED_FILE_COUNT)):
+                with suppress(FileNotFoundError, IsADirectoryError):
+                    file = stack.enter_context(open(path, "r+b", buffering=0))
+                    offset = self.random.randrange(os.fstat(file.fileno()).st_size or 1)
+                    if original := os.pread(file.fileno(), 1, offset):
+                        flipped = bytes([original[0] ^ 1 << self.random.randrange(8)])
+                        os.pwrite(file.fileno(), flipped, offset)
+                        stack.callback(restore_byte, file.fileno(), offset, flipped, original)
+            yield
+
+    @contextmanager
+    def corrupt_metadata_disk(self, process: Json) -> Iterator[None]:
+        """The node may refuse to start or exit, but not answer wrongly. Its disk is replaced."""
+        self.cluster.kill_processes([process])
+        paths = [path for path in sorted(Path(process["data_dir"]).rglob("*"))
+                 if path.suffix in (".sst", ".log") and path.stat().st_size]
+        for path in self.random.sample(paths, min(2, len(paths))):
+            data = bytearray(path.read_bytes())
+            data[self.random.randrange(len(data.rstrip(b"\0")) or 1)] ^= 1
+            path.write_bytes(data)
+        with suppress(RuntimeError):
+            self.cluster.start_processes([process])
+        yield
+        with suppress(ProcessLookupError):
+            self.cluster.kill_processes(
+                self.cluster.list_processes(name=process["name"], running=True))
+        faults.erase_disk(process)
+        self.cluster.start_processes([process])
+
+    def restart_crashed_processes(self) -> None:
+        for process in self.cluster.list_processes(running=False):
+            self.log.record_event("exit", process["name"],
+                                  log=self.cluster.read_log(process["name"])[-3000:])
+            self.cluster.start_processes([process])
+
+    def wait_for_recovery(self) -> None:
+        """Raise OSError, which is logged, unless status and fsck report full health in time."""
+        with self.log.record_operation("recover") as result:
+            deadline = time.monotonic() + RECOVERY_TIMEOUT
+            while problem := self.find_problem():
+                result["last_problem"] = problem[:190]
+                if time.monotonic() > deadline:
+                    raise OSError(f"not healed after timeout={RECOVERY_TIMEOUT}s: {problem}")
+                time.sleep(0.3)
+
+    def find_problem(self) -> str:
+        self.restart_crashed_processes()
+        mount = self.cluster.mounts[0]
+        status = run_exnode("status", "--mount", mount, "--json", check=False)
+        if not status.stdout or json.loads(status.stdout)["health"] != "ok":
+            return str(json.loads(status.stdout)["problems"]) if status.stdout else status.stderr
+        fsck = run_exnode("fsck", mount, "--json", check=False)
+        if not fsck.stdout:
+            return fsck.stderr
+        report = json.loads(fsck.stdout)
+        keys = ("missing_allocations", "degraded_segments", "unreachable_depots")
+        return str(report) if any(report[key] for key in keys) else ""
+
+
+def is_stopped(pid: int) -> bool:
+    """Return whether every thread has stopped; SIGSTOP takes effect asynchronously."""
+    return all("\nState:\tT" in path.read_text()
+               for path in Path(f"/proc/{pid}/task").glob("*/status"))
+
+
+def restore_byte(descriptor: int, offset: int, flipped: bytes, original: bytes) -> None:
+    if os.pread(descriptor, 1, offset) == flipped:
+        os.pwrite(descriptor, original, offset)

@@ -1,0 +1,300 @@
+"""The checker accepts legal histories and rejects each kind of illegal one. Needs no cluster."""
+
+import itertools
+import json
+import random
+
+import pytest
+
+from harness.history import content
+from harness.history.checker import check_history
+
+BLOCK_FILE = "data/1/small0"
+APPEND_FILE = "data/1/append0"
+
+
+class History:
+    """Builds logs. Each operation takes 1 s and follows the last, unless `at` is (start, end)."""
+
+    def __init__(self, directory):
+        self.directory = directory
+        self.ids = itertools.count(1)
+        self.time = 0
+        self.lines = {}
+
+    def add_operation(self, kind, subject="", mount="a", at=None, error=None, **values):
+        start, end = at or (self.time + 1, self.time + 2)
+        self.time = max(self.time, end or start)
+        operation_id = next(self.ids)
+        lines = self.lines.setdefault(mount, [{"version": 1, "mount": mount}])
+        lines.append({"id": operation_id, "kind": kind, "subject": subject, "start": start,
+                      **values})
+        if end is not None:
+            lines.append({"id": operation_id, "end": end, **({"error": error} if error else {})})
+        return operation_id
+
+    def add_mutation(self, kind, subject=BLOCK_FILE, mount="a", sync="fsync", sync_error=None,
+                     at=None, **values):
+        handle = self.add_operation("open", subject, mount, at=at and (at[0] - 0.2, at[0] - 0.1))
+        mutation_id = self.add_operation(kind, subject, mount, at, handle=handle, **values)
+        if sync:
+            self.add_operation(sync, subject, mount, at and (at[1] + 0.1, at[1] + 0.2), sync_error,
+                               handle=handle)
+        return mutation_id
+
+    def add_write(self, offset=0, length=16, **options):
+        return self.add_mutation("write", offset=offset, length=length, **options)
+
+    def add_append(self, **options):
+        return self.add_mutation("append", APPEND_FILE, length=30, **options)
+
+    def add_read(self, *runs, mount="b", **values):
+        self.add_operation("read", BLOCK_FILE, mount, offset=0, runs=runs, **values)
+
+    def add_append_read(self, *append_ids):
+        runs = [(30 * index, 30 * index + 30, append_id)
+                for index, append_id in enumerate(append_ids)]
+        self.add_operation("read", APPEND_FILE, "b", offset=0, runs=runs, eof=30 * len(runs))
+
+    def add_stat(self, **values):
+        self.add_operation("stat", BLOCK_FILE, "b", **{
+            "inode": 7, "size": 16, "mode": 0o600, "owner": [0, 0], "times": [1, 1, 1], **values})
+
+    def add_name_mutation(self, kind, index, **values):
+        return self.add_operation(kind, "names", group="g", index=index, length=8, inode=7,
+                                  **values)
+
+    def add_lookup(self, index, create_id, **values):
+        self.add_operation("lookup", "names", "b", error=None if create_id else "ENOENT", group="g",
+                           index=index, inode=7, link_count=1, runs=[(0, 8, create_id)], **values)
+
+    def add_fault(self, **values):
+        self.add_operation("fault", at=(0, 1000), **{
+            "label": "fault", "mounts": [], "errors": "none", "destroys_fragments": False,
+            **values})
+
+    def add_show(self, policy, data_count, parity_count, fragments, compliant=True):
+        self.add_operation("show", BLOCK_FILE, output={
+            "policy": policy, "compliant": compliant, "extents": [[0, 16, 1]],
+            "segments": [[1, data_count, parity_count, fragments]]})
+
+    def find_broken_promises(self, clock_skew=0, allow_errors=True):
+        for mount, lines in self.lines.items():
+            (self.directory / f"{mount}.jsonl").write_text(
+                "".join(json.dumps(line) + "\n" for line in lines) + '{"partial')
+        report = check_history(self.directory, clock_skew, allow_errors)
+        return {violation.promise for violation in report.violations}
+
+
+@pytest.fixture
+def history(tmp_path):
+    return History(tmp_path)
+
+
+def list_fragments(tier, rooms):
+    return [[f"{tier}-{index}", tier, room] for index, room in enumerate(rooms)]
+
+
+def test_decoding_recovers_the_writer_of_every_word():
+    generator = random.Random(1)
+    data, writers = bytearray(8000), [content.HOLE_ID] * 1000
+    for write_id in range(1, 20):
+        begin = generator.randrange(1000)
+        end = min(1000, begin + generator.randint(1, 100))
+        data[8 * begin:8 * end] = content.encode_block(write_id, 8 * begin, 8 * (end - begin))
+        writers[begin:end] = [write_id] * (end - begin)
+    runs = content.decode_blocks(bytes(data[80:]), 80)
+    assert [(write_id, (end - begin) // 8) for begin, end, write_id in runs] == [
+        (write_id, len(list(words))) for write_id, words in itertools.groupby(writers[10:])]
+
+
+def test_decoding_exposes_misplaced_and_corrupt_bytes():
+    assert 5 not in {run[2] for run in content.decode_blocks(content.encode_block(5, 0, 64), 8)}
+    data = content.encode_record(5, 101) + content.encode_record(6, 50)
+    assert content.decode_records(data, 0) == [(0, 101, 5), (101, 151, 6)]
+    assert content.decode_records(data[7:], 7) == [(101, 151, 6)]
+    assert content.decode_records(data[:-1], 0) == [(0, 101, 5)]
+    assert content.decode_records(data[:60] + data[101:], 0) == [(0, 110, content.GARBAGE_ID)]
+
+
+@pytest.mark.parametrize("sync", ["fsync", "close"])
+@pytest.mark.parametrize("final, expected", [(False, "P2"), (True, "P1")])
+def test_stale_read_is_rejected(history, sync, final, expected):
+    old = history.add_write()
+    history.add_write(8, 8, sync=sync)
+    history.add_read((0, 8, old))
+    assert history.find_broken_promises() == set()
+    history.add_read((0, 16, old), final=final)
+    assert history.find_broken_promises() == {expected}
+
+
+@pytest.mark.parametrize("options", [{"sync": None}, {"sync_error": "EIO"}, {"error": "EIO"}])
+def test_unsaved_write_may_apply_at_any_time_or_never(history, options):
+    old = history.add_write()
+    unknown = history.add_write(**options)
+    history.add_read((0, 16, old))
+    history.add_write(mount="c")
+    history.add_read((0, 16, unknown))
+    assert history.find_broken_promises() == set()
+
+
+def test_clock_skew_excuses_only_reads_within_its_bound(history):
+    history.add_write(at=(1, 2))
+    history.add_read(eof=0, at=(2.25, 3))
+    assert history.find_broken_promises(clock_skew=0.1) == set()
+    assert history.find_broken_promises(clock_skew=0.01) == {"P2"}
+
+
+def test_concurrent_writes_have_one_order(history):
+    first = history.add_write(at=(1, 3))
+    second = history.add_write(at=(2, 4), mount="c")
+    history.add_read((0, 8, first), (8, 16, second))
+    assert history.find_broken_promises() == set()
+    history.add_read((0, 16, second))
+    assert history.find_broken_promises() == {"P2"}
+
+
+@pytest.mark.parametrize("run", [(0, 16, 999), (0, 24, 2), (0, 16, content.GARBAGE_ID)])
+def test_bytes_that_were_not_written_are_rejected(history, run):
+    assert history.add_write() == 2
+    history.add_read(run)
+    assert history.find_broken_promises() == {"integrity"}
+
+
+def test_zeros_need_a_truncate_which_supersedes_the_data(history):
+    write = history.add_write()
+    history.add_mutation("truncate", size=8)
+    history.add_read((0, 8, write), eof=8)
+    assert history.find_broken_promises() == set()
+    history.add_read((0, 8, content.HOLE_ID))
+    assert history.find_broken_promises() == {"P2"}
+
+
+@pytest.mark.parametrize("size, expected", [(8, set()), (0, {"P2"}), (16, {"P2"})])
+def test_size_follows_the_last_truncate(history, size, expected):
+    history.add_write()
+    history.add_mutation("truncate", size=8)
+    history.add_stat(size=size)
+    assert history.find_broken_promises() == expected
+
+
+def test_mount_reads_its_own_write_before_fsync(history):
+    handle = history.add_operation("open", BLOCK_FILE)
+    history.add_operation("write", BLOCK_FILE, handle=handle, offset=0, length=8)
+    history.add_read(eof=0, mount="a")
+    history.add_operation("fsync", BLOCK_FILE, handle=handle)
+    assert history.find_broken_promises() == {"local-order"}
+
+
+@pytest.mark.parametrize("order, expected", [
+    ((0, 1), set()), ((0, 2, 1), set()), ((1, 0), {"append"}), ((0, 1, 1), {"append"}),
+    ((1,), {"P2"}), ((0,), {"P2"})])
+def test_saved_appends_appear_once_and_in_order(history, order, expected):
+    appends = [history.add_append(), history.add_append(mount="c"), history.add_append(sync=None)]
+    history.add_append_read(*(appends[index] for index in order))
+    assert history.find_broken_promises() == expected
+
+
+@pytest.mark.parametrize("change, expected", [
+    ({}, set()), ({"inode": 8}, {"P3"}), ({"times": [1, 2, 1]}, {"P3"}),
+    ({"mode": 0o644}, {"P3", "namespace"})])
+def test_attributes_do_not_change_without_a_mutation(history, change, expected):
+    history.add_write()
+    history.add_stat()
+    history.add_stat(**change)
+    assert history.find_broken_promises() == expected
+
+
+def test_stale_mode_is_rejected(history):
+    history.add_mutation("chmod", mode=0o640, sync=None)
+    history.add_stat(size=0)
+    assert history.find_broken_promises() == {"namespace"}
+
+
+def test_lost_file_is_rejected(history):
+    history.add_write()
+    history.add_operation("list", "data", path="data", names=[], final=True)
+    assert history.find_broken_promises() == {"P1"}
+
+
+@pytest.mark.parametrize("has_source, has_target, expected", [
+    (True, False, set()), (False, True, set()), (True, True, {"namespace"}),
+    (False, False, {"namespace"})])
+def test_rename_with_unknown_outcome_leaves_one_name(history, has_source, has_target, expected):
+    create = history.add_name_mutation("create", 0)
+    history.add_name_mutation("rename", 1, source=0, at=(10, None))
+    history.add_lookup(0, has_source and create, final=True)
+    history.add_lookup(1, has_target and create, final=True)
+    assert history.find_broken_promises() == expected
+
+
+@pytest.mark.parametrize("index, names, expected", [
+    (1, ["g"], set()), (0, [], set()), (0, ["g"], {"namespace"}), (1, [], {"namespace"})])
+def test_listing_follows_a_rename(history, index, names, expected):
+    history.add_name_mutation("create", 0)
+    history.add_name_mutation("rename", 1, source=0)
+    history.add_operation("list", "names", "b", path=f"names/{index}", names=names)
+    assert history.find_broken_promises() == expected
+
+
+def test_mutation_applied_twice_is_rejected(history):
+    history.add_name_mutation("create", 0, error="EEXIST")
+    assert history.find_broken_promises() == {"namespace"}
+
+
+@pytest.mark.parametrize("segment, expected", [
+    (("archive", 10, 4, list_fragments("archive", "ab" * 7)), set()),
+    (("archive", 1, 4, list_fragments("ssd", "ababa")), set()),
+    (("archive", 1, 2, list_fragments("ssd", "aba"), False), set()),
+    (("archive", 1, 2, list_fragments("ssd", "aba")), {"P4"}),
+    (("archive", 10, 4, list_fragments("archive", "ab" * 6 + "aa")), {"P4"}),
+    (("capacity", 6, 3, list_fragments("archive", "a" * 9)), {"P4"}),
+    (("mirror", 1, 2, list_fragments("ssd", "ab") + list_fragments("ssd", "a")), {"P4"})])
+def test_segments_match_the_policy(history, segment, expected):
+    history.add_show(*segment)
+    assert history.find_broken_promises() == expected
+
+
+def test_bytes_saved_before_a_migration_are_not_staged_after_it(history):
+    history.add_write()
+    history.add_operation("migrate", "data/1", policy="capacity")
+    history.add_show("capacity", 1, 3, list_fragments("ssd", "abab"))
+    assert history.find_broken_promises() == {"P4"}
+
+
+@pytest.mark.parametrize("policy, expected", [("mirror", set()), ("archive", {"P4"})])
+def test_no_erasure_coded_write_succeeds_while_a_room_is_lost(history, policy, expected):
+    history.add_operation("migrate", "data/1", policy=policy)
+    history.add_operation("outage", at=(3, 100))
+    history.add_append(at=(10, 11))
+    assert history.find_broken_promises() == expected
+
+
+@pytest.mark.parametrize("destroys_fragments, expected", [(True, set()), (False, {"P5"})])
+def test_only_a_lost_disk_explains_missing_allocations(history, destroys_fragments, expected):
+    history.add_fault(destroys_fragments=destroys_fragments)
+    history.add_operation("fsck", at=(1, 2),
+                          output={"missing_allocations": 1, "namespace_errors": 0})
+    assert history.find_broken_promises() == expected
+
+
+def test_lasting_orphans_are_rejected(history):
+    history.add_operation("reclaim", orphans=1)
+    assert history.find_broken_promises() == {"P5"}
+
+
+@pytest.mark.parametrize("fault, expected", [
+    ({}, {"availability"}), ({"mounts": ["b"]}, {"availability"}), ({"mounts": ["a"]}, set()),
+    ({"errors": "writes"}, set()), ({"errors": "all"}, set())])
+def test_errors_need_a_fault_that_allows_them(history, fault, expected):
+    history.add_fault(**fault)
+    history.add_write(at=(1, 2), sync_error="EIO")
+    assert history.find_broken_promises(allow_errors=False) == expected
+
+
+@pytest.mark.parametrize("bytes_per_sample, expected", [(0, set()), (1 << 20, {"process"})])
+def test_growing_memory_is_rejected(history, bytes_per_sample, expected):
+    for index in range(100):
+        history.add_operation("memory", at=(30 * index, 30 * index),
+                              bytes={"meta0/1": (50 << 20) + index * bytes_per_sample})
+    assert history.find_broken_promises() == expected
