@@ -16,5 +16,9 @@ foreach(directory ${test_directories})
   set_tests_properties(${name} PROPERTIES TIMEOUT 600 ENVIRONMENT "RC_PARAMS=seed=1")
 endforeach()
 
-# Runs both sides of lease renewal.
+# These run both sides of lease renewal.
 target_link_libraries(meta_layout_test PRIVATE exnode_depot)
+target_link_libraries(meta_simulation_test PRIVATE exnode_depot)
+if(NOT EXNODE_SANITIZERS)
+  target_link_libraries(meta_simulation_test PRIVATE PkgConfig::jemalloc)  # For speed.
+endif()

@@ -56,15 +56,20 @@ class Simulator {
             std::filesystem::path checkpoint_root = {})
       : random_(seed), options_(options), stores_(stores), checkpoint_root_(checkpoint_root) {}
 
-  /// Creates and starts the nodes 1 to `node_count`, whose clocks drift by up to 4%.
+  /// Creates and starts the nodes 1 to `node_count`.
   void bootstrap(NodeId node_count, const std::map<GroupId, std::vector<NodeId>>& groups) {
+    format_nodes(node_count, groups);
+    for (NodeId id = 1; id <= node_count; ++id) start_node(id);
+  }
+
+  /// Creates the nodes 1 to `node_count`, whose clocks drift by up to 4%.
+  void format_nodes(NodeId node_count, const std::map<GroupId, std::vector<NodeId>>& groups) {
     AddressBook addresses;
     for (NodeId id = 1; id <= node_count; ++id) addresses[id] = std::to_string(id);
     for (NodeId id = 1; id <= node_count; ++id) {
       nodes_[id].clock_permille = 960 + draw_number(81);
       SharedLog log(nodes_[id].disk, options_.log_file_bytes, random_());
       CHECK(log.append_batch(make_bootstrap_batch(id, addresses, groups)));
-      start_node(id);
     }
   }
 
@@ -108,6 +113,7 @@ class Simulator {
   /// Gives the Engine of a running node an input, and carries out its outputs.
   void call_engine(NodeId id, const std::function<void(Engine&)>& input) {
     Engine& engine = *nodes_.at(id).engine;
+    enter_node(id);
     engine.set_time(get_node_time(id));
     input(engine);
     dispatch(id);
@@ -158,7 +164,20 @@ class Simulator {
   bool draw_percent(int percent) { return static_cast<int>(draw_number(100)) < percent; }
   Duration draw_duration(Duration limit) { return Duration(draw_number(limit.count() + 1)); }
 
+  bool is_delivered(NodeId sender, NodeId recipient) {
+    return !conditions.cut_links.contains({sender, recipient}) &&
+           !draw_percent(conditions.loss_percent);
+  }
+
+  Duration draw_network_delay() {
+    return draw_duration(draw_percent(conditions.straggler_percent)
+                             ? SimulatedConditions::kStragglerDelay
+                             : conditions.network_delay);
+  }
+
   SimulatedConditions conditions;
+  /// Called before every input to an Engine.
+  std::function<void(NodeId)> enter_node = [](NodeId) {};
   /// Called after every input to an Engine, for invariant checks.
   std::function<void(NodeId)> observe_node = [](NodeId) {};
   /// Called for every envelope that is sent; returning false drops it.
@@ -209,17 +228,6 @@ class Simulator {
       CHECK(node.log->release_files_before(node.write->first_needed_file));
       node.write.reset();
     });
-  }
-
-  bool is_delivered(NodeId sender, NodeId recipient) {
-    return !conditions.cut_links.contains({sender, recipient}) &&
-           !draw_percent(conditions.loss_percent);
-  }
-
-  Duration draw_network_delay() {
-    return draw_duration(draw_percent(conditions.straggler_percent)
-                             ? SimulatedConditions::kStragglerDelay
-                             : conditions.network_delay);
   }
 
   /// Unlike schedule_input(), reaches whichever process runs on the node after `delay`.

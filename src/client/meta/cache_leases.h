@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "common/clock.h"
+#include "common/hash.h"
 #include "common/ids.h"
 
 namespace exnode::client {
@@ -21,6 +22,8 @@ struct LeaseKey {
   std::string name;
 
   bool operator==(const LeaseKey&) const = default;
+  /// Unlike absl::Hash, the same in every process, so that a simulation's seed replays.
+  uint64_t get_stable_hash() const { return mix_bits(inode + std::hash<std::string>()(name)); }
   template <typename Hash>
   friend Hash AbslHashValue(Hash hash, const LeaseKey& key) {
     return Hash::combine(std::move(hash), key.inode, key.name);

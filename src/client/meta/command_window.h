@@ -1,8 +1,7 @@
 #pragma once
 
-#include <absl/container/flat_hash_map.h>
-
 #include <algorithm>
+#include <map>
 #include <vector>
 
 #include "client/operations/session.h"
@@ -36,7 +35,7 @@ class CommandWindow {
 
   /// Records that the shard applied `request`.
   void confirm_fence(const pb::MetaRequest& request) {
-    absl::erase_if(abandoned_, [&](const auto& entry) {
+    std::erase_if(abandoned_, [&](const auto& entry) {
       return std::ranges::count(request.abandoned_sequences(), entry.second) > 0;
     });
   }
@@ -47,7 +46,7 @@ class CommandWindow {
   uint64_t command_count_ = 0;
   uint64_t slot_count_ = 0;
   std::vector<uint64_t> free_slots_;
-  absl::flat_hash_map<uint64_t, uint64_t> abandoned_;  // By slot.
+  std::map<uint64_t, uint64_t> abandoned_;  // By slot.
 };
 
 }  // namespace exnode::client

@@ -35,7 +35,7 @@ class HeldLeases::Receipt final : public LeaseReceipt {
 };
 
 size_t HeldLeases::get_bucket_index(const LeaseKey& key) {
-  return absl::Hash<LeaseKey>()(key) % kBucketCount;
+  return key.get_stable_hash() % kBucketCount;
 }
 
 Duration HeldLeases::get_remaining(const Lease& lease, TimePoint now) const {

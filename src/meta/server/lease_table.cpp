@@ -37,7 +37,7 @@ void LeaseTable::remove_session(SessionId session) {
 }
 
 LeaseTable::Bucket& LeaseTable::get_bucket(const LeaseKey& key) {
-  return buckets_[absl::Hash<LeaseKey>()(key) % kBucketCount];
+  return buckets_[key.get_stable_hash() % kBucketCount];
 }
 
 bool LeaseTable::grant_lease(SessionId session, const LeaseKey& key, uint64_t index, TimePoint now,

@@ -2,10 +2,10 @@
 
 #include <absl/container/flat_hash_map.h>
 #include <absl/container/inlined_vector.h>
-#include <absl/container/node_hash_map.h>
 
 #include <deque>
 #include <functional>
+#include <map>
 #include <memory>
 #include <span>
 
@@ -101,7 +101,7 @@ class LeaseTable {
 
   std::function<void(Task)> schedule_;
   TimePoint earlier_leases_expiry_;
-  absl::node_hash_map<SessionId, Holder> holders_;
+  std::map<SessionId, Holder> holders_;  // Ordered, so that tick() is deterministic.
   // The new generation, then the old one, which is dropped when all its grants are past their age.
   std::array<Grants, 2> grants_;
   std::array<size_t, 2> grant_counts_{};

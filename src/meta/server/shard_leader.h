@@ -81,7 +81,7 @@ class ShardLeader : public std::enable_shared_from_this<ShardLeader> {
   client::DeferringMutex mutex_;
   bool is_stopped_ = false;
   LeaseTable leases_;
-  absl::flat_hash_map<SessionId, Liveness> sessions_;
+  std::map<SessionId, Liveness> sessions_;  // Ordered, so that evictions are deterministic.
   AdmissionQueue<CommandPointer> background_commands_;
   std::vector<CommandPointer> admitted_commands_;
   bool is_proposing_ = false;

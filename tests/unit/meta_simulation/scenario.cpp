@@ -1,0 +1,263 @@
+#include "unit/meta_simulation/scenario.h"
+
+#include <spdlog/spdlog.h>
+
+#include "meta/layout/allocation_table.h"
+#include "unit/meta_simulation/meta_process.h"
+#include "unit/meta_simulation/model_client.h"
+#include "unit/meta_simulation/simulated_store.h"
+
+namespace exnode::simulation {
+namespace {
+
+// The hosts of each role follow those of the metadata nodes.
+constexpr NodeId kFirstDepot = World::kMetaNodeCount + 1;
+constexpr NodeId kDepotCount = 5;
+constexpr NodeId kFirstMigrator = kFirstDepot + kDepotCount;
+constexpr NodeId kFirstMount = kFirstMigrator + 2;
+constexpr NodeId kLastHost = kFirstMount + 2;
+
+constexpr Duration kFaultPeriod = 8s;
+/// Outlasts the timeout after which a shard evicts a silent session.
+constexpr Duration kLongFaultPeriod = 30s;
+constexpr Duration kSettleTimeout = 120s;
+
+raft::Options make_raft_options(uint64_t seed) {
+  raft::Options options;
+  options.max_append_bytes = seed % 2 == 0 ? 256 : 8 * kKiB;
+  options.max_inflight_bytes = 4 * options.max_append_bytes;
+  options.entry_cache_bytes = 8 * kKiB;
+  options.log_file_bytes = 32 * kKiB;
+  options.retained_log_file_count = seed % 5 < 3 ? 2 : 16;
+  return options;
+}
+
+pb::ClusterMap make_cluster_map(uint32_t shard_count) {
+  pb::ClusterMap map;
+  map.set_version(1);
+  map.set_cluster_id(1);
+  map.set_lease_period_ms(kLeasePeriod / 1ms);
+  map.set_replica_count(World::kMetaNodeCount);
+  map.set_target_shard_count(shard_count);
+  map.add_capability_keys()->set_secret(std::string(32, 'k'));
+  for (ShardId shard = 0; shard < shard_count; ++shard) map.add_shards()->set_id(shard);
+  for (NodeId id = 1; id <= World::kMetaNodeCount; ++id) {
+    pb::MetaNodeInfo& node = *map.add_meta_nodes();
+    node.set_id(id);
+    node.set_address(std::to_string(id));
+    for (pb::ShardInfo& shard : *map.mutable_shards()) shard.add_nodes(id);
+  }
+  for (PolicyId id = 1; id <= kPolicyCount; ++id) {
+    pb::Policy& policy = *map.add_policies();
+    policy.set_id(id);
+    policy.set_name(fmt::format("{}+1", id));
+    policy.set_data_count(id);
+    policy.set_parity_count(1);
+    policy.set_cell_size(16);  // Lets a small file reach every fragment.
+    policy.set_tier("disk");
+  }
+  for (DepotId id = kFirstDepot; id < kFirstMigrator; ++id) {
+    pb::DepotInfo& depot = *map.add_depots();
+    depot.set_id(id);
+    depot.set_name(std::to_string(id));
+    depot.set_host(depot.name());
+    depot.set_tier("disk");
+    depot.set_capacity_bytes(1024 * kGiB);
+    depot.set_free_bytes(depot.capacity_bytes());
+  }
+  return map;
+}
+
+class Scenario final : public raft::SimulatedStores {
+ public:
+  explicit Scenario(uint64_t seed)
+      : oracle_(2 + seed % 3 / 2),
+        world_(seed, make_raft_options(seed), *this),
+        simulator_(world_.get_simulator()),
+        environment_{world_, oracle_, make_cluster_map(oracle_.get_shard_count())},
+        is_long_(seed % 16 == 15) {}
+
+  ~Scenario() override {
+    world_.shut_down();
+    clients_.clear();
+    meta_processes_.clear();
+    erase_stores();
+  }
+
+  RunResult run() {
+    start_cluster();
+    schedule_fault();
+    const auto has_failed = [this] { return oracle_.violation.has_value(); };
+    if (!simulator_.run_until(has_failed, is_long_ ? kLongFaultPeriod : kFaultPeriod)) settle();
+    return {oracle_.violation, world_.get_trace_hash(), oracle_.event_counts};
+  }
+
+  std::unique_ptr<raft::StateMachine> open_store(NodeId node, raft::GroupId group) override {
+    return current_meta_processes_.at(node)->open_replica(group);
+  }
+  void destroy_store(NodeId, raft::GroupId) override { CHECK(!"no node loses its log"); }
+
+ private:
+  void start_cluster() {
+    std::map<raft::GroupId, std::vector<NodeId>> groups;
+    for (NodeId node = 1; node <= World::kMetaNodeCount; ++node) {
+      environment_.meta_addresses.push_back(std::to_string(node));
+      for (ShardId shard = 0; shard < oracle_.get_shard_count(); ++shard) {
+        groups[shard].push_back(node);
+      }
+    }
+    simulator_.format_nodes(World::kMetaNodeCount, groups);
+    for (NodeId node = 1; node <= World::kMetaNodeCount; ++node) create_meta_process(node);
+    for (NodeId node = 1; node <= World::kMetaNodeCount; ++node) start_meta_process(node);
+    for (DepotId id = kFirstDepot; id < kFirstMigrator; ++id) {
+      oracle_.depots[id] = (environment_.disks[id] = create_depot_disk(oracle_, id)).get();
+    }
+    for (NodeId host = kFirstDepot; host <= kLastHost; ++host) start_host(host);
+  }
+
+  void create_meta_process(NodeId node) {
+    current_meta_processes_[node] =
+        &meta_processes_.emplace_back(world_, oracle_, node, environment_.initial_map);
+  }
+
+  void start_meta_process(NodeId node) {
+    current_meta_processes_[node]->start(environment_.meta_addresses);
+    simulator_.start_node(node);
+  }
+
+  void start_host(NodeId host) {
+    if (host <= World::kMetaNodeCount) {
+      create_meta_process(host);
+      return start_meta_process(host);
+    }
+    const auto start = host < kFirstMigrator ? start_model_depot
+                       : host < kFirstMount  ? start_model_migrator
+                                             : start_model_mount;
+    clients_.push_back(start(environment_, host));
+  }
+
+  void schedule_fault() {
+    simulator_.schedule(world_.draw_duration(1500ms), [this] {
+      if (environment_.is_settling) return;
+      inject_fault();
+      schedule_fault();
+    });
+  }
+
+  /// Prefers leaders.
+  NodeId draw_host() {
+    const uint64_t choice = world_.draw_number(100);
+    const NodeId leader = simulator_.find_lease_holder(choice % oracle_.get_shard_count());
+    if (choice < 35 && leader != 0) return leader;
+    return 1 + world_.draw_number(choice < 50 ? World::kMetaNodeCount : kLastHost);
+  }
+
+  void inject_fault() {
+    const uint64_t choice = world_.draw_number(100);
+    const NodeId host = draw_host();
+    const bool is_long = is_long_ && host >= kFirstDepot && world_.draw_percent(30);
+    const Duration duration = world_.draw_duration(is_long ? kLongFaultPeriod : kLeasePeriod);
+    spdlog::debug("fault {} on host {} for {} ms", choice, host, duration / 1ms);
+    // A dead mount delays the deletion of inodes until its eviction.
+    if (choice < 20 && (host < kFirstMount || is_long_)) return crash_host(host, duration);
+    if (choice < 40) return world_.pause_process(world_.get_process(host), duration);
+    if (choice < 62) return cut_links(host, duration);
+    if (choice < 76) return change_network_conditions();
+    if (choice < 90) return destroy_allocation(kFirstDepot + world_.draw_number(kDepotCount));
+    if (choice < 95) {
+      world_.get_process(host).wall_clock_offset = world_.draw_duration(2h) - 1h;
+      return;
+    }
+    for (NodeId node = 1; node <= World::kMetaNodeCount; ++node) crash_host(node, duration / 4);
+  }
+
+  void crash_host(NodeId host, Duration downtime) {
+    Process& process = world_.get_process(host);
+    if (!std::exchange(process.is_alive, false)) return;
+    world_.enter_process(process);
+    if (host <= World::kMetaNodeCount) simulator_.crash_node(host);
+    simulator_.schedule(downtime, [this, host] { start_host(host); });
+  }
+
+  /// Cuts `host` off in one or both directions, from all hosts, the metadata nodes or a random set.
+  void cut_links(NodeId host, Duration duration) {
+    const uint64_t direction = world_.draw_number(4);
+    const uint64_t scope = world_.draw_number(3);
+    for (NodeId peer = 1; peer <= (scope == 0 ? World::kMetaNodeCount : kLastHost); ++peer) {
+      if (peer == host || (scope == 1 && world_.draw_percent(50))) continue;
+      if (direction != 0) cut_link({host, peer}, duration);
+      if (direction != 1) cut_link({peer, host}, duration);
+    }
+  }
+
+  void cut_link(std::pair<NodeId, NodeId> link, Duration duration) {
+    simulator_.conditions.cut_links.insert(link);
+    simulator_.schedule(duration, [this, link] { simulator_.conditions.cut_links.erase(link); });
+  }
+
+  void change_network_conditions() {
+    raft::SimulatedConditions& conditions = simulator_.conditions;
+    const auto draw_rate = [this](uint64_t limit) {
+      return world_.draw_percent(50) ? 0 : static_cast<int>(world_.draw_number(limit));
+    };
+    conditions.loss_percent = draw_rate(15);
+    conditions.duplicate_percent = draw_rate(20);
+    conditions.straggler_percent = draw_rate(6);
+    conditions.network_delay = 1ms + 1ms * draw_rate(40);
+    conditions.apply_delay = 1ms + 1ms * draw_rate(30);
+    conditions.additional_sync_delays[draw_host()] = 1ms * draw_rate(100);
+  }
+
+  /// Corrupts or deletes one fragment of a segment that has lost no other.
+  void destroy_allocation(DepotId depot) {
+    depot::MemoryDepot& disk = *environment_.disks.at(depot);
+    if (disk.allocations.empty()) return;
+    const auto index = static_cast<ptrdiff_t>(world_.draw_number(disk.allocations.size()));
+    const AllocationId id = std::next(disk.allocations.begin(), index)->first;
+    const auto record = meta::find_allocation(oracle_.get_store(get_shard(id)), depot, id);
+    if (!record || !damaged_segments_.insert(record->segment()).second) return;
+    oracle_.destroyed_allocations.insert(id);
+    if (world_.draw_percent(50)) return disk.mark_damaged(id);
+    disk.allocations.erase(id);  // As on an old disk, which the depot reads at its start.
+    crash_host(depot, 100ms);
+  }
+
+  std::optional<std::string> find_unfinished_work() const {
+    for (const auto& client : clients_) {
+      if (client->is_alive() && !client->is_idle()) return "an operation or job is unfinished";
+    }
+    return oracle_.find_unfinished_work();
+  }
+
+  void settle() {
+    environment_.is_settling = true;
+    simulator_.conditions = {};
+    const TimePoint deadline = simulator_.get_time() + kSettleTimeout;
+    while (const auto work = find_unfinished_work()) {
+      oracle_.expect(simulator_.get_time() < deadline, "liveness: {}", *work);
+      if (oracle_.violation) return;
+      simulator_.run_for(250ms);
+    }
+    oracle_.check_namespace();
+  }
+
+  Oracle oracle_;
+  World world_;
+  raft::Simulator& simulator_;
+  Environment environment_;
+  const bool is_long_;
+  // The objects of dead processes stay until the end, as queued events refer to them.
+  std::deque<MetaProcess> meta_processes_;
+  std::vector<std::unique_ptr<ModelClient>> clients_;
+  std::map<NodeId, MetaProcess*> current_meta_processes_;
+  std::set<SegmentId> damaged_segments_;
+};
+
+}  // namespace
+
+RunResult run_scenario(uint64_t seed) {
+  spdlog::set_pattern(fmt::format("seed {} %M:%S.%e %v", seed));
+  return Scenario(seed).run();
+}
+
+}  // namespace exnode::simulation
