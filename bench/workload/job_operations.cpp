@@ -48,7 +48,6 @@ Status JobOperations::open_files() {
   for (FileModel& file : files_) {
     if (file.initial_size >= kBlockSize) candidates.push_back(&file);
   }
-  if (candidates.empty()) return make_error(ErrorCode::kInvalidArgument, "no file has 4096 bytes");
   std::vector<FileModel*> by_size = candidates;
   std::ranges::stable_sort(by_size, std::greater(), &FileModel::initial_size);
   // Ranks alternate between the largest files and arbitrary ones.

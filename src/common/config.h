@@ -37,11 +37,27 @@ struct MetaConfig : ServerConfig {
   uint64_t cache_bytes = uint64_t{1} << 30;
 };
 
+/// How a depot limits repair, migration, scrub and deletion; journal/pacing.md has the comparisons.
+struct PacingConfig {
+  /// Depots on one device must name the same file. Empty if the device has no other depot.
+  std::filesystem::path state_file;
+  /// How much background work may add to the latency of foreground requests.
+  uint32_t slowdown_percent = 25;
+  /// Either replaces the feedback by a constant: the device's background bytes in flight, or per
+  /// second. Off, because a constant suits only one load; set one where the rate must be known.
+  uint64_t fixed_window = 0;
+  uint64_t fixed_bandwidth = 0;
+  /// False leaves migrated bytes in the page cache, which costs CPU time and evicts jobs' data. It
+  /// may pay where files are read right after their migration.
+  bool uses_direct_io = true;
+};
+
 struct DepotConfig : ServerConfig {
   std::string tier;
   uint64_t capacity_bytes = 0;              ///< 0 uses the size of the local file system.
   uint64_t bandwidth_bytes_per_second = 0;  ///< 0 disables the throttle.
   Duration added_latency{};
+  PacingConfig pacing;
 };
 
 struct MigratorConfig : DaemonConfig {

@@ -53,7 +53,8 @@ Result<std::shared_ptr<AllocationFile>> AllocationDirectory::open_allocation(All
   const uint64_t removal_count = removal_count_;
   const std::filesystem::path path = get_path(id);
   FileDescriptor descriptor = TRY(open_file(path, O_RDWR | (should_create ? O_CREAT : 0)));
-  auto file = std::make_shared<AllocationFile>(path, std::move(descriptor));
+  FileDescriptor background_descriptor = TRY(open_file(path, O_RDWR));
+  auto file = std::make_shared<AllocationFile>(path, std::move(descriptor), std::move(background_descriptor), pacer_);
   LruList evicted;  // Closed after the lock is released.
   const std::lock_guard lock(mutex_);
   // A cached descriptor of a file that was just removed would keep its space allocated.
@@ -68,14 +69,19 @@ Result<std::shared_ptr<AllocationFile>> AllocationDirectory::open_allocation(All
 
 Status AllocationDirectory::remove_allocation(AllocationId id) {
   const std::filesystem::path path = get_path(id);
+  const auto file = open_allocation(id, false);
   if (unlink(path.c_str()) != 0 && errno != ENOENT)
     return make_system_error("remove", path.native());
   LruList evicted;
-  const std::lock_guard lock(mutex_);
-  ++removal_count_;
-  if (const auto position = positions_.extract(id)) {
-    evicted.splice(evicted.end(), open_files_, position.mapped());
+  {
+    const std::lock_guard lock(mutex_);
+    ++removal_count_;
+    if (const auto position = positions_.extract(id)) {
+      evicted.splice(evicted.end(), open_files_, position.mapped());
+    }
   }
+  // Closing the file frees whatever this leaves.
+  if (file) std::ignore = (*file)->free_blocks();
   return {};
 }
 

@@ -15,7 +15,8 @@ namespace exnode::depot {
 /// The directory of allocation files, with a bounded cache of open ones. Thread-safe.
 class AllocationDirectory {
  public:
-  explicit AllocationDirectory(std::filesystem::path path) : path_(std::move(path)) {}
+  AllocationDirectory(std::filesystem::path path, DevicePacer& pacer)
+      : path_(std::move(path)), pacer_(pacer) {}
 
   /// Creates the directory if it is absent. Returns the IDs of its files in ascending order.
   Result<std::vector<AllocationId>> scan() const;
@@ -23,7 +24,7 @@ class AllocationDirectory {
   Result<std::shared_ptr<AllocationFile>> open_allocation(AllocationId id, bool should_create);
   /// Returns null unless the file is already open.
   std::shared_ptr<AllocationFile> find_open_allocation(AllocationId id);
-  /// Ignores an absent file.
+  /// Ignores an absent file. Is paced, and makes reads in progress fail.
   Status remove_allocation(AllocationId id);
   /// Makes the creation of all files durable.
   Status sync() const { return sync_directory(path_); }
@@ -34,6 +35,7 @@ class AllocationDirectory {
   using LruList = std::list<std::pair<AllocationId, std::shared_ptr<AllocationFile>>>;
 
   std::filesystem::path path_;
+  DevicePacer& pacer_;
   std::mutex mutex_;
   LruList open_files_;  // Most recently used first.
   absl::flat_hash_map<AllocationId, LruList::iterator> positions_;

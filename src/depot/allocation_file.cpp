@@ -36,6 +36,12 @@ GroupSlice get_group_slice(uint64_t offset, size_t remaining_size) {
   return {offset, size, (offset + size) / kBlockSize - offset / kBlockSize};
 }
 
+/// Returns the size of the prefix of `bytes` that direct I/O can transfer at `file_offset`.
+size_t get_aligned_size(std::span<const char> bytes, uint64_t file_offset) {
+  const bool is_aligned = (reinterpret_cast<uintptr_t>(bytes.data()) | file_offset) % kBlockSize == 0;
+  return is_aligned ? round_down_to_block(bytes.size()) : 0;
+}
+
 }  // namespace
 
 uint64_t get_min_file_size(uint64_t length) {
@@ -57,6 +63,16 @@ uint64_t get_stored_size(uint64_t length) {
   return length == 0 ? 0 : round_up_to_block(get_data_position(length - 1) + 1);
 }
 
+AllocationFile::AllocationFile(std::filesystem::path path, FileDescriptor file,
+                               FileDescriptor background_file, DevicePacer& pacer)
+    : path_(std::move(path)),
+      file_(std::move(file)),
+      background_file_(std::move(background_file)),
+      pacer_(pacer) {
+  // Only faster, not needed for durability: tmpfs before Linux 6.6 refuses the flag.
+  if (pacer.get_config().uses_direct_io) fcntl(background_file_.get(), F_SETFL, O_DIRECT);
+}
+
 Result<AllocationEnd> AllocationFile::append(AllocationEnd end, std::string_view bytes,
                                              std::span<const uint32_t> checksums, CacheMode mode) {
   while (!bytes.empty()) {
@@ -75,10 +91,28 @@ Result<AllocationEnd> AllocationFile::append(AllocationEnd end, std::string_view
 }
 
 Status AllocationFile::write_data(std::string_view bytes, uint64_t file_offset, CacheMode mode) {
+  if (mode == CacheMode::kBackground) {
+    return pacer_.run_transfer(bytes.size(), [&](size_t offset, size_t size) {
+      return write_piece(bytes.substr(offset, size), file_offset + offset);
+    });
+  }
   TRY(write_at(file_.get(), bytes, file_offset));
   if (mode == CacheMode::kWriteThrough &&
       sync_file_range(file_.get(), file_offset, bytes.size(), SYNC_FILE_RANGE_WRITE) != 0) {
     return make_system_error("start the writeback of", path_.native());
+  }
+  return {};
+}
+
+Status AllocationFile::write_piece(std::string_view bytes, uint64_t file_offset) {
+  const size_t aligned_size = get_aligned_size(bytes, file_offset);
+  TRY(write_at(background_file_.get(), bytes.substr(0, aligned_size), file_offset));
+  TRY(write_at(file_.get(), bytes.substr(aligned_size), file_offset + aligned_size));
+  if (pacer_.get_config().uses_direct_io) return {};
+  // Each descriptor reports a writeback error once, so sync() still sees it on the other.
+  if (sync_file_range(background_file_.get(), file_offset, bytes.size(),
+                      SYNC_FILE_RANGE_WRITE | SYNC_FILE_RANGE_WAIT_AFTER) != 0) {
+    return make_system_error("write back", path_.native());
   }
   return {};
 }
@@ -89,6 +123,19 @@ Status AllocationFile::wait_for_writeback(uint64_t offset) const {
     return make_system_error("write back", path_.native());
   }
   return {};
+}
+
+Status AllocationFile::read_data(std::span<char> output, uint64_t file_offset, ReadMode mode) const {
+  if (mode != ReadMode::kBackground) return read_exactly(output, file_offset, mode);
+  return pacer_.run_transfer(output.size(), [&](size_t offset, size_t size) -> Status {
+    const std::span<char> piece = output.subspan(offset, size);
+    const uint64_t piece_offset = file_offset + offset;
+    const size_t aligned_size = get_aligned_size(piece, piece_offset);
+    // What a short or failed direct read leaves is read again, which also names the error.
+    const size_t count =
+        read_at(background_file_.get(), piece.first(aligned_size), piece_offset).value_or(0);
+    return read_exactly(piece.subspan(count), piece_offset + count, ReadMode::kBlocking);
+  });
 }
 
 Status AllocationFile::read_exactly(std::span<char> output, uint64_t file_offset,
@@ -114,7 +161,7 @@ Result<BlockRange> AllocationFile::read_blocks(uint64_t offset, uint64_t length,
     TRY(read_exactly({reinterpret_cast<char*>(&range.checksums[position / kBlockSize]),
                       slice.complete_block_count * kChecksumSize},
                      get_checksum_position(slice.offset), mode));
-    TRY(read_exactly(range.bytes.get_span().subspan(position, slice.size),
+    TRY(read_data(range.bytes.get_span().subspan(position, slice.size),
                      get_data_position(slice.offset), mode));
     position += slice.size;
   }
@@ -123,6 +170,24 @@ Result<BlockRange> AllocationFile::read_blocks(uint64_t offset, uint64_t length,
                       path_.native(), start + *index * kBlockSize);
   }
   return range;
+}
+
+Status AllocationFile::free_blocks() const {
+  // Freeing this many bytes occupies the device about as long as transferring one byte.
+  constexpr uint64_t kFreedBytesPerByte = 2;
+  constexpr uint64_t kMaxTransferSize = 4 * kMiB;
+  constexpr off_t kNegligibleSize = 256 * kKiB;
+  off_t remaining = lseek(file_.get(), 0, SEEK_END);
+  while (remaining > kNegligibleSize) {
+    const size_t size = std::min(remaining / kFreedBytesPerByte + 1, kMaxTransferSize);
+    TRY(pacer_.run_transfer(size, [&](size_t /*offset*/, size_t piece_size) -> Status {
+      remaining -= std::min<off_t>(remaining, piece_size * kFreedBytesPerByte);
+      remaining = round_down_to_block(remaining);
+      if (ftruncate(file_.get(), remaining) == 0) return {};
+      return make_system_error("truncate", path_.native());
+    }));
+  }
+  return {};
 }
 
 Status AllocationFile::sync() const {

@@ -6,6 +6,7 @@
 
 #include "common/buffer.h"
 #include "common/file.h"
+#include "depot/device_pacer.h"
 #include "exnode/checksums.h"
 
 namespace exnode::depot {
@@ -46,17 +47,23 @@ struct BlockRange {
 enum class CacheMode : uint8_t {
   kBuffered,      ///< The bytes stay dirty in the page cache.
   kWriteThrough,  ///< They stay cached, but their writeback starts at once.
+  kBackground,    ///< They go to the device in paced pieces.
 };
 
-enum class ReadMode : uint8_t { kBlocking, kCachedOnly };
+enum class ReadMode : uint8_t {
+  kBlocking,
+  kCachedOnly,  ///< Fails with kBusy where it would block.
+  kBackground,  ///< Reads from the device in paced pieces.
+};
 
 /// The file of one allocation: groups of one block of checksums followed by the 1024 blocks that
 /// they cover. Each byte and each checksum is written once. One writer and any number of readers
 /// may use it at once.
 class AllocationFile {
  public:
-  AllocationFile(std::filesystem::path path, FileDescriptor file)
-      : path_(std::move(path)), file_(std::move(file)) {}
+  /// `background_file` is a second descriptor of the same file.
+  AllocationFile(std::filesystem::path path, FileDescriptor file, FileDescriptor background_file,
+                 DevicePacer& pacer);
 
   /// Writes `bytes` at `end` and returns the new end. `checksums` is the result of
   /// compute_block_checksums().
@@ -65,7 +72,6 @@ class AllocationFile {
 
   /// Reads the blocks that cover a range within `end`. Fails with kCorrupt if they are incomplete
   /// or do not match their checksums.
-  /// With kCachedOnly, it fails with kBusy where it would block.
   Result<BlockRange> read_blocks(uint64_t offset, uint64_t length, AllocationEnd end,
                                  ReadMode mode = ReadMode::kBlocking) const;
 
@@ -74,13 +80,20 @@ class AllocationFile {
   Status wait_for_writeback(uint64_t offset) const;
 
   Status sync() const;
+  /// Frees the blocks of an unlinked file in paced steps. A file system that discards freed blocks
+  /// would otherwise occupy the device for about half as long as writing them took.
+  Status free_blocks() const;
 
  private:
   Status write_data(std::string_view bytes, uint64_t file_offset, CacheMode mode);
+  Status write_piece(std::string_view bytes, uint64_t file_offset);
+  Status read_data(std::span<char> output, uint64_t file_offset, ReadMode mode) const;
   Status read_exactly(std::span<char> output, uint64_t file_offset, ReadMode mode) const;
 
   std::filesystem::path path_;
   FileDescriptor file_;
+  FileDescriptor background_file_;
+  DevicePacer& pacer_;
 };
 
 }  // namespace exnode::depot

@@ -70,6 +70,7 @@ class DataService::Completion {
 
 DataService::DataService(const DepotConfig& config, DiskStore& store, rpc::Credentials credentials)
     : store_(store),
+ pacer_(store.get_pacer()),
       added_latency_(config.added_latency),
       scrubber_(store, config.data_dir),
       foreground_runtime_(kForegroundThreadCount, "io"),
@@ -164,18 +165,28 @@ void DataService::handle_append(const rpc::Identity& /*peer*/, pb::AppendRequest
   Completion completion(*this, append_metrics_, job.priority, size, std::move(responder));
   job.run = [this, request = std::move(request), payload = std::move(payload),
              completion = std::move(completion)](TimePoint transfer_end) mutable {
-    auto complete = [transfer_end, completion = std::move(completion)](Status status) mutable {
+    const bool is_foreground = request.priority() == pb::PRIORITY_FOREGROUND;
+    const bool is_large = payload.size() > kMaxJournaledSize;
+    std::optional<DevicePacer::Sample> sample;
+    if (is_foreground && (is_large || request.sync())) {
+      sample = pacer_.start_request(is_large ? RequestClass::kLargeAppend : RequestClass::kSmallAppend);
+    }
+    auto complete = [this, sample, transfer_end, completion = std::move(completion)](Status status) mutable {
       std::move(completion)
           .complete(transfer_end,
                     status ? Result<pb::AppendReply>() : std::unexpected(status.error()));
+      if (sample) pacer_.finish_request(*sample);
     };
-    const CacheMode mode =
-        payload.size() > kMaxJournaledSize ? CacheMode::kWriteThrough : CacheMode::kBuffered;
+    const CacheMode large_mode = is_foreground ? CacheMode::kWriteThrough : CacheMode::kBackground;
     const Status status =
         store_.append(request.allocation(), request.offset(), payload,
-                      {request.checksums().data(), size_t(request.checksums_size())}, mode);
+                      {request.checksums().data(), size_t(request.checksums_size())}, is_large ? large_mode : CacheMode::kBuffered);
     if (!status || !request.sync()) return complete(status);
-    store_.sync(request.allocation(), std::move(complete));
+    if (is_foreground) return store_.sync(request.allocation(), std::move(complete));
+    std::ignore = pacer_.run_transfer(0, [&](size_t /*offset*/, size_t /*size*/) {
+      store_.sync(request.allocation(), std::move(complete));
+      return Status();
+    });
   };
   scheduler_.submit(std::move(job));
 }
@@ -203,10 +214,25 @@ void DataService::handle_read(const rpc::Identity& /*peer*/, pb::ReadRequest req
   job.run = [this, send_range, request = std::move(request),
              completion = std::move(completion)](TimePoint transfer_end) mutable {
     if (!completion.is_connected()) return;
-    send_range(completion, transfer_end,
-               store_.read(request.allocation(), request.offset(), request.length()));
+    send_range(completion, transfer_end, read_range(request));
   };
   scheduler_.submit(std::move(job));
+}
+
+Result<BlockRange> DataService::read_range(const pb::ReadRequest& request) {
+  const AllocationId id = request.allocation();
+  const bool is_small = request.length() <= kMaxInlineReadSize;
+  if (request.priority() != pb::PRIORITY_FOREGROUND) {
+    // Staged bytes are small and mostly still cached.
+    auto range = is_small ? store_.read_cached(id, request.offset(), request.length()) : std::nullopt;
+    if (range) return std::move(*range);
+    return store_.read(id, request.offset(), request.length(), ReadMode::kBackground);
+  }
+  const DevicePacer::Sample sample =
+      pacer_.start_request(is_small ? RequestClass::kSmallRead : RequestClass::kLargeRead);
+  Result<BlockRange> range = store_.read(id, request.offset(), request.length());
+  pacer_.finish_request(sample);
+  return range;
 }
 
 Result<pb::ListAllocationsReply> DataService::list_allocations(

@@ -49,11 +49,13 @@ class DataService {
                      rpc::Responder<pb::AppendReply> responder);
   void handle_read(const rpc::Identity& peer, pb::ReadRequest request, Buffer payload,
                    rpc::Responder<pb::ReadReply> responder);
+  Result<BlockRange> read_range(const pb::ReadRequest& request);
   Result<pb::ListAllocationsReply> list_allocations(const pb::ListAllocationsRequest& request);
   void finish_job();
   void schedule_scrub(Duration delay);
 
   DiskStore& store_;
+  DevicePacer& pacer_;
   Duration added_latency_;
   std::mutex membership_mutex_;
   std::shared_ptr<const Membership> membership_;

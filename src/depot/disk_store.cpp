@@ -15,10 +15,11 @@ constexpr size_t kMaxWritebackSize = 2 * kMiB;
 
 }  // namespace
 
-DiskStore::DiskStore(const std::filesystem::path& directory, const StoreOptions& options)
+DiskStore::DiskStore(const std::filesystem::path& directory, const StoreOptions& options, std::unique_ptr<DevicePacer> pacer)
     : path_(directory),
       options_(options),
-      directory_(directory / "allocations"),
+      pacer_(std::move(pacer)),
+ directory_(directory / "allocations", *pacer_),
       index_log_(directory / "index"),
       journal_(directory, options.journal_file_size) {}
 
@@ -143,7 +144,7 @@ Result<Buffer> DiskStore::prepare_sync(AllocationId id, const Entry& entry,
   return bytes;
 }
 
-Result<BlockRange> DiskStore::read(AllocationId id, uint64_t offset, uint64_t length) {
+Result<BlockRange> DiskStore::read(AllocationId id, uint64_t offset, uint64_t length, ReadMode mode) {
   const AllocationEnd end = TRY(get_entry(id)).get_end();
   if (!end.contains(offset, length)) {
     return make_error(ErrorCode::kNotFound,
@@ -152,8 +153,10 @@ Result<BlockRange> DiskStore::read(AllocationId id, uint64_t offset, uint64_t le
   }
   if (length == 0) return BlockRange();
   const auto file = TRY(open_existing_file(id));
-  Result<BlockRange> range = file->read_blocks(offset, length, end);
-  if (!range) mark_damaged(id, range.error());
+  Result<BlockRange> range = file->read_blocks(offset, length, end, mode);
+  if (range) return range;
+  TRY(get_entry(id));  // A release truncates the file.
+  mark_damaged(id, range.error());
   return range;
 }
 

@@ -18,6 +18,7 @@ inline constexpr size_t kMaxJournaledSize = 128 * kKiB;
 struct StoreOptions {
   uint64_t capacity_bytes = 0;  ///< 0 uses the size of the file system.
   size_t journal_file_size = 16 * kMiB;
+  PacingConfig pacing;
 };
 
 struct StoreUsage {
@@ -50,7 +51,7 @@ class DiskStore final : public AllocationStore {
 
   /// Returns the verified blocks that cover the range. Marks the allocation as damaged on a read
   /// error or checksum mismatch; a following flush() makes that durable.
-  Result<BlockRange> read(AllocationId id, uint64_t offset, uint64_t length);
+  Result<BlockRange> read(AllocationId id, uint64_t offset, uint64_t length, ReadMode mode = ReadMode::kBlocking);
 
   /// Like read(), but returns nothing if that would block or fail.
   std::optional<BlockRange> read_cached(AllocationId id, uint64_t offset, uint64_t length);
@@ -65,6 +66,7 @@ class DiskStore final : public AllocationStore {
   /// Empties the journal, which shortens the next start. No other thread may be using the store.
   Status checkpoint_all();
 
+  DevicePacer& get_pacer() { return *pacer_; }
   Result<StoreUsage> get_usage() const;
   /// Returns the allocation with the lowest ID that is at least `start`.
   std::optional<AllocationInfo> find_next_allocation(AllocationId start) const;
@@ -88,7 +90,7 @@ class DiskStore final : public AllocationStore {
     AllocationInfo get_info(AllocationId id) const { return {id, length, is_damaged != 0}; }
   };
 
-  DiskStore(const std::filesystem::path& directory, const StoreOptions& options);
+  DiskStore(const std::filesystem::path& directory, const StoreOptions& options, std::unique_ptr<DevicePacer> pacer);
 
   Status load_index();
   Status replay_record(const JournalRecord& record);
@@ -104,6 +106,7 @@ class DiskStore final : public AllocationStore {
 
   std::filesystem::path path_;
   StoreOptions options_;
+  std::unique_ptr<DevicePacer> pacer_;
   AllocationDirectory directory_;
   IndexLog index_log_;
   Journal journal_;

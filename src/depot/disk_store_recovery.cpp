@@ -7,7 +7,8 @@ namespace exnode::depot {
 
 Result<std::unique_ptr<DiskStore>> DiskStore::open(const std::filesystem::path& directory,
                                                    const StoreOptions& options) {
-  std::unique_ptr<DiskStore> store(new DiskStore(directory, options));
+  auto pacer = TRY(DevicePacer::open(options.pacing));
+  std::unique_ptr<DiskStore> store(new DiskStore(directory, options, std::move(pacer)));
   TRY(store->load_index());
   TRY(store->journal_.replay(std::bind_front(&DiskStore::replay_record, store.get())));
   TRY(sync_directory(directory));

@@ -81,6 +81,7 @@ std::vector<Process> list_expected_processes(const LocalClusterOptions& options)
 
 void add_depot_keys(toml::table& table, const Process& depot, const LocalClusterOptions& options) {
   table.insert("tier", depot.tier);
+  table.insert("pacing_state_file", "../../data/pacing");  // All depots share one device.
   if (options.depot_capacity_bytes != 0) {
     table.insert("capacity", static_cast<int64_t>(options.depot_capacity_bytes));
   }

@@ -92,7 +92,7 @@ TEST_F(DiskStoreTest, KeepsSyncedBytesThroughRandomCrashesAndCheckpoints) {
     const AllocationId id = random() % 6;
     Lengths& lengths = model[id];
     const size_t size = random() % (size_t{1} << random() % 19);
-    ASSERT_TRUE(append(id, lengths.written, size, static_cast<CacheMode>(random() % 2)));
+    ASSERT_TRUE(append(id, lengths.written, size, static_cast<CacheMode>(random() % 3)));
     lengths.written += size;
     if (random() % 3 != 0) {
       ASSERT_TRUE(sync(id));

@@ -1,0 +1,231 @@
+"""One function for each row of the main job. Each gets its own cluster and checks every byte."""
+
+import argparse
+import json
+import re
+import subprocess
+import tempfile
+import time
+from collections.abc import Callable, Iterator
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import contextmanager
+from pathlib import Path
+
+from bench.jobs import DEFAULT_RATES, Workload
+from bench.measurement import (compare_latencies, evict_depot_files, get_memory_by_role,
+                               prepare_measurement, summarize_rates, time_migration)
+from harness.cluster import Cluster, Json, migrate_paths, wait_until
+
+Arguments = argparse.Namespace
+
+TRANSITIONS = [("mirror", "capacity"), ("capacity", "archive"), ("archive", "mirror")]
+# Logical MB/s that the throttled tiers of a local cluster can take: depots x bandwidth / overhead.
+TIER_LIMITS = {"capacity": 12 * 250 / 1.5, "archive": 16 * 120 / 1.4}
+METADATA_RATES = {"rename": 100.0, "chmod": 100.0, "stat": 300.0, "list": 10.0}
+HOT_FILE_RATES = {"read": 400.0, "rewrite": 400.0, "append": 100.0}
+SWAP_FILE_BYTES = 256
+CURVE_OPTIONS = [*(f'background_bandwidth = "{rate}MB/s"' for rate in [300, 800, 1400]),
+                 *(f"foreground_slowdown_percent = {percent}" for percent in [25, 100, 400]),
+                 'background_window = "64MiB"']
+
+
+@contextmanager
+def start_cluster(directory: Path, depot_options: list[str],
+                  is_throttled: bool = False) -> Iterator[Cluster]:
+    """`depot_options` are lines for every depot's configuration file."""
+    options = ["--mounts", "2", "--lease-period", "5s"] + ([] if is_throttled else ["--no-throttle"])
+    with tempfile.TemporaryDirectory(prefix="exnode-bench-", dir=directory) as path:
+        with Cluster(Path(path), *options) as cluster:
+            if depot_options:
+                for depot in cluster.list_processes(role="depot"):
+                    with open(depot["config"], "a") as config:
+                        print(*depot_options, sep="\n", file=config)
+                cluster.stop()
+                cluster.start()
+            yield cluster
+
+
+@contextmanager
+def write_data_set(cluster: Cluster, file_count: int, total_bytes: int,
+                   is_heavy_tailed: bool = False, name: str = "data") -> Iterator[Workload]:
+    """Verifies the data set on exit."""
+    with Workload([mount / name for mount in cluster.mounts]) as workload:
+        workload.write_files(file_count, total_bytes, is_heavy_tailed)
+        yield workload
+        workload.verify_files()
+
+
+def measure_transitions(arguments: Arguments, directory: Path, file_count: int, total_bytes: int,
+                        is_throttled: bool = False) -> Json:
+    with start_cluster(directory, arguments.depot_option, is_throttled) as cluster:
+        result: Json = {"idle_private_memory_mb": get_memory_by_role(cluster, "RssAnon")}
+        with write_data_set(cluster, file_count, total_bytes) as workload:
+            for source, target in TRANSITIONS[:arguments.transitions]:
+                prepare_measurement(cluster)
+                result[f"{source}_to_{target}"] = summarize_rates(
+                    time_migration(cluster, workload.roots[0], target))
+        return {**result, "peak_memory_mb": get_memory_by_role(cluster, "VmHWM")}
+
+
+def measure_disk_limit(directory: Path) -> float:
+    """Return the logical MB/s of cold direct I/O that reads 2 bytes for each 3 that it writes."""
+    with tempfile.TemporaryDirectory(prefix="exnode-bench-", dir=directory) as path:
+        def run_fio(mode: str) -> float:
+            output = subprocess.check_output(
+                ["fio", "--name=limit", f"--directory={path}", f"--rw={mode}", "--bs=1M",
+                 "--size=256M", "--numjobs=8", "--direct=1", "--fallocate=none", "--end_fsync=1",
+                 "--create_on_open=1", "--group_reporting", "--output-format=json"])
+            return float(json.loads(output)["jobs"][0][mode]["bw_bytes"]) / 1e6
+        return round(1 / (1.5 / run_fio("write") + 1 / run_fio("read")), 1)
+
+
+def measure_large_files(arguments: Arguments) -> Json:
+    limit = measure_disk_limit(arguments.directory)
+    result = measure_transitions(arguments, arguments.directory, 8, arguments.mebibytes << 20)
+    return {**result, "disk_limit_mb_per_s": limit,
+            "percent_of_disk": round(100 * result["mirror_to_capacity"]["mb_per_s"] / limit)}
+
+
+def measure_tmpfs(arguments: Arguments) -> Json:
+    return measure_transitions(arguments, arguments.tmpfs, 8, 2 * arguments.mebibytes << 20)
+
+
+def measure_throttled_tiers(arguments: Arguments) -> Json:
+    """Runs on tmpfs, because the simulated tiers together are faster than one disk."""
+    result = measure_transitions(arguments, arguments.tmpfs, 8, 2 * arguments.mebibytes << 20, True)
+    for source, target in TRANSITIONS[:min(arguments.transitions, 2)]:
+        rates = result[f"{source}_to_{target}"]
+        rates["percent_of_tier"] = round(100 * rates["mb_per_s"] / TIER_LIMITS[target])
+    return result
+
+
+def measure_small_files(arguments: Arguments) -> Json:
+    return measure_transitions(arguments, arguments.directory, arguments.small_files,
+                               arguments.small_files << 14)
+
+
+def record_idle_latencies(cluster: Cluster, workload: Workload, label: str, seconds: float) -> None:
+    """Also leaves the cache cold for the next measurement."""
+    workload.set_label("preparation")
+    prepare_measurement(cluster)
+    workload.set_label(label)
+    time.sleep(seconds)
+    workload.set_label("preparation")
+    evict_depot_files(cluster)
+
+
+def measure_under_jobs(arguments: Arguments, depot_options: list[str],
+                       migrate: Callable[[Cluster, Path], Json]) -> Json:
+    """Time `migrate` from mirror to 6+3 on heavy-tailed files while jobs use them."""
+    with start_cluster(arguments.directory, depot_options, arguments.throttle) as cluster:
+        with write_data_set(cluster, arguments.mebibytes * 2, arguments.mebibytes << 20,
+                            is_heavy_tailed=True) as workload:
+            workload.start_jobs({name: rate * arguments.load
+                                 for name, rate in DEFAULT_RATES.items()})
+            record_idle_latencies(cluster, workload, "source", arguments.idle_seconds)
+            workload.set_label("migration")
+            result = migrate(cluster, workload.roots[0])
+            record_idle_latencies(cluster, workload, "target", arguments.idle_seconds)
+            latencies = workload.stop_jobs()
+    return {**result, **compare_latencies(latencies["migration"], latencies["source"],
+                                          latencies["target"])}
+
+
+def migrate_to_capacity(cluster: Cluster, root: Path) -> Json:
+    return summarize_rates(time_migration(cluster, root, "capacity"))
+
+
+def measure_live_tiering(arguments: Arguments) -> Json:
+    with start_cluster(arguments.directory, arguments.depot_option, arguments.throttle) as cluster:
+        with write_data_set(cluster, arguments.mebibytes * 2, arguments.mebibytes << 20,
+                            is_heavy_tailed=True) as workload:
+            prepare_measurement(cluster)
+            rate = migrate_to_capacity(cluster, workload.roots[0])["mb_per_s"]
+    result = measure_under_jobs(arguments, arguments.depot_option, migrate_to_capacity)
+    return {**result, "mb_per_s_without_jobs": rate,
+            "percent_of_idle_rate": round(100 * result["mb_per_s"] / rate)}
+
+
+def measure_curve(arguments: Arguments) -> Json:
+    return {re.sub(r'[ "]', "", option): measure_under_jobs(
+                arguments, [*arguments.depot_option, option], migrate_to_capacity)
+            for option in arguments.curve_option or CURVE_OPTIONS}
+
+
+def migrate_with_depot_failure(cluster: Cluster, root: Path) -> Json:
+    """Kill a destination depot once it holds fragments; return when they have been rebuilt."""
+    def is_at_peak() -> bool:
+        time.sleep(0.5)
+        swapped_bytes = cluster.sum_metric("exnode_migrator_swapped_bytes_total", role="migrator")
+        return swapped_bytes > 5e8 or migration.done()
+
+    def is_rebuilt() -> bool:
+        time.sleep(1)
+        return not cluster.run_fsck()["degraded_segments"]
+
+    with ThreadPoolExecutor() as executor:
+        start_time = time.monotonic()
+        migration = executor.submit(migrate_paths, "capacity", root, timeout=3600)
+        wait_until(is_at_peak, 600, "500 MB are swapped")
+        cluster.kill_processes(cluster.list_processes(tier="capacity")[:1])
+        result = migration.result()
+    wait_until(is_rebuilt, 600, "the fragments are rebuilt")
+    return {"mb_per_s": round(result["bytes"] / result["seconds"] / 1e6, 1),
+            "seconds_until_rebuilt": round(time.monotonic() - start_time, 1),
+            "rebuilt_bytes": cluster.sum_metric("exnode_migrator_rebuilt_bytes_total",
+                                                role="migrator")}
+
+
+def measure_depot_failure(arguments: Arguments) -> Json:
+    return measure_under_jobs(arguments, arguments.depot_option, migrate_with_depot_failure)
+
+
+def measure_hot_file(arguments: Arguments) -> Json:
+    """Time three equal files: with no jobs, beside jobs on another file, and under those jobs."""
+    size = arguments.mebibytes << 18
+    with (start_cluster(arguments.directory, arguments.depot_option) as cluster,
+          write_data_set(cluster, 1, size, name="alone") as alone,
+          write_data_set(cluster, 1, size, name="idle") as idle,
+          write_data_set(cluster, 1, size, name="hot") as hot):
+        seconds = {}
+        for workload in [alone, idle, hot]:
+            if workload is idle:
+                hot.start_jobs(HOT_FILE_RATES)
+            prepare_measurement(cluster)
+            root = workload.roots[0]
+            seconds[root.name] = time_migration(cluster, root, "capacity")["seconds"]
+        hot.stop_jobs()
+    return {"seconds": seconds, "ratio_to_idle_file": round(seconds["hot"] / seconds["idle"], 2),
+            "ratio_to_idle_cluster": round(seconds["hot"] / seconds["alone"], 2)}
+
+
+def measure_swaps(arguments: Arguments) -> Json:
+    """Migrate tiny files back and forth. Each swap also costs a policy stamp and a task."""
+    def migrate_repeatedly(seconds: float, *options: object) -> Json:
+        migrations: list[Json] = []
+        while sum(migration["seconds"] for migration in migrations) < seconds:
+            policies.reverse()
+            migrations.append(time_migration(cluster, workload.roots[0], policies[0], *options))
+        return summarize_rates(*migrations)
+
+    policies = ["archive", "capacity"]
+    with (start_cluster(arguments.directory, arguments.depot_option) as cluster,
+          write_data_set(cluster, arguments.swap_files,
+                         arguments.swap_files * SWAP_FILE_BYTES) as workload):
+        unlimited = migrate_repeatedly(arguments.swap_seconds)
+        workload.start_jobs(METADATA_RATES)
+        time.sleep(5)  # Replaced segments are still being deleted.
+        workload.set_label("idle")
+        time.sleep(arguments.idle_seconds)
+        workload.set_label("migration")
+        limited = migrate_repeatedly(arguments.idle_seconds, "--bandwidth-limit",
+                                     f"{50000 * SWAP_FILE_BYTES}B/s")
+        latencies = workload.stop_jobs()
+    return {"unlimited": unlimited,
+            "limited": {**limited, **compare_latencies(latencies["migration"], latencies["idle"])}}
+
+
+SCENARIOS = {"large": measure_large_files, "tmpfs": measure_tmpfs,
+             "throttled": measure_throttled_tiers, "live": measure_live_tiering,
+             "hot": measure_hot_file, "small": measure_small_files, "swaps": measure_swaps,
+             "failure": measure_depot_failure, "curve": measure_curve}

@@ -1,0 +1,200 @@
+#include "depot/device_pacer.h"
+
+#include <fcntl.h>
+#include <linux/futex.h>
+#include <sys/mman.h>
+#include <sys/syscall.h>
+#include <unistd.h>
+
+#include <algorithm>
+#include <span>
+#include <thread>
+
+#include "common/file.h"
+#include "common/metrics.h"
+
+namespace exnode::depot {
+namespace {
+
+constexpr uint32_t kStateVersion = 1;
+
+/// A window is divided into slots of at most kMaxPieceSize. Below kMinPieceSize, the one slot idles
+/// for a part of the time instead, because smaller requests take a device hardly less long.
+constexpr size_t kMinPieceSize = 128 * kKiB;
+constexpr size_t kMaxPieceSize = kMiB;
+constexpr size_t kPieceAlignment = 16 * kKiB;
+
+/// Background work is unlimited once there has been no foreground request for this long.
+constexpr Duration kContentionTimeout = 1s;
+constexpr Duration kSlotLease = 100ms;
+constexpr Duration kMaxIdleTime = 20ms;
+/// Below the silence after which a client gives up on a background request.
+constexpr Duration kMaxTransferDelay = 700ms;
+
+constexpr Duration kPausePeriod = 1s;
+constexpr Duration kPauseDuration = 40ms;
+/// Background work has ended after this long without a piece; during a pause, after kSettlingTime.
+constexpr Duration kActivityTimeout = 100ms;
+constexpr Duration kSettlingTime = 2ms;
+
+/// Stored times may be from an earlier boot, so those in the future count as distant too.
+bool is_near(TimePoint time, TimePoint now, Duration distance) {
+  return time > now - distance && time < now + distance;
+}
+
+size_t get_slot_count(size_t window) { return (window + kMaxPieceSize - 1) / kMaxPieceSize; }
+
+size_t get_piece_size(size_t window) {
+  return std::max(window / get_slot_count(window) / kPieceAlignment * kPieceAlignment,
+                  kMinPieceSize);
+}
+
+}  // namespace
+
+/// All zeros is the initial state.
+struct DevicePacer::SharedState {
+  std::atomic<uint32_t> version;
+  std::atomic<uint32_t> release_count;  // The futex on which threads wait for a slot.
+  std::atomic<TimePoint> last_foreground_time;
+  std::atomic<TimePoint> last_background_time;
+  std::atomic<TimePoint> next_start_time;  // Under a fixed bandwidth.
+  /// When the holder of each slot last renewed its lease.
+  std::array<std::atomic<TimePoint>, WindowController::kMaxWindow / kMaxPieceSize> slots;
+  WindowController controller;
+};
+
+/// The right to have one piece in flight.
+class DevicePacer::Slot {
+ public:
+  explicit Slot(SharedState& state) : state_(state) {}
+  Slot(const Slot&) = delete;
+  ~Slot() { release(); }
+
+  /// Takes or renews one of the first `slot_count` slots, or else waits for one to be released.
+  /// Returns whether it holds one.
+  bool acquire(size_t slot_count, TimePoint deadline) {
+    const TimePoint now = Clock::now();
+    const auto slots = std::span(state_.slots).first(std::min(slot_count, state_.slots.size()));
+    if (slot_ != nullptr && slot_ < std::to_address(slots.end()) &&
+        slot_->compare_exchange_strong(renewal_time_, now)) {
+      renewal_time_ = now;
+      return true;
+    }
+    if (slot_ != nullptr && slot_ >= std::to_address(slots.end())) release();
+    slot_ = nullptr;
+    const uint32_t release_count = state_.release_count;
+    for (std::atomic<TimePoint>& slot : slots) {
+      TimePoint time = slot;
+      if (is_near(time, now, kSlotLease) || !slot.compare_exchange_strong(time, now)) continue;
+      slot_ = &slot;
+      renewal_time_ = now;
+      if (&slot != &slots.back()) wake_waiter();  // The window may have grown.
+      return true;
+    }
+    const timespec timeout{.tv_nsec = std::clamp(deadline - now, {}, kSlotLease) / 1ns};
+    syscall(SYS_futex, &state_.release_count, FUTEX_WAIT, release_count, &timeout);
+    return false;
+  }
+
+ private:
+  void release() {
+    if (slot_ == nullptr || !slot_->compare_exchange_strong(renewal_time_, {})) return;
+    ++state_.release_count;
+    wake_waiter();
+  }
+  void wake_waiter() { syscall(SYS_futex, &state_.release_count, FUTEX_WAKE, 1); }
+
+  SharedState& state_;
+  std::atomic<TimePoint>* slot_ = nullptr;
+  TimePoint renewal_time_;
+};
+
+Result<std::unique_ptr<DevicePacer>> DevicePacer::open(const PacingConfig& config) {
+  FileDescriptor file;
+  if (!config.state_file.empty()) {
+    file = TRY(open_file(config.state_file, O_RDWR | O_CREAT));
+    // Allocated now, because a write fault on a full file system would raise SIGBUS.
+    errno = posix_fallocate(file.get(), 0, sizeof(SharedState));
+    if (errno != 0) return make_system_error("allocate", config.state_file.native());
+  }
+  void* memory = mmap(nullptr, sizeof(SharedState), PROT_READ | PROT_WRITE,
+                      MAP_SHARED | (file.get() < 0 ? MAP_ANONYMOUS : 0), file.get(), 0);
+  if (memory == MAP_FAILED) return make_system_error("map", "the pacing state");
+  std::unique_ptr<DevicePacer> pacer(new DevicePacer(config, static_cast<SharedState*>(memory)));
+  uint32_t version = 0;
+  if (!pacer->state_->version.compare_exchange_strong(version, kStateVersion) &&
+      version != kStateVersion) {
+    return make_error(ErrorCode::kUnsupportedVersion,
+                      "pacing_state_file {} has version {}; this depot supports {}",
+                      config.state_file.native(), version, kStateVersion);
+  }
+  return pacer;
+}
+
+DevicePacer::~DevicePacer() { munmap(state_, sizeof(SharedState)); }
+
+size_t DevicePacer::get_window() const {
+  if (!is_adaptive()) return config_.fixed_window;
+  const bool is_contended = is_near(state_->last_foreground_time, Clock::now(), kContentionTimeout);
+  return is_contended ? state_->controller.get_window() : 0;
+}
+
+Duration DevicePacer::get_remaining_pause(TimePoint now) const {
+  if (!is_adaptive()) return {};
+  return std::max(kPauseDuration - now.time_since_epoch() % kPausePeriod, {});
+}
+
+Status DevicePacer::run_transfer(size_t size, PieceFunction function) {
+  if (config_.fixed_bandwidth != 0) return run_at_fixed_bandwidth(size, function);
+  const TimePoint deadline = Clock::now() + kMaxTransferDelay;
+  Slot slot(*state_);
+  for (size_t offset = 0;;) {
+    const size_t window = get_window();
+    const bool may_wait = window != 0 && Clock::now() < deadline;
+    if (may_wait && !slot.acquire(get_slot_count(window), deadline)) continue;
+    if (may_wait) std::this_thread::sleep_for(get_remaining_pause(Clock::now()));
+
+    const size_t piece_size = std::min(size - offset, window == 0 ? size : get_piece_size(window));
+    const TimePoint start_time = state_->last_background_time = Clock::now();
+    TRY(function(offset, piece_size));
+    const Duration duration = (state_->last_background_time = Clock::now()) - start_time;
+    if (may_wait && window < kMinPieceSize) {
+      std::this_thread::sleep_for(
+          std::min<Duration>(duration * (kMinPieceSize - window) / window, kMaxIdleTime));
+    }
+    if ((offset += piece_size) == size) return {};
+  }
+}
+
+Status DevicePacer::run_at_fixed_bandwidth(size_t size, PieceFunction function) {
+  constexpr Duration kMaxBacklog = 10min;
+  const Duration duration = std::chrono::nanoseconds(size * 1'000'000'000 / config_.fixed_bandwidth);
+  const TimePoint now = Clock::now();
+  TimePoint next_time = state_->next_start_time;
+  const auto get_start_time = [&] {
+    return is_near(next_time, now, kMaxBacklog) ? std::max(next_time, now) : now;
+  };
+  while (!state_->next_start_time.compare_exchange_weak(next_time, get_start_time() + duration)) {
+  }
+  std::this_thread::sleep_until(get_start_time());
+  return function(0, size);
+}
+
+DevicePacer::Sample DevicePacer::start_request(RequestClass request_class) const {
+  const TimePoint now = Clock::now();
+  const Duration timeout = get_remaining_pause(now) > 0s ? kSettlingTime : kActivityTimeout;
+  return {request_class, now, !is_near(state_->last_background_time, now, timeout)};
+}
+
+void DevicePacer::finish_request(const Sample& sample) {
+  const Duration latency = (state_->last_foreground_time = Clock::now()) - sample.start_time;
+  if (sample.is_baseline) {
+    return state_->controller.add_baseline_sample(sample.request_class, latency);
+  }
+  state_->controller.add_loaded_sample(sample.request_class, latency, config_.slowdown_percent);
+  static auto& window_gauge = get_gauge("exnode_depot_background_window_bytes",
+                                        "Background bytes in flight that the foreground tolerates");
+  window_gauge.Set(static_cast<double>(state_->controller.get_window()));
+}
+
+}  // namespace exnode::depot

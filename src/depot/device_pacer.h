@@ -1,0 +1,58 @@
+#pragma once
+
+#include <absl/functional/function_ref.h>
+
+#include <memory>
+
+#include "common/config.h"
+#include "depot/window_controller.h"
+
+namespace exnode::depot {
+
+/// Keeps background I/O from delaying foreground requests, by bounding its bytes in flight at the
+/// device. Depots on one device share their state through a mapped file. They hold no locks in it,
+/// so a killed or stopped depot delays the others by at most a lease of 100 ms. Thread-safe.
+class DevicePacer {
+ public:
+  /// Performs the synchronous I/O of bytes [offset, offset + size) of a transfer.
+  using PieceFunction = absl::FunctionRef<Status(size_t offset, size_t size)>;
+
+  struct Sample {
+    RequestClass request_class;
+    TimePoint start_time;
+    bool is_baseline;  ///< No background work was running at start_time.
+  };
+
+  static Result<std::unique_ptr<DevicePacer>> open(const PacingConfig& config);
+  ~DevicePacer();
+
+  /// Calls `function` for consecutive pieces of `size` bytes, at least once, and stops at its first
+  /// error. Pieces start at multiples of 4096. Unless the bandwidth is fixed, it stops waiting after
+  /// 700 ms, so that background work never starves.
+  Status run_transfer(size_t size, PieceFunction function);
+
+  /// Call these around each foreground request that uses the device.
+  Sample start_request(RequestClass request_class) const;
+  void finish_request(const Sample& sample);
+
+  /// Returns the bytes that may be in flight now, or 0 if they are not limited.
+  size_t get_window() const;
+  const PacingConfig& get_config() const { return config_; }
+
+ private:
+  struct SharedState;
+  class Slot;
+
+  DevicePacer(PacingConfig config, SharedState* state)
+      : config_(std::move(config)), state_(state) {}
+
+  bool is_adaptive() const { return config_.fixed_window == 0 && config_.fixed_bandwidth == 0; }
+  /// Returns the remaining duration of the periodic pause in which the baseline is sampled, or 0.
+  Duration get_remaining_pause(TimePoint now) const;
+  Status run_at_fixed_bandwidth(size_t size, PieceFunction function);
+
+  PacingConfig config_;
+  SharedState* state_;
+};
+
+}  // namespace exnode::depot

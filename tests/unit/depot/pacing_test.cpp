@@ -1,0 +1,118 @@
+#include <gtest/gtest.h>
+
+#include <future>
+#include <latch>
+#include <random>
+#include <thread>
+
+#include "common/file.h"
+#include "depot/device_pacer.h"
+#include "support/temporary_directory.h"
+
+namespace exnode::depot {
+namespace {
+
+constexpr RequestClass kClass = RequestClass::kSmallRead;
+
+/// Returns the mean window on a FIFO device, where a request waits for up to the whole window.
+double simulate_device(WindowController& controller, Duration service_time, Duration time_per_mib) {
+  std::mt19937_64 random(1);
+  std::uniform_real_distribution<double> uniform(0, 1);
+  const auto draw_duration = [&](Duration limit, double factor) {
+    return std::chrono::duration_cast<Duration>(limit * factor * uniform(random));
+  };
+  for (int count = 0; count < 1000; ++count) {
+    controller.add_baseline_sample(kClass, service_time + draw_duration(service_time, 0.01));
+  }
+  constexpr int kSampleCount = 20000;
+  double window_sum = 0;
+  for (int count = 0; count < 2 * kSampleCount; ++count) {
+    const auto window = static_cast<double>(controller.get_window());
+    controller.add_loaded_sample(kClass, service_time + draw_duration(time_per_mib, window / kMiB),
+                                 25);
+    if (count >= kSampleCount) window_sum += window;
+  }
+  return window_sum / kSampleCount;
+}
+
+TEST(WindowControllerTest, FindsTheToleratedWindowAndFollowsTheDevice) {
+  WindowController controller;
+  // The tolerated delay is 25% of the service time plus 0.1 ms.
+  EXPECT_NEAR(simulate_device(controller, 20ms, 1ms) / kMiB, 5.1, 0.8);
+  EXPECT_NEAR(simulate_device(controller, 400us, 500us) / kMiB, 0.4, 0.06);
+}
+
+TEST(WindowControllerTest, StaysWithinItsLimits) {
+  WindowController controller;
+  controller.add_loaded_sample(kClass, 1s, 25);
+  EXPECT_EQ(controller.get_window(), WindowController::kInitialWindow) << "there is no baseline";
+  EXPECT_EQ(simulate_device(controller, 1ms, 0ms), WindowController::kMaxWindow);
+  for (int count = 0; count < 1000; ++count) controller.add_loaded_sample(kClass, 1s, 25);
+  EXPECT_EQ(controller.get_window(), WindowController::kMinWindow);
+}
+
+std::vector<size_t> list_piece_sizes(DevicePacer& pacer, size_t size) {
+  std::vector<size_t> sizes;
+  size_t expected_offset = 0;
+  EXPECT_TRUE(pacer.run_transfer(size, [&](size_t offset, size_t piece_size) {
+    EXPECT_EQ(offset, std::exchange(expected_offset, offset + piece_size));
+    sizes.push_back(piece_size);
+    return Status();
+  }));
+  return sizes;
+}
+
+TEST(DevicePacerTest, DividesTransfersOnlyUnderAWindow) {
+  EXPECT_EQ(list_piece_sizes(*DevicePacer::open({}).value(), 4 * kMiB), std::vector{4 * kMiB});
+  const auto pacer = DevicePacer::open({.fixed_window = 256 * kKiB}).value();
+  EXPECT_EQ(list_piece_sizes(*pacer, 512 * kKiB + 1),
+            (std::vector<size_t>{256 * kKiB, 256 * kKiB, 1}));
+  EXPECT_EQ(list_piece_sizes(*pacer, 0), std::vector<size_t>{0});
+}
+
+TEST(DevicePacerTest, ForegroundRequestsLimitEveryDepotOfTheDevice) {
+  const TemporaryDirectory directory;
+  const PacingConfig config{.state_file = directory.get_path() / "pacing"};
+  const auto first = DevicePacer::open(config).value();
+  const auto second = DevicePacer::open(config).value();
+  EXPECT_EQ(second->get_window(), 0);
+  first->finish_request(first->start_request(kClass));
+  EXPECT_EQ(second->get_window(), WindowController::kInitialWindow);
+  EXPECT_EQ(DevicePacer::open({}).value()->get_window(), 0);
+}
+
+TEST(DevicePacerTest, AStoppedHolderDelaysOthersOnlyForItsLease) {
+  const auto pacer = DevicePacer::open({.fixed_window = 256 * kKiB}).value();
+  std::latch has_started(1);
+  std::latch may_finish(1);
+  const TimePoint start_time = Clock::now();
+  auto holder = std::async(std::launch::async, [&] {
+    return pacer->run_transfer(1, [&](size_t, size_t) {
+      has_started.count_down();
+      may_finish.wait();
+      return Status();
+    });
+  });
+  has_started.wait();
+  EXPECT_EQ(list_piece_sizes(*pacer, 1).size(), 1);
+  EXPECT_GE(Clock::now() - start_time, 100ms);
+  may_finish.count_down();
+  EXPECT_TRUE(holder.get());
+}
+
+TEST(DevicePacerTest, FixedBandwidthSpacesTransfers) {
+  const auto pacer = DevicePacer::open({.fixed_bandwidth = 100 * kMiB}).value();
+  const TimePoint start_time = Clock::now();
+  for (int count = 0; count < 6; ++count) list_piece_sizes(*pacer, kMiB);
+  EXPECT_GE(Clock::now() - start_time, 50ms);
+}
+
+TEST(DevicePacerTest, RefusesANewerStateFile) {
+  const TemporaryDirectory directory;
+  const auto path = directory.get_path() / "pacing";
+  ASSERT_TRUE(replace_file(path, "\x02"));
+  EXPECT_EQ(DevicePacer::open({.state_file = path}).error().code, ErrorCode::kUnsupportedVersion);
+}
+
+}  // namespace
+}  // namespace exnode::depot
