@@ -78,10 +78,11 @@ def format_curve_plot(curve: Json) -> str:
         return round(60 + 520 * rate / max_rate)
 
     def get_y(ratio: float) -> int:
-        return round(300 - 280 * math.log2(max(ratio, 0.9)) / max_exponent)
+        return 300 - int(280 * math.log2(max(ratio, 0.9)) / max_exponent)
 
     parts = ['<svg xmlns="http://www.w3.org/2000/svg" viewBox="0 0 620 360" '
-             'font-family="sans-serif" font-size="12"><rect width="620" height="360" fill="white"/>',
+             'font-family="sans-serif" font-size="12">',
+             '<rect width="620" height="360" fill="white"/>',
              '<text x="320" y="348" text-anchor="middle">Migration rate, MB/s</text>',
              '<text transform="translate(14 160) rotate(-90)" text-anchor="middle">'
              "Worst p99 of the jobs against idle</text>"]

@@ -33,7 +33,9 @@ CURVE_OPTIONS = [*(f'background_bandwidth = "{rate}MB/s"' for rate in [300, 800,
 def start_cluster(directory: Path, depot_options: list[str],
                   is_throttled: bool = False) -> Iterator[Cluster]:
     """`depot_options` are lines for every depot's configuration file."""
-    options = ["--mounts", "2", "--lease-period", "5s"] + ([] if is_throttled else ["--no-throttle"])
+    options = ["--mounts", "2", "--lease-period", "5s"]
+    if not is_throttled:
+        options.append("--no-throttle")
     with tempfile.TemporaryDirectory(prefix="exnode-bench-", dir=directory) as path:
         with Cluster(Path(path), *options) as cluster:
             if depot_options:

@@ -13,6 +13,22 @@ namespace fs = std::filesystem;
 using testing::ElementsAre;
 using DiskStoreTest = StoreFixture;
 
+TEST_F(DiskStoreTest, PacedAppendsMixWithBufferedOnesAndAreReleased) {
+  options_.pacing.fixed_window = 128 * kKiB;
+  reopen_store();
+  size_t length = 0;
+  for (const size_t size : {kMiB + 100, kBlockSize - 100, 3 * kMiB + 7}) {
+    ASSERT_TRUE(append(1, length, size, CacheMode::kBackground));
+    length += size;
+    expect_contents(1, length);
+  }
+  ASSERT_TRUE(sync(1));
+  reopen_store();
+  expect_contents(1, length);
+  ASSERT_TRUE(store_->release_allocations(std::vector<AllocationId>{1}));
+  EXPECT_FALSE(exists(get_file_path(1)));
+}
+
 TEST_F(DiskStoreTest, AppendsAcrossBlockAndGroupBoundaries) {
   size_t length = 0;
   for (const size_t size : {1UL, 4095UL, 0UL, 4 * kMiB + 10, 4086UL, 5 * kMiB, 77UL}) {

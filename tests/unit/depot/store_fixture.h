@@ -41,7 +41,8 @@ class StoreFixture : public testing::Test {
 
   std::filesystem::path get_directory() const { return directory_.get_path(); }
   std::filesystem::path get_file_path(AllocationId id) const {
-    return AllocationDirectory(get_directory() / "allocations").get_path(id);
+    return AllocationDirectory(get_directory() / "allocations", *DevicePacer::open({}).value())
+        .get_path(id);
   }
 
   /// Every allocation holds a prefix of `contents_`.
@@ -69,6 +70,9 @@ class StoreFixture : public testing::Test {
     ASSERT_TRUE(range) << range.error().message;
     EXPECT_TRUE(range->bytes.get_view() == contents_.get_view().substr(0, length));
     EXPECT_EQ(range->checksums, get_append_checksums(contents_, 0, length));
+    const auto background_range = store_->read(id, 0, length, ReadMode::kBackground);
+    ASSERT_TRUE(background_range) << background_range.error().message;
+    EXPECT_TRUE(background_range->bytes.get_view() == range->bytes.get_view());
   }
 
   static void overwrite_file(const std::filesystem::path& path, uint64_t offset,
