@@ -23,6 +23,9 @@ struct Options {
   /// Minimum time between two transfers that spread leaders over nodes; zero disables them.
   Duration rebalance_interval = 2s;
 
+  /// A replica with more unapplied entries, as after a restart, leads only if no other one can.
+  uint64_t max_successor_backlog = 256;
+
   size_t max_append_bytes = kMiB;          ///< For one message and one apply batch.
   size_t max_inflight_bytes = 8 * kMiB;    ///< Unacknowledged by one follower of one group.
   size_t max_unapplied_bytes = 32 * kMiB;  ///< In one group; further proposals get kBusy.

@@ -29,6 +29,7 @@ struct SimulatedConditions {
   int straggler_percent = 0;                      ///< Delayed by up to kStragglerDelay.
   std::set<std::pair<NodeId, NodeId>> cut_links;  ///< (sender, recipient)
   std::map<NodeId, Duration> additional_sync_delays;
+  std::map<NodeId, Duration> additional_apply_delays;
 
   static constexpr Duration kSyncDelay = 2ms;
   static constexpr Duration kStragglerDelay = 3s;
@@ -247,7 +248,8 @@ class Simulator {
 
   void start_task(NodeId id, GroupId group) {
     const auto task = std::make_shared<ApplyTask>(find_driver(id, group)->take_task());
-    schedule_input(id, draw_duration(conditions.apply_delay),
+    schedule_input(id,
+                   draw_duration(conditions.apply_delay) + conditions.additional_apply_delays[id],
                    [this, id, group, task](Engine& engine) {
                      Node& node = nodes_.at(id);
                      StateMachine& machine = *node.machines.at(group);

@@ -148,15 +148,17 @@ uint32_t Engine::count_leaders() const {
   });
 }
 
-/// Returns the eligible voter whose node leads the fewest groups, or 0.
+/// Returns an eligible voter, or 0: one without an apply backlog, on the node that leads the
+/// fewest.
 NodeId Engine::select_successor(const Replica& replica) const {
   NodeId successor = 0;
-  uint32_t lowest_count = UINT32_MAX;
+  std::pair lowest_rank{true, UINT32_MAX};
   for (const NodeId candidate : replica.list_transfer_candidates()) {
     const PeerTable::Peer& peer = peers_.get_peers().at(candidate);
-    if (peer.is_stopping || peer.leader_count >= lowest_count) continue;
+    const std::pair rank{replica.has_apply_backlog(candidate), peer.leader_count};
+    if (peer.is_stopping || rank >= lowest_rank) continue;
     successor = candidate;
-    lowest_count = peer.leader_count;
+    lowest_rank = rank;
   }
   return successor;
 }
@@ -245,8 +247,12 @@ void Engine::rebalance_leaders() {
   next_rebalance_time_ = context_.now + interval + context_.draw_duration(interval / 4);
   const uint32_t own_count = count_leaders();
   for (auto& [group, slot] : slots_) {
-    const NodeId successor = select_successor(slot.driver->get_replica());
-    if (successor == 0 || peers_.get_peers().at(successor).leader_count + 2 > own_count) continue;
+    const Replica& replica = slot.driver->get_replica();
+    const NodeId successor = select_successor(replica);
+    if (successor == 0 || replica.has_apply_backlog(successor) ||
+        peers_.get_peers().at(successor).leader_count + 2 > own_count) {
+      continue;
+    }
     Completion none;
     if (transfer_leadership(group, successor, none)) return;
   }

@@ -182,6 +182,7 @@ void Replica::send_acceptance() {
   Message& response = send_append_response(Message::APPEND_ACCEPTED);
   response.set_index(verified_index_);
   response.set_durable_index(acknowledged_index_);
+  response.set_applied_index(applied_index_);
 }
 
 void Replica::handle_snapshot(NodeId sender, const pb::RaftSnapshot& snapshot) {

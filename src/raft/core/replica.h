@@ -56,6 +56,10 @@ class Replica {
   uint64_t get_confirmed_read_round() const;
   /// Returns the reachable voters other than this one that can catch up quickly.
   std::vector<NodeId> list_transfer_candidates() const;
+  /// Returns true if `follower`, as a new leader, would first have many entries to apply.
+  bool has_apply_backlog(NodeId follower) const {
+    return is_apply_backlog(progress_.at(follower).applied_index);
+  }
   /// The caller must append nothing until the role changes or cancel_transfer() is called.
   void start_transfer(NodeId target) { transfer_target_ = target; }
   void step_down() { become_follower(term_, 0); }
@@ -98,6 +102,7 @@ class Replica {
     Mode mode = Mode::kReplicate;
     uint64_t incarnation = 0;  ///< Of the replica that last responded; 0 if none has.
     Index match_index = 0;     ///< Durable on the follower.
+    Index applied_index = 0;
     Index next_index = 0;
     bool is_append_due = true;  ///< Send even without entries.
     TimePoint acknowledged_time;
@@ -109,6 +114,9 @@ class Replica {
   // replica.cpp
   Message& send_message(NodeId recipient, Message::Type type, size_t entry_bytes = 0);
   bool is_state_durable() const { return !is_state_dirty_ && !is_state_writing_; }
+  bool is_apply_backlog(Index applied_index) const {
+    return commit_index_ > applied_index + context_.options.max_successor_backlog;
+  }
   bool is_term_durable() const { return durable_term_ == term_; }
   bool update_term(NodeId sender, const Message& message);
   void become_follower(Term term, NodeId leader);

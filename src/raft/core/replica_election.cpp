@@ -25,6 +25,7 @@ void Replica::schedule_first_election() {
 void Replica::postpone_election() {
   const Duration timeout = context_.options.election_timeout;
   election_deadline_ = context_.now + timeout + context_.draw_duration(timeout / 2);
+  if (is_apply_backlog(applied_index_)) election_deadline_ += timeout * 3 / 4;
 }
 
 bool Replica::can_campaign() const {

@@ -117,6 +117,7 @@ void Replica::handle_append_response(NodeId sender, const Message& response) {
 
 void Replica::handle_acceptance(Progress& progress, const Message& response) {
   CHECK(response.index() <= log_.get_last_index());
+  progress.applied_index = response.applied_index();
   if (progress.mode != Progress::Mode::kSnapshot && response.index() + 1 >= progress.next_index) {
     progress.mode = Progress::Mode::kReplicate;
     progress.next_index = response.index() + 1;

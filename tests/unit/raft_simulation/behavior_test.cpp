@@ -35,6 +35,14 @@ class BehaviorTest : public testing::TestWithParam<uint64_t> {
         [&] { return cluster.histories[group].acknowledged_index > old_index; }, 20s);
   }
 
+  void build_apply_backlog(NodeId node, GroupId group_count = 1) {
+    simulator.conditions.additional_apply_delays[node] = 1h;
+    for (uint64_t count = 0; count < 2 * Options().max_successor_backlog; ++count) {
+      for (GroupId group = 0; group < group_count; ++group) ASSERT_TRUE(commit_command(group));
+    }
+    simulator.run_for(300ms);
+  }
+
   void isolate_node(NodeId node) {
     for (NodeId other = 1; other <= 3; ++other) {
       simulator.conditions.cut_links.insert({{node, other}, {other, node}});
@@ -73,6 +81,30 @@ TEST_P(BehaviorTest, FailsOverWithinOneSecond) {
   simulator.run_for(simulator.draw_duration(1s));
   simulator.crash_node(1);
   EXPECT_TRUE(wait_for_leader(1s));
+}
+
+TEST_P(BehaviorTest, FailoverAvoidsAReplicaWithAnApplyBacklog) {
+  start_cluster();
+  build_apply_backlog(2);
+  simulator.crash_node(1);
+  EXPECT_TRUE(wait_for_leader(1s));
+}
+
+TEST_P(BehaviorTest, HandoverAvoidsAReplicaWithAnApplyBacklog) {
+  start_cluster();
+  build_apply_backlog(2);
+  simulator.call_engine(1, [](Engine& engine) { engine.start_stopping(); });
+  simulator.run_for(150ms);
+  EXPECT_EQ(simulator.find_lease_holder(0), 3U);
+}
+
+TEST_P(BehaviorTest, RebalancingAvoidsAReplicaWithAnApplyBacklog) {
+  start_cluster(4);
+  simulator.crash_node(2);
+  build_apply_backlog(2, 4);
+  simulator.start_node(2);
+  simulator.run_for(10s);
+  for (GroupId group = 0; group < 4; ++group) EXPECT_NE(simulator.find_lease_holder(group), 0U);
 }
 
 TEST_P(BehaviorTest, SlowDisksAndAFlappingFollowerCauseNoElection) {
