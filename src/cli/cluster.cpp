@@ -24,7 +24,7 @@ struct ClusterOptions : LocalClusterOptions {
   bool is_json = false;
 };
 
-using LeaderMap = std::map<std::string, std::vector<ShardId>>;
+using ShardsByNode = std::map<std::string, std::vector<ShardId>>;
 
 /// Asks the metadata nodes directly, so that it works while no mount does.
 class LeaderProbe {
@@ -33,7 +33,7 @@ class LeaderProbe {
       : nodes_(manifest.select_processes({"meta"})), credentials_(std::move(credentials)) {}
 
   /// Returns the shards that each node leads. Of two claims on a shard, the later term wins.
-  LeaderMap fetch_leaders() {
+  ShardsByNode fetch_leaders() {
     std::vector<std::future<Result<pb::NodeStatus>>> replies;
     replies.reserve(nodes_.size());
     for (const Process& node : nodes_) {
@@ -42,22 +42,27 @@ class LeaderProbe {
       }));
     }
     std::map<ShardId, std::pair<uint64_t, std::string>> claims;
+    voters_.clear();
     for (size_t index = 0; index < nodes_.size(); ++index) {
       const pb::NodeStatus status = replies[index].get().value_or(pb::NodeStatus());
       for (const auto& replica : status.replicas()) {
+        if (replica.is_voter()) voters_[nodes_[index].name].push_back(replica.shard());
         auto& claim = claims[replica.shard()];
         if (replica.is_leader()) claim = std::max(claim, {replica.term(), nodes_[index].name});
       }
     }
-    LeaderMap leaders;
+    ShardsByNode leaders;
     for (const auto& [shard, claim] : claims) leaders[claim.second].push_back(shard);
     return leaders;
   }
 
+  /// Returns the shards in which each node voted at the last fetch_leaders.
+  const ShardsByNode& get_voters() const { return voters_; }
+
   Status wait_for_leaders() {
     const TimePoint deadline = Clock::now() + 60s;
     while (true) {
-      LeaderMap leaders = fetch_leaders();
+      ShardsByNode leaders = fetch_leaders();
       if (!leaders.empty() && !leaders.contains("")) return {};
       if (Clock::now() > deadline) {
         return make_error(ErrorCode::kTimeout, "shards {} elected no leader within 60s",
@@ -69,6 +74,7 @@ class LeaderProbe {
 
  private:
   std::vector<Process> nodes_;
+  ShardsByNode voters_;
   rpc::Credentials credentials_;
   rpc::Runtime runtime_;
 };
@@ -96,7 +102,7 @@ Result<Manifest> prepare_cluster(ClusterOptions options, const CLI::App& command
   if (is_existing) options.depot_counts.clear();
   TRY(parse_depot_counts(options));
   if (!is_existing) return create_local_cluster(options.directory, options);
-  options.meta_node_count = 0;
+  if (command.count("--meta-nodes") == 0) options.meta_node_count = 0;
   if (command.count("--migrators") == 0) options.migrator_count = 0;
   Manifest manifest = TRY(Manifest::load(options.directory));
   TRY(extend_local_cluster(manifest, options));
@@ -159,7 +165,9 @@ Status start_process(const ClusterOptions& options) {
 
 Status print_cluster_status(const ClusterOptions& options) {
   const Manifest manifest = TRY(Manifest::load(options.directory));
-  LeaderMap leaders = LeaderProbe(manifest, TRY(load_admin_credentials(manifest))).fetch_leaders();
+  LeaderProbe probe(manifest, TRY(load_admin_credentials(manifest)));
+  ShardsByNode leaders = probe.fetch_leaders();
+  ShardsByNode voters = probe.get_voters();
   const auto get_optional = [](const std::string& text) {
     return text.empty() ? Json() : Json(text);
   };
@@ -178,6 +186,7 @@ Status print_cluster_status(const ClusterOptions& options) {
          {"tier", get_optional(process.tier)},
          {"room", get_optional(process.room)},
          {"leader_of", shards},
+         {"voter_of", voters[process.name]},
          {"address", get_optional(process.address)},
          {"metrics_address", process.metrics_address},
          {"config", manifest.get_config_path(process)},
@@ -193,7 +202,8 @@ Status print_cluster_status(const ClusterOptions& options) {
 void add_up_options(CLI::App& up, ClusterOptions& options) {
   up.footer(
       "On an existing DIR, starts every dead process with its data and settings; larger values of\n"
-      "--mounts, --migrators or --depots add processes.\n\n"
+      "--mounts, --migrators, --depots or --meta-nodes add processes. A new metadata node gets\n"
+      "replicas after `exnode meta add DIR/config/NAME/config.toml`.\n\n"
       "Example:\n  exnode cluster up /var/tmp/demo --mounts 2 --depots archive=20 --no-throttle");
   up.add_option("--mounts", options.mount_count, "Number of mounts: DIR/mnt0, DIR/mnt1, ...")
       ->check(CLI::Range(0, 256))

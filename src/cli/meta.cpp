@@ -1,3 +1,5 @@
+#include <fmt/ranges.h>
+
 #include "cli/daemon_runner.h"
 #include "cli/founding.h"
 #include "client/operations/cluster.h"
@@ -64,6 +66,35 @@ void add_growth_commands(CLI::App& command) {
       ->required();
 }
 
+void add_recover_command(CLI::App& command) {
+  struct Options {
+    std::string config_path;
+    std::vector<ShardId> shards;
+  };
+  auto options = std::make_shared<Options>();
+  auto& recover = *command.add_subcommand(
+      "recover", "Make a stopped node the only voter of shards whose majority is lost for good");
+  recover.add_option("CONFIG", options->config_path, "The surviving node's TOML file")->required();
+  recover.add_option("--shards", options->shards, "Default: all shards of that node")
+      ->delimiter(',');
+  recover.add_flag("--accept-data-loss")
+      ->description("Changes that only the lost nodes held are lost")
+      ->required();
+  recover.footer(
+      "Stop all mounts and migrators first, and run it on one survivor of each shard. Then start\n"
+      "the other nodes on emptied directories, and run `exnode fsck`.\n\n"
+      "Example:\n  exnode meta recover /etc/exnode/meta.toml --accept-data-loss");
+  set_action(recover, [options]() -> Status {
+    const MetaConfig config = TRY(load_meta_config(options->config_path));
+    const auto shards = TRY(meta::recover_meta_node(config, options->shards));
+    fmt::print(
+        "{} is now the only voter of shards {}. Start it, then the other nodes on emptied "
+        "directories.\n",
+        config.name, fmt::join(shards, ","));
+    return {};
+  });
+}
+
 }  // namespace
 
 void add_meta_command(CLI::App& app) {
@@ -74,6 +105,7 @@ void add_meta_command(CLI::App& app) {
   auto& command =
       add_daemon_command(app, "meta", "Serve metadata shards, or add nodes and shards", *options);
   add_growth_commands(command);
+  add_recover_command(command);
   command
       .add_option("--format", options->founding_map_path,
                   "Prepare data_dir from the founding map that `exnode init` wrote, and exit. Run "

@@ -39,6 +39,12 @@ int get_errno(const Error& error) {
   }
 }
 
+void exit_on_storage_failure(std::string_view message) {
+  spdlog::critical("stopping, because data_dir has failed: {}", message);
+  spdlog::default_logger()->flush();
+  std::_Exit(EXIT_FAILURE);
+}
+
 void fail_check(const char* expression, const char* file, int line) {
   spdlog::critical("CHECK({}) failed at {}:{}", expression, file, line);
   spdlog::default_logger()->flush();

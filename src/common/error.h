@@ -64,6 +64,9 @@ int get_errno(const Error& error);
 
 [[noreturn]] void fail_check(const char* expression, const char* file, int line);
 
+/// Logs `message` and exits with code 1 at once. For a failed disk, which is no programming error.
+[[noreturn]] void exit_on_storage_failure(std::string_view message);
+
 }  // namespace exnode
 
 template <>

@@ -55,7 +55,10 @@ void ClusterMember::run(const std::stop_token& stop_token) {
     publish_membership();  // A known disk serves even while shard 0 has no leader.
     if (!is_registered) TRY(register_depot(stop_token));
     is_registered = true;
-    if (!renewer) renewer.emplace(store_, *meta_, identity_.cluster_id, identity_.depot_id);
+    if (!renewer) {
+      renewer.emplace(store_, *meta_, service_.get_shard_clocks(), identity_.cluster_id,
+                      identity_.depot_id);
+    }
     return send_heartbeat(stop_token);
   };
   while (!stop_token.stop_requested()) {

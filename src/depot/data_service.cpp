@@ -142,8 +142,9 @@ Result<std::shared_ptr<const DataService::Membership>> DataService::check_depot_
 template <typename Request>
 Status DataService::check_request(const Request& request, CapabilityRight right, size_t size) {
   const auto membership = TRY(check_depot_id(request.depot()));
-  TRY(membership->keyring.check_capability(request.capability(), request.allocation(), right,
-                                           get_wall_time_ns()));
+  TRY(membership->keyring.check_capability(
+      request.capability(), request.allocation(), right,
+      shard_clocks_.get_time_ns(get_shard(request.allocation()))));
   if (!pb::Priority_IsValid(request.priority())) {
     return make_error(ErrorCode::kInvalidArgument, "unknown priority {}",
                       static_cast<int>(request.priority()));

@@ -9,6 +9,7 @@
 #include "depot/load_tracker.h"
 #include "depot/scheduler.h"
 #include "depot/scrubber.h"
+#include "depot/shard_clocks.h"
 #include "exnode/capability.h"
 #include "rpc/server.h"
 
@@ -25,6 +26,7 @@ class DataService {
 
   /// Sets the ID and capability keys. Until the first call, requests fail with kUnavailable.
   void set_membership(DepotId depot_id, const pb::ClusterMap& map);
+  ShardClocks& get_shard_clocks() { return shard_clocks_; }
 
  private:
   struct Membership {
@@ -59,6 +61,7 @@ class DataService {
   Duration added_latency_;
   std::mutex membership_mutex_;
   std::shared_ptr<const Membership> membership_;
+  ShardClocks shard_clocks_;
   MetricsByPriority append_metrics_ = create_metrics("append");
   MetricsByPriority read_metrics_ = create_metrics("read");
   LoadTracker load_tracker_;

@@ -46,9 +46,12 @@ class Mailbox {
 /// Runs the shards' rounds independently, so that an unreachable shard delays no other.
 class RenewalLoop {
  public:
-  RenewalLoop(AllocationStore& store, client::MetaClient& meta, uint64_t cluster_id, DepotId depot,
-              std::stop_token stop_token)
-      : meta_(meta), table_(store, cluster_id, depot), stop_token_(std::move(stop_token)) {}
+  RenewalLoop(AllocationStore& store, client::MetaClient& meta, ShardClocks& clocks,
+              uint64_t cluster_id, DepotId depot, std::stop_token stop_token)
+      : meta_(meta),
+        clocks_(clocks),
+        table_(store, cluster_id, depot),
+        stop_token_(std::move(stop_token)) {}
 
   void run() {
     while (!stop_token_.stop_requested()) {
@@ -97,23 +100,26 @@ class RenewalLoop {
   template <typename Request, typename Reply, typename Handler>
   void call_shard(const op::Operation<Request, Reply>& operation, ShardId shard,
                   const Request& request, Handler handler) {
-    meta_.call_async(operation, shard, request, {.timeout = kCallTimeout, .stop_token = stop_token_},
-                     [this, mailbox = mailbox_, shard, request, handler](Result<Reply> reply) {
-                       mailbox->push_task([this, shard, request, handler, reply = std::move(reply)] {
-                         if (!reply) return fail_round(shard, reply.error());
-                         handler(request, *reply);
-                       });
-                     });
+    meta_.call_async(
+        operation, shard, request, {.timeout = kCallTimeout, .stop_token = stop_token_},
+        [this, mailbox = mailbox_, shard, request, handler](Result<Reply> reply) {
+          mailbox->push_task([this, shard, request, handler, reply = std::move(reply)] {
+            if (!reply) return fail_round(shard, reply.error());
+            handler(request, *reply);
+          });
+        });
   }
 
   void send_renewal(ShardId shard, const pb::RenewLeasesRequest& request) {
     request_count_.Increment();
-    call_shard(op::kRenewLeases, shard, request, [this, shard](const auto& sent, const auto& reply) {
-      const auto next_request = table_.get_leases(shard).handle_reply(sent, reply);
-      if (!next_request) return fail_round(shard, next_request.error());
-      if (*next_request) return send_renewal(shard, **next_request);
-      send_damage_report(shard);
-    });
+    call_shard(op::kRenewLeases, shard, request,
+               [this, shard](const auto& sent, const auto& reply) {
+                 clocks_.record_time(shard, reply.time_ns());
+                 const auto next_request = table_.get_leases(shard).handle_reply(sent, reply);
+                 if (!next_request) return fail_round(shard, next_request.error());
+                 if (*next_request) return send_renewal(shard, **next_request);
+                 send_damage_report(shard);
+               });
   }
 
   void send_damage_report(ShardId shard) {
@@ -146,10 +152,12 @@ class RenewalLoop {
     schedules_[shard].is_running = false;
     if (stop_token_.stop_requested() || std::exchange(schedules_[shard].is_failing, true)) return;
     failing_shard_count_.Increment();
-    spdlog::warn("lease renewal with shard {} failed, so its allocations are kept: {}", shard, error);
+    spdlog::warn("lease renewal with shard {} failed, so its allocations are kept: {}", shard,
+                 error);
   }
 
   client::MetaClient& meta_;
+  ShardClocks& clocks_;
   LeaseTable table_;
   std::stop_token stop_token_;
   std::shared_ptr<Mailbox> mailbox_ = std::make_shared<Mailbox>();
@@ -168,10 +176,10 @@ class RenewalLoop {
 
 }  // namespace
 
-LeaseRenewer::LeaseRenewer(AllocationStore& store, client::MetaClient& meta, uint64_t cluster_id,
-                           DepotId depot)
-    : thread_([&store, &meta, cluster_id, depot](const std::stop_token& stop_token) {
-        RenewalLoop(store, meta, cluster_id, depot, stop_token).run();
+LeaseRenewer::LeaseRenewer(AllocationStore& store, client::MetaClient& meta, ShardClocks& clocks,
+                           uint64_t cluster_id, DepotId depot)
+    : thread_([&store, &meta, &clocks, cluster_id, depot](const std::stop_token& stop_token) {
+        RenewalLoop(store, meta, clocks, cluster_id, depot, stop_token).run();
       }) {}
 
 }  // namespace exnode::depot

@@ -4,6 +4,7 @@
 
 #include "client/meta/meta_client.h"
 #include "depot/allocation_store.h"
+#include "depot/shard_clocks.h"
 
 namespace exnode::depot {
 
@@ -11,10 +12,10 @@ namespace exnode::depot {
 /// release, and reports missing, shortened and damaged ones. Destruction stops it.
 class LeaseRenewer {
  public:
-  /// `cluster_id` and `depot` are the identity stored on the depot's disk. `store` and `meta` must
-  /// outlive this object.
-  LeaseRenewer(AllocationStore& store, client::MetaClient& meta, uint64_t cluster_id,
-               DepotId depot);
+  /// `cluster_id` and `depot` are the identity stored on the depot's disk. `store`, `meta` and
+  /// `clocks` must outlive this object.
+  LeaseRenewer(AllocationStore& store, client::MetaClient& meta, ShardClocks& clocks,
+               uint64_t cluster_id, DepotId depot);
 
  private:
   std::jthread thread_;

@@ -15,6 +15,10 @@ namespace exnode::meta {
 using client::LeaseKey;
 struct CommandContext;
 
+/// A forced recovery may lose log entries. IDs derive from an index that jumps then, so that those
+/// which the lost entries issued are not issued again (I1).
+inline constexpr int kEpochIndexShift = 40;
+
 struct Caller {
   SessionId session = 0;         ///< For a command, 0 or an open session.
   std::optional<uint32_t> user;  ///< Set for a user's `exnode` command.
@@ -53,7 +57,7 @@ struct CommandContext {
   Transaction& store;
   const Hooks& hooks;
   ShardId shard;
-  uint64_t index;   ///< Of the log entry.
+  uint64_t index;   ///< Of the log entry, plus its recovery epoch << kEpochIndexShift.
   int64_t time_ns;  ///< The leader's wall clock; only for timestamps.
   Caller caller;
   uint64_t sequence = 0;

@@ -78,8 +78,8 @@ Result<UnsignedCertificate> prepare_certificate(std::string_view name) {
   CHECK(certificate != nullptr && result.key);
   X509_set_version(certificate, X509_VERSION_3);
   ASN1_INTEGER_set_uint64(X509_get_serialNumber(certificate), generate_random_id());
-  // Backdated by a day to tolerate clock skew.
-  X509_time_adj_ex(X509_getm_notBefore(certificate), -1, 0, nullptr);
+  // Valid since the epoch, so that a host whose clock has jumped back still accepts its peers.
+  ASN1_TIME_set(X509_getm_notBefore(certificate), 0);
   X509_time_adj_ex(X509_getm_notAfter(certificate), kValidityDays, 0, nullptr);
   X509_set_pubkey(certificate, result.key.get());
   TRY(add_subject_field(certificate, NID_commonName, name));

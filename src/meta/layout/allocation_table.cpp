@@ -42,7 +42,9 @@ ReservationId get_high_water_mark(const Reader& store, ShardId shard) {
 
 ReservationId issue_reservation_id(CommandContext& context) {
   const Key key = make_layout_key(LayoutTable::kReservationCount);
-  const uint64_t count = load_number(context.store, key) + 1;
+  const uint64_t epoch_start = context.index >> kEpochIndexShift << kEpochIndexShift;
+  const uint64_t count =
+      std::max(load_number(context.store, key), epoch_start / kMaxFragmentCount) + 1;
   store_number(context.store, key, count);
   return make_id(context.shard, count * kMaxFragmentCount);
 }

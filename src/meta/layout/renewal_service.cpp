@@ -31,6 +31,7 @@ void RenewalService::renew_leases(const Caller& /*caller*/, pb::RenewLeasesReque
       check_allocations(*snapshot, shard, request.depot(),
                         {request.unconfirmed().data(), size_t(request.unconfirmed_size())});
   add_recent_releases(request.depot(), reply);
+  reply.set_time_ns(context_.get_wall_time_ns());
   reply.set_root_digest(get_root_digest(*snapshot, shard, request.depot()));
   for (const pb::Bucket& bucket : request.buckets()) {
     *reply.add_buckets() = read_bucket(*snapshot, request.depot(), bucket);
@@ -67,7 +68,8 @@ void RenewalService::add_recent_releases(DepotId depot, pb::RenewLeasesReply& re
   const auto entry = recent_releases_.find(depot);
   if (entry == recent_releases_.end()) return;
   std::vector<AllocationId>& releases = entry->second;
-  const auto first = releases.end() - std::min<ptrdiff_t>(std::ssize(releases), op::kMaxRenewalAllocations);
+  const auto first =
+      releases.end() - std::min<ptrdiff_t>(std::ssize(releases), op::kMaxRenewalAllocations);
   reply.mutable_verdicts()->mutable_released()->Add(first, releases.end());
   releases.erase(first, releases.end());
   reply.set_has_more_releases(!releases.empty());

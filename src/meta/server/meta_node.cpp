@@ -17,6 +17,7 @@ namespace exnode::meta {
 namespace {
 
 constexpr Duration kNodeTickInterval = 50ms;
+constexpr Duration kPeerStatusTimeout = 2s;
 constexpr const char* kRaftDirectory = "raft";
 constexpr const char* kShardsDirectory = "shards";
 
@@ -30,6 +31,14 @@ Result<FileDescriptor> lock_directory(const std::filesystem::path& directory) {
     return make_error(ErrorCode::kConflict, "another process uses data_dir {}", directory.string());
   }
   return descriptor;
+}
+
+std::vector<ShardId> list_assigned_shards(const pb::ClusterMap& map, NodeId node) {
+  std::vector<ShardId> shards;
+  for (const pb::ShardInfo& shard : map.shards()) {
+    if (is_assigned(shard, node)) shards.push_back(shard.id());
+  }
+  return shards;
 }
 
 class MetaNode final : public Daemon {
@@ -98,9 +107,7 @@ class MetaNode final : public Daemon {
     std::optional<pb::ClusterMap> map = TRY(load_map_file(config_.data_dir));
     std::vector<ShardId> shards;
     if (map) {
-      for (const pb::ShardInfo& shard : map->shards()) {
-        if (is_assigned(shard, config_.node_id)) shards.push_back(shard.id());
-      }
+      shards = list_assigned_shards(*map, config_.node_id);
       context_.maps->offer_map(std::move(*map));
     }
     return replicas_.preload_stores(shards);
@@ -122,7 +129,39 @@ class MetaNode final : public Daemon {
   std::optional<MapFollower> map_follower_;
 };
 
+Status check_no_peer_leads(const MetaConfig& config, const pb::ClusterMap& map,
+                           const std::vector<ShardId>& shards) {
+  const rpc::Credentials credentials = TRY(rpc::Credentials::load(config.credentials_dir));
+  rpc::Runtime runtime;
+  for (const pb::MetaNodeInfo& node : map.meta_nodes()) {
+    const pb::NodeStatus status =
+        client::fetch_node_status(runtime, credentials, node.address(), kPeerStatusTimeout)
+            .value_or(pb::NodeStatus());
+    for (const auto& replica : status.replicas()) {
+      if (!replica.is_leader() || std::ranges::count(shards, replica.shard()) == 0) continue;
+      return make_error(ErrorCode::kConflict,
+                        "shard {} has not lost its majority: node {} leads it", replica.shard(),
+                        node.name());
+    }
+  }
+  return {};
+}
+
 }  // namespace
+
+Result<std::vector<ShardId>> recover_meta_node(const MetaConfig& config,
+                                               std::vector<ShardId> shards) {
+  const FileDescriptor directory_lock = TRY(lock_directory(config.data_dir));
+  const std::optional<pb::ClusterMap> map = TRY(load_map_file(config.data_dir));
+  if (map && shards.empty()) shards = list_assigned_shards(*map, config.node_id);
+  if (!map || shards.empty()) {
+    return make_error(ErrorCode::kNotFound, "data_dir {} holds no replica",
+                      config.data_dir.native());
+  }
+  TRY(check_no_peer_leads(config, *map, shards));
+  TRY(raft::Host::force_single_voter(config.data_dir / kRaftDirectory, config.node_id, shards));
+  return shards;
+}
 
 Status format_meta_node(const MetaConfig& config, const pb::ClusterMap& initial_map) {
   const pb::ClusterMap map = TRY(complete_initial_map(initial_map));

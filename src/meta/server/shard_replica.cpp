@@ -5,6 +5,7 @@
 #include "client/operations/session.h"
 #include "common/metrics.h"
 #include "meta/store/system_keys.h"
+#include "raft/core/configuration.h"
 
 namespace exnode::meta {
 namespace {
@@ -55,7 +56,9 @@ size_t ShardReplica::apply_batch(std::span<raft::CommittedEntry> entries) {
     raft::CommittedEntry& committed = entries[entry_count++];
     if (committed.data.empty()) continue;
     CHECK(entry.ParseFromArray(committed.data.data(), static_cast<int>(committed.data.size())));
-    CommandOutcome outcome = apply_command(node_.registry, shard_, overlay, committed.index, entry);
+    const uint64_t epoch = committed.term >> raft::kRecoveryEpochShift;
+    CommandOutcome outcome = apply_command(node_.registry, shard_, overlay,
+                                           committed.index + (epoch << kEpochIndexShift), entry);
     if (!leader) continue;
     const TimePoint previous_time = std::exchange(time, Clock::now());
     commands.push_back({committed.index,

@@ -59,8 +59,8 @@ constexpr std::array<const char*, kFamilyCount> kFamilyNames{"default", "namespa
 
 void check_status(const rocksdb::Status& status, const Database& database) {
   if (status.ok()) return;
-  spdlog::critical("store {} failed: {}", database.directory.string(), status.ToString());
-  CHECK(status.ok());
+  exit_on_storage_failure(
+      fmt::format("store {} failed: {}", database.directory.string(), status.ToString()));
 }
 
 Status convert_status(const rocksdb::Status& status, std::string_view operation,

@@ -9,11 +9,9 @@
 
 namespace exnode::raft {
 
-void abort_on_error(const Status& status, std::string_view operation) {
+void exit_on_error(const Status& status, std::string_view operation) {
   if (status) return;
-  spdlog::critical("raft: cannot {}: {}", operation, status.error());
-  spdlog::default_logger()->flush();
-  std::abort();
+  exit_on_storage_failure(fmt::format("raft: cannot {}: {}", operation, status.error()));
 }
 
 EngineRunner::EngineRunner(HostOptions options, rpc::Runtime& runtime, rpc::Credentials credentials)
@@ -30,7 +28,7 @@ Result<StoredNode> EngineRunner::recover() {
   }
   auto load_batch = [this](LogPosition position) {
     auto batch = log_->load_batch(position);
-    if (!batch) abort_on_error(std::unexpected(batch.error()), "read the log");
+    if (!batch) exit_on_error(std::unexpected(batch.error()), "read the log");
     return *batch;
   };
   engine_ = std::make_unique<Engine>(Context{options_.node_id, options_.tuning, load_batch,
@@ -173,7 +171,7 @@ void EngineRunner::write_log(Lock& lock) {
   lock.unlock();
   const TimePoint start_time = Clock::now();
   const Result<LogPosition> position = log_->append_batch(write.batch);
-  if (!position) abort_on_error(std::unexpected(position.error()), "write the log");
+  if (!position) exit_on_error(std::unexpected(position.error()), "write the log");
   sync_latency.Observe(get_seconds(Clock::now() - start_time));
   lock = lock_engine();
   engine_->finish_log_write(*position);
@@ -181,7 +179,7 @@ void EngineRunner::write_log(Lock& lock) {
   dispatch(lock);
   lock.unlock();
   write.batch = {};
-  abort_on_error(log_->release_files_before(write.first_needed_file), "recycle a log file");
+  exit_on_error(log_->release_files_before(write.first_needed_file), "recycle a log file");
   lock.lock();
 }
 

@@ -12,7 +12,7 @@
 namespace exnode::raft {
 
 /// Stops the process if `status` is an error. For failures after which the disk's state is unknown.
-void abort_on_error(const Status& status, std::string_view operation);
+void exit_on_error(const Status& status, std::string_view operation);
 
 /// What the EngineRunner tells one group's threads.
 struct GroupSignals {

@@ -109,7 +109,7 @@ void HostedGroup::run_apply_thread(SnapshotTransfer& snapshots) {
 }
 
 void HostedGroup::install_snapshot(const std::filesystem::path& directory, Index index) {
-  abort_on_error(machine_->install_checkpoint(directory, index), "install a snapshot");
+  exit_on_error(machine_->install_checkpoint(directory, index), "install a snapshot");
   CHECK(machine_->get_durable_index() == index);
   remove_directory(directory);
   spdlog::info("raft group {}: installed a snapshot at index {}", id_, index);

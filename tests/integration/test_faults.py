@@ -1,0 +1,244 @@
+"""Faults that the policies tolerate fail no operation of a checked load, and are healed."""
+
+import errno
+import os
+import time
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import ExitStack, contextmanager
+
+import pytest
+from fault_support import (LEASE_PERIOD, SMALL_CLUSTER, corrupt_fragment, find_process,
+                           keep_killed, list_fragments, restart_processes, run_load, save_file,
+                           wait_for_migration, wait_until_healed)
+from support import CODINGS, MIB, generate_bytes
+
+from harness.cluster import migrate_paths, run_exnode, wait_until
+from harness.faults import erase_disk, pause_processes
+
+DAY = 86400
+
+
+@contextmanager
+def keep_powered_off(cluster, processes):
+    cluster.cut_power(processes)
+    try:
+        yield
+    finally:
+        cluster.start_processes(processes)
+
+
+FAULTS = {
+    "kill": keep_killed,
+    "power_loss": keep_powered_off,
+    "pause": lambda cluster, victims: pause_processes(victims),
+    "partition": lambda cluster, victims: cluster.partition_network(victims),
+    "outgoing_partition": lambda cluster, victims: cluster.partition_network(
+        victims, directions="outgoing"),
+    "incoming_partition": lambda cluster, victims: cluster.partition_network(
+        victims, directions="incoming"),
+    "flapping_partition": lambda cluster, victims: cluster.flap_network(victims),
+    "clock_ahead": lambda cluster, victims: cluster.shift_clocks(victims, 400 * DAY),
+    "clock_behind": lambda cluster, victims: cluster.shift_clocks(victims, -400 * DAY),
+}
+ROLES = ["depot", "meta", "migrator", "mount"]
+
+
+def select_victims(cluster, role):
+    if role == "meta":
+        return [cluster.find_leader(0)]
+    names = {"depot": ["ssd-0", "capacity-0"], "migrator": ["migrator0"], "mount": ["mount1"]}
+    return [find_process(cluster, name) for name in names[role]]
+
+
+def list_cases():
+    """Each fault hits all roles at once; the exhaustive cases hit one role each."""
+    for fault in FAULTS:
+        # The jobs of a killed mount fail, so that has its own test.
+        roles = ROLES[:3] if fault in ("kill", "power_loss") else ROLES
+        yield pytest.param(fault, roles, id=f"{fault}-combined")
+        for role in roles:
+            yield pytest.param(fault, [role], id=f"{fault}-{role}", marks=pytest.mark.exhaustive)
+
+
+@pytest.mark.parametrize("fault, roles", list_cases())
+def test_fault_for_longer_than_a_lease_period(start_faulty_cluster, fault, roles):
+    cluster = start_faulty_cluster(*SMALL_CLUSTER)
+    with run_load(cluster) as load:
+        victims = [victim for role in roles for victim in select_victims(cluster, role)]
+        with ExitStack() as stack:
+            for victim in victims:
+                stack.enter_context(FAULTS[fault](cluster, [victim]))
+            time.sleep(LEASE_PERIOD + 1)
+            # The rest of the cluster works during the fault, not only after it.
+            save_file(cluster.mounts[0] / "probe", b"saved during the fault")
+        wait_for_migration(load)
+    assert (cluster.mounts[1] / "probe").read_bytes() == b"saved during the fault"
+
+
+@pytest.mark.parametrize("peer_role", ["meta", "mount", "depot"])
+def test_leader_cut_off_from_one_role(start_faulty_cluster, peer_role):
+    cluster = start_faulty_cluster(*SMALL_CLUSTER)
+    with run_load(cluster) as load:
+        with cluster.partition_network([cluster.find_leader(0)],
+                                       cluster.list_processes(role=peer_role)):
+            time.sleep(LEASE_PERIOD + 1)
+        wait_for_migration(load)
+
+
+def test_mount_cut_off_from_some_depots(start_faulty_cluster):
+    """The cluster regards the depots as up, so the mount must avoid them by itself."""
+    cluster = start_faulty_cluster(*SMALL_CLUSTER)
+    with run_load(cluster) as load:
+        with cluster.partition_network(select_victims(cluster, "depot"),
+                                       select_victims(cluster, "mount")
+                                       + select_victims(cluster, "migrator")):
+            save_file(cluster.mounts[1] / "probe", b"saved")
+            wait_for_migration(load)
+
+
+def append_until_failure(path, records):
+    """Append and sync numbered records until a call fails; list those that were saved."""
+    try:
+        with open(path, "ab", buffering=0) as file:
+            while True:
+                record = generate_bytes(1 + len(records) * 7919 % 300000, len(records))
+                file.write(record)
+                os.fsync(file.fileno())
+                records.append(record)
+    except OSError:
+        pass
+
+
+@pytest.mark.parametrize("victims", ["mount", "everything"])
+def test_saved_bytes_survive_power_loss_during_writes(start_faulty_cluster, victims):
+    cluster = start_faulty_cluster(*SMALL_CLUSTER)
+    saved = {}
+    for round_index in range(3):
+        directories = [cluster.mounts[1] / f"{round_index}-{index}" for index in range(4)]
+        for directory, policy in zip(directories, ["mirror", "capacity"] * 2):
+            directory.mkdir()
+            migrate_paths(policy, directory)
+            saved[f"{directory.name}/log"] = []
+        with ThreadPoolExecutor(len(directories)) as executor:
+            logs = {path: saved[f"{path.name}/log"] for path in directories}
+            for directory, records in logs.items():
+                executor.submit(append_until_failure, directory / "log", records)
+            try:
+                wait_until(lambda: all(len(records) > 20 for records in logs.values()), 60,
+                           "every writer has saved records")
+            finally:
+                cluster.cut_power(cluster.list_processes() if victims == "everything"
+                                  else [find_process(cluster, "mount1")])
+        cluster.start()
+        for name, records in saved.items():
+            assert (cluster.mounts[0] / name).read_bytes().startswith(b"".join(records)), name
+    wait_until_healed(cluster)
+
+
+def test_power_loss_of_all_servers_under_load(start_faulty_cluster):
+    cluster = start_faulty_cluster(*SMALL_CLUSTER)
+    with run_load(cluster) as load:
+        for _ in range(2):
+            cluster.cut_power(row for row in cluster.list_processes() if row["role"] != "mount")
+            cluster.start()
+            wait_for_migration(load)
+
+
+def test_room_lost_and_back(start_faulty_cluster):
+    """Reads go on. Writes need both rooms (P4), so they wait. No repair moves all into one."""
+    cluster = start_faulty_cluster(*SMALL_CLUSTER[:-1], "ssd=6,capacity=0,archive=0")
+    run_exnode("policy", "create", "two-rooms", "--copies", 3, "--tier", "ssd", "--rooms", 2,
+               "--survive-room-loss", "--mount", cluster.mounts[0])
+    migrate_paths("two-rooms", cluster.mounts[0])
+    contents = {f"file{index}": generate_bytes(5 * MIB + index, index) for index in range(6)}
+    for name, data in contents.items():
+        save_file(cluster.mounts[0] / name, data)
+    with run_load(cluster, policies=[]):
+        with keep_powered_off(cluster, cluster.list_processes(room="a")):
+            for name, data in contents.items():
+                assert (cluster.mounts[1] / name).read_bytes() == data
+            time.sleep(2 * LEASE_PERIOD)
+    with keep_powered_off(cluster, cluster.list_processes(room="b")):
+        restart_processes(cluster, role="mount")
+        for name, data in contents.items():
+            assert (cluster.mounts[1] / name).read_bytes() == data
+
+
+@pytest.mark.parametrize("loss", ["dead", "empty", "corrupt"])
+def test_losses_beyond_the_policy_give_errors_and_never_wrong_bytes(start_cluster, loss):
+    cluster = start_cluster(*SMALL_CLUSTER)
+    with open(find_process(cluster, "mount1")["config"], "a") as config:
+        config.write('write_timeout = "1s"\n')
+    cluster.kill_processes(cluster.list_processes(role="mount")[1:])
+    data = generate_bytes(7 * MIB, 1)
+    fragments = []
+    for policy in ["mirror", "capacity"]:
+        save_file(cluster.mounts[0] / policy, data)
+        migrate_paths(policy, cluster.mounts[0] / policy)
+        fragments += list_fragments(cluster.mounts[0] / policy)[:CODINGS[policy][1] + 1]
+    cluster.kill_processes(cluster.list_processes(role="migrator"))
+    depots = [find_process(cluster, fragment["depot"]) for fragment in fragments]
+    if loss == "corrupt":
+        for fragment in fragments:
+            corrupt_fragment(cluster, fragment)
+    else:
+        cluster.kill_processes(depots)
+    if loss == "empty":
+        for depot in depots:
+            erase_disk(depot)
+    cluster.start_processes(row for row in cluster.list_processes(running=False)
+                            if loss != "dead" or row["role"] != "depot")
+
+    for policy in ["mirror", "capacity"]:
+        failed_count = 0
+        with open(cluster.mounts[1] / policy, "rb", buffering=0) as file:
+            for offset in [0, 4096, 8192, 5 * MIB]:
+                try:
+                    assert os.pread(file.fileno(), 4096, offset) == data[offset:offset + 4096]
+                except OSError as error:
+                    assert error.errno == errno.EIO
+                    failed_count += 1
+        assert failed_count > 0
+    wait_until(lambda: {"/mirror", "/capacity"} == {
+        file["path"] for file in cluster.run_fsck()["damaged_files"] if file["unreadable"]},
+        30, "fsck names the unreadable files")
+    if loss == "dead":
+        cluster.start()
+        for policy in ["mirror", "capacity"]:
+            assert (cluster.mounts[1] / policy).read_bytes() == data
+
+
+@pytest.mark.parametrize("role", ["depot", "meta"])
+def test_failed_syncs(start_faulty_cluster, role):
+    cluster = start_faulty_cluster(*SMALL_CLUSTER)
+    with run_load(cluster) as load:
+        victims = select_victims(cluster, role)
+        with cluster.fail_syncs(victims):
+            wait_until(lambda: all(map(cluster.count_failed_syncs, victims)), 60, "syncs fail")
+            wait_for_migration(load)
+        cluster.start()
+        wait_for_migration(load)
+        # Whatever the victims have acknowledged since must be on their disks.
+        cluster.cut_power(row for row in cluster.list_processes() if row["role"] == role)
+        cluster.start()
+        wait_for_migration(load)
+
+
+@pytest.mark.parametrize("role", ["depot", "meta"])
+def test_full_disk(start_faulty_cluster, role):
+    cluster = start_faulty_cluster(*SMALL_CLUSTER)
+    name = {"depot": "ssd-0", "meta": "meta0"}[role]
+    cluster.move_to_own_disk(find_process(cluster, name))
+    with run_load(cluster) as load:
+        with cluster.fill_disk(find_process(cluster, name)):
+            # Enough to fill the files that the Raft log has allocated in advance.
+            for index in range(400):
+                os.setxattr(cluster.mounts[0], "user.filler", generate_bytes(60000, index))
+            wait_for_migration(load)
+            save_file(cluster.mounts[0] / "probe", generate_bytes(20 * MIB, 1))
+        cluster.start()
+        wait_for_migration(load)
+        # Now the others cannot do without the victim.
+        with keep_killed(cluster, [find_process(cluster, name[:-1] + "1")]):
+            wait_for_migration(load)
+    assert (cluster.mounts[1] / "probe").read_bytes() == generate_bytes(20 * MIB, 1)
