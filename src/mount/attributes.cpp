@@ -32,19 +32,28 @@ Result<pb::Inode> get_record(Request& request, InodeId inode) {
   return record;
 }
 
+/// During this timeout the kernel serves cached pages without any request, so the caller must have
+/// validated them and recorded the access. A revocation or an `open` ends the timeout.
+double grant_read_timeout(MountState& mount, const pb::Inode& record) {
+  const auto file = mount.pages.find_open_file(record.id());
+  if (!file || file->writer_count > 0 || mount.file_io->has_dirty_bytes(record.id())) return 0;
+  return get_seconds(mount.timeouts.grant_attributes(record));
+}
+
 Status handle_getattr(Request& request, fuse_ino_t inode, fuse_file_info* info) {
   MountState& mount = request.mount;
   const pb::Inode record = TRY(get_record(request, inode));
+  bool is_reading = false;
   if (S_ISREG(record.mode())) {
     mount.pages.validate_pages(record);
-    // A request with a handle precedes each read, also one that the page cache serves.
-    if (info != nullptr) {
-      const auto& file = get_handle<OpenFile>(info);
-      if (file.updates_atime && !file.is_writable()) mount.access_times.record_access(record);
-    }
+    // A request with a handle precedes a read, also one that the page cache serves.
+    const auto* file = info != nullptr ? &get_handle<OpenFile>(info) : nullptr;
+    is_reading = file != nullptr && file->updates_atime && !file->is_writable();
+    if (is_reading) mount.access_times.record_access(record);
   }
   const struct stat attributes = make_attributes(mount, record);
-  const double timeout = grant_attribute_timeout(mount, record);
+  const double timeout =
+      is_reading ? grant_read_timeout(mount, record) : grant_attribute_timeout(mount, record);
   fuse_reply_attr(request.prepare_reply(), &attributes, timeout);
   return {};
 }

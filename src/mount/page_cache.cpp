@@ -15,6 +15,7 @@ void PageCache::open_file(const pb::Inode& record, Access access) {
   }
   ++state.open_count;
   state.has_reader = state.has_reader || access == Access::kRead;
+  if (access != Access::kRead) ++state.writer_count;
   if (access == Access::kCachedWrite) ++state.cached_writer_count;
   lock.unlock();
   fuse_lowlevel_notify_inval_inode(session_, record.id(), -1, 0);
@@ -27,6 +28,7 @@ void PageCache::close_file(InodeId inode, Access access) {
   const auto entry = stripe.open_files.find(inode);
   CHECK(entry != stripe.open_files.end());
   OpenFile& state = entry->second;
+  if (access != Access::kRead) --state.writer_count;
   if (access == Access::kCachedWrite) --state.cached_writer_count;
   if (--state.open_count > 0) return;
   state.has_reader = false;

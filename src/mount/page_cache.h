@@ -23,6 +23,7 @@ class PageCache {
   struct OpenFile {
     InodeId inode = 0;
     uint32_t open_count = 0;
+    uint32_t writer_count = 0;
     uint32_t cached_writer_count = 0;      ///< Handles that write through the pages.
     bool has_reader = false;               ///< mmap and sendfile need a continuous lease.
     std::optional<uint64_t> data_version;  ///< Of the pages.
