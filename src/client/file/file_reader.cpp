@@ -124,22 +124,17 @@ Result<BufferList> FileReader::try_read(FileRange range, const TransferOptions& 
 Result<uint64_t> FileReader::read_committed(const pb::Inode& inode, FileRange range,
                                             const TransferOptions& options, ByteMap& bytes) {
   uint64_t size = inode.size();
-  std::vector<std::pair<FileRange, std::shared_ptr<ExtentRead>>> reads;
+  std::vector<ExtentRead> reads;
   for (FileRange gap : bytes.find_gaps(range)) {
     while (gap.begin < gap.end) {
       const LayoutSlice slice = TRY(get_slice(inode, gap, options.stop_token));
       size = std::min(size, slice.file_size);
       gap.begin = slice.range.end;
-      for (const MappedExtent& source : slice.extents) {
-        for (auto& read : read_ahead_.get_reads(source)) {
-          reads.emplace_back(FileRange{source.extent.offset, source.extent.get_end()},
-                             std::move(read));
-        }
-      }
+      std::ranges::move(read_ahead_.get_reads(slice.extents), std::back_inserter(reads));
     }
   }
   read_ahead_.record_read(inode, range);
-  for (const auto& [part, read] : reads) TRY(read->wait_for_bytes(part, options, bytes));
+  for (const ExtentRead& read : reads) TRY(read.wait_for_bytes(options, bytes));
   return size;
 }
 

@@ -13,33 +13,12 @@ constexpr uint64_t kThresholdFromFileStart = 32 * kKiB;
 /// Higher, because the kernel splits one large random read into sequential requests.
 constexpr uint64_t kThresholdElsewhere = 4 * kMiB;
 constexpr uint64_t kFragmentRequestBytes = kMiB;
-constexpr size_t kMaxPrefetchedExtents = 512;
+constexpr size_t kMaxPrefetchedExtents = 2048;
 /// The kernel's concurrent requests of one stream may be this many request lengths out of order.
 constexpr uint64_t kReorderRequestCount = 4;
 constexpr Duration kMaxIdleTime = 2s;
 
 }  // namespace
-
-ExtentRead::ExtentRead(DepotPool& depots, const MappedExtent& source)
-    : extent_(source.extent),
-      read_(std::in_place, depots, source.segment, extent_.segment_offset, extent_.length) {}
-
-Status ExtentRead::wait_for_bytes(FileRange range, const TransferOptions& options,
-                                  ByteMap& output) {
-  std::unique_lock lock(mutex_, std::try_to_lock);
-  // ThreadSanitizer does not model timed locks on the steady clock.
-  while (!lock && !lock.try_lock_until(std::chrono::system_clock::now() + kStallCheckInterval)) {
-    if (options.stop_token.stop_requested()) {
-      return make_error(ErrorCode::kCancelled, "read cancelled");
-    }
-  }
-  if (read_) {
-    bytes_.insert(extent_.offset, TRY(read_->wait_for_bytes(options)));
-    read_.reset();
-  }
-  output.copy_range(bytes_, range);
-  return {};
-}
 
 void ReadAheadRegistry::add_stream(ReadAhead& stream) {
   const std::lock_guard lock(mutex_);
@@ -65,26 +44,34 @@ uint64_t ReadAheadRegistry::get_window_limit() const {
 
 ReadAhead::~ReadAhead() { registry_.remove_stream(*this); }
 
-std::vector<std::shared_ptr<ExtentRead>> ReadAhead::get_reads(const MappedExtent& source) {
-  std::vector<std::shared_ptr<ExtentRead>> reads;
-  const Extent& extent = source.extent;
+uint64_t ReadAhead::find_prefetched(const Extent& extent, std::vector<ExtentRead>& reads) const {
   uint64_t position = extent.offset;
-  std::unique_lock lock(mutex_);
   for (auto entry = reads_.upper_bound(position);
        entry != reads_.end() && position < extent.get_end(); ++entry) {
-    const Extent& prefetched = entry->second->get_extent();
+    const Extent& prefetched = entry->second.extent;
     if (prefetched.offset > position || prefetched.segment != extent.segment ||
         prefetched.segment_offset - prefetched.offset != extent.segment_offset - extent.offset) {
       break;
     }
-    reads.push_back(entry->second);
-    position = prefetched.get_end();
+    const uint64_t end = std::min(prefetched.get_end(), extent.get_end());
+    reads.push_back({extent.clip(position, end), entry->second.transfer});
+    position = end;
+  }
+  return position;
+}
+
+std::vector<ExtentRead> ReadAhead::get_reads(std::span<const MappedExtent> sources) {
+  std::vector<ExtentRead> reads;
+  std::vector<MappedExtent> missing_sources;
+  std::unique_lock lock(mutex_);
+  for (const auto& [extent, segment] : sources) {
+    const uint64_t position = find_prefetched(extent, reads);
+    if (position == extent.get_end()) continue;
+    missing_sources.push_back({extent.clip(position, extent.get_end()), segment});
   }
   lock.unlock();
-  if (position < extent.get_end()) {
-    reads.push_back(std::make_shared<ExtentRead>(
-        depots_, MappedExtent{extent.clip(position, extent.get_end()), source.segment}));
-  }
+  std::ranges::move(start_extent_reads(depots_, std::move(missing_sources)),
+                    std::back_inserter(reads));
   return reads;
 }
 
@@ -117,18 +104,21 @@ void ReadAhead::prefetch_until(const pb::Inode& inode, uint64_t end, uint64_t wi
     const auto slice = layouts_.find_slice(inode, {prefetch_end_, prefetch_end_ + window});
     if (!slice) return;
     if (slice->extents.empty()) prefetch_end_ = slice->range.end;
+    std::vector<MappedExtent> sources;
     for (const auto& [extent, segment] : slice->extents) {
       // Ends at a multiple of the chunk length in the segment, so that later reads are aligned.
       const uint64_t chunk_length = kFragmentRequestBytes * segment->data_count();
       const uint64_t length =
           std::min(extent.length, chunk_length - extent.segment_offset % chunk_length);
       prefetch_end_ = extent.offset + length;
-      reads_[prefetch_end_] = std::make_shared<ExtentRead>(
-          depots_, MappedExtent{extent.clip(extent.offset, prefetch_end_), segment});
+      sources.push_back({extent.clip(extent.offset, prefetch_end_), segment});
       if (length < extent.length || prefetch_end_ >= end ||
-          reads_.size() >= kMaxPrefetchedExtents) {
+          reads_.size() + sources.size() >= kMaxPrefetchedExtents) {
         break;
       }
+    }
+    for (const ExtentRead& read : start_extent_reads(depots_, std::move(sources))) {
+      reads_[read.extent.get_end()] = read;
     }
   }
 }

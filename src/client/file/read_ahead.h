@@ -8,26 +8,10 @@
 #include <optional>
 #include <vector>
 
-#include "client/data/segment_reader.h"
+#include "client/file/extent_read.h"
 #include "client/file/layout_cache.h"
 
 namespace exnode::client {
-
-/// A started read of one extent, whose bytes several threads may wait for.
-class ExtentRead {
- public:
-  ExtentRead(DepotPool& depots, const MappedExtent& source);
-
-  /// Adds the bytes within the file range `range` to `output`.
-  Status wait_for_bytes(FileRange range, const TransferOptions& options, ByteMap& output);
-  const Extent& get_extent() const { return extent_; }
-
- private:
-  const Extent extent_;
-  std::timed_mutex mutex_;
-  std::optional<SegmentRead> read_;  ///< Absent once it has succeeded.
-  ByteMap bytes_;
-};
 
 class ReadAhead;
 
@@ -54,8 +38,8 @@ class ReadAhead {
       : depots_(depots), layouts_(layouts), registry_(registry) {}
   ~ReadAhead();
 
-  /// Returns reads that cover `source`, in order: prefetched ones, and new ones for the rest.
-  std::vector<std::shared_ptr<ExtentRead>> get_reads(const MappedExtent& source);
+  /// Returns reads that cover `sources`: prefetched ones, and new ones for the rest.
+  std::vector<ExtentRead> get_reads(std::span<const MappedExtent> sources);
   /// Records a read of `range` and prefetches from the cached layout. Does not block.
   void record_read(const pb::Inode& inode, FileRange range);
   void discard_prefetched();
@@ -63,6 +47,8 @@ class ReadAhead {
   bool release_if_idle();
 
  private:
+  /// Adds the prefetched reads of a prefix of `extent` to `reads`, and returns the prefix's end.
+  uint64_t find_prefetched(const Extent& extent, std::vector<ExtentRead>& reads) const;
   void prefetch_until(const pb::Inode& inode, uint64_t end, uint64_t window);
 
   DepotPool& depots_;
@@ -71,7 +57,7 @@ class ReadAhead {
   std::atomic<bool> is_registered_ = false;
 
   std::mutex mutex_;
-  absl::btree_map<uint64_t, std::shared_ptr<ExtentRead>> reads_;  ///< Keyed by file end offset.
+  absl::btree_map<uint64_t, ExtentRead> reads_;  ///< Keyed by file end offset.
   uint64_t run_begin_ = 0;  ///< Where the current run of sequential reads started.
   uint64_t read_end_ = 0;
   uint64_t prefetch_end_ = 0;

@@ -1,0 +1,73 @@
+#include "client/file/extent_read.h"
+
+#include <algorithm>
+#include <mutex>
+#include <optional>
+
+namespace exnode::client {
+namespace {
+
+constexpr uint64_t kMaxMergedLength = kMiB;
+/// Transferring this many unused bytes costs less than another request.
+constexpr uint64_t kMaxGapLength = 16 * kKiB;
+
+uint64_t get_segment_end(const Extent& extent) { return extent.segment_offset + extent.length; }
+
+}  // namespace
+
+class SharedTransfer {
+ public:
+  SharedTransfer(DepotPool& depots, std::shared_ptr<const pb::Segment> segment, uint64_t begin,
+                 uint64_t end)
+      : begin_(begin), read_(std::in_place, depots, std::move(segment), begin, end - begin) {}
+
+  Result<BufferList> wait_for_bytes(const Extent& extent, const TransferOptions& options) {
+    std::unique_lock lock(mutex_, std::try_to_lock);
+    // ThreadSanitizer does not model timed locks on the steady clock.
+    while (!lock && !lock.try_lock_until(std::chrono::system_clock::now() + kStallCheckInterval)) {
+      if (options.stop_token.stop_requested()) {
+        return make_error(ErrorCode::kCancelled, "read cancelled");
+      }
+    }
+    if (read_) {
+      bytes_.insert(begin_, TRY(read_->wait_for_bytes(options)));
+      read_.reset();
+    }
+    return bytes_.read_range({extent.segment_offset, get_segment_end(extent)});
+  }
+
+ private:
+  const uint64_t begin_;
+  std::timed_mutex mutex_;
+  std::optional<SegmentRead> read_;  ///< Absent once it has succeeded.
+  ByteMap bytes_;                    ///< Keyed by segment offset.
+};
+
+Status ExtentRead::wait_for_bytes(const TransferOptions& options, ByteMap& output) const {
+  output.insert(extent.offset, TRY(transfer->wait_for_bytes(extent, options)));
+  return {};
+}
+
+std::vector<ExtentRead> start_extent_reads(DepotPool& depots, std::vector<MappedExtent> sources) {
+  std::ranges::sort(sources, {}, [](const MappedExtent& source) {
+    return std::pair(source.extent.segment, source.extent.segment_offset);
+  });
+  std::vector<ExtentRead> reads;
+  reads.reserve(sources.size());
+  for (auto first = sources.begin(); first != sources.end();) {
+    const uint64_t begin = first->extent.segment_offset;
+    uint64_t end = get_segment_end(first->extent);
+    auto last = first + 1;
+    for (; last != sources.end() && last->segment == first->segment &&
+           last->extent.segment_offset <= end + kMaxGapLength &&
+           get_segment_end(last->extent) <= begin + kMaxMergedLength;
+         ++last) {
+      end = std::max(end, get_segment_end(last->extent));
+    }
+    const auto transfer = std::make_shared<SharedTransfer>(depots, first->segment, begin, end);
+    for (; first != last; ++first) reads.push_back({first->extent, transfer});
+  }
+  return reads;
+}
+
+}  // namespace exnode::client
