@@ -52,6 +52,7 @@ void ClientConnection::connect_to(std::vector<tcp::endpoint> endpoints) {
     return close(
         {ErrorCode::kUnavailable, make_system_error("create", "a socket").error().message});
   }
+  select_congestion_control(socket, endpoint.address());
   connecting_socket_ = tcp::socket(get_loop().get_context(), endpoint.protocol(), socket);
   connecting_socket_.async_connect(endpoint, [self = share(this), endpoint,
                                               endpoints](std::error_code error) {

@@ -1,6 +1,7 @@
 #include "rpc/connection.h"
 
 #include <absl/container/inlined_vector.h>
+#include <netinet/tcp.h>
 
 #include <array>
 
@@ -23,6 +24,12 @@ bool allows_plaintext(bool is_data_channel, bool encrypt_remote_data,
       peer.is_v6() && peer.to_v6().is_v4_mapped() &&
       asio::ip::make_address_v4(asio::ip::v4_mapped, peer.to_v6()).is_loopback();
   return is_data_channel && (peer.is_loopback() || is_mapped_loopback || !encrypt_remote_data);
+}
+
+void select_congestion_control(int socket, const asio::ip::address& address) {
+  constexpr std::string_view kAlgorithm = "reno";  // Always built in, and allowed to every user.
+  if (!address.is_loopback()) return;
+  setsockopt(socket, IPPROTO_TCP, TCP_CONGESTION, kAlgorithm.data(), kAlgorithm.size());
 }
 
 /// Defers this thread's writes until destruction, so that frames share system calls.
@@ -164,7 +171,10 @@ void Connection::read_frames() {
       if (!should_continue) return close(should_continue.error());
       if (!*should_continue) return;
     }
-    if (!result->may_have_more) return wait_until_readable(&Connection::read_frames);
+    if (!result->may_have_more) {
+      transport_->expect_bytes(decoder_.get_missing_bytes().size());
+      return wait_until_readable(&Connection::read_frames);
+    }
     total_size += result->size;
   }
   loop_->post([self = shared_from_this()] { self->resume_reading(); });

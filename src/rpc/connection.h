@@ -18,6 +18,10 @@ namespace exnode::rpc {
 bool allows_plaintext(bool is_data_channel, bool encrypt_remote_data,
                       const asio::ip::address& peer);
 
+/// Call before `socket` connects to or listens on `address`. Loopback has no congestion, and a
+/// pacing algorithm such as BBR would cost it a timer for each packet.
+void select_congestion_control(int socket, const asio::ip::address& address);
+
 /// The part of a connection that both ends share: handshake, frame input and frame output. Members
 /// run on the loop's thread unless they are marked thread-safe.
 class Connection : public LoopResource, public std::enable_shared_from_this<Connection> {

@@ -54,6 +54,7 @@ class ServerCore final : public LoopResource, public std::enable_shared_from_thi
     tcp::endpoint endpoint = TRY(resolve_endpoint(loop_->get_context(), address));
     FileDescriptor listener(
         socket(endpoint.protocol().family(), SOCK_STREAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0));
+    select_congestion_control(listener.get(), endpoint.address());
     const int enabled = 1;
     socklen_t size = endpoint.size();
     if (listener.get() < 0 ||

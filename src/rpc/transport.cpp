@@ -13,6 +13,7 @@ namespace {
 constexpr size_t kTlsRecordSize = 16 * kKiB;
 constexpr size_t kTlsBatchSize = 128 * kKiB;
 constexpr size_t kTlsReadAheadSize = 64 * kKiB;
+constexpr size_t kBulkWakeUpSize = 256 * kKiB;
 
 std::unexpected<Error> make_socket_error(int error_number) {
   return make_error(ErrorCode::kUnavailable, "{}",
@@ -122,6 +123,13 @@ Result<Transport::ReadResult> Transport::read(std::span<char> first, std::span<c
   if (size <= 0) return make_socket_error(size == 0 ? 0 : errno);
   return ReadResult{static_cast<size_t>(size),
                     static_cast<size_t>(size) == first.size() + second.size()};
+}
+
+void Transport::expect_bytes(size_t size) {
+  // OpenSSL may hold a part of the expected bytes, but less than kBulkWakeUpSize / 2.
+  const size_t wake_up_size = size >= kBulkWakeUpSize * (tls_ ? 3 : 2) / 2 ? kBulkWakeUpSize : 1;
+  if (std::exchange(wake_up_size_, wake_up_size) == wake_up_size) return;
+  set_socket_option(socket_.get(), SOL_SOCKET, SO_RCVLOWAT, static_cast<int>(wake_up_size));
 }
 
 Result<size_t> Transport::write(std::span<iovec> parts) {

@@ -35,6 +35,9 @@ class Transport {
   };
   /// Fills a prefix of `first` followed by `second`. End of stream is an error.
   Result<ReadResult> read(std::span<char> first, std::span<char> second);
+  /// Call before each wait for the socket, with the number of bytes that are certain to follow.
+  /// A large frame then wakes the reader a few times, not once for each packet.
+  void expect_bytes(size_t size);
 
   /// Consumes a prefix of `parts` and returns its size, which is 0 if the socket is full.
   Result<size_t> write(std::span<iovec> parts);
@@ -55,6 +58,7 @@ class Transport {
   BIO* output_ = nullptr;  // Owned by tls_.
   std::string ciphertext_;
   size_t ciphertext_offset_ = 0;
+  size_t wake_up_size_ = 1;  // The socket's SO_RCVLOWAT.
 };
 
 }  // namespace exnode::rpc
