@@ -83,6 +83,7 @@ DataService::DataService(const DepotConfig& config, DiskStore& store, rpc::Crede
                .max_connection_bytes = 32 * kMiB,
                .max_connection_requests = 1024,
                .max_total_bytes = 256 * kMiB}) {
+  foreground_runtime_.enable_polling();
   server_.add_handler(client::kDepotAppend, std::bind_front(&DataService::handle_append, this));
   server_.add_handler(client::kDepotRead, std::bind_front(&DataService::handle_read, this));
   server_.add_handler(client::kDepotListAllocations,

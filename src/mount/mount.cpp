@@ -100,6 +100,7 @@ class Mount final : public Daemon {
   }
 
   Status start() {
+    runtime_.enable_polling();
     TRY(prepare_mount_point(config_.mount_point));
     meta_ = TRY(client::connect_meta_client(config_, runtime_, credentials_));
     TRY(create_session());

@@ -7,6 +7,8 @@
 
 #include <array>
 
+#include "common/polling.h"
+
 namespace exnode::mount {
 namespace {
 
@@ -45,6 +47,7 @@ WorkerPool::~WorkerPool() {
 
 void WorkerPool::run() {
   pthread_setname_np(pthread_self(), "fuse");
+  enable_polling();
   fuse_buf buffer{};
   while (receive_request(buffer)) {
     if (--receiver_count_ == 0) add_receiver();

@@ -6,6 +6,7 @@
 #include <future>
 
 #include "common/error.h"
+#include "common/polling.h"
 
 namespace exnode::rpc {
 namespace {
@@ -20,7 +21,13 @@ EventLoop::EventLoop(const std::string& thread_name)
     : thread_([this, name = thread_name.substr(0, kMaxThreadNameSize)] {
         pthread_setname_np(pthread_self(), name.c_str());
         is_current_thread_a_loop = true;
-        context_.run();
+        while (!context_.stopped()) {
+          const AdaptiveWait wait;
+          // The handler's time counts as waiting, which only makes polling rarer.
+          if (!wait.poll_until([&] { return context_.poll_one() > 0 || context_.stopped(); })) {
+            context_.run_one();
+          }
+        }
       }) {}
 
 bool EventLoop::is_loop_thread() { return is_current_thread_a_loop; }

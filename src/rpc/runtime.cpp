@@ -3,6 +3,7 @@
 #include <asio/steady_timer.hpp>
 
 #include "common/error.h"
+#include "common/polling.h"
 #include "rpc/event_loop.h"
 
 namespace exnode::rpc {
@@ -85,6 +86,10 @@ Runtime::~Runtime() { stop(); }
 
 void Runtime::stop() {
   for (const auto& loop : loops_) loop->stop();
+}
+
+void Runtime::enable_polling() {
+  for (const auto& loop : loops_) loop->post(exnode::enable_polling);
 }
 
 void Runtime::post(Task task) { select_loop()->post(std::move(task)); }

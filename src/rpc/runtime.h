@@ -44,6 +44,9 @@ class Runtime {
   /// caller's thread. Idempotent; must not be called on an I/O thread.
   void stop();
 
+  /// Lets the threads poll before they sleep; see AdaptiveWait.
+  void enable_polling();
+
   /// Runs `task` on some I/O thread. Tasks keep their order only if there is one thread.
   void post(Task task);
   /// Like start_timer(), but cannot be cancelled.

@@ -33,6 +33,8 @@ AppendWindow::AppendWindow(DepotPool& depots, const pb::Segment& segment, pb::Pr
 template <typename Predicate>
 Status AppendWindow::wait_until(std::unique_lock<std::mutex>& lock,
                                 const std::stop_token& stop_token, Predicate is_satisfied) {
+  const AdaptiveWait wait;
+  changed_.poll_until(wait, lock, [&] { return is_satisfied() || error_; });
   while (!is_satisfied()) {
     if (error_) return std::unexpected(*error_);
     if (stop_token.stop_requested()) return make_error(ErrorCode::kCancelled, "write cancelled");

@@ -1,6 +1,5 @@
 #pragma once
 
-#include <condition_variable>
 #include <deque>
 #include <memory>
 #include <mutex>
@@ -10,6 +9,7 @@
 
 #include "client/data/depot_pool.h"
 #include "client/data/stripe_encoder.h"
+#include "common/polling.h"
 
 namespace exnode::client {
 
@@ -48,7 +48,7 @@ class AppendWindow : public std::enable_shared_from_this<AppendWindow> {
   uint64_t unsynced_fragments_ = 0;
 
   mutable std::mutex mutex_;
-  std::condition_variable changed_;
+  PollableCondition<> changed_;
   std::deque<Batch> batches_;
   pb::SegmentProgress durable_progress_;
   std::optional<Error> error_;

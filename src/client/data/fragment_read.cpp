@@ -8,6 +8,7 @@
 #include "client/data/buffer_queue.h"
 #include "client/data/segment_reader.h"
 #include "common/metrics.h"
+#include "common/polling.h"
 #include "exnode/checksums.h"
 #include "exnode/erasure_code.h"
 
@@ -66,7 +67,7 @@ struct FragmentRead::Attempt {
 /// Carries replies from I/O threads to the reading thread.
 struct FragmentRead::Inbox {
   std::mutex mutex;
-  std::condition_variable changed;
+  PollableCondition<> changed;
   std::vector<std::tuple<std::shared_ptr<Attempt>, Result<Buffer>, TimePoint>> replies;
 };
 
@@ -181,7 +182,12 @@ bool FragmentRead::start_decoding_attempts() {
 
 void FragmentRead::receive_replies(Duration timeout) {
   std::unique_lock lock(inbox_->mutex);
-  inbox_->changed.wait_for(lock, timeout, [&] { return !inbox_->replies.empty(); });
+  if (timeout > 0s) {
+    const auto has_replies = [&] { return !inbox_->replies.empty(); };
+    const AdaptiveWait wait;
+    inbox_->changed.poll_until(wait, lock, has_replies);
+    inbox_->changed.wait_for(lock, timeout, has_replies);
+  }
   auto replies = std::exchange(inbox_->replies, {});
   lock.unlock();
   for (auto& [attempt, result, end_time] : replies) {

@@ -143,7 +143,10 @@ Status FileWriter::drain_writes(const std::stop_token& stop_token) {
       upload_batch(lock, batch, stop_token);
       lock.lock();
     }
-    changed_.wait(lock, stop_token, [&] { return is_drained() || find_queued_batch(); });
+    const auto can_proceed = [&] { return is_drained() || find_queued_batch(); };
+    const AdaptiveWait wait;
+    changed_.poll_until(wait, lock, can_proceed);
+    changed_.wait(lock, stop_token, can_proceed);
   }
   schedule_upload();
   return is_drained() ? Status() : make_cancellation();

@@ -8,6 +8,7 @@
 
 #include "client/file/file_context.h"
 #include "client/file/write_batch.h"
+#include "common/polling.h"
 
 namespace exnode::client {
 
@@ -91,7 +92,7 @@ class FileWriter : public std::enable_shared_from_this<FileWriter> {
   std::atomic<uint64_t> loss_count_ = 0;
 
   std::mutex mutex_;
-  std::condition_variable_any changed_;
+  PollableCondition<std::condition_variable_any> changed_;
   pb::Inode record_;  ///< The newest committed record seen.
   std::unique_ptr<WriteBatch> open_batch_;
   TimePoint open_batch_time_;

@@ -7,6 +7,7 @@
 #include "client/meta/protocol.h"
 #include "client/meta/shard_client.h"
 #include "client/operations/cluster.h"
+#include "common/polling.h"
 
 namespace exnode::client {
 namespace {
@@ -88,6 +89,8 @@ class RemoteMetaClient final : public MetaClient {
                    [promise = std::move(promise)](Result<std::string> reply) mutable {
                      promise.set_value(std::move(reply));
                    });
+    const AdaptiveWait wait;
+    wait.poll_until([&] { return future.wait_for(0s) == std::future_status::ready; });
     return future.get();
   }
 

@@ -74,6 +74,7 @@ class MetaNode final : public Daemon {
   }
 
   Status start() {
+    runtime_.enable_polling();
     TRY(load_state());
     client_ =
         client::create_meta_client(config_.meta_addresses, runtime_, credentials_, context_.maps);

@@ -153,9 +153,10 @@ void EngineRunner::wait_for_log_write(Lock& lock) {
 }
 
 void EngineRunner::run_log_thread() {
+  enable_polling();
   Lock lock(mutex_);
   while (true) {
-    write_ready_.wait(lock, [&] { return !is_running_ || engine_->has_log_write(); });
+    write_ready_.wait_adaptively(lock, [&] { return !is_running_ || engine_->has_log_write(); });
     if (!engine_->has_log_write()) return;
     write_log(lock);
   }

@@ -5,6 +5,7 @@
 #include <mutex>
 #include <thread>
 
+#include "common/polling.h"
 #include "raft/core/engine.h"
 #include "raft/host.h"
 #include "raft/log/shared_log.h"
@@ -18,7 +19,7 @@ void exit_on_error(const Status& status, std::string_view operation);
 struct GroupSignals {
   std::atomic<TimePoint> lease_expiry{};
   std::atomic<NodeId> leader = 0;
-  std::condition_variable task_ready;
+  PollableCondition<> task_ready;
   // Guarded by the EngineRunner's lock.
   ReplicaDriver* driver = nullptr;  ///< Null unless the replica is open.
   std::filesystem::path install_directory;
@@ -79,7 +80,7 @@ class EngineRunner {
   rpc::Timer tick_timer_;
 
   std::mutex mutex_;
-  std::condition_variable write_ready_;
+  PollableCondition<> write_ready_;
   std::condition_variable dispatched_;
   std::unique_ptr<Engine> engine_;
   std::map<GroupId, GroupSignals*> groups_;

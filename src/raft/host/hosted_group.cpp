@@ -92,8 +92,12 @@ void HostedGroup::run_apply_thread(SnapshotTransfer& snapshots) {
   };
   EngineRunner::Lock lock = runner_->lock_engine();
   ReplicaDriver& driver = *signals_.driver;
+  enable_polling();
   while (true) {
-    signals_.task_ready.wait(lock, [&] { return is_closing_ || driver.has_task(); });
+    const auto is_ready = [&] { return is_closing_ || driver.has_task(); };
+    // No caller waits for a follower's apply thread.
+    if (driver.get_replica().is_leader()) signals_.task_ready.wait_adaptively(lock, is_ready);
+    signals_.task_ready.wait(lock, is_ready);
     if (!driver.has_task()) return;
     ApplyTask task = driver.take_task();
     std::filesystem::path install_directory;

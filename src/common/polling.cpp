@@ -1,0 +1,76 @@
+#include "common/polling.h"
+
+#include <fcntl.h>
+#include <sched.h>
+#include <unistd.h>
+
+#include <algorithm>
+#include <array>
+#include <cstdio>
+
+#include "common/error.h"
+
+namespace exnode {
+namespace {
+
+constexpr Duration kMaxPollDuration = 1000us;
+/// A shorter wait found its input ready, and says nothing about the next one.
+constexpr Duration kMinScoredDuration = 5us;
+/// A short wait adds 1 to the score. Heartbeats, which come a few at a time, never reach this.
+constexpr int kMinPollingScore = 8;
+constexpr int kMaxScore = 24;
+constexpr int kLongWaitPenalty = 6;
+/// With fewer cores, polling would take those that applications need.
+constexpr int kMinCoreCount = 8;
+constexpr Duration kLoadSampleInterval = 2ms;
+
+thread_local bool is_polling_enabled = false;
+thread_local int score = 0;
+
+int get_core_count() {
+  cpu_set_t cores;
+  CHECK(sched_getaffinity(0, sizeof cores, &cores) == 0);
+  return CPU_COUNT(&cores);
+}
+
+/// Returns the number of threads that are running or runnable on the machine, pollers included.
+int read_runnable_count() {
+  static const int descriptor = open("/proc/loadavg", O_RDONLY | O_CLOEXEC);
+  std::array<char, 128> text{};
+  int count = INT32_MAX;
+  if (pread(descriptor, text.data(), text.size() - 1, 0) > 0) {
+    std::sscanf(text.data(), "%*f %*f %*f %d", &count);
+  }
+  return count;
+}
+
+bool has_idle_cores(TimePoint now) {
+  static const int core_count = get_core_count();
+  static std::atomic<TimePoint> next_sample_time;
+  static std::atomic<bool> result = false;
+  if (core_count >= kMinCoreCount && now >= next_sample_time.load()) {
+    next_sample_time = now + kLoadSampleInterval;
+    result = read_runnable_count() <= core_count / 2;
+  }
+  return result;
+}
+
+}  // namespace
+
+void enable_polling() { is_polling_enabled = true; }
+
+AdaptiveWait::AdaptiveWait() : start_time_(Clock::now()) {}
+
+AdaptiveWait::~AdaptiveWait() {
+  const Duration duration = Clock::now() - start_time_;
+  if (!is_polling_enabled || duration < kMinScoredDuration) return;
+  score = std::clamp(score + (duration < kMaxPollDuration ? 1 : -kLongWaitPenalty), 0, kMaxScore);
+}
+
+bool AdaptiveWait::should_poll() const {
+  if (score < kMinPollingScore) return false;
+  const TimePoint now = Clock::now();
+  return now - start_time_ < kMaxPollDuration && has_idle_cores(now);
+}
+
+}  // namespace exnode
