@@ -16,8 +16,9 @@ namespace exnode::client {
 namespace {
 
 constexpr Duration kRetryInterval = 100ms;
-/// How long a read that has met a missing allocation waits for unreachable depots.
-constexpr Duration kStaleLayoutTimeout = 300ms;
+/// A read that has met a missing allocation waits for slow depots only for this fraction of its
+/// retry timeout. Callers raise that timeout with each attempt, so a degraded read still finishes.
+constexpr int kStaleLayoutTimeoutDivisor = 3;
 /// The last pending request of several is hedged once it has taken this long, and
 /// kStragglerFactor times as long as the slowest of its peers.
 constexpr Duration kMinStragglerLatency = 300ms;
@@ -252,7 +253,7 @@ std::optional<Error> FragmentRead::find_final_error(Duration elapsed,
     return stale_error != nullptr ? describe_error(stale_error->code, stale_error)
                                   : describe_error(ErrorCode::kCorrupt, last_error);
   }
-  if (stale_error != nullptr && elapsed > kStaleLayoutTimeout) {
+  if (stale_error != nullptr && elapsed > options.retry_timeout / kStaleLayoutTimeoutDivisor) {
     return describe_error(ErrorCode::kConflict, stale_error);
   }
   if (elapsed > options.retry_timeout) return describe_error(ErrorCode::kUnavailable, last_error);
