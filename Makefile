@@ -7,7 +7,7 @@ CORE_COUNT := $(shell nproc)
 TEST_WORKER_COUNT ?= $(shell echo $$(( ($(CORE_COUNT) + 5) / 6 )))
 export EXNODE_BIN_DIR := $(abspath $(BUILD)/bin)
 
-.PHONY: all configure demo test unit-test integration-test fault-test lint bench clean
+.PHONY: all configure demo test unit-test integration-test fault-test simulate fuzz lint bench clean
 
 all: configure
 	cmake --build $(BUILD) -j $(CORE_COUNT) --target exnode
@@ -37,6 +37,24 @@ fault-test: configure
 	@scripts/install-packages test
 	cmake --build $(BUILD) -j $(CORE_COUNT) --target exnode fault_shim
 	$(PYTHON) -m harness.history --duration $(DURATION) $(FAULT_ARGUMENTS)
+
+FIRST_SEED ?= 0
+SEED_COUNT ?= 100000
+simulate: configure
+	cmake --build $(BUILD) -j $(CORE_COUNT) --target meta_simulation_test
+	scripts/simulate $(BUILD)/bin/meta_simulation_test $(FIRST_SEED) $(SEED_COUNT) $(CORE_COUNT)
+
+FUZZ_TARGETS ?= rpc_frames raft_log depot_files configuration shard_operations
+FUZZ_SECONDS ?= 60
+fuzz:
+	@scripts/install-packages build fuzz
+	@test -f build/fuzz/build.ninja || cmake --preset fuzz
+	cmake --build build/fuzz -j $(CORE_COUNT) --target fuzzer
+	for target in $(FUZZ_TARGETS); do \
+	  mkdir -p build/fuzz/corpus/$$target && EXNODE_FUZZ_TARGET=$$target build/fuzz/bin/fuzzer \
+	    -max_total_time=$(FUZZ_SECONDS) -timeout=20 -max_len=1024 -len_control=0 \
+	    -artifact_prefix=build/fuzz/$$target- build/fuzz/corpus/$$target || exit 1; \
+	done
 
 lint: configure
 	@scripts/install-packages test lint

@@ -22,3 +22,15 @@ target_link_libraries(meta_simulation_test PRIVATE exnode_depot)
 if(NOT EXNODE_SANITIZERS)
   target_link_libraries(meta_simulation_test PRIVATE PkgConfig::jemalloc)  # For speed.
 endif()
+
+# The fuzz targets run with seeded inputs in every build, and under libFuzzer in the fuzz preset.
+add_library(fuzz_targets STATIC fuzz/input.cpp fuzz/parser_targets.cpp fuzz/shard_target.cpp)
+target_include_directories(fuzz_targets PUBLIC ${CMAKE_CURRENT_SOURCE_DIR})
+target_link_libraries(fuzz_targets PUBLIC exnode_meta exnode_depot)
+target_link_libraries(meta_fuzz_test PRIVATE fuzz_targets)
+add_library(fuzzer_main OBJECT fuzz/main.cpp)
+target_link_libraries(fuzzer_main PUBLIC fuzz_targets)
+if(EXNODE_SANITIZERS MATCHES fuzzer)
+  add_executable(fuzzer)
+  target_link_libraries(fuzzer PRIVATE fuzzer_main -fsanitize=fuzzer)
+endif()

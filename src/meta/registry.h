@@ -10,14 +10,17 @@ namespace exnode::meta {
 
 /// Maps operation IDs to the modules' handlers. Filled at start-up and shared by all shards.
 struct Registry {
-  /// Exactly one of the functions is set.
+  /// Exactly one of `apply`, `query` and `call` is set.
   struct Handler {
     op::Descriptor descriptor;
+    const google::protobuf::Message* request_prototype = nullptr;
+    const google::protobuf::Message* reply_prototype = nullptr;
     std::function<Result<std::string>(CommandContext&, std::string_view)> apply;
     std::function<Result<std::string>(QueryContext&, std::string_view)> query;
     std::function<void(LeaderService&, const Caller&, std::string_view, ReplyCallback<std::string>)>
         call;
     std::type_index service_type = typeid(void);
+    std::function<Status(const ClusterView&, std::string_view)> admit;  ///< May be empty.
   };
   struct Service {
     std::type_index type;
@@ -28,13 +31,25 @@ struct Registry {
   template <typename Request, typename Reply>
   void add_command(const op::Operation<Request, Reply>& operation,
                    Result<Reply> (*handler)(CommandContext&, const Request&)) {
-    add_handler({.descriptor = operation, .apply = wrap(handler)});
+    add_handler(operation, {.apply = wrap(handler)});
+  }
+
+  /// The leader runs `admit` before it proposes a client's command, to check what a handler cannot
+  /// see: the cluster map. That map may lag behind the client's, so a refusal should be kBusy.
+  template <typename Request, typename Reply>
+  void add_command(const op::Operation<Request, Reply>& operation,
+                   Result<Reply> (*handler)(CommandContext&, const Request&),
+                   Status (*admit)(const ClusterView&, const Request&)) {
+    auto parse_and_admit = [admit](const ClusterView& cluster, std::string_view body) -> Status {
+      return admit(cluster, TRY(parse_request<Request>(body)));
+    };
+    add_handler(operation, {.apply = wrap(handler), .admit = parse_and_admit});
   }
 
   template <typename Request, typename Reply>
   void add_query(const op::Operation<Request, Reply>& operation,
                  Result<Reply> (*handler)(QueryContext&, const Request&)) {
-    add_handler({.descriptor = operation, .query = wrap(handler)});
+    add_handler(operation, {.query = wrap(handler)});
   }
 
   /// `ServiceType` is constructed from a LeaderContext& and receives events of types `Events`.
@@ -60,7 +75,7 @@ struct Registry {
             callback(reply->SerializeAsString());
           });
     };
-    add_handler({.descriptor = operation, .call = call, .service_type = typeid(ServiceType)});
+    add_handler(operation, {.call = call, .service_type = typeid(ServiceType)});
   }
 
   absl::flat_hash_map<uint32_t, Handler> handlers;
@@ -68,9 +83,12 @@ struct Registry {
   Hooks hooks;
 
  private:
-  void add_handler(Handler handler) {
-    const uint32_t id = handler.descriptor.id;
-    CHECK(handlers.emplace(id, std::move(handler)).second);
+  template <typename Request, typename Reply>
+  void add_handler(const op::Operation<Request, Reply>& operation, Handler handler) {
+    handler.descriptor = operation;
+    handler.request_prototype = &Request::default_instance();
+    handler.reply_prototype = &Reply::default_instance();
+    CHECK(handlers.emplace(operation.id, std::move(handler)).second);
   }
 
   template <typename Request>

@@ -107,13 +107,17 @@ class TestShards {
   void call_async(const op::Operation<Request, Reply>& operation, ShardId shard,
                   const std::type_identity_t<Request>& request, const Caller& caller,
                   std::type_identity_t<ReplyCallback<Reply>> callback) {
-    tasks_.emplace_back([this, id = operation.id, shard, body = request.SerializeAsString(), caller,
-                         callback = std::move(callback)]() mutable {
-      dispatch_request(id, shard, body, caller,
-                       [callback = std::move(callback)](Result<std::string> reply) mutable {
-                         if (!reply) return callback(std::unexpected(std::move(reply.error())));
-                         callback(parse_record<Reply>(*reply));
-                       });
+    call_raw_async(operation.id, shard, request.SerializeAsString(), caller,
+                   [callback = std::move(callback)](Result<std::string> reply) mutable {
+                     if (!reply) return callback(std::unexpected(std::move(reply.error())));
+                     callback(parse_record<Reply>(*reply));
+                   });
+  }
+
+  void call_raw_async(uint32_t operation, ShardId shard, std::string body, const Caller& caller,
+                      ReplyCallback<std::string> callback) {
+    tasks_.emplace_back([=, this, callback = std::move(callback)]() mutable {
+      dispatch_request(operation, shard, body, caller, std::move(callback));
     });
   }
 
@@ -312,6 +316,9 @@ class TestShards {
       return done(std::move(reply));
     }
     if (handler.call) return call_service(handler, shard, body, caller, std::move(done));
+    if (const Status status = handler.admit ? handler.admit(*cluster_, body) : Status(); !status) {
+      return done(std::unexpected(status.error()));
+    }
     pb::LogEntry entry = make_entry(handler.descriptor, body);
     entry.set_session(caller.session);
     if (caller.user) entry.set_user(*caller.user);

@@ -164,6 +164,24 @@ Result<pb::MutationReply> rename_file(CommandContext& context, const pb::RenameR
   return begin_transaction(context, record);
 }
 
+/// A transaction that needs a shard which does not exist would keep its names locked for good.
+Status check_shard_exists(const ClusterView& cluster, ShardId shard) {
+  if (shard < cluster.get_shard_count()) return {};
+  return make_error(ErrorCode::kBusy, "the cluster map has no shard {}", shard);
+}
+
+Status admit_create(const ClusterView& cluster, const pb::CreateRequest& request) {
+  return check_shard_exists(cluster, S_ISDIR(request.mode()) ? request.target_shard() : kRootShard);
+}
+
+Status admit_link(const ClusterView& cluster, const pb::LinkRequest& request) {
+  return check_shard_exists(cluster, get_shard(request.inode()));
+}
+
+Status admit_rename(const ClusterView& cluster, const pb::RenameRequest& request) {
+  return check_shard_exists(cluster, get_shard(request.target_directory()));
+}
+
 /// Keeps the reply to a repeated request from overtaking the revocations of the first.
 void repeat_invalidations(CommandContext& context, const Record& record) {
   const auto invalidate = [&](LeaseKey key) {
@@ -237,10 +255,10 @@ std::vector<uint64_t> list_pending_transactions(const Reader& store) {
 }
 
 void register_transactions(Registry& registry) {
-  registry.add_command(op::kCreate, create_file);
-  registry.add_command(op::kLink, link_file);
+  registry.add_command(op::kCreate, create_file, admit_create);
+  registry.add_command(op::kLink, link_file, admit_link);
   registry.add_command(op::kRemove, remove_file);
-  registry.add_command(op::kRename, rename_file);
+  registry.add_command(op::kRename, rename_file, admit_rename);
   registry.add_command(op::kAdvanceTransaction, advance_transaction);
   registry.add_query(op::kListTransactions, list_transaction_ids);
 }

@@ -134,6 +134,10 @@ void ShardLeader::evict_silent_sessions() {
 
 void ShardLeader::execute_request(const Registry::Handler& handler, pb::MetaRequest request,
                                   const std::string& caller_name, MetaCallback callback) {
+  if (handler.admit) {
+    Status status = handler.admit(*node_.maps->get_view(), request.body());
+    if (!status) return callback(make_reply(std::unexpected(std::move(status.error()))));
+  }
   if (handler.apply) return submit_command(std::move(request), std::move(callback));
   Caller caller{.session = request.session(), .name = caller_name};
   if (request.has_user()) caller.user = request.user();

@@ -308,9 +308,3 @@ Status RocksStore::install_checkpoint(const std::filesystem::path& directory) {
 // reads and writes of its memtables.
 extern "C" const char* __tsan_default_suppressions() { return "race:librocksdb.so\n"; }
 #endif
-
-#ifdef __SANITIZE_THREAD__
-/// Debian's RocksDB is not instrumented: TSan sees its calls of memcpy and the allocator, but not
-/// the atomics that order them.
-extern "C" const char* __tsan_default_suppressions() { return "called_from_lib:librocksdb.so\n"; }
-#endif

@@ -51,7 +51,7 @@ void ModelWriter::finish_reservation(ReservationId id) {
 }
 
 bool ModelWriter::grow_fragment(const pb::Fragment& fragment, uint64_t length) {
-  const Process& depot = world_.get_process(fragment.depot());
+  const Process& depot = world_.get_process(get_depot_host(fragment.depot()));
   if (!depot.is_alive || oracle_.destroyed_allocations.contains(fragment.allocation()))
     return false;
   environment_.disks.at(fragment.depot())->append(fragment.allocation(), length);

@@ -7,13 +7,14 @@ namespace exnode::simulation {
 inline constexpr Duration kLeasePeriod = 3s;
 inline constexpr PolicyId kPolicyCount = 3;
 
+constexpr NodeId get_depot_host(DepotId depot) { return World::kMetaNodeCount + depot; }
+
 /// What the models of one run share.
 struct Environment {
   World& world;
   Oracle& oracle;
   pb::ClusterMap initial_map;
   std::vector<std::string> meta_addresses;
-  /// By depot. A depot's host has the same number as the depot.
   std::map<DepotId, std::unique_ptr<depot::MemoryDepot>> disks;
   std::map<NodeId, const ModelCache*> caches;  ///< By host.
   uint32_t next_byte_value = 1;

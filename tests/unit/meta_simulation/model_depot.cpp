@@ -24,7 +24,7 @@ class CheckedDisk final : public depot::MemoryDepot {
 class ModelDepot final : public ModelClient {
  public:
   ModelDepot(Environment& environment, DepotId id)
-      : ModelClient(environment, id, rpc::Role::kDepot),
+      : ModelClient(environment, get_depot_host(id), rpc::Role::kDepot),
         leases_(*environment.disks.at(id), environment.initial_map.cluster_id(), id) {
     environment.disks.at(id)->take_changed_allocations();
     const pb::DepotInfo& info = *meta_->get_cluster()->find_depot(id);
@@ -73,7 +73,7 @@ std::unique_ptr<depot::MemoryDepot> create_depot_disk(Oracle& oracle, DepotId de
 }
 
 std::unique_ptr<ModelClient> start_model_depot(Environment& environment, NodeId host) {
-  return std::make_unique<ModelDepot>(environment, host);
+  return std::make_unique<ModelDepot>(environment, host - get_depot_host(0));
 }
 
 }  // namespace exnode::simulation

@@ -11,7 +11,7 @@ namespace exnode::simulation {
 namespace {
 
 // The hosts of each role follow those of the metadata nodes.
-constexpr NodeId kFirstDepot = World::kMetaNodeCount + 1;
+constexpr NodeId kFirstDepot = get_depot_host(1);
 constexpr NodeId kDepotCount = 5;
 constexpr NodeId kFirstMigrator = kFirstDepot + kDepotCount;
 constexpr NodeId kFirstMount = kFirstMigrator + 2;
@@ -56,7 +56,7 @@ pb::ClusterMap make_cluster_map(uint32_t shard_count) {
     policy.set_cell_size(16);  // Lets a small file reach every fragment.
     policy.set_tier("disk");
   }
-  for (DepotId id = kFirstDepot; id < kFirstMigrator; ++id) {
+  for (DepotId id = 1; id <= kDepotCount; ++id) {
     pb::DepotInfo& depot = *map.add_depots();
     depot.set_id(id);
     depot.set_name(std::to_string(id));
@@ -109,7 +109,7 @@ class Scenario final : public raft::SimulatedStores {
     simulator_.format_nodes(World::kMetaNodeCount, groups);
     for (NodeId node = 1; node <= World::kMetaNodeCount; ++node) create_meta_process(node);
     for (NodeId node = 1; node <= World::kMetaNodeCount; ++node) start_meta_process(node);
-    for (DepotId id = kFirstDepot; id < kFirstMigrator; ++id) {
+    for (DepotId id = 1; id <= kDepotCount; ++id) {
       oracle_.depots[id] = (environment_.disks[id] = create_depot_disk(oracle_, id)).get();
     }
     for (NodeId host = kFirstDepot; host <= kLastHost; ++host) start_host(host);
@@ -163,7 +163,7 @@ class Scenario final : public raft::SimulatedStores {
     if (choice < 40) return world_.pause_process(world_.get_process(host), duration);
     if (choice < 62) return cut_links(host, duration);
     if (choice < 76) return change_network_conditions();
-    if (choice < 90) return destroy_allocation(kFirstDepot + world_.draw_number(kDepotCount));
+    if (choice < 90) return destroy_allocation(1 + world_.draw_number(kDepotCount));
     if (choice < 95) {
       world_.get_process(host).wall_clock_offset = world_.draw_duration(2h) - 1h;
       return;
@@ -219,7 +219,7 @@ class Scenario final : public raft::SimulatedStores {
     oracle_.destroyed_allocations.insert(id);
     if (world_.draw_percent(50)) return disk.mark_damaged(id);
     disk.allocations.erase(id);  // As on an old disk, which the depot reads at its start.
-    crash_host(depot, 100ms);
+    crash_host(get_depot_host(depot), 100ms);
   }
 
   std::optional<std::string> find_unfinished_work() const {
