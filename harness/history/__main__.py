@@ -3,6 +3,7 @@
 import argparse
 import re
 import shutil
+import signal
 import subprocess
 import sys
 import tempfile
@@ -63,15 +64,16 @@ def sample_memory(cluster: FaultyCluster, log: Log) -> Iterator[None]:
 def record_run(cluster: FaultyCluster, log_directory: Path, arguments: argparse.Namespace) -> None:
     scheduler = Scheduler(cluster, Log(log_directory, ""), arguments.seed, LEASE_PERIOD,
                           arguments.faults)
-    deadline = time.monotonic() + arguments.duration
-    recorders = [start_recorder(cluster, index, log_directory, "--seconds", "inf", "--seed",
-                                arguments.seed, "--rate", arguments.rate, "--epoch-seconds",
-                                min(20, arguments.duration / 6), *["--migrate"][index:])
+    start_time = time.monotonic()
+    recorders = [start_recorder(cluster, index, log_directory, "--seed", arguments.seed,
+                                "--seconds", arguments.duration + RECORDER_TIMEOUT,
+                                "--epoch-seconds", min(20, arguments.duration / 6),
+                                "--rate", arguments.rate, *["--migrate"][index:])
                  for index in range(MOUNT_COUNT)]
     try:
         with sample_memory(cluster, Log(log_directory, "")):
             time.sleep(2)
-            while time.monotonic() < deadline:
+            while time.monotonic() - start_time < arguments.duration:
                 scheduler.run_episode(arguments.combined)
     finally:
         for recorder in recorders:
@@ -117,6 +119,7 @@ def parse_arguments(words: list[str]) -> argparse.Namespace:
                         help="of an episode with several faults at once")
     parser.add_argument("--faults", type=lambda text: text.split(","), metavar="KIND,...",
                         help="only these kinds, such as 'kill,pause,room loss'")
+    parser.add_argument("--keep", action="store_true", help="keep the logs of a run that passes")
     return parser.parse_args(words)
 
 
@@ -124,9 +127,11 @@ def main() -> int:
     arguments = parse_arguments(sys.argv[1:])
     directory = Path(tempfile.mkdtemp(prefix="exnode-faults-"))
     print(f"Running in {directory}, which is kept if a check fails", flush=True)
+    # SIGTERM ends the load after the current episode; the audit and the check still run.
+    signal.signal(signal.SIGTERM, lambda *_: setattr(arguments, "duration", 0))
     report = run_fault_test(directory, arguments)
     print(report.format_text())
-    if not report.violations:
+    if not report.violations and not arguments.keep:
         shutil.rmtree(directory)
     return 1 if report.violations else 0
 

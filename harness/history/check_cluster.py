@@ -21,7 +21,7 @@ CLUSTER_KINDS = ("fault", "outage", "exit", "memory", "migrate", "fsck", "reclai
 WRITE_KINDS = ("write", "append", "truncate", "fsync", "close", "create")
 # The policies of `exnode cluster up`: data count, parity count, tier.
 LAYOUTS = {"mirror": (1, 2, "ssd"), "capacity": (6, 3, "capacity"), "archive": (10, 4, "archive")}
-STAGING_TIER = "ssd"
+STAGING_TIER = "ssd"  # staged copies are on this tier or on the policy's own
 MIN_MEMORY_TREND_SECONDS = 1200
 MEMORY_GROWTH_FACTOR = 1.25
 MEMORY_GROWTH_BYTES = 16 << 20
@@ -85,8 +85,10 @@ class ClusterHistory:
         report, faults = fsck.values["output"], self.find_faults(fsck.start, fsck.end)
         if report["namespace_errors"]:
             yield Violation("namespace", f"{fsck}: {report}")
+        # fsck also counts as missing what is on an unreachable depot that was declared lost.
         if report["missing_allocations"] and not any(
-                fault.values["destroys_fragments"] for fault in faults):
+                fault.values["destroys_fragments"] or report.get("unreachable_depots")
+                for fault in faults):
             yield Violation("P5", f"allocations are missing, but no disk was lost: {fsck} {report}")
         if report.get("lost_segments") and not any(
                 fault.values["errors"] == "all" for fault in faults):
@@ -124,7 +126,8 @@ def classify_segment(data_count: int, parity_count: int,
         return None
     for policy, layout in LAYOUTS.items():
         is_staged = (data_count, parity_count, *tiers) != layout
-        if is_staged and (data_count, parity_count, *tiers) != (1, layout[1], STAGING_TIER):
+        if is_staged and ((data_count, parity_count) != (1, layout[1])
+                          or not tiers.keys() <= {STAGING_TIER, layout[2]}):
             continue
         if policy != "archive" or max(rooms.values()) <= (len(fragments) + 1) // 2:
             return policy, is_staged

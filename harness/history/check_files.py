@@ -1,7 +1,8 @@
 """Checks the history of one shared file.
 
-A mutation takes effect at some time between its invocation and the next successful fsync or close
-of its handle. Without one, it may take effect at any later time, wholly, in part or never.
+A write takes effect at some time between its invocation and the next successful fsync or close of
+its handle. Without one, it may take effect at any later time, wholly, in part or never. Any other
+mutation takes effect before it returns, or, if it fails, at any later time or never.
 """
 
 import math
@@ -14,7 +15,7 @@ from harness.history.client import is_append_file
 from harness.history.content import HOLE_ID, WORD_SIZE
 from harness.history.log import Operation, Violation
 
-BUFFERED_KINDS = ("write", "append", "truncate")
+CONTENT_KINDS = ("write", "append", "truncate")
 INITIAL_MODE = 0o600
 MAX_OFFSET = 1 << 63
 
@@ -25,14 +26,14 @@ def assign_saved_times(operations: list[Operation]) -> None:
     for operation in sorted(operations, key=lambda operation: operation.id):
         handle = operation.values.get("handle", 0)
         if not operation.has_succeeded():
-            if operation.kind in (*BUFFERED_KINDS, "fsync", "close"):
+            if operation.kind in (*CONTENT_KINDS, "fsync", "close"):
                 pending.pop(handle, None)
-        elif operation.kind in BUFFERED_KINDS:
+        elif operation.kind in ("write", "append"):
             pending[handle].append(operation)
         elif operation.kind in ("fsync", "close"):
             for mutation in pending.pop(handle, []):
                 mutation.saved = operation.end
-        elif operation.kind in ("open", "chmod", "unlink"):
+        elif operation.kind in ("open", "truncate", "chmod", "unlink"):
             operation.saved = operation.end
 
 
@@ -111,7 +112,7 @@ class BlockFileChecker:
     def find_violations(self) -> Iterator[Violation]:
         events: list[tuple[float, str, Operation]] = []
         for operation in self.operations:
-            if operation.kind in BUFFERED_KINDS and operation.saved < math.inf:
+            if operation.kind in CONTENT_KINDS and operation.saved < math.inf:
                 events += [(operation.saved, "saved", operation),
                            (operation.end, "returned", operation)]
             elif operation.kind in ("read", "stat") and operation.has_succeeded():
@@ -237,7 +238,7 @@ def check_attributes(operations: list[Operation]) -> Iterator[Violation]:
         if stat.values["mode"] not in modes | ({INITIAL_MODE} if barrier == -math.inf else set()):
             yield Violation("namespace", f"{stat} has none of the current modes {modes}")
     mutations = sorted((operation for operation in operations
-                        if operation.kind in (*BUFFERED_KINDS, "chmod", "unlink")),
+                        if operation.kind in (*CONTENT_KINDS, "chmod", "unlink")),
                        key=lambda mutation: mutation.start)
     starts = [mutation.start for mutation in mutations]
     idle_times = [-math.inf]  # idle_times[count]: when the first `count` mutations were all saved

@@ -52,6 +52,8 @@ Status handle_getattr(Request& request, fuse_ino_t inode, fuse_file_info* info) 
     if (is_reading) mount.access_times.record_access(record);
   }
   const struct stat attributes = make_attributes(mount, record);
+  // The read that follows ends at the kernel's size, which this reply alone may not change.
+  if (S_ISREG(record.mode()) && info != nullptr) mount.pages.extend_file(inode, attributes.st_size);
   const double timeout =
       is_reading ? grant_read_timeout(mount, record) : grant_attribute_timeout(mount, record);
   fuse_reply_attr(request.prepare_reply(), &attributes, timeout);
@@ -103,6 +105,9 @@ Status handle_setattr(Request& request, fuse_ino_t inode, struct stat* values, i
                       fuse_file_info* /*info*/) {
   const pb::Inode record = TRY(change_attributes(request, inode, *values, fields));
   const struct stat attributes = make_attributes(request.mount, record);
+  if (S_ISREG(record.mode())) {
+    request.mount.pages.record_reported_size(inode, attributes.st_size, /*is_forced=*/true);
+  }
   // The kernel applies this reply even over a later invalidation, so it gets no timeout.
   fuse_reply_attr(request.prepare_reply(), &attributes, 0);
   return {};
@@ -139,7 +144,10 @@ Status handle_statfs(Request& request, fuse_ino_t inode) {
 }  // namespace
 
 struct stat make_attributes(MountState& mount, pb::Inode record) {
-  if (S_ISREG(record.mode())) mount.file_io->overlay_attributes(record);
+  if (S_ISREG(record.mode())) {
+    mount.file_io->overlay_attributes(record);
+    mount.pages.record_reported_size(record.id(), record.size());
+  }
   mount.access_times.overlay_attributes(record);
   struct stat attributes{};
   attributes.st_ino = record.id();

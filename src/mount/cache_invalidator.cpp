@@ -17,11 +17,9 @@ constexpr size_t kMaxRefreshBatchSize = 256;
 }  // namespace
 
 CacheInvalidator::CacheInvalidator(fuse_session* session, client::NamespaceClient& names,
-                                   client::FileIo& file_io, KernelTimeouts& timeouts,
-                                   PageCache& pages, rpc::Runtime& timers)
+                                   KernelTimeouts& timeouts, PageCache& pages, rpc::Runtime& timers)
     : session_(session),
       names_(names),
-      file_io_(file_io),
       timeouts_(timeouts),
       pages_(pages),
       timers_(timers),
@@ -30,7 +28,6 @@ CacheInvalidator::CacheInvalidator(fuse_session* session, client::NamespaceClien
 
 void CacheInvalidator::stop() {
   check_timer_.cancel();
-  stop_source_.request_stop();
   tasks_.stop();
   std::unique_lock lock(mutex_);
   call_finished_.wait(lock, [&] { return call_count_ == 0; });
@@ -164,17 +161,9 @@ void CacheInvalidator::refresh_files(std::vector<InodeId> inodes, RevocationHold
 }
 
 void CacheInvalidator::synchronize_file(const pb::Inode& record) {
-  const auto file = pages_.find_open_file(record.id());
-  if (!file) return;
+  if (!pages_.find_open_file(record.id())) return;
   pages_.validate_pages(record);
-  // The stored byte could overwrite a newer one in a writer's page.
-  if (record.size() <= file->size || file->cached_writer_count > 0) return;
-  const auto contents = file_io_.open(record);
-  if (!contents) return;
-  const auto last_byte = (*contents)->read(record.size() - 1, 1, stop_source_.get_token());
-  if (last_byte && get_total_size(*last_byte) == 1) {
-    pages_.extend_file(record.id(), record.size(), last_byte->front().get_view().front());
-  }
+  pages_.extend_file(record.id(), record.size());
 }
 
 void CacheInvalidator::check_open_files() {

@@ -18,8 +18,8 @@ namespace exnode::mount {
 /// their own threads, and a revocation also completes once the kernel's timeout has passed.
 class CacheInvalidator final : public client::LeaseListener {
  public:
-  CacheInvalidator(fuse_session* session, client::NamespaceClient& names, client::FileIo& file_io,
-                   KernelTimeouts& timeouts, PageCache& pages, rpc::Runtime& timers);
+  CacheInvalidator(fuse_session* session, client::NamespaceClient& names, KernelTimeouts& timeouts,
+                   PageCache& pages, rpc::Runtime& timers);
 
   /// Waits for the invalidations and calls in progress, so requests must still be served.
   void stop();
@@ -30,8 +30,8 @@ class CacheInvalidator final : public client::LeaseListener {
 
   /// Ends the kernel's timeout of an entry in the background.
   void expire_entry(LeaseKey key);
-  /// Removes the kernel's outdated `key` unless it is in use. Waits only briefly, since the caller's
-  /// request may hold the lock that this needs; the kernel then repeats that request.
+  /// Removes the kernel's outdated `key` unless it is in use. Waits only briefly, since the
+  /// caller's request may hold the lock that this needs; the kernel then repeats that request.
   void prune_entry(LeaseKey key);
 
  private:
@@ -50,11 +50,9 @@ class CacheInvalidator final : public client::LeaseListener {
 
   fuse_session* const session_;
   client::NamespaceClient& names_;
-  client::FileIo& file_io_;
   KernelTimeouts& timeouts_;
   PageCache& pages_;
   rpc::Runtime& timers_;
-  std::stop_source stop_source_;
   std::mutex mutex_;
   std::condition_variable call_finished_;
   size_t call_count_ = 0;

@@ -176,7 +176,7 @@ MountState::MountState(const MountConfig& config, rpc::Runtime& runtime,
       locks(meta, *file_io),
       timeouts(names.get_cache()),
       pages(session),
-      invalidator(session, names, *file_io, timeouts, pages, timers) {}
+      invalidator(session, names, timeouts, pages, timers) {}
 
 Result<std::unique_ptr<Daemon>> start_mount(const MountConfig& config) {
   auto mount = std::make_unique<Mount>(config, TRY(rpc::Credentials::load(config.credentials_dir)));

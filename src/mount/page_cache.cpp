@@ -1,8 +1,31 @@
 #include "mount/page_cache.h"
 
+#include <linux/fuse.h>
+#include <sys/uio.h>
+
+#include <utility>
+
 #include "common/error.h"
 
 namespace exnode::mount {
+namespace {
+
+constexpr Duration kMaxReplyDelay = 1s;
+
+/// Sends a STORE notification for the byte before `size`, with an unreadable payload. The kernel
+/// raises the size first and then fails with EFAULT, so no page is changed. A real byte could
+/// overwrite a newer one in a writer's page.
+void raise_kernel_size(fuse_session* session, InodeId inode, uint64_t size) {
+  struct {
+    fuse_out_header header;
+    fuse_notify_store_out store;
+  } message{{.len = sizeof(message) + 1, .error = FUSE_NOTIFY_STORE},
+            {.nodeid = inode, .offset = size - 1, .size = 1}};
+  const std::array<iovec, 2> parts{{{&message, sizeof(message)}, {nullptr, 1}}};
+  std::ignore = writev(fuse_session_fd(session), parts.data(), parts.size());
+}
+
+}  // namespace
 
 void PageCache::open_file(const pb::Inode& record, Access access) {
   Stripe& stripe = get_stripe(record.id());
@@ -16,7 +39,6 @@ void PageCache::open_file(const pb::Inode& record, Access access) {
   ++state.open_count;
   state.has_reader = state.has_reader || access == Access::kRead;
   if (access != Access::kRead) ++state.writer_count;
-  if (access == Access::kCachedWrite) ++state.cached_writer_count;
   lock.unlock();
   fuse_lowlevel_notify_inval_inode(session_, record.id(), -1, 0);
   validate_pages(record);
@@ -29,7 +51,6 @@ void PageCache::close_file(InodeId inode, Access access) {
   CHECK(entry != stripe.open_files.end());
   OpenFile& state = entry->second;
   if (access != Access::kRead) --state.writer_count;
-  if (access == Access::kCachedWrite) --state.cached_writer_count;
   if (--state.open_count > 0) return;
   state.has_reader = false;
   if (state.has_pages()) stripe.closed_files[inode] = state;
@@ -40,6 +61,7 @@ void PageCache::forget_file(InodeId inode) {
   Stripe& stripe = get_stripe(inode);
   const std::lock_guard lock(stripe.mutex);
   stripe.closed_files.erase(inode);
+  stripe.kernel_sizes.erase(inode);
 }
 
 void PageCache::record_fill(InodeId inode, bool is_read) {
@@ -67,7 +89,6 @@ void PageCache::validate_pages(const pb::Inode& record) {
     return;
   }
   entry->second.data_version = record.data_version();
-  entry->second.size = record.size();
 }
 
 void PageCache::drop_pages(InodeId inode, uint64_t offset, uint64_t length) {
@@ -86,11 +107,29 @@ void PageCache::drop_pages(InodeId inode, uint64_t offset, uint64_t length) {
   entry->second.last_dropped_fill = std::max(entry->second.last_dropped_fill, last_fill);
 }
 
-void PageCache::extend_file(InodeId inode, uint64_t size, char last_byte) {
-  fuse_bufvec range{.count = 1, .buf = {{.size = 1, .mem = &last_byte}}};
-  fuse_lowlevel_notify_store(session_, inode, static_cast<off_t>(size - 1), &range,
-                             FUSE_BUF_NO_SPLICE);
+void PageCache::record_reported_size(InodeId inode, uint64_t size, bool is_forced) {
+  Stripe& stripe = get_stripe(inode);
+  const std::lock_guard lock(stripe.mutex);
+  KernelSize& kernel_size = stripe.kernel_sizes.try_emplace(inode, KernelSize{size}).first->second;
+  kernel_size.lower_bound = std::min(kernel_size.lower_bound, size);
+  const bool has_shrunk = size < std::exchange(kernel_size.last_reported, size);
+  if (is_forced || has_shrunk) kernel_size.unstable_until = Clock::now() + kMaxReplyDelay;
+}
+
+void PageCache::extend_file(InodeId inode, uint64_t size) {
+  Stripe& stripe = get_stripe(inode);
+  std::unique_lock lock(stripe.mutex);
+  auto entry = stripe.kernel_sizes.find(inode);
+  if (size <= (entry == stripe.kernel_sizes.end() ? 0 : entry->second.lower_bound)) return;
+  lock.unlock();
+  const TimePoint start_time = Clock::now();
+  raise_kernel_size(session_, inode, size);
+  // The notification leaves an empty page, which would split the next readahead.
   fuse_lowlevel_notify_inval_inode(session_, inode, static_cast<off_t>(size - 1), 1);
+  lock.lock();
+  entry = stripe.kernel_sizes.find(inode);
+  if (entry == stripe.kernel_sizes.end() || start_time < entry->second.unstable_until) return;
+  entry->second.lower_bound = std::max(entry->second.lower_bound, size);
 }
 
 std::optional<PageCache::OpenFile> PageCache::find_open_file(InodeId inode) {

@@ -8,6 +8,7 @@
 #include <optional>
 #include <vector>
 
+#include "common/clock.h"
 #include "common/ids.h"
 #include "proto/inode.pb.h"
 
@@ -24,10 +25,8 @@ class PageCache {
     InodeId inode = 0;
     uint32_t open_count = 0;
     uint32_t writer_count = 0;
-    uint32_t cached_writer_count = 0;      ///< Handles that write through the pages.
     bool has_reader = false;               ///< mmap and sendfile need a continuous lease.
     std::optional<uint64_t> data_version;  ///< Of the pages.
-    uint64_t size = 0;                     ///< At `data_version`.
     uint64_t last_fill = 0;                ///< A sequence number from Stripe::fill_count.
     uint64_t last_dropped_fill = 0;        ///< The last fill that a completed drop has covered.
 
@@ -51,19 +50,30 @@ class PageCache {
   void validate_pages(const pb::Inode& record);
   /// Drops the pages that overlap the range; `length` 0 extends it to the end of the file.
   void drop_pages(InodeId inode, uint64_t offset = 0, uint64_t length = 0);
-  /// Raises the size that the kernel assumes in mmap and sendfile, which do not ask for it. The
-  /// kernel accepts a size only with the file's `last_byte`, which it copies into the page.
-  void extend_file(InodeId inode, uint64_t size, char last_byte);
+
+  /// Must precede each reply that carries the size of a regular file. `is_forced` marks a SETATTR
+  /// reply, which the kernel applies even over a newer size.
+  void record_reported_size(InodeId inode, uint64_t size, bool is_forced = false);
+  /// Makes the kernel assume at least `size`. A reply cannot ensure that: the kernel ignores its
+  /// attributes if a write or an invalidation overlapped the request, and mmap and sendfile send no
+  /// request.
+  void extend_file(InodeId inode, uint64_t size);
 
   std::optional<OpenFile> find_open_file(InodeId inode);
   std::vector<OpenFile> list_open_files();
 
  private:
+  struct KernelSize {
+    uint64_t lower_bound = 0;
+    uint64_t last_reported = 0;
+    TimePoint unstable_until;  ///< A lower size may still be on its way to the kernel.
+  };
   struct alignas(64) Stripe {
     std::mutex mutex;
     uint64_t fill_count = 0;
     absl::flat_hash_map<InodeId, OpenFile> open_files;
-    absl::flat_hash_map<InodeId, OpenFile> closed_files;  ///< Only those with pages.
+    absl::flat_hash_map<InodeId, OpenFile> closed_files;    ///< Only those with pages.
+    absl::flat_hash_map<InodeId, KernelSize> kernel_sizes;  ///< Of the kernel's cached inodes.
   };
 
   Stripe& get_stripe(InodeId inode) { return stripes_[inode % stripes_.size()]; }

@@ -65,9 +65,12 @@ def test_mapping_sees_every_overwrite(paths):
             save_bytes(writer, make_page(number), 0)
 
 
-def test_sendfile_sees_overwrites_and_appends(paths):
+@pytest.mark.parametrize("reader_mode", ["rb", "r+b"])
+def test_sendfile_sees_overwrites_and_appends(paths, reader_mode):
+    os.truncate(paths[0], 1)
     read_end, write_end = os.pipe()
-    with open(paths[0], "r+b") as writer, open(paths[1], "rb") as reader:
+    with open(paths[0], "r+b") as writer, open(paths[1], reader_mode) as reader:
+        assert os.pread(reader.fileno(), 1, 0) == b"\0"
         for number in range(ROUND_COUNT):
             offset = number // 2 * PAGE_SIZE
             save_bytes(writer, make_page(number), offset)
@@ -75,6 +78,15 @@ def test_sendfile_sees_overwrites_and_appends(paths):
             assert os.read(read_end, PAGE_SIZE) == make_page(number)
     os.close(read_end)
     os.close(write_end)
+
+
+def test_read_after_own_write_sees_growth_from_another_mount(paths):
+    """The GETATTR before each read drops pages, which makes the kernel ignore its reply."""
+    with open(paths[0], "r+b") as writer, open(paths[1], "r+b") as reader:
+        for number in range(1, ROUND_COUNT):
+            save_bytes(writer, make_page(number), number * PAGE_SIZE)
+            save_bytes(reader, make_page(number), 0)
+            assert os.pread(reader.fileno(), PAGE_SIZE, number * PAGE_SIZE) == make_page(number)
 
 
 def test_msync_saves_a_shared_mapping(paths):

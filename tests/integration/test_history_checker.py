@@ -173,7 +173,7 @@ def test_zeros_need_a_truncate_which_supersedes_the_data(history):
 @pytest.mark.parametrize("size, expected", [(8, set()), (0, {"P2"}), (16, {"P2"})])
 def test_size_follows_the_last_truncate(history, size, expected):
     history.add_write()
-    history.add_mutation("truncate", size=8)
+    history.add_mutation("truncate", size=8, sync=None)
     history.add_stat(size=size)
     assert history.find_broken_promises() == expected
 
