@@ -48,6 +48,11 @@ def is_append_file(path: str) -> bool:
     return path.endswith(APPEND_FILES)
 
 
+def updates_atime(path: str) -> bool:
+    """The other files are read with O_NOATIME, so that no read explains a change of their atime."""
+    return path.endswith("1")
+
+
 def read_range(descriptor: int, offset: int, length: float) -> bytes:
     """Read until `length` bytes or the end of the file; a short read alone proves neither."""
     chunks = []
@@ -118,8 +123,8 @@ class Client:
     def open_file(self, path: str, flags: int) -> Handle:
         with self.log.record_operation("open", path, create=bool(flags & os.O_CREAT),
                                        direct=bool(flags & os.O_DIRECT)) as result:
-            # With O_NOATIME, no read explains a change of atime.
-            descriptor = os.open(path, flags | os.O_NOATIME, 0o600, dir_fd=self.root)
+            descriptor = os.open(path, flags | (0 if updates_atime(path) else os.O_NOATIME), 0o600,
+                                 dir_fd=self.root)
         return Handle(result["id"], path, descriptor, bool(flags & os.O_RDWR))
 
     @contextmanager
@@ -147,7 +152,8 @@ class Client:
             status = os.fstat(handle.descriptor) if handle else os.stat(path, dir_fd=self.root)
             result.update(inode=status.st_ino, size=status.st_size, mode=status.st_mode & 0o7777,
                           owner=[status.st_uid, status.st_gid],
-                          times=[status.st_mtime_ns, status.st_ctime_ns, status.st_atime_ns])
+                          times=[status.st_mtime_ns, status.st_ctime_ns,
+                                 None if updates_atime(path) else status.st_atime_ns])
         return status.st_size
 
     def audit_file(self, path: str) -> None:

@@ -1,6 +1,7 @@
 """The clients that generate load."""
 
 import os
+import random
 from collections.abc import Callable
 from contextlib import suppress
 
@@ -45,7 +46,9 @@ class FileClient(Client):
         flags = os.O_DIRECT if self.random.random() < 0.3 else 0
         if self.random.random() < 0.15:
             return self.open_file(f"data/{self.random.choice(self.epochs)}/{name}", flags)
-        if self.random.random() < 0.75:
+        # Each mount only reads some of the files, since a writer changes what it caches.
+        is_read_only = random.Random(f"{self.options.mount}/{epoch}/{name}").random() < 0.25
+        if self.random.random() < 0.85 and not is_read_only:
             flags |= os.O_RDWR | os.O_CREAT | (os.O_APPEND if name in APPEND_FILES else 0)
         return self.open_file(f"data/{epoch}/{name}", flags)
 
