@@ -12,3 +12,7 @@ foreach(entry ${entries})
 endforeach()
 
 target_include_directories(layout_costs PRIVATE ${PROJECT_SOURCE_DIR}/tests)
+if(NOT EXNODE_SANITIZERS)
+  target_link_libraries(metadata_load PRIVATE PkgConfig::jemalloc)
+  target_link_libraries(populate_cluster PRIVATE PkgConfig::jemalloc)
+endif()

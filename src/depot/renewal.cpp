@@ -19,6 +19,15 @@ constexpr Duration kCallTimeout = 10s;
 constexpr Duration kMinInterval = 1s;
 /// Bounds an idle depot's request rate, however many shards there are.
 constexpr Duration kIntervalPerShard = 250ms;
+/// Bounds the request rate of all idle depots together.
+constexpr Duration kIntervalPerShardAndDepot = 2500us;
+
+Duration get_round_interval(const ClusterView& cluster) {
+  const Duration interval_per_shard =
+      std::max(kIntervalPerShard, kIntervalPerShardAndDepot * cluster.get_map().depots_size());
+  return std::min(cluster.get_lease_period() / 4,
+                  std::max(kMinInterval, interval_per_shard * cluster.get_shard_count()));
+}
 
 /// Passes replies from I/O threads to the renewal thread. Outlives that thread.
 class Mailbox {
@@ -70,13 +79,11 @@ class RenewalLoop {
   TimePoint start_due_rounds() {
     const auto cluster = meta_.get_cluster();
     const TimePoint now = Clock::now();
-    const Duration interval =
-        std::min(cluster->get_lease_period() / 4,
-                 std::max(kMinInterval, kIntervalPerShard * cluster->get_shard_count()));
+    const Duration interval = get_round_interval(*cluster);
     while (schedules_.size() < cluster->get_shard_count()) {
       schedules_.push_back({now + draw_duration(std::min(interval, kMinInterval))});
     }
-    TimePoint wake_time = now + kMinInterval;
+    TimePoint wake_time = now + interval;
     for (ShardId shard = 0; shard < schedules_.size(); ++shard) {
       Schedule& schedule = schedules_[shard];
       if (schedule.is_running) continue;

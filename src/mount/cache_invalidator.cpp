@@ -8,7 +8,7 @@ namespace {
 constexpr size_t kMaxInvalidationThreads = 128;
 constexpr Duration kCheckInterval = 100ms;
 /// A reader's lease is renewed once less than this remains.
-constexpr Duration kRenewalMargin = 500ms;
+constexpr Duration kRenewalMargin = 400ms;
 /// Pages have no timeout; the shard stops waiting for a holder after about this long anyway.
 constexpr Duration kPageRevocationTimeout = client::kCacheLeaseDuration;
 constexpr Duration kPruneTimeout = 50ms;

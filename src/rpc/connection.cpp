@@ -13,6 +13,8 @@ constexpr size_t kReadBufferSize = 32 * kKiB;
 constexpr size_t kReadAheadAfterLargeFrame = 4 * kKiB;
 // These bound how long one connection can occupy a thread.
 constexpr size_t kMaxBytesPerReadTurn = 512 * kKiB;
+/// After handlers have run this long for one connection, the loop serves the others first.
+constexpr Duration kMaxDispatchTime = 200us;
 constexpr int kMaxWriteRounds = 8;
 constexpr size_t kMaxWriteParts = 256;
 
@@ -182,12 +184,21 @@ void Connection::read_frames() {
 
 Result<bool> Connection::dispatch_frames(std::string_view input) {
   std::optional<WriteBatch> batch;
+  TimePoint yield_time;
   while (std::optional<IncomingFrame> frame = TRY(decoder_.decode(input))) {
-    if (!input.empty() && !batch) batch.emplace();
+    if (!input.empty() && !batch) {
+      batch.emplace();
+      yield_time = Clock::now() + kMaxDispatchTime;
+    }
     TRY(handle_frame(std::move(*frame)));
     if (is_closed_) return false;
     if (should_pause_reading()) {
       unconsumed_input_ = input;
+      return false;
+    }
+    if (!input.empty() && Clock::now() >= yield_time) {
+      unconsumed_input_ = input;
+      loop_->post([self = shared_from_this()] { self->resume_reading(); });
       return false;
     }
   }

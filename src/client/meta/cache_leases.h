@@ -12,7 +12,7 @@
 namespace exnode::client {
 
 /// How long a shard's grants stay valid after the heartbeat that renewed them was sent.
-inline constexpr Duration kCacheLeaseDuration = 1500ms;
+inline constexpr Duration kCacheLeaseDuration = 1200ms;
 /// A grant ends at this age even if it is renewed, which lets the shard forget it.
 inline constexpr Duration kMaxGrantAge = 60s;
 

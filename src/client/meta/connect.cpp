@@ -14,6 +14,8 @@ namespace {
 
 /// The resolution of timeouts, cancellation and reconnection.
 constexpr Duration kTickInterval = 50ms;
+/// A depot holds no cache lease, and hundreds of idle ones would spend most of their CPU on ticks.
+constexpr Duration kDepotTickInterval = 250ms;
 constexpr Duration kCloseSessionTimeout = 1s;
 
 /// The state of a client, which callbacks in progress keep alive.
@@ -62,7 +64,9 @@ class RemoteMetaClient final : public MetaClient {
     context_.owner = core_;
     auto tick = context_.make_locked([core = core_.get()] { core->tick(); });
     tick();
-    timer_ = context_.runtime.start_periodic_timer(kTickInterval, tick);
+    const bool is_depot = context_.credentials.get_identity().role == rpc::Role::kDepot;
+    timer_ =
+        context_.runtime.start_periodic_timer(is_depot ? kDepotTickInterval : kTickInterval, tick);
   }
 
   ~RemoteMetaClient() override {

@@ -9,8 +9,6 @@ namespace {
 
 constexpr Duration kHeartbeatTimeout = meta_protocol::kIdleHoldTime + 2s;
 constexpr Duration kMapFetchTimeout = 1s;
-/// A map's size follows its depot count, so this bounds the bandwidth of a burst of changes.
-constexpr Duration kMapFetchIntervalPerDepot = 1ms;
 
 }  // namespace
 
@@ -124,7 +122,8 @@ void NodeMonitor::fetch_newer_map() {
     is_fetching_map_ = false;
     const auto view = context_.maps->get_view();
     const int depot_count = view ? view->get_map().depots_size() : 0;
-    next_fetch_time_ = Clock::now() + std::max(depot_count, 1) * kMapFetchIntervalPerDepot;
+    next_fetch_time_ =
+        Clock::now() + std::max(depot_count, 1) * meta_protocol::kMapIntervalPerDepot;
     if (reply) return tick();
     last_error_ = reply.error();
     node->map_version = 0;

@@ -14,6 +14,9 @@ inline constexpr uint32_t kMaxShardCount = 4096;
 /// a lease must outlast two of them.
 inline constexpr Duration kRenewalHoldTime = 300ms;
 inline constexpr Duration kIdleHoldTime = 3s;
+/// The least time between two announcements or fetches of a map, for each depot in it. A map's size
+/// follows its depot count, so this bounds the bandwidth of a burst of changes.
+inline constexpr Duration kMapIntervalPerDepot = 1ms;
 
 inline constexpr rpc::Method<pb::MetaRequest, pb::MetaReply> kExecute{200, "execute",
                                                                       rpc::kAllRoles};

@@ -1,10 +1,38 @@
 #include "client/namespace/directory_placement.h"
 
+#include <algorithm>
+
 namespace exnode::client {
 
 void DirectoryPlacement::record_creation(ShardId shard) {
   const std::lock_guard lock(mutex_);
   ++creation_counts_[shard];
+}
+
+bool DirectoryPlacement::claim_inode_count_refresh(TimePoint now) {
+  const std::lock_guard lock(mutex_);
+  if (now < next_refresh_time_) return false;
+  next_refresh_time_ = now + kInodeCountMaxAge;
+  return true;
+}
+
+void DirectoryPlacement::set_inode_count(ShardId shard, uint64_t inode_count) {
+  const std::lock_guard lock(mutex_);
+  inode_counts_[shard] = inode_count;
+}
+
+ShardId DirectoryPlacement::take_turn(uint32_t shard_count) {
+  uint64_t smallest_count = UINT64_MAX;
+  for (ShardId shard = 0; shard < shard_count; ++shard) {
+    smallest_count = std::min(smallest_count, inode_counts_[shard]);
+  }
+  for (;;) {
+    const uint64_t turn = next_turn_++;
+    const auto shard = static_cast<ShardId>(turn % shard_count);
+    const bool is_large =
+        inode_counts_[shard] > smallest_count + smallest_count / 4 + kInodeCountSlack;
+    if (!is_large || (turn / shard_count + shard) % kLargeShardTurnInterval == 0) return shard;
+  }
 }
 
 ShardId DirectoryPlacement::choose_shard(const pb::Inode& parent, uint32_t depth,
@@ -16,7 +44,7 @@ ShardId DirectoryPlacement::choose_shard(const pb::Inode& parent, uint32_t depth
   const bool is_wide = parent.link_count() >= 2 + kWideSubdirectoryCount;
   if (depth > kSpreadDepth && !is_wide && !is_busy) return parent_shard;
   creation_count = 0;
-  return static_cast<ShardId>(next_turn_++ % shard_count);
+  return take_turn(shard_count);
 }
 
 }  // namespace exnode::client

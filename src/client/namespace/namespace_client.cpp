@@ -5,6 +5,7 @@
 #include <future>
 
 #include "client/operations/namespace.h"
+#include "client/operations/quota.h"
 #include "common/random.h"
 
 namespace exnode::client {
@@ -26,7 +27,7 @@ bool is_stale(const Error& error) {
 NamespaceClient::NamespaceClient(MetaClient& meta)
     : meta_(meta),
       cache_([&meta](const Lease& lease) { return meta.get_remaining(lease); }),
-      placement_(generate_random_id() >> 1) {}
+      placement_(std::make_shared<DirectoryPlacement>(generate_random_id() >> 1)) {}
 
 Result<pb::Inode> NamespaceClient::get_inode(InodeId inode, std::stop_token stop_token) {
   if (const auto cached = cache_.find_inode(inode)) return *cached->record;
@@ -176,6 +177,17 @@ void NamespaceClient::erase_unless_reported(InodeId directory, const pb::Mutatio
   }
 }
 
+void NamespaceClient::refresh_inode_counts() {
+  if (!placement_->claim_inode_count_refresh(Clock::now())) return;
+  for (ShardId shard = 0; shard < meta_.get_cluster()->get_shard_count(); ++shard) {
+    meta_.call_async(op::kCountInodes, shard, {},
+                     {.timeout = DirectoryPlacement::kInodeCountMaxAge},
+                     [placement = placement_, shard](const Result<pb::PolicyUsage>& reply) {
+                       if (reply) placement->set_inode_count(shard, reply->inodes());
+                     });
+  }
+}
+
 Result<ShardId> NamespaceClient::choose_directory_shard(InodeId parent,
                                                         std::stop_token stop_token) {
   const pb::Inode parent_record = TRY(get_inode(parent, stop_token));
@@ -185,7 +197,8 @@ Result<ShardId> NamespaceClient::choose_directory_shard(InodeId parent,
     const auto record = get_inode(ancestor, stop_token);
     ancestor = record ? record->parent() : kRootInode;
   }
-  return placement_.choose_shard(parent_record, depth, meta_.get_cluster()->get_shard_count());
+  refresh_inode_counts();
+  return placement_->choose_shard(parent_record, depth, meta_.get_cluster()->get_shard_count());
 }
 
 Result<pb::Inode> NamespaceClient::create(pb::CreateRequest request, std::stop_token stop_token) {
@@ -203,7 +216,7 @@ Result<pb::Inode> NamespaceClient::create(pb::CreateRequest request, std::stop_t
   }
   cache_.store_entry(entry, reply->inode().id(), *receipt);
   erase_unless_reported(entry.inode, *reply);
-  placement_.record_creation(shard);
+  placement_->record_creation(shard);
   return std::move(*reply->mutable_inode());
 }
 

@@ -65,11 +65,13 @@ class NamespaceClient final : public InodeSource {
   void erase_unless_reported(InodeId directory, const pb::MutationReply& reply);
   Result<pb::Inode> fetch_record(InodeId inode, CallOptions options);
   void fetch_remote_records(const pb::ReadDirectoryReply& page, std::stop_token stop_token);
+  /// Does not wait for the replies.
+  void refresh_inode_counts();
   Result<ShardId> choose_directory_shard(InodeId parent, std::stop_token stop_token);
 
   MetaClient& meta_;
   MetadataCache cache_;
-  DirectoryPlacement placement_;
+  std::shared_ptr<DirectoryPlacement> placement_;  // Shared with calls in progress.
 };
 
 }  // namespace exnode::client

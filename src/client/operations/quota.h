@@ -38,5 +38,8 @@ inline constexpr Operation<pb::ListQuotasRequest, pb::ListQuotasReply> kListQuot
     {152, "list_quotas", Kind::kQuery, kAdmin | kUser}};
 inline constexpr Operation<pb::SetAllowancesRequest, pb::Empty> kSetAllowances{
     {153, "set_allowances", Kind::kIdempotentCommand, kMeta}};
+/// The reply has only `inodes`: the number of inodes on the shard.
+inline constexpr Operation<pb::Empty, pb::PolicyUsage> kCountInodes{
+    {154, "count_inodes", Kind::kQuery, kMount | kAdmin}};
 
 }  // namespace exnode::op

@@ -16,6 +16,7 @@ enum class NamespaceTable : char {
   kTransactionSlots = 's',     ///< ()
   kRenameLock = 'r',           ///< ()
   kUsage = 'a',                ///< (subject)
+  kInodeCount = 'n',           ///< ()
   kQuotas = 'q',               ///< (subject)
 };
 

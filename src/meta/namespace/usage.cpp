@@ -53,6 +53,22 @@ void move_charge(Transaction& store, const pb::Inode* old_inode, const pb::Inode
   store_usage(store, usage);
 }
 
+pb::PolicyUsage load_inode_count(const Reader& store) {
+  return store.load<pb::PolicyUsage>(make_key(NamespaceTable::kInodeCount))
+      .value_or(pb::PolicyUsage());
+}
+
+void add_to_inode_count(Transaction& store, int64_t difference) {
+  pb::PolicyUsage count = load_inode_count(store);
+  count.set_inodes(count.inodes() + difference);
+  const Key key = make_key(NamespaceTable::kInodeCount);
+  count.inodes() == 0 ? store.erase(key) : store.store(key, count);
+}
+
+Result<pb::PolicyUsage> count_inodes(QueryContext& context, const pb::Empty& /*request*/) {
+  return load_inode_count(context.store);
+}
+
 Result<pb::GetUsageReply> get_usage(QueryContext& context, const pb::GetUsageRequest& request) {
   if (request.subjects_size() > op::kMaxSubjectBatch) {
     return make_error(ErrorCode::kInvalidArgument, "requested {} subjects; the limit is {}",
@@ -93,6 +109,7 @@ Result<pb::Empty> set_allowances(CommandContext& context, const pb::SetAllowance
 }  // namespace
 
 void update_usage(Transaction& store, const pb::Inode* old_inode, const pb::Inode* new_inode) {
+  if (!old_inode || !new_inode) add_to_inode_count(store, new_inode ? 1 : -1);
   move_charge(store, old_inode, new_inode,
               [](const pb::Inode& inode) { return make_user_subject(inode.uid()); });
   move_charge(store, old_inode, new_inode,
@@ -128,6 +145,7 @@ bool is_subject_visible(const Caller& caller, QuotaSubject subject) {
 
 void register_usage(Registry& registry) {
   registry.add_query(op::kGetUsage, get_usage);
+  registry.add_query(op::kCountInodes, count_inodes);
   registry.add_command(op::kSetAllowances, set_allowances);
 }
 

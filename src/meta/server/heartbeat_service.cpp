@@ -89,10 +89,17 @@ void HeartbeatService::announce_leadership(ShardId shard, uint64_t term) {
 }
 
 void HeartbeatService::tick() {
-  const uint64_t map_version = maps_.get_version();
+  const auto view = maps_.get_view();
+  const TimePoint now = Clock::now();
   const std::lock_guard lock(mutex_);
-  const bool has_new_map = std::exchange(announced_map_version_, map_version) != map_version;
-  wake_polls_until(has_new_map ? TimePoint::max() : Clock::now());
+  if (!view || view->get_map().version() == announced_map_version_ ||
+      now < next_map_announcement_time_) {
+    return wake_polls_until(now);
+  }
+  announced_map_version_ = view->get_map().version();
+  next_map_announcement_time_ =
+      now + view->get_map().depots_size() * meta_protocol::kMapIntervalPerDepot;
+  wake_polls_until(TimePoint::max());
 }
 
 void HeartbeatService::wake_polls_until(TimePoint deadline) {

@@ -32,6 +32,7 @@ class HeartbeatService {
   client::DeferringMutex mutex_;
   std::multimap<TimePoint, std::shared_ptr<Poll>> polls_;  // By deadline.
   uint64_t announced_map_version_ = 0;
+  TimePoint next_map_announcement_time_;
   uint64_t leadership_version_;  // Starts at random, so that it also changes with a restart.
   std::map<ShardId, uint64_t> leader_terms_;
 };

@@ -9,6 +9,12 @@ namespace {
 
 constexpr size_t kBucketCount = 16384;
 constexpr size_t kMaxRevocationsPerUpdate = 4096;
+/// Above this count, grants of the old generation are revoked to make room for new ones.
+constexpr size_t kEvictionThreshold = LeaseTable::kMaxGrantCount * 3 / 4;
+/// Well below kMaxRevocationsPerUpdate, beyond which a holder gets no renewal.
+constexpr size_t kMaxEvictionsPerTick = 1024;
+/// Marks the revocation of a value that has not changed; no operation has this ID.
+constexpr uint32_t kNoOperation = 0;
 constexpr Duration kGenerationPeriod = client::kMaxGrantAge * 21 / 20;
 
 /// Stands for all leases of earlier terms; no inode has ID 0.
@@ -62,6 +68,10 @@ void LeaseTable::invalidate_keys(std::span<const LeaseKey> keys, SessionId calle
                                  uint32_t operation, TimePoint now) {
   for (const LeaseKey& key : keys) {
     get_bucket(key).changed_index = index;
+    if (const auto unsettled = unsettled_keys_.find(key);
+        unsettled != unsettled_keys_.end() && unsettled->second.operation == kNoOperation) {
+      unsettled->second.operation = operation;
+    }
     for (size_t generation = 0; generation < grants_.size(); ++generation) {
       const auto grant = grants_[generation].find(key);
       if (grant == grants_[generation].end()) continue;
@@ -84,11 +94,13 @@ void LeaseTable::revoke_lease(SessionId session, const LeaseKey& key, uint32_t o
   const auto entry = holders_.find(session);
   if (entry == holders_.end()) return;
   Holder& holder = entry->second;
-  get_bucket(key).contended_until = now + kContentionPeriod;
   holder.revocations.push_back({key, holder.expiry});
   UnsettledKey& unsettled = unsettled_keys_[key];
   ++unsettled.revocation_count;
-  unsettled.operation = operation;
+  if (operation != kNoOperation) {
+    unsettled.operation = operation;
+    get_bucket(key).contended_until = now + kContentionPeriod;
+  }
   if (holder.expiry <= now) {
     while (holder.settled_count < holder.revocations.size()) settle_next_revocation(holder);
   }
@@ -184,13 +196,27 @@ void LeaseTable::signal_session(SessionId session, op::Signal signal) {
   wake_holder(holder->second);
 }
 
-void LeaseTable::tick(TimePoint now) {
-  if (now >= rotation_time_) {
-    rotation_time_ = now + kGenerationPeriod;
-    // The task frees the old generation outside the caller's lock.
-    schedule_([expired = std::exchange(grants_[1], std::exchange(grants_[0], {}))] {});
-    grant_counts_ = {0, grant_counts_[0]};
+void LeaseTable::rotate_generations(TimePoint now) {
+  rotation_time_ = now + kGenerationPeriod;
+  // The task frees the old generation outside the caller's lock.
+  schedule_([expired = std::exchange(grants_[1], std::exchange(grants_[0], {}))] {});
+  grant_counts_ = {0, grant_counts_[0]};
+}
+
+void LeaseTable::evict_old_grants(TimePoint now) {
+  if (grants_[1].empty()) rotate_generations(now);
+  const size_t target_count = grant_counts_[1] - std::min(grant_counts_[1], kMaxEvictionsPerTick);
+  for (auto grant = grants_[1].begin(); grant_counts_[1] > target_count;
+       grants_[1].erase(grant++)) {
+    for (const SessionId session : grant->second)
+      revoke_lease(session, grant->first, kNoOperation, now);
+    grant_counts_[1] -= grant->second.size();
   }
+}
+
+void LeaseTable::tick(TimePoint now) {
+  if (now >= rotation_time_) rotate_generations(now);
+  if (grant_counts_[0] + grant_counts_[1] > kEvictionThreshold) evict_old_grants(now);
   if (unsettled_keys_.empty()) return;
   for (auto& [session, holder] : holders_) {
     if (now >= earlier_leases_expiry_) settle_earlier_leases(holder);

@@ -59,7 +59,8 @@ class LeaseTable {
   /// Adds the news for the reply to `heartbeat`; may clear `is_renewed`.
   void fill_update(const pb::SessionHeartbeat& heartbeat, pb::SessionUpdate& update);
   void signal_session(SessionId session, op::Signal signal);
-  /// Settles the revocations whose leases have run out, and forgets old grants.
+  /// Settles the revocations whose leases have run out, forgets old grants, and revokes some while
+  /// the table is nearly full.
   void tick(TimePoint now);
 
  private:
@@ -94,6 +95,8 @@ class LeaseTable {
 
   Bucket& get_bucket(const LeaseKey& key);
   void revoke_lease(SessionId session, const LeaseKey& key, uint32_t operation, TimePoint now);
+  void rotate_generations(TimePoint now);
+  void evict_old_grants(TimePoint now);
   void settle_key(const LeaseKey& key);
   void settle_next_revocation(Holder& holder);
   void settle_earlier_leases(Holder& holder);

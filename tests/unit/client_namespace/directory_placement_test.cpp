@@ -39,5 +39,15 @@ TEST(DirectoryPlacementTest, MovesOneDirectoryOffABusyShard) {
   EXPECT_EQ(place_directories(placement, kDeep, 0), (std::set<ShardId>{0, kParentShard}));
 }
 
+TEST(DirectoryPlacementTest, PrefersSmallShardsWithoutExcludingLargeOnes) {
+  DirectoryPlacement placement(0);
+  placement.set_inode_count(0, 2'000'000);
+  placement.set_inode_count(1, 1'200'000);
+  placement.set_inode_count(2, 1'000'000);
+  std::array<int, 3> directory_counts{};
+  for (int index = 0; index < 90; ++index) ++directory_counts.at(placement.choose_shard({}, 1, 3));
+  EXPECT_EQ(directory_counts, (std::array{10, 40, 40}));
+}
+
 }  // namespace
 }  // namespace exnode::client

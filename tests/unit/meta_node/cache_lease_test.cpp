@@ -108,16 +108,35 @@ TEST_F(LeaseTableTest, NewLeaderWaitsForEveryEarlierHolder) {
   EXPECT_TRUE(*is_later_acknowledged);
 }
 
-TEST_F(LeaseTableTest, FullTableRefusesGrantsUntilTheyAge) {
+TEST_F(LeaseTableTest, GrantIsRememberedUntilItHasAged) {
   ASSERT_TRUE(grant_lease(kReader));
-  InodeId inode = 10;
-  while (table_.grant_lease(kReader, {inode}, index_, now_)) ++inode;
-  EXPECT_EQ(inode - 9, LeaseTable::kMaxGrantCount);
+  ASSERT_TRUE(grant_lease(kWriter));
   advance_time(client::kMaxGrantAge * 2);
   send_heartbeat(kReader);
   EXPECT_FALSE(*change_key(kWriter));
   advance_time(client::kMaxGrantAge * 2);
-  EXPECT_TRUE(table_.grant_lease(kReader, {inode}, index_, now_));
+  send_heartbeat(kWriter);
+  EXPECT_TRUE(*change_key(kReader));
+}
+
+TEST_F(LeaseTableTest, FullTableRevokesOldGrantsToMakeRoom) {
+  InodeId inode = 10;
+  while (table_.grant_lease(kReader, {inode}, index_, now_)) ++inode;
+  EXPECT_EQ(inode - 10, LeaseTable::kMaxGrantCount);
+  advance_time(50ms);
+  EXPECT_TRUE(table_.grant_lease(kWriter, {inode}, index_, now_));
+
+  // A change of an evicted key, and its retry, still wait for the holder.
+  const pb::SessionUpdate update = send_heartbeat(kReader);
+  ASSERT_GT(update.revoked_size(), 0);
+  const LeaseKey evicted{update.revoked(0).inode()};
+  bool is_acknowledged = false;
+  table_.invalidate_keys({&evicted, 1}, kWriter, ++index_, kOperation, now_);
+  table_.wait_for_revocations({&evicted, 1}, [&] { is_acknowledged = true; });
+  EXPECT_FALSE(is_acknowledged);
+  EXPECT_EQ(table_.list_unsettled_keys(kOperation), std::vector{evicted});
+  send_heartbeat(kReader, update.revoked_size());
+  EXPECT_TRUE(is_acknowledged);
 }
 
 /// A leader and its clients, whose messages are delayed, reordered and lost. A key's value is the
@@ -177,7 +196,8 @@ class CoherenceSimulation {
       table_.record_heartbeat(heartbeat, true, now_, [this, &client, heartbeat, send_time] {
         pb::SessionUpdate update;
         table_.fill_update(heartbeat, update);
-        send_message([this, &client, update, send_time] { apply_update(client, update, send_time); });
+        send_message(
+            [this, &client, update, send_time] { apply_update(client, update, send_time); });
       });
     });
   }
