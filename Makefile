@@ -8,6 +8,7 @@ TEST_WORKER_COUNT ?= $(shell echo $$(( ($(CORE_COUNT) + 5) / 6 )))
 export EXNODE_BIN_DIR := $(abspath $(BUILD)/bin)
 
 .PHONY: all configure demo test unit-test integration-test fault-test simulate fuzz lint bench clean
+.PHONY: program-test limit-test
 
 all: configure
 	cmake --build $(BUILD) -j $(CORE_COUNT) --target exnode
@@ -55,6 +56,13 @@ fuzz:
 	    -max_total_time=$(FUZZ_SECONDS) -timeout=20 -max_len=1024 -len_control=0 \
 	    -artifact_prefix=build/fuzz/$$target- build/fuzz/corpus/$$target || exit 1; \
 	done
+
+program-test: all
+	@scripts/install-packages programs
+	$(PYTHON) -m bench.programs $(PROGRAM_ARGUMENTS)
+
+limit-test: all
+	$(PYTHON) -m bench.limits $(LIMIT_ARGUMENTS)
 
 lint: configure
 	@scripts/install-packages test lint

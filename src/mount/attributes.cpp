@@ -2,7 +2,7 @@
 
 #include <sys/statvfs.h>
 
-#include "mount/request.h"
+#include "mount/permissions.h"
 
 namespace exnode::mount {
 namespace {
@@ -82,6 +82,7 @@ Result<pb::Inode> change_attributes(Request& request, InodeId inode, const struc
                                     int fields) {
   MountState& mount = request.mount;
   const std::stop_token stop_token = request.get_stop_token();
+  TRY(check_attribute_change(request, inode, values, fields));
   const bool changes_size = fields & FUSE_SET_ATTR_SIZE;
   // A truncation sets mtime by itself.
   if (changes_size && (fields & FUSE_SET_ATTR_MTIME_NOW)) fields &= ~FUSE_SET_ATTR_MTIME;
@@ -92,6 +93,7 @@ Result<pb::Inode> change_attributes(Request& request, InodeId inode, const struc
     resize.set_mode(pb::ResizeRequest::MODE_TRUNCATE);
     resize.set_offset(values.st_size);
     pb::Inode record = TRY(mount.file_io->resize(resize, stop_token));
+    TRY(clear_privileges(request, record));
     constexpr int kOtherFields = FUSE_SET_ATTR_MODE | FUSE_SET_ATTR_UID | FUSE_SET_ATTR_GID |
                                  FUSE_SET_ATTR_ATIME | FUSE_SET_ATTR_MTIME;
     if ((fields & kOtherFields) == 0) return record;

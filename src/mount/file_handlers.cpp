@@ -7,6 +7,7 @@
 
 #include "mount/attributes.h"
 #include "mount/entry_handlers.h"
+#include "mount/permissions.h"
 
 namespace exnode::mount {
 namespace {
@@ -15,7 +16,6 @@ constexpr int kMaxCreateAttempts = 64;
 constexpr size_t kCopyChunkSize = 4 * kMiB;
 constexpr size_t kMaxCopySize = 256 * kMiB;
 constexpr Duration kPrivilegeCheckInterval = 1s;
-constexpr std::string_view kCapabilityXattr = "security.capability";
 
 /// The page cache would split an append, and costs a write-only handle three requests per write.
 PageCache::Access choose_access(int flags) {
@@ -128,31 +128,18 @@ Status handle_read(Request& request, fuse_ino_t inode, size_t size, off_t offset
   return {};
 }
 
-/// Clears what a write must clear, which the kernel leaves to the file system on a direct handle.
-Status clear_privileges(Request& request, OpenFile& file) {
+/// Clears what a write must clear. On a direct handle, the kernel does not even try.
+Status prepare_write(Request& request, OpenFile& file) {
   client::NamespaceClient& names = request.mount.names;
   const InodeId inode = file.identity.inode;
   const std::stop_token stop_token = request.get_stop_token();
   // A contended file has no lease, and its writes must not each cost a call.
   const auto cached = names.get_cache().find_inode(inode);
-  if (!cached && Clock::now() < file.next_privilege_check.load()) return {};
-  const pb::Inode record = cached ? *cached->record : TRY(names.get_inode(inode, stop_token));
-  if (!cached) file.next_privilege_check = Clock::now() + kPrivilegeCheckInterval;
-
-  const uint32_t privileges = record.mode() & (S_ISUID | (record.mode() & S_IXGRP ? S_ISGID : 0));
-  if (privileges != 0 && request.caller.uid != 0) {
-    pb::SetAttributesRequest change;
-    change.set_inode(inode);
-    change.set_mode(record.mode() & ALLPERMS & ~privileges);
-    TRY(names.set_attributes(change, stop_token));
-  }
-  if (!record.has_xattrs()) return {};
-  const auto xattrs = TRY(names.get_xattrs(inode, stop_token));
-  if (std::ranges::count(xattrs->xattrs(), kCapabilityXattr, &pb::Xattr::name) == 0) return {};
-  pb::SetXattrRequest removal;
-  removal.set_inode(inode);
-  removal.set_name(std::string(kCapabilityXattr));
-  return names.set_xattr(removal, stop_token);
+  if (cached) return clear_privileges(request, *cached->record);
+  if (Clock::now() < file.next_privilege_check.load()) return {};
+  const pb::Inode record = TRY(names.get_inode(inode, stop_token));
+  file.next_privilege_check = Clock::now() + kPrivilegeCheckInterval;
+  return clear_privileges(request, record);
 }
 
 Status flush_file(Request& request, const OpenFile& file) {
@@ -169,10 +156,9 @@ Status handle_write(Request& request, fuse_ino_t inode, const char* data, size_t
   const std::stop_token stop_token = request.get_stop_token();
   const bool is_direct = file.is_direct() && !info->writepage;
   const bool is_append = (info->flags & O_APPEND) && !info->writepage;
-  if (is_direct) {
-    TRY(clear_privileges(request, file));
-  } else if (!info->writepage) {
-    mount.pages.record_fill(inode, /*is_read=*/false);
+  if (!info->writepage) {
+    if (!is_direct) mount.pages.record_fill(inode, /*is_read=*/false);
+    TRY(prepare_write(request, file));
   }
   TRY(is_append ? file.contents->append({data, size}, stop_token)
                 : file.contents->write(offset, {data, size}, stop_token));
@@ -210,9 +196,10 @@ Status handle_release(Request& request, fuse_ino_t inode, fuse_file_info* info) 
 
 /// Reserves no space: an overwrite takes new space anyway, since stored bytes are immutable (I1).
 Status handle_fallocate(Request& request, fuse_ino_t inode, int mode, off_t offset, off_t length,
-                        fuse_file_info* /*info*/) {
+                        fuse_file_info* info) {
   constexpr int kZeroingModes = FALLOC_FL_PUNCH_HOLE | FALLOC_FL_ZERO_RANGE;
   if ((mode & ~(kZeroingModes | FALLOC_FL_KEEP_SIZE)) != 0) return make_posix_error(EOPNOTSUPP);
+  TRY(prepare_write(request, get_handle<OpenFile>(info)));
   pb::ResizeRequest resize;
   resize.set_inode(inode);
   if (mode & kZeroingModes) {
@@ -247,6 +234,7 @@ Status handle_copy_file_range(Request& request, fuse_ino_t /*source_inode*/, off
   client::FileHandle& source = *get_handle<OpenFile>(source_info).contents;
   auto& target = get_handle<OpenFile>(target_info);
   const std::stop_token stop_token = request.get_stop_token();
+  TRY(prepare_write(request, target));
   length = std::min(length, kMaxCopySize);
   size_t copied_size = 0;
   while (copied_size < length) {

@@ -1,6 +1,6 @@
 // Extended attributes, POSIX ACLs and the policy attribute.
 #include "client/operations/work.h"
-#include "mount/request.h"
+#include "mount/permissions.h"
 
 namespace exnode::mount {
 namespace {
@@ -89,6 +89,7 @@ Status handle_setxattr(Request& request, fuse_ino_t inode, const char* name, con
                        size_t size, int flags) {
   TRY(check_name(name));
   if (name == kPolicyXattr) return set_policy(request, inode, {value, size});
+  if (name == kAccessAcl || name == kDefaultAcl) TRY(check_ownership(request, inode));
   pb::SetXattrRequest change;
   change.set_inode(inode);
   change.set_name(name);
@@ -101,6 +102,7 @@ Status handle_setxattr(Request& request, fuse_ino_t inode, const char* name, con
 Status handle_removexattr(Request& request, fuse_ino_t inode, const char* name) {
   TRY(check_name(name));
   if (name == kPolicyXattr) return make_posix_error(EPERM);
+  if (name == kAccessAcl || name == kDefaultAcl) TRY(check_ownership(request, inode));
   pb::SetXattrRequest change;
   change.set_inode(inode);
   change.set_name(name);

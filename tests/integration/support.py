@@ -4,11 +4,35 @@ import hashlib
 import os
 import random
 import subprocess
+import sys
+from contextlib import contextmanager
+
+import pytest
 
 from harness.cluster import BIN_DIRECTORY, get_exnode
 
 MIB = 1 << 20
 CODINGS = {"mirror": (1, 2), "capacity": (6, 3), "archive": (10, 4)}
+
+needs_root = pytest.mark.skipif(os.geteuid() != 0, reason="acts as other users")
+
+
+@contextmanager
+def expect_errno(expected_errno):
+    with pytest.raises(OSError) as raised:
+        yield
+    assert raised.value.errno == expected_errno
+
+
+@contextmanager
+def act_as(user):
+    os.setegid(user)
+    os.seteuid(user)
+    try:
+        yield
+    finally:
+        os.seteuid(0)
+        os.setegid(0)
 
 
 def generate_bytes(size, seed):
@@ -31,6 +55,14 @@ def get_identity(path):
 def get_codings(path):
     return {(segment["data_count"], segment["parity_count"])
             for segment in get_exnode(path)["segments"]}
+
+
+def start_python(script, *arguments):
+    """Start `script` and wait for its first line of output."""
+    process = subprocess.Popen([sys.executable, "-uc", script, *arguments],
+                               stdin=subprocess.PIPE, stdout=subprocess.PIPE)
+    process.stdout.readline()
+    return process
 
 
 def start_migration(policy, path, *options):

@@ -13,7 +13,7 @@ from concurrent.futures import ThreadPoolExecutor
 import pytest
 
 from harness.cluster import wait_until
-from support import MIB, generate_bytes
+from support import MIB, generate_bytes, start_python
 
 ROUND_COUNT = 100
 PAGE_SIZE = mmap.PAGESIZE
@@ -38,14 +38,6 @@ def save_bytes(file, data, offset):
 def run_in_parallel(function, arguments):
     with ThreadPoolExecutor(len(arguments)) as executor:
         return list(executor.map(function, range(len(arguments)), arguments))
-
-
-def start_python(script, *arguments):
-    """Start `script` and wait for its first line of output."""
-    process = subprocess.Popen([sys.executable, "-uc", script, *arguments],
-                               stdin=subprocess.PIPE, stdout=subprocess.PIPE)
-    process.stdout.readline()
-    return process
 
 
 def test_open_handle_sees_overwrites_that_keep_size_and_mtime(paths):

@@ -1,6 +1,5 @@
 """POSIX semantics on one mount."""
 
-import ctypes
 import errno
 import fcntl
 import mmap
@@ -10,21 +9,16 @@ import stat
 import struct
 import subprocess
 import time
-from contextlib import contextmanager
 
 import pytest
 
 from harness.cluster import get_exnode, wait_until
-from support import MIB, generate_bytes
+from support import MIB, act_as, expect_errno, generate_bytes, needs_root
+from system_calls import (FALLOC_FL_KEEP_SIZE, FALLOC_FL_PUNCH_HOLE, RENAME_EXCHANGE,
+                          RENAME_NOREPLACE, allocate_range, encode_acl_entries, rename_with_flags)
 
-LIBC = ctypes.CDLL(None, use_errno=True)
-AT_FDCWD = -100
-RENAME_NOREPLACE, RENAME_EXCHANGE = 1, 2
-FALLOC_FL_KEEP_SIZE, FALLOC_FL_PUNCH_HOLE = 1, 2
 USER, OTHER_USER = 4001, 4002
 POLICY_XATTR = "user.exnode.policy"
-
-needs_root = pytest.mark.skipif(os.geteuid() != 0, reason="acts as other users")
 
 
 @pytest.fixture
@@ -32,38 +26,11 @@ def directory(directories):
     return directories[0]
 
 
-@contextmanager
-def expect_errno(expected_errno):
-    with pytest.raises(OSError) as raised:
-        yield
-    assert raised.value.errno == expected_errno
-
-
-@contextmanager
-def act_as(user):
-    os.setegid(user)
-    os.seteuid(user)
-    try:
-        yield
-    finally:
-        os.seteuid(0)
-        os.setegid(0)
-
-
-def call_libc(name, *arguments):
-    if getattr(LIBC, name)(*arguments) != 0:
-        raise OSError(ctypes.get_errno(), name)
-
-
-def rename_with_flags(source, target, flags):
-    call_libc("renameat2", AT_FDCWD, bytes(source), AT_FDCWD, bytes(target), flags)
-
-
 def encode_acl(named_user, permissions):
     """Return an ACL that gives the owner everything and `named_user` the `permissions` bits."""
     entries = [(0x01, 7, -1), (0x02, permissions, named_user), (0x04, 0, -1),
                (0x10, permissions, -1), (0x20, 0, -1)]
-    return struct.pack("<I", 2) + b"".join(struct.pack("<HHi", *entry) for entry in entries)
+    return encode_acl_entries(entries)
 
 
 def test_overwrite_truncate_and_extend(directory):
@@ -180,8 +147,7 @@ def test_sparse_file(directory):
     with open(directory / "file", "w+b", buffering=0) as file:
         descriptor = file.fileno()
         os.pwrite(descriptor, b"x" * 3 * 4096, offset)
-        call_libc("fallocate", descriptor, FALLOC_FL_PUNCH_HOLE | FALLOC_FL_KEEP_SIZE,
-                  ctypes.c_long(offset + 4096), ctypes.c_long(4096))
+        allocate_range(descriptor, FALLOC_FL_PUNCH_HOLE | FALLOC_FL_KEEP_SIZE, offset + 4096, 4096)
         assert os.lseek(descriptor, 0, os.SEEK_DATA) == offset
         assert os.lseek(descriptor, offset, os.SEEK_HOLE) == offset + 4096
         with expect_errno(errno.ENXIO):

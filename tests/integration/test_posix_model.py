@@ -1,144 +1,72 @@
-"""Seeded random system calls on two mounts, compared with a local directory, during migration."""
+"""Seeded random system calls by several users on two mounts, during migration.
 
-import itertools
+Every result and errno value must equal that of a local directory. For a longer search, set
+EXNODE_MODEL_SEEDS (such as 100-199) and EXNODE_MODEL_STEPS.
+"""
+
 import os
 import random
-import stat
-import threading
-from concurrent.futures import ThreadPoolExecutor
-from contextlib import contextmanager
+import tempfile
+from contextlib import ExitStack
+from pathlib import Path
 
 import pytest
 
-from harness.cluster import migrate_paths
-from support import CODINGS
+from harness.migration_loop import keep_migrating
+from posix_model.actor import Actor, ActorProcess
+from posix_model.operations import USERS, describe_bytes, describe_status, describe_xattrs
+from support import needs_root
 
-STEP_COUNT = 1500
-MAX_OFFSET = 300_000
-MAX_OPEN_FILES = 8
+FIRST_SEED, LAST_SEED = map(int, os.environ.get("EXNODE_MODEL_SEEDS", "1-3").split("-"))
+STEP_COUNT = int(os.environ.get("EXNODE_MODEL_STEPS", 3000))
+MOUNT_SWITCH_PROBABILITY = 0.2
 
-
-@contextmanager
-def keep_migrating(directory):
-    should_stop = threading.Event()
-
-    def migrate_repeatedly():
-        for policy in itertools.cycle(CODINGS):
-            migrate_paths(policy, directory)
-            if should_stop.is_set():
-                return
-
-    with ThreadPoolExecutor(1) as executor:
-        migration = executor.submit(migrate_repeatedly)
-        try:
-            yield
-        finally:
-            should_stop.set()
-        migration.result()
+pytestmark = needs_root
 
 
-def get_outcome(function, *arguments):
-    try:
-        return function(*arguments)
-    except OSError as error:
-        return f"errno {error.errno}"
-
-
-def describe_status(status):
-    """Omit a directory's size, which is unspecified, and link count, which may lag."""
-    if stat.S_ISDIR(status.st_mode):
-        return status.st_mode
-    return status.st_mode, status.st_size, status.st_nlink
+@pytest.fixture
+def local_root():
+    with tempfile.TemporaryDirectory(prefix="exnode-model-") as directory:
+        yield Path(directory)
 
 
 def describe_tree(root):
-    return {str(path.relative_to(root)): (describe_status(path.lstat()),
-                                          path.is_file() and path.read_bytes())
-            for path in root.rglob("*")}
+    description = {}
+    for directory, directory_names, file_names in os.walk(root):
+        for path in (Path(directory, name) for name in directory_names + file_names):
+            details = os.readlink(path) if path.is_symlink() else (
+                describe_xattrs(path), path.is_file() and describe_bytes(path.read_bytes()))
+            description[str(path.relative_to(root))] = describe_status(path.lstat()), details
+    return description
 
 
-def append_bytes(path, data):
-    with open(path, "ab") as file:
-        file.write(data)
+def run_steps(generator, actors_by_mount):
+    """Unsynced bytes stay in play until the next step is on another mount (P2)."""
+    def check_call(actor, method, *arguments):
+        description, actual, expected = actor.call_method(method, *arguments)
+        history.append(f"{actor.name}: {description} -> {expected}")
+        if actual != expected:
+            print(*history, sep="\n")
+        assert actual == expected, f"{actor.name}: {description}"
+
+    history = []
+    actors = actors_by_mount[0]
+    for step in range(STEP_COUNT):
+        check_call(generator.choice(actors), Actor.run_step, generator.getrandbits(64))
+        if generator.random() < MOUNT_SWITCH_PROBABILITY or step == STEP_COUNT - 1:
+            for actor in actors:
+                check_call(actor, Actor.sync_files)
+            actors = generator.choice([other for other in actors_by_mount if other is not actors])
 
 
-def choose_path(generator):
-    directories = generator.choices(["d0", "d1"], k=generator.choice([0, 0, 1, 1, 2]))
-    return "/".join(directories + [generator.choice(["d0", "d1", "f0", "f1", "f2"])])
-
-
-def choose_path_operation(generator):
-    """Return a name and a function of the root directory."""
-    path, other_path = choose_path(generator), choose_path(generator)
-    data = generator.randbytes(generator.randrange(20_000))
-    size, mode = generator.randrange(MAX_OFFSET), 0o700 | generator.randrange(0o100)
-    operations = {
-        "mkdir": lambda root: os.mkdir(root / path[:-2] / f"d{size % 2}"),
-        "rmdir": lambda root: os.rmdir(root / path),
-        "unlink": lambda root: os.unlink(root / path),
-        "rename": lambda root: os.rename(root / path, root / other_path),
-        "link": lambda root: os.link(root / path, root / other_path),
-        "write": lambda root: (root / path).write_bytes(data),
-        "append": lambda root: append_bytes(root / path, data),
-        "truncate": lambda root: os.truncate(root / path, size),
-        "chmod": lambda root: os.chmod(root / path, mode),
-        "read": lambda root: (root / path).read_bytes(),
-        "stat": lambda root: describe_status(os.stat(root / path)),
-        "list": lambda root: sorted(os.listdir((root / path).parent)),
-    }
-    name = generator.choice(list(operations))
-    return f"{name} {path} {other_path}", operations[name]
-
-
-def choose_descriptor_operation(generator):
-    """Return a name and a function of the descriptor."""
-    offset, length = generator.randrange(MAX_OFFSET), generator.randrange(1, 70_000)
-    data = generator.randbytes(length)
-    operations = {
-        "pwrite": lambda descriptor: (os.pwrite(descriptor, data, offset), os.fsync(descriptor)),
-        "ftruncate": lambda descriptor: os.ftruncate(descriptor, offset),
-        "pread": lambda descriptor: os.pread(descriptor, length, offset),
-        "read_all": lambda descriptor: os.pread(descriptor, 2 * MAX_OFFSET, 0),
-        "fstat": lambda descriptor: describe_status(os.fstat(descriptor)),
-    }
-    name = generator.choice(list(operations))
-    return f"{name} {offset} {length}", operations[name]
-
-
-def open_pair(generator, mount_root, local_root):
-    """Return the descriptors of one file on the mount and locally, or None if it cannot open."""
-    path = choose_path(generator)
-    flags = os.O_CREAT | generator.choice([os.O_RDONLY, os.O_WRONLY, os.O_RDWR, os.O_RDWR,
-                                           os.O_RDWR | os.O_APPEND])
-    actual, expected = (get_outcome(os.open, root / path, flags)
-                        for root in (mount_root, local_root))
-    if isinstance(actual, int) and isinstance(expected, int):
-        return actual, expected
-    assert actual == expected, f"open {path}"
-    return None
-
-
-@pytest.mark.parametrize("seed", [1, 2, 3])
-def test_two_mounts_behave_like_one_local_directory(directories, tmp_path, seed):
-    generator = random.Random(seed)
-    open_pairs = []
-    with keep_migrating(directories[0]):
-        for step in range(STEP_COUNT):
-            mount_root, choice = generator.choice(directories), generator.random()
-            if choice < 0.08:
-                open_pairs += filter(None, [open_pair(generator, mount_root, tmp_path)])
-                if len(open_pairs) > MAX_OPEN_FILES:
-                    for descriptor in open_pairs.pop(generator.randrange(len(open_pairs))):
-                        os.close(descriptor)
-                continue
-            if choice < 0.4 and open_pairs:
-                name, operation = choose_descriptor_operation(generator)
-                arguments = generator.choice(open_pairs)
-            else:
-                name, operation = choose_path_operation(generator)
-                arguments = mount_root, tmp_path
-            actual, expected = (get_outcome(operation, argument) for argument in arguments)
-            assert actual == expected, f"step {step}: {name}"
-    for descriptor in itertools.chain.from_iterable(open_pairs):
-        os.close(descriptor)
-    assert describe_tree(directories[0]) == describe_tree(directories[1]) == describe_tree(tmp_path)
+@pytest.mark.parametrize("seed", range(FIRST_SEED, LAST_SEED + 1))
+def test_two_mounts_behave_like_one_local_directory(directories, local_root, seed):
+    for root in directories[0], local_root:
+        root.chmod(0o777)
+    with ExitStack() as stack:
+        actors_by_mount = [[stack.enter_context(ActorProcess(user, root, local_root))
+                            for user in USERS] for root in directories]
+        with keep_migrating(directories[0]):
+            run_steps(random.Random(seed), actors_by_mount)
+    for root in directories:
+        assert describe_tree(root) == describe_tree(local_root)

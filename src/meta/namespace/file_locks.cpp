@@ -1,11 +1,13 @@
 #include "meta/namespace/file_locks.h"
 
+#include <absl/container/flat_hash_set.h>
 #include <fcntl.h>
 
 #include <algorithm>
 #include <cerrno>
 #include <limits>
 #include <map>
+#include <span>
 
 #include "client/operations/namespace.h"
 #include "meta/namespace/inode_table.h"
@@ -17,6 +19,8 @@ namespace {
 
 constexpr size_t kMaxLocksPerFile = 8192;
 constexpr size_t kMaxWaiterCount = 65536;
+/// Bounds the owners that one search for a deadlock visits.
+constexpr size_t kMaxSearchedOwners = 64;
 constexpr Duration kMaxWait = 800ms;
 constexpr uint64_t kMaxOffset = std::numeric_limits<int64_t>::max();
 
@@ -60,14 +64,16 @@ bool have_same_owner(const pb::FileLock& left, const pb::FileLock& right) {
          left.is_flock() == right.is_flock();
 }
 
+bool is_conflicting(const pb::FileLock& lock, const pb::FileLock& request) {
+  return lock.is_flock() == request.is_flock() && !have_same_owner(lock, request) &&
+         lock.start() <= request.end() && request.start() <= lock.end() &&
+         (lock.type() == F_WRLCK || request.type() == F_WRLCK);
+}
+
 const pb::FileLock* find_conflict(const LockList& locks, const pb::FileLock& request) {
   if (request.type() == F_UNLCK) return nullptr;
   for (const pb::FileLock& lock : locks) {
-    if (lock.is_flock() == request.is_flock() && !have_same_owner(lock, request) &&
-        lock.start() <= request.end() && request.start() <= lock.end() &&
-        (lock.type() == F_WRLCK || request.type() == F_WRLCK)) {
-      return &lock;
-    }
+    if (is_conflicting(lock, request)) return &lock;
   }
   return nullptr;
 }
@@ -131,7 +137,8 @@ Result<pb::LockReply> test_lock(QueryContext& context, const pb::LockRequest& re
 }
 
 /// Answers a WaitForLock call once its lock has no conflict, or after kMaxWait. The timeout also
-/// covers a holder whose session closed.
+/// covers a holder whose session closed. A wait that closes a cycle of fcntl locks on this shard
+/// fails with EDEADLK.
 class LockWaitService : public LeaderService {
  public:
   explicit LockWaitService(LeaderContext& context) : context_(context) {}
@@ -146,8 +153,12 @@ class LockWaitService : public LeaderService {
     if (waiters_.size() >= kMaxWaiterCount) {
       return callback(make_error(ErrorCode::kBusy, "{} lock waits are pending", waiters_.size()));
     }
-    waiters_.emplace(request.inode(),
-                     Waiter{std::move(*lock), context_.get_time() + kMaxWait, std::move(callback)});
+    const auto waiter =
+        waiters_.emplace(request.inode(), Waiter{std::move(*lock), context_.get_time() + kMaxWait,
+                                                 std::move(callback), ++last_sequence_});
+    if (waiter->second.lock.is_flock()) return;
+    waiters_by_owner_.emplace(get_waiter_key(waiter), waiter);
+    resolve_deadlock(waiter);
   }
 
   void tick() override {
@@ -172,16 +183,67 @@ class LockWaitService : public LeaderService {
     pb::FileLock lock;
     TimePoint deadline;
     ReplyCallback<pb::Empty> callback;
+    uint64_t sequence = 0;
+    bool has_closed_cycle = false;
   };
   using WaiterMap = std::multimap<InodeId, Waiter>;
+  using WaiterPath = std::vector<WaiterMap::iterator>;
+  using Owner = std::pair<SessionId, uint64_t>;
+  using WaiterKey = std::pair<Owner, uint64_t>;  ///< With the waiter's sequence.
 
-  WaiterMap::iterator wake_waiter(WaiterMap::iterator waiter) {
-    waiter->second.callback(pb::Empty());
+  static Owner get_owner(const pb::FileLock& lock) { return {lock.session(), lock.owner()}; }
+  static WaiterKey get_waiter_key(WaiterMap::iterator waiter) {
+    return {get_owner(waiter->second.lock), waiter->second.sequence};
+  }
+
+  WaiterMap::iterator wake_waiter(WaiterMap::iterator waiter,
+                                  Result<pb::Empty> reply = pb::Empty()) {
+    waiters_by_owner_.erase(get_waiter_key(waiter));
+    waiter->second.callback(std::move(reply));
     return waiters_.erase(waiter);
+  }
+
+  /// An interrupted wait stays listed until its deadline, so a cycle is at first only suspected.
+  /// Its other waiters are woken; if they all return, the one that closed the cycle fails.
+  void resolve_deadlock(WaiterMap::iterator newest) {
+    WaiterPath cycle{newest};
+    absl::flat_hash_set<Owner> visited_owners;
+    if (!extend_to_cycle(*context_.get_snapshot(), cycle, visited_owners)) return;
+    const auto oldest =
+        std::ranges::min(cycle, {}, [](auto waiter) { return waiter->second.sequence; });
+    if (oldest->second.has_closed_cycle) {
+      wake_waiter(oldest, make_posix_error(EDEADLK));
+      return;
+    }
+    newest->second.has_closed_cycle = true;
+    for (const auto waiter : std::span(cycle).subspan(1)) wake_waiter(waiter);
+  }
+
+  /// Extends `path`, in which each waiter is blocked by the next one's owner, until its last waiter
+  /// is blocked by its first one's owner. Leaves it unchanged if that is impossible.
+  bool extend_to_cycle(const Reader& store, WaiterPath& path,
+                       absl::flat_hash_set<Owner>& visited_owners) const {
+    const auto& [inode, waiter] = *path.back();
+    for (const pb::FileLock& lock : load_locks(store, inode)) {
+      if (!is_conflicting(lock, waiter.lock)) continue;
+      const Owner holder = get_owner(lock);
+      if (holder == get_owner(path.front()->second.lock)) return true;
+      // The newest wait stands for an owner whose threads wait for several locks.
+      auto next = waiters_by_owner_.upper_bound({holder, UINT64_MAX});
+      if (next == waiters_by_owner_.begin() || (--next)->first.first != holder) continue;
+      if (visited_owners.size() == kMaxSearchedOwners) return false;
+      if (!visited_owners.insert(holder).second) continue;
+      path.push_back(next->second);
+      if (extend_to_cycle(store, path, visited_owners)) return true;
+      path.pop_back();
+    }
+    return false;
   }
 
   LeaderContext& context_;
   WaiterMap waiters_;
+  std::map<WaiterKey, WaiterMap::iterator> waiters_by_owner_;  ///< Without flock waiters.
+  uint64_t last_sequence_ = 0;
 };
 
 }  // namespace

@@ -21,6 +21,16 @@ class FileLocksTest : public NamespaceFixture {
     return !shards.call(op::kSetLock, 0, request, {session}).value().has_conflict();
   }
 
+  /// Starts a wait, whose errno value (0 for a wake-up) later appears in `outcomes`.
+  void start_wait(SessionId session, uint64_t byte) {
+    outcomes.erase(session);
+    shards.call_async(
+        op::kWaitForLock, 0, make_request(F_WRLCK, byte, byte), {session},
+        [this, session](auto reply) { outcomes[session] = reply ? 0 : reply.error().posix_errno; });
+    shards.advance_time(1ms);
+  }
+
+  std::map<SessionId, int> outcomes;
   const InodeId file = create_file(kRootInode, "file");
   const SessionId holder = shards.open_session(0);
   const SessionId other = shards.open_session(0);
@@ -77,6 +87,30 @@ TEST_F(FileLocksTest, WakesWaiterOnReleaseOrTimeout) {
   EXPECT_EQ(wake_count, 1);
   shards.advance_time(700ms);
   EXPECT_EQ(wake_count, 2);
+}
+
+TEST_F(FileLocksTest, FailsTheWaitThatClosesACycle) {
+  const std::array sessions{holder, other, shards.open_session(0)};
+  for (uint64_t index = 0; index < sessions.size(); ++index) {
+    ASSERT_TRUE(try_lock(sessions[index], make_request(F_WRLCK, index, index)));
+  }
+  start_wait(sessions[0], 1);
+  start_wait(sessions[1], 2);
+  EXPECT_TRUE(outcomes.empty());
+  start_wait(sessions[2], 0);
+  EXPECT_EQ(outcomes, (std::map<SessionId, int>{{sessions[0], 0}, {sessions[1], 0}}));
+  start_wait(sessions[0], 1);
+  start_wait(sessions[1], 2);
+  EXPECT_EQ(outcomes, (std::map<SessionId, int>{{sessions[2], EDEADLK}}));
+}
+
+TEST_F(FileLocksTest, AbandonedWaitIsNoDeadlock) {
+  ASSERT_TRUE(try_lock(holder, make_request(F_WRLCK, 0, 0)));
+  ASSERT_TRUE(try_lock(other, make_request(F_WRLCK, 1, 1)));
+  start_wait(holder, 1);
+  start_wait(other, 0);
+  shards.advance_time(1s);
+  EXPECT_EQ(outcomes.at(other), 0);
 }
 
 }  // namespace

@@ -1,0 +1,1 @@
+"""Real programs, run on a mount and compared with a local disk."""

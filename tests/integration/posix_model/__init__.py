@@ -1,0 +1,1 @@
+"""A model test of POSIX semantics, in which a local file system is the model."""

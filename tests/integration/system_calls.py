@@ -1,0 +1,38 @@
+"""Linux system calls and encodings that the os module lacks."""
+
+import ctypes
+import fcntl
+import os
+import struct
+
+LIBC = ctypes.CDLL(None, use_errno=True)
+AT_FDCWD = -100
+RENAME_NOREPLACE, RENAME_EXCHANGE = 1, 2
+FALLOC_FL_KEEP_SIZE, FALLOC_FL_PUNCH_HOLE = 1, 2
+FLOCK_FORMAT = "hhqqi4x"
+
+
+def call_libc(name, *arguments):
+    if getattr(LIBC, name)(*arguments) != 0:
+        raise OSError(ctypes.get_errno(), name)
+
+
+def rename_with_flags(source, target, flags):
+    call_libc("renameat2", AT_FDCWD, os.fsencode(source), AT_FDCWD, os.fsencode(target), flags)
+
+
+def allocate_range(descriptor, mode, offset, length):
+    call_libc("fallocate", descriptor, mode, ctypes.c_int64(offset), ctypes.c_int64(length))
+
+
+def request_lock(descriptor, command, lock_type, start, length):
+    """Call fcntl with a byte-range lock; return the type, start and length that it reports."""
+    request = struct.pack(FLOCK_FORMAT, lock_type, os.SEEK_SET, start, length, 0)
+    lock_type, _, start, length, _ = struct.unpack(FLOCK_FORMAT,
+                                                   fcntl.fcntl(descriptor, command, request))
+    return lock_type, start, length
+
+
+def encode_acl_entries(entries):
+    """Encode (tag, permissions, ID) entries as a system.posix_acl_* value."""
+    return struct.pack("<I", 2) + b"".join(struct.pack("<HHi", *entry) for entry in entries)

@@ -1,0 +1,93 @@
+"""What unprivileged users may do to their own files, and not to other users'."""
+
+import errno
+import json
+import os
+import shutil
+import stat
+import subprocess
+import tempfile
+
+import pytest
+
+from harness.cluster import BIN_DIRECTORY, get_exnode
+from support import CODINGS, act_as, expect_errno, generate_bytes, get_codings, needs_root
+from system_calls import allocate_range, encode_acl_entries
+
+USER, OTHER_USER = 4001, 4002
+
+pytestmark = needs_root
+
+
+@pytest.fixture(scope="module")
+def run_as_user():
+    """Return a function that runs exnode as USER, who may be unable to reach the build tree."""
+    with tempfile.TemporaryDirectory() as directory:
+        os.chmod(directory, 0o755)
+        program = shutil.copy(BIN_DIRECTORY / "exnode", directory)
+        yield lambda *arguments: subprocess.run(
+            [program, *map(str, arguments)], user=USER, group=USER, extra_groups=[], cwd="/",
+            capture_output=True, text=True, timeout=120)
+
+
+@pytest.fixture
+def home(directories):
+    """A directory of USER with one file of each user, which anyone may read and write."""
+    os.chown(directories[0], USER, USER)
+    for name, user in ("own", USER), ("foreign", OTHER_USER):
+        path = directories[0] / name
+        path.write_bytes(generate_bytes(100_000, user))
+        path.chmod(0o666)
+        os.chown(path, user, user)
+    return directories[1]
+
+
+def test_user_manages_an_own_file(home, run_as_user):
+    assert run_as_user("policy", "set", home / "own", "capacity").returncode == 0
+    assert json.loads(run_as_user("show", home / "own", "--json").stdout)["policy"] == "capacity"
+    assert run_as_user("migrate", home / "own", "--policy", "archive", "--wait").returncode == 0
+    assert get_codings(home / "own") == {CODINGS["archive"]}
+
+
+def test_user_cannot_manage_a_foreign_file(home, run_as_user):
+    path = home / "foreign"
+    for command in (["show", path], ["policy", "set", path, "archive"], ["fsck", home],
+                    ["migrate", path, "--policy", "archive", "--wait"]):
+        result = run_as_user(*command)
+        assert result.returncode == 1 and result.stderr, command
+    assert get_exnode(path)["policy"] == "mirror"
+
+
+def test_recursive_migration_skips_foreign_files(home, run_as_user):
+    result = run_as_user("migrate", home, "--policy", "archive", "--recursive", "--wait", "--json")
+    assert (result.returncode, json.loads(result.stdout)["skipped_files"]) == (1, 1)
+    assert [get_exnode(home / name)["policy"] for name in ("own", "foreign")] == \
+        ["archive", "mirror"]
+
+
+@pytest.mark.parametrize("change", [
+    lambda file: os.chmod(file, 0o4777),
+    lambda file: os.chown(file, -1, USER),
+    lambda file: os.utime(file, ns=(1, 1)),
+    lambda file: os.setxattr(file, "system.posix_acl_access",
+                             encode_acl_entries([(0x01, 7, -1), (0x04, 7, -1), (0x20, 7, -1)])),
+], ids=["chmod", "chown", "utime", "acl"])
+def test_former_owner_loses_control_of_an_open_file(directories, home, change):
+    with open(home / "own", "rb") as file:
+        os.chown(directories[0] / "own", OTHER_USER, OTHER_USER)
+        with act_as(USER), expect_errno(errno.EPERM):
+            change(file.fileno())
+
+
+@pytest.mark.parametrize("change", [
+    lambda file: os.write(file, b"new"),
+    lambda file: os.ftruncate(file, 1),
+    lambda file: allocate_range(file, 0, 0, 200_000),
+    lambda file: os.copy_file_range(file, file, 10, 10, 0),
+], ids=["write", "ftruncate", "fallocate", "copy_file_range"])
+def test_change_clears_a_setuid_bit_that_another_mount_set(directories, home, change):
+    with open(home / "foreign", "r+b") as file:
+        (directories[0] / "foreign").chmod(0o4777)
+        with act_as(USER):
+            change(file.fileno())
+    assert stat.S_IMODE((directories[0] / "foreign").stat().st_mode) == 0o777
