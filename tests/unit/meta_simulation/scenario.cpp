@@ -17,17 +17,21 @@ constexpr NodeId kFirstMigrator = kFirstDepot + kDepotCount;
 constexpr NodeId kFirstMount = kFirstMigrator + 2;
 constexpr NodeId kLastHost = kFirstMount + 2;
 
-constexpr Duration kFaultPeriod = 8s;
 /// Outlasts the timeout after which a shard evicts a silent session.
 constexpr Duration kLongFaultPeriod = 30s;
 constexpr Duration kSettleTimeout = 120s;
+
+/// Most runs are short, which buys more distinct schedules for the same CPU time.
+Duration get_fault_period(uint64_t seed) {
+  return seed % 97 == 15 ? kLongFaultPeriod : seed % 11 == 1 ? 8s : 2500ms;
+}
 
 raft::Options make_raft_options(uint64_t seed) {
   raft::Options options;
   options.max_append_bytes = seed % 2 == 0 ? 256 : 8 * kKiB;
   options.max_inflight_bytes = 4 * options.max_append_bytes;
   options.entry_cache_bytes = 8 * kKiB;
-  options.log_file_bytes = 32 * kKiB;
+  options.log_file_bytes = 64 * kKiB;
   options.retained_log_file_count = seed % 5 < 3 ? 2 : 16;
   return options;
 }
@@ -75,7 +79,7 @@ class Scenario final : public raft::SimulatedStores {
         world_(seed, make_raft_options(seed), *this),
         simulator_(world_.get_simulator()),
         environment_{world_, oracle_, make_cluster_map(oracle_.get_shard_count())},
-        is_long_(seed % 16 == 15) {}
+        fault_period_(get_fault_period(seed)) {}
 
   ~Scenario() override {
     world_.shut_down();
@@ -86,9 +90,10 @@ class Scenario final : public raft::SimulatedStores {
 
   RunResult run() {
     start_cluster();
+    simulator_.run_until([this] { return oracle_.directories.size() > 1; }, 10s);
     schedule_fault();
     const auto has_failed = [this] { return oracle_.violation.has_value(); };
-    if (!simulator_.run_until(has_failed, is_long_ ? kLongFaultPeriod : kFaultPeriod)) settle();
+    if (!simulator_.run_until(has_failed, fault_period_)) settle();
     return {oracle_.violation, world_.get_trace_hash(), oracle_.event_counts};
   }
 
@@ -137,7 +142,7 @@ class Scenario final : public raft::SimulatedStores {
   }
 
   void schedule_fault() {
-    simulator_.schedule(world_.draw_duration(1500ms), [this] {
+    simulator_.schedule(world_.draw_duration(std::min<Duration>(fault_period_ / 3, 1500ms)), [this] {
       if (environment_.is_settling) return;
       inject_fault();
       schedule_fault();
@@ -245,7 +250,8 @@ class Scenario final : public raft::SimulatedStores {
   World world_;
   raft::Simulator& simulator_;
   Environment environment_;
-  const bool is_long_;
+  const Duration fault_period_;
+  const bool is_long_ = fault_period_ == kLongFaultPeriod;
   // The objects of dead processes stay until the end, as queued events refer to them.
   std::deque<MetaProcess> meta_processes_;
   std::vector<std::unique_ptr<ModelClient>> clients_;
