@@ -166,7 +166,8 @@ class Scenario final : public raft::SimulatedStores {
     // A dead mount delays the deletion of inodes until its eviction.
     if (choice < 20 && (host < kFirstMount || is_long_)) return crash_host(host, duration);
     if (choice < 40) return world_.pause_process(world_.get_process(host), duration);
-    if (choice < 62) return cut_links(host, duration);
+    if (choice < 50) return split_cluster(host, duration);
+    if (choice < 64) return cut_links(host, duration);
     if (choice < 76) return change_network_conditions();
     if (choice < 90) return destroy_allocation(1 + world_.draw_number(kDepotCount));
     if (choice < 95) {
@@ -192,6 +193,20 @@ class Scenario final : public raft::SimulatedStores {
       if (peer == host || (scope == 1 && world_.draw_percent(50))) continue;
       if (direction != 0) cut_link({host, peer}, duration);
       if (direction != 1) cut_link({peer, host}, duration);
+    }
+  }
+
+  /// Separates `host` and a third of the clients from the rest, so an old leader keeps callers.
+  void split_cluster(NodeId host, Duration duration) {
+    std::array<std::vector<NodeId>, 2> sides;
+    for (NodeId peer = 1; peer <= kLastHost; ++peer) {
+      sides[peer == host || (peer >= kFirstDepot && world_.draw_percent(33))].push_back(peer);
+    }
+    for (const NodeId first : sides[0]) {
+      for (const NodeId second : sides[1]) {
+        cut_link({first, second}, duration);
+        cut_link({second, first}, duration);
+      }
     }
   }
 
