@@ -32,7 +32,8 @@ exnode_add_module(depot exnode_client)
 exnode_add_module(mount exnode_client PkgConfig::fuse3)
 exnode_add_module(migrator exnode_client)
 exnode_add_module(cli exnode_meta exnode_depot exnode_mount exnode_migrator CLI11::CLI11
-                  nlohmann_json::nlohmann_json absl::failure_signal_handler absl::symbolize)
+                  nlohmann_json::nlohmann_json absl::failure_signal_handler absl::symbolize
+                  PkgConfig::systemd)
 target_compile_definitions(exnode_cli PRIVATE EXNODE_VERSION="${PROJECT_VERSION}")
 
 add_executable(exnode src/main.cpp)
@@ -44,4 +45,5 @@ endif()
 enable_testing()
 add_subdirectory(tests)
 add_subdirectory(bench)
+add_subdirectory(packaging)
 add_subdirectory(harness)

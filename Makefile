@@ -8,7 +8,7 @@ TEST_WORKER_COUNT ?= $(shell echo $$(( ($(CORE_COUNT) + 5) / 6 )))
 export EXNODE_BIN_DIR := $(abspath $(BUILD)/bin)
 
 .PHONY: all configure demo test unit-test integration-test fault-test simulate fuzz lint bench clean
-.PHONY: program-test limit-test
+.PHONY: program-test limit-test check-alerts package
 
 all: configure
 	cmake --build $(BUILD) -j $(CORE_COUNT) --target exnode
@@ -28,7 +28,7 @@ unit-test: configure
 	ctest --test-dir $(BUILD) -j $(TEST_WORKER_COUNT) --output-on-failure
 
 integration-test: configure
-	@scripts/install-packages test
+	@scripts/install-packages test package
 	cmake --build $(BUILD) -j $(CORE_COUNT)
 	$(PYTHON) -m pytest -n $(TEST_WORKER_COUNT) $(PYTEST_ARGUMENTS)
 
@@ -76,6 +76,16 @@ bench: configure
 	@scripts/install-packages bench
 	cmake --build $(BUILD) -j $(CORE_COUNT) --target exnode workload
 	$(PYTHON) -m bench.live_tiering $(BENCH_ARGUMENTS)
+
+# Apart from `lint`, because Debian's promtool comes with a Prometheus service.
+check-alerts:
+	@scripts/install-packages alerts
+	promtool check rules packaging/alerts.yml
+
+package: configure
+	@scripts/install-packages package
+	cmake --build $(BUILD) -j $(CORE_COUNT) --target manual
+	cd $(BUILD) && cpack
 
 clean:
 	rm -rf build

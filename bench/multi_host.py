@@ -86,6 +86,7 @@ def measure_swaps(group: Group, arguments: argparse.Namespace) -> Json:
                 "--bandwidth-limit", arguments.swap_rate * RECORD_SIZE, timeout=3000))
             latencies = workload.stop_jobs()
             result.update(idle=latencies["idle"], migrating=latencies["migrating"])
+            print(json.dumps(result), flush=True)
         group.exchange_values()
         return {**result, "verified_bytes": sum(group.exchange_values(workload.verify_files()))}
 
@@ -179,8 +180,28 @@ def measure_large_file(group: Group, arguments: argparse.Namespace) -> Json:
     return {**result, "verified_bytes": sum(group.exchange_values(verified_bytes))}
 
 
+def measure_rebuild(group: Group, arguments: argparse.Namespace) -> Json:
+    """With --ranks 1, on a filled cluster: time the rebuild of a depot that you kill meanwhile."""
+    def fetch_status() -> Json:
+        return run_exnode_json("status", "--mount", group.root)
+
+    def list_lost_depots() -> list[Json]:
+        return [depot for depot in fetch_status()["depots"] if depot["state"] == "lost"]
+
+    used_bytes = {depot["name"]: depot["used_bytes"] for depot in fetch_status()["depots"]}
+    wait_until(list_lost_depots, 300, "a depot is lost")
+    start_time = time.monotonic()
+    wait_until(lambda: fetch_status()["degraded_segments"], 60, "the rebuild begins")
+    wait_until(lambda: not fetch_status()["degraded_segments"], 3000, "the rebuild ends")
+    seconds = time.monotonic() - start_time
+    lost_bytes = sum(used_bytes[depot["name"]] for depot in list_lost_depots())
+    return {"bytes": lost_bytes, "seconds": round(seconds, 1),
+            "mb_per_s": round(lost_bytes / seconds / 1e6),
+            "fsck": run_exnode_json("fsck", group.root)}
+
+
 SCENARIOS = {"throughput": measure_throughput, "swaps": measure_swaps,
-             "large-file": measure_large_file}
+             "large-file": measure_large_file, "rebuild": measure_rebuild}
 
 
 def main() -> None:

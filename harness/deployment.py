@@ -68,7 +68,8 @@ def start_daemons(arguments: argparse.Namespace) -> None:
                 run_exnode("meta", "--config", config,
                            "--format", arguments.directory / "authority/founding.map")
             if role == "mount":
-                subprocess.run(["umount", "--lazy", arguments.mount_point], capture_output=True)
+                subprocess.run(["umount", "--force", "--lazy", arguments.mount_point],
+                               capture_output=True)
                 arguments.mount_point.mkdir(parents=True, exist_ok=True)
             log_path = arguments.log_directory / f"{config.parent.name}.log"
             read_end, write_end = os.pipe()

@@ -31,6 +31,7 @@ void add_depot_command(CLI::App& app);
 void add_fsck_command(CLI::App& app);
 void add_init_command(CLI::App& app);
 void add_job_command(CLI::App& app);
+void add_manual_commands(CLI::App& app);
 void add_meta_command(CLI::App& app);
 void add_migrate_command(CLI::App& app);
 void add_migrator_command(CLI::App& app);

@@ -37,6 +37,7 @@ int run_command_line(int argument_count, char** arguments) {
   add_depot_command(app);
   add_migrator_command(app);
   add_mount_command(app);
+  add_manual_commands(app);
 
   try {
     app.parse(argument_count, arguments);

@@ -5,6 +5,7 @@
 #include <prometheus/exposer.h>
 #include <spdlog/spdlog.h>
 #include <sys/resource.h>
+#include <systemd/sd-daemon.h>
 #include <unistd.h>
 
 #include <csignal>
@@ -62,6 +63,7 @@ Status run_daemon(const DaemonOptions& options, const DaemonConfig& config,
 
   std::unique_ptr<Daemon> daemon = TRY(start());
   spdlog::info("started, version={}", EXNODE_VERSION);
+  sd_notify(/*unset_environment=*/0, "READY=1");
   if (options.ready_descriptor >= 0) {
     std::ignore = write(options.ready_descriptor, "\n", 1);
     close(options.ready_descriptor);

@@ -3,12 +3,33 @@
 #include "cli/daemon_runner.h"
 
 namespace exnode::cli {
+namespace {
+
+struct MountOptions : DaemonOptions {
+  std::string mount_point;
+};
+
+Status run_mount(const MountOptions& options) {
+  MountConfig config = TRY(load_mount_config(options.config_path));
+  if (!options.mount_point.empty()) {
+    config.mount_point = std::filesystem::absolute(options.mount_point);
+  }
+  if (config.mount_point.empty()) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "{}: key 'mount_point' is required without --mount-point",
+                      options.config_path);
+  }
+  return run_daemon(options, config, [&] { return mount::start_mount(config); });
+}
+
+}  // namespace
 
 void add_mount_command(CLI::App& app) {
-  auto options = std::make_shared<DaemonOptions>();
+  auto options = std::make_shared<MountOptions>();
   auto& command = add_daemon_command(app, "mount", "Mount the file system with FUSE", *options);
-  set_action(command,
-             [options] { return run_daemon(*options, load_mount_config, mount::start_mount); });
+  command.get_option("--config")->required();
+  command.add_option("--mount-point", options->mount_point, "Overrides the file's mount_point");
+  set_action(command, [options] { return run_mount(*options); });
 }
 
 }  // namespace exnode::cli

@@ -75,7 +75,6 @@ void read_role_keys(TomlReader& reader, MigratorConfig& config) {
 }
 
 void read_role_keys(TomlReader& reader, MountConfig& config) {
-  reader.require_keys({"mount_point"});
   reader.read_path("mount_point", config.mount_point);
   reader.read_byte_count("dirty_limit", config.dirty_limit_bytes);
   if (config.dirty_limit_bytes < 32 << 20)

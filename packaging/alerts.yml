@@ -1,0 +1,43 @@
+# Example Prometheus rules. They expect one scrape job for each role: exnode-meta, exnode-depot,
+# exnode-migrator and exnode-mount.
+groups:
+  - name: exnode
+    rules:
+      - alert: ExnodeDaemonDown
+        expr: up{job=~"exnode-.*"} == 0
+        for: 2m
+        labels: {severity: warning}
+        annotations: {summary: "{{ $labels.instance }} is down; run `exnode status`"}
+      - alert: ExnodeNoMigrator
+        expr: absent(up{job="exnode-migrator"} == 1)
+        for: 5m
+        labels: {severity: critical}
+        annotations: {summary: "No migrator runs, so nothing is repaired or migrated"}
+      - alert: ExnodeShardUnreachable
+        expr: min(exnode_depot_unrenewed_shards) > 0
+        for: 1m
+        labels: {severity: critical}
+        annotations: {summary: "A metadata shard answers no depot; restore a majority of its nodes"}
+      - alert: ExnodeDepotNearlyFull
+        expr: exnode_depot_free_bytes < 0.1 * (exnode_depot_free_bytes + exnode_depot_used_bytes)
+        for: 15m
+        labels: {severity: warning}
+        annotations: {summary: "{{ $labels.instance }} is over 90% full"}
+      - alert: ExnodeDiskDamage
+        expr: increase(exnode_depot_damaged_allocations_total[1h]) > 0
+        labels: {severity: warning}
+        annotations: {summary: "{{ $labels.instance }} found damaged data; check its disk"}
+      - alert: ExnodeUnknownAllocations
+        expr: exnode_depot_unknown_allocations > 0
+        for: 5m
+        labels: {severity: critical}
+        annotations: {summary: "{{ $labels.instance }} holds data that no shard has issued"}
+      - alert: ExnodeWritesFailing
+        expr: increase(exnode_client_failed_write_bytes_total[10m]) > 0
+        labels: {severity: critical}
+        annotations: {summary: "{{ $labels.instance }} refused writes; its log names the cause"}
+      - alert: ExnodeSlowMetadataDisk
+        expr: histogram_quantile(0.99, rate(exnode_raft_log_sync_seconds_bucket[5m])) > 0.1
+        for: 10m
+        labels: {severity: warning}
+        annotations: {summary: "{{ $labels.instance }} takes over 100 ms to sync its log"}
