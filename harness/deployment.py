@@ -41,11 +41,11 @@ def create_deployment(arguments: argparse.Namespace) -> None:
     for host, role, keys in daemons:
         directory = arguments.directory / host / role / keys["name"]
         port = FIRST_PORT + 2 * len(list(arguments.directory.glob(f"{host}/*/*")))
-        keys.update(credentials_dir=".", metrics_address=f"127.0.0.1:{port + 1}",
+        keys.update(credentials_dir=".", metrics_address=f"{host}:{port + 1}",
                     meta_addresses=[f"{name}:{FIRST_PORT}" for name in arguments.meta_hosts],
                     encrypt_remote_data=not arguments.plaintext_data)
         if "room" in keys:
-            keys.update(listen_address=f"0.0.0.0:{port}", advertised_address=f"{host}:{port}",
+            keys.update(listen_address=f"{host}:{port}",
                         data_dir=str(arguments.data_directory / keys["name"]))
         directory.mkdir(parents=True)
         # For these value types, JSON and TOML have the same syntax.
@@ -87,7 +87,10 @@ def start_daemons(arguments: argparse.Namespace) -> None:
 def signal_daemons(arguments: argparse.Namespace) -> None:
     for role in arguments.roles:
         for directory in arguments.directory.glob(f"{arguments.host}/{role}/*"):
-            pid = int((arguments.log_directory / f"{directory.name}.pid").read_text())
+            pid_path = arguments.log_directory / f"{directory.name}.pid"
+            if not pid_path.exists():
+                continue
+            pid = int(pid_path.read_text())
             command_path = Path(f"/proc/{pid}/cmdline")
             if command_path.exists() and directory.name.encode() in command_path.read_bytes():
                 os.kill(pid, signal.Signals[f"SIG{arguments.signal}"])

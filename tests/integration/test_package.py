@@ -1,0 +1,72 @@
+"""The Debian package, unpacked outside the checkout, runs the main job from TOML files."""
+
+import gzip
+import os
+import random
+import subprocess
+import sys
+
+import pytest
+from support import MIB, generate_bytes
+
+from harness.cluster import BIN_DIRECTORY
+
+
+def run_command(*arguments, **options):
+    result = subprocess.run(list(map(str, arguments)), capture_output=True, text=True, timeout=200,
+                            **options)
+    assert result.returncode == 0, result.stderr
+    return result.stdout
+
+
+@pytest.fixture(scope="module")
+def installed_root(tmp_path_factory):
+    directory = tmp_path_factory.mktemp("package")
+    run_command("cpack", "--config", BIN_DIRECTORY.parent / "CPackConfig.cmake", "-B", directory)
+    run_command("dpkg-deb", "--extract", *directory.glob("*.deb"), directory / "root")
+    return directory / "root"
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="the mount helper needs root")
+def test_installed_package_runs_the_main_job(installed_root, tmp_path):
+    environment = {**os.environ, "EXNODE_BIN_DIR": str(installed_root / "usr/bin"),
+                   "PATH": f"{installed_root}/usr/bin:{os.environ['PATH']}",
+                   "EXNODE_MOUNT_LOG": str(tmp_path / "mount.log")}
+    network = f"127.{random.randrange(1, 255)}.{random.randrange(256)}"
+    hosts = [f"{network}.{index + 1}" for index in range(9)]
+    mount_point = tmp_path / "mount"
+    mount_point.mkdir()
+
+    def run_deployment(*arguments):
+        run_command(sys.executable, "-m", "harness.deployment", tmp_path / "hosts", *arguments,
+                    env=environment)
+
+    run_deployment("create", "--meta-hosts", ",".join(hosts[:3]), "--depot-hosts", ",".join(hosts),
+                   "--migrator-hosts", hosts[0], "--mount-hosts", hosts[0],
+                   "--tiers", "ssd,capacity", "--data-directory", tmp_path / "data")
+    [mount_config] = tmp_path.glob("hosts/*/mount/*/config.toml")
+    try:
+        for roles in ["meta", "depot,migrator"]:
+            for host in hosts:
+                run_deployment("start", host, "--roles", roles, "--format",
+                               "--log-directory", tmp_path)
+        run_command(installed_root / "usr/sbin/mount.exnode", mount_config, mount_point,
+                    "-o", "rw,_netdev", env=environment)
+        data = generate_bytes(5 * MIB, 1)
+        (mount_point / "file").write_bytes(data)
+        run_command("exnode", "migrate", mount_point / "file", "--policy", "capacity", "--wait",
+                    env=environment)
+        assert "6+3" in run_command("exnode", "show", mount_point / "file", env=environment)
+        assert (mount_point / "file").read_bytes() == data
+    finally:
+        subprocess.run(["umount", "--force", "--lazy", mount_point], timeout=30)
+        for host in hosts:
+            run_deployment("kill", host, "--log-directory", tmp_path)
+
+    manual = gzip.decompress((installed_root / "usr/share/man/man1/exnode.1.gz").read_bytes())
+    assert b".SS exnode policy explain" in manual
+    assert len(list(installed_root.glob("usr/lib/systemd/system/exnode-*.service"))) == 3
+    script = installed_root / "usr/share/bash-completion/completions/exnode"
+    assert run_command("bash", "-c", f"source {script}; COMP_WORDS=(exnode migrate --rec); "
+                       "COMP_CWORD=2; _complete_exnode; echo $COMPREPLY",
+                       env=environment) == "--recursive\n"
