@@ -8,7 +8,7 @@ TEST_WORKER_COUNT ?= $(shell echo $$(( ($(CORE_COUNT) + 5) / 6 )))
 export EXNODE_BIN_DIR := $(abspath $(BUILD)/bin)
 
 .PHONY: all configure demo test unit-test integration-test fault-test simulate fuzz lint bench clean
-.PHONY: program-test limit-test check-alerts package
+.PHONY: program-test limit-test check-alerts package bench-posix
 
 all: configure
 	cmake --build $(BUILD) -j $(CORE_COUNT) --target exnode
@@ -72,10 +72,15 @@ lint: configure
 	cmake --build $(BUILD) -j $(CORE_COUNT) --target exnode_proto
 	git ls-files -z '*.cpp' | xargs -0 -n 1 -P $(CORE_COUNT) clang-tidy-19 -p $(BUILD) --quiet
 
-bench: configure
+bench: bench-posix
 	@scripts/install-packages bench
 	cmake --build $(BUILD) -j $(CORE_COUNT) --target exnode workload
 	$(PYTHON) -m bench.live_tiering $(BENCH_ARGUMENTS)
+
+bench-posix: configure
+	@scripts/install-packages bench
+	cmake --build $(BUILD) -j $(CORE_COUNT) --target exnode posix_load
+	$(PYTHON) -m bench.posix $(POSIX_ARGUMENTS)
 
 # Apart from `lint`, because Debian's promtool comes with a Prometheus service.
 check-alerts:

@@ -9,6 +9,7 @@ import sys
 import tempfile
 import time
 from collections.abc import Callable
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 from harness.cluster import BIN_DIRECTORY, Json
@@ -103,6 +104,16 @@ class Rows:
             for percentile in ("p50", "p99"):
                 self.results[f"append+fsync x{count} {percentile} ms"] = result[f"{percentile}_ms"]
             self.run_load("read", f"appends{count}", threads=count, count=result["min_count"])
+
+    def measure_interference(self) -> None:
+        """Time small syncs while four streams write through the same mount."""
+        with ThreadPoolExecutor() as executor:
+            streams = executor.submit(self.run_load, "write", "neighbours", threads=4, count=512,
+                                      blocks=MEBIBYTE_BLOCKS, seconds=2)
+            time.sleep(0.2)
+            result = self.run_load("append-fsync", "victim", seconds=1)
+            streams.result()
+        self.results["fsync in streams p50 ms"] = result["p50_ms"]
 
     def measure_small_files(self) -> None:
         for operation, count in (("create-write", 1), ("create-write-fsync", THREAD_COUNT),

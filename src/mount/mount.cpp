@@ -16,7 +16,6 @@
 namespace exnode::mount {
 namespace {
 
-constexpr size_t kIoThreadCount = 4;
 /// Read-ahead, write-back and RELEASE requests share this limit, which is 12 by default.
 constexpr unsigned kMaxBackgroundRequests = 512;
 constexpr unsigned kReadAheadKib = 2048;
@@ -152,7 +151,7 @@ class Mount final : public Daemon {
 
   const MountConfig config_;
   const rpc::Credentials credentials_;
-  rpc::Runtime runtime_{kIoThreadCount};
+  rpc::Runtime runtime_{std::clamp(std::thread::hardware_concurrency() / 4, 4U, 8U)};
   std::unique_ptr<client::MetaClient> meta_;
   std::unique_ptr<fuse_session, void (*)(fuse_session*)> session_{nullptr, fuse_session_destroy};
   std::unique_ptr<MountState> state_;  ///< Its address is the session's user data.

@@ -48,6 +48,19 @@ def test_open_handle_sees_overwrites_that_keep_size_and_mtime(paths):
             assert os.pread(reader.fileno(), PAGE_SIZE, 0) == make_page(number)
 
 
+@pytest.mark.parametrize("writer_index", [0, 1])
+@pytest.mark.parametrize("mode", ["ab", "r+b"])
+def test_warm_reader_sees_each_new_writer_and_truncation(paths, writer_index, mode):
+    with open(paths[1], "rb") as reader:
+        for number in range(ROUND_COUNT // 4):
+            with open(paths[writer_index], mode) as writer:
+                save_bytes(writer, make_page(number), 0)
+            for _ in range(3):
+                assert os.pread(reader.fileno(), 2 * PAGE_SIZE, 0) == make_page(number)
+            os.truncate(paths[writer_index], 0)
+            assert os.pread(reader.fileno(), PAGE_SIZE, 0) == b""
+
+
 def test_mapping_sees_every_overwrite(paths):
     paths[0].write_bytes(make_page(0))
     with open(paths[0], "r+b") as writer, open(paths[1], "rb") as reader, \

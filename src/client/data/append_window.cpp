@@ -21,8 +21,9 @@ bool is_storage_failure(ErrorCode code) {
 
 }  // namespace
 
-AppendWindow::AppendWindow(DepotPool& depots, const pb::Segment& segment, pb::Priority priority)
-    : depots_(depots), segment_(segment), priority_(priority) {
+AppendWindow::AppendWindow(DepotPool& depots, const pb::Segment& segment, pb::Priority priority,
+                           Transfer transfer)
+    : depots_(depots), segment_(segment), priority_(priority), transfer_(transfer) {
   for (const pb::Fragment& fragment : segment.fragments()) {
     connections_.push_back(depots.get_connection(fragment.depot()));
     durable_progress_.add_checksums(compute_fragment_checksum({}));
@@ -91,7 +92,7 @@ void AppendWindow::send_batch(std::vector<FragmentAppend> appends,
     request.set_capability(fragment.capability());
     request.set_offset(append.offset);
     request.mutable_checksums()->Assign(append.checksums.begin(), append.checksums.end());
-    connections_[index]->start_append(request, std::move(append.payload),
+    connections_[index]->start_append(transfer_, request, std::move(append.payload),
                                       [self = shared_from_this(), batch, index](Status status) {
                                         self->handle_reply(*batch, index, status);
                                       });
@@ -131,7 +132,7 @@ void AppendWindow::check_for_stall(std::unique_lock<std::mutex>& lock) {
     DepotConnection& connection = *connections_[index];
     const DepotId depot = segment_.fragments(index).depot();
     if ((pending_fragments & get_bit(index)) == 0 ||
-        !connection.is_stalled(Transfer::kAppend, priority_, due_time) ||
+        !connection.is_stalled(transfer_, priority_, due_time) ||
         !depots_.has_alternative(segment_, depot)) {
       continue;
     }

@@ -18,7 +18,8 @@ namespace exnode::client {
 class AppendWindow : public std::enable_shared_from_this<AppendWindow> {
  public:
   /// `depots` and `segment` must outlive every call; replies use neither.
-  AppendWindow(DepotPool& depots, const pb::Segment& segment, pb::Priority priority);
+  AppendWindow(DepotPool& depots, const pb::Segment& segment, pb::Priority priority,
+               Transfer transfer);
 
   /// Blocks until another batch may be sent.
   Status wait_for_capacity(const std::stop_token& stop_token);
@@ -44,6 +45,7 @@ class AppendWindow : public std::enable_shared_from_this<AppendWindow> {
   DepotPool& depots_;
   const pb::Segment& segment_;
   const pb::Priority priority_;
+  const Transfer transfer_;
   std::vector<std::shared_ptr<DepotConnection>> connections_;
   uint64_t unsynced_fragments_ = 0;
 

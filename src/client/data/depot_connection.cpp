@@ -9,8 +9,8 @@ namespace {
 
 constexpr Duration kForegroundRequestTimeout = 30s;
 constexpr Duration kBackgroundRequestTimeout = 120s;
-/// By lane: foreground read, foreground append, background read, background append.
-constexpr std::array<Duration, 4> kMinStallTimeouts{200ms, 250ms, 1s, 2s};
+/// By lane: foreground read, append and small append; background read and append.
+constexpr std::array<Duration, 5> kMinStallTimeouts{200ms, 250ms, 250ms, 1s, 2s};
 constexpr Duration kMaxStallTimeout = 4s;
 constexpr Duration kProbeInterval = 500ms;
 /// Load reports and reply intervals older than this no longer influence decisions.
@@ -31,7 +31,9 @@ Duration DepotConnection::Lane::get_stall_timeout() const {
 DepotConnection::DepotConnection(rpc::Runtime& runtime, const rpc::Credentials& credentials,
                                  DepotId id, const std::string& address, bool encrypt_remote_data)
     : id_(id), address_(address) {
-  for (size_t index = 0; index < lanes_.size(); ++index) {
+  // Channels get I/O threads in turn. In a fixed order, one thread could get all depots' reads.
+  for (size_t position = 0; position < lanes_.size(); ++position) {
+    const size_t index = (position + id) % lanes_.size();
     lanes_[index].channel.emplace(runtime, credentials, address,
                                   make_depot_channel_options(encrypt_remote_data));
     lanes_[index].min_stall_timeout = kMinStallTimeouts[index];
@@ -39,7 +41,7 @@ DepotConnection::DepotConnection(rpc::Runtime& runtime, const rpc::Credentials& 
 }
 
 DepotConnection::Lane& DepotConnection::get_lane(Transfer transfer, pb::Priority priority) {
-  return lanes_[(priority == pb::PRIORITY_FOREGROUND ? 0 : 2) + static_cast<size_t>(transfer)];
+  return lanes_.at((priority == pb::PRIORITY_FOREGROUND ? 0 : 3) + static_cast<size_t>(transfer));
 }
 
 void DepotConnection::record_request(Lane& lane) {
@@ -80,9 +82,9 @@ void DepotConnection::start_read(const pb::ReadRequest& request, ReadCallback ca
                            });
 }
 
-void DepotConnection::start_append(const pb::AppendRequest& request, BufferList payload,
-                                   AppendCallback callback) {
-  Lane& lane = get_lane(Transfer::kAppend, request.priority());
+void DepotConnection::start_append(Transfer transfer, const pb::AppendRequest& request,
+                                   BufferList payload, AppendCallback callback) {
+  Lane& lane = get_lane(transfer, request.priority());
   record_request(lane);
   lane.channel->call_async(kDepotAppend, request, std::move(payload),
                            get_request_timeout(request.priority()),

@@ -16,10 +16,11 @@ namespace exnode::client {
 /// How often a thread that waits for depots checks for stalls and for a stop request.
 inline constexpr Duration kStallCheckInterval = 20ms;
 
-enum class Transfer : uint8_t { kRead, kAppend };
+/// kSmallAppend is for foreground segments that small uploads share.
+enum class Transfer : uint8_t { kRead, kAppend, kSmallAppend };
 
-/// The channels to one depot and its observed health. Reads and appends, foreground and background,
-/// each have their own channel, so that one class's payloads do not delay another. Thread-safe.
+/// The channels to one depot and its observed health. Each kind of transfer, foreground and
+/// background, has its own channel, so that one class's payloads do not delay another. Thread-safe.
 class DepotConnection : public std::enable_shared_from_this<DepotConnection> {
  public:
   /// Callbacks run on an I/O thread.
@@ -30,7 +31,8 @@ class DepotConnection : public std::enable_shared_from_this<DepotConnection> {
                   const std::string& address, bool encrypt_remote_data);
 
   void start_read(const pb::ReadRequest& request, ReadCallback callback);
-  void start_append(const pb::AppendRequest& request, BufferList payload, AppendCallback callback);
+  void start_append(Transfer transfer, const pb::AppendRequest& request, BufferList payload,
+                    AppendCallback callback);
   /// Cancels all requests and waits for their callbacks.
   void close();
 
@@ -71,7 +73,7 @@ class DepotConnection : public std::enable_shared_from_this<DepotConnection> {
   const DepotId id_;
   const std::string address_;
   std::mutex mutex_;
-  std::array<Lane, 4> lanes_;
+  std::array<Lane, 5> lanes_;
   bool is_unresponsive_ = false;
   bool is_probing_ = false;
   TimePoint next_probe_time_;

@@ -16,10 +16,11 @@ uint64_t get_batch_length(const SegmentGeometry& geometry) {
 
 }  // namespace
 
-SegmentWriter::SegmentWriter(DepotPool& depots, pb::Segment segment, pb::Priority priority)
+SegmentWriter::SegmentWriter(DepotPool& depots, pb::Segment segment, pb::Priority priority,
+                             Transfer transfer)
     : segment_(std::move(segment)),
       geometry_(get_geometry(segment_)),
-      window_(std::make_shared<AppendWindow>(depots, segment_, priority)),
+      window_(std::make_shared<AppendWindow>(depots, segment_, priority, transfer)),
       encoder_(std::make_unique<StripeEncoder>(geometry_)) {
   CHECK(static_cast<uint32_t>(segment_.fragments_size()) == geometry_.get_fragment_count());
 }

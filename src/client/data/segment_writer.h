@@ -26,7 +26,8 @@ class SegmentWriter {
  public:
   /// `segment` has length 0 and write capabilities.
   SegmentWriter(DepotPool& depots, pb::Segment segment,
-                pb::Priority priority = pb::PRIORITY_FOREGROUND);
+                pb::Priority priority = pb::PRIORITY_FOREGROUND,
+                Transfer transfer = Transfer::kAppend);
   /// Does not block.
   ~SegmentWriter();
 

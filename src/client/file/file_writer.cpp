@@ -32,6 +32,13 @@ constexpr uint32_t kImmediateRetryCount = 2;
 constexpr Duration kRetryDelay = 100ms;
 constexpr uint32_t kMaxRejectionCount = 100;
 
+/// Returns the parity bytes that an upload allocates for each data byte. Copies share one buffer.
+double get_parity_ratio(const ClusterView& cluster, PolicyId policy_id) {
+  const pb::Policy* policy = cluster.find_policy(policy_id);
+  if (policy == nullptr || policy->data_count() == 1) return 0;
+  return static_cast<double>(policy->parity_count()) / policy->data_count();
+}
+
 std::unexpected<Error> make_cancellation() {
   return make_error(ErrorCode::kCancelled, "write cancelled");
 }
@@ -61,7 +68,9 @@ Status FileWriter::write(std::optional<uint64_t> offset, std::string_view bytes,
   TRY(wait_for_memory(lock, stop_token));
   if (open_batch_ && open_batch_->is_append() == offset.has_value()) close_batch(false);
   if (!open_batch_) {
-    open_batch_ = std::make_unique<WriteBatch>(context_.budget, !offset.has_value());
+    open_batch_ = std::make_unique<WriteBatch>(
+        context_.budget, !offset.has_value(),
+        get_parity_ratio(*context_.meta.get_cluster(), record_.policy()));
     open_batch_time_ = Clock::now();
     if (!std::exchange(is_registered_, true)) context_.scheduler.add_file(shared_from_this());
   }

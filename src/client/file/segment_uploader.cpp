@@ -115,7 +115,9 @@ Result<std::shared_ptr<OpenSegment>> SegmentUploader::get_segment(
       slots_.erase(key);
       return std::unexpected(std::move(reservation.error()));
     }
-    slot.segment = std::make_shared<OpenSegment>(depots_, std::move(*reservation));
+    slot.segment = std::make_shared<OpenSegment>(
+        depots_, std::move(*reservation),
+        key.first == kSharedOwner ? Transfer::kSmallAppend : Transfer::kAppend);
   }
   slot.last_use_time = Clock::now();
   return slot.segment;

@@ -14,8 +14,9 @@ namespace exnode::client {
 
 /// A segment that accepts more bytes. Its reservation ends with the last reference.
 struct OpenSegment {
-  OpenSegment(DepotPool& depots, std::shared_ptr<Reservation> open_reservation)
-      : reservation(std::move(open_reservation)), writer(depots, reservation->get_segment()) {}
+  OpenSegment(DepotPool& depots, std::shared_ptr<Reservation> open_reservation, Transfer transfer)
+      : reservation(std::move(open_reservation)),
+        writer(depots, reservation->get_segment(), pb::PRIORITY_FOREGROUND, transfer) {}
 
   const std::shared_ptr<Reservation> reservation;
   SegmentWriter writer;

@@ -13,7 +13,10 @@ constexpr size_t kBufferOverhead = 512;
 
 void WriteBatch::charge_memory(uint64_t byte_count) {
   memory_bytes_ += byte_count + kBufferOverhead;
-  budget_.charge(byte_count + kBufferOverhead);
+  const auto parity_bytes = static_cast<uint64_t>(parity_ratio_ * static_cast<double>(byte_count));
+  const uint64_t charge = byte_count + kBufferOverhead + parity_bytes;
+  charged_bytes_ += charge;
+  budget_.charge(charge);
 }
 
 void WriteBatch::add_bytes(uint64_t offset, std::string_view bytes) {
@@ -41,7 +44,7 @@ void WriteBatch::add_buffer(uint64_t offset, Buffer bytes) {
 }
 
 std::unique_ptr<WriteBatch> WriteBatch::split_after(uint64_t length) {
-  auto tail = std::make_unique<WriteBatch>(budget_, is_append_);
+  auto tail = std::make_unique<WriteBatch>(budget_, is_append_, parity_ratio_);
   tail->bytes_ = bytes_.split_after(length);
   tail->charge_memory(tail->bytes_.get_byte_count());
   tail->last_write_end_ = last_write_end_;

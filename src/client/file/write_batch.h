@@ -16,8 +16,10 @@ class WriteBatch {
   static constexpr size_t kMinSeparateSize = 64 * kKiB;
 
   /// The offsets of an append batch are relative to the file's size at its commit.
-  WriteBatch(DirtyBudget& budget, bool is_append) : budget_(budget), is_append_(is_append) {}
-  ~WriteBatch() { budget_.release(memory_bytes_); }
+  /// The budget is also charged `parity_ratio` times the memory, for the parity of the upload.
+  WriteBatch(DirtyBudget& budget, bool is_append, double parity_ratio)
+      : budget_(budget), is_append_(is_append), parity_ratio_(parity_ratio) {}
+  ~WriteBatch() { budget_.release(charged_bytes_); }
   WriteBatch(const WriteBatch&) = delete;
   WriteBatch& operator=(const WriteBatch&) = delete;
 
@@ -41,12 +43,14 @@ class WriteBatch {
 
   DirtyBudget& budget_;
   const bool is_append_;
+  const double parity_ratio_;
   ByteMap bytes_;
   Buffer arena_;
   size_t arena_used_ = 0;
   size_t run_length_ = 0;  ///< Of the consecutive writes that end at arena_used_.
   uint64_t last_write_end_ = 0;
   uint64_t memory_bytes_ = 0;
+  uint64_t charged_bytes_ = 0;
   int64_t mtime_ns_ = 0;
 };
 

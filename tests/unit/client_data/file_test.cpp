@@ -297,6 +297,28 @@ TEST_F(FileTest, SequentialReadsAreServedByFewLargeRequestsAndSeeLaterWrites) {
             expected.size() / kReadLength / 4);
 }
 
+TEST_F(FileTest, FragmentedFileIsReadWithFewRequests) {
+  constexpr size_t kPieceCount = 600;
+  constexpr size_t kPieceLength = 1000;
+  cluster.access_state([](auto& state) { state.max_layout_extents = kPieceCount; });
+  const std::string expected = generate_bytes(kPieceCount * kPieceLength, 1);
+  for (const PolicyId policy : {kMirrorPolicy, kCodedPolicy}) {
+    const pb::Inode inode = cluster.create_file(policy);
+    const auto handle = client->open(inode).value();
+    // Each commit writes every third piece, so no two neighbours in the file are one extent.
+    for (size_t first_piece = 0; first_piece < 3; ++first_piece) {
+      for (size_t piece = first_piece; piece < kPieceCount; piece += 3) {
+        const size_t offset = piece * kPieceLength;
+        ASSERT_TRUE(handle->write(offset, expected.substr(offset, kPieceLength), {}));
+      }
+      ASSERT_TRUE(handle->flush({}));
+    }
+    EXPECT_TRUE(read_saved(inode) == expected);
+    EXPECT_TRUE(read_range(*handle, 1500, 70'000) == expected.substr(1500, 70'000));
+  }
+  EXPECT_LT(cluster.get_depot_total(&FakeDepot::State::read_count), kPieceCount / 10);
+}
+
 TEST_F(FileTest, RandomReadSplitIntoSequentialRequestsPrefetchesNothing) {
   cluster.update_map([](pb::ClusterMap& map) { map.mutable_policies(0)->set_parity_count(0); });
   const pb::Inode inode = cluster.create_file(kMirrorPolicy);
