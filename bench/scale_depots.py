@@ -6,17 +6,22 @@ Prints one line of JSON for each step; fails on any wrong answer.
 import time
 
 from bench.jobs import Workload
-from bench.live_tiering import TRANSITIONS
+from bench.measurement import get_cpu_seconds
 from bench.metadata_load import MetadataLoad
-from bench.scale_support import (SITE_DEPOTS, create_parser, get_config_path, get_cpu_seconds,
-                                 get_private_megabytes, measure_cores, print_result,
-                                 run_temporary_cluster)
+from bench.scale_support import (SITE_DEPOTS, create_parser, get_config_path, get_private_megabytes,
+                                 measure_cores, print_result, run_temporary_cluster)
+from bench.scenarios import TRANSITIONS
 from harness.cluster import Cluster, migrate_paths, run_exnode_json, wait_until
 
 
 def count_up_depots(cluster: Cluster) -> int:
     status = run_exnode_json("status", "--mount", cluster.mounts[0], check=False)
     return sum(depot["state"] == "up" for depot in status["depots"])
+
+
+def count_transitions(cluster: Cluster, state: str) -> int:
+    return sum(cluster.read_log(node["name"]).count(f"becomes DEPOT_STATE_{state}")
+               for node in cluster.list_processes(role="meta"))
 
 
 def measure_idle_cost(cluster: Cluster, step: str) -> None:
@@ -33,7 +38,7 @@ def measure_live_tiering(cluster: Cluster, workload: Workload) -> None:
     longest_stall_ms = max(summary["max_ms"] for classes in workload.stop_jobs().values()
                            for summary in classes.values())
     print_result("live_tiering", verified_bytes=workload.verify_files(),
-                 longest_stall_ms=longest_stall_ms)
+                 longest_stall_ms=longest_stall_ms, down_depots=count_transitions(cluster, "DOWN"))
 
 
 def measure_restart(cluster: Cluster, step: str) -> None:
@@ -63,10 +68,8 @@ def main() -> None:
             measure_restart(cluster, "restart")
             with MetadataLoad(get_config_path(cluster, "mount0"), arguments.clients):
                 measure_restart(cluster, "restart_with_clients")
-            rebuilt_bytes = cluster.sum_metric("exnode_migrator_rebuilt_bytes_total",
-                                               role="migrator")
             print_result("after_restarts", verified_bytes=workload.verify_files(),
-                         rebuilt_bytes=rebuilt_bytes, fsck=cluster.run_fsck())
+                         lost_depots=count_transitions(cluster, "LOST"), fsck=cluster.run_fsck())
         measure_idle_cost(cluster, "idle_with_data")
 
 

@@ -8,10 +8,11 @@ import os
 import signal
 import time
 
+from bench.measurement import get_cpu_seconds
 from bench.metadata_load import MetadataLoad
 from bench.scale_support import (add_files, create_parser, create_top_directories, get_config_path,
-                                 get_cpu_seconds, get_private_megabytes, measure_cores,
-                                 print_result, run_temporary_cluster)
+                                 get_private_megabytes, measure_cores, print_result,
+                                 run_temporary_cluster)
 from harness.cluster import Cluster
 
 
@@ -27,7 +28,7 @@ def measure_rates(cluster: Cluster, load: MetadataLoad, arguments: argparse.Name
 
 
 def measure_abuse(cluster: Cluster, load: MetadataLoad, arguments: argparse.Namespace) -> None:
-    with MetadataLoad(get_config_path(cluster, "mount0"), 1, 2) as abuser:
+    with MetadataLoad(get_config_path(cluster, "mount0"), 1) as abuser:
         for is_listing in (True, False):
             print_result("no_abuse", **load.run_command("visit", rate=arguments.rate,
                                                         seconds=arguments.seconds))
@@ -53,11 +54,11 @@ def measure_failures(cluster: Cluster, load: MetadataLoad, arguments: argparse.N
 
     for _ in range(arguments.repeats):
         run_step("leader_killed")
-    with MetadataLoad(get_config_path(cluster, "mount0"), 1, 1) as paused:
-        os.kill(paused.process.pid, signal.SIGSTOP)
+    with MetadataLoad(get_config_path(cluster, "mount0"), 1) as paused:
+        os.kill(paused.processes[0].pid, signal.SIGSTOP)
         for _ in range(arguments.repeats):
             run_step("leader_killed_with_dead_mount")
-        os.kill(paused.process.pid, signal.SIGCONT)
+        os.kill(paused.processes[0].pid, signal.SIGCONT)
     run_step("all_nodes_restarted", kills_all_nodes=True)
 
 

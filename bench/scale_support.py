@@ -10,6 +10,7 @@ from collections.abc import Iterator
 from contextlib import contextmanager
 from pathlib import Path
 
+from bench.measurement import get_cpu_seconds
 from harness.cluster import BIN_DIRECTORY, Cluster, Json, run_exnode
 
 SITE_DEPOTS = "ssd=100,capacity=250,archive=250"
@@ -40,11 +41,6 @@ def print_result(step: str, **values: object) -> None:
                for name, value in values.items()}
     print(json.dumps({"step": step, **rounded, "load_average": round(os.getloadavg()[0])}),
           flush=True)
-
-
-def get_cpu_seconds(processes: list[Json]) -> float:
-    """Read the processes' CPU clocks, which unlike /proc/PID/stat are exact for short wake-ups."""
-    return sum(time.clock_gettime(~process["pid"] << 3 | 2) for process in processes)
 
 
 def measure_cores(processes: list[Json], seconds: float) -> dict[str, float]:

@@ -159,6 +159,7 @@ void Connection::resume_reading() {
 
 void Connection::read_frames() {
   std::array<char, kReadBufferSize> buffer;
+  const TimePoint yield_time = Clock::now() + kMaxDispatchTime;
   for (size_t total_size = 0; total_size < kMaxBytesPerReadTurn;) {
     const std::span<char> missing = decoder_.get_missing_bytes();
     const size_t buffer_size =
@@ -178,6 +179,7 @@ void Connection::read_frames() {
       return wait_until_readable(&Connection::read_frames);
     }
     total_size += result->size;
+    if (Clock::now() >= yield_time) break;
   }
   loop_->post([self = shared_from_this()] { self->resume_reading(); });
 }

@@ -1,5 +1,6 @@
 #include "rpc/server.h"
 
+#include <poll.h>
 #include <spdlog/spdlog.h>
 
 #include <asio/ip/tcp.hpp>
@@ -12,6 +13,11 @@ namespace {
 
 using asio::ip::tcp;
 
+// Further connections wait in the listen queue. If thousands shared the CPU, all would time out.
+constexpr long kMaxHandshakeCount = 32;
+constexpr Duration kHandshakePollInterval = 1ms;
+/// One connection is accepted this often even at the limit, so silent peers cannot block others.
+constexpr Duration kMaxAcceptInterval = 10ms;
 constexpr Duration kAcceptRetryDelay = 500ms;
 
 std::string format_endpoint(const tcp::endpoint& endpoint) {
@@ -101,6 +107,13 @@ class ServerCore final : public LoopResource, public std::enable_shared_from_thi
   void accept_connections() {
     if (!readiness_.is_open()) return;
     const auto retry = [self = shared_from_this()](std::error_code) { self->accept_connections(); };
+    const TimePoint now = Clock::now();
+    if (handshake_token_.use_count() > kMaxHandshakeCount &&
+        now < accept_time_ + kMaxAcceptInterval) {
+      retry_timer_.expires_after(kHandshakePollInterval);
+      return retry_timer_.async_wait(retry);
+    }
+    accept_time_ = now;
     tcp::endpoint peer;
     socklen_t size = peer.capacity();
     FileDescriptor socket(
@@ -116,13 +129,16 @@ class ServerCore final : public LoopResource, public std::enable_shared_from_thi
   }
 
   void start_connection(FileDescriptor socket, const tcp::endpoint& peer) {
+    pollfd hangup{.fd = socket.get(), .events = POLLRDHUP};
+    if (poll(&hangup, 1, 0) == 1) return;  // The peer gave up while it was in the listen queue.
     const ServerOptions& options = state_->options;
     std::unique_lock lock(state_->mutex);
     if (state_->connections.size() >= options.max_connections) return;
     lock.unlock();
     std::make_shared<ServerConnection>(runtime_.select_loop(), state_, format_endpoint(peer))
-        ->start(std::move(socket), allows_plaintext(options.is_data_channel,
-                                                    options.encrypt_remote_data, peer.address()));
+        ->start(
+            std::move(socket), handshake_token_,
+            allows_plaintext(options.is_data_channel, options.encrypt_remote_data, peer.address()));
   }
 
   Runtime& runtime_;
@@ -132,6 +148,8 @@ class ServerCore final : public LoopResource, public std::enable_shared_from_thi
   asio::steady_timer retry_timer_;
   std::shared_ptr<ServerState> state_;
   std::string address_;
+  std::shared_ptr<void> handshake_token_ = std::make_shared<char>();  // One copy a handshake.
+  TimePoint accept_time_;
 };
 
 Server::Server(Runtime& runtime, Credentials credentials, ServerOptions options)

@@ -47,7 +47,9 @@ void ServerConnection::register_and_run(Task task) {
   server_->loops.insert(get_loop().shared_from_this());
 }
 
-void ServerConnection::start(FileDescriptor socket, bool allows_plaintext) {
+void ServerConnection::start(FileDescriptor socket, std::shared_ptr<void> handshake_token,
+                             bool allows_plaintext) {
+  handshake_token_ = std::move(handshake_token);
   register_and_run([this, socket = std::move(socket), allows_plaintext]() mutable {
     timer_deadline_ = Clock::now() + server_->options.handshake_timeout;
     set_timer(timer_deadline_);
@@ -68,6 +70,7 @@ bool ServerConnection::hand_over(const std::shared_ptr<Transport>& transport) {
 }
 
 Status ServerConnection::check_peer(const Identity& peer) {
+  handshake_token_.reset();
   if (server_->options.is_revoked && server_->options.is_revoked(peer)) {
     return make_error(ErrorCode::kPermissionDenied, "certificate {:x} of '{}' is revoked",
                       peer.serial, peer.name);

@@ -32,7 +32,8 @@ class ServerConnection final : public Connection {
                    std::string peer_address);
 
   // Thread-safe.
-  void start(FileDescriptor socket, bool allows_plaintext);
+  /// Keeps `handshake_token` until the peer is authenticated or the connection is destroyed.
+  void start(FileDescriptor socket, std::shared_ptr<void> handshake_token, bool allows_plaintext);
   void charge_bytes(size_t size);
   /// Ends a request that was charged `charged_size` bytes, and sends its reply, if any.
   void finish_request(size_t charged_size, std::optional<OutgoingFrame> reply);
@@ -58,6 +59,7 @@ class ServerConnection final : public Connection {
   std::string peer_address_;
   size_t bytes_since_pong_ = 0;
   TimePoint pong_time_;
+  std::shared_ptr<void> handshake_token_;
   TimePoint timer_deadline_ = TimePoint::max();
   std::atomic<size_t> charged_bytes_ = 0;
   std::atomic<size_t> request_count_ = 0;

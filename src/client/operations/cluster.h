@@ -29,6 +29,9 @@ inline constexpr Operation<pb::UpdateDepotsRequest, pb::Empty> kUpdateDepots{
 /// A shard's leader reports that its Raft membership now matches this entry of the map.
 inline constexpr Operation<pb::ShardInfo, pb::Empty> kConfirmShardMembers{
     {10, "confirm_shard_members", Kind::kIdempotentCommand, kMeta}};
+/// The founder of the new shard reports that its replicas cannot elect a leader.
+inline constexpr Operation<pb::ShardInfo, pb::Empty> kDiscardNewShard{
+    {19, "discard_new_shard", Kind::kIdempotentCommand, kMeta}};
 inline constexpr Operation<pb::MetaNodeHeartbeatRequest, pb::Empty> kMetaNodeHeartbeat{
     {11, "meta_node_heartbeat", Kind::kLeaderCall, kMeta}};
 inline constexpr Operation<pb::SetDownNodesRequest, pb::Empty> kSetDownNodes{

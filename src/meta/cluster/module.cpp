@@ -196,6 +196,13 @@ Result<pb::Empty> confirm_shard_members(CommandContext& context, const pb::Shard
   return store_map(context, std::move(map));
 }
 
+Result<pb::Empty> discard_new_shard(CommandContext& context, const pb::ShardInfo& request) {
+  pb::ClusterMap map = TRY(load_map(context.store));
+  if (!start_discarding_new_shard(map, request)) return pb::Empty();
+  plan_shard_placement(map);
+  return store_map(context, std::move(map));
+}
+
 Result<pb::MapVersion> get_map_version(QueryContext& context, const pb::Empty& /*request*/) {
   // The node's cached map is updated before a command that changed it is acknowledged.
   pb::MapVersion reply;
@@ -249,6 +256,7 @@ void register_cluster(Registry& registry) {
   registry.add_command(op::kRemoveMetaNode, remove_meta_node);
   registry.add_command(op::kSetShardCount, set_shard_count);
   registry.add_command(op::kConfirmShardMembers, confirm_shard_members);
+  registry.add_command(op::kDiscardNewShard, discard_new_shard);
   registry.add_query(op::kGetMapVersion, get_map_version);
   registry.add_command(op::kSetDownNodes, set_down_nodes);
   registry.add_service<MetaNodeMonitor>();

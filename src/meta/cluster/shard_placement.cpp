@@ -41,9 +41,10 @@ class Planner {
     if (!map_.has_new_shard() && map_.target_shard_count() <= uint32_t(map_.shards_size())) return;
     pb::ShardInfo& shard = *map_.mutable_new_shard();
     shard.set_id(map_.shards_size());
-    if (!map_.is_new_shard_founded() && !shard.nodes().empty() &&
-        is_draining(map_, shard.nodes(0))) {
-      shard.clear_nodes();
+    if (shard.leaving_node() != 0 ||
+        (!shard.nodes().empty() && is_draining(map_, shard.nodes(0)))) {
+      plan_discarding_step(shard);
+      if (shard.leaving_node() != 0) return;
     }
     const uint32_t node_count = map_.is_new_shard_founded() ? map_.replica_count() : 1;
     while (uint32_t(shard.nodes_size()) < node_count) {
@@ -54,6 +55,15 @@ class Planner {
   }
 
  private:
+  /// Names the next node that must delete its replica; after the last, the shard is founded again.
+  void plan_discarding_step(pb::ShardInfo& shard) {
+    auto& nodes = *shard.mutable_nodes();
+    const auto is_removed = [&](NodeId node) { return is_draining(map_, node); };
+    nodes.erase(std::remove_if(nodes.begin(), nodes.end(), is_removed), nodes.end());
+    shard.set_leaving_node(nodes.empty() ? 0 : nodes[0]);
+    if (nodes.empty()) map_.set_is_new_shard_founded(false);
+  }
+
   void add_replicas(NodeId node, int count) {
     if (replica_counts_.contains(node)) replica_counts_[node] += count;
   }
@@ -160,6 +170,15 @@ void plan_shard_placement(pb::ClusterMap& map) {
   remove_drained_nodes(map);
 }
 
+bool start_discarding_new_shard(pb::ClusterMap& map, const pb::ShardInfo& shard) {
+  if (!map.is_new_shard_founded() ||
+      map.new_shard().SerializeAsString() != shard.SerializeAsString()) {
+    return false;
+  }
+  map.mutable_new_shard()->set_leaving_node(shard.nodes(0));
+  return true;
+}
+
 bool complete_placement_step(pb::ClusterMap& map, const pb::ShardInfo& confirmed) {
   const pb::ShardInfo* current = find_shard(map, confirmed.id());
   if (current == nullptr || current->SerializeAsString() != confirmed.SerializeAsString()) {
@@ -171,6 +190,9 @@ bool complete_placement_step(pb::ClusterMap& map, const pb::ShardInfo& confirmed
     shard.mutable_nodes()->Assign(nodes.begin(), nodes.end());
     shard.clear_joining_node();
     shard.clear_leaving_node();
+  } else if (confirmed.leaving_node() != 0) {
+    const std::vector<NodeId> nodes = list_target_nodes(confirmed);
+    map.mutable_new_shard()->mutable_nodes()->Assign(nodes.begin(), nodes.end());
   } else if (map.is_new_shard_founded()) {
     *map.add_shards() = confirmed;
     map.clear_new_shard();

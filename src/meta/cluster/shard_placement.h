@@ -25,4 +25,8 @@ void plan_shard_placement(pb::ClusterMap& map);
 /// current one.
 bool complete_placement_step(pb::ClusterMap& map, const pb::ShardInfo& confirmed);
 
+/// Starts to delete the replicas of the new shard, which no client has used, if it equals `shard`.
+/// Its `leaving_node` then names each node in turn, which deletes its replica and confirms.
+bool start_discarding_new_shard(pb::ClusterMap& map, const pb::ShardInfo& shard);
+
 }  // namespace exnode::meta

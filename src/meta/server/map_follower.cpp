@@ -15,6 +15,8 @@ namespace {
 constexpr Duration kPassInterval = 100ms;
 constexpr Duration kSaveInterval = 1s;
 constexpr Duration kRootShardTimeout = 1s;
+/// A new shard without a leader for this long is discarded and founded again.
+constexpr Duration kNewShardLeaderTimeout = 5s;
 
 }  // namespace
 
@@ -39,6 +41,8 @@ void MapFollower::run(const std::stop_token& stop_token) {
     const pb::ClusterMap& map = view->get_map();
     log_failure(save_map(map));
     log_failure(found_new_shard(map));
+    log_failure(check_new_shard_leader(map));
+    log_failure(discard_new_replica(map));
     for (const ShardId id : host_.list_groups()) {
       const auto group = host_.find_group(id);
       const pb::ShardInfo* shard = find_shard(map, id);
@@ -76,8 +80,36 @@ Status MapFollower::found_new_shard(const pb::ClusterMap& map) {
   return confirm_members(current->get_map().new_shard());
 }
 
+Status MapFollower::check_new_shard_leader(const pb::ClusterMap& map) {
+  const pb::ShardInfo& shard = map.new_shard();
+  const bool is_founder =
+      map.is_new_shard_founded() && shard.leaving_node() == 0 && shard.nodes(0) == node_id_;
+  const auto group = is_founder ? host_.find_group(shard.id()) : nullptr;
+  if (!is_founder || (group && group->get_leader_hint() != 0)) {
+    new_shard_deadline_.reset();
+    return {};
+  }
+  if (!new_shard_deadline_) new_shard_deadline_ = Clock::now() + kNewShardLeaderTimeout;
+  if (Clock::now() < *new_shard_deadline_) return {};
+  new_shard_deadline_.reset();
+  spdlog::warn("new shard {} has no leader; it will be founded again", shard.id());
+  TRY(node_.client->call(op::kDiscardNewShard, kRootShard, shard, {.timeout = kRootShardTimeout}));
+  return {};
+}
+
+Status MapFollower::discard_new_replica(const pb::ClusterMap& map) {
+  if (map.new_shard().leaving_node() != node_id_) return {};
+  // An old map could name a shard that is in use by now.
+  const auto current = TRY(node_.client->refresh_cluster(kRootShardTimeout));
+  const pb::ShardInfo& shard = current->get_map().new_shard();
+  if (shard.leaving_node() != node_id_) return {};
+  TRY(host_.remove_group(shard.id()));
+  return confirm_members(shard);
+}
+
 Status MapFollower::update_members(const pb::ClusterMap& map, const pb::ShardInfo& shard,
                                    raft::Group& group) {
+  if (&shard == &map.new_shard() && shard.leaving_node() != 0) return {};  // Being discarded.
   if (group.get_leader_hint() != node_id_) return {};
   const raft::GroupStatus status = group.get_status();
   if (status.role != raft::Role::kLeader) return {};

@@ -18,6 +18,8 @@ class MapFollower {
   void run(const std::stop_token& stop_token);
   Status save_map(const pb::ClusterMap& map);
   Status found_new_shard(const pb::ClusterMap& map);
+  Status check_new_shard_leader(const pb::ClusterMap& map);
+  Status discard_new_replica(const pb::ClusterMap& map);
   Status update_members(const pb::ClusterMap& map, const pb::ShardInfo& shard, raft::Group& group);
   Status delete_moved_replica(ShardId shard);
   Status confirm_members(const pb::ShardInfo& shard);
@@ -29,6 +31,7 @@ class MapFollower {
   uint64_t saved_version_ = 0;
   TimePoint next_save_time_;
   raft::AddressBook addresses_;
+  std::optional<TimePoint> new_shard_deadline_;
   std::jthread thread_;
 };
 

@@ -181,5 +181,22 @@ TEST_F(NodeTest, ReplacesDeadNodeAndAddsShardOnline) {
       wait_until([&] { return std::filesystem::is_empty(make_config(1).data_dir / "shards"); }));
 }
 
+TEST_F(NodeTest, AddsShardWhoseFounderLostItsDisk) {
+  const auto admin = connect_client(rpc::Role::kAdmin);
+  ASSERT_TRUE(wait_until([&] { return count_voting_replicas(3) == 2; }));
+  stop_node(3);  // The new shard stays incomplete, with the voters 1 and 2.
+  pb::SetShardCountRequest growth;
+  growth.set_shard_count(3);
+  ASSERT_TRUE(admin->call(op::kSetShardCount, 0, growth));
+  ASSERT_TRUE(wait_until([&] { return count_voting_replicas(2) == 3; }));
+  ASSERT_EQ(admin->refresh_cluster(10s).value()->get_map().new_shard().nodes(0), 1);
+  stop_node(1);
+  std::filesystem::remove_all(make_config(1).data_dir);
+  start_node(1);
+  start_node(3);
+  ASSERT_TRUE(wait_until([&] { return admin->get_cluster()->get_shard_count() == 3; }));
+  EXPECT_EQ(increment_counter(*connect_client(), make_id(2, 1))->size(), 1);
+}
+
 }  // namespace
 }  // namespace exnode::meta

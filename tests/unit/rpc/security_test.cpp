@@ -164,5 +164,36 @@ TEST(FrameDecoderTest, DecodesAStreamSplitAtAnyInterval) {
   }
 }
 
+TEST_F(SecurityTest, SilentConnectionsDoNotBlockHandshakes) {
+  start_server({.handshake_timeout = 2 * kLongTimeout});
+  std::vector<FileDescriptor> silent_sockets(64);
+  for (FileDescriptor& silent_socket : silent_sockets) silent_socket = connect_socket();
+  EXPECT_TRUE(connect({.silence_timeout = kLongTimeout}).call(kEcho, {}, kLongTimeout));
+}
+
+TEST_F(SecurityTest, FloodOfSlowRequestsDoesNotDelayOtherConnections) {
+  constexpr int kFloodSize = 2000;
+  std::atomic<int> handled_count = 0;
+  std::promise<void> is_flood_sent;
+  server_.emplace(server_runtime_, issue_credentials(Role::kDepot));
+  server_->add_handler(kHold, [&](const auto&, const auto&, auto, auto responder) {
+    if (++handled_count == 1) is_flood_sent.get_future().wait();
+    std::this_thread::sleep_for(1ms);
+    responder.respond(pb::Extent());
+  });
+  server_->add_handler(kEcho, [&](const auto&, const auto&, auto, auto responder) {
+    responder.respond(make_request(handled_count));
+  });
+  ASSERT_TRUE(server_->listen("127.0.0.1:0"));
+  Channel flooding = connect();
+  Channel other = connect();
+  ASSERT_TRUE(flooding.call(kEcho, {}, kLongTimeout) && other.call(kEcho, {}, kLongTimeout));
+  for (int index = 0; index < kFloodSize; ++index) start_held_call(flooding);
+  is_flood_sent.set_value();
+  ASSERT_TRUE(wait_until([&] { return handled_count > 1; }));
+  EXPECT_LT(other.call(kEcho, {}, kLongTimeout).value().offset(), kFloodSize / 2);
+  server_.reset();
+}
+
 }  // namespace
 }  // namespace exnode::rpc
