@@ -185,11 +185,11 @@ Status handle_flush(Request& request, fuse_ino_t inode, fuse_file_info* info) {
 
 Status handle_release(Request& request, fuse_ino_t inode, fuse_file_info* info) {
   const auto& file = get_handle<OpenFile>(info);
-  // A mapping outlives close, so its pages arrive after the last FLUSH. No caller sees an error.
-  if (const Status status = file.is_writable() ? flush_file(request, file) : Status(); !status) {
-    spdlog::warn("cannot save inode {} on its last close: {}", inode, status.error());
-  }
   Status status = request.mount.locks.release_handle(file.identity, request.get_stop_token());
+  // A mapping outlives close, so its pages arrive after the last FLUSH. No caller sees an error.
+  if (const Status saved = file.is_writable() ? flush_file(request, file) : Status(); !saved) {
+    spdlog::warn("cannot save inode {} on its last close: {}", inode, saved.error());
+  }
   close_handle(request.mount, *info);
   return status;
 }

@@ -8,7 +8,7 @@
 namespace exnode::mount {
 namespace {
 
-/// close returns before its RELEASE request frees an flock lock, so a conflict is rechecked once.
+/// close on another mount returns before its flock lock is free, so a conflict is rechecked once.
 constexpr Duration kReleaseDelay = 20ms;
 
 pb::FileLock make_lock(const fuse_file_info& info, const struct flock& range) {

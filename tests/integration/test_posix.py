@@ -6,7 +6,6 @@ import mmap
 import os
 import socket
 import stat
-import struct
 import subprocess
 import time
 
@@ -15,7 +14,8 @@ import pytest
 from harness.cluster import get_exnode, wait_until
 from support import MIB, act_as, expect_errno, generate_bytes, needs_root
 from system_calls import (FALLOC_FL_KEEP_SIZE, FALLOC_FL_PUNCH_HOLE, RENAME_EXCHANGE,
-                          RENAME_NOREPLACE, allocate_range, encode_acl_entries, rename_with_flags)
+                          RENAME_NOREPLACE, allocate_range, encode_acl_entries, rename_with_flags,
+                          request_lock)
 
 USER, OTHER_USER = 4001, 4002
 POLICY_XATTR = "user.exnode.policy"
@@ -239,13 +239,14 @@ def test_statfs(directory):
 
 
 def test_closing_a_description_releases_its_ofd_lock(directory):
-    lock = struct.pack("hhqqi4x", fcntl.F_WRLCK, os.SEEK_SET, 0, 0, 0)
-    with open(directory / "file", "wb") as second:
-        with open(directory / "file", "wb") as first:
-            fcntl.fcntl(first, fcntl.F_OFD_SETLK, lock)
-            with expect_errno(errno.EAGAIN):
-                fcntl.fcntl(second, fcntl.F_OFD_SETLK, lock)
-        fcntl.fcntl(second, fcntl.F_OFD_SETLKW, lock)
+    for _ in range(20):
+        with open(directory / "file", "wb") as second:
+            with open(directory / "file", "rb") as first:
+                request_lock(first, fcntl.F_OFD_SETLK, fcntl.F_RDLCK, 0, 0)
+                os.write(second.fileno(), b"unsaved bytes delay the release")
+                with expect_errno(errno.EAGAIN):
+                    request_lock(second, fcntl.F_OFD_SETLK, fcntl.F_WRLCK, 0, 0)
+            request_lock(second, fcntl.F_OFD_SETLK, fcntl.F_WRLCK, 0, 0)
 
 
 @needs_root

@@ -8,6 +8,8 @@
 namespace exnode::client {
 namespace {
 
+constexpr int kMaxReleaseWaits = 16;
+
 pb::LockRequest make_request(InodeId inode, const pb::FileLock& lock) {
   pb::LockRequest request;
   request.set_inode(inode);
@@ -24,11 +26,44 @@ CallOptions make_options(const LockClient::File& file, std::stop_token stop_toke
 Result<std::optional<pb::FileLock>> LockClient::test_lock(const File& file,
                                                           const pb::FileLock& lock,
                                                           std::stop_token stop_token) {
-  const auto reply =
-      TRY(meta_.call(op::kTestLock, get_shard(file.inode), make_request(file.inode, lock),
-                     make_options(file, stop_token)));
-  if (!reply.has_conflict()) return std::nullopt;
-  return reply.conflict();
+  return find_conflict(op::kTestLock, file, lock, stop_token);
+}
+
+template <typename Operation>
+Result<std::optional<pb::FileLock>> LockClient::find_conflict(const Operation& operation,
+                                                              const File& file,
+                                                              const pb::FileLock& lock,
+                                                              const std::stop_token& stop_token) {
+  for (int wait_count = 0;; ++wait_count) {
+    const auto reply =
+        TRY(meta_.call(operation, get_shard(file.inode), make_request(file.inode, lock),
+                       make_options(file, stop_token)));
+    if (!reply.has_conflict()) return std::nullopt;
+    if (reply.conflict().session() != file.session || wait_count == kMaxReleaseWaits ||
+        !wait_for_release(file.inode, reply.conflict(), stop_token)) {
+      return reply.conflict();
+    }
+  }
+}
+
+bool LockClient::wait_for_release(InodeId inode, const pb::FileLock& lock,
+                                  const std::stop_token& stop_token) {
+  const Holder* holder = nullptr;
+  std::unique_lock guard(mutex_);
+  release_finished_.wait(guard, stop_token, [&] {
+    holder = find_holder(inode, lock);
+    return holder == nullptr || !holder->is_releasing;
+  });
+  return holder == nullptr;
+}
+
+LockClient::Holder* LockClient::find_holder(InodeId inode, const pb::FileLock& lock) {
+  const auto entry = holders_.find(inode);
+  if (entry == holders_.end()) return nullptr;
+  const auto holder = std::ranges::find_if(entry->second, [&](const Holder& candidate) {
+    return candidate.owner == lock.owner() && candidate.is_flock == lock.is_flock();
+  });
+  return holder == entry->second.end() ? nullptr : &*holder;
 }
 
 Status LockClient::set_lock(const File& file, const pb::FileLock& lock,
@@ -40,10 +75,7 @@ Status LockClient::set_lock(const File& file, const pb::FileLock& lock,
     const Status status = file_io_.flush_inode(file.inode, stop_token);
     if (!status && status.error().code == ErrorCode::kCancelled) return status;
   }
-  const auto reply =
-      TRY(meta_.call(op::kSetLock, get_shard(file.inode), make_request(file.inode, lock),
-                     make_options(file, stop_token)));
-  if (reply.has_conflict()) return make_posix_error(EAGAIN);
+  if (TRY(find_conflict(op::kSetLock, file, lock, stop_token))) return make_posix_error(EAGAIN);
   return {};
 }
 
@@ -67,9 +99,24 @@ Status LockClient::release_owner(InodeId inode, uint64_t owner, std::stop_token 
 }
 
 Status LockClient::release_handle(const File& file, std::stop_token stop_token) {
+  if (!has_holders(file.inode)) return {};
+  mark_releasing(file, true);
+  const absl::Cleanup finish = [&] {
+    mark_releasing(file, false);
+    release_finished_.notify_all();
+  };
   return release_holders(
       file.inode, [&](const Holder& holder) { return holder.file.handle_id == file.handle_id; },
       std::move(stop_token));
+}
+
+void LockClient::mark_releasing(const File& file, bool is_releasing) {
+  const std::lock_guard guard(mutex_);
+  const auto entry = holders_.find(file.inode);
+  if (entry == holders_.end()) return;
+  for (Holder& holder : entry->second) {
+    if (holder.file.handle_id == file.handle_id) holder.is_releasing = is_releasing;
+  }
 }
 
 bool LockClient::has_holders(InodeId inode) {
@@ -80,12 +127,9 @@ bool LockClient::has_holders(InodeId inode) {
 bool LockClient::add_holder(const File& file, const pb::FileLock& lock) {
   const Holder new_holder{lock.owner(), lock.is_flock(), file};
   const std::lock_guard guard(mutex_);
-  auto& holders = holders_[file.inode];
-  auto holder = std::ranges::find_if(holders, [&](const Holder& candidate) {
-    return candidate.owner == lock.owner() && candidate.is_flock == lock.is_flock();
-  });
-  const bool is_known = holder != holders.end();
-  if (!is_known) holder = holders.emplace(holders.end());
+  Holder* holder = find_holder(file.inode, lock);
+  const bool is_known = holder != nullptr;
+  if (!is_known) holder = &holders_[file.inode].emplace_back();
   *holder = new_holder;
   holder->sequence = ++last_sequence_;
   return is_known;

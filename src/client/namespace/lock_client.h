@@ -3,6 +3,7 @@
 #include <absl/container/flat_hash_map.h>
 
 #include <atomic>
+#include <condition_variable>
 #include <mutex>
 #include <optional>
 #include <vector>
@@ -49,8 +50,20 @@ class LockClient {
     bool is_flock = false;
     File file;
     uint64_t sequence = 0;  ///< Of its last request.
+    bool is_releasing = false;
   };
 
+  /// Calls `operation` and returns the conflicting lock. close returns before the kernel releases a
+  /// description, so a conflict with one that this mount is releasing is waited out.
+  template <typename Operation>
+  Result<std::optional<pb::FileLock>> find_conflict(const Operation& operation, const File& file,
+                                                    const pb::FileLock& lock,
+                                                    const std::stop_token& stop_token);
+  /// Waits while the owner of `lock` is being released, and returns whether it is gone.
+  bool wait_for_release(InodeId inode, const pb::FileLock& lock, const std::stop_token& stop_token);
+  /// Requires `mutex_`.
+  Holder* find_holder(InodeId inode, const pb::FileLock& lock);
+  void mark_releasing(const File& file, bool is_releasing);
   bool has_holders(InodeId inode);
   /// Returns whether the owner of `lock` may already hold locks on the file.
   bool add_holder(const File& file, const pb::FileLock& lock);
@@ -60,6 +73,7 @@ class LockClient {
   MetaClient& meta_;
   FileIo& file_io_;
   std::mutex mutex_;
+  std::condition_variable_any release_finished_;
   absl::flat_hash_map<InodeId, std::vector<Holder>> holders_;
   uint64_t last_sequence_ = 0;
   std::atomic<int> waiter_count_ = 0;
