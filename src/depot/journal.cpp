@@ -56,10 +56,15 @@ Result<Buffer> read_batch(int descriptor, uint64_t offset, uint64_t file_size) {
   return compute_batch_checksum(batch.get_view()) == header.checksum ? batch : Buffer();
 }
 
-std::vector<JournalRecord> decode_batch(const Buffer& batch) {
+Result<std::vector<JournalRecord>> decode_batch(const Buffer& batch) {
   std::vector<JournalRecord> records;
   for (size_t offset = sizeof(BatchHeader); offset + sizeof(RecordHeader) <= batch.size();) {
     const auto header = load_struct<RecordHeader>(batch.data() + offset);
+    if (header.size > batch.size() - offset - sizeof header || header.size > header.state.length) {
+      return make_error(ErrorCode::kCorrupt,
+                        "the journal record of allocation {:#x} has the invalid size {}",
+                        header.state.id, header.size);
+    }
     records.push_back({header.state, batch.get_slice(offset + sizeof header, header.size)});
     offset += sizeof header + header.size;
   }
@@ -97,7 +102,8 @@ Status Journal::replay(const std::function<Status(const JournalRecord&)>& apply)
       if (batch.empty() || load_struct<BatchHeader>(batch.data()).generation != file.generation) {
         break;
       }
-      for (const JournalRecord& record : decode_batch(batch)) {
+      const std::vector<JournalRecord> records = TRY(decode_batch(batch));
+      for (const JournalRecord& record : records) {
         TRY(apply(record));
         add_summary(file.summaries, record);
       }

@@ -37,10 +37,12 @@ void write_file(const std::filesystem::path& path, std::string_view bytes) {
   std::ofstream(path, std::ios::binary) << bytes;
 }
 
-/// Gives the journal's first batch a valid checksum, so that its records are parsed.
-void repair_batch_checksum(std::string& journal) {
+/// Changes a field of the first record and restores the batch's checksum, so that it is parsed.
+void forge_first_batch(Input& input, std::string& journal) {
   std::array<uint32_t, 2> header{};  // The checksum and the size.
-  if (journal.size() < sizeof header) return;
+  if (journal.size() < depot::kBlockSize) return;
+  const uint64_t field = input.draw_edge_number();
+  std::memcpy(&journal[16 + 8 * input.draw_number(4)], &field, sizeof field);
   std::memcpy(header.data(), journal.data(), sizeof header);
   header[0] = compute_crc32c(std::string_view(journal).substr(4, header[1] - 4));
   std::memcpy(journal.data(), header.data(), sizeof header);
@@ -133,7 +135,7 @@ void fuzz_depot_files(Input& input) {
     const std::filesystem::path& path = input.draw_element(paths);
     std::string bytes = read_file(path).value().substr(0, 64 * kKiB);  // The rest is zeros.
     input.corrupt_bytes(bytes);
-    if (is_forged && path.stem() == "journal") repair_batch_checksum(bytes);
+    if (is_forged && path.stem() == "journal") forge_first_batch(input, bytes);
     write_file(path, bytes);
   }
   const auto store = depot::DiskStore::open(directory.get_path(), {});

@@ -92,6 +92,7 @@ class Scenario final : public raft::SimulatedStores {
     start_cluster();
     simulator_.run_until([this] { return oracle_.directories.size() > 1; }, 10s);
     schedule_fault();
+    if (is_long_) simulator_.schedule(2s, [this] { crash_host(kLastHost, 1s); });  // An eviction.
     const auto has_failed = [this] { return oracle_.violation.has_value(); };
     if (!simulator_.run_until(has_failed, fault_period_)) settle();
     return {oracle_.violation, world_.get_trace_hash(), oracle_.event_counts};
@@ -142,11 +143,12 @@ class Scenario final : public raft::SimulatedStores {
   }
 
   void schedule_fault() {
-    simulator_.schedule(world_.draw_duration(std::min<Duration>(fault_period_ / 3, 1500ms)), [this] {
-      if (environment_.is_settling) return;
-      inject_fault();
-      schedule_fault();
-    });
+    simulator_.schedule(world_.draw_duration(std::min<Duration>(fault_period_ / 3, 1500ms)),
+                        [this] {
+                          if (environment_.is_settling) return;
+                          inject_fault();
+                          schedule_fault();
+                        });
   }
 
   /// Prefers leaders.
