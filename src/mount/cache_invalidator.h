@@ -27,6 +27,7 @@ class CacheInvalidator final : public client::LeaseListener {
   void revoke(std::vector<LeaseKey> keys, std::function<void()> done) override;
   void forget(const std::vector<LeaseKey>& keys) override;
   void revoke_shard(ShardId shard, std::function<void()> done) override;
+  void prepare_shard_revocation() override { timeouts_.suspend_grants(); }
 
   /// Ends the kernel's timeout of an entry in the background.
   void expire_entry(LeaseKey key);

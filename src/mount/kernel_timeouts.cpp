@@ -4,6 +4,8 @@ namespace exnode::mount {
 namespace {
 
 constexpr Duration kSharedDirectoryPeriod = 3s;
+constexpr Duration kSuspensionPeriod = 2 * client::kTransferNotice;
+static_assert(kMaxKernelTimeout + kKernelTimeoutSlack < client::kTransferNotice);
 
 }  // namespace
 
@@ -32,6 +34,8 @@ Duration KernelTimeouts::grant_attributes(const pb::Inode& record) {
 void KernelTimeouts::mark_shared(InodeId directory) {
   shared_until_[directory % shared_until_.size()] = Clock::now() + kSharedDirectoryPeriod;
 }
+
+void KernelTimeouts::suspend_grants() { suspended_until_ = Clock::now() + kSuspensionPeriod; }
 
 Duration KernelTimeouts::grant_entry(const LeaseKey& key, InodeId inode) {
   if (Clock::now() < shared_until_[key.inode % shared_until_.size()].load()) return 0s;
@@ -81,8 +85,8 @@ KernelTimeouts::Stripe& KernelTimeouts::get_stripe(const LeaseKey& key) {
 Duration KernelTimeouts::record_timeout(Stripe& stripe, const LeaseKey& key,
                                         Duration remaining_lease) {
   const Duration timeout = std::min(kMaxKernelTimeout, remaining_lease - kKernelTimeoutSlack);
-  if (timeout <= 0s) return 0s;
   const TimePoint now = Clock::now();
+  if (timeout <= 0s || now < suspended_until_.load()) return 0s;
   if (now - stripe.generation_start > kMaxKernelTimeout + kKernelTimeoutSlack) {
     stripe.grants.start_generation();
     stripe.generation_start = now;

@@ -45,6 +45,8 @@ class KernelTimeouts {
   /// Another mount changed an entry of `directory`, whose entries then get no timeout for a while.
   /// Two mounts that change one directory would otherwise each wait for the other's timeouts.
   void mark_shared(InodeId directory);
+  /// Grants nothing for a while, so that all timeouts have run out at a planned change of leader.
+  void suspend_grants();
   /// Accounts for a timeout that a rename carried over to `key`. Returns false if no lease covers
   /// it.
   bool adopt_entry(const LeaseKey& key, InodeId inode);
@@ -72,12 +74,13 @@ class KernelTimeouts {
 
   Grant get_grant(const LeaseKey& key);
   Stripe& get_stripe(const LeaseKey& key);
-  static Duration record_timeout(Stripe& stripe, const LeaseKey& key, Duration remaining_lease);
+  Duration record_timeout(Stripe& stripe, const LeaseKey& key, Duration remaining_lease);
 
   client::MetadataCache& cache_;
   std::array<Stripe, 32> stripes_;
   /// By directory hash; a collision costs only cache hits.
   std::array<std::atomic<TimePoint>, 1021> shared_until_;
+  std::atomic<TimePoint> suspended_until_;
 };
 
 }  // namespace exnode::mount

@@ -15,6 +15,8 @@ namespace exnode::client {
 inline constexpr Duration kCacheLeaseDuration = 1200ms;
 /// A grant ends at this age even if it is renewed, which lets the shard forget it.
 inline constexpr Duration kMaxGrantAge = 60s;
+/// How long a leader keeps serving after it has announced a planned transfer.
+inline constexpr Duration kTransferNotice = 300ms;
 
 /// An inode's record if `name` is empty, else one directory entry, present or absent.
 struct LeaseKey {
@@ -62,6 +64,9 @@ class LeaseListener {
   /// Every lease of `shard` ended: it lapsed, the leader changed, or a command's outcome is
   /// unknown.
   virtual void revoke_shard(ShardId shard, std::function<void()> done) = 0;
+  /// A planned change of leader follows in about kTransferNotice. Only a hint, by which the
+  /// listener can make the revoke_shard call of that change complete at once.
+  virtual void prepare_shard_revocation() {}
 };
 
 }  // namespace exnode::client

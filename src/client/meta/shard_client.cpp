@@ -357,7 +357,11 @@ void ShardClient::handle_session_update(const pb::SessionUpdate& update, TimePoi
     context_.mutex.defer([&context = context_, shard = shard_,
                           signal = static_cast<op::Signal>(std::countr_zero(signals))] {
       const std::shared_lock lock(context.listener_mutex);
-      if (context.signal_handler) context.signal_handler(shard, signal);
+      if (signal != op::Signal::kPlannedTransfer) {
+        if (context.signal_handler) context.signal_handler(shard, signal);
+      } else if (context.lease_listener != nullptr) {
+        context.lease_listener->prepare_shard_revocation();
+      }
     });
   }
 }

@@ -39,6 +39,6 @@ struct Operation : Descriptor {
 };
 
 /// A hint from a shard leader to its sessions, delivered with a heartbeat reply.
-enum class Signal : uint8_t { kUnlinkedInodes = 1 };
+enum class Signal : uint8_t { kUnlinkedInodes = 1, kPlannedTransfer = 2 };
 
 }  // namespace exnode::op

@@ -100,6 +100,7 @@ void ShardLeader::tick() {
   if (is_stopped_) return;
   leases_.tick(now);
   admit_commands(now);
+  if (start_transfer_ && now >= transfer_time_) mutex_.defer(std::exchange(start_transfer_, {}));
   if (now >= next_service_tick_time_) {
     next_service_tick_time_ =
         std::max(next_service_tick_time_, now - kTickInterval / 2) + kTickInterval;
@@ -351,6 +352,15 @@ void ShardLeader::fill_update(const pb::SessionHeartbeat& heartbeat, pb::Session
 void ShardLeader::signal_session(SessionId session, op::Signal signal) {
   const std::lock_guard lock(mutex_);
   leases_.signal_session(session, signal);
+}
+
+void ShardLeader::announce_transfer(std::function<void()> proceed) {
+  const std::vector<SessionId> mounts = list_mount_sessions(*store_->get_snapshot());
+  if (mounts.empty()) return proceed();
+  const std::lock_guard lock(mutex_);
+  for (const SessionId mount : mounts) leases_.signal_session(mount, op::Signal::kPlannedTransfer);
+  start_transfer_ = std::move(proceed);
+  transfer_time_ = Clock::now() + client::kTransferNotice;
 }
 
 }  // namespace exnode::meta

@@ -45,6 +45,8 @@ class ShardLeader : public std::enable_shared_from_this<ShardLeader> {
   bool record_heartbeat(const pb::SessionHeartbeat& heartbeat, LeaseTable::Task wake);
   void fill_update(const pb::SessionHeartbeat& heartbeat, pb::SessionUpdate& update);
   void signal_session(SessionId session, op::Signal signal);
+  /// Gives the mounts notice of a planned transfer, and calls `proceed` when that has run out.
+  void announce_transfer(std::function<void()> proceed);
 
  private:
   struct PendingCommand;
@@ -89,6 +91,8 @@ class ShardLeader : public std::enable_shared_from_this<ShardLeader> {
   std::map<std::pair<SessionId, uint64_t>, CommandPointer> deferred_commands_;
   TimePoint next_service_tick_time_;
   TimePoint next_eviction_check_time_;
+  std::function<void()> start_transfer_;
+  TimePoint transfer_time_;
 };
 
 }  // namespace exnode::meta

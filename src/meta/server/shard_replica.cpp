@@ -113,6 +113,11 @@ void ShardReplica::handle_leadership_loss() {
   stop_leader();
 }
 
+void ShardReplica::prepare_leadership_transfer(std::function<void()> proceed) {
+  const auto leader = get_leader();
+  leader ? leader->announce_transfer(std::move(proceed)) : proceed();
+}
+
 void ShardReplica::start_leader_if_ready() {
   if (waiting_term_ == 0) return;
   const auto cluster = node_.maps->get_view();

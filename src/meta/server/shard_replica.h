@@ -25,6 +25,7 @@ class ShardReplica final : public raft::StateMachine {
   Status install_checkpoint(const std::filesystem::path& directory, raft::Index index) override;
   void handle_leadership_gain(raft::Term term) override;
   void handle_leadership_loss() override;
+  void prepare_leadership_transfer(std::function<void()> proceed) override;
 
  private:
   /// Applies and writes a prefix of `entries`, and returns its length.

@@ -38,6 +38,13 @@ TEST_F(KernelTimeoutsTest, RemembersADeadlineThatCoversTheTimeout) {
   EXPECT_EQ(timeouts_.get_latest_deadline(), timeouts_.get_deadline(entry_));
 }
 
+TEST_F(KernelTimeoutsTest, GrantsNothingBeforeAPlannedChangeOfLeader) {
+  cache_.store_entry(entry_, 5, FakeLeaseReceipt(true));
+  timeouts_.suspend_grants();
+  EXPECT_EQ(timeouts_.grant_entry(entry_, 5), 0s);
+  EXPECT_EQ(timeouts_.get_latest_deadline(), TimePoint());
+}
+
 TEST_F(KernelTimeoutsTest, EndsATimeoutBeforeItsLease) {
   cache_.store_entry(entry_, 5, FakeLeaseReceipt(true));
   remaining_lease_ = 100ms;
