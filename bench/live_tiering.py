@@ -32,6 +32,8 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("--swap-seconds", type=float, default=60, help="minimum length of `swaps`")
     parser.add_argument("--idle-seconds", type=float, default=15, help="of each idle reference")
     parser.add_argument("--load", type=float, default=1, help="multiplies the jobs' rates")
+    parser.add_argument("--cluster-option", action="append", default=[], metavar="OPTION",
+                        help="for `exnode cluster up`, such as --cluster-option=--migrators=4")
     parser.add_argument("--depot-option", action="append", default=[], metavar="'KEY = VALUE'",
                         help="a line for the depots' configuration; repeatable")
     parser.add_argument("--curve-option", action="append", metavar="'KEY = VALUE'",

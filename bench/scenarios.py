@@ -30,10 +30,10 @@ CURVE_OPTIONS = [*(f'background_bandwidth = "{rate}MB/s"' for rate in [300, 800,
 
 
 @contextmanager
-def start_cluster(directory: Path, depot_options: list[str],
-                  is_throttled: bool = False) -> Iterator[Cluster]:
-    """`depot_options` are lines for every depot's configuration file."""
-    options = ["--mounts", "2", "--lease-period", "5s"]
+def start_cluster(arguments: Arguments, directory: Path, is_throttled: bool = False,
+                  *extra_depot_options: str) -> Iterator[Cluster]:
+    depot_options = [*arguments.depot_option, *extra_depot_options]
+    options = ["--mounts", "2", "--lease-period", "5s", *arguments.cluster_option]
     if not is_throttled:
         options.append("--no-throttle")
     with tempfile.TemporaryDirectory(prefix="exnode-bench-", dir=directory) as path:
@@ -59,7 +59,7 @@ def write_data_set(cluster: Cluster, file_count: int, total_bytes: int,
 
 def measure_transitions(arguments: Arguments, directory: Path, file_count: int, total_bytes: int,
                         is_throttled: bool = False) -> Json:
-    with start_cluster(directory, arguments.depot_option, is_throttled) as cluster:
+    with start_cluster(arguments, directory, is_throttled) as cluster:
         result: Json = {"idle_private_memory_mb": get_memory_by_role(cluster, "RssAnon")}
         with write_data_set(cluster, file_count, total_bytes) as workload:
             for source, target in TRANSITIONS[:arguments.transitions]:
@@ -116,10 +116,11 @@ def record_idle_latencies(cluster: Cluster, workload: Workload, label: str, seco
     evict_depot_files(cluster)
 
 
-def measure_under_jobs(arguments: Arguments, depot_options: list[str],
-                       migrate: Callable[[Cluster, Path], Json]) -> Json:
+def measure_under_jobs(arguments: Arguments, migrate: Callable[[Cluster, Path], Json],
+                       *depot_options: str) -> Json:
     """Time `migrate` from mirror to 6+3 on heavy-tailed files while jobs use them."""
-    with start_cluster(arguments.directory, depot_options, arguments.throttle) as cluster:
+    with start_cluster(arguments, arguments.directory, arguments.throttle,
+                       *depot_options) as cluster:
         with write_data_set(cluster, arguments.mebibytes * 2, arguments.mebibytes << 20,
                             is_heavy_tailed=True) as workload:
             workload.start_jobs({name: rate * arguments.load
@@ -138,19 +139,18 @@ def migrate_to_capacity(cluster: Cluster, root: Path) -> Json:
 
 
 def measure_live_tiering(arguments: Arguments) -> Json:
-    with start_cluster(arguments.directory, arguments.depot_option, arguments.throttle) as cluster:
+    with start_cluster(arguments, arguments.directory, arguments.throttle) as cluster:
         with write_data_set(cluster, arguments.mebibytes * 2, arguments.mebibytes << 20,
                             is_heavy_tailed=True) as workload:
             prepare_measurement(cluster)
             rate = migrate_to_capacity(cluster, workload.roots[0])["mb_per_s"]
-    result = measure_under_jobs(arguments, arguments.depot_option, migrate_to_capacity)
+    result = measure_under_jobs(arguments, migrate_to_capacity)
     return {**result, "mb_per_s_without_jobs": rate,
             "percent_of_idle_rate": round(100 * result["mb_per_s"] / rate)}
 
 
 def measure_curve(arguments: Arguments) -> Json:
-    return {re.sub(r'[ "]', "", option): measure_under_jobs(
-                arguments, [*arguments.depot_option, option], migrate_to_capacity)
+    return {re.sub(r'[ "]', "", option): measure_under_jobs(arguments, migrate_to_capacity, option)
             for option in arguments.curve_option or CURVE_OPTIONS}
 
 
@@ -179,13 +179,13 @@ def migrate_with_depot_failure(cluster: Cluster, root: Path) -> Json:
 
 
 def measure_depot_failure(arguments: Arguments) -> Json:
-    return measure_under_jobs(arguments, arguments.depot_option, migrate_with_depot_failure)
+    return measure_under_jobs(arguments, migrate_with_depot_failure)
 
 
 def measure_hot_file(arguments: Arguments) -> Json:
     """Time three equal files: with no jobs, beside jobs on another file, and under those jobs."""
     size = arguments.mebibytes << 18
-    with (start_cluster(arguments.directory, arguments.depot_option) as cluster,
+    with (start_cluster(arguments, arguments.directory) as cluster,
           write_data_set(cluster, 1, size, name="alone") as alone,
           write_data_set(cluster, 1, size, name="idle") as idle,
           write_data_set(cluster, 1, size, name="hot") as hot):
@@ -211,7 +211,7 @@ def measure_swaps(arguments: Arguments) -> Json:
         return summarize_rates(*migrations)
 
     policies = ["archive", "capacity"]
-    with (start_cluster(arguments.directory, arguments.depot_option) as cluster,
+    with (start_cluster(arguments, arguments.directory) as cluster,
           write_data_set(cluster, arguments.swap_files,
                          arguments.swap_files * SWAP_FILE_BYTES) as workload):
         unlimited = migrate_repeatedly(arguments.swap_seconds)

@@ -3,11 +3,15 @@
 #include <cstdlib>
 
 #include "common/error.h"
+#include "common/huge_page_pool.h"
 
 namespace exnode {
 
 Buffer Buffer::allocate(size_t size) {
   if (size == 0) return {};
+  if (size >= HugePagePool::kMinBufferSize) {
+    if (HugePagePool* pool = HugePagePool::find_enabled()) return pool->allocate(size);
+  }
   void* memory = nullptr;
   const size_t alignment = size >= kAlignment ? kAlignment : alignof(std::max_align_t);
   CHECK(posix_memalign(&memory, alignment, size) == 0);

@@ -51,6 +51,7 @@ void read_role_keys(TomlReader& reader, MetaConfig& config) {
   reader.require_keys({"node_id"});
   reader.read_count("node_id", config.node_id, 1, 65535);
   reader.read_byte_count("cache_size", config.cache_bytes);
+  reader.read_path("pacing_state_file", config.pacing_state_file);
 }
 
 void read_role_keys(TomlReader& reader, DepotConfig& config) {

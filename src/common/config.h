@@ -35,6 +35,8 @@ struct ServerConfig : DaemonConfig {
 struct MetaConfig : ServerConfig {
   NodeId node_id = 0;
   uint64_t cache_bytes = uint64_t{1} << 30;
+  /// That of the depots on the same device, whose background I/O then yields to log writes.
+  std::filesystem::path pacing_state_file;
 };
 
 /// How a depot limits repair, migration, scrub and deletion; journal/pacing.md has the comparisons.

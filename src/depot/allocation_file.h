@@ -5,8 +5,8 @@
 #include <vector>
 
 #include "common/buffer.h"
+#include "common/device_pacer.h"
 #include "common/file.h"
-#include "depot/device_pacer.h"
 #include "exnode/checksums.h"
 
 namespace exnode::depot {

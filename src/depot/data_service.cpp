@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "client/depot_protocol.h"
+#include "common/huge_page_pool.h"
 
 namespace exnode::depot {
 namespace {
@@ -70,7 +71,7 @@ class DataService::Completion {
 
 DataService::DataService(const DepotConfig& config, DiskStore& store, rpc::Credentials credentials)
     : store_(store),
- pacer_(store.get_pacer()),
+      pacer_(store.get_pacer()),
       added_latency_(config.added_latency),
       scrubber_(store, config.data_dir),
       foreground_runtime_(kForegroundThreadCount, "io"),
@@ -97,6 +98,8 @@ DataService::DataService(const DepotConfig& config, DiskStore& store, rpc::Crede
                         scheduler_.submit(std::move(job));
                       });
   schedule_scrub(kFirstScrubDelay);
+  trim_timer_ = background_runtime_.start_periodic_timer(
+      HugePagePool::kTrimInterval, [&pool = HugePagePool::enable()] { pool.trim(); });
 }
 
 DataService::~DataService() {
@@ -171,18 +174,22 @@ void DataService::handle_append(const rpc::Identity& /*peer*/, pb::AppendRequest
     const bool is_large = payload.size() > kMaxJournaledSize;
     std::optional<DevicePacer::Sample> sample;
     if (is_foreground && (is_large || request.sync())) {
-      sample = pacer_.start_request(is_large ? RequestClass::kLargeAppend : RequestClass::kSmallAppend);
+      sample = pacer_.start_request();
     }
-    auto complete = [this, sample, transfer_end, completion = std::move(completion)](Status status) mutable {
+    auto complete = [this, sample, is_large, transfer_end,
+                     completion = std::move(completion)](Status status) mutable {
       std::move(completion)
           .complete(transfer_end,
                     status ? Result<pb::AppendReply>() : std::unexpected(status.error()));
-      if (sample) pacer_.finish_request(*sample);
+      if (!sample) return;
+      pacer_.finish_request(*sample,
+                            is_large ? RequestClass::kLargeAppend : RequestClass::kSmallAppend);
     };
     const CacheMode large_mode = is_foreground ? CacheMode::kWriteThrough : CacheMode::kBackground;
     const Status status =
         store_.append(request.allocation(), request.offset(), payload,
-                      {request.checksums().data(), size_t(request.checksums_size())}, is_large ? large_mode : CacheMode::kBuffered);
+                      {request.checksums().data(), size_t(request.checksums_size())},
+                      is_large ? large_mode : CacheMode::kBuffered);
     if (!status || !request.sync()) return complete(status);
     if (is_foreground) return store_.sync(request.allocation(), std::move(complete));
     std::ignore = pacer_.run_transfer(0, [&](size_t /*offset*/, size_t /*size*/) {
@@ -226,14 +233,14 @@ Result<BlockRange> DataService::read_range(const pb::ReadRequest& request) {
   const bool is_small = request.length() <= kMaxInlineReadSize;
   if (request.priority() != pb::PRIORITY_FOREGROUND) {
     // Staged bytes are small and mostly still cached.
-    auto range = is_small ? store_.read_cached(id, request.offset(), request.length()) : std::nullopt;
+    auto range =
+        is_small ? store_.read_cached(id, request.offset(), request.length()) : std::nullopt;
     if (range) return std::move(*range);
     return store_.read(id, request.offset(), request.length(), ReadMode::kBackground);
   }
-  const DevicePacer::Sample sample =
-      pacer_.start_request(is_small ? RequestClass::kSmallRead : RequestClass::kLargeRead);
+  const DevicePacer::Sample sample = pacer_.start_request();
   Result<BlockRange> range = store_.read(id, request.offset(), request.length());
-  pacer_.finish_request(sample);
+  pacer_.finish_request(sample, is_small ? RequestClass::kSmallRead : RequestClass::kLargeRead);
   return range;
 }
 

@@ -71,6 +71,7 @@ class DataService {
   rpc::Runtime background_runtime_;  // Serves migrators, whose transfers would delay the others.
   Scheduler scheduler_;
   rpc::Server server_;
+  rpc::Timer trim_timer_;
 };
 
 }  // namespace exnode::depot

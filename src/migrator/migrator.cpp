@@ -4,6 +4,7 @@
 #include <spdlog/spdlog.h>
 
 #include "client/meta/connect.h"
+#include "common/huge_page_pool.h"
 #include "migrator/claim_pool.h"
 #include "migrator/copy.h"
 #include "migrator/repair.h"
@@ -76,6 +77,8 @@ class Migrator : public Daemon {
   client::DepotPool depots_;
   client::ReservationPool reservations_;
   ClaimPool claims_;
+  rpc::Timer trim_timer_ = runtime_->start_periodic_timer(
+      HugePagePool::kTrimInterval, [&pool = HugePagePool::enable()] { pool.trim(); });
   std::vector<std::jthread> workers_;
 };
 

@@ -76,7 +76,8 @@ struct HostOptions {
   std::string advertised_address;
   std::filesystem::path directory;  ///< For the Host alone, on the stores' file system.
   Options tuning;
-  rpc::ChannelOptions channel_options;  ///< For connections to peers.
+  rpc::ChannelOptions channel_options;      ///< For connections to peers.
+  std::filesystem::path pacing_state_file;  ///< See MetaConfig.
 };
 
 /// Runs all Raft groups of one metadata node over one transport and one log. Thread-safe.

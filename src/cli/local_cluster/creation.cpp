@@ -81,7 +81,6 @@ std::vector<Process> list_expected_processes(const LocalClusterOptions& options)
 
 void add_depot_keys(toml::table& table, const Process& depot, const LocalClusterOptions& options) {
   table.insert("tier", depot.tier);
-  table.insert("pacing_state_file", "../../data/pacing");  // All depots share one device.
   if (options.depot_capacity_bytes != 0) {
     table.insert("capacity", static_cast<int64_t>(options.depot_capacity_bytes));
   }
@@ -109,6 +108,7 @@ std::string format_config(const Manifest& manifest, const Process& process,
     table.insert("data_dir", "../../data/" + process.name);
     table.insert("host", process.name);
     table.insert("room", process.room);
+    table.insert("pacing_state_file", "../../data/pacing");  // All servers share one device.
   }
   if (process.role == "depot") add_depot_keys(table, process, options);
   if (process.role == "mount") table.insert("mount_point", "../../" + process.mount_point);

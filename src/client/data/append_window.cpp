@@ -6,6 +6,8 @@ namespace exnode::client {
 namespace {
 
 constexpr size_t kMaxBatchCount = 4;
+/// A migrator has many streams, which together keep the depots busy.
+constexpr size_t kMaxBackgroundBatchCount = 2;
 /// Added to the stall timeout of a batch that no depot has acknowledged.
 constexpr Duration kFirstReplyAllowance = 2s;
 constexpr Duration kStallExclusion = 1s;
@@ -48,7 +50,9 @@ Status AppendWindow::wait_until(std::unique_lock<std::mutex>& lock,
 
 Status AppendWindow::wait_for_capacity(const std::stop_token& stop_token) {
   std::unique_lock lock(mutex_);
-  return wait_until(lock, stop_token, [&] { return !error_ && batches_.size() < kMaxBatchCount; });
+  const size_t limit =
+      priority_ == pb::PRIORITY_FOREGROUND ? kMaxBatchCount : kMaxBackgroundBatchCount;
+  return wait_until(lock, stop_token, [&] { return !error_ && batches_.size() < limit; });
 }
 
 Result<pb::SegmentProgress> AppendWindow::wait_for_progress(uint64_t length,

@@ -83,7 +83,8 @@ class MetaNode final : public Daemon {
         config_.advertised_address.empty() ? config_.listen_address : config_.advertised_address;
     host_ = TRY(raft::Host::open({.node_id = config_.node_id,
                                   .advertised_address = advertised_address,
-                                  .directory = config_.data_dir / kRaftDirectory},
+                                  .directory = config_.data_dir / kRaftDirectory,
+                                  .pacing_state_file = config_.pacing_state_file},
                                  replicas_, server_, runtime_, credentials_));
     request_handler_.emplace(config_.node_id, context_, replicas_, heartbeats_, *host_, server_);
     timer_ = runtime_.start_periodic_timer(kNodeTickInterval, [this] {

@@ -19,6 +19,7 @@ EngineRunner::EngineRunner(HostOptions options, rpc::Runtime& runtime, rpc::Cred
 
 Result<StoredNode> EngineRunner::recover() {
   const size_t file_bytes = options_.tuning.log_file_bytes;
+  pacer_ = TRY(DevicePacer::open({.state_file = options_.pacing_state_file}));
   device_ = TRY(open_log_directory(options_.directory / "log", file_bytes));
   log_ = std::make_unique<SharedLog>(*device_, file_bytes, generate_random_id());
   StoredNode stored = TRY(log_->recover());
@@ -171,7 +172,9 @@ void EngineRunner::write_log(Lock& lock) {
   dispatch(lock);  // The followers write the new entries while this node does.
   lock.unlock();
   const TimePoint start_time = Clock::now();
+  const DevicePacer::Sample sample = pacer_->start_request();
   const Result<LogPosition> position = log_->append_batch(write.batch);
+  pacer_->finish_request(sample, std::nullopt);
   if (!position) exit_on_error(std::unexpected(position.error()), "write the log");
   sync_latency.Observe(get_seconds(Clock::now() - start_time));
   lock = lock_engine();

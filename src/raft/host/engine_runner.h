@@ -5,6 +5,7 @@
 #include <mutex>
 #include <thread>
 
+#include "common/device_pacer.h"
 #include "common/polling.h"
 #include "raft/core/engine.h"
 #include "raft/host.h"
@@ -74,6 +75,7 @@ class EngineRunner {
   const HostOptions options_;
   rpc::Runtime& runtime_;
   const rpc::Credentials credentials_;
+  std::unique_ptr<DevicePacer> pacer_;
   std::unique_ptr<LogDevice> device_;
   std::unique_ptr<SharedLog> log_;
   std::thread log_thread_;

@@ -5,8 +5,8 @@
 #include <random>
 #include <thread>
 
+#include "common/device_pacer.h"
 #include "common/file.h"
-#include "depot/device_pacer.h"
 #include "support/temporary_directory.h"
 
 namespace exnode::depot {
@@ -76,7 +76,9 @@ TEST(DevicePacerTest, ForegroundRequestsLimitEveryDepotOfTheDevice) {
   const auto first = DevicePacer::open(config).value();
   const auto second = DevicePacer::open(config).value();
   EXPECT_EQ(second->get_window(), 0);
-  first->finish_request(first->start_request(kClass));
+  first->finish_request(first->start_request(), std::nullopt);
+  EXPECT_EQ(second->get_window(), 0);
+  first->finish_request(first->start_request(), kClass);
   EXPECT_EQ(second->get_window(), WindowController::kInitialWindow);
   EXPECT_EQ(DevicePacer::open({}).value()->get_window(), 0);
 }
@@ -98,6 +100,13 @@ TEST(DevicePacerTest, AStoppedHolderDelaysOthersOnlyForItsLease) {
   EXPECT_GE(Clock::now() - start_time, 100ms);
   may_finish.count_down();
   EXPECT_TRUE(holder.get());
+}
+
+TEST(DevicePacerTest, AnUnfinishedRequestDefersAPieceButDoesNotStarveIt) {
+  const auto pacer = DevicePacer::open({.fixed_window = 256 * kKiB}).value();
+  const DevicePacer::Sample sample = pacer->start_request();
+  EXPECT_EQ(list_piece_sizes(*pacer, 1).size(), 1);
+  EXPECT_GE(Clock::now() - sample.start_time, 8ms);
 }
 
 TEST(DevicePacerTest, FixedBandwidthSpacesTransfers) {

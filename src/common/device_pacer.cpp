@@ -1,4 +1,4 @@
-#include "depot/device_pacer.h"
+#include "common/device_pacer.h"
 
 #include <fcntl.h>
 #include <linux/futex.h>
@@ -13,7 +13,7 @@
 #include "common/file.h"
 #include "common/metrics.h"
 
-namespace exnode::depot {
+namespace exnode {
 namespace {
 
 constexpr uint32_t kStateVersion = 1;
@@ -30,6 +30,13 @@ constexpr Duration kSlotLease = 100ms;
 constexpr Duration kMaxIdleTime = 20ms;
 /// Below the silence after which a client gives up on a background request.
 constexpr Duration kMaxTransferDelay = 700ms;
+
+/// A foreground request makes several trips to the device, and each would wait for a piece. So the
+/// only piece in flight waits up to this long for the requests to end, and N pieces an Nth of it.
+constexpr Duration kMaxDeferral = 8ms;
+constexpr Duration kDeferralPollInterval = 20us;
+/// The marker of a request that has taken this long may belong to a killed daemon.
+constexpr Duration kMarkerLifetime = 50ms;
 
 constexpr Duration kPausePeriod = 1s;
 constexpr Duration kPauseDuration = 40ms;
@@ -60,6 +67,9 @@ struct DevicePacer::SharedState {
   std::atomic<TimePoint> next_start_time;  // Under a fixed bandwidth.
   /// When the holder of each slot last renewed its lease.
   std::array<std::atomic<TimePoint>, WindowController::kMaxWindow / kMaxPieceSize> slots;
+  /// The start times of the foreground requests in progress.
+  std::array<std::atomic<TimePoint>, 64> markers;
+  std::atomic<uint64_t> request_count;
   WindowController controller;
 };
 
@@ -125,7 +135,7 @@ Result<std::unique_ptr<DevicePacer>> DevicePacer::open(const PacingConfig& confi
   if (!pacer->state_->version.compare_exchange_strong(version, kStateVersion) &&
       version != kStateVersion) {
     return make_error(ErrorCode::kUnsupportedVersion,
-                      "pacing_state_file {} has version {}; this depot supports {}",
+                      "pacing_state_file {} has version {}; this build supports {}",
                       config.state_file.native(), version, kStateVersion);
   }
   return pacer;
@@ -152,7 +162,10 @@ Status DevicePacer::run_transfer(size_t size, PieceFunction function) {
     const size_t window = get_window();
     const bool may_wait = window != 0 && Clock::now() < deadline;
     if (may_wait && !slot.acquire(get_slot_count(window), deadline)) continue;
-    if (may_wait) std::this_thread::sleep_for(get_remaining_pause(Clock::now()));
+    if (may_wait) {
+      std::this_thread::sleep_for(get_remaining_pause(Clock::now()));
+      wait_for_foreground(kMaxDeferral / get_slot_count(window));
+    }
 
     const size_t piece_size = std::min(size - offset, window == 0 ? size : get_piece_size(window));
     const TimePoint start_time = state_->last_background_time = Clock::now();
@@ -163,6 +176,15 @@ Status DevicePacer::run_transfer(size_t size, PieceFunction function) {
           std::min<Duration>(duration * (kMinPieceSize - window) / window, kMaxIdleTime));
     }
     if ((offset += piece_size) == size) return {};
+  }
+}
+
+void DevicePacer::wait_for_foreground(Duration timeout) const {
+  const TimePoint deadline = Clock::now() + timeout;
+  for (TimePoint now = Clock::now(); now < deadline; now = Clock::now()) {
+    const auto is_active = [now](TimePoint time) { return is_near(time, now, kMarkerLifetime); };
+    if (std::ranges::none_of(state_->markers, is_active)) return;
+    std::this_thread::sleep_for(kDeferralPollInterval);
   }
 }
 
@@ -180,21 +202,26 @@ Status DevicePacer::run_at_fixed_bandwidth(size_t size, PieceFunction function) 
   return function(0, size);
 }
 
-DevicePacer::Sample DevicePacer::start_request(RequestClass request_class) const {
+DevicePacer::Sample DevicePacer::start_request() {
   const TimePoint now = Clock::now();
   const Duration timeout = get_remaining_pause(now) > 0s ? kSettlingTime : kActivityTimeout;
-  return {request_class, now, !is_near(state_->last_background_time, now, timeout)};
+  const size_t marker_index = state_->request_count++ % state_->markers.size();
+  state_->markers[marker_index] = now;
+  return {now, marker_index, !is_near(state_->last_background_time, now, timeout)};
 }
 
-void DevicePacer::finish_request(const Sample& sample) {
+void DevicePacer::finish_request(const Sample& sample, std::optional<RequestClass> request_class) {
+  TimePoint marker = sample.start_time;
+  state_->markers[sample.marker_index].compare_exchange_strong(marker, {});
+  if (!request_class) return;
   const Duration latency = (state_->last_foreground_time = Clock::now()) - sample.start_time;
   if (sample.is_baseline) {
-    return state_->controller.add_baseline_sample(sample.request_class, latency);
+    return state_->controller.add_baseline_sample(*request_class, latency);
   }
-  state_->controller.add_loaded_sample(sample.request_class, latency, config_.slowdown_percent);
+  state_->controller.add_loaded_sample(*request_class, latency, config_.slowdown_percent);
   static auto& window_gauge = get_gauge("exnode_depot_background_window_bytes",
                                         "Background bytes in flight that the foreground tolerates");
   window_gauge.Set(static_cast<double>(state_->controller.get_window()));
 }
 
-}  // namespace exnode::depot
+}  // namespace exnode

@@ -3,23 +3,25 @@
 #include <absl/functional/function_ref.h>
 
 #include <memory>
+#include <optional>
 
 #include "common/config.h"
-#include "depot/window_controller.h"
+#include "common/window_controller.h"
 
-namespace exnode::depot {
+namespace exnode {
 
-/// Keeps background I/O from delaying foreground requests, by bounding its bytes in flight at the
-/// device. Depots on one device share their state through a mapped file. They hold no locks in it,
-/// so a killed or stopped depot delays the others by at most a lease of 100 ms. Thread-safe.
+/// Keeps background I/O from delaying foreground requests, by starting it only between them and
+/// bounding its bytes in flight. Daemons on one device share their state through a mapped file. They hold no locks in it,
+/// so a killed or stopped one delays the others by at most a lease of 100 ms. Thread-safe.
 class DevicePacer {
  public:
   /// Performs the synchronous I/O of bytes [offset, offset + size) of a transfer.
   using PieceFunction = absl::FunctionRef<Status(size_t offset, size_t size)>;
 
+  /// A foreground request in progress.
   struct Sample {
-    RequestClass request_class;
     TimePoint start_time;
+    size_t marker_index;
     bool is_baseline;  ///< No background work was running at start_time.
   };
 
@@ -31,9 +33,10 @@ class DevicePacer {
   /// 700 ms, so that background work never starves.
   Status run_transfer(size_t size, PieceFunction function);
 
-  /// Call these around each foreground request that uses the device.
-  Sample start_request(RequestClass request_class) const;
-  void finish_request(const Sample& sample);
+  /// Call these around each foreground request that uses the device; background pieces wait for
+  /// it. Only a request with a class adapts the window and counts as contention.
+  Sample start_request();
+  void finish_request(const Sample& sample, std::optional<RequestClass> request_class);
 
   /// Returns the bytes that may be in flight now, or 0 if they are not limited.
   size_t get_window() const;
@@ -49,10 +52,11 @@ class DevicePacer {
   bool is_adaptive() const { return config_.fixed_window == 0 && config_.fixed_bandwidth == 0; }
   /// Returns the remaining duration of the periodic pause in which the baseline is sampled, or 0.
   Duration get_remaining_pause(TimePoint now) const;
+  void wait_for_foreground(Duration timeout) const;
   Status run_at_fixed_bandwidth(size_t size, PieceFunction function);
 
   PacingConfig config_;
   SharedState* state_;
 };
 
-}  // namespace exnode::depot
+}  // namespace exnode

@@ -6,7 +6,7 @@
 #include "common/buffer.h"
 #include "common/clock.h"
 
-namespace exnode::depot {
+namespace exnode {
 
 /// Foreground requests whose latencies are comparable.
 enum class RequestClass : uint8_t { kSmallRead, kLargeRead, kSmallAppend, kLargeAppend };
@@ -40,4 +40,4 @@ class WindowController {
   std::atomic<int32_t> level_ = 0;  // Logarithm of the window, relative to kInitialWindow.
 };
 
-}  // namespace exnode::depot
+}  // namespace exnode

@@ -1,4 +1,4 @@
-#include "depot/window_controller.h"
+#include "common/window_controller.h"
 
 #include <algorithm>
 #include <bit>
@@ -6,7 +6,7 @@
 #include <utility>
 #include <vector>
 
-namespace exnode::depot {
+namespace exnode {
 namespace {
 
 constexpr int32_t kPercentile = 95;
@@ -54,4 +54,4 @@ size_t WindowController::get_window() const {
   return std::llround(kInitialWindow * std::exp2(double(clamp_level(level_)) / kLevelsPerDoubling));
 }
 
-}  // namespace exnode::depot
+}  // namespace exnode
