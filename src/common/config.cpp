@@ -83,6 +83,7 @@ void read_role_keys(TomlReader& reader, MountConfig& config) {
   reader.read_duration("write_timeout", config.write_timeout);
   reader.read_bool("allow_suid", config.allow_suid);
   reader.read_bool("allow_devices", config.allow_devices);
+  reader.read_bool("allow_unchecked_reads", config.allow_unchecked_reads);
 }
 
 template <typename Config>

@@ -74,6 +74,11 @@ struct MountConfig : DaemonConfig {
   /// Off by default, because root on any other mount can create such files. Each needs root.
   bool allow_suid = false;     ///< Honors setuid and setgid bits and file capabilities.
   bool allow_devices = false;  ///< Lets device nodes be opened.
+  /// Lets the kernel serve cached pages for 250 ms without asking the mount, which makes small warm
+  /// reads about 30 times faster (journal/kernel-caching.md). Off by default, because a mount that
+  /// is paused beyond its lease just before such a grant then serves stale pages for a moment (P2).
+  /// Turn it on where files are not rewritten while other hosts read them.
+  bool allow_unchecked_reads = false;
 };
 
 /// Returns true if `address` has the form HOST:PORT.

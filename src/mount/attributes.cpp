@@ -54,8 +54,9 @@ Status handle_getattr(Request& request, fuse_ino_t inode, fuse_file_info* info) 
   const struct stat attributes = make_attributes(mount, record);
   // The read that follows ends at the kernel's size, which this reply alone may not change.
   if (S_ISREG(record.mode()) && info != nullptr) mount.pages.extend_file(inode, attributes.st_size);
-  const double timeout =
-      is_reading ? grant_read_timeout(mount, record) : grant_attribute_timeout(mount, record);
+  const double timeout = is_reading && mount.config.allow_unchecked_reads
+                             ? grant_read_timeout(mount, record)
+                             : grant_attribute_timeout(mount, record);
   fuse_reply_attr(request.prepare_reply(), &attributes, timeout);
   return {};
 }

@@ -48,16 +48,23 @@ def test_open_handle_sees_overwrites_that_keep_size_and_mtime(paths):
             assert os.pread(reader.fileno(), PAGE_SIZE, 0) == make_page(number)
 
 
-@pytest.mark.parametrize("writer_index", [0, 1])
-@pytest.mark.parametrize("mode", ["ab", "r+b"])
-def test_warm_reader_sees_each_new_writer_and_truncation(paths, writer_index, mode):
+def test_unchecked_reads_see_each_new_writer_and_truncation(cluster):
+    mounts = cluster.list_processes(role="mount")
+    for mount in mounts:
+        with open(mount["config"], "a") as config:
+            config.write("\nallow_unchecked_reads = true\n")
+    cluster.kill_processes(mounts)
+    cluster.start_processes(mounts)
+    paths = [mount / "file" for mount in cluster.mounts]
+    paths[0].touch()
     with open(paths[1], "rb") as reader:
-        for number in range(ROUND_COUNT // 4):
-            with open(paths[writer_index], mode) as writer:
+        for number in range(ROUND_COUNT):
+            path = paths[number // 25 % 2]
+            with open(path, "ab" if number % 2 else "r+b") as writer:
                 save_bytes(writer, make_page(number), 0)
             for _ in range(3):
                 assert os.pread(reader.fileno(), 2 * PAGE_SIZE, 0) == make_page(number)
-            os.truncate(paths[writer_index], 0)
+            os.truncate(path, 0)
             assert os.pread(reader.fileno(), PAGE_SIZE, 0) == b""
 
 
