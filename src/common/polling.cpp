@@ -59,6 +59,10 @@ bool has_idle_cores(TimePoint now) {
 
 void enable_polling() { is_polling_enabled = true; }
 
+void yield_if_cores_are_idle() {
+  if (has_idle_cores(Clock::now())) sched_yield();
+}
+
 AdaptiveWait::AdaptiveWait() : start_time_(Clock::now()) {}
 
 AdaptiveWait::~AdaptiveWait() {

@@ -10,6 +10,10 @@ namespace exnode {
 /// Lets the calling thread poll in an AdaptiveWait. For threads that serve foreground requests.
 void enable_polling();
 
+/// Call between two polls. The kernel often wakes a thread on its waker's core although others are
+/// idle. On a busy machine a yield would instead cost the poller a whole time slice.
+void yield_if_cores_are_idle();
+
 /// Spans one wait of the calling thread. Waking an idle core costs more than most steps of a small
 /// request, so a thread whose recent waits were short polls before it sleeps, while the machine has
 /// idle cores (journal/polling.md).
@@ -25,6 +29,7 @@ class AdaptiveWait {
   bool poll_until(Predicate is_ready) const {
     while (should_poll()) {
       if (is_ready()) return true;
+      yield_if_cores_are_idle();
     }
     return false;
   }

@@ -39,7 +39,7 @@ WorkerPool::~WorkerPool() {
   {
     const std::lock_guard lock(mutex_);
     is_stopping_ = true;
-    for (ParkedWorker* worker : parked_workers_) worker->resumed.notify_one();
+    for (const auto& worker : parked_workers_) worker->resumed.notify_one();
   }
   eventfd_write(stop_event_.get(), 1);
   threads_.clear();
@@ -64,7 +64,10 @@ bool WorkerPool::receive_request(fuse_buf& buffer) {
     const int result = fuse_session_receive_buf(session_, &buffer);
     if (result > 0) return true;
     if (result != -EAGAIN && result != -EINTR) return false;
-    if (receiver_count_ <= kMaxSpinningReceivers && Clock::now() < spin_deadline) continue;
+    if (receiver_count_ <= kMaxSpinningReceivers && Clock::now() < spin_deadline) {
+      yield_if_cores_are_idle();
+      continue;
+    }
     if (!try_park()) {
       std::array<pollfd, 2> sources{
           {{fuse_session_fd(session_), POLLIN}, {stop_event_.get(), POLLIN}}};
@@ -80,20 +83,21 @@ bool WorkerPool::try_park() {
   if (count <= 1) return false;
   std::unique_lock lock(mutex_);
   if (!receiver_count_.compare_exchange_strong(count, count - 1)) return true;
-  ParkedWorker worker;
-  parked_workers_.push_back(&worker);
-  worker.resumed.wait(lock, [&] { return worker.is_resumed || is_stopping_; });
+  const auto worker = parked_workers_.emplace_back(std::make_shared<ParkedWorker>());
+  worker->resumed.wait(lock, [&] { return worker->is_resumed || is_stopping_; });
   return true;
 }
 
 void WorkerPool::add_receiver() {
-  const std::lock_guard lock(mutex_);
+  std::unique_lock lock(mutex_);
   if (is_stopping_) return;
   if (!parked_workers_.empty()) {
     ++receiver_count_;
-    parked_workers_.back()->is_resumed = true;
-    parked_workers_.back()->resumed.notify_one();
+    const auto worker = std::move(parked_workers_.back());
     parked_workers_.pop_back();
+    worker->is_resumed = true;
+    lock.unlock();  // Waking an idle core is slow, and every request may need the mutex.
+    worker->resumed.notify_one();
   } else if (threads_.size() < kMaxThreadCount) {
     ++receiver_count_;
     threads_.emplace_back([this] { run(); });

@@ -47,7 +47,7 @@ class WorkerPool {
   std::atomic<bool> is_stopping_ = false;
   std::once_flag disconnect_flag_;
   std::mutex mutex_;
-  std::vector<ParkedWorker*> parked_workers_;
+  std::vector<std::shared_ptr<ParkedWorker>> parked_workers_;
   std::vector<std::jthread> threads_;
 };
 
