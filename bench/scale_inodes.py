@@ -63,7 +63,7 @@ def measure_rebuild(cluster: Cluster) -> None:
     restart_cold(cluster)
     nodes = cluster.list_processes(role="meta")
     start_time, start_cpu_seconds = time.monotonic(), get_cpu_seconds(nodes)
-    run_exnode("meta", "add", get_config_path(cluster, "meta1"), cwd=cluster.mounts[0])
+    run_exnode("meta", "add", get_config_path(cluster, "meta1"), cwd=cluster.directory / "mnt0")
     wait_until(lambda: len(cluster.list_processes(name="meta1")[0]["voter_of"]) == SHARD_COUNT,
                3600, "meta1 votes in every shard", 0.2)
     print_result("rebuild", seconds=time.monotonic() - start_time,

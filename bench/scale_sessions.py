@@ -13,7 +13,7 @@ from bench.metadata_load import MetadataLoad
 from bench.scale_support import (add_files, create_parser, create_top_directories, get_config_path,
                                  get_private_megabytes, measure_cores, print_result,
                                  run_temporary_cluster)
-from harness.cluster import Cluster
+from harness.cluster import Cluster, wait_until
 
 
 def measure_rates(cluster: Cluster, load: MetadataLoad, arguments: argparse.Namespace) -> None:
@@ -50,7 +50,8 @@ def measure_failures(cluster: Cluster, load: MetadataLoad, arguments: argparse.N
         print_result(step, **load.read_result())
         if not kills_all_nodes:
             cluster.start_processes(nodes)
-        time.sleep(8)  # Leaders spread again.
+        wait_until(lambda: all(node["leader_of"] for node in cluster.list_processes(role="meta")),
+                   120, "every node leads a shard", 0.5)
 
     for _ in range(arguments.repeats):
         run_step("leader_killed")

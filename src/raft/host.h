@@ -97,7 +97,7 @@ class Host {
                                    const std::vector<GroupId>& groups = {});
 
   /// Recovers the log, opens every replica and registers the Raft methods with `server`, which
-  /// must not be serving yet. `factory` and `runtime` must outlive the Host.
+  /// must not be serving yet. `factory`, `server` and `runtime` must outlive the Host.
   static Result<std::unique_ptr<Host>> open(HostOptions options, StateMachineFactory& factory,
                                             rpc::Server& server, rpc::Runtime& runtime,
                                             rpc::Credentials credentials);

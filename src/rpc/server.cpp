@@ -18,6 +18,7 @@ constexpr long kMaxHandshakeCount = 32;
 constexpr Duration kHandshakePollInterval = 1ms;
 /// One connection is accepted this often even at the limit, so silent peers cannot block others.
 constexpr Duration kMaxAcceptInterval = 10ms;
+constexpr Duration kBacklogWindow = 2s;
 constexpr Duration kAcceptRetryDelay = 500ms;
 
 std::string format_endpoint(const tcp::endpoint& endpoint) {
@@ -102,6 +103,9 @@ class ServerCore final : public LoopResource, public std::enable_shared_from_thi
   }
 
   const std::string& get_address() const { return address_; }
+  bool has_connection_backlog() const {
+    return Clock::now() - kBacklogWindow < backlog_time_.load();
+  }
 
  private:
   void accept_connections() {
@@ -110,6 +114,7 @@ class ServerCore final : public LoopResource, public std::enable_shared_from_thi
     const TimePoint now = Clock::now();
     if (handshake_token_.use_count() > kMaxHandshakeCount &&
         now < accept_time_ + kMaxAcceptInterval) {
+      backlog_time_ = now;
       retry_timer_.expires_after(kHandshakePollInterval);
       return retry_timer_.async_wait(retry);
     }
@@ -150,6 +155,7 @@ class ServerCore final : public LoopResource, public std::enable_shared_from_thi
   std::string address_;
   std::shared_ptr<void> handshake_token_ = std::make_shared<char>();  // One copy a handshake.
   TimePoint accept_time_;
+  std::atomic<TimePoint> backlog_time_ = TimePoint::min();
 };
 
 Server::Server(Runtime& runtime, Credentials credentials, ServerOptions options)
@@ -164,6 +170,8 @@ void Server::add_raw_handler(const MethodInfo& method, RawHandler handler) {
 Status Server::listen(const std::string& address) { return core_->listen(address); }
 
 const std::string& Server::get_address() const { return core_->get_address(); }
+
+bool Server::has_connection_backlog() const { return core_->has_connection_backlog(); }
 
 void Server::stop() { core_->stop(); }
 

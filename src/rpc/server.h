@@ -114,6 +114,8 @@ class Server {
   Status listen(const std::string& address);
   /// Returns the bound "HOST:PORT" after listen().
   const std::string& get_address() const;
+  /// Returns whether connections have recently had to wait for their handshakes. Lock-free.
+  bool has_connection_backlog() const;
 
   /// Closes all connections. When it returns, no handler is running and none will start.
   /// Idempotent; must not be called on an I/O thread. The destructor calls it.

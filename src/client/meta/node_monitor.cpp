@@ -3,12 +3,16 @@
 #include <algorithm>
 
 #include "client/meta/protocol.h"
+#include "common/random.h"
 
 namespace exnode::client {
 namespace {
 
 constexpr Duration kHeartbeatTimeout = meta_protocol::kIdleHoldTime + 2s;
 constexpr Duration kMapFetchTimeout = 1s;
+/// The mean delay before a failed heartbeat is repeated grows from 0 by a step, up to a limit.
+constexpr Duration kRetryDelayStep = 25ms;
+constexpr Duration kMaxRetryDelay = 400ms;
 
 }  // namespace
 
@@ -28,8 +32,9 @@ void NodeMonitor::tick() {
     for (const auto& node : view->get_map().meta_nodes()) addresses.push_back(node.address());
     set_addresses(addresses);
   }
+  const TimePoint now = Clock::now();
   for (const auto& [address, node] : nodes_) {
-    if (!node->is_heartbeat_open) send_heartbeat(node);
+    if (!node->is_heartbeat_open && now >= node->retry_time) send_heartbeat(node);
   }
   fetch_newer_map();
 }
@@ -82,11 +87,15 @@ void NodeMonitor::handle_heartbeat_reply(const std::shared_ptr<NodeLink>& node,
   if (!reply) {
     if (!is_latest) return;
     last_error_ = reply.error();
+    node->retry_time =
+        Clock::now() + node->retry_delay * static_cast<int>(50 + generate_random_id() % 100) / 100;
+    node->retry_delay = std::min(node->retry_delay + kRetryDelayStep, kMaxRetryDelay);
     node->map_version = 0;
     node->leadership_version = 0;
     if (!std::exchange(node->leader_terms, {}).empty()) observer_.handle_route_change();
     return;
   }
+  node->retry_delay = {};
   for (const auto& update : reply->sessions()) observer_.handle_session_update(update, send_time);
   // Only the latest request stated the leadership version that this link holds.
   if (!is_latest) return;

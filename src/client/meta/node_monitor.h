@@ -21,6 +21,8 @@ struct NodeLink {
   std::map<ShardId, uint64_t> leader_terms;
 
   uint64_t heartbeat_count = 0;
+  TimePoint retry_time;
+  Duration retry_delay{};
   bool is_heartbeat_open = false;
   bool is_removed = false;
 };

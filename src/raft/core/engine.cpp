@@ -139,7 +139,8 @@ std::vector<pb::RaftEnvelope> Engine::flush() {
     slot.driver->get_replica().flush_appends();
     slot.driver->update();
   }
-  return peers_.take_envelopes(count_leaders());
+  constexpr uint32_t kOverloadedLeaderCount = 1 << 20;  // Above any real count.
+  return peers_.take_envelopes(is_overloaded_ ? kOverloadedLeaderCount : count_leaders());
 }
 
 uint32_t Engine::count_leaders() const {

@@ -43,6 +43,8 @@ class Engine {
   bool handle_snapshot(NodeId sender, const pb::RaftMessage& message);
   /// Call once per Options::tick_interval.
   void handle_tick();
+  /// While set, peers transfer a leadership here only if they have no other successor.
+  void set_overloaded(bool is_overloaded) { is_overloaded_ = is_overloaded; }
   /// Returns the envelopes to send, in order.
   std::vector<pb::RaftEnvelope> flush();
 
@@ -90,6 +92,7 @@ class Engine {
   TimePoint last_tick_time_;
   TimePoint next_heartbeat_time_;
   TimePoint next_rebalance_time_;
+  bool is_overloaded_ = false;
   std::optional<TimePoint> write_start_time_;
   uint64_t last_file_;
   bool has_unverified_replicas_ = false;

@@ -42,7 +42,8 @@ Result<StoredNode> EngineRunner::recover() {
   return stored;
 }
 
-void EngineRunner::start(std::function<void(GroupId)> handle_missing_group) {
+void EngineRunner::start(std::function<bool()> is_overloaded,
+                         std::function<void(GroupId)> handle_missing_group) {
   {
     const Lock lock = lock_engine();
     handle_missing_group_ = std::move(handle_missing_group);
@@ -51,11 +52,13 @@ void EngineRunner::start(std::function<void(GroupId)> handle_missing_group) {
   }
   log_thread_ = std::thread([this] { run_log_thread(); });
   pthread_setname_np(log_thread_.native_handle(), "raft-log");
-  tick_timer_ = runtime_.start_periodic_timer(options_.tuning.tick_interval, [this] {
-    Lock lock = lock_engine();
-    engine_->handle_tick();
-    dispatch(lock);
-  });
+  tick_timer_ = runtime_.start_periodic_timer(options_.tuning.tick_interval,
+                                              [this, is_overloaded = std::move(is_overloaded)] {
+                                                Lock lock = lock_engine();
+                                                engine_->set_overloaded(is_overloaded());
+                                                engine_->handle_tick();
+                                                dispatch(lock);
+                                              });
 }
 
 void EngineRunner::stop() {

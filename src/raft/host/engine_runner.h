@@ -38,7 +38,8 @@ class EngineRunner {
   /// Recovers the log and creates the Engine, without replicas.
   Result<StoredNode> recover();
   /// `handle_missing_group` is called with the lock held.
-  void start(std::function<void(GroupId)> handle_missing_group);
+  void start(std::function<bool()> is_overloaded,
+             std::function<void(GroupId)> handle_missing_group);
   /// Finishes the pending writes and closes the log. All groups must be detached.
   void stop();
 

@@ -37,9 +37,12 @@ class NodeHost final : public Host {
                                  rpc::Responder<pb::RaftEmpty> responder) {
           snapshots->handle_chunk(std::move(chunk), std::move(payload), std::move(responder));
         });
-    runner_->start([this](GroupId id) {
-      if (joining_groups_.insert(id).second) joiner_.post([this, id] { join_group(id); });
-    });
+    // Clients that are still waiting to connect could not reach a leader on this node.
+    runner_->start([&server] { return server.has_connection_backlog(); },
+                   [this](GroupId id) {
+                     if (joining_groups_.insert(id).second)
+                       joiner_.post([this, id] { join_group(id); });
+                   });
     expiry_timer_ = runtime.start_periodic_timer(kReceptionExpiryInterval,
                                                  [this] { snapshots_->expire_receptions(); });
     return {};

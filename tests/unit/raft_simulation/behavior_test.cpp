@@ -107,6 +107,25 @@ TEST_P(BehaviorTest, RebalancingAvoidsAReplicaWithAnApplyBacklog) {
   for (GroupId group = 0; group < 4; ++group) EXPECT_NE(simulator.find_lease_holder(group), 0U);
 }
 
+TEST_P(BehaviorTest, RebalancingWaitsUntilANodeIsNotOverloaded) {
+  start_cluster(6);
+  const auto count_leaders = [&] {
+    int count = 0;
+    for (GroupId group = 0; group < 6; ++group)
+      count += simulator.find_lease_holder(group) == 2 ? 1 : 0;
+    return count;
+  };
+  simulator.crash_node(2);
+  simulator.run_for(3s);
+  simulator.start_node(2);
+  simulator.call_engine(2, [](Engine& engine) { engine.set_overloaded(true); });
+  simulator.run_for(10s);
+  EXPECT_EQ(count_leaders(), 0);
+  simulator.call_engine(2, [](Engine& engine) { engine.set_overloaded(false); });
+  simulator.run_for(10s);
+  EXPECT_GT(count_leaders(), 0);
+}
+
 TEST_P(BehaviorTest, SlowDisksAndAFlappingFollowerCauseNoElection) {
   start_cluster();
   for (NodeId node = 1; node <= 3; ++node) simulator.conditions.additional_sync_delays[node] = 3s;
