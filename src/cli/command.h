@@ -38,6 +38,7 @@ void add_migrator_command(CLI::App& app);
 void add_mount_command(CLI::App& app);
 void add_policy_command(CLI::App& app);
 void add_quota_command(CLI::App& app);
+void add_rules_command(CLI::App& app);
 void add_show_command(CLI::App& app);
 void add_usage_command(CLI::App& app);
 void add_status_command(CLI::App& app);

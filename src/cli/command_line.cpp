@@ -29,6 +29,7 @@ int run_command_line(int argument_count, char** arguments) {
   add_usage_command(app);
   add_quota_command(app);
   add_status_command(app);
+  add_rules_command(app);
   add_fsck_command(app);
   add_cluster_command(app);
   add_init_command(app);

@@ -70,6 +70,12 @@ Status update_job(const JobOptions& options, std::optional<pb::Job::State> state
   request.set_job(options.job_id);
   state ? request.set_state(*state) : request.set_bandwidth_limit(options.bandwidth_limit);
   const std::array jobs{TRY(client.call(op::kUpdateJob, kRootShard, request))};
+  if (state == pb::Job::STATE_CANCELLED) {
+    fmt::print(stderr,
+               "Files that the job did not finish stay readable, with their old protection, and "
+               "are not compliant.\nRun `exnode migrate PATH --recursive --policy POLICY` with the "
+               "job's policy to finish, or with the old one to undo.\n");
+  }
   return print_jobs(client, jobs, options.is_json);
 }
 

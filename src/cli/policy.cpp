@@ -1,11 +1,13 @@
 #include "exnode/policy.h"
 
+#include <map>
 #include <regex>
 
 #include "cli/command.h"
 #include "cli/mount_access.h"
 #include "cli/output.h"
 #include "client/operations/cluster.h"
+#include "client/operations/rules.h"
 #include "client/operations/work.h"
 #include "exnode/placement.h"
 
@@ -22,6 +24,7 @@ struct PolicyOptions {
   std::string staging_tier;
   uint32_t room_count = 0;
   bool must_survive_room_loss = false;
+  bool is_recursive = false;
   bool is_json = false;
 };
 
@@ -100,6 +103,37 @@ Status set_policy(const PolicyOptions& options) {
   return {};
 }
 
+Status unset_policy(const PolicyOptions& options) {
+  auto client = TRY(mount::ControlClient::connect(options.path));
+  std::map<ShardId, pb::InodeBatch> batches;
+  size_t refused_count = 0;
+  const auto add_inode = [&](InodeId inode, int batch_size) -> Status {
+    pb::InodeBatch& batch = batches[get_shard(inode)];
+    batch.add_inodes(inode);
+    if (batch.inodes_size() < batch_size) return {};
+    refused_count += TRY(client.call(op::kUnsetPolicy, get_shard(inode), std::exchange(batch, {})))
+                         .inodes_size();
+    return {};
+  };
+  TRY(add_inode(TRY(client.resolve_inode(options.path)), 1));
+  if (options.is_recursive && std::filesystem::is_directory(options.path)) {
+    for (const auto& entry : std::filesystem::recursive_directory_iterator(options.path)) {
+      const auto inode = client.resolve_inode(entry.path());
+      if (entry.is_symlink() || !inode) continue;
+      // A directory goes first and alone, so that files created during its scan are not explicit.
+      TRY(add_inode(*inode, entry.is_directory() ? 1 : op::kMaxUnsetCount));
+    }
+  }
+  for (const auto& [shard, batch] : batches) {
+    refused_count += TRY(client.call(op::kUnsetPolicy, shard, batch)).inodes_size();
+  }
+  if (refused_count == 0) return {};
+  return make_error(
+      ErrorCode::kPermissionDenied,
+      "permission denied: {} files or directories of other users keep their explicit policy",
+      refused_count);
+}
+
 Result<pb::Policy> build_policy(const PolicyOptions& options) {
   pb::Policy policy;
   policy.set_name(options.name);
@@ -172,6 +206,12 @@ void add_policy_command(CLI::App& app) {
   set.add_option("PATH", options->path, "A file or directory on a mount")->required();
   set.add_option("POLICY", options->name, "See `exnode policy list`")->required();
   set_action(set, [options] { return set_policy(*options); });
+
+  auto& unset = *command.add_subcommand(
+      "unset", "Withdraw an explicit policy, so that rules may move the file again");
+  unset.add_option("PATH", options->path, "A file or directory on a mount")->required();
+  unset.add_flag("-r,--recursive", options->is_recursive, "Include everything below a directory");
+  set_action(unset, [options] { return unset_policy(*options); });
 
   const auto add_subcommand = [&](const char* name, const char* help, auto action) -> CLI::App& {
     auto& subcommand = *command.add_subcommand(name, help);

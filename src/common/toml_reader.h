@@ -42,8 +42,11 @@ class TomlReader {
   /// Returns the first error; a key that was never read takes precedence, as it is likely a typo.
   Status finish();
 
- private:
+ protected:
+  /// Also marks `key` as known.
   const toml::node* find_node(std::string_view key);
+
+ private:
   template <typename Value>
   void read_quantity(std::string_view key, Value& output, Result<Value> (*parse)(std::string_view));
 

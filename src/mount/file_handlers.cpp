@@ -123,6 +123,8 @@ Status handle_read(Request& request, fuse_ino_t inode, size_t size, off_t offset
     mount.pages.record_fill(inode, /*is_read=*/true);
     const pb::Inode record = TRY(mount.names.lease_inode(inode, stop_token));
     if (file.updates_atime) mount.access_times.record_access(record);
+  } else if (file.updates_atime && mount.access_times.is_used_by_rules()) {
+    mount.access_times.record_access(TRY(mount.names.get_inode(inode, stop_token)));
   }
   reply_with_buffers(request, TRY(file.contents->read(offset, size, stop_token)));
   return {};

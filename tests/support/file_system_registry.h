@@ -3,6 +3,7 @@
 #include "meta/cluster/module.h"
 #include "meta/layout/module.h"
 #include "meta/namespace/module.h"
+#include "meta/rules/module.h"
 #include "meta/shard.h"
 #include "meta/work/module.h"
 
@@ -14,6 +15,7 @@ inline Registry make_module_registry() {
   register_namespace(registry);
   register_layout(registry);
   register_work(registry);
+  register_rules(registry);
   register_cluster(registry);
   return registry;
 }

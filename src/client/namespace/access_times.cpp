@@ -1,6 +1,7 @@
 #include "client/namespace/access_times.h"
 
 #include <spdlog/spdlog.h>
+#include <sys/stat.h>
 
 namespace exnode::client {
 namespace {
@@ -13,8 +14,10 @@ constexpr int kMaxBatchSize = 256;
 
 }  // namespace
 
-AccessTimes::AccessTimes(NamespaceClient& names)
-    : names_(names), thread_([this](std::stop_token stop_token) { run(stop_token); }) {}
+AccessTimes::AccessTimes(NamespaceClient& names, const MetaClient& meta)
+    : names_(names),
+      meta_(meta),
+      thread_([this](std::stop_token stop_token) { run(stop_token); }) {}
 
 AccessTimes::~AccessTimes() {
   std::unique_lock lock(mutex_);
@@ -26,7 +29,10 @@ AccessTimes::~AccessTimes() {
 void AccessTimes::record_access(const pb::Inode& inode) {
   const int64_t now_ns = get_wall_time_ns();
   const int64_t change_time_ns = std::max(inode.mtime_ns(), inode.ctime_ns());
-  if (inode.atime_ns() > change_time_ns && inode.atime_ns() > now_ns - kRelatimeIntervalNs) return;
+  int64_t interval_ns = rule_interval_ns_;
+  if (interval_ns == 0 || interval_ns > kRelatimeIntervalNs || !S_ISREG(inode.mode()))
+    interval_ns = kRelatimeIntervalNs;
+  if (inode.atime_ns() > change_time_ns && inode.atime_ns() > now_ns - interval_ns) return;
   if (inode.atime_ns() >= now_ns) return;
   const std::lock_guard lock(mutex_);
   if (updates_.size() >= kMaxPendingUpdates) return;
@@ -57,6 +63,7 @@ Status AccessTimes::cancel_update(InodeId inode, std::stop_token stop_token) {
 void AccessTimes::run(std::stop_token stop_token) {
   std::unique_lock lock(mutex_);
   while (!stop_token.stop_requested()) {
+    rule_interval_ns_ = meta_.get_cluster()->get_map().rule_set().atime_interval_ns();
     changed_.wait_for(lock, stop_token, kSaveInterval,
                       [&] { return is_closing_ && !updates_.empty(); });
     save_updates(lock, stop_token);

@@ -15,10 +15,12 @@ namespace exnode::client {
 /// An update that cannot be saved is dropped. Thread-safe.
 class AccessTimes {
  public:
-  explicit AccessTimes(NamespaceClient& names);
+  AccessTimes(NamespaceClient& names, const MetaClient& meta);
   /// Tries briefly to save the pending updates.
   ~AccessTimes();
 
+  /// Returns true if the policy engine depends on access times, which are then kept fresher.
+  bool is_used_by_rules() const { return rule_interval_ns_ != 0; }
   void record_access(const pb::Inode& inode);
   /// Updates `inode` with an access time that is not saved yet.
   void overlay_attributes(pb::Inode& inode);
@@ -35,6 +37,8 @@ class AccessTimes {
   void save_updates(std::unique_lock<std::mutex>& lock, std::stop_token stop_token);
 
   NamespaceClient& names_;
+  const MetaClient& meta_;
+  std::atomic<int64_t> rule_interval_ns_ = 0;
   std::mutex mutex_;
   std::condition_variable_any changed_;
   absl::flat_hash_map<InodeId, Update> updates_;

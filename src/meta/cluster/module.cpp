@@ -6,7 +6,9 @@
 #include "client/meta/protocol.h"
 #include "exnode/policy.h"
 #include "meta/cluster/depot_monitor.h"
+#include "meta/cluster/map_table.h"
 #include "meta/cluster/meta_node_monitor.h"
+#include "meta/cluster/rule_table.h"
 #include "meta/cluster/shard_placement.h"
 #include "meta/store/system_keys.h"
 #include "rpc/address.h"
@@ -16,22 +18,6 @@ namespace {
 
 constexpr int kMaxPolicyCount = 1024;
 constexpr uint32_t kDefaultReplicaCount = 3;
-
-Result<pb::ClusterMap> load_map(const Reader& store) {
-  auto map = store.load<pb::ClusterMap>(system_keys::make_cluster_map_key());
-  if (!map) return make_error(ErrorCode::kInvalidArgument, "only shard 0 holds the cluster map");
-  return std::move(*map);
-}
-
-pb::Empty store_map(CommandContext& context, pb::ClusterMap map, DepotId registered_depot = 0) {
-  // Following the clock keeps versions rising after a forced recovery has lost recent ones.
-  map.set_version(
-      std::max<uint64_t>(map.version() + 1, std::max<int64_t>(context.time_ns, 0) / 1'000'000));
-  context.store.store(system_keys::make_cluster_map_key(), map);
-  context.events.emplace_back(
-      MapChanged{std::make_shared<pb::ClusterMap>(std::move(map)), registered_depot});
-  return {};
-}
 
 Result<pb::DepotInfo*> find_depot(pb::ClusterMap& map, DepotId id) {
   auto& depots = *map.mutable_depots();
@@ -248,6 +234,7 @@ Result<pb::ClusterMap> complete_initial_map(pb::ClusterMap map) {
 }
 
 void register_cluster(Registry& registry) {
+  register_rule_table(registry);
   registry.add_command(op::kRegisterDepot, register_depot);
   registry.add_command(op::kUpdateDepots, update_depots);
   registry.add_command(op::kSetDepotDraining, set_depot_draining);

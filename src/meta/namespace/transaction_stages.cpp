@@ -231,6 +231,8 @@ class StageRunner {
     TRY(check_quota(context_.store, inode, 0, 1));
     // A command creates at most one inode, and the root has the ID of index 0.
     inode.set_id(make_id(context_.shard, context_.index + kRootInode));
+    inode.set_link_directory(record_.target().directory());
+    inode.set_link_name(record_.target().name());
     inode.set_atime_ns(context_.time_ns);
     inode.set_mtime_ns(context_.time_ns);
     inode.set_ctime_ns(context_.time_ns);
@@ -246,7 +248,9 @@ class StageRunner {
     if (S_ISDIR(inode->mode())) return make_posix_error(EPERM);
     if (inode->link_count() == 0) return make_posix_error(ENOENT);
     if (inode->link_count() >= op::kMaxLinkCount) return make_posix_error(EMLINK);
-    touch_inode(inode->id()).set_link_count(inode->link_count() + 1);
+    pb::Inode& linked = touch_inode(inode->id());
+    linked.set_link_count(linked.link_count() + 1);
+    record_name(linked, record_.target());
     *record_.mutable_inode() = *inode;
     return {};
   }
@@ -290,8 +294,8 @@ class StageRunner {
       const bool exchanges = is_exchange(record_);
       write_entry(source, exchanges ? target.inode() : 0, exchanges ? target.type() : 0);
       write_entry(target, source.inode(), source.type());
-      move_inode(source.inode(), target.directory());
-      if (exchanges) move_inode(target.inode(), source.directory());
+      move_inode(source.inode(), target);
+      if (exchanges) move_inode(target.inode(), source);
     } else if (record_.has_target()) {
       write_entry(target, record_.inode().id(), record_.inode().mode() & S_IFMT);
     } else {
@@ -348,12 +352,25 @@ class StageRunner {
     return inode;
   }
 
-  void move_inode(InodeId id, InodeId directory) {
+  /// A later rename may have reached the inode's shard first.
+  void record_name(pb::Inode& inode, const pb::TransactionEntry& entry) const {
+    const pb::TransactionEntry& old_entry =
+        &entry == &record_.source() ? record_.target() : record_.source();
+    const bool replaces_recorded_name =
+        inode.link_directory() == old_entry.directory() && inode.link_name() == old_entry.name();
+    if (!replaces_recorded_name && record_.start_time_ns() < inode.link_time_ns()) return;
+    inode.set_link_directory(entry.directory());
+    inode.set_link_name(entry.name());
+    inode.set_link_time_ns(record_.start_time_ns());
+  }
+
+  void move_inode(InodeId id, const pb::TransactionEntry& entry) {
     // Another operation may already have removed the inode by its new name.
     if (!is_local(id) || !editor_.find_inode(id)) return;
     pb::Inode& inode = touch_inode(id);
     // Within one directory there is no rename lock, so a later move may have come first.
-    if (S_ISDIR(inode.mode()) && record_.holds_rename_lock()) inode.set_parent(directory);
+    if (S_ISDIR(inode.mode()) && record_.holds_rename_lock()) inode.set_parent(entry.directory());
+    record_name(inode, entry);
   }
 
   void remove_link(InodeId id) {

@@ -1,5 +1,6 @@
 #include "meta/layout/module.h"
 #include "meta/namespace/module.h"
+#include "meta/rules/module.h"
 #include "meta/server/meta_node.h"
 #include "meta/work/module.h"
 
@@ -10,6 +11,7 @@ Result<std::unique_ptr<Daemon>> start_meta_node(const MetaConfig& config) {
   register_namespace(registry);
   register_layout(registry);
   register_work(registry);
+  register_rules(registry);
   return start_meta_node(config, std::move(registry));
 }
 

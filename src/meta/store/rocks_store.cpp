@@ -114,9 +114,20 @@ class RocksSnapshot final : public Snapshot {
   }
 
   void scan(const Key& prefix, const Key& start, Visitor visitor) const override {
+    scan_range(options_, prefix, start, visitor);
+  }
+
+  void scan_uncached(const Key& prefix, const Key& start, Visitor visitor) const override {
+    rocksdb::ReadOptions options = options_;
+    options.fill_cache = false;
+    scan_range(options, prefix, start, visitor);
+  }
+
+ private:
+  void scan_range(rocksdb::ReadOptions options, const Key& prefix, const Key& start,
+                  Visitor visitor) const {
     const std::string end = get_prefix_end(prefix.get_bytes());
     const rocksdb::Slice end_slice(end);
-    rocksdb::ReadOptions options = options_;
     if (!end.empty()) options.iterate_upper_bound = &end_slice;
     const std::unique_ptr<rocksdb::Iterator> iterator(
         database_->rocks->NewIterator(options, database_->get_family(prefix.get_family())));
@@ -128,7 +139,6 @@ class RocksSnapshot final : public Snapshot {
     check_status(iterator->status(), *database_);
   }
 
- private:
   std::shared_ptr<Database> database_;
   uint64_t index_;
   rocksdb::ReadOptions options_;

@@ -66,6 +66,10 @@ class Reader {
   /// Visits the keys that begin with `prefix` and are at least `start`, in order. Far slower than
   /// get, and it steps over recently erased keys, so a queue's reader keeps a cursor.
   virtual void scan(const Key& prefix, const Key& start, Visitor visitor) const = 0;
+  /// As scan, for a bulk read that must not displace cached records.
+  virtual void scan_uncached(const Key& prefix, const Key& start, Visitor visitor) const {
+    scan(prefix, start, visitor);
+  }
 
   template <typename Record>
   std::optional<Record> load(const Key& key) const {

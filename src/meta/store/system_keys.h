@@ -28,5 +28,7 @@ inline Key make_slot_prefix(SessionId session) {
 inline Key make_slot_key(SessionId session, uint64_t slot) {
   return make_slot_prefix(session).add_number(slot);
 }
+/// On shard 0: the policy engine's pb::RulesDocument.
+inline Key make_rules_key() { return {Family::kSystem, 'R'}; }
 
 }  // namespace exnode::meta::system_keys

@@ -10,8 +10,20 @@
 namespace exnode::meta {
 namespace {
 
+/// The node's map may lack the policies of the last moment, so a client retries those IDs.
+constexpr uint32_t kMaxNewPolicyCount = 16;
+
+template <typename Request>
+Status check_policy_exists(const ClusterView& cluster, const Request& request) {
+  if (request.policy() == 0 || cluster.find_policy(request.policy()) != nullptr) return {};
+  const bool may_be_new =
+      request.policy() <= cluster.get_map().policies_size() + kMaxNewPolicyCount;
+  return make_error(may_be_new ? ErrorCode::kBusy : ErrorCode::kInvalidArgument,
+                    "no policy has ID {}", request.policy());
+}
+
 void register_jobs(Registry& registry) {
-  registry.add_command(op::kStartJob, start_job);
+  registry.add_command(op::kStartJob, start_job, check_policy_exists<pb::StartJobRequest>);
   registry.add_command(op::kUpdateJob, update_job);
   registry.add_command(op::kMarkJobDiscovered, mark_job_discovered);
   registry.add_command(op::kEndJob, end_job);
@@ -31,7 +43,7 @@ void register_jobs(Registry& registry) {
 }
 
 void register_tasks(Registry& registry) {
-  registry.add_command(op::kSetPolicy, set_policy);
+  registry.add_command(op::kSetPolicy, set_policy, check_policy_exists<pb::SetPolicyRequest>);
   registry.add_command(op::kSwapClaim, swap_claim);
   registry.add_command(op::kCompleteTasks, complete_tasks);
   registry.add_command(op::kAddRewriteTasks, add_rewrite_tasks);

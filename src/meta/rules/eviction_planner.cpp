@@ -1,0 +1,114 @@
+#include "meta/rules/eviction_planner.h"
+
+#include "client/operations/rules.h"
+#include "exnode/policy.h"
+
+namespace exnode::meta {
+namespace {
+
+/// Allows for shards that noticed the full tier earlier, and for their clocks.
+constexpr Duration kCensusTolerance = 5s;
+/// An eviction ends once this fraction of the span between the watermarks remains.
+constexpr double kCompletionFraction = 0.1;
+/// Replaced bytes are freed within this many lease periods.
+constexpr int kWindowLeasePeriods = 3;
+
+}  // namespace
+
+void EvictionPlanner::reset_state(const pb::RuleSet& rules) {
+  is_evicting_.assign(rules.watermarks_size(), false);
+  evictions_.assign(rules.watermarks_size(), {});
+}
+
+bool EvictionPlanner::check_watermarks(const pb::RuleSet& rules, const ClusterView& cluster) {
+  bool has_started = false;
+  for (int index = 0; index < rules.watermarks_size(); ++index) {
+    const pb::Watermark& watermark = rules.watermarks(index);
+    if (is_evicting_[index]) continue;
+    if (!get_tier_space(cluster, watermark.tier()).has_reached(watermark.high())) continue;
+    is_evicting_[index] = has_started = true;
+    evictions_[index] = {.start_time_ns = context_.get_wall_time_ns(),
+                         .window_start_time = context_.get_time()};
+  }
+  return has_started;
+}
+
+void EvictionPlanner::plan_evictions(
+    const pb::RuleSet& rules, std::move_only_function<void(std::vector<EvictionPlan>)> done) {
+  if (!is_evicting()) return done({});
+  done_ = std::move(done);
+  // This node's map may not list a new shard yet.
+  pending_call_count_ =
+      std::max(context_.get_cluster()->get_shard_count(), context_.get_shard_id() + 1);
+  statuses_.assign(pending_call_count_, {});
+  for (ShardId shard = 0; shard < statuses_.size(); ++shard) {
+    context_.call_shard(op::kGetRuleStatus, shard, {},
+                        [this, &rules, shard](Result<pb::RuleStatus> status) {
+                          if (status) statuses_[shard] = std::move(*status);
+                          if (--pending_call_count_ > 0) return;
+                          std::vector<EvictionPlan> plans(rules.watermarks_size());
+                          for (int index = 0; index < rules.watermarks_size(); ++index) {
+                            if (is_evicting_[index]) plans[index] = plan_watermark(rules, index);
+                          }
+                          statuses_.clear();
+                          std::exchange(done_, nullptr)(std::move(plans));
+                        });
+  }
+}
+
+void EvictionPlanner::update_overhead(Eviction& eviction, const std::string& tier,
+                                      uint64_t unaccounted_bytes) {
+  const auto cluster = context_.get_cluster();
+  uint64_t backlog_bytes = 0;
+  for (const pb::RuleStatus& status : statuses_) backlog_bytes += status.backlog().bytes();
+  // The whole backlog may still be on this tier, in its costliest layout.
+  uint64_t leaving_bytes = 0;
+  for (const pb::Policy& policy : cluster->get_map().policies()) {
+    if (policy.tier() != tier) continue;
+    leaving_bytes =
+        std::max(leaving_bytes, backlog_bytes / policy.data_count() * get_fragment_count(policy));
+  }
+  const uint64_t sample = unaccounted_bytes - std::min(unaccounted_bytes, leaving_bytes);
+  eviction.overhead_bytes = std::min(eviction.overhead_bytes, sample);
+  eviction.window_minimum = std::min(eviction.window_minimum, sample);
+  if (context_.get_time() - eviction.window_start_time <
+      kWindowLeasePeriods * cluster->get_lease_period())
+    return;
+  eviction.overhead_bytes = std::exchange(eviction.window_minimum, sample);
+  eviction.window_start_time = context_.get_time();
+}
+
+EvictionPlan EvictionPlanner::plan_watermark(const pb::RuleSet& rules, int index) {
+  std::vector<pb::TierCensus> censuses(statuses_.size());
+  bool is_complete = true;
+  for (size_t shard = 0; shard < statuses_.size(); ++shard) {
+    const pb::RulePassResult& pass = statuses_[shard].last_pass();
+    if (statuses_[shard].rules_version() == rules.version() && index < pass.censuses_size() &&
+        pass.end_time_ns() >= evictions_[index].start_time_ns - kCensusTolerance.count()) {
+      censuses[shard] = pass.censuses(index);
+    } else {
+      is_complete = false;
+    }
+  }
+  const pb::Watermark& watermark = rules.watermarks(index);
+  const TierSpace space = get_tier_space(*context_.get_cluster(), watermark.tier());
+  uint64_t unaccounted_bytes = is_complete ? space.used_bytes : 0;
+  for (const auto& census : censuses)
+    unaccounted_bytes -= std::min(unaccounted_bytes, census.stored_bytes());
+  update_overhead(evictions_[index], watermark.tier(), unaccounted_bytes);
+  const uint64_t low_bytes = space.scale_total(watermark.low());
+  EvictionPlan plan =
+      plan_eviction(censuses, context_.get_shard_id(),
+                    low_bytes - std::min(low_bytes, evictions_[index].overhead_bytes));
+  const uint64_t negligible_bytes =
+      space.scale_total(kCompletionFraction * (watermark.high() - watermark.low()));
+  const bool is_done = plan.excess_bytes <= negligible_bytes || plan.expected_count.files() == 0;
+  if (!space.has_reached(watermark.low()) ||
+      (is_complete && is_done && !space.has_reached(watermark.high()))) {
+    is_evicting_[index] = false;
+    return {};
+  }
+  return plan;
+}
+
+}  // namespace exnode::meta

@@ -1,0 +1,44 @@
+#include "meta/rules/module.h"
+
+#include "client/operations/rules.h"
+#include "meta/namespace/inode_table.h"
+#include "meta/rules/rule_engine.h"
+#include "meta/rules/rule_preview.h"
+
+namespace exnode::meta {
+namespace {
+
+Result<pb::InodeBatch> unset_policy(CommandContext& context, const pb::InodeBatch& request) {
+  if (request.inodes_size() > op::kMaxUnsetCount) {
+    return make_error(ErrorCode::kInvalidArgument, "got {} inodes; the limit is {}",
+                      request.inodes_size(), op::kMaxUnsetCount);
+  }
+  pb::InodeBatch refused;
+  for (const InodeId id : request.inodes()) {
+    auto inode = find_inode(context.store, id);
+    if (!inode || !inode->is_policy_explicit()) continue;
+    if (!context.caller.can_access(inode->uid())) {
+      refused.add_inodes(id);
+      continue;
+    }
+    inode->set_is_policy_explicit(false);
+    inode->clear_rule_time_ns();
+    inode->clear_is_evicted();
+    store_inode_policy(context, *inode);
+  }
+  return refused;
+}
+
+}  // namespace
+
+void register_rules(Registry& registry) {
+  registry.add_command(op::kUnsetPolicy, unset_policy);
+  registry.add_command(op::kApplyMoves, apply_moves);
+  registry.add_query(op::kGetDirectoryNames, get_directory_names);
+  registry.add_service<RuleEngine>();
+  registry.add_leader_call(op::kGetRuleStatus, &RuleEngine::get_status);
+  registry.add_service<RulePreview>();
+  registry.add_leader_call(op::kPreviewRules, &RulePreview::preview_rules);
+}
+
+}  // namespace exnode::meta

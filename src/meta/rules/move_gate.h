@@ -1,0 +1,53 @@
+#pragma once
+
+#include <map>
+
+#include "meta/rules/rule_pass.h"
+
+namespace exnode::meta {
+
+/// Decides which due moves a shard starts now: it bounds each policy's backlog, and keeps files
+/// from a policy that cannot be placed, whose writes would fail (P4), and from a full tier.
+class MoveGate {
+ public:
+  static constexpr uint64_t kMaxBacklogFiles = 16'384;
+  static constexpr uint64_t kMaxBacklogBytes = uint64_t{1} << 40;
+  /// A full backlog that does not shrink for this long no longer holds up the pass.
+  static constexpr Duration kStallTimeout = 5s;
+
+  explicit MoveGate(LeaderContext& context) : context_(context) {}
+
+  /// Forgets what it knows of the cluster and the queues. Call it once accepted moves are applied.
+  void refresh_state();
+  /// `is_evicting` has one element for each watermark of `rules`.
+  bool accept_move(const RulePass::Move& move, const pb::RuleSet& rules,
+                   const std::vector<bool>& is_evicting);
+  /// Returns true while the pass should wait for migrators to shorten a full backlog.
+  bool must_wait();
+  std::string take_delay_reason() { return std::exchange(delay_reason_, {}); }
+
+ private:
+  struct Destination {
+    bool is_loaded = false;
+    std::string refusal;  ///< Why no file may move here.
+    uint64_t backlog_files = 0;
+    uint64_t backlog_bytes = 0;
+    TimePoint progress_time;
+    std::string name;
+    std::string tier;
+    double space_factor = 1;
+    TierSpace space;
+
+    bool is_full() const {
+      return backlog_files >= kMaxBacklogFiles || backlog_bytes >= kMaxBacklogBytes;
+    }
+  };
+
+  Destination& load_destination(PolicyId policy);
+
+  LeaderContext& context_;
+  std::map<PolicyId, Destination> destinations_;
+  std::string delay_reason_;
+};
+
+}  // namespace exnode::meta

@@ -1,0 +1,182 @@
+#include "meta/rules/rule_engine.h"
+
+#include "client/operations/rules.h"
+#include "common/metrics.h"
+#include "meta/namespace/inode_table.h"
+#include "meta/work/policy_editor.h"
+
+namespace exnode::meta {
+namespace {
+
+/// A longer pass stores its cursor this often, also without a move.
+constexpr Duration kCheckpointInterval = 5s;
+/// Replaces a longer scan interval while a tier is full or a move is deferred.
+constexpr Duration kUrgentScanInterval = 30s;
+
+pb::RuleProgress load_progress(const Reader& store) {
+  return store.load<pb::RuleProgress>(make_work_key(WorkTable::kRuleProgress))
+      .value_or(pb::RuleProgress());
+}
+
+}  // namespace
+
+void RuleEngine::tick() {
+  inode_budget_ = rules_.scan_rate() / (1s / kTickInterval);
+  if (is_busy_) return;
+  const auto cluster = context_.get_cluster();
+  const pb::RuleSet& rules = cluster->get_map().rule_set();
+  if (rules.version() != rules_.version()) return adopt_rules(rules);
+  if (!has_rules(rules_)) return;
+  gate_.refresh_state();
+  if (pass_) return continue_pass();
+  if (!planner_.check_watermarks(rules_, *cluster) && context_.get_time() < next_pass_time_) return;
+  is_busy_ = true;
+  planner_.plan_evictions(rules_, std::bind_front(&RuleEngine::start_pass, this));
+}
+
+void RuleEngine::adopt_rules(const pb::RuleSet& rules) {
+  pass_.reset();
+  moves_.clear();
+  rules_ = rules;
+  planner_.reset_state(rules_);
+  const pb::RuleProgress progress = load_progress(*context_.get_snapshot());
+  stored_cursor_ = progress.rules_version() == rules_.version() ? progress.cursor() : 0;
+  next_pass_time_ = context_.get_time();
+  pass_count_ = 0;
+  last_pass_.Clear();
+  error_.clear();
+}
+
+void RuleEngine::start_pass(std::vector<EvictionPlan> plans) {
+  is_resumed_ = stored_cursor_ != 0;
+  checkpoint_time_ = context_.get_time();
+  pass_.emplace(context_, rules_,
+                RulePass::Options{.cursor = stored_cursor_,
+                                  .plans = std::move(plans),
+                                  .accept_move = std::bind_front(&RuleEngine::accept_move, this)});
+  continue_pass();
+}
+
+bool RuleEngine::accept_move(const RulePass::Move& move) {
+  if (!gate_.accept_move(move, rules_, planner_.get_evicting_flags())) return false;
+  pb::ApplyMovesRequest::Move& entry = moves_.emplace_back();
+  entry.set_inode(move.file.id());
+  entry.set_policy_epoch(move.file.policy_epoch());
+  entry.set_policy(move.policy);
+  entry.set_action(move.action);
+  entry.set_is_eviction(move.action >= rules_.rules_size());
+  return true;
+}
+
+void RuleEngine::continue_pass() {
+  is_busy_ = context_.get_cluster()->get_map().rule_set().version() == rules_.version();
+  if (!is_busy_) return;
+  const bool is_finished = pass_->is_finished();
+  const bool needs_checkpoint = is_finished
+                                    ? stored_cursor_ != 0
+                                    : context_.get_time() >= checkpoint_time_ + kCheckpointInterval;
+  if (!moves_.empty() || needs_checkpoint) return propose_moves();
+  if (!is_finished && inode_budget_ > 0 && !gate_.must_wait()) return run_step();
+  if (is_finished) finish_pass();
+  is_busy_ = false;
+}
+
+void RuleEngine::run_step() {
+  const auto inode_limit = std::min<int64_t>(inode_budget_, RulePass::kMaxStepInodeCount);
+  inode_budget_ -= inode_limit;
+  pass_->run_step(static_cast<int>(inode_limit), [this](const Status& status) {
+    error_ = status ? "" : "cannot read a directory's name: " + status.error().message;
+    if (!status) inode_budget_ = 0;
+    continue_pass();
+  });
+}
+
+void RuleEngine::propose_moves() {
+  pb::ApplyMovesRequest request;
+  request.set_rules_version(rules_.version());
+  const int count = std::min<int>(static_cast<int>(moves_.size()), op::kMaxInodesPerCommand);
+  request.mutable_moves()->Add(moves_.end() - count, moves_.end());
+  // A file that a failover makes this pass miss is evaluated by the next one.
+  request.set_cursor(count < std::ssize(moves_) ? stored_cursor_
+                     : pass_->is_finished()     ? 0
+                                                : pass_->get_cursor());
+  context_.propose(op::kApplyMoves, request, pb::PRIORITY_MIGRATION,
+                   [this, count, cursor = request.cursor()](const Result<pb::Empty>& reply) {
+                     is_busy_ = reply.has_value();
+                     if (!reply) return;
+                     moves_.resize(moves_.size() - count);
+                     stored_cursor_ = cursor;
+                     checkpoint_time_ = context_.get_time();
+                     continue_pass();
+                   });
+}
+
+void RuleEngine::finish_pass() {
+  static auto& evaluated_files =
+      get_counter("exnode_meta_rule_evaluated_files_total", "Files that rule passes evaluated");
+  static auto& selected_files =
+      get_counter("exnode_meta_rule_selected_files_total", "Files that rule passes chose to move");
+  last_pass_ = pass_->build_result();
+  pass_.reset();
+  ++pass_count_;
+  evaluated_files.Increment(static_cast<double>(last_pass_.file_count()));
+  for (const pb::FileCount& count : last_pass_.selected()) {
+    selected_files.Increment(static_cast<double>(count.files()));
+  }
+  last_pass_.set_delay_reason(gate_.take_delay_reason());
+  Duration interval(rules_.scan_interval_ns());
+  if (planner_.is_evicting() || !last_pass_.deferred().empty()) {
+    interval = std::min(interval, kUrgentScanInterval);
+  }
+  if (is_resumed_) {
+    last_pass_.clear_censuses();
+    interval = {};
+  }
+  next_pass_time_ = context_.get_time() + interval;
+}
+
+void RuleEngine::get_status(const Caller& /*caller*/, pb::Empty /*request*/,
+                            ReplyCallback<pb::RuleStatus> callback) {
+  pb::RuleStatus status;
+  status.set_rules_version(rules_.version());
+  status.set_pass_count(pass_count_);
+  *status.mutable_last_pass() = last_pass_;
+  if (!error_.empty()) status.mutable_last_pass()->set_delay_reason(error_);
+  const auto snapshot = context_.get_snapshot();
+  const pb::RuleProgress progress = load_progress(*snapshot);
+  if (progress.rules_version() == rules_.version()) *status.mutable_moved() = progress.moved();
+  for (const pb::WorkQueue& queue : list_queues(*snapshot)) {
+    if (get_queue_kind(queue.id()) != QueueKind::kPolicy) continue;
+    add_count(*status.mutable_backlog(), queue.task_count(), queue.task_bytes());
+  }
+  callback(std::move(status));
+}
+
+Result<pb::Empty> apply_moves(CommandContext& context, const pb::ApplyMovesRequest& request) {
+  pb::RuleProgress progress = load_progress(context.store);
+  // A new leader's node may hold an older cluster map than its predecessor's.
+  if (request.rules_version() < progress.rules_version()) {
+    return make_error(ErrorCode::kConflict, "rule set {} has been replaced by {}",
+                      request.rules_version(), progress.rules_version());
+  }
+  if (request.rules_version() > progress.rules_version()) progress.Clear();
+  progress.set_rules_version(request.rules_version());
+  progress.set_cursor(request.cursor());
+  PolicyEditor editor(context);
+  for (const pb::ApplyMovesRequest::Move& move : request.moves()) {
+    auto inode = find_inode(context.store, move.inode());
+    if (!inode || inode->is_policy_explicit() || inode->policy_epoch() != move.policy_epoch()) {
+      continue;
+    }
+    inode->set_rule_time_ns(context.time_ns);
+    inode->set_is_evicted(move.is_eviction());
+    editor.set_policy(*inode, move.policy(), /*is_explicit=*/false);
+    add_count(edit_element(progress.mutable_moved(), static_cast<int>(move.action())), 1,
+              inode->mapped_bytes());
+  }
+  editor.flush();
+  context.store.store(make_work_key(WorkTable::kRuleProgress), progress);
+  return pb::Empty();
+}
+
+}  // namespace exnode::meta

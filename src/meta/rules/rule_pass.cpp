@@ -1,0 +1,195 @@
+#include "meta/rules/rule_pass.h"
+
+#include <sys/stat.h>
+
+#include <cmath>
+
+#include "exnode/policy.h"
+#include "meta/namespace/keys.h"
+
+namespace exnode::meta {
+namespace {
+
+// A census has logarithmic age buckets, 4.4% wide, from 1 ms to about 140 years.
+constexpr int kBucketsPerOctave = 16;
+constexpr int kBucketCount = 42 * kBucketsPerOctave;
+constexpr double kAgeUnitNs = 1e6;
+
+int get_age_bucket(int64_t time_ns, int64_t reference_ns) {
+  const double age =
+      (static_cast<double>(reference_ns) - static_cast<double>(time_ns)) / kAgeUnitNs;
+  return std::min(static_cast<int>(kBucketsPerOctave * std::log2(1 + std::max(age, 0.0))),
+                  kBucketCount - 1);
+}
+
+int64_t get_newest_time_ns(int bucket, int64_t reference_ns) {
+  return reference_ns -
+         static_cast<int64_t>((std::exp2(1.0 * bucket / kBucketsPerOctave) - 1) * kAgeUnitNs);
+}
+
+}  // namespace
+
+RulePass::RulePass(LeaderContext& context, pb::RuleSet rules, Options options)
+    : context_(context),
+      rules_(std::move(rules)),
+      options_(std::move(options)),
+      paths_(context, rules_),
+      censuses_(rules_.watermarks_size(), {.buckets = std::vector<AgeBucket>(kBucketCount)}) {
+  options_.plans.resize(rules_.watermarks_size());
+  const auto cluster = context.get_cluster();
+  for (const pb::Policy& policy : cluster->get_map().policies()) {
+    facts_.resize(std::max<size_t>(facts_.size(), policy.id() + 1));
+    PolicyFacts& facts = facts_[policy.id()];
+    facts.space_factor = 1.0 * get_fragment_count(policy) / policy.data_count();
+    for (int index = 0; index < rules_.watermarks_size(); ++index) {
+      if (rules_.watermarks(index).tier() == policy.tier()) facts.watermark = index;
+    }
+  }
+  result_.set_start_time_ns(context.get_wall_time_ns());
+}
+
+void RulePass::run_step(int inode_limit, std::move_only_function<void(Status)> done) {
+  now_ns_ = context_.get_wall_time_ns();
+  if (unresolved_files_.empty()) scan_inodes(std::min(inode_limit, kMaxStepInodeCount));
+  std::vector<InodeId> directories;
+  for (const pb::Inode& file : unresolved_files_) {
+    if (!directories.empty() && directories.back() == file.link_directory()) continue;
+    directories.push_back(file.link_directory());
+  }
+  paths_.resolve_directories(std::move(directories), [this, done = std::move(done)](
+                                                         Status status) mutable {
+    std::erase_if(unresolved_files_, [&](const pb::Inode& file) { return evaluate_file(file); });
+    done(std::move(status));
+  });
+}
+
+void RulePass::scan_inodes(int inode_limit) {
+  pb::Inode inode;
+  has_reached_end_ = true;
+  context_.get_snapshot()->scan_uncached(
+      make_key(NamespaceTable::kInodes), make_key(NamespaceTable::kInodes, options_.cursor),
+      [&](std::string_view, std::string_view value) {
+        CHECK(inode.ParseFromArray(value.data(), static_cast<int>(value.size())));
+        options_.cursor = inode.id() + 1;
+        if (S_ISREG(inode.mode()) && inode.link_count() > 0) {
+          result_.set_file_count(result_.file_count() + 1);
+          if (!evaluate_file(inode)) unresolved_files_.push_back(std::move(inode));
+        }
+        has_reached_end_ = --inode_limit > 0;
+        return has_reached_end_;
+      });
+}
+
+bool RulePass::evaluate_file(const pb::Inode& file) {
+  if (file.is_policy_explicit()) {
+    result_.set_explicit_file_count(result_.explicit_file_count() + 1);
+    count_file(file, file.policy(), /*is_evictable=*/false);
+    return true;
+  }
+  int index = 0;
+  for (; index < rules_.rules_size(); ++index) {
+    const pb::Rule& rule = rules_.rules(index);
+    if (!matches_file(rule, file, now_ns_)) continue;
+    if (rule.directories().empty()) break;
+    const auto* directory = find_directory(file);
+    if (directory == nullptr) return false;
+    if ((directory->mask >> index & 1) != 0) break;
+  }
+  PolicyId policy = index < rules_.rules_size() ? rules_.rules(index).policy() : file.policy();
+  const bool is_evictable = policy != 0;
+  if (is_evictable && is_move_due(file, policy)) {
+    if (options_.resolves_paths && find_directory(file) == nullptr) return false;
+    if (offer_move(file, policy, index)) {
+      count_file(file, policy, is_evictable);
+      return true;
+    }
+  }
+  policy = file.policy();
+  if (is_evictable && is_eviction_due(file)) {
+    const int watermark = get_facts(policy).watermark;
+    if (offer_move(file, rules_.watermarks(watermark).policy(), rules_.rules_size() + watermark)) {
+      EvictionPlan& plan = options_.plans[watermark];
+      if (get_access_time_ns(file) > plan.cutoff_ns) {
+        plan.partial_bytes -= std::min(plan.partial_bytes, get_stored_bytes(file, policy));
+      }
+      policy = rules_.watermarks(watermark).policy();
+    }
+  }
+  count_file(file, policy, is_evictable);
+  return true;
+}
+
+const DirectoryPaths::Directory* RulePass::find_directory(const pb::Inode& file) {
+  return paths_.find_directory(file.link_directory());
+}
+
+RulePass::PolicyFacts RulePass::get_facts(PolicyId policy) const {
+  return policy < facts_.size() ? facts_[policy] : PolicyFacts();
+}
+
+uint64_t RulePass::get_stored_bytes(const pb::Inode& file, PolicyId policy) const {
+  return static_cast<uint64_t>(static_cast<double>(file.mapped_bytes()) *
+                               get_facts(policy).space_factor);
+}
+
+bool RulePass::is_move_due(const pb::Inode& file, PolicyId policy) const {
+  if (policy == file.policy()) return false;
+  if (file.rule_time_ns() != 0 && file.rule_time_ns() > now_ns_ - rules_.min_residence_ns()) {
+    return false;
+  }
+  // Only a new access brings an evicted file to another tier that may evict it.
+  const int watermark = get_facts(policy).watermark;
+  return !file.is_evicted() || watermark < 0 || watermark == get_facts(file.policy()).watermark ||
+         get_access_time_ns(file) > file.rule_time_ns();
+}
+
+bool RulePass::is_eviction_due(const pb::Inode& file) const {
+  const int watermark = get_facts(file.policy()).watermark;
+  if (watermark < 0 || file.mapped_bytes() == 0) return false;
+  const EvictionPlan& plan = options_.plans[watermark];
+  const int64_t time_ns = get_access_time_ns(file);
+  return time_ns <= plan.cutoff_ns || (time_ns <= plan.partial_cutoff_ns && plan.partial_bytes > 0);
+}
+
+bool RulePass::offer_move(const pb::Inode& file, PolicyId policy, int action) {
+  const std::string* directory = options_.resolves_paths ? &find_directory(file)->path : nullptr;
+  const bool is_accepted = options_.accept_move({file, policy, action, directory});
+  auto* counts = is_accepted ? result_.mutable_selected() : result_.mutable_deferred();
+  add_count(edit_element(counts, action), 1, file.mapped_bytes());
+  return is_accepted;
+}
+
+void RulePass::count_file(const pb::Inode& file, PolicyId policy, bool is_evictable) {
+  const int watermark = get_facts(policy).watermark;
+  if (watermark < 0 || file.mapped_bytes() == 0) return;
+  Census& census = censuses_[watermark];
+  const uint64_t stored_bytes = get_stored_bytes(file, policy);
+  census.stored_bytes += stored_bytes;
+  if (!is_evictable) return;
+  AgeBucket& bucket =
+      census.buckets[get_age_bucket(get_access_time_ns(file), result_.start_time_ns())];
+  bucket.stored_bytes += stored_bytes;
+  bucket.logical_bytes += file.mapped_bytes();
+  ++bucket.file_count;
+}
+
+pb::RulePassResult RulePass::build_result() const {
+  pb::RulePassResult result = result_;
+  result.set_end_time_ns(context_.get_wall_time_ns());
+  for (const Census& census : censuses_) {
+    pb::TierCensus& output = *result.add_censuses();
+    output.set_stored_bytes(census.stored_bytes);
+    for (int index = 0; index < kBucketCount; ++index) {
+      const AgeBucket& bucket = census.buckets[index];
+      if (bucket.file_count == 0) continue;
+      pb::TierCensus::Bucket& entry = *output.add_buckets();
+      entry.set_newest_ns(get_newest_time_ns(index, result.start_time_ns()));
+      entry.set_oldest_ns(get_newest_time_ns(index + 1, result.start_time_ns()));
+      entry.set_stored_bytes(bucket.stored_bytes);
+      add_count(*entry.mutable_count(), bucket.file_count, bucket.logical_bytes);
+    }
+  }
+  return result;
+}
+
+}  // namespace exnode::meta

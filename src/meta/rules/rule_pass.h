@@ -1,0 +1,77 @@
+#pragma once
+
+#include "meta/rules/directory_paths.h"
+
+namespace exnode::meta {
+
+/// Evaluates one rule set on a shard's inodes in ID order, one short step at a time. It changes
+/// nothing itself. It must live until the callback of a step in progress, which may destroy it.
+class RulePass {
+ public:
+  /// Bounds a step to about 0.5 ms.
+  static constexpr int kMaxStepInodeCount = 1024;
+
+  struct Move {
+    const pb::Inode& file;
+    PolicyId policy;
+    int action;  ///< The index of the rule, or the rule count plus that of the watermark.
+    const std::string* directory;  ///< Set if Options::resolves_paths is.
+  };
+  struct Options {
+    InodeId cursor = 0;
+    std::vector<EvictionPlan> plans;  ///< For each watermark; may be empty.
+    bool resolves_paths = false;
+    /// Receives each move that is due. Returns false if it must be deferred.
+    std::function<bool(const Move&)> accept_move;
+  };
+
+  RulePass(LeaderContext& context, pb::RuleSet rules, Options options);
+
+  /// Evaluates up to `inode_limit` inodes, and then calls `done` later on the strand. After an
+  /// error, the next step evaluates the files that this one could not.
+  void run_step(int inode_limit, std::move_only_function<void(Status)> done);
+
+  const pb::RuleSet& get_rules() const { return rules_; }
+  InodeId get_cursor() const { return options_.cursor; }
+  bool is_finished() const { return has_reached_end_ && unresolved_files_.empty(); }
+  pb::RulePassResult build_result() const;
+
+ private:
+  struct PolicyFacts {
+    double space_factor = 1;
+    int watermark = -1;  ///< That of the policy's tier.
+  };
+  struct AgeBucket {
+    uint64_t stored_bytes = 0;
+    uint64_t file_count = 0;
+    uint64_t logical_bytes = 0;
+  };
+  struct Census {
+    uint64_t stored_bytes = 0;
+    std::vector<AgeBucket> buckets;
+  };
+
+  void scan_inodes(int inode_limit);
+  /// Returns false, with no effect, if it needs a directory that is not cached.
+  bool evaluate_file(const pb::Inode& file);
+  const DirectoryPaths::Directory* find_directory(const pb::Inode& file);
+  PolicyFacts get_facts(PolicyId policy) const;
+  uint64_t get_stored_bytes(const pb::Inode& file, PolicyId policy) const;
+  bool is_move_due(const pb::Inode& file, PolicyId policy) const;
+  bool is_eviction_due(const pb::Inode& file) const;
+  bool offer_move(const pb::Inode& file, PolicyId policy, int action);
+  void count_file(const pb::Inode& file, PolicyId policy, bool is_evictable);
+
+  LeaderContext& context_;
+  const pb::RuleSet rules_;
+  Options options_;
+  DirectoryPaths paths_;
+  std::vector<PolicyFacts> facts_;  ///< By policy ID.
+  std::vector<Census> censuses_;    ///< For each watermark.
+  std::vector<pb::Inode> unresolved_files_;
+  pb::RulePassResult result_;
+  int64_t now_ns_ = 0;
+  bool has_reached_end_ = false;
+};
+
+}  // namespace exnode::meta
