@@ -44,8 +44,8 @@ Status RenewalService::validate_request(const pb::RenewLeasesRequest& request) c
   if (request.cluster_id() != cluster->get_map().cluster_id() ||
       cluster->find_depot(request.depot()) == nullptr) {
     return make_error(ErrorCode::kPermissionDenied,
-                      "depot {} of cluster {:x} is not a member of cluster {:x}", request.depot(),
-                      request.cluster_id(), cluster->get_map().cluster_id());
+                      "depot {} of cluster {:x} is not in this node's map of cluster {:x}",
+                      request.depot(), request.cluster_id(), cluster->get_map().cluster_id());
   }
   if (request.unconfirmed_size() > op::kMaxRenewalAllocations ||
       request.buckets_size() > op::kMaxRenewalBuckets) {

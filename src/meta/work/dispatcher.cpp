@@ -25,8 +25,8 @@ Dispatcher::Dispatcher(LeaderContext& context)
 void Dispatcher::tick() {
   const TimePoint now = context_.get_time();
   expire_claims();
-  std::erase_if(migrator_contact_times_,
-                [&](const auto& entry) { return now - entry.second > kClaimTimeout; });
+  std::erase_if(migrators_,
+                [&](const auto& entry) { return now - entry.second.contact_time > kClaimTimeout; });
   compactor_.tick(queues_.count_tasks(QueueKind::kRewrite));
   rebalancing_.tick();
   dispatch();
@@ -71,8 +71,13 @@ void Dispatcher::dispatch() {
     active.deadline = context_.get_time() + kClaimTimeout;
     active.segment = claim->repair().segment();
     claims_[claim->id()] = std::move(active);
-    polls_.front().callback(std::move(*claim));
-    polls_.pop_front();
+    // Polls time out and return in a stable order, so serving the oldest would starve the migrators
+    // at the back whenever claims are scarce.
+    const auto poll = std::ranges::min_element(
+        polls_, {}, [&](const Poll& other) { return migrators_[other.migrator].last_claim_id; });
+    migrators_[poll->migrator].last_claim_id = claim->id();
+    poll->callback(std::move(*claim));
+    polls_.erase(poll);
   }
   queues_.finish_idle_tasks();
 }
@@ -148,14 +153,14 @@ void Dispatcher::poll_work(const Caller& caller, pb::Empty /*request*/,
   if (polls_.size() >= kMaxPollCount) {
     return callback(make_error(ErrorCode::kBusy, "{} polls are already waiting", polls_.size()));
   }
-  migrator_contact_times_[caller.name] = context_.get_time();
-  polls_.push_back({context_.get_time() + kPollTimeout, std::move(callback)});
+  migrators_[caller.name].contact_time = context_.get_time();
+  polls_.push_back({context_.get_time() + kPollTimeout, caller.name, std::move(callback)});
   request_dispatch();
 }
 
 void Dispatcher::report_claims(const Caller& caller, pb::ReportClaimsRequest request,
                                ReplyCallback<pb::ReportClaimsReply> callback) {
-  migrator_contact_times_[caller.name] = context_.get_time();
+  migrators_[caller.name].contact_time = context_.get_time();
   for (const pb::ClaimResult& result : request.finished()) finish_claim(result);
   pb::ReportClaimsReply reply;
   for (const uint64_t id : request.active()) {
@@ -172,8 +177,7 @@ void Dispatcher::report_claims(const Caller& caller, pb::ReportClaimsRequest req
 }
 
 std::string Dispatcher::check_migrators() const {
-  if (!migrator_contact_times_.empty() || context_.get_time() - start_time_ < kPollTimeout)
-    return {};
+  if (!migrators_.empty() || context_.get_time() - start_time_ < kPollTimeout) return {};
   return "no migrator is available";
 }
 
@@ -224,7 +228,7 @@ void Dispatcher::get_status(const Caller& /*caller*/, pb::Empty /*request*/,
     status.set_delay_reason(check_migrators());
   }
   status.set_active_claims(claims_.size());
-  for (const auto& [name, time] : migrator_contact_times_) status.add_migrators(name);
+  for (const auto& [name, migrator] : migrators_) status.add_migrators(name);
   callback(std::move(status));
 }
 

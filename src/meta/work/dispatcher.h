@@ -31,7 +31,12 @@ class Dispatcher : public LeaderService {
  private:
   struct Poll {
     TimePoint deadline;
+    std::string migrator;
     ReplyCallback<pb::Claim> callback;
+  };
+  struct Migrator {
+    TimePoint contact_time;
+    uint64_t last_claim_id = 0;
   };
   struct ActiveClaim {
     TimePoint deadline;
@@ -69,7 +74,7 @@ class Dispatcher : public LeaderService {
   std::map<uint64_t, ActiveClaim> claims_;
   uint64_t last_claim_id_;
   std::list<JobWaiter> job_waiters_;
-  std::map<std::string, TimePoint> migrator_contact_times_;
+  std::map<std::string, Migrator> migrators_;
   std::string last_repair_error_;
   bool is_dispatch_requested_ = false;
 };
