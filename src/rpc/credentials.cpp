@@ -174,6 +174,8 @@ Result<Credentials> Credentials::create(const std::string& authority_pem, const 
   SSL_CTX* context = owner.get();
   if (context == nullptr || SSL_CTX_set_min_proto_version(context, TLS1_3_VERSION) != 1 ||
       SSL_CTX_set_ciphersuites(context, "TLS_AES_128_GCM_SHA256") != 1 ||
+      // As strong as the certificates. A host's default of P-384 makes a handshake 4 times slower.
+      SSL_CTX_set1_groups_list(context, "P-256") != 1 ||
       SSL_CTX_use_certificate(context, certificate.get()) != 1 ||
       SSL_CTX_use_PrivateKey(context, key.get()) != 1 || SSL_CTX_check_private_key(context) != 1 ||
       X509_STORE_add_cert(SSL_CTX_get_cert_store(context), authority.get()) != 1) {
