@@ -15,13 +15,20 @@ constexpr size_t kMaxWritebackSize = 2 * kMiB;
 
 }  // namespace
 
-DiskStore::DiskStore(const std::filesystem::path& directory, const StoreOptions& options, std::unique_ptr<DevicePacer> pacer)
+DiskStore::DiskStore(const std::filesystem::path& directory, const StoreOptions& options,
+                     std::unique_ptr<DevicePacer> pacer)
     : path_(directory),
       options_(options),
       pacer_(std::move(pacer)),
- directory_(directory / "allocations", *pacer_),
+      directory_(directory / "allocations", *pacer_),
       index_log_(directory / "index"),
       journal_(directory, options.journal_file_size) {}
+
+Status DiskStore::Entry::check_writable(AllocationId id) const {
+  if (is_damaged) return make_error(ErrorCode::kIo, "allocation {:#x} is damaged", id);
+  if (is_sealed) return make_error(ErrorCode::kIo, "a sync of allocation {:#x} has failed", id);
+  return {};
+}
 
 Result<DiskStore::Entry> DiskStore::get_entry(AllocationId id) const {
   const std::lock_guard lock(mutex_);
@@ -32,7 +39,7 @@ Result<DiskStore::Entry> DiskStore::get_entry(AllocationId id) const {
 
 Result<DiskStore::Entry> DiskStore::get_writable_entry(AllocationId id) const {
   const Entry entry = TRY(get_entry(id));
-  if (entry.is_damaged) return make_error(ErrorCode::kIo, "allocation {:#x} is damaged", id);
+  TRY(entry.check_writable(id));
   return entry;
 }
 
@@ -46,7 +53,7 @@ Result<std::shared_ptr<AllocationFile>> DiskStore::open_existing_file(Allocation
 Status DiskStore::append(AllocationId id, uint64_t offset, const Buffer& bytes,
                          std::span<const uint32_t> checksums, CacheMode mode) {
   const Entry entry = get_entry(id).value_or(Entry());
-  if (entry.is_damaged) return make_error(ErrorCode::kIo, "allocation {:#x} is damaged", id);
+  TRY(entry.check_writable(id));
   if (entry.length != offset) {
     return make_error(ErrorCode::kConflict, "append at offset {} to allocation {:#x} of length {}",
                       offset, id, entry.get_end().length);
@@ -116,7 +123,7 @@ void DiskStore::sync(AllocationId id, SyncCallback callback) {
   const IndexRecord state{.id = id, .length = entry->length, .tail_checksum = entry->tail_checksum};
   journal_.add_record({state, std::move(*bytes)},
                       [this, id, callback = std::move(callback)](const Status& status) mutable {
-                        if (!status) mark_damaged(id, status.error());
+                        if (!status) seal_allocation(id);
                         // An earlier record that this one continues may have failed.
                         const Result<Entry> current = get_writable_entry(id);
                         callback(!status || current ? status : std::unexpected(current.error()));
@@ -144,7 +151,8 @@ Result<Buffer> DiskStore::prepare_sync(AllocationId id, const Entry& entry,
   return bytes;
 }
 
-Result<BlockRange> DiskStore::read(AllocationId id, uint64_t offset, uint64_t length, ReadMode mode) {
+Result<BlockRange> DiskStore::read(AllocationId id, uint64_t offset, uint64_t length,
+                                   ReadMode mode) {
   const AllocationEnd end = TRY(get_entry(id)).get_end();
   if (!end.contains(offset, length)) {
     return make_error(ErrorCode::kNotFound,
@@ -178,6 +186,13 @@ bool DiskStore::detect_damage(const AllocationInfo& allocation) {
                                 : size < get_min_file_size(allocation.length);
   if (is_damaged) mark_damaged(allocation.id, {ErrorCode::kCorrupt, "its file is absent or short"});
   return is_damaged;
+}
+
+void DiskStore::seal_allocation(AllocationId id) {
+  const std::lock_guard lock(mutex_);
+  if (const auto position = entries_.find(id); position != entries_.end()) {
+    position->second.is_sealed = true;
+  }
 }
 
 void DiskStore::mark_damaged(AllocationId id, const Error& cause) {

@@ -43,15 +43,16 @@ class DiskStore final : public AllocationStore {
   Status append(AllocationId id, uint64_t offset, const Buffer& bytes,
                 std::span<const uint32_t> checksums, CacheMode mode);
 
-  /// Starts making all of the allocation durable; a following flush() completes that. A failure
-  /// marks the allocation as damaged, and a damaged allocation refuses appends and syncs.
+  /// Starts making all of the allocation durable; a following flush() completes that. After a
+  /// failure the allocation refuses appends and syncs; it is damaged if its own file failed.
   void sync(AllocationId id, SyncCallback callback);
   /// Commits the pending syncs of all threads together, and runs their callbacks.
   void flush() { journal_.flush(); }
 
   /// Returns the verified blocks that cover the range. Marks the allocation as damaged on a read
   /// error or checksum mismatch; a following flush() makes that durable.
-  Result<BlockRange> read(AllocationId id, uint64_t offset, uint64_t length, ReadMode mode = ReadMode::kBlocking);
+  Result<BlockRange> read(AllocationId id, uint64_t offset, uint64_t length,
+                          ReadMode mode = ReadMode::kBlocking);
 
   /// Like read(), but returns nothing if that would block or fail.
   std::optional<BlockRange> read_cached(AllocationId id, uint64_t offset, uint64_t length);
@@ -80,17 +81,20 @@ class DiskStore final : public AllocationStore {
 
  private:
   struct Entry {
-    uint64_t length : 62 = 0;
+    uint64_t length : 61 = 0;
     uint64_t is_damaged : 1 = 0;
+    uint64_t is_sealed : 1 = 0;        // A journal record was lost, so no later one can follow it.
     uint64_t is_name_durable : 1 = 0;  // The directory was synced after the file's creation.
     uint32_t tail_checksum = 0;
     uint32_t unsynced_size = 0;  // Saturates.
 
+    Status check_writable(AllocationId id) const;
     AllocationEnd get_end() const { return {length, tail_checksum}; }
     AllocationInfo get_info(AllocationId id) const { return {id, length, is_damaged != 0}; }
   };
 
-  DiskStore(const std::filesystem::path& directory, const StoreOptions& options, std::unique_ptr<DevicePacer> pacer);
+  DiskStore(const std::filesystem::path& directory, const StoreOptions& options,
+            std::unique_ptr<DevicePacer> pacer);
 
   Status load_index();
   Status replay_record(const JournalRecord& record);
@@ -102,6 +106,7 @@ class DiskStore final : public AllocationStore {
   Status finish_append(AllocationId id, const Result<AllocationEnd>& end, uint64_t reserved_size);
   Result<std::shared_ptr<AllocationFile>> open_existing_file(AllocationId id);
   Result<Buffer> prepare_sync(AllocationId id, const Entry& entry, const AllocationFile& file);
+  void seal_allocation(AllocationId id);
   void mark_damaged(AllocationId id, const Error& cause);
 
   std::filesystem::path path_;

@@ -12,6 +12,7 @@ namespace exnode::depot {
 namespace {
 
 constexpr size_t kMinCompactionCount = 4096;
+constexpr size_t kReservedSize = 256 * kKiB;
 
 uint32_t compute_record_checksum(const IndexRecord& record) {
   return compute_crc32c(
@@ -21,6 +22,13 @@ uint32_t compute_record_checksum(const IndexRecord& record) {
 std::string_view encode_records(std::span<IndexRecord> records) {
   for (IndexRecord& record : records) record.record_checksum = compute_record_checksum(record);
   return {reinterpret_cast<const char*>(records.data()), records.size_bytes()};
+}
+
+/// Allocates blocks past the end, so that the checkpoint at start-up succeeds on a full disk and
+/// the depot can then free space. Fails harmlessly while the disk is full.
+void reserve_space(const FileDescriptor& file, size_t record_count) {
+  std::ignore =
+      fallocate(file.get(), FALLOC_FL_KEEP_SIZE, record_count * sizeof(IndexRecord), kReservedSize);
 }
 
 }  // namespace
@@ -39,6 +47,7 @@ Result<std::vector<IndexRecord>> IndexLog::load() {
   const off_t size = lseek(file.get(), 0, SEEK_END);
   if (size < 0) return make_system_error("seek in", path_.native());
   record_count_ = size / sizeof(IndexRecord);
+  reserve_space(file, record_count_);
   std::vector<IndexRecord> records(record_count_);
   TRY(read_at(file.get(),
               {reinterpret_cast<char*>(records.data()), records.size() * sizeof(IndexRecord)}, 0));
@@ -66,6 +75,7 @@ Status IndexLog::append(std::span<IndexRecord> records) {
   const FileDescriptor file = TRY(open_file(path_, O_WRONLY | O_DSYNC));
   TRY(write_at(file.get(), encode_records(records), record_count_ * sizeof(IndexRecord)));
   record_count_ += records.size();
+  reserve_space(file, record_count_);
   return {};
 }
 
@@ -75,6 +85,7 @@ Status IndexLog::compact(size_t live_count, const std::function<bool(AllocationI
   std::erase_if(records, [&](const IndexRecord& record) { return !is_live(record.id); });
   TRY(replace_file(path_, encode_records(records)));
   record_count_ = records.size();
+  reserve_space(TRY(open_file(path_, O_WRONLY)), record_count_);
   return {};
 }
 

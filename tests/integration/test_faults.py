@@ -2,6 +2,7 @@
 
 import errno
 import os
+import shutil
 import time
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack, contextmanager
@@ -50,12 +51,18 @@ def select_victims(cluster, role):
     return [find_process(cluster, name) for name in names[role]]
 
 
+def list_exhaustive(*values):
+    return [pytest.param(value, marks=pytest.mark.exhaustive) for value in values]
+
+
 def list_cases():
     """Each fault hits all roles at once; the exhaustive cases hit one role each."""
     for fault in FAULTS:
         # The jobs of a killed mount fail, so that has its own test.
         roles = ROLES[:3] if fault in ("kill", "power_loss") else ROLES
-        yield pytest.param(fault, roles, id=f"{fault}-combined")
+        is_covered_by_another = fault in ("kill", "incoming_partition", "clock_ahead")
+        yield pytest.param(fault, roles, id=f"{fault}-combined",
+                           marks=[pytest.mark.exhaustive] * is_covered_by_another)
         for role in roles:
             yield pytest.param(fault, [role], id=f"{fault}-{role}", marks=pytest.mark.exhaustive)
 
@@ -75,7 +82,7 @@ def test_fault_for_longer_than_a_lease_period(start_faulty_cluster, fault, roles
     assert (cluster.mounts[1] / "probe").read_bytes() == b"saved during the fault"
 
 
-@pytest.mark.parametrize("peer_role", ["meta", "mount", "depot"])
+@pytest.mark.parametrize("peer_role", ["meta", *list_exhaustive("mount", "depot")])
 def test_leader_cut_off_from_one_role(start_faulty_cluster, peer_role):
     cluster = start_faulty_cluster(*SMALL_CLUSTER)
     with run_load(cluster) as load:
@@ -96,12 +103,18 @@ def test_mount_cut_off_from_some_depots(start_faulty_cluster):
             wait_for_migration(load)
 
 
-def append_until_failure(path, records):
+def set_write_timeout(cluster, mount_name, timeout):
+    with open(find_process(cluster, mount_name)["config"], "a") as config:
+        config.write(f'write_timeout = "{timeout}"\n')
+    restart_processes(cluster, name=mount_name)
+
+
+def append_until_failure(path, records, max_size=300000):
     """Append and sync numbered records until a call fails; list those that were saved."""
     try:
         with open(path, "ab", buffering=0) as file:
             while True:
-                record = generate_bytes(1 + len(records) * 7919 % 300000, len(records))
+                record = generate_bytes(1 + len(records) * 7919 % max_size, len(records))
                 file.write(record)
                 os.fsync(file.fileno())
                 records.append(record)
@@ -109,7 +122,7 @@ def append_until_failure(path, records):
         pass
 
 
-@pytest.mark.parametrize("victims", ["mount", "everything"])
+@pytest.mark.parametrize("victims", ["everything", *list_exhaustive("mount")])
 def test_saved_bytes_survive_power_loss_during_writes(start_faulty_cluster, victims):
     cluster = start_faulty_cluster(*SMALL_CLUSTER)
     saved = {}
@@ -164,12 +177,10 @@ def test_room_lost_and_back(start_faulty_cluster):
             assert (cluster.mounts[1] / name).read_bytes() == data
 
 
-@pytest.mark.parametrize("loss", ["dead", "empty", "corrupt"])
+@pytest.mark.parametrize("loss", ["empty", "corrupt", *list_exhaustive("dead")])
 def test_losses_beyond_the_policy_give_errors_and_never_wrong_bytes(start_cluster, loss):
     cluster = start_cluster(*SMALL_CLUSTER)
-    with open(find_process(cluster, "mount1")["config"], "a") as config:
-        config.write('write_timeout = "1s"\n')
-    cluster.kill_processes(cluster.list_processes(role="mount")[1:])
+    set_write_timeout(cluster, "mount1", "1s")
     data = generate_bytes(7 * MIB, 1)
     fragments = []
     for policy in ["mirror", "capacity"]:
@@ -204,6 +215,7 @@ def test_losses_beyond_the_policy_give_errors_and_never_wrong_bytes(start_cluste
         30, "fsck names the unreadable files")
     if loss == "dead":
         cluster.start()
+        wait_until(lambda: not cluster.run_fsck()["degraded_segments"], 60, "the depots are back")
         for policy in ["mirror", "capacity"]:
             assert (cluster.mounts[1] / policy).read_bytes() == data
 
@@ -217,6 +229,11 @@ def test_failed_syncs(start_faulty_cluster, role):
             wait_until(lambda: all(map(cluster.count_failed_syncs, victims)), 60, "syncs fail")
             wait_for_migration(load)
         cluster.start()
+        if role == "depot":
+            # Without these two, every write needs the victims.
+            with keep_killed(cluster, [find_process(cluster, f"{tier}-1")
+                                       for tier in ["ssd", "capacity"]]):
+                wait_for_migration(load)
         wait_for_migration(load)
         # Whatever the victims have acknowledged since must be on their disks.
         cluster.cut_power(row for row in cluster.list_processes() if row["role"] == role)
@@ -242,3 +259,56 @@ def test_full_disk(start_faulty_cluster, role):
         with keep_killed(cluster, [find_process(cluster, name[:-1] + "1")]):
             wait_for_migration(load)
     assert (cluster.mounts[1] / "probe").read_bytes() == generate_bytes(20 * MIB, 1)
+
+
+def test_depot_restarts_serves_and_frees_space_on_a_full_disk(start_faulty_cluster):
+    cluster = start_faulty_cluster(*SMALL_CLUSTER[:-1], "ssd=3,capacity=0,archive=0")
+    cluster.move_to_own_disk(find_process(cluster, "ssd-0"))
+    contents = {f"file{index}": generate_bytes(size, index)
+                for index, size in enumerate([20 * MIB, *range(1, 100000, 9001)])}
+    for name, data in contents.items():
+        save_file(cluster.mounts[0] / name, data)
+    with cluster.fill_disk(find_process(cluster, "ssd-0")):
+        with pytest.raises(OSError) as error:
+            save_file(cluster.mounts[0] / "refused", bytes(8 * MIB))
+        assert error.value.errno == errno.ENOSPC
+        with keep_killed(cluster, cluster.list_processes(role="depot")[1:]):
+            restart_processes(cluster, name="ssd-0")
+            for name, data in contents.items():
+                assert (cluster.mounts[1] / name).read_bytes() == data
+        (cluster.mounts[0] / "file0").unlink()
+        wait_until(lambda: shutil.disk_usage(cluster.directory / "data/ssd-0").free >= 19 * MIB, 30,
+                   "the deleted file's space is free")
+
+
+@pytest.mark.parametrize("fault", ["failed_sync", "full_disk"])
+def test_failed_write_to_every_copy_keeps_the_saved_bytes(start_faulty_cluster, fault):
+    cluster = start_faulty_cluster(*SMALL_CLUSTER[:-1], "ssd=3,capacity=0,archive=0")
+    set_write_timeout(cluster, "mount0", "2s")
+    if fault == "full_disk":
+        for depot in cluster.list_processes(role="depot"):
+            cluster.move_to_own_disk(depot)
+    depots = cluster.list_processes(role="depot")
+    path = cluster.mounts[0] / "log"
+    records = []
+    with ThreadPoolExecutor(1) as executor, ExitStack() as stack:
+        writer = executor.submit(append_until_failure, path, records, max_size=10)
+        wait_until(lambda: len(records) > 20, 30, "records are saved")
+        for depot in depots:
+            stack.enter_context(cluster.fill_disk(depot) if fault == "full_disk"
+                                else cluster.fail_syncs([depot]))
+        writer.result(timeout=60)
+    wait_until_healed(cluster)
+    assert (cluster.mounts[1] / "log").read_bytes().startswith(b"".join(records))
+
+
+@pytest.mark.exhaustive
+@pytest.mark.parametrize("fault", ["kill", "pause", "partition"])
+def test_metadata_outage_longer_than_every_timeout_fails_no_operation(start_faulty_cluster, fault):
+    cluster = start_faulty_cluster(*SMALL_CLUSTER)
+    with run_load(cluster) as load:
+        with ExitStack() as stack:
+            for node in cluster.list_processes(role="meta"):
+                stack.enter_context(FAULTS[fault](cluster, [node]))
+            time.sleep(70)
+        wait_for_migration(load)
