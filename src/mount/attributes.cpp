@@ -173,11 +173,14 @@ double grant_attribute_timeout(MountState& mount, const pb::Inode& record) {
   return get_seconds(mount.timeouts.grant_attributes(record));
 }
 
+void record_location(MountState& mount, const LeaseKey& entry, const pb::Inode& record) {
+  if (!S_ISDIR(record.mode())) return;
+  auto outdated_entry = mount.directory_locations.record_location(record.id(), entry);
+  if (outdated_entry) mount.invalidator.prune_entry(record.id(), std::move(*outdated_entry));
+}
+
 fuse_entry_param make_entry(MountState& mount, const LeaseKey& entry, const pb::Inode& record) {
-  if (S_ISDIR(record.mode())) {
-    auto outdated_entry = mount.directory_locations.record_location(record.id(), entry);
-    if (outdated_entry) mount.invalidator.prune_entry(std::move(*outdated_entry));
-  }
+  record_location(mount, entry, record);
   return {.ino = record.id(),
           .attr = make_attributes(mount, record),
           .attr_timeout = grant_attribute_timeout(mount, record),

@@ -1,6 +1,6 @@
 #include "mount/cache_invalidator.h"
 
-#include <future>
+#include <algorithm>
 
 namespace exnode::mount {
 namespace {
@@ -12,6 +12,8 @@ constexpr Duration kRenewalMargin = 400ms;
 /// Pages have no timeout; the shard stops waiting for a holder after about this long anyway.
 constexpr Duration kPageRevocationTimeout = client::kCacheLeaseDuration;
 constexpr Duration kPruneTimeout = 50ms;
+/// The lock's holder may be waiting for a metadata failover.
+constexpr Duration kOverduePruneTimeout = 15s;
 constexpr size_t kMaxRefreshBatchSize = 256;
 
 }  // namespace
@@ -109,16 +111,35 @@ void CacheInvalidator::expire_entry(LeaseKey key) {
   });
 }
 
-void CacheInvalidator::prune_entry(LeaseKey key) {
+void CacheInvalidator::prune_entry(InodeId directory, LeaseKey key) {
   const auto cached = names_.get_cache().find_entry(key);
   if (cached && cached->inode != 0) return;  // A lookup has replaced it.
-  std::promise<void> completion;
-  const std::future<void> pruned = completion.get_future();
-  tasks_.post([this, key = std::move(key), completion = std::move(completion)]() mutable {
+  std::unique_lock lock(mutex_);
+  prunes_.try_emplace(directory);
+  has_prunes_ = true;
+  lock.unlock();
+  tasks_.post([this, directory, key = std::move(key)] {
     fuse_lowlevel_notify_inval_entry(session_, key.inode, key.name.c_str(), key.name.size());
-    completion.set_value();
+    const std::lock_guard guard(mutex_);
+    prunes_.erase(directory);
+    has_prunes_ = !prunes_.empty();
+    prune_finished_.notify_all();
   });
-  pruned.wait_for(kPruneTimeout);
+}
+
+void CacheInvalidator::wait_for_prune(InodeId directory, InodeId parent, pid_t thread) {
+  if (!has_prunes_) return;
+  std::unique_lock lock(mutex_);
+  const std::pair walk(thread, directory);
+  prune_finished_.wait_for(lock, kOverduePruneTimeout, [&] {
+    return std::ranges::none_of(prunes_,
+                                [&](const auto& prune) { return prune.second.contains(walk); });
+  });
+  for (auto& prune : prunes_) prune.second.erase(walk);
+  if (!prune_finished_.wait_for(lock, kPruneTimeout,
+                                [&] { return !prunes_.contains(directory); })) {
+    prunes_[directory].emplace(thread, parent);
+  }
 }
 
 void CacheInvalidator::invalidate_attributes(InodeId inode, RevocationHold hold) {

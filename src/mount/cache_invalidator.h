@@ -1,7 +1,9 @@
 #pragma once
 
+#include <absl/container/flat_hash_map.h>
 #include <absl/container/flat_hash_set.h>
 
+#include <atomic>
 #include <memory>
 #include <mutex>
 
@@ -31,9 +33,12 @@ class CacheInvalidator final : public client::LeaseListener {
 
   /// Ends the kernel's timeout of an entry in the background.
   void expire_entry(LeaseKey key);
-  /// Removes the kernel's outdated `key` unless it is in use. Waits only briefly, since the
-  /// caller's request may hold the lock that this needs; the kernel then repeats that request.
-  void prune_entry(LeaseKey key);
+  /// Starts to remove `key`, the kernel's outdated entry of `directory`, unless it is in use.
+  void prune_entry(InodeId directory, LeaseKey key);
+  /// Waits for that before a lookup by `thread` returns `directory`, but only briefly: the thread
+  /// may hold the lock that the removal needs. The kernel then repeats the system call once, and
+  /// this waits longer when its path walk, which holds no such lock, reaches `parent`.
+  void wait_for_prune(InodeId directory, InodeId parent, pid_t thread);
 
  private:
   /// The revocation completes when its last copy is destroyed, or at its deadline.
@@ -59,6 +64,11 @@ class CacheInvalidator final : public client::LeaseListener {
   size_t call_count_ = 0;
   absl::flat_hash_set<InodeId> checked_inodes_;
   absl::flat_hash_set<InodeId> refreshing_inodes_;
+  std::condition_variable prune_finished_;
+  /// The directories whose outdated entry is being removed, with each thread that gave up waiting
+  /// and the parent at which it waits again.
+  absl::flat_hash_map<InodeId, absl::flat_hash_set<std::pair<pid_t, InodeId>>> prunes_;
+  std::atomic<bool> has_prunes_ = false;  ///< Spares lookups the mutex.
   TaskPool tasks_;
   rpc::Timer check_timer_;
 };

@@ -12,6 +12,10 @@ Status handle_lookup(Request& request, fuse_ino_t directory, const char* name) {
   MountState& mount = request.mount;
   const LeaseKey entry{directory, name};
   const auto record = TRY(mount.names.look_up(entry, request.get_stop_token()));
+  if (record && S_ISDIR(record->mode())) {
+    record_location(mount, entry, *record);
+    mount.invalidator.wait_for_prune(record->id(), directory, request.caller.pid);
+  }
   const fuse_entry_param reply =
       record ? make_entry(mount, entry, *record)
              : fuse_entry_param{.entry_timeout = get_seconds(mount.timeouts.grant_entry(entry, 0))};

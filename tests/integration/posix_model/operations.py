@@ -66,6 +66,7 @@ def read_whole_file(descriptor):
 
 def read_around_holes(descriptor):
     """Read as `cp --sparse` does. The granularity of holes is unspecified; the bytes are not."""
+    os.pread(descriptor, 1, 0)  # Fails on a write-only descriptor, even if there are only holes.
     data = bytearray(os.fstat(descriptor).st_size)
     end = 0
     while (start := get_outcome(os.lseek, descriptor, end, os.SEEK_DATA)) != "ENXIO":
@@ -99,6 +100,20 @@ def copy_range(descriptor, offset, length):
         copied_size += os.copy_file_range(descriptor, descriptor, length - copied_size, start,
                                           start + length)
     return copied_size
+
+
+def remove_acl(target, name):
+    if not os.stat(target).st_mode & stat.S_ISGID:  # tmpfs may then clear the bit; ext4 does not.
+        os.removexattr(target, name)
+
+
+def rename_path(source, target, flags):
+    if (outcome := get_outcome(rename_with_flags, source, target, flags)) != "ESTALE":
+        return outcome
+    # A documented limit: the directory was moved by another mount and has open files on this one.
+    for path in source, target:
+        get_outcome(os.lstat, path)
+    return rename_with_flags(source, target, flags)
 
 
 def choose_path(generator, names=("d0", "d1", "f0", "f0", "f1", "f2")):
@@ -146,7 +161,7 @@ def choose_namespace_operation(generator):
         (2, f"rmdir {path}", lambda root: os.rmdir(root / path)),
         (4, f"unlink {path}", lambda root: os.unlink(root / path)),
         (4, f"rename {path} {other} {rename_flags}",
-         lambda root: rename_with_flags(root / path, root / other, rename_flags)),
+         lambda root: rename_path(root / path, root / other, rename_flags)),
         (2, f"link {path} {other}",
          lambda root: os.link(root / path, root / other, follow_symlinks=False)),
         (0.4, f"symlink {link_target} {path}", lambda root: os.symlink(link_target, root / path)),
@@ -178,7 +193,7 @@ def choose_attribute_operation(generator):
         (1, f"getxattr {name}", lambda target: os.getxattr(target, name)),
         (1, f"removexattr {name}", lambda target: os.removexattr(target, name)),
         (3, f"set_acl {acl_name} {acl.hex()}", lambda target: os.setxattr(target, acl_name, acl)),
-        (1, f"remove_acl {acl_name}", lambda target: os.removexattr(target, acl_name)),
+        (1, f"remove_acl {acl_name}", lambda target: remove_acl(target, acl_name)),
         (3, "listxattr", describe_xattrs),
         (4, "stat", lambda target: describe_status(os.stat(target))),
     ])
