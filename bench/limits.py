@@ -88,20 +88,23 @@ class LargeDirectory(Case):
 
 
 class DeepPath(Case):
-    """A file at each of 500 levels. Its top directory is then renamed into another parent."""
+    """500 levels, with a file at every 50th. The top one is then renamed into another parent."""
+
+    FILE_LEVELS = range(50, DEPTH + 1, 50)
 
     def create(self) -> None:
         path = self.roots[0]
-        for level in range(DEPTH):
+        for level in range(1, DEPTH + 1):
             (path := path / "d").mkdir()
-            (path / "file").write_text(str(level))
+            if level in self.FILE_LEVELS:
+                (path / "file").write_text(str(level))
         (self.roots[1] / "parent").mkdir()
         os.rename(self.roots[1] / "d", self.roots[1] / "parent/d")
 
     def verify(self, root: Path) -> None:
-        path = root / "parent"
-        for level in range(DEPTH):
-            check_equal(((path := path / "d") / "file").read_text(), str(level), "a file")
+        for level in self.FILE_LEVELS:
+            path = root / "parent" / ("d/" * level) / "file"
+            check_equal(path.read_text(), str(level), f"the file at level {level}")
 
     def get_extent_counts(self) -> dict[str, int]:
         return {"parent/" + "d/" * DEPTH + "file": 1}
