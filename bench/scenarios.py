@@ -2,6 +2,7 @@
 
 import argparse
 import json
+import os
 import re
 import subprocess
 import tempfile
@@ -14,7 +15,7 @@ from pathlib import Path
 from bench.jobs import DEFAULT_RATES, Workload
 from bench.measurement import (compare_latencies, evict_depot_files, get_memory_by_role,
                                prepare_measurement, summarize_rates, time_migration)
-from harness.cluster import Cluster, Json, migrate_paths, wait_until
+from harness.cluster import Cluster, Json, migrate_paths, run_exnode, wait_until
 
 Arguments = argparse.Namespace
 
@@ -116,6 +117,17 @@ def record_idle_latencies(cluster: Cluster, workload: Workload, label: str, seco
     evict_depot_files(cluster)
 
 
+def connect_to_tier(mount: Path, policy: str) -> None:
+    """Use `policy` once, as a long-running mount has, so that its connections exist."""
+    directory = mount / f"warm-up-{mount.name}"
+    directory.mkdir()
+    run_exnode("policy", "set", directory, policy)
+    for index in range(16):
+        (directory / str(index)).mkdir()
+        (directory / str(index) / "file").write_bytes(os.urandom((2 << 20) + 1))
+        (directory / str(index) / "file").read_bytes()
+
+
 def measure_under_jobs(arguments: Arguments, migrate: Callable[[Cluster, Path], Json],
                        *depot_options: str) -> Json:
     """Time `migrate` from mirror to 6+3 on heavy-tailed files while jobs use them."""
@@ -123,6 +135,8 @@ def measure_under_jobs(arguments: Arguments, migrate: Callable[[Cluster, Path], 
                        *depot_options) as cluster:
         with write_data_set(cluster, arguments.mebibytes * 2, arguments.mebibytes << 20,
                             is_heavy_tailed=True) as workload:
+            for mount in cluster.mounts:
+                connect_to_tier(mount, "capacity")
             workload.start_jobs({name: rate * arguments.load
                                  for name, rate in DEFAULT_RATES.items()})
             record_idle_latencies(cluster, workload, "source", arguments.idle_seconds)

@@ -4,6 +4,7 @@
 
 #include <condition_variable>
 #include <mutex>
+#include <ranges>
 
 namespace exnode::workload {
 namespace {
@@ -27,23 +28,38 @@ class Schedule {
   TimePoint next_time_ = Clock::now();
 };
 
-nlohmann::json summarize_latencies(std::vector<Duration>& latencies) {
-  std::ranges::sort(latencies);
-  const auto get_milliseconds = [&](double quantile) {
-    const auto index = static_cast<size_t>(std::ceil(quantile * latencies.size())) - 1;
-    return std::round(get_seconds(latencies[index]) * 1e6) / 1e3;
+struct LabeledSample {
+  Duration latency;
+  Duration time_in_label;
+
+  auto operator<=>(const LabeledSample&) const = default;
+};
+
+nlohmann::json summarize_latencies(std::vector<LabeledSample>& samples) {
+  std::ranges::sort(samples);
+  const auto get_index = [&](double quantile) {
+    return static_cast<size_t>(std::ceil(quantile * samples.size())) - 1;
   };
-  return {{"count", latencies.size()},
+  const auto get_milliseconds = [&](double quantile) {
+    return std::round(get_seconds(samples[get_index(quantile)].latency) * 1e6) / 1e3;
+  };
+  std::vector<int64_t> tail_times_ms;
+  for (const LabeledSample& sample : samples | std::views::drop(get_index(0.99))) {
+    tail_times_ms.push_back(sample.time_in_label / 1ms);
+  }
+  std::ranges::sort(tail_times_ms);
+  return {{"count", samples.size()},
           {"p50_ms", get_milliseconds(0.5)},
           {"p99_ms", get_milliseconds(0.99)},
-          {"max_ms", get_milliseconds(1)}};
+          {"max_ms", get_milliseconds(1)},
+          {"tail_times_ms", tail_times_ms}};
 }
 
 }  // namespace
 
 OpenLoop::OpenLoop(JobOperations& operations, const std::map<std::string, double>& rates,
                    uint64_t seed) {
-  labels_[TimePoint::min()] = "unlabeled";
+  labels_[Clock::now()] = "unlabeled";
   for (const auto& [class_name, rate] : rates) {
     const auto schedule = std::make_shared<Schedule>(rate, ++seed);
     const JobOperations::Operation operation = JobOperations::find_operation(class_name);
@@ -71,13 +87,14 @@ void OpenLoop::set_label(const std::string& label) { labels_[Clock::now()] = lab
 
 Result<nlohmann::json> OpenLoop::finish() {
   for (Worker& worker : workers_) worker.thread.request_stop();
-  std::map<std::string, std::map<std::string, std::vector<Duration>>> latencies;
+  std::map<std::string, std::map<std::string, std::vector<LabeledSample>>> latencies;
   for (Worker& worker : workers_) {
     worker.thread.join();
     TRY(worker.status);
     for (const Sample& sample : worker.samples) {
-      const std::string& label = std::prev(labels_.upper_bound(sample.scheduled_time))->second;
-      latencies[label][worker.class_name].push_back(sample.latency);
+      const auto& [start_time, label] = *std::prev(labels_.upper_bound(sample.scheduled_time));
+      latencies[label][worker.class_name].push_back(
+          {sample.latency, sample.scheduled_time - start_time});
     }
   }
   nlohmann::json report = nlohmann::json::object();

@@ -19,7 +19,8 @@ class OpenLoop {
   /// Files the operations that are scheduled from now on under `label`.
   void set_label(const std::string& label);
   /// Ends the load. Returns the first wrong answer or error, or else the latencies as
-  /// {label: {class: {count, p50_ms, p99_ms, max_ms}}}.
+  /// {label: {class: {count, p50_ms, p99_ms, max_ms, tail_times_ms}}}. tail_times_ms says when
+  /// the slowest 1% were scheduled, counted from the label's start.
   Result<nlohmann::json> finish();
 
  private:

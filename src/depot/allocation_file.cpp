@@ -4,7 +4,7 @@
 #include <sys/uio.h>
 #include <unistd.h>
 
-#include "common/crc32c.h"
+#include <algorithm>
 
 namespace exnode::depot {
 namespace {
@@ -38,7 +38,8 @@ GroupSlice get_group_slice(uint64_t offset, size_t remaining_size) {
 
 /// Returns the size of the prefix of `bytes` that direct I/O can transfer at `file_offset`.
 size_t get_aligned_size(std::span<const char> bytes, uint64_t file_offset) {
-  const bool is_aligned = (reinterpret_cast<uintptr_t>(bytes.data()) | file_offset) % kBlockSize == 0;
+  const bool is_aligned =
+      (reinterpret_cast<uintptr_t>(bytes.data()) | file_offset) % kBlockSize == 0;
   return is_aligned ? round_down_to_block(bytes.size()) : 0;
 }
 
@@ -52,9 +53,8 @@ std::vector<uint32_t> compute_block_checksums(AllocationEnd end, std::string_vie
   std::vector<uint32_t> checksums;
   checksums.reserve(bytes.size() / kBlockSize + 2);
   for (size_t size = kBlockSize - end.length % kBlockSize; !bytes.empty(); size = kBlockSize) {
-    const std::string_view block = bytes.substr(0, size);
-    checksums.push_back(compute_crc32c(block, std::exchange(end.tail_checksum, 0)));
-    bytes.remove_prefix(block.size());
+    checksums.push_back(compute_block_checksum(bytes, size, std::exchange(end.tail_checksum, 0)));
+    bytes.remove_prefix(std::min(size, bytes.size()));
   }
   return checksums;
 }
@@ -125,7 +125,8 @@ Status AllocationFile::wait_for_writeback(uint64_t offset) const {
   return {};
 }
 
-Status AllocationFile::read_data(std::span<char> output, uint64_t file_offset, ReadMode mode) const {
+Status AllocationFile::read_data(std::span<char> output, uint64_t file_offset,
+                                 ReadMode mode) const {
   if (mode != ReadMode::kBackground) return read_exactly(output, file_offset, mode);
   return pacer_.run_transfer(output.size(), [&](size_t offset, size_t size) -> Status {
     const std::span<char> piece = output.subspan(offset, size);
@@ -162,7 +163,7 @@ Result<BlockRange> AllocationFile::read_blocks(uint64_t offset, uint64_t length,
                       slice.complete_block_count * kChecksumSize},
                      get_checksum_position(slice.offset), mode));
     TRY(read_data(range.bytes.get_span().subspan(position, slice.size),
-                     get_data_position(slice.offset), mode));
+                  get_data_position(slice.offset), mode));
     position += slice.size;
   }
   if (const auto index = find_corrupt_block(range.bytes.get_view(), range.checksums)) {

@@ -1,5 +1,6 @@
 #include "exnode/checksums.h"
 
+#include <algorithm>
 #include <bit>
 #include <utility>
 
@@ -17,11 +18,21 @@ uint32_t extend_fragment_checksum(std::span<const uint32_t> checksums, uint32_t 
 
 }  // namespace
 
+uint32_t compute_block_checksum(std::string_view bytes, size_t size, uint32_t previous_crc) {
+  constexpr size_t kCacheLineSize = 64;
+  const size_t prefetch_end = std::min<size_t>(bytes.size(), size + kChecksumBlockSize);
+  for (size_t offset = size; offset < prefetch_end; offset += kCacheLineSize) {
+    __builtin_prefetch(&bytes[offset]);
+  }
+  return compute_crc32c(bytes.substr(0, size), previous_crc);
+}
+
 std::optional<size_t> find_corrupt_block(std::string_view bytes,
                                          std::span<const uint32_t> checksums) {
   for (size_t index = 0; index < get_block_count(bytes.size()); ++index) {
-    const std::string_view block = bytes.substr(index * kChecksumBlockSize, kChecksumBlockSize);
-    if (index >= checksums.size() || compute_crc32c(block) != checksums[index]) return index;
+    const uint32_t checksum =
+        compute_block_checksum(bytes.substr(index * kChecksumBlockSize), kChecksumBlockSize);
+    if (index >= checksums.size() || checksum != checksums[index]) return index;
   }
   return std::nullopt;
 }
@@ -34,7 +45,7 @@ void FragmentChecksummer::add_bytes(std::string_view bytes) {
   while (!bytes.empty()) {
     const std::string_view part =
         bytes.substr(0, kChecksumBlockSize - length_ % kChecksumBlockSize);
-    partial_block_crc_ = compute_crc32c(part, partial_block_crc_);
+    partial_block_crc_ = compute_block_checksum(bytes, part.size(), partial_block_crc_);
     length_ += part.size();
     bytes.remove_prefix(part.size());
     if (length_ % kChecksumBlockSize == 0) {

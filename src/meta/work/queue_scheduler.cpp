@@ -11,11 +11,14 @@ namespace {
 /// migrator. A long backlog yields fragments of kMaxFragmentBytes.
 constexpr uint64_t kOrdersPerBacklog = 32;
 constexpr uint64_t kMinOrderBytes = 16 * kMiB;
+/// Orders above this size are divided further, which evens out the load on the depots.
+constexpr uint64_t kLargeOrderBytes = 64 * kMiB;
+constexpr uint64_t kLargeOrdersPerBacklog = 256;
 constexpr uint64_t kMaxFragmentBytes = 64 * kMiB;
 /// Under a bandwidth limit, an order holds the bytes of this long.
 constexpr double kLimitedOrderSeconds = 0.25;
 
-constexpr int kMaxPendingCompletions = 8;
+constexpr int kMaxPendingCompletions = 16;
 constexpr Duration kBackoffStep = 100ms;
 constexpr int kMaxBackoffSteps = 10;
 
@@ -80,9 +83,10 @@ uint64_t QueueScheduler::get_order_size(const Queue& queue, const pb::Policy& po
   const uint64_t space_limit = space_budget_.get_order_limit(policy);
   if (space_limit == 0) return 0;
   const pb::WorkQueue& record = queue.planner.get_queue();
-  uint64_t size = std::clamp(record.task_bytes() / kOrdersPerBacklog, kMinOrderBytes,
-                             policy.data_count() * kMaxFragmentBytes);
-  size = std::min(size, space_limit);
+  uint64_t size = std::max(
+      std::clamp(record.task_bytes() / kOrdersPerBacklog, kMinOrderBytes, kLargeOrderBytes),
+      record.task_bytes() / kLargeOrdersPerBacklog);
+  size = std::min({size, policy.data_count() * kMaxFragmentBytes, space_limit});
   if (const double limit = get_bandwidth_limit(queue); limit > 0) {
     size = static_cast<uint64_t>(std::min(static_cast<double>(size), limit * kLimitedOrderSeconds));
   }
