@@ -89,6 +89,8 @@ struct QueryContext {
   int64_t time_ns;
   Caller caller;
   std::vector<LeaseKey> lease_offers;
+  /// A reply with lease offers waits until no client can serve an older value of this key.
+  std::optional<LeaseKey> settled_key;
 };
 
 /// Returns the shard's open sessions.

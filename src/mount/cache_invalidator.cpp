@@ -25,6 +25,7 @@ CacheInvalidator::CacheInvalidator(fuse_session* session, client::NamespaceClien
       timeouts_(timeouts),
       pages_(pages),
       timers_(timers),
+      page_revocations_(tasks_, std::bind_front(&PageCache::drop_pages, &pages)),
       tasks_(kMaxInvalidationThreads),
       check_timer_(timers.start_periodic_timer(kCheckInterval, [this] { check_open_files(); })) {}
 
@@ -90,7 +91,11 @@ void CacheInvalidator::revoke(std::vector<LeaseKey> keys, std::function<void()> 
 
 void CacheInvalidator::revoke_pages(const PageCache::OpenFile& file, RevocationHold hold) {
   if (file.has_reader) return refresh_files({file.inode}, std::move(hold));
-  tasks_.post([this, inode = file.inode, hold = std::move(hold)] { pages_.drop_pages(inode); });
+  drop_pages(file.inode, std::move(hold));
+}
+
+void CacheInvalidator::drop_pages(InodeId inode, RevocationHold hold) {
+  page_revocations_.post_task(inode, std::move(hold), [this, inode] { pages_.drop_pages(inode); });
 }
 
 void CacheInvalidator::revoke_shard(ShardId shard, std::function<void()> done) {
@@ -100,7 +105,7 @@ void CacheInvalidator::revoke_shard(ShardId shard, std::function<void()> done) {
   timers_.post_after(timeouts_.get_latest_deadline() - Clock::now(), [hold] {});
   for (const auto& file : pages_.list_open_files()) {
     if (!file.has_pages() || get_shard(file.inode) != shard) continue;
-    tasks_.post([this, inode = file.inode, hold] { pages_.drop_pages(inode); });
+    drop_pages(file.inode, hold);
   }
 }
 
@@ -158,27 +163,25 @@ void CacheInvalidator::refresh_files(std::vector<InodeId> inodes, RevocationHold
     const std::lock_guard lock(mutex_);
     ++call_count_;
   }
-  names_.lease_inodes(
-      inodes, [this, inodes, hold, attempt](const pb::GetInodesReply& reply) mutable {
-        absl::flat_hash_set<InodeId> missing_inodes(inodes.begin(), inodes.end());
-        std::vector<InodeId> unleased_inodes;
-        for (const pb::Inode& record : reply.inodes()) {
-          missing_inodes.erase(record.id());
-          if (!names_.get_cache().find_inode(record.id())) unleased_inodes.push_back(record.id());
-          tasks_.post([this, record, hold] { synchronize_file(record); });
-        }
-        if (!unleased_inodes.empty() && attempt < client::NamespaceClient::kMaxLeaseAttempts) {
-          refresh_files(std::move(unleased_inodes), hold, attempt + 1);
-        }
-        for (const InodeId inode : missing_inodes) {
-          tasks_.post([this, inode, hold] { pages_.drop_pages(inode); });
-        }
-        hold.reset();
-        const std::lock_guard lock(mutex_);
-        for (const InodeId inode : inodes) refreshing_inodes_.erase(inode);
-        --call_count_;
-        call_finished_.notify_all();
-      });
+  names_.lease_inodes(inodes, [this, inodes, hold,
+                               attempt](const pb::GetInodesReply& reply) mutable {
+    absl::flat_hash_set<InodeId> missing_inodes(inodes.begin(), inodes.end());
+    std::vector<InodeId> unleased_inodes;
+    for (const pb::Inode& record : reply.inodes()) {
+      missing_inodes.erase(record.id());
+      if (!names_.get_cache().find_inode(record.id())) unleased_inodes.push_back(record.id());
+      page_revocations_.post_task(record.id(), hold, [this, record] { synchronize_file(record); });
+    }
+    if (!unleased_inodes.empty() && attempt < client::NamespaceClient::kMaxLeaseAttempts) {
+      refresh_files(std::move(unleased_inodes), hold, attempt + 1);
+    }
+    for (const InodeId inode : missing_inodes) drop_pages(inode, hold);
+    hold.reset();
+    const std::lock_guard lock(mutex_);
+    for (const InodeId inode : inodes) refreshing_inodes_.erase(inode);
+    --call_count_;
+    call_finished_.notify_all();
+  });
 }
 
 void CacheInvalidator::synchronize_file(const pb::Inode& record) {

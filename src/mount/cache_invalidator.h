@@ -10,6 +10,7 @@
 #include "client/namespace/namespace_client.h"
 #include "mount/kernel_timeouts.h"
 #include "mount/page_cache.h"
+#include "mount/page_revocations.h"
 #include "mount/task_pool.h"
 #include "rpc/runtime.h"
 
@@ -39,6 +40,10 @@ class CacheInvalidator final : public client::LeaseListener {
   /// may hold the lock that the removal needs. The kernel then repeats the system call once, and
   /// this waits longer when its path walk, which holds no such lock, reaches `parent`.
   void wait_for_prune(InodeId directory, InodeId parent, pid_t thread);
+  /// See PageRevocations.
+  std::shared_ptr<void> mark_waiting_read(InodeId inode, uint64_t offset, uint64_t length) {
+    return page_revocations_.mark_waiting_read(inode, offset, length);
+  }
 
  private:
   /// The revocation completes when its last copy is destroyed, or at its deadline.
@@ -46,6 +51,7 @@ class CacheInvalidator final : public client::LeaseListener {
 
   RevocationHold start_revocation(std::function<void()> done, TimePoint deadline);
   void revoke_pages(const PageCache::OpenFile& file, RevocationHold hold);
+  void drop_pages(InodeId inode, RevocationHold hold);
   void invalidate_attributes(InodeId inode, RevocationHold hold);
   /// Leases `inodes` of one shard again, and brings the kernel's pages and sizes up to date.
   void refresh_files(std::vector<InodeId> inodes, RevocationHold hold, int attempt = 1);
@@ -69,6 +75,7 @@ class CacheInvalidator final : public client::LeaseListener {
   /// and the parent at which it waits again.
   absl::flat_hash_map<InodeId, absl::flat_hash_set<std::pair<pid_t, InodeId>>> prunes_;
   std::atomic<bool> has_prunes_ = false;  ///< Spares lookups the mutex.
+  PageRevocations page_revocations_;  // Outlives the tasks that use it.
   TaskPool tasks_;
   rpc::Timer check_timer_;
 };

@@ -118,15 +118,17 @@ Status handle_read(Request& request, fuse_ino_t inode, size_t size, off_t offset
   MountState& mount = request.mount;
   const auto& file = get_handle<OpenFile>(info);
   const std::stop_token stop_token = request.get_stop_token();
+  client::CommitWaitObserver observer;
   // A private mapping of a direct handle also fills pages, and they need a lease to be revoked.
   if ((info->flags & O_DIRECT) == 0) {
     mount.pages.record_fill(inode, /*is_read=*/true);
     const pb::Inode record = TRY(mount.names.lease_inode(inode, stop_token));
     if (file.updates_atime) mount.access_times.record_access(record);
+    observer = [&] { return mount.invalidator.mark_waiting_read(inode, offset, size); };
   } else if (file.updates_atime && mount.access_times.is_used_by_rules()) {
     mount.access_times.record_access(TRY(mount.names.get_inode(inode, stop_token)));
   }
-  reply_with_buffers(request, TRY(file.contents->read(offset, size, stop_token)));
+  reply_with_buffers(request, TRY(file.contents->read(offset, size, stop_token, observer)));
   return {};
 }
 

@@ -300,6 +300,23 @@ def test_paused_mount_serves_no_stale_page(cluster):
         assert reader.stdout.read() == b"new\n"
 
 
+def test_name_seen_on_one_mount_is_not_absent_on_another(start_cluster):
+    cluster = start_cluster("--mounts", 3, "--no-throttle")
+    paths = [mount / "file" for mount in cluster.mounts]
+    mount_pid = cluster.list_processes(role="mount")[2]["pid"]
+    with ThreadPoolExecutor(2) as executor:
+        assert not paths[2].exists()
+        os.kill(mount_pid, signal.SIGSTOP)  # The create waits for this mount's lease to end.
+        try:
+            creation = executor.submit(paths[0].touch)
+            wait_until(paths[1].exists, 30, "mount1 sees the file", interval=0.001)
+            exists = executor.submit(paths[2].exists)
+            creation.result()
+        finally:
+            os.kill(mount_pid, signal.SIGCONT)
+        assert exists.result()
+
+
 def test_stuck_operation_can_be_killed(cluster):
     meta_pids = [process["pid"] for process in cluster.list_processes(role="meta")]
     for pid in meta_pids:

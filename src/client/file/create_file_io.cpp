@@ -22,8 +22,9 @@ class OpenFile final : public FileHandle {
     if (has_written_) writer_->start_write_back(true);
   }
 
-  Result<BufferList> read(uint64_t offset, size_t length, std::stop_token stop_token) override {
-    return reader_.read(offset, length, stop_token);
+  Result<BufferList> read(uint64_t offset, size_t length, std::stop_token stop_token,
+                          const CommitWaitObserver& observer) override {
+    return reader_.read(offset, length, stop_token, observer);
   }
   Status write(uint64_t offset, std::string_view bytes, std::stop_token stop_token) override {
     return write_bytes(offset, bytes, stop_token);

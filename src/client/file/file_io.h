@@ -1,5 +1,6 @@
 #pragma once
 
+#include <functional>
 #include <memory>
 #include <stop_token>
 #include <string_view>
@@ -22,6 +23,10 @@ class InodeSource {
   virtual void update_inode(const pb::Inode& inode, const LeaseReceipt& receipt) = 0;
 };
 
+/// Called before a read waits for this client's commits. The result is destroyed when the wait has
+/// ended, and before the read fetches the file's record again.
+using CommitWaitObserver = std::function<std::shared_ptr<void>()>;
+
 /// One open file description. It is bound to the session that was current when it was opened, and a
 /// lost write fails its every later flush.
 class FileHandle {
@@ -30,7 +35,11 @@ class FileHandle {
 
   /// Returns fewer than `length` bytes only at the end of the file. Includes this client's
   /// uncommitted writes and everything that any client saved before the call.
-  virtual Result<BufferList> read(uint64_t offset, size_t length, std::stop_token stop_token) = 0;
+  virtual Result<BufferList> read(uint64_t offset, size_t length, std::stop_token stop_token,
+                                  const CommitWaitObserver& observer) = 0;
+  Result<BufferList> read(uint64_t offset, size_t length, std::stop_token stop_token) {
+    return read(offset, length, std::move(stop_token), {});
+  }
   /// Buffers `bytes`, blocking while dirty memory is at its limit.
   virtual Status write(uint64_t offset, std::string_view bytes, std::stop_token stop_token) = 0;
   /// As write; the bytes land contiguously at the end of the file, atomically across clients.

@@ -72,14 +72,15 @@ Result<LayoutSlice> FileReader::get_slice(const pb::Inode& inode, FileRange rang
 }
 
 Result<BufferList> FileReader::read(uint64_t offset, size_t length,
-                                    const std::stop_token& stop_token) {
+                                    const std::stop_token& stop_token,
+                                    const CommitWaitObserver& observer) {
   if (offset >= kMaxFileSize || length == 0) return BufferList();
   const FileRange range{offset, offset + std::min<uint64_t>(length, kMaxFileSize - offset)};
   TransferOptions options{.retry_timeout = std::min(kFirstAttemptTimeout, context_.outage_timeout),
                           .stop_token = stop_token};
   std::optional<TimePoint> deadline;
   for (uint32_t loss_count = 0;;) {
-    Result<BufferList> bytes = try_read(range, options);
+    Result<BufferList> bytes = try_read(range, options, observer);
     if (bytes) return bytes;
     const Error& error = bytes.error();
     const bool is_loss = error.code == ErrorCode::kNotFound || error.code == ErrorCode::kCorrupt;
@@ -101,14 +102,17 @@ Result<BufferList> FileReader::read(uint64_t offset, size_t length,
   }
 }
 
-Result<BufferList> FileReader::try_read(FileRange range, const TransferOptions& options) {
+Result<BufferList> FileReader::try_read(FileRange range, const TransferOptions& options,
+                                        const CommitWaitObserver& observer) {
   // In this order, bytes that commit meanwhile are in the snapshot, the record or both.
   DirtySnapshot dirty = writer_.take_snapshot(range);
   pb::Inode inode = TRY(get_current_inode(options.stop_token));
   // Only the shard knows where an append lands, and whether another client's write follows ours.
   if ((dirty.has_appends && range.end > inode.size()) ||
       inode.data_version() > dirty.pending_data_version.value_or(inode.data_version())) {
+    std::shared_ptr<void> wait = observer ? observer() : nullptr;
     TRY(writer_.drain_writes(options.stop_token));
+    wait.reset();
     dirty = writer_.take_snapshot(range);
     inode = TRY(get_current_inode(options.stop_token));
   }

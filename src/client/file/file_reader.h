@@ -13,7 +13,8 @@ class FileReader {
       : context_(context), writer_(writer), read_ahead_(context.depots, context.layouts, streams) {}
 
   /// See FileHandle.
-  Result<BufferList> read(uint64_t offset, size_t length, const std::stop_token& stop_token);
+  Result<BufferList> read(uint64_t offset, size_t length, const std::stop_token& stop_token,
+                          const CommitWaitObserver& observer);
   Result<uint64_t> seek(uint64_t offset, int whence, const std::stop_token& stop_token);
 
  private:
@@ -21,7 +22,8 @@ class FileReader {
   /// Returns the layout of a nonempty prefix of `range`, at least as new as `inode`.
   Result<LayoutSlice> get_slice(const pb::Inode& inode, FileRange range,
                                 const std::stop_token& stop_token);
-  Result<BufferList> try_read(FileRange range, const TransferOptions& options);
+  Result<BufferList> try_read(FileRange range, const TransferOptions& options,
+                              const CommitWaitObserver& observer);
   /// Fills the gaps of `bytes` within `range`. Returns the committed size, which is lower than that
   /// of `inode` if a truncation has intervened.
   Result<uint64_t> read_committed(const pb::Inode& inode, FileRange range,

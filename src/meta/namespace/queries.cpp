@@ -42,6 +42,8 @@ Result<pb::LookupReply> look_up_name(QueryContext& context, const pb::LookupRequ
                            EntryBucket::hash_name(directory, request.name()));
   const pb::StoredEntry* stored = bucket.find_entry(request.name());
   if (stored && stored->lock().blocks_readers()) return make_locked_error(*stored);
+  // Otherwise a caller could save a file under a name that other mounts do not yet see (P2).
+  context.settled_key = {directory, request.name()};
   pb::LookupReply reply;
   if (stored && stored->inode() != 0) {
     *reply.mutable_entry() = make_directory_entry(*stored, bucket.get_cookie(*stored));

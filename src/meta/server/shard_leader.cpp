@@ -89,6 +89,7 @@ void ShardLeader::stop() {
   // Destroying the commands, outside the lock, answers kNotLeader.
   mutex_.defer([queued = background_commands_.take_commands(),
                 deferred = std::exchange(deferred_commands_, {}),
+                early = std::exchange(early_replies_, {}),
                 leases = std::exchange(leases_, LeaseTable(Clock::now(), [this](auto task) {
                                          mutex_.defer(std::move(task));
                                        }))] {});
@@ -161,7 +162,7 @@ void ShardLeader::serve_read(const Registry::Handler& handler, pb::MetaRequest r
   lock.unlock();
   if (is_stopped) return callback(make_reply(make_not_leader_error(shard_)));
   if (has_session_ended) return callback(make_reply(make_session_error(caller.session)));
-  if (handler.query) return callback(run_query(handler, request, std::move(caller)));
+  if (handler.query) return run_query(handler, request, std::move(caller), std::move(callback));
   const auto service =
       std::ranges::find(services_, handler.service_type, &ServiceRunner::get_service_type);
   CHECK(service != services_.end());
@@ -169,8 +170,8 @@ void ShardLeader::serve_read(const Registry::Handler& handler, pb::MetaRequest r
                         std::move(callback));
 }
 
-pb::MetaReply ShardLeader::run_query(const Registry::Handler& handler,
-                                     const pb::MetaRequest& request, Caller caller) {
+void ShardLeader::run_query(const Registry::Handler& handler, const pb::MetaRequest& request,
+                            Caller caller, MetaCallback callback) {
   const auto snapshot = store_->get_snapshot();
   const auto cluster = node_.maps->get_view();
   QueryContext context{*snapshot, *cluster, shard_, get_wall_time_ns(), std::move(caller)};
@@ -179,8 +180,27 @@ pb::MetaReply ShardLeader::run_query(const Registry::Handler& handler,
   if (request.wants_leases() && !reply.has_error() && !context.lease_offers.empty()) {
     const std::lock_guard lock(mutex_);
     grant_leases(request, context.lease_offers, Clock::now(), reply);
+    if (context.settled_key) {
+      return send_settled_reply(std::move(*context.settled_key), std::move(reply),
+                                std::move(callback));
+    }
   }
-  return reply;
+  callback(std::move(reply));
+}
+
+void ShardLeader::send_settled_reply(LeaseKey key, pb::MetaReply reply, MetaCallback callback) {
+  auto query = std::make_unique<PendingCommand>();  // Answers kNotLeader if the term ends first.
+  query->request.set_shard(shard_);
+  query->callback = std::move(callback);
+  const bool is_early = reply.index() == publishing_index_;
+  LeaseTable::Task respond = [query = std::move(query), reply = std::move(reply)]() mutable {
+    query->respond(std::move(reply));
+  };
+  if (is_stopped_) return mutex_.defer([unanswered = std::move(respond)] {});
+  if (!is_early) return leases_.wait_for_revocations({&key, 1}, std::move(respond));
+  early_replies_.emplace_back([this, key = std::move(key), respond = std::move(respond)]() mutable {
+    leases_.wait_for_revocations({&key, 1}, std::move(respond));
+  });
 }
 
 void ShardLeader::grant_leases(const pb::MetaRequest& request, std::span<const LeaseKey> offers,
@@ -254,6 +274,8 @@ void ShardLeader::handle_applied(std::span<AppliedCommand> commands) {
   const std::lock_guard lock(mutex_);
   track_sessions(events);
   for (AppliedCommand& applied : commands) finish_command(applied, now);
+  publishing_index_ = kNoIndex;
+  for (LeaseTable::Task& wait : std::exchange(early_replies_, {})) wait();
   admit_commands(now);
 }
 

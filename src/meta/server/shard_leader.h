@@ -38,6 +38,8 @@ class ShardLeader : public std::enable_shared_from_this<ShardLeader> {
   void execute_request(const Registry::Handler& handler, pb::MetaRequest request,
                        const std::string& caller_name, MetaCallback callback);
   void submit_command(pb::MetaRequest request, MetaCallback callback);
+  /// Precedes the write of a batch that ends at `index`; handle_applied() must follow.
+  void announce_batch(uint64_t index) { publishing_index_ = index; }
   /// Sends the replies and events of `commands`, after revoking what they changed.
   void handle_applied(std::span<AppliedCommand> commands);
 
@@ -49,6 +51,7 @@ class ShardLeader : public std::enable_shared_from_this<ShardLeader> {
   void announce_transfer(std::function<void()> proceed);
 
  private:
+  static constexpr uint64_t kNoIndex = UINT64_MAX;
   struct PendingCommand;
   using CommandPointer = std::unique_ptr<PendingCommand>;
   struct Liveness {
@@ -58,8 +61,8 @@ class ShardLeader : public std::enable_shared_from_this<ShardLeader> {
 
   void serve_read(const Registry::Handler& handler, pb::MetaRequest request, Caller caller,
                   MetaCallback callback);
-  pb::MetaReply run_query(const Registry::Handler& handler, const pb::MetaRequest& request,
-                          Caller caller);
+  void run_query(const Registry::Handler& handler, const pb::MetaRequest& request, Caller caller,
+                 MetaCallback callback);
   void propose_command(CommandPointer command);
   void release_cost(Duration cost);
 
@@ -71,6 +74,8 @@ class ShardLeader : public std::enable_shared_from_this<ShardLeader> {
                   std::span<const LeaseKey> offers, TimePoint now);
   void grant_leases(const pb::MetaRequest& request, std::span<const LeaseKey> offers, TimePoint now,
                     pb::MetaReply& reply);
+  /// Sends a query's `reply` once no client can serve an older value of `key`.
+  void send_settled_reply(LeaseKey key, pb::MetaReply reply, MetaCallback callback);
   void evict_silent_sessions();
 
   NodeContext& node_;
@@ -83,6 +88,9 @@ class ShardLeader : public std::enable_shared_from_this<ShardLeader> {
   client::DeferringMutex mutex_;
   bool is_stopped_ = false;
   LeaseTable leases_;
+  /// The index of a snapshot whose changes have not yet been revoked, and the replies that saw it.
+  std::atomic<uint64_t> publishing_index_ = kNoIndex;
+  std::vector<LeaseTable::Task> early_replies_;
   std::map<SessionId, Liveness> sessions_;  // Ordered, so that evictions are deterministic.
   AdmissionQueue<CommandPointer> background_commands_;
   std::vector<CommandPointer> admitted_commands_;

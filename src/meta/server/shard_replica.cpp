@@ -68,6 +68,7 @@ size_t ShardReplica::apply_batch(std::span<raft::CommittedEntry> entries) {
                         std::move(committed.proposal),
                         time - previous_time});
   }
+  if (!commands.empty()) leader->announce_batch(entries[entry_count - 1].index);
   store_->write_changes(overlay, entries[entry_count - 1].index);
   const Key map_key = system_keys::make_cluster_map_key();
   if (overlay.get_changes(map_key.get_family()).contains(map_key.get_bytes())) publish_map();
