@@ -30,7 +30,9 @@ void QueuePlanner::update_queue(const pb::WorkQueue& queue, InodeId first_added_
   queue_ = queue;
   if (first_added_inode >= cursor_) return;
   if (get_queue_kind(queue_.id()) == QueueKind::kStaged) return schedule_retry(first_added_inode);
-  restart_inode_ = std::min(restart_inode_, first_added_inode);
+  // With no pass under way, going back at once keeps the files in inode order.
+  InodeId& start_inode = passes_.empty() ? cursor_ : restart_inode_;
+  start_inode = std::min(start_inode, first_added_inode);
 }
 
 void QueuePlanner::schedule_retry(InodeId inode) {
