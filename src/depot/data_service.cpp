@@ -43,11 +43,9 @@ class DataService::Completion {
     const Duration delay = std::max(transfer_end - now, {}) + service_.added_latency_;
     const Duration latency = now + delay - arrival_time_;
     const bool is_foreground = priority_ == pb::PRIORITY_FOREGROUND;
-    if (is_foreground) service_.load_tracker_.record_request(latency, now);
     metrics_.latency->Observe(get_seconds(latency));
     if (reply) {
       metrics_.bytes->Increment(static_cast<double>(size_));
-      *reply->mutable_load() = service_.load_tracker_.get_load(now);
     } else {
       metrics_.errors->Increment();
     }

@@ -6,11 +6,11 @@
 #include "common/config.h"
 #include "common/metrics.h"
 #include "depot/disk_store.h"
-#include "depot/load_tracker.h"
 #include "depot/scheduler.h"
 #include "depot/scrubber.h"
 #include "depot/shard_clocks.h"
 #include "exnode/capability.h"
+#include "proto/depot.pb.h"
 #include "rpc/server.h"
 
 namespace exnode::depot {
@@ -64,7 +64,6 @@ class DataService {
   ShardClocks shard_clocks_;
   MetricsByPriority append_metrics_ = create_metrics("append");
   MetricsByPriority read_metrics_ = create_metrics("read");
-  LoadTracker load_tracker_;
   Scrubber scrubber_;
   std::atomic<bool> is_checkpointing_ = false;
   rpc::Runtime foreground_runtime_;

@@ -13,7 +13,7 @@ constexpr Duration kBackgroundRequestTimeout = 120s;
 constexpr std::array<Duration, 5> kMinStallTimeouts{200ms, 250ms, 250ms, 1s, 2s};
 constexpr Duration kMaxStallTimeout = 4s;
 constexpr Duration kProbeInterval = 500ms;
-/// Load reports and reply intervals older than this no longer influence decisions.
+/// Reply intervals older than this no longer influence decisions.
 constexpr Duration kObservationLifetime = 3s;
 constexpr Duration kIntervalPerCostUnit = 10ms;
 
@@ -58,8 +58,6 @@ void DepotConnection::record_reply(Lane& lane, const Result<Reply>& reply) {
     // The cap keeps one long pause from delaying the detection of the next.
     const Duration sample = std::min(now - lane.last_activity_time, lane.get_stall_timeout());
     lane.reply_interval += (sample - lane.reply_interval) / (sample > lane.reply_interval ? 3 : 8);
-    load_ = reply->load();
-    load_time_ = now;
   } else if (reply.error().code == ErrorCode::kUnavailable ||
              reply.error().code == ErrorCode::kTimeout) {
     if (!std::exchange(is_unresponsive_, true)) {
@@ -138,11 +136,6 @@ bool DepotConnection::is_excluded() {
 void DepotConnection::exclude_for(Duration duration) {
   const std::lock_guard lock(mutex_);
   exclusion_end_time_ = std::max(exclusion_end_time_, Clock::now() + duration);
-}
-
-pb::DepotLoad DepotConnection::get_load() {
-  const std::lock_guard lock(mutex_);
-  return Clock::now() - load_time_ < kObservationLifetime ? load_ : pb::DepotLoad();
 }
 
 uint64_t DepotConnection::get_read_cost(pb::Priority priority) {

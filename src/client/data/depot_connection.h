@@ -48,8 +48,6 @@ class DepotConnection : public std::enable_shared_from_this<DepotConnection> {
   bool is_excluded();
   void exclude_for(Duration duration);
 
-  /// Returns the last load report, or zeros if it is older than a few seconds.
-  pb::DepotLoad get_load();
   /// Returns a rank for choosing among depots, which grows with pending reads and recent slowness.
   uint64_t get_read_cost(pb::Priority priority);
   const std::string& get_address() const { return address_; }
@@ -78,8 +76,6 @@ class DepotConnection : public std::enable_shared_from_this<DepotConnection> {
   bool is_probing_ = false;
   TimePoint next_probe_time_;
   TimePoint exclusion_end_time_;
-  pb::DepotLoad load_;
-  TimePoint load_time_;
 };
 
 }  // namespace exnode::client

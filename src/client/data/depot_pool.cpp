@@ -96,18 +96,6 @@ bool DepotPool::should_avoid(const pb::Segment& segment) {
   });
 }
 
-pb::DepotLoad DepotPool::get_load(const pb::Segment& segment) {
-  pb::DepotLoad result;
-  for (const pb::Fragment& fragment : segment.fragments()) {
-    const pb::DepotLoad load = get_connection(fragment.depot())->get_load();
-    result.set_foreground_requests_per_second(
-        std::max(result.foreground_requests_per_second(), load.foreground_requests_per_second()));
-    result.set_foreground_latency_us(
-        std::max(result.foreground_latency_us(), load.foreground_latency_us()));
-  }
-  return result;
-}
-
 void DepotPool::report_damage(const pb::Fragment& fragment) {
   static auto& corrupt_counter =
       get_counter("exnode_client_corrupt_reads_total", "Fragment reads that failed verification.");

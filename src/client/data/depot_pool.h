@@ -35,9 +35,6 @@ class DepotPool {
   /// Returns true if a fragment of `segment` is on a depot that new bytes should avoid.
   bool should_avoid(const pb::Segment& segment);
 
-  /// Returns the field-wise maximum of the recent load reports of the depots of `segment`.
-  pb::DepotLoad get_load(const pb::Segment& segment);
-
   /// Asks the owning shard, without waiting, to repair a fragment that failed verification.
   void report_damage(const pb::Fragment& fragment);
 

@@ -3,7 +3,6 @@
 #include <latch>
 
 #include "common/buffer.h"
-#include "depot/load_tracker.h"
 #include "depot/scheduler.h"
 
 namespace exnode::depot {
@@ -62,15 +61,6 @@ TEST(SchedulerTest, BlockedBackgroundJobsDoNotDelayTheForeground) {
     foreground_done.count_down();
   }});
   background_done.wait();
-}
-
-TEST(LoadTrackerTest, ReportsTheLastWindowAndForgetsIt) {
-  LoadTracker tracker;
-  for (int index = 0; index < 100; ++index) tracker.record_request(index * 1us, kStart);
-  const pb::DepotLoad load = tracker.get_load(kStart + LoadTracker::kWindow);
-  EXPECT_EQ(load.foreground_requests_per_second(), 400);
-  EXPECT_EQ(load.foreground_latency_us(), 95);
-  EXPECT_EQ(tracker.get_load(kStart + 1s).foreground_requests_per_second(), 0);
 }
 
 }  // namespace
