@@ -52,16 +52,6 @@ Result<Upload> SegmentUploader::start_upload(StreamId stream, PolicyId policy_id
   for (const bool is_staged : {false, true}) {
     const uint64_t length = is_staged ? staged_length : queue.get_size() - staged_length;
     if (length == 0) continue;
-    if (is_staged) {
-      auto reservation =
-          TRY(reservations_.acquire({get_shard(stream.inode), policy_id}, stop_token));
-      auto tail =
-          std::make_shared<OpenSegment>(depots_, std::move(reservation), Transfer::kSmallAppend);
-      TRY(tail->writer.append(queue.take_bytes(length), stop_token));
-      TRY(tail->writer.finish(stop_token));
-      upload.push_back({std::move(tail), 0, length});
-      continue;
-    }
     const SlotKey key{is_staged ? kSharedOwner : stream,
                       {get_shard(stream.inode), policy_id, is_staged}};
     auto segment = TRY(get_segment(key, length, stop_token));
