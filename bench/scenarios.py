@@ -75,9 +75,11 @@ def measure_disk_limit(directory: Path) -> float:
     with tempfile.TemporaryDirectory(prefix="exnode-bench-", dir=directory) as path:
         def run_fio(mode: str) -> float:
             output = subprocess.check_output(
-                ["fio", "--name=limit", f"--directory={path}", f"--rw={mode}", "--bs=1M",
+                ["fio", "--name=limit", f"--directory={path}", f"--rw={mode}", "--bs=4M",
                  "--size=256M", "--numjobs=8", "--direct=1", "--fallocate=none", "--end_fsync=1",
-                 "--create_on_open=1", "--group_reporting", "--output-format=json"])
+                 "--create_on_open=1", "--group_reporting", "--output-format=json",
+                 "--iomem_align=2M"],
+                env={**os.environ, "GLIBC_TUNABLES": "glibc.malloc.hugetlb=1"})  # As in a depot.
             return float(json.loads(output)["jobs"][0][mode]["bw_bytes"]) / 1e6
         return round(1 / (1.5 / run_fio("write") + 1 / run_fio("read")), 1)
 
