@@ -1,0 +1,67 @@
+# The history check
+
+## Problem
+
+Tests written beside the code share its assumptions. The check had to come from the promises alone,
+judge a concurrent history with unknown outcomes, and finish on an hour's record. Recorder and checker
+were written and committed before the implementation was read.
+
+## Options
+
+| Option | Assessment |
+|---|---|
+| Search for a linearization | Reasoned only: exponential, and wrong here, since a write need not be visible before `fsync` |
+| One writer a file, compared with a local copy | Reasoned only: misses every race between mounts |
+| **Unique values and intervals** | Chosen. Each 8-byte word is a write's ID XOR a pad, so a read names its sources |
+
+A write lasts from its call to the next successful `fsync` or `close` on its handle, or forever. A
+read is wrong if its source ended before another write began, and that one ended before the read
+began. A read of a saved write also fixes the order of concurrent ones. One sweep over a range map
+checks a file. Files are replaced every 20 s, so a write with an unknown outcome weakens few checks.
+Checking 13 minutes (218,000 operations) took 7 s and 100 MB.
+
+## Planted bugs
+
+Each was a temporary patch to commit 0953a7f, run once for 30 s.
+
+| Bug | Patch | Faults | Violations |
+|---|---|---|---|
+| Skipped sync | `DiskStore::prepare_sync` omits `fdatasync` for writes too large for the journal | Power loss | 68 P5; a 10+4 segment was beyond repair, so the cluster never healed |
+| Unconditional swap | `find_unchanged_parts` accepts every current extent | None | 10 P2, 12 local-order: reads returned overwritten bytes |
+| Early release | `check_allocations` answers "released" for open allocations | None | 13 P1, 14 P5, 383 failed operations |
+| Missed revocation | `LeaseTable::revoke_lease` skips one call in 16 | None | 240 P2, 31 P3, 27 namespace, 4 failed operations |
+
+That commit also had the first bug below, which showed about once in five minutes and may account
+for one or two of the P2 counts.
+
+## Product bugs found
+
+1. **A read ended at the old size (P2).** Twice in 26,000 reads, a read returned end-of-file although
+   another mount had saved bytes there 0.2 s earlier. The kernel ignores a GETATTR reply that overlaps
+   an invalidation, and the mount drops pages inside that very request. No reply is certain to be
+   applied, so the mount now raises the size with a STORE notification. Storing the real last byte
+   costs a read and can overwrite a writer's page, and the kernel ignores an empty store, so the
+   payload is unreadable: the kernel sets the size, then fails the copy. Nothing can lower the size
+   in the same way; `docs/guarantees.md` states that limit.
+2. **Stalls of one cache lease with no fault.** Five in 90 s, 1.2 to 1.3 s each, always with a read of
+   a file that several mounts append to. The READ held page locks and waited for its mount's append,
+   whose reply waited for a revocation, which waited for the pages. Draining appends before every
+   read would only narrow the race and slow every reader (reasoned). The revocation now skips the
+   pages of such a READ. The same run then had none; its slowest call took 0.85 s at a load average
+   of 216 on 32 cores.
+3. **A name existed on one mount and not on another.** While one create waited 0.3 s for a revocation,
+   a second mount opened the file and a third still answered `ENOENT`. The second could also have
+   saved it. A lookup now waits for the name's revocations. The first version missed the moment
+   between publishing a batch and revoking its keys, which the regression test hit under load.
+
+## Errors of the checker
+
+| Assumed | Actually |
+|---|---|
+| Reads never change atime | Mounts use `relatime`. Four of seven files are now read with `O_NOATIME` and keep the check |
+| Staged copies are always on `ssd` | The design allows the policy's own tier; count and rooms are still checked |
+| `missing_allocations` needs a destroyed disk | fsck also counts an unreachable depot that was declared lost |
+| Any successful `open` proves that the file exists everywhere | Only the return of the call that created it does, or a saved write |
+
+An attempt to show stale reads with a kernel timeout on warm reads found none in 60 pauses of a mount
+with 8 readers. That window is known from reasoning only.
