@@ -87,7 +87,10 @@ class Visit : public std::enable_shared_from_this<Visit> {
         start_time_(start_time),
         is_write_(is_write),
         completions_(completions) {}
-  ~Visit() { completions_.count_down(); }
+  ~Visit() {
+    recorder_.record_latency(is_write_ ? "write_visit" : "read_visit", arrival_time_);
+    completions_.count_down();
+  }
 
   void look_up(InodeId directory, uint32_t file_index) {
     pb::LookupRequest request;
@@ -135,7 +138,8 @@ class Visit : public std::enable_shared_from_this<Visit> {
 
   MetaClient& client_;
   Recorder& recorder_;
-  TimePoint start_time_;
+  TimePoint start_time_;  // Of the current call.
+  TimePoint arrival_time_ = start_time_;
   bool is_write_;
   std::latch& completions_;
   std::unique_ptr<LeaseReceipt> receipt_;
@@ -149,6 +153,7 @@ class Load {
         runtime_(thread_count) {}
   ~Load() {
     std::vector<std::jthread> threads;
+    threads.reserve(kClosingThreadCount);
     for (size_t first = 0; first < kClosingThreadCount; ++first) {
       threads.emplace_back([this, first] {
         for (size_t index = first; index < clients_.size(); index += kClosingThreadCount) {

@@ -19,6 +19,7 @@
 #include "meta/layout/internal_operations.h"
 #include "meta/layout/module.h"
 #include "meta/namespace/directory_table.h"
+#include "meta/namespace/inode_table.h"
 #include "meta/namespace/module.h"
 #include "meta/shard.h"
 #include "meta/store/rocks_store.h"
@@ -33,13 +34,13 @@ namespace {
 
 using std::filesystem::path;
 
-/// 1.5 billion files in 40 PB of 6+3 segments with 64 MiB fragments.
-constexpr uint32_t kFilesPerSegment = 14;
 constexpr uint64_t kMaxFileSize = 64 * kMiB;
 
 struct Options {
   path directory;
   uint64_t file_count = 0;
+  /// That of 1.5 billion files in 40 PB of 6+3 segments with 64 MiB fragments.
+  size_t files_per_segment = 14;
   bool stores_allocations = false;
 };
 
@@ -106,13 +107,16 @@ class ShardWriter {
     register_work(registry_);
   }
 
-  void write_directories(uint64_t directory_count) {
+  /// Adds directories until the top directory has `directory_count`.
+  void write_directories(uint64_t directory_count, size_t files_per_segment) {
     pb::Session session;
     session.set_nonce(generate_random_id());
     session_ = run_command(op::kOpenSession, session).session();
-    const size_t files_per_segment = depots_ != nullptr ? 1 : kFilesPerSegment;
+    const uint64_t existing_count = find_inode(*snapshot_, top_directory_)->entry_count();
+    spdlog::info("shard {} has {} files", get_shard(top_directory_),
+                 existing_count * population::kFilesPerDirectory);
     std::vector<pb::Inode> files;
-    for (uint64_t count = 0; count < directory_count; ++count) {
+    for (uint64_t count = existing_count; count < directory_count; ++count) {
       const InodeId directory =
           create_inode(top_directory_, fmt::format("run{}", index_), S_IFDIR | 0755).id();
       for (uint32_t index = 0; index < population::kFilesPerDirectory; ++index) {
@@ -284,8 +288,9 @@ Status populate_cluster(const Options& options) {
     if (!stores[shard]) stores[shard] = TRY(open_store(0, shard));
     writers.push_back(std::async(std::launch::async, [&, &store = *stores[shard], directory] {
       ShardWriter(store, directory, placer, options.stores_allocations ? &depots : nullptr)
-          .write_directories(options.file_count / population::kFilesPerDirectory /
-                             map.shards_size());
+          .write_directories(
+              options.file_count / population::kFilesPerDirectory / map.shards_size(),
+              options.stores_allocations ? 1 : options.files_per_segment);
     }));
   }
   for (auto& writer : writers) writer.get();
@@ -313,7 +318,10 @@ int main(int argc, char** argv) {
   exnode::meta::Options options;
   CLI::App app("Adds files to a stopped local cluster that has /population-N on each shard");
   app.add_option("DIR", options.directory)->required()->check(CLI::ExistingDirectory);
-  app.add_option("--files", options.file_count, "Rounded down to whole directories")->required();
+  app.add_option("--files", options.file_count,
+                 "The total to reach, rounded down to whole directories")
+      ->required();
+  app.add_option("--files-per-segment", options.files_per_segment)->check(CLI::Range(1, 100000));
   app.add_flag("--store-allocations", options.stores_allocations,
                "Give each file one small segment of zeros, stored on the depots as sparse files");
   CLI11_PARSE(app, argc, argv);

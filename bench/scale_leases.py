@@ -84,8 +84,8 @@ def main() -> None:
     with run_temporary_cluster(arguments.directory, "--meta-shards", SHARD_COUNT,
                                "--lease-period", f"{LEASE_PERIOD_SECONDS}s") as cluster:
         create_top_directories(cluster, SHARD_COUNT, "archive")
-        for added_count in (file_count // 10, file_count - file_count // 10):
-            add_files(cluster, added_count, "--store-allocations")
+        for total_count in (file_count // 10, file_count):
+            add_files(cluster, total_count, "--store-allocations")
             measure_renewal(cluster)
         with Workload([cluster.mounts[0] / "data"]) as workload:
             workload.write_files(8, 1 << 30)

@@ -38,6 +38,11 @@ def measure_abuse(cluster: Cluster, load: MetadataLoad, arguments: argparse.Name
                          abuser=abuser.read_result())
 
 
+def are_leaders_balanced(cluster: Cluster) -> bool:
+    counts = [len(node["leader_of"]) for node in cluster.list_processes(role="meta")]
+    return max(counts) - min(counts) <= 1
+
+
 def measure_failures(cluster: Cluster, load: MetadataLoad, arguments: argparse.Namespace) -> None:
     """The longest latency of each step is its stall."""
     def run_step(step: str, kills_all_nodes: bool = False) -> None:
@@ -50,8 +55,8 @@ def measure_failures(cluster: Cluster, load: MetadataLoad, arguments: argparse.N
         print_result(step, **load.read_result())
         if not kills_all_nodes:
             cluster.start_processes(nodes)
-        wait_until(lambda: all(node["leader_of"] for node in cluster.list_processes(role="meta")),
-                   120, "every node leads a shard", 0.5)
+        wait_until(lambda: are_leaders_balanced(cluster), 120, "leaders are balanced", 0.5)
+        time.sleep(1.5)  # The last transfer's wait for a dead mount ends.
 
     for _ in range(arguments.repeats):
         run_step("leader_killed")

@@ -75,7 +75,7 @@ def create_top_directories(cluster: Cluster, shard_count: int, policy: str) -> N
 
 
 def add_files(cluster: Cluster, file_count: int, *options: str) -> None:
-    """Stop `cluster` and run populate_cluster.cpp on it."""
+    """Stop `cluster` and add files until it has `file_count`; see populate_cluster.cpp."""
     cluster.stop()
     subprocess.run([str(BIN_DIRECTORY / "populate_cluster"), str(cluster.directory),
-                    "--files", str(file_count), *options], check=True)
+                    "--files", str(file_count), *options], check=True, stdout=subprocess.DEVNULL)

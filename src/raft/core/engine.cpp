@@ -247,15 +247,20 @@ void Engine::rebalance_leaders() {
   if (interval == Duration{} || context_.now < next_rebalance_time_) return;
   next_rebalance_time_ = context_.now + interval + context_.draw_duration(interval / 4);
   const uint32_t own_count = count_leaders();
+  bool has_transferred = false;
   for (auto& [group, slot] : slots_) {
     const Replica& replica = slot.driver->get_replica();
+    // A new leader may withhold replies for a while, and a transfer would restart that wait.
+    const bool is_new_term =
+        std::exchange(slot.term_at_last_rebalance, replica.get_term()) != replica.get_term();
+    if (is_new_term || has_transferred) continue;
     const NodeId successor = select_successor(replica);
     if (successor == 0 || replica.has_apply_backlog(successor) ||
         peers_.get_peers().at(successor).leader_count + 2 > own_count) {
       continue;
     }
     Completion none;
-    if (transfer_leadership(group, successor, none)) return;
+    has_transferred = static_cast<bool>(transfer_leadership(group, successor, none));
   }
 }
 

@@ -67,6 +67,7 @@ class Engine {
  private:
   struct Slot {
     std::unique_ptr<ReplicaDriver> driver;
+    Term term_at_last_rebalance = 0;
     bool is_verified = false;  ///< Until then the replica gets no input.
     bool is_writing = false;
   };
