@@ -2,6 +2,8 @@
 
 #include <sys/statvfs.h>
 
+#include <utility>
+
 #include "mount/permissions.h"
 
 namespace exnode::mount {
@@ -40,21 +42,27 @@ double grant_read_timeout(MountState& mount, const pb::Inode& record) {
   return get_seconds(mount.timeouts.grant_attributes(record));
 }
 
+/// A request with a handle precedes a read, also one that the page cache serves, or a SEEK_END.
+/// Preparing the pages for it makes the kernel ignore this reply. So that is omitted when the reply
+/// must take effect: for a permission check, which has no handle, and to lower the kernel's size,
+/// upon which the kernel drops the pages by itself.
 Status handle_getattr(Request& request, fuse_ino_t inode, fuse_file_info* info) {
   MountState& mount = request.mount;
+  const uint64_t size_limit = mount.pages.get_size_limit(inode);
   const pb::Inode record = TRY(get_record(request, inode));
-  bool is_reading = false;
-  if (S_ISREG(record.mode())) {
-    mount.pages.validate_pages(record);
-    // A request with a handle precedes a read, also one that the page cache serves.
-    const auto* file = info != nullptr ? &get_handle<OpenFile>(info) : nullptr;
-    is_reading = file != nullptr && file->updates_atime && !file->is_writable();
-    if (is_reading) mount.access_times.record_access(record);
-  }
+  const auto* file = S_ISREG(record.mode()) && info ? &get_handle<OpenFile>(info) : nullptr;
+  const bool is_reading = file != nullptr && file->updates_atime && !file->is_writable();
+  if (is_reading) mount.access_times.record_access(record);
   const struct stat attributes = make_attributes(mount, record);
-  // The read that follows ends at the kernel's size, which this reply alone may not change.
-  if (S_ISREG(record.mode()) && info != nullptr) mount.pages.extend_file(inode, attributes.st_size);
-  const double timeout = is_reading && mount.config.allow_unchecked_reads
+  const bool has_shrunk = std::cmp_less(attributes.st_size, size_limit);
+  if (has_shrunk) {
+    mount.pages.lower_size_limit(inode, size_limit, attributes.st_size);
+  } else if (file != nullptr) {
+    mount.pages.validate_pages(record);
+    // The read that follows ends at the kernel's size, which this reply alone may not change.
+    mount.pages.extend_file(inode, attributes.st_size);
+  }
+  const double timeout = is_reading && !has_shrunk && mount.config.allow_unchecked_reads
                              ? grant_read_timeout(mount, record)
                              : grant_attribute_timeout(mount, record);
   fuse_reply_attr(request.prepare_reply(), &attributes, timeout);

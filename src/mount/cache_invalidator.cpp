@@ -66,7 +66,8 @@ void CacheInvalidator::revoke(std::vector<LeaseKey> keys, std::function<void()> 
     if (!key.name.empty() && !timeouts_.is_being_mutated(key)) timeouts_.mark_shared(key.inode);
     if (key.name.empty()) {
       // The kernel caches ACLs with no timeout, so attributes are invalidated even after theirs.
-      inodes.emplace_back(key.inode, hold_until(deadline));
+      // A late invalidation would make the kernel ignore the reply to its next GETATTR.
+      inodes.emplace_back(key.inode, hold_until(std::max(deadline, now + kMaxKernelTimeout)));
       const auto file = pages_.find_open_file(key.inode);
       if (file && (file->has_reader || file->has_pages())) {
         revoke_pages(*file, hold_until(now + kPageRevocationTimeout));

@@ -166,6 +166,7 @@ Status handle_write(Request& request, fuse_ino_t inode, const char* data, size_t
   }
   TRY(is_append ? file.contents->append({data, size}, stop_token)
                 : file.contents->write(offset, {data, size}, stop_token));
+  mount.pages.record_written_size(inode, offset + size);
   if (is_direct) {
     mount.pages.drop_pages(inode, is_append ? 0 : offset, is_append ? 0 : size);
     // After a cached write, the kernel sends FSYNC by itself.
@@ -217,6 +218,7 @@ Status handle_fallocate(Request& request, fuse_ino_t inode, int mode, off_t offs
     resize.set_offset(offset + length);
     resize.clear_length();
     TRY(request.mount.file_io->resize(resize, request.get_stop_token()));
+    request.mount.pages.record_written_size(inode, offset + length);
   }
   return {};
 }
@@ -249,6 +251,9 @@ Status handle_copy_file_range(Request& request, fuse_ino_t /*source_inode*/, off
       copied_size += buffer.size();
     }
     if (get_total_size(chunk) < chunk_size) break;
+  }
+  if (copied_size > 0) {
+    request.mount.pages.record_written_size(target.identity.inode, target_offset + copied_size);
   }
   fuse_reply_write(request.prepare_reply(), copied_size);
   return {};

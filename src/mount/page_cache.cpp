@@ -112,8 +112,30 @@ void PageCache::record_reported_size(InodeId inode, uint64_t size, bool is_force
   const std::lock_guard lock(stripe.mutex);
   KernelSize& kernel_size = stripe.kernel_sizes.try_emplace(inode, KernelSize{size}).first->second;
   kernel_size.lower_bound = std::min(kernel_size.lower_bound, size);
+  kernel_size.upper_bound = is_forced ? size : std::max(kernel_size.upper_bound, size);
   const bool has_shrunk = size < std::exchange(kernel_size.last_reported, size);
   if (is_forced || has_shrunk) kernel_size.unstable_until = Clock::now() + kMaxReplyDelay;
+}
+
+void PageCache::record_written_size(InodeId inode, uint64_t size) {
+  Stripe& stripe = get_stripe(inode);
+  const std::lock_guard lock(stripe.mutex);
+  uint64_t& upper_bound = stripe.kernel_sizes[inode].upper_bound;
+  upper_bound = std::max(upper_bound, size);
+}
+
+uint64_t PageCache::get_size_limit(InodeId inode) {
+  Stripe& stripe = get_stripe(inode);
+  const std::lock_guard lock(stripe.mutex);
+  const auto entry = stripe.kernel_sizes.find(inode);
+  return entry == stripe.kernel_sizes.end() ? 0 : entry->second.upper_bound;
+}
+
+void PageCache::lower_size_limit(InodeId inode, uint64_t old_limit, uint64_t size) {
+  Stripe& stripe = get_stripe(inode);
+  const std::lock_guard lock(stripe.mutex);
+  uint64_t& upper_bound = stripe.kernel_sizes[inode].upper_bound;
+  if (upper_bound == old_limit) upper_bound = size;
 }
 
 void PageCache::extend_file(InodeId inode, uint64_t size) {
@@ -121,6 +143,9 @@ void PageCache::extend_file(InodeId inode, uint64_t size) {
   std::unique_lock lock(stripe.mutex);
   auto entry = stripe.kernel_sizes.find(inode);
   if (size <= (entry == stripe.kernel_sizes.end() ? 0 : entry->second.lower_bound)) return;
+  if (entry != stripe.kernel_sizes.end()) {
+    entry->second.upper_bound = std::max(entry->second.upper_bound, size);
+  }
   lock.unlock();
   const TimePoint start_time = Clock::now();
   raise_kernel_size(session_, inode, size);

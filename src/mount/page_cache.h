@@ -18,7 +18,9 @@ namespace exnode::mount {
 /// them when it changes. Thread-safe.
 ///
 /// Dropping pages waits for the reads and writes that lock them and writes dirty ones back, so it
-/// must not run on an I/O thread or inside a READ, cached WRITE or SETATTR request.
+/// must not run on an I/O thread or inside a READ, cached WRITE or SETATTR request. Like
+/// extend_file, it makes the kernel ignore the reply to any GETATTR of the file that is in
+/// progress.
 class PageCache {
  public:
   struct OpenFile {
@@ -54,6 +56,12 @@ class PageCache {
   /// Must precede each reply that carries the size of a regular file. `is_forced` marks a SETATTR
   /// reply, which the kernel applies even over a newer size.
   void record_reported_size(InodeId inode, uint64_t size, bool is_forced = false);
+  /// Must follow each request after which the kernel raises its size to `size` by itself.
+  void record_written_size(InodeId inode, uint64_t size);
+  /// Returns the largest size that the kernel may assume.
+  uint64_t get_size_limit(InodeId inode);
+  /// A reply is about to replace the kernel's size, which was at most `old_limit`, by `size`.
+  void lower_size_limit(InodeId inode, uint64_t old_limit, uint64_t size);
   /// Makes the kernel assume at least `size`. A reply cannot ensure that: the kernel ignores its
   /// attributes if a write or an invalidation overlapped the request, and mmap and sendfile send no
   /// request.
@@ -65,6 +73,7 @@ class PageCache {
  private:
   struct KernelSize {
     uint64_t lower_bound = 0;
+    uint64_t upper_bound = 0;
     uint64_t last_reported = 0;
     TimePoint unstable_until;  ///< A lower size may still be on its way to the kernel.
   };

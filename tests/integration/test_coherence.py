@@ -68,6 +68,18 @@ def test_unchecked_reads_see_each_new_writer_and_truncation(cluster):
             assert os.pread(reader.fileno(), PAGE_SIZE, 0) == b""
 
 
+@pytest.mark.parametrize("flags", [os.O_WRONLY, os.O_RDWR])
+def test_seek_to_the_end_follows_truncation_by_another_mount(paths, flags):
+    descriptor = os.open(paths[0], flags)
+    for size in range(1000, 1000 + ROUND_COUNT):
+        os.pwrite(descriptor, bytes(50_000), 0)
+        os.fsync(descriptor)
+        os.truncate(paths[1], size)
+        os.pwrite(descriptor, b"fills a page", 0)
+        assert os.lseek(descriptor, 0, os.SEEK_END) == size
+    os.close(descriptor)
+
+
 def test_mapping_sees_every_overwrite(paths):
     paths[0].write_bytes(make_page(0))
     with open(paths[0], "r+b") as writer, open(paths[1], "rb") as reader, \
