@@ -1,4 +1,10 @@
+#include <charconv>
+
 #include "cli/command.h"
+#include "cli/output.h"
+#include "client/operations/security.h"
+#include "common/text.h"
+#include "mount/control_client.h"
 #include "rpc/credentials.h"
 
 namespace exnode::cli {
@@ -9,6 +15,15 @@ struct IssueOptions {
   std::string output_directory;
   std::string name;
   std::string role;
+  std::string trusted_file;
+};
+
+struct CertificateOptions {
+  std::string directory;
+  std::string serial;
+  std::string mount_path;
+  bool is_undo = false;
+  bool is_json = false;
 };
 
 Status issue_credentials(const IssueOptions& options) {
@@ -17,9 +32,67 @@ Status issue_credentials(const IssueOptions& options) {
     return make_error(ErrorCode::kInvalidArgument, "OUTPUT_DIR would overwrite the CA's key");
   }
   const rpc::Role role = TRY(rpc::parse_role(options.role));
-  const rpc::KeyPair authority = TRY(rpc::load_key_pair(options.authority_directory));
+  rpc::KeyPair authority = TRY(rpc::load_key_pair(options.authority_directory));
   const rpc::KeyPair key_pair = TRY(rpc::issue_certificate(authority, options.name, role));
+  if (!options.trusted_file.empty())
+    authority.certificate_pem += TRY(read_file(options.trusted_file));
   return rpc::save_credentials(options.output_directory, authority, key_pair);
+}
+
+Status create_authority(const CertificateOptions& options) {
+  const std::filesystem::path directory = options.directory;
+  if (exists(directory) && !is_empty(directory)) {
+    return make_error(ErrorCode::kConflict, "{} is not empty", directory.native());
+  }
+  const rpc::KeyPair authority = TRY(rpc::create_authority());
+  return rpc::save_credentials(directory, authority, authority);
+}
+
+Status show_certificate(const CertificateOptions& options) {
+  const auto identity =
+      TRY(rpc::parse_identity(TRY(rpc::load_key_pair(options.directory)).certificate_pem));
+  const std::string name = escape_text(identity.name);
+  const std::string role(rpc::get_role_name(identity.role));
+  const std::string serial = fmt::format("{:016x}", identity.serial);
+  options.is_json ? print_json({{"name", name}, {"role", role}, {"serial", serial}})
+                  : print_table({{"name", name}, {"role", role}, {"serial", serial}});
+  return {};
+}
+
+Status revoke_certificate(const CertificateOptions& options) {
+  uint64_t serial = 0;
+  const char* end = options.serial.data() + options.serial.size();
+  if (const auto result = std::from_chars(options.serial.data(), end, serial, 16);
+      result.ec != std::errc() || result.ptr != end) {
+    return make_error(ErrorCode::kInvalidArgument, "SERIAL '{}' is not up to 16 hexadecimal digits",
+                      escape_text(options.serial));
+  }
+  pb::RevokeCertificateRequest request;
+  request.set_serial(serial);
+  request.set_is_revoked(!options.is_undo);
+  auto client = TRY(mount::ControlClient::connect(options.mount_path));
+  TRY(client.call(op::kRevokeCertificate, kRootShard, request));
+  return {};
+}
+
+void add_rotation_commands(CLI::App& command) {
+  auto options = std::make_shared<CertificateOptions>();
+  auto& show =
+      *command.add_subcommand("show", "Print a certificate's name, role and serial number");
+  show.add_option("DIR", options->directory, "A credentials_dir")->required();
+  add_json_flag(show, options->is_json);
+  set_action(show, [options] { return show_certificate(*options); });
+
+  auto& revoke = *command.add_subcommand("revoke", "Refuse one certificate (root only)");
+  revoke.add_option("SERIAL", options->serial, "From `exnode certificate show`")->required();
+  revoke.add_flag("--undo", options->is_undo, "Accept the certificate again");
+  add_mount_option(revoke, options->mount_path);
+  set_action(revoke, [options] { return revoke_certificate(*options); });
+
+  auto& create =
+      *command.add_subcommand("create-authority", "Create a CA to replace the current one");
+  create.add_option("AUTHORITY_DIR", options->directory, "A new directory")->required();
+  set_action(create, [options] { return create_authority(*options); });
 }
 
 }  // namespace
@@ -36,7 +109,12 @@ void add_certificate_command(CLI::App& app) {
   issue.add_option("OUTPUT_DIR", options->output_directory, "Receives three PEM files")->required();
   issue.add_option("--name", options->name, "The daemon's name")->required();
   issue.add_option("--role", options->role, "meta, depot, migrator, mount or admin")->required();
+  issue
+      .add_option("--also-trust", options->trusted_file,
+                  "Another CA's ca.pem, during a change of CA")
+      ->type_name("FILE");
   set_action(issue, [options] { return issue_credentials(*options); });
+  add_rotation_commands(command);
 }
 
 }  // namespace exnode::cli

@@ -26,12 +26,14 @@ void add_mount_option(CLI::App& command, std::string& mount_path);
 
 // Each of these is defined in the file of its name.
 void add_certificate_command(CLI::App& app);
+void add_client_command(CLI::App& app);
 void add_cluster_command(CLI::App& app);
 void add_depot_command(CLI::App& app);
 void add_fsck_command(CLI::App& app);
 void add_init_command(CLI::App& app);
 void add_job_command(CLI::App& app);
 void add_manual_commands(CLI::App& app);
+void add_key_command(CLI::App& app);
 void add_meta_command(CLI::App& app);
 void add_migrate_command(CLI::App& app);
 void add_migrator_command(CLI::App& app);

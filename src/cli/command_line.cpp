@@ -31,6 +31,8 @@ int run_command_line(int argument_count, char** arguments) {
   add_status_command(app);
   add_rules_command(app);
   add_fsck_command(app);
+  add_client_command(app);
+  add_key_command(app);
   add_cluster_command(app);
   add_init_command(app);
   add_certificate_command(app);

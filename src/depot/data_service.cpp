@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "client/depot_protocol.h"
+#include "client/restrictions.h"
 #include "common/huge_page_pool.h"
 
 namespace exnode::depot {
@@ -78,6 +79,7 @@ DataService::DataService(const DepotConfig& config, DiskStore& store, rpc::Crede
       server_(foreground_runtime_, std::move(credentials),
               {.is_data_channel = true,
                .encrypt_remote_data = config.encrypt_remote_data,
+               .is_revoked = std::bind_front(&DataService::is_revoked, this),
                .migrator_runtime = &background_runtime_,
                .max_connection_bytes = 32 * kMiB,
                .max_connection_requests = 1024,
@@ -121,8 +123,15 @@ DataService::MetricsByPriority DataService::create_metrics(const std::string& op
   return metrics;
 }
 
+bool DataService::is_revoked(const rpc::Identity& peer) {
+  const std::lock_guard lock(membership_mutex_);
+  return membership_ && client::is_revoked(membership_->restrictions, peer);
+}
+
 void DataService::set_membership(DepotId depot_id, const pb::ClusterMap& map) {
   auto membership = std::make_shared<Membership>(depot_id, CapabilityKeyring(map));
+  *membership->restrictions.mutable_client_restrictions() = map.client_restrictions();
+  *membership->restrictions.mutable_revoked_serials() = map.revoked_serials();
   const std::lock_guard lock(membership_mutex_);
   membership_ = std::move(membership);
 }

@@ -32,6 +32,7 @@ class DataService {
   struct Membership {
     DepotId depot_id;
     CapabilityKeyring keyring;
+    pb::ClusterMap restrictions;  ///< Only the fields that client::is_revoked reads.
   };
   struct OperationMetrics {
     prometheus::Counter* bytes;
@@ -44,6 +45,7 @@ class DataService {
 
   static MetricsByPriority create_metrics(const std::string& operation);
 
+  bool is_revoked(const rpc::Identity& peer);
   Result<std::shared_ptr<const Membership>> check_depot_id(DepotId depot_id);
   template <typename Request>
   Status check_request(const Request& request, CapabilityRight right, size_t size);

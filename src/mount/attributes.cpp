@@ -5,6 +5,7 @@
 #include <utility>
 
 #include "mount/permissions.h"
+#include "mount/root_squash.h"
 
 namespace exnode::mount {
 namespace {
@@ -192,7 +193,10 @@ fuse_entry_param make_entry(MountState& mount, const LeaseKey& entry, const pb::
   return {.ino = record.id(),
           .attr = make_attributes(mount, record),
           .attr_timeout = grant_attribute_timeout(mount, record),
-          .entry_timeout = get_seconds(mount.timeouts.grant_entry(entry, record.id()))};
+          // With root squash, every path walk must reach check_squashed_access.
+          .entry_timeout = squashes_root(mount)
+                               ? 0
+                               : get_seconds(mount.timeouts.grant_entry(entry, record.id()))};
 }
 
 void add_attribute_handlers(fuse_lowlevel_ops& operations) {

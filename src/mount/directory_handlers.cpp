@@ -1,6 +1,7 @@
 // Directory listings. Offsets 1 and 2 follow "." and ".."; the others are the shard's cookies.
 #include "mount/attributes.h"
 #include "mount/request.h"
+#include "mount/root_squash.h"
 
 namespace exnode::mount {
 namespace {
@@ -111,7 +112,8 @@ Status handle_readdir(Request& request, fuse_ino_t inode, size_t size, off_t off
   return {};
 }
 
-Status handle_opendir(Request& request, fuse_ino_t /*inode*/, fuse_file_info* info) {
+Status handle_opendir(Request& request, fuse_ino_t inode, fuse_file_info* info) {
+  TRY(check_squashed_access(request, inode, R_OK));
   auto& directory = request.mount.handles.create_handle<OpenDirectory>(*info);
   directory.updates_atime = (info->flags & O_NOATIME) == 0;
   if (fuse_reply_open(request.prepare_reply(), info) != 0) {

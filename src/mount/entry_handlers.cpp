@@ -4,11 +4,13 @@
 #include <cstdio>
 
 #include "mount/attributes.h"
+#include "mount/root_squash.h"
 
 namespace exnode::mount {
 namespace {
 
 Status handle_lookup(Request& request, fuse_ino_t directory, const char* name) {
+  TRY(check_squashed_access(request, directory, X_OK));
   MountState& mount = request.mount;
   const LeaseKey entry{directory, name};
   const auto record = TRY(mount.names.look_up(entry, request.get_stop_token()));
@@ -46,6 +48,7 @@ Status create_and_reply(Request& request, const LeaseKey& entry, pb::CreateReque
 
 Status handle_mknod(Request& request, fuse_ino_t directory, const char* name, mode_t mode,
                     dev_t device) {
+  if (request.is_squashed && (S_ISCHR(mode) || S_ISBLK(mode))) return make_posix_error(EPERM);
   pb::CreateRequest details;
   details.set_mode(mode);
   details.set_device(device);
@@ -65,6 +68,7 @@ Status handle_symlink(Request& request, const char* target, fuse_ino_t directory
 }
 
 Status handle_link(Request& request, fuse_ino_t inode, fuse_ino_t directory, const char* name) {
+  TRY(check_squashed_access(request, directory, W_OK | X_OK));
   const LeaseKey entry{directory, name};
   const KernelTimeouts::Mutation mutation(request.mount.timeouts, entry);
   pb::LinkRequest link;
@@ -80,6 +84,7 @@ Status handle_link(Request& request, fuse_ino_t inode, fuse_ino_t directory, con
 
 template <bool kIsDirectory>
 Status handle_remove(Request& request, fuse_ino_t directory, const char* name) {
+  TRY(check_squashed_entry_change(request, {directory, name}));
   const KernelTimeouts::Mutation mutation(request.mount.timeouts, {directory, name});
   pb::RemoveRequest remove;
   remove.set_directory(directory);
@@ -92,6 +97,8 @@ Status handle_remove(Request& request, fuse_ino_t directory, const char* name) {
 
 Status handle_rename(Request& request, fuse_ino_t source_directory, const char* source_name,
                      fuse_ino_t target_directory, const char* target_name, unsigned flags) {
+  TRY(check_squashed_entry_change(request, {source_directory, source_name}));
+  TRY(check_squashed_entry_change(request, {target_directory, target_name}));
   if ((flags & ~(RENAME_NOREPLACE | RENAME_EXCHANGE)) != 0) return make_posix_error(EINVAL);
   MountState& mount = request.mount;
   const LeaseKey source{source_directory, source_name};
@@ -126,6 +133,7 @@ Status handle_rename(Request& request, fuse_ino_t source_directory, const char* 
 }  // namespace
 
 Result<pb::Inode> create_inode(Request& request, const LeaseKey& entry, pb::CreateRequest details) {
+  TRY(check_squashed_access(request, entry.inode, W_OK | X_OK));
   const KernelTimeouts::Mutation mutation(request.mount.timeouts, entry);
   details.set_directory(entry.inode);
   details.set_name(entry.name);

@@ -8,6 +8,7 @@
 #include "mount/attributes.h"
 #include "mount/entry_handlers.h"
 #include "mount/permissions.h"
+#include "mount/root_squash.h"
 
 namespace exnode::mount {
 namespace {
@@ -56,6 +57,7 @@ void close_handle(MountState& mount, const fuse_file_info& info) {
 }
 
 Status handle_open(Request& request, fuse_ino_t inode, fuse_file_info* info) {
+  TRY(check_squashed_open(request, inode, info->flags));
   TRY(open_handle(request, inode, *info));
   if (fuse_reply_open(request.prepare_reply(), info) != 0) close_handle(request.mount, *info);
   return {};

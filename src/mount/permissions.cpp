@@ -6,6 +6,8 @@
 
 #include <array>
 
+#include "mount/root_squash.h"
+
 namespace exnode::mount {
 namespace {
 
@@ -13,6 +15,7 @@ constexpr std::string_view kCapabilityXattr = "security.capability";
 
 bool has_capability(const Request& request, int capability) {
   if (request.caller.uid == 0) return true;
+  if (request.is_squashed) return false;
   // The ID is 0 for a caller outside the mount's PID namespace, and would name this thread.
   if (request.caller.pid == 0) return false;
   __user_cap_header_struct header{_LINUX_CAPABILITY_VERSION_3, request.caller.pid};
@@ -37,6 +40,7 @@ Status check_ownership(Request& request, InodeId inode) {
 
 Status check_attribute_change(Request& request, InodeId inode, const struct stat& values,
                               int fields) {
+  TRY(check_squashed_attribute_change(request, inode, values, fields));
   const bool sets_owner = fields & (FUSE_SET_ATTR_UID | FUSE_SET_ATTR_GID);
   const bool sets_mode = fields & FUSE_SET_ATTR_MODE;
   const bool sets_time = ((fields & FUSE_SET_ATTR_ATIME) && !(fields & FUSE_SET_ATTR_ATIME_NOW)) ||

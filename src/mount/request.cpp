@@ -5,7 +5,9 @@
 #include <csignal>
 #include <fstream>
 
+#include "client/restrictions.h"
 #include "common/text.h"
+#include "mount/root_squash.h"
 
 namespace exnode::mount {
 namespace {
@@ -41,6 +43,12 @@ void watch_signals(rpc::Runtime& timers, pid_t thread, std::stop_source stop_sou
   });
 }
 
+fuse_ctx get_caller(fuse_req_t request, bool is_squashed) {
+  fuse_ctx caller = *fuse_req_ctx(request);
+  if (is_squashed) caller.uid = caller.gid = client::kNobodyId;
+  return caller;
+}
+
 MountState& get_mount_state(fuse_req_t request) {
   return **static_cast<std::unique_ptr<MountState>*>(fuse_req_userdata(request));
 }
@@ -49,7 +57,8 @@ MountState& get_mount_state(fuse_req_t request) {
 
 Request::Request(fuse_req_t request)
     : mount(get_mount_state(request)),
-      caller(*fuse_req_ctx(request)),
+      is_squashed(fuse_req_ctx(request)->uid == 0 && squashes_root(mount)),
+      caller(get_caller(request, is_squashed)),
       request_(request),
       stop_on_shutdown_(mount.shutdown.get_token(), ForwardStop{stop_source_}) {
   fuse_req_interrupt_func(request_, handle_interrupt, this);
@@ -73,6 +82,7 @@ std::stop_token Request::create_signal_token() {
 }
 
 std::vector<gid_t> Request::get_supplementary_groups() const {
+  if (is_squashed) return {};
   std::vector<gid_t> groups(NGROUPS_MAX);
   const int count = fuse_req_getgroups(request_, static_cast<int>(groups.size()), groups.data());
   groups.resize(std::clamp(count, 0, NGROUPS_MAX));

@@ -30,6 +30,7 @@ class Request {
   void finish(const Status& status);
 
   MountState& mount;
+  const bool is_squashed;  ///< The caller is root, and `caller` says nobody.
   const fuse_ctx caller;
 
  private:

@@ -9,19 +9,20 @@
 #include "client/operations/namespace_internal.h"
 #include "client/operations/quota.h"
 #include "client/operations/rules.h"
+#include "client/operations/security.h"
 #include "client/operations/work.h"
 
 namespace exnode::mount {
 
 /// The only operations that a mount forwards for its users.
 inline constexpr auto kUserOperations = std::to_array<const op::Descriptor*>({
-    &op::kCreatePolicy,  &op::kSetDepotDraining, &op::kAddMetaNode,   &op::kRemoveMetaNode,
-    &op::kSetShardCount, &op::kGetInodes,        &op::kGetAncestors,  &op::kScanInodes,
-    &op::kScanEntries,   &op::kListTransactions, &op::kGetUsage,      &op::kSetQuota,
-    &op::kListQuotas,    &op::kGetLayout,        &op::kSetPolicy,     &op::kStartJob,
-    &op::kGetJob,        &op::kListJobs,         &op::kUpdateJob,     &op::kGetWorkStatus,
-    &op::kSetRules,      &op::kGetRules,         &op::kGetRuleStatus, &op::kPreviewRules,
-    &op::kUnsetPolicy,
+    &op::kCreatePolicy,  &op::kSetDepotDraining, &op::kAddMetaNode,       &op::kRemoveMetaNode,
+    &op::kSetShardCount, &op::kGetInodes,        &op::kGetAncestors,      &op::kScanInodes,
+    &op::kScanEntries,   &op::kListTransactions, &op::kGetUsage,          &op::kSetQuota,
+    &op::kListQuotas,    &op::kGetLayout,        &op::kSetPolicy,         &op::kStartJob,
+    &op::kGetJob,        &op::kListJobs,         &op::kUpdateJob,         &op::kGetWorkStatus,
+    &op::kSetRules,      &op::kGetRules,         &op::kGetRuleStatus,     &op::kPreviewRules,
+    &op::kUnsetPolicy,   &op::kRestrictClient,   &op::kRevokeCertificate, &op::kStartKeyRotation,
 });
 
 static_assert(std::ranges::all_of(kUserOperations, [](const op::Descriptor* operation) {

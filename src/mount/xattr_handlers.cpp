@@ -1,6 +1,7 @@
 // Extended attributes, POSIX ACLs and the policy attribute.
 #include "client/operations/work.h"
 #include "mount/permissions.h"
+#include "mount/root_squash.h"
 
 namespace exnode::mount {
 namespace {
@@ -54,6 +55,7 @@ Status set_policy(Request& request, InodeId inode, std::string_view name) {
 }
 
 Status handle_getxattr(Request& request, fuse_ino_t inode, const char* name, size_t capacity) {
+  TRY(check_squashed_xattr(request, inode, name, R_OK));
   TRY(check_name(name));
   client::NamespaceClient& names = request.mount.names;
   if (name == kPolicyXattr) {
@@ -87,6 +89,7 @@ Result<bool> must_clear_setgid(Request& request, InodeId inode) {
 
 Status handle_setxattr(Request& request, fuse_ino_t inode, const char* name, const char* value,
                        size_t size, int flags) {
+  TRY(check_squashed_xattr(request, inode, name, W_OK));
   TRY(check_name(name));
   if (name == kPolicyXattr) return set_policy(request, inode, {value, size});
   if (name == kAccessAcl || name == kDefaultAcl) TRY(check_ownership(request, inode));
@@ -100,6 +103,7 @@ Status handle_setxattr(Request& request, fuse_ino_t inode, const char* name, con
 }
 
 Status handle_removexattr(Request& request, fuse_ino_t inode, const char* name) {
+  TRY(check_squashed_xattr(request, inode, name, W_OK));
   TRY(check_name(name));
   if (name == kPolicyXattr) return make_posix_error(EPERM);
   if (name == kAccessAcl || name == kDefaultAcl) TRY(check_ownership(request, inode));

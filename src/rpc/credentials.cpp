@@ -2,6 +2,9 @@
 
 #include <openssl/pem.h>
 #include <openssl/x509v3.h>
+#include <spdlog/spdlog.h>
+
+#include <mutex>
 
 #include "common/file.h"
 #include "common/random.h"
@@ -65,6 +68,27 @@ void add_extension(X509* certificate, int type, const char* value) {
   const OpensslPointer<X509_EXTENSION, X509_EXTENSION_free> extension(
       X509V3_EXT_conf_nid(nullptr, nullptr, type, value));
   CHECK(extension && X509_add_ext(certificate, extension.get(), -1) == 1);
+}
+
+bool add_authorities(SSL_CTX* context, const std::string& pem) {
+  const Bio text = open_text(pem);
+  while (const Certificate authority{PEM_read_bio_X509(text.get(), nullptr, nullptr, nullptr)}) {
+    if (X509_STORE_add_cert(SSL_CTX_get_cert_store(context), authority.get()) != 1) return false;
+  }
+  ERR_clear_error();  // The end of the text is reported as an error.
+  return true;
+}
+
+/// Fails if the context's certificate has expired or is not from a CA that the context trusts.
+Status check_own_chain(SSL_CTX* context) {
+  const OpensslPointer<X509_STORE_CTX, X509_STORE_CTX_free> verifier(X509_STORE_CTX_new());
+  CHECK(verifier && X509_STORE_CTX_init(verifier.get(), SSL_CTX_get_cert_store(context),
+                                        SSL_CTX_get0_certificate(context), nullptr) == 1);
+  if (X509_verify_cert(verifier.get()) == 1) return {};
+  ERR_clear_error();
+  return make_error(ErrorCode::kInvalidArgument, "{} is not valid under {}: {}", kCertificateFile,
+                    kAuthorityFile,
+                    X509_verify_cert_error_string(X509_STORE_CTX_get_error(verifier.get())));
 }
 
 struct UnsignedCertificate {
@@ -153,19 +177,69 @@ Result<KeyPair> load_key_pair(const std::filesystem::path& directory) {
   return KeyPair{std::move(certificate_pem), std::move(key_pem)};
 }
 
-Result<Credentials> Credentials::load(const std::filesystem::path& directory) {
-  const std::string authority_pem = TRY(read_file(directory / kAuthorityFile));
-  const KeyPair key_pair = TRY(load_key_pair(directory));
-  auto credentials = create(authority_pem, key_pair);
-  if (!credentials) {
-    return make_error(credentials.error().code, "credentials in {}: {}", directory.native(),
-                      credentials.error());
+Result<Identity> parse_identity(const std::string& certificate_pem) {
+  return parse_identity(TRY(parse_certificate(certificate_pem)).get());
+}
+
+struct Credentials::Source {
+  /// Replaces `tls_context` if the files have changed. `identity`, if known, must stay the same.
+  Status reload_files() {
+    const std::string authority_pem = TRY(read_file(directory / kAuthorityFile));
+    const KeyPair key_pair = TRY(load_key_pair(directory));
+    std::string contents = authority_pem + key_pair.certificate_pem + key_pair.key_pem;
+    if (tls_context && contents == loaded_contents) return {};
+    const auto loaded = create(authority_pem, key_pair);
+    if (!loaded) {
+      return make_error(loaded.error().code, "credentials in {}: {}", directory.native(),
+                        loaded.error());
+    }
+    const Identity& stated = loaded->identity_;
+    if (tls_context) {
+      if (stated.name != identity.name || stated.role != identity.role) {
+        return make_error(ErrorCode::kInvalidArgument,
+                          "the certificate in {} is for {} '{}', not {} '{}'", directory.native(),
+                          get_role_name(stated.role), stated.name, get_role_name(identity.role),
+                          identity.name);
+      }
+      TRY(check_own_chain(loaded->tls_context_.get()));
+      spdlog::info("reloaded the credentials, serial={:016x}", stated.serial);
+    }
+    tls_context = loaded->tls_context_;
+    identity = stated;
+    loaded_contents = std::move(contents);
+    return {};
   }
+
+  std::filesystem::path directory;
+  std::mutex mutex;
+  std::shared_ptr<SSL_CTX> tls_context;
+  Identity identity;
+  std::string loaded_contents;
+  std::string last_error;
+};
+
+Result<Credentials> Credentials::load(const std::filesystem::path& directory) {
+  auto source = std::make_shared<Source>();
+  source->directory = std::filesystem::absolute(directory);
+  TRY(source->reload_files());
+  Credentials credentials(nullptr, source->identity);
+  credentials.source_ = std::move(source);
   return credentials;
 }
 
+std::shared_ptr<SSL_CTX> Credentials::get_tls_context() const {
+  if (!source_) return tls_context_;
+  const std::lock_guard lock(source_->mutex);
+  const Status status = source_->reload_files();
+  const std::string error = status ? "" : status.error().message;
+  if (std::exchange(source_->last_error, error) != error && !status) {
+    spdlog::warn("keeping the previous credentials: {}", error);
+  }
+  return source_->tls_context;
+}
+
 Result<Credentials> Credentials::create(const std::string& authority_pem, const KeyPair& key_pair) {
-  const Certificate authority = TRY(parse_certificate(authority_pem));
+  TRY(parse_certificate(authority_pem));
   const Certificate certificate = TRY(parse_certificate(key_pair.certificate_pem));
   const PrivateKey key = TRY(parse_key(key_pair.key_pem));
   Identity identity = TRY(parse_identity(certificate.get()));
@@ -178,7 +252,7 @@ Result<Credentials> Credentials::create(const std::string& authority_pem, const 
       SSL_CTX_set1_groups_list(context, "P-256") != 1 ||
       SSL_CTX_use_certificate(context, certificate.get()) != 1 ||
       SSL_CTX_use_PrivateKey(context, key.get()) != 1 || SSL_CTX_check_private_key(context) != 1 ||
-      X509_STORE_add_cert(SSL_CTX_get_cert_store(context), authority.get()) != 1) {
+      !add_authorities(context, authority_pem)) {
     return make_openssl_error(ErrorCode::kInvalidArgument, "unusable certificate or key");
   }
   SSL_CTX_set_verify(context, SSL_VERIFY_PEER | SSL_VERIFY_FAIL_IF_NO_PEER_CERT, nullptr);

@@ -31,6 +31,9 @@ Result<KeyPair> create_authority();
 /// Issues a certificate for `name` (1 to 64 bytes) and `role`, signed by `authority`.
 Result<KeyPair> issue_certificate(const KeyPair& authority, const std::string& name, Role role);
 
+/// Returns what the first certificate of `certificate_pem` states.
+Result<Identity> parse_identity(const std::string& certificate_pem);
+
 /// Writes ca.pem, certificate.pem and key.pem (mode 0600) into `directory`, which it creates. To
 /// store the CA itself, pass it as both `authority` and `key_pair`.
 Status save_credentials(const std::filesystem::path& directory, const KeyPair& authority,
@@ -39,24 +42,30 @@ Status save_credentials(const std::filesystem::path& directory, const KeyPair& a
 /// Reads certificate.pem and key.pem from `directory`.
 Result<KeyPair> load_key_pair(const std::filesystem::path& directory);
 
-/// A process's certificate, its key and the CA that it trusts. Cheap to copy; thread-safe.
+/// A process's certificate, its key and the CAs that it trusts. Cheap to copy; thread-safe.
 class Credentials {
  public:
-  /// Reads ca.pem, certificate.pem and key.pem from `directory`.
+  /// Reads ca.pem, certificate.pem and key.pem from `directory`, now and for each new connection.
   static Result<Credentials> load(const std::filesystem::path& directory);
+  /// `authority_pem` holds one or more certificates.
   static Result<Credentials> create(const std::string& authority_pem, const KeyPair& key_pair);
   /// Issues a certificate and uses it without storing it.
   static Result<Credentials> issue(const KeyPair& authority, const std::string& name, Role role);
 
+  /// Returns that of the first certificate. A later one has the same name and role.
   const Identity& get_identity() const { return identity_; }
-  ssl_ctx_st* get_tls_context() const { return tls_context_.get(); }
+  /// Uses the directory's current files, or the last usable ones.
+  std::shared_ptr<ssl_ctx_st> get_tls_context() const;
 
  private:
+  struct Source;
+
   Credentials(std::shared_ptr<ssl_ctx_st> tls_context, Identity identity)
       : tls_context_(std::move(tls_context)), identity_(std::move(identity)) {}
 
   std::shared_ptr<ssl_ctx_st> tls_context_;
   Identity identity_;
+  std::shared_ptr<Source> source_;  ///< Null unless loaded from a directory.
 };
 
 }  // namespace exnode::rpc

@@ -28,7 +28,7 @@ void set_socket_option(int socket, int level, int option, int value) {
 }  // namespace
 
 Transport::Transport(FileDescriptor socket, const Credentials& credentials, bool is_server)
-    : socket_(std::move(socket)), tls_(SSL_new(credentials.get_tls_context())) {
+    : socket_(std::move(socket)), tls_(SSL_new(credentials.get_tls_context().get())) {
   CHECK(tls_ != nullptr);
   set_socket_option(socket_.get(), IPPROTO_TCP, TCP_NODELAY, 1);
   // The kernel drops a connection whose peer has vanished or stopped reading for a minute.

@@ -87,6 +87,7 @@ void NodeMonitor::handle_heartbeat_reply(const std::shared_ptr<NodeLink>& node,
   if (!reply) {
     if (!is_latest) return;
     last_error_ = reply.error();
+    node->refuses_client = last_error_.code == ErrorCode::kPermissionDenied;
     node->retry_time =
         Clock::now() + node->retry_delay * static_cast<int>(50 + generate_random_id() % 100) / 100;
     node->retry_delay = std::min(node->retry_delay + kRetryDelayStep, kMaxRetryDelay);
@@ -96,6 +97,7 @@ void NodeMonitor::handle_heartbeat_reply(const std::shared_ptr<NodeLink>& node,
     return;
   }
   node->retry_delay = {};
+  node->refuses_client = false;
   for (const auto& update : reply->sessions()) observer_.handle_session_update(update, send_time);
   // Only the latest request stated the leadership version that this link holds.
   if (!is_latest) return;
@@ -110,6 +112,15 @@ void NodeMonitor::handle_heartbeat_reply(const std::shared_ptr<NodeLink>& node,
   context_.mutex.defer(context_.make_locked([this, node] {
     if (!node->is_heartbeat_open) send_heartbeat(node);
   }));
+}
+
+bool NodeMonitor::is_refused() const {
+  bool has_refusal = false;
+  for (const auto& [address, node] : nodes_) {
+    if (node->retry_delay == Duration::zero()) return false;
+    has_refusal |= node->refuses_client;
+  }
+  return has_refusal;
 }
 
 void NodeMonitor::request_map(uint64_t version) {

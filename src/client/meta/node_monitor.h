@@ -23,6 +23,7 @@ struct NodeLink {
   uint64_t heartbeat_count = 0;
   TimePoint retry_time;
   Duration retry_delay{};
+  bool refuses_client = false;  ///< The last heartbeat failed with kPermissionDenied.
   bool is_heartbeat_open = false;
   bool is_removed = false;
 };
@@ -61,6 +62,9 @@ class NodeMonitor {
   void request_map(uint64_t version);
   const Error& get_last_error() const { return last_error_; }
   std::vector<std::shared_ptr<NodeLink>> list_nodes() const;
+
+  /// Returns true if no node answers and one refuses this client, as after a revocation.
+  bool is_refused() const;
 
  private:
   void set_addresses(const std::vector<std::string>& addresses);

@@ -226,6 +226,7 @@ void ShardClient::fail_call(CallId id, std::unexpected<Error> error) {
 void ShardClient::tick(TimePoint now) {
   if (leases_->detect_lapse(now)) notify_shard_revoked([] {});
   const auto view = route_.node || calls_.empty() ? nullptr : context_.maps->get_view();
+  const bool is_refused = view && monitor_.is_refused();
   const bool is_unknown = view && shard_ >= view->get_shard_count();
   std::vector<std::pair<CallId, std::unexpected<Error>>> failures;
   for (const auto& [id, call] : calls_) {
@@ -233,6 +234,10 @@ void ShardClient::tick(TimePoint now) {
     const char* name = call->operation.name;
     if (call->options.stop_token.stop_requested()) {
       failures.emplace_back(id, make_error(ErrorCode::kCancelled, "{} was cancelled", name));
+    } else if (is_refused) {
+      failures.emplace_back(
+          id, make_error(ErrorCode::kPermissionDenied,
+                         "cannot {}: the metadata nodes refuse this client's certificate", name));
     } else if (age >= call->options.timeout) {
       const std::string cause = route_.node ? call->last_failure : "the shard has no leader";
       failures.emplace_back(

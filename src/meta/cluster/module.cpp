@@ -9,6 +9,7 @@
 #include "meta/cluster/map_table.h"
 #include "meta/cluster/meta_node_monitor.h"
 #include "meta/cluster/rule_table.h"
+#include "meta/cluster/security.h"
 #include "meta/cluster/shard_placement.h"
 #include "meta/store/system_keys.h"
 #include "rpc/address.h"
@@ -235,6 +236,7 @@ Result<pb::ClusterMap> complete_initial_map(pb::ClusterMap map) {
 
 void register_cluster(Registry& registry) {
   register_rule_table(registry);
+  register_security(registry);
   registry.add_command(op::kRegisterDepot, register_depot);
   registry.add_command(op::kUpdateDepots, update_depots);
   registry.add_command(op::kSetDepotDraining, set_depot_draining);

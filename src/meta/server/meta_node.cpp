@@ -5,6 +5,7 @@
 #include <sys/file.h>
 
 #include "client/meta/connect.h"
+#include "client/restrictions.h"
 #include "common/file.h"
 #include "meta/cluster/meta_node_monitor.h"
 #include "meta/cluster/module.h"
@@ -50,7 +51,12 @@ class MetaNode final : public Daemon {
         directory_lock_(std::move(directory_lock)),
         context_{std::move(registry), WorkerPool(get_thread_count())},
         runtime_(get_thread_count(), "meta-io"),
-        server_(runtime_, credentials_),
+        server_(runtime_, credentials_,
+                {.is_revoked =
+                     [maps = context_.maps](const rpc::Identity& peer) {
+                       const auto cluster = maps->get_view();
+                       return cluster && client::is_revoked(cluster->get_map(), peer);
+                     }}),
         replicas_(context_, config.data_dir / kShardsDirectory, config.cache_bytes),
         heartbeats_(*context_.maps, replicas_) {
     register_sessions(context_.registry);

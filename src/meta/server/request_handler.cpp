@@ -1,6 +1,7 @@
 #include "meta/server/request_handler.h"
 
 #include "client/meta/protocol.h"
+#include "client/restrictions.h"
 #include "common/metrics.h"
 
 namespace exnode::meta {
@@ -100,6 +101,11 @@ Result<const Registry::Handler*> RequestHandler::check_request(
 
 void RequestHandler::execute_request(const rpc::Identity& peer, pb::MetaRequest request,
                                      rpc::Responder<pb::MetaReply> responder) {
+  if (request.has_user() && request.user() == 0) {
+    const auto cluster = node_.maps->get_view();
+    if (cluster && client::get_restriction(cluster->get_map(), peer.name).squashes_root())
+      request.set_user(client::kNobodyId);
+  }
   const auto handler = check_request(peer, request);
   if (!handler) return responder.respond(make_reply(std::unexpected(handler.error())));
   const auto leader = replicas_.find_leader(request.shard());

@@ -4,7 +4,9 @@
 
 #include "client/meta/lease_key_conversion.h"
 #include "client/operations/session.h"
+#include "client/restrictions.h"
 #include "common/metrics.h"
+#include "meta/store/system_keys.h"
 
 namespace exnode::meta {
 namespace {
@@ -113,16 +115,26 @@ void ShardLeader::tick() {
   }
 }
 
+bool ShardLeader::is_client_revoked(SessionId session) const {
+  const auto cluster = node_.maps->get_view();
+  if (cluster->get_map().client_restrictions().empty()) return false;
+  const auto record =
+      store_->get_snapshot()->load<pb::Session>(system_keys::make_session_key(session));
+  return record && client::get_restriction(cluster->get_map(), record->client_name()).is_revoked();
+}
+
 void ShardLeader::evict_silent_sessions() {
   const Duration timeout = std::max(
       kMinSessionTimeout, kSessionTimeoutLeasePeriods * node_.maps->get_view()->get_lease_period());
   const TimePoint now = node_.active_clock.get_time();
   for (auto& [session, liveness] : sessions_) {
-    if (now - liveness.last_heartbeat_time < timeout) continue;
+    const Duration silence = now - liveness.last_heartbeat_time;
+    if (silence < kLeaderLeaseDuration || (silence < timeout && !is_client_revoked(session)))
+      continue;
     // From here on heartbeats are ignored, so the session holds no lease when it ends.
     if (!std::exchange(liveness.is_being_evicted, true)) {
       spdlog::warn("shard {} evicts session {:#x} after {:.0f} s of silence", shard_, session,
-                   get_seconds(timeout));
+                   get_seconds(silence));
       get_counter("exnode_meta_evicted_sessions_total", "Sessions evicted for silence").Increment();
     }
     pb::EvictSessionRequest eviction;

@@ -76,6 +76,7 @@ class ShardLeader : public std::enable_shared_from_this<ShardLeader> {
                     pb::MetaReply& reply);
   /// Sends a query's `reply` once no client can serve an older value of `key`.
   void send_settled_reply(LeaseKey key, pb::MetaReply reply, MetaCallback callback);
+  bool is_client_revoked(SessionId session) const;
   void evict_silent_sessions();
 
   NodeContext& node_;

@@ -13,6 +13,7 @@
 #include "meta/layout/segment_table.h"
 #include "meta/namespace/inode_table.h"
 #include "meta/namespace/module.h"
+#include "meta/rules/module.h"
 #include "meta/work/job_table.h"
 #include "meta/work/module.h"
 #include "support/test_shards.h"
@@ -33,6 +34,7 @@ class WorkTest : public testing::Test {
     register_namespace(registry);
     register_layout(registry);
     register_work(registry);
+    register_rules(registry);
     return registry;
   }
 

@@ -1,0 +1,19 @@
+#pragma once
+
+#include "client/operations/operation.h"
+#include "proto/cluster.pb.h"
+
+/// Operations of shard 0 on the cluster map's keys and restrictions.
+namespace exnode::op {
+
+inline constexpr Operation<pb::RestrictClientRequest, pb::Empty> kRestrictClient{
+    {32, "restrict_client", Kind::kCommand, kAdmin | kRootUser}};
+inline constexpr Operation<pb::RevokeCertificateRequest, pb::Empty> kRevokeCertificate{
+    {33, "revoke_certificate", Kind::kCommand, kAdmin | kRootUser}};
+/// Only `grace_period_ms` is used.
+inline constexpr Operation<pb::KeyRotation, pb::Empty> kStartKeyRotation{
+    {34, "start_key_rotation", Kind::kCommand, kAdmin | kRootUser}};
+inline constexpr Operation<pb::AdvanceKeyRotationRequest, pb::Empty> kAdvanceKeyRotation{
+    {35, "advance_key_rotation", Kind::kIdempotentCommand, kInternal}};
+
+}  // namespace exnode::op

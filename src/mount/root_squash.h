@@ -1,0 +1,30 @@
+// The kernel lets root pass every permission check, so a mount with root squash repeats the checks
+// for root as nobody. Each function passes at once for any other caller.
+#pragma once
+
+#include <sys/stat.h>
+#include <unistd.h>
+
+#include "mount/request.h"
+
+namespace exnode::mount {
+
+bool squashes_root(const MountState& mount);
+
+/// Fails with EACCES unless the mode bits grant `access`, a combination of R_OK, W_OK and X_OK.
+Status check_squashed_access(Request& request, InodeId inode, int access);
+
+/// `flags` are those of open(2).
+Status check_squashed_open(Request& request, InodeId inode, int flags);
+
+/// Checks that `entry` may be added, replaced or removed.
+Status check_squashed_entry_change(Request& request, const LeaseKey& entry);
+
+/// Checks what check_attribute_change leaves to the kernel.
+Status check_squashed_attribute_change(Request& request, InodeId inode, const struct stat& values,
+                                       int fields);
+
+/// `access` is R_OK or W_OK.
+Status check_squashed_xattr(Request& request, InodeId inode, std::string_view name, int access);
+
+}  // namespace exnode::mount
