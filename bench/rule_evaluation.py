@@ -1,17 +1,19 @@
 """Files that the policy engine evaluates a second, its CPU cost, and users' p99 beside it.
 
-Alternates periods without rules and with back-to-back passes. Prints one line of JSON for each.
+Alternates periods without rules and with back-to-back passes. Prints one line of JSON for each,
+and then the p99 over all periods of each kind.
 """
 
 import time
 
 from bench.jobs import Workload
 from bench.measurement import get_cpu_seconds
-from bench.scale_support import (add_files, create_parser, create_top_directories, measure_cores,
-                                 print_result, run_temporary_cluster)
+from bench.scale_support import (add_files, create_parser, create_top_directories, print_result,
+                                 run_temporary_cluster)
 from harness.cluster import Cluster, run_exnode, run_exnode_json, wait_until
 
 SHARD_COUNT = 4
+WARM_UP_SECONDS = 20
 # The added files' bytes do not exist, so nothing may migrate or be repaired.
 CLUSTER_OPTIONS = ["--meta-shards", SHARD_COUNT, "--lease-period", "2h", "--migrators", 0]
 # No file moves: each is tested against every rule, by age, name, owner and directory.
@@ -59,8 +61,8 @@ def measure_period(cluster: Cluster, workload: Workload, label: str, seconds: fl
 def main() -> None:
     parser = create_parser(__doc__)
     parser.add_argument("--files", type=int, default=2_000_000)
-    parser.add_argument("--seconds", type=float, default=10, help="of each period")
-    parser.add_argument("--rounds", type=int, default=3)
+    parser.add_argument("--seconds", type=float, default=5, help="of each period")
+    parser.add_argument("--rounds", type=int, default=8)
     arguments = parser.parse_args()
     with run_temporary_cluster(arguments.directory, *CLUSTER_OPTIONS) as cluster:
         mount = cluster.mounts[0]
@@ -70,7 +72,6 @@ def main() -> None:
         cluster.start()
         rules_path = cluster.directory / "rules.toml"
         rules_path.write_text(RULES)
-        print_result("no_rules_no_load", **measure_cores(cluster.list_processes(role="meta"), 3))
         start_time = time.monotonic()
         preview = run_exnode_json("rules", "apply", rules_path, "--dry-run", cwd=mount)
         print_result("dry_run", files=preview["files"], explicit_files=preview["explicit_files"],
@@ -78,12 +79,13 @@ def main() -> None:
         with Workload([mount / "load"]) as workload:
             workload.write_files(64, 64 << 20)
             workload.start_jobs()
-            for index in range(arguments.rounds):
-                measure_period(cluster, workload, f"idle{index}", arguments.seconds)
+            time.sleep(WARM_UP_SECONDS)
+            for _ in range(arguments.rounds):
+                measure_period(cluster, workload, "idle", arguments.seconds)
                 run_exnode("rules", "apply", rules_path, cwd=mount)
                 wait_until(lambda: run_exnode_json("rules", "status", cwd=mount)["evaluated_shards"]
                            == SHARD_COUNT, 600, "every shard has finished a pass", 0.2)
-                measure_period(cluster, workload, f"rules{index}", arguments.seconds)
+                measure_period(cluster, workload, "rules", arguments.seconds)
                 run_exnode("rules", "clear", cwd=mount)
                 time.sleep(1)
             for label, classes in sorted(workload.stop_jobs().items()):
