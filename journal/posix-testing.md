@@ -1,0 +1,43 @@
+# Testing POSIX behavior across mounts
+
+**Problem.** pjdfstest, fsx and fsstress passed, but the first two use one mount and the third checks
+no result. The first model test had one user and synced every write.
+
+**Choice.** The model is a local directory, not a re-implementation. Six processes (three users on
+two mounts) repeat each seeded call on both and compare results and errno values. Separate processes
+give real credentials and `fcntl` owners. Bytes stay unsynced until the next step is on the other
+mount. CI runs 3 seeds of 3,000 steps; every bug below needed a seed beyond those, so each has its own
+regression test, unless the table says otherwise.
+
+| Bug | Cause | Fix |
+|---|---|---|
+| A former owner could still change an open file after another mount's `chown` | The kernel checks cached attributes without refreshing them | The mount checks again |
+| A setuid bit that another mount set survived a write (found by a directed test) | The same | The mount clears it on every kind of write |
+| `SEEK_END` gave the old size after another mount's truncation (3 of 27 seeds) | Invalidating inside GETATTR makes the kernel ignore that reply | No invalidation when the size may have shrunk |
+| `open` succeeded where the local one gave `EACCES` (1 of 27) | Probably the same, or a late invalidation of ACLs; not isolated, and no test of its own | No invalidation without a handle; revocations wait |
+| An OFD lock outlived `close` on its own mount (found by reading) | RELEASE is asynchronous | A conflict with a description being released is waited out |
+| `rename` of a directory that the other mount had moved gave `ESTALE` | The kernel's one retry overtook the removal of the old dentry | The retry waits in its path walk |
+
+For the last one, 16 threads renaming through two mounts saw 5 failures in about 10,900 renames
+before and none in 6,187 after. The first attempt made the thread's *next lookup* wait; that lookup
+can be the rename's own second one, under the lock, and the calls stalled for the whole 15 s timeout.
+
+**Wrong guesses.** Two mismatches were differences between tmpfs and ext4 or left unspecified (setgid
+after removing an ACL; hole granularity). The model avoids them, and the limits in `docs/posix.md`.
+
+**Deadlock detection.** An interrupted wait stays on the leader for up to 800 ms, so reporting a cycle
+at first sight could give a false `EDEADLK`. A cancel message would race with the next request.
+Waking the other waiters and counting only those that return needs no new message. (Only reasoned.)
+
+## Where real programs spend their time
+
+`strace -c -w`, cluster on tmpfs, machine shared at a load average of 140.
+
+| Program | Share of time in system calls |
+|---|---|
+| `tar -x`, 704 files | `utimensat` 32% (data commit, then a second commit), create 19%, `fchown` 15%, ACL 13%, `fchmod` 10% |
+| SQLite, 100 transactions | `fcntl` 41% (9 commits a transaction), `fdatasync` 20%, `pwrite` 12% |
+
+A call that commits took 1.4 to 2.6 ms and one that the mount answers alone 0.27 ms. Acknowledging
+attribute changes before they are durable, as the peer does, would break I7. Not yet tried: carrying
+explicit times in the data commit, and delegating an uncontended file's locks to one mount.
