@@ -133,17 +133,20 @@ def test_load_causes_no_false_damage(cluster):
 def test_fsck_counts_released_allocations_until_they_are_deleted(start_cluster):
     # With 16 shards, a depot renews with each only every 4 s.
     cluster = start_cluster("--no-throttle", "--meta-shards", 16)
-    paths = [cluster.mounts[0] / str(index) for index in range(4)]
-    for path in paths:
-        path.write_bytes(generate_bytes(20 * MIB, seed=1))
-    for path in paths:
-        path.unlink()
+    paths = []
 
     def find_orphans():
         report = cluster.run_fsck()
         return report["orphan_allocations"] and report
 
-    report = wait_until(find_orphans, 20, "fsck sees orphans")
+    # A slow fsck may miss the seconds for which one file's orphans exist, so files keep coming.
+    def delete_file_and_find_orphans():
+        paths.append(cluster.mounts[0] / str(len(paths)))
+        paths[-1].write_bytes(generate_bytes(20 * MIB, seed=1))
+        paths[-1].unlink()
+        return find_orphans()
+
+    report = wait_until(delete_file_and_find_orphans, 60, "fsck sees orphans", interval=1)
     assert 0 < report["orphan_bytes"] <= 3 * len(paths) * 20 * MIB
     wait_until(lambda: not list_allocations(cluster, "ssd"), 20, "the depots are empty")
     assert not find_orphans()
