@@ -41,7 +41,12 @@ void QueueScheduler::update_queue(const QueueChanged& change) {
     Queue queue{.planner = QueuePlanner(context_, shared_, change.first_added_inode)};
     entry = queues_.emplace(change.queue.id(), std::move(queue)).first;
   }
-  entry->second.planner.update_queue(change.queue, change.first_added_inode);
+  Queue& queue = entry->second;
+  // The wait that the old limit imposed must not outlast it.
+  if (queue.planner.get_queue().spec().bandwidth_limit() != change.queue.spec().bandwidth_limit()) {
+    queue.next_claim_time = std::min(queue.next_claim_time, context_.get_time());
+  }
+  queue.planner.update_queue(change.queue, change.first_added_inode);
 }
 
 const pb::WorkQueue* QueueScheduler::find_queue(QueueId id) const {
