@@ -92,8 +92,10 @@ Result<pb::Inode> change_attributes(Request& request, InodeId inode, const struc
                                     int fields) {
   MountState& mount = request.mount;
   const std::stop_token stop_token = request.get_stop_token();
-  TRY(check_attribute_change(request, inode, values, fields));
   const bool changes_size = fields & FUSE_SET_ATTR_SIZE;
+  // The kernel clears setuid bits by sending a whole mode, which may predate another mount's chmod.
+  if (changes_size) fields &= ~FUSE_SET_ATTR_MODE;
+  TRY(check_attribute_change(request, inode, values, fields));
   // A truncation sets mtime by itself.
   if (changes_size && (fields & FUSE_SET_ATTR_MTIME_NOW)) fields &= ~FUSE_SET_ATTR_MTIME;
   const auto change = make_change(inode, values, fields);
@@ -104,6 +106,7 @@ Result<pb::Inode> change_attributes(Request& request, InodeId inode, const struc
     resize.set_offset(values.st_size);
     pb::Inode record = TRY(mount.file_io->resize(resize, stop_token));
     TRY(clear_privileges(request, record));
+    if (record.mode() & (S_ISUID | S_ISGID)) record = TRY(mount.names.get_inode(inode, stop_token));
     constexpr int kOtherFields = FUSE_SET_ATTR_MODE | FUSE_SET_ATTR_UID | FUSE_SET_ATTR_GID |
                                  FUSE_SET_ATTR_ATIME | FUSE_SET_ATTR_MTIME;
     if ((fields & kOtherFields) == 0) return record;

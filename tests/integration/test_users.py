@@ -91,3 +91,17 @@ def test_change_clears_a_setuid_bit_that_another_mount_set(directories, home, ch
         with act_as(USER):
             change(file.fileno())
     assert stat.S_IMODE((directories[0] / "foreign").stat().st_mode) == 0o777
+
+
+def test_truncation_of_a_setuid_file_keeps_the_chmod_of_another_mount(directories, home):
+    (home / "own").chmod(0o4777)
+    with open(home / "own", "r+b", buffering=0) as file:
+        file.read()
+        with open(directories[0] / "own", "ab") as appender:
+            appender.write(b"makes the first mount raise the kernel's size")
+        file.write(b"dirty")
+        os.fsync(file.fileno())
+        (directories[0] / "own").chmod(0o4700)
+        with act_as(USER):
+            file.truncate(1)
+    assert stat.S_IMODE((directories[0] / "own").stat().st_mode) == 0o700
