@@ -44,6 +44,11 @@ policy = "archive"
 """
 
 
+def has_finished_pass(cluster: Cluster) -> bool:
+    status = run_exnode_json("rules", "status", cwd=cluster.mounts[0])
+    return bool(status["evaluated_shards"] == SHARD_COUNT)
+
+
 def measure_period(cluster: Cluster, workload: Workload, label: str, seconds: float) -> None:
     nodes = cluster.list_processes(role="meta")
     metric = "exnode_meta_rule_evaluated_files_total"
@@ -83,8 +88,7 @@ def main() -> None:
             for _ in range(arguments.rounds):
                 measure_period(cluster, workload, "idle", arguments.seconds)
                 run_exnode("rules", "apply", rules_path, cwd=mount)
-                wait_until(lambda: run_exnode_json("rules", "status", cwd=mount)["evaluated_shards"]
-                           == SHARD_COUNT, 600, "every shard has finished a pass", 0.2)
+                wait_until(lambda: has_finished_pass(cluster), 600, "a pass has ended", 0.2)
                 measure_period(cluster, workload, "rules", arguments.seconds)
                 run_exnode("rules", "clear", cwd=mount)
                 time.sleep(1)

@@ -163,7 +163,10 @@ Status show_exnode(const ShowOptions& options) {
                {"size", format_byte_count(inode.size())},
                {"policy", get_policy_name(*exnode.cluster, inode.policy()) +
                               (inode.is_policy_explicit() ? " (explicit)" : "")},
-               {"compliant", exnode.is_compliant() ? "yes" : "no, migrating"}});
+               {"compliant",
+                exnode.is_compliant()
+                    ? "yes"
+                    : "no: migrating, or left by a cancelled job (`exnode migrate` finishes it)"}});
   if (exnode.extents.empty() || inode.size() == 0) return {};
   fmt::print("\n[{}]\n # in policy   s staged   ! to be migrated   . hole\n\n",
              draw_layout(exnode));

@@ -6,10 +6,11 @@ import time
 from contextlib import contextmanager
 
 import pytest
-from support import CODINGS, MIB, generate_bytes, get_codings, get_identity
+from support import CODINGS, MIB, generate_bytes, get_identity
 
 from harness.cluster import get_exnode, migrate_paths, run_exnode, run_exnode_json, wait_until
 
+TIERS = {"mirror": "ssd", "capacity": "capacity", "archive": "archive"}
 TIERING_RULES = """
 [[rule]]
 name = "hot"
@@ -34,7 +35,10 @@ def apply_rules(cluster, text, *options):
 
 
 def is_stored_as(path, policy):
-    return get_exnode(path)["policy"] == policy and get_codings(path) == {CODINGS[policy]}
+    exnode = get_exnode(path)
+    layouts = {((segment["data_count"], segment["parity_count"]), fragment["tier"])
+               for segment in exnode["segments"] for fragment in segment["fragments"]}
+    return exnode["policy"] == policy and layouts == {(CODINGS[policy], TIERS[policy])}
 
 
 def wait_for_policy(paths, policy):
@@ -112,8 +116,6 @@ def test_data_cools_stays_pinned_and_reheats_under_live_io(cluster):
         wait_for_policy(fresh, "capacity")
         with repeat_in_background(read_reheated_file):
             wait_for_policy(fresh[:1], "mirror")
-            assert {fragment["tier"] for segment in get_exnode(fresh[0])["segments"]
-                    for fragment in segment["fragments"]} == {"ssd"}
         wait_for_policy([pinned], "archive")
     assert all(is_stored_as(path, "capacity") for path in fresh[1:])
     assert get_identity(fresh[1]) == identity

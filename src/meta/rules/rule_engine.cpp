@@ -92,23 +92,29 @@ void RuleEngine::run_step() {
 }
 
 void RuleEngine::propose_moves() {
-  pb::ApplyMovesRequest request;
-  request.set_rules_version(rules_.version());
-  const int count = std::min<int>(static_cast<int>(moves_.size()), op::kMaxInodesPerCommand);
-  request.mutable_moves()->Add(moves_.end() - count, moves_.end());
-  // A file that a failover makes this pass miss is evaluated by the next one.
-  request.set_cursor(count < std::ssize(moves_) ? stored_cursor_
-                     : pass_->is_finished()     ? 0
-                                                : pass_->get_cursor());
-  context_.propose(op::kApplyMoves, request, pb::PRIORITY_MIGRATION,
-                   [this, count, cursor = request.cursor()](const Result<pb::Empty>& reply) {
-                     is_busy_ = reply.has_value();
-                     if (!reply) return;
-                     moves_.resize(moves_.size() - count);
-                     stored_cursor_ = cursor;
-                     checkpoint_time_ = context_.get_time();
-                     continue_pass();
-                   });
+  const InodeId cursor = pass_->is_finished() ? 0 : pass_->get_cursor();
+  const auto handle_reply = [this, cursor](const Result<pb::Empty>& reply) {
+    has_failed_command_ |= !reply;
+    if (--pending_command_count_ > 0) return;
+    // The next tick repeats all commands, which is harmless.
+    is_busy_ = !std::exchange(has_failed_command_, false);
+    if (!is_busy_) return;
+    moves_.clear();
+    stored_cursor_ = cursor;
+    checkpoint_time_ = context_.get_time();
+    continue_pass();
+  };
+  auto next = moves_.begin();
+  do {
+    const auto end = next + std::min<ptrdiff_t>(moves_.end() - next, op::kMaxInodesPerCommand);
+    pb::ApplyMovesRequest request;
+    request.set_rules_version(rules_.version());
+    request.mutable_moves()->Add(next, end);
+    request.set_cursor(end == moves_.end() ? cursor : stored_cursor_);
+    ++pending_command_count_;
+    context_.propose(op::kApplyMoves, request, pb::PRIORITY_MIGRATION, handle_reply);
+    next = end;
+  } while (next != moves_.end());
 }
 
 void RuleEngine::finish_pass() {

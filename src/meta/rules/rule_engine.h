@@ -32,6 +32,8 @@ class RuleEngine : public LeaderService {
   std::vector<pb::ApplyMovesRequest::Move> moves_;  ///< Accepted, and not yet applied.
   bool is_busy_ = false;                            ///< A callback is outstanding.
   bool is_resumed_ = false;                         ///< This pass began at a stored cursor.
+  int pending_command_count_ = 0;
+  bool has_failed_command_ = false;
   InodeId stored_cursor_ = 0;
   TimePoint checkpoint_time_;
   TimePoint next_pass_time_;
