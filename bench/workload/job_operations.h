@@ -26,7 +26,8 @@ class JobOperations {
   Status open_files();
   /// Returns whether the class needs, but the data set lacks, a file of at least one block.
   bool lacks_files_for(std::string_view name) const {
- return hot_files_.empty() && (name == "read" || name == "rewrite" || name == "append"); }
+    return hot_files_.empty() && (name == "read" || name == "rewrite" || name == "append");
+  }
   /// Checks the files that the "create" class wrote.
   Status verify_created_files();
 

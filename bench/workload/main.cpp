@@ -45,7 +45,8 @@ class Workload {
     if (!operations_) TRY(operations_.emplace(*data_set_, roots_).open_files());
     for (const auto& [name, rate] : rates) {
       if (operations_->lacks_files_for(name)) {
-        return make_error(ErrorCode::kInvalidArgument, "class '{}' needs a file of 4096 bytes", name);
+        return make_error(ErrorCode::kInvalidArgument, "class '{}' needs a file of 4096 bytes",
+                          name);
       }
     }
     open_loop_ = std::make_unique<OpenLoop>(*operations_, rates, seed_ += 1000);

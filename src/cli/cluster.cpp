@@ -111,8 +111,7 @@ Result<Manifest> prepare_cluster(ClusterOptions options, const CLI::App& command
 
 Status stop_cluster(const Manifest& manifest) {
   // Clients go first, so that they can still save their data and close their sessions.
-  const Status client_status =
-      stop_processes(manifest, manifest.select_processes({"mount", "migrator"}));
+  Status client_status = stop_processes(manifest, manifest.select_processes({"mount", "migrator"}));
   TRY(stop_processes(manifest, manifest.select_processes({"depot", "meta"})));
   return client_status;
 }

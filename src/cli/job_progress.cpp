@@ -57,7 +57,7 @@ Result<pb::Job> wait_for_job(mount::ControlClient& client, uint64_t job_id) {
       print_reason("metadata shard 0 does not answer");
       continue;
     }
-    const pb::Job job = TRY(reply);
+    pb::Job job = TRY(reply);
     switch (job.state()) {
       case pb::Job::STATE_SUCCEEDED:
         return job;

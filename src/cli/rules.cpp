@@ -136,6 +136,7 @@ Result<pb::RulePassResult> preview_shard(const RulesOptions& options, const pb::
 Status run_dry_run(const RulesOptions& options, const pb::RuleSet& rules,
                    const ClusterView& cluster) {
   std::vector<std::future<Result<pb::RulePassResult>>> previews;
+  previews.reserve(cluster.get_shard_count());
   for (ShardId shard = 0; shard < cluster.get_shard_count(); ++shard) {
     previews.push_back(
         std::async(std::launch::async, preview_shard, std::cref(options), std::cref(rules), shard));

@@ -183,7 +183,8 @@ Status DevicePacer::run_transfer(size_t size, PieceFunction function) {
       std::this_thread::sleep_for(
           std::min<Duration>(duration * (kMinPieceSize - window) / window, kMaxIdleTime));
     }
-    if ((offset += piece_size) == size) return {};
+    offset += piece_size;
+    if (offset == size) return {};
   }
 }
 

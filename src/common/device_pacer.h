@@ -11,8 +11,9 @@
 namespace exnode {
 
 /// Keeps background I/O from delaying foreground requests, by starting it only between them and
-/// bounding its bytes in flight. Daemons on one device share their state through a mapped file. They hold no locks in it,
-/// so a killed or stopped one delays the others by at most a lease of 100 ms. Thread-safe.
+/// bounding its bytes in flight. Daemons on one device share their state through a mapped file.
+/// They hold no locks in it, so a killed or stopped one delays the others by at most a lease of 100
+/// ms. Thread-safe.
 class DevicePacer {
  public:
   /// Performs the synchronous I/O of bytes [offset, offset + size) of a transfer.
@@ -29,8 +30,8 @@ class DevicePacer {
   ~DevicePacer();
 
   /// Calls `function` for consecutive pieces of `size` bytes, at least once, and stops at its first
-  /// error. Pieces start at multiples of 4096. Unless the bandwidth is fixed, it stops waiting after
-  /// 700 ms, so that background work never starves.
+  /// error. Pieces start at multiples of 4096. Unless the bandwidth is fixed, it stops waiting
+  /// after 700 ms, so that background work never starves.
   Status run_transfer(size_t size, PieceFunction function);
 
   /// Call these around each foreground request that uses the device; background pieces wait for

@@ -44,7 +44,8 @@ void WindowController::add_baseline_sample(RequestClass request_class, Duration 
 
 void WindowController::add_loaded_sample(RequestClass request_class, Duration latency,
                                          uint32_t slowdown_percent) {
-  const Duration baseline = baselines_[std::to_underlying(request_class)].percentile_us.load() * 1us;
+  const Duration baseline =
+      baselines_[std::to_underlying(request_class)].percentile_us.load() * 1us;
   if (baseline == Duration::zero()) return;
   const bool is_slow = latency > baseline + baseline / 100 * slowdown_percent + kNegligibleDelay;
   level_ = clamp_level(clamp_level(level_) + (is_slow ? -kPercentile : 100 - kPercentile));

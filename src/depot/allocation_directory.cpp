@@ -54,7 +54,8 @@ Result<std::shared_ptr<AllocationFile>> AllocationDirectory::open_allocation(All
   const std::filesystem::path path = get_path(id);
   FileDescriptor descriptor = TRY(open_file(path, O_RDWR | (should_create ? O_CREAT : 0)));
   FileDescriptor background_descriptor = TRY(open_file(path, O_RDWR));
-  auto file = std::make_shared<AllocationFile>(path, std::move(descriptor), std::move(background_descriptor), pacer_);
+  auto file = std::make_shared<AllocationFile>(path, std::move(descriptor),
+                                               std::move(background_descriptor), pacer_);
   LruList evicted;  // Closed after the lock is released.
   const std::lock_guard lock(mutex_);
   // A cached descriptor of a file that was just removed would keep its space allocated.

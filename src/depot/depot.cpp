@@ -27,7 +27,8 @@ class Depot final : public Daemon {
     }
     lock_ = TRY(lock_directory(config.data_dir));
     const DiskIdentity identity = TRY(load_or_create_identity(config.data_dir));
-    store_ = TRY(DiskStore::open(config.data_dir, {.capacity_bytes = config.capacity_bytes, .pacing = config.pacing}));
+    store_ = TRY(DiskStore::open(
+        config.data_dir, {.capacity_bytes = config.capacity_bytes, .pacing = config.pacing}));
     service_.emplace(config, *store_, credentials);
     TRY(service_->listen(config.listen_address));
     member_.emplace(config, credentials, identity, *store_, *service_);

@@ -37,7 +37,8 @@ bool Scrubber::scrub_bytes(uint64_t size) {
     const uint64_t remaining = allocation->length - std::min(position_.offset, allocation->length);
     const uint64_t length = std::min(remaining, kMaxReadSize);
     const bool is_intact =
-        !allocation->is_damaged && store_.read(position_.id, position_.offset, length, ReadMode::kBackground).has_value();
+        !allocation->is_damaged &&
+        store_.read(position_.id, position_.offset, length, ReadMode::kBackground).has_value();
     if (is_intact) scrubbed_bytes.Increment(static_cast<double>(length));
     cost += std::max(length, kMinReadCost);
     position_.offset += length;

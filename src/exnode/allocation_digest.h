@@ -9,8 +9,8 @@
 namespace exnode {
 
 // A depot and a shard compare their sets of closed allocations through a tree of buckets. A bucket
-// is an aligned range of allocation IDs, and its digest is the sum of its allocations' hashes. These
-// definitions are part of the stored and wire formats.
+// is an aligned range of allocation IDs, and its digest is the sum of its allocations' hashes.
+// These definitions are part of the stored and wire formats.
 
 inline constexpr uint32_t kRootLevel = 0;  ///< One bucket with all IDs of a shard.
 inline constexpr uint32_t kLeafLevel = 2;  ///< Buckets of 256 reservations.

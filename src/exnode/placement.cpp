@@ -68,9 +68,9 @@ class Selection {
 };
 
 std::string describe_requirement(const pb::Policy& policy, std::string_view tier, bool is_staged) {
-  std::string text =
-      fmt::format("policy '{}' ({}) requires {} depots on distinct hosts in tier '{}'",
-                  policy.name(), describe_coding(policy), get_fragment_count(policy, is_staged), tier);
+  std::string text = fmt::format(
+      "policy '{}' ({}) requires {} depots on distinct hosts in tier '{}'", policy.name(),
+      describe_coding(policy), get_fragment_count(policy, is_staged), tier);
   if (policy.room_count() > 1) {
     text += fmt::format(", at most {} in one room", get_room_limit(policy, is_staged));
   }
@@ -93,11 +93,11 @@ std::string describe_tier(const ClusterView& cluster, std::string_view tier,
       ++full_count;
     }
   }
-  return fmt::format(
-      "the tier has {} depots: {} down, {} draining, {} failing requests, {} {}", total_count,
-      down_count, draining_count, excluded_count, full_count,
-      options.space_class == SpaceClass::kMigration ? "with only the headroom for user writes free"
-                                                    : "full");
+  return fmt::format("the tier has {} depots: {} down, {} draining, {} failing requests, {} {}",
+                     total_count, down_count, draining_count, excluded_count, full_count,
+                     options.space_class == SpaceClass::kMigration
+                         ? "with only the headroom for user writes free"
+                         : "full");
 }
 
 /// Checks that `tier` can complete `selection`. A host is in one room, so a greedy choice finds a
@@ -190,7 +190,8 @@ class Tier {
     }
     balanced_free_bytes_ =
         kBalancedFreeShare * total_free_bytes / double(std::max<size_t>(usable_count, 1));
-    for (size_t index = 0; index < ring_count; ++index) rings_.push_back(build_ring(depots_, index));
+    for (size_t index = 0; index < ring_count; ++index)
+      rings_.push_back(build_ring(depots_, index));
   }
 
   /// Selects a copyset that starts at a depot drawn in proportion to its free space.
@@ -198,8 +199,8 @@ class Tier {
                       std::mt19937_64& random) const {
     const Ring& ring = rings_[random() % rings_.size()];
     const double point = draw_fraction(random) * cumulative_free_bytes_.back();
-    const size_t index = std::ranges::lower_bound(cumulative_free_bytes_, point) -
-                         cumulative_free_bytes_.begin();
+    const size_t index =
+        std::ranges::lower_bound(cumulative_free_bytes_, point) - cumulative_free_bytes_.begin();
     walk_ring(ring, ring.positions.at(depots_[index]->id()), selection, options, random);
   }
 
@@ -223,7 +224,8 @@ class Tier {
     for (size_t step = 0; step < 2 * size && !selection.is_complete(); ++step) {
       const pb::DepotInfo& depot = *ring.depots[(start + step) % size];
       if (!is_usable(depot, options) || !has_space(depot, options.space_class)) continue;
-      if (step < size && double(depot.free_bytes()) < draw_fraction(random) * balanced_free_bytes_) {
+      if (step < size &&
+          double(depot.free_bytes()) < draw_fraction(random) * balanced_free_bytes_) {
         continue;
       }
       selection.add_if_allowed(depot);

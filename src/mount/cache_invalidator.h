@@ -75,7 +75,7 @@ class CacheInvalidator final : public client::LeaseListener {
   /// and the parent at which it waits again.
   absl::flat_hash_map<InodeId, absl::flat_hash_set<std::pair<pid_t, InodeId>>> prunes_;
   std::atomic<bool> has_prunes_ = false;  ///< Spares lookups the mutex.
-  PageRevocations page_revocations_;  // Outlives the tasks that use it.
+  PageRevocations page_revocations_;      // Outlives the tasks that use it.
   TaskPool tasks_;
   rpc::Timer check_timer_;
 };

@@ -63,7 +63,7 @@ Status check_squashed_attribute_change(Request& request, InodeId inode, const st
     return make_posix_error(EPERM);
   }
   if (is_owner) return {};
-  const Status is_writable = check_mode(record, W_OK);
+  Status is_writable = check_mode(record, W_OK);
   if (!is_writable && (fields & (FUSE_SET_ATTR_MODE | FUSE_SET_ATTR_UID | FUSE_SET_ATTR_GID))) {
     return make_posix_error(EPERM);
   }

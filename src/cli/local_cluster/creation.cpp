@@ -59,6 +59,7 @@ class AddressAllocator {
 
 std::vector<Process> list_expected_processes(const LocalClusterOptions& options) {
   std::vector<Process> processes;
+  processes.reserve(options.meta_node_count);
   // Metadata nodes take three rooms, so that no room holds a majority.
   for (uint32_t index = 0; index < options.meta_node_count; ++index) {
     processes.push_back({fmt::format("meta{}", index), "meta", "", {"abc"[index % 3]}});

@@ -28,9 +28,9 @@ const CapabilityKeyring& get_keyring(const pb::ClusterMap& map) {
 void attach_capability(pb::Fragment& fragment, CapabilityRight right, const ClusterView& cluster,
                        int64_t time_ns) {
   const auto lifetime = right == CapabilityRight::kRead ? kReadLifetime : kWriteLifetime;
-  fragment.set_capability(get_keyring(cluster.get_map())
-                              .issue_capability(fragment.allocation(), right,
-                                                time_ns + lifetime.count()));
+  fragment.set_capability(
+      get_keyring(cluster.get_map())
+          .issue_capability(fragment.allocation(), right, time_ns + lifetime.count()));
 }
 
 void attach_capabilities(pb::Segment& segment, CapabilityRight right, const ClusterView& cluster,

@@ -17,8 +17,9 @@ constexpr size_t kMaxVisitedExtents = 65536;
 Result<pb::AllocationVerdicts> query_allocations(QueryContext& context,
                                                  const pb::CheckAllocationsRequest& request) {
   if (request.allocations_size() > op::kMaxRenewalAllocations) {
-    return make_error(ErrorCode::kInvalidArgument, "a query has {} allocations, but the limit is {}",
-                      request.allocations_size(), op::kMaxRenewalAllocations);
+    return make_error(ErrorCode::kInvalidArgument,
+                      "a query has {} allocations, but the limit is {}", request.allocations_size(),
+                      op::kMaxRenewalAllocations);
   }
   return check_allocations(context.store, context.shard, request.depot(),
                            {request.allocations().data(), size_t(request.allocations_size())});

@@ -16,8 +16,9 @@ constexpr Duration kMaxGracePeriod = 2s;
 bool purge_pages(CommandContext& context, InodeId inode, size_t page_limit) {
   SegmentEditor segments(context);
   ExnodeEditor exnode(context.store, inode);
-  const uint64_t start = exnode.unmap_backward(
-      0, kEndOfOffsets, page_limit, [&](const Extent& removed) { segments.remove_reference(removed); });
+  const uint64_t start =
+      exnode.unmap_backward(0, kEndOfOffsets, page_limit,
+                            [&](const Extent& removed) { segments.remove_reference(removed); });
   exnode.flush();
   segments.flush();
   return start == 0;

@@ -107,8 +107,8 @@ void ReservationService::reserve_segments(const Caller& caller, pb::ReserveReque
                    [this, callback = std::move(callback)](Result<pb::ReserveReply> reply) mutable {
                      if (!reply) return callback(std::move(reply));
                      for (pb::Segment& segment : *reply->mutable_segments()) {
-                       attach_capabilities(segment, CapabilityRight::kWrite, *context_.get_cluster(),
-                                           context_.get_wall_time_ns());
+                       attach_capabilities(segment, CapabilityRight::kWrite,
+                                           *context_.get_cluster(), context_.get_wall_time_ns());
                      }
                      callback(std::move(reply));
                    });
@@ -134,7 +134,8 @@ void ReservationService::reserve_fragment(const Caller& caller, pb::ReserveFragm
         const auto cluster = context_.get_cluster();
         const int64_t time_ns = context_.get_wall_time_ns();
         attach_capabilities(*reply->mutable_segment(), CapabilityRight::kRead, *cluster, time_ns);
-        attach_capability(*reply->mutable_replacement(), CapabilityRight::kWrite, *cluster, time_ns);
+        attach_capability(*reply->mutable_replacement(), CapabilityRight::kWrite, *cluster,
+                          time_ns);
         callback(std::move(reply));
       });
 }
@@ -252,7 +253,8 @@ void ReservationService::seal_segment(SegmentId segment,
 }
 
 void ReservationService::track_reservation(ReservationId reservation, SessionId session) {
-  if (open_reservations_.try_emplace(reservation, Reservation{session, context_.get_time()}).second) {
+  if (open_reservations_.try_emplace(reservation, Reservation{session, context_.get_time()})
+          .second) {
     ++session_reservation_counts_[session];
   }
 }

@@ -20,11 +20,12 @@ uint32_t get_fragment_index(const pb::Fragment& fragment) {
 Status validate_progress(const pb::Segment& segment, const pb::SegmentProgress& progress) {
   if (progress.checksums_size() != segment.fragments_size() ||
       progress.length() > kMaxSegmentLength) {
-    return make_error(ErrorCode::kInvalidArgument,
-                      "progress of segment {:x} has length {} and {} checksums, expected at most {} "
-                      "and exactly {}",
-                      segment.id(), progress.length(), progress.checksums_size(), kMaxSegmentLength,
-                      segment.fragments_size());
+    return make_error(
+        ErrorCode::kInvalidArgument,
+        "progress of segment {:x} has length {} and {} checksums, expected at most {} "
+        "and exactly {}",
+        segment.id(), progress.length(), progress.checksums_size(), kMaxSegmentLength,
+        segment.fragments_size());
   }
   const SegmentGeometry geometry = get_geometry(segment);
   if (progress.length() > segment.length() && !geometry.is_mirror() &&
@@ -109,10 +110,9 @@ void SegmentEditor::close_reservation(ReservationId reservation) {
   if (!open_reservation) return;
   pb::SegmentRecord& record = edit(open_reservation->segment());
   if (open_reservation->segment() != reservation) {
-    const auto replacement =
-        std::ranges::find(record.replacements(), reservation, [](const pb::Fragment& fragment) {
-          return get_reservation(fragment.allocation());
-        });
+    const auto replacement = std::ranges::find(
+        record.replacements(), reservation,
+        [](const pb::Fragment& fragment) { return get_reservation(fragment.allocation()); });
     CHECK(replacement != record.replacements().end());
     cancel_replacement(record, get_fragment_index(*replacement));
     return;
@@ -265,8 +265,8 @@ void SegmentEditor::store_entry(Entry& entry) {
   if (after.is_sparse && !before.is_sparse) context_.events.emplace_back(SegmentBecameSparse{id});
   update_index(context_.store, make_layout_key(LayoutTable::kSparseSegments, id), before.is_sparse,
                after.is_sparse);
-  update_index(context_.store, make_layout_key(LayoutTable::kDamagedSegments, id), before.is_damaged,
-               after.is_damaged);
+  update_index(context_.store, make_layout_key(LayoutTable::kDamagedSegments, id),
+               before.is_damaged, after.is_damaged);
   if (record.recent_inodes_size() > kMaxRecentInodes) spill_inodes(record);
   context_.store.store(make_layout_key(LayoutTable::kSegments, id), record);
 }

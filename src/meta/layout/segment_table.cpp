@@ -10,8 +10,9 @@ namespace {
 
 void scan_segment_index(const Reader& store, LayoutTable table, SegmentId start,
                         SegmentVisitor visitor) {
-  store.scan(make_layout_key(table), make_layout_key(table, start),
-             [&](std::string_view key, std::string_view) { return visitor(get_key_number(key, 0)); });
+  store.scan(
+      make_layout_key(table), make_layout_key(table, start),
+      [&](std::string_view key, std::string_view) { return visitor(get_key_number(key, 0)); });
 }
 
 }  // namespace
@@ -36,7 +37,8 @@ std::vector<InodeId> list_segment_inodes(const Reader& store, const pb::SegmentR
 
 void scan_segments(const Reader& store, SegmentId start,
                    absl::FunctionRef<bool(const pb::SegmentRecord&)> visitor) {
-  store.scan(make_layout_key(LayoutTable::kSegments), make_layout_key(LayoutTable::kSegments, start),
+  store.scan(make_layout_key(LayoutTable::kSegments),
+             make_layout_key(LayoutTable::kSegments, start),
              [&](std::string_view, std::string_view value) {
                return visitor(parse_record<pb::SegmentRecord>(value));
              });

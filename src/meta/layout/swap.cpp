@@ -68,7 +68,8 @@ class Swapper {
       result.set_outcome(pb::FileSwapResult::OUTCOME_POLICY_CHANGED);
       return {};
     }
-    const Extent target{source.offset, source.length, range.target_segment(), range.target_offset()};
+    const Extent target{source.offset, source.length, range.target_segment(),
+                        range.target_offset()};
     for (const Extent& part : unchanged_parts_) {
       const Extent replacement = target.clip(part.offset, part.get_end());
       TRY(segments_.add_reference(replacement, inode.id()));

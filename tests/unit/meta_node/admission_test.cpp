@@ -34,8 +34,10 @@ TEST(AdmissionQueueTest, ForegroundLoadShrinksBudgetButNeverToZero) {
 TEST(AdmissionQueueTest, RepairGoesFirstWithoutStarvingMigration) {
   Queue queue;
   queue.record_cost(kOperation, 1us);
-  for (const int command : {10, 11}) queue.push_command(command, pb::PRIORITY_MIGRATION, kOperation, 1);
-  for (const int command : {0, 1, 2, 3}) queue.push_command(command, pb::PRIORITY_REPAIR, kOperation, 1);
+  for (const int command : {10, 11})
+    queue.push_command(command, pb::PRIORITY_MIGRATION, kOperation, 1);
+  for (const int command : {0, 1, 2, 3})
+    queue.push_command(command, pb::PRIORITY_REPAIR, kOperation, 1);
   EXPECT_EQ(admit_commands(queue, kNow), (std::vector{0, 1, 2, 10, 3, 11}));
 }
 
