@@ -61,7 +61,7 @@ Status handle_getattr(Request& request, fuse_ino_t inode, fuse_file_info* info) 
   } else if (file != nullptr) {
     mount.pages.validate_pages(record);
     // The read that follows ends at the kernel's size, which this reply alone may not change.
-    mount.pages.extend_file(inode, attributes.st_size);
+    mount.pages.extend_file(inode, attributes.st_size, record.version());
   }
   const double timeout = is_reading && !has_shrunk && mount.config.allow_unchecked_reads
                              ? grant_read_timeout(mount, record)
@@ -121,6 +121,7 @@ Status handle_setattr(Request& request, fuse_ino_t inode, struct stat* values, i
   const pb::Inode record = TRY(change_attributes(request, inode, *values, fields));
   const struct stat attributes = make_attributes(request.mount, record);
   if (S_ISREG(record.mode())) {
+    request.mount.pages.fence_extensions(inode, record.version());
     request.mount.pages.record_reported_size(inode, attributes.st_size, /*is_forced=*/true);
   }
   // The kernel applies this reply even over a later invalidation, so it gets no timeout.

@@ -188,7 +188,7 @@ void CacheInvalidator::refresh_files(std::vector<InodeId> inodes, RevocationHold
 void CacheInvalidator::synchronize_file(const pb::Inode& record) {
   if (!pages_.find_open_file(record.id())) return;
   pages_.validate_pages(record);
-  pages_.extend_file(record.id(), record.size());
+  pages_.extend_file(record.id(), record.size(), record.version());
 }
 
 void CacheInvalidator::check_open_files() {

@@ -3,6 +3,7 @@
 #include <linux/fuse.h>
 #include <sys/uio.h>
 
+#include <algorithm>
 #include <utility>
 
 #include "common/error.h"
@@ -138,17 +139,33 @@ void PageCache::lower_size_limit(InodeId inode, uint64_t old_limit, uint64_t siz
   if (upper_bound == old_limit) upper_bound = size;
 }
 
-void PageCache::extend_file(InodeId inode, uint64_t size) {
+void PageCache::fence_extensions(InodeId inode, uint64_t version) {
+  Stripe& stripe = get_stripe(inode);
+  std::unique_lock lock(stripe.mutex);
+  stripe.kernel_sizes[inode].fenced_version = version;
+  // An extension that has raised the size can wait for a page whose write-back this request blocks.
+  stripe.extension_finished.wait_for(lock, kMaxReplyDelay, [&] {
+    return std::ranges::count(stripe.extending_inodes, inode) == 0;
+  });
+}
+
+void PageCache::extend_file(InodeId inode, uint64_t size, uint64_t version) {
   Stripe& stripe = get_stripe(inode);
   std::unique_lock lock(stripe.mutex);
   auto entry = stripe.kernel_sizes.find(inode);
   if (size <= (entry == stripe.kernel_sizes.end() ? 0 : entry->second.lower_bound)) return;
   if (entry != stripe.kernel_sizes.end()) {
+    if (version < entry->second.fenced_version) return;
     entry->second.upper_bound = std::max(entry->second.upper_bound, size);
   }
+  stripe.extending_inodes.push_back(inode);
   lock.unlock();
   const TimePoint start_time = Clock::now();
   raise_kernel_size(session_, inode, size);
+  lock.lock();
+  stripe.extending_inodes.erase(std::ranges::find(stripe.extending_inodes, inode));
+  stripe.extension_finished.notify_all();
+  lock.unlock();
   // The notification leaves an empty page, which would split the next readahead.
   fuse_lowlevel_notify_inval_inode(session_, inode, static_cast<off_t>(size - 1), 1);
   lock.lock();

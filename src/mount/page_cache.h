@@ -4,6 +4,7 @@
 #include <fuse_lowlevel.h>
 
 #include <array>
+#include <condition_variable>
 #include <mutex>
 #include <optional>
 #include <vector>
@@ -19,8 +20,7 @@ namespace exnode::mount {
 ///
 /// Dropping pages waits for the reads and writes that lock them and writes dirty ones back, so it
 /// must not run on an I/O thread or inside a READ, cached WRITE or SETATTR request. Like
-/// extend_file, it makes the kernel ignore the reply to any GETATTR of the file that is in
-/// progress.
+/// extend_file, it makes the kernel ignore the reply to any pending GETATTR of the file.
 class PageCache {
  public:
   struct OpenFile {
@@ -65,7 +65,11 @@ class PageCache {
   /// Makes the kernel assume at least `size`. A reply cannot ensure that: the kernel ignores its
   /// attributes if a write or an invalidation overlapped the request, and mmap and sendfile send no
   /// request.
-  void extend_file(InodeId inode, uint64_t size);
+  /// Does nothing if the record of `version`, from which `size` comes, predates a SETATTR reply.
+  void extend_file(InodeId inode, uint64_t size, uint64_t version);
+  /// Must precede a SETATTR reply with the record of `version`, so that no extension to an older
+  /// size reaches the kernel after it.
+  void fence_extensions(InodeId inode, uint64_t version);
 
   std::optional<OpenFile> find_open_file(InodeId inode);
   std::vector<OpenFile> list_open_files();
@@ -75,10 +79,13 @@ class PageCache {
     uint64_t lower_bound = 0;
     uint64_t upper_bound = 0;
     uint64_t last_reported = 0;
+    uint64_t fenced_version = 0;
     TimePoint unstable_until;  ///< A lower size may still be on its way to the kernel.
   };
   struct alignas(64) Stripe {
     std::mutex mutex;
+    std::condition_variable extension_finished;
+    std::vector<InodeId> extending_inodes;
     uint64_t fill_count = 0;
     absl::flat_hash_map<InodeId, OpenFile> open_files;
     absl::flat_hash_map<InodeId, OpenFile> closed_files;    ///< Only those with pages.

@@ -8,6 +8,7 @@ import socket
 import stat
 import subprocess
 import time
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
@@ -302,3 +303,16 @@ def test_default_acl_grants_access_until_chmod_masks_it(directory):
     path.chmod(0o600)
     with act_as(USER), expect_errno(errno.EACCES):
         path.read_bytes()
+
+
+def test_background_validation_never_restores_a_truncated_size(directory):
+    def truncate_repeatedly(index):
+        with open(directory / f"file{index}", "w+b", buffering=0) as file:
+            for size in range(1000, 1200):
+                os.pwrite(file.fileno(), b"fills a page", 200_000)
+                os.fsync(file.fileno())
+                file.truncate(size)
+                assert file.seek(0, os.SEEK_END) == size
+
+    with ThreadPoolExecutor(16) as executor:
+        list(executor.map(truncate_repeatedly, range(16)))

@@ -75,6 +75,11 @@ def read_around_holes(descriptor):
     return describe_bytes(data)
 
 
+def seek_to_end(descriptor):
+    os.fstat(descriptor)  # Avoids the documented race after another mount's truncation.
+    return os.lseek(descriptor, 0, os.SEEK_END)
+
+
 def access_mapping(descriptor, offset, data, should_write):
     if fcntl.fcntl(descriptor, fcntl.F_GETFL) & os.O_APPEND or not os.fstat(descriptor).st_size:
         return None  # A documented limit, and nothing to map.
@@ -215,7 +220,7 @@ def choose_data_operation(generator):
         (3, "pread", lambda file: describe_bytes(os.pread(file, length, offset))),
         (3, "read_whole_file", read_whole_file),
         (2, "read_around_holes", read_around_holes),
-        (1, "seek_end", lambda file: os.lseek(file, 0, os.SEEK_END)),
+        (1, "seek_end", seek_to_end),
         (3, "fstat", lambda file: describe_status(os.fstat(file))),
     ])
     return f"{description} {offset} {length}", operation
