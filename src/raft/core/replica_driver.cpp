@@ -160,19 +160,13 @@ bool ReplicaDriver::is_complete(const std::deque<Waiter>& waiters) const {
          waiters.front().round <= replica_.get_confirmed_read_round();
 }
 
-bool ReplicaDriver::has_applicable_entries() const {
-  return !is_closed_ && replica_.get_applicable_index() > replica_.get_applied_index();
-}
-
-bool ReplicaDriver::has_task() const { return has_applicable_entries() || has_urgent_task(); }
-
-bool ReplicaDriver::has_urgent_task() const {
+bool ReplicaDriver::has_task() const {
   if (!next_task_.completions.empty() || next_task_.loses_leadership ||
       next_task_.aborts_transfer) {
     return true;
   }
   return !is_closed_ &&
-         ((replica_.is_leader() && has_applicable_entries()) || is_gain_due() ||
+         (replica_.get_applicable_index() > replica_.get_applied_index() || is_gain_due() ||
           is_complete(reads_) || is_complete(changes_) || flush_index_ != 0 ||
           (transfer_ && transfer_->phase == Transfer::Phase::kRequested) ||
           replica_.get_installable_snapshot() != nullptr || replica_.has_snapshot_request());

@@ -58,8 +58,6 @@ class ReplicaDriver {
   void close();
 
   bool has_task() const;
-  /// Like has_task, but ignores the committed entries of a follower, for which no caller waits.
-  bool has_urgent_task() const;
   /// One task is in progress at a time.
   ApplyTask take_task();
   void finish_task(const ApplyTask& task);
@@ -90,7 +88,6 @@ class ReplicaDriver {
   Status check_leader() const;
   void end_leadership();
   void end_transfer(Status status);
-  bool has_applicable_entries() const;
   bool is_gain_due() const;
   bool is_complete(const std::deque<Waiter>& waiters) const;
   void collect_entries(ApplyTask& task);

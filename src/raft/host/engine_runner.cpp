@@ -14,10 +14,6 @@ void exit_on_error(const Status& status, std::string_view operation) {
   exit_on_storage_failure(fmt::format("raft: cannot {}: {}", operation, status.error()));
 }
 
-/// A follower applies in batches, since a wake-up for each entry would delay its log writes. The
-/// next tick applies what remains.
-constexpr Duration kFollowerApplyInterval = 10ms;
-
 EngineRunner::EngineRunner(HostOptions options, rpc::Runtime& runtime, rpc::Credentials credentials)
     : options_(std::move(options)), runtime_(runtime), credentials_(std::move(credentials)) {}
 
@@ -104,15 +100,11 @@ GroupSignals* EngineRunner::find_signals(GroupId group) {
 void EngineRunner::dispatch(Lock& lock) {
   if (!is_running_) return;
   std::ranges::move(engine_->flush(), std::back_inserter(unsent_envelopes_));
-  const TimePoint now = Clock::now();
   // A lease is withdrawn here, before any message that could start another term is sent.
   for (auto& [group, signals] : groups_) {
     signals->lease_expiry = signals->driver->get_lease_expiry();
     signals->leader = signals->driver->get_replica().get_leader();
-    if (!signals->driver->has_task()) continue;
-    if (now < signals->next_wake_up_time && !signals->driver->has_urgent_task()) continue;
-    signals->next_wake_up_time = now + kFollowerApplyInterval;
-    signals->task_ready.notify_one();
+    if (signals->driver->has_task()) signals->task_ready.notify_one();
   }
   if (engine_->has_log_write()) wake_log_thread();
   if (!is_sending_) send_envelopes(lock);

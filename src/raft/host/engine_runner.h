@@ -22,7 +22,6 @@ struct GroupSignals {
   std::atomic<NodeId> leader = 0;
   PollableCondition<> task_ready;
   // Guarded by the EngineRunner's lock.
-  TimePoint next_wake_up_time;      ///< Of the apply thread, for a task that is not urgent.
   ReplicaDriver* driver = nullptr;  ///< Null unless the replica is open.
   std::filesystem::path install_directory;
 };
