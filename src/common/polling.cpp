@@ -44,23 +44,20 @@ int read_runnable_count() {
   return count;
 }
 
-bool has_idle_cores(TimePoint now) {
-  static const int core_count = get_core_count();
-  static std::atomic<TimePoint> next_sample_time;
-  static std::atomic<bool> result = false;
-  if (core_count >= kMinCoreCount && now >= next_sample_time.load()) {
-    next_sample_time = now + kLoadSampleInterval;
-    result = read_runnable_count() <= core_count / 2;
-  }
-  return result;
-}
-
 }  // namespace
 
 void enable_polling() { is_polling_enabled = true; }
 
-void yield_if_cores_are_idle() {
-  if (has_idle_cores(Clock::now())) sched_yield();
+bool has_idle_cores() {
+  static const int core_count = get_core_count();
+  static std::atomic<TimePoint> next_sample_time;
+  static std::atomic<bool> result = false;
+  const TimePoint now = Clock::now();
+  if (core_count >= kMinCoreCount && now >= next_sample_time.load()) {
+    next_sample_time = now + kLoadSampleInterval;
+    result = read_runnable_count() <= core_count * 3 / 4;
+  }
+  return result;
 }
 
 AdaptiveWait::AdaptiveWait() : start_time_(Clock::now()) {}
@@ -72,9 +69,8 @@ AdaptiveWait::~AdaptiveWait() {
 }
 
 bool AdaptiveWait::should_poll() const {
-  if (score < kMinPollingScore) return false;
-  const TimePoint now = Clock::now();
-  return now - start_time_ < kMaxPollDuration && has_idle_cores(now);
+  return score >= kMinPollingScore && Clock::now() - start_time_ < kMaxPollDuration &&
+         has_idle_cores();
 }
 
 }  // namespace exnode

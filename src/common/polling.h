@@ -2,6 +2,7 @@
 
 #include <atomic>
 #include <condition_variable>
+#include <thread>
 
 #include "common/clock.h"
 
@@ -10,9 +11,9 @@ namespace exnode {
 /// Lets the calling thread poll in an AdaptiveWait. For threads that serve foreground requests.
 void enable_polling();
 
-/// Call between two polls. The kernel often wakes a thread on its waker's core although others are
-/// idle. On a busy machine a yield would instead cost the poller a whole time slice.
-void yield_if_cores_are_idle();
+/// Returns whether the process has 8 cores or more, and a quarter of that number were recently
+/// idle.
+bool has_idle_cores();
 
 /// Spans one wait of the calling thread. Waking an idle core costs more than most steps of a small
 /// request, so a thread whose recent waits were short polls before it sleeps, while the machine has
@@ -29,7 +30,7 @@ class AdaptiveWait {
   bool poll_until(Predicate is_ready) const {
     while (should_poll()) {
       if (is_ready()) return true;
-      yield_if_cores_are_idle();
+      std::this_thread::yield();  // The kernel often wakes a thread on its waker's core.
     }
     return false;
   }

@@ -11,8 +11,10 @@
 namespace exnode::depot {
 namespace {
 
-// A file grows by this many zeros at once, so that most commits overwrite allocated blocks.
-constexpr size_t kGrowthSize = 256 * kKiB;
+// A file grows by its own size in zeros, within these limits, so that most commits overwrite
+// allocated blocks.
+constexpr uint64_t kMinGrowthSize = 256 * kKiB;
+constexpr uint64_t kMaxGrowthSize = 2 * kMiB;
 // While checkpoints lag or fail, a file may grow to this multiple of its nominal size.
 constexpr size_t kMaxOverflowFactor = 8;
 constexpr size_t kMaxBatchRecordCount = 128;
@@ -148,8 +150,10 @@ Status Journal::write_batch(std::span<const QueuedRecord> records) {
   size_t size = sizeof(BatchHeader);
   for (const auto& [record, callback] : records) size += sizeof(RecordHeader) + record.bytes.size();
   const size_t padded_size = round_up_to_block(size);
-  const Buffer batch =
-      Buffer::allocate(padded_size + (file.offset + padded_size > file.size ? kGrowthSize : 0));
+  const Buffer batch = Buffer::allocate(
+      padded_size + (file.offset + padded_size > file.size
+                         ? std::clamp<uint64_t>(file.size, kMinGrowthSize, kMaxGrowthSize)
+                         : 0));
   char* output = batch.data() + sizeof(BatchHeader);
   for (const auto& [record, callback] : records) {
     const RecordHeader header{record.state, record.bytes.size()};

@@ -14,6 +14,8 @@ namespace {
 
 /// With two, the thread that takes a request need not wake another.
 constexpr int kMaxSpinningReceivers = 2;
+/// While cores are idle, this many times more receivers spin, each this many times longer.
+constexpr int kIdleMachineSpinFactor = 2;
 
 /// On a small machine, spinning would take the core that the application needs.
 Duration choose_spin_duration() {
@@ -59,13 +61,17 @@ void WorkerPool::run() {
 }
 
 bool WorkerPool::receive_request(fuse_buf& buffer) {
-  TimePoint spin_deadline = Clock::now() + spin_duration_;
+  TimePoint spin_start = Clock::now();
   while (!is_stopping_) {
     const int result = fuse_session_receive_buf(session_, &buffer);
     if (result > 0) return true;
     if (result != -EAGAIN && result != -EINTR) return false;
-    if (receiver_count_ <= kMaxSpinningReceivers && Clock::now() < spin_deadline) {
-      yield_if_cores_are_idle();
+    // On a busy machine, a yield would cost this thread a whole time slice.
+    const bool is_idle = has_idle_cores();
+    const int scale = is_idle ? kIdleMachineSpinFactor : 1;
+    if (receiver_count_ <= scale * kMaxSpinningReceivers &&
+        Clock::now() - spin_start < scale * spin_duration_) {
+      if (is_idle) std::this_thread::yield();
       continue;
     }
     if (!try_park()) {
@@ -73,7 +79,7 @@ bool WorkerPool::receive_request(fuse_buf& buffer) {
           {{fuse_session_fd(session_), POLLIN}, {stop_event_.get(), POLLIN}}};
       poll(sources.data(), sources.size(), -1);
     }
-    spin_deadline = Clock::now() + spin_duration_;
+    spin_start = Clock::now();
   }
   return false;
 }
