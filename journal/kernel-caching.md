@@ -55,6 +55,15 @@ A mount killed while it dropped pages never exited: the invalidating thread wait
 unanswered read had locked, and kept `/dev/fuse` open. A blocked entry invalidation, the first guess,
 did not hang on this kernel. A child process now aborts the connection when the mount dies.
 
+## Warm reads without a request
+
+The GETATTR before a read has validated the pages, so it can grant a timeout within the lease. On an
+idle machine warm 4 KiB reads then ran 634,000 times a second, against 718,000 on ext4. It was the
+default for a short time, which was wrong: the kernel starts the timeout when it gets the reply, so a
+mount that is paused between its lease check and that reply serves stale pages after it resumes. Sixty
+pauses did not hit that window, but nothing closes it. It is now `allow_unchecked_reads`, off by
+default.
+
 ## Polling before sleeping
 
 Alternating runs, with the load average at each start:
