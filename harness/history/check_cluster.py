@@ -21,7 +21,7 @@ CLUSTER_KINDS = ("fault", "outage", "exit", "memory", "migrate", "fsck", "reclai
 WRITE_KINDS = ("write", "append", "truncate", "fsync", "close", "create")
 # The policies of `exnode cluster up`: data count, parity count, tier.
 LAYOUTS = {"mirror": (1, 2, "ssd"), "capacity": (6, 3, "capacity"), "archive": (10, 4, "archive")}
-STAGING_TIER = "ssd"  # staged copies are on this tier or on the policy's own
+STAGING_TIER = "ssd"  # each staged copy is on this tier or on the policy's own
 MIN_MEMORY_TREND_SECONDS = 1200
 MEMORY_GROWTH_FACTOR = 1.25
 MEMORY_GROWTH_BYTES = 16 << 20
@@ -90,8 +90,11 @@ class ClusterHistory:
                 fault.values["destroys_fragments"] or report.get("unreachable_depots")
                 for fault in faults):
             yield Violation("P5", f"allocations are missing, but no disk was lost: {fsck} {report}")
+        # fsck counts as lost what its own mount cannot reach.
         if report.get("lost_segments") and not any(
-                fault.values["errors"] == "all" for fault in faults):
+                fault.values["errors"] == "all"
+                or (fsck.mount in fault.values["mounts"] and report["unreachable_depots"])
+                for fault in faults):
             yield Violation("P1", f"segments are unreadable: {fsck} {report}")
 
     def compute_memory_trends(self) -> dict[str, tuple[int, int]]:
@@ -122,7 +125,7 @@ def classify_segment(data_count: int, parity_count: int,
                      fragments: list[list[str]]) -> tuple[str, bool] | None:
     """Return the policy that a segment conforms to and whether it is staged, or None."""
     depots, tiers, rooms = (Counter(column) for column in zip(*fragments))
-    if not len(depots) == len(fragments) == data_count + parity_count or len(tiers) != 1:
+    if not len(depots) == len(fragments) == data_count + parity_count:
         return None
     for policy, layout in LAYOUTS.items():
         is_staged = (data_count, parity_count, *tiers) != layout

@@ -257,6 +257,7 @@ def test_mutation_applied_twice_is_rejected(history):
     (("archive", 1, 2, list_fragments("ssd", "aba"), False), set()),
     (("archive", 1, 2, list_fragments("ssd", "aba")), {"P4"}),
     (("archive", 10, 4, list_fragments("archive", "ab" * 6 + "aa")), {"P4"}),
+    (("mirror", 1, 2, list_fragments("ssd", "ab") + list_fragments("archive", "a")), {"P4"}),
     (("capacity", 6, 3, list_fragments("archive", "a" * 9)), {"P4"}),
     (("mirror", 1, 2, list_fragments("ssd", "ab") + list_fragments("ssd", "a")), {"P4"})])
 def test_segments_match_the_policy(history, segment, expected):

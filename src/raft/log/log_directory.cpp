@@ -75,7 +75,10 @@ class LogDirectory final : public LogDevice {
 
   Status add_file(uint64_t file) override {
     if (spares_.empty()) prepare_spare();
-    if (preparation_.valid() && spares_.size() == 1) TRY(preparation_.get());
+    if (preparation_.valid() && spares_.size() == 1 && !preparation_.get()) {
+      // The cause, such as a full disk, may have passed since.
+      TRY(write_zero_file(spares_.back(), file_bytes_));
+    }
     TRY(rename_file(spares_.back(), get_path(file)));
     spares_.pop_back();
     TRY(open_descriptor(file));
