@@ -31,8 +31,9 @@ scheduling delay.
 |---|---|---|---|
 | 3 rounds of 10 s | 136-149 | 1.40-1.52 million | 1.0-1.1 (2.6 in the first), 2.1-2.2 |
 | 8 rounds of 5 s | 198-255 | 1.13-1.47 million | 0.8-1.3, 1.8-2.3 |
+| 6 rounds of 5 s | 100-128 | 1.18-1.58 million | 0.9-1.1, 2.0-2.5 |
 
-That is about 0.75 µs of CPU a file. A dry run over the same files took 3.7 s and 8.2 s.
+That is 0.7 to 1 µs of CPU a file. A dry run over the same files took 3.7, 8.2 and 4.2 s.
 
 | p99 in ms: idle, rules | read | stat | append | rewrite |
 |---|---|---|---|---|
@@ -40,10 +41,12 @@ That is about 0.75 µs of CPU a file. A dry run over the same files took 3.7 s a
 | First run, round 2 | 14.6, 30.4 | 11.2, 25.7 | 21.4, 57.6 | 26.1, 65.3 |
 | First run, round 3 | 22.9, 28.6 | 16.0, 24.5 | 40.2, 59.2 | 49.3, 77.4 |
 | Second run, all rounds | 19.0, 22.1 | 15.3, 21.7 | 39.9, 68.4 | 46.2, 96.6 |
+| Third run, all rounds | 8.5, 9.6 | 5.2, 6.7 | 20.2, 35.8 | 25.0, 38.1 |
 
-**These runs miss the 1.25x bound**: the second has ratios of 1.16 to 2.09. The idle periods of the
-first differ among themselves by up to 2.3x, so they do not show how much of that the scan causes.
-Creates could not keep up with their rate with or without rules (p99 1.5 to 28 s), and are left out.
+**These runs miss the 1.25x bound**: the second has ratios of 1.16 to 2.09, and the third 1.13 to
+1.77. The idle periods of the first differ among themselves by up to 2.3x, but the direction is the same
+in all three runs. The cause was not found, and no run had an idle core. Creates fell far behind in the
+first two runs with or without rules (p99 1.5 to 28 s); in the third their p99 was 131 and 729 ms.
 Back-to-back passes are the worst case: with ages of days, a pass starts every 10 minutes.
 
 Three idle nodes used 0.142 cores without rules, and 0.148 with rules between passes.
