@@ -61,3 +61,12 @@ figures without migration.
 | Leader paused | 0.79, 0.69 | | 2.23, 9.26, 1.33 |
 | Planned restart | 0.43, 0.63 | 0.45, 0.43, 0.45 | 0.37, 8.74, 1.16 |
 | Mount paused | 1.56, 1.50 | | 1.24, 6.35, 1.27 |
+
+A fourth run, at a load average of about 165, could not sustain the open-loop rate. Its backlog grew
+steadily to 34 s, also without a fault, and was gone when the other work eased: its last three events
+stalled for 0.31 s (leader paused), 0.26 s (planned restart) and 1.27 s (mount paused). A minute later,
+32 s of the same load and migration with no fault had a longest stall of 0.21 s.
+
+Two more runs gave no figures: their 330 s limit ended them after the last fault, one of them known
+to be in the final verification. That reads about 15,000 or more new files one by one, which is
+probably slow whenever they end on the archive tier; a hang was not ruled out.
