@@ -1,6 +1,6 @@
 # What broke at each size
 
-All runs were on one 32-core machine whose load average was 110 to 210 from other work. Each process
+All runs were on one 32-core machine whose load average was 80 to 210 from other work. Each process
 got about one or two cores, which made overload easy to reach and wall times unreliable. Most
 comparisons are single runs, not alternated. `docs/scaling.md` has the final figures.
 
@@ -64,6 +64,12 @@ Through Raft and RPC, 200 million commands would have taken too long, so `popula
 them to the stores directly and restarts the logs. It needs 51 µs of CPU a file at 1 million, 69 at 10
 million and 75 at 57 million, a third of it compaction. With under two cores that was too slow, so the
 last 43 million files were packed 250 to a segment instead of 14. The profile is flat.
+
+The first cold run at 100 million served only 1,400 of 2,000 calls a second, with a p99 of 3.3 s. The
+node was compacting what the generator had left. Two later runs gave 496 and 19 ms, and the difference
+between them is unexplained. Queries read the store on the I/O threads, so a slow disk delays all of a
+thread's connections; only half of the first run's lookups got a lease. Moving reads that miss the
+cache to a worker pool is the next step, and was not built.
 
 ## Ten million allocations
 
