@@ -191,7 +191,7 @@ def measure_rebuild(group: Group, arguments: argparse.Namespace) -> Json:
     used_bytes = {depot["name"]: depot["used_bytes"] for depot in fetch_status()["depots"]}
     wait_until(list_lost_depots, 300, "a depot is lost")
     start_time = time.monotonic()
-    wait_until(lambda: fetch_status()["degraded_segments"], 60, "the rebuild begins")
+    wait_until(lambda: bool(fetch_status()["degraded_segments"]), 60, "the rebuild begins")
     wait_until(lambda: not fetch_status()["degraded_segments"], 3000, "the rebuild ends")
     seconds = time.monotonic() - start_time
     lost_bytes = sum(used_bytes[depot["name"]] for depot in list_lost_depots())

@@ -79,26 +79,28 @@ Status process_chunk(Request& request, OpenDirectory& directory, ControlChunk& c
   if (chunk.version != kControlVersion) return make_posix_error(EPROTONOSUPPORT);
   if (chunk.length > ControlChunk::kCapacity) return make_posix_error(EINVAL);
   const std::lock_guard lock(directory.mutex);
+  ControlBuffers& buffers = directory.control;
   if (chunk.step == ControlChunk::kSend || chunk.step == ControlChunk::kExecute) {
-    directory.control_request.append(chunk.data, chunk.length);
-    directory.control_reply.clear();
-    directory.control_reply_offset = 0;
-    if (directory.control_request.size() > kMaxControlRequestBytes) {
-      directory.control_request.clear();
+    if (!buffers.reply.empty()) buffers.release_buffers();
+    buffers.request.append(chunk.data, chunk.length);
+    if (buffers.request.size() > kMaxControlRequestBytes) {
+      buffers.release_buffers();
       return make_posix_error(EMSGSIZE);
     }
   } else if (chunk.step != ControlChunk::kReceive) {
     return make_posix_error(EINVAL);
   }
   if (chunk.step == ControlChunk::kExecute) {
-    directory.control_reply =
-        encode_reply(execute_request(request, std::exchange(directory.control_request, {})));
+    buffers.reply = encode_reply(execute_request(request, std::exchange(buffers.request, {})));
   }
-  chunk.length = directory.control_reply.copy(chunk.data, ControlChunk::kCapacity,
-                                              directory.control_reply_offset);
-  directory.control_reply_offset += chunk.length;
-  chunk.has_more = directory.control_reply_offset < directory.control_reply.size();
-  return {};
+  chunk.length = buffers.reply.copy(chunk.data, ControlChunk::kCapacity, buffers.reply_offset);
+  buffers.reply_offset += chunk.length;
+  chunk.has_more = buffers.reply_offset < buffers.reply.size();
+  // A message that fits one chunk is never charged, so a full limit leaves most commands working.
+  if (!buffers.reply.empty() && !chunk.has_more) buffers.release_buffers();
+  if (buffers.update_charge()) return {};
+  buffers.release_buffers();
+  return make_posix_error(ENOBUFS);
 }
 
 Status handle_ioctl(Request& request, fuse_ino_t /*inode*/, unsigned command, void* /*address*/,

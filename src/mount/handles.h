@@ -29,6 +29,36 @@ struct OpenFile final : Handle {
   bool is_direct() const { return access == PageCache::Access::kDirectWrite; }
 };
 
+/// The control message in transit on one handle. Any user can open any number of handles, so these
+/// buffers share one limit.
+struct ControlBuffers {
+  static constexpr size_t kMaxTotalBytes = size_t{64} << 20;
+
+  ControlBuffers() = default;
+  ControlBuffers(const ControlBuffers&) = delete;
+  ControlBuffers& operator=(const ControlBuffers&) = delete;
+  ~ControlBuffers() { total_bytes -= charged_bytes; }
+
+  /// Accounts for the buffers' present size. Returns false if they grew past the shared limit.
+  bool update_charge() {
+    const size_t size = request.size() + reply.size();
+    const size_t previous_size = std::exchange(charged_bytes, size);
+    return (total_bytes += size - previous_size) <= kMaxTotalBytes || size <= previous_size;
+  }
+  void release_buffers() {
+    std::string().swap(request);
+    std::string().swap(reply);
+    reply_offset = 0;
+    update_charge();
+  }
+
+  static inline std::atomic<size_t> total_bytes = 0;
+  std::string request;
+  std::string reply;
+  size_t reply_offset = 0;
+  size_t charged_bytes = 0;
+};
+
 struct OpenDirectory final : Handle {
   std::mutex mutex;
   /// The entries that follow `page_cookie`; absent before the first read.
@@ -36,9 +66,7 @@ struct OpenDirectory final : Handle {
   uint64_t page_cookie = 0;
   bool page_has_records = false;
   bool updates_atime = false;
-  std::string control_request;
-  std::string control_reply;
-  size_t control_reply_offset = 0;
+  ControlBuffers control;
 };
 
 /// Owns the open handles, since the kernel releases none when the mount stops. Thread-safe.

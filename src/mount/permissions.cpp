@@ -5,6 +5,7 @@
 #include <unistd.h>
 
 #include <array>
+#include <filesystem>
 
 #include "mount/root_squash.h"
 
@@ -20,8 +21,14 @@ bool has_capability(const Request& request, int capability) {
   if (request.caller.pid == 0) return false;
   __user_cap_header_struct header{_LINUX_CAPABILITY_VERSION_3, request.caller.pid};
   std::array<__user_cap_data_struct, _LINUX_CAPABILITY_U32S_3> sets{};
-  return syscall(SYS_capget, &header, sets.data()) == 0 &&
-         (sets[CAP_TO_INDEX(capability)].effective & CAP_TO_MASK(capability)) != 0;
+  if (syscall(SYS_capget, &header, sets.data()) != 0 ||
+      (sets[CAP_TO_INDEX(capability)].effective & CAP_TO_MASK(capability)) == 0) {
+    return false;
+  }
+  // capget reports capabilities within the caller's user namespace, which any user can create.
+  std::error_code error;
+  return std::filesystem::equivalent(fmt::format("/proc/{}/ns/user", request.caller.pid),
+                                     "/proc/self/ns/user", error);
 }
 
 /// Returns the permission bits that remain after a write by an unprivileged user.

@@ -236,3 +236,17 @@ def test_control_ioctl_survives_invalid_requests_of_a_user(shared_cluster):
     finally:
         os.seteuid(0)
         os.close(descriptor)
+
+
+def test_unfinished_control_requests_share_one_memory_limit(shared_cluster):
+    descriptors = [os.open(shared_cluster.mounts[0], os.O_RDONLY) for _ in range(80)]
+    try:
+        with pytest.raises(OSError) as error:
+            for descriptor in descriptors:
+                for _ in range(120):
+                    send_control_chunk(descriptor, 1, bytes(8176))
+        assert error.value.errno == errno.ENOBUFS
+        assert send_control_chunk(descriptors[-1], CONTROL_EXECUTE, b"")
+    finally:
+        for descriptor in descriptors:
+            os.close(descriptor)

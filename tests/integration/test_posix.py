@@ -316,3 +316,16 @@ def test_background_validation_never_restores_a_truncated_size(directory):
 
     with ThreadPoolExecutor(16) as executor:
         list(executor.map(truncate_repeatedly, range(16)))
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="acting as another user needs root")
+def test_write_from_a_user_namespace_clears_the_setuid_bit(directories):
+    path = directories[0] / "program"
+    path.write_bytes(b"original")
+    path.chmod(0o4777)
+    options = {"user": 4321, "group": 4321, "cwd": directories[0], "timeout": 30}
+    if subprocess.run(["unshare", "--map-root-user", "true"], **options).returncode != 0:
+        pytest.skip("this kernel denies user namespaces to unprivileged users")
+    subprocess.run(["unshare", "--map-root-user", "sh", "-c", "echo more >> program"], check=True,
+                   **options)
+    assert (directories[1] / "program").stat().st_mode & 0o7777 == 0o777

@@ -226,8 +226,11 @@ Result<pb::GetLayoutReply> get_layout(QueryContext& context, const pb::GetLayout
                  }
                  return true;
                });
-  if (!context.caller.user) {
-    for (pb::Segment& segment : *reply.mutable_segments()) {
+  for (pb::Segment& segment : *reply.mutable_segments()) {
+    if (context.caller.user) {
+      // The checksums of a shared segment cover the bytes of other users.
+      for (pb::Fragment& fragment : *segment.mutable_fragments()) fragment.clear_checksum();
+    } else {
       attach_capabilities(segment, CapabilityRight::kRead, context.cluster, context.time_ns);
     }
   }

@@ -135,6 +135,7 @@ TEST_F(FileOperationsTest, GivesCapabilitiesToMountsButNotToUsers) {
                                     CapabilityRight::kRead, shards.get_wall_time_ns()));
   const auto owner_reply = shards.call(op::kGetLayout, kShard, request, {.user = 1000});
   EXPECT_EQ(owner_reply.value().segments(0).fragments(0).capability(), "");
+  EXPECT_EQ(owner_reply.value().segments(0).fragments(0).checksum(), 0);
   EXPECT_EQ(shards.call(op::kGetLayout, kShard, request, {.user = 1001}).error().posix_errno,
             EPERM);
 }
