@@ -26,10 +26,6 @@ constexpr size_t kPieceAlignment = 16 * kKiB;
 
 /// Background work is unlimited once there has been no foreground request for this long.
 constexpr Duration kContentionTimeout = 1s;
-/// An unlimited queue makes log writes slow, and with them the swaps of migration itself. So after
-/// a slow one, a window applies that still keeps the device busy.
-constexpr Duration kSlowLogWriteLatency = 10ms;
-constexpr size_t kCongestedWindow = 4 * kMiB;
 constexpr Duration kSlotLease = 100ms;
 constexpr Duration kMaxIdleTime = 20ms;
 /// Below the silence after which a client gives up on a background request.
@@ -74,7 +70,6 @@ struct DevicePacer::SharedState {
   /// The start times of the foreground requests in progress.
   std::array<std::atomic<TimePoint>, 64> markers;
   std::atomic<uint64_t> request_count;
-  std::atomic<TimePoint> last_congestion_time;
   WindowController controller;
 };
 
@@ -150,15 +145,12 @@ DevicePacer::~DevicePacer() { munmap(state_, sizeof(SharedState)); }
 
 size_t DevicePacer::get_window() const {
   if (!is_adaptive()) return config_.fixed_window;
-  const TimePoint now = Clock::now();
-  if (is_near(state_->last_foreground_time, now, kContentionTimeout)) {
-    return state_->controller.get_window();
-  }
-  return is_near(state_->last_congestion_time, now, kContentionTimeout) ? kCongestedWindow : 0;
+  const bool is_contended = is_near(state_->last_foreground_time, Clock::now(), kContentionTimeout);
+  return is_contended ? state_->controller.get_window() : 0;
 }
 
 Duration DevicePacer::get_remaining_pause(TimePoint now) const {
-  if (!is_adaptive() || !is_near(state_->last_foreground_time, now, kContentionTimeout)) return {};
+  if (!is_adaptive()) return {};
   return std::max(kPauseDuration - now.time_since_epoch() % kPausePeriod, {});
 }
 
@@ -223,13 +215,8 @@ DevicePacer::Sample DevicePacer::start_request() {
 void DevicePacer::finish_request(const Sample& sample, std::optional<RequestClass> request_class) {
   TimePoint marker = sample.start_time;
   state_->markers[sample.marker_index].compare_exchange_strong(marker, {});
-  const TimePoint now = Clock::now();
-  const Duration latency = now - sample.start_time;
-  if (!request_class) {
-    if (!sample.is_baseline && latency > kSlowLogWriteLatency) state_->last_congestion_time = now;
-    return;
-  }
-  state_->last_foreground_time = now;
+  if (!request_class) return;
+  const Duration latency = (state_->last_foreground_time = Clock::now()) - sample.start_time;
   if (sample.is_baseline) {
     return state_->controller.add_baseline_sample(*request_class, latency);
   }

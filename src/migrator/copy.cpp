@@ -11,7 +11,7 @@ namespace exnode::migrator {
 namespace {
 
 /// Bounds one swap command to about 1 ms of apply time.
-constexpr int kMaxRangesPerSwap = 48;
+constexpr int kMaxRangesPerSwap = 128;
 
 struct Metrics {
   prometheus::Counter& copied_bytes =

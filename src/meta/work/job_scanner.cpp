@@ -6,7 +6,7 @@ namespace exnode::meta {
 namespace {
 
 /// Scan steps in flight for one job, so that a scan is not limited by the log's latency.
-constexpr int kMaxPendingScanSteps = 16;
+constexpr int kMaxPendingScanSteps = 6;
 
 int count_inodes(const pb::VisitRequest& request) {
   return request.files_size() + request.directories_size();

@@ -7,7 +7,7 @@
 namespace exnode::op {
 
 /// Bounds the inodes that one command reads or writes, for about 1 ms of apply time.
-inline constexpr int kMaxInodesPerCommand = 48;
+inline constexpr int kMaxInodesPerCommand = 128;
 
 inline constexpr Operation<pb::JobReference, pb::Empty> kMarkJobDiscovered{
     {330, "mark_job_discovered", Kind::kIdempotentCommand, kInternal}};

@@ -18,7 +18,7 @@ constexpr uint64_t kMaxFragmentBytes = 64 * kMiB;
 /// Under a bandwidth limit, an order holds the bytes of this long.
 constexpr double kLimitedOrderSeconds = 0.25;
 
-constexpr int kMaxPendingCompletions = 16;
+constexpr int kMaxPendingCompletions = 8;
 constexpr Duration kBackoffStep = 100ms;
 constexpr int kMaxBackoffSteps = 10;
 
