@@ -71,7 +71,7 @@ def format_latency_tables(result: Json) -> list[str]:
 
 def format_curve_plot(curve: Json) -> str:
     """Plot the worst p99 ratio, on a logarithmic axis, against the migration rate."""
-    max_rate = math.ceil(max(run["mb_per_s"] for run in curve.values()) / 200) * 200
+    max_rate: int = math.ceil(max(run["mb_per_s"] for run in curve.values()) / 200) * 200
     max_exponent = math.ceil(math.log2(max(2, *(run["worst_p99_ratio"] for run in curve.values()))))
 
     def get_x(rate: float) -> int:
