@@ -12,7 +12,7 @@ EXNODE_BIN_DIR=../baseline/build/release/bin python3 -m bench.live_tiering
 
 ## Figures
 
-One run of `python3 -m bench.live_tiering --mebibytes 2048 --small-files 30000 --cycles 1
+One run of that commit's `python3 -m bench.live_tiering --mebibytes 2048 --small-files 30000 --cycles 1
 --idle-seconds 3`: unthrottled, all syncs on, 32 virtual cores and one virtual ext4 disk. Compilers
 and other clusters shared the machine (load average 50 to 65), so these are lower bounds.
 

@@ -1,0 +1,76 @@
+# Pacing background I/O
+
+**Problem.** The baseline saturated the disk: jobs' p99 was 77 to 129 times idle, with stalls of
+seconds. All figures are single runs of `bench.live_tiering --mebibytes 2048` on otherwise idle 32-core
+virtual machines, unless stated. The rule of three alternating runs was not met, and hosts differed.
+
+## What the device does
+
+`fio` on the loaded development machine: 1,000 synced 4 KiB writes a second beside direct writers.
+
+| Background | Its MB/s | Sync p50 / p99, ms |
+|---|--:|--:|
+| None | | 0.42 / 1.48 |
+| 1 × 128 KiB in flight | 513 | 0.44 / 0.99 |
+| 1 × 512 KiB | 1,141 | 0.66 / 1.99 |
+| 2 × 256 KiB | 1,042 | 0.92 / 3.29 |
+| 4 × 1 MiB | 1,869 | 5.1 / 12.0 |
+| 16 × 1 MiB | 1,942 | 21.4 / 47.5 |
+
+Latency follows the bytes in flight at the device, and one large piece beats two small ones. Freeing
+blocks costs 0.26 ms a MiB in discards, so unlinking a 64 MiB fragment blocked for 17 ms.
+
+## Where to pace
+
+The first plan was a controller in each migrator, fed by load reports in the depots' replies. It was
+not built: a migrator cannot keep one 256 KiB piece in flight across the network, and it sees neither
+deletion nor scrub. The reports were removed. I/O priority classes order a queue but do not bound what
+is in flight (reasoned). So depots pace at the device, and share their state where they share one.
+
+## Steps
+
+| Design | MB/s | Worst p99 against idle |
+|---|--:|--:|
+| Fixed window of 2 MiB (with huge pages) | 359 | 3.52 |
+| Fixed window of 512 KiB | 223 | 2.45 |
+| Fixed window of 128 KiB | 118 | 2.20 |
+| Adaptive window | 104 | 1.93 |
+| Pieces wait for foreground requests and log writes; fixed 1 MiB | 202 | 1.89 |
+| The same, fixed 384 KiB | 158 | 1.53 |
+| **The same, adaptive** | 217 | 1.51 |
+
+`fio` suggested that pieces of 128 KiB would be harmless. That was wrong. A block trace showed that a
+job's `fsync` is a data write, an inode write and a flush on the depots, then the same on the metadata
+nodes. Each takes 0.05 ms and waited for a piece of 0.13 ms. Starting pieces only between foreground
+requests, together with huge pages, doubled the rate at a lower p99.
+
+The adaptive window is the default because it matched the best fixed one without tuning, and lifts the
+limit on an idle cluster. The fixed window and the fixed rate remain as switches.
+
+## Buffered against direct I/O
+
+[Earlier](depot-storage.md), direct I/O lost, with one stream for each depot. Under migration it wins,
+on one host, with `background_direct_io = false` as the other side:
+
+| | Idle MB/s | CPU s/GB | Live MB/s | Worst p99 |
+|---|--:|--:|--:|--:|
+| Buffered, each piece written back at once | 676 | 4.4 | 108 | 2.12 |
+| **Direct** | 1,014 | 3.5 | 160 | 1.74 |
+
+The disk's own limit also fell between the two idle runs, from 1,880 to 1,330 MB/s, so only the CPU and
+live columns count. Foreground appends stay buffered.
+
+## What failed
+
+In a run on tmpfs, the slowest 1% of all writes fell in the job's first 400 ms, during its scan. Commit
+`61b0492` therefore cut background commands from 128 inodes to 48. It also limited an idle device to
+4 MiB in flight after a slow log write, on the guess that swaps waited behind migration's own queue.
+Live tiering gave 160 MB/s at 1.74, small files fell from 22,420 to 16,340 a second, and swaps from
+52,376 to 35,047 with users' p99 at 2.36 instead of 2.02. That host was also short of CPU, so the
+loss is not certain, but nothing improved and both were reverted.
+
+## Open
+
+The 1.25x target is missed at every rate measured. The tail comes in bursts of about 100 ms, whose
+source is not known; the syncs that end a segment are not divided into pieces and are one candidate.
+Metadata-only jobs do not count as contention. A controller fed by the mounts' own p99 was not tried.
