@@ -113,6 +113,18 @@ def test_read_after_own_write_sees_growth_from_another_mount(paths):
             assert os.pread(reader.fileno(), PAGE_SIZE, number * PAGE_SIZE) == make_page(number)
 
 
+def test_size_during_own_commit_follows_a_truncation_by_another_mount(paths):
+    with open(paths[1], "wb", buffering=0) as writer, ThreadPoolExecutor(1) as executor:
+        for number in range(ROUND_COUNT):
+            save_bytes(writer, b"x", PAGE_SIZE)
+            os.truncate(paths[0], 1)
+            os.pwrite(writer.fileno(), b"x", 0)
+            commit = executor.submit(os.fsync, writer.fileno())
+            time.sleep(number % 20 * 0.0001)  # Some rounds reach the commit while it is in flight.
+            assert os.fstat(writer.fileno()).st_size == 1
+            commit.result()
+
+
 def test_msync_saves_a_shared_mapping(paths):
     os.truncate(paths[0], PAGE_SIZE)
     with open(paths[0], "r+b") as writer, mmap.mmap(writer.fileno(), 0) as mapping:

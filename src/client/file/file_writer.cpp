@@ -404,7 +404,8 @@ void FileWriter::overlay_attributes(pb::Inode& inode) {
     inode.set_ctime_ns(std::max(inode.ctime_ns(), batch.get_mtime_ns()));
   };
   // The record may already include the commit in flight, whose appends must not count twice.
-  uint64_t committing_size = base_size_;
+  // base_size_ may predate another client's truncation.
+  uint64_t committing_size = std::min(base_size_, inode.size());
   for (const BatchPointer& batch : closed_batches_) {
     if (batch->stage == Stage::kCommitting) {
       committing_size = get_size_after(*batch->writes, committing_size);
