@@ -71,6 +71,6 @@ loss is not certain, but nothing improved and both were reverted.
 
 ## Open
 
-The 1.25x target is missed at every rate measured. The tail comes in bursts of about 100 ms, whose
+The 1.25x target is missed at every rate measured. The tail comes in short bursts, whose
 source is not known; the syncs that end a segment are not divided into pieces and are one candidate.
 Metadata-only jobs do not count as contention. A controller fed by the mounts' own p99 was not tried.
