@@ -12,6 +12,7 @@ import time
 from collections.abc import Iterator
 from contextlib import contextmanager, suppress
 from dataclasses import dataclass
+from multiprocessing.synchronize import Event
 from pathlib import Path
 
 from harness.history import content
@@ -85,8 +86,8 @@ class Client:
     def finish_run(self) -> None:
         """Release what the steps left open."""
 
-    def run_until_deadline(self) -> None:
-        while time.time() < self.options.deadline:
+    def run_until_stopped(self, stop: Event) -> None:
+        while time.time() < self.options.deadline and not stop.is_set():
             try:
                 if self.root < 0:
                     self.open_root()

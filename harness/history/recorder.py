@@ -12,6 +12,7 @@ import socket
 import sys
 import time
 from dataclasses import replace
+from multiprocessing.synchronize import Event
 from pathlib import Path
 
 from harness.history.client import NAME_DIRECTORY_COUNT, Client, Options
@@ -19,11 +20,8 @@ from harness.history.control import AuditClient, FsckClient, MigrationClient
 from harness.history.workloads import FileClient, NameClient
 
 
-def run_client(client_type: type[Client], options: Options) -> None:
-    client = client_type(options)
-    signal.signal(signal.SIGTERM, lambda *_: setattr(client, "options",
-                                                     replace(options, deadline=0)))
-    client.run_until_deadline()
+def run_client(client_type: type[Client], options: Options, stop: Event) -> None:
+    client_type(options).run_until_stopped(stop)
 
 
 def create_directories(root: Path) -> None:
@@ -37,18 +35,16 @@ def record_history(options: Options, client_count: int, migrate: bool) -> bool:
     rate = options.operations_per_second
     plan: list[tuple[type[Client], float]] = [(FileClient, rate)] * client_count
     plan += [(NameClient, rate), *([(MigrationClient, 3), (FsckClient, 0.5)] if migrate else [])]
+    stop = multiprocessing.Event()
     processes = [
         multiprocessing.Process(target=run_client, args=(client_type, replace(
-            options, seed=f"{options.seed}/{options.mount}/{index}", operations_per_second=rate)))
+            options, seed=f"{options.seed}/{options.mount}/{index}", operations_per_second=rate),
+            stop))
         for index, (client_type, rate) in enumerate(plan)]
     for process in processes:
         process.start()
-
-    def stop_clients(*_: object) -> None:
-        for process in processes:
-            process.terminate()
-
-    signal.signal(signal.SIGTERM, stop_clients)
+    # A signal to a client would fail its current system call with EINTR.
+    signal.signal(signal.SIGTERM, lambda *_: stop.set())
     for process in processes:
         process.join()
     return all(process.exitcode == 0 for process in processes)

@@ -122,7 +122,8 @@ Status handle_read(Request& request, fuse_ino_t inode, size_t size, off_t offset
   const std::stop_token stop_token = request.get_stop_token();
   client::CommitWaitObserver observer;
   // A private mapping of a direct handle also fills pages, and they need a lease to be revoked.
-  if ((info->flags & O_DIRECT) == 0) {
+  // So does an O_DIRECT handle, in a mapping or after a short read; only direct I/O has an owner.
+  if ((info->flags & O_DIRECT) == 0 || info->lock_owner == 0) {
     mount.pages.record_fill(inode, /*is_read=*/true);
     const pb::Inode record = TRY(mount.names.lease_inode(inode, stop_token));
     if (file.updates_atime) mount.access_times.record_access(record);

@@ -153,7 +153,13 @@ void PageCache::extend_file(InodeId inode, uint64_t size, uint64_t version) {
   Stripe& stripe = get_stripe(inode);
   std::unique_lock lock(stripe.mutex);
   auto entry = stripe.kernel_sizes.find(inode);
-  if (size <= (entry == stripe.kernel_sizes.end() ? 0 : entry->second.lower_bound)) return;
+  const uint64_t lower_bound = entry == stripe.kernel_sizes.end() ? 0 : entry->second.lower_bound;
+  if (size <= lower_bound) return;
+  lock.unlock();
+  // The zeros that pad the old last page must not become readable.
+  drop_pages(inode, lower_bound);
+  lock.lock();
+  entry = stripe.kernel_sizes.find(inode);
   if (entry != stripe.kernel_sizes.end()) {
     if (version < entry->second.fenced_version) return;
     entry->second.upper_bound = std::max(entry->second.upper_bound, size);

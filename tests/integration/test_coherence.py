@@ -125,6 +125,16 @@ def test_size_during_own_commit_follows_a_truncation_by_another_mount(paths):
             commit.result()
 
 
+def test_pages_filled_through_a_direct_handle_are_revoked(paths):
+    os.truncate(paths[0], PAGE_SIZE)
+    descriptor = os.open(paths[1], os.O_RDONLY | os.O_DIRECT)
+    with open(paths[0], "r+b") as writer, mmap.mmap(descriptor, 0, prot=mmap.PROT_READ) as mapping:
+        os.close(descriptor)
+        for number in range(10):
+            save_bytes(writer, make_page(number), 0)
+            assert mapping[:] == make_page(number)
+
+
 def test_msync_saves_a_shared_mapping(paths):
     os.truncate(paths[0], PAGE_SIZE)
     with open(paths[0], "r+b") as writer, mmap.mmap(writer.fileno(), 0) as mapping:
