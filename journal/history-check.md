@@ -53,6 +53,26 @@ for one or two of the P2 counts.
    a second mount opened the file and a third still answered `ENOENT`. The second could also have
    saved it. A lookup now waits for the name's revocations. The first version missed the moment
    between publishing a batch and revoking its keys, which the regression test hit under load.
+4. **A metadata node exited up to 17 s after its disk had space again.** The failure to prepare the
+   next log file in the background was reported when that file was needed. It is now retried then.
+5. **`stat` showed the size from before another mount's truncation** while this mount's commit was in
+   flight: six times in 150 s at full speed. The writer's base size was stale.
+6. **Pages filled through an `O_DIRECT` handle were never dropped.** The kernel uses the page cache
+   for a mapping and after a short direct read, and the mount judged by the flag. Three direct reads
+   got wrong bytes at the end of a growing file. A mapping reproduces the stale pages every time; that
+   the three reads had this cause is inferred. A READ without a lock owner now counts as a fill.
+   About one stall of the second kind in 150 s had remained, and the next run had none.
+
+## Open
+
+A buffered read returned wrong bytes for a concurrent append of another mount, once in 45,000 reads at
+4ebcb7e. A `stat` by path on the same mount overlapped it. The likely cause: the kernel applies the
+larger size before it drops the old last page, whose padding is zeros. Dropping that page before a
+GETATTR without a handle, a LOOKUP or a READDIRPLUS reply would close the window, but makes the kernel
+ignore the reply, and a permission check needs a changed mode to be applied. So the drop has to be
+skipped only while the kernel has not yet received the current mode and owner. Not tried.
+
+The hour at f6bd7c9 failed on bugs 4 to 6 and must be repeated. Checking it took 36 s and 420 MB.
 
 ## Errors of the checker
 
@@ -60,6 +80,10 @@ for one or two of the P2 counts.
 |---|---|
 | Reads never change atime | Mounts use `relatime`. Four of seven files are now read with `O_NOATIME` and keep the check |
 | Staged copies are always on `ssd` | The design allows the policy's own tier; count and rooms are still checked |
+| A staged segment is on one tier | A repair can put one copy on the other permitted tier |
+| `lost_segments` means loss | fsck also counts what its own mount cannot reach during a partition |
+| No erasure-coded append is saved once a room is down | Not before the cluster can know it, 2 s later. Not yet corrected |
+| SIGTERM may stop the clients | It fails their current call with `EINTR`, as documented |
 | `missing_allocations` needs a destroyed disk | fsck also counts an unreachable depot that was declared lost |
 | Any successful `open` proves that the file exists everywhere | Only the return of the call that created it does, or a saved write |
 
