@@ -17,6 +17,12 @@ Three changes were not measured by themselves:
 - A depot's journal grew by 256 KiB every 32 small syncs, each time allocating blocks. It now doubles,
   up to 2 MiB a step.
 
+With all of these, on an idle machine with a disk and three alternating runs, one mirror stream wrote
+664-879 MB/s against the baseline's 485-570. But the separate channel **failed** at its purpose: the
+median `fsync` beside four mirror streams was 63-118 ms against the baseline's 23-32 ms (20 ms on 6+3,
+one run). The guess, not checked, is that faster streams fill the disk's queue further. Other changes
+to the depot lie between the two commits, so the cause is open.
+
 Charging parity to the dirty limit is a bound, not an optimization. Page faults were 3% of a writing
 mount's samples and `madvise` 0.5%, so jemalloc stays untuned.
 
