@@ -62,17 +62,13 @@ for one or two of the P2 counts.
    got wrong bytes at the end of a growing file. A mapping reproduces the stale pages every time; that
    the three reads had this cause is inferred. A READ without a lock owner now counts as a fill.
    About one stall of the second kind in 150 s had remained, and the next run had none.
+7. **A `stat` or lookup raised the size before the old last page was dropped.** A concurrent read then
+   saw that page's zero padding: once in 45,000 reads at 4ebcb7e. The mount now extends the file before
+   such a reply. That makes the kernel ignore the reply, so it is skipped when the permissions have
+   changed, and a SETATTR cannot do it; those windows remain. The regression test failed 2 of 3 runs
+   before and passed 33 of 33 after. A 2-minute run with 52,000 reads then found nothing.
 
-## Open
-
-A buffered read returned wrong bytes for a concurrent append of another mount, once in 45,000 reads at
-4ebcb7e. A `stat` by path on the same mount overlapped it. The likely cause: the kernel applies the
-larger size before it drops the old last page, whose padding is zeros. Dropping that page before a
-GETATTR without a handle, a LOOKUP or a READDIRPLUS reply would close the window, but makes the kernel
-ignore the reply, and a permission check needs a changed mode to be applied. So the drop has to be
-skipped only while the kernel has not yet received the current mode and owner. Not tried.
-
-The hour at f6bd7c9 failed on bugs 4 to 6 and must be repeated. Checking it took 36 s and 420 MB.
+The hour at f6bd7c9 failed on bugs 4 to 7 and must be repeated. Checking it took 36 s and 420 MB.
 
 ## Errors of the checker
 
@@ -82,7 +78,7 @@ The hour at f6bd7c9 failed on bugs 4 to 6 and must be repeated. Checking it took
 | Staged copies are always on `ssd` | The design allows the policy's own tier; count and rooms are still checked |
 | A staged segment is on one tier | A repair can put one copy on the other permitted tier |
 | `lost_segments` means loss | fsck also counts what its own mount cannot reach during a partition |
-| No erasure-coded append is saved once a room is down | Not before the cluster can know it, 2 s later. Not yet corrected |
+| No erasure-coded append is saved once a room is down | Not before the cluster can know it, 2 s later; the outage now counts from 4 s |
 | SIGTERM may stop the clients | It fails their current call with `EINTR`, as documented |
 | `missing_allocations` needs a destroyed disk | fsck also counts an unreachable depot that was declared lost |
 | Any successful `open` proves that the file exists everywhere | Only the return of the call that created it does, or a saved write |

@@ -30,6 +30,7 @@ KINDS = {"depot": (*COMMON_KINDS, *RESTARTING_KINDS), "meta": (*COMMON_KINDS, *R
          "migrator": ("kill", *COMMON_KINDS), "mount": ("kill", "pause", *COMMON_KINDS)}
 DESTRUCTIVE_KINDS = ("empty disk", "old disk", "bit flips", "failed sync")
 RECOVERY_TIMEOUT = 180
+FAILURE_DETECTION_SECONDS = 4  # an election, then 2 s of silence
 FLIPPED_FILE_COUNT = 200
 
 
@@ -135,6 +136,8 @@ class Scheduler:
                 targets = [target for target in targets if target["name"] not in LONG_LIVED_NAMES]
                 self.cluster.cut_power(targets)
                 stack.callback(self.cluster.start)
+            # Until the cluster knows of the loss, it may stage a write with all its copies.
+            time.sleep(FAILURE_DETECTION_SECONDS if kind == "room loss" else 0)
             with self.log.record_operation("outage"):
                 time.sleep(seconds if kind == "room loss" else 0.2)
 

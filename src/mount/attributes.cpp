@@ -62,6 +62,8 @@ Status handle_getattr(Request& request, fuse_ino_t inode, fuse_file_info* info) 
     mount.pages.validate_pages(record);
     // The read that follows ends at the kernel's size, which this reply alone may not change.
     mount.pages.extend_file(inode, attributes.st_size, record.version());
+  } else if (S_ISREG(record.mode())) {
+    mount.pages.prepare_growth(record, attributes.st_size);
   }
   const double timeout = is_reading && !has_shrunk && mount.config.allow_unchecked_reads
                              ? grant_read_timeout(mount, record)
@@ -194,8 +196,10 @@ void record_location(MountState& mount, const LeaseKey& entry, const pb::Inode& 
 
 fuse_entry_param make_entry(MountState& mount, const LeaseKey& entry, const pb::Inode& record) {
   record_location(mount, entry, record);
+  const struct stat attributes = make_attributes(mount, record);
+  if (S_ISREG(record.mode())) mount.pages.prepare_growth(record, attributes.st_size);
   return {.ino = record.id(),
-          .attr = make_attributes(mount, record),
+          .attr = attributes,
           .attr_timeout = grant_attribute_timeout(mount, record),
           // With root squash, every path walk must reach check_squashed_access.
           .entry_timeout = squashes_root(mount)

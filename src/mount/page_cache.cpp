@@ -180,6 +180,19 @@ void PageCache::extend_file(InodeId inode, uint64_t size, uint64_t version) {
   entry->second.lower_bound = std::max(entry->second.lower_bound, size);
 }
 
+void PageCache::prepare_growth(const pb::Inode& record, uint64_t size) {
+  const std::array<uint32_t, 3> permissions{record.mode(), record.uid(), record.gid()};
+  Stripe& stripe = get_stripe(record.id());
+  std::unique_lock lock(stripe.mutex);
+  const auto entry = stripe.kernel_sizes.find(record.id());
+  if (entry == stripe.kernel_sizes.end()) return;
+  if (std::exchange(entry->second.permissions, permissions) != permissions) return;
+  const auto file = stripe.open_files.find(record.id());
+  if (file == stripe.open_files.end() || !file->second.has_pages()) return;
+  lock.unlock();
+  extend_file(record.id(), size, record.version());
+}
+
 std::optional<PageCache::OpenFile> PageCache::find_open_file(InodeId inode) {
   Stripe& stripe = get_stripe(inode);
   const std::lock_guard lock(stripe.mutex);

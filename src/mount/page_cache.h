@@ -70,6 +70,10 @@ class PageCache {
   /// Must precede a SETATTR reply with the record of `version`, so that no extension to an older
   /// size reaches the kernel after it.
   void fence_extensions(InodeId inode, uint64_t version);
+  /// Precedes any other reply with attributes. The kernel applies a larger size before it drops the
+  /// old last page, so a concurrent read would see that page's padding. This extends the file
+  /// first, unless the reply has new permissions, which the kernel would then ignore.
+  void prepare_growth(const pb::Inode& record, uint64_t size);
 
   std::optional<OpenFile> find_open_file(InodeId inode);
   std::vector<OpenFile> list_open_files();
@@ -79,6 +83,7 @@ class PageCache {
     uint64_t lower_bound = 0;
     uint64_t upper_bound = 0;
     uint64_t last_reported = 0;
+    std::array<uint32_t, 3> permissions{};  ///< Mode, owner and group at the last prepare_growth.
     uint64_t fenced_version = 0;
     TimePoint unstable_until;  ///< A lower size may still be on its way to the kernel.
   };

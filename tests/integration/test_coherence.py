@@ -135,6 +135,28 @@ def test_pages_filled_through_a_direct_handle_are_revoked(paths):
             assert mapping[:] == make_page(number)
 
 
+def test_read_that_overlaps_a_stat_sees_no_padding_of_a_growing_file(paths):
+    with open(paths[0], "ab") as writer, open(paths[1], "rb") as reader, \
+            ThreadPoolExecutor(6) as executor:
+        def append_bytes():
+            for _ in range(3 * ROUND_COUNT):
+                save_bytes(writer, b"x" * 100, 0)
+
+        def read_tail():
+            size = os.stat(paths[1]).st_size
+            assert b"\0" not in os.pread(reader.fileno(), MIB, max(0, size - 16 * PAGE_SIZE))
+
+        def repeat_call(function):
+            while not appending.done():
+                function()
+
+        appending = executor.submit(append_bytes)
+        futures = [executor.submit(repeat_call, function)
+                   for function in [read_tail] * 3 + [paths[1].stat] * 2]
+        for future in [appending, *futures]:
+            future.result()
+
+
 def test_msync_saves_a_shared_mapping(paths):
     os.truncate(paths[0], PAGE_SIZE)
     with open(paths[0], "r+b") as writer, mmap.mmap(writer.fileno(), 0) as mapping:
