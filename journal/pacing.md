@@ -44,6 +44,20 @@ job's `fsync` is a data write, an inode write and a flush on the depots, then th
 nodes. Each takes 0.05 ms and waited for a piece of 0.13 ms. Starting pieces only between foreground
 requests, together with huge pages, doubled the rate at a lower p99.
 
+A last series, on one host with 1 GiB, compares fixed rates (of device bytes) with the feedback. The
+fast runs last 2 s, so their p99 is close to a maximum.
+
+| Pacing | MB/s | Worst p99 | Longest stall, ms |
+|---|--:|--:|--:|
+| None (`baseline`) | 889 | 50.7 | 423 |
+| Fixed 1,500 MB/s | 507 | 3.37 | 31 |
+| Fixed 600 MB/s | 172 | 3.27 | 54 |
+| Adaptive, 400% | 581 | 4.14 | 32 |
+| Adaptive, 25%, with a depot killed and rebuilt | 105 | 1.52 | 61 |
+
+Lowering a fixed rate hardly helps: its requests are as large, and as badly timed. At high rates the
+two are alike.
+
 The adaptive window is the default because it matched the best fixed one without tuning, and lifts the
 limit on an idle cluster. The fixed window and the fixed rate remain as switches.
 
