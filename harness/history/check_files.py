@@ -255,22 +255,10 @@ def check_attributes(operations: list[Operation]) -> Iterator[Violation]:
                 first_stats[mutation_count] = stat
 
 
-def find_creation_time(operations: list[Operation]) -> float:
-    """Return when the file existed on every mount: once a write to it was saved, or once every
-    call that can have created it had succeeded."""
-    opens = [operation for operation in operations if operation.kind == "open"]
-    first_open = min((operation.saved for operation in opens), default=math.inf)
-    creators_end = max([first_open, *(operation.saved for operation in opens
-                                      if operation.values.get("create")
-                                      and operation.start < first_open)])
-    return min([creators_end, *(operation.saved for operation in operations
-                                if operation.kind in ("write", "append"))])
-
-
 def check_file(operations: list[Operation], has_audit: bool) -> Iterator[Violation]:
     """Check all operations on one path, for which assign_saved_times has run."""
     opens = {operation.id: operation for operation in operations if operation.kind == "open"}
-    created = find_creation_time(operations)
+    created = min((operation.saved for operation in opens.values()), default=math.inf)
     unlinked = min((operation.start for operation in operations if operation.kind == "unlink"),
                    default=math.inf)
     # A lookup that ends after the unlink began may have found nothing, or a new file.

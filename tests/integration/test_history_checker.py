@@ -211,15 +211,6 @@ def test_stale_mode_is_rejected(history):
     assert history.find_broken_promises() == {"namespace"}
 
 
-@pytest.mark.parametrize("creator_end, is_saved, expected", [
-    (9, False, set()), (9, True, {"namespace"}), (5, False, {"namespace"})])
-def test_file_exists_once_created_or_saved(history, creator_end, is_saved, expected):
-    history.add_operation("open", BLOCK_FILE, "c", at=(1, creator_end), create=True)
-    history.add_write(at=(3, 4), sync="fsync" if is_saved else None)
-    history.add_operation("open", BLOCK_FILE, "b", at=(6, 7), error="ENOENT")
-    assert history.find_broken_promises() == expected
-
-
 def test_lost_file_is_rejected(history):
     history.add_write()
     history.add_operation("list", "data", path="data", names=[], final=True)
@@ -308,3 +299,10 @@ def test_growing_memory_is_rejected(history, bytes_per_sample, expected):
         history.add_operation("memory", at=(30 * index, 30 * index),
                               bytes={"meta0/1": (50 << 20) + index * bytes_per_sample})
     assert history.find_broken_promises() == expected
+
+
+def test_file_exists_everywhere_once_any_open_has_succeeded(history):
+    history.add_operation("open", BLOCK_FILE, "c", at=(1, 9), create=True)
+    history.add_write(at=(3, 4), sync=None)
+    history.add_operation("open", BLOCK_FILE, "b", at=(6, 7), error="ENOENT")
+    assert history.find_broken_promises() == {"namespace"}
