@@ -97,7 +97,7 @@ class DiskStore final : public AllocationStore {
             std::unique_ptr<DevicePacer> pacer);
 
   Status load_index();
-  Status replay_record(const JournalRecord& record);
+  Status replay_record(const JournalRecord& record, absl::btree_set<AllocationId>& recreated_ids);
   Status write_checkpoint(const Journal::Summaries& summaries);
 
   Result<Entry> get_entry(AllocationId id) const;

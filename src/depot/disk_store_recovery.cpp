@@ -10,7 +10,9 @@ Result<std::unique_ptr<DiskStore>> DiskStore::open(const std::filesystem::path& 
   auto pacer = TRY(DevicePacer::open(options.pacing));
   std::unique_ptr<DiskStore> store(new DiskStore(directory, options, std::move(pacer)));
   TRY(store->load_index());
-  TRY(store->journal_.replay(std::bind_front(&DiskStore::replay_record, store.get())));
+  absl::btree_set<AllocationId> recreated_ids;
+  TRY(store->journal_.replay(
+      [&](const JournalRecord& record) { return store->replay_record(record, recreated_ids); }));
   TRY(sync_directory(directory));
   TRY(store->checkpoint_all());
   for (const auto& [id, entry] : store->entries_) {
@@ -39,12 +41,20 @@ Status DiskStore::load_index() {
   return {};
 }
 
-Status DiskStore::replay_record(const JournalRecord& record) {
+/// `recreated_ids` collects the allocations whose files only this replay has created.
+Status DiskStore::replay_record(const JournalRecord& record,
+                                absl::btree_set<AllocationId>& recreated_ids) {
   const IndexRecord& state = record.state;
   const uint64_t offset = state.length - record.bytes.size();
   const bool is_creation = offset == 0 && !state.is_damaged;
   if (!is_creation && !entries_.contains(state.id)) return {};  // It was released.
+  if (!entries_.contains(state.id)) recreated_ids.insert(state.id);
   Entry& entry = entries_[state.id];
+  if (record.bytes.empty() && state.length > entry.length && recreated_ids.contains(state.id)) {
+    // Bytes bypass the journal only once the file's name is durable, so it was released since.
+    entries_.erase(state.id);
+    return directory_.remove_allocation(state.id);
+  }
   entry.is_damaged |= state.is_damaged;
   if (state.length <= entry.length && !is_creation) return {};
   if (offset == entry.length) {

@@ -65,6 +65,19 @@ TEST_F(DiskStoreTest, RejectsWrongOffsetsAndChecksums) {
   expect_contents(1, 10);
 }
 
+TEST_F(DiskStoreTest, ReplayDoesNotRecreateAReleasedAllocationWithoutItsLargeAppends) {
+  for (const AllocationId id : {1, 2}) {
+    ASSERT_TRUE(append_and_sync(id, 0, 5000));
+    ASSERT_TRUE(append_and_sync(id, 5000, kMiB));
+    ASSERT_TRUE(append_and_sync(id, 5000 + kMiB, 5000));
+  }
+  ASSERT_TRUE(store_->release_allocations(std::vector<AllocationId>{1}));
+  reopen_store();
+  EXPECT_EQ(store_->read(1, 0, kMiB).error().code, ErrorCode::kNotFound);
+  EXPECT_FALSE(exists(get_file_path(1)));
+  expect_contents(2, 10000 + kMiB);
+}
+
 TEST_F(DiskStoreTest, RestoresJournaledBytesWhoseFileWasLost) {
   ASSERT_TRUE(append_and_sync(1, 0, 5000));
   ASSERT_TRUE(append_and_sync(1, 5000, 5000));
