@@ -1,6 +1,6 @@
 """Benchmarks that run on many hosts at once. Start it on every mount host with a distinct --rank.
 
-The ranks synchronize through files on the mount. Rank 0 migrates and prints one JSON result; any
+The ranks synchronize through files on the mount. Rank 0 migrates and prints lines of JSON; any
 rank fails on a wrong answer.
 """
 
@@ -8,12 +8,15 @@ import argparse
 import json
 import os
 import random
+import socket
 import threading
 import time
+from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import Any
 
+from bench import host_load
 from bench.jobs import Workload
 from harness.cluster import Json, migrate_paths, run_exnode_json, wait_until
 
@@ -30,6 +33,8 @@ class Group:
         self.root: Path = arguments.directory / "data"
         self.exchange_directory: Path = arguments.directory / "exchange"
         self.exchange_count = 0
+        self.interface: str = arguments.interface
+        self.migrator_address: str | None = arguments.migrator_metrics
         self.root.mkdir(parents=True, exist_ok=True)
 
     def exchange_values(self, value: object = None) -> list[Any]:
@@ -39,17 +44,50 @@ class Group:
         directory.mkdir(parents=True, exist_ok=True)
         (directory / f"{self.rank}.tmp").write_text(json.dumps(value))
         (directory / f"{self.rank}.tmp").rename(directory / f"{self.rank}.json")
-        wait_until(lambda: len(list(directory.glob("*.json"))) == self.size, 3000,
-                   "all ranks arrive", interval=0.5)
-        return [json.loads((directory / f"{rank}.json").read_text()) for rank in range(self.size)]
+        result_path = directory.with_suffix(".json")
+        if self.rank == 0:
+            wait_until(lambda: len(list(directory.glob("*.json"))) == self.size, 3000,
+                       "all ranks arrive", interval=0.1)
+            values = [(directory / f"{rank}.json").read_text() for rank in range(self.size)]
+            (directory / "all").write_text(f"[{','.join(values)}]")
+            (directory / "all").rename(result_path)
+        wait_until(result_path.exists, 3000, "all ranks arrive", interval=0.1)
+        return list(json.loads(result_path.read_text()))
+
+    def measure_phase(self, run_phase: Callable[[], Json | None]) -> Json:
+        """Call `run_phase` on every rank. Return the sums of the files and bytes that it reports,
+        the rates until the slowest rank is done, and the hosts' load."""
+        self.exchange_values()
+        with host_load.record_samples(self.interface, self.migrator_address) as samples:
+            part = run_phase()
+            parts = [part for part in self.exchange_values(part and {**part, "end": time.time()})
+                     if part]
+            time.sleep(host_load.SAMPLE_INTERVAL)
+        start_time = min(part["end"] - part["seconds"] for part in parts)
+        end_time = max(part["end"] for part in parts)
+        hosts = self.exchange_values(host_load.summarize_host(samples, start_time, end_time))
+        return {**add_rates({"seconds": end_time - start_time, **{
+            key: sum(part[key] for part in parts) for key in ["files", "bytes"]}}),
+            **host_load.summarize_hosts(hosts)}
+
+    def measure_migration(self, policy: str, path: Path) -> Json:
+        return self.measure_phase(
+            lambda: migrate_paths(policy, path, timeout=3000) if self.rank == 0 else None)
 
     def write_files(self, workload: Workload, file_count: int, total_bytes: int) -> Json:
-        """Write one data set on each rank; return the total rates until the slowest is done."""
-        self.exchange_values()
-        start_time = time.monotonic()
-        workload.write_files(file_count, total_bytes)
-        return add_rates({"files": file_count * self.size, "bytes": total_bytes * self.size,
-                          "seconds": max(self.exchange_values(time.monotonic() - start_time))})
+        """Write one data set on each rank."""
+        return self.measure_phase(lambda: time_call(
+            lambda: workload.write_files(file_count, total_bytes), file_count, total_bytes))
+
+    def print_result(self, name: str, result: object) -> None:
+        if self.rank == 0:
+            print(json.dumps({"ranks": self.size, name: result}), flush=True)
+
+
+def time_call(function: Callable[[], object], file_count: int, byte_count: int) -> Json:
+    start_time = time.monotonic()
+    function()
+    return {"files": file_count, "bytes": byte_count, "seconds": time.monotonic() - start_time}
 
 
 def add_rates(result: Json) -> Json:
@@ -59,36 +97,53 @@ def add_rates(result: Json) -> Json:
             "files_per_s": round(result["files"] / result["seconds"])}
 
 
-def measure_throughput(group: Group, arguments: argparse.Namespace) -> Json:
-    """Write --files files on each rank, migrate them all to 6+3 and 10+4, and verify them."""
+def measure_network(group: Group, arguments: argparse.Namespace) -> None:
+    """Send --mebibytes from each rank to all others over plain TCP: the limit of the network."""
+    listener = socket.create_server((arguments.host, arguments.port), backlog=1024)
+    threading.Thread(target=host_load.serve_sink, args=[listener], daemon=True).start()
+    addresses = [(host, port) for host, port in group.exchange_values(listener.getsockname())]
+    peers = addresses[group.rank + 1:] + addresses[:group.rank]
+    stream_count = min(host_load.STREAM_COUNT, len(peers))
+    turn_count = arguments.mebibytes // host_load.BLOCKS_PER_TURN // stream_count
+
+    def send_all() -> None:
+        with ThreadPoolExecutor(stream_count) as executor:
+            list(executor.map(host_load.send_turns,
+                              [peers[index::stream_count] for index in range(stream_count)],
+                              [turn_count] * stream_count))
+
+    byte_count = stream_count * turn_count * host_load.BLOCKS_PER_TURN * MIB
+    group.print_result("network", group.measure_phase(lambda: time_call(send_all, 0, byte_count)))
+
+
+def measure_throughput(group: Group, arguments: argparse.Namespace) -> None:
+    """Write --files files on each rank, migrate them all through --policies, and verify them."""
     with Workload([group.root / str(group.rank)]) as workload:
-        result = {"write": group.write_files(workload, arguments.files, arguments.mebibytes * MIB)}
-        for policy in arguments.policies if group.rank == 0 else []:
-            result[policy] = add_rates(migrate_paths(policy, group.root, timeout=3000))
-        group.exchange_values()
-        return {**result, "verified_bytes": sum(group.exchange_values(workload.verify_files()))}
+        group.print_result("write", group.write_files(workload, arguments.files,
+                                                      arguments.mebibytes * MIB))
+        for policy in arguments.policies:
+            group.print_result(policy, group.measure_migration(policy, group.root))
+        group.print_result("verified_bytes", sum(group.exchange_values(workload.verify_files())))
 
 
-def measure_swaps(group: Group, arguments: argparse.Namespace) -> Json:
+def measure_swaps(group: Group, arguments: argparse.Namespace) -> None:
     """F3: swap small files at full speed, then at --swap-rate while rank 0 measures latency."""
     with Workload([group.root / str(group.rank)]) as workload:
-        result = {"write": group.write_files(workload, arguments.files,
-                                             arguments.files * RECORD_SIZE)}
+        group.print_result("write", group.write_files(workload, arguments.files,
+                                                      arguments.files * RECORD_SIZE))
+        group.print_result("unlimited", group.measure_migration("capacity", group.root))
         if group.rank == 0:
-            result["unlimited"] = add_rates(migrate_paths("capacity", group.root, timeout=3000))
             workload.start_jobs({"stat": 200, "chmod": 50, "rename": 25, "list": 2})
             time.sleep(10)
             workload.set_label("idle")
             time.sleep(30)
             workload.set_label("migrating")
-            result["limited"] = add_rates(run_exnode_json(
+            group.print_result("limited", add_rates(run_exnode_json(
                 "migrate", group.root, "--policy", "archive", "--recursive", "--wait",
-                "--bandwidth-limit", arguments.swap_rate * RECORD_SIZE, timeout=3000))
-            latencies = workload.stop_jobs()
-            result.update(idle=latencies["idle"], migrating=latencies["migrating"])
-            print(json.dumps(result), flush=True)
+                "--bandwidth-limit", arguments.swap_rate * RECORD_SIZE, timeout=3000)))
+            group.print_result("latency", workload.stop_jobs())
         group.exchange_values()
-        return {**result, "verified_bytes": sum(group.exchange_values(workload.verify_files()))}
+        group.print_result("verified_bytes", sum(group.exchange_values(workload.verify_files())))
 
 
 class LargeFile:
@@ -149,59 +204,82 @@ class LargeFile:
             return file.tell() - indexes.start * MIB
 
 
-def measure_large_file(group: Group, arguments: argparse.Namespace) -> Json:
+def measure_large_file(group: Group, arguments: argparse.Namespace) -> None:
     """F1: all ranks write one file of --mebibytes, which migrates while a job on rank 0 writes."""
     seed = group.exchange_values(random.getrandbits(32))[0]
     file = LargeFile(group.root / "large", arguments.mebibytes, seed)
-    start_time = time.monotonic()
-    file.write_blocks(file.list_blocks(group.rank, group.size))
-    result: Json = {"write_seconds": max(group.exchange_values(time.monotonic() - start_time))}
-    job: Json = {}
-    if group.rank == 0:
-        is_done = threading.Event()
-        with ThreadPoolExecutor() as executor:
-            future = executor.submit(file.run_job, is_done)
-            try:
-                for policy in arguments.policies:
-                    print(f"Migrating to {policy}", flush=True)
-                    result[policy] = add_rates(migrate_paths(policy, file.path, timeout=3000))
-            finally:
-                is_done.set()
-        job = future.result()
-        seconds = job.pop("append_seconds")
-        result["appends"] = {"count": len(seconds), **{
+    indexes = file.list_blocks(group.rank, group.size)
+    group.print_result("write", group.measure_phase(
+        lambda: time_call(lambda: file.write_blocks(indexes), 0, len(indexes) * MIB)))
+    is_done = threading.Event()
+    with ThreadPoolExecutor() as executor:
+        future = executor.submit(file.run_job, is_done) if group.rank == 0 else None
+        try:
+            for policy in arguments.policies:
+                group.print_result(policy, group.measure_migration(policy, file.path))
+        finally:
+            is_done.set()
+    job = future.result() if future else {}
+    if seconds := job.pop("append_seconds", None):
+        group.print_result("appends", {"count": len(seconds), **{
             f"{name}_ms": round(seconds[int(quantile * (len(seconds) - 1))] * 1e3, 1)
-            for name, quantile in [("p50", 0.5), ("p99", 0.99), ("max", 1)]}}
-        print(json.dumps(result), flush=True)
+            for name, quantile in [("p50", 0.5), ("p99", 0.99), ("max", 1)]}})
     rewritten_indexes = group.exchange_values(job)[0]["rewritten_indexes"]
     # Each rank reads the range of another, so its own page cache cannot answer.
     indexes = file.list_blocks((group.rank + 1) % group.size, group.size)
     verified_bytes = file.verify_blocks(indexes, rewritten_indexes)
-    return {**result, "verified_bytes": sum(group.exchange_values(verified_bytes))}
+    group.print_result("verified_bytes", sum(group.exchange_values(verified_bytes)))
 
 
-def measure_rebuild(group: Group, arguments: argparse.Namespace) -> Json:
-    """With --ranks 1, on a filled cluster: time the rebuild of a depot that you kill meanwhile."""
+def time_rebuild(mount_path: Path) -> Json:
     def fetch_status() -> Json:
-        return run_exnode_json("status", "--mount", group.root)
+        return run_exnode_json("status", "--mount", mount_path)
 
     def list_lost_depots() -> list[Json]:
-        return [depot for depot in fetch_status()["depots"] if depot["state"] == "lost"]
+        return [depot for depot in fetch_status()["depots"]
+                if depot["state"] == "lost" and depot["name"] in used_bytes]
 
-    used_bytes = {depot["name"]: depot["used_bytes"] for depot in fetch_status()["depots"]}
-    wait_until(list_lost_depots, 300, "a depot is lost")
-    start_time = time.monotonic()
-    wait_until(lambda: bool(fetch_status()["degraded_segments"]), 60, "the rebuild begins")
-    wait_until(lambda: not fetch_status()["degraded_segments"], 3000, "the rebuild ends")
-    seconds = time.monotonic() - start_time
-    lost_bytes = sum(used_bytes[depot["name"]] for depot in list_lost_depots())
-    return {"bytes": lost_bytes, "seconds": round(seconds, 1),
-            "mb_per_s": round(lost_bytes / seconds / 1e6),
-            "fsck": run_exnode_json("fsck", group.root)}
+    def wait_for_rebuild() -> None:
+        wait_until(lambda: bool(fetch_status()["degraded_segments"]), 60, "the rebuild begins")
+        wait_until(lambda: not fetch_status()["degraded_segments"], 3000, "the rebuild ends", 0.2)
+
+    used_bytes = {depot["name"]: depot["used_bytes"] for depot in fetch_status()["depots"]
+                  if depot["state"] != "lost"}
+    lost_depots = wait_until(list_lost_depots, 300, "a depot is lost", 0.2)
+    return time_call(wait_for_rebuild, 0, sum(used_bytes[depot["name"]] for depot in lost_depots))
 
 
-SCENARIOS = {"throughput": measure_throughput, "swaps": measure_swaps,
-             "large-file": measure_large_file, "rebuild": measure_rebuild}
+def measure_rebuild(group: Group, arguments: argparse.Namespace) -> None:
+    """On a filled cluster: time the rebuild of a depot that you kill meanwhile."""
+    group.print_result("rebuild", group.measure_phase(
+        lambda: time_rebuild(group.root) if group.rank == 0 else None))
+    if group.rank == 0:
+        group.print_result("fsck", run_exnode_json("fsck", group.root))
+
+
+def measure_metadata(group: Group, arguments: argparse.Namespace) -> None:
+    """Each rank creates --files empty files in 32 threads, and checks the listings."""
+    stream_count = 32
+    names = [str(index) for index in range(arguments.files // stream_count)]
+    directories = [group.root / f"{group.rank}-{index}" for index in range(stream_count)]
+
+    def create_files(directory: Path) -> None:
+        for name in names:
+            os.mknod(directory / name)
+
+    for directory in directories:
+        directory.mkdir()
+    with ThreadPoolExecutor(stream_count) as executor:
+        group.print_result("create", group.measure_phase(lambda: time_call(
+            lambda: list(executor.map(create_files, directories)), len(names) * stream_count, 0)))
+    if any(sorted(os.listdir(directory)) != sorted(names) for directory in directories):
+        raise RuntimeError(f"a directory of rank={group.rank} has a wrong listing")
+    group.print_result("verified_ranks", len(group.exchange_values()))
+
+
+SCENARIOS = {"network": measure_network, "throughput": measure_throughput, "swaps": measure_swaps,
+             "metadata": measure_metadata, "large-file": measure_large_file,
+             "rebuild": measure_rebuild}
 
 
 def main() -> None:
@@ -214,11 +292,12 @@ def main() -> None:
     parser.add_argument("--mebibytes", type=int, default=1024)
     parser.add_argument("--policies", nargs="*", default=["capacity", "archive"])
     parser.add_argument("--swap-rate", type=int, default=50000, help="files per second")
+    parser.add_argument("--interface", required=True, help="the network interface to observe")
+    parser.add_argument("--migrator-metrics", help="HOST:PORT of this host's migrator, if any")
+    parser.add_argument("--host", default=socket.gethostname(), help="for the network scenario")
+    parser.add_argument("--port", type=int, default=7100, help="for the network scenario")
     arguments = parser.parse_args()
-    group = Group(arguments)
-    result = SCENARIOS[arguments.scenario](group, arguments)
-    if group.rank == 0:
-        print(json.dumps({"scenario": arguments.scenario, "ranks": group.size, **result}))
+    SCENARIOS[arguments.scenario](Group(arguments), arguments)
 
 
 if __name__ == "__main__":

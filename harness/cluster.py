@@ -54,6 +54,17 @@ def migrate_paths(policy: str, *paths: Path, timeout: float = 240) -> Json:
                            timeout=timeout)
 
 
+def fetch_metrics(address: str) -> str:
+    opener = urllib.request.build_opener(urllib.request.ProxyHandler({}))
+    with opener.open(f"http://{address}/metrics", timeout=10) as reply:
+        return str(reply.read().decode())
+
+
+def sum_samples(metrics: str, name: str) -> float:
+    """Sum the samples of one metric in a Prometheus text, over its labels."""
+    return sum(map(float, re.findall(rf"^{name}(?:{{.*}})? (\S+)$", metrics, re.M)))
+
+
 class Cluster:
     """Use as a context manager, or call start and stop. `options` go to `exnode cluster up`."""
 
@@ -111,10 +122,5 @@ class Cluster:
 
     def sum_metric(self, metric: str, **expected: object) -> float:
         """Sum a Prometheus metric over its labels and the running processes that match."""
-        opener = urllib.request.build_opener(urllib.request.ProxyHandler({}))
-        total = 0.0
-        for process in self.list_processes(running=True, **expected):
-            with opener.open(f"http://{process['metrics_address']}/metrics", timeout=10) as reply:
-                text = reply.read().decode()
-            total += sum(map(float, re.findall(rf"^{metric}(?:{{.*}})? (\S+)$", text, re.M)))
-        return total
+        return sum(sum_samples(fetch_metrics(process["metrics_address"]), metric)
+                   for process in self.list_processes(running=True, **expected))

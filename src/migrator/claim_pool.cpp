@@ -57,23 +57,48 @@ void ClaimPool::run_calls(const std::stop_token& stop_token) {
       state_->has_changed = false;
       for (ShardId id = 0; id < shard_count; ++id) {
         prepare_report(id, state_->shards[id], calls);
-        prepare_poll(id, state_->shards[id], calls);
+        prepare_wait(id, state_->shards[id], calls);
       }
+      prepare_takes(calls);
     }
     for (const auto& call : calls) call();
   }
 }
 
-void ClaimPool::prepare_poll(ShardId id, Shard& shard, Calls& calls) {
-  if (shard.is_poll_pending || state_->is_stopped || Clock::now() < shard.next_poll_time ||
-      state_->idle_worker_count <= state_->assignments.size()) {
+void ClaimPool::prepare_takes(Calls& calls) {
+  std::vector<ShardId> candidates;
+  for (const auto& [id, shard] : state_->shards) {
+    if (shard.has_work && !shard.is_poll_pending) candidates.push_back(id);
+  }
+  // Spreads the workers over the shards, whose apply threads limit the rate of small files.
+  std::ranges::shuffle(candidates, random_);
+  std::ranges::stable_sort(candidates, {},
+                           [&](ShardId id) { return state_->shards[id].active_claims.size(); });
+  for (const ShardId id : candidates) {
+    if (state_->count_free_workers() <= 0) break;
+    state_->shards[id].is_poll_pending = true;
+    ++state_->pending_take_count;
+    calls.emplace_back([this, id] {
+      meta_.call_async(op::kTakeClaim, id, pb::Empty(), kCallOptions,
+                       [state = state_, id](Result<pb::Claim> reply) {
+                         state->handle_take_reply(id, std::move(reply));
+                       });
+    });
+  }
+}
+
+void ClaimPool::prepare_wait(ShardId id, Shard& shard, Calls& calls) {
+  if (shard.has_work || shard.is_poll_pending || Clock::now() < shard.next_poll_time ||
+      state_->count_free_workers() <= 0) {
     return;
   }
   shard.is_poll_pending = true;
   calls.emplace_back([this, id] {
-    meta_.call_async(op::kPollWork, id, pb::Empty(), kCallOptions,
-                     [state = state_, id](Result<pb::Claim> reply) {
-                       state->handle_poll_reply(id, std::move(reply));
+    meta_.call_async(op::kWaitForWork, id, pb::Empty(), kCallOptions,
+                     [state = state_, id](const Result<pb::WaitForWorkReply>& reply) {
+                       const std::lock_guard lock(state->mutex);
+                       state->finish_poll(state->shards[id], reply.has_value(),
+                                          reply && reply->has_work());
                      });
   });
 }
@@ -101,25 +126,27 @@ void ClaimPool::State::request_calls() {
   call_condition.notify_one();
 }
 
-void ClaimPool::State::handle_poll_reply(ShardId id, Result<pb::Claim> reply) {
+ptrdiff_t ClaimPool::State::count_free_workers() const {
+  if (is_stopped) return 0;
+  return static_cast<ptrdiff_t>(idle_worker_count - assignments.size() - pending_take_count);
+}
+
+void ClaimPool::State::finish_poll(Shard& shard, bool has_reply, bool has_work) {
+  shard.is_poll_pending = false;
+  shard.has_work = has_work;
+  if (!has_reply) shard.next_poll_time = Clock::now() + op::kClaimHeartbeatInterval;
+  request_calls();
+}
+
+void ClaimPool::State::handle_take_reply(ShardId id, Result<pb::Claim> reply) {
   const std::lock_guard lock(mutex);
   Shard& shard = shards[id];
-  shard.is_poll_pending = false;
-  if (!reply) {
-    shard.next_poll_time = Clock::now() + op::kClaimHeartbeatInterval;
-    return;
-  }
-  if (reply->id() != 0) {
-    const ClaimContext context{id, reply->priority(), shard.active_claims[reply->id()].get_token()};
-    const auto position =
-        context.priority == pb::PRIORITY_REPAIR
-            ? std::ranges::find(assignments, pb::PRIORITY_MIGRATION,
-                                [](const Assignment& other) { return other.context.priority; })
-            : assignments.end();
-    assignments.insert(position, {context, std::move(*reply)});
-    claim_condition.notify_one();
-  }
-  request_calls();
+  --pending_take_count;
+  finish_poll(shard, reply.has_value(), reply && reply->id() != 0);
+  if (!shard.has_work) return;
+  const ClaimContext context{id, reply->priority(), shard.active_claims[reply->id()].get_token()};
+  assignments.push_back({context, std::move(*reply)});
+  claim_condition.notify_one();
 }
 
 void ClaimPool::State::handle_report_reply(ShardId id, int result_count,

@@ -4,15 +4,18 @@
 #include <deque>
 #include <map>
 #include <mutex>
+#include <random>
 #include <thread>
 
+#include "common/random.h"
 #include "migrator/services.h"
 #include "proto/work_claims.pb.h"
 
 namespace exnode::migrator {
 
-/// Polls every shard for claims while a worker is idle, sends the heartbeats of the claims that it
-/// holds and reports their results. Thread-safe.
+/// Takes one claim for each idle worker from the shards that have work, and keeps a long poll on
+/// the others. Sends the heartbeats of the claims that it holds and reports their results.
+/// Thread-safe.
 class ClaimPool {
  public:
   struct Assignment {
@@ -30,7 +33,8 @@ class ClaimPool {
 
  private:
   struct Shard {
-    bool is_poll_pending = false;
+    bool has_work = false;         ///< According to the last reply.
+    bool is_poll_pending = false;  ///< A call of kWaitForWork or kTakeClaim.
     bool is_report_pending = false;
     TimePoint next_poll_time;
     TimePoint next_heartbeat_time;
@@ -45,22 +49,28 @@ class ClaimPool {
     std::map<ShardId, Shard> shards;
     std::deque<Assignment> assignments;
     size_t idle_worker_count = 0;
+    size_t pending_take_count = 0;
     bool has_changed = false;
     bool is_stopped = false;
 
     void request_calls();
-    void handle_poll_reply(ShardId id, Result<pb::Claim> reply);
+    /// Counts the idle workers for which no claim is queued or requested.
+    ptrdiff_t count_free_workers() const;
+    void finish_poll(Shard& shard, bool has_reply, bool has_work);
+    void handle_take_reply(ShardId id, Result<pb::Claim> reply);
     void handle_report_reply(ShardId id, int result_count,
                              const Result<pb::ReportClaimsReply>& reply);
   };
   using Calls = std::vector<std::function<void()>>;
 
   void run_calls(const std::stop_token& stop_token);
-  void prepare_poll(ShardId id, Shard& shard, Calls& calls);
+  void prepare_takes(Calls& calls);
+  void prepare_wait(ShardId id, Shard& shard, Calls& calls);
   void prepare_report(ShardId id, Shard& shard, Calls& calls);
 
   client::MetaClient& meta_;
   const std::shared_ptr<State> state_ = std::make_shared<State>();
+  std::minstd_rand random_{generate_random_id()};
   std::jthread thread_;
 };
 

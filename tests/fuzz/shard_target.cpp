@@ -84,7 +84,7 @@ class ShardFuzzer {
     open_sessions();
     for (ShardId shard = 0; shard < kShardCount; ++shard) {
       CHECK(meta::list_pending_transactions(shards_.get_store(shard)).empty());
-      CHECK(shards_.call(op::kPollWork, shard, {}, {.session = sessions_[shard]}));
+      CHECK(shards_.call(op::kTakeClaim, shard, {}, {.session = sessions_[shard]}));
     }
   }
 

@@ -25,9 +25,13 @@ inline constexpr Operation<pb::UpdateJobRequest, pb::Job> kUpdateJob{
 inline constexpr Operation<pb::Empty, pb::WorkStatus> kGetWorkStatus{
     {305, "get_work_status", Kind::kLeaderCall, kUser | kAdmin}};
 
-/// A long poll: returns as soon as there is work, and within a second.
-inline constexpr Operation<pb::Empty, pb::Claim> kPollWork{
-    {310, "poll_work", Kind::kLeaderCall, kMigrator}};
+/// Does not wait. A migrator calls it once for each idle worker, so that no claim queues behind a
+/// slow migrator while others are idle.
+inline constexpr Operation<pb::Empty, pb::Claim> kTakeClaim{
+    {310, "take_claim", Kind::kLeaderCall, kMigrator}};
+/// A long poll: returns as soon as the caller should try kTakeClaim, and within a second.
+inline constexpr Operation<pb::Empty, pb::WaitForWorkReply> kWaitForWork{
+    {313, "wait_for_work", Kind::kLeaderCall, kMigrator}};
 inline constexpr Operation<pb::ReportClaimsRequest, pb::ReportClaimsReply> kReportClaims{
     {311, "report_claims", Kind::kLeaderCall, kMigrator}};
 inline constexpr Operation<pb::SwapClaimRequest, pb::SwapReply> kSwapClaim{

@@ -6,7 +6,9 @@ namespace exnode::meta {
 namespace {
 
 constexpr Duration kPollTimeout = 800ms;
+constexpr Duration kOfferTimeout = 1s;
 constexpr size_t kMaxPollCount = 4096;
+constexpr size_t kMaxWakeCount = 16;
 /// While both have work, copies get one claim in this many and repairs get the rest.
 constexpr uint64_t kClaimsPerCopy = 4;
 
@@ -29,9 +31,12 @@ void Dispatcher::tick() {
                 [&](const auto& entry) { return now - entry.second.contact_time > kClaimTimeout; });
   compactor_.tick(queues_.count_tasks(QueueKind::kRewrite));
   rebalancing_.tick();
+  if (offer_ && offer_->active.deadline <= now) withdraw_offer();
+  // The migrators that were woken may have found work on other shards.
+  if (offer_) offer_->is_announced = false;
   dispatch();
   for (; !polls_.empty() && polls_.front().deadline <= now; polls_.pop_front()) {
-    polls_.front().callback(pb::Claim());
+    polls_.front().callback(pb::WaitForWorkReply());
   }
   answer_job_waiters();
 }
@@ -39,6 +44,11 @@ void Dispatcher::tick() {
 void Dispatcher::handle_event(const std::any& event) {
   if (const auto* change = std::any_cast<QueueChanged>(&event)) {
     queues_.update_queue(*change);
+    if (offer_ && offer_->active.queue == change->queue.id() &&
+        (change->queue.spec().is_paused() ||
+         change->queue.state() == pb::WorkQueue::STATE_CANCELLED)) {
+      withdraw_offer();
+    }
     // New staged bytes are hot, and a tick finds them once they have cooled.
     if (get_queue_kind(change->queue.id()) == QueueKind::kStaged) return;
     answer_job_waiters();
@@ -63,23 +73,44 @@ void Dispatcher::request_dispatch() {
 
 void Dispatcher::dispatch() {
   if (repairs_.continue_round()) request_dispatch();
-  while (!polls_.empty()) {
-    ActiveClaim active;
-    std::optional<pb::Claim> claim = plan_claim(active);
-    if (!claim) break;
-    claim->set_id(++last_claim_id_);
-    active.deadline = context_.get_time() + kClaimTimeout;
+  if (!polls_.empty()) {
+    plan_offer();
+    if (offer_ && !std::exchange(offer_->is_announced, true)) announce_offer();
+  }
+  queues_.finish_idle_tasks();
+}
+
+void Dispatcher::plan_offer() {
+  if (offer_) return;
+  ActiveClaim active{.deadline = context_.get_time() + kOfferTimeout};
+  if (std::optional<pb::Claim> claim = plan_claim(active)) {
     active.segment = claim->repair().segment();
-    claims_[claim->id()] = std::move(active);
+    offer_ = Offer{std::move(*claim), std::move(active)};
+  } else {
+    wake_count_ = 1;
+  }
+}
+
+void Dispatcher::announce_offer() {
+  pb::WaitForWorkReply reply;
+  reply.set_has_work(true);
+  for (size_t count = std::min(wake_count_, polls_.size()); count > 0; --count) {
     // Polls time out and return in a stable order, so serving the oldest would starve the migrators
     // at the back whenever claims are scarce.
     const auto poll = std::ranges::min_element(
         polls_, {}, [&](const Poll& other) { return migrators_[other.migrator].last_claim_id; });
-    migrators_[poll->migrator].last_claim_id = claim->id();
-    poll->callback(std::move(*claim));
+    poll->callback(reply);
     polls_.erase(poll);
   }
-  queues_.finish_idle_tasks();
+  wake_count_ = std::min(2 * wake_count_, kMaxWakeCount);
+}
+
+void Dispatcher::withdraw_offer() {
+  const ActiveClaim active = std::exchange(offer_, std::nullopt)->active;
+  if (active.segment == 0)
+    return queues_.withdraw_copy(active.queue, active.ranges, active.byte_count);
+  repairs_.release_segment(active.segment, /*has_failed=*/false);
+  repairs_.add_segment(active.segment);
 }
 
 std::optional<pb::Claim> Dispatcher::plan_claim(ActiveClaim& active) {
@@ -97,7 +128,7 @@ std::optional<pb::Claim> Dispatcher::plan_claim(ActiveClaim& active) {
 }
 
 std::optional<pb::Claim> Dispatcher::plan_copy(ActiveClaim& active) {
-  auto plan = queues_.plan_copy();
+  auto plan = queues_.plan_copy(migrators_.size());
   if (!plan) return std::nullopt;
   active.queue = plan->order.queue();
   active.ranges = std::move(plan->ranges);
@@ -148,13 +179,28 @@ void Dispatcher::expire_claims() {
   }
 }
 
-void Dispatcher::poll_work(const Caller& caller, pb::Empty /*request*/,
-                           ReplyCallback<pb::Claim> callback) {
+void Dispatcher::wait_for_work(const Caller& caller, pb::Empty /*request*/,
+                               ReplyCallback<pb::WaitForWorkReply> callback) {
   if (polls_.size() >= kMaxPollCount) {
     return callback(make_error(ErrorCode::kBusy, "{} polls are already waiting", polls_.size()));
   }
   migrators_[caller.name].contact_time = context_.get_time();
   polls_.push_back({context_.get_time() + kPollTimeout, caller.name, std::move(callback)});
+  request_dispatch();
+}
+
+void Dispatcher::take_claim(const Caller& caller, pb::Empty /*request*/,
+                            ReplyCallback<pb::Claim> callback) {
+  Migrator& migrator = migrators_[caller.name];
+  migrator.contact_time = context_.get_time();
+  plan_offer();
+  if (!offer_) return callback(pb::Claim());
+  Offer offer = *std::exchange(offer_, std::nullopt);
+  migrator.last_claim_id = ++last_claim_id_;
+  offer.claim.set_id(last_claim_id_);
+  offer.active.deadline = context_.get_time() + kClaimTimeout;
+  claims_[last_claim_id_] = std::move(offer.active);
+  callback(std::move(offer.claim));
   request_dispatch();
 }
 

@@ -21,7 +21,9 @@ class Dispatcher : public LeaderService {
   void tick() override;
   void handle_event(const std::any& event) override;
 
-  void poll_work(const Caller& caller, pb::Empty request, ReplyCallback<pb::Claim> callback);
+  void wait_for_work(const Caller& caller, pb::Empty request,
+                     ReplyCallback<pb::WaitForWorkReply> callback);
+  void take_claim(const Caller& caller, pb::Empty request, ReplyCallback<pb::Claim> callback);
   void report_claims(const Caller& caller, pb::ReportClaimsRequest request,
                      ReplyCallback<pb::ReportClaimsReply> callback);
   void wait_for_job(const Caller& caller, pb::WaitForJobRequest request,
@@ -32,7 +34,7 @@ class Dispatcher : public LeaderService {
   struct Poll {
     TimePoint deadline;
     std::string migrator;
-    ReplyCallback<pb::Claim> callback;
+    ReplyCallback<pb::WaitForWorkReply> callback;
   };
   struct Migrator {
     TimePoint contact_time;
@@ -46,6 +48,12 @@ class Dispatcher : public LeaderService {
     SegmentId segment = 0;  ///< For a repair.
     bool is_rebalancing = false;
   };
+  /// A claim that is planned but not taken yet. It shows that waking a migrator is useful.
+  struct Offer {
+    pb::Claim claim;
+    ActiveClaim active;
+    bool is_announced = false;
+  };
   struct JobWaiter {
     pb::WaitForJobRequest request;
     TimePoint deadline;
@@ -54,6 +62,9 @@ class Dispatcher : public LeaderService {
 
   void request_dispatch();
   void dispatch();
+  void plan_offer();
+  void announce_offer();
+  void withdraw_offer();
   std::optional<pb::Claim> plan_claim(ActiveClaim& active);
   std::optional<pb::Claim> plan_copy(ActiveClaim& active);
   void finish_claim(const pb::ClaimResult& result);
@@ -71,6 +82,8 @@ class Dispatcher : public LeaderService {
   RebalancePlanner rebalancing_;
   Compactor compactor_;
   std::deque<Poll> polls_;
+  std::optional<Offer> offer_;
+  size_t wake_count_ = 1;  ///< Polls to answer for the next offer; doubles while work remains.
   std::map<uint64_t, ActiveClaim> claims_;
   uint64_t last_claim_id_;
   std::list<JobWaiter> job_waiters_;

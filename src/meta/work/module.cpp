@@ -51,7 +51,8 @@ void register_tasks(Registry& registry) {
 
   registry.add_service<Dispatcher, QueueChanged, SegmentDamaged, SegmentBecameSparse,
                        ExnodeFragmented>();
-  registry.add_leader_call(op::kPollWork, &Dispatcher::poll_work);
+  registry.add_leader_call(op::kWaitForWork, &Dispatcher::wait_for_work);
+  registry.add_leader_call(op::kTakeClaim, &Dispatcher::take_claim);
   registry.add_leader_call(op::kReportClaims, &Dispatcher::report_claims);
   registry.add_leader_call(op::kWaitForJob, &Dispatcher::wait_for_job);
   registry.add_leader_call(op::kGetWorkStatus, &Dispatcher::get_status);

@@ -146,9 +146,13 @@ void QueuePlanner::plan_file(const Reader& store, InodeId inode, Pass& pass, Ord
   while (!pass.unplanned_ranges.empty() && builder.can_continue()) {
     auto& [begin, end] = pass.unplanned_ranges.back();
     const int previous_range_count = builder.get_range_count();
+    const uint64_t previous_byte_count = builder.get_byte_count();
     const uint64_t next = builder.add_file_range(inode, begin, end);
     if (builder.get_range_count() > previous_range_count) {
-      plan.ranges.push_back({inode, begin, next});
+      const uint64_t byte_count = builder.get_byte_count() - previous_byte_count;
+      plan.ranges.push_back({inode, begin, next, byte_count});
+      pass.planned_bytes += byte_count;
+      planned_bytes_ += byte_count;
       ++pass.claimed_range_count;
       ++claimed_range_count_;
       SharedPlanState::Owner& owner = shared_.claimed_files[inode];
@@ -164,11 +168,15 @@ void QueuePlanner::end_pass_if_done(InodeId inode) {
   const Pass& pass = passes_.at(inode);
   if (pass.claimed_range_count > 0 || !pass.unplanned_ranges.empty()) return;
   if (pass.has_unreadable_range) {
-    passes_.erase(inode);
+    erase_pass(inode);
     schedule_retry(inode);
   } else {
     completed_inodes_.push_back(inode);
   }
+}
+
+void QueuePlanner::erase_pass(InodeId inode) {
+  planned_bytes_ -= passes_.extract(inode).mapped().planned_bytes;
 }
 
 void QueuePlanner::release_ranges(const std::vector<FileRange>& ranges, bool is_swapped,
@@ -182,6 +190,8 @@ void QueuePlanner::release_ranges(const std::vector<FileRange>& ranges, bool is_
     --pass.claimed_range_count;
     pass.has_unreadable_range |= unreadable_inodes.contains(range.inode);
     if (!is_swapped) {
+      pass.planned_bytes -= range.byte_count;
+      planned_bytes_ -= range.byte_count;
       pass.unplanned_ranges.emplace_back(range.begin, range.end);
       std::ranges::sort(pass.unplanned_ranges, std::greater());
       unplanned_inodes_.insert(range.inode);
@@ -205,7 +215,7 @@ std::optional<pb::CompleteTasksRequest> QueuePlanner::take_completed_tasks() {
 
 void QueuePlanner::forget_tasks(const pb::CompleteTasksRequest& request,
                                 const google::protobuf::RepeatedField<uint64_t>& remaining_inodes) {
-  for (const InodeId inode : request.inodes()) passes_.erase(inode);
+  for (const InodeId inode : request.inodes()) erase_pass(inode);
   for (const InodeId inode : remaining_inodes) update_queue(queue_, inode);
 }
 

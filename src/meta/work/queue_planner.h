@@ -13,6 +13,7 @@ struct FileRange {
   InodeId inode = 0;
   uint64_t begin = 0;
   uint64_t end = 0;
+  uint64_t byte_count = 0;  ///< Of the extents to copy.
 };
 
 /// State that the planners of one shard share.
@@ -58,6 +59,10 @@ class QueuePlanner {
   void forget_tasks(const pb::CompleteTasksRequest& request,
                     const google::protobuf::RepeatedField<uint64_t>& remaining_inodes);
 
+  /// An estimate, which includes extents that need no copy.
+  uint64_t get_unplanned_bytes() const {
+    return queue_.task_bytes() - std::min(queue_.task_bytes(), planned_bytes_);
+  }
   bool has_claims() const { return claimed_range_count_ > 0; }
   bool has_passes() const { return !passes_.empty(); }
 
@@ -65,6 +70,7 @@ class QueuePlanner {
   struct Pass {
     uint64_t generation = 0;
     absl::InlinedVector<std::pair<uint64_t, uint64_t>, 1> unplanned_ranges;  ///< The last is next.
+    uint64_t planned_bytes = 0;
     int claimed_range_count = 0;
     bool has_unreadable_range = false;
   };
@@ -78,6 +84,7 @@ class QueuePlanner {
   void plan_passes(const Reader& store, OrderBuilder& builder, Plan& plan);
   void plan_file(const Reader& store, InodeId inode, Pass& pass, OrderBuilder& builder, Plan& plan);
   void end_pass_if_done(InodeId inode);
+  void erase_pass(InodeId inode);
 
   LeaderContext& context_;
   SharedPlanState& shared_;
@@ -86,6 +93,7 @@ class QueuePlanner {
   absl::btree_set<InodeId> unplanned_inodes_;
   std::vector<InodeId> completed_inodes_;
   size_t claimed_range_count_ = 0;
+  uint64_t planned_bytes_ = 0;  ///< The sum over `passes_`.
 
   InodeId cursor_;
   InodeId restart_inode_ = kNoInode;  ///< Where the cursor goes next, for tasks added behind it.

@@ -15,6 +15,9 @@ constexpr uint64_t kMinOrderBytes = 16 * kMiB;
 constexpr uint64_t kLargeOrderBytes = 64 * kMiB;
 constexpr uint64_t kLargeOrdersPerBacklog = 256;
 constexpr uint64_t kMaxFragmentBytes = 64 * kMiB;
+/// Orders shrink so that the rest of a job makes this many for each migrator. The job then does not
+/// end with a few workers on large orders and the others idle.
+constexpr uint64_t kMinOrdersPerMigrator = 8;
 /// Under a bandwidth limit, an order holds the bytes of this long.
 constexpr double kLimitedOrderSeconds = 0.25;
 
@@ -74,24 +77,30 @@ bool QueueScheduler::can_claim(const Queue& queue) const {
          context_.get_time() >= queue.next_claim_time && check_policy(record.policy()).has_value();
 }
 
-double QueueScheduler::get_bandwidth_limit(const Queue& queue) const {
+uint32_t QueueScheduler::get_busy_shard_count(const Queue& queue) const {
+  if (queue.busy_shard_count != 0) return queue.busy_shard_count;
   const pb::JobSpec& spec = queue.planner.get_queue().spec();
-  uint32_t shard_count = queue.busy_shard_count;
-  if (shard_count == 0) {
-    shard_count =
-        spec.is_recursive() ? context_.get_cluster()->get_shard_count() : spec.shards_size();
-  }
-  return static_cast<double>(spec.bandwidth_limit()) / std::max(shard_count, 1U);
+  return spec.is_recursive() ? context_.get_cluster()->get_shard_count()
+                             : std::max(spec.shards_size(), 1);
 }
 
-uint64_t QueueScheduler::get_order_size(const Queue& queue, const pb::Policy& policy) {
+double QueueScheduler::get_bandwidth_limit(const Queue& queue) const {
+  return static_cast<double>(queue.planner.get_queue().spec().bandwidth_limit()) /
+         get_busy_shard_count(queue);
+}
+
+uint64_t QueueScheduler::get_order_size(const Queue& queue, const pb::Policy& policy,
+                                        size_t migrator_count) {
   const uint64_t space_limit = space_budget_.get_order_limit(policy);
   if (space_limit == 0) return 0;
   const pb::WorkQueue& record = queue.planner.get_queue();
   uint64_t size = std::max(
       std::clamp(record.task_bytes() / kOrdersPerBacklog, kMinOrderBytes, kLargeOrderBytes),
       record.task_bytes() / kLargeOrdersPerBacklog);
-  size = std::min({size, policy.data_count() * kMaxFragmentBytes, space_limit});
+  const uint64_t fair_size = queue.planner.get_unplanned_bytes() * get_busy_shard_count(queue) /
+                             (kMinOrdersPerMigrator * std::max<size_t>(migrator_count, 1));
+  size = std::min({size, std::max(fair_size, kMinOrderBytes),
+                   policy.data_count() * kMaxFragmentBytes, space_limit});
   if (const double limit = get_bandwidth_limit(queue); limit > 0) {
     size = static_cast<uint64_t>(std::min(static_cast<double>(size), limit * kLimitedOrderSeconds));
   }
@@ -107,7 +116,7 @@ std::optional<QueuePlanner::Plan> QueueScheduler::plan_queue(Queue& queue, uint6
   return std::nullopt;
 }
 
-std::optional<QueuePlanner::Plan> QueueScheduler::plan_copy() {
+std::optional<QueuePlanner::Plan> QueueScheduler::plan_copy(size_t migrator_count) {
   auto position = queues_.upper_bound(last_served_queue_);
   for (size_t count = 0; count < queues_.size(); ++count, ++position) {
     if (position == queues_.end()) position = queues_.begin();
@@ -115,7 +124,7 @@ std::optional<QueuePlanner::Plan> QueueScheduler::plan_copy() {
     if (!can_claim(queue)) continue;
     const auto cluster = context_.get_cluster();
     const pb::Policy& policy = *cluster->find_policy(queue.planner.get_queue().policy());
-    auto plan = plan_queue(queue, get_order_size(queue, policy));
+    auto plan = plan_queue(queue, get_order_size(queue, policy, migrator_count));
     if (!plan) continue;
     space_budget_.start_order(policy, plan->byte_count);
     last_served_queue_ = position->first;
@@ -140,6 +149,14 @@ void QueueScheduler::prepare_order(pb::CopyOrder& order) const {
     if (depot == nullptr || depot->tier() != target_tier) order.set_is_reclaiming_space(false);
     attach_capabilities(segment, CapabilityRight::kRead, *cluster, context_.get_wall_time_ns());
   }
+}
+
+void QueueScheduler::withdraw_copy(QueueId id, const std::vector<FileRange>& ranges,
+                                   uint64_t byte_count) {
+  QueuePlanner& planner = queues_.at(id).planner;
+  space_budget_.finish_order(*context_.get_cluster()->find_policy(planner.get_queue().policy()),
+                             byte_count);
+  planner.release_ranges(ranges, /*is_swapped=*/false, {});
 }
 
 void QueueScheduler::finish_copy(QueueId id, const std::vector<FileRange>& ranges,

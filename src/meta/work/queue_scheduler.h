@@ -16,7 +16,9 @@ class QueueScheduler {
 
   void update_queue(const QueueChanged& change);
   /// The order's segments have read capabilities.
-  std::optional<QueuePlanner::Plan> plan_copy();
+  std::optional<QueuePlanner::Plan> plan_copy(size_t migrator_count);
+  /// Undoes a plan that no migrator has taken.
+  void withdraw_copy(QueueId id, const std::vector<FileRange>& ranges, uint64_t byte_count);
   void finish_copy(QueueId id, const std::vector<FileRange>& ranges, uint64_t byte_count,
                    const pb::ClaimResult& result);
   /// Completes the tasks that need no copy, so that they do not wait for a migrator or for depots.
@@ -44,10 +46,11 @@ class QueueScheduler {
 
   Status check_policy(PolicyId id) const;
   bool can_claim(const Queue& queue) const;
+  uint32_t get_busy_shard_count(const Queue& queue) const;
   /// Returns the shard's share of the limit in bytes a second, or 0.
   double get_bandwidth_limit(const Queue& queue) const;
   /// Returns 0 if the tier has no space for another order now.
-  uint64_t get_order_size(const Queue& queue, const pb::Policy& policy);
+  uint64_t get_order_size(const Queue& queue, const pb::Policy& policy, size_t migrator_count);
   std::optional<QueuePlanner::Plan> plan_queue(Queue& queue, uint64_t max_bytes);
   void prepare_order(pb::CopyOrder& order) const;
   void propose_completions(Queue& queue);

@@ -26,7 +26,11 @@ class ModelMigrator final : public ModelWriter {
   };
 
   void poll_work(ShardId shard) {
-    call_shard(op::kPollWork, shard, {}, [this, shard](Result<pb::Claim> claim) {
+    call_shard(op::kWaitForWork, shard, {}, [this, shard](auto) { take_claim(shard); });
+  }
+
+  void take_claim(ShardId shard) {
+    call_shard(op::kTakeClaim, shard, {}, [this, shard](Result<pb::Claim> claim) {
       run_after(world_.draw_duration(50ms), [this, shard] { poll_work(shard); });
       if (!claim || claim->id() == 0) return;
       claims_[shard].add_active(claim->id());

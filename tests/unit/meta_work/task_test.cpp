@@ -94,7 +94,7 @@ TEST_F(TaskTest, SmallFilesArePackedInInodeOrder) {
   }
   poll_slots_[0].is_pending = true;
   std::optional<pb::Claim> claim;
-  shards_.call_async(op::kPollWork, 0, {}, get_caller(0), [&](auto reply) { claim = *reply; });
+  start_poll(0, claim);
 
   start_job(kRootInode, kCapacity);
 
@@ -119,6 +119,51 @@ TEST_F(TaskTest, ExpiredClaimGoesToAnotherMigrator) {
   heartbeat.add_active(abandoned.id());
   EXPECT_THAT(call(op::kReportClaims, 0, heartbeat).expired(),
               testing::ElementsAre(abandoned.id()));
+}
+
+TEST_F(TaskTest, WaitingMigratorReceivesNoClaim) {
+  const InodeId file = create_file(kRootInode, "file", kMiB);
+  ASSERT_TRUE(set_policy(file, kCapacity));
+
+  EXPECT_TRUE(call(op::kWaitForWork, 0, pb::Empty()).has_work());
+
+  EXPECT_EQ(get_status(0).active_claims(), 0);
+  EXPECT_NE(call(op::kTakeClaim, 0, pb::Empty()).id(), 0);
+  EXPECT_FALSE(call(op::kWaitForWork, 0, pb::Empty()).has_work());
+}
+
+TEST_F(TaskTest, PauseWithdrawsAnnouncedWork) {
+  const InodeId file = create_file(kRootInode, "file", kMiB);
+  const uint64_t job = start_job(kRootInode, kCapacity);
+  ASSERT_TRUE(call(op::kWaitForWork, 0, pb::Empty()).has_work());
+
+  set_job_state(job, pb::Job::STATE_PAUSED);
+  shards_.advance_time(300ms);
+  EXPECT_EQ(call(op::kTakeClaim, 0, pb::Empty()).id(), 0);
+
+  set_job_state(job, pb::Job::STATE_RUNNING);
+  run_job(job);
+  EXPECT_TRUE(is_migrated(file, kCapacity));
+}
+
+TEST_F(TaskTest, OrdersShrinkWithMigratorCountAndTowardsEndOfFile) {
+  const InodeId file = create_file(kRootInode, "file", 0);
+  for (uint64_t index = 0; index < 64; ++index) write_range(file, index * 64 * kMiB, 64 * kMiB);
+  ASSERT_TRUE(set_policy(file, kCapacity));
+  std::vector<uint64_t> sizes;
+
+  for (int index = 0;; ++index) {
+    Caller caller = get_caller(0);
+    caller.name = fmt::format("migrator{}", index % 8);
+    const pb::Claim claim = shards_.call(op::kTakeClaim, 0, {}, caller).value();
+    if (claim.id() == 0) break;
+    uint64_t& size = sizes.emplace_back();
+    for (const pb::CopyRange& range : claim.copy().ranges()) size += range.source().length();
+  }
+
+  ASSERT_EQ(std::reduce(sizes.begin(), sizes.end()), 4 * kGiB);
+  EXPECT_GT(sizes.front(), 56 * kMiB);
+  EXPECT_THAT(std::span(sizes).last(32), testing::Each(testing::Le(17 * kMiB)));
 }
 
 TEST_F(TaskTest, PolicyChangeDuringCopyResetsTask) {

@@ -171,7 +171,24 @@ class WorkTest : public testing::Test {
   pb::WorkStatus get_status(ShardId shard) { return call(op::kGetWorkStatus, shard, pb::Empty()); }
 
   /// Returns a claim with ID 0 if the poll times out.
-  pb::Claim poll_claim(ShardId shard) { return call(op::kPollWork, shard, pb::Empty()); }
+  pb::Claim poll_claim(ShardId shard) {
+    call(op::kWaitForWork, shard, pb::Empty());
+    return call(op::kTakeClaim, shard, pb::Empty());
+  }
+  /// Takes a claim as soon as the shard announces work; `claim` has ID 0 if the poll times out.
+  void start_poll(ShardId shard, std::optional<pb::Claim>& claim) {
+    shards_.call_async(op::kWaitForWork, shard, {}, get_caller(shard),
+                       [this, shard, &claim](const Result<pb::WaitForWorkReply>& reply) {
+                         if (!reply || !reply->has_work()) {
+                           claim.emplace();
+                           return;
+                         }
+                         shards_.call_async(op::kTakeClaim, shard, {}, get_caller(shard),
+                                            [&claim](Result<pb::Claim> taken) {
+                                              claim = taken.value_or(pb::Claim());
+                                            });
+                       });
+  }
   void report_result(ShardId shard, const pb::ClaimResult& result) {
     pb::ReportClaimsRequest request;
     *request.add_finished() = result;
@@ -222,11 +239,7 @@ class WorkTest : public testing::Test {
     for (bool has_executed = true; std::exchange(has_executed, false);) {
       for (ShardId shard = 0; shard < kShardCount; ++shard) {
         PollSlot& slot = poll_slots_[shard];
-        if (!std::exchange(slot.is_pending, true)) {
-          shards_.call_async(
-              op::kPollWork, shard, {}, get_caller(shard),
-              [&slot](Result<pb::Claim> claim) { slot.claim = claim.value_or(pb::Claim()); });
-        }
+        if (!std::exchange(slot.is_pending, true)) start_poll(shard, slot.claim);
         shards_.run_until_idle();
         if (!slot.claim) continue;
         const pb::Claim claim = *std::exchange(slot, {}).claim;
