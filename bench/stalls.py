@@ -83,6 +83,9 @@ def measure_stalls(cluster: Cluster, events: list[str], round_count: int,
                     time.sleep(FAULT_SECONDS / 2)
                     load.workload.set_label(f"{label}/return")
                 time.sleep(RECOVERY_SECONDS)
+    for label, classes in sorted(load.latencies.items()):
+        print(label, {name: round(summary["max_ms"]) for name, summary in classes.items()},
+              file=sys.stderr)
     return {label: max(summary["max_ms"] for summary in classes.values()) / 1000
             for label, classes in load.latencies.items()}
 

@@ -24,22 +24,13 @@ uint64_t mix_bits(uint64_t value) {
 
 /// Calls `function` with each file and a 1 MiB buffer. Threads work in different directories.
 Status process_files(std::deque<FileModel>& files, const auto& function) {
-  std::atomic<size_t> next_index = 0;
-  const auto run_worker = [&]() -> Status {
-    const Buffer buffer = Buffer::allocate(kMiB);
-    for (size_t index = next_index++; index < files.size(); index = next_index++) {
-      if (const Status status = function(files[index], buffer.get_span()); !status) {
-        next_index = files.size();
-        return make_error(status.error().code, "{}: {}", files[index].relative_path.native(),
-                          status.error());
-      }
-    }
-    return {};
-  };
-  std::array<std::future<Status>, kThreadCount> workers;
-  for (auto& worker : workers) worker = std::async(std::launch::async, run_worker);
-  for (auto& worker : workers) TRY(worker.get());
-  return {};
+  return run_in_parallel(files.size(), [&](size_t index) -> Status {
+    thread_local const Buffer buffer = Buffer::allocate(kMiB);
+    const Status status = function(files[index], buffer.get_span());
+    if (status) return {};
+    return make_error(status.error().code, "{}: {}", files[index].relative_path.native(),
+                      status.error());
+  });
 }
 
 Status compare_status(const FileModel& file, const struct stat& actual) {
@@ -72,6 +63,23 @@ Status compare_bytes(const FileModel& file, uint64_t offset, std::span<const cha
 }
 
 }  // namespace
+
+Status run_in_parallel(size_t count, const std::function<Status(size_t)>& function) {
+  std::atomic<size_t> next_index = 0;
+  const auto run_worker = [&]() -> Status {
+    for (size_t index = next_index++; index < count; index = next_index++) {
+      if (Status status = function(index); !status) {
+        next_index = count;
+        return status;
+      }
+    }
+    return {};
+  };
+  std::array<std::future<Status>, kThreadCount> workers;
+  for (auto& worker : workers) worker = std::async(std::launch::async, run_worker);
+  for (auto& worker : workers) TRY(worker.get());
+  return {};
+}
 
 void FileModel::generate_bytes(uint64_t offset, uint32_t version, std::span<char> output) const {
   const uint64_t key = mix_bits(seed + version);

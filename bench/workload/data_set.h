@@ -5,6 +5,7 @@
 #include <atomic>
 #include <deque>
 #include <filesystem>
+#include <functional>
 #include <memory>
 #include <span>
 
@@ -13,6 +14,9 @@
 namespace exnode::workload {
 
 inline constexpr size_t kBlockSize = 4096;
+
+/// Calls `function` with each index below `count` on several threads, until one call fails.
+Status run_in_parallel(size_t count, const std::function<Status(size_t)>& function);
 
 /// The expected state of one file. Its bytes are a pseudorandom function of the seed, the offset
 /// and the version of the block, so no copy is kept.

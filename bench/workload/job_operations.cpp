@@ -150,13 +150,13 @@ Status JobOperations::create_file(Random& /*random*/) {
 }
 
 Status JobOperations::verify_created_files() {
-  for (uint64_t index = 0; index < created_count_; ++index) {
+  return run_in_parallel(created_count_, [&](size_t index) -> Status {
     const auto path = roots_.back() / fmt::format("new{}/f{}", index % roots_.size(), index);
     if (TRY(read_file(path)) != generate_created_contents(index)) {
       return make_error(ErrorCode::kCorrupt, "{} has wrong bytes", path.native());
     }
-  }
-  return {};
+    return {};
+  });
 }
 
 Status JobOperations::stat_file(Random& random) {

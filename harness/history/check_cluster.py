@@ -85,10 +85,8 @@ class ClusterHistory:
         report, faults = fsck.values["output"], self.find_faults(fsck.start, fsck.end)
         if report["namespace_errors"]:
             yield Violation("namespace", f"{fsck}: {report}")
-        # fsck also counts as missing what is on an unreachable depot that was declared lost.
         if report["missing_allocations"] and not any(
-                fault.values["destroys_fragments"] or report.get("unreachable_depots")
-                for fault in faults):
+                fault.values["destroys_fragments"] for fault in faults):
             yield Violation("P5", f"allocations are missing, but no disk was lost: {fsck} {report}")
         # fsck counts as lost what its own mount cannot reach.
         if report.get("lost_segments") and not any(

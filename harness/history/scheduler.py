@@ -26,8 +26,10 @@ RESTARTING_KINDS = ("kill", "power loss", "empty disk", "old disk", "bit flips",
                     "full disk")
 COMMON_KINDS = ("kill", "pause", "partition", "one-way partition", "flapping partition",
                 "clock jump")
-KINDS = {"depot": (*COMMON_KINDS, *RESTARTING_KINDS), "meta": (*COMMON_KINDS, *RESTARTING_KINDS),
+KINDS = {"depot": (*COMMON_KINDS, *RESTARTING_KINDS),
+         "meta": (*COMMON_KINDS, *RESTARTING_KINDS, "partial partition"),
          "migrator": ("kill", *COMMON_KINDS), "mount": ("kill", "pause", *COMMON_KINDS)}
+CLIENT_ROLES = ("depot", "migrator", "mount")
 DESTRUCTIVE_KINDS = ("empty disk", "old disk", "bit flips", "failed sync")
 RECOVERY_TIMEOUT = 180
 FAILURE_DETECTION_SECONDS = 4  # an election, then 2 s of silence
@@ -136,6 +138,9 @@ class Scheduler:
                 targets = [target for target in targets if target["name"] not in LONG_LIVED_NAMES]
                 self.cluster.cut_power(targets)
                 stack.callback(self.cluster.start)
+            if kind == "room loss" and seconds < FAILURE_DETECTION_SECONDS:
+                time.sleep(seconds)
+                return
             # Until the cluster knows of the loss, it may stage a write with all its copies.
             time.sleep(FAILURE_DETECTION_SECONDS if kind == "room loss" else 0)
             with self.log.record_operation("outage"):
@@ -151,6 +156,10 @@ class Scheduler:
             case "one-way partition":
                 return cluster.partition_network(
                     [process], directions=self.random.choice(("incoming", "outgoing")))
+            case "partial partition":
+                roles = self.random.sample(CLIENT_ROLES, self.random.randint(1, len(CLIENT_ROLES)))
+                return cluster.partition_network(
+                    [process], [other for other in self.processes if other["role"] in roles])
             case "flapping partition":
                 return cluster.flap_network([process])
             case "clock jump":

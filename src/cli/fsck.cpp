@@ -13,6 +13,7 @@ struct FsckOptions {
 
 Json convert_counts(const pb::FsckReport& report) {
   return {{"missing_allocations", report.missing_allocations()},
+          {"unreachable_allocations", report.unreachable_allocations()},
           {"orphan_allocations", report.orphan_allocations()},
           {"orphan_bytes", report.orphan_bytes()},
           {"degraded_segments", report.degraded_segments()},

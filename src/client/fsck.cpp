@@ -208,8 +208,6 @@ class Checker {
     return {};
   }
 
-  /// A fragment on an unreachable depot degrades its segment, but is missing only once the cluster
-  /// has declared the depot lost or replaced.
   void check_segment(const pb::Segment& segment) {
     uint32_t unavailable_count = 0;
     for (int index = 0; index < segment.fragments_size(); ++index) {
@@ -220,10 +218,8 @@ class Checker {
         continue;
       }
       ++unavailable_count;
-      const pb::DepotState state = cluster_->find_depot(fragment.depot())->state();
-      if (is_suspect || state == pb::DEPOT_STATE_LOST || state == pb::DEPOT_STATE_REPLACED) {
-        report_.set_missing_allocations(report_.missing_allocations() + 1);
-      }
+      is_suspect ? report_.set_missing_allocations(report_.missing_allocations() + 1)
+                 : report_.set_unreachable_allocations(report_.unreachable_allocations() + 1);
     }
     report_.set_checked_segments(report_.checked_segments() + 1);
     if (unavailable_count == 0) return;

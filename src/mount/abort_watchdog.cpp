@@ -1,6 +1,7 @@
 #include "mount/abort_watchdog.h"
 
 #include <fcntl.h>
+#include <linux/oom.h>
 #include <sys/mount.h>
 #include <sys/prctl.h>
 #include <sys/sysmacros.h>
@@ -8,6 +9,7 @@
 #include <unistd.h>
 
 #include <csignal>
+#include <fstream>
 
 #include "common/file.h"
 
@@ -54,6 +56,8 @@ Result<std::unique_ptr<AbortWatchdog>> AbortWatchdog::start(dev_t device) {
   const pid_t child = fork();
   if (child < 0) return make_system_error("fork", "the abort watchdog");
   if (child == 0) abort_after_parent_exit(parent, abort_file.get());
+  // Exempts it from the OOM killer, even under memory.oom.group. A container may forbid that.
+  std::ofstream(fmt::format("/proc/{}/oom_score_adj", child)) << OOM_SCORE_ADJ_MIN;
   return std::unique_ptr<AbortWatchdog>(new AbortWatchdog(child));
 }
 

@@ -97,17 +97,7 @@ class Server {
   /// It must not block, and may run for several connections at once.
   template <typename Request, typename Reply, typename Handler>
   void add_handler(const Method<Request, Reply>& method, Handler handler) {
-    add_raw_handler(method, [name = method.name, handler = std::move(handler)](
-                                const Identity& peer, std::string_view message, Buffer payload,
-                                RawResponder responder) mutable {
-      Request request;
-      if (!request.ParseFromArray(message.data(), static_cast<int>(message.size()))) {
-        responder.send_error(
-            make_error(ErrorCode::kInvalidArgument, "malformed {} request", name).error());
-        return;
-      }
-      handler(peer, std::move(request), std::move(payload), Responder<Reply>(std::move(responder)));
-    });
+    add_raw_handler(method, make_raw_handler(method, std::move(handler)));
   }
 
   /// Starts accepting on `address` ("HOST:PORT"; port 0 selects a free port).
@@ -124,6 +114,21 @@ class Server {
   using RawHandler =
       std::move_only_function<void(const Identity&, std::string_view, Buffer, RawResponder)>;
   void add_raw_handler(const MethodInfo& method, RawHandler handler);
+
+  template <typename Request, typename Reply, typename Handler>
+  static RawHandler make_raw_handler(const Method<Request, Reply>& method, Handler handler) {
+    return [name = method.name, handler = std::move(handler)](
+               const Identity& peer, std::string_view message, Buffer payload,
+               RawResponder responder) mutable {
+      Request request;
+      if (!request.ParseFromArray(message.data(), static_cast<int>(message.size()))) {
+        responder.send_error(
+            make_error(ErrorCode::kInvalidArgument, "malformed {} request", name).error());
+        return;
+      }
+      handler(peer, std::move(request), std::move(payload), Responder<Reply>(std::move(responder)));
+    };
+  }
 
  private:
   std::shared_ptr<ServerCore> core_;

@@ -82,13 +82,28 @@ def test_fault_for_longer_than_a_lease_period(start_faulty_cluster, fault, roles
     assert (cluster.mounts[1] / "probe").read_bytes() == b"saved during the fault"
 
 
-@pytest.mark.parametrize("peer_role", ["meta", *list_exhaustive("mount", "depot")])
-def test_leader_cut_off_from_one_role(start_faulty_cluster, peer_role):
+@pytest.mark.parametrize("roles", [
+    "meta", "mount+depot+migrator", *list_exhaustive("mount", "depot", "migrator")])
+def test_leader_cut_off_from_some_roles(start_faulty_cluster, roles):
     cluster = start_faulty_cluster(*SMALL_CLUSTER)
+    peers = [peer for role in roles.split("+") for peer in cluster.list_processes(role=role)]
     with run_load(cluster) as load:
-        with cluster.partition_network([cluster.find_leader(0)],
-                                       cluster.list_processes(role=peer_role)):
+        with cluster.partition_network([cluster.find_leader(0)], peers):
             time.sleep(LEASE_PERIOD + 1)
+            save_file(cluster.mounts[0] / "probe", b"saved during the fault")
+            assert (cluster.mounts[1] / "probe").read_bytes() == b"saved during the fault"
+            wait_for_migration(load)
+        wait_for_migration(load)
+
+
+def test_mounts_that_reach_different_metadata_nodes(start_faulty_cluster):
+    """No node is reachable from both mounts, so no choice of leader would serve them."""
+    cluster = start_faulty_cluster(*SMALL_CLUSTER)
+    nodes, mounts = cluster.list_processes(role="meta"), cluster.list_processes(role="mount")
+    with (run_load(cluster) as load, cluster.partition_network(mounts[:1], nodes[1:]),
+          cluster.partition_network(mounts[1:], nodes[:2])):
+        save_file(cluster.mounts[0] / "probe", b"saved during the fault")
+        assert (cluster.mounts[1] / "probe").read_bytes() == b"saved during the fault"
         wait_for_migration(load)
 
 

@@ -275,7 +275,8 @@ def test_no_erasure_coded_write_succeeds_while_a_room_is_lost(history, policy, e
 def test_only_a_lost_disk_explains_missing_allocations(history, destroys_fragments, expected):
     history.add_fault(destroys_fragments=destroys_fragments)
     history.add_operation("fsck", at=(1, 2),
-                          output={"missing_allocations": 1, "namespace_errors": 0})
+                          output={"missing_allocations": 1, "namespace_errors": 0,
+                                  "unreachable_depots": ["ssd-0"]})
     assert history.find_broken_promises() == expected
 
 

@@ -21,6 +21,7 @@ pytestmark = pytest.mark.sanitizer
 
 INVALID_ARGUMENT, PERMISSION_DENIED, CAPABILITY_EXPIRED = 2, 4, 16
 DEPOT_APPEND, DEPOT_READ, RAFT_MESSAGES, EXECUTE, HEARTBEAT, GET_MAP = 1, 2, 100, 200, 201, 202
+RELAY, SERVE_RELAYED = 205, 206
 READ_RIGHT, WRITE_RIGHT = 1, 2
 CLOSED_ERRORS = (ConnectionError, ssl.SSLError)
 CONTROL_CHUNK = struct.Struct("<IIII8176s")
@@ -83,7 +84,8 @@ def test_certificate_of_another_cluster_is_refused(shared_cluster, start_cluster
 
 @pytest.mark.parametrize("role, server_role, method", [
     ("depot", "depot", DEPOT_READ), ("meta", "depot", DEPOT_APPEND),
-    ("mount", "meta", RAFT_MESSAGES), ("migrator", "meta", RAFT_MESSAGES)])
+    ("mount", "meta", RAFT_MESSAGES), ("migrator", "meta", RAFT_MESSAGES),
+    ("mount", "meta", SERVE_RELAYED)])
 def test_method_of_another_role_is_refused(shared_cluster, role, server_role, method):
     address = shared_cluster.list_processes(role=server_role)[0]["address"]
     with connect_as(shared_cluster, role, address) as connection:
@@ -102,6 +104,27 @@ def test_operation_of_another_role_is_refused(shared_cluster, role, request_fiel
     with connect_as(shared_cluster, role, shared_cluster.find_leader(0)["address"]) as connection:
         reply, _ = connection.call_method(EXECUTE, encode_message(request_fields))
     assert RpcError(decode_message(reply)[1][0]).code == PERMISSION_DENIED
+
+
+def test_relay_keeps_the_role_and_reaches_only_metadata_nodes(shared_cluster):
+    relay, target, _ = shared_cluster.list_processes(role="meta")
+
+    def encode_request(process, method, body=b""):
+        return encode_message({1: process["address"].encode(), 2: method, 3: body, 4: 20000})
+
+    with connect_as(shared_cluster, "mount", relay["address"]) as connection:
+        cluster_map = decode_message(
+            connection.call_method(RELAY, encode_request(target, GET_MAP))[1])
+        assert 6 in cluster_map and 8 not in cluster_map, "expected depots but no keys"
+        swap = encode_request(target, EXECUTE, encode_message({2: 205}))
+        reply, _ = connection.call_method(RELAY, swap)
+        assert RpcError(decode_message(reply)[1][0]).code == PERMISSION_DENIED
+        for method in (RAFT_MESSAGES, RELAY, SERVE_RELAYED):
+            code = get_error_code(connection, RELAY, encode_request(target, method))
+            assert code == INVALID_ARGUMENT
+        depot = shared_cluster.list_processes(role="depot")[0]
+        with pytest.raises(RpcError, match="not a known metadata node"):
+            connection.call_method(RELAY, encode_request(depot, GET_MAP))
 
 
 def fetch_cluster_map(cluster, role):

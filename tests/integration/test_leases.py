@@ -82,7 +82,8 @@ def test_depot_that_missed_a_deletion_frees_the_space_on_its_return(cluster):
     cluster.kill_processes([depot])
     report = cluster.run_fsck()
     assert report["unreachable_depots"] == [depot["name"]]
-    assert report["degraded_segments"] > 0 and report["missing_allocations"] == 0
+    assert report["unreachable_allocations"] == report["degraded_segments"] > 0
+    assert report["missing_allocations"] == 0
 
     path.unlink()
     time.sleep(LEASE_PERIOD)
@@ -133,21 +134,25 @@ def test_load_causes_no_false_damage(cluster):
 def test_fsck_counts_released_allocations_until_they_are_deleted(start_cluster):
     # With 16 shards, a depot renews with each only every 4 s.
     cluster = start_cluster("--no-throttle", "--meta-shards", 16)
-    paths = []
+    path = cluster.mounts[0] / "file"
+    deleted_files = []  # The allocations of each.
 
     def find_orphans():
+        stored = list_allocations(cluster, "ssd")
+        unreclaimed_count = sum(bool(allocations & stored) for allocations in deleted_files)
         report = cluster.run_fsck()
+        assert report["orphan_bytes"] <= 3 * unreclaimed_count * 20 * MIB
         return report["orphan_allocations"] and report
 
     # A slow fsck may miss the seconds for which one file's orphans exist, so files keep coming.
     def delete_file_and_find_orphans():
-        paths.append(cluster.mounts[0] / str(len(paths)))
-        paths[-1].write_bytes(generate_bytes(20 * MIB, seed=1))
-        paths[-1].unlink()
+        path.write_bytes(generate_bytes(20 * MIB, seed=1))
+        deleted_files.append({fragment["allocation"] for fragment in list_fragments(path)})
+        path.unlink()
         return find_orphans()
 
     report = wait_until(delete_file_and_find_orphans, 60, "fsck sees orphans", interval=1)
-    assert 0 < report["orphan_bytes"] <= 3 * len(paths) * 20 * MIB
+    assert report["orphan_bytes"] > 0
     wait_until(lambda: not list_allocations(cluster, "ssd"), 20, "the depots are empty")
     assert not find_orphans()
 

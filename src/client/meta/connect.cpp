@@ -81,7 +81,7 @@ class RemoteMetaClient final : public MetaClient {
       for (const auto& [id, shard] : core_->shards) shard->cancel_calls();
       nodes = core_->monitor.list_nodes();
     }
-    for (const auto& node : nodes) node->channel.close();
+    for (const auto& node : nodes) node->channel->close();
   }
 
   Result<std::string> call_raw(const op::Descriptor& operation, ShardId shard, std::string body,

@@ -1,8 +1,9 @@
 #include "client/meta/node_monitor.h"
 
+#include <spdlog/spdlog.h>
+
 #include <algorithm>
 
-#include "client/meta/protocol.h"
 #include "common/random.h"
 
 namespace exnode::client {
@@ -13,6 +14,10 @@ constexpr Duration kMapFetchTimeout = 1s;
 /// The mean delay before a failed heartbeat is repeated grows from 0 by a step, up to a limit.
 constexpr Duration kRetryDelayStep = 25ms;
 constexpr Duration kMaxRetryDelay = 400ms;
+/// Also the timeout of a probe.
+constexpr Duration kProbeInterval = 1s;
+/// How long the direct probe may be unanswered before one goes through a peer.
+constexpr Duration kRelayProbeDelay = 150ms;
 
 }  // namespace
 
@@ -35,8 +40,47 @@ void NodeMonitor::tick() {
   const TimePoint now = Clock::now();
   for (const auto& [address, node] : nodes_) {
     if (!node->is_heartbeat_open && now >= node->retry_time) send_heartbeat(node);
+    probe_paths(node, now);
   }
   fetch_newer_map();
+}
+
+void NodeMonitor::probe_paths(const std::shared_ptr<NodeLink>& node, TimePoint now) {
+  const bool is_silent = now >= node->reply_deadline;
+  if ((is_silent || node->relay) && now >= node->next_direct_probe_time) {
+    node->next_direct_probe_time = now + kProbeInterval;
+    node->next_relay_probe_time = std::max(node->next_relay_probe_time, now + kRelayProbeDelay);
+    send_probe(node, nullptr);
+  }
+  if (!is_silent || now < node->next_relay_probe_time) return;
+  std::vector<std::shared_ptr<rpc::Channel>> peers;
+  for (const auto& [address, peer] : nodes_) {
+    if (!peer->relay && now < peer->reply_deadline) peers.push_back(peer->channel);
+  }
+  if (peers.empty()) return;
+  node->next_relay_probe_time = now + kProbeInterval;
+  // The current relay goes first, since the silence may be that of a slow request.
+  const auto relay = std::ranges::find(peers, node->relay);
+  send_probe(node, relay != peers.end() && now < node->reply_deadline + kProbeInterval
+                       ? *relay
+                       : peers[node->relay_probe_count++ % peers.size()]);
+}
+
+void NodeMonitor::send_probe(const std::shared_ptr<NodeLink>& node,
+                             const std::shared_ptr<rpc::Channel>& via) {
+  auto callback = context_.make_locked([this, node, via](const Result<pb::Empty>& reply) {
+    if (!reply || node->is_removed) return;
+    (via ? node->next_relay_probe_time : node->next_direct_probe_time) = {};
+    if (via && Clock::now() < node->reply_deadline) return;  // The current path has answered.
+    node->record_reply();
+    if (std::exchange(node->relay, via) == via) return;
+    spdlog::info("reaching metadata node {} {}", node->channel->get_address(),
+                 via ? "through " + via->get_address() : "directly again");
+    send_heartbeat(node);
+    observer_.handle_route_change();
+  });
+  node->call_async(via, meta_protocol::kProbe, {}, kProbeInterval,
+                   [callback](Result<pb::Empty> reply) mutable { callback(reply); });
 }
 
 void NodeMonitor::set_addresses(const std::vector<std::string>& addresses) {
@@ -54,7 +98,9 @@ Route NodeMonitor::find_route(ShardId shard) const {
   Route route;
   for (const auto& [address, node] : nodes_) {
     const auto term = node->leader_terms.find(shard);
-    if (term != node->leader_terms.end() && term->second > route.term) route = {node, term->second};
+    if (term != node->leader_terms.end() && term->second > route.term) {
+      route = {node, term->second, node->relay};
+    }
   }
   return route;
 }
@@ -66,17 +112,19 @@ void NodeMonitor::send_heartbeat(const std::shared_ptr<NodeLink>& node) {
   request.set_leadership_version(node->leadership_version);
   observer_.add_sessions(*node, request);
   node->is_heartbeat_open = true;
-  auto callback =
-      context_.make_locked([this, node, number = ++node->heartbeat_count,
-                            send_time = Clock::now()](const Result<pb::HeartbeatReply>& reply) {
-        if (!node->is_removed) handle_heartbeat_reply(node, number, send_time, reply);
-      });
-  context_.mutex.defer([node, request = std::move(request),
-                        callback = std::move(callback)]() mutable {
-    node->channel.call_async(meta_protocol::kHeartbeat, request, kHeartbeatTimeout,
-                             [callback = std::move(callback)](
-                                 Result<pb::HeartbeatReply> reply) mutable { callback(reply); });
+  const TimePoint send_time = Clock::now();
+  node->heartbeat_hold_time = node->leadership_version == 0 ? Duration()
+                              : request.sessions().empty()  ? meta_protocol::kIdleHoldTime
+                                                            : meta_protocol::kRenewalHoldTime;
+  node->expect_reply(send_time, node->heartbeat_hold_time);
+  auto callback = context_.make_locked([this, node, number = ++node->heartbeat_count,
+                                        send_time](const Result<pb::HeartbeatReply>& reply) {
+    if (!node->is_removed) handle_heartbeat_reply(node, number, send_time, reply);
   });
+  node->call_async(node->relay, meta_protocol::kHeartbeat, std::move(request), kHeartbeatTimeout,
+                   [callback = std::move(callback)](Result<pb::HeartbeatReply> reply) mutable {
+                     callback(reply);
+                   });
 }
 
 void NodeMonitor::handle_heartbeat_reply(const std::shared_ptr<NodeLink>& node,
@@ -96,6 +144,8 @@ void NodeMonitor::handle_heartbeat_reply(const std::shared_ptr<NodeLink>& node,
     if (!std::exchange(node->leader_terms, {}).empty()) observer_.handle_route_change();
     return;
   }
+  if (is_latest) node->heartbeat_hold_time = meta_protocol::kIdleHoldTime;  // Until the next one.
+  node->record_reply();
   node->retry_delay = {};
   node->refuses_client = false;
   for (const auto& update : reply->sessions()) observer_.handle_session_update(update, send_time);
@@ -148,17 +198,15 @@ void NodeMonitor::fetch_newer_map() {
     last_error_ = reply.error();
     node->map_version = 0;
   });
-  context_.mutex.defer([node, maps = context_.maps, finish_fetch] {
-    node->channel.call_async(
-        meta_protocol::kGetMap, {}, kMapFetchTimeout,
-        [maps, finish = finish_fetch](Result<pb::Empty> reply, Buffer payload) mutable {
-          pb::ClusterMap map;
-          if (reply && map.ParseFromArray(payload.data(), static_cast<int>(payload.size()))) {
-            maps->offer_map(std::move(map));
-          }
-          finish(reply);
-        });
-  });
+  node->call_async(
+      node->relay, meta_protocol::kGetMap, {}, kMapFetchTimeout,
+      [maps = context_.maps, finish_fetch](Result<pb::Empty> reply, Buffer payload) mutable {
+        pb::ClusterMap map;
+        if (reply && map.ParseFromArray(payload.data(), static_cast<int>(payload.size()))) {
+          maps->offer_map(std::move(map));
+        }
+        finish_fetch(reply);
+      });
 }
 
 std::vector<std::shared_ptr<NodeLink>> NodeMonitor::list_nodes() const {

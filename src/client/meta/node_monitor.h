@@ -1,43 +1,20 @@
 #pragma once
 
-#include <map>
-
-#include "client/meta/client_context.h"
-#include "proto/cache_lease.pb.h"
-#include "rpc/channel.h"
+#include "client/meta/node_link.h"
 
 namespace exnode::client {
-
-/// A client's connection to one metadata node.
-struct NodeLink {
-  NodeLink(ClientContext& context, const std::string& address)
-      : channel(context.runtime, context.credentials, address,
-                {.server_roles = {rpc::Role::kMeta}}) {}
-
-  rpc::Channel channel;
-  // As of the node's last heartbeat reply.
-  uint64_t map_version = 0;
-  uint64_t leadership_version = 0;
-  std::map<ShardId, uint64_t> leader_terms;
-
-  uint64_t heartbeat_count = 0;
-  TimePoint retry_time;
-  Duration retry_delay{};
-  bool refuses_client = false;  ///< The last heartbeat failed with kPermissionDenied.
-  bool is_heartbeat_open = false;
-  bool is_removed = false;
-};
 
 struct Route {
   std::shared_ptr<NodeLink> node;  ///< Null if no leader is known.
   uint64_t term = 0;
+  std::shared_ptr<rpc::Channel> relay;
 
   bool operator==(const Route&) const = default;
 };
 
 /// Keeps a heartbeat open with every metadata node, from which it learns new leaders and maps. A
-/// new leader announces itself, so no timeout on its predecessor is needed. Guarded by the
-/// context's mutex.
+/// new leader announces itself, so no timeout on its predecessor is needed. A node that
+/// answers only through a peer is reached through that peer. Guarded by the context's mutex.
 class NodeMonitor {
  public:
   class Observer {
@@ -52,7 +29,7 @@ class NodeMonitor {
   NodeMonitor(ClientContext& context, Observer& observer,
               const std::vector<std::string>& seed_addresses);
 
-  /// Follows the map's list of nodes, and reopens failed heartbeats.
+  /// Follows the map's list of nodes, reopens failed heartbeats and probes silent nodes.
   void tick();
   /// Returns the node that announced the highest term.
   Route find_route(ShardId shard) const;
@@ -71,6 +48,8 @@ class NodeMonitor {
   void handle_heartbeat_reply(const std::shared_ptr<NodeLink>& node, uint64_t heartbeat_number,
                               TimePoint send_time, const Result<pb::HeartbeatReply>& reply);
   void fetch_newer_map();
+  void probe_paths(const std::shared_ptr<NodeLink>& node, TimePoint now);
+  void send_probe(const std::shared_ptr<NodeLink>& node, const std::shared_ptr<rpc::Channel>& via);
 
   ClientContext& context_;
   Observer& observer_;

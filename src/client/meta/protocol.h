@@ -4,6 +4,7 @@
 #include "proto/cache_lease.pb.h"
 #include "proto/cluster.pb.h"
 #include "proto/meta.pb.h"
+#include "proto/relay.pb.h"
 #include "rpc/method.h"
 
 // The RPC methods of a metadata node.
@@ -26,5 +27,12 @@ inline constexpr rpc::Method<pb::HeartbeatRequest, pb::HeartbeatReply> kHeartbea
 inline constexpr rpc::Method<pb::Empty, pb::Empty> kGetMap{202, "get_map", rpc::kAllRoles};
 inline constexpr rpc::Method<pb::Empty, pb::NodeStatus> kGetNodeStatus{203, "get_node_status",
                                                                        rpc::kAllRoles};
+inline constexpr rpc::Method<pb::Empty, pb::Empty> kProbe{204, "probe", rpc::kAllRoles};
+/// Calls kExecute, kHeartbeat, kGetMap or kProbe on a peer of the node. The relaying node passes
+/// the reply on as the unknown fields of a pb::Empty, which proto3 preserves.
+template <typename Reply>
+inline constexpr rpc::Method<pb::RelayRequest, Reply> kRelay{205, "relay", rpc::kAllRoles};
+inline constexpr rpc::Method<pb::RelayedRequest, pb::Empty> kServeRelayed{
+    206, "serve_relayed", {rpc::Role::kMeta}};
 
 }  // namespace exnode::meta_protocol

@@ -123,19 +123,18 @@ void ShardClient::send_call(CallId id, Call& call) {
   call.request.set_cluster_id(context_.maps->get_cluster_id());
   if (call.request.session() != 0) window_.list_abandoned_sequences(call.request);
   if (call.operation.kind == op::Kind::kCommand) ++call.unresolved_attempt_count;
-  call.mark = leases_->mark_request(Clock::now());
+  const TimePoint now = Clock::now();
+  route_.node->expect_reply(now);
+  call.mark = leases_->mark_request(now);
   // An abandoned command may still change a value without a revocation, being the client's own.
   if (window_.has_abandoned_sequences()) call.mark.epoch = 0;
   auto callback = context_.make_locked([this, id, attempt = call.attempt](auto reply) {
     handle_reply(id, attempt, std::move(reply));
   });
-  context_.mutex.defer([node = route_.node, request = call.request,
-                        callback = std::move(callback)]() mutable {
-    node->channel.call_async(meta_protocol::kExecute, request, kAttemptTimeout,
-                             [callback = std::move(callback)](Result<pb::MetaReply> reply) mutable {
-                               callback(std::move(reply));
-                             });
-  });
+  route_.node->call_async(route_.relay, meta_protocol::kExecute, call.request, kAttemptTimeout,
+                          [callback = std::move(callback)](Result<pb::MetaReply> reply) mutable {
+                            callback(std::move(reply));
+                          });
 }
 
 void ShardClient::handle_reply(CallId id, uint64_t attempt, Result<pb::MetaReply> reply) {
@@ -146,6 +145,7 @@ void ShardClient::handle_reply(CallId id, uint64_t attempt, Result<pb::MetaReply
     if (is_retryable(reply.error().code)) return retry_call(id, call, reply.error());
     return fail_call(id, std::unexpected(std::move(reply.error())));
   }
+  if (route_.node) route_.node->record_reply();
   const bool is_command = call.operation.kind == op::Kind::kCommand;
   std::optional<Error> error;
   if (reply->has_error()) error = rpc::decode_error(reply->error());

@@ -22,7 +22,7 @@ class ShardClient {
                   MetaClient::RawCallback callback);
   /// Times out and cancels calls, and detects a lapse of the leases.
   void tick(TimePoint now);
-  /// Sends all outstanding calls again if the shard has a new leader.
+  /// Sends all outstanding calls again if the shard has a new leader, or a new path to it.
   void update_route();
   void add_session(const NodeLink& node, pb::HeartbeatRequest& request) const;
   void handle_session_update(const pb::SessionUpdate& update, TimePoint send_time);

@@ -58,7 +58,8 @@ class MetaNode final : public Daemon {
                        return cluster && client::is_revoked(cluster->get_map(), peer);
                      }}),
         replicas_(context_, config.data_dir / kShardsDirectory, config.cache_bytes),
-        heartbeats_(*context_.maps, replicas_) {
+        heartbeats_(*context_.maps, replicas_),
+        relay_(*context_.maps, server_, runtime_, credentials_) {
     register_sessions(context_.registry);
     register_cluster(context_.registry);
     context_.announce_leadership = [this](ShardId shard, uint64_t term) {
@@ -92,7 +93,8 @@ class MetaNode final : public Daemon {
                                   .directory = config_.data_dir / kRaftDirectory,
                                   .pacing_state_file = config_.pacing_state_file},
                                  replicas_, server_, runtime_, credentials_));
-    request_handler_.emplace(config_.node_id, context_, replicas_, heartbeats_, *host_, server_);
+    request_handler_.emplace(config_.node_id, context_, replicas_, heartbeats_, *host_, server_,
+                             relay_);
     timer_ = runtime_.start_periodic_timer(kNodeTickInterval, [this] {
       context_.active_clock.get_time();
       replicas_.tick();
@@ -129,6 +131,7 @@ class MetaNode final : public Daemon {
   rpc::Server server_;
   ReplicaSet replicas_;
   HeartbeatService heartbeats_;
+  RelayService relay_;
   std::unique_ptr<client::MetaClient> client_;
   std::unique_ptr<raft::Host> host_;
   std::optional<RequestHandler> request_handler_;

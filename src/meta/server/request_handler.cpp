@@ -45,7 +45,7 @@ Status authorize_request(const op::Descriptor& operation, rpc::Role role,
 
 RequestHandler::RequestHandler(NodeId node_id, NodeContext& node, const ReplicaSet& replicas,
                                HeartbeatService& heartbeats, const raft::Host& host,
-                               rpc::Server& server)
+                               rpc::Server& server, RelayService& relay)
     : node_id_(node_id), node_(node), replicas_(replicas), host_(host) {
   for (const auto& [id, handler] : node_.registry.handlers) {
     if (handler.descriptor.callers == op::kInternal) continue;
@@ -53,22 +53,25 @@ RequestHandler::RequestHandler(NodeId node_id, NodeContext& node, const ReplicaS
         &get_latency_histogram("exnode_meta_request_seconds", "Time from a request to its reply",
                                {{"operation", handler.descriptor.name}});
   }
-  server.add_handler(meta_protocol::kExecute,
-                     [this](const rpc::Identity& peer, auto request, auto, auto responder) {
-                       execute_request(peer, std::move(request), std::move(responder));
-                     });
-  server.add_handler(meta_protocol::kHeartbeat,
-                     [this, &heartbeats](const auto&, auto request, auto, auto responder) {
-                       const Status status = check_cluster_id(request.cluster_id());
-                       if (!status) return responder.respond(std::unexpected(status.error()));
-                       heartbeats.handle_heartbeat(std::move(request), std::move(responder));
-                     });
-  server.add_handler(meta_protocol::kGetMap,
-                     [this](const rpc::Identity& peer, auto, auto, auto responder) {
-                       const Result<Buffer> map = get_encoded_map(peer.role);
-                       if (!map) return responder.respond(std::unexpected(map.error()));
-                       responder.respond(pb::Empty(), {*map});
-                     });
+  relay.add_handler(meta_protocol::kExecute,
+                    [this](const rpc::Identity& peer, auto request, auto, auto responder) {
+                      execute_request(peer, std::move(request), std::move(responder));
+                    });
+  relay.add_handler(meta_protocol::kHeartbeat,
+                    [this, &heartbeats](const auto&, auto request, auto, auto responder) {
+                      const Status status = check_cluster_id(request.cluster_id());
+                      if (!status) return responder.respond(std::unexpected(status.error()));
+                      heartbeats.handle_heartbeat(std::move(request), std::move(responder));
+                    });
+  relay.add_handler(meta_protocol::kGetMap,
+                    [this](const rpc::Identity& peer, auto, auto, auto responder) {
+                      const Result<Buffer> map = get_encoded_map(peer.role);
+                      if (!map) return responder.respond(std::unexpected(map.error()));
+                      responder.respond(pb::Empty(), {*map});
+                    });
+  relay.add_handler(meta_protocol::kProbe, [](const auto&, auto, auto, auto responder) {
+    responder.respond(pb::Empty());
+  });
   server.add_handler(
       meta_protocol::kGetNodeStatus,
       [this](const auto&, auto, auto, auto responder) { responder.respond(get_node_status()); });

@@ -3,6 +3,7 @@
 #include <prometheus/histogram.h>
 
 #include "meta/server/heartbeat_service.h"
+#include "meta/server/relay_service.h"
 #include "proto/cluster.pb.h"
 
 namespace exnode::meta {
@@ -15,7 +16,8 @@ Status authorize_request(const op::Descriptor& operation, rpc::Role role,
 class RequestHandler {
  public:
   RequestHandler(NodeId node_id, NodeContext& node, const ReplicaSet& replicas,
-                 HeartbeatService& heartbeats, const raft::Host& host, rpc::Server& server);
+                 HeartbeatService& heartbeats, const raft::Host& host, rpc::Server& server,
+                 RelayService& relay);
 
  private:
   Status check_cluster_id(uint64_t cluster_id) const;

@@ -142,7 +142,8 @@ MetaProcess::MetaProcess(World& world, Oracle& oracle, NodeId node, const pb::Cl
       replicas_(context_, directory_, 0),
       heartbeats_(*context_.maps, replicas_),
       host_(std::make_unique<EmptyHost>()),
-      request_handler_(node, context_, replicas_, heartbeats_, *host_, server_) {
+      relay_(*context_.maps, server_, runtime_, process_.credentials),
+      request_handler_(node, context_, replicas_, heartbeats_, *host_, server_, relay_) {
   context_.maps->offer_map(map);
   context_.announce_leadership = [this](ShardId shard, uint64_t term) {
     heartbeats_.announce_leadership(shard, term);

@@ -27,6 +27,7 @@ class MetaProcess {
   meta::ReplicaSet replicas_;
   meta::HeartbeatService heartbeats_;
   std::unique_ptr<raft::Host> host_;
+  meta::RelayService relay_;
   meta::RequestHandler request_handler_;
   std::unique_ptr<client::MetaClient> client_;
   rpc::Timer timer_;

@@ -26,7 +26,7 @@ class TimerState {
 class ChannelCore {
  public:
   Process& client;
-  NodeId server_host;
+  std::string address;
   Duration silence_timeout;
 };
 
@@ -107,15 +107,16 @@ Timer Runtime::start_periodic_timer(Duration period, Task task) {
 
 Channel::Channel(Runtime& /*runtime*/, Credentials /*credentials*/, std::string address,
                  ChannelOptions options)
-    : core_(std::make_shared<ChannelCore>(get_world().get_current_process(), std::stoul(address),
+    : core_(std::make_shared<ChannelCore>(get_world().get_current_process(), std::move(address),
                                           options.silence_timeout)) {}
 Channel::~Channel() = default;
 void Channel::close() {}
+const std::string& Channel::get_address() const { return core_->address; }
 
 void Channel::call_raw(const MethodInfo& method, const google::protobuf::MessageLite& request,
                        BufferList /*payload*/, Duration timeout, RawCallback callback) {
   Process& client = core_->client;
-  Process& server = get_world().get_process(core_->server_host);
+  Process& server = get_world().get_process(std::stoul(core_->address));
   const auto call = std::make_shared<ServerConnection>(client, server, std::move(callback));
   call->fail_after(std::min(timeout, core_->silence_timeout));
   for (const Duration delay : call->draw_deliveries(client, server)) {
