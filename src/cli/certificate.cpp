@@ -26,13 +26,25 @@ struct CertificateOptions {
   bool is_json = false;
 };
 
+/// Only a CA's certificate states no role.
+bool is_authority(const std::filesystem::path& directory) {
+  const auto key_pair = rpc::load_key_pair(directory);
+  if (!key_pair) return false;
+  const auto identity = rpc::parse_identity(key_pair->certificate_pem);
+  return !identity && identity.error().code == ErrorCode::kPermissionDenied;
+}
+
 Status issue_credentials(const IssueOptions& options) {
-  std::error_code error;
-  if (std::filesystem::equivalent(options.authority_directory, options.output_directory, error)) {
-    return make_error(ErrorCode::kInvalidArgument, "OUTPUT_DIR would overwrite the CA's key");
+  if (is_authority(options.output_directory)) {
+    return make_error(ErrorCode::kInvalidArgument, "OUTPUT_DIR {} holds a CA's key",
+                      options.output_directory);
   }
   const rpc::Role role = TRY(rpc::parse_role(options.role));
   rpc::KeyPair authority = TRY(rpc::load_key_pair(options.authority_directory));
+  if (!is_authority(options.authority_directory)) {
+    return make_error(ErrorCode::kInvalidArgument, "AUTHORITY_DIR {} holds no CA",
+                      options.authority_directory);
+  }
   const rpc::KeyPair key_pair = TRY(rpc::issue_certificate(authority, options.name, role));
   if (!options.trusted_file.empty())
     authority.certificate_pem += TRY(read_file(options.trusted_file));

@@ -5,6 +5,7 @@
 #include <prometheus/exposer.h>
 #include <spdlog/spdlog.h>
 #include <sys/resource.h>
+#include <sys/stat.h>
 #include <systemd/sd-daemon.h>
 #include <unistd.h>
 
@@ -12,6 +13,7 @@
 
 #include "common/logging.h"
 #include "common/metrics.h"
+#include "rpc/credentials.h"
 
 namespace exnode::cli {
 namespace {
@@ -32,6 +34,14 @@ Result<std::unique_ptr<prometheus::Exposer>> start_metrics_server(const std::str
   } catch (const std::exception&) {
     return make_error(ErrorCode::kIo, "cannot listen on metrics_address={}", address);
   }
+}
+
+/// Revocation and root squash select a process by the name in its certificate.
+Status check_certificate_name(const DaemonConfig& config) {
+  const std::string name = TRY(rpc::Credentials::load(config.credentials_dir)).get_identity().name;
+  if (name == config.name) return {};
+  return make_error(ErrorCode::kInvalidArgument, "the certificate in {} is for '{}', but name='{}'",
+                    config.credentials_dir.native(), name, config.name);
 }
 
 }  // namespace
@@ -58,6 +68,8 @@ Status run_daemon(const DaemonOptions& options, const DaemonConfig& config,
   sigaddset(&stop_signals, SIGINT);
   CHECK(pthread_sigmask(SIG_BLOCK, &stop_signals, nullptr) == 0);
   raise_descriptor_limit();
+  umask(S_IRWXO | S_IWGRP);  // Logs hold file names.
+  TRY(check_certificate_name(config));
   TRY(configure_logging(config.name, config.log_file));
   const auto metrics_server = TRY(start_metrics_server(config.metrics_address));
 

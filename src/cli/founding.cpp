@@ -3,11 +3,11 @@
 #include <map>
 #include <set>
 
-#include "common/file.h"
 #include "common/random.h"
 #include "common/units.h"
 #include "exnode/capability.h"
 #include "exnode/policy.h"
+#include "meta/server/map_file.h"
 
 namespace exnode::cli {
 namespace {
@@ -58,10 +58,12 @@ Result<pb::ClusterMap> create_founding_map(const FoundingOptions& options,
   map.set_lease_period_ms(options.lease_period / 1ms);
   *map.add_capability_keys() = generate_capability_key(1);
   for (const auto& policy : make_default_policies()) *map.add_policies() = policy;
-  std::set<NodeId> known_ids;
+  std::set<std::string> known_keys;
   for (const auto& node : nodes) {
-    if (!known_ids.insert(node.node_id).second) {
-      return make_error(ErrorCode::kInvalidArgument, "two nodes have node_id={}", node.node_id);
+    for (const std::string& key : {fmt::format("node_id={}", node.node_id), "name=" + node.name,
+                                   "the address " + node.advertised_address}) {
+      if (known_keys.insert(key).second) continue;
+      return make_error(ErrorCode::kInvalidArgument, "two nodes have {}", key);
     }
     *map.add_meta_nodes() = get_node_info(node);
   }
@@ -77,12 +79,13 @@ Result<pb::ClusterMap> create_founding_map(const FoundingOptions& options,
 }
 
 Result<pb::ClusterMap> load_founding_map(const std::filesystem::path& path) {
-  pb::ClusterMap map;
-  if (!map.ParseFromString(TRY(read_file(path))) || map.shards().empty()) {
+  auto map = meta::load_map_file(path, meta::kNoNode);
+  if (!map && map.error().code == ErrorCode::kCorrupt) {
     return make_error(ErrorCode::kCorrupt, "{} is not a founding map from `exnode init`",
                       path.native());
   }
-  return map;
+  if (auto found_map = TRY(std::move(map))) return std::move(*found_map);
+  return make_error(ErrorCode::kNotFound, "the founding map {} does not exist", path.native());
 }
 
 }  // namespace exnode::cli

@@ -1,5 +1,5 @@
 #include "cli/founding.h"
-#include "common/file.h"
+#include "meta/server/map_file.h"
 #include "rpc/credentials.h"
 
 namespace exnode::cli {
@@ -23,7 +23,7 @@ Status initialize_cluster(const InitOptions& options) {
   const rpc::KeyPair authority = TRY(rpc::create_authority());
   TRY(rpc::save_credentials(directory, authority, authority));
   const auto map_path = directory / "founding.map";
-  TRY(replace_file(map_path, map.SerializeAsString()));
+  TRY(meta::save_map_file(map_path, meta::kNoNode, map));
   fmt::print(
       "Created cluster {:016x}. On each founding node, run:\n"
       "  exnode meta --config FILE --format {}\n",
@@ -44,6 +44,7 @@ void add_init_command(CLI::App& app) {
   command.add_option("META_CONFIG", options->config_paths, "TOML files of the founding nodes")
       ->required()
       ->expected(3, 1024);
+  options->lease_period = 2min;  // A host that reboots within 1.5 periods causes no rebuild.
   add_founding_options(command, *options);
   set_action(command, [options] { return initialize_cluster(*options); });
 }

@@ -16,6 +16,11 @@ struct JobOptions {
   bool is_json = false;
 };
 
+std::string get_reason(const pb::Job& job) {
+  if (!job.reason().empty() || job.skipped_files() == 0) return escape_text(job.reason());
+  return make_skip_error(job.skipped_files()).error().message;
+}
+
 Status print_jobs(mount::ControlClient& client, const auto& jobs, bool is_json) {
   const auto cluster = TRY(client.fetch_cluster());
   Json documents = Json::array();
@@ -35,17 +40,18 @@ Status print_jobs(mount::ControlClient& client, const auto& jobs, bool is_json) 
                          {"found_files", job.found_files()},
                          {"found_bytes", job.found_bytes()},
                          {"files", job.finished_files()},
+                         {"skipped_files", job.skipped_files()},
                          {"bytes", job.swapped_bytes()},
                          {"seconds", seconds},
                          {"eta_seconds", remaining_time ? Json(*remaining_time / 1s) : Json()},
                          {"bandwidth_limit", job.bandwidth_limit()},
-                         {"reason", escape_text(job.reason())}});
+                         {"reason", get_reason(job)}});
     rows.push_back({std::to_string(job.id()), state, policy, std::to_string(job.user()),
                     fmt::format("{}/{}", job.finished_files(), job.found_files()),
                     format_byte_count(job.swapped_bytes()),
                     format_byte_count(job.swapped_bytes() / seconds) + "/s",
                     remaining_time ? format_duration(*remaining_time) : "-",
-                    escape_text(job.description()), escape_text(job.reason())});
+                    escape_text(job.description()), get_reason(job)});
   }
   is_json ? print_json({{"jobs", documents}}) : print_table(rows);
   return {};
@@ -60,7 +66,9 @@ Status list_jobs(const JobOptions& options) {
 Status watch_job(const JobOptions& options) {
   auto client = TRY(mount::ControlClient::connect(options.mount_path));
   const std::array jobs{TRY(wait_for_job(client, options.job_id))};
-  return print_jobs(client, jobs, options.is_json);
+  TRY(print_jobs(client, jobs, options.is_json));
+  if (jobs[0].skipped_files() == 0) return {};
+  return make_skip_error(jobs[0].skipped_files());
 }
 
 /// Sets the state, or without one the bandwidth limit.

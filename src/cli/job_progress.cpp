@@ -37,6 +37,11 @@ std::optional<Duration> estimate_remaining_time(const pb::Job& job) {
   return std::chrono::seconds(std::llround(seconds));
 }
 
+std::unexpected<Error> make_skip_error(uint64_t skipped_count) {
+  return make_error(ErrorCode::kPermissionDenied, "skipped {} files that belong to other users",
+                    skipped_count);
+}
+
 Result<pb::Job> wait_for_job(mount::ControlClient& client, uint64_t job_id) {
   const bool is_terminal = isatty(STDERR_FILENO) != 0;
   const char* line_start = is_terminal ? kClearLine : "";

@@ -17,4 +17,7 @@ std::optional<Duration> estimate_remaining_time(const pb::Job& job);
 /// each new reason for a delay to standard error, and a progress bar if that is a terminal.
 Result<pb::Job> wait_for_job(mount::ControlClient& client, uint64_t job_id);
 
+/// The result of a job that left `skipped_count` files under their old policy.
+std::unexpected<Error> make_skip_error(uint64_t skipped_count);
+
 }  // namespace exnode::cli

@@ -3,6 +3,7 @@
 #include "cli/mount_access.h"
 #include "cli/output.h"
 #include "client/operations/work.h"
+#include "common/text.h"
 #include "common/units.h"
 
 namespace exnode::cli {
@@ -31,6 +32,12 @@ Result<std::vector<uint64_t>> start_jobs(mount::ControlClient& client,
                               (options.paths.size() > 1 ? " ..." : ""));
     }
     requests.back().add_roots(TRY(client.resolve_inode(path)));
+    if (!options.is_recursive && std::filesystem::is_directory(path)) {
+      return make_error(ErrorCode::kInvalidArgument,
+                        "{} is a directory: add --recursive to migrate its files, or run `exnode "
+                        "policy set` for new files only",
+                        escape_text(path));
+    }
   }
   std::vector<uint64_t> job_ids;
   for (auto& request : requests) {
@@ -74,8 +81,7 @@ Status migrate_paths(const MigrateOptions& options) {
                   fmt::format("{:.0f}", file_count / seconds)}});
   }
   if (skipped_count == 0) return {};
-  return make_error(ErrorCode::kPermissionDenied, "skipped {} files that belong to other users",
-                    skipped_count);
+  return make_skip_error(skipped_count);
 }
 
 }  // namespace

@@ -138,8 +138,8 @@ Result<pb::Policy> build_policy(const PolicyOptions& options) {
   pb::Policy policy;
   policy.set_name(options.name);
   policy.set_cell_size(kDefaultCellSize);
-  policy.set_tier(options.tier);
-  policy.set_staging_tier(options.staging_tier);
+  policy.set_tier(CLI::detail::to_lower(options.tier));
+  policy.set_staging_tier(CLI::detail::to_lower(options.staging_tier));
   policy.set_room_count(options.room_count);
   std::smatch match;
   if (options.copy_count != 0) {

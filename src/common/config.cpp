@@ -1,5 +1,8 @@
 #include "common/config.h"
 
+#include <absl/strings/ascii.h>
+
+#include <algorithm>
 #include <charconv>
 
 #include "common/file.h"
@@ -18,9 +21,20 @@ void read_address(TomlReader& reader, std::string_view key, std::string& address
   if (!address.empty()) check_address(reader, key, address);
 }
 
+/// Reads a host, room or tier. Two spellings of one would count as two failure domains, so letter
+/// case is ignored and invisible differences are refused.
+void read_label(TomlReader& reader, std::string_view key, std::string& label) {
+  reader.read_string(key, label);
+  absl::AsciiStrToLower(&label);
+  if (label.empty() || !std::ranges::all_of(label, absl::ascii_isgraph)) {
+    reader.reject_key(key, "expected printable ASCII characters without spaces");
+  }
+}
+
 void read_daemon_keys(TomlReader& reader, DaemonConfig& config) {
   reader.require_keys({"name", "credentials_dir", "meta_addresses"});
   reader.read_string("name", config.name);
+  if (config.name.empty()) reader.reject_key("name", "must not be empty");
   reader.read_path("credentials_dir", config.credentials_dir);
   reader.read_strings("meta_addresses", config.meta_addresses);
   for (const auto& address : config.meta_addresses)
@@ -42,8 +56,8 @@ void read_server_keys(TomlReader& reader, ServerConfig& config) {
   reader.read_path("data_dir", config.data_dir);
   // Depots of one machine share a failure domain unless the operator says otherwise.
   config.host = address.substr(0, address.rfind(':'));
-  reader.read_string("host", config.host);
-  reader.read_string("room", config.room);
+  read_label(reader, "host", config.host);
+  read_label(reader, "room", config.room);
 }
 
 void read_role_keys(TomlReader& reader, MetaConfig& config) {
@@ -57,7 +71,7 @@ void read_role_keys(TomlReader& reader, MetaConfig& config) {
 void read_role_keys(TomlReader& reader, DepotConfig& config) {
   read_server_keys(reader, config);
   reader.require_keys({"tier"});
-  reader.read_string("tier", config.tier);
+  read_label(reader, "tier", config.tier);
   reader.read_byte_count("capacity", config.capacity_bytes);
   reader.read_byte_rate("bandwidth_limit", config.bandwidth_bytes_per_second);
   reader.read_duration("added_latency", config.added_latency);

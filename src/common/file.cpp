@@ -58,13 +58,21 @@ Result<std::string> read_file(const std::filesystem::path& path) {
 
 Status replace_file(const std::filesystem::path& path, std::string_view contents, mode_t mode) {
   const std::string temporary_path = path.native() + ".tmp";
-  const FileDescriptor file = TRY(open_file(temporary_path, O_WRONLY | O_CREAT | O_TRUNC, mode));
+  const auto directory = std::filesystem::absolute(path).parent_path();
+  const FileDescriptor file =
+      TRY(open_file(temporary_path, O_WRONLY | O_CREAT | O_TRUNC | O_NOFOLLOW, mode));
+  // Root replaces a daemon's key, for example, which the daemon must still be able to read.
+  if (struct stat status{};
+      geteuid() == 0 && (stat(directory.c_str(), &status) != 0 ||
+                         fchown(file.get(), status.st_uid, status.st_gid) != 0)) {
+    return make_system_error("set the owner of", temporary_path);
+  }
   TRY(write_at(file.get(), contents, 0));
   if (fsync(file.get()) != 0) return make_system_error("sync", temporary_path);
   if (rename(temporary_path.c_str(), path.c_str()) != 0) {
     return make_system_error("replace", path.native());
   }
-  return sync_directory(std::filesystem::absolute(path).parent_path());
+  return sync_directory(directory);
 }
 
 Status sync_directory(const std::filesystem::path& path) {

@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "common/data_directory.h"
 #include "depot/cluster_member.h"
 
 namespace exnode::depot {
@@ -25,7 +26,7 @@ class Depot final : public Daemon {
                         "the certificate in {} has role {}; expected depot",
                         config.credentials_dir.native(), rpc::get_role_name(role));
     }
-    lock_ = TRY(lock_directory(config.data_dir));
+    lock_ = TRY(lock_data_directory(config.data_dir));
     const DiskIdentity identity = TRY(load_or_create_identity(config.data_dir));
     store_ = TRY(DiskStore::open(
         config.data_dir, {.capacity_bytes = config.capacity_bytes, .pacing = config.pacing}));

@@ -1,7 +1,5 @@
 #include "depot/identity.h"
 
-#include <fcntl.h>
-#include <sys/file.h>
 #include <unistd.h>
 
 #include "common/crc32c.h"
@@ -29,14 +27,6 @@ struct StoredIdentity {
 };
 
 }  // namespace
-
-Result<FileDescriptor> lock_directory(const std::filesystem::path& directory) {
-  TRY(exnode::create_directories(directory));
-  FileDescriptor lock = TRY(open_file(directory, O_RDONLY | O_DIRECTORY));
-  if (flock(lock.get(), LOCK_EX | LOCK_NB) == 0) return lock;
-  if (errno != EWOULDBLOCK) return make_system_error("lock", directory.native());
-  return make_error(ErrorCode::kBusy, "another process is using {}", directory.native());
-}
 
 Result<DiskIdentity> load_or_create_identity(const std::filesystem::path& directory) {
   const std::filesystem::path path = directory / kFileName;

@@ -13,9 +13,6 @@ struct DiskIdentity {
   DepotId depot_id = 0;     ///< 0 until it has registered.
 };
 
-/// Creates `directory` if it is absent, and excludes other depots while the result exists.
-Result<FileDescriptor> lock_directory(const std::filesystem::path& directory);
-
 /// Returns the identity of `directory`; an empty directory gets a new one.
 Result<DiskIdentity> load_or_create_identity(const std::filesystem::path& directory);
 

@@ -45,6 +45,11 @@ struct [[gnu::packed]] SignedBytes {
 Result<Token> parse_token(std::string_view capability) {
   Token token{};
   if (capability.size() == sizeof token) std::memcpy(&token, capability.data(), sizeof token);
+  if (token.claims.version > kFormatVersion) {
+    return make_error(ErrorCode::kPermissionDenied,
+                      "the capability has format version {}; this program supports {}",
+                      uint32_t{token.claims.version}, kFormatVersion);
+  }
   if (token.claims.version != kFormatVersion) {
     return make_error(ErrorCode::kPermissionDenied, "malformed capability");
   }

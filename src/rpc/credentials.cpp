@@ -17,7 +17,9 @@ using Bio = OpensslPointer<BIO, BIO_free>;
 using Certificate = OpensslPointer<X509, X509_free>;
 using PrivateKey = OpensslPointer<EVP_PKEY, EVP_PKEY_free>;
 
-constexpr int kValidityDays = 3650;
+/// RFC 5280's "no well-defined expiration date". A cluster's certificates are issued together, so
+/// an expiry would stop all of it at once. Revocation ends a certificate.
+constexpr const char* kNoExpiry = "99991231235959Z";
 constexpr size_t kMaxNameSize = 64;  // The X.509 limit on a common name.
 constexpr const char* kAuthorityFile = "ca.pem";
 constexpr const char* kCertificateFile = "certificate.pem";
@@ -104,7 +106,7 @@ Result<UnsignedCertificate> prepare_certificate(std::string_view name) {
   ASN1_INTEGER_set_uint64(X509_get_serialNumber(certificate), generate_random_id());
   // Valid since the epoch, so that a host whose clock has jumped back still accepts its peers.
   ASN1_TIME_set(X509_getm_notBefore(certificate), 0);
-  X509_time_adj_ex(X509_getm_notAfter(certificate), kValidityDays, 0, nullptr);
+  CHECK(ASN1_TIME_set_string_X509(X509_getm_notAfter(certificate), kNoExpiry) == 1);
   X509_set_pubkey(certificate, result.key.get());
   TRY(add_subject_field(certificate, NID_commonName, name));
   return result;

@@ -55,7 +55,7 @@ class RpcError(Exception):
 class Connection:
     """Presents the certificate in `credentials_directory`, or none. Raises OSError if refused."""
 
-    def __init__(self, address, credentials_directory, timeout=20):
+    def __init__(self, address, credentials_directory, timeout=20, version=None):
         context = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
         context.check_hostname = False
         context.verify_mode = ssl.CERT_NONE
@@ -64,7 +64,7 @@ class Connection:
                                     credentials_directory / "key.pem")
         host, port = address.rsplit(":", 1)
         self.socket = context.wrap_socket(socket.create_connection((host, int(port)), timeout))
-        self.socket.sendall(HELLO)
+        self.socket.sendall(HELLO if version is None else struct.pack("<4sHxx", b"XRPC", version))
         assert self.receive_bytes(len(HELLO))[:6] == HELLO[:6]
 
     def __enter__(self):

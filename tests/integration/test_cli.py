@@ -39,6 +39,12 @@ def test_failures_exit_with_1_and_name_the_cause(directories, tmp_path):
         assert expected_text in result.stderr
 
 
+def test_migrating_a_directory_requires_recursive(directories):
+    result = run_exnode("migrate", directories[0], "--policy", "archive", "--wait", check=False)
+    assert result.returncode == 2 and "--recursive" in result.stderr
+    assert get_exnode(directories[0])["policy"] == "mirror"
+
+
 def test_default_cluster_has_the_documented_shape(shared_cluster):
     for tier, count in {"ssd": 6, "capacity": 12, "archive": 16}.items():
         for room in "ab":

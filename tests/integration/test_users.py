@@ -63,6 +63,8 @@ def test_recursive_migration_skips_foreign_files(home, run_as_user):
     assert (result.returncode, json.loads(result.stdout)["skipped_files"]) == (1, 1)
     assert [get_exnode(home / name)["policy"] for name in ("own", "foreign")] == \
         ["archive", "mirror"]
+    result = run_as_user("job", "watch", *json.loads(result.stdout)["jobs"], "--mount", home)
+    assert result.returncode == 1 and "skipped 1 files" in result.stdout
 
 
 @pytest.mark.parametrize("change", [

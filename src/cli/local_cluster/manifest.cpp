@@ -29,8 +29,8 @@ Result<Manifest> Manifest::load(const std::filesystem::path& directory) {
     const auto document = nlohmann::json::parse(TRY(read_file(path)));
     if (const int version = document.at("format_version"); version != kFormatVersion) {
       return make_error(ErrorCode::kUnsupportedVersion,
-                        "{} has format_version={}, but this release supports only {}",
-                        path.native(), version, kFormatVersion);
+                        "{} has format version {}; this program supports {}", path.native(),
+                        version, kFormatVersion);
     }
     return Manifest{canonical(directory), document.at("processes")};
   } catch (const nlohmann::json::exception& error) {

@@ -29,6 +29,19 @@ Result<pb::DepotInfo*> find_depot(pb::ClusterMap& map, DepotId id) {
   return &depots[static_cast<int>(id - 1)];
 }
 
+/// A new disk replaces the depot of its name. One that still runs elsewhere means that a
+/// configuration was copied, and replacing it would discard its fragments.
+Status check_name_is_free(const pb::ClusterMap& map, const pb::DepotInfo& info) {
+  for (const pb::DepotInfo& other : map.depots()) {
+    if (other.name() == info.name() && other.state() == pb::DEPOT_STATE_UP &&
+        other.address() != info.address()) {
+      return make_error(ErrorCode::kConflict, "name='{}' belongs to the running depot at {}",
+                        info.name(), other.address());
+    }
+  }
+  return {};
+}
+
 Result<pb::RegisterDepotReply> register_depot(CommandContext& context,
                                               const pb::RegisterDepotRequest& request) {
   const pb::DepotInfo& info = request.depot();
@@ -39,6 +52,7 @@ Result<pb::RegisterDepotReply> register_depot(CommandContext& context,
   const Key disk_key = system_keys::make_disk_key(request.disk_id());
   auto reply = context.store.load<pb::RegisterDepotReply>(disk_key);
   if (!reply) {
+    TRY(check_name_is_free(map, info));
     map.add_depots()->set_tier(info.tier());
     reply.emplace().set_depot(map.depots_size());
     context.store.store(disk_key, *reply);

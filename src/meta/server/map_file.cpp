@@ -1,40 +1,50 @@
 #include "meta/server/map_file.h"
 
+#include <sstream>
+
 #include "common/crc32c.h"
 #include "common/file.h"
 
 namespace exnode::meta {
 namespace {
 
-constexpr const char* kFileName = "cluster_map";
-constexpr std::string_view kMagic = "exnode cluster map ";
-constexpr std::string_view kVersion = "1 ";
+constexpr std::string_view kMagic = "exnode-map";
+constexpr uint32_t kFormatVersion = 1;
 
-std::string make_header(std::string_view body) {
-  return fmt::format("{}{}{:08x}\n", kMagic, kVersion, compute_crc32c(body));
+std::string make_header(NodeId node_id, std::string_view body) {
+  return fmt::format("{} {} {} {:08x}\n", kMagic, kFormatVersion, node_id, compute_crc32c(body));
 }
 
 }  // namespace
 
-Status save_map_file(const std::filesystem::path& data_directory, const pb::ClusterMap& map) {
+Status save_map_file(const std::filesystem::path& path, NodeId node_id, const pb::ClusterMap& map) {
   const std::string body = map.SerializeAsString();
-  return replace_file(data_directory / kFileName, make_header(body) + body);
+  return replace_file(path, make_header(node_id, body) + body);
 }
 
-Result<std::optional<pb::ClusterMap>> load_map_file(const std::filesystem::path& data_directory) {
-  const std::filesystem::path path = data_directory / kFileName;
+Result<std::optional<pb::ClusterMap>> load_map_file(const std::filesystem::path& path,
+                                                    NodeId node_id) {
   const Result<std::string> contents = read_file(path);
   if (!contents && contents.error().code == ErrorCode::kNotFound) return std::nullopt;
   if (!contents) return std::unexpected(contents.error());
-  if (contents->starts_with(kMagic) && !contents->substr(kMagic.size()).starts_with(kVersion)) {
-    return make_error(ErrorCode::kUnsupportedVersion, "{} has a newer format than this build",
-                      path.string());
+  std::string magic;
+  uint32_t version = 0;
+  NodeId owner_id = 0;
+  std::istringstream(*contents) >> magic >> version >> owner_id;
+  if (magic == kMagic && version > kFormatVersion) {
+    return make_error(ErrorCode::kUnsupportedVersion,
+                      "{} has format version {}; this program supports {}", path.native(), version,
+                      kFormatVersion);
   }
   const std::string body = contents->substr(contents->find('\n') + 1);
   pb::ClusterMap map;
-  if (!contents->starts_with(make_header(body)) || !map.ParseFromString(body)) {
+  if (!contents->starts_with(make_header(owner_id, body)) || !map.ParseFromString(body)) {
     return make_error(ErrorCode::kCorrupt, "{} is corrupt; delete it to fetch the map from a peer",
-                      path.string());
+                      path.native());
+  }
+  if (owner_id != node_id) {
+    return make_error(ErrorCode::kConflict, "{} belongs to node_id={}, not to node_id={}",
+                      path.native(), owner_id, node_id);
   }
   return map;
 }

@@ -62,7 +62,7 @@ Status MapFollower::save_map(const pb::ClusterMap& map) {
   }
   if (map.version() == saved_version_ || Clock::now() < next_save_time_) return {};
   next_save_time_ = Clock::now() + kSaveInterval;
-  TRY(save_map_file(data_directory_, map));
+  TRY(save_map_file(data_directory_ / kMapFileName, node_id_, map));
   saved_version_ = map.version();
   return {};
 }

@@ -1,12 +1,10 @@
 #include "meta/server/meta_node.h"
 
-#include <fcntl.h>
 #include <spdlog/spdlog.h>
-#include <sys/file.h>
 
 #include "client/meta/connect.h"
 #include "client/restrictions.h"
-#include "common/file.h"
+#include "common/data_directory.h"
 #include "meta/cluster/meta_node_monitor.h"
 #include "meta/cluster/module.h"
 #include "meta/cluster/shard_placement.h"
@@ -24,14 +22,8 @@ constexpr const char* kShardsDirectory = "shards";
 
 size_t get_thread_count() { return std::clamp(std::thread::hardware_concurrency() / 2, 2U, 8U); }
 
-/// Creates `directory` and excludes other nodes from it while the descriptor is open.
-Result<FileDescriptor> lock_directory(const std::filesystem::path& directory) {
-  TRY(exnode::create_directories(directory));
-  FileDescriptor descriptor = TRY(open_file(directory, O_RDONLY | O_DIRECTORY));
-  if (::flock(descriptor.get(), LOCK_EX | LOCK_NB) != 0) {
-    return make_error(ErrorCode::kConflict, "another process uses data_dir {}", directory.string());
-  }
-  return descriptor;
+Result<std::optional<pb::ClusterMap>> load_own_map(const MetaConfig& config) {
+  return load_map_file(config.data_dir / kMapFileName, config.node_id);
 }
 
 std::vector<ShardId> list_assigned_shards(const pb::ClusterMap& map, NodeId node) {
@@ -114,7 +106,7 @@ class MetaNode final : public Daemon {
 
  private:
   Status load_state() {
-    std::optional<pb::ClusterMap> map = TRY(load_map_file(config_.data_dir));
+    std::optional<pb::ClusterMap> map = TRY(load_own_map(config_));
     std::vector<ShardId> shards;
     if (map) {
       shards = list_assigned_shards(*map, config_.node_id);
@@ -162,8 +154,8 @@ Status check_no_peer_leads(const MetaConfig& config, const pb::ClusterMap& map,
 
 Result<std::vector<ShardId>> recover_meta_node(const MetaConfig& config,
                                                std::vector<ShardId> shards) {
-  const FileDescriptor directory_lock = TRY(lock_directory(config.data_dir));
-  const std::optional<pb::ClusterMap> map = TRY(load_map_file(config.data_dir));
+  const FileDescriptor directory_lock = TRY(lock_data_directory(config.data_dir));
+  const std::optional<pb::ClusterMap> map = TRY(load_own_map(config));
   if (map && shards.empty()) shards = list_assigned_shards(*map, config.node_id);
   if (!map || shards.empty()) {
     return make_error(ErrorCode::kNotFound, "data_dir {} holds no replica",
@@ -186,9 +178,9 @@ Status format_meta_node(const MetaConfig& config, const pb::ClusterMap& initial_
   for (const pb::ShardInfo& shard : map.shards()) {
     if (is_assigned(shard, config.node_id)) groups[shard.id()] = list_target_nodes(shard);
   }
-  const FileDescriptor directory_lock = TRY(lock_directory(config.data_dir));
+  const FileDescriptor directory_lock = TRY(lock_data_directory(config.data_dir));
   TRY(raft::Host::bootstrap(config.data_dir / kRaftDirectory, config.node_id, peers, groups));
-  return save_map_file(config.data_dir, map);
+  return save_map_file(config.data_dir / kMapFileName, config.node_id, map);
 }
 
 Result<std::unique_ptr<Daemon>> start_meta_node(const MetaConfig& config, Registry registry) {
@@ -198,7 +190,7 @@ Result<std::unique_ptr<Daemon>> start_meta_node(const MetaConfig& config, Regist
                       config.credentials_dir.string(),
                       rpc::get_role_name(credentials.get_identity().role));
   }
-  FileDescriptor directory_lock = TRY(lock_directory(config.data_dir));
+  FileDescriptor directory_lock = TRY(lock_data_directory(config.data_dir));
   auto node = std::make_unique<MetaNode>(config, std::move(credentials), std::move(registry),
                                          std::move(directory_lock));
   TRY(node->start());

@@ -8,6 +8,7 @@
 #include <rocksdb/utilities/table_properties_collectors.h>
 #include <rocksdb/write_buffer_manager.h>
 #include <spdlog/spdlog.h>
+#include <unistd.h>
 
 #include <charconv>
 
@@ -191,6 +192,26 @@ rocksdb::ColumnFamilyOptions make_family_options(const StoreMemory& memory) {
   return options;
 }
 
+/// Opens only the first column family, read-only, so that a newer store is refused unmodified.
+Status check_format_version(const std::filesystem::path& directory, const StoreMemory& memory) {
+  if (access((directory / "CURRENT").c_str(), F_OK) != 0) return {};
+  Database database;
+  database.directory = directory;
+  rocksdb::DBOptions options;
+  options.max_file_opening_threads = 1;
+  rocksdb::DB* rocks = nullptr;
+  TRY(convert_status(rocksdb::DB::OpenForReadOnly(options, directory,
+                                                  {{kFamilyNames[0], make_family_options(memory)}},
+                                                  &database.families, &rocks),
+                     "open store", directory));
+  database.rocks.reset(rocks);
+  const uint64_t version = read_number(database, system_keys::make_format_version_key());
+  if (version <= RocksStore::kFormatVersion) return {};
+  return make_error(ErrorCode::kUnsupportedVersion,
+                    "store {} has format version {}; this program supports {}", directory.string(),
+                    version, RocksStore::kFormatVersion);
+}
+
 /// Returns the newest generation in `directory`, or 1, and deletes the others.
 Result<uint64_t> select_generation(const std::filesystem::path& directory) {
   std::error_code error;
@@ -223,6 +244,7 @@ Result<std::unique_ptr<RocksStore>> RocksStore::open(std::filesystem::path direc
 Status RocksStore::open_generation(uint64_t generation) {
   auto database = std::make_shared<Database>();
   database->directory = directory_ / std::to_string(generation);
+  TRY(check_format_version(database->directory, *memory_));
   std::vector<rocksdb::ColumnFamilyDescriptor> families;
   families.reserve(kFamilyCount);
   for (const char* name : kFamilyNames) families.emplace_back(name, make_family_options(*memory_));
@@ -232,16 +254,10 @@ Status RocksStore::open_generation(uint64_t generation) {
                      "open store", database->directory));
   database->rocks.reset(rocks);
 
-  const uint64_t version = read_number(*database, system_keys::make_format_version_key());
-  if (version > kFormatVersion) {
-    return make_error(ErrorCode::kUnsupportedVersion,
-                      "store {} has format version {}; this build supports up to {}",
-                      database->directory.string(), version, kFormatVersion);
-  }
   if (database_) database_->is_replaced = true;
   database_ = std::move(database);
   generation_ = generation;
-  has_format_version_ = version == kFormatVersion;
+  has_format_version_ = false;
   publish_snapshot(read_number(*database_, system_keys::make_applied_index_key()));
   return {};
 }

@@ -32,6 +32,16 @@ TEST(ConfigTest, ReadsFileWithByteOrderMarkAndCarriageReturns) {
   EXPECT_EQ(config.host, "storage1");
 }
 
+TEST(ConfigTest, FailureDomainHasOneSpelling) {
+  const auto load_host = [](std::string_view host) {
+    return load_depot_text(fmt::format("{}host = '{}'", kDepotKeys, host));
+  };
+  EXPECT_EQ(load_host("Storage1").value().host, "storage1");
+  for (const char* host : {"", "storage1 ", "storage\u00a01"}) {
+    EXPECT_THAT(load_host(host).error().message, HasSubstr(":8: key 'host'"));
+  }
+}
+
 TEST(ConfigTest, NamesLineAndCauseOfAnError) {
   const auto get_message = [](std::string_view line) {
     return load_depot_text(fmt::format("{}{}", kDepotKeys, line)).error().message;

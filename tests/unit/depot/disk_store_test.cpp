@@ -2,6 +2,7 @@
 
 #include <map>
 
+#include "common/data_directory.h"
 #include "depot/identity.h"
 #include "depot/scrubber.h"
 #include "unit/depot/store_fixture.h"
@@ -220,8 +221,8 @@ TEST_F(DiskStoreTest, IndexCompactionKeepsTheNewestLiveRecords) {
 TEST_F(DiskStoreTest, IdentityBelongsToTheDirectory) {
   EXPECT_EQ(load_or_create_identity(get_directory()).error().code, ErrorCode::kCorrupt);
   const fs::path directory = get_directory() / "new";
-  const FileDescriptor lock = lock_directory(directory).value();
-  EXPECT_EQ(lock_directory(directory).error().code, ErrorCode::kBusy);
+  const FileDescriptor lock = lock_data_directory(directory).value();
+  EXPECT_EQ(lock_data_directory(directory).error().code, ErrorCode::kBusy);
   const uint64_t disk_id = load_or_create_identity(directory)->disk_id;
   EXPECT_EQ(load_or_create_identity(directory)->disk_id, disk_id);
   overwrite_file(directory / "identity", 16, "x");

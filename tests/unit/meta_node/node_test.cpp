@@ -149,7 +149,7 @@ TEST_F(NodeTest, ChecksRolesAndSessions) {
   EXPECT_EQ(increment_counter(*mount, kInode, {.required_session = session + 1}).error().code,
             ErrorCode::kSessionExpired);
   EXPECT_EQ(mount->call(counter::kForward, 0, request)->size(), 1);
-  EXPECT_EQ(start_meta_node(make_config(1), {}).error().code, ErrorCode::kConflict);
+  EXPECT_EQ(start_meta_node(make_config(1), {}).error().code, ErrorCode::kBusy);
 }
 
 TEST_F(NodeTest, ReplacesDeadNodeAndAddsShardOnline) {

@@ -6,6 +6,7 @@
 
 #include "common/buffer.h"
 #include "common/clock.h"
+#include "common/file.h"
 #include "meta/server/map_file.h"
 #include "meta/store/memory_store.h"
 #include "meta/store/rocks_store.h"
@@ -137,20 +138,32 @@ TEST_F(StoreTest, CheckpointReplacesStateButNotOpenSnapshots) {
 }
 
 TEST_F(StoreTest, RefusesNewerFormat) {
-  write_value(*open_store("a").value(), system_keys::make_format_version_key(), "2", 1);
-  EXPECT_EQ(open_store("a").error().code, ErrorCode::kUnsupportedVersion);
+  write_value(*open_store("a").value(), system_keys::make_format_version_key(), "200", 1);
+  const auto read_files = [&] {
+    std::map<std::filesystem::path, std::string> files;
+    for (const auto& entry : std::filesystem::directory_iterator(directory_.get_path() / "a/1")) {
+      files[entry] = read_file(entry).value();
+    }
+    return files;
+  };
+  const auto files = read_files();
+  const Error error = open_store("a").error();
+  EXPECT_EQ(error.code, ErrorCode::kUnsupportedVersion);
+  EXPECT_TRUE(error.message.contains("format version 200")) << error.message;
+  EXPECT_TRUE(read_files() == files);
 }
 
 TEST_F(StoreTest, MapFileRoundTripsAndDetectsTruncation) {
-  const std::filesystem::path& path = directory_.get_path();
-  EXPECT_FALSE(load_map_file(path).value());
+  const std::filesystem::path path = directory_.get_path() / kMapFileName;
+  EXPECT_FALSE(load_map_file(path, 1).value());
   pb::ClusterMap map;
   map.set_version(10);
   map.set_lease_period_ms(7);
-  ASSERT_TRUE(save_map_file(path, map));
-  EXPECT_EQ(load_map_file(path).value()->lease_period_ms(), 7);
-  std::filesystem::resize_file(path / "cluster_map", file_size(path / "cluster_map") - 2);
-  EXPECT_EQ(load_map_file(path).error().code, ErrorCode::kCorrupt);
+  ASSERT_TRUE(save_map_file(path, 1, map));
+  EXPECT_EQ(load_map_file(path, 1).value()->lease_period_ms(), 7);
+  EXPECT_EQ(load_map_file(path, 2).error().code, ErrorCode::kConflict);
+  std::filesystem::resize_file(path, file_size(path) - 2);
+  EXPECT_EQ(load_map_file(path, 1).error().code, ErrorCode::kCorrupt);
 }
 
 }  // namespace

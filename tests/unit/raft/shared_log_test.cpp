@@ -109,10 +109,15 @@ TEST_F(SharedLogTest, IgnoresAFrameOfAnotherLog) {
 TEST_F(SharedLogTest, RefusesANewerFormatVersion) {
   fill_log();
   char* header = device.files.at(3).data();
-  header[4] = 2;
+  const uint32_t version = 200;
+  std::memcpy(header + 4, &version, sizeof version);
   const uint32_t crc = compute_crc32c({header, 44});
   std::memcpy(header + 44, &crc, sizeof crc);
-  EXPECT_EQ(reopen_log().error().code, ErrorCode::kUnsupportedVersion);
+  const auto files = device.files;
+  const Error error = reopen_log().error();
+  EXPECT_EQ(error.code, ErrorCode::kUnsupportedVersion);
+  EXPECT_TRUE(error.message.contains("format version 200")) << error.message;
+  EXPECT_TRUE(device.files == files);
 }
 
 TEST_F(SharedLogTest, ReadingADamagedFrameFails) {
