@@ -1,21 +1,60 @@
 #include "common/buffer.h"
 
+#include <sys/mman.h>
+
+#include <atomic>
 #include <cstdlib>
 
 #include "common/error.h"
 #include "common/huge_page_pool.h"
 
 namespace exnode {
+namespace {
+
+constexpr size_t kMinOwnPagesSize = 64 * kKiB;
+
+struct PageDeleter {
+  size_t size;
+  void (*release)(char* data, size_t size);
+  bool is_reusable = true;
+
+  void operator()(char* data) const {
+    if (!is_reusable) CHECK(madvise(data, size, MADV_DONTNEED) == 0);
+    release(data, size);
+  }
+};
+
+char* allocate_aligned(size_t size, size_t alignment) {
+  void* memory = nullptr;
+  CHECK(posix_memalign(&memory, alignment, size) == 0);
+  return static_cast<char*>(memory);
+}
+
+}  // namespace
+
+Buffer Buffer::adopt_pages(char* data, size_t size, void (*release)(char* data, size_t size)) {
+  return {std::shared_ptr<char>(data, PageDeleter{size, release}), size};
+}
+
+bool Buffer::has_own_pages() const { return std::get_deleter<PageDeleter>(data_) != nullptr; }
+
+void Buffer::prevent_page_reuse() const {
+  std::atomic_ref(std::get_deleter<PageDeleter>(data_)->is_reusable) = false;
+}
 
 Buffer Buffer::allocate(size_t size) {
   if (size == 0) return {};
   if (size >= HugePagePool::kMinBufferSize) {
     if (HugePagePool* pool = HugePagePool::find_enabled()) return pool->allocate(size);
   }
-  void* memory = nullptr;
+  if (size >= kMinOwnPagesSize) {
+    const size_t aligned_size = (size + kAlignment - 1) / kAlignment * kAlignment;
+    return adopt_pages(allocate_aligned(aligned_size, kAlignment), aligned_size,
+                       [](char* data, size_t /*size*/) { std::free(data); })
+        .get_slice(0, size);
+  }
   const size_t alignment = size >= kAlignment ? kAlignment : alignof(std::max_align_t);
-  CHECK(posix_memalign(&memory, alignment, size) == 0);
-  return {std::shared_ptr<char>(static_cast<char*>(memory), std::free), size};
+  return {std::shared_ptr<char>(allocate_aligned(size, alignment), std::free), size};
 }
 
 Buffer Buffer::copy_from(std::string_view bytes) {

@@ -21,11 +21,20 @@ class Buffer {
   /// Shares ownership of `size` bytes at `data`.
   Buffer(std::shared_ptr<char> data, size_t size) : data_(std::move(data)), size_(size) {}
 
+  /// Owns `size` bytes of anonymous memory at `data`, both multiples of kAlignment.
+  static Buffer adopt_pages(char* data, size_t size, void (*release)(char* data, size_t size));
+
   /// Returns uninitialized bytes, aligned for O_DIRECT if `size` is at least kAlignment.
   static Buffer allocate(size_t size);
   static Buffer copy_from(std::string_view bytes);
 
   Buffer get_slice(size_t offset, size_t length) const;
+  /// Returns whether the storage is from adopt_pages(), as that of any large buffer is.
+  bool has_own_pages() const;
+  /// Makes the storage's release unmap its pages, so that their bytes never change. For pages that
+  /// the kernel may refer to indefinitely. Requires has_own_pages().
+  void prevent_page_reuse() const;
+
   char* data() const { return data_.get(); }
   size_t size() const { return size_; }
   bool empty() const { return size_ == 0; }

@@ -63,12 +63,12 @@ Buffer HugePagePool::allocate_chunk(size_t size) {
       free_chunks_.erase(std::prev(chunk.base()));
     }
   }
-  const auto recycle_chunk = [this, size](char* chunk_data) {
-    const std::lock_guard lock(chunk_mutex_);
-    free_chunks_.push_back({chunk_data, size, false});
+  const auto recycle_chunk = [](char* chunk_data, size_t chunk_size) {
+    HugePagePool& pool = *find_enabled();
+    const std::lock_guard lock(pool.chunk_mutex_);
+    pool.free_chunks_.push_back({chunk_data, chunk_size, false});
   };
-  return {std::shared_ptr<char>(data != nullptr ? data : map_huge_pages(size), recycle_chunk),
-          size};
+  return Buffer::adopt_pages(data != nullptr ? data : map_huge_pages(size), size, recycle_chunk);
 }
 
 void HugePagePool::trim() {

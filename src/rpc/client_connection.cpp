@@ -106,7 +106,10 @@ Status ClientConnection::handle_frame(IncomingFrame frame) {
   }
   std::unique_lock lock(calls_mutex_);
   auto call = calls_.extract(frame.header.call_id);
+  const bool is_idle = calls_.empty();
   lock.unlock();
+  // Otherwise a later request, or the last reply, leads to the acknowledgment.
+  if (is_idle && has_unacknowledged_payload()) send_frame(encode_empty_frame(FrameType::kPong));
   if (!call) return {};  // It has timed out.
   if (is_error) {
     call.mapped().callback(std::unexpected(decode_error(error)), {});

@@ -3,7 +3,9 @@
 #include <absl/container/inlined_vector.h>
 #include <netinet/tcp.h>
 
+#include <algorithm>
 #include <array>
+#include <ranges>
 
 namespace exnode::rpc {
 namespace {
@@ -17,6 +19,45 @@ constexpr size_t kMaxBytesPerReadTurn = 512 * kKiB;
 constexpr Duration kMaxDispatchTime = 200us;
 constexpr int kMaxWriteRounds = 8;
 constexpr size_t kMaxWriteParts = 256;
+/// Any other peer could acknowledge a payload before reading it, and so read the pages' next bytes.
+constexpr RoleSet kZeroCopyPeerRoles{Role::kDepot, Role::kMigrator};
+
+/// Gathers the bytes for one system call, which are either all copied or all zero-copy.
+class PartCollector {
+ public:
+  explicit PartCollector(size_t skipped_size) : skipped_size_(skipped_size) {}
+
+  /// Returns false if a part of `frame` is left for a later call.
+  bool add_frame(OutgoingFrame& frame) {
+    return add_part(frame.prefix, false) &&
+           std::ranges::all_of(frame.payload, [&](const Buffer& buffer) {
+             return add_part(buffer.get_span(), frame.is_zero_copy);
+           });
+  }
+
+  Result<size_t> write_parts(Transport& transport) {
+    const std::span<iovec> parts(parts_.data(), part_count_);
+    return is_zero_copy_ ? transport.write_zero_copy(parts) : transport.write(parts, has_more_);
+  }
+
+ private:
+  bool add_part(std::span<char> bytes, bool is_zero_copy) {
+    const size_t offset = std::min(skipped_size_, bytes.size());
+    skipped_size_ -= offset;
+    if (offset == bytes.size()) return true;
+    has_more_ = part_count_ == parts_.size() || (part_count_ > 0 && is_zero_copy != is_zero_copy_);
+    if (has_more_) return false;
+    is_zero_copy_ = is_zero_copy;
+    parts_[part_count_++] = {bytes.data() + offset, bytes.size() - offset};
+    return true;
+  }
+
+  size_t skipped_size_;
+  std::array<iovec, kMaxWriteParts> parts_;
+  size_t part_count_ = 0;
+  bool is_zero_copy_ = false;
+  bool has_more_ = false;
+};
 
 }  // namespace
 
@@ -66,6 +107,7 @@ void Connection::close(const Error& cause) {
   timer_.cancel();
   transport.reset();
   if (is_writer) write_frames();  // Discards the queue.
+  zero_copy_tracker_.abandon_payloads();
   handle_close(cause);
   loop_->remove_resource(this);
 }
@@ -192,6 +234,8 @@ Result<bool> Connection::dispatch_frames(std::string_view input) {
       batch.emplace();
       yield_time = Clock::now() + kMaxDispatchTime;
     }
+    zero_copy_tracker_.acknowledge_payloads(frame->header.acknowledged_count);
+    if (frame->header.is_zero_copy != 0) ++received_count_;
     TRY(handle_frame(std::move(*frame)));
     if (is_closed_) return false;
     if (should_pause_reading()) {
@@ -225,6 +269,7 @@ void Connection::send_frame(OutgoingFrame frame) {
 void Connection::write_frames() {
   for (int round = 0; round < kMaxWriteRounds; ++round) {
     std::shared_ptr<Transport> transport;
+    const size_t prepared_count = active_frames_.size();
     {
       const std::lock_guard lock(mutex_);
       std::ranges::move(queued_frames_, std::back_inserter(active_frames_));
@@ -240,6 +285,7 @@ void Connection::write_frames() {
         dequeue_bytes(frame.size);
       return;
     }
+    prepare_frames(prepared_count, *transport);
     const Result<bool> is_drained = write_active_frames(*transport);
     if (is_drained && *is_drained) continue;
     loop_->post([self = shared_from_this(), is_drained] {
@@ -257,23 +303,22 @@ void Connection::wait_until_writable() {
                         [self = shared_from_this()](std::error_code) { self->write_frames(); });
 }
 
+void Connection::prepare_frames(size_t first_index, const Transport& transport) {
+  const bool allows_zero_copy =
+      transport.is_plaintext() && kZeroCopyPeerRoles.contains(peer_->role);
+  for (OutgoingFrame& frame : active_frames_ | std::views::drop(first_index)) {
+    frame.set_zero_copy_fields(allows_zero_copy && zero_copy_tracker_.add_payload(frame.payload),
+                               acknowledged_count_ = received_count_.load());
+  }
+}
+
 Result<bool> Connection::write_active_frames(Transport& transport) {
   while (!active_frames_.empty()) {
-    std::array<iovec, kMaxWriteParts> parts;
-    size_t part_count = 0;
-    size_t skipped_size = written_size_;
-    const auto add_part = [&](std::span<char> bytes) {
-      const size_t offset = std::min(skipped_size, bytes.size());
-      skipped_size -= offset;
-      if (offset == bytes.size() || part_count == parts.size()) return;
-      parts[part_count++] = {bytes.data() + offset, bytes.size() - offset};
-    };
+    PartCollector collector(written_size_);
     for (OutgoingFrame& frame : active_frames_) {
-      if (part_count == parts.size()) break;
-      add_part(frame.prefix);
-      for (const Buffer& buffer : frame.payload) add_part(buffer.get_span());
+      if (!collector.add_frame(frame)) break;
     }
-    const size_t size = TRY(transport.write({parts.data(), part_count}));
+    const size_t size = TRY(collector.write_parts(transport));
     if (size == 0) return false;
     remove_written_bytes(size);
   }

@@ -11,6 +11,7 @@
 #include "rpc/event_loop.h"
 #include "rpc/frame.h"
 #include "rpc/transport.h"
+#include "rpc/zero_copy_tracker.h"
 
 namespace exnode::rpc {
 
@@ -48,6 +49,8 @@ class Connection : public LoopResource, public std::enable_shared_from_this<Conn
   void resume_reading();
   /// Schedules handle_timer(), replacing the previous deadline.
   void set_timer(TimePoint deadline);
+  /// Returns whether the peer keeps a payload until this end sends any frame.
+  bool has_unacknowledged_payload() const { return acknowledged_count_ != received_count_; }
   bool is_established() const { return is_established_; }
   const Identity& get_peer() const { return *peer_; }
 
@@ -83,6 +86,7 @@ class Connection : public LoopResource, public std::enable_shared_from_this<Conn
 
   // Only the thread that set is_writing_ calls these.
   void write_frames();
+  void prepare_frames(size_t first_index, const Transport& transport);
   Result<bool> write_active_frames(Transport& transport);
   void remove_written_bytes(size_t size);
   void wait_until_writable();
@@ -104,6 +108,10 @@ class Connection : public LoopResource, public std::enable_shared_from_this<Conn
   bool is_writing_ = true;  // The handshake is the first writer.
   std::atomic<bool> is_closed_ = false;
   std::atomic<size_t> queued_bytes_ = 0;
+
+  ZeroCopyTracker zero_copy_tracker_;
+  std::atomic<uint16_t> received_count_ = 0;      // Of zero-copy frames.
+  std::atomic<uint16_t> acknowledged_count_ = 0;  // The last received_count_ that was sent.
 
   std::deque<OutgoingFrame> active_frames_;  // Owned by the writer.
   size_t written_size_ = 0;                  // Of the first active frame.

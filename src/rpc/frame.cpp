@@ -22,12 +22,21 @@ size_t consume_bytes(std::string_view& input, std::span<char> output) {
 
 }  // namespace
 
+void OutgoingFrame::set_zero_copy_fields(bool uses_zero_copy, uint16_t acknowledged_count) {
+  FrameHeader header;
+  std::memcpy(&header, prefix.data(), sizeof header);
+  header.is_zero_copy = is_zero_copy = uses_zero_copy;
+  header.acknowledged_count = acknowledged_count;
+  std::memcpy(prefix.data(), &header, sizeof header);
+}
+
 Result<OutgoingFrame> encode_frame(FrameHeader header, const google::protobuf::MessageLite& message,
                                    BufferList payload) {
   const size_t message_size = message.ByteSizeLong();
+  const size_t payload_size = get_total_size(payload);
+  TRY(check_sizes(message_size, payload_size));
   header.message_size = message_size;
-  header.payload_size = get_total_size(payload);
-  TRY(check_sizes(message_size, header.payload_size));
+  header.payload_size = payload_size;
   std::string prefix(sizeof header + message_size, '\0');
   std::memcpy(prefix.data(), &header, sizeof header);
   message.SerializeWithCachedSizesToArray(reinterpret_cast<uint8_t*>(&prefix[sizeof header]));

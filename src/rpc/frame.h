@@ -33,8 +33,10 @@ struct FrameHeader {
   FrameType type{};
   uint16_t method = 0;
   uint32_t message_size = 0;
-  uint64_t payload_size = 0;
-  uint64_t call_id = 0;  ///< 0 marks a one-way request.
+  uint32_t payload_size = 0;
+  uint16_t is_zero_copy = 0;        ///< The sender keeps the payload until it is acknowledged.
+  uint16_t acknowledged_count = 0;  ///< Zero-copy frames that the sender has received, modulo 2^16.
+  uint64_t call_id = 0;             ///< 0 marks a one-way request.
 };
 static_assert(sizeof(Hello) == 8 && sizeof(FrameHeader) == 24);
 
@@ -42,6 +44,10 @@ struct OutgoingFrame {
   std::string prefix;  ///< The header and the message.
   BufferList payload;
   size_t size = 0;
+  bool is_zero_copy = false;
+
+  /// Completes the header just before the frame is written.
+  void set_zero_copy_fields(bool uses_zero_copy, uint16_t acknowledged_count);
 };
 
 /// Fails with kInvalidArgument if `message` or `payload` exceeds its limit.

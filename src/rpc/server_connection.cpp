@@ -85,6 +85,7 @@ Status ServerConnection::handle_frame(IncomingFrame frame) {
     send_pong();
     return {};
   }
+  if (header.type == FrameType::kPong) return {};  // Only its header matters.
   if (header.type != FrameType::kRequest) {
     return make_error(ErrorCode::kInvalidArgument, "a client sent frame type {}",
                       static_cast<int>(header.type));

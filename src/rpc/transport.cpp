@@ -1,10 +1,13 @@
 #include "rpc/transport.h"
 
+#include <fcntl.h>
 #include <netinet/in.h>
 #include <netinet/tcp.h>
 #include <sys/socket.h>
+#include <unistd.h>
 
 #include <array>
+#include <csignal>
 #include <system_error>
 
 namespace exnode::rpc {
@@ -13,12 +16,20 @@ namespace {
 constexpr size_t kTlsRecordSize = 16 * kKiB;
 constexpr size_t kTlsBatchSize = 128 * kKiB;
 constexpr size_t kTlsReadAheadSize = 64 * kKiB;
-constexpr size_t kBulkWakeUpSize = 256 * kKiB;
+constexpr size_t kMinWakeUpSize = 128 * kKiB;
+constexpr size_t kMaxWakeUpSize = kMiB;
+constexpr int kPipeSize = kMiB;  // The default of fs.pipe-max-size.
 
 std::unexpected<Error> make_socket_error(int error_number) {
   return make_error(ErrorCode::kUnavailable, "{}",
                     error_number == 0 ? "connection closed by the peer"
                                       : std::generic_category().message(error_number));
+}
+
+Result<size_t> check_sent_size(ssize_t size) {
+  if (size >= 0) return size;
+  if (errno == EAGAIN) return 0;
+  return make_socket_error(errno);
 }
 
 void set_socket_option(int socket, int level, int option, int value) {
@@ -126,24 +137,37 @@ Result<Transport::ReadResult> Transport::read(std::span<char> first, std::span<c
 }
 
 void Transport::expect_bytes(size_t size) {
-  // OpenSSL may hold a part of the expected bytes, but less than kBulkWakeUpSize / 2.
-  const size_t wake_up_size = size >= kBulkWakeUpSize * (tls_ ? 3 : 2) / 2 ? kBulkWakeUpSize : 1;
+  // OpenSSL may already hold a part of the expected bytes.
+  if (tls_) size -= std::min(size, 2 * kTlsReadAheadSize);
+  const size_t wake_up_size = size >= kMinWakeUpSize ? std::min(size, kMaxWakeUpSize) : 1;
   if (std::exchange(wake_up_size_, wake_up_size) == wake_up_size) return;
   set_socket_option(socket_.get(), SOL_SOCKET, SO_RCVLOWAT, static_cast<int>(wake_up_size));
 }
 
-Result<size_t> Transport::write(std::span<iovec> parts) {
-  if (!tls_) return send_parts(parts);
+Result<size_t> Transport::write(std::span<iovec> parts, bool has_more) {
+  if (!tls_) return send_parts(parts, has_more ? MSG_MORE : 0);
   if (!TRY(flush())) return 0;
   return encrypt_parts(parts);
 }
 
-Result<size_t> Transport::send_parts(std::span<iovec> parts) {
+Result<size_t> Transport::write_zero_copy(std::span<iovec> parts) {
+  // splice() has no MSG_NOSIGNAL. MSG_ZEROCOPY would need no pipe, but copies on loopback.
+  [[maybe_unused]] static const auto previous_handler = std::signal(SIGPIPE, SIG_IGN);
+  // Closing the pipe drops what the socket did not take, and returns the user's quota of pipe
+  // pages.
+  std::array ends{-1, -1};
+  const bool has_pipe = pipe2(ends.data(), O_CLOEXEC | O_NONBLOCK) == 0;
+  const FileDescriptor read_end(ends[0]);
+  const FileDescriptor write_end(ends[1]);
+  if (!has_pipe || fcntl(write_end.get(), F_SETPIPE_SZ, kPipeSize) < 0) return send_parts(parts);
+  const ssize_t piped_size = vmsplice(write_end.get(), parts.data(), parts.size(), 0);
+  if (piped_size < 0) return make_socket_error(errno);
+  return check_sent_size(splice(read_end.get(), nullptr, socket_.get(), nullptr, piped_size, 0));
+}
+
+Result<size_t> Transport::send_parts(std::span<iovec> parts, int flags) {
   const msghdr message{.msg_iov = parts.data(), .msg_iovlen = parts.size()};
-  const ssize_t size = sendmsg(socket_.get(), &message, MSG_NOSIGNAL);
-  if (size >= 0) return size;
-  if (errno == EAGAIN) return 0;
-  return make_socket_error(errno);
+  return check_sent_size(sendmsg(socket_.get(), &message, MSG_NOSIGNAL | flags));
 }
 
 Result<size_t> Transport::encrypt_parts(std::span<const iovec> parts) {

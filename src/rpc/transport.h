@@ -39,13 +39,19 @@ class Transport {
   /// A large frame then wakes the reader a few times, not once for each packet.
   void expect_bytes(size_t size);
 
+  bool is_plaintext() const { return !tls_; }
+
   /// Consumes a prefix of `parts` and returns its size, which is 0 if the socket is full.
-  Result<size_t> write(std::span<iovec> parts);
+  /// `has_more` promises another write, which may then share a packet with this one.
+  Result<size_t> write(std::span<iovec> parts, bool has_more = false);
+  /// Like write(), but passes references to the pages of `parts`, which must stay unchanged until
+  /// the peer has read them. Requires is_plaintext().
+  Result<size_t> write_zero_copy(std::span<iovec> parts);
   /// Sends bytes that write() consumed but holds back. Returns false if the socket is full.
   Result<bool> flush();
 
  private:
-  Result<size_t> send_parts(std::span<iovec> parts);
+  Result<size_t> send_parts(std::span<iovec> parts, int flags = 0);
   Result<size_t> encrypt_parts(std::span<const iovec> parts);
   Result<size_t> decrypt_into(std::span<char> output);
   void collect_ciphertext();

@@ -110,7 +110,7 @@ TEST_F(SecurityTest, ClosesConnectionsWithInvalidFramesOrVersions) {
   for (const FrameHeader& header :
        {FrameHeader{}, FrameHeader{.type = FrameType::kReply},
         FrameHeader{.type = FrameType::kRequest, .message_size = UINT32_MAX},
-        FrameHeader{.type = FrameType::kRequest, .payload_size = UINT64_MAX}}) {
+        FrameHeader{.type = FrameType::kRequest, .payload_size = UINT32_MAX}}) {
     ASSERT_EQ(exchange_hellos({.allows_plaintext = 1}).allows_plaintext, 1);
     EXPECT_TRUE(is_closed_after_sending(transport_->get_descriptor(), encode_struct(header)));
   }
