@@ -2,6 +2,7 @@
 
 #include <absl/debugging/failure_signal_handler.h>
 #include <absl/debugging/symbolize.h>
+#include <fcntl.h>
 #include <prometheus/exposer.h>
 #include <spdlog/spdlog.h>
 #include <sys/resource.h>
@@ -23,6 +24,13 @@ void raise_descriptor_limit() {
   CHECK(getrlimit(RLIMIT_NOFILE, &limit) == 0);
   limit.rlim_cur = limit.rlim_max;
   CHECK(setrlimit(RLIMIT_NOFILE, &limit) == 0);
+}
+
+/// Once a process has threads, each doubling of the kernel's descriptor table blocks open() and
+/// accept() for an RCU grace period of 15 to 30 ms. The table never shrinks.
+void expand_descriptor_table() {
+  constexpr int kHighestDescriptor = 8191;
+  close(fcntl(STDERR_FILENO, F_DUPFD_CLOEXEC, kHighestDescriptor));
 }
 
 Result<std::unique_ptr<prometheus::Exposer>> start_metrics_server(const std::string& address) {
@@ -70,6 +78,7 @@ Status run_daemon(const DaemonOptions& options, const DaemonConfig& config,
   raise_descriptor_limit();
   umask(S_IRWXO | S_IWGRP);  // Logs hold file names.
   TRY(check_certificate_name(config));
+  expand_descriptor_table();
   TRY(configure_logging(config.name, config.log_file));
   const auto metrics_server = TRY(start_metrics_server(config.metrics_address));
 

@@ -7,6 +7,7 @@
 #include <unistd.h>
 
 #include <algorithm>
+#include <climits>
 #include <span>
 #include <thread>
 
@@ -20,7 +21,7 @@ constexpr uint32_t kStateVersion = 1;
 
 /// A window is divided into slots of at most kMaxPieceSize. Below kMinPieceSize, the one slot idles
 /// for a part of the time instead, because smaller requests take a device hardly less long.
-constexpr size_t kMinPieceSize = 128 * kKiB;
+constexpr size_t kMinPieceSize = 256 * kKiB;
 constexpr size_t kMaxPieceSize = kMiB;
 constexpr size_t kPieceAlignment = 16 * kKiB;
 
@@ -34,7 +35,6 @@ constexpr Duration kMaxTransferDelay = 700ms;
 /// A foreground request makes several trips to the device, and each would wait for a piece. So the
 /// only piece in flight waits up to this long for the requests to end, and N pieces an Nth of it.
 constexpr Duration kMaxDeferral = 8ms;
-constexpr Duration kDeferralPollInterval = 20us;
 /// The marker of a request that has taken this long may belong to a killed daemon.
 constexpr Duration kMarkerLifetime = 50ms;
 
@@ -47,6 +47,16 @@ constexpr Duration kSettlingTime = 2ms;
 /// Stored times may be from an earlier boot, so those in the future count as distant too.
 bool is_near(TimePoint time, TimePoint now, Duration distance) {
   return time > now - distance && time < now + distance;
+}
+
+/// `timeout` must be below 1 s.
+void wait_on_futex(std::atomic<uint32_t>& futex, uint32_t expected_value, Duration timeout) {
+  const timespec duration{.tv_nsec = timeout / 1ns};
+  syscall(SYS_futex, &futex, FUTEX_WAIT, expected_value, &duration);
+}
+
+void wake_futex(std::atomic<uint32_t>& futex, int thread_count) {
+  syscall(SYS_futex, &futex, FUTEX_WAKE, thread_count);
 }
 
 size_t get_slot_count(size_t window) { return (window + kMaxPieceSize - 1) / kMaxPieceSize; }
@@ -70,7 +80,13 @@ struct DevicePacer::SharedState {
   /// The start times of the foreground requests in progress.
   std::array<std::atomic<TimePoint>, 64> markers;
   std::atomic<uint64_t> request_count;
+  std::atomic<uint32_t> is_awaited;  // The futex on which pieces wait for the markers to clear.
   WindowController controller;
+
+  bool has_active_request(TimePoint now) const {
+    return std::ranges::any_of(
+        markers, [now](TimePoint time) { return is_near(time, now, kMarkerLifetime); });
+  }
 };
 
 /// The right to have one piece in flight.
@@ -101,8 +117,7 @@ class DevicePacer::Slot {
       if (&slot != &slots.back()) wake_waiter();  // The window may have grown.
       return true;
     }
-    const timespec timeout{.tv_nsec = std::clamp(deadline - now, {}, kSlotLease) / 1ns};
-    syscall(SYS_futex, &state_.release_count, FUTEX_WAIT, release_count, &timeout);
+    wait_on_futex(state_.release_count, release_count, std::clamp(deadline - now, {}, kSlotLease));
     return false;
   }
 
@@ -112,7 +127,7 @@ class DevicePacer::Slot {
     ++state_.release_count;
     wake_waiter();
   }
-  void wake_waiter() { syscall(SYS_futex, &state_.release_count, FUTEX_WAKE, 1); }
+  void wake_waiter() { wake_futex(state_.release_count, 1); }
 
   SharedState& state_;
   std::atomic<TimePoint>* slot_ = nullptr;
@@ -183,9 +198,9 @@ Status DevicePacer::run_transfer(size_t size, PieceFunction function) {
 void DevicePacer::wait_for_foreground(Duration timeout) const {
   const TimePoint deadline = Clock::now() + timeout;
   for (TimePoint now = Clock::now(); now < deadline; now = Clock::now()) {
-    const auto is_active = [now](TimePoint time) { return is_near(time, now, kMarkerLifetime); };
-    if (std::ranges::none_of(state_->markers, is_active)) return;
-    std::this_thread::sleep_for(kDeferralPollInterval);
+    if (!state_->has_active_request(now)) return;
+    // The markers are checked again after the flag is set, so that no wake-up is missed.
+    if (state_->is_awaited.exchange(1) == 1) wait_on_futex(state_->is_awaited, 1, deadline - now);
   }
 }
 
@@ -215,8 +230,14 @@ DevicePacer::Sample DevicePacer::start_request() {
 void DevicePacer::finish_request(const Sample& sample, std::optional<RequestClass> request_class) {
   TimePoint marker = sample.start_time;
   state_->markers[sample.marker_index].compare_exchange_strong(marker, {});
+  const TimePoint now = Clock::now();
+  if (state_->is_awaited != 0 && !state_->has_active_request(now)) {
+    state_->is_awaited = 0;
+    wake_futex(state_->is_awaited, INT_MAX);
+  }
   if (!request_class) return;
-  const Duration latency = (state_->last_foreground_time = Clock::now()) - sample.start_time;
+  state_->last_foreground_time = now;
+  const Duration latency = now - sample.start_time;
   if (sample.is_baseline) {
     return state_->controller.add_baseline_sample(*request_class, latency);
   }

@@ -11,8 +11,9 @@ namespace {
 
 constexpr int32_t kPercentile = 95;
 constexpr size_t kSamplesPerUpdate = 16;
-/// A slowdown below this is small beside the network round trips of the same operation.
-constexpr Duration kNegligibleDelay = 100us;
+/// The slowdown applies to a job's whole operation, which also spends about this long in the mount,
+/// the network and the metadata service.
+constexpr Duration kRemainingOperationTime = 1ms;
 
 /// A slow sample lowers the level by kPercentile and any other raises it by 100 - kPercentile, so
 /// the level is stationary when 5% are slow. 120 fast samples in a row double the window.
@@ -47,7 +48,8 @@ void WindowController::add_loaded_sample(RequestClass request_class, Duration la
   const Duration baseline =
       baselines_[std::to_underlying(request_class)].percentile_us.load() * 1us;
   if (baseline == Duration::zero()) return;
-  const bool is_slow = latency > baseline + baseline / 100 * slowdown_percent + kNegligibleDelay;
+  const bool is_slow =
+      latency > baseline + (baseline + kRemainingOperationTime) / 100 * slowdown_percent;
   level_ = clamp_level(clamp_level(level_) + (is_slow ? -kPercentile : 100 - kPercentile));
 }
 

@@ -12,7 +12,8 @@ namespace exnode {
 enum class RequestClass : uint8_t { kSmallRead, kLargeRead, kSmallAppend, kLargeAppend };
 
 /// Chooses the window: how many background bytes may be in flight at a device. It settles where the
-/// 95th percentile of foreground latency is a given factor above its value without background work.
+/// 95th percentile of foreground latency exceeds its value without background work by a given share
+/// of a whole operation's time.
 ///
 /// Lock-free, so that it can live in memory that processes share. All zeros is the initial state,
 /// and any other contents are valid too. Concurrent updates may be lost, which only slows it.

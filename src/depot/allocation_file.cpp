@@ -108,9 +108,19 @@ Status AllocationFile::write_piece(std::string_view bytes, uint64_t file_offset)
   const size_t aligned_size = get_aligned_size(bytes, file_offset);
   TRY(write_at(background_file_.get(), bytes.substr(0, aligned_size), file_offset));
   TRY(write_at(file_.get(), bytes.substr(aligned_size), file_offset + aligned_size));
-  if (pacer_.get_config().uses_direct_io) return {};
+  return pacer_.get_config().uses_direct_io ? Status()
+                                            : write_back_piece(file_offset, bytes.size());
+}
+
+Status AllocationFile::write_back(uint64_t offset, uint64_t size) const {
+  return pacer_.run_transfer(size, [&](size_t piece_offset, size_t piece_size) {
+    return write_back_piece(get_data_position(offset + piece_offset), piece_size);
+  });
+}
+
+Status AllocationFile::write_back_piece(uint64_t file_offset, size_t size) const {
   // Each descriptor reports a writeback error once, so sync() still sees it on the other.
-  if (sync_file_range(background_file_.get(), file_offset, bytes.size(),
+  if (sync_file_range(background_file_.get(), file_offset, size,
                       SYNC_FILE_RANGE_WRITE | SYNC_FILE_RANGE_WAIT_AFTER) != 0) {
     return make_system_error("write back", path_.native());
   }
@@ -174,15 +184,13 @@ Result<BlockRange> AllocationFile::read_blocks(uint64_t offset, uint64_t length,
 }
 
 Status AllocationFile::free_blocks() const {
-  // Freeing this many bytes occupies the device about as long as transferring one byte.
-  constexpr uint64_t kFreedBytesPerByte = 2;
   constexpr uint64_t kMaxTransferSize = 4 * kMiB;
   constexpr off_t kNegligibleSize = 256 * kKiB;
   off_t remaining = lseek(file_.get(), 0, SEEK_END);
   while (remaining > kNegligibleSize) {
-    const size_t size = std::min(remaining / kFreedBytesPerByte + 1, kMaxTransferSize);
+    const size_t size = std::min<uint64_t>(remaining, kMaxTransferSize);
     TRY(pacer_.run_transfer(size, [&](size_t /*offset*/, size_t piece_size) -> Status {
-      remaining -= std::min<off_t>(remaining, piece_size * kFreedBytesPerByte);
+      remaining -= std::min<off_t>(remaining, piece_size);
       remaining = round_down_to_block(remaining);
       if (ftruncate(file_.get(), remaining) == 0) return {};
       return make_system_error("truncate", path_.native());

@@ -79,14 +79,18 @@ class AllocationFile {
   /// a later sync() would then miss.
   Status wait_for_writeback(uint64_t offset) const;
 
+  /// Writes a cached range to the device in paced pieces, so that a following sync() is short.
+  Status write_back(uint64_t offset, uint64_t size) const;
+
   Status sync() const;
   /// Frees the blocks of an unlinked file in paced steps. A file system that discards freed blocks
-  /// would otherwise occupy the device for about half as long as writing them took.
+  /// would otherwise occupy the device for about as long as writing them took.
   Status free_blocks() const;
 
  private:
   Status write_data(std::string_view bytes, uint64_t file_offset, CacheMode mode);
   Status write_piece(std::string_view bytes, uint64_t file_offset);
+  Status write_back_piece(uint64_t file_offset, size_t size) const;
   Status read_data(std::span<char> output, uint64_t file_offset, ReadMode mode) const;
   Status read_exactly(std::span<char> output, uint64_t file_offset, ReadMode mode) const;
 

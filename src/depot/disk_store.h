@@ -98,6 +98,7 @@ class DiskStore final : public AllocationStore {
 
   Status load_index();
   Status replay_record(const JournalRecord& record, absl::btree_set<AllocationId>& recreated_ids);
+  Status sync_journaled_bytes(const AllocationFile& file, const Journal::Summary& summary);
   Status write_checkpoint(const Journal::Summaries& summaries);
 
   Result<Entry> get_entry(AllocationId id) const;

@@ -72,14 +72,25 @@ Status DiskStore::replay_record(const JournalRecord& record,
   return {};
 }
 
+/// A checkpoint is background work, until commits start to depend on it.
+Status DiskStore::sync_journaled_bytes(const AllocationFile& file,
+                                       const Journal::Summary& summary) {
+  if (!journal_.is_full()) {
+    const uint64_t size = std::min(summary.byte_count, summary.state.length);
+    TRY(file.write_back(summary.state.length - size, size));
+  }
+  return file.sync();
+}
+
 Status DiskStore::write_checkpoint(const Journal::Summaries& summaries) {
   std::vector<IndexRecord> records;
   for (const auto& [id, summary] : summaries) {
     if (!find_allocation(id)) continue;
-    if (summary.has_bytes) {
+    if (summary.byte_count > 0) {
       const auto file = directory_.open_allocation(id, false);
       if (!file && file.error().code != ErrorCode::kNotFound) return std::unexpected(file.error());
-      const Status status = file ? (*file)->sync() : std::unexpected(file.error());
+      const Status status =
+          file ? sync_journaled_bytes(**file, summary) : std::unexpected(file.error());
       if (!status) mark_damaged(id, status.error());
     }
     if (const auto current = find_allocation(id)) {

@@ -14,7 +14,7 @@ namespace {
 // A file grows by its own size in zeros, within these limits, so that most commits overwrite
 // allocated blocks.
 constexpr uint64_t kMinGrowthSize = 256 * kKiB;
-constexpr uint64_t kMaxGrowthSize = 2 * kMiB;
+constexpr uint64_t kMaxGrowthSize = kMiB;
 // While checkpoints lag or fail, a file may grow to this multiple of its nominal size.
 constexpr size_t kMaxOverflowFactor = 8;
 constexpr size_t kMaxBatchRecordCount = 128;
@@ -37,6 +37,12 @@ T load_struct(const char* bytes) {
   T value;
   std::memcpy(&value, bytes, sizeof value);
   return value;
+}
+
+/// The array is never written, so it takes no memory and no page fault allocates any.
+std::string_view get_zeros(size_t size) {
+  alignas(kBlockSize) static std::array<char, kMaxGrowthSize> zeros;
+  return {zeros.data(), size};
 }
 
 uint32_t compute_batch_checksum(std::string_view batch) {
@@ -76,7 +82,7 @@ Result<std::vector<JournalRecord>> decode_batch(const Buffer& batch) {
 void add_summary(Journal::Summaries& summaries, const JournalRecord& record) {
   Journal::Summary& summary = summaries.try_emplace(record.state.id, record.state).first->second;
   summary.state.merge(record.state);
-  summary.has_bytes |= !record.bytes.empty();
+  summary.byte_count += record.bytes.size();
 }
 
 }  // namespace
@@ -135,6 +141,7 @@ void Journal::flush() {
       remaining = remaining.subspan(batch.size());
     }
     records.clear();
+    extend_active_file();
     lock.lock();
   }
   is_flushing_ = false;
@@ -150,10 +157,7 @@ Status Journal::write_batch(std::span<const QueuedRecord> records) {
   size_t size = sizeof(BatchHeader);
   for (const auto& [record, callback] : records) size += sizeof(RecordHeader) + record.bytes.size();
   const size_t padded_size = round_up_to_block(size);
-  const Buffer batch = Buffer::allocate(
-      padded_size + (file.offset + padded_size > file.size
-                         ? std::clamp<uint64_t>(file.size, kMinGrowthSize, kMaxGrowthSize)
-                         : 0));
+  const Buffer batch = Buffer::allocate(padded_size);
   char* output = batch.data() + sizeof(BatchHeader);
   for (const auto& [record, callback] : records) {
     const RecordHeader header{record.state, record.bytes.size()};
@@ -174,6 +178,15 @@ Status Journal::write_batch(std::span<const QueuedRecord> records) {
   return {};
 }
 
+/// Runs after the callbacks, so that no commit waits for its own zeros.
+void Journal::extend_active_file() {
+  File& file = files_[active_index_];
+  if (file.size - file.offset >= kMinGrowthSize / 2) return;
+  const size_t size = std::clamp<uint64_t>(file.size, kMinGrowthSize, kMaxGrowthSize);
+  // After a failure, each batch extends the file by itself.
+  if (write_at(file.descriptor.get(), get_zeros(size), file.size)) file.size += size;
+}
+
 void Journal::switch_files() {
   files_[1 - active_index_].generation = files_[active_index_].generation + 1;
   active_index_ = 1 - active_index_;
@@ -185,9 +198,7 @@ Status Journal::checkpoint(const CheckpointWriter& writer) {
   File& file = files_[1 - active_index_];
   if (file.offset > 0) {
     TRY(writer(file.summaries));
-    const Buffer zeros = Buffer::allocate(kBlockSize);
-    std::memset(zeros.data(), 0, zeros.size());
-    TRY(write_at(file.descriptor.get(), zeros.get_view(), 0));
+    TRY(write_at(file.descriptor.get(), get_zeros(kBlockSize), 0));
   }
   file.offset = 0;
   file.summaries = {};

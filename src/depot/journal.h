@@ -26,7 +26,8 @@ class Journal {
 
   struct Summary {
     IndexRecord state;
-    bool has_bytes = false;  ///< The allocation's file must be synced before the state is indexed.
+    /// Unless it is 0, the allocation's file must be synced before the state is indexed.
+    uint64_t byte_count = 0;
   };
   using Summaries = absl::flat_hash_map<AllocationId, Summary>;
   /// Moves the effect of records to the allocation files and the index, durably.
@@ -67,6 +68,7 @@ class Journal {
   };
 
   Status write_batch(std::span<const QueuedRecord> records);
+  void extend_active_file();
   void switch_files();
 
   std::filesystem::path directory_;

@@ -37,9 +37,9 @@ double simulate_device(WindowController& controller, Duration service_time, Dura
 
 TEST(WindowControllerTest, FindsTheToleratedWindowAndFollowsTheDevice) {
   WindowController controller;
-  // The tolerated delay is 25% of the service time plus 0.1 ms.
-  EXPECT_NEAR(simulate_device(controller, 20ms, 1ms) / kMiB, 5.1, 0.8);
-  EXPECT_NEAR(simulate_device(controller, 400us, 500us) / kMiB, 0.4, 0.06);
+  // The tolerated delay is 25% of the sum of the service time and 1 ms.
+  EXPECT_NEAR(simulate_device(controller, 20ms, 1ms) / kMiB, 5.25, 0.8);
+  EXPECT_NEAR(simulate_device(controller, 400us, 500us) / kMiB, 0.7, 0.1);
 }
 
 TEST(WindowControllerTest, StaysWithinItsLimits) {
