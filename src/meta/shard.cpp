@@ -134,6 +134,16 @@ Result<pb::Empty> evict_session(CommandContext& context, const pb::EvictSessionR
   return pb::Empty();
 }
 
+Result<pb::Empty> suspend_session(CommandContext& context,
+                                  const pb::SuspendSessionRequest& request) {
+  const Key key = make_session_key(request.session());
+  if (auto record = context.store.load<pb::Session>(key)) {
+    record->set_is_suspended(request.is_suspended());
+    context.store.store(key, *record);
+  }
+  return pb::Empty();
+}
+
 template <typename Context>
 Result<pb::Empty> do_nothing(Context& /*context*/, const pb::Empty& /*request*/) {
   return pb::Empty();
@@ -146,6 +156,7 @@ void register_sessions(Registry& registry) {
   registry.add_command(op::kOpenSession, open_session);
   registry.add_command(op::kCloseSession, close_session);
   registry.add_command(op::kEvictSession, evict_session);
+  registry.add_command(op::kSuspendSession, suspend_session);
   registry.add_command(op::kFenceCommands, do_nothing<CommandContext>);
   registry.add_query(op::kCheckSession, do_nothing<QueryContext>);
 }

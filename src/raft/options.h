@@ -30,6 +30,7 @@ struct Options {
   size_t max_inflight_bytes = 8 * kMiB;    ///< Unacknowledged by one follower of one group.
   size_t max_unapplied_bytes = 32 * kMiB;  ///< In one group; further proposals get kBusy.
   size_t entry_cache_bytes = 64 * kMiB;    ///< In all groups; older entries are read from disk.
+  Duration entry_cache_age = 30s;          ///< Applied entries are cached for up to twice as long.
   size_t log_file_bytes = 8 * kMiB;
   /// Beyond this many files the oldest is recycled. A follower that lags further needs a snapshot.
   size_t retained_log_file_count = 32;

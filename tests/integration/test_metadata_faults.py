@@ -146,3 +146,29 @@ def test_recovery_from_a_lost_majority(start_cluster):
         for name, data in (kept_contents | new_contents).items():
             assert (cluster.mounts[1] / name).read_bytes() == data
     wait_until_healed(cluster)
+
+
+def test_only_a_silent_mount_is_suspended_and_it_caches_again_afterwards(start_cluster):
+    cluster = start_cluster(*SMALL_CLUSTER, "--meta-shards", 1)
+    paths = [mount / "file" for mount in cluster.mounts]
+
+    def count_metric(name):
+        return cluster.sum_metric(f"exnode_meta_{name}", role="meta")
+
+    def is_lease_revoked():
+        count = count_metric("revocations_total")
+        paths[1].stat()
+        paths[0].chmod(paths[0].stat().st_mode ^ 0o004)
+        assert paths[1].stat().st_mode == paths[0].stat().st_mode
+        return count_metric("revocations_total") > count
+
+    save_file(paths[0], b"old")
+    assert paths[1].read_bytes() == b"old"
+    with pause_processes([find_process(cluster, "mount1")]):
+        wait_until(lambda: count_metric("suspended_sessions") == 1, 15, "mount1 is suspended")
+        cluster.kill_processes([cluster.find_leader(0)])
+        save_file(paths[0], b"new")
+        wait_until(lambda: count_metric("suspended_sessions") == 1, 15, "the successor knows it")
+    assert paths[1].read_bytes() == b"new"
+    wait_until(lambda: count_metric("suspended_sessions") == 0, 15, "the suspension ends")
+    wait_until(is_lease_revoked, 15, "mount1 holds a lease again", interval=1.1)

@@ -12,6 +12,8 @@ constexpr size_t kSegmentCost = 1536;
 /// One file may use at most 1 / kMinEntryCount of the cache.
 constexpr size_t kMinEntryCount = 4;
 constexpr size_t kMaxSliceExtents = 1024;
+/// Keeps the layouts of deleted files from filling the cache.
+constexpr Duration kMaxIdleTime = 5min;
 
 }  // namespace
 
@@ -25,6 +27,7 @@ LayoutCache::Entry* LayoutCache::find_entry(InodeId inode) {
   const auto position = entries_by_inode_.find(inode);
   if (position == entries_by_inode_.end()) return nullptr;
   entries_.splice(entries_.begin(), entries_, position->second);
+  entries_.front().use_time = Clock::now();
   return &entries_.front();
 }
 
@@ -33,7 +36,9 @@ void LayoutCache::update_cost(Entry& entry) {
   entry.cost_bytes = kEntryCost + kExtentCost * (entry.extents.size() + entry.known_ranges.size()) +
                      kSegmentCost * entry.segments.size();
   used_bytes_ += entry.cost_bytes;
-  for (; used_bytes_ > capacity_bytes_ && entries_.size() > 1; entries_.pop_back()) {
+  for (; entries_.size() > 1 && (used_bytes_ > capacity_bytes_ ||
+                                 entry.use_time - entries_.back().use_time > kMaxIdleTime);
+       entries_.pop_back()) {
     used_bytes_ -= entries_.back().cost_bytes;
     entries_by_inode_.erase(entries_.back().inode.id());
   }

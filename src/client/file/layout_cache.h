@@ -9,6 +9,7 @@
 #include <vector>
 
 #include "client/file/byte_map.h"
+#include "common/clock.h"
 #include "exnode/extent_map.h"
 #include "proto/inode.pb.h"
 
@@ -61,6 +62,7 @@ class LayoutCache {
     ExtentMap extents;
     SegmentTable segments;
     size_t cost_bytes = 0;
+    TimePoint use_time = Clock::now();
 
     void clear_extents();
   };

@@ -93,8 +93,13 @@ void MetadataCache::erase(const LeaseKey& key) {
 }
 
 void MetadataCache::limit_size(Stripe& stripe) const {
-  if (stripe.entries.get_generation_size() >= generation_limit_) stripe.entries.start_generation();
-  if (stripe.inodes.get_generation_size() >= generation_limit_ ||
+  // A value that is older than kMaxGrantAge has no lease, so expiry by age costs no hit.
+  const TimePoint now = Clock::now();
+  const bool is_aged = now >= stripe.aging_time + kMaxGrantAge;
+  if (is_aged) stripe.aging_time = now;
+  if (is_aged || stripe.entries.get_generation_size() >= generation_limit_)
+    stripe.entries.start_generation();
+  if (is_aged || stripe.inodes.get_generation_size() >= generation_limit_ ||
       stripe.xattr_bytes >= kXattrBytesPerGeneration) {
     stripe.inodes.start_generation();
     stripe.xattr_bytes = 0;

@@ -64,6 +64,7 @@ class MetadataCache {
     GenerationalMap<InodeId, InodeSlot> inodes;
     GenerationalMap<LeaseKey, EntrySlot> entries;
     size_t xattr_bytes = 0;  ///< Stored during the current generation of `inodes`.
+    TimePoint aging_time;
   };
   static constexpr size_t kStripeCount = 64;
 

@@ -25,5 +25,7 @@ inline constexpr Operation<pb::Empty, pb::Empty> kFenceCommands{
 /// Does nothing but require an open session.
 inline constexpr Operation<pb::Empty, pb::Empty> kCheckSession{
     {55, "check_session", Kind::kQuery, kMount | kMigrator | kAdmin}};
+inline constexpr Operation<pb::SuspendSessionRequest, pb::Empty> kSuspendSession{
+    {56, "suspend_session", Kind::kIdempotentCommand, kInternal}};
 
 }  // namespace exnode::op

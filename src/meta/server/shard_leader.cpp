@@ -31,6 +31,12 @@ Buffer encode_log_entry(pb::MetaRequest& request) {
   return bytes;
 }
 
+void set_suspension_gauge(ShardId shard, ptrdiff_t count) {
+  get_gauge("exnode_meta_suspended_sessions", "Silent mounts whose cache leases have expired",
+            {{"shard", std::to_string(shard)}})
+      .Set(count);
+}
+
 std::pair<SessionId, uint64_t> get_slot(const DeferredReply& caller) {
   return {caller.session, caller.sequence % op::kCommandSlotCount};
 }
@@ -66,8 +72,10 @@ ShardLeader::ShardLeader(NodeContext& node, ShardId shard, uint64_t term,
       leases_(Clock::now(), [this](LeaseTable::Task task) { mutex_.defer(std::move(task)); }) {
   const auto snapshot = store_->get_snapshot();
   for (const SessionId session : list_sessions(*snapshot)) {
-    leases_.add_session(session, is_mount_session(*snapshot, session));
-    sessions_[session] = {node_.active_clock.get_time()};
+    const pb::Session record =
+        snapshot->load<pb::Session>(system_keys::make_session_key(session)).value_or(pb::Session());
+    leases_.add_session(session, record.is_mount() && !record.is_suspended());
+    sessions_[session] = {node_.active_clock.get_time(), record.is_mount(), record.is_suspended()};
   }
 }
 
@@ -88,6 +96,7 @@ void ShardLeader::stop() {
   for (const auto& service : services_) service->stop();
   const std::lock_guard lock(mutex_);
   is_stopped_ = true;
+  set_suspension_gauge(shard_, 0);
   // Destroying the commands, outside the lock, answers kNotLeader.
   mutex_.defer([queued = background_commands_.take_commands(),
                 deferred = std::exchange(deferred_commands_, {}),
@@ -111,7 +120,7 @@ void ShardLeader::tick() {
   }
   if (now >= next_eviction_check_time_) {
     next_eviction_check_time_ = now + kEvictionCheckInterval;
-    evict_silent_sessions();
+    check_silent_sessions();
   }
 }
 
@@ -123,14 +132,18 @@ bool ShardLeader::is_client_revoked(SessionId session) const {
   return record && client::get_restriction(cluster->get_map(), record->client_name()).is_revoked();
 }
 
-void ShardLeader::evict_silent_sessions() {
+void ShardLeader::check_silent_sessions() {
   const Duration timeout = std::max(
       kMinSessionTimeout, kSessionTimeoutLeasePeriods * node_.maps->get_view()->get_lease_period());
   const TimePoint now = node_.active_clock.get_time();
+  set_suspension_gauge(shard_, std::ranges::count_if(sessions_, [](const auto& entry) {
+                         return entry.second.is_suspended && !entry.second.has_pending_proposal;
+                       }));
   for (auto& [session, liveness] : sessions_) {
     const Duration silence = now - liveness.last_heartbeat_time;
-    if (silence < kLeaderLeaseDuration || (silence < timeout && !is_client_revoked(session)))
-      continue;
+    if (silence < kLeaderLeaseDuration) continue;
+    if (liveness.is_mount && !liveness.is_suspended) propose_suspension(session, liveness, true);
+    if (silence < timeout && !is_client_revoked(session)) continue;
     // From here on heartbeats are ignored, so the session holds no lease when it ends.
     if (!std::exchange(liveness.is_being_evicted, true)) {
       spdlog::warn("shard {} evicts session {:#x} after {:.0f} s of silence", shard_, session,
@@ -144,6 +157,28 @@ void ShardLeader::evict_silent_sessions() {
     request.set_body(eviction.SerializeAsString());
     mutex_.defer([this, request] { submit_command(request, [](auto) {}); });
   }
+}
+
+void ShardLeader::propose_suspension(SessionId session, Liveness& liveness, bool is_suspended) {
+  if (std::exchange(liveness.has_pending_proposal, true)) return;
+  liveness.is_suspended = true;
+  pb::SuspendSessionRequest suspension;
+  suspension.set_session(session);
+  suspension.set_is_suspended(is_suspended);
+  pb::MetaRequest request;
+  request.set_operation(op::kSuspendSession.id);
+  request.set_body(suspension.SerializeAsString());
+  mutex_.defer([this, request, session, is_suspended] {
+    submit_command(request, [weak = weak_from_this(), session, is_suspended](const auto& reply) {
+      const auto self = weak.lock();
+      if (!self) return;
+      const std::lock_guard lock(self->mutex_);
+      const auto entry = self->sessions_.find(session);
+      if (entry == self->sessions_.end()) return;
+      entry->second.has_pending_proposal = false;
+      if (!reply.has_error()) entry->second.is_suspended = is_suspended;
+    });
+  });
 }
 
 void ShardLeader::execute_request(const Registry::Handler& handler, pb::MetaRequest request,
@@ -295,7 +330,7 @@ void ShardLeader::track_sessions(const std::vector<std::any>& events) {
   for (const std::any& event : events) {
     if (const auto* opened = std::any_cast<SessionOpened>(&event)) {
       leases_.add_session(opened->session, false);
-      sessions_[opened->session] = {node_.active_clock.get_time()};
+      sessions_[opened->session] = {node_.active_clock.get_time(), opened->is_mount};
     } else if (const auto* closed = std::any_cast<SessionClosed>(&event)) {
       leases_.remove_session(closed->session);
       sessions_.erase(closed->session);
@@ -373,9 +408,14 @@ bool ShardLeader::record_heartbeat(const pb::SessionHeartbeat& heartbeat, LeaseT
   if (is_stopped_) return false;
   const auto session = sessions_.find(heartbeat.session());
   const bool is_alive = session != sessions_.end() && !session->second.is_being_evicted;
-  if (is_alive) session->second.last_heartbeat_time = active_time;
-  leases_.record_heartbeat(heartbeat, is_alive && has_raft_lease, now, std::move(wake));
-  return is_alive && has_raft_lease;
+  if (is_alive) {
+    Liveness& liveness = session->second;
+    liveness.last_heartbeat_time = std::max(liveness.last_heartbeat_time, active_time);
+    if (liveness.is_suspended) propose_suspension(session->first, liveness, false);
+  }
+  const bool can_renew = is_alive && has_raft_lease && !session->second.is_suspended;
+  leases_.record_heartbeat(heartbeat, can_renew, now, std::move(wake));
+  return can_renew;
 }
 
 void ShardLeader::fill_update(const pb::SessionHeartbeat& heartbeat, pb::SessionUpdate& update) {

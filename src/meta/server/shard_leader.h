@@ -56,6 +56,10 @@ class ShardLeader : public std::enable_shared_from_this<ShardLeader> {
   using CommandPointer = std::unique_ptr<PendingCommand>;
   struct Liveness {
     TimePoint last_heartbeat_time;  // By the active clock.
+    bool is_mount = false;
+    /// Forbids renewals, from before the suspension is proposed until its end is applied.
+    bool is_suspended = false;
+    bool has_pending_proposal = false;
     bool is_being_evicted = false;
   };
 
@@ -77,7 +81,9 @@ class ShardLeader : public std::enable_shared_from_this<ShardLeader> {
   /// Sends a query's `reply` once no client can serve an older value of `key`.
   void send_settled_reply(LeaseKey key, pb::MetaReply reply, MetaCallback callback);
   bool is_client_revoked(SessionId session) const;
-  void evict_silent_sessions();
+  /// Suspends sessions whose cache leases have expired, and evicts those that stay silent.
+  void check_silent_sessions();
+  void propose_suspension(SessionId session, Liveness& liveness, bool is_suspended);
 
   NodeContext& node_;
   const ShardId shard_;

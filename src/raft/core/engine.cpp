@@ -331,7 +331,8 @@ void Engine::finish_log_write(LogPosition position) {
     if (!std::exchange(slot.is_writing, false)) continue;
     Replica& replica = slot.driver->get_replica();
     replica.finish_write(position);
-    replica.get_log().evict_commands(context_.options.entry_cache_bytes / slots_.size());
+    replica.get_log().evict_commands(context_.options.entry_cache_bytes / slots_.size(),
+                                     replica.get_applied_index());
     slot.driver->update();
   }
   peers_.finish_write(!has_log_write());

@@ -17,7 +17,7 @@ ReplicaLog::ReplicaLog(Context& context, GroupId group, const StoredReplica& sto
       configurations_(stored.configurations) {
   configurations_[base_index_] = stored.state.base().configuration();
   for (const StoredEntry& entry : stored.entries) {
-    push_entry(entry.term, entry.command_size, entry.position, {});
+    push_entry(entry.term, entry.command_size, entry.position);
   }
   evicted_index_ = durable_index_ = get_last_index();
   next_write_ = durable_index_ + 1;
@@ -58,7 +58,7 @@ Index ReplicaLog::find_batch_end(Index first, Index limit) const {
 
 Buffer ReplicaLog::read_command(Index index) const {
   const Entry& entry = get_entry(index);
-  if (is_cached(index)) return entry.command;
+  if (is_cached(index)) return commands_[index - evicted_index_ - 1];
   const std::shared_ptr<const pb::RaftLogBatch> batch = context_.load_batch(entry.position);
   auto update = std::ranges::find_if(batch->updates(), [&](const pb::RaftReplicaUpdate& update) {
     return update.group() == group_ && !update.is_removed();
@@ -95,14 +95,14 @@ pb::RaftSnapshot ReplicaLog::describe_prefix(Index index) const {
   return snapshot;
 }
 
-void ReplicaLog::push_entry(Term term, size_t command_size, LogPosition position, Buffer command) {
+void ReplicaLog::push_entry(Term term, size_t command_size, LogPosition position) {
   const uint64_t end_bytes = get_end_bytes(get_last_index()) + command_size + kEntryOverheadBytes;
-  entries_.push_back({term, end_bytes, position, std::move(command)});
+  entries_.push_back({term, end_bytes, position});
 }
 
 void ReplicaLog::append_command(Term term, Buffer command) {
-  const size_t command_size = command.size();
-  push_entry(term, command_size, {}, std::move(command));
+  push_entry(term, command.size(), {});
+  commands_.push_back(std::move(command));
 }
 
 void ReplicaLog::append_configuration(Term term, const Configuration& configuration) {
@@ -127,6 +127,7 @@ void ReplicaLog::truncate_suffix(Index first) {
   for (Index* index : {&evicted_index_, &durable_index_, &writing_last_}) {
     *index = std::min(*index, first - 1);
   }
+  commands_.resize(get_last_index() - evicted_index_);
 }
 
 void ReplicaLog::truncate_prefix(Index index) {
@@ -138,12 +139,13 @@ void ReplicaLog::truncate_prefix(Index index) {
   base_bytes_ = get_end_bytes(index);
   entries_.erase(entries_.begin(), entries_.begin() + (index - base_index_));
   base_index_ = index;
-  evicted_index_ = std::max(evicted_index_, index);
+  evict_through(index);
   next_write_ = std::max(next_write_, index + 1);
 }
 
 void ReplicaLog::reset(const pb::RaftSnapshot& snapshot) {
   entries_.clear();
+  commands_.clear();
   configurations_ = {{snapshot.index(), snapshot.configuration()}};
   base_term_ = snapshot.term();
   // The pending snapshot and the store are both durable, so recovery repeats this reset.
@@ -153,11 +155,19 @@ void ReplicaLog::reset(const pb::RaftSnapshot& snapshot) {
   discards_entries_ = true;
 }
 
-void ReplicaLog::evict_commands(size_t limit_bytes) {
+void ReplicaLog::evict_through(Index index) {
+  for (; evicted_index_ < index; ++evicted_index_) commands_.pop_front();
+}
+
+void ReplicaLog::evict_commands(size_t limit_bytes, Index applied_index) {
   while (evicted_index_ < durable_index_ &&
          count_bytes(evicted_index_, get_last_index()) > limit_bytes) {
-    get_entry(++evicted_index_).command = {};
+    evict_through(evicted_index_ + 1);
   }
+  if (context_.now < aging_time_ + context_.options.entry_cache_age) return;
+  aging_time_ = context_.now;
+  evict_through(
+      std::min({std::exchange(aging_index_, get_last_index()), applied_index, durable_index_}));
 }
 
 void ReplicaLog::start_write(pb::RaftReplicaUpdate& update) {

@@ -70,8 +70,9 @@ class ReplicaLog {
   void truncate_prefix(Index index);
   /// Replaces all entries by an installed snapshot.
   void reset(const pb::RaftSnapshot& snapshot);
-  /// Evicts the oldest durable commands until at most `limit_bytes` are cached.
-  void evict_commands(size_t limit_bytes);
+  /// Evicts the oldest durable commands until at most `limit_bytes` are cached, and those up to
+  /// `applied_index` that are older than Options::entry_cache_age.
+  void evict_commands(size_t limit_bytes, Index applied_index);
 
   bool has_unwritten_changes() const {
     return discards_entries_ || next_write_ <= get_last_index();
@@ -91,13 +92,13 @@ class ReplicaLog {
     Term term;
     uint64_t end_bytes;  ///< Cumulative size, including this entry.
     LogPosition position;
-    Buffer command;
   };
 
   const Entry& get_entry(Index index) const { return entries_[index - base_index_ - 1]; }
   Entry& get_entry(Index index) { return entries_[index - base_index_ - 1]; }
   uint64_t get_end_bytes(Index index) const;
-  void push_entry(Term term, size_t command_size, LogPosition position, Buffer command);
+  void push_entry(Term term, size_t command_size, LogPosition position);
+  void evict_through(Index index);
 
   Context& context_;
   GroupId group_;
@@ -107,6 +108,9 @@ class ReplicaLog {
   std::deque<Entry> entries_;
   std::map<Index, Configuration> configurations_;  ///< The first is the one at the base index.
   Index evicted_index_;                            ///< Later entries are cached.
+  std::deque<Buffer> commands_;                    ///< From evicted_index_ + 1.
+  Index aging_index_ = 0;                          ///< The last index at `aging_time_`.
+  TimePoint aging_time_;
   Index durable_index_;
   Index next_write_;
   Index writing_first_ = 1;

@@ -21,6 +21,7 @@ Options make_options(uint64_t seed) {
   options.max_inflight_bytes = 4 * options.max_append_bytes;
   options.max_unapplied_bytes = 8 * kKiB;
   options.entry_cache_bytes = 2 * kKiB;
+  options.entry_cache_age = 1s;
   options.log_file_bytes = 32 * kKiB;
   options.retained_log_file_count = seed % 3 == 0 ? 2 : 12;
   return options;
