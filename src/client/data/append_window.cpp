@@ -145,8 +145,8 @@ void AppendWindow::check_for_stall(std::unique_lock<std::mutex>& lock) {
     stall_counter.Increment();
     connection.mark_unresponsive();
     connection.exclude_for(kStallExclusion);
-    error = Error{ErrorCode::kTimeout, fmt::format("depot {} at {} stalled an append to segment {}",
-                                                   depot, connection.get_address(), segment_.id())};
+    error = Error{ErrorCode::kBusy, fmt::format("depot {} at {} stalled an append to segment {}",
+                                                depot, connection.get_address(), segment_.id())};
   }
   lock.lock();
   if (error && !error_) {

@@ -25,12 +25,14 @@ Duration get_request_timeout(pb::Priority priority) {
 }  // namespace
 
 Duration DepotConnection::Lane::get_stall_timeout() const {
-  return std::clamp(3 * reply_interval, min_stall_timeout, kMaxStallTimeout);
+  const Duration congested = congestion ? congestion->get_min_stall_timeout(Clock::now()) : 0s;
+  return std::clamp(std::max(3 * reply_interval, congested), min_stall_timeout, kMaxStallTimeout);
 }
 
 DepotConnection::DepotConnection(rpc::Runtime& runtime, const rpc::Credentials& credentials,
-                                 DepotId id, const std::string& address, bool encrypt_remote_data)
-    : id_(id), address_(address) {
+                                 DepotId id, const std::string& address, bool encrypt_remote_data,
+                                 std::shared_ptr<AppendCongestion> congestion)
+    : id_(id), address_(address), congestion_(std::move(congestion)) {
   // Channels get I/O threads in turn. In a fixed order, one thread could get all depots' reads.
   for (size_t position = 0; position < lanes_.size(); ++position) {
     const size_t index = (position + id) % lanes_.size();
@@ -38,6 +40,8 @@ DepotConnection::DepotConnection(rpc::Runtime& runtime, const rpc::Credentials& 
                                   make_depot_channel_options(encrypt_remote_data));
     lanes_[index].min_stall_timeout = kMinStallTimeouts[index];
   }
+  get_lane(Transfer::kAppend, pb::PRIORITY_FOREGROUND).congestion = &congestion_->front();
+  get_lane(Transfer::kAppend, pb::PRIORITY_MIGRATION).congestion = &congestion_->back();
 }
 
 DepotConnection::Lane& DepotConnection::get_lane(Transfer transfer, pb::Priority priority) {
@@ -55,8 +59,11 @@ void DepotConnection::record_reply(Lane& lane, const Result<Reply>& reply) {
   const std::lock_guard lock(mutex_);
   --lane.pending_count;
   if (reply) {
+    const Duration silence = now - lane.last_activity_time;
+    const Duration stall_timeout = lane.get_stall_timeout();
+    if (lane.congestion) lane.congestion->record_silence(silence, stall_timeout, now);
     // The cap keeps one long pause from delaying the detection of the next.
-    const Duration sample = std::min(now - lane.last_activity_time, lane.get_stall_timeout());
+    const Duration sample = std::min(silence, stall_timeout);
     lane.reply_interval += (sample - lane.reply_interval) / (sample > lane.reply_interval ? 3 : 8);
   } else if (reply.error().code == ErrorCode::kUnavailable ||
              reply.error().code == ErrorCode::kTimeout) {

@@ -7,6 +7,7 @@
 #include <optional>
 #include <string>
 
+#include "client/data/congestion_estimator.h"
 #include "client/depot_protocol.h"
 #include "common/clock.h"
 #include "common/ids.h"
@@ -19,6 +20,9 @@ inline constexpr Duration kStallCheckInterval = 20ms;
 /// kSmallAppend is for foreground segments that small uploads share.
 enum class Transfer : uint8_t { kRead, kAppend, kSmallAppend };
 
+/// Shared by a process's connections: one for foreground and one for background Transfer::kAppend.
+using AppendCongestion = std::array<CongestionEstimator, 2>;
+
 /// The channels to one depot and its observed health. Each kind of transfer, foreground and
 /// background, has its own channel, so that one class's payloads do not delay another. Thread-safe.
 class DepotConnection : public std::enable_shared_from_this<DepotConnection> {
@@ -28,7 +32,8 @@ class DepotConnection : public std::enable_shared_from_this<DepotConnection> {
   using AppendCallback = std::move_only_function<void(Status)>;
 
   DepotConnection(rpc::Runtime& runtime, const rpc::Credentials& credentials, DepotId id,
-                  const std::string& address, bool encrypt_remote_data);
+                  const std::string& address, bool encrypt_remote_data,
+                  std::shared_ptr<AppendCongestion> congestion);
 
   void start_read(const pb::ReadRequest& request, ReadCallback callback);
   void start_append(Transfer transfer, const pb::AppendRequest& request, BufferList payload,
@@ -59,6 +64,7 @@ class DepotConnection : public std::enable_shared_from_this<DepotConnection> {
     TimePoint last_activity_time;  ///< The last reply, or the request that ended an idle period.
     Duration reply_interval{};     ///< Follows increases quickly and decreases slowly.
     Duration min_stall_timeout{};
+    CongestionEstimator* congestion = nullptr;
 
     Duration get_stall_timeout() const;
   };
@@ -70,6 +76,7 @@ class DepotConnection : public std::enable_shared_from_this<DepotConnection> {
 
   const DepotId id_;
   const std::string address_;
+  const std::shared_ptr<AppendCongestion> congestion_;
   std::mutex mutex_;
   std::array<Lane, 5> lanes_;
   bool is_unresponsive_ = false;

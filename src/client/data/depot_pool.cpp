@@ -40,8 +40,8 @@ std::shared_ptr<DepotConnection> DepotPool::get_connection(DepotId depot) {
   const std::lock_guard lock(mutex_);
   auto& connection = connections_[depot];
   if (!connection || connection->get_address() != address) {
-    connection = std::make_shared<DepotConnection>(runtime_, credentials_, depot,
-                                                   std::string(address), encrypt_remote_data_);
+    connection = std::make_shared<DepotConnection>(
+        runtime_, credentials_, depot, std::string(address), encrypt_remote_data_, congestion_);
   }
   return connection;
 }

@@ -47,6 +47,7 @@ class DepotPool {
   rpc::Runtime& runtime_;
   rpc::Credentials credentials_;
   bool encrypt_remote_data_;
+  const std::shared_ptr<AppendCongestion> congestion_ = std::make_shared<AppendCongestion>();
   std::shared_mutex mutex_;
   absl::flat_hash_map<DepotId, std::shared_ptr<DepotConnection>> connections_;
   std::shared_ptr<const Placer> placer_;

@@ -15,6 +15,8 @@ constexpr Duration kMaxSegmentAge = 60s;
 constexpr Duration kClusterRefreshTimeout = 5s;
 /// A full tier rarely recovers within seconds, so kNoSpace gets this fraction of the timeout.
 constexpr int kNoSpaceTimeoutDivisor = 4;
+/// An overloaded cluster still stores bytes, so kBusy gets this multiple of the timeout.
+constexpr int kOverloadTimeoutFactor = 15;
 
 }  // namespace
 
@@ -126,6 +128,9 @@ Result<std::shared_ptr<OpenSegment>> SegmentUploader::get_segment(
 bool SegmentUploader::should_retry(PolicyId policy, const Error& error,
                                    TimePoint first_failure_time) {
   const TimePoint now = Clock::now();
+  if (error.code == ErrorCode::kBusy) {
+    return now - first_failure_time < kOverloadTimeoutFactor * write_timeout_;
+  }
   const bool is_full = error.code == ErrorCode::kNoSpace;
   if (is_full || error.code == ErrorCode::kPolicyUnsatisfiable) {
     const std::lock_guard lock(mutex_);

@@ -28,6 +28,7 @@ class FakeDepot {
     size_t read_count = 0;
     size_t failing_append_number = 0;  ///< The append with this 1-based number fails with kIo.
     bool is_unavailable = false;
+    bool is_busy = false;  ///< Appends fail with kBusy.
   };
 
   FakeDepot(rpc::Runtime& runtime, const rpc::Credentials& credentials)
@@ -75,6 +76,7 @@ class FakeDepot {
 
   Result<pb::AppendReply> append(const pb::AppendRequest& request, const Buffer& payload) {
     if (state_.is_unavailable) return make_error(ErrorCode::kUnavailable, "injected outage");
+    if (state_.is_busy) return make_error(ErrorCode::kBusy, "injected overload");
     if (++state_.append_count == state_.failing_append_number) {
       return make_error(ErrorCode::kIo, "injected disk error");
     }

@@ -81,6 +81,27 @@ TEST_F(FileTest, WritesContinueAroundKilledAndPausedDepots) {
   EXPECT_TRUE(read_saved(inode) == expected);
 }
 
+TEST_F(FileTest, WriteOutlastsWriteTimeoutWhileDepotsAreOverloaded) {
+  const pb::Inode inode = cluster.create_file(kMirrorPolicy);
+  const auto short_timeout_client = create_client(/*write_timeout=*/1s);
+  const auto set_busy = [&](bool is_busy) {
+    for (const pb::DepotInfo& depot : cluster.get_cluster()->get_map().depots()) {
+      cluster.get_depot(depot.id()).access_state([&](auto& state) { state.is_busy = is_busy; });
+    }
+  };
+  set_busy(true);
+  const std::jthread recovery([&] {
+    std::this_thread::sleep_for(1500ms);
+    set_busy(false);
+  });
+  const auto handle = short_timeout_client->open(inode).value();
+
+  ASSERT_TRUE(handle->write(0, "bytes", {}));
+
+  EXPECT_TRUE(handle->flush({}));
+  EXPECT_EQ(read_saved(inode), "bytes");
+}
+
 TEST_F(FileTest, IdleDirtyBytesCommitInTheBackground) {
   const pb::Inode inode = cluster.create_file(kMirrorPolicy);
   const auto handle = client->open(inode).value();

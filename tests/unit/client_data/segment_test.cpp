@@ -199,7 +199,7 @@ TEST_F(SegmentTest, WriterAbandonsStalledDepotAndPoolAvoidsIt) {
   const DepotId paused_depot = writer.get_segment().fragments(0).depot();
   cluster.get_depot(paused_depot).set_paused(true);
   ASSERT_TRUE(writer.append({Buffer::copy_from("bytes")}));
-  EXPECT_EQ(writer.sync().error().code, ErrorCode::kTimeout);
+  EXPECT_EQ(writer.sync().error().code, ErrorCode::kBusy);
   EXPECT_TRUE(writer.has_failed());
   for (int trial = 0; trial < 20; ++trial) {
     const pb::Segment segment = reserve_segment(kMirrorPolicy);
