@@ -113,7 +113,7 @@ Result<pb::Inode> change_attributes(Request& request, InodeId inode, const struc
                                  FUSE_SET_ATTR_ATIME | FUSE_SET_ATTR_MTIME;
     if ((fields & kOtherFields) == 0) return record;
   }
-  if (change.has_mtime_ns()) TRY(mount.file_io->flush_inode(inode, stop_token));
+  if (change.has_mtime_ns()) TRY(mount.file_io->flush_inode(inode, change.mtime_ns(), stop_token));
   if (change.has_atime_ns()) TRY(mount.access_times.cancel_update(inode, stop_token));
   return mount.names.set_attributes(change, stop_token);
 }

@@ -172,7 +172,7 @@ MountState::MountState(const MountConfig& config, rpc::Runtime& runtime,
       file_io(client::create_file_io(meta, names, config, runtime, credentials)),
       open_inodes(meta, names, *file_io),
       access_times(names, meta),
-      locks(meta, *file_io),
+      locks(meta, names.get_cache(), *file_io),
       timeouts(names.get_cache()),
       pages(session),
       invalidator(session, names, timeouts, pages, timers) {}

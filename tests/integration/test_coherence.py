@@ -4,16 +4,19 @@ import errno
 import fcntl
 import mmap
 import os
+import random
 import signal
 import subprocess
 import sys
 import time
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import ExitStack
 
 import pytest
 
 from harness.cluster import wait_until
 from support import MIB, generate_bytes, start_python
+from system_calls import request_lock
 
 ROUND_COUNT = 100
 PAGE_SIZE = mmap.PAGESIZE
@@ -296,6 +299,58 @@ def test_lock_serializes_unsynced_updates(paths, lock_function):
 
     run_in_parallel(increment_counter, paths)
     assert int(paths[0].read_bytes()) == 2 * ROUND_COUNT
+
+
+def test_bursts_of_lock_requests_match_a_local_file(paths, tmp_path):
+    """A burst on one mount obtains a delegation, which the other mount's next request recalls."""
+    def try_lock(file, command, lock_type, start):
+        try:
+            reported_type = request_lock(file.fileno(), command, lock_type, start, 2)[0]
+            return reported_type == fcntl.F_UNLCK
+        except BlockingIOError:
+            return None
+
+    generator = random.Random(1)
+    with ExitStack() as stack:
+        owners = [[stack.enter_context(open(path, "w+b")) for path in (mounted, tmp_path / "file")]
+                  for mounted in paths * 2]
+        for _ in range(12):
+            mount_index = generator.randrange(2)
+            for step in range(150):
+                is_other_mount = step >= 145
+                files = owners[(mount_index ^ is_other_mount) + 2 * generator.randrange(2)]
+                lock_type = generator.choice([fcntl.F_RDLCK, fcntl.F_WRLCK] + [fcntl.F_UNLCK] * 2)
+                is_query = lock_type != fcntl.F_UNLCK and generator.random() < 0.3
+                request = (fcntl.F_OFD_GETLK if is_query else fcntl.F_OFD_SETLK, lock_type,
+                           generator.randrange(8 if step > 40 else 1000))
+                assert try_lock(files[0], *request) == try_lock(files[1], *request)
+            for file in sum(owners, []):
+                request_lock(file.fileno(), fcntl.F_OFD_SETLK, fcntl.F_UNLCK, 0, 0)
+
+
+def test_mount_that_fills_a_directory_sees_names_from_another(directories):
+    for round_index in range(10):
+        own, other = (directory / str(round_index) for directory in directories)
+        own.mkdir()
+        for name in "abc":
+            (own / name).touch(exist_ok=False)
+        os.rename(own / "a", own / "renamed")
+        assert (own / "renamed").exists() and not (own / "created").exists()
+        if round_index % 2:
+            (other / "created").touch()
+        else:
+            os.rename(other / "b", other / "created")
+        assert (own / "created").exists()
+
+
+def test_explicit_times_of_unsynced_file_reach_other_mount(paths):
+    with open(paths[0], "wb", buffering=0) as file:
+        for mtime_ns in (5, 0, 2 ** 62):
+            file.write(b"x")
+            os.utime(file.fileno(), ns=(1, mtime_ns))
+            attributes = paths[1].stat()
+            assert (attributes.st_size, attributes.st_mtime_ns) == (file.tell(), mtime_ns)
+            assert attributes.st_ctime < time.time() + 1
 
 
 def test_closing_any_descriptor_releases_byte_range_locks(paths):

@@ -85,10 +85,12 @@ class FileTable final : public FileIo {
     return TRY(get_or_create_writer(request.inode(), stop_token))->resize(request, stop_token);
   }
 
-  Status flush_inode(InodeId inode, std::stop_token stop_token) override {
+  Status flush_inode(InodeId inode, std::optional<int64_t> mtime_ns,
+                     std::stop_token stop_token) override {
     const auto writer = find_writer(inode);
     if (!writer) return {};
     const uint64_t loss_count = writer->get_loss_count();
+    if (mtime_ns) writer->close_with_mtime(*mtime_ns);
     TRY(writer->drain_writes(stop_token));
     return writer->check_losses(loss_count);
   }

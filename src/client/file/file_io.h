@@ -2,6 +2,7 @@
 
 #include <functional>
 #include <memory>
+#include <optional>
 #include <stop_token>
 #include <string_view>
 
@@ -21,6 +22,10 @@ class InodeSource {
   virtual Result<pb::Inode> get_inode(InodeId inode, std::stop_token stop_token) = 0;
   /// Offers a record from a layout operation's reply to the cache.
   virtual void update_inode(const pb::Inode& inode, const LeaseReceipt& receipt) = 0;
+  /// As update_inode, for the reply to the command that changed the record.
+  virtual void update_changed_inode(const pb::Inode& inode, const LeaseReceipt& receipt) {
+    update_inode(inode, receipt);
+  }
 };
 
 /// Called before a read waits for this client's commits. The result is destroyed when the wait has
@@ -61,8 +66,10 @@ class FileIo {
   /// Truncates, extends or punches a hole, ordered after earlier writes. Returns the new record.
   virtual Result<pb::Inode> resize(const pb::ResizeRequest& request,
                                    std::stop_token stop_token) = 0;
-  /// Saves the dirty bytes of `inode`, such as before its times are set or a lock is released.
-  virtual Status flush_inode(InodeId inode, std::stop_token stop_token) = 0;
+  /// Saves the dirty bytes of `inode`, such as before its times are set or a lock is released. If
+  /// the caller is about to set `mtime_ns`, their commit may already do so.
+  virtual Status flush_inode(InodeId inode, std::optional<int64_t> mtime_ns,
+                             std::stop_token stop_token) = 0;
   /// Updates `inode` with this client's uncommitted writes (size, times, mapped_bytes) and with any
   /// commit of its own that is newer than the record.
   virtual void overlay_attributes(pb::Inode& inode) = 0;

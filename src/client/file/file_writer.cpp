@@ -126,6 +126,13 @@ void FileWriter::close_batch(bool is_streaming) {
   open_batch_time_ = Clock::now();
 }
 
+void FileWriter::close_with_mtime(int64_t mtime_ns) {
+  const Lock lock(mutex_);
+  if (!open_batch_) return;
+  close_batch(false);
+  closed_batches_.back()->explicit_mtime_ns = mtime_ns;
+}
+
 void FileWriter::start_write_back(bool is_urgent) {
   const Lock lock(mutex_);
   // A stream that waits for its earlier batches is not idle, and closing would stage its tail.
@@ -270,7 +277,8 @@ void FileWriter::advance_pipeline(Lock& lock) {
   if (commit->batches.empty()) return;
 
   // The call is asynchronous so that a cancelled flush never leaves its outcome unknown.
-  const pb::CommitWriteRequest request = commit->builder.make_request(inode_);
+  pb::CommitWriteRequest request = commit->builder.make_request(inode_);
+  request.set_mtime_ns(commit->batches.back()->explicit_mtime_ns.value_or(request.mtime_ns()));
   const CallOptions options{.stop_token = context_.scheduler.get_stop_token(),
                             .required_session = session_,
                             .receipt = &commit->receipt};
@@ -284,7 +292,7 @@ void FileWriter::advance_pipeline(Lock& lock) {
 
 void FileWriter::finish_commit(const Commit& commit, const Result<pb::CommitWriteReply>& reply) {
   if (reply) {
-    context_.inodes.update_inode(reply->inode(), *commit.receipt);
+    context_.inodes.update_changed_inode(reply->inode(), *commit.receipt);
     context_.layouts.apply_update(commit.builder.make_layout_update(reply->inode()));
   }
   Lock lock(mutex_);

@@ -35,6 +35,8 @@ class FileWriter : public std::enable_shared_from_this<FileWriter> {
   /// Waits until all earlier writes are committed or lost, uploading in the calling thread where it
   /// can. Fails only with kCancelled.
   Status drain_writes(const std::stop_token& stop_token);
+  /// Closes the open batch, if there is one, so that its commit sets `mtime_ns`.
+  void close_with_mtime(int64_t mtime_ns);
   Result<pb::Inode> resize(const pb::ResizeRequest& request, const std::stop_token& stop_token);
   /// Hands the open batch to a worker if it is due or `is_urgent`. Does not block.
   void start_write_back(bool is_urgent);
@@ -65,6 +67,7 @@ class FileWriter : public std::enable_shared_from_this<FileWriter> {
     uint32_t failure_count = 0;  ///< Of uploads since the last successful one.
     TimePoint first_failure_time;
     uint32_t rejection_count = 0;  ///< Of commits.
+    std::optional<int64_t> explicit_mtime_ns;
   };
   using BatchPointer = std::shared_ptr<ClosedBatch>;
 

@@ -3,6 +3,7 @@
 #include <absl/container/flat_hash_set.h>
 
 #include "client/meta/lease_key_conversion.h"
+#include "client/meta/reserved_lease_keys.h"
 
 namespace exnode::client {
 
@@ -78,9 +79,13 @@ void HeldLeases::renew_leases(TimePoint send_time) {
 }
 
 void HeldLeases::record_own_change(const std::vector<LeaseKey>& keys, uint64_t index) {
-  for (const LeaseKey& key : keys) {
+  const auto record_key = [&](const LeaseKey& key) {
     auto& own_change_index = buckets_[get_bucket_index(key)].own_change_index;
     own_change_index = std::max(own_change_index.load(), index);
+  };
+  for (const LeaseKey& key : keys) {
+    record_key(key);
+    if (!key.name.empty()) record_key(make_listing_key(key.inode));
   }
 }
 

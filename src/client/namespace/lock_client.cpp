@@ -3,8 +3,6 @@
 #include <absl/cleanup/cleanup.h>
 #include <fcntl.h>
 
-#include "client/operations/namespace.h"
-
 namespace exnode::client {
 namespace {
 
@@ -26,18 +24,15 @@ CallOptions make_options(const LockClient::File& file, std::stop_token stop_toke
 Result<std::optional<pb::FileLock>> LockClient::test_lock(const File& file,
                                                           const pb::FileLock& lock,
                                                           std::stop_token stop_token) {
-  return find_conflict(op::kTestLock, file, lock, stop_token);
+  return find_conflict(&LockRouter::test_lock, file, lock, stop_token);
 }
 
-template <typename Operation>
-Result<std::optional<pb::FileLock>> LockClient::find_conflict(const Operation& operation,
-                                                              const File& file,
-                                                              const pb::FileLock& lock,
-                                                              const std::stop_token& stop_token) {
+Result<std::optional<pb::FileLock>> LockClient::find_conflict(
+    decltype(&LockRouter::set_lock) operation, const File& file, const pb::FileLock& lock,
+    const std::stop_token& stop_token) {
   for (int wait_count = 0;; ++wait_count) {
     const auto reply =
-        TRY(meta_.call(operation, get_shard(file.inode), make_request(file.inode, lock),
-                       make_options(file, stop_token)));
+        TRY((router_.*operation)(make_request(file.inode, lock), make_options(file, stop_token)));
     if (!reply.has_conflict()) return std::nullopt;
     if (reply.conflict().session() != file.session || wait_count == kMaxReleaseWaits ||
         !wait_for_release(file.inode, reply.conflict(), stop_token)) {
@@ -72,10 +67,11 @@ Status LockClient::set_lock(const File& file, const pb::FileLock& lock,
   // flock releases the old lock before it waits for the new one, also in an upgrade.
   if (add_holder(file, lock) && (lock.type() != F_WRLCK || lock.is_flock())) {
     // Any other failure has discarded the bytes, and fails the writer's next fsync or close.
-    const Status status = file_io_.flush_inode(file.inode, stop_token);
+    const Status status = file_io_.flush_inode(file.inode, std::nullopt, stop_token);
     if (!status && status.error().code == ErrorCode::kCancelled) return status;
   }
-  if (TRY(find_conflict(op::kSetLock, file, lock, stop_token))) return make_posix_error(EAGAIN);
+  if (TRY(find_conflict(&LockRouter::set_lock, file, lock, stop_token)))
+    return make_posix_error(EAGAIN);
   return {};
 }
 
@@ -87,8 +83,7 @@ Status LockClient::wait_for_lock(const File& file, const pb::FileLock& lock,
     Status status = set_lock(file, lock, stop_token);
     if (status || status.error().posix_errno != EAGAIN) return status;
     if (!can_wait) return make_posix_error(ENOLCK);
-    TRY(meta_.call(op::kWaitForLock, get_shard(file.inode), make_request(file.inode, lock),
-                   make_options(file, wait_stop_token)));
+    TRY(router_.wait_for_lock(make_request(file.inode, lock), make_options(file, wait_stop_token)));
   }
 }
 
@@ -147,15 +142,14 @@ Status LockClient::release_holders(InodeId inode, Predicate is_selected,
     const Holder holder = *selected;
     guard.unlock();
 
-    Status flush_status = file_io_.flush_inode(inode, stop_token);
+    Status flush_status = file_io_.flush_inode(inode, std::nullopt, stop_token);
     if (!flush_status && flush_status.error().code == ErrorCode::kCancelled) return flush_status;
     pb::FileLock lock;
     lock.set_owner(holder.owner);
     lock.set_is_flock(holder.is_flock);
     lock.set_type(F_UNLCK);
     lock.set_end(INT64_MAX);
-    auto reply = meta_.call(op::kSetLock, get_shard(inode), make_request(inode, lock),
-                            make_options(holder.file, stop_token));
+    auto reply = router_.set_lock(make_request(inode, lock), make_options(holder.file, stop_token));
     // The locks of an ended session or a deleted inode are gone already.
     if (!reply && get_errno(reply.error()) != ESTALE) return std::unexpected(reply.error());
 

@@ -9,7 +9,7 @@
 #include <vector>
 
 #include "client/file/file_io.h"
-#include "proto/namespace.pb.h"
+#include "client/namespace/lock_router.h"
 
 namespace exnode::client {
 
@@ -27,7 +27,8 @@ class LockClient {
   /// Bounds the threads that wait for locks; a further wait fails with ENOLCK.
   static constexpr int kMaxWaiterCount = 2048;
 
-  LockClient(MetaClient& meta, FileIo& file_io) : meta_(meta), file_io_(file_io) {}
+  LockClient(MetaClient& meta, MetadataCache& cache, FileIo& file_io)
+      : router_(meta, cache), file_io_(file_io) {}
 
   /// Returns a lock that conflicts with `lock`, if any.
   Result<std::optional<pb::FileLock>> test_lock(const File& file, const pb::FileLock& lock,
@@ -55,9 +56,8 @@ class LockClient {
 
   /// Calls `operation` and returns the conflicting lock. close returns before the kernel releases a
   /// description, so a conflict with one that this mount is releasing is waited out.
-  template <typename Operation>
-  Result<std::optional<pb::FileLock>> find_conflict(const Operation& operation, const File& file,
-                                                    const pb::FileLock& lock,
+  Result<std::optional<pb::FileLock>> find_conflict(decltype(&LockRouter::set_lock) operation,
+                                                    const File& file, const pb::FileLock& lock,
                                                     const std::stop_token& stop_token);
   /// Waits while the owner of `lock` is being released, and returns whether it is gone.
   bool wait_for_release(InodeId inode, const pb::FileLock& lock, const std::stop_token& stop_token);
@@ -70,7 +70,7 @@ class LockClient {
   template <typename Predicate>
   Status release_holders(InodeId inode, Predicate is_selected, std::stop_token stop_token);
 
-  MetaClient& meta_;
+  LockRouter router_;
   FileIo& file_io_;
   std::mutex mutex_;
   std::condition_variable_any release_finished_;

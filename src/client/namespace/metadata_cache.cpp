@@ -26,7 +26,7 @@ std::optional<MetadataCache::CachedInode> MetadataCache::find_inode(InodeId inod
   if (S_ISDIR(slot->record->mode()) && Clock::now() - slot->store_time > kDirectoryRecordLifetime) {
     return std::nullopt;
   }
-  return CachedInode{slot->record, remaining};
+  return CachedInode{slot->record, remaining, slot->is_own_change};
 }
 
 std::optional<MetadataCache::CachedEntry> MetadataCache::find_entry(const LeaseKey& key) {
@@ -48,7 +48,8 @@ MetadataCache::Xattrs MetadataCache::find_xattrs(InodeId inode) {
   return slot->xattrs->inode_version() == slot->record->version() ? slot->xattrs : nullptr;
 }
 
-void MetadataCache::store_inode(const pb::Inode& record, const LeaseReceipt& receipt) {
+void MetadataCache::store_inode(const pb::Inode& record, const LeaseReceipt& receipt,
+                                bool is_own_change) {
   auto shared_record = std::make_shared<const pb::Inode>(record);
   Stripe& stripe = get_stripe(record.id());
   const std::lock_guard lock(stripe.mutex);
@@ -62,6 +63,7 @@ void MetadataCache::store_inode(const pb::Inode& record, const LeaseReceipt& rec
   if (lease) slot->lease = *lease;
   slot->record = std::move(shared_record);
   slot->store_time = Clock::now();
+  slot->is_own_change = is_own_change;
 }
 
 void MetadataCache::store_entry(const LeaseKey& key, InodeId inode, const LeaseReceipt& receipt) {
@@ -83,6 +85,7 @@ void MetadataCache::store_xattrs(InodeId inode, Xattrs xattrs) {
 }
 
 void MetadataCache::erase(const LeaseKey& key) {
+  if (!key.name.empty()) listings_.handle_change(key);
   Stripe& stripe = key.name.empty() ? get_stripe(key.inode) : get_stripe(key);
   const std::lock_guard lock(stripe.mutex);
   if (key.name.empty()) {

@@ -9,6 +9,7 @@
 
 #include "client/meta/cache_leases.h"
 #include "client/namespace/generational_map.h"
+#include "client/namespace/listing_cache.h"
 #include "proto/namespace.pb.h"
 
 namespace exnode::client {
@@ -28,6 +29,8 @@ class MetadataCache {
   struct CachedInode {
     InodeRecord record;
     Duration remaining;  ///< Positive.
+    /// The record is from the reply to this client's command, so no mount has an older one (I7).
+    bool is_own_change = false;
   };
   struct CachedEntry {
     InodeId inode;  ///< 0 if the name does not exist.
@@ -42,11 +45,14 @@ class MetadataCache {
   /// Returns null unless the attributes belong to the cached version of `inode`.
   Xattrs find_xattrs(InodeId inode);
 
-  void store_inode(const pb::Inode& record, const LeaseReceipt& receipt);
+  void store_inode(const pb::Inode& record, const LeaseReceipt& receipt,
+                   bool is_own_change = false);
   void store_entry(const LeaseKey& key, InodeId inode, const LeaseReceipt& receipt);
   void store_xattrs(InodeId inode, Xattrs xattrs);
 
   void erase(const LeaseKey& key);
+
+  ListingCache& get_listings() { return listings_; }
 
  private:
   struct InodeSlot {
@@ -54,6 +60,7 @@ class MetadataCache {
     Xattrs xattrs;
     Lease lease;
     TimePoint store_time;
+    bool is_own_change = false;
   };
   struct EntrySlot {
     InodeId inode = 0;
@@ -77,6 +84,7 @@ class MetadataCache {
 
   LeaseClock get_remaining_;
   size_t generation_limit_;
+  ListingCache listings_{get_remaining_};
   std::array<Stripe, kStripeCount> stripes_;
 };
 

@@ -24,6 +24,16 @@ bool is_stale(const Error& error) {
 
 }  // namespace
 
+bool is_redundant(const pb::SetAttributesRequest& change, const pb::Inode& record, int64_t now_ns) {
+  const std::chrono::nanoseconds age(now_ns - record.ctime_ns());
+  // A lease covers neither an access time nor a directory's times.
+  return std::chrono::abs(age) < kChangeTimeGranularity && !S_ISDIR(record.mode()) &&
+         !change.has_atime_ns() && (!change.has_uid() || change.uid() == record.uid()) &&
+         (!change.has_gid() || change.gid() == record.gid()) &&
+         (!change.has_mode() || change.mode() == (record.mode() & ALLPERMS)) &&
+         (!change.has_mtime_ns() || change.mtime_ns() == record.mtime_ns());
+}
+
 NamespaceClient::NamespaceClient(MetaClient& meta)
     : meta_(meta),
       cache_([&meta](const Lease& lease) { return meta.get_remaining(lease); }),
@@ -36,6 +46,10 @@ Result<pb::Inode> NamespaceClient::get_inode(InodeId inode, std::stop_token stop
 
 void NamespaceClient::update_inode(const pb::Inode& inode, const LeaseReceipt& receipt) {
   cache_.store_inode(inode, receipt);
+}
+
+void NamespaceClient::update_changed_inode(const pb::Inode& inode, const LeaseReceipt& receipt) {
+  cache_.store_inode(inode, receipt, /*is_own_change=*/true);
 }
 
 Result<pb::Inode> NamespaceClient::fetch_inode(InodeId inode, std::stop_token stop_token) {
@@ -85,7 +99,10 @@ Result<std::optional<pb::Inode>> NamespaceClient::look_up(const LeaseKey& entry,
     auto record = get_inode(cached->inode, stop_token);
     if (record || !is_stale(record.error())) return TRY(std::move(record));
   }
+  const auto verdict = cache_.get_listings().check_name(entry);
+  if (verdict == ListingCache::Verdict::kAbsent) return std::nullopt;
   pb::LookupRequest request;
+  request.set_requests_listing(verdict == ListingCache::Verdict::kNeedsListing);
   request.set_directory(entry.inode);
   request.set_name(entry.name);
   // An inode on another shard can be replaced and deleted between the two calls.
@@ -94,6 +111,8 @@ Result<std::optional<pb::Inode>> NamespaceClient::look_up(const LeaseKey& entry,
     auto reply = TRY(meta_.call(op::kLookup, get_shard(entry.inode), request,
                                 {.stop_token = stop_token, .receipt = &receipt}));
     cache_.store_entry(entry, reply.entry().inode(), *receipt);
+    if (request.requests_listing())
+      cache_.get_listings().store_listing(entry.inode, reply, *receipt);
     if (!reply.has_entry()) return std::nullopt;
     if (reply.entry().has_record()) {
       cache_.store_inode(reply.entry().record(), *receipt);
@@ -166,7 +185,7 @@ Result<pb::MutationReply> NamespaceClient::mutate(
     const Request& request, std::stop_token stop_token, Receipt& receipt) {
   auto reply = TRY(meta_.call(operation, get_shard(subject), request,
                               {.stop_token = std::move(stop_token), .receipt = &receipt}));
-  if (reply.has_inode()) cache_.store_inode(reply.inode(), *receipt);
+  if (reply.has_inode()) update_changed_inode(reply.inode(), *receipt);
   for (const auto& record : reply.changed_inodes()) cache_.store_inode(record, *receipt);
   return reply;
 }
@@ -217,6 +236,8 @@ Result<pb::Inode> NamespaceClient::create(pb::CreateRequest request, std::stop_t
   cache_.store_entry(entry, reply->inode().id(), *receipt);
   erase_unless_reported(entry.inode, *reply);
   placement_->record_creation(shard);
+  cache_.get_listings().record_addition(entry.inode);
+  if (S_ISDIR(request.mode())) cache_.get_listings().record_addition(reply->inode().id());
   return std::move(*reply->mutable_inode());
 }
 
@@ -226,6 +247,7 @@ Result<pb::Inode> NamespaceClient::link(const pb::LinkRequest& request,
   Receipt receipt;
   auto reply = TRY(mutate(op::kLink, request.directory(), request, stop_token, receipt));
   cache_.store_entry({request.directory(), request.name()}, request.inode(), *receipt);
+  cache_.get_listings().record_addition(request.directory());
   erase_unless_reported(request.directory(), reply);
   return std::move(*reply.mutable_inode());
 }
@@ -248,6 +270,7 @@ Result<pb::MutationReply> NamespaceClient::rename(const pb::RenameRequest& reque
     cache_.store_entry({request.target_directory(), request.target_name()}, reply.inode().id(),
                        *receipt);
   }
+  cache_.get_listings().record_addition(request.target_directory());
   erase_unless_reported(request.source_directory(), reply);
   erase_unless_reported(request.target_directory(), reply);
   return reply;
@@ -255,6 +278,11 @@ Result<pb::MutationReply> NamespaceClient::rename(const pb::RenameRequest& reque
 
 Result<pb::Inode> NamespaceClient::set_attributes(const pb::SetAttributesRequest& request,
                                                   std::stop_token stop_token) {
+  const auto cached = cache_.find_inode(request.inode());
+  if (cached && cached->is_own_change &&
+      is_redundant(request, *cached->record, get_wall_time_ns())) {
+    return *cached->record;
+  }
   Receipt receipt;
   auto reply = TRY(mutate(op::kSetAttributes, request.inode(), request, stop_token, receipt));
   return std::move(*reply.mutable_inode());

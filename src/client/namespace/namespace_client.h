@@ -12,6 +12,12 @@
 
 namespace exnode::client {
 
+/// As on Linux file systems, whose clock ticks every 1 to 10 ms.
+inline constexpr Duration kChangeTimeGranularity = 10ms;
+
+/// Returns whether `change` would only advance the ctime of `record`, by less than its granularity.
+bool is_redundant(const pb::SetAttributesRequest& change, const pb::Inode& record, int64_t now_ns);
+
 /// Namespace operations through a coherent cache. Its owner must pass every revoked key to
 /// `get_cache().erase`. Thread-safe and blocking. A deleted inode gives ESTALE.
 class NamespaceClient final : public InodeSource {
@@ -24,6 +30,7 @@ class NamespaceClient final : public InodeSource {
 
   Result<pb::Inode> get_inode(InodeId inode, std::stop_token stop_token) override;
   void update_inode(const pb::Inode& inode, const LeaseReceipt& receipt) override;
+  void update_changed_inode(const pb::Inode& inode, const LeaseReceipt& receipt) override;
   /// Bypasses the cache, whose policy fields are only hints.
   Result<pb::Inode> fetch_inode(InodeId inode, std::stop_token stop_token);
   /// Fetches `inodes` into the cache with leases, even if they are contended. They must be on one

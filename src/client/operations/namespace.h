@@ -42,5 +42,11 @@ inline constexpr Operation<pb::LockRequest, pb::Empty> kWaitForLock{
     {113, "wait_for_lock", Kind::kLeaderCall, kMount}};
 inline constexpr Operation<pb::ReportUnlinkedRequest, pb::ReportUnlinkedReply> kReportUnlinked{
     {114, "report_unlinked", Kind::kLeaderCall, kMount}};
+inline constexpr Operation<pb::LockDelegation, pb::LockDelegation> kDelegateLocks{
+    {115, "delegate_locks", Kind::kCommand, kMount}};
+inline constexpr Operation<pb::LockDelegation, pb::Empty> kRecallLocks{
+    {116, "recall_locks", Kind::kCommand, kMount}};
+inline constexpr Operation<pb::LockDelegation, pb::Empty> kReturnLocks{
+    {117, "return_locks", Kind::kCommand, kMount}};
 
 }  // namespace exnode::op

@@ -5,11 +5,12 @@
 
 #include <algorithm>
 #include <cerrno>
-#include <limits>
 #include <map>
 #include <span>
 
+#include "client/meta/reserved_lease_keys.h"
 #include "client/operations/namespace.h"
+#include "exnode/lock_list.h"
 #include "meta/namespace/inode_table.h"
 #include "meta/namespace/keys.h"
 #include "proto/namespace_store.pb.h"
@@ -17,14 +18,10 @@
 namespace exnode::meta {
 namespace {
 
-constexpr size_t kMaxLocksPerFile = 8192;
 constexpr size_t kMaxWaiterCount = 65536;
 /// Bounds the owners that one search for a deadlock visits.
 constexpr size_t kMaxSearchedOwners = 64;
 constexpr Duration kMaxWait = 800ms;
-constexpr uint64_t kMaxOffset = std::numeric_limits<int64_t>::max();
-
-using LockList = std::vector<pb::FileLock>;
 
 /// The event of a change that may have freed a range of `inode`.
 struct LocksChanged {
@@ -47,93 +44,81 @@ LockList load_locks(const Reader& store, InodeId inode) {
   return locks;
 }
 
-Result<pb::FileLock> normalize_lock(pb::FileLock lock, const Caller& caller) {
-  lock.set_session(caller.session);
-  if (lock.is_flock()) lock.set_start(0);
-  lock.set_end(lock.is_flock() ? kMaxOffset : std::min(lock.end(), kMaxOffset));
-  if ((lock.type() != F_RDLCK && lock.type() != F_WRLCK && lock.type() != F_UNLCK) ||
-      lock.start() > lock.end()) {
-    return make_posix_error(EINVAL, fmt::format("invalid lock of type {} on bytes {} to {}",
-                                                lock.type(), lock.start(), lock.end()));
-  }
-  return lock;
+void store_locks(Transaction& store, InodeId inode, LockList locks) {
+  if (locks.empty()) return erase_file_locks(store, inode);
+  pb::FileLockTable table;
+  for (pb::FileLock& held : locks) *table.add_locks() = std::move(held);
+  store.store(make_lock_key(inode), table);
 }
 
-bool have_same_owner(const pb::FileLock& left, const pb::FileLock& right) {
-  return left.session() == right.session() && left.owner() == right.owner() &&
-         left.is_flock() == right.is_flock();
+/// A delegation precedes the locks that its holder had at the start, and conflicts in their stead.
+bool is_delegated_to(const LockList& locks, SessionId session) {
+  return !locks.empty() && locks.front().is_delegation() && locks.front().session() == session;
 }
 
-bool is_conflicting(const pb::FileLock& lock, const pb::FileLock& request) {
-  return lock.is_flock() == request.is_flock() && !have_same_owner(lock, request) &&
-         lock.start() <= request.end() && request.start() <= lock.end() &&
-         (lock.type() == F_WRLCK || request.type() == F_WRLCK);
-}
-
-const pb::FileLock* find_conflict(const LockList& locks, const pb::FileLock& request) {
-  if (request.type() == F_UNLCK) return nullptr;
-  for (const pb::FileLock& lock : locks) {
-    if (is_conflicting(lock, request)) return &lock;
-  }
-  return nullptr;
-}
-
-/// Gives the owner's range the type of `request`: merges with the owner's locks of that type that
-/// overlap or adjoin it, and trims or splits the others.
-LockList apply_lock(const LockList& locks, const pb::FileLock& request) {
-  LockList result;
-  pb::FileLock merged = request;
-  for (const pb::FileLock& lock : locks) {
-    if (!have_same_owner(lock, request) || lock.start() > request.end() + 1 ||
-        request.start() > lock.end() + 1) {
-      result.push_back(lock);
-    } else if (lock.type() == request.type()) {
-      merged.set_start(std::min(merged.start(), lock.start()));
-      merged.set_end(std::max(merged.end(), lock.end()));
-    } else {
-      if (lock.start() < request.start()) result.emplace_back(lock).set_end(request.start() - 1);
-      if (lock.end() > request.end()) result.emplace_back(lock).set_start(request.end() + 1);
-    }
-  }
-  if (request.type() != F_UNLCK) result.push_back(std::move(merged));
-  std::ranges::stable_sort(result, {}, &pb::FileLock::start);
-  return result;
+/// A wait for a delegation's end names no range. Any other wait ends when a delegation starts, so
+/// that its caller recalls that.
+bool is_blocked(const LockList& locks, const pb::FileLock& request) {
+  const pb::FileLock* conflict = find_conflict(locks, request);
+  return conflict != nullptr && conflict->is_delegation() == request.is_delegation();
 }
 
 Result<pb::LockReply> set_lock(CommandContext& context, const pb::LockRequest& request) {
-  pb::FileLock lock = TRY(normalize_lock(request.lock(), context.caller));
+  const pb::FileLock lock = TRY(normalize_lock(request.lock(), context.caller.session));
   TRY(load_inode(context.store, request.inode()));
-  const LockList old_locks = load_locks(context.store, request.inode());
-  pb::LockReply reply;
-  if (const pb::FileLock* conflict = find_conflict(old_locks, lock)) {
-    *reply.mutable_conflict() = *conflict;
-    const auto is_own = [&](const pb::FileLock& held) { return have_same_owner(held, lock); };
-    if (!lock.is_flock() || std::ranges::none_of(old_locks, is_own)) return reply;
-    lock.set_type(F_UNLCK);  // As in Linux; otherwise two upgrading readers would deadlock.
+  LockList locks = load_locks(context.store, request.inode());
+  pb::LockReply reply = TRY(request_lock(locks, lock));
+  if (reply.has_conflict() && !lock.is_flock()) return reply;
+  store_locks(context.store, request.inode(), std::move(locks));
+  if (lock.type() != F_WRLCK || reply.has_conflict()) {
+    context.events.emplace_back(LocksChanged{request.inode()});
   }
-  LockList locks = apply_lock(old_locks, lock);
-  if (locks.size() > kMaxLocksPerFile) {
-    return make_posix_error(ENOLCK, fmt::format("a file holds at most {} locks", kMaxLocksPerFile));
-  }
-  if (locks.empty()) {
-    erase_file_locks(context.store, request.inode());
-  } else {
-    pb::FileLockTable table;
-    for (pb::FileLock& held : locks) *table.add_locks() = std::move(held);
-    context.store.store(make_lock_key(request.inode()), table);
-  }
-  if (lock.type() != F_WRLCK) context.events.emplace_back(LocksChanged{request.inode()});
   return reply;
 }
 
-Result<pb::LockReply> test_lock(QueryContext& context, const pb::LockRequest& request) {
-  const pb::FileLock lock = TRY(normalize_lock(request.lock(), context.caller));
-  const LockList locks = load_locks(context.store, request.inode());
-  pb::LockReply reply;
-  if (const pb::FileLock* conflict = find_conflict(locks, lock)) {
-    *reply.mutable_conflict() = *conflict;
-  }
+Result<pb::LockDelegation> delegate_locks(CommandContext& context,
+                                          const pb::LockDelegation& request) {
+  TRY(load_inode(context.store, request.inode()));
+  LockList locks = load_locks(context.store, request.inode());
+  pb::LockDelegation reply;
+  const auto is_own_lock = [&](const pb::FileLock& lock) {
+    return lock.session() == context.caller.session && !lock.is_delegation();
+  };
+  if (!std::ranges::all_of(locks, is_own_lock)) return reply;
+  reply.set_has_locks(true);
+  reply.mutable_locks()->Add(locks.begin(), locks.end());
+  pb::FileLock& delegation = *locks.emplace(locks.begin());
+  delegation.set_is_delegation(true);
+  delegation.set_session(context.caller.session);
+  delegation.set_type(F_WRLCK);
+  delegation.set_end(kMaxLockOffset);
+  store_locks(context.store, request.inode(), std::move(locks));
+  context.lease_offers.push_back(client::make_delegation_key(request.inode()));
+  context.events.emplace_back(LocksChanged{request.inode()});
   return reply;
+}
+
+Result<pb::Empty> recall_locks(CommandContext& context, const pb::LockDelegation& request) {
+  context.invalidated.push_back(client::make_delegation_key(request.inode()));
+  return pb::Empty();
+}
+
+Result<pb::Empty> return_locks(CommandContext& context, const pb::LockDelegation& request) {
+  LockList locks = load_locks(context.store, request.inode());
+  if (!is_delegated_to(locks, context.caller.session)) return pb::Empty();
+  TRY(check_lock_count(request.locks_size()));
+  locks.erase(locks.begin(), request.has_locks() ? locks.end() : locks.begin() + 1);
+  for (const pb::FileLock& lock : request.locks()) {
+    locks.push_back(TRY(normalize_lock(lock, context.caller.session)));
+  }
+  store_locks(context.store, request.inode(), std::move(locks));
+  context.events.emplace_back(LocksChanged{request.inode()});
+  return pb::Empty();
+}
+
+Result<pb::LockReply> test_lock(QueryContext& context, const pb::LockRequest& request) {
+  const pb::FileLock lock = TRY(normalize_lock(request.lock(), context.caller.session));
+  return report_conflict(load_locks(context.store, request.inode()), lock);
 }
 
 /// Answers a WaitForLock call once its lock has no conflict, or after kMaxWait. The timeout also
@@ -145,9 +130,10 @@ class LockWaitService : public LeaderService {
 
   void wait_for_lock(const Caller& caller, pb::LockRequest request,
                      ReplyCallback<pb::Empty> callback) {
-    auto lock = normalize_lock(request.lock(), caller);
+    auto lock = normalize_lock(request.lock(), caller.session);
     if (!lock) return callback(std::unexpected(lock.error()));
-    if (!find_conflict(load_locks(*context_.get_snapshot(), request.inode()), *lock)) {
+    lock->set_is_delegation(request.lock().is_delegation());
+    if (!is_blocked(load_locks(*context_.get_snapshot(), request.inode()), *lock)) {
       return callback(pb::Empty());
     }
     if (waiters_.size() >= kMaxWaiterCount) {
@@ -174,7 +160,7 @@ class LockWaitService : public LeaderService {
     const LockList locks = load_locks(*context_.get_snapshot(), inode);
     auto waiter = waiters_.lower_bound(inode);
     while (waiter != waiters_.end() && waiter->first == inode) {
-      waiter = find_conflict(locks, waiter->second.lock) ? std::next(waiter) : wake_waiter(waiter);
+      waiter = is_blocked(locks, waiter->second.lock) ? std::next(waiter) : wake_waiter(waiter);
     }
   }
 
@@ -225,6 +211,7 @@ class LockWaitService : public LeaderService {
                        absl::flat_hash_set<Owner>& visited_owners) const {
     const auto& [inode, waiter] = *path.back();
     for (const pb::FileLock& lock : load_locks(store, inode)) {
+      if (lock.is_delegation()) return false;
       if (!is_conflicting(lock, waiter.lock)) continue;
       const Owner holder = get_owner(lock);
       if (holder == get_owner(path.front()->second.lock)) return true;
@@ -255,6 +242,9 @@ void erase_file_locks(Transaction& store, InodeId inode) {
 
 void register_file_locks(Registry& registry) {
   registry.add_command(op::kSetLock, set_lock);
+  registry.add_command(op::kDelegateLocks, delegate_locks);
+  registry.add_command(op::kRecallLocks, recall_locks);
+  registry.add_command(op::kReturnLocks, return_locks);
   registry.add_query(op::kTestLock, test_lock);
   registry.add_service<LockWaitService, LocksChanged>();
   registry.add_leader_call(op::kWaitForLock, &LockWaitService::wait_for_lock);

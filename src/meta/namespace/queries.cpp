@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "client/meta/reserved_lease_keys.h"
 #include "client/operations/namespace_internal.h"
 #include "meta/namespace/directory_table.h"
 #include "meta/namespace/inode_table.h"
@@ -14,6 +15,7 @@ namespace {
 
 constexpr int kMaxPageSize = 1024;
 constexpr int kMaxAncestorCount = 256;
+constexpr uint64_t kMaxListedNameCount = 256;
 
 std::unexpected<Error> make_locked_error(const pb::StoredEntry& entry) {
   return make_error(ErrorCode::kBusy, "the name is locked by transaction {:#x}",
@@ -35,6 +37,17 @@ void attach_record(QueryContext& context, InodeId directory, pb::DirectoryEntry&
   }
 }
 
+/// Adds the names of `directory` to `reply`, unless it has too many.
+void attach_listing(QueryContext& context, InodeId directory, pb::LookupReply& reply) {
+  const auto record = find_inode(context.store, directory);
+  if (!record || record->entry_count() + record->locked_entry_count() > kMaxListedNameCount) return;
+  scan_stored_entries(context.store, directory, 0, [&](const pb::StoredEntry& stored, uint64_t) {
+    reply.add_names(stored.name());
+    return true;
+  });
+  context.lease_offers.push_back(client::make_listing_key(directory));
+}
+
 Result<pb::LookupReply> look_up_name(QueryContext& context, const pb::LookupRequest& request) {
   const InodeId directory = request.directory();
   TRY(validate_name(request.name()));
@@ -51,6 +64,7 @@ Result<pb::LookupReply> look_up_name(QueryContext& context, const pb::LookupRequ
   } else {
     TRY(check_directory(context.store, directory));
     context.lease_offers.push_back({directory, request.name()});
+    if (request.requests_listing()) attach_listing(context, directory, reply);
   }
   return reply;
 }

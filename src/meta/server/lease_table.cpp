@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "client/meta/lease_key_conversion.h"
+#include "client/meta/reserved_lease_keys.h"
 
 namespace exnode::meta {
 namespace {
@@ -67,25 +68,31 @@ bool LeaseTable::grant_lease(SessionId session, const LeaseKey& key, uint64_t in
 void LeaseTable::invalidate_keys(std::span<const LeaseKey> keys, SessionId caller, uint64_t index,
                                  uint32_t operation, TimePoint now) {
   for (const LeaseKey& key : keys) {
-    get_bucket(key).changed_index = index;
-    if (const auto unsettled = unsettled_keys_.find(key);
-        unsettled != unsettled_keys_.end() && unsettled->second.operation == kNoOperation) {
-      unsettled->second.operation = operation;
+    invalidate_key(key, caller, index, operation, now);
+    if (key.name.empty()) continue;
+    invalidate_key(client::make_listing_key(key.inode), caller, index, operation, now);
+  }
+}
+
+void LeaseTable::invalidate_key(const LeaseKey& key, SessionId caller, uint64_t index,
+                                uint32_t operation, TimePoint now) {
+  get_bucket(key).changed_index = index;
+  if (const auto unsettled = unsettled_keys_.find(key);
+      unsettled != unsettled_keys_.end() && unsettled->second.operation == kNoOperation) {
+    unsettled->second.operation = operation;
+  }
+  for (size_t generation = 0; generation < grants_.size(); ++generation) {
+    const auto grant = grants_[generation].find(key);
+    if (grant == grants_[generation].end()) continue;
+    // The caller stays a holder: it serves the old value until its reply arrives, so another
+    // client's change must still revoke it.
+    absl::InlinedVector<SessionId, 1> remaining;
+    for (const SessionId session : grant->second) {
+      session == caller ? remaining.push_back(session) : revoke_lease(session, key, operation, now);
     }
-    for (size_t generation = 0; generation < grants_.size(); ++generation) {
-      const auto grant = grants_[generation].find(key);
-      if (grant == grants_[generation].end()) continue;
-      // The caller stays a holder: it serves the old value until its reply arrives, so another
-      // client's change must still revoke it.
-      absl::InlinedVector<SessionId, 1> remaining;
-      for (const SessionId session : grant->second) {
-        session == caller ? remaining.push_back(session)
-                          : revoke_lease(session, key, operation, now);
-      }
-      grant_counts_[generation] -= grant->second.size() - remaining.size();
-      grant->second = std::move(remaining);
-      if (grant->second.empty()) grants_[generation].erase(grant);
-    }
+    grant_counts_[generation] -= grant->second.size() - remaining.size();
+    grant->second = std::move(remaining);
+    if (grant->second.empty()) grants_[generation].erase(grant);
   }
 }
 
@@ -117,7 +124,10 @@ void LeaseTable::wait_for_revocations(std::span<const LeaseKey> keys, Task task)
     unsettled->second.barriers.push_back(barrier);
   };
   add_key(make_earlier_terms_key());
-  for (const LeaseKey& key : keys) add_key(key);
+  for (const LeaseKey& key : keys) {
+    add_key(key);
+    if (!key.name.empty()) add_key(client::make_listing_key(key.inode));
+  }
   if (barrier->unsettled_key_count == 0) schedule_(std::move(barrier->task));
 }
 

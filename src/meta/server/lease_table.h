@@ -94,6 +94,8 @@ class LeaseTable {
   using Grants = absl::flat_hash_map<LeaseKey, absl::InlinedVector<SessionId, 1>>;
 
   Bucket& get_bucket(const LeaseKey& key);
+  void invalidate_key(const LeaseKey& key, SessionId caller, uint64_t index, uint32_t operation,
+                      TimePoint now);
   void revoke_lease(SessionId session, const LeaseKey& key, uint32_t operation, TimePoint now);
   void rotate_generations(TimePoint now);
   void evict_old_grants(TimePoint now);

@@ -30,6 +30,15 @@ class FileLocksTest : public NamespaceFixture {
     shards.advance_time(1ms);
   }
 
+  pb::LockDelegation make_delegation() const {
+    pb::LockDelegation request;
+    request.set_inode(file);
+    return request;
+  }
+  pb::LockDelegation delegate_locks(SessionId session) {
+    return shards.call(op::kDelegateLocks, 0, make_delegation(), {session}).value();
+  }
+
   std::map<SessionId, int> outcomes;
   const InodeId file = create_file(kRootInode, "file");
   const SessionId holder = shards.open_session(0);
@@ -65,6 +74,36 @@ TEST_F(FileLocksTest, SurvivesFailoverAndEndsWithSession) {
   EXPECT_TRUE(try_lock(other, make_request(F_WRLCK, 0, 0, true)));
   shards.close_session(holder);
   EXPECT_TRUE(try_lock(other, make_request(F_RDLCK, 5, 5)));
+}
+
+TEST_F(FileLocksTest, DelegationBlocksOtherSessionsUntilItsLocksAreReturned) {
+  ASSERT_TRUE(try_lock(holder, make_request(F_WRLCK, 0, 0)));
+  EXPECT_FALSE(delegate_locks(other).has_locks());
+  pb::LockDelegation delegation = delegate_locks(holder);
+  ASSERT_EQ(delegation.locks_size(), 1);
+  shards.restart_leader(0);
+  EXPECT_FALSE(try_lock(other, make_request(F_RDLCK, 5, 5)));
+  EXPECT_FALSE(try_lock(other, make_request(F_RDLCK, 0, 0, true)));
+  delegation.set_inode(file);
+  *delegation.mutable_locks(0) = make_request(F_WRLCK, 1, 1).lock();
+  ASSERT_TRUE(shards.call(op::kReturnLocks, 0, delegation, {other}));  // Has no effect.
+  EXPECT_FALSE(try_lock(other, make_request(F_WRLCK, 0, 0)));
+  ASSERT_TRUE(shards.call(op::kReturnLocks, 0, delegation, {holder}));
+  EXPECT_TRUE(try_lock(other, make_request(F_WRLCK, 0, 0)));
+  EXPECT_FALSE(try_lock(other, make_request(F_RDLCK, 1, 1)));
+}
+
+TEST_F(FileLocksTest, UnusedDelegationKeepsLocksAndEndsWithSession) {
+  ASSERT_TRUE(try_lock(holder, make_request(F_WRLCK, 0, 0)));
+  start_wait(other, 0);
+  ASSERT_TRUE(delegate_locks(holder).has_locks());
+  shards.advance_time(1ms);
+  EXPECT_TRUE(outcomes.contains(other));  // The waiter must recall the delegation.
+  ASSERT_TRUE(shards.call(op::kReturnLocks, 0, make_delegation(), {holder}));
+  EXPECT_FALSE(try_lock(other, make_request(F_RDLCK, 0, 0)));
+  ASSERT_TRUE(delegate_locks(holder).has_locks());
+  shards.close_session(holder);
+  EXPECT_TRUE(try_lock(other, make_request(F_WRLCK, 0, 0)));
 }
 
 TEST_F(FileLocksTest, FailedFlockUpgradeDropsSharedLock) {

@@ -4,6 +4,7 @@
 
 #include "client/meta/held_leases.h"
 #include "client/meta/lease_key_conversion.h"
+#include "client/meta/reserved_lease_keys.h"
 #include "meta/server/lease_table.h"
 
 namespace exnode::meta {
@@ -60,6 +61,30 @@ TEST_F(LeaseTableTest, ChangeAndItsRetryWaitForHolder) {
   EXPECT_EQ(table_.list_unsettled_keys(kOperation), std::vector{key_});
   send_heartbeat(kReader, 1);
   EXPECT_TRUE(*first && *retry);
+}
+
+TEST_F(LeaseTableTest, EntryChangeRevokesListingOfOtherSessionsOnly) {
+  const LeaseKey listing = client::make_listing_key(key_.inode);
+  ASSERT_TRUE(table_.grant_lease(kReader, listing, index_, now_));
+  EXPECT_TRUE(*change_key(kReader));
+  EXPECT_FALSE(table_.grant_lease(kWriter, listing, index_ - 1, now_));
+  const auto is_acknowledged = change_key(kWriter);
+  EXPECT_EQ(client::decode_lease_keys(send_heartbeat(kReader).revoked()), std::vector{listing});
+  EXPECT_FALSE(*is_acknowledged);
+  send_heartbeat(kReader, 1);
+  EXPECT_TRUE(*is_acknowledged);
+}
+
+TEST(HeldLeasesTest, RefusesListingThatPrecedesOwnEntryChange) {
+  const auto leases = std::make_shared<client::HeldLeases>(0);
+  const LeaseKey listing = client::make_listing_key(5);
+  pb::MetaReply reply;
+  reply.set_index(7);
+  client::append_lease_key(listing, *reply.mutable_granted());
+  const auto receipt = leases->make_receipt(leases->mark_request({}), reply);
+  EXPECT_TRUE(receipt->accept(listing));
+  leases->record_own_change({{5, "name"}}, 8);
+  EXPECT_FALSE(receipt->accept(listing));
 }
 
 TEST_F(LeaseTableTest, LaterRenewalDoesNotProlongWaitButCarriesRevocation) {

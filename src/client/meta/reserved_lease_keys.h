@@ -1,0 +1,16 @@
+#pragma once
+
+// Lease keys for values other than records and entries. No entry's name contains a slash.
+
+#include "client/meta/cache_leases.h"
+
+namespace exnode::client {
+
+/// The set of names in `directory`. A change of any of its entries also changes this key, although
+/// replies list only the entry.
+inline LeaseKey make_listing_key(InodeId directory) { return {directory, "/"}; }
+
+/// Its revocation asks the holder of the lock delegation on `inode` to return it.
+inline LeaseKey make_delegation_key(InodeId inode) { return {inode, "/locks"}; }
+
+}  // namespace exnode::client
