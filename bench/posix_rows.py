@@ -112,7 +112,8 @@ class Rows:
                                       blocks=MEBIBYTE_BLOCKS, seconds=2)
             time.sleep(0.2)
             result = self.run_load("append-fsync", "victim", seconds=1)
-            streams.result()
+            megabytes = streams.result()["per_second"] * MEBIBYTE_BLOCKS * MEGABYTES_PER_BLOCK
+        self.results["write x4 beside fsync MB/s"] = megabytes
         self.results["fsync in streams p50 ms"] = result["p50_ms"]
 
     def measure_small_files(self) -> None:

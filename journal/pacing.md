@@ -72,7 +72,25 @@ on one host, with `background_direct_io = false` as the other side:
 | **Direct** | 1,014 | 3.5 | 160 | 1.74 |
 
 The disk's own limit also fell between the two idle runs, from 1,880 to 1,330 MB/s, so only the CPU and
-live columns count. Foreground appends stay buffered.
+live columns count.
+
+## Streams against small syncs
+
+A 4 KiB append with `fsync` took 100 ms beside four write streams. Each stream kept 2 MiB of writeback
+in flight for each of its 9 allocations and more behind it, and the device serves them in order. Large
+foreground appends now go directly to the device, through slots of their own. One run each, 32 cores:
+
+| Slots; beside small requests | Policy | Write x1 / x8, MB/s | Write x4 beside the syncs | `fsync` p50, ms |
+|---|---|--:|--:|--:|
+| Buffered, no slots | Mirror | 626 / 686 | 772 | 102 |
+| 8; 2 | Mirror | 565 / 755 | 617 | 3.4 |
+| 16; 1 | Mirror | 819 / 770 | 567 | 3.6 |
+| Buffered, no slots | 6+3 | 948 / 1,289 | 1,608 | 41 |
+| **16; 2** | 6+3 | 1,247 / 1,269 | 1,068 | 3.5 |
+| 32; 3 | 6+3 | 1,043 / 1,271 | 1,000 | 4.8 |
+
+The streams pay 20 to 35% while another process syncs without a pause, and nothing otherwise. A file
+that was just written is no longer in the depots' page cache.
 
 ## What failed
 

@@ -79,7 +79,7 @@ void read_role_keys(TomlReader& reader, DepotConfig& config) {
   reader.read_count("foreground_slowdown_percent", config.pacing.slowdown_percent, 0, 100000);
   reader.read_byte_count("background_window", config.pacing.fixed_window);
   reader.read_byte_rate("background_bandwidth", config.pacing.fixed_bandwidth);
-  reader.read_bool("background_direct_io", config.pacing.uses_direct_io);
+  reader.read_bool("direct_io", config.pacing.uses_direct_io);
   if (config.pacing.fixed_window != 0 && config.pacing.fixed_bandwidth != 0) {
     reader.reject_key("background_window", "cannot be combined with background_bandwidth");
   }

@@ -49,8 +49,8 @@ struct PacingConfig {
   /// second. Off, because a constant suits only one load; set one where the rate must be known.
   uint64_t fixed_window = 0;
   uint64_t fixed_bandwidth = 0;
-  /// False leaves migrated bytes in the page cache, which costs CPU time and evicts jobs' data. It
-  /// may pay where files are read right after their migration.
+  /// False leaves large appends in the page cache, which costs CPU time and evicts jobs' data. It
+  /// may pay where files are read right after they are written (journal/pacing.md).
   bool uses_direct_io = true;
 };
 

@@ -38,6 +38,16 @@ constexpr Duration kMaxDeferral = 8ms;
 /// The marker of a request that has taken this long may belong to a killed daemon.
 constexpr Duration kMarkerLifetime = 50ms;
 
+/// Streams have this many pieces of kMaxPieceSize in flight: enough to saturate a device, or,
+/// beside small requests, just enough to keep it busy.
+constexpr size_t kStreamSlotCount = 16;
+constexpr size_t kContendedStreamSlotCount = 2;
+/// Short, so that streams keep about half of a device on which small requests never pause.
+constexpr Duration kMaxStreamDeferral = 1ms;
+
+/// Below the silence after which a client gives up on a foreground append.
+constexpr Duration kMaxStreamDelay = 150ms;
+
 constexpr Duration kPausePeriod = 1s;
 constexpr Duration kPauseDuration = 40ms;
 /// Background work has ended after this long without a piece; during a pause, after kSettlingTime.
@@ -66,33 +76,55 @@ size_t get_piece_size(size_t window) {
                   kMinPieceSize);
 }
 
-}  // namespace
+bool is_large(RequestClass request_class) {
+  return request_class == RequestClass::kLargeRead || request_class == RequestClass::kLargeAppend;
+}
 
-/// All zeros is the initial state.
-struct DevicePacer::SharedState {
-  std::atomic<uint32_t> version;
+struct SlotTable {
   std::atomic<uint32_t> release_count;  // The futex on which threads wait for a slot.
-  std::atomic<TimePoint> last_foreground_time;
-  std::atomic<TimePoint> last_background_time;
-  std::atomic<TimePoint> next_start_time;  // Under a fixed bandwidth.
   /// When the holder of each slot last renewed its lease.
   std::array<std::atomic<TimePoint>, WindowController::kMaxWindow / kMaxPieceSize> slots;
-  /// The start times of the foreground requests in progress.
-  std::array<std::atomic<TimePoint>, 64> markers;
-  std::atomic<uint64_t> request_count;
-  std::atomic<uint32_t> is_awaited;  // The futex on which pieces wait for the markers to clear.
-  WindowController controller;
+};
 
+/// The start times of some foreground requests that are in progress.
+class MarkerTable {
+ public:
+  size_t add_marker(TimePoint now) {
+    const size_t index = request_count_++ % markers_.size();
+    markers_[index] = now;
+    return index;
+  }
+
+  void remove_marker(size_t index, TimePoint start_time) {
+    markers_[index].compare_exchange_strong(start_time, {});
+    if (is_awaited_ == 0 || has_active_request(Clock::now())) return;
+    is_awaited_ = 0;
+    wake_futex(is_awaited_, INT_MAX);
+  }
+
+  void wait_until_empty(TimePoint deadline) {
+    for (TimePoint now = Clock::now(); now < deadline && has_active_request(now);
+         now = Clock::now()) {
+      // The markers are checked again after the flag is set, so that no wake-up is missed.
+      if (is_awaited_.exchange(1) == 1) wait_on_futex(is_awaited_, 1, deadline - now);
+    }
+  }
+
+ private:
   bool has_active_request(TimePoint now) const {
     return std::ranges::any_of(
-        markers, [now](TimePoint time) { return is_near(time, now, kMarkerLifetime); });
+        markers_, [now](TimePoint time) { return is_near(time, now, kMarkerLifetime); });
   }
+
+  std::array<std::atomic<TimePoint>, 64> markers_;
+  std::atomic<uint64_t> request_count_;
+  std::atomic<uint32_t> is_awaited_;  // A futex.
 };
 
 /// The right to have one piece in flight.
-class DevicePacer::Slot {
+class Slot {
  public:
-  explicit Slot(SharedState& state) : state_(state) {}
+  explicit Slot(SlotTable& table) : table_(table) {}
   Slot(const Slot&) = delete;
   ~Slot() { release(); }
 
@@ -100,7 +132,7 @@ class DevicePacer::Slot {
   /// Returns whether it holds one.
   bool acquire(size_t slot_count, TimePoint deadline) {
     const TimePoint now = Clock::now();
-    const auto slots = std::span(state_.slots).first(std::min(slot_count, state_.slots.size()));
+    const auto slots = std::span(table_.slots).first(std::min(slot_count, table_.slots.size()));
     if (slot_ != nullptr && slot_ < std::to_address(slots.end()) &&
         slot_->compare_exchange_strong(renewal_time_, now)) {
       renewal_time_ = now;
@@ -108,7 +140,7 @@ class DevicePacer::Slot {
     }
     if (slot_ != nullptr && slot_ >= std::to_address(slots.end())) release();
     slot_ = nullptr;
-    const uint32_t release_count = state_.release_count;
+    const uint32_t release_count = table_.release_count;
     for (std::atomic<TimePoint>& slot : slots) {
       TimePoint time = slot;
       if (is_near(time, now, kSlotLease) || !slot.compare_exchange_strong(time, now)) continue;
@@ -117,21 +149,41 @@ class DevicePacer::Slot {
       if (&slot != &slots.back()) wake_waiter();  // The window may have grown.
       return true;
     }
-    wait_on_futex(state_.release_count, release_count, std::clamp(deadline - now, {}, kSlotLease));
+    wait_on_futex(table_.release_count, release_count, std::clamp(deadline - now, {}, kSlotLease));
     return false;
   }
 
  private:
   void release() {
     if (slot_ == nullptr || !slot_->compare_exchange_strong(renewal_time_, {})) return;
-    ++state_.release_count;
+    ++table_.release_count;
     wake_waiter();
   }
-  void wake_waiter() { wake_futex(state_.release_count, 1); }
+  void wake_waiter() { wake_futex(table_.release_count, 1); }
 
-  SharedState& state_;
+  SlotTable& table_;
   std::atomic<TimePoint>* slot_ = nullptr;
   TimePoint renewal_time_;
+};
+
+}  // namespace
+
+/// All zeros is the initial state.
+struct DevicePacer::SharedState {
+  std::atomic<uint32_t> version;
+  std::atomic<TimePoint> last_foreground_time;
+  std::atomic<TimePoint> last_small_request_time;
+  std::atomic<TimePoint> last_background_time;
+  std::atomic<TimePoint> next_start_time;  // Under a fixed bandwidth.
+  SlotTable background_slots;
+  SlotTable stream_slots;
+  MarkerTable small_requests;
+  MarkerTable large_requests;
+  WindowController controller;
+
+  MarkerTable& get_markers(RequestClass request_class) {
+    return is_large(request_class) ? large_requests : small_requests;
+  }
 };
 
 Result<std::unique_ptr<DevicePacer>> DevicePacer::open(const PacingConfig& config) {
@@ -172,14 +224,16 @@ Duration DevicePacer::get_remaining_pause(TimePoint now) const {
 Status DevicePacer::run_transfer(size_t size, PieceFunction function) {
   if (config_.fixed_bandwidth != 0) return run_at_fixed_bandwidth(size, function);
   const TimePoint deadline = Clock::now() + kMaxTransferDelay;
-  Slot slot(*state_);
+  Slot slot(state_->background_slots);
   for (size_t offset = 0;;) {
     const size_t window = get_window();
     const bool may_wait = window != 0 && Clock::now() < deadline;
     if (may_wait && !slot.acquire(get_slot_count(window), deadline)) continue;
     if (may_wait) {
       std::this_thread::sleep_for(get_remaining_pause(Clock::now()));
-      wait_for_foreground(kMaxDeferral / get_slot_count(window));
+      const TimePoint deferral_end = Clock::now() + kMaxDeferral / get_slot_count(window);
+      state_->large_requests.wait_until_empty(deferral_end);
+      state_->small_requests.wait_until_empty(deferral_end);
     }
 
     const size_t piece_size = std::min(size - offset, window == 0 ? size : get_piece_size(window));
@@ -195,13 +249,20 @@ Status DevicePacer::run_transfer(size_t size, PieceFunction function) {
   }
 }
 
-void DevicePacer::wait_for_foreground(Duration timeout) const {
-  const TimePoint deadline = Clock::now() + timeout;
-  for (TimePoint now = Clock::now(); now < deadline; now = Clock::now()) {
-    if (!state_->has_active_request(now)) return;
-    // The markers are checked again after the flag is set, so that no wake-up is missed.
-    if (state_->is_awaited.exchange(1) == 1) wait_on_futex(state_->is_awaited, 1, deadline - now);
+Status DevicePacer::run_stream_transfer(size_t size, PieceFunction function) {
+  const TimePoint deadline = Clock::now() + kMaxStreamDelay;
+  Slot slot(state_->stream_slots);
+  for (size_t offset = 0; offset < size;) {
+    const TimePoint now = Clock::now();
+    const bool is_contended = is_near(state_->last_small_request_time, now, kActivityTimeout);
+    const size_t slot_count = is_contended ? kContendedStreamSlotCount : kStreamSlotCount;
+    if (now < deadline && !slot.acquire(slot_count, deadline)) continue;
+    if (is_contended) state_->small_requests.wait_until_empty(Clock::now() + kMaxStreamDeferral);
+    const size_t piece_size = std::min(size - offset, kMaxPieceSize);
+    TRY(function(offset, piece_size));
+    offset += piece_size;
   }
+  return {};
 }
 
 Status DevicePacer::run_at_fixed_bandwidth(size_t size, PieceFunction function) {
@@ -219,29 +280,23 @@ Status DevicePacer::run_at_fixed_bandwidth(size_t size, PieceFunction function) 
   return function(0, size);
 }
 
-DevicePacer::Sample DevicePacer::start_request() {
+DevicePacer::Sample DevicePacer::start_request(RequestClass request_class) {
   const TimePoint now = Clock::now();
   const Duration timeout = get_remaining_pause(now) > 0s ? kSettlingTime : kActivityTimeout;
-  const size_t marker_index = state_->request_count++ % state_->markers.size();
-  state_->markers[marker_index] = now;
-  return {now, marker_index, !is_near(state_->last_background_time, now, timeout)};
+  return {now, request_class, state_->get_markers(request_class).add_marker(now),
+          !is_near(state_->last_background_time, now, timeout)};
 }
 
-void DevicePacer::finish_request(const Sample& sample, std::optional<RequestClass> request_class) {
-  TimePoint marker = sample.start_time;
-  state_->markers[sample.marker_index].compare_exchange_strong(marker, {});
+void DevicePacer::finish_request(const Sample& sample) {
   const TimePoint now = Clock::now();
-  if (state_->is_awaited != 0 && !state_->has_active_request(now)) {
-    state_->is_awaited = 0;
-    wake_futex(state_->is_awaited, INT_MAX);
-  }
-  if (!request_class) return;
+  const RequestClass request_class = sample.request_class;
+  state_->get_markers(request_class).remove_marker(sample.marker_index, sample.start_time);
+  if (request_class == RequestClass::kLogWrite) return;
   state_->last_foreground_time = now;
+  if (!is_large(request_class)) state_->last_small_request_time = now;
   const Duration latency = now - sample.start_time;
-  if (sample.is_baseline) {
-    return state_->controller.add_baseline_sample(*request_class, latency);
-  }
-  state_->controller.add_loaded_sample(*request_class, latency, config_.slowdown_percent);
+  if (sample.is_baseline) return state_->controller.add_baseline_sample(request_class, latency);
+  state_->controller.add_loaded_sample(request_class, latency, config_.slowdown_percent);
   static auto& window_gauge = get_gauge("exnode_depot_background_window_bytes",
                                         "Background bytes in flight that the foreground tolerates");
   window_gauge.Set(static_cast<double>(state_->controller.get_window()));

@@ -3,7 +3,6 @@
 #include <absl/functional/function_ref.h>
 
 #include <memory>
-#include <optional>
 
 #include "common/config.h"
 #include "common/window_controller.h"
@@ -22,6 +21,7 @@ class DevicePacer {
   /// A foreground request in progress.
   struct Sample {
     TimePoint start_time;
+    RequestClass request_class;
     size_t marker_index;
     bool is_baseline;  ///< No background work was running at start_time.
   };
@@ -33,11 +33,14 @@ class DevicePacer {
   /// error. Pieces start at multiples of 4096. Unless the bandwidth is fixed, it stops waiting
   /// after 700 ms, so that background work never starves.
   Status run_transfer(size_t size, PieceFunction function);
+  /// The same for a large foreground write, which yields only to small requests.
+  Status run_stream_transfer(size_t size, PieceFunction function);
 
   /// Call these around each foreground request that uses the device; background pieces wait for
-  /// it. Only a request with a class adapts the window and counts as contention.
-  Sample start_request();
-  void finish_request(const Sample& sample, std::optional<RequestClass> request_class);
+  /// it. A log write neither adapts the window nor counts as contention, since migration causes
+  /// them too.
+  Sample start_request(RequestClass request_class);
+  void finish_request(const Sample& sample);
 
   /// Returns the bytes that may be in flight now, or 0 if they are not limited.
   size_t get_window() const;
@@ -45,7 +48,6 @@ class DevicePacer {
 
  private:
   struct SharedState;
-  class Slot;
 
   DevicePacer(PacingConfig config, SharedState* state)
       : config_(std::move(config)), state_(state) {}
@@ -53,7 +55,6 @@ class DevicePacer {
   bool is_adaptive() const { return config_.fixed_window == 0 && config_.fixed_bandwidth == 0; }
   /// Returns the remaining duration of the periodic pause in which the baseline is sampled, or 0.
   Duration get_remaining_pause(TimePoint now) const;
-  void wait_for_foreground(Duration timeout) const;
   Status run_at_fixed_bandwidth(size_t size, PieceFunction function);
 
   PacingConfig config_;

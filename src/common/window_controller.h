@@ -2,6 +2,7 @@
 
 #include <array>
 #include <atomic>
+#include <utility>
 
 #include "common/buffer.h"
 #include "common/clock.h"
@@ -9,7 +10,7 @@
 namespace exnode {
 
 /// Foreground requests whose latencies are comparable.
-enum class RequestClass : uint8_t { kSmallRead, kLargeRead, kSmallAppend, kLargeAppend };
+enum class RequestClass : uint8_t { kSmallRead, kLargeRead, kSmallAppend, kLargeAppend, kLogWrite };
 
 /// Chooses the window: how many background bytes may be in flight at a device. It settles where the
 /// 95th percentile of foreground latency exceeds its value without background work by a given share
@@ -37,7 +38,7 @@ class WindowController {
     std::atomic<uint32_t> percentile_us;  // 0 until there are enough samples.
   };
 
-  std::array<Baseline, 4> baselines_{};
+  std::array<Baseline, std::to_underlying(RequestClass::kLogWrite) + 1> baselines_{};
   std::atomic<int32_t> level_ = 0;  // Logarithm of the window, relative to kInitialWindow.
 };
 

@@ -91,25 +91,20 @@ Result<AllocationEnd> AllocationFile::append(AllocationEnd end, std::string_view
 }
 
 Status AllocationFile::write_data(std::string_view bytes, uint64_t file_offset, CacheMode mode) {
-  if (mode == CacheMode::kBackground) {
-    return pacer_.run_transfer(bytes.size(), [&](size_t offset, size_t size) {
-      return write_piece(bytes.substr(offset, size), file_offset + offset);
-    });
-  }
-  TRY(write_at(file_.get(), bytes, file_offset));
-  if (mode == CacheMode::kWriteThrough &&
-      sync_file_range(file_.get(), file_offset, bytes.size(), SYNC_FILE_RANGE_WRITE) != 0) {
-    return make_system_error("start the writeback of", path_.native());
-  }
-  return {};
+  if (mode == CacheMode::kBuffered) return write_at(file_.get(), bytes, file_offset);
+  const auto write = [&](size_t offset, size_t size) {
+    return write_piece(bytes.substr(offset, size), file_offset + offset);
+  };
+  return mode == CacheMode::kStream ? pacer_.run_stream_transfer(bytes.size(), write)
+                                    : pacer_.run_transfer(bytes.size(), write);
 }
 
 Status AllocationFile::write_piece(std::string_view bytes, uint64_t file_offset) {
   const size_t aligned_size = get_aligned_size(bytes, file_offset);
   TRY(write_at(background_file_.get(), bytes.substr(0, aligned_size), file_offset));
   TRY(write_at(file_.get(), bytes.substr(aligned_size), file_offset + aligned_size));
-  return pacer_.get_config().uses_direct_io ? Status()
-                                            : write_back_piece(file_offset, bytes.size());
+  if (pacer_.get_config().uses_direct_io && bytes.size() - aligned_size < kBlockSize) return {};
+  return write_back_piece(file_offset, bytes.size());
 }
 
 Status AllocationFile::write_back(uint64_t offset, uint64_t size) const {
@@ -122,14 +117,6 @@ Status AllocationFile::write_back_piece(uint64_t file_offset, size_t size) const
   // Each descriptor reports a writeback error once, so sync() still sees it on the other.
   if (sync_file_range(background_file_.get(), file_offset, size,
                       SYNC_FILE_RANGE_WRITE | SYNC_FILE_RANGE_WAIT_AFTER) != 0) {
-    return make_system_error("write back", path_.native());
-  }
-  return {};
-}
-
-Status AllocationFile::wait_for_writeback(uint64_t offset) const {
-  if (sync_file_range(file_.get(), 0, get_data_position(offset), SYNC_FILE_RANGE_WAIT_BEFORE) !=
-      0) {
     return make_system_error("write back", path_.native());
   }
   return {};

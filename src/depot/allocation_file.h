@@ -45,9 +45,9 @@ struct BlockRange {
 };
 
 enum class CacheMode : uint8_t {
-  kBuffered,      ///< The bytes stay dirty in the page cache.
-  kWriteThrough,  ///< They stay cached, but their writeback starts at once.
-  kBackground,    ///< They go to the device in paced pieces.
+  kBuffered,    ///< The bytes stay dirty in the page cache.
+  kStream,      ///< They go to the device in pieces that yield to small requests.
+  kBackground,  ///< They go to the device in paced pieces.
 };
 
 enum class ReadMode : uint8_t {
@@ -74,10 +74,6 @@ class AllocationFile {
   /// or do not match their checksums.
   Result<BlockRange> read_blocks(uint64_t offset, uint64_t length, AllocationEnd end,
                                  ReadMode mode = ReadMode::kBlocking) const;
-
-  /// Waits for the writeback that has started below `offset`. It consumes a writeback error, which
-  /// a later sync() would then miss.
-  Status wait_for_writeback(uint64_t offset) const;
 
   /// Writes a cached range to the device in paced pieces, so that a following sync() is short.
   Status write_back(uint64_t offset, uint64_t size) const;

@@ -181,18 +181,17 @@ void DataService::handle_append(const rpc::Identity& /*peer*/, pb::AppendRequest
     const bool is_large = payload.size() > kMaxJournaledSize;
     std::optional<DevicePacer::Sample> sample;
     if (is_foreground && (is_large || request.sync())) {
-      sample = pacer_.start_request();
+      sample =
+          pacer_.start_request(is_large ? RequestClass::kLargeAppend : RequestClass::kSmallAppend);
     }
-    auto complete = [this, sample, is_large, transfer_end,
+    auto complete = [this, sample, transfer_end,
                      completion = std::move(completion)](Status status) mutable {
       std::move(completion)
           .complete(transfer_end,
                     status ? Result<pb::AppendReply>() : std::unexpected(status.error()));
-      if (!sample) return;
-      pacer_.finish_request(*sample,
-                            is_large ? RequestClass::kLargeAppend : RequestClass::kSmallAppend);
+      if (sample) pacer_.finish_request(*sample);
     };
-    const CacheMode large_mode = is_foreground ? CacheMode::kWriteThrough : CacheMode::kBackground;
+    const CacheMode large_mode = is_foreground ? CacheMode::kStream : CacheMode::kBackground;
     const Status status =
         store_.append(request.allocation(), request.offset(), payload,
                       {request.checksums().data(), size_t(request.checksums_size())},
@@ -245,9 +244,10 @@ Result<BlockRange> DataService::read_range(const pb::ReadRequest& request) {
     if (range) return std::move(*range);
     return store_.read(id, request.offset(), request.length(), ReadMode::kBackground);
   }
-  const DevicePacer::Sample sample = pacer_.start_request();
+  const DevicePacer::Sample sample =
+      pacer_.start_request(is_small ? RequestClass::kSmallRead : RequestClass::kLargeRead);
   Result<BlockRange> range = store_.read(id, request.offset(), request.length());
-  pacer_.finish_request(sample, is_small ? RequestClass::kSmallRead : RequestClass::kLargeRead);
+  pacer_.finish_request(sample);
   return range;
 }
 

@@ -8,12 +8,6 @@
 #include "common/metrics.h"
 
 namespace exnode::depot {
-namespace {
-
-// Bounds the bytes that one stream keeps in the device's queue, ahead of other requests.
-constexpr size_t kMaxWritebackSize = 2 * kMiB;
-
-}  // namespace
 
 DiskStore::DiskStore(const std::filesystem::path& directory, const StoreOptions& options,
                      std::unique_ptr<DevicePacer> pacer)
@@ -68,11 +62,6 @@ Status DiskStore::append(AllocationId id, uint64_t offset, const Buffer& bytes,
   const auto write = [&]() -> Result<AllocationEnd> {
     const auto file =
         TRY(offset == 0 ? directory_.open_allocation(id, true) : open_existing_file(id));
-    if (mode == CacheMode::kWriteThrough && offset > kMaxWritebackSize) {
-      const Status status = file->wait_for_writeback(offset - kMaxWritebackSize);
-      if (!status) mark_damaged(id, status.error());
-      TRY(status);
-    }
     return file->append(entry.get_end(), bytes.get_view(), checksums, mode);
   };
   return finish_append(id, write(), added_size);

@@ -175,9 +175,9 @@ void EngineRunner::write_log(Lock& lock) {
   dispatch(lock);  // The followers write the new entries while this node does.
   lock.unlock();
   const TimePoint start_time = Clock::now();
-  const DevicePacer::Sample sample = pacer_->start_request();
+  const DevicePacer::Sample sample = pacer_->start_request(RequestClass::kLogWrite);
   const Result<LogPosition> position = log_->append_batch(write.batch);
-  pacer_->finish_request(sample, std::nullopt);
+  pacer_->finish_request(sample);
   if (!position) exit_on_error(std::unexpected(position.error()), "write the log");
   sync_latency.Observe(get_seconds(Clock::now() - start_time));
   lock = lock_engine();

@@ -33,7 +33,7 @@ TEST_F(DiskStoreTest, PacedAppendsMixWithBufferedOnesAndAreReleased) {
 TEST_F(DiskStoreTest, AppendsAcrossBlockAndGroupBoundaries) {
   size_t length = 0;
   for (const size_t size : {1UL, 4095UL, 0UL, 4 * kMiB + 10, 4086UL, 5 * kMiB, 77UL}) {
-    ASSERT_TRUE(append(1, length, size, CacheMode::kWriteThrough));
+    ASSERT_TRUE(append(1, length, size, CacheMode::kStream));
     length += size;
     expect_contents(1, length);
   }
@@ -44,8 +44,8 @@ TEST_F(DiskStoreTest, AppendsAcrossBlockAndGroupBoundaries) {
 }
 
 TEST_F(DiskStoreTest, CachedReadNeverReturnsUnverifiedBytes) {
-  ASSERT_TRUE(append(1, 0, 3 * kMiB, CacheMode::kWriteThrough));
-  ASSERT_TRUE(append(1, 3 * kMiB, 100, CacheMode::kWriteThrough));
+  ASSERT_TRUE(append(1, 0, 3 * kMiB, CacheMode::kStream));
+  ASSERT_TRUE(append(1, 3 * kMiB, 100, CacheMode::kStream));
   overwrite_file(get_file_path(1), kBlockSize, "corrupt");
   EXPECT_FALSE(store_->read_cached(1, 0, 1));
   EXPECT_FALSE(store_->read_cached(1, 3 * kMiB, 101));

@@ -76,9 +76,9 @@ TEST(DevicePacerTest, ForegroundRequestsLimitEveryDepotOfTheDevice) {
   const auto first = DevicePacer::open(config).value();
   const auto second = DevicePacer::open(config).value();
   EXPECT_EQ(second->get_window(), 0);
-  first->finish_request(first->start_request(), std::nullopt);
+  first->finish_request(first->start_request(RequestClass::kLogWrite));
   EXPECT_EQ(second->get_window(), 0);
-  first->finish_request(first->start_request(), kClass);
+  first->finish_request(first->start_request(kClass));
   EXPECT_EQ(second->get_window(), WindowController::kInitialWindow);
   EXPECT_EQ(DevicePacer::open({}).value()->get_window(), 0);
 }
@@ -104,9 +104,22 @@ TEST(DevicePacerTest, AStoppedHolderDelaysOthersOnlyForItsLease) {
 
 TEST(DevicePacerTest, AnUnfinishedRequestDefersAPieceButDoesNotStarveIt) {
   const auto pacer = DevicePacer::open({.fixed_window = 256 * kKiB}).value();
-  const DevicePacer::Sample sample = pacer->start_request();
+  const DevicePacer::Sample sample = pacer->start_request(kClass);
   EXPECT_EQ(list_piece_sizes(*pacer, 1).size(), 1);
   EXPECT_GE(Clock::now() - sample.start_time, 8ms);
+}
+
+TEST(DevicePacerTest, AStreamYieldsToSmallRequestsButDoesNotStarve) {
+  const auto pacer = DevicePacer::open({}).value();
+  pacer->finish_request(pacer->start_request(kClass));
+  const DevicePacer::Sample sample = pacer->start_request(kClass);
+  std::vector<size_t> sizes;
+  EXPECT_TRUE(pacer->run_stream_transfer(2 * kMiB + 1, [&](size_t /*offset*/, size_t size) {
+    sizes.push_back(size);
+    return Status();
+  }));
+  EXPECT_EQ(sizes, (std::vector<size_t>{kMiB, kMiB, 1}));
+  EXPECT_GE(Clock::now() - sample.start_time, 3ms);
 }
 
 TEST(DevicePacerTest, FixedBandwidthSpacesTransfers) {
