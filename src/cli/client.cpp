@@ -11,6 +11,7 @@ struct ClientOptions {
   std::string mount_path;
   std::string name;
   bool is_undo = false;
+  bool is_offline = false;
   bool is_json = false;
 };
 
@@ -21,6 +22,7 @@ Status restrict_client(const ClientOptions& options, bool is_revocation) {
   }
   pb::RestrictClientRequest request;
   request.set_name(options.name);
+  request.set_is_offline(options.is_offline);
   is_revocation ? request.set_is_revoked(!options.is_undo)
                 : request.set_squashes_root(!options.is_undo);
   auto client = TRY(mount::ControlClient::connect(options.mount_path));
@@ -60,6 +62,7 @@ void add_client_command(CLI::App& app) {
     subcommand.add_option("NAME", options->name, "The name in the client's certificate")
         ->required();
     subcommand.add_flag("--undo", options->is_undo, "Lift this restriction");
+    subcommand.add_flag("--offline", options->is_offline, "Accept a NAME that is not connected");
     add_mount_option(subcommand, options->mount_path);
     set_action(subcommand,
                [options, is_revocation] { return restrict_client(*options, is_revocation); });

@@ -23,8 +23,8 @@ constexpr Duration kDepotTimeout = 30s;
 constexpr Duration kShardTimeout = 30s;
 constexpr size_t kConcurrentDepotCount = 16;
 constexpr size_t kMaxSuspectCount = 4 << 20;
-constexpr size_t kMaxListedSegments = 1000;
-constexpr size_t kMaxListedFiles = 1000;
+constexpr size_t kMaxUnreadableFiles = 100'000;
+constexpr size_t kMaxDegradedFiles = 1000;
 
 /// What one depot holds for one shard, compared with what the shard expects.
 struct DepotFindings {
@@ -227,11 +227,16 @@ class Checker {
     report_.set_degraded_segments(report_.degraded_segments() + 1);
     report_.set_lost_segments(report_.lost_segments() + (is_lost ? 1 : 0));
     auto& listed = is_lost ? lost_segments_ : readable_degraded_segments_;
-    if (listed.size() < kMaxListedSegments) listed.push_back(segment.id());
+    if (listed.size() < kMaxUnreadableFiles) listed.push_back(segment.id());
   }
 
   Status list_damaged_files() {
     TRY(add_damaged_files(lost_segments_, true));
+    if (listed_inodes_.size() == kMaxUnreadableFiles ||
+        report_.lost_segments() > lost_segments_.size()) {
+      report_.add_problems(
+          "not all unreadable files are listed; restore or delete these, and run fsck again");
+    }
     TRY(add_damaged_files(readable_degraded_segments_, false));
     if (report_.damaged_files().empty()) return {};
     std::vector<InodeId> inodes;
@@ -244,18 +249,22 @@ class Checker {
   }
 
   Status add_damaged_files(const std::vector<SegmentId>& segments, bool is_unreadable) {
+    const size_t limit = is_unreadable ? kMaxUnreadableFiles : kMaxDegradedFiles;
     for (const SegmentId segment : segments) {
       pb::ListSegmentFilesRequest request;
       request.set_segment(segment);
-      const auto reply =
-          TRY(meta_.call(op::kListSegmentFiles, get_shard(segment), request, call_options_));
-      for (const InodeId inode : reply.inodes()) {
-        if (listed_inodes_.size() == kMaxListedFiles) return {};
-        if (!listed_inodes_.insert(inode).second) continue;
-        auto& file = *report_.add_damaged_files();
-        file.set_inode(inode);
-        file.set_is_unreadable(is_unreadable);
-      }
+      do {
+        const auto page =
+            TRY(meta_.call(op::kListSegmentFiles, get_shard(segment), request, call_options_));
+        for (const InodeId inode : page.inodes()) {
+          if (listed_inodes_.size() >= limit) return {};
+          if (!listed_inodes_.insert(inode).second) continue;
+          auto& file = *report_.add_damaged_files();
+          file.set_inode(inode);
+          file.set_is_unreadable(is_unreadable);
+        }
+        request.set_start(page.next_start());
+      } while (request.start() != 0);
     }
     return {};
   }

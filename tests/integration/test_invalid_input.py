@@ -165,6 +165,8 @@ def test_depot_checks_capabilities(shared_cluster):
                            sign_capability(cluster_map, allocation + 1, READ_RIGHT)):
             code = get_error_code(connection, DEPOT_READ, encode_request(capability))
             assert code == PERMISSION_DENIED
+        with pytest.raises(RpcError, match="format version 200; this program supports"):
+            connection.call_method(DEPOT_READ, encode_request(bytes([200]) + valid[1:]))
         expired = sign_capability(cluster_map, allocation, READ_RIGHT, lifetime_seconds=-3600)
         assert get_error_code(connection, DEPOT_READ, encode_request(expired)) == CAPABILITY_EXPIRED
         for capability in (valid, valid[:1] + bytes([WRITE_RIGHT]) + valid[2:]):

@@ -165,3 +165,13 @@ def test_fsck_notices_a_file_that_vanished_under_a_running_depot(cluster):
     [depot] = cluster.list_processes(name=fragment["depot"])
     (Path(depot["data_dir"]) / "allocations" / f"{fragment['allocation']:016x}").unlink()
     assert count_errors(cluster.run_fsck()) == {"missing_allocations": 1, "degraded_segments": 1}
+
+
+def test_fsck_lists_every_file_of_a_lost_pack(start_cluster):
+    cluster = start_cluster("--depots", "ssd=3,capacity=0,archive=0", "--no-throttle")
+    paths = [cluster.mounts[0] / str(index) for index in range(1100)]
+    with ThreadPoolExecutor(16) as pool:
+        list(pool.map(lambda path: path.write_bytes(b"x"), paths))
+    cluster.kill_processes(cluster.list_processes(role="depot"))
+    assert {file["path"] for file in cluster.run_fsck()["damaged_files"] if file["unreadable"]} == \
+        {f"/{path.name}" for path in paths}

@@ -65,6 +65,17 @@ def test_copied_depot_configuration_does_not_replace_the_original(small_cluster,
 
 
 @needs_root
+def test_misspelt_client_is_not_reported_as_revoked(small_cluster):
+    [mount] = small_cluster.mounts
+    assert "no client named 'node71'" in get_refusal("client", "revoke", "node71", "--mount", mount)
+    assert run_exnode_json("client", "list", cwd=mount)["clients"] == []
+    for arguments in ["node71", "--offline"], ["node71", "--undo"], ["migrator0"]:
+        run_exnode("client", "revoke", *arguments, cwd=mount)
+    assert [row["name"] for row in run_exnode_json("client", "list", cwd=mount)["clients"]] == \
+        ["migrator0"]
+
+
+@needs_root
 def test_files_of_a_daemon_stay_private_and_its_own(small_cluster):
     small_cluster.stop()
     for role in "meta", "depot":

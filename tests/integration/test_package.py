@@ -1,15 +1,17 @@
 """The Debian package, unpacked outside the checkout, runs the main job from TOML files."""
 
+import errno
 import gzip
 import os
 import random
+import signal
 import subprocess
 import sys
 
 import pytest
-from support import MIB, generate_bytes
+from support import MIB, expect_errno, generate_bytes
 
-from harness.cluster import BIN_DIRECTORY
+from harness.cluster import BIN_DIRECTORY, wait_until
 
 
 def run_command(*arguments, **options):
@@ -50,14 +52,23 @@ def test_installed_package_runs_the_main_job(installed_root, tmp_path):
             for host in hosts:
                 run_deployment("start", host, "--roles", roles, "--format",
                                "--log-directory", tmp_path)
-        run_command(installed_root / "usr/sbin/mount.exnode", mount_config, mount_point,
-                    "-o", "rw,_netdev", env=environment)
+        helper_command = [installed_root / "usr/sbin/mount.exnode", mount_config, mount_point, "-o"]
+        run_command(*helper_command, "rw", env=environment)
+        assert "_netdev" in run_command("findmnt", "--mtab", mount_point)
         data = generate_bytes(5 * MIB, 1)
         (mount_point / "file").write_bytes(data)
         run_command("exnode", "migrate", mount_point / "file", "--policy", "capacity", "--wait",
                     env=environment)
         assert "6+3" in run_command("exnode", "show", mount_point / "file", env=environment)
         assert (mount_point / "file").read_bytes() == data
+        os.kill(int(run_command("pgrep", "--oldest", "--full", f"mount --config {mount_config}")),
+                signal.SIGKILL)
+        wait_until(lambda: subprocess.run(["stat", "--file-system", mount_point]).returncode, 30,
+                   "the mount is dead")
+        run_command(*helper_command, "ro", env=environment)
+        assert (mount_point / "file").read_bytes() == data
+        with expect_errno(errno.EROFS):
+            (mount_point / "file").unlink()
     finally:
         subprocess.run(["umount", "--force", "--lazy", mount_point], timeout=30)
         for host in hosts:

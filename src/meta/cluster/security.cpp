@@ -23,6 +23,13 @@ Status check_list_size(int size) {
   return make_error(ErrorCode::kNoSpace, "the list already has {} entries", kMaxListSize);
 }
 
+bool has_session(const Reader& store, const std::string& client_name) {
+  return std::ranges::any_of(list_sessions(store), [&](SessionId id) {
+    const auto session = store.load<pb::Session>(system_keys::make_session_key(id));
+    return session && session->client_name() == client_name;
+  });
+}
+
 Result<pb::Empty> restrict_client(CommandContext& context,
                                   const pb::RestrictClientRequest& request) {
   if (request.name().empty() || request.name().size() > kMaxNameSize) {
@@ -45,6 +52,10 @@ Result<pb::Empty> restrict_client(CommandContext& context,
   if (entry != restrictions.end()) {
     restriction = *entry;
     restrictions.erase(entry);
+  } else if (!request.is_offline() && !has_session(context.store, request.name())) {
+    return make_error(ErrorCode::kNotFound,
+                      "no client named '{}' is connected; correct the name, or pass --offline",
+                      escape_text(request.name()));
   }
   restriction.set_name(request.name());
   if (request.has_is_revoked()) restriction.set_is_revoked(request.is_revoked());

@@ -74,12 +74,16 @@ Result<pb::ListSegmentFilesReply> list_segment_files(QueryContext& context,
   if (!record) return reply;
   size_t visited_count = 0;
   for (const InodeId inode : list_segment_inodes(context.store, *record)) {
+    if (inode < request.start()) continue;
+    if (reply.inodes_size() == kMaxSegmentFiles || visited_count >= kMaxVisitedExtents) {
+      reply.set_next_start(inode);
+      break;
+    }
     scan_extents(context.store, inode, 0, kEndOfOffsets, [&](const Extent& extent) {
       if (extent.segment != request.segment() && ++visited_count < kMaxVisitedExtents) return true;
       reply.add_inodes(inode);
       return false;
     });
-    if (reply.inodes_size() == kMaxSegmentFiles) break;
   }
   return reply;
 }

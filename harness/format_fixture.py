@@ -1,0 +1,121 @@
+"""Writes a small crashed cluster into an archive, which later versions must still open.
+
+The archive holds no TLS key, and no path outside itself. It needs root.
+"""
+
+import argparse
+import hashlib
+import json
+import os
+import stat
+import subprocess
+import tempfile
+from pathlib import Path
+
+from harness.cluster import (Cluster, Json, get_exnode, migrate_paths, run_exnode, run_exnode_json,
+                             wait_until)
+
+MIB = 1 << 20
+QUOTA_USER = 4321
+STATE_FILE_NAME = "expected.json"
+CLUSTER_OPTIONS = ["--depots", "ssd=3,capacity=9,archive=14", "--migrators", 1, "--meta-shards", 2,
+                   "--lease-period", "5s", "--no-throttle"]
+# It has no age, so that it matches the same files on any date.
+RULES = 'scan_interval = "1s"\n[[rule]]\nname = "raw"\npattern = "*.h5"\npolicy = "archive"\n'
+
+
+def write_file(path: Path, size: int, offset: int = 0) -> None:
+    """Write bytes that compress well, and yet differ in every file and 4 KiB block."""
+    contents = b"".join((f"{path.parent.name}/{path.name} {start}\n".encode() * 4096)[:4096]
+                        for start in range(offset, offset + size, 4096))[:size]
+    with open(os.open(path, os.O_WRONLY | os.O_CREAT, 0o644), "wb") as file:
+        file.seek(offset)
+        file.write(contents)
+    with open(path, "rb") as reader:
+        reader.seek(offset)
+        if reader.read(size) != contents:
+            raise RuntimeError(f"{path} does not hold the bytes written at offset={offset}")
+
+
+def populate_tree(root: Path) -> None:
+    for policy in "mirror", "capacity", "archive":
+        directory = root / policy
+        directory.mkdir(parents=True)
+        write_file(directory / "large", 5 * MIB + 1)
+        write_file(directory / "large", 100, offset=MIB + 7)
+        for index in range(10):
+            write_file(directory / f"small{index}", 300 * index)
+        migrate_paths(policy, directory)
+    write_file(root / "archive/staged", 1000)
+    write_file(root / "sparse", 5000)
+    write_file(root / "sparse", 5000, offset=16 * MIB)
+    os.truncate(root / "sparse", 17 * MIB)
+    os.link(root / "capacity/small1", root / "hard-link")
+    os.symlink("archive/large", root / "symbolic-link")
+    os.mkfifo(root / "fifo")
+    os.rename(root / "mirror/small1", root / "archive/renamed")
+    os.unlink(root / "capacity/small2")
+    os.chown(root / "mirror/large", QUOTA_USER, QUOTA_USER)
+    os.setxattr(root / "sparse", "user.origin", b"\0\xff")
+    subprocess.run(["setfacl", "--modify", f"user:{QUOTA_USER}:rx,default:group:{QUOTA_USER}:r",
+                    root / "archive"], check=True)
+
+
+def describe_file(path: Path) -> Json:
+    status = path.lstat()
+    description: Json = {field: getattr(status, f"st_{field}") for field in [
+        "ino", "mode", "uid", "gid", "nlink", "size", "blocks", "mtime_ns", "ctime_ns"]}
+    if stat.S_ISLNK(status.st_mode):
+        return {**description, "target": os.readlink(path)}
+    if stat.S_ISREG(status.st_mode):
+        description["sha256"] = hashlib.sha256(path.read_bytes()).hexdigest()
+    return {**description,
+            "xattrs": {name: os.getxattr(path, name).hex() for name in os.listxattr(path)}}
+
+
+def describe_files(mount: Path) -> Json:
+    return {str(path.relative_to(mount)): describe_file(path) for path in mount.rglob("*")}
+
+
+def describe_settings(mount: Path) -> Json:
+    return {"policies": {str(path.relative_to(mount)): get_exnode(path)["policy"]
+                         for path in mount.rglob("*") if path.is_file() or path.is_dir()},
+            "rules": run_exnode("rules", "show", cwd=mount).stdout,
+            "quotas": run_exnode_json("quota", "list", cwd=mount)}
+
+
+def populate_cluster(cluster: Cluster) -> None:
+    """A clean stop puts one tree in RocksDB and the depots' indexes; the other stays in logs."""
+    [mount] = cluster.mounts
+    populate_tree(mount / "flushed")
+    run_exnode("rules", "apply", "/dev/stdin", input=RULES, cwd=mount)
+    run_exnode("quota", "set", "--user", QUOTA_USER, "--bytes", "12MiB", cwd=mount)
+    cluster.stop()
+    cluster.start()
+    populate_tree(mount / "unflushed")
+    wait_until(lambda: f'"bytes": {2 * (5 * MIB + 1)}' in json.dumps(
+        run_exnode_json("quota", "list", cwd=mount)), 30, "the quota counts both trees")
+    state = {"files": describe_files(mount), "settings": describe_settings(mount)}
+    (cluster.directory / STATE_FILE_NAME).write_text(json.dumps(state, indent=1))
+
+
+def create_fixture(archive_path: Path) -> None:
+    with tempfile.TemporaryDirectory() as directory:
+        with Cluster(Path(directory), *CLUSTER_OPTIONS) as cluster:
+            populate_cluster(cluster)
+            cluster.kill_processes(cluster.list_processes())
+        archive_path.parent.mkdir(exist_ok=True)
+        subprocess.run(["tar", "--create", "--xz", "--file", archive_path, "--sparse",
+                        "--directory", directory, "--exclude=*.pem", "--exclude=LOG*",
+                        "--exclude=pacing", "cluster.json", STATE_FILE_NAME, "config", "data",
+                        "mnt0"], check=True)
+
+
+def main() -> None:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("archive", type=Path, help="the .tar.xz file to write")
+    create_fixture(parser.parse_args().archive)
+
+
+if __name__ == "__main__":
+    main()
