@@ -13,7 +13,10 @@
 namespace exnode {
 namespace {
 
-constexpr Duration kMaxPollDuration = 1000us;
+constexpr Duration kBackgroundPollDuration = 1ms;
+/// Spans a whole fsync, so that each thread on its path still polls when the next one arrives.
+constexpr Duration kApplicationPollDuration = 4ms;
+constexpr Duration kApplicationWindow = 20ms;
 /// A shorter wait found its input ready, and says nothing about the next one.
 constexpr Duration kMinScoredDuration = 5us;
 /// A short wait adds 1 to the score. Heartbeats, which come a few at a time, never reach this.
@@ -26,6 +29,19 @@ constexpr Duration kLoadSampleInterval = 2ms;
 
 thread_local bool is_polling_enabled = false;
 thread_local int score = 0;
+std::atomic<TimePoint> last_application_time;
+std::atomic<TimePoint> last_replicated_time;
+
+/// Writes rarely, because every thread reads the cache line.
+void update_time(std::atomic<TimePoint>& time) {
+  const TimePoint now = Clock::now();
+  if (now - time.load() > kApplicationWindow / 4) time = now;
+}
+
+Duration choose_poll_duration(TimePoint now) {
+  const TimePoint last_time = std::max(last_application_time.load(), last_replicated_time.load());
+  return now - last_time < kApplicationWindow ? kApplicationPollDuration : kBackgroundPollDuration;
+}
 
 int get_core_count() {
   cpu_set_t cores;
@@ -60,17 +76,25 @@ bool has_idle_cores() {
   return result;
 }
 
-AdaptiveWait::AdaptiveWait() : start_time_(Clock::now()) {}
+void record_application_request() { update_time(last_application_time); }
+
+void record_replicated_request() { update_time(last_replicated_time); }
+
+bool has_application_requests() {
+  return Clock::now() - last_application_time.load() < kApplicationWindow;
+}
+
+AdaptiveWait::AdaptiveWait()
+    : start_time_(Clock::now()), limit_(choose_poll_duration(start_time_)) {}
 
 AdaptiveWait::~AdaptiveWait() {
   const Duration duration = Clock::now() - start_time_;
   if (!is_polling_enabled || duration < kMinScoredDuration) return;
-  score = std::clamp(score + (duration < kMaxPollDuration ? 1 : -kLongWaitPenalty), 0, kMaxScore);
+  score = std::clamp(score + (duration < limit_ ? 1 : -kLongWaitPenalty), 0, kMaxScore);
 }
 
 bool AdaptiveWait::should_poll() const {
-  return score >= kMinPollingScore && Clock::now() - start_time_ < kMaxPollDuration &&
-         has_idle_cores();
+  return score >= kMinPollingScore && Clock::now() - start_time_ < limit_ && has_idle_cores();
 }
 
 }  // namespace exnode

@@ -15,6 +15,14 @@ void enable_polling();
 /// idle.
 bool has_idle_cores();
 
+/// Lengthens this process's polling for a moment. An application's next synchronous request follows
+/// within milliseconds, whereas background work keeps several in flight.
+void record_application_request();
+/// As above, for a request that another node has replicated to this one.
+void record_replicated_request();
+/// Returns whether record_application_request() was called recently.
+bool has_application_requests();
+
 /// Spans one wait of the calling thread. Waking an idle core costs more than most steps of a small
 /// request, so a thread whose recent waits were short polls before it sleeps, while the machine has
 /// idle cores (journal/polling.md).
@@ -39,6 +47,7 @@ class AdaptiveWait {
 
  private:
   TimePoint start_time_;
+  Duration limit_;
 };
 
 /// A condition variable whose notifications can also be polled for.

@@ -2,6 +2,8 @@
 
 #include <pthread.h>
 
+#include "common/polling.h"
+
 namespace exnode::depot {
 namespace {
 
@@ -12,6 +14,7 @@ constexpr Duration kIdleTimeout = 5s;
 }  // namespace
 
 void Scheduler::submit(Job job) {
+  if (job.priority == pb::PRIORITY_FOREGROUND) record_application_request();
   std::unique_lock lock(mutex_);
   if (is_stopped_) return;
   if (job.exclusive_allocation) {
@@ -59,7 +62,8 @@ Scheduler::Selection Scheduler::select_job(TimePoint now) const {
 /// Ensures that a thread is available for the next job. Returns whether an idle one must be woken.
 bool Scheduler::request_worker() {
   if (is_stopped_ || select_job(TimePoint()).start_time == TimePoint::max()) return false;
-  if (idle_count_ > 0) return true;
+  if (has_poller_ && !is_poller_claimed_.exchange(true)) return false;
+  if (idle_count_ > (has_poller_ ? 1 : 0)) return true;
   ++idle_count_;
   const auto position = threads_.emplace(threads_.end());
   *position = std::thread(&Scheduler::run_worker, this, position);
@@ -68,6 +72,7 @@ bool Scheduler::request_worker() {
 
 void Scheduler::run_worker(ThreadList::iterator self) {
   pthread_setname_np(pthread_self(), "disk");
+  enable_polling();
   std::unique_lock lock(mutex_);
   TimePoint exit_time = Clock::now() + kIdleTimeout;
   while (!is_stopped_) {
@@ -79,7 +84,7 @@ void Scheduler::run_worker(ThreadList::iterator self) {
     } else if (selection.start_time != TimePoint::max()) {
       wake_up_.wait_until(lock, selection.start_time);
     } else if (now < exit_time) {
-      wake_up_.wait_until(lock, exit_time);
+      wait_for_job(lock, exit_time);
     } else {
       --idle_count_;
       ThreadList predecessors = std::exchange(exited_threads_, {});
@@ -89,6 +94,20 @@ void Scheduler::run_worker(ThreadList::iterator self) {
       return;
     }
   }
+}
+
+/// One worker at a time polls, and only for an application's small requests.
+void Scheduler::wait_for_job(std::unique_lock<std::mutex>& lock, TimePoint deadline) {
+  const AdaptiveWait wait;
+  if (!has_poller_ && has_application_requests() && wait.should_poll()) {
+    has_poller_ = true;
+    is_poller_claimed_ = false;
+    lock.unlock();
+    if (!wait.poll_until([&] { return is_poller_claimed_ && lock.try_lock(); })) lock.lock();
+    has_poller_ = false;
+    if (is_poller_claimed_ || is_stopped_) return;
+  }
+  wake_up_.wait_until(lock, deadline);
 }
 
 void Scheduler::run_job(size_t priority, TimePoint now, std::unique_lock<std::mutex>& lock) {

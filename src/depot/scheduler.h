@@ -2,6 +2,7 @@
 
 #include <absl/container/flat_hash_map.h>
 
+#include <atomic>
 #include <condition_variable>
 #include <deque>
 #include <functional>
@@ -55,6 +56,7 @@ class Scheduler {
   Selection select_job(TimePoint now) const;
   bool request_worker();
   void run_worker(ThreadList::iterator self);
+  void wait_for_job(std::unique_lock<std::mutex>& lock, TimePoint deadline);
   void run_job(size_t priority, TimePoint now, std::unique_lock<std::mutex>& lock);
   void finish_exclusive_job(AllocationId allocation);
 
@@ -68,7 +70,9 @@ class Scheduler {
   absl::flat_hash_map<AllocationId, std::list<Job>> blocked_jobs_;
   ThreadList threads_;
   ThreadList exited_threads_;
-  size_t idle_count_ = 0;  // Includes threads that are starting.
+  size_t idle_count_ = 0;    // Includes threads that are starting.
+  bool has_poller_ = false;  // An idle worker polls is_poller_claimed_ instead of sleeping.
+  std::atomic<bool> is_poller_claimed_ = false;
   bool is_stopped_ = false;
 };
 

@@ -53,6 +53,7 @@ void WorkerPool::run() {
   fuse_buf buffer{};
   while (receive_request(buffer)) {
     if (--receiver_count_ == 0) add_receiver();
+    record_application_request();
     fuse_session_process_buf(session_, &buffer);
     ++receiver_count_;
   }

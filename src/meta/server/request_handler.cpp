@@ -3,6 +3,7 @@
 #include "client/meta/protocol.h"
 #include "client/restrictions.h"
 #include "common/metrics.h"
+#include "common/polling.h"
 
 namespace exnode::meta {
 namespace {
@@ -109,6 +110,7 @@ void RequestHandler::execute_request(const rpc::Identity& peer, pb::MetaRequest 
     if (cluster && client::get_restriction(cluster->get_map(), peer.name).squashes_root())
       request.set_user(client::kNobodyId);
   }
+  if (peer.role == rpc::Role::kMount) record_application_request();
   const auto handler = check_request(peer, request);
   if (!handler) return responder.respond(make_reply(std::unexpected(handler.error())));
   const auto leader = replicas_.find_leader(request.shard());

@@ -161,13 +161,23 @@ bool ReplicaDriver::is_complete(const std::deque<Waiter>& waiters) const {
 }
 
 bool ReplicaDriver::has_task() const {
+  return has_urgent_task() || (!is_closed_ && count_applicable_entries() > 0);
+}
+
+Index ReplicaDriver::count_applicable_entries() const {
+  const Index applied_index = replica_.get_applied_index();
+  return std::max(replica_.get_applicable_index(), applied_index) - applied_index;
+}
+
+bool ReplicaDriver::has_urgent_task() const {
+  constexpr Index kFollowerBatchSize = 64;
   if (!next_task_.completions.empty() || next_task_.loses_leadership ||
       next_task_.aborts_transfer) {
     return true;
   }
   return !is_closed_ &&
-         (replica_.get_applicable_index() > replica_.get_applied_index() || is_gain_due() ||
-          is_complete(reads_) || is_complete(changes_) || flush_index_ != 0 ||
+         (count_applicable_entries() >= (replica_.is_leader() ? 1 : kFollowerBatchSize) ||
+          is_gain_due() || is_complete(reads_) || is_complete(changes_) || flush_index_ != 0 ||
           (transfer_ && transfer_->phase == Transfer::Phase::kRequested) ||
           replica_.get_installable_snapshot() != nullptr || replica_.has_snapshot_request());
 }

@@ -58,6 +58,8 @@ class ReplicaDriver {
   void close();
 
   bool has_task() const;
+  /// As has_task(), but false for a follower that has only a few entries to apply.
+  bool has_urgent_task() const;
   /// One task is in progress at a time.
   ApplyTask take_task();
   void finish_task(const ApplyTask& task);
@@ -89,6 +91,7 @@ class ReplicaDriver {
   void end_leadership();
   void end_transfer(Status status);
   bool is_gain_due() const;
+  Index count_applicable_entries() const;
   bool is_complete(const std::deque<Waiter>& waiters) const;
   void collect_entries(ApplyTask& task);
 

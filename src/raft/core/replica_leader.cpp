@@ -65,8 +65,10 @@ void Replica::send_appends(NodeId follower, Progress& progress) {
   if (std::exchange(progress.is_append_due, false)) {
     send_append(follower, progress, progress.next_index - 1);
   }
-  // Entries go out in the batches of the local log, which keeps the number of messages low.
-  const Index limit = log_.get_submitted_index();
+  // A few entries go out at once. More wait for the local log's batch, which saves messages.
+  constexpr Index kMaxEagerEntryCount = 8;
+  const bool is_eager = progress.next_index <= progress.match_index + kMaxEagerEntryCount;
+  const Index limit = is_eager ? log_.get_last_index() : log_.get_submitted_index();
   while (progress.mode == Progress::Mode::kReplicate && progress.next_index <= limit) {
     const Index acknowledged = progress.incarnation == 0
                                    ? std::max(progress.match_index, term_start_index_ - 1)

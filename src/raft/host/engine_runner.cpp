@@ -9,6 +9,24 @@
 
 namespace exnode::raft {
 
+namespace {
+
+/// No caller waits for a follower's entries, so they are applied in batches. A later dispatch, at
+/// the latest that of a tick, wakes the thread for those that are left.
+constexpr Duration kFollowerApplyInterval = 10ms;
+
+void wake_apply_thread(GroupSignals& signals) {
+  if (!signals.driver->has_task()) return;
+  if (!signals.driver->has_urgent_task()) {
+    const TimePoint now = Clock::now();
+    if (now < signals.next_follower_wake_time) return;
+    signals.next_follower_wake_time = now + kFollowerApplyInterval;
+  }
+  signals.task_ready.notify_one();
+}
+
+}  // namespace
+
 void exit_on_error(const Status& status, std::string_view operation) {
   if (status) return;
   exit_on_storage_failure(fmt::format("raft: cannot {}: {}", operation, status.error()));
@@ -80,6 +98,7 @@ EngineRunner::Lock EngineRunner::lock_engine() {
 }
 
 void EngineRunner::handle_envelope(const pb::RaftEnvelope& envelope) {
+  if (envelope.has_application_requests()) record_replicated_request();
   Lock lock = lock_engine();
   if (!is_running_) return;
   engine_->handle_envelope(envelope);
@@ -104,7 +123,7 @@ void EngineRunner::dispatch(Lock& lock) {
   for (auto& [group, signals] : groups_) {
     signals->lease_expiry = signals->driver->get_lease_expiry();
     signals->leader = signals->driver->get_replica().get_leader();
-    if (signals->driver->has_task()) signals->task_ready.notify_one();
+    wake_apply_thread(*signals);
   }
   if (engine_->has_log_write()) wake_log_thread();
   if (!is_sending_) send_envelopes(lock);
@@ -121,6 +140,7 @@ void EngineRunner::send_envelopes(Lock& lock) {
     }
     lock.unlock();
     for (size_t index = 0; index < envelopes.size(); ++index) {
+      envelopes[index].set_has_application_requests(has_application_requests());
       if (channels[index] != nullptr) channels[index]->send(kEnvelopeMethod, envelopes[index]);
     }
     envelopes.clear();

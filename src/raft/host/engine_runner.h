@@ -24,6 +24,7 @@ struct GroupSignals {
   // Guarded by the EngineRunner's lock.
   ReplicaDriver* driver = nullptr;  ///< Null unless the replica is open.
   std::filesystem::path install_directory;
+  TimePoint next_follower_wake_time;
 };
 
 /// Runs an Engine on real threads, sockets and files. Whichever thread has an input takes the lock,
@@ -57,8 +58,6 @@ class EngineRunner {
   GroupSignals* find_signals(GroupId group);
   /// Carries out the Engine's outputs. Releases the lock while it sends.
   void dispatch(Lock& lock);
-  /// Cheaper than dispatch() after a proposal: the log thread sends it with the rest of its batch.
-  void wake_log_thread() { write_ready_.notify_one(); }
   void wait_for_log_write(Lock& lock);
   /// Waits until `is_done()`, which is evaluated after each dispatch().
   bool wait_until(Lock& lock, Duration timeout, const std::function<bool()>& is_done) {
@@ -68,6 +67,7 @@ class EngineRunner {
   const HostOptions& get_options() const { return options_; }
 
  private:
+  void wake_log_thread() { write_ready_.notify_one(); }
   void run_log_thread();
   void write_log(Lock& lock);
   void send_envelopes(Lock& lock);

@@ -38,12 +38,9 @@ void HostedGroup::propose(Buffer command, std::unique_ptr<Proposal> proposal, Te
   EngineRunner::Lock lock = runner_->lock_engine();
   Status status = check_open();
   if (status) status = signals_.driver->propose(std::move(command), proposal, expected_term);
+  if (status) return runner_->dispatch(lock);
   lock.unlock();
-  if (status) {
-    runner_->wake_log_thread();
-  } else if (proposal) {
-    proposal->fail(status.error());
-  }
+  if (proposal) proposal->fail(status.error());
 }
 
 std::optional<TimePoint> HostedGroup::get_lease_expiry() const {

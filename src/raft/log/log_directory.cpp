@@ -19,12 +19,19 @@ namespace fs = std::filesystem;
 
 constexpr size_t kMaxSpareCount = 4;
 constexpr size_t kZeroChunkBytes = 16 * kKiB;
+/// One such piece at a time is in the device's queue, ahead of commits.
+constexpr size_t kWritebackBytes = 8 * kZeroChunkBytes;
 
 Status write_zero_file(const fs::path& path, size_t file_bytes) {
   const FileDescriptor descriptor = TRY(open_file(path, O_WRONLY | O_CREAT | O_TRUNC));
   const std::string zeros(kZeroChunkBytes, '\0');
   for (size_t offset = 0; offset < file_bytes; offset += zeros.size()) {
     TRY(write_at(descriptor.get(), zeros, offset));
+    if ((offset + zeros.size()) % kWritebackBytes == 0 &&
+        sync_file_range(descriptor.get(), 0, 0,
+                        SYNC_FILE_RANGE_WRITE | SYNC_FILE_RANGE_WAIT_AFTER) != 0) {
+      return make_system_error("write back", path.native());
+    }
   }
   if (fsync(descriptor.get()) != 0) return make_system_error("fsync", path.native());
   return {};
