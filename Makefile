@@ -8,7 +8,7 @@ TEST_WORKER_COUNT ?= $(shell echo $$(( ($(CORE_COUNT) + 5) / 6 )))
 export EXNODE_BIN_DIR := $(abspath $(BUILD)/bin)
 
 .PHONY: all configure demo test unit-test integration-test fault-test simulate fuzz lint bench clean
-.PHONY: program-test limit-test check-alerts package bench-posix
+.PHONY: program-test limit-test check-alerts package install bench-posix
 
 all: configure
 	cmake --build $(BUILD) -j $(CORE_COUNT) --target exnode
@@ -90,7 +90,10 @@ check-alerts:
 package: configure
 	@scripts/install-packages package
 	cmake --build $(BUILD) -j $(CORE_COUNT) --target manual
-	cd $(BUILD) && cpack
+	cd $(BUILD) && rm -f exnode_*.deb && cpack
+
+install: package
+	$(if $(filter 0,$(shell id -u)),,sudo) apt-get install --yes --reinstall ./$(BUILD)/exnode_*.deb
 
 clean:
 	rm -rf build

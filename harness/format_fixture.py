@@ -26,7 +26,7 @@ RULES = 'scan_interval = "1s"\n[[rule]]\nname = "raw"\npattern = "*.h5"\npolicy 
 
 def write_file(path: Path, size: int, offset: int = 0) -> None:
     """Write bytes that compress well, and yet differ in every file and 4 KiB block."""
-    contents = b"".join((f"{path.parent.name}/{path.name} {start}\n".encode() * 4096)[:4096]
+    contents = b"".join(f"{path.parent.name}/{path.name} {start}".encode().ljust(4096, b".")
                         for start in range(offset, offset + size, 4096))[:size]
     with open(os.open(path, os.O_WRONLY | os.O_CREAT, 0o644), "wb") as file:
         file.seek(offset)
