@@ -27,7 +27,7 @@ class LeaderContext {
   virtual uint64_t generate_random() = 0;
   virtual std::shared_ptr<const ClusterView> get_cluster() const = 0;
   /// Returns applied state that includes every command acknowledged by this leader or an earlier
-  /// one. It may be ahead of the events delivered so far.
+  /// one. It may be ahead of the events delivered so far. Only the strand may read it.
   virtual std::shared_ptr<const Reader> get_snapshot() const = 0;
   /// Sends `signal` to `session` with its next heartbeat reply; may be lost.
   virtual void signal_session(SessionId session, op::Signal signal) = 0;

@@ -9,6 +9,7 @@
 #include "meta/layout/module.h"
 #include "meta/layout/segment_table.h"
 #include "meta/namespace/inode_table.h"
+#include "meta/namespace/usage.h"
 #include "support/memory_depot.h"
 #include "support/test_shards.h"
 
@@ -54,9 +55,12 @@ class LayoutCluster {
 
   void set_policy(InodeId id, PolicyId policy) {
     pb::Inode inode = get_inode(id);
-    inode.set_policy(policy);
-    shards.run_command(kShard,
-                       [&](CommandContext& context) { store_inode_policy(context, inode); });
+    shards.run_command(kShard, [&](CommandContext& context) {
+      PolicyUsageEditor usage;
+      usage.set_policy(inode, policy);
+      store_inode_policy(context, inode);
+      usage.flush(context.store);
+    });
   }
 
   /// Runs the deletion hooks; the inode record stays.

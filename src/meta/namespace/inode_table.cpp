@@ -33,7 +33,6 @@ void store_inode(CommandContext& context, pb::Inode& inode) {
 }
 
 void store_inode_policy(CommandContext& context, const pb::Inode& inode) {
-  update_stored_usage(context.store, inode);
   context.store.store(make_inode_key(inode.id()), inode);
 }
 

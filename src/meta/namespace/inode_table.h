@@ -16,7 +16,8 @@ Result<pb::Inode> load_inode(const Reader& store, InodeId id);
 /// Keeps its owners' usage current, and never fails on a quota; see check_quota.
 void store_inode(CommandContext& context, pb::Inode& inode);
 
-/// Stores a change of the policy fields only, which no client cache depends on.
+/// Stores a change of the policy fields only, which no client cache depends on. The caller
+/// accounts for a new policy with a PolicyUsageEditor.
 void store_inode_policy(CommandContext& context, const pb::Inode& inode);
 
 /// As store_inode, for a change that leaves the owner, policy and mapped bytes alone. Without

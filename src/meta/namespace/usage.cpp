@@ -22,18 +22,22 @@ void store_usage(Transaction& store, const pb::Usage& usage) {
   store.store(key, usage);
 }
 
-/// `sign` is 1 or -1.
-void charge_inode(pb::Usage& usage, const pb::Inode& inode, int64_t sign) {
+void charge_policy(pb::Usage& usage, PolicyId policy, int64_t byte_count, int64_t inode_count) {
   auto& policies = *usage.mutable_policies();
   auto part = std::find_if(policies.begin(), policies.end(),
-                           [&](const auto& other) { return other.policy() == inode.policy(); });
+                           [&](const auto& other) { return other.policy() == policy; });
   if (part == policies.end()) {
-    policies.Add()->set_policy(inode.policy());
+    policies.Add()->set_policy(policy);
     part = policies.end() - 1;
   }
-  part->set_bytes(part->bytes() + sign * inode.mapped_bytes());
-  part->set_inodes(part->inodes() + sign);
+  part->set_bytes(part->bytes() + byte_count);
+  part->set_inodes(part->inodes() + inode_count);
   if (part->inodes() == 0) policies.erase(part);
+}
+
+/// `sign` is 1 or -1.
+void charge_inode(pb::Usage& usage, const pb::Inode& inode, int64_t sign) {
+  charge_policy(usage, inode.policy(), sign * static_cast<int64_t>(inode.mapped_bytes()), sign);
 }
 
 void move_charge(Transaction& store, const pb::Inode* old_inode, const pb::Inode* new_inode,
@@ -114,6 +118,28 @@ void update_usage(Transaction& store, const pb::Inode* old_inode, const pb::Inod
               [](const pb::Inode& inode) { return make_user_subject(inode.uid()); });
   move_charge(store, old_inode, new_inode,
               [](const pb::Inode& inode) { return make_group_subject(inode.gid()); });
+}
+
+void PolicyUsageEditor::set_policy(pb::Inode& inode, PolicyId policy) {
+  for (const QuotaSubject subject :
+       {make_user_subject(inode.uid()), make_group_subject(inode.gid())}) {
+    for (const auto& [charged_policy, sign] : {std::pair(inode.policy(), -1), {policy, 1}}) {
+      Difference& difference = differences_[subject][charged_policy];
+      difference.byte_count += sign * static_cast<int64_t>(inode.mapped_bytes());
+      difference.inode_count += sign;
+    }
+  }
+  inode.set_policy(policy);
+}
+
+void PolicyUsageEditor::flush(Transaction& store) {
+  for (const auto& [subject, policies] : std::exchange(differences_, {})) {
+    pb::Usage usage = load_usage(store, subject);
+    for (const auto& [policy, difference] : policies) {
+      charge_policy(usage, policy, difference.byte_count, difference.inode_count);
+    }
+    store_usage(store, usage);
+  }
 }
 
 Status check_subject_quota(const Reader& store, QuotaSubject subject, uint64_t added_bytes,

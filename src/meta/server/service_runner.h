@@ -33,7 +33,9 @@ class ServiceRunner final : public LeaderContext,
   int64_t get_wall_time_ns() const override { return exnode::get_wall_time_ns(); }
   uint64_t generate_random() override { return random_(); }
   std::shared_ptr<const ClusterView> get_cluster() const override { return node_.maps->get_view(); }
-  std::shared_ptr<const Reader> get_snapshot() const override { return store_->get_snapshot(); }
+  std::shared_ptr<const Reader> get_snapshot() const override {
+    return store_->get_snapshot()->create_batch_reader();
+  }
   void signal_session(SessionId session, op::Signal signal) override;
   void post(std::move_only_function<void()> function) override;
   void propose_raw(const op::Descriptor& operation, std::string body, pb::Priority priority,

@@ -45,8 +45,8 @@ size_t ShardReplica::apply_batch(std::span<raft::CommittedEntry> entries) {
   static auto& batch_seconds =
       get_latency_histogram("exnode_meta_apply_batch_seconds", "Time to apply and write one batch");
   const auto leader = get_leader();
-  const auto snapshot = store_->get_snapshot();
-  Overlay overlay(*snapshot);
+  const auto reader = store_->get_snapshot()->create_batch_reader();
+  Overlay overlay(*reader);
   std::vector<AppliedCommand> commands;
   const TimePoint start_time = Clock::now();
   TimePoint time = start_time;

@@ -1,6 +1,23 @@
 #include "meta/store/overlay.h"
 
+#include "meta/store/merge_changes.h"
+
 namespace exnode::meta {
+namespace {
+
+struct ChangeCursor {
+  std::optional<KeyChange> peek_change() const {
+    if (position == end || !position->first.starts_with(prefix)) return std::nullopt;
+    return KeyChange{position->first, position->second};
+  }
+  void advance() { ++position; }
+
+  Overlay::Changes::const_iterator position;
+  Overlay::Changes::const_iterator end;
+  std::string_view prefix;
+};
+
+}  // namespace
 
 std::optional<std::string> Overlay::get(const Key& key) const {
   const Changes& changes = get_changes(key.get_family());
@@ -10,26 +27,9 @@ std::optional<std::string> Overlay::get(const Key& key) const {
 
 void Overlay::scan(const Key& prefix, const Key& start, Visitor visitor) const {
   const Changes& changes = get_changes(prefix.get_family());
-  auto change = changes.lower_bound(std::max(prefix.get_bytes(), start.get_bytes()));
-  bool should_continue = true;
-  const auto has_change = [&] {
-    return should_continue && change != changes.end() &&
-           change->first.starts_with(prefix.get_bytes());
-  };
-  const auto visit_change = [&] {
-    if (change->second) should_continue = visitor(change->first, *change->second);
-    ++change;
-  };
-  base_.scan(prefix, start, [&](std::string_view key, std::string_view value) {
-    while (has_change() && change->first < key) visit_change();
-    if (has_change() && change->first == key) {
-      visit_change();
-    } else if (should_continue) {
-      should_continue = visitor(key, value);
-    }
-    return should_continue;
-  });
-  while (has_change()) visit_change();
+  ChangeCursor cursor{changes.lower_bound(std::max(prefix.get_bytes(), start.get_bytes())),
+                      changes.end(), prefix.get_bytes()};
+  merge_changes(cursor, [&](Visitor merge) { base_.scan(prefix, start, merge); }, visitor);
 }
 
 void Overlay::set_value(const Key& key, std::optional<std::string> value) {

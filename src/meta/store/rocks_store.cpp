@@ -1,32 +1,34 @@
 #include "meta/store/rocks_store.h"
 
+#include <pthread.h>
 #include <rocksdb/cache.h>
 #include <rocksdb/db.h>
 #include <rocksdb/filter_policy.h>
 #include <rocksdb/table.h>
 #include <rocksdb/utilities/checkpoint.h>
 #include <rocksdb/utilities/table_properties_collectors.h>
-#include <rocksdb/write_buffer_manager.h>
 #include <spdlog/spdlog.h>
 #include <unistd.h>
 
 #include <charconv>
 
 #include "common/buffer.h"
+#include "common/clock.h"
 #include "common/file.h"
+#include "meta/store/batch_reader.h"
+#include "meta/store/buffered_snapshot.h"
 #include "meta/store/system_keys.h"
 
 namespace exnode::meta {
 
 struct StoreMemory {
   std::shared_ptr<rocksdb::Cache> block_cache;
-  std::shared_ptr<rocksdb::WriteBufferManager> write_buffers;
+  size_t write_buffer_bytes;
+  std::atomic<size_t> store_count = 0;
 };
 
 std::shared_ptr<StoreMemory> create_store_memory(size_t total_bytes) {
-  return std::make_shared<StoreMemory>(
-      rocksdb::NewLRUCache(total_bytes / 2),
-      std::make_shared<rocksdb::WriteBufferManager>(total_bytes / 2));
+  return std::make_shared<StoreMemory>(rocksdb::NewLRUCache(total_bytes / 2), total_bytes / 2);
 }
 
 /// An open RocksDB database, shared with its snapshots.
@@ -57,6 +59,12 @@ namespace {
 
 constexpr std::array<const char*, kFamilyCount> kFamilyNames{"default", "namespace", "layout",
                                                              "work"};
+
+/// Bounds the log that a restart replays.
+constexpr size_t kMaxBufferBytes = 32 * kMiB;
+constexpr size_t kMinBufferBytes = kMiB;
+/// A store holds two buffers and, during a flush, copies in a write batch and in a memtable.
+constexpr size_t kBuffersPerStore = 4;
 
 void check_status(const rocksdb::Status& status, const Database& database) {
   if (status.ok()) return;
@@ -100,7 +108,7 @@ std::string get_prefix_end(std::string_view prefix) {
   return end;
 }
 
-class RocksSnapshot final : public Snapshot {
+class RocksSnapshot final : public Snapshot, public std::enable_shared_from_this<RocksSnapshot> {
  public:
   RocksSnapshot(std::shared_ptr<Database> database, uint64_t index)
       : database_(std::move(database)), index_(index) {
@@ -109,6 +117,15 @@ class RocksSnapshot final : public Snapshot {
   ~RocksSnapshot() override { database_->rocks->ReleaseSnapshot(options_.snapshot); }
 
   uint64_t get_index() const override { return index_; }
+
+  std::shared_ptr<const Snapshot> create_batch_reader() const override {
+    return std::make_shared<BatchReader>(shared_from_this(), [this](Family family) {
+      rocksdb::ReadOptions options = options_;
+      options.max_skippable_internal_keys = BatchReader::kMaxSkippedVersionCount;
+      return std::unique_ptr<rocksdb::Iterator>(
+          database_->rocks->NewIterator(options, database_->get_family(family)));
+    });
+  }
 
   std::optional<std::string> get(const Key& key) const override {
     return read_value(*database_, options_, key);
@@ -145,12 +162,11 @@ class RocksSnapshot final : public Snapshot {
   rocksdb::ReadOptions options_;
 };
 
-rocksdb::DBOptions make_database_options(const StoreMemory& memory) {
+rocksdb::DBOptions make_database_options() {
   rocksdb::DBOptions options;
   options.create_if_missing = true;
   options.create_missing_column_families = true;
   options.atomic_flush = true;
-  options.write_buffer_manager = memory.write_buffers;
   // With one writer, this lets the skip list resume each insertion from the previous key.
   options.allow_concurrent_memtable_write = false;
   options.max_background_jobs = 8;
@@ -179,11 +195,7 @@ rocksdb::ColumnFamilyOptions make_family_options(const StoreMemory& memory) {
 
   rocksdb::ColumnFamilyOptions options;
   options.table_factory.reset(rocksdb::NewBlockBasedTableFactory(table));
-  options.write_buffer_size = 16 * kMiB;
-  options.max_write_buffer_number = 6;
   options.arena_block_size = 256 * kKiB;
-  options.memtable_whole_key_filtering = true;
-  options.memtable_prefix_bloom_size_ratio = 0.02;
   options.level_compaction_dynamic_level_bytes = true;
   options.compression = rocksdb::kLZ4Compression;
   // Queues and emptied directories leave runs of deletion markers, which slow scans.
@@ -210,6 +222,25 @@ Status check_format_version(const std::filesystem::path& directory, const StoreM
   return make_error(ErrorCode::kUnsupportedVersion,
                     "store {} has format version {}; this program supports {}", directory.string(),
                     version, RocksStore::kFormatVersion);
+}
+
+/// Durably stores `buffer` as the state at log index `index`. One batch makes that atomic.
+void flush_buffer(const Database& database, const WriteBuffer& buffer, uint64_t index) {
+  rocksdb::WriteBatch batch(buffer.get_memory_bytes());
+  const auto add_change = [&](Family family, std::string_view key, WriteBuffer::Value value) {
+    auto* handle = database.get_family(family);
+    check_status(value ? batch.Put(handle, key, *value) : batch.Delete(handle, key), database);
+  };
+  const auto add_number = [&](const Key& key, uint64_t number) {
+    add_change(key.get_family(), key.get_bytes(), std::to_string(number));
+  };
+  add_number(system_keys::make_applied_index_key(), index);
+  add_number(system_keys::make_format_version_key(), RocksStore::kFormatVersion);
+  buffer.visit_changes(add_change);
+  rocksdb::WriteOptions options;
+  options.disableWAL = true;
+  check_status(database.rocks->Write(options, &batch), database);
+  check_status(database.rocks->Flush({}, database.families), database);
 }
 
 /// Returns the newest generation in `directory`, or 1, and deletes the others.
@@ -241,6 +272,17 @@ Result<std::unique_ptr<RocksStore>> RocksStore::open(std::filesystem::path direc
   return store;
 }
 
+RocksStore::RocksStore(std::filesystem::path directory, std::shared_ptr<StoreMemory> memory)
+    : directory_(std::move(directory)), memory_(std::move(memory)) {
+  ++memory_->store_count;
+}
+
+RocksStore::~RocksStore() {
+  start_flush();
+  wait_for_flush();
+  --memory_->store_count;
+}
+
 Status RocksStore::open_generation(uint64_t generation) {
   auto database = std::make_shared<Database>();
   database->directory = directory_ / std::to_string(generation);
@@ -249,16 +291,20 @@ Status RocksStore::open_generation(uint64_t generation) {
   families.reserve(kFamilyCount);
   for (const char* name : kFamilyNames) families.emplace_back(name, make_family_options(*memory_));
   rocksdb::DB* rocks = nullptr;
-  TRY(convert_status(rocksdb::DB::Open(make_database_options(*memory_), database->directory,
-                                       families, &database->families, &rocks),
+  TRY(convert_status(rocksdb::DB::Open(make_database_options(), database->directory, families,
+                                       &database->families, &rocks),
                      "open store", database->directory));
   database->rocks.reset(rocks);
 
   if (database_) database_->is_replaced = true;
   database_ = std::move(database);
   generation_ = generation;
-  has_format_version_ = false;
-  publish_snapshot(read_number(*database_, system_keys::make_applied_index_key()));
+  const uint64_t index = read_number(*database_, system_keys::make_applied_index_key());
+  std::shared_ptr<const Snapshot> old_snapshot;
+  const std::lock_guard lock(snapshot_mutex_);
+  base_ = std::make_shared<RocksSnapshot>(database_, index);
+  buffer_ = nullptr;
+  old_snapshot = publish_snapshot();
   return {};
 }
 
@@ -267,32 +313,52 @@ std::shared_ptr<const Snapshot> RocksStore::get_snapshot() const {
   return snapshot_;
 }
 
-void RocksStore::publish_snapshot(uint64_t index) {
-  std::shared_ptr<const Snapshot> snapshot = std::make_shared<RocksSnapshot>(database_, index);
-  const std::lock_guard lock(snapshot_mutex_);
-  snapshot_.swap(snapshot);
+std::shared_ptr<const Snapshot> RocksStore::publish_snapshot() {
+  return std::exchange(snapshot_, buffer_ ? std::make_shared<BufferedSnapshot>(
+                                                base_, buffer_, buffer_version_, applied_index_)
+                                          : base_);
+}
+
+size_t RocksStore::get_buffer_limit() const {
+  return std::clamp(memory_->write_buffer_bytes / kBuffersPerStore / memory_->store_count,
+                    kMinBufferBytes, kMaxBufferBytes);
 }
 
 void RocksStore::write_changes(const Overlay& overlay, uint64_t index) {
-  rocksdb::WriteBatch batch;
-  const auto put_number = [&](const Key& key, uint64_t number) {
-    auto* family = database_->get_family(key.get_family());
-    check_status(batch.Put(family, key.get_bytes(), std::to_string(number)), *database_);
+  const size_t limit = get_buffer_limit();
+  const auto buffer = buffer_ ? buffer_ : std::make_shared<WriteBuffer>(limit);
+  const uint64_t version = buffer->add_version(overlay);
+  std::unique_lock lock(snapshot_mutex_);
+  buffer_ = buffer;
+  buffer_version_ = version;
+  applied_index_ = index;
+  const auto old_snapshot = publish_snapshot();
+  lock.unlock();
+  if (buffer->get_memory_bytes() >= 2 * limit) wait_for_flush();
+  if (buffer->get_memory_bytes() >= limit) request_flush();
+}
+
+void RocksStore::wait_for_flush() const {
+  if (flush_.valid()) flush_.wait();
+}
+
+void RocksStore::start_flush() {
+  wait_for_flush();
+  if (!buffer_) return;
+  std::unique_lock lock(snapshot_mutex_);
+  base_ = snapshot_;
+  std::shared_ptr<const WriteBuffer> full_buffer = std::move(buffer_);
+  lock.unlock();
+  const auto flush = [this, index = applied_index_](std::shared_ptr<const WriteBuffer> buffer) {
+    pthread_setname_np(pthread_self(), "store-flush");
+    flush_buffer(*database_, *buffer, index);
+    std::shared_ptr<const Snapshot> base = std::make_shared<RocksSnapshot>(database_, index);
+    std::shared_ptr<const Snapshot> old_snapshot;
+    const std::lock_guard flush_lock(snapshot_mutex_);
+    base_.swap(base);
+    old_snapshot = publish_snapshot();
   };
-  put_number(system_keys::make_applied_index_key(), index);
-  if (!std::exchange(has_format_version_, true)) {
-    put_number(system_keys::make_format_version_key(), kFormatVersion);
-  }
-  for (size_t family = 0; family < kFamilyCount; ++family) {
-    auto* handle = database_->families[family];
-    for (const auto& [key, value] : overlay.get_changes(static_cast<Family>(family))) {
-      check_status(value ? batch.Put(handle, key, *value) : batch.Delete(handle, key), *database_);
-    }
-  }
-  rocksdb::WriteOptions options;
-  options.disableWAL = true;
-  check_status(database_->rocks->Write(options, &batch), *database_);
-  publish_snapshot(index);
+  flush_ = std::async(std::launch::async, flush, std::move(full_buffer));
 }
 
 std::weak_ptr<const void> RocksStore::get_database_lifetime() const { return database_->lifetime; }
@@ -304,13 +370,13 @@ uint64_t RocksStore::get_durable_index() const {
 }
 
 void RocksStore::request_flush() {
-  rocksdb::FlushOptions options;
-  options.wait = false;
-  options.allow_write_stall = true;  // Otherwise the call may block.
-  check_status(database_->rocks->Flush(options, database_->families), *database_);
+  if (!flush_.valid() || flush_.wait_for(Duration::zero()) == std::future_status::ready)
+    start_flush();
 }
 
 Status RocksStore::create_checkpoint(const std::filesystem::path& directory) {
+  start_flush();
+  wait_for_flush();
   rocksdb::Checkpoint* created = nullptr;
   check_status(rocksdb::Checkpoint::Create(database_->rocks.get(), &created), *database_);
   const std::unique_ptr<rocksdb::Checkpoint> checkpoint(created);
@@ -318,6 +384,7 @@ Status RocksStore::create_checkpoint(const std::filesystem::path& directory) {
 }
 
 Status RocksStore::install_checkpoint(const std::filesystem::path& directory) {
+  wait_for_flush();
   const std::filesystem::path target = directory_ / std::to_string(generation_ + 1);
   TRY(sync_directory(directory));
   if (::rename(directory.c_str(), target.c_str()) != 0) {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <filesystem>
+#include <future>
 #include <memory>
 #include <mutex>
 
@@ -13,16 +14,21 @@ struct StoreMemory;
 std::shared_ptr<StoreMemory> create_store_memory(size_t total_bytes);
 
 class Database;
+class WriteBuffer;
 
 /// An immutable view of a store. It stays readable after the store is closed or replaced.
 class Snapshot : public Reader {
  public:
   /// Returns the last log entry that the view reflects.
   virtual uint64_t get_index() const = 0;
+  /// Returns a reader of this view for one thread and one batch of work. It is several times faster
+  /// for gets of neighboring keys in ascending order, and pins memory while it exists.
+  virtual std::shared_ptr<const Snapshot> create_batch_reader() const = 0;
 };
 
-/// One shard's state in RocksDB. There is no write-ahead log: the Raft log is replayed from the
-/// applied index, which is flushed atomically with the data. Only get_snapshot() is thread-safe.
+/// One shard's state in RocksDB, below a write buffer that another thread flushes. There is no
+/// write-ahead log: the Raft log is replayed from the applied index, which is flushed atomically
+/// with the data. Only get_snapshot() is thread-safe.
 class RocksStore {
  public:
   static constexpr uint64_t kFormatVersion = 1;
@@ -30,6 +36,8 @@ class RocksStore {
   /// Creates an empty store if `directory` has none.
   static Result<std::unique_ptr<RocksStore>> open(std::filesystem::path directory,
                                                   std::shared_ptr<StoreMemory> memory);
+  /// Flushes all writes.
+  ~RocksStore();
 
   /// Returns the state after the last write; cheap.
   std::shared_ptr<const Snapshot> get_snapshot() const;
@@ -37,7 +45,7 @@ class RocksStore {
   void write_changes(const Overlay& overlay, uint64_t index);
 
   uint64_t get_durable_index() const;
-  /// Starts to make all writes durable, and returns at once.
+  /// Starts to make all writes durable, unless a flush is in progress, and returns at once.
   void request_flush();
   Status create_checkpoint(const std::filesystem::path& directory);
   /// Replaces all state by renaming `directory`, a synced checkpoint.
@@ -46,18 +54,27 @@ class RocksStore {
   std::weak_ptr<const void> get_database_lifetime() const;
 
  private:
-  RocksStore(std::filesystem::path directory, std::shared_ptr<StoreMemory> memory)
-      : directory_(std::move(directory)), memory_(std::move(memory)) {}
+  RocksStore(std::filesystem::path directory, std::shared_ptr<StoreMemory> memory);
 
   Status open_generation(uint64_t generation);
-  void publish_snapshot(uint64_t index);
+  size_t get_buffer_limit() const;
+  /// Waits for the previous flush, and starts one of the active buffer unless that is empty.
+  void start_flush();
+  void wait_for_flush() const;
+  /// Requires `snapshot_mutex_`. Returns the old snapshot, to be released without the mutex.
+  std::shared_ptr<const Snapshot> publish_snapshot();
 
   std::filesystem::path directory_;
   std::shared_ptr<StoreMemory> memory_;
   uint64_t generation_ = 0;  // Names the database's subdirectory; each checkpoint starts a new one.
   std::shared_ptr<Database> database_;
-  bool has_format_version_ = false;
-  mutable std::mutex snapshot_mutex_;
+  std::future<void> flush_;
+
+  mutable std::mutex snapshot_mutex_;     // For the members below.
+  std::shared_ptr<const Snapshot> base_;  // The database, and the buffer that is being flushed.
+  std::shared_ptr<WriteBuffer> buffer_;   // Null while no write is newer than `base_`.
+  uint64_t buffer_version_ = 0;
+  uint64_t applied_index_ = 0;
   std::shared_ptr<const Snapshot> snapshot_;
 };
 

@@ -97,7 +97,6 @@ class JobVisitor {
                    return std::ssize(children) < limit;
                  });
     const bool is_partial = std::ssize(children) == limit;
-    queue_.set_partial_directory(is_partial ? scan.directory() : 0);
     if (is_partial) {
       context_.store.store(key, scan);
     } else {

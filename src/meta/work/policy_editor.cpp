@@ -57,12 +57,17 @@ void PolicyEditor::change_policy(pb::Inode& inode, PolicyId policy, uint32_t epo
       fail_superseded_job(job.id(), inode.id());
     }
   }
-  inode.set_policy(policy);
+  usage_.set_policy(inode, policy);
   inode.set_policy_epoch(epoch);
   store_inode_policy(context_, inode);
   if (S_ISREG(inode.mode()) && inode.mapped_bytes() > 0) {
     queues_.add_task(queue, inode, 0, inode.size());
   }
+}
+
+void PolicyEditor::flush() {
+  queues_.flush();
+  usage_.flush(context_.store);
 }
 
 Result<pb::Empty> set_policy(CommandContext& context, const pb::SetPolicyRequest& request) {

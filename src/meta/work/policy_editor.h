@@ -1,5 +1,6 @@
 #pragma once
 
+#include "meta/namespace/usage.h"
 #include "meta/work/task_queue.h"
 
 namespace exnode::meta {
@@ -33,7 +34,7 @@ class PolicyEditor {
   /// Sets a policy outside any job; a regular file starts migrating.
   void set_policy(pb::Inode& inode, PolicyId policy, bool is_explicit);
 
-  void flush() { queues_.flush(); }
+  void flush();
 
  private:
   void change_policy(pb::Inode& inode, PolicyId policy, uint32_t epoch, QueueId queue);
@@ -41,6 +42,7 @@ class PolicyEditor {
   CommandContext& context_;
   const pb::JobTable jobs_;
   QueueEditor queues_;
+  PolicyUsageEditor usage_;
 };
 
 Result<pb::Empty> set_policy(CommandContext& context, const pb::SetPolicyRequest& request);

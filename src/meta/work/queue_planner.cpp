@@ -2,6 +2,7 @@
 
 #include "common/buffer.h"
 #include "meta/namespace/inode_table.h"
+#include "meta/work/job_discovery.h"
 
 namespace exnode::meta {
 namespace {
@@ -16,8 +17,8 @@ constexpr Duration kRetryDelay = 1s;
 constexpr Duration kCoolingTime = 5s;
 constexpr Duration kMaxStagedTime = 30s;
 
-/// A directory is scanned in hash order. Up to this backlog its files wait for the end of the scan,
-/// so that they are copied in inode order, in which their sources are adjacent.
+/// A scan finds files by directory and name hash. Up to this backlog they wait for its end, so that
+/// they are copied in inode order, in which their records and their sources are adjacent.
 constexpr uint64_t kMaxHeldTaskCount = 131072;
 constexpr uint64_t kMaxHeldBytes = 4 * kGiB;
 
@@ -50,13 +51,9 @@ bool QueuePlanner::is_cool(const pb::Task& task) const {
          get_age(task.first_time_ns()) >= kMaxStagedTime;
 }
 
-InodeId QueuePlanner::get_load_limit() const {
-  const bool is_holding = queue_.partial_directory() != 0 && queue_.failure().empty() &&
-                          queue_.state() == pb::WorkQueue::STATE_ACTIVE &&
-                          queue_.task_count() < kMaxHeldTaskCount &&
-                          queue_.task_bytes() < kMaxHeldBytes;
-  // A directory's files are usually created after it.
-  return is_holding ? queue_.partial_directory() : kNoInode;
+bool QueuePlanner::is_waiting_for_scan() const {
+  return get_length(queue_.scans()) > 0 && is_discovering(queue_) &&
+         queue_.task_count() < kMaxHeldTaskCount && queue_.task_bytes() < kMaxHeldBytes;
 }
 
 void QueuePlanner::start_pass(InodeId inode, const pb::Task& task) {
@@ -71,16 +68,16 @@ void QueuePlanner::start_pass(InodeId inode, const pb::Task& task) {
 }
 
 bool QueuePlanner::load_tasks(const Reader& store, OrderBuilder& builder) {
-  if (passes_.size() >= kMaxPassCount || unplanned_inodes_.size() >= kMaxUnplannedCount) {
+  if (passes_.size() >= kMaxPassCount || unplanned_inodes_.size() >= kMaxUnplannedCount ||
+      is_waiting_for_scan()) {
     return false;
   }
-  const InodeId limit = get_load_limit();
-  if (cursor_ >= limit) {
+  if (cursor_ == kNoInode) {
     cursor_ = std::min(cursor_, std::exchange(restart_inode_, kNoInode));
     if (context_.get_time() >= retry_time_) {
       cursor_ = std::min(cursor_, std::exchange(retry_inode_, kNoInode));
     }
-    if (cursor_ >= limit) return false;
+    if (cursor_ == kNoInode) return false;
   }
   size_t visited_count = 0;
   const Key start = make_work_key(WorkTable::kTasks, {queue_.id(), cursor_});
@@ -88,7 +85,7 @@ bool QueuePlanner::load_tasks(const Reader& store, OrderBuilder& builder) {
   store.scan(make_work_key(WorkTable::kTasks, {queue_.id()}), start,
              [&](std::string_view key, std::string_view value) {
                const InodeId inode = get_key_number(key, 1);
-               if (inode >= limit || ++visited_count > kTasksPerLoad) {
+               if (++visited_count > kTasksPerLoad) {
                  cursor_ = inode;
                  return false;
                }

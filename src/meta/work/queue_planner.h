@@ -78,7 +78,7 @@ class QueuePlanner {
   /// Starts passes for the next tasks. Returns false if there are none for now.
   bool load_tasks(const Reader& store, OrderBuilder& builder);
   void start_pass(InodeId inode, const pb::Task& task);
-  InodeId get_load_limit() const;
+  bool is_waiting_for_scan() const;
   bool is_cool(const pb::Task& task) const;
   void schedule_retry(InodeId inode);
   void plan_passes(const Reader& store, OrderBuilder& builder, Plan& plan);

@@ -52,8 +52,11 @@ TEST_F(QuotasTest, UsageFollowsWritesPolicyOwnerAndDeletion) {
   EXPECT_THAT(get_usage(make_user_subject(kUid)), ElementsAre(FieldsAre(1, 700, 1)));
   shards.run_command(0, [&](CommandContext& context) {
     pb::Inode inode = load_inode(context.store, file).value();
-    inode.set_policy(2);
+    PolicyUsageEditor usage;
+    usage.set_policy(inode, 3);
+    usage.set_policy(inode, 2);
     store_inode_policy(context, inode);
+    usage.flush(context.store);
   });
   pb::SetAttributesRequest request;
   request.set_inode(file);

@@ -82,6 +82,76 @@ TEST_F(StoreTest, OverlayOnRocksMatchesModelThroughRollbacks) {
                 scan_records(model, prefix, start, limit));
     }
     store->write_changes(overlay, index);
+    if (index % 16 == 0) store->request_flush();
+  }
+}
+
+TEST_F(StoreTest, SnapshotsStayConsistentDuringWritesAndFlushes) {
+  constexpr uint64_t kRecordCount = 100;
+  constexpr uint64_t kLastIndex = 300;
+  // The keys differ only beyond the bytes that the write buffer's index holds inline.
+  const auto make_long_key = [](uint64_t number) {
+    return make_key(Family::kWork, "a shared prefix of keys").add_number(number);
+  };
+  const auto make_value = [](uint64_t index) {
+    return std::string(200, 'v') + std::to_string(index);
+  };
+  const auto store = RocksStore::open(directory_.get_path(), create_store_memory(kMiB)).value();
+  const std::jthread reader([&] {
+    for (uint64_t index = 0; index < kLastIndex;) {
+      const auto snapshot = store->get_snapshot();
+      ASSERT_GE(snapshot->get_index(), index);
+      index = snapshot->get_index();
+      if (index == 0) continue;
+      Records expected;
+      for (uint64_t number = index; number < index + kRecordCount; ++number) {
+        expected.emplace_back(make_long_key(number).get_bytes(), make_value(index));
+        ASSERT_EQ(snapshot->get(make_long_key(number)), make_value(index));
+      }
+      const Key prefix = make_key(Family::kWork, "");
+      ASSERT_EQ(scan_records(*snapshot, prefix, prefix, SIZE_MAX), expected);
+    }
+  });
+  for (uint64_t index = 1; index <= kLastIndex; ++index) {
+    const auto snapshot = store->get_snapshot();
+    Overlay overlay(*snapshot);
+    overlay.erase(make_long_key(index - 1));
+    for (uint64_t number = index; number < index + kRecordCount; ++number) {
+      overlay.put(make_long_key(number), make_value(index));
+    }
+    store->write_changes(overlay, index);
+  }
+  EXPECT_GT(store->get_durable_index(), 0) << "a full write buffer was not flushed";
+}
+
+TEST_F(StoreTest, BatchReaderMatchesSnapshotForAnyOrderOfGets) {
+  constexpr uint64_t kKeyCount = 2000;
+  std::mt19937 random(1);
+  const auto make_numbered_key = [](char table, uint64_t number) {
+    return Key(Family::kWork, table).add_number(number);
+  };
+  const auto store = open_store("a").value();
+  for (uint64_t index = 1; index <= 20; ++index) {
+    const auto snapshot = store->get_snapshot();
+    Overlay overlay(*snapshot);
+    const uint64_t start = random() % kKeyCount;
+    const uint64_t stride = 1 + random() % 3;
+    const bool is_erasure = random() % 3 == 0;
+    for (uint64_t number = start; number < start + 800; number += stride) {
+      const Key key = make_numbered_key("ab"[index % 2], number);
+      is_erasure ? overlay.erase(key) : overlay.put(key, std::to_string(random()));
+    }
+    const auto reader = snapshot->create_batch_reader();
+    store->write_changes(overlay, index);
+    if (index % 2 == 0) {
+      ASSERT_TRUE(store->create_checkpoint(directory_.get_path() / std::to_string(index)));
+    }
+    const uint64_t max_gap = 2 + random() % 30;
+    for (uint64_t count = 0, number = 0; count < 1000; ++count) {
+      number = random() % 200 == 0 ? random() % kKeyCount : number + random() % max_gap;
+      const Key key = make_numbered_key("ab"[random() % 2], number);
+      ASSERT_EQ(reader->get(key), snapshot->get(key)) << "index " << index << ", key " << number;
+    }
   }
 }
 

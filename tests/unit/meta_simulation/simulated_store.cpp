@@ -23,6 +23,10 @@ namespace {
 struct VersionedSnapshot final : Snapshot {
   uint64_t get_index() const override { return index; }
 
+  std::shared_ptr<const Snapshot> create_batch_reader() const override {
+    return std::make_shared<VersionedSnapshot>(*this);
+  }
+
   std::optional<std::string> get(const Key& key) const override {
     const auto& records = database->families[static_cast<size_t>(key.get_family())];
     const auto record = records.find(key.get_bytes());
@@ -82,6 +86,11 @@ Result<std::unique_ptr<RocksStore>> RocksStore::open(std::filesystem::path direc
   TRY(store->install_checkpoint(directory));
   return store;
 }
+
+RocksStore::RocksStore(std::filesystem::path directory, std::shared_ptr<StoreMemory> memory)
+    : directory_(std::move(directory)), memory_(std::move(memory)) {}
+
+RocksStore::~RocksStore() = default;
 
 std::shared_ptr<const Snapshot> RocksStore::get_snapshot() const { return snapshot_; }
 
