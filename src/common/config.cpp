@@ -94,10 +94,10 @@ void read_role_keys(TomlReader& reader, MountConfig& config) {
   reader.read_byte_count("dirty_limit", config.dirty_limit_bytes);
   if (config.dirty_limit_bytes < 32 << 20)
     reader.reject_key("dirty_limit", "must be at least 32MiB");
+  reader.read_byte_count("read_cache", config.read_cache_bytes);
   reader.read_duration("write_timeout", config.write_timeout);
   reader.read_bool("allow_suid", config.allow_suid);
   reader.read_bool("allow_devices", config.allow_devices);
-  reader.read_bool("allow_unchecked_reads", config.allow_unchecked_reads);
 }
 
 template <typename Config>

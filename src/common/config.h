@@ -69,16 +69,12 @@ struct MigratorConfig : DaemonConfig {
 struct MountConfig : DaemonConfig {
   std::filesystem::path mount_point;
   uint64_t dirty_limit_bytes = uint64_t{512} << 20;
+  uint64_t read_cache_bytes = uint64_t{2} << 30;
   /// How long a write waits for its policy to become placeable before it fails.
   Duration write_timeout = 20s;
   /// Off by default, because root on any other mount can create such files. Each needs root.
   bool allow_suid = false;     ///< Honors setuid and setgid bits and file capabilities.
   bool allow_devices = false;  ///< Lets device nodes be opened.
-  /// Lets the kernel serve cached pages for 250 ms without asking the mount, which makes small warm
-  /// reads about 30 times faster (journal/kernel-caching.md). Off by default, because a mount that
-  /// is paused beyond its lease just before such a grant then serves stale pages for a moment (P2).
-  /// Turn it on where files are not rewritten while other hosts read them.
-  bool allow_unchecked_reads = false;
 };
 
 /// Returns true if `address` has the form HOST:PORT.

@@ -4,6 +4,7 @@
 
 #include <utility>
 
+#include "mount/fuse_channel.h"
 #include "mount/permissions.h"
 #include "mount/root_squash.h"
 
@@ -35,39 +36,65 @@ Result<pb::Inode> get_record(Request& request, InodeId inode) {
   return record;
 }
 
-/// During this timeout the kernel serves cached pages without any request, so the caller must have
-/// validated them and recorded the access. A revocation or an `open` ends the timeout.
-double grant_read_timeout(MountState& mount, const pb::Inode& record) {
-  const auto file = mount.pages.find_open_file(record.id());
-  if (!file || file->writer_count > 0 || mount.file_io->has_dirty_bytes(record.id())) return 0;
+/// Returns the attributes of `record` with this mount's unsaved changes, for `reply`.
+struct stat make_attributes(MountState& mount, pb::Inode record, KernelInodes::Reply reply) {
+  if (S_ISREG(record.mode())) mount.file_io->overlay_attributes(record);
+  mount.access_times.overlay_attributes(record);
+  struct stat attributes{};
+  attributes.st_ino = record.id();
+  attributes.st_mode = record.mode();
+  attributes.st_nlink = record.link_count();
+  attributes.st_uid = record.uid();
+  attributes.st_gid = record.gid();
+  attributes.st_rdev = record.device();
+  attributes.st_size = static_cast<off_t>(record.size());
+  attributes.st_blksize = S_ISREG(record.mode()) ? kPreferredIoSize : kBlockSize;
+  attributes.st_blocks = static_cast<blkcnt_t>((record.mapped_bytes() + S_BLKSIZE - 1) / S_BLKSIZE);
+  attributes.st_atim = make_timespec(record.atime_ns());
+  attributes.st_mtim = make_timespec(record.mtime_ns());
+  attributes.st_ctim = make_timespec(record.ctime_ns());
+  mount.kernel_inodes.record_reply(record.id(), KernelAttributes(attributes), reply);
+  return attributes;
+}
+
+/// Must precede the lease check of each grant.
+void start_grants() { set_reply_deadline(Clock::now() + kKernelTimeoutSlack); }
+
+/// Returns 0 for a file that this mount is writing, since a commit changes times and block count.
+double grant_attribute_timeout(MountState& mount, const pb::Inode& record) {
+  if (S_ISREG(record.mode())) {
+    const auto file = mount.pages.find_open_file(record.id());
+    if ((file && file->writer_count > 0) || mount.file_io->has_dirty_bytes(record.id())) return 0;
+  } else if (mount.directory_moves.has_moves()) {
+    return 0;
+  }
   return get_seconds(mount.timeouts.grant_attributes(record));
 }
 
-/// A request with a handle precedes a read, also one that the page cache serves, or a SEEK_END.
-/// Preparing the pages for it makes the kernel ignore this reply. So that is omitted when the reply
-/// must take effect: for a permission check, which has no handle, and to lower the kernel's size,
-/// upon which the kernel drops the pages by itself.
-Status handle_getattr(Request& request, fuse_ino_t inode, fuse_file_info* info) {
+/// A program that learns of a new size must not find the old last page in its mapping.
+void synchronize_mappings(Request& request, const pb::Inode& record) {
   MountState& mount = request.mount;
-  const uint64_t size_limit = mount.pages.get_size_limit(inode);
-  const pb::Inode record = TRY(get_record(request, inode));
-  const auto* file = S_ISREG(record.mode()) && info ? &get_handle<OpenFile>(info) : nullptr;
-  const bool is_reading = file != nullptr && file->updates_atime && !file->is_writable();
-  if (is_reading) mount.access_times.record_access(record);
-  const struct stat attributes = make_attributes(mount, record);
-  const bool has_shrunk = std::cmp_less(attributes.st_size, size_limit);
-  if (has_shrunk) {
-    mount.pages.lower_size_limit(inode, size_limit, attributes.st_size);
-  } else if (file != nullptr) {
-    mount.pages.validate_pages(record);
-    // The read that follows ends at the kernel's size, which this reply alone may not change.
-    mount.pages.extend_file(inode, attributes.st_size, record.version());
-  } else if (S_ISREG(record.mode())) {
-    mount.pages.prepare_growth(record, attributes.st_size);
+  if (!S_ISREG(record.mode()) || request.is_internal()) return;
+  const auto file = mount.pages.find_open_file(record.id());
+  if (file && file->last_fill > 0)
+    mount.synchronizer.synchronize_inode(record, request.get_stop_token());
+}
+
+Status handle_getattr(Request& request, fuse_ino_t inode, fuse_file_info* info) {
+  if (inode == SelfClient::kIndexInode) {
+    const fuse_entry_param index = make_index_entry();
+    fuse_reply_attr(request.prepare_reply(), &index.attr, index.attr_timeout);
+    return {};
   }
-  const double timeout = is_reading && !has_shrunk && mount.config.allow_unchecked_reads
-                             ? grant_read_timeout(mount, record)
-                             : grant_attribute_timeout(mount, record);
+  MountState& mount = request.mount;
+  mount.directory_moves.wait_for_moves(request.caller.pid, request.get_stop_token());
+  const pb::Inode record = TRY(get_record(request, inode));
+  synchronize_mappings(request, record);
+  // SEEK_END sends a handle. It uses the kernel's size, whether or not this reply is applied.
+  if (info != nullptr) mount.synchronizer.synchronize_attributes(record, request.get_stop_token());
+  const struct stat attributes = make_attributes(mount, record, KernelInodes::Reply::kAttributes);
+  start_grants();
+  const double timeout = grant_attribute_timeout(mount, record);
   fuse_reply_attr(request.prepare_reply(), &attributes, timeout);
   return {};
 }
@@ -100,7 +127,8 @@ Result<pb::Inode> change_attributes(Request& request, InodeId inode, const struc
   TRY(check_attribute_change(request, inode, values, fields));
   // A truncation sets mtime by itself.
   if (changes_size && (fields & FUSE_SET_ATTR_MTIME_NOW)) fields &= ~FUSE_SET_ATTR_MTIME;
-  const auto change = make_change(inode, values, fields);
+  auto change = make_change(inode, values, fields);
+  if (change.has_uid() || change.has_gid()) TRY(clear_privileges_on_chown(request, change));
   if (changes_size) {
     pb::ResizeRequest resize;
     resize.set_inode(inode);
@@ -121,11 +149,8 @@ Result<pb::Inode> change_attributes(Request& request, InodeId inode, const struc
 Status handle_setattr(Request& request, fuse_ino_t inode, struct stat* values, int fields,
                       fuse_file_info* /*info*/) {
   const pb::Inode record = TRY(change_attributes(request, inode, *values, fields));
-  const struct stat attributes = make_attributes(request.mount, record);
-  if (S_ISREG(record.mode())) {
-    request.mount.pages.fence_extensions(inode, record.version());
-    request.mount.pages.record_reported_size(inode, attributes.st_size, /*is_forced=*/true);
-  }
+  const struct stat attributes =
+      make_attributes(request.mount, record, KernelInodes::Reply::kForced);
   // The kernel applies this reply even over a later invalidation, so it gets no timeout.
   fuse_reply_attr(request.prepare_reply(), &attributes, 0);
   return {};
@@ -161,50 +186,36 @@ Status handle_statfs(Request& request, fuse_ino_t inode) {
 
 }  // namespace
 
-struct stat make_attributes(MountState& mount, pb::Inode record) {
-  if (S_ISREG(record.mode())) {
-    mount.file_io->overlay_attributes(record);
-    mount.pages.record_reported_size(record.id(), record.size());
-  }
-  mount.access_times.overlay_attributes(record);
-  struct stat attributes{};
-  attributes.st_ino = record.id();
-  attributes.st_mode = record.mode();
-  attributes.st_nlink = record.link_count();
-  attributes.st_uid = record.uid();
-  attributes.st_gid = record.gid();
-  attributes.st_rdev = record.device();
-  attributes.st_size = static_cast<off_t>(record.size());
-  attributes.st_blksize = S_ISREG(record.mode()) ? kPreferredIoSize : kBlockSize;
-  attributes.st_blocks = static_cast<blkcnt_t>((record.mapped_bytes() + S_BLKSIZE - 1) / S_BLKSIZE);
-  attributes.st_atim = make_timespec(record.atime_ns());
-  attributes.st_mtim = make_timespec(record.mtime_ns());
-  attributes.st_ctim = make_timespec(record.ctime_ns());
-  return attributes;
+fuse_entry_param make_index_entry() {
+  constexpr double kTimeout = 1e9;
+  fuse_entry_param entry{
+      .ino = SelfClient::kIndexInode, .attr_timeout = kTimeout, .entry_timeout = kTimeout};
+  entry.attr.st_mode = S_IFDIR | S_IXUSR;
+  entry.attr.st_nlink = 1;
+  entry.attr.st_uid = geteuid();
+  return entry;
 }
 
-double grant_attribute_timeout(MountState& mount, const pb::Inode& record) {
-  if (S_ISREG(record.mode()) && mount.pages.find_open_file(record.id())) return 0;
-  return get_seconds(mount.timeouts.grant_attributes(record));
+fuse_entry_param make_entry(Request& request, const LeaseKey& entry, const pb::Inode& record) {
+  MountState& mount = request.mount;
+  if (S_ISDIR(record.mode())) mount.directory_moves.record_location(record.id(), entry);
+  synchronize_mappings(request, record);
+  fuse_entry_param reply{.ino = record.id(),
+                         .attr = make_attributes(mount, record, KernelInodes::Reply::kEntry)};
+  if (entry.inode == SelfClient::kIndexInode) return reply;
+  start_grants();
+  reply.attr_timeout = grant_attribute_timeout(mount, record);
+  // With root squash, every path walk must reach check_squashed_access.
+  if (squashes_root(mount)) return reply;
+  const Duration timeout = mount.timeouts.grant_entry(entry, record.id());
+  if (timeout == 0s) return reply;
+  reply.entry_timeout = get_seconds(std::min(timeout, mount.timeouts.grant_ownership(record)));
+  return reply;
 }
 
-void record_location(MountState& mount, const LeaseKey& entry, const pb::Inode& record) {
-  if (!S_ISDIR(record.mode())) return;
-  auto outdated_entry = mount.directory_locations.record_location(record.id(), entry);
-  if (outdated_entry) mount.invalidator.prune_entry(record.id(), std::move(*outdated_entry));
-}
-
-fuse_entry_param make_entry(MountState& mount, const LeaseKey& entry, const pb::Inode& record) {
-  record_location(mount, entry, record);
-  const struct stat attributes = make_attributes(mount, record);
-  if (S_ISREG(record.mode())) mount.pages.prepare_growth(record, attributes.st_size);
-  return {.ino = record.id(),
-          .attr = attributes,
-          .attr_timeout = grant_attribute_timeout(mount, record),
-          // With root squash, every path walk must reach check_squashed_access.
-          .entry_timeout = squashes_root(mount)
-                               ? 0
-                               : get_seconds(mount.timeouts.grant_entry(entry, record.id()))};
+fuse_entry_param make_absent_entry(MountState& mount, const LeaseKey& entry) {
+  start_grants();
+  return {.entry_timeout = get_seconds(mount.timeouts.grant_entry(entry, 0))};
 }
 
 void add_attribute_handlers(fuse_lowlevel_ops& operations) {

@@ -7,25 +7,27 @@ namespace {
 
 constexpr size_t kMaxInvalidationThreads = 128;
 constexpr Duration kCheckInterval = 100ms;
-/// A reader's lease is renewed once less than this remains.
+/// An open file's lease is renewed once less than this remains.
 constexpr Duration kRenewalMargin = 400ms;
 /// Pages have no timeout; the shard stops waiting for a holder after about this long anyway.
 constexpr Duration kPageRevocationTimeout = client::kCacheLeaseDuration;
-constexpr Duration kPruneTimeout = 50ms;
-/// The lock's holder may be waiting for a metadata failover.
-constexpr Duration kOverduePruneTimeout = 15s;
 constexpr size_t kMaxRefreshBatchSize = 256;
 
 }  // namespace
 
 CacheInvalidator::CacheInvalidator(fuse_session* session, client::NamespaceClient& names,
-                                   KernelTimeouts& timeouts, PageCache& pages, rpc::Runtime& timers)
+                                   KernelTimeouts& timeouts, PageCache& pages,
+                                   InodeSynchronizer& synchronizer, rpc::Runtime& timers,
+                                   std::stop_token stop_token)
     : session_(session),
       names_(names),
       timeouts_(timeouts),
       pages_(pages),
+      synchronizer_(synchronizer),
       timers_(timers),
-      page_revocations_(tasks_, std::bind_front(&PageCache::drop_pages, &pages)),
+      stop_token_(std::move(stop_token)),
+      page_revocations_(tasks_, std::bind_front(&PageCache::drop_pages, &pages),
+                        std::bind_front(&CacheInvalidator::synchronize_attributes, this)),
       tasks_(kMaxInvalidationThreads),
       check_timer_(timers.start_periodic_timer(kCheckInterval, [this] { check_open_files(); })) {}
 
@@ -66,11 +68,9 @@ void CacheInvalidator::revoke(std::vector<LeaseKey> keys, std::function<void()> 
     if (!key.name.empty() && !timeouts_.is_being_mutated(key)) timeouts_.mark_shared(key.inode);
     if (key.name.empty()) {
       // The kernel caches ACLs with no timeout, so attributes are invalidated even after theirs.
-      // A late invalidation would make the kernel ignore the reply to its next GETATTR.
       inodes.emplace_back(key.inode, hold_until(std::max(deadline, now + kMaxKernelTimeout)));
-      const auto file = pages_.find_open_file(key.inode);
-      if (file && (file->has_reader || file->has_pages())) {
-        revoke_pages(*file, hold_until(now + kPageRevocationTimeout));
+      if (timeouts_.revoke_inode(key.inode) || pages_.find_open_file(key.inode)) {
+        refresh_files({key.inode}, hold_until(now + kPageRevocationTimeout));
       }
     } else if (deadline > now && timeouts_.is_being_mutated(key)) {
       expire_entry(std::move(key));
@@ -88,11 +88,6 @@ void CacheInvalidator::revoke(std::vector<LeaseKey> keys, std::function<void()> 
       });
     }
   });
-}
-
-void CacheInvalidator::revoke_pages(const PageCache::OpenFile& file, RevocationHold hold) {
-  if (file.has_reader) return refresh_files({file.inode}, std::move(hold));
-  drop_pages(file.inode, std::move(hold));
 }
 
 void CacheInvalidator::drop_pages(InodeId inode, RevocationHold hold) {
@@ -117,42 +112,9 @@ void CacheInvalidator::expire_entry(LeaseKey key) {
   });
 }
 
-void CacheInvalidator::prune_entry(InodeId directory, LeaseKey key) {
-  const auto cached = names_.get_cache().find_entry(key);
-  if (cached && cached->inode != 0) return;  // A lookup has replaced it.
-  std::unique_lock lock(mutex_);
-  prunes_.try_emplace(directory);
-  has_prunes_ = true;
-  lock.unlock();
-  tasks_.post([this, directory, key = std::move(key)] {
-    fuse_lowlevel_notify_inval_entry(session_, key.inode, key.name.c_str(), key.name.size());
-    const std::lock_guard guard(mutex_);
-    prunes_.erase(directory);
-    has_prunes_ = !prunes_.empty();
-    prune_finished_.notify_all();
-  });
-}
-
-void CacheInvalidator::wait_for_prune(InodeId directory, InodeId parent, pid_t thread) {
-  if (!has_prunes_) return;
-  std::unique_lock lock(mutex_);
-  const std::pair walk(thread, directory);
-  prune_finished_.wait_for(lock, kOverduePruneTimeout, [&] {
-    return std::ranges::none_of(prunes_,
-                                [&](const auto& prune) { return prune.second.contains(walk); });
-  });
-  for (auto& prune : prunes_) prune.second.erase(walk);
-  if (!prune_finished_.wait_for(lock, kPruneTimeout,
-                                [&] { return !prunes_.contains(directory); })) {
-    prunes_[directory].emplace(thread, parent);
-  }
-}
-
 void CacheInvalidator::invalidate_attributes(InodeId inode, RevocationHold hold) {
-  const auto invalidate = [this, inode, hold] {
-    return fuse_lowlevel_notify_inval_inode(session_, inode, -1, 0);
-  };
-  if (invalidate() == 0 || hold.use_count() == 0) return;
+  const auto invalidate = [this, inode, hold] { return pages_.invalidate_attributes(inode); };
+  if (invalidate() || hold.use_count() == 0) return;
   // The kernel evicted the inode, or has yet to instantiate it from a recent reply.
   const Duration delay = timeouts_.get_delivery_deadline({inode}) - Clock::now();
   if (delay > 0s) timers_.post_after(delay, [this, invalidate] { tasks_.post(invalidate); });
@@ -164,46 +126,48 @@ void CacheInvalidator::refresh_files(std::vector<InodeId> inodes, RevocationHold
     const std::lock_guard lock(mutex_);
     ++call_count_;
   }
-  names_.lease_inodes(inodes, [this, inodes, hold,
-                               attempt](const pb::GetInodesReply& reply) mutable {
-    absl::flat_hash_set<InodeId> missing_inodes(inodes.begin(), inodes.end());
-    std::vector<InodeId> unleased_inodes;
-    for (const pb::Inode& record : reply.inodes()) {
-      missing_inodes.erase(record.id());
-      if (!names_.get_cache().find_inode(record.id())) unleased_inodes.push_back(record.id());
-      page_revocations_.post_task(record.id(), hold, [this, record] { synchronize_file(record); });
-    }
-    if (!unleased_inodes.empty() && attempt < client::NamespaceClient::kMaxLeaseAttempts) {
-      refresh_files(std::move(unleased_inodes), hold, attempt + 1);
-    }
-    for (const InodeId inode : missing_inodes) drop_pages(inode, hold);
-    hold.reset();
-    const std::lock_guard lock(mutex_);
-    for (const InodeId inode : inodes) refreshing_inodes_.erase(inode);
-    --call_count_;
-    call_finished_.notify_all();
-  });
+  names_.lease_inodes(
+      inodes, [this, inodes, hold, attempt](const pb::GetInodesReply& reply) mutable {
+        absl::flat_hash_set<InodeId> missing_inodes(inodes.begin(), inodes.end());
+        std::vector<InodeId> unleased_inodes;
+        for (const pb::Inode& record : reply.inodes()) {
+          missing_inodes.erase(record.id());
+          if (!names_.get_cache().find_inode(record.id())) unleased_inodes.push_back(record.id());
+          page_revocations_.post_task(record.id(), hold, [this, record] {
+            synchronizer_.synchronize_inode(record, stop_token_);
+          });
+        }
+        if (!unleased_inodes.empty() && attempt < client::NamespaceClient::kMaxLeaseAttempts) {
+          refresh_files(std::move(unleased_inodes), hold, attempt + 1);
+        }
+        for (const InodeId inode : missing_inodes) drop_pages(inode, hold);
+        hold.reset();
+        const std::lock_guard lock(mutex_);
+        for (const InodeId inode : inodes) refreshing_inodes_.erase(inode);
+        --call_count_;
+        call_finished_.notify_all();
+      });
 }
 
-void CacheInvalidator::synchronize_file(const pb::Inode& record) {
-  if (!pages_.find_open_file(record.id())) return;
-  pages_.validate_pages(record);
-  pages_.extend_file(record.id(), record.size(), record.version());
+void CacheInvalidator::synchronize_attributes(InodeId inode) {
+  if (const auto record = names_.get_inode(inode, stop_token_)) {
+    synchronizer_.synchronize_attributes(*record, stop_token_);
+  }
 }
 
 void CacheInvalidator::check_open_files() {
   absl::flat_hash_map<ShardId, std::vector<InodeId>> renewals;
   for (const auto& file : pages_.list_open_files()) {
-    if (!file.has_pages() && !file.has_reader) continue;
     const auto cached = names_.get_cache().find_inode(file.inode);
     const Duration remaining = cached ? cached->remaining : 0s;
-    const bool is_outdated = cached && file.data_version < cached->record->data_version();
-    if (file.has_pages() && (remaining < 2 * kCheckInterval || is_outdated)) {
-      post_check_task(file.inode, [this, inode = file.inode, cached, is_outdated] {
-        is_outdated ? synchronize_file(*cached->record) : pages_.drop_pages(inode);
+    if (cached && !synchronizer_.is_synchronized(*cached->record)) {
+      post_check_task(file.inode, [this, record = cached->record] {
+        synchronizer_.synchronize_inode(*record, stop_token_);
       });
+    } else if (file.has_pages() && remaining < 2 * kCheckInterval) {
+      post_check_task(file.inode, [this, inode = file.inode] { pages_.drop_pages(inode); });
     }
-    if (!file.has_reader || remaining >= kRenewalMargin) continue;
+    if (remaining >= kRenewalMargin) continue;
     std::unique_lock lock(mutex_);
     if (!refreshing_inodes_.insert(file.inode).second) continue;
     lock.unlock();

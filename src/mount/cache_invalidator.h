@@ -1,13 +1,12 @@
 #pragma once
 
-#include <absl/container/flat_hash_map.h>
 #include <absl/container/flat_hash_set.h>
 
-#include <atomic>
 #include <memory>
 #include <mutex>
 
 #include "client/namespace/namespace_client.h"
+#include "mount/inode_synchronizer.h"
 #include "mount/kernel_timeouts.h"
 #include "mount/page_cache.h"
 #include "mount/page_revocations.h"
@@ -16,13 +15,15 @@
 
 namespace exnode::mount {
 
-/// Carries revocations into the mount's cache and the kernel's, and keeps leases on the files that
-/// are open for reading. Kernel invalidations can block on locks that requests hold, so they run on
-/// their own threads, and a revocation also completes once the kernel's timeout has passed.
+/// Carries revocations into the mount's cache and the kernel's. It keeps a lease on every inode
+/// that the kernel can use without a request: those that are open or have a timeout running. Kernel
+/// invalidations can block on locks that requests hold, so they run on their own threads, and a
+/// revocation also completes once the kernel's timeout has passed.
 class CacheInvalidator final : public client::LeaseListener {
  public:
   CacheInvalidator(fuse_session* session, client::NamespaceClient& names, KernelTimeouts& timeouts,
-                   PageCache& pages, rpc::Runtime& timers);
+                   PageCache& pages, InodeSynchronizer& synchronizer, rpc::Runtime& timers,
+                   std::stop_token stop_token);
 
   /// Waits for the invalidations and calls in progress, so requests must still be served.
   void stop();
@@ -34,12 +35,6 @@ class CacheInvalidator final : public client::LeaseListener {
 
   /// Ends the kernel's timeout of an entry in the background.
   void expire_entry(LeaseKey key);
-  /// Starts to remove `key`, the kernel's outdated entry of `directory`, unless it is in use.
-  void prune_entry(InodeId directory, LeaseKey key);
-  /// Waits for that before a lookup by `thread` returns `directory`, but only briefly: the thread
-  /// may hold the lock that the removal needs. The kernel then repeats the system call once, and
-  /// this waits longer when its path walk, which holds no such lock, reaches `parent`.
-  void wait_for_prune(InodeId directory, InodeId parent, pid_t thread);
   /// See PageRevocations.
   std::shared_ptr<void> mark_waiting_read(InodeId inode, uint64_t offset, uint64_t length) {
     return page_revocations_.mark_waiting_read(inode, offset, length);
@@ -50,12 +45,12 @@ class CacheInvalidator final : public client::LeaseListener {
   using RevocationHold = std::shared_ptr<void>;
 
   RevocationHold start_revocation(std::function<void()> done, TimePoint deadline);
-  void revoke_pages(const PageCache::OpenFile& file, RevocationHold hold);
   void drop_pages(InodeId inode, RevocationHold hold);
   void invalidate_attributes(InodeId inode, RevocationHold hold);
-  /// Leases `inodes` of one shard again, and brings the kernel's pages and sizes up to date.
+  /// Leases `inodes` of one shard again, and brings the kernel's pages and attributes up to date.
   void refresh_files(std::vector<InodeId> inodes, RevocationHold hold, int attempt = 1);
-  void synchronize_file(const pb::Inode& record);
+  /// What remains of a revocation once all pages but those of waiting READs have been dropped.
+  void synchronize_attributes(InodeId inode);
   void check_open_files();
   /// Runs `task` unless an earlier one of check_open_files for `inode` is unfinished.
   void post_check_task(InodeId inode, TaskPool::Task task);
@@ -64,18 +59,15 @@ class CacheInvalidator final : public client::LeaseListener {
   client::NamespaceClient& names_;
   KernelTimeouts& timeouts_;
   PageCache& pages_;
+  InodeSynchronizer& synchronizer_;
   rpc::Runtime& timers_;
+  const std::stop_token stop_token_;
   std::mutex mutex_;
   std::condition_variable call_finished_;
   size_t call_count_ = 0;
   absl::flat_hash_set<InodeId> checked_inodes_;
   absl::flat_hash_set<InodeId> refreshing_inodes_;
-  std::condition_variable prune_finished_;
-  /// The directories whose outdated entry is being removed, with each thread that gave up waiting
-  /// and the parent at which it waits again.
-  absl::flat_hash_map<InodeId, absl::flat_hash_set<std::pair<pid_t, InodeId>>> prunes_;
-  std::atomic<bool> has_prunes_ = false;  ///< Spares lookups the mutex.
-  PageRevocations page_revocations_;      // Outlives the tasks that use it.
+  PageRevocations page_revocations_;  // Outlives the tasks that use it.
   TaskPool tasks_;
   rpc::Timer check_timer_;
 };

@@ -22,19 +22,21 @@ class ListingWriter {
 
   /// Returns false if the entry does not fit.
   bool add_entry(const std::string& name, InodeId inode, mode_t type, uint64_t cookie) {
+    const auto add_to_buffer = [&](const fuse_entry_param& entry, size_t capacity) {
+      char* const output = buffer_.data() + length_;
+      const auto offset = static_cast<off_t>(cookie);
+      fuse_req_t request = request_.get_fuse_request();
+      return has_attributes_
+                 ? fuse_add_direntry_plus(request, output, capacity, name.c_str(), &entry, offset)
+                 : fuse_add_direntry(request, output, capacity, name.c_str(), &entry.attr, offset);
+    };
     fuse_entry_param entry{};
+    const size_t entry_length = add_to_buffer(entry, 0);
+    if (entry_length > buffer_.size() - length_) return false;
     entry.attr.st_ino = inode;
     entry.attr.st_mode = type;
     if (has_attributes_ && cookie > kDotDotCookie) add_cached_attributes(name, entry);
-    char* const output = buffer_.data() + length_;
-    const size_t capacity = buffer_.size() - length_;
-    const auto offset = static_cast<off_t>(cookie);
-    fuse_req_t request = request_.get_fuse_request();
-    const size_t entry_length =
-        has_attributes_
-            ? fuse_add_direntry_plus(request, output, capacity, name.c_str(), &entry, offset)
-            : fuse_add_direntry(request, output, capacity, name.c_str(), &entry.attr, offset);
-    if (entry_length > capacity) return false;
+    add_to_buffer(entry, entry_length);
     length_ += entry_length;
     return true;
   }
@@ -49,7 +51,7 @@ class ListingWriter {
     const auto cached_entry = cache.find_entry(key);
     if (!cached_entry || cached_entry->inode != entry.attr.st_ino) return;
     if (const auto cached = cache.find_inode(cached_entry->inode)) {
-      entry = make_entry(request_.mount, key, *cached->record);
+      entry = make_entry(request_, key, *cached->record);
     }
   }
 
@@ -112,18 +114,23 @@ Status handle_readdir(Request& request, fuse_ino_t inode, size_t size, off_t off
   return {};
 }
 
+void close_directory(MountState& mount, InodeId inode, const fuse_file_info& info) {
+  mount.pages.close_file(inode, {});
+  mount.handles.destroy_handle(info);
+}
+
 Status handle_opendir(Request& request, fuse_ino_t inode, fuse_file_info* info) {
   TRY(check_squashed_access(request, inode, R_OK));
+  request.mount.pages.open_file(inode, {});
   auto& directory = request.mount.handles.create_handle<OpenDirectory>(*info);
   directory.updates_atime = (info->flags & O_NOATIME) == 0;
-  if (fuse_reply_open(request.prepare_reply(), info) != 0) {
-    request.mount.handles.destroy_handle(*info);
-  }
+  if (fuse_reply_open(request.prepare_reply(), info) != 0)
+    close_directory(request.mount, inode, *info);
   return {};
 }
 
-Status handle_releasedir(Request& request, fuse_ino_t /*inode*/, fuse_file_info* info) {
-  request.mount.handles.destroy_handle(*info);
+Status handle_releasedir(Request& request, fuse_ino_t inode, fuse_file_info* info) {
+  close_directory(request.mount, inode, *info);
   return {};
 }
 

@@ -9,26 +9,43 @@
 namespace exnode::mount {
 namespace {
 
+/// Answers for the index directory of SelfClient, or for a file in it.
+Status look_up_in_index(Request& request, const LeaseKey& entry) {
+  if (!request.is_internal()) return make_posix_error(ENOENT);
+  fuse_entry_param reply = make_index_entry();
+  if (entry.inode == SelfClient::kIndexInode) {
+    const InodeId inode = std::stoull(entry.name);
+    reply = make_entry(request, entry,
+                       TRY(request.mount.names.get_inode(inode, request.get_stop_token())));
+  }
+  fuse_reply_entry(request.prepare_reply(), &reply);
+  return {};
+}
+
 Status handle_lookup(Request& request, fuse_ino_t directory, const char* name) {
-  TRY(check_squashed_access(request, directory, X_OK));
   MountState& mount = request.mount;
   const LeaseKey entry{directory, name};
+  if (directory == SelfClient::kIndexInode ||
+      (directory == kRootInode && name == mount.self_client.get_index_name())) {
+    return look_up_in_index(request, entry);
+  }
+  TRY(check_squashed_access(request, directory, X_OK));
+  mount.directory_moves.wait_for_moves(request.caller.pid, request.get_stop_token());
   const auto record = TRY(mount.names.look_up(entry, request.get_stop_token()));
-  if (record && S_ISDIR(record->mode())) {
-    record_location(mount, entry, *record);
-    mount.invalidator.wait_for_prune(record->id(), directory, request.caller.pid);
+  if (record && S_ISDIR(record->mode()) && !request.is_internal()) {
+    mount.directory_moves.record_lookup(record->id(), entry, request.caller.pid);
   }
   const fuse_entry_param reply =
-      record ? make_entry(mount, entry, *record)
-             : fuse_entry_param{.entry_timeout = get_seconds(mount.timeouts.grant_entry(entry, 0))};
+      record ? make_entry(request, entry, *record) : make_absent_entry(mount, entry);
   fuse_reply_entry(request.prepare_reply(), &reply);
   return {};
 }
 
 Status handle_forget_multi(Request& request, size_t count, fuse_forget_data* inodes) {
   for (const fuse_forget_data& inode : std::span(inodes, count)) {
-    request.mount.pages.forget_file(inode.ino);
-    request.mount.removed_inodes.erase_record(inode.ino);
+    if (request.mount.kernel_inodes.forget_inode(inode.ino, inode.nlookup)) {
+      request.mount.removed_inodes.erase_record(inode.ino);
+    }
   }
   fuse_reply_none(request.prepare_reply());
   return {};
@@ -41,7 +58,7 @@ Status handle_forget(Request& request, fuse_ino_t inode, uint64_t lookup_count) 
 
 Status create_and_reply(Request& request, const LeaseKey& entry, pb::CreateRequest details) {
   const pb::Inode record = TRY(create_inode(request, entry, std::move(details)));
-  const fuse_entry_param reply = make_entry(request.mount, entry, record);
+  const fuse_entry_param reply = make_entry(request, entry, record);
   fuse_reply_entry(request.prepare_reply(), &reply);
   return {};
 }
@@ -76,7 +93,7 @@ Status handle_link(Request& request, fuse_ino_t inode, fuse_ino_t directory, con
   link.set_name(name);
   link.set_inode(inode);
   const pb::Inode record = TRY(request.mount.names.link(link, request.get_stop_token()));
-  fuse_entry_param reply = make_entry(request.mount, entry, record);
+  fuse_entry_param reply = make_entry(request, entry, record);
   reply.attr_timeout = 0;  // The kernel applies these attributes even over a later invalidation.
   fuse_reply_entry(request.prepare_reply(), &reply);
   return {};
@@ -116,7 +133,7 @@ Status handle_rename(Request& request, fuse_ino_t source_directory, const char* 
   const auto reply = TRY(mount.names.rename(rename, request.get_stop_token()));
   mount.removed_inodes.add_records(reply);
   if (S_ISDIR(reply.inode().mode())) {
-    mount.directory_locations.record_location(reply.inode().id(), target);
+    mount.directory_moves.record_location(reply.inode().id(), target);
   }
 
   // The kernel moves its entry to the new name, with the old name's inode and timeout.

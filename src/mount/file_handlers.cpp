@@ -16,35 +16,34 @@ namespace {
 constexpr int kMaxCreateAttempts = 64;
 constexpr size_t kCopyChunkSize = 4 * kMiB;
 constexpr size_t kMaxCopySize = 256 * kMiB;
-constexpr Duration kPrivilegeCheckInterval = 1s;
 
-/// The page cache would split an append, and costs a write-only handle three requests per write.
-PageCache::Access choose_access(int flags) {
-  if ((flags & O_ACCMODE) == O_RDONLY) return PageCache::Access::kRead;
-  const bool is_direct = (flags & O_ACCMODE) == O_WRONLY || (flags & O_APPEND);
-  return is_direct ? PageCache::Access::kDirectWrite : PageCache::Access::kCachedWrite;
-}
-
-/// Creates the handle for `info`, and returns the file's record.
+/// Creates the handle for `info`, and returns the file's record. Every handle is direct, so that
+/// the kernel's size and pages never decide the result of a read or write.
 Result<pb::Inode> open_handle(Request& request, InodeId inode, fuse_file_info& info) {
   MountState& mount = request.mount;
   const std::stop_token stop_token = request.get_stop_token();
   const SessionId session =
       TRY(mount.meta.get_session(get_shard(inode), {.stop_token = stop_token}));
-  if ((info.flags & O_ACCMODE) == O_RDONLY) TRY(mount.names.lease_inode(inode, stop_token));
+  const PageCache::Access access{.can_read = (info.flags & O_ACCMODE) != O_WRONLY,
+                                 .can_write = (info.flags & O_ACCMODE) != O_RDONLY};
+  // In this order, a revocation of the lease finds the file open.
+  mount.pages.open_file(inode, access);
+  absl::Cleanup close_file = [&] { mount.pages.close_file(inode, access); };
+  TRY(mount.names.lease_inode(inode, stop_token));
   pb::Inode record = TRY(mount.open_inodes.acquire(inode, stop_token));
   absl::Cleanup release_inode = [&] { mount.open_inodes.release(inode); };
   auto contents = TRY(mount.file_io->open(record));
   std::move(release_inode).Cancel();
+  std::move(close_file).Cancel();
 
   auto& file = mount.handles.create_handle<OpenFile>(info);
   file.identity = {inode, info.fh, session};
   file.contents = std::move(contents);
-  file.access = choose_access(info.flags);
+  file.access = access;
   file.updates_atime = (info.flags & O_NOATIME) == 0;
-  info.direct_io = file.is_direct();
+  info.direct_io = 1;
   info.keep_cache = 1;
-  mount.pages.open_file(record, file.access);
+  mount.synchronizer.synchronize_inode(record, stop_token);
   return record;
 }
 
@@ -63,40 +62,44 @@ Status handle_open(Request& request, fuse_ino_t inode, fuse_file_info* info) {
   return {};
 }
 
-/// Returns whether the caller may open `record`, in the one case that needs no kernel check.
-bool is_own_plain_file(const Request& request, const pb::Inode& record) {
-  constexpr uint32_t kExpectedBits = S_IFREG | S_IRUSR | S_IWUSR;
-  return record.uid() == request.caller.uid &&
-         (record.mode() & (S_IFMT | S_ISUID | S_ISGID | kExpectedBits)) == kExpectedBits;
+Status truncate_on_open(Request& request, InodeId inode) {
+  pb::ResizeRequest resize;
+  resize.set_inode(inode);
+  resize.set_mode(pb::ResizeRequest::MODE_TRUNCATE);
+  return clear_privileges(request,
+                          TRY(request.mount.file_io->resize(resize, request.get_stop_token())));
 }
 
-/// Without O_EXCL, returns a file that another mount created since the kernel's lookup.
-Result<InodeId> create_or_find_file(Request& request, const LeaseKey& entry, mode_t mode,
-                                    int flags) {
+/// Without O_EXCL, opens a file that another mount created since the kernel's lookup. Fails with
+/// ESTALE if the file is removed meanwhile, and with EEXIST if it is not a regular one.
+Result<pb::Inode> create_or_open_file(Request& request, const LeaseKey& entry, mode_t mode,
+                                      fuse_file_info& info) {
   pb::CreateRequest details;
   details.set_mode(mode);
-  for (int attempt = 0; attempt < kMaxCreateAttempts; ++attempt) {
-    const auto created = create_inode(request, entry, details);
-    if (created) return created->id();
-    if (created.error().posix_errno != EEXIST || (flags & O_EXCL)) {
-      return std::unexpected(created.error());
-    }
-    const auto existing = TRY(request.mount.names.look_up(entry, request.get_stop_token()));
-    if (!existing) continue;
-    if (!is_own_plain_file(request, *existing)) break;
-    if ((flags & O_TRUNC) && existing->size() > 0) break;
-    return existing->id();
-  }
-  // The kernel repeats the open once: it looks the name up, checks permissions and truncates.
-  return make_posix_error(ESTALE);
+  const auto created = create_inode(request, entry, details);
+  if (created) return open_handle(request, created->id(), info);
+  if (created.error().posix_errno != EEXIST || (info.flags & O_EXCL)) return created;
+  const auto existing = TRY(request.mount.names.look_up(entry, request.get_stop_token()));
+  if (!existing) return make_posix_error(ESTALE);
+  if (!S_ISREG(existing->mode()))
+    return make_posix_error(S_ISDIR(existing->mode()) ? EISDIR : EEXIST);
+  TRY(check_create_open(request, entry.inode, *existing, info.flags));
+  if (info.flags & O_TRUNC) TRY(truncate_on_open(request, existing->id()));
+  return open_handle(request, existing->id(), info);
 }
 
 Status handle_create(Request& request, fuse_ino_t directory, const char* name, mode_t mode,
                      fuse_file_info* info) {
   const LeaseKey entry{directory, name};
-  const InodeId inode = TRY(create_or_find_file(request, entry, mode, info->flags));
-  const pb::Inode record = TRY(open_handle(request, inode, *info));
-  const fuse_entry_param reply = make_entry(request.mount, entry, record);
+  Result<pb::Inode> record = make_posix_error(ESTALE);
+  for (int attempt = 0;
+       attempt < kMaxCreateAttempts && !record && record.error().posix_errno == ESTALE; ++attempt) {
+    record = create_or_open_file(request, entry, mode, *info);
+  }
+  // The kernel then repeats the open, and follows the symbolic link or opens the special file.
+  if (!record && record.error().posix_errno == EEXIST && (info->flags & O_EXCL) == 0)
+    return make_posix_error(ESTALE);
+  const fuse_entry_param reply = make_entry(request, entry, TRY(std::move(record)));
   if (fuse_reply_create(request.prepare_reply(), &reply, info) != 0) {
     close_handle(request.mount, *info);
   }
@@ -120,33 +123,26 @@ Status handle_read(Request& request, fuse_ino_t inode, size_t size, off_t offset
   MountState& mount = request.mount;
   const auto& file = get_handle<OpenFile>(info);
   const std::stop_token stop_token = request.get_stop_token();
-  client::CommitWaitObserver observer;
-  // A private mapping of a direct handle also fills pages, and they need a lease to be revoked.
-  // So does an O_DIRECT handle, in a mapping or after a short read; only direct I/O has an owner.
-  if ((info->flags & O_DIRECT) == 0 || info->lock_owner == 0) {
-    mount.pages.record_fill(inode, /*is_read=*/true);
-    const pb::Inode record = TRY(mount.names.lease_inode(inode, stop_token));
-    if (file.updates_atime) mount.access_times.record_access(record);
-    observer = [&] { return mount.invalidator.mark_waiting_read(inode, offset, size); };
-  } else if (file.updates_atime && mount.access_times.is_used_by_rules()) {
-    mount.access_times.record_access(TRY(mount.names.get_inode(inode, stop_token)));
+  client::ReadOptions options{.bypasses_cache = (info->flags & O_DIRECT) != 0};
+  // Only a read into the page cache has no lock owner.
+  if (info->lock_owner == 0) {
+    mount.pages.record_fill(inode);
+    options.observer = [&] { return mount.invalidator.mark_waiting_read(inode, offset, size); };
   }
-  reply_with_buffers(request, TRY(file.contents->read(offset, size, stop_token, observer)));
+  const pb::Inode record = TRY(mount.names.lease_inode(inode, stop_token));
+  if (file.updates_atime && (!options.bypasses_cache || mount.access_times.is_used_by_rules())) {
+    mount.access_times.record_access(record);
+  }
+  reply_with_buffers(request, TRY(file.contents->read(offset, size, stop_token, options)));
   return {};
 }
 
 /// Clears what a write must clear. On a direct handle, the kernel does not even try.
-Status prepare_write(Request& request, OpenFile& file) {
+Status prepare_write(Request& request, InodeId inode) {
   client::NamespaceClient& names = request.mount.names;
-  const InodeId inode = file.identity.inode;
-  const std::stop_token stop_token = request.get_stop_token();
-  // A contended file has no lease, and its writes must not each cost a call.
-  const auto cached = names.get_cache().find_inode(inode);
-  if (cached) return clear_privileges(request, *cached->record);
-  if (Clock::now() < file.next_privilege_check.load()) return {};
-  const pb::Inode record = TRY(names.get_inode(inode, stop_token));
-  file.next_privilege_check = Clock::now() + kPrivilegeCheckInterval;
-  return clear_privileges(request, record);
+  if (const auto cached = names.get_cache().find_inode(inode))
+    return clear_privileges(request, *cached->record);
+  return clear_privileges(request, TRY(names.lease_inode(inode, request.get_stop_token())));
 }
 
 Status flush_file(Request& request, const OpenFile& file) {
@@ -159,21 +155,17 @@ Status flush_file(Request& request, const OpenFile& file) {
 Status handle_write(Request& request, fuse_ino_t inode, const char* data, size_t size, off_t offset,
                     fuse_file_info* info) {
   MountState& mount = request.mount;
-  auto& file = get_handle<OpenFile>(info);
+  const auto& file = get_handle<OpenFile>(info);
   const std::stop_token stop_token = request.get_stop_token();
-  const bool is_direct = file.is_direct() && !info->writepage;
-  const bool is_append = (info->flags & O_APPEND) && !info->writepage;
-  if (!info->writepage) {
-    if (!is_direct) mount.pages.record_fill(inode, /*is_read=*/false);
-    TRY(prepare_write(request, file));
-  }
+  const bool is_direct = !info->writepage;
+  const bool is_append = is_direct && (info->flags & O_APPEND);
+  if (is_direct) TRY(prepare_write(request, inode));
   TRY(is_append ? file.contents->append({data, size}, stop_token)
                 : file.contents->write(offset, {data, size}, stop_token));
-  mount.pages.record_written_size(inode, offset + size);
   if (is_direct) {
     mount.pages.drop_pages(inode, is_append ? 0 : offset, is_append ? 0 : size);
-    // After a cached write, the kernel sends FSYNC by itself.
     if (info->flags & O_DSYNC) TRY(flush_file(request, file));
+    mount.kernel_inodes.record_write(inode, offset + size);
   }
   fuse_reply_write(request.prepare_reply(), size);
   return {};
@@ -186,7 +178,7 @@ Status handle_fsync(Request& request, fuse_ino_t /*inode*/, int /*is_data_only*/
 
 Status handle_flush(Request& request, fuse_ino_t inode, fuse_file_info* info) {
   const auto& file = get_handle<OpenFile>(info);
-  Status status = file.is_writable() ? flush_file(request, file) : Status();
+  Status status = file.access.can_write ? flush_file(request, file) : Status();
   TRY(request.mount.locks.release_owner(inode, info->lock_owner, request.get_stop_token()));
   return status;
 }
@@ -195,7 +187,7 @@ Status handle_release(Request& request, fuse_ino_t inode, fuse_file_info* info) 
   const auto& file = get_handle<OpenFile>(info);
   Status status = request.mount.locks.release_handle(file.identity, request.get_stop_token());
   // A mapping outlives close, so its pages arrive after the last FLUSH. No caller sees an error.
-  if (const Status saved = file.is_writable() ? flush_file(request, file) : Status(); !saved) {
+  if (const Status saved = file.access.can_write ? flush_file(request, file) : Status(); !saved) {
     spdlog::warn("cannot save inode {} on its last close: {}", inode, saved.error());
   }
   close_handle(request.mount, *info);
@@ -204,10 +196,10 @@ Status handle_release(Request& request, fuse_ino_t inode, fuse_file_info* info) 
 
 /// Reserves no space: an overwrite takes new space anyway, since stored bytes are immutable (I1).
 Status handle_fallocate(Request& request, fuse_ino_t inode, int mode, off_t offset, off_t length,
-                        fuse_file_info* info) {
+                        fuse_file_info* /*info*/) {
   constexpr int kZeroingModes = FALLOC_FL_PUNCH_HOLE | FALLOC_FL_ZERO_RANGE;
   if ((mode & ~(kZeroingModes | FALLOC_FL_KEEP_SIZE)) != 0) return make_posix_error(EOPNOTSUPP);
-  TRY(prepare_write(request, get_handle<OpenFile>(info)));
+  TRY(prepare_write(request, inode));
   pb::ResizeRequest resize;
   resize.set_inode(inode);
   if (mode & kZeroingModes) {
@@ -221,7 +213,7 @@ Status handle_fallocate(Request& request, fuse_ino_t inode, int mode, off_t offs
     resize.set_offset(offset + length);
     resize.clear_length();
     TRY(request.mount.file_io->resize(resize, request.get_stop_token()));
-    request.mount.pages.record_written_size(inode, offset + length);
+    request.mount.kernel_inodes.record_write(inode, offset + length);
   }
   return {};
 }
@@ -241,9 +233,9 @@ Status handle_copy_file_range(Request& request, fuse_ino_t /*source_inode*/, off
                               off_t target_offset, fuse_file_info* target_info, size_t length,
                               int /*flags*/) {
   client::FileHandle& source = *get_handle<OpenFile>(source_info).contents;
-  auto& target = get_handle<OpenFile>(target_info);
+  const auto& target = get_handle<OpenFile>(target_info);
   const std::stop_token stop_token = request.get_stop_token();
-  TRY(prepare_write(request, target));
+  TRY(prepare_write(request, target.identity.inode));
   length = std::min(length, kMaxCopySize);
   size_t copied_size = 0;
   while (copied_size < length) {
@@ -256,7 +248,7 @@ Status handle_copy_file_range(Request& request, fuse_ino_t /*source_inode*/, off
     if (get_total_size(chunk) < chunk_size) break;
   }
   if (copied_size > 0) {
-    request.mount.pages.record_written_size(target.identity.inode, target_offset + copied_size);
+    request.mount.kernel_inodes.record_write(target.identity.inode, target_offset + copied_size);
   }
   fuse_reply_write(request.prepare_reply(), copied_size);
   return {};

@@ -20,13 +20,8 @@ struct Handle {
 struct OpenFile final : Handle {
   client::LockClient::File identity;
   std::shared_ptr<client::FileHandle> contents;
-  PageCache::Access access = PageCache::Access::kRead;
+  PageCache::Access access;
   bool updates_atime = false;
-  /// When a direct write next needs the mode, if the cache has none.
-  std::atomic<TimePoint> next_privilege_check;
-
-  bool is_writable() const { return access != PageCache::Access::kRead; }
-  bool is_direct() const { return access == PageCache::Access::kDirectWrite; }
 };
 
 /// The control message in transit on one handle. Any user can open any number of handles, so these

@@ -31,6 +31,27 @@ Duration KernelTimeouts::grant_attributes(const pb::Inode& record) {
   return record_timeout(stripe, key, cached->remaining);
 }
 
+Duration KernelTimeouts::grant_ownership(const pb::Inode& record) {
+  const LeaseKey key{record.id()};
+  Stripe& stripe = get_stripe(key);
+  const std::lock_guard lock(stripe.mutex);
+  const auto cached = cache_.find_inode(record.id());
+  if (!cached || cached->record->uid() != record.uid() || cached->record->gid() != record.gid()) {
+    return 0s;
+  }
+  return record_timeout(stripe, key, cached->remaining);
+}
+
+bool KernelTimeouts::revoke_inode(InodeId inode) {
+  const LeaseKey key{inode};
+  Stripe& stripe = get_stripe(key);
+  const std::lock_guard lock(stripe.mutex);
+  Grant* grant = stripe.grants.find(key);
+  if (grant == nullptr || grant->deadline <= Clock::now()) return false;
+  grant->is_revoked = true;
+  return true;
+}
+
 void KernelTimeouts::mark_shared(InodeId directory) {
   shared_until_[directory % shared_until_.size()] = Clock::now() + kSharedDirectoryPeriod;
 }
@@ -92,6 +113,9 @@ Duration KernelTimeouts::record_timeout(Stripe& stripe, const LeaseKey& key,
     stripe.generation_start = now;
   }
   Grant& grant = stripe.grants.find_or_insert(key);
+  // The pause lets the mount give up the lease of an inode that keeps changing.
+  if (grant.is_revoked && now < grant.deadline + kMaxKernelTimeout) return 0s;
+  grant.is_revoked = false;
   grant.delivery_deadline = now + kKernelTimeoutSlack;
   grant.deadline = std::max(grant.deadline, grant.delivery_deadline + timeout);
   stripe.latest_deadline = std::max(stripe.latest_deadline, grant.deadline);

@@ -40,6 +40,11 @@ class KernelTimeouts {
 
   /// Returns zero unless `record` is the cached version.
   Duration grant_attributes(const pb::Inode& record);
+  /// Returns how long an entry may name `record`. A path walk by a cached entry refreshes no
+  /// attributes, so until then a revocation of the inode must update the kernel's owner.
+  Duration grant_ownership(const pb::Inode& record);
+  /// Returns whether a timeout of `inode` is running. It is not extended for a while.
+  bool revoke_inode(InodeId inode);
   /// Returns zero unless the cached entry names `inode`, which is 0 for an absent name.
   Duration grant_entry(const LeaseKey& key, InodeId inode);
   /// Another mount changed an entry of `directory`, whose entries then get no timeout for a while.
@@ -63,6 +68,7 @@ class KernelTimeouts {
   struct Grant {
     TimePoint deadline;
     TimePoint delivery_deadline;
+    bool is_revoked = false;
   };
   struct alignas(64) Stripe {
     std::mutex mutex;

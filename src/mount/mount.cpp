@@ -10,6 +10,7 @@
 #include "client/file/create_file_io.h"
 #include "client/meta/connect.h"
 #include "mount/abort_watchdog.h"
+#include "mount/fuse_channel.h"
 #include "mount/request.h"
 #include "mount/worker_pool.h"
 
@@ -20,12 +21,14 @@ namespace {
 constexpr unsigned kMaxBackgroundRequests = 512;
 constexpr unsigned kReadAheadKib = 2048;
 
-void configure_connection(void* /*state*/, fuse_conn_info* connection) {
+void configure_connection(void* state, fuse_conn_info* connection) {
+  (*static_cast<std::unique_ptr<MountState>*>(state))->protocol_minor_version =
+      connection->proto_minor;
   // Omitted: WRITEBACK_CACHE breaks P2 and O_APPEND; with ATOMIC_O_TRUNC or HANDLE_KILLPRIV the
   // kernel would not clear setuid bits.
   connection->want = connection->capable &
                      (FUSE_CAP_ASYNC_READ | FUSE_CAP_POSIX_LOCKS | FUSE_CAP_FLOCK_LOCKS |
-                      FUSE_CAP_DONT_MASK | FUSE_CAP_IOCTL_DIR | FUSE_CAP_AUTO_INVAL_DATA |
+                      FUSE_CAP_DONT_MASK | FUSE_CAP_IOCTL_DIR | FUSE_CAP_EXPLICIT_INVAL_DATA |
                       FUSE_CAP_READDIRPLUS | FUSE_CAP_READDIRPLUS_AUTO | FUSE_CAP_ASYNC_DIO |
                       FUSE_CAP_PARALLEL_DIROPS | FUSE_CAP_POSIX_ACL | FUSE_CAP_CACHE_SYMLINKS);
   connection->max_background = kMaxBackgroundRequests;
@@ -91,6 +94,8 @@ class Mount final : public Daemon {
       state_->shutdown.request_stop();
       meta_->set_lease_listener(nullptr);
       state_->invalidator.stop();
+      state_->directory_moves.stop();
+      state_->self_client.stop();
     }
     workers_.reset();
     if (session_) fuse_session_unmount(session_.get());
@@ -111,6 +116,7 @@ class Mount final : public Daemon {
                         "cannot mount {}; this needs /dev/fuse, and root or fusermount3",
                         config_.mount_point.native());
     }
+    TRY(install_channel(session_.get()));
     workers_ = std::make_unique<WorkerPool>(session_.get(), [] {
       spdlog::info("the file system was unmounted");
       kill(getpid(), SIGTERM);
@@ -119,6 +125,13 @@ class Mount final : public Daemon {
     if (stat(config_.mount_point.c_str(), &root) != 0) {
       return make_system_error("stat", config_.mount_point.native());
     }
+    if (state_->protocol_minor_version < kMinProtocolMinorVersion) {
+      return make_error(ErrorCode::kUnsupportedVersion,
+                        "the kernel has FUSE protocol 7.{}, but a mount needs 7.{} (Linux 6.6)",
+                        state_->protocol_minor_version.load(), kMinProtocolMinorVersion);
+    }
+    // This first lookup takes the lock of the root directory, which no request holds yet.
+    state_->self_client.walk_path({state_->self_client.get_index_name()}, {});
     raise_read_ahead(root.st_dev);
     if (auto watchdog = AbortWatchdog::start(root.st_dev)) {
       watchdog_ = std::move(*watchdog);
@@ -175,7 +188,10 @@ MountState::MountState(const MountConfig& config, rpc::Runtime& runtime,
       locks(meta, names.get_cache(), *file_io),
       timeouts(names.get_cache()),
       pages(session),
-      invalidator(session, names, timeouts, pages, timers) {}
+      self_client(config.mount_point),
+      synchronizer(names, *file_io, pages, kernel_inodes, self_client),
+      directory_moves(names, pages, synchronizer, shutdown.get_token()),
+      invalidator(session, names, timeouts, pages, synchronizer, timers, shutdown.get_token()) {}
 
 Result<std::unique_ptr<Daemon>> start_mount(const MountConfig& config) {
   auto mount = std::make_unique<Mount>(config, TRY(rpc::Credentials::load(config.credentials_dir)));

@@ -8,7 +8,7 @@
 #include "client/namespace/lock_client.h"
 #include "client/namespace/open_inodes.h"
 #include "mount/cache_invalidator.h"
-#include "mount/directory_locations.h"
+#include "mount/directory_moves.h"
 #include "mount/handles.h"
 #include "mount/removed_inodes.h"
 #include "rpc/credentials.h"
@@ -26,6 +26,7 @@ struct MountState {
   client::MetaClient& meta;
   /// Cancels the requests in progress when the mount stops.
   std::stop_source shutdown;
+  std::atomic<unsigned> protocol_minor_version = 0;  ///< Of the kernel, after its INIT request.
   rpc::Runtime timers{1, "timers"};
   client::NamespaceClient names;
   std::unique_ptr<client::FileIo> file_io;
@@ -33,9 +34,12 @@ struct MountState {
   client::AccessTimes access_times;
   client::LockClient locks;
   RemovedInodes removed_inodes;
-  DirectoryLocations directory_locations;
   KernelTimeouts timeouts;
   PageCache pages;
+  KernelInodes kernel_inodes;
+  SelfClient self_client;
+  InodeSynchronizer synchronizer;
+  DirectoryMoves directory_moves;
   CacheInvalidator invalidator;
   HandleTable handles;
 };

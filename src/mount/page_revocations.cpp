@@ -51,6 +51,7 @@ void PageRevocations::drop_other_pages(InodeId inode, File file) {
     offset = std::max(offset, end);
   }
   drop_pages_(inode, offset, 0);
+  finish_revocation_(inode);
   std::vector<Hold> finished;  // Destroyed outside the lock.
   finished.reserve(file.revocations.size());
   const std::lock_guard lock(mutex_);

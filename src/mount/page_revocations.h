@@ -25,8 +25,12 @@ class PageRevocations {
   /// Drops `length` bytes of pages from `offset`; `length` 0 means up to the end of the file.
   using DropFunction = std::function<void(InodeId inode, uint64_t offset, uint64_t length)>;
 
-  PageRevocations(TaskPool& tasks, DropFunction drop_pages)
-      : tasks_(tasks), drop_pages_(std::move(drop_pages)) {}
+  /// `finish_revocation` runs after a partial drop, in place of the rest of the blocked task.
+  PageRevocations(TaskPool& tasks, DropFunction drop_pages,
+                  std::function<void(InodeId)> finish_revocation)
+      : tasks_(tasks),
+        drop_pages_(std::move(drop_pages)),
+        finish_revocation_(std::move(finish_revocation)) {}
 
   /// Runs `task`, which drops the pages of `inode`. Keeps `revocation` until it returns, or until
   /// all pages but those of waiting READs have been dropped.
@@ -47,6 +51,7 @@ class PageRevocations {
 
   TaskPool& tasks_;
   const DropFunction drop_pages_;
+  const std::function<void(InodeId)> finish_revocation_;
   std::mutex mutex_;
   absl::flat_hash_map<InodeId, File> files_;
 };

@@ -1,5 +1,6 @@
-// The kernel checks ownership and clears setuid bits by the attributes that it saw last, which it
-// does not refresh first. After another mount's chown or chmod, these functions must do so again.
+// What the kernel leaves to the mount: it clears no setuid bit on a direct handle, and checks
+// nothing after CREATE. Ownership is checked again, because a paused mount cannot update the
+// kernel's.
 #pragma once
 
 #include <sys/stat.h>
@@ -14,6 +15,12 @@ Status check_ownership(Request& request, InodeId inode);
 /// Fails with EPERM if the caller may not set the FUSE_SET_ATTR_* `fields` of `inode` to `values`.
 Status check_attribute_change(Request& request, InodeId inode, const struct stat& values,
                               int fields);
+
+/// Adds to a change of owner or group the clearing of a setgid bit that the kernel leaves alone.
+Status clear_privileges_on_chown(Request& request, pb::SetAttributesRequest& change);
+
+/// Fails as open(2) with O_CREAT in `flags` does on the existing `record` in `directory`.
+Status check_create_open(Request& request, InodeId directory, const pb::Inode& record, int flags);
 
 /// Clears the setuid bit, setgid bit and file capabilities, as a change of the contents must.
 Status clear_privileges(Request& request, const pb::Inode& record);

@@ -57,7 +57,8 @@ MountState& get_mount_state(fuse_req_t request) {
 
 Request::Request(fuse_req_t request)
     : mount(get_mount_state(request)),
-      is_squashed(fuse_req_ctx(request)->uid == 0 && squashes_root(mount)),
+      is_squashed(fuse_req_ctx(request)->uid == 0 && squashes_root(mount) &&
+                  !mount.self_client.is_own_thread(fuse_req_ctx(request)->pid)),
       caller(get_caller(request, is_squashed)),
       request_(request),
       stop_on_shutdown_(mount.shutdown.get_token(), ForwardStop{stop_source_}) {
@@ -87,6 +88,10 @@ std::vector<gid_t> Request::get_supplementary_groups() const {
   const int count = fuse_req_getgroups(request_, static_cast<int>(groups.size()), groups.data());
   groups.resize(std::clamp(count, 0, NGROUPS_MAX));
   return groups;
+}
+
+bool Request::is_in_group(gid_t group) const {
+  return group == caller.gid || std::ranges::count(get_supplementary_groups(), group) > 0;
 }
 
 fuse_req_t Request::prepare_reply() {

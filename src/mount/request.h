@@ -21,8 +21,9 @@ class Request {
   /// Stops at any signal, for a wait that POSIX makes interruptible. Call it at most once.
   std::stop_token create_signal_token();
 
-  /// Returns the group IDs of the caller besides `caller.gid`.
-  std::vector<gid_t> get_supplementary_groups() const;
+  bool is_in_group(gid_t group) const;
+  /// Returns whether the caller is this mount's SelfClient.
+  bool is_internal() const { return mount.self_client.is_own_thread(caller.pid); }
   fuse_req_t get_fuse_request() const { return request_; }
   /// Returns the argument for a fuse_reply function, which the handler must then call.
   fuse_req_t prepare_reply();
@@ -40,6 +41,7 @@ class Request {
   };
 
   static void handle_interrupt(fuse_req_t fuse_request, void* argument);
+  std::vector<gid_t> get_supplementary_groups() const;
 
   fuse_req_t request_;
   std::stop_source stop_source_;

@@ -83,8 +83,7 @@ Status handle_listxattr(Request& request, fuse_ino_t inode, size_t capacity) {
 Result<bool> must_clear_setgid(Request& request, InodeId inode) {
   if (request.caller.uid == 0) return false;
   const pb::Inode record = TRY(request.mount.names.get_inode(inode, request.get_stop_token()));
-  if ((record.mode() & S_ISGID) == 0 || record.gid() == request.caller.gid) return false;
-  return std::ranges::count(request.get_supplementary_groups(), record.gid()) == 0;
+  return (record.mode() & S_ISGID) != 0 && !request.is_in_group(record.gid());
 }
 
 Status handle_setxattr(Request& request, fuse_ino_t inode, const char* name, const char* value,

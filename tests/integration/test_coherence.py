@@ -1,5 +1,6 @@
 """What one mount sees of another's changes (P2, I7), and cluster-wide locks."""
 
+import ctypes
 import errno
 import fcntl
 import mmap
@@ -8,15 +9,17 @@ import random
 import signal
 import subprocess
 import sys
+import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import ExitStack
+from contextlib import ExitStack, contextmanager
+from functools import partial
 
 import pytest
 
 from harness.cluster import wait_until
 from support import MIB, generate_bytes, start_python
-from system_calls import request_lock
+from system_calls import RENAME_EXCHANGE, call_libc, rename_with_flags, request_lock
 
 ROUND_COUNT = 100
 PAGE_SIZE = mmap.PAGESIZE
@@ -43,6 +46,33 @@ def run_in_parallel(function, arguments):
         return list(executor.map(function, range(len(arguments)), arguments))
 
 
+@contextmanager
+def repeat_calls(functions):
+    """Call each of `functions` in a loop on its own thread, and raise their errors at the end."""
+    def repeat_call(function):
+        while not stop_event.is_set():
+            function()
+
+    stop_event = threading.Event()
+    with ThreadPoolExecutor(len(functions)) as executor:
+        futures = [executor.submit(repeat_call, function) for function in functions]
+        try:
+            yield
+        finally:
+            stop_event.set()
+        for future in futures:
+            future.result()
+
+
+# Each call can make the kernel ignore the size in a reply, or apply an old one.
+with_overlapping_call = pytest.mark.parametrize("overlapping_call", [
+    lambda path, _: path.stat(),
+    lambda path, _: open(path, "rb").close(),
+    lambda path, _: path.chmod(random.choice([0o600, 0o644])),
+    lambda _, descriptor: os.pwrite(descriptor, b"x", 0),
+], ids=["stat", "open", "chmod", "write"])
+
+
 def test_open_handle_sees_overwrites_that_keep_size_and_mtime(paths):
     with open(paths[0], "r+b") as writer, open(paths[1], "rb") as reader:
         for number in range(ROUND_COUNT):
@@ -51,15 +81,7 @@ def test_open_handle_sees_overwrites_that_keep_size_and_mtime(paths):
             assert os.pread(reader.fileno(), PAGE_SIZE, 0) == make_page(number)
 
 
-def test_unchecked_reads_see_each_new_writer_and_truncation(cluster):
-    mounts = cluster.list_processes(role="mount")
-    for mount in mounts:
-        with open(mount["config"], "a") as config:
-            config.write("\nallow_unchecked_reads = true\n")
-    cluster.kill_processes(mounts)
-    cluster.start_processes(mounts)
-    paths = [mount / "file" for mount in cluster.mounts]
-    paths[0].touch()
+def test_reader_sees_each_new_writer_and_truncation(paths):
     with open(paths[1], "rb") as reader:
         for number in range(ROUND_COUNT):
             path = paths[number // 25 % 2]
@@ -72,8 +94,7 @@ def test_unchecked_reads_see_each_new_writer_and_truncation(cluster):
 
 
 def test_seek_to_the_end_follows_truncation_by_another_mount(paths):
-    """Write-only, because dropping cached pages in the background has a documented race."""
-    descriptor = os.open(paths[0], os.O_WRONLY)
+    descriptor = os.open(paths[0], os.O_RDWR)
     for size in range(1000, 1000 + ROUND_COUNT):
         os.pwrite(descriptor, bytes(50_000), 0)
         os.fsync(descriptor)
@@ -81,6 +102,45 @@ def test_seek_to_the_end_follows_truncation_by_another_mount(paths):
         os.pwrite(descriptor, b"unsaved", 0)
         assert os.lseek(descriptor, 0, os.SEEK_END) == size
     os.close(descriptor)
+
+
+@with_overlapping_call
+@pytest.mark.parametrize("mode", ["wb", "r+b"])
+def test_seek_to_the_end_follows_every_size_during_other_calls(paths, mode, overlapping_call):
+    with open(paths[1], mode, buffering=0) as file, \
+            repeat_calls([partial(overlapping_call, paths[1], file.fileno())] * 2):
+        for size in random.Random(1).choices(range(1, 50_000), k=ROUND_COUNT):
+            os.truncate(paths[0], size)
+            assert file.seek(0, os.SEEK_END) == size
+
+
+@with_overlapping_call
+def test_copy_file_range_sees_growth_during_other_calls(paths, overlapping_call):
+    """Like an asynchronous read, it ends at the kernel's size without asking the mount."""
+    with open(paths[0], "r+b") as writer, open(paths[1], "r+b") as source, \
+            open(paths[1].with_name("copy"), "wb") as target, \
+            repeat_calls([partial(overlapping_call, paths[1], source.fileno())]):
+        for offset in range(100, 100 * ROUND_COUNT, 100):
+            save_bytes(writer, b"x" * 100, offset)
+            assert os.copy_file_range(source.fileno(), target.fileno(), 200, offset) == 100
+
+
+def test_sendfile_sees_growth_while_own_appends_commit(paths):
+    with open(paths[0], "ab") as writer, open(paths[1], "ab") as own_writer, \
+            open(paths[1], "rb") as reader, open(os.devnull, "wb") as output, \
+            repeat_calls([partial(save_bytes, own_writer, b"x", 0)]):
+        for number in range(1, ROUND_COUNT):
+            save_bytes(writer, make_page(number), 0)
+            assert os.sendfile(output.fileno(), reader.fileno(), number * PAGE_SIZE - 1, 1) == 1
+
+
+def test_appending_handle_can_be_mapped(paths):
+    with open(paths[0], "a+b", buffering=0) as file:
+        file.write(b"appended")
+        with mmap.mmap(file.fileno(), 0) as mapping:
+            mapping[:1] = b"A"
+            file.write(b" twice")
+    assert paths[1].read_bytes() == b"Appended twice"
 
 
 def test_mapping_sees_every_overwrite(paths):
@@ -108,7 +168,6 @@ def test_sendfile_sees_overwrites_and_appends(paths, reader_mode):
 
 
 def test_read_after_own_write_sees_growth_from_another_mount(paths):
-    """The GETATTR before each read drops pages, which makes the kernel ignore its reply."""
     with open(paths[0], "r+b") as writer, open(paths[1], "r+b") as reader:
         for number in range(1, ROUND_COUNT):
             save_bytes(writer, make_page(number), number * PAGE_SIZE)
@@ -138,26 +197,34 @@ def test_pages_filled_through_a_direct_handle_are_revoked(paths):
             assert mapping[:] == make_page(number)
 
 
-def test_read_that_overlaps_a_stat_sees_no_padding_of_a_growing_file(paths):
-    with open(paths[0], "ab") as writer, open(paths[1], "rb") as reader, \
-            ThreadPoolExecutor(6) as executor:
-        def append_bytes():
+@with_overlapping_call
+def test_read_sees_no_zeros_while_another_mount_extends_and_shortens(paths, overlapping_call):
+    def read_tail():
+        assert b"\0" not in os.pread(reader.fileno(), MIB, 0)
+
+    paths[0].write_bytes(b"x")
+    with open(paths[0], "ab") as writer, open(paths[1], "r+b") as reader, \
+            repeat_calls([read_tail] * 3 +
+                         [partial(overlapping_call, paths[1], reader.fileno())] * 2):
+        for number in range(3 * ROUND_COUNT):
+            save_bytes(writer, b"x" * 100, 0)
+            if number % 3 == 0:
+                writer.truncate(number + 1)
+
+
+def test_mapping_has_no_zeros_below_the_size_of_a_growing_file(paths):
+    def read_tail():
+        size = os.fstat(reader.fileno()).st_size
+        assert b"\0" not in ctypes.string_at(address, size)
+
+    paths[0].write_bytes(b"x")
+    with open(paths[0], "ab") as writer, open(paths[1], "r+b") as reader, \
+            mmap.mmap(reader.fileno(), 1) as mapping:
+        # The whole page is mapped, but the mmap object ends at the size that the file had.
+        address = ctypes.addressof(ctypes.c_char.from_buffer(mapping))
+        with repeat_calls([read_tail] * 3):
             for _ in range(3 * ROUND_COUNT):
-                save_bytes(writer, b"x" * 100, 0)
-
-        def read_tail():
-            size = os.stat(paths[1]).st_size
-            assert b"\0" not in os.pread(reader.fileno(), MIB, max(0, size - 16 * PAGE_SIZE))
-
-        def repeat_call(function):
-            while not appending.done():
-                function()
-
-        appending = executor.submit(append_bytes)
-        futures = [executor.submit(repeat_call, function)
-                   for function in [read_tail] * 3 + [paths[1].stat] * 2]
-        for future in [appending, *futures]:
-            future.result()
+                save_bytes(writer, b"x" * 10, 0)
 
 
 def test_msync_saves_a_shared_mapping(paths):
@@ -206,6 +273,25 @@ def test_directory_moved_by_another_mount_can_be_moved_back(directories):
     assert os.listdir(directories[1] / "first") == ["moved"]
 
 
+@pytest.mark.parametrize("flags", [0, RENAME_EXCHANGE])
+@pytest.mark.parametrize("is_relative", [False, True])
+def test_moved_directory_with_an_open_file_can_be_moved_back(directories, flags, is_relative):
+    names = ["first/moved", "second/moved"]
+    (directories[0] / names[0]).mkdir(parents=True)
+    (directories[0] / (names[1] if flags else "second")).mkdir(parents=True)
+    parents = [os.open(directories[0] / name, os.O_RDONLY) for name in ("second", "first")]
+    with open(directories[0] / names[0] / "file", "wb"):
+        for _ in range(10):
+            rename_with_flags(*(directories[1] / name for name in names), flags)
+            if is_relative:
+                call_libc("renameat2", parents[0], b"moved", parents[1], b"moved", flags)
+            else:
+                rename_with_flags(*(directories[0] / name for name in names[::-1]), flags)
+    for descriptor in parents:
+        os.close(descriptor)
+    assert os.listdir(directories[1] / names[0]) == ["file"]
+
+
 def test_replacement_by_rename_is_atomic(paths):
     paths[0].write_bytes(make_page(0))
 
@@ -244,12 +330,14 @@ def test_exclusive_create_has_one_winner_and_plain_create_no_loser(directories):
         list(range(ROUND_COUNT))
 
 
-def test_appends_from_two_mounts_stay_whole(paths):
+@pytest.mark.parametrize("mode", ["ab", "r+b"])
+def test_appends_from_two_mounts_stay_whole(paths, mode):
     def make_record(writer_index, number):
         return f"{writer_index} {number} ".encode().ljust(5000, b"x") + b"\n"
 
     def append_records(writer_index, path):
-        with open(path, "ab", buffering=0) as file:
+        with open(path, mode, buffering=0) as file:
+            fcntl.fcntl(file, fcntl.F_SETFL, os.O_APPEND)
             for number in range(ROUND_COUNT):
                 file.write(make_record(writer_index, number))
                 if number % 7 == 0:
@@ -508,9 +596,13 @@ def test_mount_killed_during_a_blocked_invalidation_fails_its_callers(cluster):
     for pid in depot_pids:
         os.kill(pid, signal.SIGSTOP)
     try:
-        # The read keeps pages locked, and the extension makes the victim wait for them.
-        reader = start_python("import sys; file = open(sys.argv[1]); print(); file.read()",
-                              paths[1])
+        # The page fault keeps pages locked, and the extension makes the victim wait for them.
+        script = """if True:
+            import mmap, sys
+            file = open(sys.argv[1])
+            print()
+            mmap.mmap(file.fileno(), 0, prot=mmap.PROT_READ).read()"""
+        reader = start_python(script, paths[1])
         time.sleep(0.2)
         with subprocess.Popen(["truncate", "--size=2M", paths[0]]):
             time.sleep(0.2)
@@ -523,11 +615,12 @@ def test_mount_killed_during_a_blocked_invalidation_fails_its_callers(cluster):
     assert paths[1].read_bytes() == bytes(2 * MIB)
 
 
-def test_create_without_o_excl_never_fails_while_another_mount_unlinks(directories):
+@pytest.mark.parametrize("flags, mode", [(os.O_APPEND, 0o644), (os.O_TRUNC, 0o200)])
+def test_create_without_o_excl_never_fails_while_another_mount_unlinks(directories, flags, mode):
     def create_or_unlink(index, directory):
         for _ in range(5 * ROUND_COUNT):
             if index < 2:
-                os.close(os.open(directory / "file", os.O_CREAT | os.O_WRONLY | os.O_APPEND))
+                os.close(os.open(directory / "file", os.O_CREAT | os.O_WRONLY | flags, mode))
             else:
                 (directory / "file").unlink(missing_ok=True)
 

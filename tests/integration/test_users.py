@@ -11,7 +11,8 @@ import tempfile
 import pytest
 
 from harness.cluster import BIN_DIRECTORY, get_exnode
-from support import CODINGS, act_as, expect_errno, generate_bytes, get_codings, needs_root
+from support import (CODINGS, act_as, expect_errno, generate_bytes, get_codings, needs_root,
+                     start_python)
 from system_calls import allocate_range, encode_acl_entries
 
 USER, OTHER_USER = 4001, 4002
@@ -67,18 +68,80 @@ def test_recursive_migration_skips_foreign_files(home, run_as_user):
     assert result.returncode == 1 and "skipped 1 files" in result.stdout
 
 
-@pytest.mark.parametrize("change", [
+with_owner_change = pytest.mark.parametrize("change", [
     lambda file: os.chmod(file, 0o4777),
     lambda file: os.chown(file, -1, USER),
     lambda file: os.utime(file, ns=(1, 1)),
     lambda file: os.setxattr(file, "system.posix_acl_access",
                              encode_acl_entries([(0x01, 7, -1), (0x04, 7, -1), (0x20, 7, -1)])),
 ], ids=["chmod", "chown", "utime", "acl"])
+
+
+@with_owner_change
 def test_former_owner_loses_control_of_an_open_file(directories, home, change):
     with open(home / "own", "rb") as file:
         os.chown(directories[0] / "own", OTHER_USER, OTHER_USER)
         with act_as(USER), expect_errno(errno.EPERM):
             change(file.fileno())
+
+
+@with_owner_change
+@pytest.mark.parametrize("name, flags", [("foreign", os.O_RDONLY), ("foreign", os.O_WRONLY),
+                                         (".", os.O_RDONLY), ("foreign", None)])
+def test_new_owner_gains_control_at_once(directories, home, name, flags, change):
+    """`flags` None stands for access by path."""
+    target = home / name if flags is None else os.open(home / name, flags)
+    for _ in range(5):
+        os.chown(directories[0] / name, OTHER_USER, OTHER_USER)
+        assert os.stat(target).st_uid == OTHER_USER
+        os.chown(directories[0] / name, USER, USER)
+        with act_as(USER):
+            change(target)
+    assert (directories[0] / name).stat().st_uid == USER
+    if flags is not None:
+        os.close(target)
+
+
+def test_write_clears_each_setuid_bit_of_a_contended_file(directories, home):
+    with open(home / "foreign", "wb", buffering=0) as file:
+        for _ in range(50):
+            (directories[0] / "foreign").chmod(0o4777)
+            with act_as(USER):
+                file.write(b"new")
+            assert stat.S_IMODE((directories[0] / "foreign").stat().st_mode) == 0o777
+
+
+@pytest.mark.parametrize("group, expected_mode", [(USER, 0o2666), (OTHER_USER, 0o666)])
+def test_write_keeps_a_setgid_bit_without_execute_only_for_the_group(home, group, expected_mode):
+    os.chown(home / "foreign", OTHER_USER, group)
+    (home / "foreign").chmod(0o2666)
+    with act_as(USER), open(home / "foreign", "ab") as file:
+        file.write(b"new")
+    assert stat.S_IMODE((home / "foreign").stat().st_mode) == expected_mode
+
+
+@pytest.mark.parametrize("acl_bits", [4, 6])
+def test_create_that_loses_a_race_checks_the_permissions_of_the_winner(directories, home, acl_bits):
+    """Root keeps creating and removing a file, which its ACL lets USER write or only read."""
+    acl = [(0x01, 6, -1), (0x02, acl_bits, USER), (0x04, 0, -1), (0x10, 6, -1), (0x20, 0, -1)]
+    os.setxattr(home, "system.posix_acl_default", encode_acl_entries(acl))
+    script = """if True:
+        import pathlib, sys
+        print()
+        while True:
+            pathlib.Path(sys.argv[1]).touch()
+            pathlib.Path(sys.argv[1]).unlink()"""
+    with start_python(script, directories[0] / "file") as creator, act_as(USER):
+        try:
+            for _ in range(1000):
+                try:
+                    with open(home / "file", "wb") as file:
+                        assert acl_bits == 6 or os.fstat(file.fileno()).st_uid == USER
+                except PermissionError:
+                    assert acl_bits == 4
+            assert creator.poll() is None
+        finally:
+            creator.kill()
 
 
 @pytest.mark.parametrize("change", [

@@ -23,8 +23,8 @@ class OpenFile final : public FileHandle {
   }
 
   Result<BufferList> read(uint64_t offset, size_t length, std::stop_token stop_token,
-                          const CommitWaitObserver& observer) override {
-    return reader_.read(offset, length, stop_token, observer);
+                          const ReadOptions& options) override {
+    return reader_.read(offset, length, stop_token, options);
   }
   Status write(uint64_t offset, std::string_view bytes, std::stop_token stop_token) override {
     return write_bytes(offset, bytes, stop_token);
@@ -148,6 +148,7 @@ class FileTable final : public FileIo {
     context_.scheduler.start_write_back(false);
     context_.uploader.close_idle_segments();
     streams_.release_idle_streams();
+    context_.segments.evict_idle_transfers(Clock::now());
   }
 
   FileContext context_;

@@ -4,6 +4,8 @@
 #include <mutex>
 #include <optional>
 
+#include "client/file/segment_cache.h"
+
 namespace exnode::client {
 namespace {
 
@@ -13,13 +15,33 @@ constexpr uint64_t kMaxGapLength = 16 * kKiB;
 
 uint64_t get_segment_end(const Extent& extent) { return extent.segment_offset + extent.length; }
 
+/// Moves the cached prefix of each of `sources` to `reads`.
+void take_cached_reads(SegmentCache& cache, std::vector<MappedExtent>& sources,
+                       std::vector<ExtentRead>& reads) {
+  for (auto& [extent, segment] : sources) {
+    while (extent.length > 0) {
+      auto hit = cache.find_transfer(extent.segment, extent.segment_offset);
+      if (!hit) break;
+      const uint64_t length = std::min(extent.length, hit->end - extent.segment_offset);
+      reads.push_back(
+          {extent.clip(extent.offset, extent.offset + length), std::move(hit->transfer)});
+      extent.offset += length;
+      extent.segment_offset += length;
+      extent.length -= length;
+    }
+  }
+  std::erase_if(sources, [](const MappedExtent& source) { return source.extent.length == 0; });
+}
+
 }  // namespace
 
-class SharedTransfer {
+class SharedTransfer : public std::enable_shared_from_this<SharedTransfer> {
  public:
-  SharedTransfer(DepotPool& depots, std::shared_ptr<const pb::Segment> segment, uint64_t begin,
-                 uint64_t end)
-      : begin_(begin), read_(std::in_place, depots, std::move(segment), begin, end - begin) {}
+  SharedTransfer(DepotPool& depots, SegmentCache* cache, std::shared_ptr<const pb::Segment> segment,
+                 uint64_t begin, uint64_t end)
+      : cache_(cache),
+        begin_(begin),
+        read_(std::in_place, depots, std::move(segment), begin, end - begin) {}
 
   Result<BufferList> wait_for_bytes(const Extent& extent, const TransferOptions& options) {
     std::unique_lock lock(mutex_, std::try_to_lock);
@@ -32,11 +54,14 @@ class SharedTransfer {
     if (read_) {
       bytes_.insert(begin_, TRY(read_->wait_for_bytes(options)));
       read_.reset();
+      if (cache_ != nullptr)
+        cache_->add_transfer(extent.segment, {begin_, bytes_.get_end(), shared_from_this()});
     }
     return bytes_.read_range({extent.segment_offset, get_segment_end(extent)});
   }
 
  private:
+  SegmentCache* const cache_;
   const uint64_t begin_;
   std::timed_mutex mutex_;
   std::optional<SegmentRead> read_;  ///< Absent once it has succeeded.
@@ -48,12 +73,14 @@ Status ExtentRead::wait_for_bytes(const TransferOptions& options, ByteMap& outpu
   return {};
 }
 
-std::vector<ExtentRead> start_extent_reads(DepotPool& depots, std::vector<MappedExtent> sources) {
+std::vector<ExtentRead> start_extent_reads(DepotPool& depots, SegmentCache* cache,
+                                           std::vector<MappedExtent> sources) {
+  std::vector<ExtentRead> reads;
+  reads.reserve(sources.size());
+  if (cache != nullptr) take_cached_reads(*cache, sources, reads);
   std::ranges::sort(sources, {}, [](const MappedExtent& source) {
     return std::pair(source.extent.segment, source.extent.segment_offset);
   });
-  std::vector<ExtentRead> reads;
-  reads.reserve(sources.size());
   for (auto first = sources.begin(); first != sources.end();) {
     const uint64_t begin = first->extent.segment_offset;
     uint64_t end = get_segment_end(first->extent);
@@ -64,7 +91,8 @@ std::vector<ExtentRead> start_extent_reads(DepotPool& depots, std::vector<Mapped
          ++last) {
       end = std::max(end, get_segment_end(last->extent));
     }
-    const auto transfer = std::make_shared<SharedTransfer>(depots, first->segment, begin, end);
+    const auto transfer =
+        std::make_shared<SharedTransfer>(depots, cache, first->segment, begin, end);
     for (; first != last; ++first) reads.push_back({first->extent, transfer});
   }
   return reads;

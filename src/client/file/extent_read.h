@@ -10,6 +10,7 @@ namespace exnode::client {
 
 /// A started read of a range of a segment, which several extents and threads may share.
 class SharedTransfer;
+class SegmentCache;
 
 /// A started read of one extent. Thread-safe.
 struct ExtentRead {
@@ -21,7 +22,9 @@ struct ExtentRead {
 };
 
 /// Returns a read for each of `sources`, in any order. Extents that are close in one segment share
-/// a transfer, because the small writes of one batch are stored side by side.
-std::vector<ExtentRead> start_extent_reads(DepotPool& depots, std::vector<MappedExtent> sources);
+/// a transfer, because the small writes of one batch are stored side by side. Unless `cache` is
+/// null, reads use its transfers, and add theirs when they succeed.
+std::vector<ExtentRead> start_extent_reads(DepotPool& depots, SegmentCache* cache,
+                                           std::vector<MappedExtent> sources);
 
 }  // namespace exnode::client

@@ -4,6 +4,7 @@
 #include "client/file/dirty_budget.h"
 #include "client/file/file_io.h"
 #include "client/file/layout_cache.h"
+#include "client/file/segment_cache.h"
 #include "client/file/segment_uploader.h"
 #include "client/file/write_back_scheduler.h"
 
@@ -20,6 +21,7 @@ struct FileContext {
         outage_timeout(config.write_timeout),
         depots(meta, runtime, credentials, config.encrypt_remote_data),
         uploader(meta, depots, runtime, config.write_timeout),
+        segments(config.read_cache_bytes),
         budget(config.dirty_limit_bytes) {}
 
   /// Calls an operation whose reply has an inode record, and offers that record to `inodes`.
@@ -41,6 +43,7 @@ struct FileContext {
   DepotPool depots;
   SegmentUploader uploader;
   LayoutCache layouts{kLayoutCacheBytes};
+  SegmentCache segments;
   DirtyBudget budget;
   WriteBackScheduler scheduler;
 };

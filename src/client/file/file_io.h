@@ -32,6 +32,12 @@ class InodeSource {
 /// ended, and before the read fetches the file's record again.
 using CommitWaitObserver = std::function<std::shared_ptr<void>()>;
 
+struct ReadOptions {
+  /// Reads from the depots, and keeps nothing in the SegmentCache.
+  bool bypasses_cache = false;
+  CommitWaitObserver observer;
+};
+
 /// One open file description. It is bound to the session that was current when it was opened, and a
 /// lost write fails its every later flush.
 class FileHandle {
@@ -41,7 +47,7 @@ class FileHandle {
   /// Returns fewer than `length` bytes only at the end of the file. Includes this client's
   /// uncommitted writes and everything that any client saved before the call.
   virtual Result<BufferList> read(uint64_t offset, size_t length, std::stop_token stop_token,
-                                  const CommitWaitObserver& observer) = 0;
+                                  const ReadOptions& options) = 0;
   Result<BufferList> read(uint64_t offset, size_t length, std::stop_token stop_token) {
     return read(offset, length, std::move(stop_token), {});
   }

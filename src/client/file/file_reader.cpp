@@ -73,14 +73,14 @@ Result<LayoutSlice> FileReader::get_slice(const pb::Inode& inode, FileRange rang
 
 Result<BufferList> FileReader::read(uint64_t offset, size_t length,
                                     const std::stop_token& stop_token,
-                                    const CommitWaitObserver& observer) {
+                                    const ReadOptions& read_options) {
   if (offset >= kMaxFileSize || length == 0) return BufferList();
   const FileRange range{offset, offset + std::min<uint64_t>(length, kMaxFileSize - offset)};
   TransferOptions options{.retry_timeout = std::min(kFirstAttemptTimeout, context_.outage_timeout),
                           .stop_token = stop_token};
   std::optional<TimePoint> deadline;
   for (uint32_t loss_count = 0;;) {
-    Result<BufferList> bytes = try_read(range, options, observer);
+    Result<BufferList> bytes = try_read(range, options, read_options);
     if (bytes) return bytes;
     const Error& error = bytes.error();
     const bool is_loss = error.code == ErrorCode::kNotFound || error.code == ErrorCode::kCorrupt;
@@ -103,14 +103,14 @@ Result<BufferList> FileReader::read(uint64_t offset, size_t length,
 }
 
 Result<BufferList> FileReader::try_read(FileRange range, const TransferOptions& options,
-                                        const CommitWaitObserver& observer) {
+                                        const ReadOptions& read_options) {
   // In this order, bytes that commit meanwhile are in the snapshot, the record or both.
   DirtySnapshot dirty = writer_.take_snapshot(range);
   pb::Inode inode = TRY(get_current_inode(options.stop_token));
   // Only the shard knows where an append lands, and whether another client's write follows ours.
   if ((dirty.has_appends && range.end > inode.size()) ||
       inode.data_version() > dirty.pending_data_version.value_or(inode.data_version())) {
-    std::shared_ptr<void> wait = observer ? observer() : nullptr;
+    std::shared_ptr<void> wait = read_options.observer ? read_options.observer() : nullptr;
     TRY(writer_.drain_writes(options.stop_token));
     wait.reset();
     dirty = writer_.take_snapshot(range);
@@ -118,15 +118,17 @@ Result<BufferList> FileReader::try_read(FileRange range, const TransferOptions& 
   }
   uint64_t size = inode.size();
   if (range.begin < size) {
-    size =
-        TRY(read_committed(inode, {range.begin, std::min(range.end, size)}, options, dirty.bytes));
+    SegmentCache* cache = read_options.bypasses_cache ? nullptr : &context_.segments;
+    size = TRY(read_committed(inode, {range.begin, std::min(range.end, size)}, options, cache,
+                              dirty.bytes));
   }
   return dirty.bytes.read_range(
       {range.begin, std::min(range.end, std::max(size, dirty.end_offset))});
 }
 
 Result<uint64_t> FileReader::read_committed(const pb::Inode& inode, FileRange range,
-                                            const TransferOptions& options, ByteMap& bytes) {
+                                            const TransferOptions& options, SegmentCache* cache,
+                                            ByteMap& bytes) {
   uint64_t size = inode.size();
   std::vector<ExtentRead> reads;
   for (FileRange gap : bytes.find_gaps(range)) {
@@ -134,10 +136,10 @@ Result<uint64_t> FileReader::read_committed(const pb::Inode& inode, FileRange ra
       const LayoutSlice slice = TRY(get_slice(inode, gap, options.stop_token));
       size = std::min(size, slice.file_size);
       gap.begin = slice.range.end;
-      std::ranges::move(read_ahead_.get_reads(slice.extents), std::back_inserter(reads));
+      std::ranges::move(read_ahead_.get_reads(slice.extents, cache), std::back_inserter(reads));
     }
   }
-  read_ahead_.record_read(inode, range);
+  read_ahead_.record_read(inode, range, cache);
   for (const ExtentRead& read : reads) TRY(read.wait_for_bytes(options, bytes));
   return size;
 }

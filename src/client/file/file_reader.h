@@ -14,7 +14,7 @@ class FileReader {
 
   /// See FileHandle.
   Result<BufferList> read(uint64_t offset, size_t length, const std::stop_token& stop_token,
-                          const CommitWaitObserver& observer);
+                          const ReadOptions& read_options);
   Result<uint64_t> seek(uint64_t offset, int whence, const std::stop_token& stop_token);
 
  private:
@@ -23,11 +23,12 @@ class FileReader {
   Result<LayoutSlice> get_slice(const pb::Inode& inode, FileRange range,
                                 const std::stop_token& stop_token);
   Result<BufferList> try_read(FileRange range, const TransferOptions& options,
-                              const CommitWaitObserver& observer);
+                              const ReadOptions& read_options);
   /// Fills the gaps of `bytes` within `range`. Returns the committed size, which is lower than that
   /// of `inode` if a truncation has intervened.
   Result<uint64_t> read_committed(const pb::Inode& inode, FileRange range,
-                                  const TransferOptions& options, ByteMap& bytes);
+                                  const TransferOptions& options, SegmentCache* cache,
+                                  ByteMap& bytes);
 
   FileContext& context_;
   FileWriter& writer_;

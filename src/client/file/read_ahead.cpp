@@ -9,9 +9,10 @@ constexpr uint64_t kTotalWindowBytes = 256 * kMiB;
 constexpr uint64_t kMaxWindowBytes = 32 * kMiB;
 /// The window is this multiple of the bytes read in sequence beyond a threshold.
 constexpr uint64_t kWindowGrowthFactor = 4;
-constexpr uint64_t kThresholdFromFileStart = 32 * kKiB;
-/// Higher, because the kernel splits one large random read into sequential requests.
-constexpr uint64_t kThresholdElsewhere = 4 * kMiB;
+constexpr uint64_t kMinWindowBytes = 128 * kKiB;
+/// Except at the start of a file, the threshold is this many request lengths, because the kernel
+/// splits one large random read into sequential requests.
+constexpr uint64_t kThresholdRequestCount = 8;
 constexpr uint64_t kFragmentRequestBytes = kMiB;
 constexpr size_t kMaxPrefetchedExtents = 2048;
 /// The kernel's concurrent requests of one stream may be this many request lengths out of order.
@@ -60,7 +61,8 @@ uint64_t ReadAhead::find_prefetched(const Extent& extent, std::vector<ExtentRead
   return position;
 }
 
-std::vector<ExtentRead> ReadAhead::get_reads(std::span<const MappedExtent> sources) {
+std::vector<ExtentRead> ReadAhead::get_reads(std::span<const MappedExtent> sources,
+                                             SegmentCache* cache) {
   std::vector<ExtentRead> reads;
   std::vector<MappedExtent> missing_sources;
   std::unique_lock lock(mutex_);
@@ -70,12 +72,12 @@ std::vector<ExtentRead> ReadAhead::get_reads(std::span<const MappedExtent> sourc
     missing_sources.push_back({extent.clip(position, extent.get_end()), segment});
   }
   lock.unlock();
-  std::ranges::move(start_extent_reads(depots_, std::move(missing_sources)),
+  std::ranges::move(start_extent_reads(depots_, cache, std::move(missing_sources)),
                     std::back_inserter(reads));
   return reads;
 }
 
-void ReadAhead::record_read(const pb::Inode& inode, FileRange range) {
+void ReadAhead::record_read(const pb::Inode& inode, FileRange range, SegmentCache* cache) {
   const uint64_t length = range.end - range.begin;
   const uint64_t tolerance = kReorderRequestCount * length;
   std::unique_lock lock(mutex_);
@@ -87,19 +89,20 @@ void ReadAhead::record_read(const pb::Inode& inode, FileRange range) {
   }
   read_end_ = std::max(read_end_, range.end);
   reads_.erase(reads_.begin(), reads_.upper_bound(range.begin - std::min(range.begin, tolerance)));
-  const uint64_t threshold_end =
-      run_begin_ == 0 ? kThresholdFromFileStart : run_begin_ + kThresholdElsewhere;
+  const uint64_t threshold_end = run_begin_ == 0 ? 0 : run_begin_ + kThresholdRequestCount * length;
   if (read_end_ <= threshold_end || read_end_ >= inode.size()) return;
 
   const uint64_t window =
-      std::min(kWindowGrowthFactor * (read_end_ - threshold_end), registry_.get_window_limit());
+      std::min(std::max(kMinWindowBytes, kWindowGrowthFactor * (read_end_ - threshold_end)),
+               registry_.get_window_limit());
   prefetch_end_ = std::max(prefetch_end_, read_end_);
-  prefetch_until(inode, std::min(inode.size(), read_end_ + window), window);
+  prefetch_until(inode, std::min(inode.size(), read_end_ + window), window, cache);
   lock.unlock();
   if (!is_registered_.exchange(true)) registry_.add_stream(*this);
 }
 
-void ReadAhead::prefetch_until(const pb::Inode& inode, uint64_t end, uint64_t window) {
+void ReadAhead::prefetch_until(const pb::Inode& inode, uint64_t end, uint64_t window,
+                               SegmentCache* cache) {
   while (prefetch_end_ < end && reads_.size() < kMaxPrefetchedExtents) {
     const auto slice = layouts_.find_slice(inode, {prefetch_end_, prefetch_end_ + window});
     if (!slice) return;
@@ -117,7 +120,7 @@ void ReadAhead::prefetch_until(const pb::Inode& inode, uint64_t end, uint64_t wi
         break;
       }
     }
-    for (const ExtentRead& read : start_extent_reads(depots_, std::move(sources))) {
+    for (const ExtentRead& read : start_extent_reads(depots_, cache, std::move(sources))) {
       reads_[read.extent.get_end()] = read;
     }
   }

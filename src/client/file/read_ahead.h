@@ -39,9 +39,10 @@ class ReadAhead {
   ~ReadAhead();
 
   /// Returns reads that cover `sources`: prefetched ones, and new ones for the rest.
-  std::vector<ExtentRead> get_reads(std::span<const MappedExtent> sources);
+  /// `cache` may be null.
+  std::vector<ExtentRead> get_reads(std::span<const MappedExtent> sources, SegmentCache* cache);
   /// Records a read of `range` and prefetches from the cached layout. Does not block.
-  void record_read(const pb::Inode& inode, FileRange range);
+  void record_read(const pb::Inode& inode, FileRange range, SegmentCache* cache);
   void discard_prefetched();
   /// Returns true if the stream was idle, and has been released.
   bool release_if_idle();
@@ -49,7 +50,7 @@ class ReadAhead {
  private:
   /// Adds the prefetched reads of a prefix of `extent` to `reads`, and returns the prefix's end.
   uint64_t find_prefetched(const Extent& extent, std::vector<ExtentRead>& reads) const;
-  void prefetch_until(const pb::Inode& inode, uint64_t end, uint64_t window);
+  void prefetch_until(const pb::Inode& inode, uint64_t end, uint64_t window, SegmentCache* cache);
 
   DepotPool& depots_;
   LayoutCache& layouts_;

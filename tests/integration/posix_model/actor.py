@@ -1,22 +1,22 @@
 """A process with one user's identity that repeats each call on one mount and a local directory."""
 
-import fcntl
+import math
 import multiprocessing
 import os
 import random
-import stat
+import time
 import traceback
 
 from posix_model import operations
 from posix_model.operations import choose_path, get_outcome
-from system_calls import request_lock
 
 MAX_OPEN_FILES = 3
 SHARED_GROUP = operations.GROUPS[-1]
 REPLY_TIMEOUT = 120
-OWNER_OPERATIONS = ("chmod", "chown", "utime", "set_acl", "remove_acl")
-WRITE_OPERATIONS = ("pwrite", "fallocate", "copy_file_range", "write_mapping")
-SET_ID_BITS = stat.S_ISUID | stat.S_ISGID
+# A documented limit: the kernel releases the flock and OFD locks of a description only after close
+# has returned. This is the time at which any actor last closed a descriptor that it had locked.
+LOCKED_CLOSE_TIME = multiprocessing.Value("d", -math.inf, lock=False)
+RELEASE_TIMEOUT = 10
 
 
 class Actor:
@@ -25,7 +25,7 @@ class Actor:
     def __init__(self, mount_root, local_root):
         self.roots = mount_root, local_root
         self.open_pairs = []
-        self.written_descriptors = set()
+        self.locked_descriptors = set()
 
     def run_step(self, seed):
         generator = random.Random(seed)
@@ -44,11 +44,9 @@ class Actor:
              operations.choose_attribute_operation], [6, 3, 1])[0]
         description, operation = choose(generator)
         pair = generator.choice(self.open_pairs)
-        if description.startswith(WRITE_OPERATIONS):
-            # A documented limit: a descriptor looks for new setuid bits only once a second.
-            if pair[0] in self.written_descriptors and os.fstat(pair[1]).st_mode & SET_ID_BITS:
-                return f"skip {description}", None, None
-            self.written_descriptors.add(pair[0])
+        if choose is operations.choose_lock_operation:
+            self.locked_descriptors.add(pair[0])
+            return self._compare_locks(f"{description} descriptor {pair[0]}", operation, pair)
         return self._compare(f"{description} descriptor {pair[0]}", operation, pair)
 
     def sync_files(self):
@@ -58,21 +56,23 @@ class Actor:
 
     @staticmethod
     def _compare(description, operation, arguments):
-        actual, expected = (get_outcome(operation, argument) for argument in arguments)
-        if actual == "EPERM" != expected and description.startswith(OWNER_OPERATIONS):
-            # A documented limit: the kernel knows of another mount's chown only after a stat.
-            os.stat(arguments[0])
-            actual = get_outcome(operation, arguments[0])
+        return description, *(get_outcome(operation, argument) for argument in arguments)
+
+    @classmethod
+    def _compare_locks(cls, description, operation, pair):
+        _, actual, expected = cls._compare(description, operation, pair)
+        while actual != expected and actual in ("EAGAIN", False) and \
+                time.monotonic() < LOCKED_CLOSE_TIME.value + RELEASE_TIMEOUT:
+            actual = get_outcome(operation, pair[0])
         return description, actual, expected
 
     def _open_pair(self, generator):
         if len(self.open_pairs) == MAX_OPEN_FILES:
             for descriptor in self.open_pairs.pop(generator.randrange(MAX_OPEN_FILES)):
-                # FUSE releases the locks of a description only after close has returned.
-                fcntl.flock(descriptor, fcntl.LOCK_UN)
-                request_lock(descriptor, fcntl.F_OFD_SETLK, fcntl.F_UNLCK, 0, 0)
                 os.close(descriptor)
-                self.written_descriptors.discard(descriptor)
+                if descriptor in self.locked_descriptors:
+                    self.locked_descriptors.remove(descriptor)
+                    LOCKED_CLOSE_TIME.value = time.monotonic()
         path, mode = choose_path(generator), operations.choose_mode(generator)
         flags = generator.choice([os.O_RDONLY, os.O_WRONLY, os.O_RDWR, os.O_RDWR, os.O_RDWR])
         for flag, probability in (os.O_CREAT, 0.7), (os.O_APPEND, 0.15), (os.O_SYNC, 0.1):

@@ -75,14 +75,9 @@ def read_around_holes(descriptor):
     return describe_bytes(data)
 
 
-def seek_to_end(descriptor):
-    os.fstat(descriptor)  # Avoids the documented race after another mount's truncation.
-    return os.lseek(descriptor, 0, os.SEEK_END)
-
-
 def access_mapping(descriptor, offset, data, should_write):
-    if fcntl.fcntl(descriptor, fcntl.F_GETFL) & os.O_APPEND or not os.fstat(descriptor).st_size:
-        return None  # A documented limit, and nothing to map.
+    if not os.fstat(descriptor).st_size:
+        return None
     protection = mmap.PROT_READ | (mmap.PROT_WRITE if should_write else 0)
     with mmap.mmap(descriptor, 0, prot=protection) as mapping:
         start = offset % len(mapping)
@@ -112,37 +107,24 @@ def remove_acl(target, name):
         os.removexattr(target, name)
 
 
-def rename_path(source, target, flags):
-    if (outcome := get_outcome(rename_with_flags, source, target, flags)) != "ESTALE":
-        return outcome
-    # A documented limit: the directory was moved by another mount and has open files on this one.
-    for path in source, target:
-        get_outcome(os.lstat, path)
-    return rename_with_flags(source, target, flags)
-
-
 def choose_path(generator, names=("d0", "d1", "f0", "f0", "f1", "f2")):
     directories = generator.choices(["d0", "d1"], k=generator.choice([0, 0, 0, 1, 1, 2]))
     return "/".join(directories + [generator.choice(names)])
 
 
 def choose_mode(generator):
-    """Mostly permissive, so that most calls get past the permission checks.
-
-    Setgid implies S_IXGRP, here and in ACLs: without it, clearing the bit depends on the kernel.
-    """
+    """Mostly permissive, so that most calls get past the permission checks."""
     cleared_bits = generator.getrandbits(9) & generator.getrandbits(9) & generator.getrandbits(9)
-    mode = 0o777 & ~cleared_bits | (generator.getrandbits(3) & generator.getrandbits(3)) << 9
-    return mode | stat.S_IXGRP if mode & stat.S_ISGID else mode
+    return 0o777 & ~cleared_bits | (generator.getrandbits(3) & generator.getrandbits(3)) << 9
 
 
 def choose_acl(generator):
     def choose_bits():
         return generator.getrandbits(3) | generator.getrandbits(3)
 
-    entries = [(0x01, 7, -1), (0x04, choose_bits() | 1, -1), (0x20, choose_bits(), -1)]
+    entries = [(0x01, 7, -1), (0x04, choose_bits(), -1), (0x20, choose_bits(), -1)]
     if generator.random() < 0.8:
-        entries += [(0x02, choose_bits(), generator.choice(USERS)), (0x10, choose_bits() | 1, -1),
+        entries += [(0x02, choose_bits(), generator.choice(USERS)), (0x10, choose_bits(), -1),
                     (0x08, choose_bits(), generator.choice(GROUPS))]
     return encode_acl_entries(sorted(entries))
 
@@ -166,7 +148,7 @@ def choose_namespace_operation(generator):
         (2, f"rmdir {path}", lambda root: os.rmdir(root / path)),
         (4, f"unlink {path}", lambda root: os.unlink(root / path)),
         (4, f"rename {path} {other} {rename_flags}",
-         lambda root: rename_path(root / path, root / other, rename_flags)),
+         lambda root: rename_with_flags(root / path, root / other, rename_flags)),
         (2, f"link {path} {other}",
          lambda root: os.link(root / path, root / other, follow_symlinks=False)),
         (0.4, f"symlink {link_target} {path}", lambda root: os.symlink(link_target, root / path)),
@@ -220,7 +202,7 @@ def choose_data_operation(generator):
         (3, "pread", lambda file: describe_bytes(os.pread(file, length, offset))),
         (3, "read_whole_file", read_whole_file),
         (2, "read_around_holes", read_around_holes),
-        (1, "seek_end", seek_to_end),
+        (1, "seek_end", lambda file: os.lseek(file, 0, os.SEEK_END)),
         (3, "fstat", lambda file: describe_status(os.fstat(file))),
     ])
     return f"{description} {offset} {length}", operation

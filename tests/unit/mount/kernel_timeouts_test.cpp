@@ -45,6 +45,20 @@ TEST_F(KernelTimeoutsTest, GrantsNothingBeforeAPlannedChangeOfLeader) {
   EXPECT_EQ(timeouts_.get_latest_deadline(), TimePoint());
 }
 
+TEST_F(KernelTimeoutsTest, ReportsAndStopsExtendingTheTimeoutOfARevokedInode) {
+  pb::Inode record;
+  record.set_id(5);
+  cache_.store_inode(record, FakeLeaseReceipt(true));
+  EXPECT_FALSE(timeouts_.revoke_inode(5));
+  record.set_uid(1);
+  EXPECT_EQ(timeouts_.grant_ownership(record), 0s);
+  record.set_uid(0);
+  const TimePoint start = Clock::now();
+  EXPECT_EQ(timeouts_.grant_ownership(record), kMaxKernelTimeout);
+  const bool is_paused = timeouts_.revoke_inode(5) && timeouts_.grant_attributes(record) == 0s;
+  EXPECT_TRUE(is_paused || Clock::now() - start >= kMaxKernelTimeout);
+}
+
 TEST_F(KernelTimeoutsTest, EndsATimeoutBeforeItsLease) {
   cache_.store_entry(entry_, 5, FakeLeaseReceipt(true));
   remaining_lease_ = 100ms;

@@ -27,10 +27,13 @@ class PageRevocationsTest : public testing::Test {
 
   std::latch page_lock{1};
   Ranges dropped_ranges;
+  std::vector<InodeId> finished_inodes;
   TaskPool tasks{8};
-  PageRevocations revocations{tasks, [this](InodeId, uint64_t offset, uint64_t length) {
+  PageRevocations revocations{tasks,
+                              [this](InodeId, uint64_t offset, uint64_t length) {
                                 dropped_ranges.emplace_back(offset, length);
-                              }};
+                              },
+                              [this](InodeId inode) { finished_inodes.push_back(inode); }};
 };
 
 TEST_F(PageRevocationsTest, SkipsThePagesOfReadsThatAlreadyWait) {
@@ -38,6 +41,7 @@ TEST_F(PageRevocationsTest, SkipsThePagesOfReadsThatAlreadyWait) {
   const auto low_read = revocations.mark_waiting_read(kInode, 0, 8192);
   EXPECT_EQ(start_blocked_revocation().wait_for(kTimeout), std::future_status::ready);
   EXPECT_EQ(dropped_ranges, (Ranges{{8192, 8192}, {20480, 0}}));
+  EXPECT_EQ(finished_inodes, std::vector{kInode});
   page_lock.count_down();
 }
 

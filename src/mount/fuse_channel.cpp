@@ -1,0 +1,122 @@
+#include "mount/fuse_channel.h"
+
+#include <linux/fuse.h>
+#include <sys/uio.h>
+#include <unistd.h>
+
+#include <atomic>
+#include <csignal>
+#include <ctime>
+#include <optional>
+#include <utility>
+
+namespace exnode::mount {
+namespace {
+
+/// FUSE_DIRECT_IO_ALLOW_MMAP, within the upper 32 flags.
+constexpr uint32_t kDirectIoAllowMmapFlag = 1U << (36 - 32);
+
+thread_local uint32_t request_opcode = 0;
+thread_local std::optional<TimePoint> reply_deadline;
+/// The body of the reply that this thread is about to write, for the signal handler.
+thread_local std::atomic<const iovec*> guarded_body = nullptr;
+
+void clear_entry_timeouts(fuse_entry_out& entry) {
+  entry.entry_valid = entry.attr_valid = 0;
+  entry.entry_valid_nsec = entry.attr_valid_nsec = 0;
+}
+
+/// Async-signal-safe.
+void clear_timeouts(const iovec& body) {
+  if (request_opcode == FUSE_GETATTR) {
+    auto& reply = *static_cast<fuse_attr_out*>(body.iov_base);
+    reply.attr_valid = reply.attr_valid_nsec = 0;
+  } else if (request_opcode == FUSE_READDIRPLUS) {
+    for (size_t offset = 0; offset < body.iov_len;) {
+      auto* entry = reinterpret_cast<fuse_direntplus*>(static_cast<char*>(body.iov_base) + offset);
+      clear_entry_timeouts(entry->entry_out);
+      offset += FUSE_DIRENTPLUS_SIZE(entry);
+    }
+  } else {
+    clear_entry_timeouts(*static_cast<fuse_entry_out*>(body.iov_base));
+  }
+}
+
+void handle_deadline_signal(int /*signal*/) {
+  if (const iovec* body = guarded_body) clear_timeouts(*body);
+}
+
+/// Signals its thread at a deadline. A thread that was stopped, frozen or swapped out meanwhile
+/// runs the handler before its next instruction, which no check of the clock can achieve.
+class DeadlineTimer {
+ public:
+  DeadlineTimer() {
+    struct sigaction action{};
+    action.sa_handler = handle_deadline_signal;
+    action.sa_flags = SA_RESTART;
+    CHECK(sigaction(SIGRTMIN, &action, nullptr) == 0);
+    sigevent event{.sigev_signo = SIGRTMIN, .sigev_notify = SIGEV_THREAD_ID};
+    event._sigev_un._tid = gettid();
+    is_created_ = timer_create(CLOCK_MONOTONIC, &event, &timer_) == 0;
+  }
+  DeadlineTimer(const DeadlineTimer&) = delete;
+  DeadlineTimer& operator=(const DeadlineTimer&) = delete;
+  ~DeadlineTimer() {
+    if (is_created_) timer_delete(timer_);
+  }
+
+  /// The clock's epoch stops the timer. Returns false if RLIMIT_SIGPENDING allowed no timer.
+  bool set_deadline(TimePoint deadline) {
+    const auto [seconds, nanoseconds] =
+        std::div(std::chrono::nanoseconds(deadline.time_since_epoch()).count(), 1'000'000'000L);
+    const itimerspec setting{.it_value = {seconds, nanoseconds}};
+    return is_created_ && timer_settime(timer_, TIMER_ABSTIME, &setting, nullptr) == 0;
+  }
+
+ private:
+  timer_t timer_{};
+  bool is_created_ = false;
+};
+
+ssize_t write_before(TimePoint deadline, int descriptor, const iovec* parts, int count) {
+  thread_local DeadlineTimer timer;
+  guarded_body = &parts[1];
+  if (!timer.set_deadline(deadline) || Clock::now() >= deadline) clear_timeouts(parts[1]);
+  const ssize_t result = writev(descriptor, parts, count);
+  const int write_errno = errno;
+  timer.set_deadline(TimePoint());
+  guarded_body = nullptr;
+  errno = write_errno;
+  return result;
+}
+
+}  // namespace
+
+Status install_channel(fuse_session* session) {
+  const fuse_custom_io io{.writev = write_message, .read = read_request};
+  if (fuse_session_custom_io(session, &io, fuse_session_fd(session)) == 0) return {};
+  return make_error(ErrorCode::kIo, "cannot set the I/O functions of the FUSE session");
+}
+
+void set_reply_deadline(TimePoint deadline) {
+  if (!reply_deadline) reply_deadline = deadline;
+}
+
+ssize_t read_request(int descriptor, void* buffer, size_t size, void* /*user_data*/) {
+  const ssize_t result = read(descriptor, buffer, size);
+  if (result > 0) request_opcode = static_cast<const fuse_in_header*>(buffer)->opcode;
+  return result;
+}
+
+ssize_t write_message(int descriptor, iovec* parts, int count, void* /*user_data*/) {
+  const bool is_reply = static_cast<const fuse_out_header*>(parts[0].iov_base)->unique != 0;
+  const auto deadline = is_reply ? std::exchange(reply_deadline, std::nullopt) : std::nullopt;
+  if (!is_reply || count < 2) return writev(descriptor, parts, count);
+  if (request_opcode == FUSE_INIT) {
+    static_cast<fuse_init_out*>(parts[1].iov_base)->flags2 |= kDirectIoAllowMmapFlag;
+  }
+  return deadline ? write_before(*deadline, descriptor, parts, count)
+                  : writev(descriptor, parts, count);
+}
+
+}  // namespace exnode::mount

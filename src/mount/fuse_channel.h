@@ -1,0 +1,28 @@
+// The messages between libfuse and /dev/fuse pass through these functions, which add what libfuse
+// lacks: shared mappings of direct handles, and a deadline for replies that carry timeouts.
+#pragma once
+
+#include <fuse_lowlevel.h>
+
+#include "common/clock.h"
+#include "common/error.h"
+
+namespace exnode::mount {
+
+/// The protocol of Linux 6.6, which added FUSE_DIRECT_IO_ALLOW_MMAP.
+inline constexpr unsigned kMinProtocolMinorVersion = 39;
+
+/// Call it after fuse_session_mount and before the first request is received.
+Status install_channel(fuse_session* session);
+
+/// The kernel starts a timeout when it gets the reply, which a paused process may send long after
+/// its lease has ended. So this thread's next reply loses its timeouts unless its write starts by
+/// `deadline`. Of several calls before one reply, the first counts.
+void set_reply_deadline(TimePoint deadline);
+
+/// Receives one request, as read(2) does.
+ssize_t read_request(int descriptor, void* buffer, size_t size, void* user_data);
+/// Sends a notification, or the reply to this thread's last request, as writev(2) does.
+ssize_t write_message(int descriptor, iovec* parts, int count, void* user_data);
+
+}  // namespace exnode::mount

@@ -1,0 +1,80 @@
+#include "mount/inode_synchronizer.h"
+
+#include <algorithm>
+#include <thread>
+
+namespace exnode::mount {
+namespace {
+
+/// Concurrent renames can make the records of a directory's ancestors appear to form a cycle.
+constexpr size_t kMaxPathDepth = 4096;
+/// The kernel cannot move an entry while any rename on this mount crosses directories.
+constexpr Duration kRelocationTimeout = 15s;
+constexpr Duration kRelocationRetryDelay = 200us;
+
+}  // namespace
+
+KernelAttributes InodeSynchronizer::get_attributes(pb::Inode record) {
+  KernelAttributes attributes;
+  if (S_ISREG(record.mode())) {
+    file_io_.overlay_attributes(record);
+    attributes.size = record.size();
+  }
+  attributes.mode = record.mode();
+  attributes.uid = record.uid();
+  attributes.gid = record.gid();
+  return attributes;
+}
+
+bool InodeSynchronizer::has_current_attributes(const pb::Inode& record) {
+  const auto file = pages_.find_open_file(record.id());
+  return kernel_inodes_.is_current(record.id(), get_attributes(record),
+                                   /*compares_size=*/file && file->reader_count > 0);
+}
+
+bool InodeSynchronizer::is_synchronized(const pb::Inode& record) {
+  return !pages_.has_outdated_pages(record) && has_current_attributes(record);
+}
+
+void InodeSynchronizer::synchronize_inode(const pb::Inode& record,
+                                          const std::stop_token& stop_token) {
+  pages_.validate_pages(record);
+  if (!has_current_attributes(record)) synchronize_attributes(record, stop_token);
+}
+
+void InodeSynchronizer::synchronize_attributes(const pb::Inode& record,
+                                               const std::stop_token& stop_token) {
+  const KernelAttributes attributes = get_attributes(record);
+  if (kernel_inodes_.is_current(record.id(), attributes, /*compares_size=*/true)) return;
+  // A second name would make the kernel move a directory.
+  const auto path = S_ISDIR(record.mode()) ? find_directory_path(record.id(), stop_token)
+                                           : SelfClient::Path{self_client_.get_index_name(),
+                                                              std::to_string(record.id())};
+  if (!path) return;
+  kernel_inodes_.refresh_attributes(record.id(), attributes,
+                                    [&] { return self_client_.walk_path(*path, stop_token); });
+}
+
+void InodeSynchronizer::relocate_directory(InodeId directory, const std::stop_token& stop_token) {
+  const TimePoint deadline = Clock::now() + kRelocationTimeout;
+  for (Duration delay = kRelocationRetryDelay; Clock::now() < deadline; delay += delay / 4) {
+    const auto path = find_directory_path(directory, stop_token);
+    if (!path || self_client_.walk_path(*path, stop_token) || stop_token.stop_requested()) return;
+    std::this_thread::sleep_for(delay);
+  }
+}
+
+Result<SelfClient::Path> InodeSynchronizer::find_directory_path(InodeId directory,
+                                                                const std::stop_token& stop_token) {
+  SelfClient::Path path;
+  while (directory != kRootInode) {
+    const pb::Inode record = TRY(names_.get_inode(directory, stop_token));
+    if (record.link_count() == 0 || path.size() == kMaxPathDepth) return make_posix_error(ENOENT);
+    path.push_back(record.link_name());
+    directory = record.parent();
+  }
+  std::ranges::reverse(path);
+  return path;
+}
+
+}  // namespace exnode::mount

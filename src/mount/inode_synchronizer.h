@@ -1,0 +1,46 @@
+#pragma once
+
+#include "client/namespace/namespace_client.h"
+#include "mount/kernel_inodes.h"
+#include "mount/page_cache.h"
+#include "mount/self_client.h"
+
+namespace exnode::mount {
+
+/// Brings the kernel's pages and attributes of an inode up to date. Mappings, asynchronous reads,
+/// copy_file_range, SEEK_END and ownership checks use them without asking the mount, or regardless
+/// of its answer. Thread-safe. Blocks; see PageCache for where it must not run.
+class InodeSynchronizer {
+ public:
+  InodeSynchronizer(client::NamespaceClient& names, client::FileIo& file_io, PageCache& pages,
+                    KernelInodes& kernel_inodes, SelfClient& self_client)
+      : names_(names),
+        file_io_(file_io),
+        pages_(pages),
+        kernel_inodes_(kernel_inodes),
+        self_client_(self_client) {}
+
+  /// Returns whether synchronize_inode would have nothing to do. Does not block.
+  bool is_synchronized(const pb::Inode& record);
+  /// Drops outdated pages, then updates the attributes: the size only if the file is open for
+  /// reading. In this order, the padding of the old last page never becomes readable.
+  void synchronize_inode(const pb::Inode& record, const std::stop_token& stop_token);
+  /// Updates the attributes, with the size.
+  void synchronize_attributes(const pb::Inode& record, const std::stop_token& stop_token);
+  /// Makes the kernel move its entry of `directory` to the directory's present name.
+  void relocate_directory(InodeId directory, const std::stop_token& stop_token);
+
+ private:
+  KernelAttributes get_attributes(pb::Inode record);
+  bool has_current_attributes(const pb::Inode& record);
+  Result<SelfClient::Path> find_directory_path(InodeId directory,
+                                               const std::stop_token& stop_token);
+
+  client::NamespaceClient& names_;
+  client::FileIo& file_io_;
+  PageCache& pages_;
+  KernelInodes& kernel_inodes_;
+  SelfClient& self_client_;
+};
+
+}  // namespace exnode::mount

@@ -1,0 +1,84 @@
+#include "mount/self_client.h"
+
+#include <fcntl.h>
+#include <sched.h>
+#include <unistd.h>
+
+#include <climits>
+#include <utility>
+
+#include "common/error.h"
+#include "common/random.h"
+
+namespace exnode::mount {
+namespace {
+
+constexpr size_t kMaxThreadCount = 128;
+
+struct Completion {
+  std::mutex mutex;
+  std::condition_variable_any finished;
+  bool is_finished = false;
+  std::optional<KernelAttributes> attributes;
+};
+
+}  // namespace
+
+SelfClient::SelfClient(const std::filesystem::path& mount_point)
+    : mount_point_(std::filesystem::absolute(mount_point)),
+      index_name_(fmt::format(".exnode-index-{:x}", generate_random_id())),
+      threads_(kMaxThreadCount) {}
+
+bool SelfClient::is_own_thread(pid_t thread) {
+  const std::shared_lock lock(mutex_);
+  return thread_ids_.contains(thread);
+}
+
+std::optional<KernelAttributes> SelfClient::walk_path(Path path, std::stop_token stop_token) {
+  const auto completion = std::make_shared<Completion>();
+  // The deleter also runs if a stopped pool drops the task.
+  std::shared_ptr<Completion> notifier(completion.get(), [completion](Completion*) {
+    const std::lock_guard lock(completion->mutex);
+    completion->is_finished = true;
+    completion->finished.notify_all();
+  });
+  threads_.post([this, path = std::move(path), notifier = std::move(notifier)] {
+    prepare_thread();
+    notifier->attributes = read_cached_attributes(path);
+  });
+  std::unique_lock lock(completion->mutex);
+  if (!completion->finished.wait(lock, stop_token, [&] { return completion->is_finished; })) {
+    return std::nullopt;
+  }
+  return completion->attributes;
+}
+
+void SelfClient::prepare_thread() {
+  thread_local bool is_prepared = false;
+  if (std::exchange(is_prepared, true)) return;
+  // If the process is killed, this thread waits for its request until /dev/fuse is closed, so it
+  // must not share the descriptor table. It also gets a working directory of its own.
+  CHECK(close_range(STDERR_FILENO + 1, UINT_MAX, CLOSE_RANGE_UNSHARE) == 0);
+  CHECK(unshare(CLONE_FS) == 0);
+  const std::lock_guard lock(mutex_);
+  thread_ids_.insert(gettid());
+}
+
+std::optional<KernelAttributes> SelfClient::read_cached_attributes(const Path& path) {
+  std::filesystem::path remainder = mount_point_;
+  bool is_found = true;
+  for (const std::string& name : path) {
+    if (remainder.native().size() + name.size() + 1 >= PATH_MAX) {
+      is_found = is_found && chdir(std::exchange(remainder, {}).c_str()) == 0;
+    }
+    remainder /= name;
+  }
+  struct stat status{};
+  const int flags = AT_STATX_DONT_SYNC | (path.empty() ? 0 : AT_SYMLINK_NOFOLLOW);
+  if (path.empty()) remainder /= ".";  // The permission check fetches the root's attributes.
+  is_found = is_found && fstatat(AT_FDCWD, remainder.c_str(), &status, flags) == 0;
+  if (remainder.is_relative()) CHECK(chdir("/") == 0);  // Keeps the mount from staying busy.
+  return is_found ? std::optional(KernelAttributes(status)) : std::nullopt;
+}
+
+}  // namespace exnode::mount

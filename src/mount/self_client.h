@@ -1,0 +1,48 @@
+#pragma once
+
+#include <absl/container/flat_hash_set.h>
+
+#include <filesystem>
+#include <shared_mutex>
+#include <stop_token>
+#include <string>
+#include <vector>
+
+#include "mount/kernel_inodes.h"
+#include "mount/task_pool.h"
+
+namespace exnode::mount {
+
+/// Makes system calls on this process's own mount. No notification can replace the kernel's
+/// attributes of an inode or move its entry of a directory, but a path walk does both. Thread-safe.
+class SelfClient {
+ public:
+  /// A directory that only this class can look up. It has every file under its decimal inode ID, so
+  /// a walk needs neither a name of the file nor a lock that another request may hold.
+  static constexpr InodeId kIndexInode = ~InodeId{0};
+  /// The names from the root to an inode.
+  using Path = std::vector<std::string>;
+
+  explicit SelfClient(const std::filesystem::path& mount_point);
+
+  /// Waits for the calls in progress, so requests must still be served. Later calls fail.
+  void stop() { threads_.stop(); }
+
+  /// The name of kIndexInode in the root directory.
+  const std::string& get_index_name() const { return index_name_; }
+  bool is_own_thread(pid_t thread);
+  /// Walks `path`, and returns the attributes that the kernel then holds, without fetching them.
+  std::optional<KernelAttributes> walk_path(Path path, std::stop_token stop_token);
+
+ private:
+  void prepare_thread();
+  std::optional<KernelAttributes> read_cached_attributes(const Path& path);
+
+  const std::filesystem::path mount_point_;
+  const std::string index_name_;
+  std::shared_mutex mutex_;
+  absl::flat_hash_set<pid_t> thread_ids_;
+  TaskPool threads_;
+};
+
+}  // namespace exnode::mount
