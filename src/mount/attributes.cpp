@@ -65,7 +65,7 @@ double grant_attribute_timeout(MountState& mount, const pb::Inode& record) {
   if (S_ISREG(record.mode())) {
     const auto file = mount.pages.find_open_file(record.id());
     if ((file && file->writer_count > 0) || mount.file_io->has_dirty_bytes(record.id())) return 0;
-  } else if (mount.directory_moves.has_moves()) {
+  } else if (mount.directory_moves.has_recent_move()) {
     return 0;
   }
   return get_seconds(mount.timeouts.grant_attributes(record));
@@ -87,7 +87,7 @@ Status handle_getattr(Request& request, fuse_ino_t inode, fuse_file_info* info) 
     return {};
   }
   MountState& mount = request.mount;
-  mount.directory_moves.wait_for_moves(request.caller.pid, request.get_stop_token());
+  mount.directory_moves.finish_move(request.caller.pid, {inode}, request.get_stop_token());
   const pb::Inode record = TRY(get_record(request, inode));
   synchronize_mappings(request, record);
   // SEEK_END sends a handle. It uses the kernel's size, whether or not this reply is applied.

@@ -1,4 +1,6 @@
 // Directory listings. Offsets 1 and 2 follow "." and ".."; the others are the shard's cookies.
+#include <absl/cleanup/cleanup.h>
+
 #include "mount/attributes.h"
 #include "mount/request.h"
 #include "mount/root_squash.h"
@@ -121,8 +123,13 @@ void close_directory(MountState& mount, InodeId inode, const fuse_file_info& inf
 
 Status handle_opendir(Request& request, fuse_ino_t inode, fuse_file_info* info) {
   TRY(check_squashed_access(request, inode, R_OK));
-  request.mount.pages.open_file(inode, {});
-  auto& directory = request.mount.handles.create_handle<OpenDirectory>(*info);
+  MountState& mount = request.mount;
+  mount.pages.open_file(inode, {});
+  absl::Cleanup close_file = [&] { mount.pages.close_file(inode, {}); };
+  const pb::Inode record = TRY(mount.names.lease_inode(inode, request.get_stop_token()));
+  mount.synchronizer.synchronize_inode(record, request.get_stop_token());
+  std::move(close_file).Cancel();
+  auto& directory = mount.handles.create_handle<OpenDirectory>(*info);
   directory.updates_atime = (info->flags & O_NOATIME) == 0;
   if (fuse_reply_open(request.prepare_reply(), info) != 0)
     close_directory(request.mount, inode, *info);

@@ -5,68 +5,59 @@
 namespace exnode::mount {
 namespace {
 
-constexpr size_t kGenerationSize = size_t{1} << 17;
-constexpr size_t kMaxThreadCount = 32;
-/// If the first attempt succeeded, the thread's next request may hold a lock that the move needs.
-constexpr Duration kMoveTimeout = 2s;
+constexpr size_t kLocationGenerationSize = size_t{1} << 17;
+constexpr size_t kMoveGenerationSize = 4096;
+/// The kernel repeats a system call at once.
+constexpr Duration kMaxRepeatDelay = 1s;
 
 }  // namespace
 
-DirectoryMoves::DirectoryMoves(client::NamespaceClient& names, PageCache& pages,
-                               InodeSynchronizer& synchronizer, std::stop_token stop_token)
-    : names_(names),
-      pages_(pages),
-      synchronizer_(synchronizer),
-      stop_token_(std::move(stop_token)),
-      tasks_(kMaxThreadCount) {}
+bool DirectoryMoves::has_recent_move() const {
+  return Clock::now() < last_move_time_.load() + kMaxRepeatDelay;
+}
 
-std::optional<client::LeaseKey> DirectoryMoves::exchange_location(InodeId directory,
-                                                                  client::LeaseKey entry) {
+bool DirectoryMoves::has_other_parent(InodeId directory, const client::LeaseKey& entry) {
   const std::lock_guard lock(mutex_);
-  if (locations_.get_generation_size() >= kGenerationSize) locations_.start_generation();
-  client::LeaseKey& location = locations_.find_or_insert(directory);
-  client::LeaseKey previous_entry = std::exchange(location, std::move(entry));
-  if (previous_entry.inode == 0 || previous_entry.inode == location.inode) return std::nullopt;
-  return previous_entry;
+  const client::LeaseKey* location = locations_.find(directory);
+  return location != nullptr && location->inode != entry.inode;
 }
 
 void DirectoryMoves::record_location(InodeId directory, client::LeaseKey entry) {
-  exchange_location(directory, std::move(entry));
+  const std::lock_guard lock(mutex_);
+  if (locations_.get_generation_size() >= kLocationGenerationSize) locations_.start_generation();
+  locations_.find_or_insert(directory) = std::move(entry);
 }
 
 void DirectoryMoves::record_lookup(InodeId directory, const client::LeaseKey& entry, pid_t thread) {
-  auto previous_entry = exchange_location(directory, entry);
-  if (!previous_entry) return;
-  {
-    const std::lock_guard lock(mutex_);
-    ++move_counts_[thread];
-    has_moves_ = true;
-  }
+  std::unique_lock lock(mutex_);
+  client::LeaseKey* location = locations_.find(directory);
+  if (location == nullptr || location->inode == entry.inode) return;
+  if (moves_.get_generation_size() >= kMoveGenerationSize) moves_.start_generation();
+  moves_.find_or_insert(thread) = {directory, *location, entry};
+  last_move_time_ = Clock::now();
+  lock.unlock();
   // The repeated walk of a relative name asks only for the attributes of its parent.
   pages_.invalidate_attributes(entry.inode);
-  tasks_.post([this, directory, thread, previous_entry = std::move(*previous_entry)] {
-    move_entries(directory, previous_entry);
-    const std::lock_guard lock(mutex_);
-    if (--move_counts_[thread] == 0) move_counts_.erase(thread);
-    has_moves_ = !move_counts_.empty();
-    move_finished_.notify_all();
-  });
 }
 
-void DirectoryMoves::move_entries(InodeId directory, const client::LeaseKey& previous_entry) {
-  synchronizer_.relocate_directory(directory, stop_token_);
-  // After RENAME_EXCHANGE, the repeated call may also name the directory that is there now.
-  const auto successor = names_.look_up(previous_entry, stop_token_);
-  if (successor && *successor && S_ISDIR((*successor)->mode())) {
-    synchronizer_.relocate_directory((*successor)->id(), stop_token_);
-  }
-}
-
-void DirectoryMoves::wait_for_moves(pid_t thread, const std::stop_token& stop_token) {
-  if (!has_moves_) return;
+void DirectoryMoves::finish_move(pid_t thread, const client::LeaseKey& key,
+                                 const std::stop_token& stop_token) {
+  if (!has_recent_move()) return;
   std::unique_lock lock(mutex_);
-  move_finished_.wait_for(lock, stop_token, kMoveTimeout,
-                          [&] { return !move_counts_.contains(thread); });
+  const Move* pending_move = moves_.find(thread);
+  // After a failed revalidation, the kernel looks the same name up again under the same locks.
+  if (pending_move == nullptr || pending_move->entry == key) return;
+  const Move move = *pending_move;
+  moves_.erase(thread);
+  lock.unlock();
+  // If the lookup succeeded, the thread may hold locks, but then this walk needs none.
+  synchronizer_.relocate_directory(move.directory, stop_token);
+  if (key == move.previous_entry) return;
+  // After RENAME_EXCHANGE, the repeated call may also name the directory that took its name.
+  const auto successor = names_.look_up(move.previous_entry, stop_token).value_or(std::nullopt);
+  if (successor && has_other_parent(successor->id(), move.previous_entry)) {
+    synchronizer_.relocate_directory(successor->id(), stop_token);
+  }
 }
 
 }  // namespace exnode::mount

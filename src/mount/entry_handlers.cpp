@@ -30,7 +30,7 @@ Status handle_lookup(Request& request, fuse_ino_t directory, const char* name) {
     return look_up_in_index(request, entry);
   }
   TRY(check_squashed_access(request, directory, X_OK));
-  mount.directory_moves.wait_for_moves(request.caller.pid, request.get_stop_token());
+  mount.directory_moves.finish_move(request.caller.pid, entry, request.get_stop_token());
   const auto record = TRY(mount.names.look_up(entry, request.get_stop_token()));
   if (record && S_ISDIR(record->mode()) && !request.is_internal()) {
     mount.directory_moves.record_lookup(record->id(), entry, request.caller.pid);

@@ -176,10 +176,10 @@ Status handle_fsync(Request& request, fuse_ino_t /*inode*/, int /*is_data_only*/
   return flush_file(request, get_handle<OpenFile>(info));
 }
 
-Status handle_flush(Request& request, fuse_ino_t inode, fuse_file_info* info) {
+Status handle_flush(Request& request, fuse_ino_t /*inode*/, fuse_file_info* info) {
   const auto& file = get_handle<OpenFile>(info);
   Status status = file.access.can_write ? flush_file(request, file) : Status();
-  TRY(request.mount.locks.release_owner(inode, info->lock_owner, request.get_stop_token()));
+  TRY(request.mount.locks.release_owner(file.identity, info->lock_owner, request.get_stop_token()));
   return status;
 }
 

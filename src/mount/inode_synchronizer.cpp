@@ -9,7 +9,7 @@ namespace {
 /// Concurrent renames can make the records of a directory's ancestors appear to form a cycle.
 constexpr size_t kMaxPathDepth = 4096;
 /// The kernel cannot move an entry while any rename on this mount crosses directories.
-constexpr Duration kRelocationTimeout = 15s;
+constexpr Duration kRelocationTimeout = 1s;
 constexpr Duration kRelocationRetryDelay = 200us;
 
 }  // namespace

@@ -94,7 +94,6 @@ class Mount final : public Daemon {
       state_->shutdown.request_stop();
       meta_->set_lease_listener(nullptr);
       state_->invalidator.stop();
-      state_->directory_moves.stop();
       state_->self_client.stop();
     }
     workers_.reset();
@@ -190,7 +189,7 @@ MountState::MountState(const MountConfig& config, rpc::Runtime& runtime,
       pages(session),
       self_client(config.mount_point),
       synchronizer(names, *file_io, pages, kernel_inodes, self_client),
-      directory_moves(names, pages, synchronizer, shutdown.get_token()),
+      directory_moves(names, pages, synchronizer),
       invalidator(session, names, timeouts, pages, synchronizer, timers, shutdown.get_token()) {}
 
 Result<std::unique_ptr<Daemon>> start_mount(const MountConfig& config) {

@@ -14,6 +14,8 @@ namespace exnode::mount {
 namespace {
 
 constexpr size_t kMaxThreadCount = 128;
+/// A walk may need a lock of the very request that waits for it.
+constexpr Duration kWalkTimeout = 1s;
 
 struct Completion {
   std::mutex mutex;
@@ -47,7 +49,8 @@ std::optional<KernelAttributes> SelfClient::walk_path(Path path, std::stop_token
     notifier->attributes = read_cached_attributes(path);
   });
   std::unique_lock lock(completion->mutex);
-  if (!completion->finished.wait(lock, stop_token, [&] { return completion->is_finished; })) {
+  if (!completion->finished.wait_for(lock, stop_token, kWalkTimeout,
+                                     [&] { return completion->is_finished; })) {
     return std::nullopt;
   }
   return completion->attributes;
@@ -74,9 +77,16 @@ std::optional<KernelAttributes> SelfClient::read_cached_attributes(const Path& p
     remainder /= name;
   }
   struct stat status{};
-  const int flags = AT_STATX_DONT_SYNC | (path.empty() ? 0 : AT_SYMLINK_NOFOLLOW);
-  if (path.empty()) remainder /= ".";  // The permission check fetches the root's attributes.
-  is_found = is_found && fstatat(AT_FDCWD, remainder.c_str(), &status, flags) == 0;
+  const auto read_status = [&](int sync_flag) {
+    const int flags = sync_flag | (path.empty() ? 0 : AT_SYMLINK_NOFOLLOW);
+    is_found = is_found && fstatat(AT_FDCWD, remainder.c_str(), &status, flags) == 0;
+  };
+  read_status(AT_STATX_DONT_SYNC);
+  // Unlike an entry of the index, that of a directory may be cached, so that no request was sent.
+  if (S_ISDIR(status.st_mode)) {
+    read_status(AT_STATX_FORCE_SYNC);
+    read_status(AT_STATX_DONT_SYNC);
+  }
   if (remainder.is_relative()) CHECK(chdir("/") == 0);  // Keeps the mount from staying busy.
   return is_found ? std::optional(KernelAttributes(status)) : std::nullopt;
 }

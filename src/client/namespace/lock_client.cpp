@@ -6,6 +6,8 @@
 namespace exnode::client {
 namespace {
 
+/// The thread that has received the release of a description may run after that of a later request.
+constexpr Duration kMaxReleaseDelay = 250ms;
 constexpr int kMaxReleaseWaits = 16;
 
 pb::LockRequest make_request(InodeId inode, const pb::FileLock& lock) {
@@ -43,8 +45,12 @@ Result<std::optional<pb::FileLock>> LockClient::find_conflict(
 
 bool LockClient::wait_for_release(InodeId inode, const pb::FileLock& lock,
                                   const std::stop_token& stop_token) {
-  const Holder* holder = nullptr;
   std::unique_lock guard(mutex_);
+  const Holder* holder = find_holder(inode, lock);
+  if (holder == nullptr) return true;
+  const TimePoint deadline = holder->close_time + kMaxReleaseDelay;
+  release_finished_.wait_until(guard, stop_token, deadline,
+                               [&] { return find_holder(inode, lock) == nullptr; });
   release_finished_.wait(guard, stop_token, [&] {
     holder = find_holder(inode, lock);
     return holder == nullptr || !holder->is_releasing;
@@ -87,17 +93,18 @@ Status LockClient::wait_for_lock(const File& file, const pb::FileLock& lock,
   }
 }
 
-Status LockClient::release_owner(InodeId inode, uint64_t owner, std::stop_token stop_token) {
+Status LockClient::release_owner(const File& file, uint64_t owner, std::stop_token stop_token) {
+  update_holders(file, [](Holder& holder) { holder.close_time = Clock::now(); });
   return release_holders(
-      inode, [&](const Holder& holder) { return holder.owner == owner && !holder.is_flock; },
+      file.inode, [&](const Holder& holder) { return holder.owner == owner && !holder.is_flock; },
       std::move(stop_token));
 }
 
 Status LockClient::release_handle(const File& file, std::stop_token stop_token) {
   if (!has_holders(file.inode)) return {};
-  mark_releasing(file, true);
+  update_holders(file, [](Holder& holder) { holder.is_releasing = true; });
   const absl::Cleanup finish = [&] {
-    mark_releasing(file, false);
+    update_holders(file, [](Holder& holder) { holder.is_releasing = false; });
     release_finished_.notify_all();
   };
   return release_holders(
@@ -105,12 +112,12 @@ Status LockClient::release_handle(const File& file, std::stop_token stop_token) 
       std::move(stop_token));
 }
 
-void LockClient::mark_releasing(const File& file, bool is_releasing) {
+void LockClient::update_holders(const File& file, const std::function<void(Holder&)>& change) {
   const std::lock_guard guard(mutex_);
   const auto entry = holders_.find(file.inode);
   if (entry == holders_.end()) return;
   for (Holder& holder : entry->second) {
-    if (holder.file.handle_id == file.handle_id) holder.is_releasing = is_releasing;
+    if (holder.file.handle_id == file.handle_id) change(holder);
   }
 }
 
@@ -158,6 +165,7 @@ Status LockClient::release_holders(InodeId inode, Predicate is_selected,
     const size_t erased_count = std::erase_if(
         holders, [&](const Holder& candidate) { return candidate.sequence == holder.sequence; });
     if (holders.empty()) holders_.erase(inode);
+    release_finished_.notify_all();
     // Another thread of the owner made a request meanwhile, whose lock must stay.
     if (erased_count == 0) return {};
   }

@@ -4,6 +4,7 @@
 
 #include <atomic>
 #include <condition_variable>
+#include <functional>
 #include <mutex>
 #include <optional>
 #include <vector>
@@ -40,7 +41,7 @@ class LockClient {
                        std::stop_token wait_stop_token);
 
   /// Releases the fcntl locks of `owner`, as closing any descriptor of the file does.
-  Status release_owner(InodeId inode, uint64_t owner, std::stop_token stop_token);
+  Status release_owner(const File& file, uint64_t owner, std::stop_token stop_token);
   /// Releases the locks that belong to the description itself: flock and OFD locks.
   Status release_handle(const File& file, std::stop_token stop_token);
 
@@ -52,6 +53,7 @@ class LockClient {
     File file;
     uint64_t sequence = 0;  ///< Of its last request.
     bool is_releasing = false;
+    TimePoint close_time;  ///< Of any descriptor of `file`; it may have been the last.
   };
 
   /// Calls `operation` and returns the conflicting lock. close returns before the kernel releases a
@@ -63,7 +65,8 @@ class LockClient {
   bool wait_for_release(InodeId inode, const pb::FileLock& lock, const std::stop_token& stop_token);
   /// Requires `mutex_`.
   Holder* find_holder(InodeId inode, const pb::FileLock& lock);
-  void mark_releasing(const File& file, bool is_releasing);
+  /// Applies `change` to the holders whose last request came through `file`.
+  void update_holders(const File& file, const std::function<void(Holder&)>& change);
   bool has_holders(InodeId inode);
   /// Returns whether the owner of `lock` may already hold locks on the file.
   bool add_holder(const File& file, const pb::FileLock& lock);
