@@ -1,10 +1,11 @@
-"""Measure what applications see: on a new local cluster, or with --mount on any file system."""
+"""Measure what applications see: on a new local cluster, and with --peer on other file systems."""
 
 import argparse
 import json
 import os
 import re
 import signal
+import statistics
 import subprocess
 import sys
 import tempfile
@@ -15,6 +16,7 @@ from bench.posix_rows import GROUPS, Rows
 from harness.cluster import Cluster, get_exnode, run_exnode, wait_until
 
 Results = dict[str, float]
+Columns = dict[str, dict[str, list[float]]]  # By file system and row: the value of each run.
 
 # Data is encrypted unless the peer is on 127.0.0.0/8. This address is reserved for benchmarks, and
 # is assigned only in a private network namespace.
@@ -79,41 +81,74 @@ def measure_cluster(arguments: argparse.Namespace, policy: str) -> Results:
         return rows.results
 
 
-def measure_mount(arguments: argparse.Namespace) -> Results:
+def measure_peer(arguments: argparse.Namespace, mount: str, drop_caches_command: str) -> Results:
     def drop_caches() -> None:
-        subprocess.run(arguments.drop_caches_command, shell=True, check=True, stdout=sys.stderr)
+        subprocess.run(drop_caches_command, shell=True, check=True, stdout=sys.stderr)
 
-    root = Path(tempfile.mkdtemp(prefix="posix-", dir=arguments.mount))
+    root = Path(tempfile.mkdtemp(prefix="posix-", dir=mount))
     rows = Rows(root, drop_caches, arguments.seconds)
     rows.run_groups(arguments.groups)
+    for stream in root.glob("*/stream*"):
+        stream.unlink()
     return rows.results
 
 
-def format_table(columns: dict[str, Results]) -> str:
-    lines = [" " * 26 + "".join(f"{name:>9}" for name in columns)]
-    for row in next(iter(columns.values())):
-        values = (results[row] for results in columns.values())
-        lines.append(f"{row:26}" + "".join(f"{value:9.{0 if value >= 100 else 2}f}"
-                                           for value in values))
-    return "\n".join(lines)
+def measure_columns(arguments: argparse.Namespace) -> Columns:
+    """Run the policies and the peers in turn, so that a drift of the machine affects all alike."""
+    columns: Columns = {}
+
+    def add_run(name: str, results: Results) -> None:
+        for row, value in results.items():
+            columns.setdefault(name, {}).setdefault(row, []).append(value)
+
+    for _ in range(arguments.repeats):
+        for policy in arguments.policies:
+            add_run(policy, measure_cluster(arguments, policy))
+        for name, mount, drop_caches_command in arguments.peer:
+            add_run(name, measure_peer(arguments, mount, drop_caches_command))
+    return columns
+
+
+def format_cell(values: list[float]) -> str:
+    if not values:
+        return ""
+    median = statistics.median(values)
+    digits = 0 if median >= 100 else 2
+    spread = f" ({min(values):.{digits}f}-{max(values):.{digits}f})" if len(values) > 1 else ""
+    return f"{median:.{digits}f}{spread}"
+
+
+def format_table(columns: Columns) -> str:
+    rows = dict.fromkeys(row for column in columns.values() for row in column)
+    lines = [["", *columns]]
+    lines += [[row, *(format_cell(column.get(row, [])) for column in columns.values())]
+              for row in rows]
+    width = 2 + max(len(cell) for line in lines for cell in line[1:])
+    return "\n".join(f"{row:26}" + "".join(cell.rjust(width) for cell in cells)
+                     for row, *cells in lines)
 
 
 def parse_arguments() -> argparse.Namespace:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--groups", nargs="+", choices=GROUPS, default=list(GROUPS))
     parser.add_argument("--seconds", type=float, default=2, help="limit of each timed row")
+    parser.add_argument("--repeats", type=int, default=1, help="runs; prints medians and ranges")
     parser.add_argument("--json", action="store_true")
     cluster = parser.add_argument_group("local cluster")
-    cluster.add_argument("--policies", nargs="+", default=["mirror", "capacity"])
+    cluster.add_argument("--policies", nargs="*", default=["mirror", "capacity"])
     cluster.add_argument("--directory", default="/var/tmp", help="on the disk to measure")
     cluster.add_argument("--cluster-options", default="--depots archive=0",
                          help="for `exnode cluster up`")
     cluster.add_argument("--tls", action="store_true", help="encrypt file data; needs root")
-    other = parser.add_argument_group("existing file system; the files stay in a new subdirectory")
-    other.add_argument("--mount", type=Path)
-    other.add_argument("--drop-caches-command", default="sync; echo 3 >/proc/sys/vm/drop_caches",
-                       help="run before each cold row; should also restart a FUSE client")
-    return parser.parse_args()
+    parser.add_argument("--peer", nargs=3, action="append", default=[],
+                        metavar=("NAME", "MOUNT", "DROP_CACHES_COMMAND"),
+                        help="also measure this file system, in a new subdirectory whose small "
+                             "files stay; the shell command runs before each cold row, and should "
+                             "restart a FUSE client; may be repeated")
+    arguments = parser.parse_args()
+    if arguments.repeats < 1 or not (arguments.policies or arguments.peer):
+        parser.error("expected --repeats of at least 1, and a policy or a peer")
+    return arguments
 
 
 def enter_network_namespace() -> None:
@@ -130,10 +165,7 @@ def main() -> None:
     arguments = parse_arguments()
     if arguments.tls:
         enter_network_namespace()
-    if arguments.mount:
-        columns = {"mount": measure_mount(arguments)}
-    else:
-        columns = {policy: measure_cluster(arguments, policy) for policy in arguments.policies}
+    columns = measure_columns(arguments)
     print(json.dumps(columns) if arguments.json else format_table(columns))
 
 

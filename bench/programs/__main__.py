@@ -48,6 +48,8 @@ def parse_arguments() -> argparse.Namespace:
     parser = argparse.ArgumentParser(prog="python3 -m bench.programs", description=__doc__)
     parser.add_argument("--mounts", type=Path, nargs="+", metavar="DIRECTORY",
                         help="one directory of any file system, through one or two mounts")
+    parser.add_argument("--without-migration", action="store_true",
+                        help="one mount of an idle, unthrottled cluster, to compare with a peer")
     parser.add_argument("--programs", nargs="+", choices=SCENARIOS, default=list(SCENARIOS))
     parser.add_argument("--build-target", default="exnode_common", help="default: %(default)s")
     return parser.parse_args()
@@ -62,6 +64,9 @@ def main() -> int:
         create_sources(sources)
         if arguments.mounts:
             mounts = [mount.resolve() for mount in arguments.mounts]
+        elif arguments.without_migration:
+            cluster = Cluster(work_directory / "cluster", "--no-throttle")
+            mounts = stack.enter_context(cluster).mounts
         else:
             mounts = stack.enter_context(Cluster(work_directory / "cluster", "--mounts", 2)).mounts
             stack.callback(lambda: print(totals, file=sys.stderr))
