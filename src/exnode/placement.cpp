@@ -194,14 +194,24 @@ class Tier {
       rings_.push_back(build_ring(depots_, index));
   }
 
-  /// Selects a copyset that starts at a depot drawn in proportion to its free space.
-  void select_copyset(Selection& selection, const PlacementOptions& options,
-                      std::mt19937_64& random) const {
+  /// Returns `count` consecutive copysets, or none. The first starts at a depot drawn in proportion
+  /// to its free space.
+  std::vector<std::vector<DepotId>> select_copysets(const Selection& empty_selection,
+                                                    const PlacementOptions& options, size_t count,
+                                                    std::mt19937_64& random) const {
     const Ring& ring = rings_[random() % rings_.size()];
     const double point = draw_fraction(random) * cumulative_free_bytes_.back();
     const size_t index =
         std::ranges::lower_bound(cumulative_free_bytes_, point) - cumulative_free_bytes_.begin();
-    walk_ring(ring, ring.positions.at(depots_[index]->id()), selection, options, random);
+    std::vector<std::vector<DepotId>> copysets;
+    for (size_t start = ring.positions.at(depots_[index]->id()); copysets.size() < count;) {
+      Selection selection = empty_selection;
+      walk_ring(ring, start, selection, options, random);
+      if (!selection.is_complete()) return {};
+      start = ring.positions.at(selection.get_depots().back()) + 1;
+      copysets.push_back(selection.get_depots());
+    }
+    return copysets;
   }
 
   /// Completes `selection` from the copyset that `fragments` came from.
@@ -298,14 +308,20 @@ Placer::~Placer() = default;
 Result<std::vector<DepotId>> Placer::place_segment(const pb::Policy& policy,
                                                    const PlacementOptions& options,
                                                    std::mt19937_64& random) const {
+  return std::move(TRY(place_segments(policy, options, 1, random)).front());
+}
+
+Result<std::vector<std::vector<DepotId>>> Placer::place_segments(const pb::Policy& policy,
+                                                                 const PlacementOptions& options,
+                                                                 size_t count,
+                                                                 std::mt19937_64& random) const {
   if (options.is_staged) TRY(check_own_layout(policy, *cluster_, options));
   const Selection empty_selection(policy, options.is_staged);
   for (const std::string_view name : list_tiers(policy, options.is_staged)) {
     const auto tier = tiers_->by_name.find(name);
     if (tier == tiers_->by_name.end()) continue;
-    Selection selection = empty_selection;
-    tier->second.select_copyset(selection, options, random);
-    if (selection.is_complete()) return selection.get_depots();
+    auto copysets = tier->second.select_copysets(empty_selection, options, count, random);
+    if (!copysets.empty()) return copysets;
   }
   return std::unexpected(explain_failure(policy, *cluster_, options, empty_selection));
 }

@@ -58,6 +58,14 @@ class Placer {
                                              const PlacementOptions& options,
                                              std::mt19937_64& random) const;
 
+  /// Like `count` calls of place_segment(), but each copyset starts where the previous one ended on
+  /// one ring. Independent choices would load a small tier unevenly, and its busiest depot bounds
+  /// a job's rate.
+  Result<std::vector<std::vector<DepotId>>> place_segments(const pb::Policy& policy,
+                                                           const PlacementOptions& options,
+                                                           size_t count,
+                                                           std::mt19937_64& random) const;
+
   /// Returns a new depot for `fragments[fragment_index]`. The host and room rules then hold
   /// whichever of the other fragments' pending replacements complete.
   Result<DepotId> place_replacement(const pb::Policy& policy, const PlacementOptions& options,

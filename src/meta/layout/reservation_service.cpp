@@ -191,8 +191,8 @@ Result<pb::OpenSegmentsRequest> ReservationService::place_segments(
       .space_class = space_class,
       .excluded_depots = TRY(get_excluded_depots(request.excluded_depots()))};
   pb::OpenSegmentsRequest command;
-  for (uint32_t index = 0; index < count; ++index) {
-    const auto depots = TRY(placer_->place_segment(policy, options, random_));
+  const auto copysets = TRY(placer_->place_segments(policy, options, count, random_));
+  for (const std::vector<DepotId>& depots : copysets) {
     *command.add_segments() = make_segment(policy, options.is_staged, depots);
   }
   return command;

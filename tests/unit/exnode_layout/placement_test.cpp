@@ -120,6 +120,21 @@ TEST_F(PlacementTest, PrefersDepotsWithMoreFreeSpace) {
   EXPECT_NEAR(counts[2], counts[3], 200);
 }
 
+TEST_F(PlacementTest, SpreadsTheSegmentsOfOneCallEvenly) {
+  add_depots("capacity", 12);
+  const Placer placer = make_placer();
+  for (int trial = 0; trial < 100; ++trial) {
+    const auto copysets = placer.place_segments(capacity_, {}, 4, random_).value();
+    std::map<DepotId, int> counts;
+    for (const std::vector<DepotId>& depots : copysets) {
+      EXPECT_EQ(std::set(depots.begin(), depots.end()).size(), 9);
+      for (const DepotId depot : depots) ++counts[depot];
+    }
+    EXPECT_THAT(counts,
+                testing::AllOf(testing::SizeIs(12), testing::Each(testing::Pair(testing::_, 3))));
+  }
+}
+
 TEST_F(PlacementTest, ComputesWhatAPolicySurvives) {
   add_depots("archive", 16);
   const FaultTolerance tolerance = compute_fault_tolerance(archive_, ClusterView(map_));
