@@ -124,7 +124,9 @@ Status AllocationFile::write_back_piece(uint64_t file_offset, size_t size) const
 
 Status AllocationFile::read_data(std::span<char> output, uint64_t file_offset,
                                  ReadMode mode) const {
-  if (mode != ReadMode::kBackground) return read_exactly(output, file_offset, mode);
+  if (mode != ReadMode::kBackground && mode != ReadMode::kBackgroundUnverified) {
+    return read_exactly(output, file_offset, mode);
+  }
   return pacer_.run_transfer(output.size(), [&](size_t offset, size_t size) -> Status {
     const std::span<char> piece = output.subspan(offset, size);
     const uint64_t piece_offset = file_offset + offset;
@@ -163,6 +165,7 @@ Result<BlockRange> AllocationFile::read_blocks(uint64_t offset, uint64_t length,
                   get_data_position(slice.offset), mode));
     position += slice.size;
   }
+  if (mode == ReadMode::kBackgroundUnverified) return range;
   if (const auto index = find_corrupt_block(range.bytes.get_view(), range.checksums)) {
     return make_error(ErrorCode::kCorrupt, "checksum mismatch in {} at allocation offset {}",
                       path_.native(), start + *index * kBlockSize);

@@ -54,6 +54,9 @@ enum class ReadMode : uint8_t {
   kBlocking,
   kCachedOnly,  ///< Fails with kBusy where it would block.
   kBackground,  ///< Reads from the device in paced pieces.
+  /// Like kBackground, but leaves the checksums to the receiver, which checks them anyway. After
+  /// direct I/O, a check here is the only access of this CPU to the bytes.
+  kBackgroundUnverified,
 };
 
 /// The file of one allocation: groups of one block of checksums followed by the 1024 blocks that

@@ -242,7 +242,7 @@ Result<BlockRange> DataService::read_range(const pb::ReadRequest& request) {
     auto range =
         is_small ? store_.read_cached(id, request.offset(), request.length()) : std::nullopt;
     if (range) return std::move(*range);
-    return store_.read(id, request.offset(), request.length(), ReadMode::kBackground);
+    return store_.read(id, request.offset(), request.length(), ReadMode::kBackgroundUnverified);
   }
   const DevicePacer::Sample sample =
       pacer_.start_request(is_small ? RequestClass::kSmallRead : RequestClass::kLargeRead);

@@ -151,9 +151,8 @@ Result<BlockRange> DiskStore::read(AllocationId id, uint64_t offset, uint64_t le
   if (length == 0) return BlockRange();
   const auto file = TRY(open_existing_file(id));
   Result<BlockRange> range = file->read_blocks(offset, length, end, mode);
-  if (range) return range;
   TRY(get_entry(id));  // A release truncates the file.
-  mark_damaged(id, range.error());
+  if (!range) mark_damaged(id, range.error());
   return range;
 }
 

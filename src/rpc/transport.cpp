@@ -15,6 +15,7 @@ namespace {
 
 constexpr size_t kTlsRecordSize = 16 * kKiB;
 constexpr size_t kTlsBatchSize = 128 * kKiB;
+constexpr size_t kMaxTlsBatchOverhead = 256;  // 22 bytes for each record.
 constexpr size_t kTlsReadAheadSize = 64 * kKiB;
 constexpr size_t kMinWakeUpSize = 128 * kKiB;
 constexpr size_t kMaxWakeUpSize = kMiB;
@@ -30,6 +31,25 @@ Result<size_t> check_sent_size(ssize_t size) {
   if (size >= 0) return size;
   if (errno == EAGAIN) return 0;
   return make_socket_error(errno);
+}
+
+/// Returns a BIO that appends to `output`. A memory BIO would zero and copy each byte once more.
+BIO* create_string_bio(std::string& output) {
+  static const BIO_METHOD* const method = [] {
+    BIO_METHOD* result = BIO_meth_new(BIO_get_new_index() | BIO_TYPE_SOURCE_SINK, "string");
+    BIO_meth_set_write(result, [](BIO* bio, const char* data, int size) {
+      static_cast<std::string*>(BIO_get_data(bio))->append(data, size);
+      return size;
+    });
+    BIO_meth_set_ctrl(result, [](BIO*, int command, long, void*) -> long {
+      return command == BIO_CTRL_FLUSH ? 1 : 0;
+    });
+    return result;
+  }();
+  BIO* bio = BIO_new(method);
+  CHECK(bio != nullptr);
+  BIO_set_data(bio, &output);
+  return bio;
 }
 
 void set_socket_option(int socket, int level, int option, int value) {
@@ -48,8 +68,8 @@ Transport::Transport(FileDescriptor socket, const Credentials& credentials, bool
   set_socket_option(socket_.get(), IPPROTO_TCP, TCP_KEEPINTVL, 10);
   set_socket_option(socket_.get(), IPPROTO_TCP, TCP_USER_TIMEOUT, 60'000);
   // Output goes through memory, so that one system call sends many records, without SIGPIPE.
-  output_ = BIO_new(BIO_s_mem());
-  SSL_set_bio(tls_.get(), BIO_new_socket(socket_.get(), BIO_NOCLOSE), output_);
+  SSL_set_bio(tls_.get(), BIO_new_socket(socket_.get(), BIO_NOCLOSE),
+              create_string_bio(new_ciphertext_));
   is_server ? SSL_set_accept_state(tls_.get()) : SSL_set_connect_state(tls_.get());
 }
 
@@ -126,7 +146,8 @@ Result<Transport::ReadResult> Transport::read(std::span<char> first, std::span<c
   if (tls_) {
     const std::lock_guard lock(tls_mutex_);
     const size_t size = TRY(decrypt_into(first.empty() ? second : first));
-    return ReadResult{size, size > 0 && SSL_has_pending(tls_.get()) == 1};
+    // Within a frame, another read is more likely to succeed than not.
+    return ReadResult{size, size > 0 && (size < first.size() || SSL_has_pending(tls_.get()) == 1)};
   }
   const std::array<iovec, 2> parts{{{first.data(), first.size()}, {second.data(), second.size()}}};
   const ssize_t size = readv(socket_.get(), parts.data(), parts.size());
@@ -176,6 +197,9 @@ Result<size_t> Transport::encrypt_parts(std::span<const iovec> parts) {
   const auto encrypt = [&](std::string_view bytes) {
     return check_tls_result(SSL_write(tls_.get(), bytes.data(), static_cast<int>(bytes.size())));
   };
+  size_t offered_size = 0;
+  for (const iovec& part : parts) offered_size += part.iov_len;
+  new_ciphertext_.reserve(std::min(offered_size, kTlsBatchSize) + kMaxTlsBatchOverhead);
   std::array<char, kTlsRecordSize> record;  // Small parts share a record.
   size_t record_size = 0;
   size_t total_size = 0;
@@ -201,11 +225,8 @@ Result<size_t> Transport::encrypt_parts(std::span<const iovec> parts) {
 }
 
 void Transport::collect_ciphertext() {
-  // BIO_read, unlike BIO_reset, does not clear the whole buffer.
-  const size_t offset = ciphertext_.size();
-  const size_t size = BIO_ctrl_pending(output_);
-  ciphertext_.resize(offset + size);
-  BIO_read(output_, &ciphertext_[offset], static_cast<int>(size));
+  CHECK(ciphertext_.empty());
+  ciphertext_.swap(new_ciphertext_);
 }
 
 Result<bool> Transport::flush() {

@@ -59,10 +59,10 @@ class Transport {
   Status check_tls_result(int result);
 
   FileDescriptor socket_;
-  std::mutex tls_mutex_;  // An SSL object does not allow a concurrent read and write.
+  std::mutex tls_mutex_;        // An SSL object does not allow a concurrent read and write.
+  std::string new_ciphertext_;  // The output of tls_.
   OpensslPointer<SSL, SSL_free> tls_;
-  BIO* output_ = nullptr;  // Owned by tls_.
-  std::string ciphertext_;
+  std::string ciphertext_;  // Being sent.
   size_t ciphertext_offset_ = 0;
   size_t wake_up_size_ = 1;  // The socket's SO_RCVLOWAT.
 };

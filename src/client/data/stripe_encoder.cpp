@@ -1,12 +1,15 @@
 #include "client/data/stripe_encoder.h"
 
 #include <algorithm>
+#include <array>
 
 namespace exnode::client {
 namespace {
 
 /// Below this size, copying a buffer costs less than coding and sending it separately.
 constexpr size_t kMinUncopiedSize = 16 * kKiB;
+/// This much of every cell is checksummed and coded at a time, so it stays in the L2 cache.
+constexpr size_t kMaxRunSize = 32 * kKiB;
 
 BufferList merge_small_buffers(const BufferList& buffers) {
   BufferList result;
@@ -19,30 +22,23 @@ BufferList merge_small_buffers(const BufferList& buffers) {
   return result;
 }
 
-/// Codes each run of offsets in which every cell is contiguous. All have the same total size.
-void compute_parity(const ErasureCoder& coder, const std::vector<BufferList>& cells,
-                    const BufferList& parities, size_t length) {
-  std::vector<size_t> buffer_indexes(cells.size());
-  std::vector<size_t> buffer_starts(cells.size());
-  std::vector<char*> sources(cells.size());
-  std::vector<char*> targets(parities.size());
-  for (size_t offset = 0; offset < length;) {
-    size_t run_end = length;
-    for (size_t index = 0; index < cells.size(); ++index) {
-      if (buffer_starts[index] + cells[index][buffer_indexes[index]].size() == offset) {
-        buffer_starts[index] = offset;
-        ++buffer_indexes[index];
-      }
-      const Buffer& buffer = cells[index][buffer_indexes[index]];
-      sources[index] = buffer.data() + (offset - buffer_starts[index]);
-      run_end = std::min(run_end, buffer_starts[index] + buffer.size());
-    }
-    std::ranges::transform(parities, targets.begin(),
-                           [&](const Buffer& parity) { return parity.data() + offset; });
-    coder.compute_targets(sources, targets, run_end - offset);
-    offset = run_end;
+/// Reads a cell in contiguous runs.
+class CellCursor {
+ public:
+  explicit CellCursor(const BufferList& buffers) : next_(buffers.begin()), end_(buffers.end()) {}
+
+  /// Returns the contiguous bytes at the cursor; empty at the cell's end.
+  std::span<char> get_run() {
+    if (run_.empty() && next_ != end_) run_ = (next_++)->get_span();
+    return run_;
   }
-}
+  void advance(size_t size) { run_ = run_.subspan(size); }
+
+ private:
+  BufferList::const_iterator next_;
+  BufferList::const_iterator end_;
+  std::span<char> run_;
+};
 
 }  // namespace
 
@@ -59,7 +55,8 @@ std::vector<FragmentAppend> StripeEncoder::encode_pending(uint64_t length) {
     appends[index].offset = checksummers_[index].get_length();
   }
   if (geometry_.is_mirror()) {
-    add_to_fragment(0, merge_small_buffers(pending_.take_bytes(length)), appends[0]);
+    appends[0].payload = merge_small_buffers(pending_.take_bytes(length));
+    for (const Buffer& buffer : appends[0].payload) checksummers_[0].add_bytes(buffer.get_view());
   } else {
     const uint64_t stripe_size = geometry_.get_stripe_size();
     CHECK(length == 0 || encoded_length_ % stripe_size == 0);
@@ -76,30 +73,39 @@ std::vector<FragmentAppend> StripeEncoder::encode_pending(uint64_t length) {
 }
 
 void StripeEncoder::encode_stripe(uint64_t length, std::vector<FragmentAppend>& appends) {
-  const uint64_t parity_length = geometry_.get_fragment_length(0, length);
-  const Buffer zeros = pad_with_zeros({}, length < geometry_.get_stripe_size() ? parity_length : 0);
-  std::vector<BufferList> cells(geometry_.data_count);
-  for (uint32_t index = 0; index < geometry_.data_count; ++index) {
+  std::vector<BufferList> cells(appends.size());
+  for (uint32_t index = 0; index < cells.size(); ++index) {
     const uint64_t cell_length = geometry_.get_fragment_length(index, length);
-    cells[index] = merge_small_buffers(pending_.take_bytes(cell_length));
-    add_to_fragment(index, cells[index], appends[index]);
-    if (cell_length < parity_length) {
-      cells[index].push_back(zeros.get_slice(0, parity_length - cell_length));
-    }
+    cells[index] = index < geometry_.data_count
+                       ? merge_small_buffers(pending_.take_bytes(cell_length))
+                       : BufferList{Buffer::allocate(cell_length)};
+    std::ranges::copy(cells[index], std::back_inserter(appends[index].payload));
   }
-  BufferList parities(geometry_.parity_count);
-  for (Buffer& parity : parities) parity = Buffer::allocate(parity_length);
-  compute_parity(*coder_, cells, parities, parity_length);
-  for (uint32_t index = geometry_.data_count; index < appends.size(); ++index) {
-    add_to_fragment(index, {parities[index - geometry_.data_count]}, appends[index]);
-  }
+  code_cells(cells);
 }
 
-void StripeEncoder::add_to_fragment(uint32_t index, const BufferList& bytes,
-                                    FragmentAppend& append) {
-  for (const Buffer& buffer : bytes) {
-    checksummers_[index].add_bytes(buffer.get_view());
-    append.payload.push_back(buffer);
+void StripeEncoder::code_cells(const std::vector<BufferList>& cells) {
+  static std::array<char, kMaxRunSize> zeros{};  // Follow the end of a short cell.
+  std::vector<CellCursor> cursors(cells.begin(), cells.end());
+  std::vector<char*> pointers(cells.size());
+  while (!cursors.front().get_run().empty()) {  // No cell is longer than the first.
+    size_t size = kMaxRunSize;
+    for (size_t index = 0; index < cells.size(); ++index) {
+      const std::span<char> run = cursors[index].get_run();
+      pointers[index] = run.empty() ? zeros.data() : run.data();
+      if (!run.empty()) size = std::min(size, run.size());
+    }
+    const auto checksum_runs = [&](size_t begin, size_t end) {
+      for (size_t index = begin; index < end; ++index) {
+        if (pointers[index] == zeros.data()) continue;
+        checksummers_[index].add_bytes({pointers[index], size});
+        cursors[index].advance(size);
+      }
+    };
+    checksum_runs(0, geometry_.data_count);  // First, because it prefetches.
+    coder_->compute_targets(std::span(pointers).first(geometry_.data_count),
+                            std::span(pointers).subspan(geometry_.data_count), size);
+    checksum_runs(geometry_.data_count, cells.size());
   }
 }
 

@@ -33,7 +33,8 @@ class StripeEncoder {
 
  private:
   void encode_stripe(uint64_t length, std::vector<FragmentAppend>& appends);
-  void add_to_fragment(uint32_t index, const BufferList& bytes, FragmentAppend& append);
+  /// Fills the parity cells of one stripe, and adds all its cells to the checksums.
+  void code_cells(const std::vector<BufferList>& cells);
 
   SegmentGeometry geometry_;
   std::optional<ErasureCoder> coder_;  ///< Absent for a mirror.
