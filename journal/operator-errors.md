@@ -24,6 +24,8 @@ reinstall. All "hosts" were loopback addresses of that one container.
 | Rooms `b` and `B`, or `b `, counted as two failure domains | An empty `name` was accepted, which led to the other labels | One spelling |
 | `fsck` listed 256 files of a lost segment and 1,000 in all, silently | Reading, for the runbook's "restore from elsewhere" | Pages; 100,000 files, and it says when there are more |
 | A misspelt `client revoke` succeeded and revoked nobody | The manual's own caveat | Refused without `--offline` |
+| A rule's `directory` written with the mount point matched nothing, with at most a warning | Reading | Refused |
+| No metric showed degraded or unreadable data, so nothing could alert on it | Reading the alert rules | Gauges on each shard's leader |
 
 ## Options
 

@@ -18,6 +18,15 @@ groups:
         for: 1m
         labels: {severity: critical}
         annotations: {summary: "A metadata shard answers no depot; restore a majority of its nodes"}
+      - alert: ExnodeDataUnreadable
+        expr: sum(exnode_meta_unavailable_segments) > 0
+        labels: {severity: critical}
+        annotations: {summary: "Segments have too few fragments; bring the lost depots back"}
+      - alert: ExnodeRepairStalled
+        expr: sum(exnode_meta_degraded_segments) > 0 and sum(delta(exnode_meta_degraded_segments[30m])) >= 0
+        for: 30m
+        labels: {severity: critical}
+        annotations: {summary: "Degraded segments are not being rebuilt; run `exnode status`"}
       - alert: ExnodeDepotNearlyFull
         expr: exnode_depot_free_bytes < 0.1 * (exnode_depot_free_bytes + exnode_depot_used_bytes)
         for: 15m

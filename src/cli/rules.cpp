@@ -168,11 +168,19 @@ Status run_dry_run(const RulesOptions& options, const pb::RuleSet& rules,
   return {};
 }
 
-/// Warns of a literal directory that does not exist, which is usually a typo or a mount's path.
-void warn_of_missing_directories(const pb::RuleSet& rules, const std::filesystem::path& root) {
+/// Refuses a path through the mount point, and warns of a literal directory that does not exist
+/// yet.
+Status check_directories(const pb::RuleSet& rules, const std::filesystem::path& root) {
   for (const pb::Rule& rule : rules.rules()) {
     for (const std::string& directory : rule.directories()) {
       std::error_code error;
+      // Such a rule would match nothing, and a later rule would move the files that it should keep.
+      if ((directory + "/").starts_with(root.native() + "/") &&
+          !std::filesystem::exists(root.native() + root.native(), error)) {
+        return make_error(ErrorCode::kInvalidArgument,
+                          "rule '{}': key 'directory': '{}' must not start with the mount point {}",
+                          escape_text(rule.name()), escape_text(directory), root.native());
+      }
       if (directory.find_first_of("*?[\\") != std::string::npos) continue;
       if (std::filesystem::symlink_status(root.native() + directory, error).type() ==
           std::filesystem::file_type::directory) {
@@ -182,6 +190,7 @@ void warn_of_missing_directories(const pb::RuleSet& rules, const std::filesystem
                  escape_text(rule.name()), escape_text(root.native() + directory));
     }
   }
+  return {};
 }
 
 Status apply_rules(const RulesOptions& options) {
@@ -190,7 +199,7 @@ Status apply_rules(const RulesOptions& options) {
   auto client = TRY(mount::ControlClient::connect(options.mount_path));
   const auto cluster = TRY(client.fetch_cluster());
   *document.mutable_rule_set() = TRY(parse_rules(document.text(), options.file, *cluster));
-  warn_of_missing_directories(document.rule_set(), client.get_mount_point());
+  TRY(check_directories(document.rule_set(), client.get_mount_point()));
   if (options.is_dry_run) return run_dry_run(options, document.rule_set(), *cluster);
   const pb::RuleSet rules = TRY(client.call(op::kSetRules, kRootShard, document));
   if (options.is_json) {

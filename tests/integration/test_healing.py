@@ -95,6 +95,20 @@ def test_wiped_depot_is_rebuilt(cluster):
         assert read_uncached(cluster, path) == data
 
 
+def test_gauges_report_lost_fragments_until_they_return(start_cluster):
+    cluster = start_cluster("--depots", "ssd=3,capacity=0,archive=0", *FAST_OPTIONS)
+    write_file(cluster, "file", "mirror", MIB)
+    depots = cluster.list_processes(role="depot")
+
+    def get_counts():
+        return [cluster.sum_metric(f"exnode_meta_{state}_segments", role="meta")
+                for state in ("degraded", "unavailable")]
+    cluster.kill_processes(depots)
+    wait_until(lambda: get_counts() == [1, 1], 60, "the segment counts as unavailable")
+    cluster.start_processes(depots)
+    wait_until(lambda: get_counts() == [0, 0], 60, "the segment counts as healthy")
+
+
 def test_corrupt_fragment_is_replaced_after_a_read(cluster):
     path, data = write_file(cluster, "file", "capacity", 12 * MIB)
     [depot] = find_processes(cluster, list_depots(path)[:1])

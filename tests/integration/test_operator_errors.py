@@ -76,6 +76,15 @@ def test_misspelt_client_is_not_reported_as_revoked(small_cluster):
 
 
 @needs_root
+def test_rule_directory_that_includes_the_mount_point_is_refused(small_cluster, tmp_path):
+    [mount] = small_cluster.mounts
+    path = tmp_path / "rules.toml"
+    path.write_text(f'[[rule]]\nname = "keep"\ndirectory = "{mount}/*/raw"\nexclude = true\n')
+    assert "must not start with the mount" in get_refusal("rules", "apply", path, "--mount", mount)
+    assert run_exnode_json("rules", "show", cwd=mount)["text"] == ""
+
+
+@needs_root
 def test_files_of_a_daemon_stay_private_and_its_own(small_cluster):
     small_cluster.stop()
     for role in "meta", "depot":

@@ -7,6 +7,7 @@ namespace {
 
 constexpr Duration kPollTimeout = 800ms;
 constexpr Duration kOfferTimeout = 1s;
+constexpr Duration kExportInterval = 1s;
 constexpr size_t kMaxPollCount = 4096;
 constexpr size_t kMaxWakeCount = 16;
 /// While both have work, copies get one claim in this many and repairs get the rest.
@@ -21,6 +22,7 @@ Dispatcher::Dispatcher(LeaderContext& context)
       repairs_(context),
       rebalancing_(context),
       compactor_(context, queues_.get_unrepairable_segments()),
+      gauges_(context.get_shard_id()),
       // Random, so that a claim from an earlier leader is unknown to this one.
       last_claim_id_(context.generate_random() >> 1) {}
 
@@ -39,6 +41,9 @@ void Dispatcher::tick() {
     polls_.front().callback(pb::WaitForWorkReply());
   }
   answer_job_waiters();
+  if (now < next_export_time_) return;
+  next_export_time_ = now + kExportInterval;
+  gauges_.set_values(collect_status());
 }
 
 void Dispatcher::handle_event(const std::any& event) {
@@ -264,6 +269,10 @@ void Dispatcher::wait_for_job(const Caller& /*caller*/, pb::WaitForJobRequest re
 
 void Dispatcher::get_status(const Caller& /*caller*/, pb::Empty /*request*/,
                             ReplyCallback<pb::WorkStatus> callback) {
+  callback(collect_status());
+}
+
+pb::WorkStatus Dispatcher::collect_status() const {
   pb::WorkStatus status;
   repairs_.fill_status(status);
   const bool needs_repair = status.degraded_segments() + status.draining_segments() > 0;
@@ -275,7 +284,7 @@ void Dispatcher::get_status(const Caller& /*caller*/, pb::Empty /*request*/,
   }
   status.set_active_claims(claims_.size());
   for (const auto& [name, migrator] : migrators_) status.add_migrators(name);
-  callback(std::move(status));
+  return status;
 }
 
 }  // namespace exnode::meta

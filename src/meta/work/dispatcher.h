@@ -7,6 +7,7 @@
 #include "meta/work/queue_scheduler.h"
 #include "meta/work/rebalance_planner.h"
 #include "meta/work/repair_planner.h"
+#include "meta/work/work_gauges.h"
 
 namespace exnode::meta {
 
@@ -72,6 +73,7 @@ class Dispatcher : public LeaderService {
   void expire_claims();
   bool is_wait_over(const JobWaiter& waiter) const;
   void answer_job_waiters();
+  pb::WorkStatus collect_status() const;
   /// Returns a reason if no migrator has been heard from lately, else an empty string.
   std::string check_migrators() const;
 
@@ -81,6 +83,8 @@ class Dispatcher : public LeaderService {
   RepairPlanner repairs_;
   RebalancePlanner rebalancing_;
   Compactor compactor_;
+  WorkGauges gauges_;
+  TimePoint next_export_time_;
   std::deque<Poll> polls_;
   std::optional<Offer> offer_;
   size_t wake_count_ = 1;  ///< Polls to answer for the next offer; doubles while work remains.
