@@ -26,7 +26,7 @@ std::optional<MetadataCache::CachedInode> MetadataCache::find_inode(InodeId inod
   if (S_ISDIR(slot->record->mode()) && Clock::now() - slot->store_time > kDirectoryRecordLifetime) {
     return std::nullopt;
   }
-  return CachedInode{slot->record, remaining, slot->is_own_change};
+  return CachedInode{slot->record, remaining, slot->is_own_change ? slot->store_time : TimePoint()};
 }
 
 std::optional<MetadataCache::CachedEntry> MetadataCache::find_entry(const LeaseKey& key) {

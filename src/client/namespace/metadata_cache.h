@@ -29,8 +29,9 @@ class MetadataCache {
   struct CachedInode {
     InodeRecord record;
     Duration remaining;  ///< Positive.
-    /// The record is from the reply to this client's command, so no mount has an older one (I7).
-    bool is_own_change = false;
+    /// When the reply to this client's command brought the record, or else the clock's epoch. No
+    /// mount has an older record than such a one (I7).
+    TimePoint own_change_time;
   };
   struct CachedEntry {
     InodeId inode;  ///< 0 if the name does not exist.

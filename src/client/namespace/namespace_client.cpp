@@ -279,7 +279,7 @@ Result<pb::MutationReply> NamespaceClient::rename(const pb::RenameRequest& reque
 Result<pb::Inode> NamespaceClient::set_attributes(const pb::SetAttributesRequest& request,
                                                   std::stop_token stop_token) {
   const auto cached = cache_.find_inode(request.inode());
-  if (cached && cached->is_own_change &&
+  if (cached && Clock::now() - cached->own_change_time < kChangeTimeGranularity &&
       is_redundant(request, *cached->record, get_wall_time_ns())) {
     return *cached->record;
   }
