@@ -13,6 +13,7 @@ from harness.history.log import Json
 POLICIES = ("mirror", "capacity", "archive")
 COMMAND_TIMEOUT = 180
 COLD_EPOCH_COUNT = 4
+SETTLING_LEASE_PERIODS = 4  # after the load, compaction must have ended within this many
 RETAINED_EPOCH_INTERVAL = 12  # every epoch that is a multiple of this is never deleted
 
 
@@ -100,14 +101,25 @@ class AuditClient(CommandClient):
         self.close_root()
 
     def wait_for_reclamation(self, lease_period: float) -> None:
-        """Re-encode everything, so that no staged byte remains to make further orphans, and log
-        whether an fsck that starts within `lease_period` seconds finds none."""
+        """Re-encode everything, and run fsck until it finds no orphan. Log those that it finds
+        `lease_period` seconds after they were last known to be absent, or after the migration.
+
+        Compaction releases further segments for some seconds, so the count alone proves nothing.
+        """
         self.migrate_tree("", self.random.choice(POLICIES))
         with self.log.record_operation("reclaim", lease_period=lease_period) as result:
-            deadline = time.time() + lease_period
+            absence_time = time.time()
+            final_deadline = absence_time + SETTLING_LEASE_PERIODS * lease_period
+            deadlines: dict[int, float] = {}
             while True:
-                is_last = time.time() >= deadline
-                result["orphans"] = self.run_command("fsck", "")["orphan_allocations"]
-                if is_last or not result["orphans"]:
+                start_time = time.time()
+                report = self.run_command("fsck", "")
+                deadlines = {orphan: deadlines.get(orphan, absence_time + lease_period)
+                             for orphan in report["orphans"]}
+                result["orphans"] = [orphan for orphan, deadline in deadlines.items()
+                                     if start_time >= min(deadline, final_deadline)]
+                if result["orphans"] or not deadlines:
                     return
-                time.sleep(max(0, min(0.5, deadline - time.time())))
+                if len(deadlines) == report["orphan_allocations"]:
+                    absence_time = start_time
+                time.sleep(max(0, min(0.5, min(deadlines.values()) - time.time())))

@@ -32,6 +32,7 @@ Status check_file_system(const FsckOptions& options) {
   for (const char* list : {"unreachable_depots", "damaged_files", "problems"}) {
     document[list] = Json::array();
   }
+  document["orphans"] = std::vector(report.orphans().begin(), report.orphans().end());
   for (const std::string& depot : report.unreachable_depots()) {
     document["unreachable_depots"].push_back(depot);
     rows.push_back({"unreachable depot", depot});

@@ -22,6 +22,7 @@ constexpr uint32_t kListingPageSize = 256;
 constexpr Duration kDepotTimeout = 30s;
 constexpr Duration kShardTimeout = 30s;
 constexpr size_t kConcurrentDepotCount = 16;
+constexpr size_t kMaxListedOrphans = 1000;
 constexpr size_t kMaxSuspectCount = 4 << 20;
 constexpr size_t kMaxUnreadableFiles = 100'000;
 constexpr size_t kMaxDegradedFiles = 1000;
@@ -31,6 +32,7 @@ struct DepotFindings {
   /// Missing, short or damaged, unless they were released during the comparison.
   std::vector<AllocationId> suspects;
   bool has_unlisted_suspects = false;
+  std::vector<AllocationId> listed_orphans;
   uint64_t orphan_count = 0;
   uint64_t orphan_bytes = 0;
   uint64_t unknown_count = 0;
@@ -112,6 +114,8 @@ class DepotComparison {
     findings_.orphan_count += verdicts.released_size();
     for (const AllocationId allocation : verdicts.released()) {
       findings_.orphan_bytes += lengths.at(allocation);
+      if (findings_.listed_orphans.size() < kMaxListedOrphans)
+        findings_.listed_orphans.push_back(allocation);
     }
     return {};
   }
@@ -192,6 +196,9 @@ class Checker {
     }
     report_.set_orphan_allocations(report_.orphan_allocations() + findings.orphan_count);
     report_.set_orphan_bytes(report_.orphan_bytes() + findings.orphan_bytes);
+    for (const AllocationId orphan : findings.listed_orphans) {
+      if (std::cmp_less(report_.orphans_size(), kMaxListedOrphans)) report_.add_orphans(orphan);
+    }
     unknown_count_ += findings.unknown_count;
     const size_t count = std::min(findings.suspects.size(), kMaxSuspectCount - suspects_.size());
     suspects_.insert(findings.suspects.begin(), findings.suspects.begin() + ptrdiff_t(count));

@@ -3,10 +3,13 @@
 import itertools
 import json
 import random
+from contextlib import nullcontext
+from types import SimpleNamespace
+from unittest.mock import MagicMock
 
 import pytest
 
-from harness.history import content
+from harness.history import content, control
 from harness.history.checker import check_history
 
 BLOCK_FILE = "data/1/small0"
@@ -307,3 +310,21 @@ def test_file_exists_everywhere_once_any_open_has_succeeded(history):
     history.add_write(at=(3, 4), sync=None)
     history.add_operation("open", BLOCK_FILE, "b", at=(6, 7), error="ENOENT")
     assert history.find_broken_promises() == {"namespace"}
+
+
+@pytest.mark.parametrize("list_orphans, lifetime, expected", [
+    (lambda age: [1] * (age < 4.9), 5, []),
+    (lambda age: [1] * (age < 5.1), 5, [1]),
+    (lambda age: [int(age / 3)] * (age < 15), 15, []),
+    (lambda age: [1] * (age < 3) + [2] * (age > 2), 7, [2]),
+    (lambda age: [int(age)], 20, [20])])
+def test_each_orphan_gets_one_lease_period(monkeypatch, list_orphans, lifetime, expected):
+    clock = SimpleNamespace(now=0, time=lambda: clock.now,
+                            sleep=lambda seconds: setattr(clock, "now", clock.now + seconds))
+    monkeypatch.setattr(control, "time", clock)
+    client, result = MagicMock(), {}
+    client.log.record_operation.return_value = nullcontext(result)
+    client.run_command = lambda *_: {"orphans": list_orphans(clock.now),
+                                     "orphan_allocations": len(list_orphans(clock.now))}
+    control.AuditClient.wait_for_reclamation(client, lease_period=5)
+    assert (result["orphans"], clock.now) == (expected, lifetime)

@@ -153,6 +153,8 @@ def test_fsck_counts_released_allocations_until_they_are_deleted(start_cluster):
 
     report = wait_until(delete_file_and_find_orphans, 60, "fsck sees orphans", interval=1)
     assert report["orphan_bytes"] > 0
+    assert len(report["orphans"]) == report["orphan_allocations"]
+    assert set(report["orphans"]) <= set().union(*deleted_files)
     wait_until(lambda: not list_allocations(cluster, "ssd"), 20, "the depots are empty")
     assert not find_orphans()
 
