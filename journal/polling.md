@@ -48,7 +48,7 @@ syncs.
 - **Polling alone.** The first version did not yield, and was slower than none. The trace showed the
   woken thread on its waker's core, waiting for the poll to end.
 - **Followers' apply threads** were woken at most every 10 ms (commit "Apply a follower's entries in
-  batches"). Rows 1 and 2 do not differ, so it was reverted.
+  batches"). Rows 1 and 2 do not differ, so it was reverted. It returned later; see below.
 - **The FUSE pool's mutex**, held during a wake-up, seemed to cap stats at 26,000 a second. Waking
   outside it changed nothing (22,139 to 25,041, on another machine of the same type).
 - **Fewer cores.** Confining the cluster to 8 cores, without polling, gave 6,000 creates and 25,000 to
@@ -68,10 +68,68 @@ Sixteen callers saturate no apply thread, and more shards mean smaller batches a
 The default stays 4, since one shard has one leader and one apply thread for all swaps;
 `--meta-shards` selects another count.
 
-## Only reasoned
+## Polling through a whole operation
 
-- A lease on a directory's absent names would remove the query from a create or rename, about a
-  tenth of its time.
-- Explicit times in `CommitWrite` would remove one of `tar`'s commits for each file.
-- Sending an entry before the leader's previous write ends would save half a sync under load.
-- Acknowledging a create before its commit, as MooseFS does by default, would break I7.
+The choice above left one caller's `fsync` at 2.1 ms. It is bistable: a thread polls only if its waits
+are under the limit, and they are over 1 ms as long as the others sleep. A trace of system calls,
+wake-ups and block requests showed 60 to 110 µs from each wake-up to the woken thread's first system
+call, and 25 to 60 µs in the waker.
+
+Earlier comparisons had drowned in the drift of the virtual machine's host. These used one cluster
+whose switches changed at run time, for 0.25 s a cell; medians of five rounds on 32 cores. Each row
+adds to the one above. Cores are those busy during the one-caller append.
+
+| Change | Create, ms | Append, ms | Cores | Creates/s x16 | Append x16, ms |
+|---|--:|--:|--:|--:|--:|
+| None | 1.71 | 2.69 | 2 | 7,721 | 2.96 |
+| [Listing leases](fewer-commits.md) | 1.36 | 2.70 | 2 | 8,337 | 2.99 |
+| Poll for 4 ms while a mount sends requests | 0.89 | 1.54 | 16 | 8,855 | 3.00 |
+| One depot worker polls | 0.83 | 1.60 | 14 | 8,922 | 3.18 |
+| Send up to 8 entries before the leader's own write | 0.89 | 1.50 | 17 | 8,783 | 3.27 |
+| No announcement of the sync count (**not kept**: it detects rollbacks) | 0.82 | 1.75 | 17 | 10,090 | 3.19 |
+| Followers apply in batches | 0.73 | 1.36 | 15 | 10,203 | 3.15 |
+
+Only the first two changes are clearly outside the noise. The depot's poller and the early send each
+remove a wake-up from the trace, and were kept for machines that do not poll the whole path and for
+logs on separate disks. Later that hour, on a quieter host, the kept set gave 0.85 ms for the append,
+14,024 creates and 16,170 renames a second, and 2.29 ms for 16 appenders.
+
+The price is 15 busy cores on a machine that runs all 8 processes of the path, or two or three for each
+process. Longer polling applies only within 20 ms of a mount's request, which leaders pass on to their
+followers, so a migration alone does not cause it. It still stops when cores are busy.
+
+On 8 cores (nine rounds, same method), by the limit on runnable threads:
+
+| Polling | Create, ms | Append, ms | Creates/s x16 | Small files/s x16 |
+|---|--:|--:|--:|--:|
+| None | 2.16 | 3.61 | 4,253 | 1,407 |
+| 1 ms, up to 6 runnable | 1.84 | 3.19 | 4,618 | 1,435 |
+| **4 ms, up to 6 runnable** | 1.38 | 2.40 | 4,417 | 1,408 |
+| 4 ms, up to 12 runnable | 1.21 | 2.71 | 4,104 | 1,332 |
+| 4 ms, no limit | 0.96 | 1.84 | 6,179 | 1,117 |
+
+Without a limit, pollers take the time that a saturated machine needs, so the limit stays.
+
+### What is left
+
+The steps of two consecutive traced appends, 1.6 ms in all, with polling (tracing slows each step):
+
+| Step | µs |
+|---|--:|
+| Two FUSE requests, from and to the application | 155 |
+| To the depots, and their page-cache writes | 160 |
+| Depots' journals: three writes, three inode writes, two flushes | 540 |
+| Replies; the commit to the leader and its followers | 185 |
+| Raft logs: three writes, three inode writes, two flushes | 440 |
+| Acknowledgement, apply, reply | 125 |
+
+The inode writes, about 150 µs in a stage, come with every sync after a clock tick, because the disk's
+ext4 has no journal. The second flush serves the writers that missed the first.
+
+### Without gain
+
+- **Direct writes to the Raft log.** Three concurrent 4 KiB syncs took 411 µs buffered and 414 µs direct
+  (370 and 300 on another machine). A follower that catches up would then read from the disk.
+- **One set of depots for all of a mount's small writes**, imitated by a tier of three depots: 6,431
+  against 6,306 appends a second from 16 threads, and 4,063 against 3,815 small files.
+- **One or two I/O threads** in each process: within the noise.

@@ -50,5 +50,15 @@ on the development machine at a load average near 180, so only the last column i
 | **Staging**, two runs | 13.9 / 46, 6.3 / 33 | 22.0 / 50, 10.8 / 47 | 114, 120 |
 | Direct coding | 15.7 / 57 | 26.6 / 77 | 9,824 |
 
+The same commit on later code, on an otherwise idle 8-core virtual machine with one disk, 6+3, 4 KiB
+writes in closed loops, three runs in alternation:
+
+| | Append p50, ms | Append x16 p50, ms | Appends/s x16 | Small files/s x16 | Allocations afterwards |
+|---|--:|--:|--:|--:|--:|
+| **Staging** | 2.21, 1.83, 2.48 | 5.7, 6.0, 5.8 | 2,351, 2,397, 2,491 | 1,573, 1,365, 1,246 | 16 |
+| Direct coding | 2.94, 5.00, 4.81 | 8.4, 13.2, 13.1 | 1,665, 1,067, 1,113 | 1,134, 1,100, 1,038 | 11,440 |
+
+Staging halves the latency. Its cost is the later pass that codes the staged bytes in packs.
+
 Below one cell, the three parities are as long as the data, so direct coding writes the same four
 copies and saves no space. It adds a reservation and four files to every write.
