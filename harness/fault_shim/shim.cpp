@@ -102,7 +102,10 @@ int pthread_cond_timedwait(pthread_cond_t* condition, pthread_mutex_t* mutex,
 
 int pthread_mutex_timedlock(pthread_mutex_t* mutex, const timespec* deadline) noexcept {
   const timespec true_deadline{deadline->tv_sec - get_clock_offset(), deadline->tv_nsec};
-  return pthread_mutex_clocklock(mutex, CLOCK_REALTIME, &true_deadline);
+  // Not pthread_mutex_clocklock, which ThreadSanitizer does not intercept.
+  static const auto lock_mutex = reinterpret_cast<decltype(&pthread_mutex_timedlock)>(
+      dlsym(RTLD_NEXT, "pthread_mutex_timedlock"));
+  return lock_mutex(mutex, &true_deadline);
 }
 
 }  // extern "C"
