@@ -53,7 +53,7 @@ struct stat make_attributes(MountState& mount, pb::Inode record, KernelInodes::R
   attributes.st_atim = make_timespec(record.atime_ns());
   attributes.st_mtim = make_timespec(record.mtime_ns());
   attributes.st_ctim = make_timespec(record.ctime_ns());
-  mount.kernel_inodes.record_reply(record.id(), KernelAttributes(attributes), reply);
+  mount.kernel_inodes.record_reply(attributes, reply);
   return attributes;
 }
 
@@ -80,6 +80,15 @@ void synchronize_mappings(Request& request, const pb::Inode& record) {
     mount.synchronizer.synchronize_inode(record, request.get_stop_token());
 }
 
+/// Only open regular files delay their deletion, but fstat must also succeed on other descriptors.
+Status reply_for_deleted_inode(Request& request, InodeId inode, const Error& error) {
+  auto attributes = request.mount.kernel_inodes.find_special_status(inode);
+  if (!attributes || error.posix_errno != ESTALE) return std::unexpected(error);
+  attributes->st_nlink = 0;
+  fuse_reply_attr(request.prepare_reply(), &*attributes, 0);
+  return {};
+}
+
 Status handle_getattr(Request& request, fuse_ino_t inode, fuse_file_info* info) {
   if (inode == SelfClient::kIndexInode) {
     const fuse_entry_param index = make_index_entry();
@@ -88,10 +97,16 @@ Status handle_getattr(Request& request, fuse_ino_t inode, fuse_file_info* info) 
   }
   MountState& mount = request.mount;
   mount.directory_moves.finish_move(request.caller.pid, {inode}, request.get_stop_token());
-  const pb::Inode record = TRY(get_record(request, inode));
+  auto found_record = get_record(request, inode);
+  if (!found_record) return reply_for_deleted_inode(request, inode, found_record.error());
+  const pb::Inode& record = *found_record;
   synchronize_mappings(request, record);
   // SEEK_END sends a handle. It uses the kernel's size, whether or not this reply is applied.
-  if (info != nullptr) mount.synchronizer.synchronize_attributes(record, request.get_stop_token());
+  if (info != nullptr) {
+    mount.kernel_inodes.finish_forced_reply(inode);
+    mount.kernel_inodes.finish_writes(inode);
+    mount.synchronizer.synchronize_attributes(record, request.get_stop_token());
+  }
   const struct stat attributes = make_attributes(mount, record, KernelInodes::Reply::kAttributes);
   start_grants();
   const double timeout = grant_attribute_timeout(mount, record);
@@ -148,11 +163,19 @@ Result<pb::Inode> change_attributes(Request& request, InodeId inode, const struc
 
 Status handle_setattr(Request& request, fuse_ino_t inode, struct stat* values, int fields,
                       fuse_file_info* /*info*/) {
+  MountState& mount = request.mount;
+  mount.kernel_inodes.finish_forced_reply(inode);
   const pb::Inode record = TRY(change_attributes(request, inode, *values, fields));
-  const struct stat attributes =
-      make_attributes(request.mount, record, KernelInodes::Reply::kForced);
-  // The kernel applies this reply even over a later invalidation, so it gets no timeout.
+  // The kernel applies this reply even over a later one. So it gets no timeout, and a reader's size
+  // is not updated until then.
+  const auto file = mount.pages.find_open_file(inode);
+  const uint64_t number =
+      file && file->reader_count > 0 ? mount.kernel_inodes.start_forced_reply(inode) : 0;
+  const struct stat attributes = make_attributes(mount, record, KernelInodes::Reply::kForced);
   fuse_reply_attr(request.prepare_reply(), &attributes, 0);
+  if (number == 0) return {};
+  mount.invalidator.wait_for_file_lock(
+      inode, [&mount, inode, number] { mount.kernel_inodes.finish_forced_reply(inode, number); });
   return {};
 }
 

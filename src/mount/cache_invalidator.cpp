@@ -112,6 +112,14 @@ void CacheInvalidator::expire_entry(LeaseKey key) {
   });
 }
 
+void CacheInvalidator::wait_for_file_lock(InodeId file, TaskPool::Task done) {
+  tasks_.post([this, file, done = std::move(done)]() mutable {
+    // The kernel locks the parent before it finds that it is not a directory.
+    fuse_lowlevel_notify_inval_entry(session_, file, ".", 1);
+    done();
+  });
+}
+
 void CacheInvalidator::invalidate_attributes(InodeId inode, RevocationHold hold) {
   const auto invalidate = [this, inode, hold] { return pages_.invalidate_attributes(inode); };
   if (invalidate() || hold.use_count() == 0) return;

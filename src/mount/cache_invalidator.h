@@ -35,6 +35,8 @@ class CacheInvalidator final : public client::LeaseListener {
 
   /// Ends the kernel's timeout of an entry in the background.
   void expire_entry(LeaseKey key);
+  /// Calls `done` in the background once the requests that hold the lock of `file` have returned.
+  void wait_for_file_lock(InodeId file, TaskPool::Task done);
   /// See PageRevocations.
   std::shared_ptr<void> mark_waiting_read(InodeId inode, uint64_t offset, uint64_t length) {
     return page_revocations_.mark_waiting_read(inode, offset, length);

@@ -139,6 +139,7 @@ Status handle_read(Request& request, fuse_ino_t inode, size_t size, off_t offset
 
 /// Clears what a write must clear. On a direct handle, the kernel does not even try.
 Status prepare_write(Request& request, InodeId inode) {
+  request.mount.kernel_inodes.finish_forced_reply(inode);
   client::NamespaceClient& names = request.mount.names;
   if (const auto cached = names.get_cache().find_inode(inode))
     return clear_privileges(request, *cached->record);
@@ -146,6 +147,7 @@ Status prepare_write(Request& request, InodeId inode) {
 }
 
 Status flush_file(Request& request, const OpenFile& file) {
+  request.mount.kernel_inodes.finish_writes(file.identity.inode);
   Status status = file.contents->flush(request.get_stop_token());
   // The pages may hold bytes that were lost.
   if (!status) request.mount.pages.mark_outdated(file.identity.inode);
@@ -171,8 +173,9 @@ Status handle_write(Request& request, fuse_ino_t inode, const char* data, size_t
   return {};
 }
 
-Status handle_fsync(Request& request, fuse_ino_t /*inode*/, int /*is_data_only*/,
+Status handle_fsync(Request& request, fuse_ino_t inode, int /*is_data_only*/,
                     fuse_file_info* info) {
+  request.mount.kernel_inodes.finish_forced_reply(inode);
   return flush_file(request, get_handle<OpenFile>(info));
 }
 

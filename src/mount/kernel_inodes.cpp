@@ -8,7 +8,8 @@ namespace {
 
 /// The kernel ignores every reply during a local truncation; the periodic check then tries again.
 constexpr int kMaxProbeCount = 16;
-/// The caller of a SETATTR applies its reply when it runs next, which is assumed to be this soon.
+/// The caller of a SETATTR applies its reply when it runs next. A later one is corrected by the
+/// periodic check.
 constexpr Duration kMaxForcedReplyDelay = 250ms;
 
 }  // namespace
@@ -19,24 +20,51 @@ void KernelInodes::State::set_attributes(const KernelAttributes& new_attributes)
   is_certain = false;
 }
 
-void KernelInodes::record_reply(InodeId inode, const KernelAttributes& attributes, Reply reply) {
+void KernelInodes::record_reply(const struct stat& status, Reply reply) {
+  const InodeId inode = status.st_ino;
+  const KernelAttributes attributes(status);
   Stripe& stripe = get_stripe(inode);
   const std::lock_guard lock(stripe.mutex);
   State& state = stripe.inodes.try_emplace(inode, State{attributes}).first->second;
   state.set_attributes(attributes);
+  if (!S_ISREG(status.st_mode)) stripe.special_statuses[inode] = status;
   if (reply == Reply::kEntry) ++state.reference_count;
   if (reply != Reply::kForced) return;
   state.is_certain = true;
   state.forced_reply_time = Clock::now();
 }
 
+uint64_t KernelInodes::start_forced_reply(InodeId inode) {
+  Stripe& stripe = get_stripe(inode);
+  const std::lock_guard lock(stripe.mutex);
+  return stripe.unapplied_replies[inode] = ++stripe.forced_reply_count;
+}
+
+void KernelInodes::finish_forced_reply(InodeId inode, std::optional<uint64_t> number) {
+  Stripe& stripe = get_stripe(inode);
+  const std::lock_guard lock(stripe.mutex);
+  const auto entry = stripe.unapplied_replies.find(inode);
+  if (entry == stripe.unapplied_replies.end() || (number && entry->second != *number)) return;
+  stripe.unapplied_replies.erase(entry);
+  stripe.changed.notify_all();
+}
+
 void KernelInodes::record_write(InodeId inode, uint64_t end_offset) {
   Stripe& stripe = get_stripe(inode);
   std::unique_lock lock(stripe.mutex);
-  stripe.refresh_finished.wait(
-      lock, [&] { return std::ranges::count(stripe.refreshing_inodes, inode) == 0; });
-  uint64_t& size = stripe.inodes[inode].attributes.size;
-  size = std::max(size, end_offset);
+  stripe.changed.wait(lock,
+                      [&] { return std::ranges::count(stripe.refreshing_inodes, inode) == 0; });
+  State& state = stripe.inodes[inode];
+  if (end_offset <= state.attributes.size) return;
+  state.attributes.size = end_offset;
+  state.has_unapplied_write = true;
+}
+
+void KernelInodes::finish_writes(InodeId inode) {
+  Stripe& stripe = get_stripe(inode);
+  const std::lock_guard lock(stripe.mutex);
+  const auto entry = stripe.inodes.find(inode);
+  if (entry != stripe.inodes.end()) entry->second.has_unapplied_write = false;
 }
 
 bool KernelInodes::forget_inode(InodeId inode, uint64_t count) {
@@ -44,7 +72,17 @@ bool KernelInodes::forget_inode(InodeId inode, uint64_t count) {
   const std::lock_guard lock(stripe.mutex);
   uint64_t& reference_count = stripe.inodes[inode].reference_count;
   reference_count -= std::min(reference_count, count);
-  return reference_count == 0 && stripe.inodes.erase(inode) > 0;
+  if (reference_count > 0) return false;
+  stripe.inodes.erase(inode);
+  stripe.special_statuses.erase(inode);
+  return true;
+}
+
+std::optional<struct stat> KernelInodes::find_special_status(InodeId inode) {
+  Stripe& stripe = get_stripe(inode);
+  const std::lock_guard lock(stripe.mutex);
+  const auto entry = stripe.special_statuses.find(inode);
+  return entry == stripe.special_statuses.end() ? std::nullopt : std::optional(entry->second);
 }
 
 bool KernelInodes::is_current(InodeId inode, KernelAttributes attributes, bool compares_size) {
@@ -53,6 +91,8 @@ bool KernelInodes::is_current(InodeId inode, KernelAttributes attributes, bool c
   const auto entry = stripe.inodes.find(inode);
   if (entry == stripe.inodes.end()) return true;
   const State& state = entry->second;
+  if (compares_size && (state.has_unapplied_write || stripe.unapplied_replies.contains(inode)))
+    return false;
   if (!compares_size) attributes.size = state.attributes.size;
   return state.is_certain && state.attributes == attributes;
 }
@@ -61,6 +101,12 @@ void KernelInodes::refresh_attributes(InodeId inode, const KernelAttributes& att
                                       const Probe& probe) {
   Stripe& stripe = get_stripe(inode);
   std::unique_lock lock(stripe.mutex);
+  // Later replies are computed from a record at least as new as `attributes`.
+  const uint64_t last_number = stripe.forced_reply_count;
+  stripe.changed.wait_for(lock, kMaxForcedReplyDelay, [&] {
+    const auto reply = stripe.unapplied_replies.find(inode);
+    return reply == stripe.unapplied_replies.end() || reply->second > last_number;
+  });
   auto entry = stripe.inodes.find(inode);
   if (entry == stripe.inodes.end()) return;
   entry->second.set_attributes(attributes);
@@ -77,12 +123,13 @@ void KernelInodes::refresh_attributes(InodeId inode, const KernelAttributes& att
     State& state = entry->second;
     state.is_certain = false;
     if (*held_attributes != state.attributes) continue;
+    state.has_unapplied_write = false;
     state.is_certain = state.change_count == change_count &&
                        start_time - state.forced_reply_time > kMaxForcedReplyDelay;
     break;
   }
   stripe.refreshing_inodes.erase(std::ranges::find(stripe.refreshing_inodes, inode));
-  stripe.refresh_finished.notify_all();
+  stripe.changed.notify_all();
 }
 
 }  // namespace exnode::mount

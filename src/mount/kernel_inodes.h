@@ -44,12 +44,21 @@ class KernelInodes {
   using Probe = std::function<std::optional<KernelAttributes>()>;
 
   /// Must precede each reply that carries attributes.
-  void record_reply(InodeId inode, const KernelAttributes& attributes, Reply reply);
+  void record_reply(const struct stat& status, Reply reply);
+  /// Makes refresh_attributes wait until a forced reply has been applied. Call it before the reply
+  /// is computed, and pass the result to finish_forced_reply.
+  uint64_t start_forced_reply(InodeId inode);
+  /// `number` is absent for a request that holds the inode's lock, which any SETATTR has released.
+  void finish_forced_reply(InodeId inode, std::optional<uint64_t> number = std::nullopt);
   /// Must precede each reply upon which the kernel raises its size to `end_offset` by itself. Waits
   /// for refresh_attributes, which a stream of writes would otherwise starve.
   void record_write(InodeId inode, uint64_t end_offset);
+  /// For a request that the kernel sends only after the earlier writes have returned.
+  void finish_writes(InodeId inode);
   /// Drops `count` references, and returns whether none remains.
   bool forget_inode(InodeId inode, uint64_t count);
+  /// Returns the last reply for an inode that is not a regular file.
+  std::optional<struct stat> find_special_status(InodeId inode);
 
   /// Returns whether the kernel certainly holds `attributes`, or does not know `inode`.
   bool is_current(InodeId inode, KernelAttributes attributes, bool compares_size);
@@ -63,14 +72,18 @@ class KernelInodes {
     uint64_t change_count = 0;  ///< Of `attributes`.
     TimePoint forced_reply_time;
     bool is_certain = true;
+    bool has_unapplied_write = false;  ///< The last one that raised the size may not have returned.
 
     void set_attributes(const KernelAttributes& new_attributes);
   };
   struct alignas(64) Stripe {
     std::mutex mutex;
-    std::condition_variable refresh_finished;
+    std::condition_variable changed;
+    uint64_t forced_reply_count = 0;
+    absl::flat_hash_map<InodeId, uint64_t> unapplied_replies;  ///< The number of each.
     std::vector<InodeId> refreshing_inodes;
     absl::flat_hash_map<InodeId, State> inodes;
+    absl::flat_hash_map<InodeId, struct stat> special_statuses;
   };
 
   Stripe& get_stripe(InodeId inode) { return stripes_[inode % stripes_.size()]; }

@@ -375,6 +375,21 @@ def test_file_unlinked_by_another_mount_stays_usable(paths):
         assert file.readall() == data + b"tail"
 
 
+def test_directory_and_fifo_removed_by_another_mount_keep_their_status(directories):
+    (directories[0] / "sub").mkdir()
+    os.mkfifo(directories[0] / "fifo")
+    descriptors = [os.open(directories[1] / "sub", os.O_RDONLY),
+                   os.open(directories[1] / "fifo", os.O_RDWR)]
+    expected_modes = [os.fstat(descriptor).st_mode for descriptor in descriptors]
+    (directories[0] / "sub").rmdir()
+    (directories[0] / "fifo").unlink()
+    time.sleep(1)  # Longer than their deletion takes.
+    for descriptor, mode in zip(descriptors, expected_modes):
+        status = os.fstat(descriptor)
+        assert (status.st_mode, status.st_nlink) == (mode, 0)
+        os.close(descriptor)
+
+
 @pytest.mark.parametrize("lock_function", [fcntl.flock, fcntl.lockf])
 def test_lock_serializes_unsynced_updates(paths, lock_function):
     def increment_counter(_, path):

@@ -24,6 +24,8 @@ std::optional<SegmentCache::CachedTransfer> SegmentCache::find_transfer(SegmentI
 void SegmentCache::add_transfer(SegmentId segment, CachedTransfer transfer) {
   EntryList evicted;
   const std::lock_guard lock(mutex_);
+  if (transfer.end - transfer.begin >= kMinStreamBytes && used_bytes_ >= capacity_bytes_ / 2)
+    return;
   const std::pair key(segment, transfer.end);
   const auto next = index_.lower_bound(key);
   if (next != index_.end() && next->second->segment == segment &&

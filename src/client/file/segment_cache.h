@@ -7,6 +7,7 @@
 #include <mutex>
 #include <optional>
 
+#include "common/buffer.h"
 #include "common/clock.h"
 #include "common/ids.h"
 
@@ -23,6 +24,10 @@ class SegmentCache {
   static constexpr Duration kMaxIdleTime = 30s;
   /// The approximate memory of a transfer besides its bytes.
   static constexpr size_t kOverheadBytes = 4096;
+
+  /// Transfers of this size come from streams, and are kept only while the cache is under half
+  /// full. A scan then evicts nothing and recycles its buffers (journal/kernel-caching.md).
+  static constexpr size_t kMinStreamBytes = 256 * kKiB;
 
   /// A finished transfer of the segment offsets [begin, end).
   struct CachedTransfer {

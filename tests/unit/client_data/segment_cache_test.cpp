@@ -38,5 +38,16 @@ TEST(SegmentCacheTest, EvictsTheLeastRecentlyUsedAndIdleTransfers) {
   EXPECT_EQ(find_end(cache, 1, 0) + find_end(cache, 3, 0), 0);
 }
 
+TEST(SegmentCacheTest, ScanFillsOnlyHalfOfTheCache) {
+  SegmentCache cache(8 * kMiB);
+  cache.add_transfer(1, {0, 100});
+  for (uint64_t offset = 0; offset < 20 * kMiB; offset += kMiB) {
+    cache.add_transfer(2, {offset, offset + kMiB});
+  }
+  EXPECT_EQ(find_end(cache, 1, 0), 100);
+  EXPECT_EQ(find_end(cache, 2, 3 * kMiB), 4 * kMiB);
+  EXPECT_EQ(find_end(cache, 2, 4 * kMiB), 0);
+}
+
 }  // namespace
 }  // namespace exnode::client

@@ -7,27 +7,29 @@ namespace {
 
 constexpr InodeId kInode = 7;
 
-KernelAttributes make_attributes(uint64_t size) {
-  KernelAttributes attributes;
-  attributes.size = size;
-  return attributes;
+struct stat make_status(uint64_t size) {
+  return {.st_ino = kInode, .st_mode = S_IFREG, .st_size = static_cast<off_t>(size)};
 }
+
+KernelAttributes make_attributes(uint64_t size) { return KernelAttributes(make_status(size)); }
 
 class KernelInodesTest : public testing::Test {
  protected:
   void SetUp() override { record_reply(100, KernelInodes::Reply::kEntry); }
   void record_reply(uint64_t size, KernelInodes::Reply reply = KernelInodes::Reply::kAttributes) {
-    inodes_.record_reply(kInode, make_attributes(size), reply);
+    inodes_.record_reply(make_status(size), reply);
   }
   bool is_current(uint64_t size) { return inodes_.is_current(kInode, make_attributes(size), true); }
 
   KernelInodes inodes_;
 };
 
-TEST_F(KernelInodesTest, FirstReplyAndWritesAreCertain) {
+TEST_F(KernelInodesTest, FirstReplyAndFinishedWritesAreCertain) {
   EXPECT_TRUE(is_current(100));
   inodes_.record_write(kInode, 200);
   inodes_.record_write(kInode, 150);
+  EXPECT_FALSE(is_current(200));
+  inodes_.finish_writes(kInode);
   EXPECT_TRUE(is_current(200));
   EXPECT_FALSE(is_current(100));
   EXPECT_TRUE(inodes_.is_current(kInode, make_attributes(100), /*compares_size=*/false));
@@ -50,6 +52,16 @@ TEST_F(KernelInodesTest, ProbeThatAnotherReplyMayOverwriteIsUncertain) {
     return make_attributes(50);
   });
   EXPECT_FALSE(is_current(50));
+}
+
+TEST_F(KernelInodesTest, ForcedReplyCountsOnceItHasBeenApplied) {
+  const uint64_t first_number = inodes_.start_forced_reply(kInode);
+  const uint64_t second_number = inodes_.start_forced_reply(kInode);
+  record_reply(50, KernelInodes::Reply::kForced);
+  inodes_.finish_forced_reply(kInode, first_number);
+  EXPECT_FALSE(is_current(50));
+  inodes_.finish_forced_reply(kInode, second_number);
+  EXPECT_TRUE(is_current(50));
 }
 
 TEST_F(KernelInodesTest, KeepsAnInodeUntilItsLastReferenceIsDropped) {
