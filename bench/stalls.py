@@ -20,7 +20,8 @@ from harness.cluster import Cluster, Json, get_exnode, run_exnode, wait_until
 from harness.faults import pause_processes
 
 TIERS = ("ssd", "capacity", "archive")
-# A lease of 1.2 s, the leader's allowance of 5% for clock drift, and its tick of 50 ms.
+# A lease of 1.2 s, the leader's allowance of 5% for clock drift, and 50 ms for its tick
+# and the operation itself.
 CACHE_LEASE_SECONDS = 1.31
 LEASE_PERIOD_SECONDS = 20
 FAULT_SECONDS = 6

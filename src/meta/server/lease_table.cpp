@@ -13,7 +13,8 @@ constexpr size_t kMaxRevocationsPerUpdate = 4096;
 /// Above this count, grants of the old generation are revoked to make room for new ones.
 constexpr size_t kEvictionThreshold = LeaseTable::kMaxGrantCount * 3 / 4;
 /// Well below kMaxRevocationsPerUpdate, beyond which a holder gets no renewal.
-constexpr size_t kMaxEvictionsPerTick = 1024;
+constexpr size_t kMaxEvictionsPerInterval = 1024;
+constexpr Duration kEvictionInterval = 50ms;
 /// Marks the revocation of a value that has not changed; no operation has this ID.
 constexpr uint32_t kNoOperation = 0;
 constexpr Duration kGenerationPeriod = client::kMaxGrantAge * 21 / 20;
@@ -214,8 +215,11 @@ void LeaseTable::rotate_generations(TimePoint now) {
 }
 
 void LeaseTable::evict_old_grants(TimePoint now) {
+  if (now < next_eviction_time_) return;
+  next_eviction_time_ = now + kEvictionInterval;
   if (grants_[1].empty()) rotate_generations(now);
-  const size_t target_count = grant_counts_[1] - std::min(grant_counts_[1], kMaxEvictionsPerTick);
+  const size_t target_count =
+      grant_counts_[1] - std::min(grant_counts_[1], kMaxEvictionsPerInterval);
   for (auto grant = grants_[1].begin(); grant_counts_[1] > target_count;
        grants_[1].erase(grant++)) {
     for (const SessionId session : grant->second)

@@ -111,6 +111,7 @@ class LeaseTable {
   std::array<Grants, 2> grants_;
   std::array<size_t, 2> grant_counts_{};
   TimePoint rotation_time_;
+  TimePoint next_eviction_time_;
   absl::flat_hash_map<LeaseKey, UnsettledKey> unsettled_keys_;
   std::vector<Bucket> buckets_;
 };

@@ -16,6 +16,8 @@ namespace exnode::meta {
 namespace {
 
 constexpr Duration kNodeTickInterval = 50ms;
+/// Adds to the wait for a silent mount's cache leases.
+constexpr Duration kReplicaTickInterval = 10ms;
 constexpr Duration kPeerStatusTimeout = 2s;
 constexpr const char* kRaftDirectory = "raft";
 constexpr const char* kShardsDirectory = "shards";
@@ -64,6 +66,7 @@ class MetaNode final : public Daemon {
     if (host_) host_->stop();  // Transfers leadership, so the server must still run.
     server_.stop();
     timer_.cancel();
+    replica_timer_.cancel();
     heartbeat_timer_.cancel();
     context_.workers.join();
     client_.reset();
@@ -89,9 +92,10 @@ class MetaNode final : public Daemon {
                              relay_);
     timer_ = runtime_.start_periodic_timer(kNodeTickInterval, [this] {
       context_.active_clock.get_time();
-      replicas_.tick();
       heartbeats_.tick();
     });
+    replica_timer_ =
+        runtime_.start_periodic_timer(kReplicaTickInterval, [this] { replicas_.tick(); });
     TRY(server_.listen(config_.listen_address));
     heartbeat_timer_ = runtime_.start_periodic_timer(MetaNodeMonitor::kHeartbeatInterval, [this] {
       pb::MetaNodeHeartbeatRequest request;
@@ -128,6 +132,7 @@ class MetaNode final : public Daemon {
   std::unique_ptr<raft::Host> host_;
   std::optional<RequestHandler> request_handler_;
   rpc::Timer timer_;
+  rpc::Timer replica_timer_;
   rpc::Timer heartbeat_timer_;
   std::optional<MapFollower> map_follower_;
 };
