@@ -20,8 +20,9 @@ class ZeroCopyTracker {
   ~ZeroCopyTracker() { abandon_payloads(); }
 
   /// Call in the order of sending. Returns false if `payload` must be copied instead, so a peer
-  /// that withholds acknowledgments never blocks the connection.
-  bool add_payload(const BufferList& payload);
+  /// that withholds acknowledgments never blocks the connection. Replaces each buffer that
+  /// shares its pages with other objects by a copy.
+  bool add_payload(BufferList& payload);
   /// `received_count` is the peer's count of zero-copy frames, modulo 2^16.
   void acknowledge_payloads(uint16_t received_count);
   /// Drops the payloads that will never be acknowledged, and prevents the reuse of their pages.

@@ -8,6 +8,9 @@ namespace {
 constexpr size_t kMaxBatchCount = 4;
 /// A migrator has many streams, which together keep the depots busy.
 constexpr size_t kMaxBackgroundBatchCount = 2;
+/// These bound the memory of a stream: no batch is sent while kMaxPendingSize bytes are in flight.
+constexpr size_t kMaxBatchSize = 36 * kMiB;
+constexpr size_t kMaxPendingSize = 32 * kMiB;
 /// Added to the stall timeout of a batch that no depot has acknowledged.
 constexpr Duration kFirstReplyAllowance = 2s;
 constexpr Duration kStallExclusion = 1s;
@@ -48,11 +51,22 @@ Status AppendWindow::wait_until(std::unique_lock<std::mutex>& lock,
   return {};
 }
 
+size_t AppendWindow::get_append_size() const {
+  if (transfer_ == Transfer::kSmallAppend) return AppendSizer::kMinSize;
+  size_t size = std::bit_floor(kMaxBatchSize / connections_.size());
+  for (const auto& connection : connections_) {
+    size = std::min(size, connection->get_append_size(transfer_, priority_));
+  }
+  return std::max(size, AppendSizer::kMinSize);
+}
+
 Status AppendWindow::wait_for_capacity(const std::stop_token& stop_token) {
   std::unique_lock lock(mutex_);
   const size_t limit =
       priority_ == pb::PRIORITY_FOREGROUND ? kMaxBatchCount : kMaxBackgroundBatchCount;
-  return wait_until(lock, stop_token, [&] { return !error_ && batches_.size() < limit; });
+  return wait_until(lock, stop_token, [&] {
+    return !error_ && batches_.size() < limit && pending_size_ < kMaxPendingSize;
+  });
 }
 
 Result<pb::SegmentProgress> AppendWindow::wait_for_progress(uint64_t length,
@@ -71,8 +85,10 @@ void AppendWindow::send_batch(std::vector<FragmentAppend> appends,
                               std::optional<pb::SegmentProgress> progress) {
   const bool is_sync = progress.has_value();
   uint64_t fragments = 0;
+  size_t size = 0;
   for (uint32_t index = 0; index < appends.size(); ++index) {
     if (!appends[index].payload.empty()) fragments |= get_bit(index);
+    size += get_total_size(appends[index].payload);
   }
   unsynced_fragments_ |= fragments;
   if (is_sync) fragments = std::exchange(unsynced_fragments_, 0);
@@ -82,7 +98,8 @@ void AppendWindow::send_batch(std::vector<FragmentAppend> appends,
   {
     const std::lock_guard lock(mutex_);
     batch = &batches_.emplace_back(
-        Batch{fragments, Clock::now() + kFirstReplyAllowance, std::move(progress)});
+        Batch{fragments, Clock::now() + kFirstReplyAllowance, std::move(progress), size});
+    pending_size_ += size;
   }
   pb::AppendRequest request;
   request.set_priority(priority_);
@@ -119,6 +136,7 @@ void AppendWindow::handle_reply(Batch& batch, uint32_t index, const Status& stat
     batch.due_time = std::min(batch.due_time, Clock::now());
     if (batches_.front().pending_fragments != 0) return;
     for (; !batches_.empty() && batches_.front().pending_fragments == 0; batches_.pop_front()) {
+      pending_size_ -= batches_.front().size;
       if (batches_.front().progress) durable_progress_ = std::move(*batches_.front().progress);
     }
   }

@@ -21,6 +21,8 @@ class AppendWindow : public std::enable_shared_from_this<AppendWindow> {
   AppendWindow(DepotPool& depots, const pb::Segment& segment, pb::Priority priority,
                Transfer transfer);
 
+  /// Returns the bytes for each fragment that the next batch should have.
+  size_t get_append_size() const;
   /// Blocks until another batch may be sent.
   Status wait_for_capacity(const std::stop_token& stop_token);
   /// If `progress` is set, the batch is a sync, and its acknowledgment establishes that progress.
@@ -34,6 +36,7 @@ class AppendWindow : public std::enable_shared_from_this<AppendWindow> {
     uint64_t pending_fragments = 0;  ///< A bit for each fragment index.
     TimePoint due_time;              ///< When the first peer replied, or should have.
     std::optional<pb::SegmentProgress> progress;
+    size_t size = 0;
   };
 
   template <typename Predicate>
@@ -52,6 +55,7 @@ class AppendWindow : public std::enable_shared_from_this<AppendWindow> {
   mutable std::mutex mutex_;
   PollableCondition<> changed_;
   std::deque<Batch> batches_;
+  size_t pending_size_ = 0;  ///< Of all `batches_`.
   pb::SegmentProgress durable_progress_;
   std::optional<Error> error_;
 };

@@ -54,7 +54,7 @@ void DepotConnection::record_request(Lane& lane) {
 }
 
 template <typename Reply>
-void DepotConnection::record_reply(Lane& lane, const Result<Reply>& reply) {
+void DepotConnection::record_reply(Lane& lane, const Result<Reply>& reply, size_t appended_size) {
   const TimePoint now = Clock::now();
   const std::lock_guard lock(mutex_);
   --lane.pending_count;
@@ -62,6 +62,7 @@ void DepotConnection::record_reply(Lane& lane, const Result<Reply>& reply) {
     const Duration silence = now - lane.last_activity_time;
     const Duration stall_timeout = lane.get_stall_timeout();
     if (lane.congestion) lane.congestion->record_silence(silence, stall_timeout, now);
+    lane.append_sizer.record_reply(appended_size, silence, now);
     // The cap keeps one long pause from delaying the detection of the next.
     const Duration sample = std::min(silence, stall_timeout);
     lane.reply_interval += (sample - lane.reply_interval) / (sample > lane.reply_interval ? 3 : 8);
@@ -91,11 +92,12 @@ void DepotConnection::start_append(Transfer transfer, const pb::AppendRequest& r
                                    BufferList payload, AppendCallback callback) {
   Lane& lane = get_lane(transfer, request.priority());
   record_request(lane);
+  const size_t size = get_total_size(payload);
   lane.channel->call_async(kDepotAppend, request, std::move(payload),
                            get_request_timeout(request.priority()),
-                           [self = shared_from_this(), &lane,
+                           [self = shared_from_this(), &lane, size,
                             callback = std::move(callback)](Result<pb::AppendReply> reply) mutable {
-                             self->record_reply(lane, reply);
+                             self->record_reply(lane, reply, size);
                              callback(reply ? Status() : std::unexpected(std::move(reply.error())));
                            });
 }
@@ -143,6 +145,12 @@ bool DepotConnection::is_excluded() {
 void DepotConnection::exclude_for(Duration duration) {
   const std::lock_guard lock(mutex_);
   exclusion_end_time_ = std::max(exclusion_end_time_, Clock::now() + duration);
+}
+
+size_t DepotConnection::get_append_size(Transfer transfer, pb::Priority priority) {
+  const Lane& lane = get_lane(transfer, priority);
+  const std::lock_guard lock(mutex_);
+  return lane.append_sizer.get_size(Clock::now());
 }
 
 uint64_t DepotConnection::get_read_cost(pb::Priority priority) {

@@ -7,6 +7,7 @@
 #include <optional>
 #include <string>
 
+#include "client/data/append_sizer.h"
 #include "client/data/congestion_estimator.h"
 #include "client/depot_protocol.h"
 #include "common/clock.h"
@@ -55,6 +56,8 @@ class DepotConnection : public std::enable_shared_from_this<DepotConnection> {
 
   /// Returns a rank for choosing among depots, which grows with pending reads and recent slowness.
   uint64_t get_read_cost(pb::Priority priority);
+  /// Returns the size that suits the next append.
+  size_t get_append_size(Transfer transfer, pb::Priority priority);
   const std::string& get_address() const { return address_; }
 
  private:
@@ -65,6 +68,7 @@ class DepotConnection : public std::enable_shared_from_this<DepotConnection> {
     Duration reply_interval{};     ///< Follows increases quickly and decreases slowly.
     Duration min_stall_timeout{};
     CongestionEstimator* congestion = nullptr;
+    AppendSizer append_sizer;
 
     Duration get_stall_timeout() const;
   };
@@ -72,7 +76,7 @@ class DepotConnection : public std::enable_shared_from_this<DepotConnection> {
   Lane& get_lane(Transfer transfer, pb::Priority priority);
   void record_request(Lane& lane);
   template <typename Reply>
-  void record_reply(Lane& lane, const Result<Reply>& reply);
+  void record_reply(Lane& lane, const Result<Reply>& reply, size_t appended_size = 0);
 
   const DepotId id_;
   const std::string address_;

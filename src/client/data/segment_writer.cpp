@@ -4,17 +4,6 @@
 #include "client/data/stripe_encoder.h"
 
 namespace exnode::client {
-namespace {
-
-constexpr uint64_t kAppendSize = kMiB;
-
-/// Returns the number of logical bytes that one batch of appends carries.
-uint64_t get_batch_length(const SegmentGeometry& geometry) {
-  if (geometry.is_mirror()) return kAppendSize;
-  return std::max<uint64_t>(1, kAppendSize / geometry.cell_size) * geometry.get_stripe_size();
-}
-
-}  // namespace
 
 SegmentWriter::SegmentWriter(DepotPool& depots, pb::Segment segment, pb::Priority priority,
                              Transfer transfer)
@@ -29,6 +18,12 @@ SegmentWriter::~SegmentWriter() = default;
 
 bool SegmentWriter::has_failed() const { return !window_->get_status(); }
 
+uint64_t SegmentWriter::get_batch_length() const {
+  const size_t append_size = window_->get_append_size();
+  if (geometry_.is_mirror()) return append_size;
+  return std::max<uint64_t>(1, append_size / geometry_.cell_size) * geometry_.get_stripe_size();
+}
+
 Result<uint64_t> SegmentWriter::append(const BufferList& bytes, const std::stop_token& stop_token) {
   const std::lock_guard lock(mutex_);
   CHECK(!is_finished_);
@@ -36,7 +31,7 @@ Result<uint64_t> SegmentWriter::append(const BufferList& bytes, const std::stop_
   encoder_->add_bytes(bytes);
   const uint64_t offset = length_.fetch_add(get_total_size(bytes));
   // The last batch is held back, so that a sync can travel with it.
-  const uint64_t batch_length = get_batch_length(geometry_);
+  const uint64_t batch_length = get_batch_length();
   while (encoder_->get_pending_length() > batch_length) {
     TRY(send_pending(batch_length, false, stop_token));
   }
@@ -69,7 +64,7 @@ Result<uint64_t> SegmentWriter::send_sync(bool is_final, const std::stop_token& 
   is_finished_ |= is_final;
   while (sync_length_ < required_length) {
     const uint64_t length = encoder_->get_pending_length() - (length_ - get_syncable_length());
-    const uint64_t batch_length = get_batch_length(geometry_);
+    const uint64_t batch_length = get_batch_length();
     TRY(send_pending(std::min(length, batch_length), length <= batch_length, stop_token));
   }
   return required_length;

@@ -16,8 +16,8 @@ class AppendWindow;
 class StripeEncoder;
 
 /// Streams bytes into a reserved segment: codes whole stripes on the calling thread and pipelines
-/// appends of about 1 MiB a fragment, holding at most about 5 MiB a fragment. Thread-safe, and
-/// concurrent syncs share depot requests.
+/// appends of 1 to 4 MiB a fragment, with under 68 MiB in flight unless the code is wider than 36.
+/// Thread-safe, and concurrent syncs share depot requests.
 ///
 /// Any error but kCancelled is permanent: the caller keeps the last progress that it obtained and
 /// writes the rest to a new segment. A depot that stalls while its peers answer fails the writer
@@ -53,6 +53,8 @@ class SegmentWriter {
   const pb::Segment& get_segment() const { return segment_; }
 
  private:
+  /// Returns the number of logical bytes that the next batch of appends should carry.
+  uint64_t get_batch_length() const;
   /// Sends the first `length` pending bytes. Requires `mutex_`.
   Status send_pending(uint64_t length, bool is_sync, const std::stop_token& stop_token);
   Result<uint64_t> send_sync(bool is_final, const std::stop_token& stop_token);

@@ -33,6 +33,10 @@ bool is_filled_with(std::string_view bytes, char value) {
   return !bytes.empty() && bytes.find_first_not_of(value) == std::string_view::npos;
 }
 
+bool add_payload(ZeroCopyTracker& tracker, BufferList payload) {
+  return tracker.add_payload(payload);
+}
+
 class ZeroCopyTest : public RpcFixture {
  protected:
   void SetUp() override {
@@ -75,25 +79,36 @@ TEST_F(ZeroCopyTest, KeepsPayloadsUntilTheyAreReceivedAndNoLonger) {
 TEST(ZeroCopyTrackerTest, RefusesSmallPayloadsAndThoseAboveTheLimit) {
   ZeroCopyTracker tracker;
   const Buffer buffer = Buffer::allocate(kMiB);
-  EXPECT_FALSE(tracker.add_payload({buffer.get_slice(0, ZeroCopyTracker::kMinPayloadSize - 1)}));
-  EXPECT_FALSE(tracker.add_payload({buffer, Buffer::copy_from("shares its page")}));
+  EXPECT_FALSE(add_payload(tracker, {buffer.get_slice(0, ZeroCopyTracker::kMinPayloadSize - 1)}));
+  EXPECT_FALSE(add_payload(tracker, BufferList(100, Buffer::allocate(4 * kKiB))));
   for (size_t size = 0; size < ZeroCopyTracker::kMaxConnectionBytes; size += kMiB) {
-    ASSERT_TRUE(tracker.add_payload({buffer}));
+    ASSERT_TRUE(add_payload(tracker, {buffer}));
   }
-  EXPECT_FALSE(tracker.add_payload({buffer}));
+  EXPECT_FALSE(add_payload(tracker, {buffer}));
   tracker.acknowledge_payloads(1);
-  EXPECT_TRUE(tracker.add_payload({buffer}));
-  EXPECT_FALSE(tracker.add_payload({buffer}));
+  EXPECT_TRUE(add_payload(tracker, {buffer}));
+  EXPECT_FALSE(add_payload(tracker, {buffer}));
+}
+
+TEST(ZeroCopyTrackerTest, CopiesOnlyBuffersThatShareTheirPages) {
+  const Buffer large = Buffer::allocate(kMiB);
+  BufferList payload{Buffer::copy_from("head"), large, Buffer(), Buffer::copy_from("tail")};
+  ZeroCopyTracker tracker;
+  ASSERT_TRUE(tracker.add_payload(payload));
+  EXPECT_TRUE(std::ranges::all_of(payload, &Buffer::has_own_pages));
+  EXPECT_EQ(payload[0].get_view(), "head");
+  EXPECT_EQ(payload[1].data(), large.data());
+  EXPECT_EQ(payload[3].get_view(), "tail");
 }
 
 TEST(ZeroCopyTrackerTest, AcknowledgmentsWrapAround) {
   ZeroCopyTracker tracker;
   const Buffer buffer = Buffer::allocate(kMiB);
   for (uint32_t count = 0; count < 70'000; ++count) {
-    ASSERT_TRUE(tracker.add_payload({buffer}));
+    ASSERT_TRUE(add_payload(tracker, {buffer}));
     tracker.acknowledge_payloads(static_cast<uint16_t>(count));
   }
-  ASSERT_TRUE(tracker.add_payload({make_counted_buffer(kMiB, 'x')}));
+  ASSERT_TRUE(add_payload(tracker, {make_counted_buffer(kMiB, 'x')}));
   tracker.acknowledge_payloads(static_cast<uint16_t>(70'000));
   EXPECT_EQ(live_buffer_count, 1);
   tracker.acknowledge_payloads(static_cast<uint16_t>(70'001));
@@ -114,7 +129,8 @@ TEST(ZeroCopyTrackerTest, AbandonedPagesKeepTheirBytes) {
     std::ranges::fill(buffer.get_span(), 'a');
     const iovec part{buffer.data(), received.size()};
     ASSERT_EQ(vmsplice(write_end.get(), &part, 1, 0), std::ssize(received));
-    ASSERT_TRUE(ZeroCopyTracker().add_payload({buffer}));
+    ZeroCopyTracker tracker;
+    ASSERT_TRUE(add_payload(tracker, {buffer}));
   }
   const Buffer successor = pool.allocate(2 * kMiB);
   ASSERT_EQ(successor.data(), address);
