@@ -24,7 +24,7 @@ ROWS = [
     ("  against that on an idle cluster", "hot.ratio_to_idle_cluster", ""),
     ("Small files per second", "small.mirror_to_capacity.files_per_s", "50000"),
     ("Swaps per second", "swaps.unlimited.files_per_s", "100000"),
-    ("  under jobs, limited to 50000", "swaps.limited.files_per_s", "50000"),
+    ("  under jobs, with a limit", "swaps.limited.files_per_s", "50000"),
     ("  worst p99 against idle", "swaps.limited.worst_p99_ratio", "1.25"),
     ("Depot killed, worst p99 against idle", "failure.worst_p99_ratio", "2"),
     ("  longest stall, ms", "failure.longest_stall_ms", ""),

@@ -25,6 +25,8 @@ TIER_LIMITS = {"capacity": 12 * 250 / 1.5, "archive": 16 * 120 / 1.4}
 METADATA_RATES = {"rename": 100.0, "chmod": 100.0, "stat": 300.0, "list": 10.0}
 HOT_FILE_RATES = {"read": 400.0, "rewrite": 400.0, "append": 100.0}
 SWAP_FILE_BYTES = 256
+# Files a second. A job copies nothing during its scan, so its mean rate is about 50,000.
+SWAP_RATE_LIMIT = 65000
 CURVE_OPTIONS = [*(f'background_bandwidth = "{rate}MB/s"' for rate in [300, 800, 1400]),
                  *(f"foreground_slowdown_percent = {percent}" for percent in [25, 100, 400]),
                  'background_window = "64MiB"']
@@ -226,21 +228,26 @@ def measure_swaps(arguments: Arguments) -> Json:
             migrations.append(time_migration(cluster, workload.roots[0], policies[0], *options))
         return summarize_rates(*migrations)
 
+    def record_idle_period(label: str) -> None:
+        workload.set_label("preparation")
+        time.sleep(5)  # Replaced segments are still being deleted.
+        workload.set_label(label)
+        time.sleep(arguments.idle_seconds)
+
     policies = ["archive", "capacity"]
     with (start_cluster(arguments, arguments.directory) as cluster,
           write_data_set(cluster, arguments.swap_files,
                          arguments.swap_files * SWAP_FILE_BYTES) as workload):
         unlimited = migrate_repeatedly(arguments.swap_seconds)
         workload.start_jobs(METADATA_RATES)
-        time.sleep(5)  # Replaced segments are still being deleted.
-        workload.set_label("idle")
-        time.sleep(arguments.idle_seconds)
+        record_idle_period("before")
         workload.set_label("migration")
         limited = migrate_repeatedly(arguments.idle_seconds, "--bandwidth-limit",
-                                     f"{50000 * SWAP_FILE_BYTES}B/s")
+                                     f"{SWAP_RATE_LIMIT * SWAP_FILE_BYTES}B/s")
+        record_idle_period("after")
         latencies = workload.stop_jobs()
-    return {"unlimited": unlimited,
-            "limited": {**limited, **compare_latencies(latencies["migration"], latencies["idle"])}}
+    comparison = compare_latencies(latencies["migration"], latencies["before"], latencies["after"])
+    return {"unlimited": unlimited, "limited": {**limited, **comparison}}
 
 
 SCENARIOS = {"large": measure_large_files, "tmpfs": measure_tmpfs,

@@ -3,6 +3,7 @@
 #include <fcntl.h>
 #include <unistd.h>
 
+#include <algorithm>
 #include <cstring>
 #include <future>
 #include <numeric>
@@ -14,7 +15,9 @@
 namespace exnode::workload {
 namespace {
 
-constexpr size_t kThreadCount = 32;
+constexpr size_t kMinThreadCount = 32;
+/// Many small files need many threads, so that their commits share log writes.
+constexpr size_t kMaxThreadCount = 256;
 constexpr uint32_t kFilesPerDirectory = 1000;
 
 uint64_t mix_bits(uint64_t value) {
@@ -75,7 +78,7 @@ Status run_in_parallel(size_t count, const std::function<Status(size_t)>& functi
     }
     return {};
   };
-  std::array<std::future<Status>, kThreadCount> workers;
+  std::vector<std::future<Status>> workers(std::clamp(count / kFilesPerDirectory, kMinThreadCount, kMaxThreadCount));
   for (auto& worker : workers) worker = std::async(std::launch::async, run_worker);
   for (auto& worker : workers) TRY(worker.get());
   return {};
