@@ -25,8 +25,8 @@ TIER_LIMITS = {"capacity": 12 * 250 / 1.5, "archive": 16 * 120 / 1.4}
 METADATA_RATES = {"rename": 100.0, "chmod": 100.0, "stat": 300.0, "list": 10.0}
 HOT_FILE_RATES = {"read": 400.0, "rewrite": 400.0, "append": 100.0}
 SWAP_FILE_BYTES = 256
-# Files a second. A job copies nothing during its scan, so its mean rate is about 50,000.
-SWAP_RATE_LIMIT = 65000
+# Files a second. With a job's start and end, the mean rate is then about 50,000.
+SWAP_RATE_LIMIT = 55000
 CURVE_OPTIONS = [*(f'background_bandwidth = "{rate}MB/s"' for rate in [300, 800, 1400]),
                  *(f"foreground_slowdown_percent = {percent}" for percent in [25, 100, 400]),
                  'background_window = "64MiB"']

@@ -2,7 +2,6 @@
 
 #include <sys/stat.h>
 
-#include "meta/namespace/directory_table.h"
 #include "meta/namespace/inode_table.h"
 #include "meta/namespace/transactions.h"
 #include "meta/work/policy_editor.h"
@@ -35,14 +34,6 @@ class JobVisitor {
     // The children of a directory that was deleted unstamped may be on their way to other shards.
     if (S_ISDIR(type) && !context_.store.get(make_work_key(WorkTable::kStamps, {job_.id(), id}))) {
       count_discovery();
-    }
-  }
-
-  /// Continues the pending scans for up to `entry_budget` entries.
-  void scan_directories(int entry_budget) {
-    while (entry_budget > 0 && get_length(queue_.scans()) > 0 && is_discovering(queue_) &&
-           !job_.is_paused()) {
-      entry_budget -= 1 + scan_first_directory(entry_budget);
     }
   }
 
@@ -83,29 +74,6 @@ class JobVisitor {
       push(WorkTable::kScans, *queue_.mutable_scans(), scan);
       count_discovery();
     }
-  }
-
-  /// Returns the number of entries visited.
-  int scan_first_directory(int limit) {
-    const Key key = make_work_key(WorkTable::kScans, {job_.id(), queue_.scans().head()});
-    auto scan = context_.store.load<pb::DirectoryScan>(key).value();
-    std::vector<std::pair<InodeId, uint32_t>> children;
-    scan_entries(context_.store, scan.directory(), scan.cookie(),
-                 [&](const pb::DirectoryEntry& entry) {
-                   children.emplace_back(entry.inode(), entry.type());
-                   scan.set_cookie(entry.cookie());
-                   return std::ssize(children) < limit;
-                 });
-    const bool is_partial = std::ssize(children) == limit;
-    if (is_partial) {
-      context_.store.store(key, scan);
-    } else {
-      context_.store.erase(key);
-      queue_.mutable_scans()->set_head(queue_.scans().head() + 1);
-    }
-    std::ranges::sort(children);
-    for (const auto& [id, type] : children) visit_child(id, type);
-    return static_cast<int>(children.size());
   }
 
   CommandContext& context_;
@@ -209,17 +177,23 @@ Result<pb::Empty> visit_inodes(CommandContext& context, const pb::VisitRequest& 
     for (const InodeId id : request.roots()) visitor.visit_root(id);
     for (const InodeId id : request.files()) visitor.visit_child(id, S_IFREG);
     for (const InodeId id : request.directories()) visitor.visit_child(id, S_IFDIR);
-    visitor.scan_directories(op::kMaxInodesPerCommand - request.roots_size() -
-                             request.files_size() - request.directories_size());
   });
   editor.flush();
   return pb::Empty();
 }
 
-Result<pb::Empty> scan_directories(CommandContext& context, const pb::JobReference& request) {
-  PolicyEditor editor(context);
-  run_visitor(context, editor, request.job(),
-              [](JobVisitor& visitor) { visitor.scan_directories(op::kMaxInodesPerCommand); });
+Result<pb::Empty> finish_scans(CommandContext& context, const pb::FinishScansRequest& request) {
+  QueueEditor editor(context);
+  pb::WorkQueue* queue = editor.edit_queue(make_job_queue_id(request.job()));
+  if (queue == nullptr || !is_discovering(*queue)) return pb::Empty();
+  erase_fifo_elements(context.store, WorkTable::kScans, request.job(), *queue->mutable_scans(),
+                      request.head());
+  const Key key = make_work_key(WorkTable::kScans, {request.job(), request.head()});
+  auto scan = context.store.load<pb::DirectoryScan>(key);
+  if (scan && scan->cookie() < request.cookie()) {
+    scan->set_cookie(request.cookie());
+    context.store.store(key, *scan);
+  }
   editor.flush();
   return pb::Empty();
 }

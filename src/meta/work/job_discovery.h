@@ -11,8 +11,8 @@ bool is_discovering(const pb::WorkQueue& queue);
 /// Creates, updates and ends the shard's job queues to match `table`, unless it is outdated.
 Result<pb::Empty> set_shard_jobs(CommandContext& context, const pb::JobTable& table);
 Result<pb::Empty> visit_inodes(CommandContext& context, const pb::VisitRequest& request);
-/// Visits a bounded number of the entries of the directories that await a scan.
-Result<pb::Empty> scan_directories(CommandContext& context, const pb::JobReference& request);
+/// Erases the directory scans whose entries a ScanRound has had visited.
+Result<pb::Empty> finish_scans(CommandContext& context, const pb::FinishScansRequest& request);
 /// Erases the forwards that their shards have acknowledged.
 Result<pb::Empty> trim_forwards(CommandContext& context, const pb::TrimForwardsRequest& request);
 /// Erases a bounded number of the scan, forward and stamp records of an ended job.

@@ -6,7 +6,9 @@ namespace exnode::meta {
 namespace {
 
 /// Scan steps in flight for one job, so that a scan is not limited by the log's latency.
-constexpr int kMaxPendingScanSteps = 6;
+constexpr int kMaxPendingScanSteps = 16;
+/// The entries that the rounds of all jobs hold, at 8 bytes each.
+constexpr size_t kMaxScannedEntryCount = 1 << 19;
 
 int count_inodes(const pb::VisitRequest& request) {
   return request.files_size() + request.directories_size();
@@ -49,28 +51,65 @@ void JobScanner::advance(JobId id) {
   const pb::WorkQueue& queue = job.queue;
   if (job.has_failed_call) return;
   if (queue.state() != pb::WorkQueue::STATE_ACTIVE) {
-    if (!queue.is_purged() && job.pending_step_count == 0) propose_step(id, op::kPurgeJob);
+    job.round.reset();
+    pb::JobReference request;
+    request.set_job(id);
+    if (!queue.is_purged() && job.pending_step_count == 0) propose_step(id, op::kPurgeJob, request);
     return;
   }
   if (!is_discovering(queue) || queue.spec().is_paused()) return;
-  while (get_length(queue.scans()) > 0 && job.pending_step_count < kMaxPendingScanSteps) {
-    propose_step(id, op::kScanDirectories);
-  }
+  advance_scan(id);
   if (get_length(queue.forwards()) > 0 && job.pending_forward_count == 0) send_forwards(id);
 }
 
-void JobScanner::propose_step(JobId id,
-                              const op::Operation<pb::JobReference, pb::Empty>& operation) {
-  pb::JobReference request;
-  request.set_job(id);
+void JobScanner::advance_scan(JobId id) {
+  Job& job = jobs_.at(id);
+  while (job.round && !job.round->is_reading() && job.pending_step_count < kMaxPendingScanSteps) {
+    const auto visit = job.round->take_visit();
+    if (!visit) break;
+    propose_step(id, op::kVisitInodes, *visit);
+  }
+  if (job.pending_step_count > 0) return;
+  if (job.round && !job.round->is_reading()) {
+    while (const auto finish = job.round->take_finish())
+      propose_step(id, op::kFinishScans, *finish);
+    job.round.reset();
+  } else if (get_length(job.queue.scans()) > 0) {
+    read_round(id);
+  }
+}
+
+void JobScanner::read_round(JobId id) {
+  Job& job = jobs_.at(id);
+  const auto snapshot = context_.get_snapshot();
+  if (!job.round) {
+    const auto queue = find_queue(*snapshot, make_job_queue_id(id));
+    if (!queue || get_length(queue->scans()) == 0) return;
+    job.round.emplace(*queue, kMaxScannedEntryCount / jobs_.size());
+  }
+  job.round->read_entries(*snapshot);
+  ++job.pending_step_count;
+  context_.post([this, id] { finish_step(id, /*has_succeeded=*/true); });
+}
+
+template <typename Request>
+void JobScanner::propose_step(JobId id, const op::Operation<Request, pb::Empty>& operation,
+                              const Request& request) {
   ++jobs_.at(id).pending_step_count;
-  context_.propose(operation, request, pb::PRIORITY_MIGRATION, [this, id](Result<pb::Empty> reply) {
-    Job* job = find_job(id);
-    if (job == nullptr) return;
-    --job->pending_step_count;
-    job->has_failed_call |= !reply;
-    advance(id);
-  });
+  context_.propose(
+      operation, request, pb::PRIORITY_MIGRATION,
+      [this, id](const Result<pb::Empty>& reply) { finish_step(id, reply.has_value()); });
+}
+
+void JobScanner::finish_step(JobId id, bool has_succeeded) {
+  Job* job = find_job(id);
+  if (job == nullptr) return;
+  --job->pending_step_count;
+  if (!has_succeeded) {
+    job->has_failed_call = true;
+    job->round.reset();  // The next round repeats its visits.
+  }
+  advance(id);
 }
 
 void JobScanner::send_forwards(JobId id) {

@@ -33,7 +33,7 @@ void register_jobs(Registry& registry) {
 
   registry.add_command(op::kSetShardJobs, set_shard_jobs);
   registry.add_command(op::kVisitInodes, visit_inodes);
-  registry.add_command(op::kScanDirectories, scan_directories);
+  registry.add_command(op::kFinishScans, finish_scans);
   registry.add_command(op::kTrimForwards, trim_forwards);
   registry.add_command(op::kPurgeJob, purge_job);
   registry.add_query(op::kGetJobProgress, get_job_progress);

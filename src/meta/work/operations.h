@@ -17,8 +17,8 @@ inline constexpr Operation<pb::JobTable, pb::Empty> kSetShardJobs{
     {332, "set_shard_jobs", Kind::kIdempotentCommand, kMeta}};
 inline constexpr Operation<pb::VisitRequest, pb::Empty> kVisitInodes{
     {333, "visit_inodes", Kind::kIdempotentCommand, kMeta}};
-inline constexpr Operation<pb::JobReference, pb::Empty> kScanDirectories{
-    {334, "scan_directories", Kind::kIdempotentCommand, kInternal}};
+inline constexpr Operation<pb::FinishScansRequest, pb::Empty> kFinishScans{
+    {334, "finish_scans", Kind::kIdempotentCommand, kInternal}};
 inline constexpr Operation<pb::TrimForwardsRequest, pb::Empty> kTrimForwards{
     {335, "trim_forwards", Kind::kIdempotentCommand, kInternal}};
 inline constexpr Operation<pb::JobReference, pb::Empty> kPurgeJob{

@@ -17,10 +17,9 @@ constexpr Duration kRetryDelay = 1s;
 constexpr Duration kCoolingTime = 5s;
 constexpr Duration kMaxStagedTime = 30s;
 
-/// A scan finds files by directory and name hash. Up to this backlog they wait for its end, so that
-/// they are copied in inode order, in which their records and their sources are adjacent.
-constexpr uint64_t kMaxHeldTaskCount = 131072;
-constexpr uint64_t kMaxHeldBytes = 4 * kGiB;
+/// During a scan, fewer new tasks than would fill an order wait for more.
+constexpr uint64_t kMaxHeldTaskCount = 2048;
+constexpr uint64_t kMaxHeldBytes = kGiB;
 
 }  // namespace
 
@@ -53,7 +52,8 @@ bool QueuePlanner::is_cool(const pb::Task& task) const {
 
 bool QueuePlanner::is_waiting_for_scan() const {
   return get_length(queue_.scans()) > 0 && is_discovering(queue_) &&
-         queue_.task_count() < kMaxHeldTaskCount && queue_.task_bytes() < kMaxHeldBytes;
+         queue_.task_count() < passes_.size() + kMaxHeldTaskCount &&
+         get_unplanned_bytes() < kMaxHeldBytes;
 }
 
 void QueuePlanner::start_pass(InodeId inode, const pb::Task& task) {
@@ -68,8 +68,7 @@ void QueuePlanner::start_pass(InodeId inode, const pb::Task& task) {
 }
 
 bool QueuePlanner::load_tasks(const Reader& store, OrderBuilder& builder) {
-  if (passes_.size() >= kMaxPassCount || unplanned_inodes_.size() >= kMaxUnplannedCount ||
-      is_waiting_for_scan()) {
+  if (passes_.size() >= kMaxPassCount || unplanned_inodes_.size() >= kMaxUnplannedCount) {
     return false;
   }
   if (cursor_ == kNoInode) {
@@ -98,6 +97,7 @@ bool QueuePlanner::load_tasks(const Reader& store, OrderBuilder& builder) {
 
 QueuePlanner::Plan QueuePlanner::plan_order(uint64_t max_bytes) {
   Plan plan;
+  if (is_waiting_for_scan()) return plan;
   const bool is_retry_due = retry_inode_ != kNoInode && context_.get_time() >= retry_time_;
   if (unplanned_inodes_.empty() && std::min(cursor_, restart_inode_) == kNoInode && !is_retry_due) {
     return plan;

@@ -2,6 +2,8 @@
 
 #include "client/operations/namespace_internal.h"
 #include "meta/namespace/directory_table.h"
+#include "meta/work/job_discovery.h"
+#include "meta/work/scan_round.h"
 #include "work_fixture.h"
 
 namespace exnode::meta {
@@ -94,6 +96,50 @@ TEST_F(JobTest, NonRecursiveJobChangesOnlyItsRoots) {
   EXPECT_EQ(get_inode(files_[0].directory).policy(), kCapacity);
   EXPECT_TRUE(is_migrated(files_[0].inode, kMirror));
   EXPECT_TRUE(is_migrated(files_.back().inode, kCapacity));
+}
+
+TEST_F(JobTest, BoundedScanRoundsListEachFileOnceAndInInodeOrder) {
+  constexpr JobId kJob = 7;
+  // The first directory needs two rounds, and the others need several commands to finish.
+  std::vector<InodeId> directories;
+  std::vector<InodeId> expected_files;
+  for (int index = 0; index < 300; ++index) {
+    directories.push_back(create_directory(kRootInode, fmt::format("directory{}", index), 0));
+    for (int count = index == 0 ? 2500 : 1; count > 0; --count) {
+      expected_files.push_back(
+          create_inode(directories.back(), std::to_string(count), S_IFREG | 0644, 0, 0));
+    }
+  }
+  // The records are copied, so that no JobScanner acts on them.
+  MemoryStore store = shards_.get_store(0);
+  const Hooks hooks;
+  CommandContext context{.store = store, .hooks = hooks};
+  QueueEditor editor(context);
+  pb::WorkQueue& new_queue = editor.create_queue(make_job_queue_id(kJob), kArchive);
+  new_queue.mutable_spec()->set_id(kJob);
+  new_queue.mutable_scans()->set_tail(directories.size());
+  editor.flush();
+  for (size_t position = 0; position < directories.size(); ++position) {
+    pb::DirectoryScan scan;
+    scan.set_directory(directories[position]);
+    store.store(make_work_key(WorkTable::kScans, {kJob, position}), scan);
+  }
+
+  std::vector<InodeId> files;
+  for (int round_index = 0; round_index < 2; ++round_index) {
+    ScanRound round(find_queue(store, make_job_queue_id(kJob)).value(), 2000);
+    while (round.is_reading()) round.read_entries(store);
+    const auto previous_count = std::ssize(files);
+    while (const auto visit = round.take_visit()) {
+      files.insert(files.end(), visit->files().begin(), visit->files().end());
+    }
+    EXPECT_GT(std::ssize(files), previous_count);
+    EXPECT_TRUE(std::is_sorted(files.begin() + previous_count, files.end()));
+    while (const auto finish = round.take_finish()) ASSERT_TRUE(finish_scans(context, *finish));
+  }
+  EXPECT_EQ(get_length(find_queue(store, make_job_queue_id(kJob)).value().scans()), 0);
+  std::ranges::sort(files);
+  EXPECT_EQ(files, expected_files);
 }
 
 class JobSeedTest : public JobTest, public testing::WithParamInterface<int> {};
