@@ -15,6 +15,14 @@ def get_cpu_seconds(processes: list[Json]) -> float:
     return sum(int(row[11]) + int(row[12]) for row in fields) / os.sysconf("SC_CLK_TCK")
 
 
+def measure_idle_cores(cluster: Cluster, seconds: float = 1) -> float:
+    """Return the cores that heartbeats and renewals use. CPU figures include them."""
+    processes = cluster.list_processes(running=True)
+    start_cpu_seconds = get_cpu_seconds(processes)
+    time.sleep(seconds)
+    return round((get_cpu_seconds(processes) - start_cpu_seconds) / seconds, 2)
+
+
 def get_memory_by_role(cluster: Cluster, field: str) -> dict[str, float]:
     """Return each role's largest value of a /proc/PID/status field, in MB."""
     memory: dict[str, float] = defaultdict(float)

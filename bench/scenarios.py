@@ -14,7 +14,8 @@ from pathlib import Path
 
 from bench.jobs import DEFAULT_RATES, Workload
 from bench.measurement import (compare_latencies, evict_depot_files, get_memory_by_role,
-                               prepare_measurement, summarize_rates, time_migration)
+                               measure_idle_cores, prepare_measurement, summarize_rates,
+                               time_migration)
 from harness.cluster import Cluster, Json, migrate_paths, run_exnode, wait_until
 
 Arguments = argparse.Namespace
@@ -67,6 +68,7 @@ def measure_transitions(arguments: Arguments, directory: Path, file_count: int, 
         with write_data_set(cluster, file_count, total_bytes) as workload:
             for source, target in TRANSITIONS[:arguments.transitions]:
                 prepare_measurement(cluster)
+                result.setdefault("idle_cores", measure_idle_cores(cluster))
                 result[f"{source}_to_{target}"] = summarize_rates(
                     time_migration(cluster, workload.roots[0], target))
         return {**result, "peak_memory_mb": get_memory_by_role(cluster, "VmHWM")}
