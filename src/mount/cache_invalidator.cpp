@@ -99,10 +99,15 @@ void CacheInvalidator::revoke_shard(ShardId shard, std::function<void()> done) {
   const RevocationHold hold =
       start_revocation(std::move(done), Clock::now() + kPageRevocationTimeout);
   timers_.post_after(timeouts_.get_latest_deadline() - Clock::now(), [hold] {});
+  // A new leader knows of no lease, and acknowledges changes once this revocation is complete.
+  std::vector<InodeId> batch;
   for (const auto& file : pages_.list_open_files()) {
-    if (!file.has_pages() || get_shard(file.inode) != shard) continue;
-    drop_pages(file.inode, hold);
+    if (get_shard(file.inode) != shard) continue;
+    if (file.has_pages()) drop_pages(file.inode, hold);
+    batch.push_back(file.inode);
+    if (batch.size() == kMaxRefreshBatchSize) refresh_files(std::exchange(batch, {}), hold);
   }
+  if (!batch.empty()) refresh_files(std::move(batch), hold);
 }
 
 void CacheInvalidator::expire_entry(LeaseKey key) {

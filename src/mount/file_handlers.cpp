@@ -76,7 +76,7 @@ Result<pb::Inode> create_or_open_file(Request& request, const LeaseKey& entry, m
                                       fuse_file_info& info) {
   pb::CreateRequest details;
   details.set_mode(mode);
-  const auto created = create_inode(request, entry, details);
+  auto created = create_inode(request, entry, details);
   if (created) return open_handle(request, created->id(), info);
   if (created.error().posix_errno != EEXIST || (info.flags & O_EXCL)) return created;
   const auto existing = TRY(request.mount.names.look_up(entry, request.get_stop_token()));

@@ -546,6 +546,18 @@ def test_stuck_operation_can_be_killed(cluster):
             os.kill(pid, signal.SIGCONT)
 
 
+def test_copy_file_range_sees_the_first_growth_after_a_failover(cluster):
+    paths = [mount / "file" for mount in cluster.mounts]
+    paths[0].touch()
+    with open(paths[1], "rb") as source, open(paths[1].with_name("copy"), "wb") as target:
+        for size in range(1, 4):
+            leader = cluster.find_leader(0)
+            cluster.kill_processes([leader])
+            os.truncate(paths[0], size)
+            assert os.copy_file_range(source.fileno(), target.fileno(), 10, 0, 0) == size
+            cluster.start_processes([leader])
+
+
 def test_lock_survives_metadata_failover(cluster):
     paths = [mount / "file" for mount in cluster.mounts]
     with open(paths[0], "wb") as holder, open(paths[1], "wb") as other:

@@ -37,7 +37,43 @@ Result<LayoutUpdate> parse_layout(uint64_t offset, pb::GetLayoutReply reply) {
   return update;
 }
 
+pb::GetLayoutRequest make_layout_request(InodeId inode, FileRange range) {
+  pb::GetLayoutRequest request;
+  request.set_inode(inode);
+  request.set_offset(range.begin);
+  request.set_length(std::max(range.end - range.begin, kMinLayoutFetchLength));
+  return request;
+}
+
+/// Fetches the layout of `range` into the cache, one page after another. A failure only ends that.
+/// `writer` keeps `context` alive, and is held until the end.
+void fetch_layout_pages(FileContext& context, std::shared_ptr<FileWriter> writer, FileRange range) {
+  const InodeId inode = writer->get_inode();
+  const CallOptions options{.stop_token = context.scheduler.get_stop_token(),
+                            .required_session = writer->get_session()};
+  context.meta.call_async(
+      op::kGetLayout, get_shard(inode), make_layout_request(inode, range), options,
+      [&context, writer = std::move(writer), range](Result<pb::GetLayoutReply> reply) mutable {
+        if (!reply) return;
+        const FileRange remainder{reply->end_offset(), range.end};
+        if (remainder.begin < remainder.end) fetch_layout_pages(context, writer, remainder);
+        if (const auto update = parse_layout(range.begin, std::move(*reply)))
+          context.layouts.apply_update(*update);
+      });
+}
+
 }  // namespace
+
+void FileReader::prefetch_layout(FileRange range) {
+  if (range.begin >= range.end) return;
+  std::unique_lock lock(layout_prefetch_mutex_);
+  if (!layout_prefetch_.expired()) return;
+  const std::shared_ptr<FileWriter> writer(
+      &writer_, [owner = writer_.shared_from_this()](FileWriter*) mutable { owner.reset(); });
+  layout_prefetch_ = writer;
+  lock.unlock();
+  fetch_layout_pages(context_, writer, range);
+}
 
 Result<pb::Inode> FileReader::get_current_inode(const std::stop_token& stop_token) {
   const InodeId id = writer_.get_inode();
@@ -53,10 +89,7 @@ Result<pb::Inode> FileReader::get_current_inode(const std::stop_token& stop_toke
 Result<LayoutSlice> FileReader::get_slice(const pb::Inode& inode, FileRange range,
                                           const std::stop_token& stop_token) {
   if (auto slice = context_.layouts.find_slice(inode, range)) return std::move(*slice);
-  pb::GetLayoutRequest request;
-  request.set_inode(inode.id());
-  request.set_offset(range.begin);
-  request.set_length(std::max(range.end - range.begin, kMinLayoutFetchLength));
+  const pb::GetLayoutRequest request = make_layout_request(inode.id(), range);
   auto reply = TRY(context_.call_shard(op::kGetLayout, request, writer_.get_session(), stop_token));
   const LayoutUpdate update = TRY(parse_layout(range.begin, std::move(reply)));
   context_.layouts.apply_update(update);
@@ -139,7 +172,7 @@ Result<uint64_t> FileReader::read_committed(const pb::Inode& inode, FileRange ra
       std::ranges::move(read_ahead_.get_reads(slice.extents, cache), std::back_inserter(reads));
     }
   }
-  read_ahead_.record_read(inode, range, cache);
+  prefetch_layout(read_ahead_.record_read(inode, range, cache));
   for (const ExtentRead& read : reads) TRY(read.wait_for_bytes(options, bytes));
   return size;
 }

@@ -22,6 +22,8 @@ class FileReader {
   /// Returns the layout of a nonempty prefix of `range`, at least as new as `inode`.
   Result<LayoutSlice> get_slice(const pb::Inode& inode, FileRange range,
                                 const std::stop_token& stop_token);
+  /// Starts to fetch the layout of `range` into the cache, unless an earlier call still does.
+  void prefetch_layout(FileRange range);
   Result<BufferList> try_read(FileRange range, const TransferOptions& options,
                               const ReadOptions& read_options);
   /// Fills the gaps of `bytes` within `range`. Returns the committed size, which is lower than that
@@ -33,6 +35,8 @@ class FileReader {
   FileContext& context_;
   FileWriter& writer_;
   ReadAhead read_ahead_;
+  std::weak_ptr<void> layout_prefetch_;  ///< Expires when the last one has finished.
+  std::mutex layout_prefetch_mutex_;
 };
 
 }  // namespace exnode::client

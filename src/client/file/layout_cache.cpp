@@ -64,6 +64,14 @@ std::optional<LayoutSlice> LayoutCache::find_slice(const pb::Inode& inode, FileR
   return slice;
 }
 
+uint64_t LayoutCache::find_known_end(const pb::Inode& inode, uint64_t offset) {
+  const std::lock_guard lock(mutex_);
+  const Entry* entry = find_entry(inode.id());
+  if (entry == nullptr || entry->inode.data_version() < inode.data_version()) return offset;
+  const Extent* known_range = entry->known_ranges.find_next(offset);
+  return known_range != nullptr && known_range->offset <= offset ? known_range->get_end() : offset;
+}
+
 void LayoutCache::apply_update(const LayoutUpdate& update) {
   const std::lock_guard lock(mutex_);
   Entry* entry = find_entry(update.inode.id());

@@ -49,6 +49,8 @@ class LayoutCache {
   /// Returns the longest known prefix of `range`, up to a bounded number of extents, if the entry
   /// is at least as new as `inode`.
   std::optional<LayoutSlice> find_slice(const pb::Inode& inode, FileRange range);
+  /// Returns the end of the range from `offset` for which find_slice has an answer.
+  uint64_t find_known_end(const pb::Inode& inode, uint64_t offset);
   void apply_update(const LayoutUpdate& update);
   /// Forgets the extents of `inode` but not its record.
   void discard_extents(InodeId inode);

@@ -77,7 +77,7 @@ std::vector<ExtentRead> ReadAhead::get_reads(std::span<const MappedExtent> sourc
   return reads;
 }
 
-void ReadAhead::record_read(const pb::Inode& inode, FileRange range, SegmentCache* cache) {
+FileRange ReadAhead::record_read(const pb::Inode& inode, FileRange range, SegmentCache* cache) {
   const uint64_t length = range.end - range.begin;
   const uint64_t tolerance = kReorderRequestCount * length;
   std::unique_lock lock(mutex_);
@@ -90,15 +90,17 @@ void ReadAhead::record_read(const pb::Inode& inode, FileRange range, SegmentCach
   read_end_ = std::max(read_end_, range.end);
   reads_.erase(reads_.begin(), reads_.upper_bound(range.begin - std::min(range.begin, tolerance)));
   const uint64_t threshold_end = run_begin_ == 0 ? 0 : run_begin_ + kThresholdRequestCount * length;
-  if (read_end_ <= threshold_end || read_end_ >= inode.size()) return;
+  if (read_end_ <= threshold_end || read_end_ >= inode.size()) return {};
 
   const uint64_t window =
       std::min(std::max(kMinWindowBytes, kWindowGrowthFactor * (read_end_ - threshold_end)),
                registry_.get_window_limit());
   prefetch_end_ = std::max(prefetch_end_, read_end_);
-  prefetch_until(inode, std::min(inode.size(), read_end_ + window), window, cache);
+  const uint64_t window_end = std::min(inode.size(), read_end_ + window);
+  prefetch_until(inode, window_end, window, cache);
   lock.unlock();
   if (!is_registered_.exchange(true)) registry_.add_stream(*this);
+  return {layouts_.find_known_end(inode, range.begin), window_end};
 }
 
 void ReadAhead::prefetch_until(const pb::Inode& inode, uint64_t end, uint64_t window,
