@@ -9,6 +9,7 @@ import json
 import os
 import random
 import socket
+import subprocess
 import threading
 import time
 from collections.abc import Callable
@@ -18,7 +19,7 @@ from typing import Any
 
 from bench import host_load
 from bench.jobs import Workload
-from harness.cluster import Json, migrate_paths, run_exnode_json, wait_until
+from harness.cluster import Json, migrate_paths, run_exnode, run_exnode_json, wait_until
 
 MIB = 1 << 20
 RECORD_SIZE = 4096
@@ -232,29 +233,37 @@ def measure_large_file(group: Group, arguments: argparse.Namespace) -> None:
 
 
 def time_rebuild(mount_path: Path) -> Json:
+    """Wait until a depot is lost, and time its rebuild from then on."""
     def fetch_status() -> Json:
-        return run_exnode_json("status", "--mount", mount_path)
+        return run_exnode_json("status", "--mount", mount_path, check=False)
 
     def list_lost_depots() -> list[Json]:
-        return [depot for depot in fetch_status()["depots"]
-                if depot["state"] == "lost" and depot["name"] in used_bytes]
+        return [depot for depot in fetch_status()["depots"] if depot["state"] == "lost"]
 
     def wait_for_rebuild() -> None:
         wait_until(lambda: bool(fetch_status()["degraded_segments"]), 60, "the rebuild begins")
         wait_until(lambda: not fetch_status()["degraded_segments"], 3000, "the rebuild ends", 0.2)
 
-    used_bytes = {depot["name"]: depot["used_bytes"] for depot in fetch_status()["depots"]
-                  if depot["state"] != "lost"}
     lost_depots = wait_until(list_lost_depots, 300, "a depot is lost", 0.2)
-    return time_call(wait_for_rebuild, 0, sum(used_bytes[depot["name"]] for depot in lost_depots))
+    return time_call(wait_for_rebuild, 0, sum(depot["used_bytes"] for depot in lost_depots))
 
 
 def measure_rebuild(group: Group, arguments: argparse.Namespace) -> None:
-    """On a filled cluster: time the rebuild of a depot that you kill meanwhile."""
-    group.print_result("rebuild", group.measure_phase(
-        lambda: time_rebuild(group.root) if group.rank == 0 else None))
-    if group.rank == 0:
-        group.print_result("fsck", run_exnode_json("fsck", group.root))
+    """Write under the first of --policies, run --kill-command on the last rank, time the rebuild of
+    the depot that it kills, and verify the files."""
+    directory = group.root / str(group.rank)
+    directory.mkdir()
+    run_exnode("policy", "set", directory, arguments.policies[0])
+    with Workload([directory / "files"]) as workload:
+        group.print_result("write", group.write_files(workload, arguments.files,
+                                                      arguments.mebibytes * MIB))
+        if group.rank == group.size - 1:
+            subprocess.run(arguments.kill_command, shell=True, check=True)
+        group.print_result("rebuild", group.measure_phase(
+            lambda: time_rebuild(group.root) if group.rank == 0 else None))
+        if group.rank == 0:
+            group.print_result("fsck", run_exnode_json("fsck", group.root))
+        group.print_result("verified_bytes", sum(group.exchange_values(workload.verify_files())))
 
 
 def measure_metadata(group: Group, arguments: argparse.Namespace) -> None:
@@ -292,6 +301,7 @@ def main() -> None:
     parser.add_argument("--mebibytes", type=int, default=1024)
     parser.add_argument("--policies", nargs="*", default=["capacity", "archive"])
     parser.add_argument("--swap-rate", type=int, default=50000, help="files per second")
+    parser.add_argument("--kill-command", help="for the rebuild scenario: kills one depot")
     parser.add_argument("--interface", required=True, help="the network interface to observe")
     parser.add_argument("--migrator-metrics", help="HOST:PORT of this host's migrator, if any")
     parser.add_argument("--host", default=socket.gethostname(), help="for the network scenario")

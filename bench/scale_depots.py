@@ -55,10 +55,12 @@ def measure_restart(cluster: Cluster, step: str) -> None:
 def main() -> None:
     parser = create_parser(__doc__)
     parser.add_argument("--depots", default=SITE_DEPOTS, help="as for `exnode cluster up`")
+    parser.add_argument("--meta-shards", type=int, default=4)
     parser.add_argument("--mebibytes", type=int, default=1024, help="size of the data set")
     parser.add_argument("--clients", type=int, default=2000, help="idle during the second restart")
     arguments = parser.parse_args()
     with run_temporary_cluster(arguments.directory, "--depots", arguments.depots, "--mounts", 2,
+                               "--meta-shards", arguments.meta_shards,
                                "--lease-period", "60s") as cluster:
         time.sleep(2)
         measure_idle_cost(cluster, "idle_and_empty")

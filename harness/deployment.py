@@ -28,7 +28,7 @@ def list_daemons(arguments: argparse.Namespace) -> list[tuple[str, str, Json]]:
             daemons.append((host, "depot", {"name": f"{tier}-{host}", "tier": tier,
                                             "room": "ab"[index % 2]}))
     for host in arguments.migrator_hosts:
-        daemons.append((host, "migrator", {"name": f"migrator-{host}"}))
+        daemons.append((host, "migrator", {"name": f"migrator-{host}", "host": host}))
     for host in arguments.mount_hosts:
         daemons.append((host, "mount", {"name": f"mount-{host}",
                                         "mount_point": str(arguments.mount_point)}))

@@ -87,6 +87,8 @@ void read_role_keys(TomlReader& reader, DepotConfig& config) {
 
 void read_role_keys(TomlReader& reader, MigratorConfig& config) {
   reader.read_count("worker_count", config.worker_count, 1, 1024);
+  reader.read_string("host", config.host);
+  if (!config.host.empty()) read_label(reader, "host", config.host);
 }
 
 void read_role_keys(TomlReader& reader, MountConfig& config) {

@@ -64,6 +64,7 @@ struct DepotConfig : ServerConfig {
 
 struct MigratorConfig : DaemonConfig {
   uint32_t worker_count = 0;  ///< 0 derives it from the number of cores.
+  std::string host;           ///< That of the depots on the same machine, if any.
 };
 
 struct MountConfig : DaemonConfig {

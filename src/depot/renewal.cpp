@@ -11,6 +11,7 @@
 #include "common/metrics.h"
 #include "common/random.h"
 #include "depot/renewal_state.h"
+#include "rpc/write_batch.h"
 
 namespace exnode::depot {
 namespace {
@@ -70,33 +71,26 @@ class RenewalLoop {
 
  private:
   struct Schedule {
-    TimePoint next_round_time;
     bool is_running = false;
     bool is_failing = false;
   };
 
-  /// Returns when the next round is due.
+  /// Starts the rounds of all shards at once, so that the requests to one metadata node share a
+  /// write and a wake-up on each side. Returns when the next rounds are due.
   TimePoint start_due_rounds() {
-    const auto cluster = meta_.get_cluster();
     const TimePoint now = Clock::now();
+    if (now < next_round_time_) return next_round_time_;
+    const auto cluster = meta_.get_cluster();
     const Duration interval = get_round_interval(*cluster);
-    while (schedules_.size() < cluster->get_shard_count()) {
-      schedules_.push_back({now + draw_duration(std::min(interval, kMinInterval))});
-    }
-    TimePoint wake_time = now + interval;
+    next_round_time_ = now + interval - draw_duration(interval / 4);
+    schedules_.resize(cluster->get_shard_count());
+    table_.collect_changes();
+    rpc::WriteBatch batch;
     for (ShardId shard = 0; shard < schedules_.size(); ++shard) {
-      Schedule& schedule = schedules_[shard];
-      if (schedule.is_running) continue;
-      if (schedule.next_round_time > now) {
-        wake_time = std::min(wake_time, schedule.next_round_time);
-        continue;
-      }
-      schedule.next_round_time = now + interval - draw_duration(interval / 4);
-      schedule.is_running = true;
-      table_.collect_changes();
+      if (std::exchange(schedules_[shard].is_running, true)) continue;
       send_renewal(shard, table_.get_leases(shard).start_round());
     }
-    return wake_time;
+    return next_round_time_;
   }
 
   Duration draw_duration(Duration limit) {
@@ -170,6 +164,7 @@ class RenewalLoop {
   std::shared_ptr<Mailbox> mailbox_ = std::make_shared<Mailbox>();
   std::vector<Schedule> schedules_;  ///< By shard.
   std::minstd_rand random_{generate_random_id()};
+  TimePoint next_round_time_ = Clock::now() + draw_duration(kMinInterval);
 
   prometheus::Counter& request_count_ =
       get_counter("exnode_depot_renewal_requests_total", "Lease renewal requests sent to shards");

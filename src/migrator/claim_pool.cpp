@@ -6,11 +6,15 @@ namespace exnode::migrator {
 namespace {
 
 const client::CallOptions kCallOptions{.timeout = 5s};
+/// Shards to ask for a local copy before any copy will do.
+constexpr ptrdiff_t kMaxDeclineCount = 8;
 
 }  // namespace
 
-ClaimPool::ClaimPool(client::MetaClient& meta)
-    : meta_(meta), thread_([this](const std::stop_token& stop_token) { run_calls(stop_token); }) {}
+ClaimPool::ClaimPool(client::MetaClient& meta, std::string host)
+    : meta_(meta),
+      host_(std::move(host)),
+      thread_([this](const std::stop_token& stop_token) { run_calls(stop_token); }) {}
 
 std::optional<ClaimPool::Assignment> ClaimPool::take_claim() {
   std::unique_lock lock(state_->mutex);
@@ -72,14 +76,21 @@ void ClaimPool::prepare_takes(Calls& calls) {
   }
   // Spreads the workers over the shards, whose apply threads limit the rate of small files.
   std::ranges::shuffle(candidates, random_);
-  std::ranges::stable_sort(candidates, {},
-                           [&](ShardId id) { return state_->shards[id].active_claims.size(); });
+  std::ranges::stable_sort(candidates, {}, [&](ShardId id) {
+    return std::pair(state_->shards[id].has_declined, state_->shards[id].active_claims.size());
+  });
+  const auto decline_count = std::ranges::count_if(
+      state_->shards, [](const auto& entry) { return entry.second.has_declined; });
   for (const ShardId id : candidates) {
     if (state_->count_free_workers() <= 0) break;
     state_->shards[id].is_poll_pending = true;
     ++state_->pending_take_count;
-    calls.emplace_back([this, id] {
-      meta_.call_async(op::kTakeClaim, id, pb::Empty(), kCallOptions,
+    pb::TakeClaimRequest request;
+    request.set_host(host_);
+    request.set_requires_locality(!state_->shards[id].has_declined &&
+                                  decline_count < kMaxDeclineCount);
+    calls.emplace_back([this, id, request] {
+      meta_.call_async(op::kTakeClaim, id, request, kCallOptions,
                        [state = state_, id](Result<pb::Claim> reply) {
                          state->handle_take_reply(id, std::move(reply));
                        });
@@ -94,12 +105,12 @@ void ClaimPool::prepare_wait(ShardId id, Shard& shard, Calls& calls) {
   }
   shard.is_poll_pending = true;
   calls.emplace_back([this, id] {
-    meta_.call_async(op::kWaitForWork, id, pb::Empty(), kCallOptions,
-                     [state = state_, id](const Result<pb::WaitForWorkReply>& reply) {
-                       const std::lock_guard lock(state->mutex);
-                       state->finish_poll(state->shards[id], reply.has_value(),
-                                          reply && reply->has_work());
-                     });
+    meta_.call_async(
+        op::kWaitForWork, id, pb::Empty(), {.timeout = op::kMaxWorkWait + kCallOptions.timeout},
+        [state = state_, id](const Result<pb::WaitForWorkReply>& reply) {
+          const std::lock_guard lock(state->mutex);
+          state->finish_poll(state->shards[id], reply.has_value(), reply && reply->has_work());
+        });
   });
 }
 
@@ -142,8 +153,10 @@ void ClaimPool::State::handle_take_reply(ShardId id, Result<pb::Claim> reply) {
   const std::lock_guard lock(mutex);
   Shard& shard = shards[id];
   --pending_take_count;
-  finish_poll(shard, reply.has_value(), reply && reply->id() != 0);
-  if (!shard.has_work) return;
+  finish_poll(shard, reply.has_value(), reply && (reply->id() != 0 || reply->is_declined()));
+  shard.has_declined = reply && reply->is_declined();
+  if (!reply || reply->id() == 0) return;
+  for (auto& [other_id, other] : shards) other.has_declined = false;
   const ClaimContext context{id, reply->priority(), shard.active_claims[reply->id()].get_token()};
   assignments.push_back({context, std::move(*reply)});
   claim_condition.notify_one();

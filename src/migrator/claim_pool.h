@@ -23,7 +23,8 @@ class ClaimPool {
     pb::Claim claim;
   };
 
-  explicit ClaimPool(client::MetaClient& meta);
+  /// Prefers copies whose source is on `host`, unless it is empty.
+  ClaimPool(client::MetaClient& meta, std::string host);
 
   /// Blocks until there is a claim. Returns nothing after abandon_claims.
   std::optional<Assignment> take_claim();
@@ -33,6 +34,7 @@ class ClaimPool {
 
  private:
   struct Shard {
+    bool has_declined = false;     ///< Since the last claim from any shard.
     bool has_work = false;         ///< According to the last reply.
     bool is_poll_pending = false;  ///< A call of kWaitForWork or kTakeClaim.
     bool is_report_pending = false;
@@ -69,6 +71,7 @@ class ClaimPool {
   void prepare_report(ShardId id, Shard& shard, Calls& calls);
 
   client::MetaClient& meta_;
+  const std::string host_;
   const std::shared_ptr<State> state_ = std::make_shared<State>();
   std::minstd_rand random_{generate_random_id()};
   std::jthread thread_;

@@ -30,9 +30,9 @@ class Migrator : public Daemon {
            std::unique_ptr<client::MetaClient> meta, const rpc::Credentials& credentials)
       : runtime_(std::move(runtime)),
         meta_(std::move(meta)),
-        depots_(*meta_, *runtime_, credentials, config.encrypt_remote_data),
+        depots_(*meta_, *runtime_, credentials, config.encrypt_remote_data, config.host),
         reservations_(*meta_, depots_, *runtime_, pb::PRIORITY_MIGRATION),
-        claims_(*meta_) {
+        claims_(*meta_, config.host) {
     register_copy_metrics();
     for (uint32_t count = get_worker_count(config); count > 0; --count) {
       workers_.emplace_back([this] { run_worker(); });

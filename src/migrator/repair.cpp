@@ -32,6 +32,8 @@ Status replace_fragment(const Services& services, const ClaimContext& claim,
   if (!reply) {
     const ErrorCode code = reply.error().code;
     if (code == ErrorCode::kNotFound || code == ErrorCode::kConflict) return {};
+    // Rebalancing is optional, and since its planning the targets may have become unusable.
+    if (code == ErrorCode::kPolicyUnsatisfiable && !order.excluded_depots().empty()) return {};
     return std::unexpected(reply.error());
   }
   const auto reservation = services.reservations.adopt(reply->reservation());

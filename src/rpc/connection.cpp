@@ -75,18 +75,10 @@ void select_congestion_control(int socket, const asio::ip::address& address) {
   setsockopt(socket, IPPROTO_TCP, TCP_CONGESTION, kAlgorithm.data(), kAlgorithm.size());
 }
 
-/// Defers this thread's writes until destruction, so that frames share system calls.
-class Connection::WriteBatch {
- public:
-  WriteBatch() { current = this; }
-  ~WriteBatch() {
-    current = nullptr;
-    for (const auto& connection : connections) connection->write_frames();
-  }
-
-  static inline thread_local WriteBatch* current = nullptr;
-  absl::InlinedVector<std::shared_ptr<Connection>, 8> connections;
-};
+WriteBatch::~WriteBatch() {
+  current_ = nullptr;
+  for (const auto& connection : connections_) connection->write_frames();
+}
 
 Connection::Connection(std::shared_ptr<EventLoop> loop)
     : loop_(std::move(loop)), readiness_(loop_->get_context()), timer_(loop_->get_context()) {}
@@ -262,8 +254,8 @@ void Connection::send_frame(OutgoingFrame frame) {
   queued_frames_.push_back(std::move(frame));
   if (std::exchange(is_writing_, true)) return;
   lock.unlock();
-  if (WriteBatch::current == nullptr) return write_frames();
-  WriteBatch::current->connections.push_back(shared_from_this());
+  if (WriteBatch::current_ == nullptr) return write_frames();
+  WriteBatch::current_->connections_.push_back(shared_from_this());
 }
 
 void Connection::write_frames() {

@@ -11,6 +11,7 @@
 #include "rpc/event_loop.h"
 #include "rpc/frame.h"
 #include "rpc/transport.h"
+#include "rpc/write_batch.h"
 #include "rpc/zero_copy_tracker.h"
 
 namespace exnode::rpc {
@@ -74,7 +75,7 @@ class Connection : public LoopResource, public std::enable_shared_from_this<Conn
   virtual void handle_bytes_dequeued(size_t /*size*/) {}
 
  private:
-  class WriteBatch;
+  friend class WriteBatch;
 
   bool attach_transport(std::shared_ptr<Transport> transport);
   void start_frames();

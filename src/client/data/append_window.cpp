@@ -15,6 +15,10 @@ constexpr size_t kMaxPendingSize = 32 * kMiB;
 constexpr Duration kFirstReplyAllowance = 2s;
 constexpr Duration kStallExclusion = 1s;
 constexpr Duration kFailureExclusion = 5s;
+/// A migrator returns to a depot less often in a larger tier, so the exclusion grows with the tier.
+constexpr Duration kStragglerExclusionPerDepot = 200ms;
+/// A tier with fewer depots for each fragment has too little choice to avoid a straggler.
+constexpr ptrdiff_t kMinDepotsPerFragment = 2;
 
 constexpr uint64_t get_bit(uint32_t index) { return uint64_t{1} << index; }
 
@@ -24,11 +28,28 @@ bool is_storage_failure(ErrorCode code) {
          code == ErrorCode::kCorrupt;
 }
 
+Duration get_straggler_exclusion(const ClusterView& cluster, const pb::Segment& segment) {
+  const pb::DepotInfo* depot = cluster.find_depot(segment.fragments(0).depot());
+  if (depot == nullptr) return 0s;
+  const auto count =
+      std::ranges::count(cluster.get_map().depots(), depot->tier(), &pb::DepotInfo::tier);
+  return count > kMinDepotsPerFragment * segment.fragments_size()
+             ? kStragglerExclusionPerDepot * count
+             : 0s;
+}
+
 }  // namespace
 
 AppendWindow::AppendWindow(DepotPool& depots, const pb::Segment& segment, pb::Priority priority,
                            Transfer transfer)
-    : depots_(depots), segment_(segment), priority_(priority), transfer_(transfer) {
+    : depots_(depots),
+      segment_(segment),
+      priority_(priority),
+      transfer_(transfer),
+      straggler_exclusion_(priority == pb::PRIORITY_FOREGROUND
+                               ? 0s
+                               : get_straggler_exclusion(*depots.get_cluster(), segment)),
+      stragglers_(segment.fragments_size(), Clock::now()) {
   for (const pb::Fragment& fragment : segment.fragments()) {
     connections_.push_back(depots.get_connection(fragment.depot()));
     durable_progress_.add_checksums(compute_fragment_checksum({}));
@@ -133,6 +154,7 @@ void AppendWindow::handle_reply(Batch& batch, uint32_t index, const Status& stat
                                status.error())};
   } else {
     batch.pending_fragments &= ~get_bit(index);
+    exclude_straggler(batch, index);
     batch.due_time = std::min(batch.due_time, Clock::now());
     if (batches_.front().pending_fragments != 0) return;
     for (; !batches_.empty() && batches_.front().pending_fragments == 0; batches_.pop_front()) {
@@ -142,6 +164,16 @@ void AppendWindow::handle_reply(Batch& batch, uint32_t index, const Status& stat
   }
   lock.unlock();
   changed_.notify_all();
+}
+
+void AppendWindow::exclude_straggler(Batch& batch, uint32_t index) {
+  if (straggler_exclusion_ == 0s) return;
+  const TimePoint now = Clock::now();
+  const auto peer_time = std::exchange(batch.last_reply_time, now);
+  if (batch.pending_fragments == 0 && peer_time &&
+      stragglers_.record_batch(index, *peer_time, now)) {
+    connections_[index]->exclude_for(straggler_exclusion_);
+  }
 }
 
 void AppendWindow::check_for_stall(std::unique_lock<std::mutex>& lock) {

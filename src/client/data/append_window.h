@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "client/data/depot_pool.h"
+#include "client/data/straggler_detector.h"
 #include "client/data/stripe_encoder.h"
 #include "common/polling.h"
 
@@ -37,18 +38,21 @@ class AppendWindow : public std::enable_shared_from_this<AppendWindow> {
     TimePoint due_time;              ///< When the first peer replied, or should have.
     std::optional<pb::SegmentProgress> progress;
     size_t size = 0;
+    std::optional<TimePoint> last_reply_time;
   };
 
   template <typename Predicate>
   Status wait_until(std::unique_lock<std::mutex>& lock, const std::stop_token& stop_token,
                     Predicate is_satisfied);
   void handle_reply(Batch& batch, uint32_t index, const Status& status);
+  void exclude_straggler(Batch& batch, uint32_t index);
   void check_for_stall(std::unique_lock<std::mutex>& lock);
 
   DepotPool& depots_;
   const pb::Segment& segment_;
   const pb::Priority priority_;
   const Transfer transfer_;
+  const Duration straggler_exclusion_;
   std::vector<std::shared_ptr<DepotConnection>> connections_;
   uint64_t unsynced_fragments_ = 0;
 
@@ -56,6 +60,7 @@ class AppendWindow : public std::enable_shared_from_this<AppendWindow> {
   PollableCondition<> changed_;
   std::deque<Batch> batches_;
   size_t pending_size_ = 0;  ///< Of all `batches_`.
+  StragglerDetector stragglers_;
   pb::SegmentProgress durable_progress_;
   std::optional<Error> error_;
 };

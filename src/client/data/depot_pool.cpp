@@ -17,11 +17,12 @@ constexpr Duration kDamageReportTimeout = 30s;
 }  // namespace
 
 DepotPool::DepotPool(MetaClient& meta, rpc::Runtime& runtime, rpc::Credentials credentials,
-                     bool encrypt_remote_data)
+                     bool encrypt_remote_data, std::string host)
     : meta_(meta),
       runtime_(runtime),
       credentials_(std::move(credentials)),
-      encrypt_remote_data_(encrypt_remote_data) {}
+      encrypt_remote_data_(encrypt_remote_data),
+      host_(std::move(host)) {}
 
 DepotPool::~DepotPool() {
   for (const auto& [depot, connection] : connections_) connection->close();
@@ -51,6 +52,13 @@ bool DepotPool::is_unresponsive(DepotId depot) {
   const pb::DepotInfo* info = cluster->find_depot(depot);
   return info == nullptr || info->state() != pb::DEPOT_STATE_UP ||
          get_connection(depot)->is_unresponsive();
+}
+
+bool DepotPool::is_local(DepotId depot) const {
+  if (host_.empty()) return false;
+  const auto cluster = get_cluster();
+  const pb::DepotInfo* info = cluster->find_depot(depot);
+  return info != nullptr && info->host() == host_;
 }
 
 std::vector<DepotId> DepotPool::get_excluded_depots() {

@@ -19,7 +19,7 @@ namespace exnode::client {
 class DepotPool {
  public:
   DepotPool(MetaClient& meta, rpc::Runtime& runtime, rpc::Credentials credentials,
-            bool encrypt_remote_data);
+            bool encrypt_remote_data, std::string host = {});
   ~DepotPool();
 
   /// Never null. Requests to a depot that is not in the cluster map fail with kUnavailable.
@@ -27,6 +27,8 @@ class DepotPool {
 
   /// Returns true if the cluster map or a recent request says that `depot` does not answer.
   bool is_unresponsive(DepotId depot);
+  /// Returns true if `depot` is on the host that the constructor received.
+  bool is_local(DepotId depot) const;
   /// Returns the depots that recently failed or stalled, for ReserveRequest.excluded_depots.
   std::vector<DepotId> get_excluded_depots();
   /// Returns true if a segment of this layout can be placed without the excluded depots and
@@ -47,6 +49,7 @@ class DepotPool {
   rpc::Runtime& runtime_;
   rpc::Credentials credentials_;
   bool encrypt_remote_data_;
+  std::string host_;
   const std::shared_ptr<AppendCongestion> congestion_ = std::make_shared<AppendCongestion>();
   std::shared_mutex mutex_;
   absl::flat_hash_map<DepotId, std::shared_ptr<DepotConnection>> connections_;

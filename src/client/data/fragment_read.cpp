@@ -168,9 +168,10 @@ bool FragmentRead::start_decoding_attempts() {
     });
     if (is_unusable || std::ranges::binary_search(sources, index)) continue;
     const DepotId depot = segment_->fragments(index).depot();
-    candidates.emplace_back(depots_->is_unresponsive(depot), !is_requested(index),
-                            depots_->get_connection(depot)->get_read_cost(priority_),
-                            (index + rotation) % fragment_count, index);
+    candidates.emplace_back(
+        depots_->is_unresponsive(depot), !is_requested(index),
+        depots_->is_local(depot) ? 0 : depots_->get_connection(depot)->get_read_cost(priority_),
+        (index + rotation) % fragment_count, index);
   }
   const size_t missing_count = geometry_.data_count - sources.size();
   const bool is_decodable = candidates.size() >= missing_count;

@@ -10,6 +10,7 @@ namespace exnode::op {
 
 inline constexpr int kMaxJobRoots = 4096;
 inline constexpr Duration kClaimHeartbeatInterval = 250ms;
+inline constexpr Duration kMaxWorkWait = 10s;
 
 inline constexpr Operation<pb::SetPolicyRequest, pb::Empty> kSetPolicy{
     {300, "set_policy", Kind::kCommand, kUser}};
@@ -27,9 +28,9 @@ inline constexpr Operation<pb::Empty, pb::WorkStatus> kGetWorkStatus{
 
 /// Does not wait. A migrator calls it once for each idle worker, so that no claim queues behind a
 /// slow migrator while others are idle.
-inline constexpr Operation<pb::Empty, pb::Claim> kTakeClaim{
+inline constexpr Operation<pb::TakeClaimRequest, pb::Claim> kTakeClaim{
     {310, "take_claim", Kind::kLeaderCall, kMigrator}};
-/// A long poll: returns as soon as the caller should try kTakeClaim, and within a second.
+/// A long poll: returns as soon as the caller should try kTakeClaim, and within kMaxWorkWait.
 inline constexpr Operation<pb::Empty, pb::WaitForWorkReply> kWaitForWork{
     {313, "wait_for_work", Kind::kLeaderCall, kMigrator}};
 inline constexpr Operation<pb::ReportClaimsRequest, pb::ReportClaimsReply> kReportClaims{

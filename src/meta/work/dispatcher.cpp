@@ -1,13 +1,19 @@
 #include "meta/work/dispatcher.h"
 
+#include "meta/work/locality.h"
 #include "rpc/error_conversion.h"
 
 namespace exnode::meta {
 namespace {
 
-constexpr Duration kPollTimeout = 800ms;
-constexpr Duration kOfferTimeout = 1s;
 constexpr Duration kExportInterval = 1s;
+constexpr Duration kMinPollTimeout = 800ms;
+/// Bounds the rate at which idle migrators repeat their polls on one shard.
+constexpr Duration kPollTimeoutPerMigrator = 50ms;
+constexpr Duration kOfferTimeout = 10s;
+constexpr size_t kMaxOfferCount = 16;
+/// Bounds the planning ahead for small files, whose limit is not the network.
+constexpr int kMaxRangesForLocality = 256;
 constexpr size_t kMaxPollCount = 4096;
 constexpr size_t kMaxWakeCount = 16;
 /// While both have work, copies get one claim in this many and repairs get the rest.
@@ -26,6 +32,21 @@ Dispatcher::Dispatcher(LeaderContext& context)
       // Random, so that a claim from an earlier leader is unknown to this one.
       last_claim_id_(context.generate_random() >> 1) {}
 
+template <typename Predicate>
+void Dispatcher::withdraw_offers(Predicate should_withdraw) {
+  offers_.remove_if([&](const Offer& offer) {
+    const ActiveClaim& active = offer.active;
+    if (!should_withdraw(active)) return false;
+    if (active.segment == 0) {
+      queues_.withdraw_copy(active.queue, active.ranges, active.byte_count);
+    } else {
+      repairs_.release_segment(active.segment, /*has_failed=*/false);
+      repairs_.add_segment(active.segment);
+    }
+    return true;
+  });
+}
+
 void Dispatcher::tick() {
   const TimePoint now = context_.get_time();
   expire_claims();
@@ -33,13 +54,15 @@ void Dispatcher::tick() {
                 [&](const auto& entry) { return now - entry.second.contact_time > kClaimTimeout; });
   compactor_.tick(queues_.count_tasks(QueueKind::kRewrite));
   rebalancing_.tick();
-  if (offer_ && offer_->active.deadline <= now) withdraw_offer();
+  withdraw_offers([&](const ActiveClaim& active) { return active.deadline <= now; });
   // The migrators that were woken may have found work on other shards.
-  if (offer_) offer_->is_announced = false;
+  is_announcement_due_ = true;
   dispatch();
-  for (; !polls_.empty() && polls_.front().deadline <= now; polls_.pop_front()) {
-    polls_.front().callback(pb::WaitForWorkReply());
-  }
+  polls_.remove_if([&](Poll& poll) {
+    if (poll.deadline > now) return false;
+    poll.callback(pb::WaitForWorkReply());
+    return true;
+  });
   answer_job_waiters();
   if (now < next_export_time_) return;
   next_export_time_ = now + kExportInterval;
@@ -49,10 +72,10 @@ void Dispatcher::tick() {
 void Dispatcher::handle_event(const std::any& event) {
   if (const auto* change = std::any_cast<QueueChanged>(&event)) {
     queues_.update_queue(*change);
-    if (offer_ && offer_->active.queue == change->queue.id() &&
-        (change->queue.spec().is_paused() ||
-         change->queue.state() == pb::WorkQueue::STATE_CANCELLED)) {
-      withdraw_offer();
+    if (change->queue.spec().is_paused() ||
+        change->queue.state() == pb::WorkQueue::STATE_CANCELLED) {
+      withdraw_offers(
+          [&](const ActiveClaim& active) { return active.queue == change->queue.id(); });
     }
     // New staged bytes are hot, and a tick finds them once they have cooled.
     if (get_queue_kind(change->queue.id()) == QueueKind::kStaged) return;
@@ -78,25 +101,44 @@ void Dispatcher::request_dispatch() {
 
 void Dispatcher::dispatch() {
   if (repairs_.continue_round()) request_dispatch();
-  if (!polls_.empty()) {
-    plan_offer();
-    if (offer_ && !std::exchange(offer_->is_announced, true)) announce_offer();
-  }
+  if (!polls_.empty() && offers_.empty()) plan_offer();
+  if (!polls_.empty() && !offers_.empty() && is_announcement_due_) announce_offers();
   queues_.finish_idle_tasks();
 }
 
-void Dispatcher::plan_offer() {
-  if (offer_) return;
-  ActiveClaim active{.deadline = context_.get_time() + kOfferTimeout};
-  if (std::optional<pb::Claim> claim = plan_claim(active)) {
-    active.segment = claim->repair().segment();
-    offer_ = Offer{std::move(*claim), std::move(active)};
-  } else {
-    wake_count_ = 1;
+bool Dispatcher::plan_offer() {
+  if (offers_.size() >= kMaxOfferCount) return false;
+  Offer offer{.active = {.deadline = context_.get_time() + kOfferTimeout}};
+  std::optional<pb::Claim> claim = plan_claim(offer.active);
+  if (!claim) {
+    if (offers_.empty()) wake_count_ = 1;
+    return false;
   }
+  offer.active.segment = claim->repair().segment();
+  if (claim->copy().ranges_size() <= kMaxRangesForLocality) {
+    offer.source_hosts = find_source_hosts(claim->copy(), *context_.get_cluster());
+  }
+  offer.claim = std::move(*claim);
+  offers_.push_back(std::move(offer));
+  ++planned_offer_count_;
+  is_announcement_due_ = true;
+  return true;
 }
 
-void Dispatcher::announce_offer() {
+std::list<Dispatcher::Offer>::iterator Dispatcher::find_offer(const std::string& host) {
+  const auto is_suitable = [&](const Offer& offer) {
+    return host.empty() || offer.source_hosts.empty() ||
+           std::ranges::count(offer.source_hosts, host) > 0;
+  };
+  auto offer = std::ranges::find_if(offers_, is_suitable);
+  while (offer == offers_.end() && plan_offer()) {
+    if (is_suitable(offers_.back())) offer = std::prev(offers_.end());
+  }
+  return offer;
+}
+
+void Dispatcher::announce_offers() {
+  is_announcement_due_ = false;
   pb::WaitForWorkReply reply;
   reply.set_has_work(true);
   for (size_t count = std::min(wake_count_, polls_.size()); count > 0; --count) {
@@ -110,22 +152,14 @@ void Dispatcher::announce_offer() {
   wake_count_ = std::min(2 * wake_count_, kMaxWakeCount);
 }
 
-void Dispatcher::withdraw_offer() {
-  const ActiveClaim active = std::exchange(offer_, std::nullopt)->active;
-  if (active.segment == 0)
-    return queues_.withdraw_copy(active.queue, active.ranges, active.byte_count);
-  repairs_.release_segment(active.segment, /*has_failed=*/false);
-  repairs_.add_segment(active.segment);
-}
-
 std::optional<pb::Claim> Dispatcher::plan_claim(ActiveClaim& active) {
   std::optional<pb::Claim> claim;
-  const uint64_t turn = last_claim_id_ % kClaimsPerCopy;
+  const uint64_t turn = planned_offer_count_ % kClaimsPerCopy;
   // Draining is not urgent, so it takes precedence on one turn only.
   if (turn != 0) claim = repairs_.plan_repair(/*only_degraded=*/turn != 1);
   if (!claim) claim = plan_copy(active);
   if (!claim) claim = repairs_.plan_repair(/*only_degraded=*/false);
-  if (claim || !claims_.empty()) return claim;
+  if (claim || !claims_.empty() || !offers_.empty()) return claim;
   claim = rebalancing_.take_move();
   if (!claim || !repairs_.claim_segment(claim->repair().segment())) return std::nullopt;
   active.is_rebalancing = true;
@@ -189,18 +223,27 @@ void Dispatcher::wait_for_work(const Caller& caller, pb::Empty /*request*/,
   if (polls_.size() >= kMaxPollCount) {
     return callback(make_error(ErrorCode::kBusy, "{} polls are already waiting", polls_.size()));
   }
-  migrators_[caller.name].contact_time = context_.get_time();
-  polls_.push_back({context_.get_time() + kPollTimeout, caller.name, std::move(callback)});
+  const Duration timeout = std::clamp<Duration>(kPollTimeoutPerMigrator * std::ssize(migrators_),
+                                                kMinPollTimeout, op::kMaxWorkWait);
+  polls_.push_back({context_.get_time() + timeout, caller.name, std::move(callback)});
+  migrators_[caller.name].contact_time = context_.get_time() + timeout - kMinPollTimeout;
   request_dispatch();
 }
 
-void Dispatcher::take_claim(const Caller& caller, pb::Empty /*request*/,
+void Dispatcher::take_claim(const Caller& caller, pb::TakeClaimRequest request,
                             ReplyCallback<pb::Claim> callback) {
   Migrator& migrator = migrators_[caller.name];
   migrator.contact_time = context_.get_time();
-  plan_offer();
-  if (!offer_) return callback(pb::Claim());
-  Offer offer = *std::exchange(offer_, std::nullopt);
+  auto position = find_offer(request.host());
+  if (position == offers_.end() && !request.requires_locality()) position = offers_.begin();
+  if (position == offers_.end()) {
+    pb::Claim reply;
+    reply.set_is_declined(!offers_.empty());
+    return callback(std::move(reply));
+  }
+  Offer offer = std::move(*position);
+  offers_.erase(position);
+  is_announcement_due_ = true;
   migrator.last_claim_id = ++last_claim_id_;
   offer.claim.set_id(last_claim_id_);
   offer.active.deadline = context_.get_time() + kClaimTimeout;
@@ -228,7 +271,7 @@ void Dispatcher::report_claims(const Caller& caller, pb::ReportClaimsRequest req
 }
 
 std::string Dispatcher::check_migrators() const {
-  if (!migrators_.empty() || context_.get_time() - start_time_ < kPollTimeout) return {};
+  if (!migrators_.empty() || context_.get_time() - start_time_ < kMinPollTimeout) return {};
   return "no migrator is available";
 }
 

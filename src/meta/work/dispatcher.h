@@ -1,6 +1,5 @@
 #pragma once
 
-#include <deque>
 #include <list>
 
 #include "meta/work/compactor.h"
@@ -24,7 +23,8 @@ class Dispatcher : public LeaderService {
 
   void wait_for_work(const Caller& caller, pb::Empty request,
                      ReplyCallback<pb::WaitForWorkReply> callback);
-  void take_claim(const Caller& caller, pb::Empty request, ReplyCallback<pb::Claim> callback);
+  void take_claim(const Caller& caller, pb::TakeClaimRequest request,
+                  ReplyCallback<pb::Claim> callback);
   void report_claims(const Caller& caller, pb::ReportClaimsRequest request,
                      ReplyCallback<pb::ReportClaimsReply> callback);
   void wait_for_job(const Caller& caller, pb::WaitForJobRequest request,
@@ -38,7 +38,7 @@ class Dispatcher : public LeaderService {
     ReplyCallback<pb::WaitForWorkReply> callback;
   };
   struct Migrator {
-    TimePoint contact_time;
+    TimePoint contact_time;  ///< In the future during an extended poll.
     uint64_t last_claim_id = 0;
   };
   struct ActiveClaim {
@@ -49,11 +49,12 @@ class Dispatcher : public LeaderService {
     SegmentId segment = 0;  ///< For a repair.
     bool is_rebalancing = false;
   };
-  /// A claim that is planned but not taken yet. It shows that waking a migrator is useful.
+  /// A claim that is planned but not taken yet. It shows that waking a migrator is useful, and
+  /// several give a migrator the choice of one whose source is on its host.
   struct Offer {
     pb::Claim claim;
     ActiveClaim active;
-    bool is_announced = false;
+    std::vector<std::string> source_hosts;  ///< Empty if every migrator suits it equally.
   };
   struct JobWaiter {
     pb::WaitForJobRequest request;
@@ -63,9 +64,14 @@ class Dispatcher : public LeaderService {
 
   void request_dispatch();
   void dispatch();
-  void plan_offer();
-  void announce_offer();
-  void withdraw_offer();
+  /// Returns false if there is no more work, or enough is planned.
+  bool plan_offer();
+  /// Returns the oldest offer that `host` can read as well as any other, planning more if
+  /// necessary.
+  std::list<Offer>::iterator find_offer(const std::string& host);
+  void announce_offers();
+  template <typename Predicate>
+  void withdraw_offers(Predicate should_withdraw);
   std::optional<pb::Claim> plan_claim(ActiveClaim& active);
   std::optional<pb::Claim> plan_copy(ActiveClaim& active);
   void finish_claim(const pb::ClaimResult& result);
@@ -85,8 +91,10 @@ class Dispatcher : public LeaderService {
   Compactor compactor_;
   WorkGauges gauges_;
   TimePoint next_export_time_;
-  std::deque<Poll> polls_;
-  std::optional<Offer> offer_;
+  std::list<Poll> polls_;
+  std::list<Offer> offers_;
+  uint64_t planned_offer_count_ = 0;
+  bool is_announcement_due_ = true;
   size_t wake_count_ = 1;  ///< Polls to answer for the next offer; doubles while work remains.
   std::map<uint64_t, ActiveClaim> claims_;
   uint64_t last_claim_id_;

@@ -30,6 +30,7 @@ void RebalancePlanner::tick() {
   if (context_.get_time() < next_plan_time_) return;
   next_plan_time_ = context_.get_time() + kPlanInterval;
   moves_.clear();
+  placer_.reset();
   const auto cluster = context_.get_cluster();
   std::map<std::string_view, std::vector<const pb::DepotInfo*>> tiers;
   for (const pb::DepotInfo& depot : cluster->get_map().depots()) {
@@ -85,6 +86,22 @@ void RebalancePlanner::plan_tier(const std::vector<const pb::DepotInfo*>& depots
   }
 }
 
+bool RebalancePlanner::has_target(const pb::Segment& segment, size_t fragment_index,
+                                  const pb::RepairOrder& prototype) {
+  if (!placer_) placer_.emplace(context_.get_cluster());
+  const pb::Policy* policy = placer_->get_cluster().find_policy(segment.policy());
+  std::vector<FragmentLocation> locations;
+  for (const pb::Fragment& fragment : segment.fragments()) locations.push_back({fragment.depot()});
+  const auto& excluded_depots = prototype.excluded_depots();
+  const PlacementOptions options{
+      .is_staged = segment.is_staged(),
+      .space_class = SpaceClass::kMigration,
+      .excluded_depots = {excluded_depots.data(), size_t(excluded_depots.size())}};
+  std::mt19937_64 random(segment.id());
+  return policy != nullptr &&
+         placer_->place_replacement(*policy, options, locations, fragment_index, random);
+}
+
 void RebalancePlanner::plan_moves(DepotId depot, const pb::RepairOrder& prototype,
                                   double max_length, double& byte_budget) {
   const auto snapshot = context_.get_snapshot();
@@ -100,6 +117,7 @@ void RebalancePlanner::plan_moves(DepotId depot, const pb::RepairOrder& prototyp
     const auto length =
         static_cast<double>(get_fragment_length(record->segment(), allocation % kMaxFragmentCount));
     if (length == 0 || length > max_length) return true;
+    if (!has_target(record->segment(), allocation % kMaxFragmentCount, prototype)) return true;
     pb::RepairOrder& move = moves_.emplace_back(prototype);
     move.set_segment(segment);
     move.add_allocations(allocation);

@@ -3,6 +3,7 @@
 #include <deque>
 #include <map>
 
+#include "exnode/placement.h"
 #include "meta/leader_service.h"
 #include "proto/work_claims.pb.h"
 
@@ -27,7 +28,12 @@ class RebalancePlanner {
   void plan_moves(DepotId depot, const pb::RepairOrder& prototype, double max_length,
                   double& byte_budget);
 
+  /// Tests whether the host and room rules let one of the targets take the fragment.
+  bool has_target(const pb::Segment& segment, size_t fragment_index,
+                  const pb::RepairOrder& prototype);
+
   LeaderContext& context_;
+  std::optional<Placer> placer_;  ///< Built at most once in an interval.
   TimePoint next_plan_time_;
   std::map<DepotId, TimePoint> underfull_since_;
   std::map<DepotId, AllocationId> cursors_;

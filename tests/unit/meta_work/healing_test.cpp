@@ -132,6 +132,15 @@ TEST_F(HealingTest, RebalancesOntoEmptyDepot) {
   EXPECT_TRUE(uses_depot(segment.id(), kNewDepot));
 }
 
+TEST_F(HealingTest, RebalancingSkipsSegmentThatHasFragmentOnTarget) {
+  const DepotId target = create_segment("file").fragments(0).depot();
+  for (DepotId depot = 7; depot <= 18; ++depot) {
+    if (depot != target) edit_depot(depot, [](pb::DepotInfo& info) { info.set_used_bytes(kGiB); });
+  }
+
+  for (int count = 0; count < 40; ++count) ASSERT_EQ(poll_claim(0).id(), 0);
+}
+
 TEST_F(HealingTest, CompactsMostlyDeadSegment) {
   const InodeId file = create_file(kRootInode, "file", 0);
   const pb::Segment segment = write_range(file, 0, 12 * kMiB);

@@ -128,7 +128,7 @@ TEST_F(TaskTest, WaitingMigratorReceivesNoClaim) {
   EXPECT_TRUE(call(op::kWaitForWork, 0, pb::Empty()).has_work());
 
   EXPECT_EQ(get_status(0).active_claims(), 0);
-  EXPECT_NE(call(op::kTakeClaim, 0, pb::Empty()).id(), 0);
+  EXPECT_NE(call(op::kTakeClaim, 0, pb::TakeClaimRequest()).id(), 0);
   EXPECT_FALSE(call(op::kWaitForWork, 0, pb::Empty()).has_work());
 }
 
@@ -139,7 +139,7 @@ TEST_F(TaskTest, PauseWithdrawsAnnouncedWork) {
 
   set_job_state(job, pb::Job::STATE_PAUSED);
   shards_.advance_time(300ms);
-  EXPECT_EQ(call(op::kTakeClaim, 0, pb::Empty()).id(), 0);
+  EXPECT_EQ(call(op::kTakeClaim, 0, pb::TakeClaimRequest()).id(), 0);
 
   set_job_state(job, pb::Job::STATE_RUNNING);
   run_job(job);
@@ -164,6 +164,33 @@ TEST_F(TaskTest, OrdersShrinkWithMigratorCountAndTowardsEndOfFile) {
   ASSERT_EQ(std::reduce(sizes.begin(), sizes.end()), 4 * kGiB);
   EXPECT_GT(sizes.front(), 56 * kMiB);
   EXPECT_THAT(std::span(sizes).last(32), testing::Each(testing::Le(17 * kMiB)));
+}
+
+TEST_F(TaskTest, MigratorGetsCopyWithSourceOnItsHost) {
+  const InodeId file = create_file(kRootInode, "file", 0);
+  std::vector<pb::Segment> segments(8);
+  for (size_t index = 0; index < segments.size(); ++index) {
+    segments[index] = write_range(file, index * 16 * kMiB, 16 * kMiB);
+  }
+  ASSERT_TRUE(set_policy(file, kCapacity));
+  pb::TakeClaimRequest request;
+  request.set_requires_locality(true);
+
+  request.set_host("host-without-depots");
+  EXPECT_TRUE(call(op::kTakeClaim, 0, request).is_declined());
+
+  for (const pb::Segment& segment : std::span(segments).last(2)) {
+    const DepotId depot = segment.fragments(0).depot();
+    request.set_host(shards_.get_cluster().find_depot(depot)->host());
+    const pb::CopyOrder order = call(op::kTakeClaim, 0, request).copy();
+    EXPECT_TRUE(std::ranges::any_of(order.segments(), [&](const pb::Segment& source) {
+      return std::ranges::count(source.fragments(), depot, &pb::Fragment::depot) > 0;
+    }));
+  }
+
+  request.set_host("host-without-depots");
+  request.set_requires_locality(false);
+  EXPECT_NE(call(op::kTakeClaim, 0, request).id(), 0);
 }
 
 TEST_F(TaskTest, PolicyChangeDuringCopyResetsTask) {

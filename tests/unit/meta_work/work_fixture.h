@@ -173,7 +173,7 @@ class WorkTest : public testing::Test {
   /// Returns a claim with ID 0 if the poll times out.
   pb::Claim poll_claim(ShardId shard) {
     call(op::kWaitForWork, shard, pb::Empty());
-    return call(op::kTakeClaim, shard, pb::Empty());
+    return call(op::kTakeClaim, shard, pb::TakeClaimRequest());
   }
   /// Takes a claim as soon as the shard announces work; `claim` has ID 0 if the poll times out.
   void start_poll(ShardId shard, std::optional<pb::Claim>& claim) {
