@@ -49,6 +49,7 @@ committed the time; now the bytes' commit carries it. The `fchown` usually chang
 ctime, which POSIX requires it to advance. It is skipped if this mount's own commit set that ctime
 less than 10 ms ago, which is the clock tick of a local Linux file system at 100 Hz. The record must
 come from that commit's reply: one from a query may still have older copies on other mounts.
+`tar --acls` also sets an ACL that repeats the mode, 976 commits for 909 entries; the same rule skips it.
 
 ## Not done
 

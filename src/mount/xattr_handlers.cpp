@@ -1,5 +1,6 @@
 // Extended attributes, POSIX ACLs and the policy attribute.
 #include "client/operations/work.h"
+#include "exnode/posix_acl.h"
 #include "mount/permissions.h"
 #include "mount/root_squash.h"
 
@@ -8,14 +9,12 @@ namespace {
 
 /// Never listed, so that `cp -a` and `rsync -X` do not copy it.
 constexpr std::string_view kPolicyXattr = "user.exnode.policy";
-constexpr std::string_view kAccessAcl = "system.posix_acl_access";
-constexpr std::string_view kDefaultAcl = "system.posix_acl_default";
 
 Status check_name(std::string_view name) {
   // FUSE mounts have no per-file SELinux labels. After EOPNOTSUPP, `ls -l` stops asking for them.
   const bool is_supported = name.starts_with("user.") || name.starts_with("trusted.") ||
                             (name.starts_with("security.") && name != "security.selinux") ||
-                            name == kAccessAcl || name == kDefaultAcl;
+                            name == kAccessAclName || name == kDefaultAclName;
   if (!is_supported) return make_posix_error(EOPNOTSUPP);
   return {};
 }
@@ -91,13 +90,13 @@ Status handle_setxattr(Request& request, fuse_ino_t inode, const char* name, con
   TRY(check_squashed_xattr(request, inode, name, W_OK));
   TRY(check_name(name));
   if (name == kPolicyXattr) return set_policy(request, inode, {value, size});
-  if (name == kAccessAcl || name == kDefaultAcl) TRY(check_ownership(request, inode));
+  if (name == kAccessAclName || name == kDefaultAclName) TRY(check_ownership(request, inode));
   pb::SetXattrRequest change;
   change.set_inode(inode);
   change.set_name(name);
   change.set_value(value, size);
   change.set_flags(flags);
-  if (name == kAccessAcl) change.set_clears_setgid(TRY(must_clear_setgid(request, inode)));
+  if (name == kAccessAclName) change.set_clears_setgid(TRY(must_clear_setgid(request, inode)));
   return request.mount.names.set_xattr(change, request.get_stop_token());
 }
 
@@ -105,7 +104,7 @@ Status handle_removexattr(Request& request, fuse_ino_t inode, const char* name) 
   TRY(check_squashed_xattr(request, inode, name, W_OK));
   TRY(check_name(name));
   if (name == kPolicyXattr) return make_posix_error(EPERM);
-  if (name == kAccessAcl || name == kDefaultAcl) TRY(check_ownership(request, inode));
+  if (name == kAccessAclName || name == kDefaultAclName) TRY(check_ownership(request, inode));
   pb::SetXattrRequest change;
   change.set_inode(inode);
   change.set_name(name);

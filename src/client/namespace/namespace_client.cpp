@@ -7,6 +7,7 @@
 #include "client/operations/namespace.h"
 #include "client/operations/quota.h"
 #include "common/random.h"
+#include "exnode/posix_acl.h"
 
 namespace exnode::client {
 namespace {
@@ -22,16 +23,39 @@ bool is_stale(const Error& error) {
   return error.code == ErrorCode::kPosix && error.posix_errno == ESTALE;
 }
 
+/// A lease does not cover a directory's times.
+bool has_current_ctime(const pb::Inode& record, int64_t now_ns) {
+  const std::chrono::nanoseconds age(now_ns - record.ctime_ns());
+  return !S_ISDIR(record.mode()) && std::chrono::abs(age) < kChangeTimeGranularity;
+}
+
+/// Returns the record if `change` needs no commit, or else null.
+template <typename Request>
+MetadataCache::InodeRecord find_unchanged_record(MetadataCache& cache, const Request& change) {
+  const auto cached = cache.find_inode(change.inode());
+  if (!cached || Clock::now() - cached->own_change_time >= kChangeTimeGranularity) return nullptr;
+  return is_redundant(change, *cached->record, get_wall_time_ns()) ? cached->record : nullptr;
+}
+
 }  // namespace
 
 bool is_redundant(const pb::SetAttributesRequest& change, const pb::Inode& record, int64_t now_ns) {
-  const std::chrono::nanoseconds age(now_ns - record.ctime_ns());
-  // A lease covers neither an access time nor a directory's times.
-  return std::chrono::abs(age) < kChangeTimeGranularity && !S_ISDIR(record.mode()) &&
-         !change.has_atime_ns() && (!change.has_uid() || change.uid() == record.uid()) &&
+  // A lease does not cover the access time.
+  return has_current_ctime(record, now_ns) && !change.has_atime_ns() &&
+         (!change.has_uid() || change.uid() == record.uid()) &&
          (!change.has_gid() || change.gid() == record.gid()) &&
          (!change.has_mode() || change.mode() == (record.mode() & ALLPERMS)) &&
          (!change.has_mtime_ns() || change.mtime_ns() == record.mtime_ns());
+}
+
+bool is_redundant(const pb::SetXattrRequest& change, const pb::Inode& record, int64_t now_ns) {
+  if (change.name() != kAccessAclName || change.clears_setgid() || record.has_xattrs() ||
+      !S_ISREG(record.mode()) || !has_current_ctime(record, now_ns)) {
+    return false;
+  }
+  const Result<PosixAcl> acl = PosixAcl::parse(change.value());
+  return acl && (acl->is_empty() || (acl->is_equivalent_to_mode() &&
+                                     acl->get_permissions() == (record.mode() & ACCESSPERMS)));
 }
 
 NamespaceClient::NamespaceClient(MetaClient& meta)
@@ -278,17 +302,14 @@ Result<pb::MutationReply> NamespaceClient::rename(const pb::RenameRequest& reque
 
 Result<pb::Inode> NamespaceClient::set_attributes(const pb::SetAttributesRequest& request,
                                                   std::stop_token stop_token) {
-  const auto cached = cache_.find_inode(request.inode());
-  if (cached && Clock::now() - cached->own_change_time < kChangeTimeGranularity &&
-      is_redundant(request, *cached->record, get_wall_time_ns())) {
-    return *cached->record;
-  }
+  if (const auto record = find_unchanged_record(cache_, request)) return *record;
   Receipt receipt;
   auto reply = TRY(mutate(op::kSetAttributes, request.inode(), request, stop_token, receipt));
   return std::move(*reply.mutable_inode());
 }
 
 Status NamespaceClient::set_xattr(const pb::SetXattrRequest& request, std::stop_token stop_token) {
+  if (find_unchanged_record(cache_, request)) return {};
   Receipt receipt;
   TRY(mutate(op::kSetXattr, request.inode(), request, stop_token, receipt));
   return {};

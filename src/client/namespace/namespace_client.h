@@ -17,6 +17,7 @@ inline constexpr Duration kChangeTimeGranularity = 10ms;
 
 /// Returns whether `change` would only advance the ctime of `record`, by less than its granularity.
 bool is_redundant(const pb::SetAttributesRequest& change, const pb::Inode& record, int64_t now_ns);
+bool is_redundant(const pb::SetXattrRequest& change, const pb::Inode& record, int64_t now_ns);
 
 /// Namespace operations through a coherent cache. Its owner must pass every revoked key to
 /// `get_cache().erase`. Thread-safe and blocking. A deleted inode gives ESTALE.

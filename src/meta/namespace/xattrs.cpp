@@ -8,15 +8,13 @@
 #include <cerrno>
 
 #include "client/operations/namespace.h"
+#include "exnode/posix_acl.h"
 #include "meta/namespace/inode_table.h"
 #include "meta/namespace/keys.h"
-#include "meta/namespace/posix_acl.h"
 
 namespace exnode::meta {
 namespace {
 
-constexpr std::string_view kAccessAclName = "system.posix_acl_access";
-constexpr std::string_view kDefaultAclName = "system.posix_acl_default";
 /// Bounds the names and values of one inode together.
 constexpr size_t kMaxTotalBytes = 128 << 10;
 

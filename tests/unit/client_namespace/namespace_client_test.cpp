@@ -28,5 +28,23 @@ TEST(IsRedundantTest, RequiresEqualValuesAndRecentChangeTime) {
   EXPECT_FALSE(is_redundant(change, record, 0));
 }
 
+TEST(IsRedundantTest, AcceptsOnlyAccessAclThatRepeatsTheMode) {
+  using namespace std::string_literals;
+  pb::Inode record;
+  record.set_mode(S_IFREG | 0640);
+  pb::SetXattrRequest change;
+  change.set_name("system.posix_acl_access");
+  change.set_value(
+      "\2\0\0\0\1\0\6\0\377\377\377\377\4\0\4\0\377\377\377\377 \0\0\0\377\377\377\377"s);
+  EXPECT_TRUE(is_redundant(change, record, 0));
+  EXPECT_FALSE(is_redundant(change, record, 1'000'000'000));
+  record.set_mode(S_IFREG | 0644);
+  EXPECT_FALSE(is_redundant(change, record, 0));
+  change.clear_value();
+  EXPECT_TRUE(is_redundant(change, record, 0));
+  record.set_has_xattrs(true);
+  EXPECT_FALSE(is_redundant(change, record, 0));
+}
+
 }  // namespace
 }  // namespace exnode::client

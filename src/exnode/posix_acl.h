@@ -6,7 +6,10 @@
 
 #include "common/error.h"
 
-namespace exnode::meta {
+namespace exnode {
+
+inline constexpr std::string_view kAccessAclName = "system.posix_acl_access";
+inline constexpr std::string_view kDefaultAclName = "system.posix_acl_default";
 
 /// A valid POSIX.1e access control list.
 class PosixAcl {
@@ -27,4 +30,4 @@ class PosixAcl {
   std::vector<posix_acl_xattr_entry> entries_;
 };
 
-}  // namespace exnode::meta
+}  // namespace exnode

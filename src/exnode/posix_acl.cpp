@@ -1,4 +1,4 @@
-#include "meta/namespace/posix_acl.h"
+#include "exnode/posix_acl.h"
 
 #include <linux/posix_acl.h>
 
@@ -6,7 +6,7 @@
 #include <cerrno>
 #include <cstring>
 
-namespace exnode::meta {
+namespace exnode {
 namespace {
 
 static_assert(std::endian::native == std::endian::little, "ACL fields are little-endian");
@@ -72,4 +72,4 @@ void PosixAcl::set_permissions(uint32_t mode) {
   entries_.back().e_perm = mode & 7;
 }
 
-}  // namespace exnode::meta
+}  // namespace exnode
