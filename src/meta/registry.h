@@ -21,6 +21,7 @@ struct Registry {
         call;
     std::type_index service_type = typeid(void);
     std::function<Status(const ClusterView&, std::string_view)> admit;  ///< May be empty.
+    std::function<bool(std::string_view)> is_long_query;                ///< May be empty.
   };
   struct Service {
     std::type_index type;
@@ -50,6 +51,20 @@ struct Registry {
   void add_query(const op::Operation<Request, Reply>& operation,
                  Result<Reply> (*handler)(QueryContext&, const Request&)) {
     add_handler(operation, {.query = wrap(handler)});
+  }
+
+  /// As add_query, for one that reads many records, and so runs on a worker thread where it delays
+  /// no connection. If `is_long` is set, only the requests that it selects do.
+  template <typename Request, typename Reply>
+  void add_long_query(const op::Operation<Request, Reply>& operation,
+                      Result<Reply> (*handler)(QueryContext&, const Request&),
+                      std::type_identity_t<bool (*)(const Request&)> is_long = nullptr) {
+    auto is_long_query = [is_long](std::string_view body) {
+      if (is_long == nullptr) return true;
+      const auto request = parse_request<Request>(body);
+      return request && is_long(*request);
+    };
+    add_handler(operation, {.query = wrap(handler), .is_long_query = is_long_query});
   }
 
   /// `ServiceType` is constructed from a LeaderContext& and receives events of types `Events`.

@@ -91,10 +91,10 @@ Result<pb::ListSegmentFilesReply> list_segment_files(QueryContext& context,
 }  // namespace
 
 void register_fsck_queries(Registry& registry) {
-  registry.add_query(op::kCheckAllocations, query_allocations);
-  registry.add_query(op::kListExpectedAllocations, list_expected_allocations);
-  registry.add_query(op::kListSegments, list_segments);
-  registry.add_query(op::kListSegmentFiles, list_segment_files);
+  registry.add_long_query(op::kCheckAllocations, query_allocations);
+  registry.add_long_query(op::kListExpectedAllocations, list_expected_allocations);
+  registry.add_long_query(op::kListSegments, list_segments);
+  registry.add_long_query(op::kListSegmentFiles, list_segment_files);
 }
 
 }  // namespace exnode::meta

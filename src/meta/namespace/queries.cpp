@@ -106,7 +106,11 @@ Result<pb::ReadDirectoryReply> read_directory(QueryContext& context,
   TRY(status);
   if (reply.entries().empty()) TRY(check_directory(context.store, request.directory()));
   if (request.include_records()) {
-    for (auto& entry : *reply.mutable_entries()) attach_record(context, request.directory(), entry);
+    // Neighboring records are cheapest to read in ascending order.
+    auto& entries = *reply.mutable_entries();
+    std::vector<pb::DirectoryEntry*> sorted(entries.pointer_begin(), entries.pointer_end());
+    std::ranges::sort(sorted, {}, &pb::DirectoryEntry::inode);
+    for (pb::DirectoryEntry* entry : sorted) attach_record(context, request.directory(), *entry);
   }
   return reply;
 }
@@ -151,10 +155,15 @@ Result<pb::ScanEntriesReply> scan_entry_page(QueryContext& context,
 void register_namespace_queries(Registry& registry) {
   registry.add_query(op::kLookup, look_up_name);
   registry.add_query(op::kGetInodes, get_inodes);
-  registry.add_query(op::kReadDirectory, read_directory);
+  registry.add_long_query(op::kReadDirectory, read_directory,
+                          [](const pb::ReadDirectoryRequest& request) {
+                            // Most directories end within a first page, which is short or has no
+                            // records.
+                            return request.cookie() != 0;
+                          });
   registry.add_query(op::kGetAncestors, get_ancestors);
-  registry.add_query(op::kScanInodes, scan_inode_page);
-  registry.add_query(op::kScanEntries, scan_entry_page);
+  registry.add_long_query(op::kScanInodes, scan_inode_page);
+  registry.add_long_query(op::kScanEntries, scan_entry_page);
 }
 
 }  // namespace exnode::meta

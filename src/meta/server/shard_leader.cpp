@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "client/meta/lease_key_conversion.h"
+#include "client/operations/namespace_internal.h"
 #include "client/operations/session.h"
 #include "client/restrictions.h"
 #include "common/metrics.h"
@@ -14,6 +15,7 @@ namespace {
 constexpr Duration kMinSessionTimeout = 20s;
 constexpr int kSessionTimeoutLeasePeriods = 4;
 constexpr Duration kEvictionCheckInterval = 500ms;
+constexpr size_t kMaxQueuedQueryCount = 8192;
 /// Operations below this ID concern sessions and the cluster map, and change no cached value.
 constexpr uint32_t kFirstModuleOperation = 100;
 
@@ -35,6 +37,12 @@ void set_suspension_gauge(ShardId shard, ptrdiff_t count) {
   get_gauge("exnode_meta_suspended_sessions", "Silent mounts whose cache leases have expired",
             {{"shard", std::to_string(shard)}})
       .Set(count);
+}
+
+/// Reservations and depot reports also bypass admission control, but a migration causes them
+/// itself.
+bool is_user_command(const AppliedCommand& command) {
+  return command.caller.sequence != 0 || command.operation == op::kAdvanceTransaction.id;
 }
 
 std::pair<SessionId, uint64_t> get_slot(const DeferredReply& caller) {
@@ -70,6 +78,7 @@ ShardLeader::ShardLeader(NodeContext& node, ShardId shard, uint64_t term,
       group_(std::move(group)),
       store_(std::move(store)),
       leases_(Clock::now(), [this](LeaseTable::Task task) { mutex_.defer(std::move(task)); }) {
+  for (WorkerPool::Strand& strand : query_strands_) strand = node.workers.create_strand();
   const auto snapshot = store_->get_snapshot();
   for (const SessionId session : list_sessions(*snapshot)) {
     const pb::Session record =
@@ -209,6 +218,9 @@ void ShardLeader::serve_read(const Registry::Handler& handler, pb::MetaRequest r
   lock.unlock();
   if (is_stopped) return callback(make_reply(make_not_leader_error(shard_)));
   if (has_session_ended) return callback(make_reply(make_session_error(caller.session)));
+  if (handler.is_long_query && handler.is_long_query(request.body())) {
+    return post_query(handler, std::move(request), std::move(caller), std::move(callback));
+  }
   if (handler.query) return run_query(handler, request, std::move(caller), std::move(callback));
   const auto service =
       std::ranges::find(services_, handler.service_type, &ServiceRunner::get_service_type);
@@ -217,9 +229,25 @@ void ShardLeader::serve_read(const Registry::Handler& handler, pb::MetaRequest r
                         std::move(callback));
 }
 
+void ShardLeader::post_query(const Registry::Handler& handler, pb::MetaRequest request,
+                             Caller caller, MetaCallback callback) {
+  if (queued_query_count_ >= kMaxQueuedQueryCount) {
+    return callback(make_reply(make_error(ErrorCode::kBusy, "shard {} has {} queued queries",
+                                          shard_, kMaxQueuedQueryCount)));
+  }
+  ++queued_query_count_;
+  query_strands_[next_query_strand_++ % query_strands_.size()](
+      [self = shared_from_this(), &handler, request = std::move(request),
+       caller = std::move(caller), callback = std::move(callback)]() mutable {
+        --self->queued_query_count_;
+        self->run_query(handler, request, std::move(caller), std::move(callback));
+      });
+}
+
 void ShardLeader::run_query(const Registry::Handler& handler, const pb::MetaRequest& request,
                             Caller caller, MetaCallback callback) {
-  const auto snapshot = store_->get_snapshot();
+  auto snapshot = store_->get_snapshot();
+  if (handler.is_long_query) snapshot = snapshot->create_batch_reader();
   const auto cluster = node_.maps->get_view();
   QueryContext context{*snapshot, *cluster, shard_, get_wall_time_ns(), std::move(caller)};
   pb::MetaReply reply = make_reply(handler.query(context, request.body()));
@@ -348,7 +376,7 @@ void ShardLeader::finish_command(AppliedCommand& applied, TimePoint now) {
   if (command && command->request.priority() != pb::PRIORITY_FOREGROUND) {
     background_commands_.release_cost(command->admitted_cost);
     background_commands_.record_cost(applied.operation, applied.apply_time);
-  } else {
+  } else if (is_user_command(applied)) {
     background_commands_.record_foreground_command(now);
   }
 

@@ -34,7 +34,7 @@ class ShardLeader : public std::enable_shared_from_this<ShardLeader> {
   void tick();
   uint64_t get_term() const { return term_; }
 
-  /// Executes an authorized request. A query runs on the calling thread.
+  /// Executes an authorized request. A short query runs on the calling thread.
   void execute_request(const Registry::Handler& handler, pb::MetaRequest request,
                        const std::string& caller_name, MetaCallback callback);
   void submit_command(pb::MetaRequest request, MetaCallback callback);
@@ -65,6 +65,8 @@ class ShardLeader : public std::enable_shared_from_this<ShardLeader> {
 
   void serve_read(const Registry::Handler& handler, pb::MetaRequest request, Caller caller,
                   MetaCallback callback);
+  void post_query(const Registry::Handler& handler, pb::MetaRequest request, Caller caller,
+                  MetaCallback callback);
   void run_query(const Registry::Handler& handler, const pb::MetaRequest& request, Caller caller,
                  MetaCallback callback);
   void propose_command(CommandPointer command);
@@ -91,6 +93,9 @@ class ShardLeader : public std::enable_shared_from_this<ShardLeader> {
   const std::shared_ptr<raft::Group> group_;
   const std::shared_ptr<const RocksStore> store_;
   std::vector<std::shared_ptr<ServiceRunner>> services_;
+  std::array<WorkerPool::Strand, 4> query_strands_;  // For long queries, in turn.
+  std::atomic<size_t> next_query_strand_ = 0;
+  std::atomic<size_t> queued_query_count_ = 0;
 
   client::DeferringMutex mutex_;
   bool is_stopped_ = false;
