@@ -16,6 +16,8 @@ namespace {
 constexpr int kMaxSpinningReceivers = 2;
 /// While cores are idle, this many times more receivers spin, each this many times longer.
 constexpr int kIdleMachineSpinFactor = 2;
+/// How long a parked thread keeps its request buffer of over 1 MiB.
+constexpr Duration kBufferRetention = 10s;
 
 /// On a small machine, spinning would take the core that the application needs.
 Duration choose_spin_duration() {
@@ -75,7 +77,7 @@ bool WorkerPool::receive_request(fuse_buf& buffer) {
       if (is_idle) std::this_thread::yield();
       continue;
     }
-    if (!try_park()) {
+    if (!try_park(buffer)) {
       std::array<pollfd, 2> sources{
           {{fuse_session_fd(session_), POLLIN}, {stop_event_.get(), POLLIN}}};
       poll(sources.data(), sources.size(), -1);
@@ -85,13 +87,16 @@ bool WorkerPool::receive_request(fuse_buf& buffer) {
   return false;
 }
 
-bool WorkerPool::try_park() {
+bool WorkerPool::try_park(fuse_buf& buffer) {
   int count = receiver_count_;
   if (count <= 1) return false;
   std::unique_lock lock(mutex_);
   if (!receiver_count_.compare_exchange_strong(count, count - 1)) return true;
   const auto worker = parked_workers_.emplace_back(std::make_shared<ParkedWorker>());
-  worker->resumed.wait(lock, [&] { return worker->is_resumed || is_stopping_; });
+  const auto should_resume = [&] { return worker->is_resumed || is_stopping_; };
+  if (worker->resumed.wait_for(lock, kBufferRetention, should_resume)) return true;
+  free(std::exchange(buffer.mem, nullptr));  // The next receive allocates one.
+  worker->resumed.wait(lock, should_resume);
   return true;
 }
 

@@ -36,7 +36,7 @@ class WorkerPool {
   /// Returns false once the pool stops or the session ends.
   bool receive_request(fuse_buf& buffer);
   /// Sleeps until add_receiver selects this thread, unless it is the only receiver.
-  bool try_park();
+  bool try_park(fuse_buf& buffer);
   void add_receiver();
 
   fuse_session* const session_;
