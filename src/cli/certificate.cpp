@@ -1,5 +1,3 @@
-#include <charconv>
-
 #include "cli/command.h"
 #include "cli/output.h"
 #include "client/operations/security.h"
@@ -65,22 +63,15 @@ Status show_certificate(const CertificateOptions& options) {
       TRY(rpc::parse_identity(TRY(rpc::load_key_pair(options.directory)).certificate_pem));
   const std::string name = escape_text(identity.name);
   const std::string role(rpc::get_role_name(identity.role));
-  const std::string serial = fmt::format("{:016x}", identity.serial);
+  const std::string serial = rpc::format_serial(identity.serial);
   options.is_json ? print_json({{"name", name}, {"role", role}, {"serial", serial}})
                   : print_table({{"name", name}, {"role", role}, {"serial", serial}});
   return {};
 }
 
 Status revoke_certificate(const CertificateOptions& options) {
-  uint64_t serial = 0;
-  const char* end = options.serial.data() + options.serial.size();
-  if (const auto result = std::from_chars(options.serial.data(), end, serial, 16);
-      result.ec != std::errc() || result.ptr != end) {
-    return make_error(ErrorCode::kInvalidArgument, "SERIAL '{}' is not up to 16 hexadecimal digits",
-                      escape_text(options.serial));
-  }
   pb::RevokeCertificateRequest request;
-  request.set_serial(serial);
+  request.set_serial(TRY(rpc::parse_serial(options.serial)));
   request.set_is_revoked(!options.is_undo);
   auto client = TRY(mount::ControlClient::connect(options.mount_path));
   TRY(client.call(op::kRevokeCertificate, kRootShard, request));

@@ -3,6 +3,7 @@
 #include "client/operations/security.h"
 #include "common/text.h"
 #include "mount/control_client.h"
+#include "rpc/credentials.h"
 
 namespace exnode::cli {
 namespace {
@@ -43,8 +44,8 @@ Status list_restrictions(const ClientOptions& options) {
                     restriction.squashes_root() ? "yes" : "no"});
   }
   for (const uint64_t serial : cluster->get_map().revoked_serials()) {
-    document["revoked_serials"].push_back(fmt::format("{:016x}", serial));
-    rows.push_back({fmt::format("certificate {:016x}", serial), "yes", "-"});
+    document["revoked_serials"].push_back(rpc::format_serial(serial));
+    rows.push_back({"certificate " + rpc::format_serial(serial), "yes", "-"});
   }
   options.is_json ? print_json(document) : print_table(rows);
   return {};

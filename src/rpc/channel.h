@@ -24,8 +24,6 @@ struct ChannelOptions {
   /// See ServerOptions.
   bool is_data_channel = false;
   bool encrypt_remote_data = true;
-  /// Called on an I/O thread for each new connection, and about once a second while it is open.
-  std::function<bool(const Identity&)> is_revoked;
   /// While more bytes than this await transmission, calls fail with kBusy and send() drops.
   size_t max_queued_bytes = 256 * kMiB;
   /// A connection with outstanding requests is pinged when it is silent, and closed (its calls fail
@@ -35,7 +33,8 @@ struct ChannelOptions {
 
 /// A thread-safe, multiplexed connection to one server. It connects on first use and again after a
 /// failure. Requests arrive in the order of the calls, and are never retransmitted: those of a
-/// failed connection end with kUnavailable, and later ones use a new connection.
+/// failed connection end with kUnavailable, and later ones use a new connection. A revoked
+/// server is unavailable, at the latest about a second after it joins the credentials' list.
 class Channel {
  public:
   /// `address` is "HOST:PORT". Does no I/O.

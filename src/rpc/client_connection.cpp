@@ -68,14 +68,22 @@ void ClientConnection::connect_to(std::vector<tcp::endpoint> endpoints) {
 
 bool ClientConnection::send_request(uint64_t call_id, OutgoingFrame& frame, PendingCall* call) {
   bool needs_earlier_sweep = false;
+  Status verdict;
   {
     const std::lock_guard lock(calls_mutex_);
     if (is_closed()) return false;
+    // No sweep has checked the server while the connection was idle.
+    if (sweep_time_ == TimePoint::max()) idle_verdict_ = check_peer(get_peer());
+    verdict = idle_verdict_;
     has_unanswered_request_ = true;
     const TimePoint deadline = call != nullptr ? call->deadline : TimePoint::max() - 1s;
     needs_earlier_sweep = deadline + kMinSweepInterval < sweep_time_;
     if (needs_earlier_sweep) sweep_time_ = TimePoint::min();
     if (call != nullptr) calls_.emplace(call_id, std::move(*call));
+  }
+  if (!verdict) {
+    get_loop().post([self = share(this), cause = verdict.error()] { self->close(cause); });
+    return true;
   }
   send_frame(std::move(frame));
   if (needs_earlier_sweep) get_loop().post([self = share(this)] { self->schedule_sweep(); });
@@ -88,8 +96,8 @@ Status ClientConnection::check_peer(const Identity& peer) {
     return make_error(ErrorCode::kPermissionDenied, "server '{}' has the unexpected role {}",
                       peer.name, get_role_name(peer.role));
   }
-  if (options.is_revoked && options.is_revoked(peer)) {
-    return make_error(ErrorCode::kPermissionDenied, "the certificate of server '{}' is revoked",
+  if (target_->credentials.get_revocations().contains(peer.serial)) {
+    return make_error(ErrorCode::kUnavailable, "the certificate of server '{}' is revoked",
                       peer.name);
   }
   return {};
@@ -178,8 +186,7 @@ Status ClientConnection::check_liveness(TimePoint now) {
 void ClientConnection::schedule_sweep() {
   const std::lock_guard lock(calls_mutex_);
   const TimePoint now = Clock::now();
-  if (calls_.empty() && !has_unanswered_request_ && !ping_time_ && !target_->options.is_revoked &&
-      is_established()) {
+  if (calls_.empty() && !has_unanswered_request_ && !ping_time_ && is_established()) {
     sweep_time_ = TimePoint::max();
     return;
   }

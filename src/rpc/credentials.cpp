@@ -4,10 +4,12 @@
 #include <openssl/x509v3.h>
 #include <spdlog/spdlog.h>
 
+#include <charconv>
 #include <mutex>
 
 #include "common/file.h"
 #include "common/random.h"
+#include "common/text.h"
 #include "rpc/openssl_support.h"
 
 namespace exnode::rpc {
@@ -24,6 +26,7 @@ constexpr size_t kMaxNameSize = 64;  // The X.509 limit on a common name.
 constexpr const char* kAuthorityFile = "ca.pem";
 constexpr const char* kCertificateFile = "certificate.pem";
 constexpr const char* kKeyFile = "key.pem";
+constexpr const char* kRevocationFile = "revoked_serials";
 
 Bio open_text(const std::string& text) {
   return Bio(BIO_new_mem_buf(text.data(), static_cast<int>(text.size())));
@@ -142,6 +145,16 @@ Result<Identity> parse_identity(const X509* certificate) {
   return identity;
 }
 
+std::string format_serial(uint64_t serial) { return fmt::format("{:016x}", serial); }
+
+Result<uint64_t> parse_serial(std::string_view text) {
+  uint64_t serial = 0;
+  const auto [end, error] = std::from_chars(text.begin(), text.end(), serial, 16);
+  if (error == std::errc() && end == text.end()) return serial;
+  return make_error(ErrorCode::kInvalidArgument,
+                    "serial number '{}' is not up to 16 hexadecimal digits", escape_text(text));
+}
+
 Result<KeyPair> create_authority() {
   const auto authority =
       TRY(prepare_certificate(fmt::format("exnode CA {:016x}", generate_random_id())));
@@ -204,7 +217,7 @@ struct Credentials::Source {
                           identity.name);
       }
       TRY(check_own_chain(loaded->tls_context_.get()));
-      spdlog::info("reloaded the credentials, serial={:016x}", stated.serial);
+      spdlog::info("reloaded the credentials, serial={}", format_serial(stated.serial));
     }
     tls_context = loaded->tls_context_;
     identity = stated;
@@ -225,6 +238,7 @@ Result<Credentials> Credentials::load(const std::filesystem::path& directory) {
   source->directory = std::filesystem::absolute(directory);
   TRY(source->reload_files());
   Credentials credentials(nullptr, source->identity);
+  credentials.revocations_ = TRY(RevocationList::load(source->directory / kRevocationFile));
   credentials.source_ = std::move(source);
   return credentials;
 }

@@ -6,6 +6,7 @@
 #include <string>
 
 #include "common/error.h"
+#include "rpc/revocation_list.h"
 #include "rpc/role.h"
 
 struct ssl_ctx_st;
@@ -18,6 +19,10 @@ struct Identity {
   Role role = Role::kMount;
   uint64_t serial = 0;  ///< Random and unique; identifies the certificate for revocation.
 };
+
+/// Returns 16 hexadecimal digits.
+std::string format_serial(uint64_t serial);
+Result<uint64_t> parse_serial(std::string_view text);
 
 /// A certificate and its private key in PEM format.
 struct KeyPair {
@@ -42,10 +47,12 @@ Status save_credentials(const std::filesystem::path& directory, const KeyPair& a
 /// Reads certificate.pem and key.pem from `directory`.
 Result<KeyPair> load_key_pair(const std::filesystem::path& directory);
 
-/// A process's certificate, its key and the CAs that it trusts. Cheap to copy; thread-safe.
+/// A process's certificate, its key, the CAs that it trusts and the servers that it refuses. Cheap
+/// to copy; thread-safe.
 class Credentials {
  public:
-  /// Reads ca.pem, certificate.pem and key.pem from `directory`, now and for each new connection.
+  /// Reads ca.pem, certificate.pem and key.pem from `directory`, now and for each new connection,
+  /// and revoked_serials once.
   static Result<Credentials> load(const std::filesystem::path& directory);
   /// `authority_pem` holds one or more certificates.
   static Result<Credentials> create(const std::string& authority_pem, const KeyPair& key_pair);
@@ -56,6 +63,8 @@ class Credentials {
   const Identity& get_identity() const { return identity_; }
   /// Uses the directory's current files, or the last usable ones.
   std::shared_ptr<ssl_ctx_st> get_tls_context() const;
+  /// Returns the list that all copies share. Every Channel refuses the servers on it.
+  RevocationList& get_revocations() const { return *revocations_; }
 
  private:
   struct Source;
@@ -66,6 +75,7 @@ class Credentials {
   std::shared_ptr<ssl_ctx_st> tls_context_;
   Identity identity_;
   std::shared_ptr<Source> source_;  ///< Null unless loaded from a directory.
+  std::shared_ptr<RevocationList> revocations_ = std::make_shared<RevocationList>();
 };
 
 }  // namespace exnode::rpc

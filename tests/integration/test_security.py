@@ -4,6 +4,7 @@ import errno
 import fcntl
 import os
 import subprocess
+from concurrent.futures import ThreadPoolExecutor, wait
 
 import pytest
 from support import MIB, generate_bytes
@@ -90,6 +91,44 @@ def test_a_daemon_keeps_its_credentials_while_the_files_are_unusable(cluster):
                "the node reports the key")
     wait_until(lambda: run_exnode_json("status", cwd=cluster.mounts[0])["health"] == "ok", 30,
                "the cluster is healthy")
+
+
+def test_clients_refuse_a_revoked_depot_also_after_a_restart(cluster):
+    content = generate_bytes(4 * MIB, 1)
+    (cluster.mounts[0] / "data").write_bytes(content)
+    depots = cluster.list_processes(tier="ssd")
+    serials = sorted(get_serial(cluster, depot["name"]) for depot in depots)
+    for serial in serials:
+        run_exnode("certificate", "revoke", serial, cwd=cluster.mounts[0])
+    clients = [process for process in cluster.list_processes() if process not in depots]
+    lists = [cluster.directory / "config" / row["name"] / "revoked_serials" for row in clients]
+    wait_until(lambda: all(path.exists() and path.read_text().split() == serials for path in lists),
+               30, "every other process has saved the serial numbers")
+
+    reader = cluster.list_processes(role="mount")[1]
+    cluster.kill_processes([reader])
+    cluster.start_processes([reader])
+    with ThreadPoolExecutor() as executor:
+        reading = executor.submit((cluster.mounts[1] / "data").read_bytes)
+        assert not wait([reading], timeout=2).done
+        for depot in depots:
+            issue_certificate(cluster, cluster.directory / "authority", depot)
+        assert reading.result(60) == content
+
+
+def test_a_starting_mount_refuses_revoked_metadata_nodes(cluster):
+    mount = cluster.list_processes(role="mount")[1]
+    cluster.kill_processes([mount])
+    nodes = cluster.list_processes(role="meta")
+    path = cluster.directory / "config" / mount["name"] / "revoked_serials"
+    path.write_text("".join(get_serial(cluster, node["name"]) + "\n" for node in nodes))
+    with ThreadPoolExecutor() as executor:
+        starting = executor.submit(cluster.start_processes, [mount])
+        assert not wait([starting], timeout=2).done
+        issue_certificate(cluster, cluster.directory / "authority", nodes[0])
+        starting.result(60)
+    wait_until(lambda: path.read_text() == "", 30, "the cluster map has replaced the list")
+    (cluster.mounts[1] / "data").write_bytes(b"x")
 
 
 def test_a_revoked_mount_loses_its_connections_sessions_and_locks(cluster):

@@ -36,6 +36,10 @@ void NodeMonitor::tick() {
     std::vector<std::string> addresses;
     for (const auto& node : view->get_map().meta_nodes()) addresses.push_back(node.address());
     set_addresses(addresses);
+    const auto& serials = view->get_map().revoked_serials();
+    const Status status =
+        context_.credentials.get_revocations().replace_serials({serials.begin(), serials.end()});
+    if (!status) spdlog::warn("a restart will forget the revoked certificates: {}", status.error());
   }
   const TimePoint now = Clock::now();
   for (const auto& [address, node] : nodes_) {

@@ -29,7 +29,7 @@ class NodeMonitor {
   NodeMonitor(ClientContext& context, Observer& observer,
               const std::vector<std::string>& seed_addresses);
 
-  /// Follows the map's list of nodes, reopens failed heartbeats and probes silent nodes.
+  /// Follows the map's nodes and revocations, reopens failed heartbeats and probes silent nodes.
   void tick();
   /// Returns the node that announced the highest term.
   Route find_route(ShardId shard) const;

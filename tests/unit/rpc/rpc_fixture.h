@@ -37,7 +37,9 @@ class RpcFixture : public testing::Test {
 
   void start_server(ServerOptions options = {}, const std::string& address = "127.0.0.1:0") {
     server_.reset();
-    server_.emplace(server_runtime_, issue_credentials(Role::kDepot), std::move(options));
+    const Credentials credentials = issue_credentials(Role::kDepot);
+    server_serial_ = credentials.get_identity().serial;
+    server_.emplace(server_runtime_, credentials, std::move(options));
     server_->add_handler(kEcho, [](const Identity&, const pb::Extent& request, Buffer payload,
                                    Responder<pb::Extent> responder) {
       responder.respond(request, {std::move(payload)});
@@ -79,6 +81,7 @@ class RpcFixture : public testing::Test {
   }
 
   std::mutex mutex_;
+  uint64_t server_serial_ = 0;
   Identity last_peer_;
   std::vector<uint64_t> held_offsets_;
   std::vector<Responder<pb::Extent>> held_responders_;  // These outlive the runtimes.

@@ -1,5 +1,6 @@
 #include <arpa/inet.h>
 #include <fcntl.h>
+#include <gmock/gmock.h>
 #include <poll.h>
 
 #include "rpc/address.h"
@@ -95,6 +96,30 @@ TEST_F(SecurityTest, RevocationClosesOpenConnectionsAndRefusesNewOnes) {
   EXPECT_EQ(call.get().error().code, ErrorCode::kUnavailable);
   EXPECT_EQ(channel.call(kEcho, {}, kLongTimeout).error().code, ErrorCode::kPermissionDenied);
   EXPECT_TRUE(connect().call(kEcho, {}, kLongTimeout));
+}
+
+TEST_F(SecurityTest, ChannelsRefuseARevokedServer) {
+  start_server();
+  const Credentials credentials = issue_credentials(Role::kMount);
+  Channel idle_channel(client_runtime_, credentials, server_->get_address(),
+                       {.silence_timeout = 500ms});
+  Channel busy_channel(client_runtime_, credentials, server_->get_address());
+  ASSERT_TRUE(idle_channel.call(kEcho, {}, kLongTimeout));
+  auto call = start_held_call(busy_channel);
+  ASSERT_TRUE(wait_until([&] { return get_held_count() == 1; }));
+  std::this_thread::sleep_for(300ms);  // The idle channel's last sweep has run.
+
+  RevocationList& revocations = credentials.get_revocations();
+  ASSERT_TRUE(revocations.replace_serials({server_serial_}));
+  EXPECT_THAT(call.get().error().message, testing::HasSubstr("is revoked"));
+  for (Channel* channel : {&idle_channel, &busy_channel}) {
+    const auto reply = channel->call(kEcho, {}, kLongTimeout);
+    ASSERT_FALSE(reply);
+    EXPECT_EQ(reply.error().code, ErrorCode::kUnavailable);
+    EXPECT_THAT(reply.error().message, testing::HasSubstr("is revoked"));
+  }
+  ASSERT_TRUE(revocations.replace_serials({}));
+  EXPECT_TRUE(idle_channel.call(kEcho, {}, kLongTimeout));
 }
 
 TEST_F(SecurityTest, ClosesSilentAndNonTlsConnections) {
