@@ -58,8 +58,11 @@ void set_socket_option(int socket, int level, int option, int value) {
 
 }  // namespace
 
-Transport::Transport(FileDescriptor socket, const Credentials& credentials, bool is_server)
-    : socket_(std::move(socket)), tls_(SSL_new(credentials.get_tls_context().get())) {
+Transport::Transport(FileDescriptor socket, const Credentials& credentials, bool is_server,
+                     uint64_t records_per_key)
+    : socket_(std::move(socket)),
+      records_per_key_(records_per_key),
+      tls_(SSL_new(credentials.get_tls_context().get())) {
   CHECK(tls_ != nullptr);
   set_socket_option(socket_.get(), IPPROTO_TCP, TCP_NODELAY, 1);
   // The kernel drops a connection whose peer has vanished or stopped reading for a minute.
@@ -182,7 +185,7 @@ Result<size_t> Transport::write_zero_copy(std::span<iovec> parts) {
   const FileDescriptor write_end(ends[1]);
   if (!has_pipe || fcntl(write_end.get(), F_SETPIPE_SZ, kPipeSize) < 0) return send_parts(parts);
   const ssize_t piped_size = vmsplice(write_end.get(), parts.data(), parts.size(), 0);
-  if (piped_size < 0) return make_socket_error(errno);
+  if (piped_size < 0) return send_parts(parts);  // Some containers' seccomp filters refuse it.
   return check_sent_size(splice(read_end.get(), nullptr, socket_.get(), nullptr, piped_size, 0));
 }
 
@@ -194,9 +197,6 @@ Result<size_t> Transport::send_parts(std::span<iovec> parts, int flags) {
 Result<size_t> Transport::encrypt_parts(std::span<const iovec> parts) {
   const std::lock_guard lock(tls_mutex_);
   ERR_clear_error();
-  const auto encrypt = [&](std::string_view bytes) {
-    return check_tls_result(SSL_write(tls_.get(), bytes.data(), static_cast<int>(bytes.size())));
-  };
   size_t offered_size = 0;
   for (const iovec& part : parts) offered_size += part.iov_len;
   new_ciphertext_.reserve(std::min(offered_size, kTlsBatchSize) + kMaxTlsBatchOverhead);
@@ -210,18 +210,26 @@ Result<size_t> Transport::encrypt_parts(std::span<const iovec> parts) {
     while (!bytes.empty()) {
       const size_t size = std::min(bytes.size(), kTlsRecordSize - record_size);
       if (size == kTlsRecordSize) {
-        TRY(encrypt(bytes.substr(0, size)));
+        TRY(encrypt_record(bytes.substr(0, size)));
       } else {
         record_size += bytes.copy(&record[record_size], size);
       }
       if (record_size == kTlsRecordSize)
-        TRY(encrypt({record.data(), std::exchange(record_size, 0)}));
+        TRY(encrypt_record({record.data(), std::exchange(record_size, 0)}));
       bytes.remove_prefix(size);
     }
   }
-  if (record_size > 0) TRY(encrypt({record.data(), record_size}));
+  if (record_size > 0) TRY(encrypt_record({record.data(), record_size}));
   collect_ciphertext();
   return total_size;
+}
+
+Status Transport::encrypt_record(std::string_view bytes) {
+  if (++record_count_ % records_per_key_ == 0 &&
+      SSL_key_update(tls_.get(), SSL_KEY_UPDATE_NOT_REQUESTED) != 1) {
+    return make_openssl_error(ErrorCode::kUnavailable, "cannot update the TLS key");
+  }
+  return check_tls_result(SSL_write(tls_.get(), bytes.data(), static_cast<int>(bytes.size())));
 }
 
 void Transport::collect_ciphertext() {

@@ -18,7 +18,12 @@ namespace exnode::rpc {
 /// plaintext. After the handshake, one reader and one writer may use it concurrently.
 class Transport {
  public:
-  Transport(FileDescriptor socket, const Credentials& credentials, bool is_server);
+  /// RFC 8446, section 5.5, allows 2^24.5 records under one AES-GCM key, which a stream reaches in
+  /// minutes. OpenSSL does not change the key by itself.
+  static constexpr uint64_t kRecordsPerKey = uint64_t{1} << 23;
+
+  Transport(FileDescriptor socket, const Credentials& credentials, bool is_server,
+            uint64_t records_per_key = kRecordsPerKey);
 
   int get_descriptor() const { return socket_.get(); }
 
@@ -53,12 +58,15 @@ class Transport {
  private:
   Result<size_t> send_parts(std::span<iovec> parts, int flags = 0);
   Result<size_t> encrypt_parts(std::span<const iovec> parts);
+  Status encrypt_record(std::string_view bytes);
   Result<size_t> decrypt_into(std::span<char> output);
   void collect_ciphertext();
   Status flush_handshake();
   Status check_tls_result(int result);
 
   FileDescriptor socket_;
+  const uint64_t records_per_key_;
+  uint64_t record_count_ = 0;
   std::mutex tls_mutex_;        // An SSL object does not allow a concurrent read and write.
   std::string new_ciphertext_;  // The output of tls_.
   OpensslPointer<SSL, SSL_free> tls_;

@@ -57,7 +57,10 @@ void JobScanner::advance(JobId id) {
     if (!queue.is_purged() && job.pending_step_count == 0) propose_step(id, op::kPurgeJob, request);
     return;
   }
-  if (!is_discovering(queue) || queue.spec().is_paused()) return;
+  if (!is_discovering(queue) || queue.spec().is_paused()) {
+    job.round.reset();  // Its inodes may leave the tree before the job resumes.
+    return;
+  }
   advance_scan(id);
   if (get_length(queue.forwards()) > 0 && job.pending_forward_count == 0) send_forwards(id);
 }

@@ -56,6 +56,7 @@ class LogDirectory final : public LogDevice {
     if (error) {
       return make_error(ErrorCode::kIo, "list {}: {}", directory_.native(), error.message());
     }
+    if (!descriptors_.empty()) TRY(drop_cached_pages(descriptors_.rbegin()->first));
     // A killed process may have left a rename unsynced.
     return sync_directory(directory_);
   }
@@ -131,6 +132,14 @@ class LogDirectory final : public LogDevice {
     uint64_t file = 0;
     std::from_chars(stem.data(), stem.data() + stem.size(), file);
     return path == get_path(file) ? open_descriptor(file) : Status{};
+  }
+
+  /// Makes recovery read what the device holds. After a failed sync, Linux keeps the unwritten
+  /// pages as clean ones, which no later sync writes.
+  Status drop_cached_pages(uint64_t file) {
+    TRY(write_file(file, 0, {}));
+    posix_fadvise(get_descriptor(file), 0, 0, POSIX_FADV_DONTNEED);
+    return {};
   }
 
   Status open_descriptor(uint64_t file) {

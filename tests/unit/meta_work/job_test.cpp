@@ -2,6 +2,7 @@
 
 #include "client/operations/namespace_internal.h"
 #include "meta/namespace/directory_table.h"
+#include "meta/namespace/inode_table.h"
 #include "meta/work/job_discovery.h"
 #include "meta/work/scan_round.h"
 #include "work_fixture.h"
@@ -140,6 +141,46 @@ TEST_F(JobTest, BoundedScanRoundsListEachFileOnceAndInInodeOrder) {
   EXPECT_EQ(get_length(find_queue(store, make_job_queue_id(kJob)).value().scans()), 0);
   std::ranges::sort(files);
   EXPECT_EQ(files, expected_files);
+}
+
+TEST_F(JobTest, FileThatLeavesTheTreeDuringAPauseKeepsItsPolicy) {
+  const InodeId tree = create_directory(kRootInode, "tree", 1);
+  std::vector<Entry> files;
+  for (int index = 0; index < 32 * op::kMaxInodesPerCommand; ++index) {
+    const std::string name = std::to_string(index);
+    files.push_back({create_file(tree, name, 0), tree, name});
+  }
+  pb::JobTable table;
+  pb::JobSpec& spec = *table.add_jobs();
+  spec.set_id(1);
+  spec.set_policy(kCapacity);
+  spec.set_is_recursive(true);
+  table.set_last_job(spec.id());
+  const auto set_paused = [&](bool is_paused) {
+    spec.set_is_paused(is_paused);
+    table.set_version(table.version() + 100);
+    shards_.run_command(1, [&](CommandContext& context) { CHECK(set_shard_jobs(context, table)); });
+  };
+  const auto get_policy = [&](const Entry& file) {
+    return find_inode(shards_.get_store(1), file.inode)->policy();
+  };
+  set_paused(false);
+  pb::VisitRequest visit;
+  visit.set_job(spec.id());
+  visit.add_roots(tree);
+  shards_.call_async(op::kVisitInodes, 1, visit, {}, [](auto) {});
+  while (get_policy(files.front()) != kCapacity) ASSERT_TRUE(shards_.run_one_task());
+
+  set_paused(true);
+  start_rename(files.back(), create_directory(kRootInode, "outside", 1));
+  shards_.run_until_idle();
+  ASSERT_NE(files.back().directory, tree);
+  ASSERT_EQ(get_policy(files.back()), kMirror);
+  set_paused(false);
+  shards_.run_until_idle();
+
+  EXPECT_EQ(get_policy(files[files.size() - 2]), kCapacity);
+  EXPECT_EQ(get_policy(files.back()), kMirror);
 }
 
 class JobSeedTest : public JobTest, public testing::WithParamInterface<int> {};

@@ -2,6 +2,7 @@
 #include <fcntl.h>
 #include <gmock/gmock.h>
 #include <poll.h>
+#include <sys/ioctl.h>
 
 #include "rpc/address.h"
 #include "rpc/connection.h"
@@ -120,6 +121,36 @@ TEST_F(SecurityTest, ChannelsRefuseARevokedServer) {
   }
   ASSERT_TRUE(revocations.replace_serials({}));
   EXPECT_TRUE(idle_channel.call(kEcho, {}, kLongTimeout));
+}
+
+TEST_F(SecurityTest, BothEndsChangeTheirKeysWithinAStream) {
+  constexpr uint64_t kRecordsPerKey = 3;
+  std::array<int, 2> sockets{};
+  ASSERT_EQ(socketpair(AF_UNIX, SOCK_STREAM | SOCK_NONBLOCK, 0, sockets.data()), 0);
+  Transport client(FileDescriptor{sockets[0]}, issue_credentials(Role::kMount), false,
+                   kRecordsPerKey);
+  Transport server(FileDescriptor{sockets[1]}, issue_credentials(Role::kDepot), true,
+                   kRecordsPerKey);
+  for (Transport* end : {&client, &server, &client, &server})
+    ASSERT_TRUE(end->continue_handshake());
+  for (Transport* end : {&client, &server}) end->start_stream(false);
+
+  constexpr int kRecordOverhead = 22;
+  for (uint64_t record_number = 1; record_number <= 100; ++record_number) {
+    for (const auto& [sender, receiver] : {std::pair(&client, &server), {&server, &client}}) {
+      std::string message = std::to_string(record_number);
+      iovec part{message.data(), message.size()};
+      ASSERT_EQ(sender->write({&part, 1}).value(), message.size());
+      ASSERT_TRUE(sender->flush().value());
+      int ciphertext_size = 0;
+      ASSERT_EQ(ioctl(receiver->get_descriptor(), FIONREAD, &ciphertext_size), 0);
+      const bool has_key_update = ciphertext_size > std::ssize(message) + kRecordOverhead;
+      EXPECT_EQ(has_key_update, record_number % kRecordsPerKey == 0);
+      std::string received(16, '\0');
+      received.resize(receiver->read(received, {}).value().size);
+      ASSERT_EQ(received, message);
+    }
+  }
 }
 
 TEST_F(SecurityTest, ClosesSilentAndNonTlsConnections) {
