@@ -66,6 +66,21 @@ uint32_t PosixAcl::get_permissions() const {
          entries_.back().e_perm;
 }
 
+bool PosixAcl::grants_access(uint32_t access, uint32_t user, uint32_t file_group,
+                             const std::function<bool(uint32_t)>& is_member) const {
+  const uint32_t mask = get_permissions() >> 3;
+  bool has_group_entry = false;
+  for (const auto& entry : entries_) {
+    const bool is_granted = (entry.e_perm & mask & access) == access;
+    if (entry.e_tag == ACL_USER && entry.e_id == user) return is_granted;
+    if (entry.e_tag != ACL_GROUP_OBJ && entry.e_tag != ACL_GROUP) continue;
+    if (!is_member(entry.e_tag == ACL_GROUP ? entry.e_id : file_group)) continue;
+    if (is_granted) return true;
+    has_group_entry = true;
+  }
+  return !has_group_entry && (entries_.back().e_perm & access) == access;
+}
+
 void PosixAcl::set_permissions(uint32_t mode) {
   entries_.front().e_perm = mode >> 6 & 7;
   entries_[entries_.size() - 2].e_perm = mode >> 3 & 7;

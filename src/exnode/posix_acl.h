@@ -2,6 +2,7 @@
 
 #include <linux/posix_acl_xattr.h>
 
+#include <functional>
 #include <vector>
 
 #include "common/error.h"
@@ -23,6 +24,10 @@ class PosixAcl {
   bool is_equivalent_to_mode() const { return entries_.size() <= 3; }
   /// Returns the nine permission bits that a non-empty list implies.
   uint32_t get_permissions() const;
+  /// Returns whether a non-empty list grants all `access` bits to `user`, who is not the owner.
+  /// `file_group` is the file's group, and `is_member` tells whether `user` is in a group.
+  bool grants_access(uint32_t access, uint32_t user, uint32_t file_group,
+                     const std::function<bool(uint32_t)>& is_member) const;
   /// Changes a non-empty list as chmod does.
   void set_permissions(uint32_t mode);
 

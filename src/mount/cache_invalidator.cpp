@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "client/meta/reserved_lease_keys.h"
+
 namespace exnode::mount {
 namespace {
 
@@ -64,13 +66,14 @@ void CacheInvalidator::revoke(std::vector<LeaseKey> keys, std::function<void()> 
   std::vector<std::pair<InodeId, RevocationHold>> inodes;
   std::vector<std::pair<LeaseKey, RevocationHold>> entries;
   for (LeaseKey& key : keys) {
+    if (key == client::make_permissions_key(key.inode)) key.name.clear();
     const TimePoint deadline = timeouts_.get_deadline(key);
     if (!key.name.empty() && !timeouts_.is_being_mutated(key)) timeouts_.mark_shared(key.inode);
     if (key.name.empty()) {
       // The kernel caches ACLs with no timeout, so attributes are invalidated even after theirs.
       inodes.emplace_back(key.inode, hold_until(std::max(deadline, now + kMaxKernelTimeout)));
-      if (timeouts_.revoke_inode(key.inode) || pages_.find_open_file(key.inode)) {
-        refresh_files({key.inode}, hold_until(now + kPageRevocationTimeout));
+      if (const auto scope = find_missing_lease(key.inode)) {
+        refresh_files({key.inode}, hold_until(now + kPageRevocationTimeout), *scope);
       }
     } else if (deadline > now && timeouts_.is_being_mutated(key)) {
       expire_entry(std::move(key));
@@ -88,6 +91,15 @@ void CacheInvalidator::revoke(std::vector<LeaseKey> keys, std::function<void()> 
       });
     }
   });
+}
+
+std::optional<CacheInvalidator::LeaseScope> CacheInvalidator::find_missing_lease(InodeId inode) {
+  const auto file = pages_.find_open_file(inode);
+  if (timeouts_.revoke_inode(inode) || (file && (!file->is_write_only() || file->has_pages())))
+    return LeaseScope::kRecord;
+  if (!file || names_.get_remaining_lease(inode, LeaseScope::kPermissions) > 0s)
+    return std::nullopt;
+  return LeaseScope::kPermissions;
 }
 
 void CacheInvalidator::drop_pages(InodeId inode, RevocationHold hold) {
@@ -134,24 +146,25 @@ void CacheInvalidator::invalidate_attributes(InodeId inode, RevocationHold hold)
 }
 
 void CacheInvalidator::refresh_files(std::vector<InodeId> inodes, RevocationHold hold,
-                                     int attempt) {
+                                     LeaseScope scope, int attempt) {
   {
     const std::lock_guard lock(mutex_);
     ++call_count_;
   }
   names_.lease_inodes(
-      inodes, [this, inodes, hold, attempt](const pb::GetInodesReply& reply) mutable {
+      inodes, scope, [this, inodes, hold, scope, attempt](const pb::GetInodesReply& reply) mutable {
         absl::flat_hash_set<InodeId> missing_inodes(inodes.begin(), inodes.end());
         std::vector<InodeId> unleased_inodes;
         for (const pb::Inode& record : reply.inodes()) {
           missing_inodes.erase(record.id());
-          if (!names_.get_cache().find_inode(record.id())) unleased_inodes.push_back(record.id());
+          if (names_.get_remaining_lease(record.id(), scope) == 0s)
+            unleased_inodes.push_back(record.id());
           page_revocations_.post_task(record.id(), hold, [this, record] {
             synchronizer_.synchronize_inode(record, stop_token_);
           });
         }
         if (!unleased_inodes.empty() && attempt < client::NamespaceClient::kMaxLeaseAttempts) {
-          refresh_files(std::move(unleased_inodes), hold, attempt + 1);
+          refresh_files(std::move(unleased_inodes), hold, scope, attempt + 1);
         }
         for (const InodeId inode : missing_inodes) drop_pages(inode, hold);
         hold.reset();
@@ -180,7 +193,10 @@ void CacheInvalidator::check_open_files() {
     } else if (file.has_pages() && remaining < 2 * kCheckInterval) {
       post_check_task(file.inode, [this, inode = file.inode] { pages_.drop_pages(inode); });
     }
-    if (remaining >= kRenewalMargin) continue;
+    if (remaining >= kRenewalMargin ||
+        (file.is_write_only() &&
+         names_.get_remaining_lease(file.inode, LeaseScope::kPermissions) >= kRenewalMargin))
+      continue;
     std::unique_lock lock(mutex_);
     if (!refreshing_inodes_.insert(file.inode).second) continue;
     lock.unlock();

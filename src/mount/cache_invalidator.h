@@ -45,12 +45,16 @@ class CacheInvalidator final : public client::LeaseListener {
  private:
   /// The revocation completes when its last copy is destroyed, or at its deadline.
   using RevocationHold = std::shared_ptr<void>;
+  using LeaseScope = client::NamespaceClient::LeaseScope;
 
   RevocationHold start_revocation(std::function<void()> done, TimePoint deadline);
+  /// Returns the lease that the kernel's use of `inode` needs after a revocation, if it lacks one.
+  std::optional<LeaseScope> find_missing_lease(InodeId inode);
   void drop_pages(InodeId inode, RevocationHold hold);
   void invalidate_attributes(InodeId inode, RevocationHold hold);
   /// Leases `inodes` of one shard again, and brings the kernel's pages and attributes up to date.
-  void refresh_files(std::vector<InodeId> inodes, RevocationHold hold, int attempt = 1);
+  void refresh_files(std::vector<InodeId> inodes, RevocationHold hold,
+                     LeaseScope scope = LeaseScope::kRecord, int attempt = 1);
   /// What remains of a revocation once all pages but those of waiting READs have been dropped.
   void synchronize_attributes(InodeId inode);
   void check_open_files();

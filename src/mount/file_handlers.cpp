@@ -143,6 +143,7 @@ Status prepare_write(Request& request, InodeId inode) {
   client::NamespaceClient& names = request.mount.names;
   if (const auto cached = names.get_cache().find_inode(inode))
     return clear_privileges(request, *cached->record);
+  if (names.is_known_unprivileged(inode)) return {};
   return clear_privileges(request, TRY(names.lease_inode(inode, request.get_stop_token())));
 }
 

@@ -29,6 +29,7 @@ class PageCache {
     uint64_t last_fill = 0;                ///< A sequence number from Stripe::fill_count.
     uint64_t last_dropped_fill = 0;        ///< The last fill that a completed drop has covered.
 
+    bool is_write_only() const { return writer_count > 0 && reader_count == 0; }
     bool has_pages() const { return last_fill > last_dropped_fill; }
   };
   /// To the contents of a regular file; a directory handle has none.

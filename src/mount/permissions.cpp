@@ -1,16 +1,14 @@
 #include "mount/permissions.h"
 
 #include <linux/capability.h>
-#include <linux/posix_acl.h>
-#include <linux/posix_acl_xattr.h>
 #include <sys/syscall.h>
 #include <unistd.h>
 
 #include <array>
-#include <cstring>
 #include <filesystem>
 #include <fstream>
 
+#include "exnode/posix_acl.h"
 #include "mount/root_squash.h"
 
 namespace exnode::mount {
@@ -55,22 +53,12 @@ Result<bool> is_access_granted(Request& request, const pb::Inode& record, uint32
   const auto grants = [&](uint32_t bits) { return (bits & access) == access; };
   if (record.uid() == request.caller.uid) return grants(record.mode() >> 6);
   const uint32_t group_bits = record.mode() >> 3 & 7;  // With an ACL, its mask.
-  const auto acl = TRY(find_xattr(request, record, "system.posix_acl_access"));
+  const auto acl = TRY(find_xattr(request, record, kAccessAclName));
   if (!acl || group_bits == 0)
     return grants(request.is_in_group(record.gid()) ? group_bits : record.mode());
-  bool has_group_entry = false;
-  posix_acl_xattr_entry entry{};
-  for (size_t offset = sizeof(posix_acl_xattr_header); offset + sizeof entry <= acl->size();
-       offset += sizeof entry) {
-    std::memcpy(&entry, acl->data() + offset, sizeof entry);
-    if (entry.e_tag == ACL_USER && entry.e_id == request.caller.uid)
-      return grants(entry.e_perm & group_bits);
-    if (entry.e_tag != ACL_GROUP_OBJ && entry.e_tag != ACL_GROUP) continue;
-    if (!request.is_in_group(entry.e_tag == ACL_GROUP ? entry.e_id : record.gid())) continue;
-    if (grants(entry.e_perm & group_bits)) return true;
-    has_group_entry = true;
-  }
-  return !has_group_entry && grants(record.mode());
+  return TRY(PosixAcl::parse(*acl))
+      .grants_access(access, request.caller.uid, record.gid(),
+                     std::bind_front(&Request::is_in_group, &request));
 }
 
 /// Applies fs.protected_regular, which forbids O_CREAT on foreign files in shared sticky

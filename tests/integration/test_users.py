@@ -102,6 +102,23 @@ def test_new_owner_gains_control_at_once(directories, home, name, flags, change)
         os.close(target)
 
 
+def test_writer_of_a_shared_log_sees_each_new_owner_and_setuid_bit(directories, home):
+    """Another mount's writes leave this one with a lease on the permissions only."""
+    with open(home / "own", "ab", buffering=0) as file, \
+            open(directories[0] / "own", "ab", buffering=0) as other_file:
+        for user in [OTHER_USER, USER] * 15:
+            for writer in other_file, file, other_file:
+                writer.write(b"line")
+                os.fsync(writer.fileno())
+            os.chown(other_file.fileno(), user, user)
+            with act_as(user):
+                os.chmod(file.fileno(), 0o666)
+            os.chmod(other_file.fileno(), 0o4777)
+            with act_as(user):
+                file.write(b"line")
+            assert stat.S_IMODE(os.fstat(other_file.fileno()).st_mode) == 0o777
+
+
 def test_write_clears_each_setuid_bit_of_a_contended_file(directories, home):
     with open(home / "foreign", "wb", buffering=0) as file:
         for _ in range(50):

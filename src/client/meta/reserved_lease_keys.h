@@ -13,4 +13,8 @@ inline LeaseKey make_listing_key(InodeId directory) { return {directory, "/"}; }
 /// Its revocation asks the holder of the lock delegation on `inode` to return it.
 inline LeaseKey make_delegation_key(InodeId inode) { return {inode, "/locks"}; }
 
+/// The mode, owner, group and extended attributes of the regular file `inode`. Writes do not change
+/// it, so the mounts that only write to one file need not revoke each other's leases.
+inline LeaseKey make_permissions_key(InodeId inode) { return {inode, "/permissions"}; }
+
 }  // namespace exnode::client

@@ -27,6 +27,8 @@ class NamespaceClient final : public InodeSource {
   /// A grant fails when a change races with its call.
   static constexpr int kMaxLeaseAttempts = 3;
 
+  enum class LeaseScope : uint8_t { kRecord, kPermissions };
+
   explicit NamespaceClient(MetaClient& meta);
 
   Result<pb::Inode> get_inode(InodeId inode, std::stop_token stop_token) override;
@@ -36,8 +38,13 @@ class NamespaceClient final : public InodeSource {
   Result<pb::Inode> fetch_inode(InodeId inode, std::stop_token stop_token);
   /// Fetches `inodes` into the cache with leases, even if they are contended. They must be on one
   /// shard. `done` runs on an I/O thread with the records, which are none after a failure.
-  void lease_inodes(std::span<const InodeId> inodes,
+  void lease_inodes(std::span<const InodeId> inodes, LeaseScope scope,
                     std::move_only_function<void(const pb::GetInodesReply&)> done);
+  /// Returns zero without such a lease.
+  Duration get_remaining_lease(InodeId inode, LeaseScope scope);
+  /// Returns true if a lease on its permissions proves that `inode` has no setuid or setgid bit and
+  /// no extended attribute.
+  bool is_known_unprivileged(InodeId inode);
   /// Like get_inode, but obtains a lease even if `inode` is contended.
   Result<pb::Inode> lease_inode(InodeId inode, std::stop_token stop_token);
 

@@ -2,6 +2,7 @@
 
 #include <sys/stat.h>
 
+#include "client/meta/reserved_lease_keys.h"
 #include "client/operations/namespace.h"
 #include "meta/namespace/inode_table.h"
 #include "meta/namespace/usage.h"
@@ -32,6 +33,9 @@ Result<pb::MutationReply> set_attributes(CommandContext& context,
   if (request.has_mtime_ns()) inode.set_mtime_ns(request.mtime_ns());
   inode.set_ctime_ns(context.time_ns);
   store_inode(context, inode);
+  if (S_ISREG(inode.mode()) && (request.has_mode() || request.has_uid() || request.has_gid())) {
+    context.invalidated.push_back(client::make_permissions_key(inode.id()));
+  }
   return reply;
 }
 

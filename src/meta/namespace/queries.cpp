@@ -84,6 +84,13 @@ Result<pb::GetInodesReply> get_inodes(QueryContext& context, const pb::GetInodes
   return reply;
 }
 
+Result<pb::GetInodesReply> lease_permissions(QueryContext& context,
+                                             const pb::GetInodesRequest& request) {
+  auto reply = get_inodes(context, request);
+  for (auto& key : context.lease_offers) key = client::make_permissions_key(key.inode);
+  return reply;
+}
+
 /// A page ends before a locked name, whose state another shard may already have decided.
 Result<pb::ReadDirectoryReply> read_directory(QueryContext& context,
                                               const pb::ReadDirectoryRequest& request) {
@@ -161,6 +168,7 @@ void register_namespace_queries(Registry& registry) {
                             // records.
                             return request.cookie() != 0;
                           });
+  registry.add_query(op::kLeasePermissions, lease_permissions);
   registry.add_query(op::kGetAncestors, get_ancestors);
   registry.add_long_query(op::kScanInodes, scan_inode_page);
   registry.add_long_query(op::kScanEntries, scan_entry_page);

@@ -7,6 +7,7 @@
 #include <algorithm>
 #include <cerrno>
 
+#include "client/meta/reserved_lease_keys.h"
 #include "client/operations/namespace.h"
 #include "exnode/posix_acl.h"
 #include "meta/namespace/inode_table.h"
@@ -110,6 +111,8 @@ Result<pb::MutationReply> set_xattr(CommandContext& context, const pb::SetXattrR
   store_xattrs(context.store, inode, std::move(xattrs));
   inode.set_ctime_ns(context.time_ns);
   store_inode_links(context, inode, true);
+  if (S_ISREG(inode.mode()))
+    context.invalidated.push_back(client::make_permissions_key(inode.id()));
   return reply;
 }
 
