@@ -17,9 +17,13 @@ std::vector<std::string> find_source_hosts(const pb::CopyOrder& order, const Clu
       if (depot != nullptr) host_bytes[depot->host()] += segment_bytes[segment.id()];
     }
   }
+  uint64_t max_bytes = 0;
+  for (const auto& [host, byte_count] : host_bytes) max_bytes = std::max(max_bytes, byte_count);
+  // A mount interleaves a file over three segments, so a majority would be rare.
+  const uint64_t min_bytes = std::max(total_bytes / 4, max_bytes / 4 * 3);
   std::vector<std::string> hosts;
   for (const auto& [host, byte_count] : host_bytes) {
-    if (2 * byte_count > total_bytes) hosts.emplace_back(host);
+    if (byte_count >= min_bytes) hosts.emplace_back(host);
   }
   return hosts;
 }

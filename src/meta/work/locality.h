@@ -8,8 +8,8 @@
 
 namespace exnode::meta {
 
-/// Returns the hosts whose depots hold copies of more than half of the bytes that `order` reads.
-/// Only mirrors count, as a host holds one fragment of a coded segment.
+/// Returns the hosts whose depots hold the most of the bytes that `order` reads, and at least a
+/// quarter. Only mirrors count, as a host holds one fragment of a coded segment.
 std::vector<std::string> find_source_hosts(const pb::CopyOrder& order, const ClusterView& cluster);
 
 }  // namespace exnode::meta

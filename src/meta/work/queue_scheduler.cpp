@@ -15,8 +15,8 @@ constexpr uint64_t kMinOrderBytes = 16 * kMiB;
 constexpr uint64_t kLargeOrderBytes = 64 * kMiB;
 constexpr uint64_t kLargeOrdersPerBacklog = 256;
 constexpr uint64_t kMaxFragmentBytes = 64 * kMiB;
-/// Orders shrink so that the rest of a job makes this many for each migrator. The job then does not
-/// end with a few workers on large orders and the others idle.
+/// Orders shrink so that the rest of a job, and the space budget, each make this many for each
+/// migrator. Otherwise a few workers would hold large orders while the others are idle.
 constexpr uint64_t kMinOrdersPerMigrator = 8;
 /// Under a bandwidth limit, an order holds the bytes of this long.
 constexpr double kLimitedOrderSeconds = 0.25;
@@ -97,7 +97,9 @@ uint64_t QueueScheduler::get_order_size(const Queue& queue, const pb::Policy& po
   uint64_t size = std::max(
       std::clamp(record.task_bytes() / kOrdersPerBacklog, kMinOrderBytes, kLargeOrderBytes),
       record.task_bytes() / kLargeOrdersPerBacklog);
-  const uint64_t fair_size = queue.planner.get_unplanned_bytes() * get_busy_shard_count(queue) /
+  const uint64_t available_bytes =
+      std::min(queue.planner.get_unplanned_bytes(), space_budget_.get_total_limit(policy));
+  const uint64_t fair_size = available_bytes * get_busy_shard_count(queue) /
                              (kMinOrdersPerMigrator * std::max<size_t>(migrator_count, 1));
   size = std::min({size, std::max(fair_size, kMinOrderBytes),
                    policy.data_count() * kMaxFragmentBytes, space_limit});

@@ -52,6 +52,11 @@ uint64_t SpaceBudget::get_order_limit(const pb::Policy& policy) {
   return std::max(limit / get_fragment_count(policy) * policy.data_count(), stripe_size);
 }
 
+uint64_t SpaceBudget::get_total_limit(const pb::Policy& policy) const {
+  return get_shard_share(policy, *context_.get_cluster(), SpaceClass::kMigration) /
+         get_fragment_count(policy) * policy.data_count();
+}
+
 void SpaceBudget::start_order(const pb::Policy& policy, uint64_t byte_count) {
   tiers_[policy.tier()].pending_bytes += get_stored_bytes(policy, byte_count);
 }

@@ -16,6 +16,8 @@ class SpaceBudget {
 
   /// Returns the size limit of the next order, or 0 if it must wait.
   uint64_t get_order_limit(const pb::Policy& policy);
+  /// Returns the limit on all of the shard's orders together.
+  uint64_t get_total_limit(const pb::Policy& policy) const;
   void start_order(const pb::Policy& policy, uint64_t byte_count);
   void finish_order(const pb::Policy& policy, uint64_t byte_count);
 
