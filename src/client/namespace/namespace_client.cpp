@@ -229,8 +229,13 @@ template <typename Request>
 Result<pb::MutationReply> NamespaceClient::mutate(
     const op::Operation<Request, pb::MutationReply>& operation, InodeId subject,
     const Request& request, std::stop_token stop_token, Receipt& receipt) {
-  auto reply = TRY(meta_.call(operation, get_shard(subject), request,
-                              {.stop_token = std::move(stop_token), .receipt = &receipt}));
+  auto outcome = meta_.call(operation, get_shard(subject), request,
+                            {.stop_token = std::move(stop_token), .receipt = &receipt});
+  // The command may have been applied, and after ESTALE the kernel would repeat the system call.
+  if (!outcome && outcome.error().code == ErrorCode::kSessionExpired) {
+    outcome.error().code = ErrorCode::kIo;
+  }
+  auto reply = TRY(std::move(outcome));
   if (reply.has_inode()) update_changed_inode(reply.inode(), *receipt);
   for (const auto& record : reply.changed_inodes()) cache_.store_inode(record, *receipt);
   return reply;
