@@ -53,6 +53,16 @@ def pause_lease_holder(cluster: Cluster, _: int) -> Iterator[None]:
         yield
 
 
+@contextmanager
+def stop_leader_after_mount(cluster: Cluster, round_index: int, delay: float,
+                            stop_signal: int) -> Iterator[None]:
+    leader = cluster.find_leader(round_index % 2)
+    with pause_lease_holder(cluster, round_index):
+        time.sleep(delay)
+        with keep_dead(cluster, [leader], stop_signal):
+            yield
+
+
 # Name: (target in seconds, fault). The second argument of a fault is the round.
 EVENTS: dict[str, tuple[float, Fault]] = {
     "no fault": (float("inf"), lambda cluster, _: pause_processes([])),
@@ -65,6 +75,10 @@ EVENTS: dict[str, tuple[float, Fault]] = {
     "planned restart": (0.2, lambda cluster, index: keep_dead(
         cluster, [cluster.find_leader(index % 2)], signal.SIGTERM)),
     "mount paused": (CACHE_LEASE_SECONDS, pause_lease_holder),
+    "mount, restart": (CACHE_LEASE_SECONDS, lambda cluster, index: stop_leader_after_mount(
+        cluster, index, 0.5, signal.SIGTERM)),
+    "mount, kill": (2, lambda cluster, index: stop_leader_after_mount(
+        cluster, index, 2, signal.SIGKILL)),
 }
 
 

@@ -15,6 +15,8 @@ namespace {
 constexpr Duration kMinSessionTimeout = 20s;
 constexpr int kSessionTimeoutLeasePeriods = 4;
 constexpr Duration kEvictionCheckInterval = 500ms;
+/// Long enough to suspend a mount, and within the 3 s that a stopping node allows.
+constexpr Duration kMaxTransferDelay = 2s;
 constexpr size_t kMaxQueuedQueryCount = 8192;
 /// Operations below this ID concern sessions and the cluster map, and change no cached value.
 constexpr uint32_t kFirstModuleOperation = 100;
@@ -121,7 +123,7 @@ void ShardLeader::tick() {
   if (is_stopped_) return;
   leases_.tick(now);
   admit_commands(now);
-  if (start_transfer_ && now >= transfer_time_) mutex_.defer(std::exchange(start_transfer_, {}));
+  if (start_transfer_ && now >= transfer_time_) finish_transfer_notice(now);
   if (now >= next_service_tick_time_) {
     next_service_tick_time_ =
         std::max(next_service_tick_time_, now - kTickInterval / 2) + kTickInterval;
@@ -439,6 +441,7 @@ bool ShardLeader::record_heartbeat(const pb::SessionHeartbeat& heartbeat, LeaseT
   if (is_alive) {
     Liveness& liveness = session->second;
     liveness.last_heartbeat_time = std::max(liveness.last_heartbeat_time, active_time);
+    liveness.owes_heartbeat = false;
     if (liveness.is_suspended) propose_suspension(session->first, liveness, false);
   }
   const bool can_renew = is_alive && has_raft_lease && !session->second.is_suspended;
@@ -457,12 +460,32 @@ void ShardLeader::signal_session(SessionId session, op::Signal signal) {
 }
 
 void ShardLeader::announce_transfer(std::function<void()> proceed) {
-  const std::vector<SessionId> mounts = list_mount_sessions(*store_->get_snapshot());
-  if (mounts.empty()) return proceed();
   const std::lock_guard lock(mutex_);
-  for (const SessionId mount : mounts) leases_.signal_session(mount, op::Signal::kPlannedTransfer);
+  if (std::ranges::none_of(sessions_, [](const auto& entry) { return entry.second.is_mount; })) {
+    return mutex_.defer(std::move(proceed));
+  }
+  const TimePoint now = Clock::now();
   start_transfer_ = std::move(proceed);
-  transfer_time_ = Clock::now() + client::kTransferNotice;
+  transfer_deadline_ = now + kMaxTransferDelay;
+  send_transfer_notice(now);
+}
+
+void ShardLeader::send_transfer_notice(TimePoint now) {
+  transfer_time_ = now + client::kTransferNotice;
+  for (auto& [session, liveness] : sessions_) {
+    liveness.owes_heartbeat = liveness.is_mount;
+    if (liveness.is_mount) leases_.signal_session(session, op::Signal::kPlannedTransfer);
+  }
+}
+
+void ShardLeader::finish_transfer_notice(TimePoint now) {
+  // The successor would wait a whole cache lease for a silent mount that is not yet suspended.
+  const bool has_silent_mount = std::ranges::any_of(sessions_, [](const auto& entry) {
+    const Liveness& liveness = entry.second;
+    return liveness.owes_heartbeat && (!liveness.is_suspended || liveness.has_pending_proposal);
+  });
+  if (has_silent_mount && now < transfer_deadline_) return send_transfer_notice(now);
+  mutex_.defer(std::exchange(start_transfer_, {}));
 }
 
 }  // namespace exnode::meta

@@ -60,6 +60,7 @@ class ShardLeader : public std::enable_shared_from_this<ShardLeader> {
     /// Forbids renewals, from before the suspension is proposed until its end is applied.
     bool is_suspended = false;
     bool has_pending_proposal = false;
+    bool owes_heartbeat = false;  ///< None has arrived since the last notice of a transfer.
     bool is_being_evicted = false;
   };
 
@@ -82,6 +83,8 @@ class ShardLeader : public std::enable_shared_from_this<ShardLeader> {
                     pb::MetaReply& reply);
   /// Sends a query's `reply` once no client can serve an older value of `key`.
   void send_settled_reply(LeaseKey key, pb::MetaReply reply, MetaCallback callback);
+  void send_transfer_notice(TimePoint now);
+  void finish_transfer_notice(TimePoint now);
   bool is_client_revoked(SessionId session) const;
   /// Suspends sessions whose cache leases have expired, and evicts those that stay silent.
   void check_silent_sessions();
@@ -113,6 +116,7 @@ class ShardLeader : public std::enable_shared_from_this<ShardLeader> {
   TimePoint next_eviction_check_time_;
   std::function<void()> start_transfer_;
   TimePoint transfer_time_;
+  TimePoint transfer_deadline_;
 };
 
 }  // namespace exnode::meta

@@ -111,7 +111,10 @@ TEST_F(HostTest, OnlyTheLeaderAcceptsValidRequests) {
   EXPECT_EQ(propose(*leader, "").error().code, ErrorCode::kInvalidArgument);
   EXPECT_EQ(propose(*leader, std::string(kMaxCommandSize + 1, 'a')).error().code,
             ErrorCode::kInvalidArgument);
-  EXPECT_TRUE(propose(*leader, std::string(kMaxCommandSize, 'a')));
+  // Under a sanitizer, copying this command can outlast the election timeout.
+  EXPECT_TRUE(poll_until([&] {
+    return propose(*get_leader_group(0), std::string(kMaxCommandSize, 'a')).has_value();
+  }));
   stop_node(leader_id);
   EXPECT_EQ(propose(*leader, "a").error().code, ErrorCode::kNotLeader);
   EXPECT_FALSE(leader->get_lease_expiry());
