@@ -41,5 +41,5 @@ time. Alternating runs with 2 million inodes, at a load average that rose to 118
 | Pause | 50k, 24k, 39k | 3.1, 16.8, 9.7 | 31, 129, 72 |
 
 The median improves, but the p99 is still one batch, and the swap rate falls by 20 to 60%. It was
-removed. The comparison deserves a repeat on a quiet machine. Smaller batches are the remaining way
-to lower the p99 (not measured).
+removed. The comparison deserves a repeat on a quiet machine. [Swap throughput](swap-throughput.md)
+lowered the p99 by making a batch cheaper instead.

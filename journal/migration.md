@@ -60,6 +60,8 @@ The limit here is one shard's apply thread: it took 58% of the metadata nodes' C
 RocksDB gets (30%) and writes (22%). With 50,000 files spread over four shards and depots in memory,
 one run with 256 inodes a command gave 31,000 to 40,000 files/s. The target of 50,000 is not shown.
 
+[Swap throughput](swap-throughput.md) has since replaced both the scan command and the holding rule.
+
 ## Large files
 
 Three 300 MiB files on disk moved at 0.7 to 1.0 GB/s. The migrators used 1.7 to 2.6 CPU-seconds a GB,

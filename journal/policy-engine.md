@@ -49,6 +49,16 @@ in all three runs. The cause was not found, and no run had an idle core. Creates
 first two runs with or without rules (p99 1.5 to 28 s); in the third their p99 was 131 and 729 ms.
 Back-to-back passes are the worst case: with ages of days, a pass starts every 10 minutes.
 
+**On a quiet machine the bound is met, with no change to the engine.** One run on the same 32 cores
+with nothing else running, on disk, four rounds of 4 s: 1.49 million files a second in every round,
+and a dry run in 1.1 s. So the misses above were scheduling delay. Each class has about 1,600 to 6,400
+samples in each row.
+
+| p99 in ms | read | stat | append | rewrite | create |
+|---|--:|--:|--:|--:|--:|
+| Idle | 0.84 | 0.61 | 3.19 | 4.48 | 5.13 |
+| Rules | 0.86 | 0.46 | 3.70 | 4.02 | 5.64 |
+
 Three idle nodes used 0.142 cores without rules, and 0.148 with rules between passes.
 
 With one command of 128 moves in flight for each shard, 24,000 files of 1 kB moved to 6+3 in 5.8 s, at a

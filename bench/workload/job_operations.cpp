@@ -5,6 +5,7 @@
 #include <unistd.h>
 
 #include <algorithm>
+#include <bit>
 #include <thread>
 
 namespace exnode::workload {
@@ -82,7 +83,10 @@ const std::filesystem::path& JobOperations::select_root(Random& random) const {
 }
 
 FileModel& JobOperations::select_file(Random& random, size_t parity) {
-  return files_[std::min(files_.size() - 1, random() % files_.size() / 2 * 2 + parity)];
+  const size_t even_index = random() % files_.size() / 2 * 2;
+  // With an even number of directories, the index's own parity would select half of them.
+  const size_t offset = (parity + std::popcount(even_index)) % 2;
+  return files_[std::min(files_.size() - 1, even_index + offset)];
 }
 
 Status JobOperations::read_block(Random& random) {

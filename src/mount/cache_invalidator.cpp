@@ -13,6 +13,8 @@ constexpr Duration kCheckInterval = 100ms;
 constexpr Duration kRenewalMargin = 400ms;
 /// Pages have no timeout; the shard stops waiting for a holder after about this long anyway.
 constexpr Duration kPageRevocationTimeout = client::kCacheLeaseDuration;
+/// So many revocations at once come from a shard that evicts old leases, not from changes.
+constexpr size_t kMinEvictionBatchSize = 64;
 constexpr size_t kMaxRefreshBatchSize = 256;
 
 }  // namespace
@@ -68,7 +70,10 @@ void CacheInvalidator::revoke(std::vector<LeaseKey> keys, std::function<void()> 
   for (LeaseKey& key : keys) {
     if (key == client::make_permissions_key(key.inode)) key.name.clear();
     const TimePoint deadline = timeouts_.get_deadline(key);
-    if (!key.name.empty() && !timeouts_.is_being_mutated(key)) timeouts_.mark_shared(key.inode);
+    const bool suggests_sharing = keys.size() < kMinEvictionBatchSize || deadline > now;
+    if (suggests_sharing && !key.name.empty() && !timeouts_.is_being_mutated(key)) {
+      timeouts_.mark_shared(key.inode);
+    }
     if (key.name.empty()) {
       // The kernel caches ACLs with no timeout, so attributes are invalidated even after theirs.
       inodes.emplace_back(key.inode, hold_until(std::max(deadline, now + kMaxKernelTimeout)));

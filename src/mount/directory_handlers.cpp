@@ -108,7 +108,10 @@ Status handle_readdir(Request& request, fuse_ino_t inode, size_t size, off_t off
     writer.add_entry("..", inode == kRootInode ? inode : record.parent(), S_IFDIR, kDotDotCookie);
   }
   if (cookie <= kDotDotCookie) cookie = 0;
-  for (const auto* entry : TRY(get_entries(request, inode, directory, cookie, kHasAttributes))) {
+  // The kernel goes on with READDIRPLUS only if it could use the entries, so not in a shared
+  // directory. There, the records spare `ls -l` a call for each name.
+  const bool needs_records = kHasAttributes || request.mount.timeouts.is_shared(inode);
+  for (const auto* entry : TRY(get_entries(request, inode, directory, cookie, needs_records))) {
     if (!writer.add_entry(entry->name(), entry->inode(), entry->type(), entry->cookie())) break;
   }
   lock.unlock();  // The handle may be released as soon as the reply is sent.

@@ -56,10 +56,14 @@ void KernelTimeouts::mark_shared(InodeId directory) {
   shared_until_[directory % shared_until_.size()] = Clock::now() + kSharedDirectoryPeriod;
 }
 
+bool KernelTimeouts::is_shared(InodeId directory) const {
+  return Clock::now() < shared_until_[directory % shared_until_.size()].load();
+}
+
 void KernelTimeouts::suspend_grants() { suspended_until_ = Clock::now() + kSuspensionPeriod; }
 
 Duration KernelTimeouts::grant_entry(const LeaseKey& key, InodeId inode) {
-  if (Clock::now() < shared_until_[key.inode % shared_until_.size()].load()) return 0s;
+  if (is_shared(key.inode)) return 0s;
   Stripe& stripe = get_stripe(key);
   const std::lock_guard lock(stripe.mutex);
   const auto cached = cache_.find_entry(key);

@@ -50,6 +50,7 @@ class KernelTimeouts {
   /// Another mount changed an entry of `directory`, whose entries then get no timeout for a while.
   /// Two mounts that change one directory would otherwise each wait for the other's timeouts.
   void mark_shared(InodeId directory);
+  bool is_shared(InodeId directory) const;
   /// Grants nothing for a while, so that all timeouts have run out at a planned change of leader.
   void suspend_grants();
   /// Accounts for a timeout that a rename carried over to `key`. Returns false if no lease covers

@@ -7,6 +7,19 @@
 
 namespace exnode::client {
 
+// The reader loads in the reverse order of these stores, so a revocation whose hash has been
+// overwritten is already covered by the previous position.
+void HeldLeases::Bucket::record_revocation(uint64_t key_hash, uint64_t position) {
+  previous_revocation_position = revocation_position.load();
+  revoked_key_hash = key_hash;
+  revocation_position = position;
+}
+
+bool HeldLeases::Bucket::may_be_revoked_after(uint64_t key_hash, uint64_t position) const {
+  return revocation_position > position &&
+         (revoked_key_hash == key_hash || previous_revocation_position > position);
+}
+
 class HeldLeases::Receipt final : public LeaseReceipt {
  public:
   Receipt(std::shared_ptr<const HeldLeases> leases, const RequestMark& mark,
@@ -21,7 +34,7 @@ class HeldLeases::Receipt final : public LeaseReceipt {
     // A revocation counts whatever its log index, as the shard then forgets this holder.
     const Bucket& bucket = leases_->buckets_[get_bucket_index(key)];
     if (!granted_.contains(key) || leases_->epoch_ != mark_.epoch ||
-        bucket.revocation_position > mark_.revocation_position ||
+        bucket.may_be_revoked_after(key.get_stable_hash(), mark_.revocation_position) ||
         bucket.own_change_index > index_) {
       return std::nullopt;
     }
@@ -97,7 +110,7 @@ std::vector<LeaseKey> HeldLeases::record_revocations(const pb::SessionUpdate& up
     if (number > received_revocation_) {
       received_revocation_ = number;
       keys.push_back({key.inode(), key.name()});
-      buckets_[get_bucket_index(keys.back())].revocation_position = ++revocation_position_;
+      buckets_[get_bucket_index(keys.back())].record_revocation(keys.back().get_stable_hash(), ++revocation_position_);
     }
     ++number;
   }

@@ -56,10 +56,16 @@ class HeldLeases : public std::enable_shared_from_this<HeldLeases> {
   class Receipt;
   /// Changes are remembered by hash, in constant memory; a collision only forgoes a lease.
   struct Bucket {
+    void record_revocation(uint64_t key_hash, uint64_t position);
+    bool may_be_revoked_after(uint64_t key_hash, uint64_t position) const;
+
     std::atomic<uint64_t> revocation_position = 0;
+    std::atomic<uint64_t> revoked_key_hash = 0;
+    std::atomic<uint64_t> previous_revocation_position = 0;
     std::atomic<uint64_t> own_change_index = 0;
   };
-  static constexpr size_t kBucketCount = 1024;
+  /// Several times a shard's batch of evictions, which would otherwise void a concurrent listing.
+  static constexpr size_t kBucketCount = 4096;
   static size_t get_bucket_index(const LeaseKey& key);
 
   ShardId shard_;

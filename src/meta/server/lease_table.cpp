@@ -14,7 +14,8 @@ constexpr size_t kMaxRevocationsPerUpdate = 4096;
 constexpr size_t kEvictionThreshold = LeaseTable::kMaxGrantCount * 3 / 4;
 /// Well below kMaxRevocationsPerUpdate, beyond which a holder gets no renewal.
 constexpr size_t kMaxEvictionsPerInterval = 1024;
-constexpr Duration kEvictionInterval = 50ms;
+/// Below the node's tick of 50 ms, so that a slightly early tick is not skipped.
+constexpr Duration kEvictionInterval = 40ms;
 /// Marks the revocation of a value that has not changed; no operation has this ID.
 constexpr uint32_t kNoOperation = 0;
 constexpr Duration kGenerationPeriod = client::kMaxGrantAge * 21 / 20;
@@ -62,8 +63,19 @@ bool LeaseTable::grant_lease(SessionId session, const LeaseKey& key, uint64_t in
   if (std::ranges::count(sessions, session) == 0) {
     sessions.push_back(session);
     ++grant_counts_[0];
+    erase_old_grant(session, key);
   }
   return true;
+}
+
+void LeaseTable::erase_old_grant(SessionId session, const LeaseKey& key) {
+  const auto grant = grants_[1].find(key);
+  if (grant == grants_[1].end()) return;
+  const auto* holder = std::ranges::find(grant->second, session);
+  if (holder == grant->second.end()) return;
+  grant->second.erase(holder);
+  --grant_counts_[1];
+  if (grant->second.empty()) grants_[1].erase(grant);
 }
 
 void LeaseTable::invalidate_keys(std::span<const LeaseKey> keys, SessionId caller, uint64_t index,

@@ -97,6 +97,8 @@ class LeaseTable {
   void invalidate_key(const LeaseKey& key, SessionId caller, uint64_t index, uint32_t operation,
                       TimePoint now);
   void revoke_lease(SessionId session, const LeaseKey& key, uint32_t operation, TimePoint now);
+  /// Drops a grant that a new one outlasts, as its eviction would revoke both.
+  void erase_old_grant(SessionId session, const LeaseKey& key);
   void rotate_generations(TimePoint now);
   void evict_old_grants(TimePoint now);
   void settle_key(const LeaseKey& key);

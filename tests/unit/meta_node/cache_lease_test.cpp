@@ -87,6 +87,29 @@ TEST(HeldLeasesTest, RefusesListingThatPrecedesOwnEntryChange) {
   EXPECT_FALSE(receipt->accept(listing));
 }
 
+TEST(HeldLeasesTest, EvictionsRefuseTheirOwnKeysButFewOthersInConcurrentReply) {
+  constexpr InodeId kKeyCount = 1000;
+  const auto leases = std::make_shared<client::HeldLeases>(0);
+  const auto mark = leases->mark_request(TimePoint(1h));
+  pb::SessionUpdate update;
+  update.set_first_revocation(1);
+  pb::MetaReply reply;
+  for (InodeId inode = 1; inode <= 2 * kKeyCount; ++inode) {
+    client::append_lease_key({inode}, *reply.mutable_granted());
+    if (inode <= kKeyCount) client::append_lease_key({inode}, *update.mutable_revoked());
+  }
+  client::HeldLeases::Ticket ticket;
+  leases->record_revocations(update, ticket);
+
+  const auto receipt = leases->make_receipt(mark, reply);
+  InodeId accepted_count = 0;
+  for (InodeId inode = 1; inode <= kKeyCount; ++inode) {
+    EXPECT_FALSE(receipt->accept({inode})) << inode;
+    accepted_count += receipt->accept({kKeyCount + inode}) ? 1 : 0;
+  }
+  EXPECT_GT(accepted_count, kKeyCount * 95 / 100);
+}
+
 TEST_F(LeaseTableTest, LaterRenewalDoesNotProlongWaitButCarriesRevocation) {
   ASSERT_TRUE(grant_lease(kReader));
   const auto is_acknowledged = change_key(kWriter);
