@@ -28,6 +28,9 @@ constexpr size_t kPieceAlignment = 16 * kKiB;
 /// Background work is unlimited once there has been no foreground request for this long.
 constexpr Duration kContentionTimeout = 1s;
 constexpr Duration kSlotLease = 100ms;
+/// Lets a woken thread take a released slot before its last holder can return for it, so that
+/// transfers run in the order of their arrival.
+constexpr Duration kHandoffTime = 100us;
 constexpr Duration kMaxIdleTime = 20ms;
 /// Below the silence after which a client gives up on a background request.
 constexpr Duration kMaxTransferDelay = 700ms;
@@ -65,8 +68,9 @@ void wait_on_futex(std::atomic<uint32_t>& futex, uint32_t expected_value, Durati
   syscall(SYS_futex, &futex, FUTEX_WAIT, expected_value, &duration);
 }
 
-void wake_futex(std::atomic<uint32_t>& futex, int thread_count) {
-  syscall(SYS_futex, &futex, FUTEX_WAKE, thread_count);
+/// Returns whether a thread was waiting.
+bool wake_futex(std::atomic<uint32_t>& futex, int thread_count) {
+  return syscall(SYS_futex, &futex, FUTEX_WAKE, thread_count) > 0;
 }
 
 size_t get_slot_count(size_t window) { return (window + kMaxPieceSize - 1) / kMaxPieceSize; }
@@ -157,9 +161,9 @@ class Slot {
   void release() {
     if (slot_ == nullptr || !slot_->compare_exchange_strong(renewal_time_, {})) return;
     ++table_.release_count;
-    wake_waiter();
+    if (wake_waiter()) std::this_thread::sleep_for(kHandoffTime);
   }
-  void wake_waiter() { wake_futex(table_.release_count, 1); }
+  bool wake_waiter() { return wake_futex(table_.release_count, 1); }
 
   SlotTable& table_;
   std::atomic<TimePoint>* slot_ = nullptr;
@@ -234,6 +238,8 @@ Status DevicePacer::run_transfer(size_t size, PieceFunction function) {
       const TimePoint deferral_end = Clock::now() + kMaxDeferral / get_slot_count(window);
       state_->large_requests.wait_until_empty(deferral_end);
       state_->small_requests.wait_until_empty(deferral_end);
+    } else if (window != 0) {
+      state_->small_requests.wait_until_empty(Clock::now() + kMaxStreamDeferral);
     }
 
     const size_t piece_size = std::min(size - offset, window == 0 ? size : get_piece_size(window));
