@@ -17,6 +17,7 @@ constexpr Duration kRecallTimeout = 5s;
 /// A delegation and its recall cost about this many requests to the shard.
 constexpr uint32_t kBreakEvenCount = 8;
 constexpr uint32_t kMaxRequiredCount = 512;
+constexpr size_t kMaxOverdueCount = 4096;
 
 bool has_session_ended(const Error& error) { return error.code == ErrorCode::kSessionExpired; }
 
@@ -96,18 +97,38 @@ Status LockRouter::wait_for_route(Lock& lock, InodeId inode, File& file, Action 
 Result<pb::LockReply> LockRouter::call_shard(Action action, const pb::LockRequest& request,
                                              const CallOptions& options) {
   const ShardId shard = get_shard(request.inode());
+  const uint64_t overdue_delegation = get_overdue_delegation(request.inode());
   if (action == Action::kWait) {
-    TRY(meta_.call(op::kWaitForLock, shard, request, options));
+    pb::LockRequest wait = request;
+    wait.mutable_lock()->set_is_delegation(overdue_delegation != 0);
+    TRY(meta_.call(op::kWaitForLock, shard, wait, options));
     return pb::LockReply();
   }
   std::optional<TimePoint> deadline;
   while (true) {
     pb::LockReply reply = TRY(
         meta_.call(action == Action::kSet ? op::kSetLock : op::kTestLock, shard, request, options));
-    if (!reply.conflict().is_delegation() || (deadline && Clock::now() >= *deadline)) return reply;
+    const uint64_t delegation = reply.conflict().is_delegation() ? reply.conflict().owner() : 0;
+    if (delegation == 0 || delegation == overdue_delegation ||
+        (deadline && Clock::now() >= *deadline)) {
+      if (delegation != overdue_delegation) set_overdue_delegation(request.inode(), delegation);
+      return reply;
+    }
     if (!deadline) deadline = Clock::now() + kRecallTimeout;
     TRY(recall_delegation(request, options));
   }
+}
+
+uint64_t LockRouter::get_overdue_delegation(InodeId inode) {
+  const Lock lock(mutex_);
+  const auto entry = overdue_delegations_.find(inode);
+  return entry == overdue_delegations_.end() ? 0 : entry->second;
+}
+
+void LockRouter::set_overdue_delegation(InodeId inode, uint64_t delegation) {
+  const Lock lock(mutex_);
+  if (overdue_delegations_.size() >= kMaxOverdueCount) overdue_delegations_.clear();
+  overdue_delegations_[inode] = delegation;
 }
 
 Status LockRouter::recall_delegation(pb::LockRequest request, const CallOptions& options) {

@@ -21,6 +21,7 @@ class LockRouter {
   ~LockRouter();
 
   // These recall another client's delegation, and report it as the conflict if it does not end.
+  // Only the first requests wait for that.
   Result<pb::LockReply> set_lock(const pb::LockRequest& request, const CallOptions& options);
   Result<pb::LockReply> test_lock(const pb::LockRequest& request, const CallOptions& options);
   /// Returns once the lock might be free. Only the shard keeps waiters, and detects deadlocks.
@@ -53,6 +54,9 @@ class LockRouter {
   Result<pb::LockReply> call_shard(Action action, const pb::LockRequest& request,
                                    const CallOptions& options);
   Status recall_delegation(pb::LockRequest request, const CallOptions& options);
+  /// Returns the delegation on `inode` whose recall timed out, or 0.
+  uint64_t get_overdue_delegation(InodeId inode);
+  void set_overdue_delegation(InodeId inode, uint64_t delegation);
   bool has_lease(InodeId inode, const File& file);
   void set_phase(File& file, Phase phase);
 
@@ -69,6 +73,7 @@ class LockRouter {
   std::mutex mutex_;
   std::condition_variable_any changed_;
   std::map<FileKey, File> files_;
+  std::map<InodeId, uint64_t> overdue_delegations_;
   uint64_t change_count_ = 0;
   std::jthread thread_;
 };

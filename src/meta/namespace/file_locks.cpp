@@ -89,6 +89,7 @@ Result<pb::LockDelegation> delegate_locks(CommandContext& context,
   reply.mutable_locks()->Add(locks.begin(), locks.end());
   pb::FileLock& delegation = *locks.emplace(locks.begin());
   delegation.set_is_delegation(true);
+  delegation.set_owner(context.index);  // Tells it from the file's other delegations.
   delegation.set_session(context.caller.session);
   delegation.set_type(F_WRLCK);
   delegation.set_end(kMaxLockOffset);
