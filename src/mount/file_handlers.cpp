@@ -7,6 +7,7 @@
 
 #include "mount/attributes.h"
 #include "mount/entry_handlers.h"
+#include "mount/fuse_channel.h"
 #include "mount/permissions.h"
 #include "mount/root_squash.h"
 
@@ -162,6 +163,7 @@ Status handle_write(Request& request, fuse_ino_t inode, const char* data, size_t
   const std::stop_token stop_token = request.get_stop_token();
   const bool is_direct = !info->writepage;
   const bool is_append = is_direct && (info->flags & O_APPEND);
+  if (is_append) wait_for_earlier_appends();
   if (is_direct) TRY(prepare_write(request, inode));
   TRY(is_append ? file.contents->append({data, size}, stop_token)
                 : file.contents->write(offset, {data, size}, stop_token));

@@ -1,5 +1,6 @@
 #include "mount/fuse_channel.h"
 
+#include <fcntl.h>
 #include <linux/fuse.h>
 #include <sys/uio.h>
 #include <unistd.h>
@@ -10,13 +11,18 @@
 #include <optional>
 #include <utility>
 
+#include "mount/append_sequencer.h"
+
 namespace exnode::mount {
 namespace {
 
 /// FUSE_DIRECT_IO_ALLOW_MMAP, within the upper 32 flags.
 constexpr uint32_t kDirectIoAllowMmapFlag = 1U << (36 - 32);
 
+AppendSequencer append_sequencer;
+
 thread_local uint32_t request_opcode = 0;
+thread_local std::optional<AppendSequencer::Append> request_append;
 thread_local std::optional<TimePoint> reply_deadline;
 /// The body of the reply that this thread is about to write, for the signal handler.
 thread_local std::atomic<const iovec*> guarded_body = nullptr;
@@ -90,6 +96,13 @@ ssize_t write_before(TimePoint deadline, int descriptor, const iovec* parts, int
   return result;
 }
 
+std::optional<AppendSequencer::Append> parse_append(const fuse_in_header& header) {
+  if (header.opcode != FUSE_WRITE) return std::nullopt;
+  const auto& write = *reinterpret_cast<const fuse_write_in*>(&header + 1);
+  if ((write.flags & O_APPEND) == 0 || (write.write_flags & FUSE_WRITE_CACHE)) return std::nullopt;
+  return AppendSequencer::Append(header.nodeid, write.offset);
+}
+
 }  // namespace
 
 Status install_channel(fuse_session* session) {
@@ -102,15 +115,24 @@ void set_reply_deadline(TimePoint deadline) {
   if (!reply_deadline) reply_deadline = deadline;
 }
 
+void wait_for_earlier_appends() { append_sequencer.wait_for_predecessors(request_append.value()); }
+
 ssize_t read_request(int descriptor, void* buffer, size_t size, void* /*user_data*/) {
-  const ssize_t result = read(descriptor, buffer, size);
-  if (result > 0) request_opcode = static_cast<const fuse_in_header*>(buffer)->opcode;
+  const auto& header = *static_cast<const fuse_in_header*>(buffer);
+  ssize_t result = 0;
+  request_append = append_sequencer.receive_request([&] {
+    result = read(descriptor, buffer, size);
+    return result > 0 ? parse_append(header) : std::nullopt;
+  });
+  if (result > 0) request_opcode = header.opcode;
   return result;
 }
 
 ssize_t write_message(int descriptor, iovec* parts, int count, void* /*user_data*/) {
   const bool is_reply = static_cast<const fuse_out_header*>(parts[0].iov_base)->unique != 0;
   const auto deadline = is_reply ? std::exchange(reply_deadline, std::nullopt) : std::nullopt;
+  if (is_reply && request_append)
+    append_sequencer.finish_append(*std::exchange(request_append, {}));
   if (!is_reply || count < 2) return writev(descriptor, parts, count);
   if (request_opcode == FUSE_INIT) {
     static_cast<fuse_init_out*>(parts[1].iov_base)->flags2 |= kDirectIoAllowMmapFlag;

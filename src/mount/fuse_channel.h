@@ -1,5 +1,6 @@
 // The messages between libfuse and /dev/fuse pass through these functions, which add what libfuse
-// lacks: shared mappings of direct handles, and a deadline for replies that carry timeouts.
+// lacks: shared mappings of direct handles, a deadline for replies that carry timeouts, and the
+// order of appends.
 #pragma once
 
 #include <fuse_lowlevel.h>
@@ -19,6 +20,9 @@ Status install_channel(fuse_session* session);
 /// its lease has ended. So this thread's next reply loses its timeouts unless its write starts by
 /// `deadline`. Of several calls before one reply, the first counts.
 void set_reply_deadline(TimePoint deadline);
+
+/// Requires that this thread's request is an O_APPEND write; see AppendSequencer.
+void wait_for_earlier_appends();
 
 /// Receives one request, as read(2) does.
 ssize_t read_request(int descriptor, void* buffer, size_t size, void* user_data);

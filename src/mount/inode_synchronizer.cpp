@@ -6,6 +6,8 @@
 namespace exnode::mount {
 namespace {
 
+using SizeCheck = KernelInodes::SizeCheck;
+
 /// Concurrent renames can make the records of a directory's ancestors appear to form a cycle.
 constexpr size_t kMaxPathDepth = 4096;
 /// The kernel cannot move an entry while any rename on this mount crosses directories.
@@ -28,8 +30,10 @@ KernelAttributes InodeSynchronizer::get_attributes(pb::Inode record) {
 
 bool InodeSynchronizer::has_current_attributes(const pb::Inode& record) {
   const auto file = pages_.find_open_file(record.id());
-  return kernel_inodes_.is_current(record.id(), get_attributes(record),
-                                   /*compares_size=*/file && file->reader_count > 0);
+  const SizeCheck size_check = !file                    ? SizeCheck::kNone
+                               : file->reader_count > 0 ? SizeCheck::kExact
+                                                        : SizeCheck::kUnderLock;
+  return kernel_inodes_.is_current(record.id(), get_attributes(record), size_check);
 }
 
 bool InodeSynchronizer::is_synchronized(const pb::Inode& record) {
@@ -45,7 +49,7 @@ void InodeSynchronizer::synchronize_inode(const pb::Inode& record,
 void InodeSynchronizer::synchronize_attributes(const pb::Inode& record,
                                                const std::stop_token& stop_token) {
   const KernelAttributes attributes = get_attributes(record);
-  if (kernel_inodes_.is_current(record.id(), attributes, /*compares_size=*/true)) return;
+  if (kernel_inodes_.is_current(record.id(), attributes, SizeCheck::kExact)) return;
   // A second name would make the kernel move a directory.
   const auto path = S_ISDIR(record.mode()) ? find_directory_path(record.id(), stop_token)
                                            : SelfClient::Path{self_client_.get_index_name(),

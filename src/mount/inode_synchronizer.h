@@ -22,8 +22,8 @@ class InodeSynchronizer {
 
   /// Returns whether synchronize_inode would have nothing to do. Does not block.
   bool is_synchronized(const pb::Inode& record);
-  /// Drops outdated pages, then updates the attributes: the size only if the file is open for
-  /// reading. In this order, the padding of the old last page never becomes readable.
+  /// Drops outdated pages, then updates the attributes: the size only if the file is open.
+  /// In this order, the padding of the old last page never becomes readable.
   void synchronize_inode(const pb::Inode& record, const std::stop_token& stop_token);
   /// Updates the attributes, with the size.
   void synchronize_attributes(const pb::Inode& record, const std::stop_token& stop_token);

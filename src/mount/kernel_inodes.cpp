@@ -85,15 +85,15 @@ std::optional<struct stat> KernelInodes::find_special_status(InodeId inode) {
   return entry == stripe.special_statuses.end() ? std::nullopt : std::optional(entry->second);
 }
 
-bool KernelInodes::is_current(InodeId inode, KernelAttributes attributes, bool compares_size) {
+bool KernelInodes::is_current(InodeId inode, KernelAttributes attributes, SizeCheck size_check) {
   Stripe& stripe = get_stripe(inode);
   const std::lock_guard lock(stripe.mutex);
   const auto entry = stripe.inodes.find(inode);
   if (entry == stripe.inodes.end()) return true;
   const State& state = entry->second;
-  if (compares_size && (state.has_unapplied_write || stripe.unapplied_replies.contains(inode)))
-    return false;
-  if (!compares_size) attributes.size = state.attributes.size;
+  const bool is_changing = state.has_unapplied_write || stripe.unapplied_replies.contains(inode);
+  if (size_check == SizeCheck::kExact && is_changing) return false;
+  if (size_check == SizeCheck::kNone) attributes.size = state.attributes.size;
   return state.is_certain && state.attributes == attributes;
 }
 

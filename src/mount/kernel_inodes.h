@@ -40,6 +40,13 @@ class KernelInodes {
     kEntry,   ///< Also adds a reference, which a FORGET request drops.
     kForced,  ///< To SETATTR; the kernel applies it even over a later reply.
   };
+  enum class SizeCheck : uint8_t {
+    kNone,
+    /// Own writes and truncations count as applied. That suffices for writers, which use the size
+    /// only under the inode's lock: for RWF_APPEND, and to truncate after a failed AIO write.
+    kUnderLock,
+    kExact,
+  };
   /// Makes the kernel request the attributes, and returns those that it holds afterwards.
   using Probe = std::function<std::optional<KernelAttributes>()>;
 
@@ -61,7 +68,7 @@ class KernelInodes {
   std::optional<struct stat> find_special_status(InodeId inode);
 
   /// Returns whether the kernel certainly holds `attributes`, or does not know `inode`.
-  bool is_current(InodeId inode, KernelAttributes attributes, bool compares_size);
+  bool is_current(InodeId inode, KernelAttributes attributes, SizeCheck size_check);
   /// Calls `probe` until the kernel holds `attributes` or newer ones, a bounded number of times.
   void refresh_attributes(InodeId inode, const KernelAttributes& attributes, const Probe& probe);
 

@@ -19,7 +19,8 @@ import pytest
 
 from harness.cluster import wait_until
 from support import MIB, generate_bytes, start_python
-from system_calls import RENAME_EXCHANGE, call_libc, rename_with_flags, request_lock
+from system_calls import (RENAME_EXCHANGE, call_libc, rename_with_flags, request_lock,
+                          write_asynchronously)
 
 ROUND_COUNT = 100
 PAGE_SIZE = mmap.PAGESIZE
@@ -652,3 +653,21 @@ def test_create_without_o_excl_never_fails_while_another_mount_unlinks(directori
                 (directory / "file").unlink(missing_ok=True)
 
     run_in_parallel(create_or_unlink, directories * 2)
+
+
+def test_failed_asynchronous_write_keeps_the_bytes_of_another_mount(paths):
+    """After such a failure, the kernel truncates the file to the size that it holds."""
+    descriptor = os.open(paths[0], os.O_WRONLY | os.O_DIRECT)
+    paths[1].write_bytes(b"saved")
+    assert write_asynchronously(descriptor, address=0, size=PAGE_SIZE) == -errno.EFAULT
+    os.close(descriptor)
+    assert paths[1].read_bytes() == b"saved"
+
+
+def test_append_flag_of_one_write_follows_the_bytes_of_another_mount(paths):
+    """The kernel turns RWF_APPEND into an offset, from the size that it holds."""
+    descriptor = os.open(paths[0], os.O_WRONLY)
+    paths[1].write_bytes(b"first")
+    os.pwritev(descriptor, [b" second"], 0, os.RWF_APPEND)
+    os.close(descriptor)
+    assert paths[1].read_bytes() == b"first second"

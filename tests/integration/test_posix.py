@@ -1,5 +1,6 @@
 """POSIX semantics on one mount."""
 
+import ctypes
 import errno
 import fcntl
 import mmap
@@ -16,7 +17,7 @@ from harness.cluster import get_exnode, wait_until
 from support import MIB, act_as, expect_errno, generate_bytes, needs_root
 from system_calls import (FALLOC_FL_KEEP_SIZE, FALLOC_FL_PUNCH_HOLE, RENAME_EXCHANGE,
                           RENAME_NOREPLACE, allocate_range, encode_acl_entries, rename_with_flags,
-                          request_lock)
+                          request_lock, write_asynchronously)
 
 USER, OTHER_USER = 4001, 4002
 POLICY_XATTR = "user.exnode.policy"
@@ -329,3 +330,14 @@ def test_write_from_a_user_namespace_clears_the_setuid_bit(directories):
     subprocess.run(["unshare", "--map-root-user", "sh", "-c", "echo more >> program"], check=True,
                    **options)
     assert (directories[1] / "program").stat().st_mode & 0o7777 == 0o777
+
+
+def test_large_asynchronous_append_keeps_its_order(directory):
+    """The kernel sends the requests of an asynchronous write, one for each MiB, all at once."""
+    content = generate_bytes(16 * MIB, 1)
+    descriptor = os.open(directory / "file", os.O_WRONLY | os.O_CREAT | os.O_APPEND | os.O_DIRECT)
+    address = ctypes.cast(content, ctypes.c_void_p).value
+    for _ in range(3):
+        assert write_asynchronously(descriptor, address, len(content)) == len(content)
+    os.close(descriptor)
+    assert (directory / "file").read_bytes() == 3 * content

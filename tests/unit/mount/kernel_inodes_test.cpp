@@ -7,6 +7,8 @@ namespace {
 
 constexpr InodeId kInode = 7;
 
+using SizeCheck = KernelInodes::SizeCheck;
+
 struct stat make_status(uint64_t size) {
   return {.st_ino = kInode, .st_mode = S_IFREG, .st_size = static_cast<off_t>(size)};
 }
@@ -19,7 +21,9 @@ class KernelInodesTest : public testing::Test {
   void record_reply(uint64_t size, KernelInodes::Reply reply = KernelInodes::Reply::kAttributes) {
     inodes_.record_reply(make_status(size), reply);
   }
-  bool is_current(uint64_t size) { return inodes_.is_current(kInode, make_attributes(size), true); }
+  bool is_current(uint64_t size, SizeCheck size_check = SizeCheck::kExact) {
+    return inodes_.is_current(kInode, make_attributes(size), size_check);
+  }
 
   KernelInodes inodes_;
 };
@@ -29,10 +33,12 @@ TEST_F(KernelInodesTest, FirstReplyAndFinishedWritesAreCertain) {
   inodes_.record_write(kInode, 200);
   inodes_.record_write(kInode, 150);
   EXPECT_FALSE(is_current(200));
+  EXPECT_TRUE(is_current(200, SizeCheck::kUnderLock));
+  EXPECT_FALSE(is_current(300, SizeCheck::kUnderLock));
   inodes_.finish_writes(kInode);
   EXPECT_TRUE(is_current(200));
   EXPECT_FALSE(is_current(100));
-  EXPECT_TRUE(inodes_.is_current(kInode, make_attributes(100), /*compares_size=*/false));
+  EXPECT_TRUE(is_current(100, SizeCheck::kNone));
 }
 
 TEST_F(KernelInodesTest, ProbesUntilTheKernelHoldsNewAttributes) {
