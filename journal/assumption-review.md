@@ -30,6 +30,10 @@ updated the size just before the reply to a failed write. It missed a write that
 with `EFAULT`, and `RWF_APPEND`. Updating it on each revocation covers all three. For a file that is
 open only for writing, own writes do not count as a difference, so only shared files cost a probe.
 
+Mounts that only append lease the permissions alone, which triples their rate on a shared log, so they
+get no revocation. For them the first fix stays, and an `EFAULT` can still truncate. Other write-only
+handles lease the whole record again.
+
 ## Known and left
 
 If a depot's `sync_file_range` fails and the file is closed before its next sync, that sync misses the

@@ -100,7 +100,7 @@ void CacheInvalidator::revoke(std::vector<LeaseKey> keys, std::function<void()> 
 
 std::optional<CacheInvalidator::LeaseScope> CacheInvalidator::find_missing_lease(InodeId inode) {
   const auto file = pages_.find_open_file(inode);
-  if (timeouts_.revoke_inode(inode) || (file && (!file->is_write_only() || file->has_pages())))
+  if (timeouts_.revoke_inode(inode) || (file && (!file->is_append_only() || file->has_pages())))
     return LeaseScope::kRecord;
   if (!file || names_.get_remaining_lease(inode, LeaseScope::kPermissions) > 0s)
     return std::nullopt;
@@ -199,7 +199,7 @@ void CacheInvalidator::check_open_files() {
       post_check_task(file.inode, [this, inode = file.inode] { pages_.drop_pages(inode); });
     }
     if (remaining >= kRenewalMargin ||
-        (file.is_write_only() &&
+        (file.is_append_only() &&
          names_.get_remaining_lease(file.inode, LeaseScope::kPermissions) >= kRenewalMargin))
       continue;
     std::unique_lock lock(mutex_);

@@ -25,8 +25,10 @@ Result<pb::Inode> open_handle(Request& request, InodeId inode, fuse_file_info& i
   const std::stop_token stop_token = request.get_stop_token();
   const SessionId session =
       TRY(mount.meta.get_session(get_shard(inode), {.stop_token = stop_token}));
-  const PageCache::Access access{.can_read = (info.flags & O_ACCMODE) != O_WRONLY,
-                                 .can_write = (info.flags & O_ACCMODE) != O_RDONLY};
+  const PageCache::Access access{
+      .can_read = (info.flags & O_ACCMODE) != O_WRONLY,
+      .can_write = (info.flags & O_ACCMODE) != O_RDONLY,
+      .is_append_only = (info.flags & (O_ACCMODE | O_APPEND)) == (O_WRONLY | O_APPEND)};
   // In this order, a revocation of the lease finds the file open.
   mount.pages.open_file(inode, access);
   absl::Cleanup close_file = [&] { mount.pages.close_file(inode, access); };
@@ -156,21 +158,33 @@ Status flush_file(Request& request, const OpenFile& file) {
   return status;
 }
 
+Status write_directly(Request& request, InodeId inode, std::string_view bytes, off_t offset,
+                      const fuse_file_info& info) {
+  const auto& file = get_handle<OpenFile>(&info);
+  const bool is_append = info.flags & O_APPEND;
+  if (is_append) wait_for_earlier_appends();
+  TRY(prepare_write(request, inode));
+  TRY(is_append ? file.contents->append(bytes, request.get_stop_token())
+                : file.contents->write(offset, bytes, request.get_stop_token()));
+  request.mount.pages.drop_pages(inode, is_append ? 0 : offset, is_append ? 0 : bytes.size());
+  if (info.flags & O_DSYNC) TRY(flush_file(request, file));
+  request.mount.kernel_inodes.record_write(inode, offset + bytes.size());
+  return {};
+}
+
 Status handle_write(Request& request, fuse_ino_t inode, const char* data, size_t size, off_t offset,
                     fuse_file_info* info) {
   MountState& mount = request.mount;
-  const auto& file = get_handle<OpenFile>(info);
   const std::stop_token stop_token = request.get_stop_token();
-  const bool is_direct = !info->writepage;
-  const bool is_append = is_direct && (info->flags & O_APPEND);
-  if (is_append) wait_for_earlier_appends();
-  if (is_direct) TRY(prepare_write(request, inode));
-  TRY(is_append ? file.contents->append({data, size}, stop_token)
-                : file.contents->write(offset, {data, size}, stop_token));
-  if (is_direct) {
-    mount.pages.drop_pages(inode, is_append ? 0 : offset, is_append ? 0 : size);
-    if (info->flags & O_DSYNC) TRY(flush_file(request, file));
-    mount.kernel_inodes.record_write(inode, offset + size);
+  if (info->writepage) {
+    TRY(get_handle<OpenFile>(info).contents->write(offset, {data, size}, stop_token));
+  } else if (Status status = write_directly(request, inode, {data, size}, offset, *info); !status) {
+    // After a failed asynchronous write, the kernel truncates the file to the size that it holds,
+    // which no lease covers for an appender.
+    if (const auto record = mount.names.get_inode(inode, stop_token)) {
+      mount.synchronizer.synchronize_attributes(*record, stop_token);
+    }
+    return status;
   }
   fuse_reply_write(request.prepare_reply(), size);
   return {};

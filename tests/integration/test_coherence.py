@@ -658,16 +658,18 @@ def test_create_without_o_excl_never_fails_while_another_mount_unlinks(directori
 def test_failed_asynchronous_write_keeps_the_bytes_of_another_mount(paths):
     """After such a failure, the kernel truncates the file to the size that it holds."""
     descriptor = os.open(paths[0], os.O_WRONLY | os.O_DIRECT)
-    paths[1].write_bytes(b"saved")
+    for content in b"first", b"saved bytes":
+        paths[1].write_bytes(content)
     assert write_asynchronously(descriptor, address=0, size=PAGE_SIZE) == -errno.EFAULT
     os.close(descriptor)
-    assert paths[1].read_bytes() == b"saved"
+    assert paths[1].read_bytes() == b"saved bytes"
 
 
 def test_append_flag_of_one_write_follows_the_bytes_of_another_mount(paths):
     """The kernel turns RWF_APPEND into an offset, from the size that it holds."""
     descriptor = os.open(paths[0], os.O_WRONLY)
-    paths[1].write_bytes(b"first")
+    for content in b"old", b"first":
+        paths[1].write_bytes(content)
     os.pwritev(descriptor, [b" second"], 0, os.RWF_APPEND)
     os.close(descriptor)
     assert paths[1].read_bytes() == b"first second"

@@ -1,10 +1,12 @@
 """Usage accounting and quotas, through mounts and the command line."""
 
+import ctypes
 import errno
 import os
 
 import pytest
 from support import MIB, generate_bytes, get_codings
+from system_calls import write_asynchronously
 
 from harness.cluster import migrate_paths, run_exnode, run_exnode_json, wait_until
 
@@ -64,6 +66,24 @@ def test_byte_quota_refuses_growth_but_not_overwrites_or_migration(directories):
     run_exnode("quota", "remove", "--user", 5002, cwd=directory)
     wait_until(lambda: not exceeds_quota(lambda: probe.write_bytes(b"y")), 30, "the quota is gone")
     assert (directory / "probe").read_bytes() == b"y"
+
+
+def test_refused_asynchronous_append_keeps_the_bytes_of_another_mount(directories):
+    """After such a failure, the kernel truncates the file to the size that it holds."""
+    paths = [directory / "log" for directory in directories]
+    create_owned_file(paths[0], 5009, bytes(2 * MIB))
+    descriptor = os.open(paths[0], os.O_WRONLY | os.O_APPEND | os.O_DIRECT | os.O_DSYNC)
+    run_exnode("quota", "set", "--user", 5009, "--bytes", "1MiB", cwd=directories[0])
+    wait_until(lambda: exceeds_quota(lambda: os.write(descriptor, b"x")), 30, "the quota applies")
+    os.chown(paths[1], 0, 0)
+    for _ in range(3):
+        with open(paths[1], "ab") as file:
+            file.write(b"saved")
+    content = b"refused"
+    address = ctypes.cast(content, ctypes.c_void_p).value
+    assert write_asynchronously(descriptor, address, len(content)) == -errno.EDQUOT
+    assert exceeds_quota(lambda: os.close(descriptor))
+    assert paths[1].read_bytes().endswith(3 * b"saved")
 
 
 def test_group_inode_quota_refuses_new_files_and_directories(directories):

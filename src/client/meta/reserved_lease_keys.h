@@ -14,7 +14,7 @@ inline LeaseKey make_listing_key(InodeId directory) { return {directory, "/"}; }
 inline LeaseKey make_delegation_key(InodeId inode) { return {inode, "/locks"}; }
 
 /// The mode, owner, group and extended attributes of the regular file `inode`. Writes do not change
-/// it, so the mounts that only write to one file need not revoke each other's leases.
+/// it, so the mounts that only append to one file need not revoke each other's leases.
 inline LeaseKey make_permissions_key(InodeId inode) { return {inode, "/permissions"}; }
 
 }  // namespace exnode::client
