@@ -27,8 +27,6 @@ char* map_huge_pages(size_t size) {
   if (padding > 0) munmap(mapping, padding);
   munmap(data + size, kHugePageSize - padding);
   madvise(data, size, MADV_HUGEPAGE);  // Only faster; a kernel without huge pages refuses it.
-  // A fault can take milliseconds, and within direct I/O would hold a slot of the device's pacer.
-  for (size_t offset = 0; offset < size; offset += kHugePageSize) data[offset] = 0;
   return data;
 }
 
@@ -45,13 +43,8 @@ HugePagePool* HugePagePool::find_enabled() { return enabled_pool; }
 Buffer HugePagePool::allocate(size_t size) {
   const size_t aligned_size = round_up(size, Buffer::kAlignment);
   if (aligned_size >= kHugePageSize) return allocate_chunk(size).get_slice(0, size);
-  std::unique_lock lock(remainder_mutex_);
-  if (remainder_.size() < aligned_size) {
-    lock.unlock();  // A new chunk's page fault must not delay other threads.
-    Buffer chunk = allocate_chunk(size);
-    lock.lock();
-    if (remainder_.size() < aligned_size) remainder_ = std::move(chunk);
-  }
+  const std::lock_guard lock(remainder_mutex_);
+  if (remainder_.size() < aligned_size) remainder_ = allocate_chunk(size);
   Buffer buffer = remainder_.get_slice(0, size);
   const size_t remaining_size = remainder_.size() - aligned_size;
   remainder_ = remaining_size == 0 ? Buffer() : remainder_.get_slice(aligned_size, remaining_size);

@@ -127,6 +127,8 @@ Status AllocationFile::read_data(std::span<char> output, uint64_t file_offset,
   if (mode != ReadMode::kBackground && mode != ReadMode::kBackgroundUnverified) {
     return read_exactly(output, file_offset, mode);
   }
+  // The first access to a huge page can take milliseconds, and must not hold a slot of the pacer.
+  for (size_t offset = 0; offset < output.size(); offset += kMiB) output[offset] = 0;
   return pacer_.run_transfer(output.size(), [&](size_t offset, size_t size) -> Status {
     const std::span<char> piece = output.subspan(offset, size);
     const uint64_t piece_offset = file_offset + offset;

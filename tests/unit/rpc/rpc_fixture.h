@@ -56,7 +56,7 @@ class RpcFixture : public testing::Test {
   }
 
   Channel connect(ChannelOptions options = {}, Role role = Role::kMount) {
-    return {client_runtime_, issue_credentials(role), server_->get_address(), std::move(options)};
+    return {client_runtime_, issue_credentials(role), server_->get_address(), options};
   }
 
   static std::future<Result<pb::Extent>> start_held_call(Channel& channel,
