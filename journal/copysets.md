@@ -39,3 +39,18 @@ A random replacement depot adds 56 new sets of four for each repaired segment. O
 1.5 million fragments, so its rebuild would cover up to 1.6% of all sets (computed), 600 times the
 figure above. A replacement therefore finds the ring on which the segment's depots are closest, and
 continues that run.
+
+## Even load on a small tier
+
+A migration to 6+3 reached 86% of 12 throttled depots. A queueing simulation (16 streams, 8 GiB, means
+of 30 runs) reproduced that, and 10+4's 92%, with placement as the only source of imbalance:
+
+| Share of the tier, 6+3 / 10+4 | 2 appends of 1 MiB in flight | 1 of 4 MiB |
+|---|--:|--:|
+| Independent copysets | 85% / 90% | 89% / 93% |
+| **The four of one reservation call are consecutive on a ring** | 89% / 91% | 95% / 95% |
+| The same, and a migrator picks the reservation whose depots it uses least | 93% / 92% | 96% / 95% |
+
+Consecutive copysets need no state and are the same copysets. The last row was not built.
+With them and adaptive appends, three alternating runs on 32 dedicated cores gave 98%, 98% and 96% for
+6+3, against 83%, 86% and 86% before, and 92%, 93% and 95% for 10+4. Neither change was measured alone.

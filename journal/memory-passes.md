@@ -56,6 +56,9 @@ Larger appends double a migrator's memory, from 270 to 490 MB with eight workers
 that returns free memory to its host, first touching it cost more than they saved in a 3 GB job:
 destination depots 1.11, 1.43 → 1.60, 1.57, in runs that also had more steal time.
 
+Touching the pool's pages when it maps them was wrong: a peer could then claim memory by announcing a
+payload. Only a disk read touches its buffer in advance.
+
 Fixed 4 MiB appends were not built into the product. On a slow link they would exceed the stall
 timeouts, and under pacing the 700 ms after which a request stops waiting (reasoned).
 
@@ -74,6 +77,26 @@ Commit `3171b72` against `a66c97b`, alternately, on a dedicated 32-core EPYC wit
 
 The first run of each also paid for the first touch of the machine's memory.
 
+Streams through a mount, `3171b72` (one run) against `83b9999` (two), with many other changes between,
+in MB/s with 1 / 8 streams. `fio` wrote 4,762 MB/s before the first and 3,420 and 3,059 before the others.
+
+| | Before | After |
+|---|---|---|
+| Mirror, write | 951 / 936 | 925 / 1,054; 862 / 1,086 |
+| 6+3, write | 1,254 / 1,655 | 1,082 / 1,569; 1,151 / 1,825 |
+| Mirror, degraded read | 918 / 2,404 | 1,111 / 2,261; 1,260 / 2,134 |
+| 6+3, degraded read | 880 / 2,538 | **754** / 2,631; **684** / 2,797 |
+| Mirror over TLS, write; 8 cores, three runs each | 481-504 / 328-344 | 520-545 / 551-599 |
+| The same, cold read | 907-1,032 / 1,156-1,338 | 854-1,019 / 1,038-1,205 |
+
+One 6+3 stream reads more slowly than before, also with all depots up. The later wake-up is not the
+cause: 832 and 1,070 MB/s with 256 KiB, 928 and 1,088 with 1 MiB. The largest item in a profile was page
+faults of the buffers that the mount now caches, 0.6 s/GB.
+
+Two more ideas for stream writes gained too little, in one run each. Device writes of 4 MiB instead of 1
+gave 8 streams 10%, but would quadruple the queue ahead of a first `fsync`. Syncing every 32 MiB instead
+of 16 gave nothing.
+
 ## What remains
 
 **Disk.** Its queue stays at about 40 requests, so it is saturated. After 1.5 s, depots start to free
@@ -83,7 +106,8 @@ limit has none. Deferring them beyond the end of the job would improve the bench
 rate, so it was not done.
 
 **tmpfs.** It adds a copy from the source, and zeroing and a copy at the destination: about 13 bytes
-of memory traffic for each byte (counted, not measured). Huge pages gain nothing, so page allocation is
+of memory traffic for each byte (counted, not measured). On another machine of that type, 32 processes
+copied 38.6 GB/s, which then allows 5.9 GB/s. Huge pages gain nothing, so page allocation is
 not the limit. Writing on the receiving thread would keep 3 of them in the cache, but a real device
 would block that thread.
 

@@ -18,7 +18,7 @@ predicts: it was the first code to touch each byte. Prefetching every second cac
 
 A tmpfs with huge pages gave 3,499 against 3,382 MB/s, so page allocation is not the limit there;
 the copies are. Reaching 6.6 GB/s needs fewer of them, or a pipeline small enough for the caches.
-Neither was built. Shared memory between local processes would win the benchmark and help no real
+[Memory passes](memory-passes.md) continues from here, and covers the size of appends. Shared memory between local processes would win the benchmark and help no real
 cluster.
 
 ## Cell size
@@ -34,10 +34,39 @@ cluster.
 The differences are within the disk's drift. 256 KiB stays: a 16 KiB file crosses a cell boundary a
 quarter as often as with 64 KiB, and staging ends at 1.5 MiB, against 6 MiB with 1 MiB cells (reasoned).
 
+Three alternating runs on 8 cores, with 1.5 GiB, agree:
+
+| Cell | MB/s | CPU s/GB |
+|---|---|---|
+| 64 KiB | 674, 771, 608 | 3.9, 3.4, 4.3 |
+| **256 KiB** | 877, 809, 826 | 3.7, 3.3, 3.7 |
+| 1 MiB | 915, 655, 823 | 3.2, 4.2, 4.1 |
+
 ## Pack size
 
 50,000 files of 16 KiB, with `kMaxRangeCount` changed: 10,176 files/s in packs of 128, and 16,340 in
-**packs of up to 2,048**. Each pack costs nine files and their syncs. Larger packs were not tried.
+**packs of up to 2,048**. Each pack costs nine files and their syncs. Three alternating runs with 30,000
+files on 8 cores:
+
+| Files in a pack, at most | Files a second | CPU s/GB |
+|---|---|---|
+| 128 | 20,130, 21,516, 20,892 | 13.5-16.9 |
+| 512 | 32,621, 27,746, 40,664 | 7.7-11.4 |
+| **2,048** | 32,209, 30,709, 38,573 | 8.7-10.8 |
+| 8,192 | 30,667, 29,964, 30,584 | 10.2-10.4 |
+
+The gain ends at 512 files, or 8 MiB. With this backlog the byte limit of an order probably ended the
+two largest packs at about 1,000 files. 2,048 stays, because files of 4 KiB need that many to fill 8 MiB.
+
+## Buffered against direct I/O
+
+[Pacing](pacing.md) has this comparison under jobs and for streams. Without jobs, in three alternating
+runs on 8 cores with 1.5 GiB, switched by the depots' `direct_io`:
+
+| | MB/s | CPU s/GB |
+|---|---|---|
+| Buffered | 612, 676, 755 | 4.8, 4.3, 4.5 |
+| **Direct** | 702, 873, 860 | 4.0, 4.1, 4.0 |
 
 ## Staging against direct coding
 

@@ -10,7 +10,7 @@ namespace exnode::client {
 
 /// Chooses the size of bulk appends to one depot from its recent rate. Each append costs several
 /// thread wake-ups, so large ones save CPU time. On a slow or paced channel, they would make the
-/// intervals between replies look like stalls (journal/transfer-sizes.md).
+/// intervals between replies look like stalls (journal/memory-passes.md).
 class AppendSizer {
  public:
   static constexpr size_t kMinSize = kMiB;
