@@ -36,8 +36,16 @@ find whatever it loses.
 - **A reported missing allocation stays in the depot's digest.** Otherwise each round would narrow
   down to it again until its repair.
 
-## Not done
+## Many shards
 
-Requests are per depot and shard, and share a connection to each metadata node, but are not merged
-into one message. The interval grows with the shard count, so that an idle depot sends about five
-requests a second, unless a quarter of the lease period is shorter than that interval.
+Requests are per depot and shard, so 600 depots and 64 shards send 8,800 a second at P = 20 s. Each
+shard had its own timer, and the cost was in wake-ups and system calls, not in the requests' work.
+
+| Option | Idle cores of the depots | Of the 3 metadata nodes |
+|---|---|---|
+| A timer for each shard | 3.24, 3.37, 3.31 | 1.72, 1.71, 1.72 |
+| **One timer, and one write for each node** | 1.26, 1.10, 1.25 | 1.18, 1.08, 1.16 |
+
+These ran on one 8-core virtual machine, not alternated. A request that spans shards would also merge
+the replies. It was not built: it needs its own routing and retries, and at the recommended P = 2 min
+there are six times fewer requests.

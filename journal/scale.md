@@ -15,7 +15,7 @@ second: 20 ticks of its metadata client, and three wake-ups for each of 2 heartb
 | The renewal interval grows with the depot count, up to P/4 | Renewal and heartbeat threads used 0.9 cores before, and metadata nodes 1.0 |
 | Both (not measured apart), with P = 60 s instead of 20 s | 1.2 to 1.5 cores: depots 0.8 to 1.0, metadata 0.4 to 0.5 |
 
-Merging renewals per metadata node was not built. It needs a request that spans shards, and the
+Renewals were later merged into one write for each metadata node (`leases.md`). The
 interval alone bounds the whole cluster at 400 requests a second once P/4 allows it. The cost is that
 released space returns later in a large cluster. A depot preallocates nothing that matters: 5 MB of
 memory, and 43 MB of files for all 600.

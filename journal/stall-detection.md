@@ -42,3 +42,21 @@ The first unit tests served their fake depots on the client's own I/O threads. U
 some appends then took long enough to count as stalls, and three tests that expected no error failed.
 The fake depots now have their own threads, and tests of the reader write without an alternative
 placement.
+
+## A congested network
+
+On 32 and on 128 virtual machines that all wrote at full speed, one `write` failed with EIO in two of
+three runs. A stream meets a new depot every 64 MiB, so no channel had learnt a longer threshold than
+250 ms. Each mount judged 10 to 25 appends stalled for each GiB. A batch that waited behind the others
+and met four such verdicts within 20 s was dropped as if its tier were down.
+
+| Change | Reason |
+|---|---|
+| Bulk appends wait for twice the longest recent silence of any depot | Congestion is a property of the path, not of one depot. A silence above twice the threshold is ignored, so a paused depot does not slow the next detection |
+| A stall is `kBusy`, which is retried for 15 times `write_timeout` | A verdict needs an alternative placement, so it never means that the policy cannot be met |
+
+Afterwards the mount that I watched judged 0 or 1 appends stalled for each GiB, and no write failed in
+any run. Writes on 32 hosts went from 787 to 921 MB/s (one run each, with other changes between).
+
+My first reading was that the repeated uploads added 60% to the traffic, and the commit message says
+so. That was wrong: I had counted two copies for a mirror, which has three. They added about 6%.
