@@ -14,7 +14,7 @@ constexpr uint64_t kMinWindowBytes = 128 * kKiB;
 /// splits one large random read into sequential requests.
 constexpr uint64_t kThresholdRequestCount = 8;
 constexpr uint64_t kFragmentRequestBytes = kMiB;
-constexpr size_t kMaxPrefetchedExtents = 2048;
+constexpr size_t kMaxPrefetchedExtents = 8192;
 /// The kernel's concurrent requests of one stream may be this many request lengths out of order.
 constexpr uint64_t kReorderRequestCount = 4;
 constexpr Duration kMaxIdleTime = 2s;
@@ -97,7 +97,11 @@ FileRange ReadAhead::record_read(const pb::Inode& inode, FileRange range, Segmen
                registry_.get_window_limit());
   prefetch_end_ = std::max(prefetch_end_, read_end_);
   const uint64_t window_end = std::min(inode.size(), read_end_ + window);
-  prefetch_until(inode, window_end, window, cache);
+  // Refilling a quarter at a time lets the extents of a fragmented file share larger requests.
+  if (prefetch_end_ <= read_end_ + window / 4 * 3 &&
+      reads_.size() <= kMaxPrefetchedExtents / 4 * 3) {
+    prefetch_until(inode, window_end, window, cache);
+  }
   lock.unlock();
   if (!is_registered_.exchange(true)) registry_.add_stream(*this);
   return {layouts_.find_known_end(inode, range.begin), window_end};
