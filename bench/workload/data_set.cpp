@@ -78,7 +78,8 @@ Status run_in_parallel(size_t count, const std::function<Status(size_t)>& functi
     }
     return {};
   };
-  std::vector<std::future<Status>> workers(std::clamp(count / kFilesPerDirectory, kMinThreadCount, kMaxThreadCount));
+  std::vector<std::future<Status>> workers(
+      std::clamp(count / kFilesPerDirectory, kMinThreadCount, kMaxThreadCount));
   for (auto& worker : workers) worker = std::async(std::launch::async, run_worker);
   for (auto& worker : workers) TRY(worker.get());
   return {};

@@ -110,7 +110,8 @@ std::vector<LeaseKey> HeldLeases::record_revocations(const pb::SessionUpdate& up
     if (number > received_revocation_) {
       received_revocation_ = number;
       keys.push_back({key.inode(), key.name()});
-      buckets_[get_bucket_index(keys.back())].record_revocation(keys.back().get_stable_hash(), ++revocation_position_);
+      buckets_[get_bucket_index(keys.back())].record_revocation(keys.back().get_stable_hash(),
+                                                                ++revocation_position_);
     }
     ++number;
   }

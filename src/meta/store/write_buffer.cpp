@@ -130,11 +130,11 @@ Header* WriteBuffer::allocate_with_bytes(std::string_view bytes) {
   const size_t size = (sizeof(Header) + bytes.size() + 7) & ~size_t{7};
   if (size > free_bytes_.size()) {
     const size_t block_size = std::max(size, kBlockBytes);
-    free_bytes_ = {blocks_.emplace_back(std::make_unique_for_overwrite<char[]>(block_size)).get(), block_size};
+    free_bytes_ = {blocks_.emplace_back(std::make_unique_for_overwrite<char[]>(block_size)).get(),
+                   block_size};
     memory_bytes_ += block_size;
   }
-  auto* header =
-      new (free_bytes_.data()) Header{.size = uint32_t(bytes.size())};
+  auto* header = new (free_bytes_.data()) Header{.size = uint32_t(bytes.size())};
   free_bytes_ = free_bytes_.subspan(size);
   std::ranges::copy(bytes, reinterpret_cast<char*>(header + 1));
   return header;
