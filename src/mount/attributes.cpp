@@ -61,11 +61,11 @@ struct stat make_attributes(MountState& mount, pb::Inode record, KernelInodes::R
 void start_grants() { set_reply_deadline(Clock::now() + kKernelTimeoutSlack); }
 
 /// Returns 0 for a file that this mount is writing, since a commit changes times and block count.
-double grant_attribute_timeout(MountState& mount, const pb::Inode& record) {
+double grant_attribute_timeout(MountState& mount, NodeId node, const pb::Inode& record) {
   if (S_ISREG(record.mode())) {
     const auto file = mount.pages.find_open_file(record.id());
     if ((file && file->writer_count > 0) || mount.file_io->has_dirty_bytes(record.id())) return 0;
-  } else if (mount.directory_moves.has_recent_move()) {
+  } else if (mount.directory_moves.has_recent_move() || !mount.directory_nodes.is_current(node)) {
     return 0;
   }
   return get_seconds(mount.timeouts.grant_attributes(record));
@@ -96,7 +96,7 @@ Status handle_getattr(Request& request, fuse_ino_t inode, fuse_file_info* info) 
     return {};
   }
   MountState& mount = request.mount;
-  mount.directory_moves.finish_move(request.caller.pid, {inode}, request.get_stop_token());
+  mount.directory_moves.finish_move(request.caller.pid, {request.node}, request.get_stop_token());
   auto found_record = get_record(request, inode);
   if (!found_record) return reply_for_deleted_inode(request, inode, found_record.error());
   const pb::Inode& record = *found_record;
@@ -109,7 +109,7 @@ Status handle_getattr(Request& request, fuse_ino_t inode, fuse_file_info* info) 
   }
   const struct stat attributes = make_attributes(mount, record, KernelInodes::Reply::kAttributes);
   start_grants();
-  const double timeout = grant_attribute_timeout(mount, record);
+  const double timeout = grant_attribute_timeout(mount, request.node, record);
   fuse_reply_attr(request.prepare_reply(), &attributes, timeout);
   return {};
 }
@@ -166,6 +166,7 @@ Status handle_setattr(Request& request, fuse_ino_t inode, struct stat* values, i
   MountState& mount = request.mount;
   mount.kernel_inodes.finish_forced_reply(inode);
   const pb::Inode record = TRY(change_attributes(request, inode, *values, fields));
+  mount.invalidator.update_other_nodes(request.node);
   // The kernel applies this reply even over a later one. So it gets no timeout, and a reader's size
   // is not updated until then.
   const auto file = mount.pages.find_open_file(inode);
@@ -219,33 +220,39 @@ fuse_entry_param make_index_entry() {
   return entry;
 }
 
-fuse_entry_param make_entry(Request& request, const LeaseKey& entry, const pb::Inode& record) {
+fuse_entry_param make_entry(Request& request, const LeaseKey& entry, const pb::Inode& record,
+                            std::optional<DirectoryNodes::Choice> choice) {
   MountState& mount = request.mount;
-  if (S_ISDIR(record.mode())) mount.directory_moves.record_location(record.id(), entry);
+  if (!choice && S_ISDIR(record.mode())) {
+    choice = mount.directory_nodes.acquire_node(record.id(), {request.node, entry.name},
+                                                DirectoryNodes::Lookup::kFinal);
+  }
   synchronize_mappings(request, record);
-  fuse_entry_param reply{.ino = record.id(),
+  fuse_entry_param reply{.ino = choice ? choice->node : record.id(),
                          .attr = make_attributes(mount, record, KernelInodes::Reply::kEntry)};
-  if (entry.inode == SelfClient::kIndexInode) return reply;
+  // DirectoryMoves learns the result of a move from the requests that follow it.
+  if (entry.inode == SelfClient::kIndexInode || (choice && choice->is_moving)) return reply;
   start_grants();
-  reply.attr_timeout = grant_attribute_timeout(mount, record);
+  reply.attr_timeout = grant_attribute_timeout(mount, reply.ino, record);
   // With root squash, every path walk must reach check_squashed_access.
-  if (squashes_root(mount)) return reply;
+  if (squashes_root(mount) || !mount.directory_nodes.is_current(request.node)) return reply;
   const Duration timeout = mount.timeouts.grant_entry(entry, record.id());
   if (timeout == 0s) return reply;
   reply.entry_timeout = get_seconds(std::min(timeout, mount.timeouts.grant_ownership(record)));
   return reply;
 }
 
-fuse_entry_param make_absent_entry(MountState& mount, const LeaseKey& entry) {
+fuse_entry_param make_absent_entry(Request& request, const LeaseKey& entry) {
   start_grants();
-  return {.entry_timeout = get_seconds(mount.timeouts.grant_entry(entry, 0))};
+  if (!request.mount.directory_nodes.is_current(request.node)) return {};
+  return {.entry_timeout = get_seconds(request.mount.timeouts.grant_entry(entry, 0))};
 }
 
 void add_attribute_handlers(fuse_lowlevel_ops& operations) {
-  operations.getattr = serve<handle_getattr>;
-  operations.setattr = serve<handle_setattr>;
+  operations.getattr = serve_inode<handle_getattr>;
+  operations.setattr = serve_inode<handle_setattr>;
   operations.readlink = serve<handle_readlink>;
-  operations.statfs = serve<handle_statfs>;
+  operations.statfs = serve_inode<handle_statfs>;
 }
 
 }  // namespace exnode::mount

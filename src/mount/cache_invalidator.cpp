@@ -1,6 +1,7 @@
 #include "mount/cache_invalidator.h"
 
 #include <algorithm>
+#include <thread>
 
 #include "client/meta/reserved_lease_keys.h"
 
@@ -20,12 +21,13 @@ constexpr size_t kMaxRefreshBatchSize = 256;
 }  // namespace
 
 CacheInvalidator::CacheInvalidator(fuse_session* session, client::NamespaceClient& names,
-                                   KernelTimeouts& timeouts, PageCache& pages,
-                                   InodeSynchronizer& synchronizer, rpc::Runtime& timers,
-                                   std::stop_token stop_token)
+                                   KernelTimeouts& timeouts, DirectoryNodes& nodes,
+                                   PageCache& pages, InodeSynchronizer& synchronizer,
+                                   rpc::Runtime& timers, std::stop_token stop_token)
     : session_(session),
       names_(names),
       timeouts_(timeouts),
+      nodes_(nodes),
       pages_(pages),
       synchronizer_(synchronizer),
       timers_(timers),
@@ -92,7 +94,9 @@ void CacheInvalidator::revoke(std::vector<LeaseKey> keys, std::function<void()> 
     for (auto& [inode, hold] : inodes) invalidate_attributes(inode, std::move(hold));
     for (auto& [key, hold] : entries) {
       tasks_.post([this, key = std::move(key), hold = std::move(hold)] {
-        fuse_lowlevel_notify_inval_entry(session_, key.inode, key.name.c_str(), key.name.size());
+        for (const NodeId node : nodes_.list_nodes(key.inode)) {
+          fuse_lowlevel_notify_inval_entry(session_, node, key.name.c_str(), key.name.size());
+        }
       });
     }
   });
@@ -129,9 +133,21 @@ void CacheInvalidator::revoke_shard(ShardId shard, std::function<void()> done) {
 
 void CacheInvalidator::expire_entry(LeaseKey key) {
   tasks_.post([this, key = std::move(key)] {
-    fuse_lowlevel_notify_expire_entry(session_, key.inode, key.name.c_str(), key.name.size(),
-                                      FUSE_LL_EXPIRE_ONLY);
+    for (const NodeId node : nodes_.list_nodes(key.inode)) {
+      fuse_lowlevel_notify_expire_entry(session_, node, key.name.c_str(), key.name.size(),
+                                        FUSE_LL_EXPIRE_ONLY);
+    }
   });
+}
+
+void CacheInvalidator::update_other_nodes(NodeId node, const std::string& name) {
+  const TimePoint now = Clock::now();
+  const TimePoint last_deadline =
+      std::min(nodes_.get_activation_time(node), now) + kMaxKernelTimeout + kKernelTimeoutSlack;
+  if (last_deadline <= now) return;
+  const InodeId inode = nodes_.get_inode(node);
+  pages_.invalidate_attributes(inode);
+  std::this_thread::sleep_until(std::min(last_deadline, timeouts_.get_deadline({inode, name})));
 }
 
 void CacheInvalidator::wait_for_file_lock(InodeId file, TaskPool::Task done) {

@@ -22,8 +22,8 @@ namespace exnode::mount {
 class CacheInvalidator final : public client::LeaseListener {
  public:
   CacheInvalidator(fuse_session* session, client::NamespaceClient& names, KernelTimeouts& timeouts,
-                   PageCache& pages, InodeSynchronizer& synchronizer, rpc::Runtime& timers,
-                   std::stop_token stop_token);
+                   DirectoryNodes& nodes, PageCache& pages, InodeSynchronizer& synchronizer,
+                   rpc::Runtime& timers, std::stop_token stop_token);
 
   /// Waits for the invalidations and calls in progress, so requests must still be served.
   void stop();
@@ -35,6 +35,9 @@ class CacheInvalidator final : public client::LeaseListener {
 
   /// Ends the kernel's timeout of an entry in the background.
   void expire_entry(LeaseKey key);
+  /// Follows a change of `name` in the directory `node`, or of its attributes if `name` is empty.
+  /// The kernel updates only that node, so this waits for the timeouts of the directory's others.
+  void update_other_nodes(NodeId node, const std::string& name = {});
   /// Calls `done` in the background once the requests that hold the lock of `file` have returned.
   void wait_for_file_lock(InodeId file, TaskPool::Task done);
   /// See PageRevocations.
@@ -64,6 +67,7 @@ class CacheInvalidator final : public client::LeaseListener {
   fuse_session* const session_;
   client::NamespaceClient& names_;
   KernelTimeouts& timeouts_;
+  DirectoryNodes& nodes_;
   PageCache& pages_;
   InodeSynchronizer& synchronizer_;
   rpc::Runtime& timers_;

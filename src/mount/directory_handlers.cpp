@@ -52,6 +52,11 @@ class ListingWriter {
     client::MetadataCache& cache = request_.mount.names.get_cache();
     const auto cached_entry = cache.find_entry(key);
     if (!cached_entry || cached_entry->inode != entry.attr.st_ino) return;
+    // Only a lookup can move the dentry of a directory.
+    if (S_ISDIR(entry.attr.st_mode) &&
+        !request_.mount.directory_nodes.is_in_parent(cached_entry->inode, request_.node)) {
+      return;
+    }
     if (const auto cached = cache.find_inode(cached_entry->inode)) {
       entry = make_entry(request_, key, *cached->record);
     }
@@ -148,10 +153,10 @@ Status handle_releasedir(Request& request, fuse_ino_t inode, fuse_file_info* inf
 
 void add_directory_handlers(fuse_lowlevel_ops& operations) {
   // No fsyncdir: entries are durable when acknowledged, and the kernel treats ENOSYS as success.
-  operations.opendir = serve<handle_opendir>;
-  operations.readdir = serve<handle_readdir<false>>;
-  operations.readdirplus = serve<handle_readdir<true>>;
-  operations.releasedir = serve<handle_releasedir>;
+  operations.opendir = serve_inode<handle_opendir>;
+  operations.readdir = serve_inode<handle_readdir<false>>;
+  operations.readdirplus = serve_inode<handle_readdir<true>>;
+  operations.releasedir = serve_inode<handle_releasedir>;
 }
 
 }  // namespace exnode::mount

@@ -1,14 +1,15 @@
 #include "mount/directory_moves.h"
 
-#include <utility>
-
 namespace exnode::mount {
 namespace {
 
-constexpr size_t kLocationGenerationSize = size_t{1} << 17;
+using Lookup = DirectoryNodes::Lookup;
+
 constexpr size_t kMoveGenerationSize = 4096;
 /// The kernel repeats a system call at once.
 constexpr Duration kMaxRepeatDelay = 1s;
+/// The lookups of the repeated call can wait for failovers and leases.
+constexpr Duration kMaxRepeatDuration = 60s;
 
 }  // namespace
 
@@ -16,48 +17,50 @@ bool DirectoryMoves::has_recent_move() const {
   return Clock::now() < last_move_time_.load() + kMaxRepeatDelay;
 }
 
-bool DirectoryMoves::has_other_parent(InodeId directory, const client::LeaseKey& entry) {
-  const std::lock_guard lock(mutex_);
-  const client::LeaseKey* location = locations_.find(directory);
-  return location != nullptr && location->inode != entry.inode;
-}
-
-void DirectoryMoves::record_location(InodeId directory, client::LeaseKey entry) {
-  const std::lock_guard lock(mutex_);
-  if (locations_.get_generation_size() >= kLocationGenerationSize) locations_.start_generation();
-  locations_.find_or_insert(directory) = std::move(entry);
-}
-
-void DirectoryMoves::record_lookup(InodeId directory, const client::LeaseKey& entry, pid_t thread) {
+DirectoryNodes::Choice DirectoryMoves::acquire_node(InodeId directory, const NodeEntry& entry,
+                                                    pid_t thread,
+                                                    const std::stop_token& stop_token) {
+  if (nodes_.is_in_parent(directory, entry.parent)) {
+    return nodes_.acquire_node(directory, entry, Lookup::kFinal);
+  }
   std::unique_lock lock(mutex_);
-  client::LeaseKey* location = locations_.find(directory);
-  if (location == nullptr || location->inode == entry.inode) return;
+  const Move* move = moves_.find(thread);
+  // After a failed revalidation, the kernel looks the same name up again in the same attempt.
+  const bool continues_move = move != nullptr && !move->is_finished && move->entry == entry;
+  const bool may_be_repeated_call =
+      move != nullptr && !continues_move && Clock::now() < move->start_time + kMaxRepeatDuration;
+  lock.unlock();
+  if (!continues_move) probe_move(directory, stop_token);
+  const auto choice = nodes_.acquire_node(
+      directory, entry, may_be_repeated_call ? Lookup::kFinal : Lookup::kRepeatable);
+  if (!choice.is_moving) return choice;
+  lock.lock();
   if (moves_.get_generation_size() >= kMoveGenerationSize) moves_.start_generation();
-  moves_.find_or_insert(thread) = {directory, *location, entry};
+  moves_.find_or_insert(thread) = {choice.node, entry, Clock::now()};
   last_move_time_ = Clock::now();
   lock.unlock();
   // The repeated walk of a relative name asks only for the attributes of its parent.
-  pages_.invalidate_attributes(entry.inode);
+  pages_.invalidate_attributes(nodes_.get_inode(entry.parent));
+  return choice;
 }
 
-void DirectoryMoves::finish_move(pid_t thread, const client::LeaseKey& key,
+void DirectoryMoves::finish_move(pid_t thread, const NodeEntry& entry,
                                  const std::stop_token& stop_token) {
-  if (!has_recent_move()) return;
+  if (Clock::now() >= last_move_time_.load() + kMaxRepeatDuration) return;
   std::unique_lock lock(mutex_);
-  const Move* pending_move = moves_.find(thread);
-  // After a failed revalidation, the kernel looks the same name up again under the same locks.
-  if (pending_move == nullptr || pending_move->entry == key) return;
-  const Move move = *pending_move;
-  moves_.erase(thread);
+  Move* move = moves_.find(thread);
+  if (move == nullptr || move->is_finished || move->entry == entry) return;
+  const NodeId node = move->node;
+  move->is_finished = true;
+  if (entry.parent == node) moves_.erase(thread);
   lock.unlock();
   // If the lookup succeeded, the thread may hold locks, but then this walk needs none.
-  synchronizer_.relocate_directory(move.directory, stop_token);
-  if (key == move.previous_entry) return;
-  // After RENAME_EXCHANGE, the repeated call may also name the directory that took its name.
-  const auto successor = names_.look_up(move.previous_entry, stop_token).value_or(std::nullopt);
-  if (successor && has_other_parent(successor->id(), move.previous_entry)) {
-    synchronizer_.relocate_directory(successor->id(), stop_token);
-  }
+  probe_move(nodes_.get_inode(node), stop_token);
+}
+
+void DirectoryMoves::probe_move(InodeId directory, const std::stop_token& stop_token) {
+  if (!nodes_.is_moving(directory)) return;
+  nodes_.finish_move(directory, synchronizer_.walk_to_directory(directory, stop_token));
 }
 
 }  // namespace exnode::mount

@@ -1,47 +1,47 @@
 #pragma once
 
-#include <absl/container/flat_hash_map.h>
-
 #include <atomic>
 #include <mutex>
 
+#include "mount/directory_nodes.h"
 #include "mount/inode_synchronizer.h"
 
 namespace exnode::mount {
 
-/// Follows the directories that other mounts move. The kernel keeps one entry per directory, and
-/// fails a lookup with ESTALE if it must move that entry to another parent while any rename is in
-/// progress. It then repeats the system call once. The repeated path walk holds no lock, so the
-/// entry is moved during its first request. Bounded and thread-safe.
+/// Follows the directories that other mounts move. A lookup fails with ESTALE if the kernel must
+/// move a directory's dentry while a rename crosses directories or the old parent is locked, and
+/// the kernel repeats the system call only once. So only the first attempt gets the existing node.
+/// The repeated path walk holds no lock, so the dentry is moved during its first request; if that
+/// fails too, the directory gets a new node. Bounded and thread-safe.
 class DirectoryMoves {
  public:
-  DirectoryMoves(client::NamespaceClient& names, PageCache& pages, InodeSynchronizer& synchronizer)
-      : names_(names), pages_(pages), synchronizer_(synchronizer) {}
+  DirectoryMoves(DirectoryNodes& nodes, PageCache& pages, InodeSynchronizer& synchronizer)
+      : nodes_(nodes), pages_(pages), synchronizer_(synchronizer) {}
 
-  /// The kernel has put `directory` at `entry`, or will try to.
-  void record_location(InodeId directory, client::LeaseKey entry);
-  /// As record_location, before the reply to a lookup by `thread`.
-  void record_lookup(InodeId directory, const client::LeaseKey& entry, pid_t thread);
-  /// Finishes the move that the previous lookup by `thread` found. `key` is what it asks for now.
-  void finish_move(pid_t thread, const client::LeaseKey& key, const std::stop_token& stop_token);
+  /// As DirectoryNodes::acquire_node, for a lookup by `thread`.
+  DirectoryNodes::Choice acquire_node(InodeId directory, const NodeEntry& entry, pid_t thread,
+                                      const std::stop_token& stop_token);
+  /// Finishes the move that the previous lookup by `thread` started. `entry` is what it asks for
+  /// now, with an empty name for attributes.
+  void finish_move(pid_t thread, const NodeEntry& entry, const std::stop_token& stop_token);
   /// While this is true, attribute timeouts could let a repeated walk pass without a request.
   bool has_recent_move() const;
 
  private:
+  /// The last one that a thread started, unless its lookup is known to have succeeded.
   struct Move {
-    InodeId directory = 0;
-    client::LeaseKey previous_entry;
-    client::LeaseKey entry;
+    NodeId node = 0;
+    NodeEntry entry;
+    TimePoint start_time;
+    bool is_finished = false;
   };
 
-  /// Returns whether the kernel knows `directory` under another parent than that of `entry`.
-  bool has_other_parent(InodeId directory, const client::LeaseKey& entry);
+  void probe_move(InodeId directory, const std::stop_token& stop_token);
 
-  client::NamespaceClient& names_;
+  DirectoryNodes& nodes_;
   PageCache& pages_;
   InodeSynchronizer& synchronizer_;
   std::mutex mutex_;
-  client::GenerationalMap<InodeId, client::LeaseKey> locations_;
   client::GenerationalMap<pid_t, Move> moves_;
   std::atomic<TimePoint> last_move_time_;
 };

@@ -22,6 +22,18 @@ Status look_up_in_index(Request& request, const LeaseKey& entry) {
   return {};
 }
 
+std::optional<DirectoryNodes::Choice> acquire_directory_node(Request& request, const char* name,
+                                                             const pb::Inode& record) {
+  if (!S_ISDIR(record.mode())) return std::nullopt;
+  const NodeEntry entry{request.node, name};
+  if (request.is_internal()) {
+    return request.mount.directory_nodes.acquire_node(record.id(), entry,
+                                                      DirectoryNodes::Lookup::kProbe);
+  }
+  return request.mount.directory_moves.acquire_node(record.id(), entry, request.caller.pid,
+                                                    request.get_stop_token());
+}
+
 Status handle_lookup(Request& request, fuse_ino_t directory, const char* name) {
   MountState& mount = request.mount;
   const LeaseKey entry{directory, name};
@@ -30,29 +42,30 @@ Status handle_lookup(Request& request, fuse_ino_t directory, const char* name) {
     return look_up_in_index(request, entry);
   }
   TRY(check_squashed_access(request, directory, X_OK));
-  mount.directory_moves.finish_move(request.caller.pid, entry, request.get_stop_token());
+  mount.directory_moves.finish_move(request.caller.pid, {request.node, name},
+                                    request.get_stop_token());
   const auto record = TRY(mount.names.look_up(entry, request.get_stop_token()));
-  if (record && S_ISDIR(record->mode()) && !request.is_internal()) {
-    mount.directory_moves.record_lookup(record->id(), entry, request.caller.pid);
-  }
   const fuse_entry_param reply =
-      record ? make_entry(request, entry, *record) : make_absent_entry(mount, entry);
+      record ? make_entry(request, entry, *record, acquire_directory_node(request, name, *record))
+             : make_absent_entry(request, entry);
   fuse_reply_entry(request.prepare_reply(), &reply);
   return {};
 }
 
-Status handle_forget_multi(Request& request, size_t count, fuse_forget_data* inodes) {
-  for (const fuse_forget_data& inode : std::span(inodes, count)) {
-    if (request.mount.kernel_inodes.forget_inode(inode.ino, inode.nlookup)) {
-      request.mount.removed_inodes.erase_record(inode.ino);
-    }
+Status handle_forget_multi(Request& request, size_t count, fuse_forget_data* nodes) {
+  MountState& mount = request.mount;
+  for (const fuse_forget_data& node : std::span(nodes, count)) {
+    const InodeId inode = mount.directory_nodes.get_inode(node.ino);
+    mount.directory_nodes.forget_node(node.ino, node.nlookup);
+    if (mount.kernel_inodes.forget_inode(inode, node.nlookup))
+      mount.removed_inodes.erase_record(inode);
   }
   fuse_reply_none(request.prepare_reply());
   return {};
 }
 
-Status handle_forget(Request& request, fuse_ino_t inode, uint64_t lookup_count) {
-  fuse_forget_data data{inode, lookup_count};
+Status handle_forget(Request& request, NodeId node, uint64_t lookup_count) {
+  fuse_forget_data data{node, lookup_count};
   return handle_forget_multi(request, 1, &data);
 }
 
@@ -76,15 +89,15 @@ Status handle_mkdir(Request& request, fuse_ino_t directory, const char* name, mo
   return handle_mknod(request, directory, name, S_IFDIR | mode, 0);
 }
 
-Status handle_symlink(Request& request, const char* target, fuse_ino_t directory,
-                      const char* name) {
+Status handle_symlink(Request& request, const char* target, NodeId parent, const char* name) {
   pb::CreateRequest details;
   details.set_mode(S_IFLNK | ACCESSPERMS);
   details.set_symlink_target(target);
-  return create_and_reply(request, {directory, name}, std::move(details));
+  return create_and_reply(request, {request.resolve_node(parent), name}, std::move(details));
 }
 
-Status handle_link(Request& request, fuse_ino_t inode, fuse_ino_t directory, const char* name) {
+Status handle_link(Request& request, fuse_ino_t inode, NodeId parent, const char* name) {
+  const InodeId directory = request.resolve_node(parent);
   TRY(check_squashed_access(request, directory, W_OK | X_OK));
   const LeaseKey entry{directory, name};
   const KernelTimeouts::Mutation mutation(request.mount.timeouts, entry);
@@ -93,6 +106,7 @@ Status handle_link(Request& request, fuse_ino_t inode, fuse_ino_t directory, con
   link.set_name(name);
   link.set_inode(inode);
   const pb::Inode record = TRY(request.mount.names.link(link, request.get_stop_token()));
+  request.mount.invalidator.update_other_nodes(parent, name);
   fuse_entry_param reply = make_entry(request, entry, record);
   reply.attr_timeout = 0;  // The kernel applies these attributes even over a later invalidation.
   fuse_reply_entry(request.prepare_reply(), &reply);
@@ -109,15 +123,23 @@ Status handle_remove(Request& request, fuse_ino_t directory, const char* name) {
   remove.set_is_directory(kIsDirectory);
   const auto reply = TRY(request.mount.names.remove(remove, request.get_stop_token()));
   request.mount.removed_inodes.add_records(reply);
+  request.mount.invalidator.update_other_nodes(request.node, name);
   return {};
 }
 
+/// Returns the inode that an exchange has put at `entry`, or 0 if it finds none.
+InodeId find_exchanged_inode(Request& request, const LeaseKey& entry) {
+  const auto record = request.mount.names.look_up(entry, request.get_stop_token());
+  return record && *record ? (*record)->id() : 0;
+}
+
 Status handle_rename(Request& request, fuse_ino_t source_directory, const char* source_name,
-                     fuse_ino_t target_directory, const char* target_name, unsigned flags) {
+                     NodeId target_node, const char* target_name, unsigned flags) {
+  MountState& mount = request.mount;
+  const InodeId target_directory = mount.directory_nodes.get_inode(target_node);
   TRY(check_squashed_entry_change(request, {source_directory, source_name}));
   TRY(check_squashed_entry_change(request, {target_directory, target_name}));
   if ((flags & ~(RENAME_NOREPLACE | RENAME_EXCHANGE)) != 0) return make_posix_error(EINVAL);
-  MountState& mount = request.mount;
   const LeaseKey source{source_directory, source_name};
   const LeaseKey target{target_directory, target_name};
   const KernelTimeouts::Mutation source_mutation(mount.timeouts, source);
@@ -132,15 +154,19 @@ Status handle_rename(Request& request, fuse_ino_t source_directory, const char* 
   rename.set_flags(flags);
   const auto reply = TRY(mount.names.rename(rename, request.get_stop_token()));
   mount.removed_inodes.add_records(reply);
-  if (S_ISDIR(reply.inode().mode())) {
-    mount.directory_moves.record_location(reply.inode().id(), target);
-  }
+  mount.directory_nodes.record_rename(
+      {request.node, source_name}, {target_node, target_name}, reply.inode().id(),
+      (flags & RENAME_EXCHANGE) ? std::optional(find_exchanged_inode(request, source))
+                                : std::nullopt);
+  mount.invalidator.update_other_nodes(request.node, source_name);
+  mount.invalidator.update_other_nodes(target_node, target_name);
 
   // The kernel moves its entry to the new name, with the old name's inode and timeout.
   const auto has_timeout = [&](const LeaseKey& entry) {
     return mount.timeouts.get_deadline(entry) > Clock::now();
   };
   const bool is_covered = cached_source && cached_source->inode == reply.inode().id() &&
+                          mount.directory_nodes.is_current(target_node) &&
                           mount.timeouts.adopt_entry(target, cached_source->inode);
   if (!is_covered && has_timeout(source)) mount.invalidator.expire_entry(target);
   if ((flags & RENAME_EXCHANGE) && has_timeout(target)) mount.invalidator.expire_entry(source);
@@ -157,20 +183,22 @@ Result<pb::Inode> create_inode(Request& request, const LeaseKey& entry, pb::Crea
   details.set_umask(S_ISLNK(details.mode()) ? 0 : request.caller.umask);
   details.set_uid(request.caller.uid);
   details.set_gid(request.caller.gid);
-  return request.mount.names.create(std::move(details), request.get_stop_token());
+  pb::Inode record = TRY(request.mount.names.create(std::move(details), request.get_stop_token()));
+  request.mount.invalidator.update_other_nodes(request.node, entry.name);
+  return record;
 }
 
 void add_entry_handlers(fuse_lowlevel_ops& operations) {
-  operations.lookup = serve<handle_lookup>;
+  operations.lookup = serve_inode<handle_lookup>;
   operations.forget = serve<handle_forget>;
   operations.forget_multi = serve<handle_forget_multi>;
-  operations.mknod = serve<handle_mknod>;
-  operations.mkdir = serve<handle_mkdir>;
+  operations.mknod = serve_inode<handle_mknod>;
+  operations.mkdir = serve_inode<handle_mkdir>;
   operations.symlink = serve<handle_symlink>;
   operations.link = serve<handle_link>;
-  operations.unlink = serve<handle_remove<false>>;
-  operations.rmdir = serve<handle_remove<true>>;
-  operations.rename = serve<handle_rename>;
+  operations.unlink = serve_inode<handle_remove<false>>;
+  operations.rmdir = serve_inode<handle_remove<true>>;
+  operations.rename = serve_inode<handle_rename>;
 }
 
 }  // namespace exnode::mount

@@ -278,7 +278,7 @@ Status handle_copy_file_range(Request& request, fuse_ino_t /*source_inode*/, off
 
 void add_file_handlers(fuse_lowlevel_ops& operations) {
   operations.open = serve<handle_open>;
-  operations.create = serve<handle_create>;
+  operations.create = serve_inode<handle_create>;
   operations.read = serve<handle_read>;
   operations.write = serve<handle_write>;
   operations.fsync = serve<handle_fsync>;

@@ -1,7 +1,6 @@
 #include "mount/inode_synchronizer.h"
 
 #include <algorithm>
-#include <thread>
 
 namespace exnode::mount {
 namespace {
@@ -10,9 +9,8 @@ using SizeCheck = KernelInodes::SizeCheck;
 
 /// Concurrent renames can make the records of a directory's ancestors appear to form a cycle.
 constexpr size_t kMaxPathDepth = 4096;
-/// The kernel cannot move an entry while any rename on this mount crosses directories.
-constexpr Duration kRelocationTimeout = 1s;
-constexpr Duration kRelocationRetryDelay = 200us;
+/// The walk may wait for the very lookup that waits for it, which then takes a new node instead.
+constexpr Duration kMoveTimeout = 100ms;
 
 }  // namespace
 
@@ -59,13 +57,9 @@ void InodeSynchronizer::synchronize_attributes(const pb::Inode& record,
                                     [&] { return self_client_.walk_path(*path, stop_token); });
 }
 
-void InodeSynchronizer::relocate_directory(InodeId directory, const std::stop_token& stop_token) {
-  const TimePoint deadline = Clock::now() + kRelocationTimeout;
-  for (Duration delay = kRelocationRetryDelay; Clock::now() < deadline; delay += delay / 4) {
-    const auto path = find_directory_path(directory, stop_token);
-    if (!path || self_client_.walk_path(*path, stop_token) || stop_token.stop_requested()) return;
-    std::this_thread::sleep_for(delay);
-  }
+bool InodeSynchronizer::walk_to_directory(InodeId directory, const std::stop_token& stop_token) {
+  const auto path = find_directory_path(directory, stop_token);
+  return path && self_client_.walk_path(*path, stop_token, kMoveTimeout);
 }
 
 Result<SelfClient::Path> InodeSynchronizer::find_directory_path(InodeId directory,

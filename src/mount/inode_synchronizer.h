@@ -27,8 +27,8 @@ class InodeSynchronizer {
   void synchronize_inode(const pb::Inode& record, const std::stop_token& stop_token);
   /// Updates the attributes, with the size.
   void synchronize_attributes(const pb::Inode& record, const std::stop_token& stop_token);
-  /// Makes the kernel move its entry of `directory` to the directory's present name.
-  void relocate_directory(InodeId directory, const std::stop_token& stop_token);
+  /// Walks the present path of `directory`, which moves its dentry there. Returns whether it did.
+  bool walk_to_directory(InodeId directory, const std::stop_token& stop_token);
 
  private:
   KernelAttributes get_attributes(pb::Inode record);

@@ -186,11 +186,12 @@ MountState::MountState(const MountConfig& config, rpc::Runtime& runtime,
       access_times(names, meta),
       locks(meta, names.get_cache(), *file_io),
       timeouts(names.get_cache()),
-      pages(session),
+      pages(session, directory_nodes),
       self_client(config.mount_point),
       synchronizer(names, *file_io, pages, kernel_inodes, self_client),
-      directory_moves(names, pages, synchronizer),
-      invalidator(session, names, timeouts, pages, synchronizer, timers, shutdown.get_token()) {}
+      directory_moves(directory_nodes, pages, synchronizer),
+      invalidator(session, names, timeouts, directory_nodes, pages, synchronizer, timers,
+                  shutdown.get_token()) {}
 
 Result<std::unique_ptr<Daemon>> start_mount(const MountConfig& config) {
   auto mount = std::make_unique<Mount>(config, TRY(rpc::Credentials::load(config.credentials_dir)));

@@ -35,6 +35,7 @@ struct MountState {
   client::LockClient locks;
   RemovedInodes removed_inodes;
   KernelTimeouts timeouts;
+  DirectoryNodes directory_nodes;
   PageCache pages;
   KernelInodes kernel_inodes;
   SelfClient self_client;

@@ -79,7 +79,11 @@ void PageCache::drop_pages(InodeId inode, uint64_t offset, uint64_t length) {
 }
 
 bool PageCache::invalidate_attributes(InodeId inode) {
-  return fuse_lowlevel_notify_inval_inode(session_, inode, -1, 0) == 0;
+  bool is_known = true;
+  for (const NodeId node : nodes_.list_nodes(inode)) {
+    is_known &= fuse_lowlevel_notify_inval_inode(session_, node, -1, 0) == 0;
+  }
+  return is_known;
 }
 
 std::optional<PageCache::OpenFile> PageCache::find_open_file(InodeId inode) {

@@ -9,6 +9,7 @@
 #include <vector>
 
 #include "common/ids.h"
+#include "mount/directory_nodes.h"
 #include "proto/inode.pb.h"
 
 namespace exnode::mount {
@@ -40,7 +41,7 @@ class PageCache {
     bool is_append_only = false;  ///< O_WRONLY | O_APPEND.
   };
 
-  explicit PageCache(fuse_session* session) : session_(session) {}
+  PageCache(fuse_session* session, DirectoryNodes& nodes) : session_(session), nodes_(nodes) {}
 
   void open_file(InodeId inode, Access access);
   /// Drops the pages with the last handle, since no lease covers them any more.
@@ -71,6 +72,7 @@ class PageCache {
   Stripe& get_stripe(InodeId inode) { return stripes_[inode % stripes_.size()]; }
 
   fuse_session* const session_;
+  DirectoryNodes& nodes_;
   std::array<Stripe, 31> stripes_;
 };
 

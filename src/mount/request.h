@@ -21,6 +21,8 @@ class Request {
   /// Stops at any signal, for a wait that POSIX makes interruptible. Call it at most once.
   std::stop_token create_signal_token();
 
+  /// Makes `id` the request's node, and returns its inode.
+  InodeId resolve_node(NodeId id) { return mount.directory_nodes.get_inode(node = id); }
   bool is_in_group(gid_t group) const;
   /// Returns whether the caller is this mount's SelfClient.
   bool is_internal() const { return mount.self_client.is_own_thread(caller.pid); }
@@ -33,6 +35,7 @@ class Request {
   MountState& mount;
   const bool is_squashed;  ///< The caller is root, and `caller` says nobody.
   const fuse_ctx caller;
+  NodeId node = 0;  ///< That the request addresses; for an entry, its parent.
 
  private:
   struct ForwardStop {
@@ -56,6 +59,13 @@ template <auto Handler, typename... Arguments>
 void serve(fuse_req_t fuse_request, Arguments... arguments) {
   Request request(fuse_request);
   request.finish(Handler(request, arguments...));
+}
+
+/// As serve, for a handler that takes the inode of the request's node as its first argument.
+template <auto Handler, typename... Arguments>
+void serve_inode(fuse_req_t fuse_request, NodeId node, Arguments... arguments) {
+  Request request(fuse_request);
+  request.finish(Handler(request, request.resolve_node(node), arguments...));
 }
 
 // Each installs the handlers of one source file.

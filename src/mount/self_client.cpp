@@ -14,8 +14,6 @@ namespace exnode::mount {
 namespace {
 
 constexpr size_t kMaxThreadCount = 128;
-/// A walk may need a lock of the very request that waits for it.
-constexpr Duration kWalkTimeout = 1s;
 
 struct Completion {
   std::mutex mutex;
@@ -36,7 +34,8 @@ bool SelfClient::is_own_thread(pid_t thread) {
   return thread_ids_.contains(thread);
 }
 
-std::optional<KernelAttributes> SelfClient::walk_path(Path path, std::stop_token stop_token) {
+std::optional<KernelAttributes> SelfClient::walk_path(Path path, std::stop_token stop_token,
+                                                      Duration timeout) {
   const auto completion = std::make_shared<Completion>();
   // The deleter also runs if a stopped pool drops the task.
   std::shared_ptr<Completion> notifier(completion.get(), [completion](Completion*) {
@@ -49,7 +48,7 @@ std::optional<KernelAttributes> SelfClient::walk_path(Path path, std::stop_token
     notifier->attributes = read_cached_attributes(path);
   });
   std::unique_lock lock(completion->mutex);
-  if (!completion->finished.wait_for(lock, stop_token, kWalkTimeout,
+  if (!completion->finished.wait_for(lock, stop_token, timeout,
                                      [&] { return completion->is_finished; })) {
     return std::nullopt;
   }

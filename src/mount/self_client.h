@@ -20,6 +20,8 @@ class SelfClient {
   /// A directory that only this class can look up. It has every file under its decimal inode ID, so
   /// a walk needs neither a name of the file nor a lock that another request may hold.
   static constexpr InodeId kIndexInode = ~InodeId{0};
+  /// A walk may need a lock of the very request that waits for it.
+  static constexpr Duration kWalkTimeout = 1s;
   /// The names from the root to an inode.
   using Path = std::vector<std::string>;
 
@@ -32,7 +34,8 @@ class SelfClient {
   const std::string& get_index_name() const { return index_name_; }
   bool is_own_thread(pid_t thread);
   /// Walks `path`, and returns the attributes that the kernel then holds, without fetching them.
-  std::optional<KernelAttributes> walk_path(Path path, std::stop_token stop_token);
+  std::optional<KernelAttributes> walk_path(Path path, std::stop_token stop_token,
+                                            Duration timeout = kWalkTimeout);
 
  private:
   void prepare_thread();

@@ -85,6 +85,14 @@ Result<bool> must_clear_setgid(Request& request, InodeId inode) {
   return (record.mode() & S_ISGID) != 0 && !request.is_in_group(record.gid());
 }
 
+Status change_xattr(Request& request, const pb::SetXattrRequest& change) {
+  TRY(request.mount.names.set_xattr(change, request.get_stop_token()));
+  if (change.name() == kAccessAclName || change.name() == kDefaultAclName) {
+    request.mount.invalidator.update_other_nodes(request.node);
+  }
+  return {};
+}
+
 Status handle_setxattr(Request& request, fuse_ino_t inode, const char* name, const char* value,
                        size_t size, int flags) {
   TRY(check_squashed_xattr(request, inode, name, W_OK));
@@ -97,7 +105,7 @@ Status handle_setxattr(Request& request, fuse_ino_t inode, const char* name, con
   change.set_value(value, size);
   change.set_flags(flags);
   if (name == kAccessAclName) change.set_clears_setgid(TRY(must_clear_setgid(request, inode)));
-  return request.mount.names.set_xattr(change, request.get_stop_token());
+  return change_xattr(request, change);
 }
 
 Status handle_removexattr(Request& request, fuse_ino_t inode, const char* name) {
@@ -108,16 +116,16 @@ Status handle_removexattr(Request& request, fuse_ino_t inode, const char* name) 
   pb::SetXattrRequest change;
   change.set_inode(inode);
   change.set_name(name);
-  return request.mount.names.set_xattr(change, request.get_stop_token());
+  return change_xattr(request, change);
 }
 
 }  // namespace
 
 void add_xattr_handlers(fuse_lowlevel_ops& operations) {
-  operations.getxattr = serve<handle_getxattr>;
-  operations.listxattr = serve<handle_listxattr>;
-  operations.setxattr = serve<handle_setxattr>;
-  operations.removexattr = serve<handle_removexattr>;
+  operations.getxattr = serve_inode<handle_getxattr>;
+  operations.listxattr = serve_inode<handle_listxattr>;
+  operations.setxattr = serve_inode<handle_setxattr>;
+  operations.removexattr = serve_inode<handle_removexattr>;
 }
 
 }  // namespace exnode::mount

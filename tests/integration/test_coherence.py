@@ -293,6 +293,83 @@ def test_moved_directory_with_an_open_file_can_be_moved_back(directories, flags,
     assert os.listdir(directories[1] / names[0]) == ["file"]
 
 
+def swap_names(paths):
+    os.rename(*paths)
+    os.rename(*paths[::-1])
+
+
+@pytest.mark.parametrize("rename_thread_count", [1, 3])
+def test_moved_directory_is_usable_during_unrelated_renames(directories, rename_thread_count):
+    """The kernel cannot move a dentry to another parent while any rename crosses directories."""
+    changer, observer = directories
+    for name in "x", "y", "first/moved/sub", "second":
+        (observer / name).mkdir(parents=True)
+    renames = []
+    for name in map(str, range(rename_thread_count)):
+        (observer / "x" / name).touch()
+        renames.append(partial(swap_names, [observer / "x" / name, observer / "y" / name]))
+    names = ["first/moved", "second/moved"]
+    with open(observer / "first/moved/sub/file", "wb"), repeat_calls(renames), \
+            ThreadPoolExecutor(2) as executor:
+        inode_number = (observer / names[0]).stat().st_ino
+        for _ in range(20):
+            os.rename(changer / names[0], changer / names[1])
+            names.reverse()
+            listings = executor.map(os.listdir, [observer / names[0] / "sub"] * 2)
+            assert list(listings) == [["file"]] * 2
+            assert (observer / names[0]).stat().st_ino == inode_number
+
+
+def test_directory_can_replace_another_after_both_were_moved(directories):
+    changer, observer = directories
+    for name in "first/source/sub", "second/target", "third", "fourth":
+        (observer / name).mkdir(parents=True)
+    descriptors = [os.open(observer / name, os.O_RDONLY)
+                   for name in ("first/source", "second/target")]
+    os.rename(changer / "first/source", changer / "third/source")
+    os.rename(changer / "second/target", changer / "fourth/target")
+    os.rename(observer / "third/source", observer / "fourth/target")
+    for descriptor in descriptors:
+        os.close(descriptor)
+    assert os.listdir(changer / "fourth/target") == ["sub"]
+
+
+def test_former_parent_and_its_descriptor_agree_after_it_became_a_subdirectory(directories):
+    """The kernel refuses to move a dentry below itself, so the directory gets a second node."""
+    changer, observer = directories
+    (observer / "outer/inner").mkdir(parents=True)
+    old, inner = (os.open(observer / name, os.O_RDONLY) for name in ("outer", "outer/inner"))
+    os.rename(changer / "outer/inner", changer / "inner")
+    os.rename(changer / "outer", changer / "inner/outer")
+    new = os.open("outer", os.O_RDONLY, dir_fd=inner)
+    descriptors = [old, new, os.open(changer / "inner/outer", os.O_RDONLY)]
+    for number, descriptor in enumerate(descriptors):
+        name = f"name{number}"
+        assert not any(os.access(name, os.F_OK, dir_fd=other) for other in descriptors)
+        os.mkdir(name, dir_fd=descriptor)
+        assert all(os.access(name, os.F_OK, dir_fd=other) for other in descriptors)
+        os.rmdir(name, dir_fd=descriptor)
+        assert not any(os.access(name, os.F_OK, dir_fd=other) for other in descriptors)
+        os.chmod(descriptor, 0o700 + number)
+        assert {os.stat(other).st_mode & 0o777 for other in descriptors} == {0o700 + number}
+    for descriptor in descriptors + [inner]:
+        os.close(descriptor)
+
+
+def test_working_directory_follows_a_move_by_another_mount(directories):
+    changer, observer = directories
+    for name in "first/moved", "second":
+        (observer / name).mkdir(parents=True)
+    script = """if True:
+        import os, sys
+        os.chdir(sys.argv[1] + "/first/moved")
+        os.rename(sys.argv[2] + "/first/moved", sys.argv[2] + "/second/moved")
+        os.listdir(sys.argv[1] + "/second/moved")
+        print(os.getcwd(), end="")"""
+    output = subprocess.check_output([sys.executable, "-c", script, observer, changer], timeout=30)
+    assert output.decode() == str(observer / "second/moved")
+
+
 def test_replacement_by_rename_is_atomic(paths):
     paths[0].write_bytes(make_page(0))
 

@@ -1,0 +1,103 @@
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+#include <absl/container/inlined_vector.h>
+
+#include <atomic>
+#include <mutex>
+#include <optional>
+#include <string>
+
+#include "common/clock.h"
+#include "common/ids.h"
+
+namespace exnode::mount {
+
+/// Names one inode of the kernel. It equals the inode ID, except for a directory's further nodes.
+using NodeId = uint64_t;
+
+/// A name in one node of a directory.
+struct NodeEntry {
+  NodeId parent = 0;
+  std::string name;
+
+  bool operator==(const NodeEntry&) const = default;
+  template <typename Hash>
+  friend Hash AbslHashValue(Hash hash, const NodeEntry& entry) {
+    return Hash::combine(std::move(hash), entry.parent, entry.name);
+  }
+};
+
+/// Tracks the parent under which the kernel holds each directory. The kernel keeps one dentry per
+/// node, and a lookup that must move it to another parent can fail. A new node needs no move, so a
+/// directory gets one whenever a lookup must not fail. Its earlier nodes keep serving the processes
+/// that are inside it, but only the node of the last lookup, the current one, gets timeouts.
+/// Holds only nodes that the kernel references. Thread-safe.
+class DirectoryNodes {
+ public:
+  enum class Lookup : uint8_t {
+    kFinal,       ///< Must not fail.
+    kRepeatable,  ///< May start a move, since the kernel repeats the system call if that fails.
+    kProbe,       ///< As kRepeatable, by a walk whose result is passed to finish_move.
+  };
+  struct Choice {
+    NodeId node = 0;
+    bool is_moving = false;
+  };
+
+  /// Chooses the node for a reply that names `directory` as `entry`, and adds a reference to it.
+  Choice acquire_node(InodeId directory, const NodeEntry& entry, Lookup lookup);
+  /// Drops `count` references. Ignores a node that is not a directory.
+  void forget_node(NodeId node, uint64_t count);
+  /// Returns whether `directory` is unknown to the kernel, or certainly has a node in `parent`.
+  bool is_in_parent(InodeId directory, NodeId parent);
+  /// Returns whether a move of `directory` has started and its result is unknown.
+  bool is_moving(InodeId directory);
+  /// `is_found` tells whether a walk to the present name of `directory` succeeded.
+  void finish_move(InodeId directory, bool is_found);
+  /// The kernel renames its dentries `source` and `target`, and the shard has moved `source_inode`.
+  /// `target_inode` is set for an exchange, to 0 if it is unknown.
+  void record_rename(const NodeEntry& source, const NodeEntry& target, InodeId source_inode,
+                     std::optional<InodeId> target_inode);
+
+  InodeId get_inode(NodeId node);
+  absl::InlinedVector<NodeId, 1> list_nodes(InodeId inode);
+  /// Returns until when other nodes of the same directory were current: TimePoint::max() if one
+  /// still is, and the clock's epoch if there is none.
+  TimePoint get_activation_time(NodeId node);
+  bool is_current(NodeId node) { return get_activation_time(node) != TimePoint::max(); }
+
+ private:
+  enum class State : uint8_t {
+    kAtEntry,
+    kMoving,  ///< At its entry or at the previous one.
+    kProbed,  ///< As kMoving, and a walk has looked the entry up.
+    kUnknown,
+  };
+  struct Node {
+    InodeId inode = 0;
+    NodeEntry entry;
+    State state = State::kAtEntry;
+    uint64_t reference_count = 0;
+  };
+  struct Directory {
+    absl::InlinedVector<NodeId, 1> nodes;  ///< The current one is last.
+    TimePoint activation_time;
+  };
+
+  Choice choose_node(InodeId directory, NodeId parent, Lookup lookup);
+  std::optional<NodeId> find_node(const Directory& directory, NodeId parent) const;
+  bool can_move(NodeId node, NodeId parent) const;
+  void set_entry(NodeId node, const NodeEntry& entry);
+  void erase_entry(NodeId node);
+
+  std::mutex mutex_;
+  absl::flat_hash_map<NodeId, Node> nodes_;
+  absl::flat_hash_map<InodeId, Directory> directories_;
+  absl::flat_hash_map<NodeEntry, NodeId> entries_;
+  uint64_t last_sequence_ = 0;
+  /// Of the nodes whose ID is not their inode's. While it is 0, most queries need no lock.
+  std::atomic<size_t> further_node_count_ = 0;
+};
+
+}  // namespace exnode::mount

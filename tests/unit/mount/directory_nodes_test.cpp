@@ -1,0 +1,63 @@
+#include "mount/directory_nodes.h"
+
+#include <gtest/gtest.h>
+
+namespace exnode::mount {
+namespace {
+
+constexpr InodeId kDirectory = 7;
+constexpr NodeId kFirstParent = 2;
+constexpr NodeId kSecondParent = 3;
+
+using Lookup = DirectoryNodes::Lookup;
+
+class DirectoryNodesTest : public testing::Test {
+ protected:
+  void SetUp() override { ASSERT_EQ(look_up(kFirstParent, Lookup::kFinal), kDirectory); }
+  NodeId look_up(NodeId parent, Lookup lookup) {
+    return nodes_.acquire_node(kDirectory, {parent, "name"}, lookup).node;
+  }
+
+  DirectoryNodes nodes_;
+};
+
+TEST_F(DirectoryNodesTest, FinalLookupUnderAnotherParentGetsANewCurrentNode) {
+  const NodeId node = look_up(kSecondParent, Lookup::kFinal);
+  EXPECT_NE(node, kDirectory);
+  EXPECT_EQ(nodes_.get_inode(node), kDirectory);
+  EXPECT_TRUE(nodes_.is_current(node));
+  EXPECT_FALSE(nodes_.is_current(kDirectory));
+  EXPECT_EQ(look_up(kFirstParent, Lookup::kFinal), kDirectory);
+  EXPECT_FALSE(nodes_.is_current(node));
+  nodes_.forget_node(kDirectory, 1);
+  EXPECT_EQ(nodes_.list_nodes(kDirectory).size(), 2);
+  nodes_.forget_node(kDirectory, 1);
+  EXPECT_EQ(nodes_.list_nodes(kDirectory).front(), node);
+  EXPECT_TRUE(nodes_.is_current(node));
+}
+
+TEST_F(DirectoryNodesTest, MoveCountsOnlyAfterASuccessfulProbe) {
+  EXPECT_EQ(look_up(kSecondParent, Lookup::kRepeatable), kDirectory);
+  EXPECT_FALSE(nodes_.is_in_parent(kDirectory, kFirstParent));
+  EXPECT_FALSE(nodes_.is_in_parent(kDirectory, kSecondParent));
+  EXPECT_EQ(look_up(kSecondParent, Lookup::kProbe), kDirectory);
+  nodes_.finish_move(kDirectory, true);
+  EXPECT_EQ(look_up(kSecondParent, Lookup::kFinal), kDirectory);
+
+  EXPECT_EQ(look_up(kFirstParent, Lookup::kProbe), kDirectory);
+  nodes_.finish_move(kDirectory, false);
+  EXPECT_NE(look_up(kFirstParent, Lookup::kRepeatable), kDirectory);
+}
+
+TEST_F(DirectoryNodesTest, RenameMovesOnlyTheNodeThatTheShardMoved) {
+  nodes_.record_rename({kFirstParent, "name"}, {kSecondParent, "name"}, kDirectory, std::nullopt);
+  EXPECT_TRUE(nodes_.is_in_parent(kDirectory, kSecondParent));
+  nodes_.record_rename({kFirstParent, "file"}, {kSecondParent, "name"}, 8, kDirectory);
+  EXPECT_TRUE(nodes_.is_in_parent(kDirectory, kFirstParent));
+  nodes_.record_rename({kFirstParent, "file"}, {kSecondParent, "name"}, 8, std::nullopt);
+  EXPECT_FALSE(nodes_.is_in_parent(kDirectory, kFirstParent));
+  EXPECT_FALSE(nodes_.is_in_parent(kDirectory, kSecondParent));
+}
+
+}  // namespace
+}  // namespace exnode::mount
