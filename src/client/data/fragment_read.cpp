@@ -254,7 +254,8 @@ std::optional<Error> FragmentRead::find_final_error(Duration elapsed,
     return stale_error != nullptr ? describe_error(stale_error->code, stale_error)
                                   : describe_error(ErrorCode::kCorrupt, last_error);
   }
-  if (stale_error != nullptr && elapsed > options.retry_timeout / kStaleLayoutTimeoutDivisor) {
+  if (stale_error != nullptr &&
+      (options.is_layout_cached || elapsed > options.retry_timeout / kStaleLayoutTimeoutDivisor)) {
     return describe_error(ErrorCode::kConflict, stale_error);
   }
   if (elapsed > options.retry_timeout) return describe_error(ErrorCode::kUnavailable, last_error);

@@ -12,6 +12,8 @@ struct TransferOptions {
   /// How long a read retries while too few fragments are reachable.
   Duration retry_timeout = 20s;
   std::stop_token stop_token;
+  /// Makes a read that has met a missing allocation fail instead of retrying unreachable depots.
+  bool is_layout_cached = false;
 };
 
 }  // namespace exnode::client

@@ -110,7 +110,8 @@ Result<BufferList> FileReader::read(uint64_t offset, size_t length,
   if (offset >= kMaxFileSize || length == 0) return BufferList();
   const FileRange range{offset, offset + std::min<uint64_t>(length, kMaxFileSize - offset)};
   TransferOptions options{.retry_timeout = std::min(kFirstAttemptTimeout, context_.outage_timeout),
-                          .stop_token = stop_token};
+                          .stop_token = stop_token,
+                          .is_layout_cached = true};
   std::optional<TimePoint> deadline;
   for (uint32_t loss_count = 0;;) {
     Result<BufferList> bytes = try_read(range, options, read_options);
@@ -122,6 +123,7 @@ Result<BufferList> FileReader::read(uint64_t offset, size_t length,
     // A swap or a repair may have moved the bytes.
     context_.layouts.discard_extents(writer_.get_inode());
     read_ahead_.discard_prefetched();
+    options.is_layout_cached = false;
     if (!deadline) {
       deadline = Clock::now() + context_.outage_timeout;
       continue;

@@ -103,6 +103,16 @@ TEST_P(PolicyTest, ReportsStaleLayoutIfTooManyAllocationsAreGone) {
   EXPECT_EQ(result.error().code, ErrorCode::kNotFound);
 }
 
+TEST_P(PolicyTest, ReportsStaleLayoutWithoutWaitingForAKilledDepot) {
+  const pb::Segment segment = write_segment(GetParam(), generate_bytes(kTestStripeSize, 1));
+  cluster.get_depot(segment.fragments(2).depot()).kill();
+  const auto result =
+      read_segment(depots, std::make_shared<pb::Segment>(erase_fragments(segment, 0b11)), 0,
+                   kTestStripeSize, {.retry_timeout = 1h, .is_layout_cached = true});
+  ASSERT_FALSE(result);
+  EXPECT_EQ(result.error().code, ErrorCode::kConflict);
+}
+
 TEST_P(PolicyTest, RecoversFromCorruptBlocksInEveryFragmentAtDifferentOffsets) {
   const std::string bytes = generate_bytes(8 * kTestStripeSize, 1);
   const pb::Segment segment = write_segment(GetParam(), bytes);
