@@ -99,8 +99,8 @@ class Rows:
 
     def measure_appends(self) -> None:
         for count in (1, THREAD_COUNT):
-            result = self.run_load("append-fsync", f"appends{count}", threads=count,
-                                   seconds=self.seconds)
+            result = self.record_rate(f"append+fsync x{count} /s", "append-fsync",
+                                      f"appends{count}", threads=count, seconds=self.seconds)
             for percentile in ("p50", "p99"):
                 self.results[f"append+fsync x{count} {percentile} ms"] = result[f"{percentile}_ms"]
             self.run_load("read", f"appends{count}", threads=count, count=result["min_count"])
