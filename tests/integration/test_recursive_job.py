@@ -6,7 +6,7 @@ import random
 import signal
 import time
 
-from harness.cluster import get_exnode, wait_until
+from harness.cluster import get_exnode, run_exnode_json, wait_until
 from support import MIB, generate_bytes, get_codings, start_migration
 
 
@@ -59,7 +59,10 @@ def test_job_survives_its_command_a_failover_a_paused_migrator_and_a_lost_target
     os.kill(paused_pid, signal.SIGSTOP)
     try:
         cluster.kill_processes([cluster.find_leader(0), cluster.list_processes(tier="archive")[0]])
-        wait_until(lambda: get_exnode(large_path)["compliant"], 60, "the large file is migrated")
+        # Any file may be the last: a claim of the paused migrator is repeated after its timeout.
+        [job] = run_exnode_json("job", "watch", 1, cwd=cluster.mounts[0], timeout=60)["jobs"]
+        assert (job["state"], job["files"]) == ("succeeded", len(files))
+        assert all(get_exnode(path)["compliant"] for path in files)
     finally:
         os.kill(paused_pid, signal.SIGCONT)
 

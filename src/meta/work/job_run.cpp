@@ -89,7 +89,7 @@ void JobRun::finish_phase() {
 
 void JobRun::finish_wave() {
   uint64_t count = 0;
-  for (const auto& [shard, part] : parts_) count += part.queue.discovery_count();
+  for (const auto& [shard, part] : parts_) count += part.discovery_count;
   if (!discovery_counts_.empty() && discovery_counts_.back() != count) discovery_counts_.clear();
   discovery_counts_.push_back(count);
   // The first and fourth counts enclose two waves: one that ends the pending transactions, and one
@@ -179,6 +179,7 @@ void JobRun::check_wave(Part& part, const pb::JobProgress& progress) {
   part.is_done =
       part.queue.spec().is_discovered() ||
       (forwards.head() >= *part.awaited_forward_position && get_length(part.queue.scans()) == 0);
+  part.discovery_count = part.queue.discovery_count();
   if (!part.is_done) part.wait_condition = pb::WaitForJobRequest::CONDITION_SCANNED;
 }
 

@@ -44,6 +44,8 @@ class JobRun : public std::enable_shared_from_this<JobRun> {
     bool has_failed_call = false;
     bool is_table_stale = true;
     bool is_done = false;  ///< With the current phase or wave.
+    /// From the reply that ended the wave here. A later `queue` may count an unscanned directory.
+    uint64_t discovery_count = 0;
     std::optional<pb::WaitForJobRequest::Condition> wait_condition;
     std::optional<std::vector<uint64_t>> awaited_transactions;
     std::optional<uint64_t> awaited_forward_position;

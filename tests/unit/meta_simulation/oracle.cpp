@@ -77,6 +77,7 @@ void Oracle::record_committed_entry(ShardId id, uint64_t index, std::string_view
   check_layout_changes(step);
   shard.digests.back() += compute_digest_change(shard.store, overlay);
   shard.store.write_changes(overlay);
+  check_jobs(entry, outcome);
 }
 
 void Oracle::check_replica(NodeId node, ShardId shard, uint64_t index, uint64_t digest) {

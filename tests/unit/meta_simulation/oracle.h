@@ -85,6 +85,12 @@ class Oracle {
     std::vector<uint64_t> values{0};  ///< By version; 0 means absent.
     size_t acknowledged_version = 0;
   };
+  struct Job {
+    InodeId root = 0;
+    PolicyId policy = 0;
+    /// The files that have been in the tree, and outside the policy, since the job's start.
+    std::set<InodeId> pending_files;
+  };
   /// One applied log entry.
   struct Step {
     const pb::LogEntry& entry;
@@ -113,6 +119,11 @@ class Oracle {
   void check_file(const Step& step, InodeId id);
   std::optional<std::string> find_unfinished_layout_work(ShardId shard) const;
 
+  // oracle_jobs.cpp
+  void check_jobs(const pb::LogEntry& entry, const meta::CommandOutcome& outcome);
+  std::set<InodeId> list_tree_files(InodeId root) const;
+  bool is_file_migrated(InodeId id, PolicyId policy) const;
+
   std::deque<Shard> shards_;
   std::deque<Command> commands_;  ///< By tag, less 1.
   std::map<std::pair<SessionId, uint64_t>, Tag> tags_by_sequence_;
@@ -120,6 +131,7 @@ class Oracle {
   std::set<InodeId> issued_inodes_;
   std::set<SegmentId> issued_segments_;
   std::map<InodeId, Bytes> file_bytes_;
+  std::map<uint64_t, Job> active_jobs_;
 };
 
 }  // namespace exnode::simulation

@@ -32,10 +32,10 @@ TEST_F(SimulationTest, KeepsInvariantsUnderRandomFaults) {
   }
   for (const auto& [name, count] : event_counts) spdlog::debug("{} {}", count, name);
   if (seed_count < 100) return;
-  for (const char* name :
-       {"advance_transaction", "commit_write", "swap_claim", "replace_fragment", "evict_session",
-        "fence_commands", "end_job", "delete_unlinked", "installed snapshots", "repetitions",
-        "revocations", "stale swap ranges", "fenced swaps", "released allocations"}) {
+  for (const char* name : {"advance_transaction", "commit_write", "swap_claim", "replace_fragment",
+                           "evict_session", "fence_commands", "end_job", "delete_unlinked",
+                           "installed snapshots", "repetitions", "revocations", "stale swap ranges",
+                           "fenced swaps", "released allocations", "succeeded jobs with files"}) {
     EXPECT_GT(event_counts[name], 0U) << "no run covers: " << name;
   }
 }

@@ -291,6 +291,32 @@ TEST_F(JobTest, WaitsForExchangeThatHasRemovedOneName) {
   EXPECT_TRUE(is_migrated(second_file, kCapacity));
 }
 
+TEST_F(JobTest, DirectoryStampedAfterItsShardEndedAWaveRestartsTheWaveCount) {
+  const InodeId tree = create_directory(kRootInode, "tree", 1);
+  const InodeId directory = create_directory(kRootInode, "directory", 2);
+  shards_.call_async(op::kStartJob, 0, make_job_request(tree, kCapacity), {}, [](auto) {});
+  set_job_state(1, pb::Job::STATE_PAUSED);
+  // The scan of `tree` keeps the first wave open on shard 1, and it has ended on shard 2.
+  pb::VisitRequest visit;
+  visit.set_job(1);
+  visit.add_directories(directory);
+  ASSERT_TRUE(shards_.call(op::kVisitInodes, 2, visit));
+  shards_.advance_time(2 * kTickInterval);
+
+  int query_count = 0;
+  shards_.call_filter = [&](const op::Descriptor& operation, ShardId, ShardId target) {
+    if (operation.id == op::kGetJobProgress.id && target == kRootShard &&
+        get_length(find_queue(shards_.get_store(1), make_job_queue_id(1))->scans()) == 0) {
+      ++query_count;
+    }
+    return TestShards::Delivery::kDeliver;
+  };
+  set_job_state(1, pb::Job::STATE_RUNNING);
+
+  EXPECT_EQ(run_job(1).state(), pb::Job::STATE_SUCCEEDED);
+  EXPECT_GE(query_count, 5);  // Four more waves, and the check that no task is left.
+}
+
 TEST_F(JobTest, SurvivesFailoverOfEveryShardWithoutCopyingTwice) {
   create_tree(6);
   const uint64_t job = start_job(tree_, kCapacity);
