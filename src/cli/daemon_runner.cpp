@@ -3,6 +3,7 @@
 #include <absl/debugging/failure_signal_handler.h>
 #include <absl/debugging/symbolize.h>
 #include <fcntl.h>
+#include <poll.h>
 #include <prometheus/exposer.h>
 #include <spdlog/spdlog.h>
 #include <sys/resource.h>
@@ -52,6 +53,24 @@ Status check_certificate_name(const DaemonConfig& config) {
                     config.credentials_dir.native(), name, config.name);
 }
 
+/// Repeats `start` while it times out, as it does when this host boots before the metadata nodes.
+/// Returns null after a stop signal.
+Result<std::unique_ptr<Daemon>> start_with_retries(const DaemonStarter& start,
+                                                   const sigset_t& stop_signals,
+                                                   int ready_descriptor) {
+  for (std::string last_message;;) {
+    auto daemon = start();
+    if (daemon || daemon.error().code != ErrorCode::kTimeout) return daemon;
+    // The reader of the pipe was interrupted, and does not expect a later start.
+    if (pollfd pipe{.fd = ready_descriptor}; poll(&pipe, 1, 0) == 1) return daemon;
+    if (const timespec no_wait{}; sigtimedwait(&stop_signals, nullptr, &no_wait) > 0)
+      return nullptr;
+    if (std::exchange(last_message, daemon.error().message) != daemon.error().message) {
+      spdlog::warn("waiting for the cluster: {}", last_message);
+    }
+  }
+}
+
 }  // namespace
 
 CLI::App& add_daemon_command(CLI::App& app, const std::string& name, const std::string& help,
@@ -65,7 +84,7 @@ CLI::App& add_daemon_command(CLI::App& app, const std::string& name, const std::
 }
 
 Status run_daemon(const DaemonOptions& options, const DaemonConfig& config,
-                  const std::function<Result<std::unique_ptr<Daemon>>()>& start) {
+                  const DaemonStarter& start) {
   absl::InitializeSymbolizer(program_invocation_name);
   absl::InstallFailureSignalHandler({});
   std::signal(SIGPIPE, SIG_IGN);
@@ -82,7 +101,9 @@ Status run_daemon(const DaemonOptions& options, const DaemonConfig& config,
   TRY(configure_logging(config.name, config.log_file));
   const auto metrics_server = TRY(start_metrics_server(config.metrics_address));
 
-  std::unique_ptr<Daemon> daemon = TRY(start());
+  std::unique_ptr<Daemon> daemon =
+      TRY(start_with_retries(start, stop_signals, options.ready_descriptor));
+  if (!daemon) return {};
   spdlog::info("started, version={}", EXNODE_VERSION);
   sd_notify(/*unset_environment=*/0, "READY=1");
   if (options.ready_descriptor >= 0) {

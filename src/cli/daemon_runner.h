@@ -13,13 +13,16 @@ struct DaemonOptions {
   int ready_descriptor = -1;
 };
 
+using DaemonStarter = std::function<Result<std::unique_ptr<Daemon>>()>;
+
 /// Adds a subcommand with the options that every daemon has.
 CLI::App& add_daemon_command(CLI::App& app, const std::string& name, const std::string& help,
                              DaemonOptions& options);
 
-/// Sets up logging and metrics, calls `start`, and runs the daemon until SIGTERM or SIGINT.
+/// Sets up logging and metrics, calls `start` until it does not time out, and runs the daemon until
+/// SIGTERM or SIGINT.
 Status run_daemon(const DaemonOptions& options, const DaemonConfig& config,
-                  const std::function<Result<std::unique_ptr<Daemon>>()>& start);
+                  const DaemonStarter& start);
 
 template <typename Config>
 Status run_daemon(const DaemonOptions& options,

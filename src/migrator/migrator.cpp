@@ -87,7 +87,8 @@ class Migrator : public Daemon {
 Result<std::unique_ptr<Daemon>> start_migrator(const MigratorConfig& config) {
   const rpc::Credentials credentials = TRY(rpc::Credentials::load(config.credentials_dir));
   auto runtime = std::make_unique<rpc::Runtime>(std::max(get_worker_count(config) / 2, 1U));
-  auto meta = TRY(client::connect_meta_client(config, *runtime, credentials));
+  auto meta =
+      TRY(client::connect_meta_client(config, *runtime, credentials, client::kStartAttemptTimeout));
   return std::make_unique<Migrator>(config, std::move(runtime), std::move(meta), credentials);
 }
 

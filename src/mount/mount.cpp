@@ -105,7 +105,9 @@ class Mount final : public Daemon {
   Status start() {
     runtime_.enable_polling();
     TRY(prepare_mount_point(config_.mount_point));
-    meta_ = TRY(client::connect_meta_client(config_, runtime_, credentials_));
+    meta_ = TRY(
+        client::connect_meta_client(config_, runtime_, credentials_, client::kStartAttemptTimeout));
+    TRY(meta_->refresh_cluster(client::kStartAttemptTimeout));  // Requires a majority.
     TRY(create_session());
     state_ = std::make_unique<MountState>(config_, runtime_, credentials_, *meta_, session_.get());
     meta_->set_lease_listener(&state_->invalidator);

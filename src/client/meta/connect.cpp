@@ -210,9 +210,10 @@ Result<std::unique_ptr<MetaClient>> connect_meta_client(const DaemonConfig& conf
   auto client = std::make_unique<RemoteMetaClient>(
       std::make_shared<ClientCore>(config.meta_addresses, runtime, credentials, maps));
   if (!maps->wait_for_version(1, Clock::now() + timeout)) {
-    return make_error(ErrorCode::kTimeout, "no cluster map from {} within {:.1f} s: {}",
-                      fmt::join(config.meta_addresses, ", "), get_seconds(timeout),
-                      client->get_last_error());
+    const Error cause = client->get_last_error();
+    return make_error(cause.code == ErrorCode::kPermissionDenied ? cause.code : ErrorCode::kTimeout,
+                      "no cluster map from {} within {:.1f} s: {}",
+                      fmt::join(config.meta_addresses, ", "), get_seconds(timeout), cause);
   }
   return client;
 }

@@ -12,9 +12,13 @@ namespace exnode::client {
 
 class MapCache;
 
+/// Bounds one attempt of a starting daemon, and so the time that it takes to notice SIGTERM.
+inline constexpr Duration kStartAttemptTimeout = 5s;
+
 /// Creates a client of the cluster at `config.meta_addresses`, and waits up to `timeout` for the
-/// first cluster map. `runtime` must run until the client is destroyed. Destruction, which must not
-/// happen on an I/O thread, fails pending calls with kCancelled and closes the client's sessions.
+/// first cluster map; fails with kTimeout, or kPermissionDenied if it was refused. `runtime` must
+/// run until the client is destroyed. Destruction, which must not happen on an I/O thread, fails
+/// pending calls with kCancelled and closes the client's sessions.
 Result<std::unique_ptr<MetaClient>> connect_meta_client(const DaemonConfig& config,
                                                         rpc::Runtime& runtime,
                                                         const rpc::Credentials& credentials,
