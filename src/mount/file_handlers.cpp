@@ -44,6 +44,7 @@ Result<pb::Inode> open_handle(Request& request, InodeId inode, fuse_file_info& i
   file.contents = std::move(contents);
   file.access = access;
   file.updates_atime = (info.flags & O_NOATIME) == 0;
+  file.is_synchronous = (info.flags & O_DSYNC) != 0;
   info.direct_io = 1;
   info.keep_cache = 1;
   mount.synchronizer.synchronize_inode(record, stop_token);
@@ -267,6 +268,7 @@ Status handle_copy_file_range(Request& request, fuse_ino_t /*source_inode*/, off
     }
     if (get_total_size(chunk) < chunk_size) break;
   }
+  if (target.is_synchronous) TRY(flush_file(request, target));
   if (copied_size > 0) {
     request.mount.kernel_inodes.record_write(target.identity.inode, target_offset + copied_size);
   }

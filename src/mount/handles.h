@@ -22,6 +22,8 @@ struct OpenFile final : Handle {
   std::shared_ptr<client::FileHandle> contents;
   PageCache::Access access;
   bool updates_atime = false;
+  bool is_synchronous =
+      false;  ///< O_SYNC or O_DSYNC, which a COPY_FILE_RANGE request does not state.
 };
 
 /// The control message in transit on one handle. Any user can open any number of handles, so these

@@ -134,3 +134,11 @@ def test_copy_takes_attributes_but_not_the_policy(directories, command):
     assert os.getxattr(copy / "file", "user.origin") == b"run 7"
     assert [get_exnode(path)["policy"] for path in (source / "file", copy, copy / "file")] == \
         ["archive", "mirror", "mirror"]
+
+
+def test_copy_to_a_synchronous_handle_is_saved_on_return(directories):
+    (directories[0] / "source").write_bytes(b"saved")
+    target = os.open(directories[0] / "target", os.O_WRONLY | os.O_CREAT | os.O_DSYNC)
+    with open(directories[0] / "source", "rb") as source, open(target, "wb"):
+        assert os.copy_file_range(source.fileno(), target, 5) == 5
+        assert (directories[1] / "target").read_bytes() == b"saved"
