@@ -98,11 +98,6 @@ pb::CapabilityKey generate_capability_key(uint32_t key_id) {
   return key;
 }
 
-int64_t get_capability_expiry_ns(std::string_view capability) {
-  const auto token = parse_token(capability);
-  return token ? token->claims.expiry_ns : 0;
-}
-
 CapabilityKeyring::CapabilityKeyring(const pb::ClusterMap& map) : cluster_id_(map.cluster_id()) {
   for (const auto& key : map.capability_keys()) keys_.push_back(std::make_shared<Key>(key));
 }

@@ -18,9 +18,6 @@ enum class CapabilityRight : uint8_t { kRead = 1, kWrite = 2 };
 /// Returns a key with a random secret.
 pb::CapabilityKey generate_capability_key(uint32_t key_id);
 
-/// Returns when `capability` expires, in wall-clock nanoseconds, or 0 if it is malformed.
-int64_t get_capability_expiry_ns(std::string_view capability);
-
 /// Issues and checks capabilities: expiring MACs over (cluster, allocation, right). Immutable and
 /// thread-safe. Construction derives the key schedules, so keep one per cluster map version.
 class CapabilityKeyring {

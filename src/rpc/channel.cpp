@@ -75,7 +75,7 @@ Channel::Channel(Runtime& runtime, Credentials credentials, std::string address,
                  ChannelOptions options)
     : core_(std::make_shared<ChannelCore>(
           runtime.select_loop(),
-          ChannelTarget{std::move(credentials), std::move(address), std::move(options)})) {}
+          ChannelTarget{std::move(credentials), std::move(address), options})) {}
 
 Channel::~Channel() { core_->start_closing(); }
 

@@ -48,8 +48,6 @@ class ReplicaDriver {
   Status transfer_leadership(NodeId target, Completion& done);
   void start_prepared_transfer(uint64_t transfer_id);
   bool is_transferring() const { return transfer_.has_value(); }
-  /// Returns whether the state machine has been told of the current leadership.
-  bool is_serving() const { return has_gain_finished_; }
   TimePoint get_lease_expiry() const;
 
   /// Notices a role change or a timeout. Call it after every input to the Replica.

@@ -122,8 +122,6 @@ TEST_F(DataServiceTest, RefusesInvalidCapabilities) {
     EXPECT_EQ(append_with(capability).error().code, ErrorCode::kPermissionDenied);
   }
   const std::string expired = issue_capability(1, CapabilityRight::kWrite, -1s);
-  EXPECT_LT(get_capability_expiry_ns(expired), get_wall_time_ns());
-  EXPECT_GT(get_capability_expiry_ns(valid), get_wall_time_ns());
   EXPECT_EQ(append_with(expired).error().code, ErrorCode::kCapabilityExpired);
   EXPECT_FALSE(store_->find_allocation(1));
 
