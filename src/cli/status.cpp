@@ -5,6 +5,7 @@
 
 #include "cli/command.h"
 #include "cli/output.h"
+#include "client/operations/cluster.h"
 #include "client/operations/work.h"
 #include "common/text.h"
 #include "common/units.h"
@@ -42,6 +43,7 @@ struct ClusterStatus {
   std::map<std::string, TierUsage> tiers;
   pb::WorkStatus work;  ///< Summed over the shards that answered.
   std::set<std::string> migrators;
+  std::map<NodeId, std::vector<ShardId>> lagging_shards;
   std::vector<Problem> problems;
 };
 
@@ -50,18 +52,26 @@ std::string get_state_name(const pb::DepotInfo& depot) {
   return depot.state() == pb::DEPOT_STATE_DOWN ? "down" : "lost";
 }
 
+std::string get_state_name(const pb::MetaNodeInfo& node, const ClusterStatus& status) {
+  if (node.is_down()) return "down";
+  return status.lagging_shards.contains(node.id()) ? "lagging" : "up";
+}
+
 void check_shards(mount::ControlClient& client, ClusterStatus& status) {
   std::set<std::string> delay_reasons;
   pb::WorkStatus& total = status.work;
   for (const auto& shard : status.cluster->get_map().shards()) {
     const auto work = client.call(op::kGetWorkStatus, shard.id(), {}, 2s);
-    if (!work) {
+    const auto lagging = work ? client.call(op::kListLaggingReplicas, shard.id(), {}, 2s)
+                              : std::unexpected(work.error());
+    if (!lagging) {
       status.problems.push_back({fmt::format("metadata shard {} does not answer", shard.id()),
                                  fmt::format("Start or reconnect a majority of nodes {}.",
                                              fmt::join(shard.nodes(), ", ")),
                                  true});
       continue;
     }
+    for (const NodeId node : lagging->nodes()) status.lagging_shards[node].push_back(shard.id());
     total.set_pending_files(total.pending_files() + work->pending_files());
     total.set_pending_bytes(total.pending_bytes() + work->pending_bytes());
     total.set_staged_files(total.staged_files() + work->staged_files());
@@ -93,11 +103,17 @@ void check_shards(mount::ControlClient& client, ClusterStatus& status) {
 
 void check_meta_nodes(ClusterStatus& status) {
   for (const auto& node : status.cluster->get_map().meta_nodes()) {
-    if (!node.is_down()) continue;
-    status.problems.push_back(
-        {fmt::format("metadata node {} is down", node.name()),
-         "Restart it, on an empty data_dir if its disk failed; or run `exnode meta add` and "
-         "`exnode meta remove` to replace it."});
+    if (node.is_down()) {
+      status.problems.push_back(
+          {fmt::format("metadata node {} is down", node.name()),
+           "Restart it, on an empty data_dir if its disk failed; or run `exnode meta add` and "
+           "`exnode meta remove` to replace it."});
+    } else if (status.lagging_shards.contains(node.id())) {
+      status.problems.push_back(
+          {fmt::format("metadata node {} has not caught up on shards {}", node.name(),
+                       fmt::join(status.lagging_shards.at(node.id()), ", ")),
+           "Wait, and stop no other metadata node meanwhile."});
+    }
   }
 }
 
@@ -175,7 +191,7 @@ Json convert_status(const ClusterStatus& status) {
     document["meta_nodes"].push_back({{"name", node.name()},
                                       {"id", node.id()},
                                       {"room", node.room()},
-                                      {"state", node.is_down() ? "down" : "up"},
+                                      {"state", get_state_name(node, status)},
                                       {"shards", shard_ids}});
   }
   for (const auto& depot : status.depots) {
@@ -224,9 +240,9 @@ void print_depots(const ClusterStatus& status) {
 Status print_status(const StatusOptions& options) {
   auto client = TRY(mount::ControlClient::connect(options.mount_path));
   ClusterStatus status{TRY(client.fetch_cluster())};
-  check_meta_nodes(status);
   check_depots(status);
   check_shards(client, status);
+  check_meta_nodes(status);
   if (options.is_json) {
     print_json(convert_status(status));
     return {};

@@ -37,6 +37,7 @@ struct MemberStatus {
   Index match_index = 0;
   bool is_reachable = false;
   bool is_receiving_snapshot = false;
+  bool has_apply_backlog = false;
 };
 
 struct GroupStatus {

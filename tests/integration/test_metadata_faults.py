@@ -2,6 +2,7 @@
 
 import subprocess
 import time
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 from fault_support import (SMALL_CLUSTER, find_process, keep_killed, list_fragments, run_load,
@@ -72,6 +73,37 @@ def test_each_node_loses_its_disk_in_turn_under_load(start_cluster, tmp_path, di
                 lose_disk(node, disk, tmp_path / node["name"])
             wait_for_migration(load)
             wait_until_all_vote(cluster)
+
+
+def test_status_is_not_ok_until_a_restarted_replica_has_caught_up(start_cluster):
+    cluster = start_cluster(*SMALL_CLUSTER)
+
+    def get_status():
+        return run_exnode_json("status", "--mount", cluster.mounts[0])
+
+    for node in cluster.list_processes(role="meta"):
+        with keep_killed(cluster, [node]):
+            wait_until(lambda: get_status()["health"] != "ok", 30, "the status shows the loss")
+            erase_disk(node)
+        wait_until(lambda: get_status()["health"] == "ok", 60, "the status is ok", interval=0)
+        voted_shards = find_process(cluster, node["name"])["voter_of"]
+        assert set(voted_shards) == set(list_node_shards(cluster)[node["name"]])
+
+
+def test_mount_and_migrator_wait_for_the_metadata_nodes(start_cluster):
+    cluster = start_cluster(*SMALL_CLUSTER)
+    save_file(cluster.mounts[0] / "file", b"saved")
+    nodes = cluster.list_processes(role="meta")
+    clients = [cluster.list_processes(role=role)[0] for role in ("mount", "migrator")]
+    cluster.kill_processes(nodes + clients)
+    with ThreadPoolExecutor() as executor:
+        starts = [executor.submit(cluster.start_processes, [client]) for client in clients]
+        wait_until(lambda: all("waiting for the cluster" in cluster.read_log(client["name"])
+                               for client in clients), 30, "the first attempts have timed out")
+        cluster.start_processes(nodes)
+        for start in starts:
+            start.result()
+    assert (cluster.mounts[0] / "file").read_bytes() == b"saved"
 
 
 def test_nodes_are_added_replaced_and_removed_under_load(start_cluster):

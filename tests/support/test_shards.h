@@ -205,6 +205,7 @@ class TestShards {
     std::shared_ptr<const Reader> get_snapshot() const override {
       return owner.shards_[shard].store;
     }
+    std::vector<NodeId> list_lagging_replicas() const override { return {}; }
     void signal_session(SessionId session, op::Signal signal) override {
       owner.signals.emplace_back(session, signal);
     }

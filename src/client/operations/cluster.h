@@ -36,5 +36,8 @@ inline constexpr Operation<pb::MetaNodeHeartbeatRequest, pb::Empty> kMetaNodeHea
     {11, "meta_node_heartbeat", Kind::kLeaderCall, kMeta}};
 inline constexpr Operation<pb::SetDownNodesRequest, pb::Empty> kSetDownNodes{
     {12, "set_down_nodes", Kind::kIdempotentCommand, kInternal}};
+/// Served by every shard.
+inline constexpr Operation<pb::Empty, pb::LaggingReplicas> kListLaggingReplicas{
+    {13, "list_lagging_replicas", Kind::kLeaderCall, kAdmin | kUser}};
 
 }  // namespace exnode::op

@@ -11,6 +11,13 @@ void MetaNodeMonitor::handle_heartbeat(const Caller& /*caller*/,
   callback(pb::Empty());
 }
 
+void MetaNodeMonitor::list_lagging_replicas(const Caller& /*caller*/, pb::Empty /*request*/,
+                                            ReplyCallback<pb::LaggingReplicas> callback) {
+  pb::LaggingReplicas reply;
+  for (const NodeId node : context_.list_lagging_replicas()) reply.add_nodes(node);
+  callback(std::move(reply));
+}
+
 void MetaNodeMonitor::tick() {
   if (context_.get_shard_id() != kRootShard || is_updating_) return;
   const TimePoint now = context_.get_time();

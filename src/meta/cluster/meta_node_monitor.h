@@ -7,7 +7,8 @@
 
 namespace exnode::meta {
 
-/// Maintains MetaNodeInfo.is_down from the nodes' heartbeats. Idle on every shard but the first.
+/// Maintains MetaNodeInfo.is_down from the nodes' heartbeats, on the first shard only, and reports
+/// each shard's lagging replicas.
 class MetaNodeMonitor final : public LeaderService {
  public:
   static constexpr Duration kHeartbeatInterval = 500ms;
@@ -18,6 +19,8 @@ class MetaNodeMonitor final : public LeaderService {
   void tick() override;
   void handle_heartbeat(const Caller& caller, pb::MetaNodeHeartbeatRequest request,
                         ReplyCallback<pb::Empty> callback);
+  void list_lagging_replicas(const Caller& caller, pb::Empty request,
+                             ReplyCallback<pb::LaggingReplicas> callback);
 
  private:
   struct Observation {

@@ -264,6 +264,7 @@ void register_cluster(Registry& registry) {
   registry.add_command(op::kSetDownNodes, set_down_nodes);
   registry.add_service<MetaNodeMonitor>();
   registry.add_leader_call(op::kMetaNodeHeartbeat, &MetaNodeMonitor::handle_heartbeat);
+  registry.add_leader_call(op::kListLaggingReplicas, &MetaNodeMonitor::list_lagging_replicas);
   registry.add_service<DepotMonitor, MapChanged>();
   registry.add_leader_call(op::kDepotHeartbeat, &DepotMonitor::handle_heartbeat);
 }

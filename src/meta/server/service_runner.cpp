@@ -100,6 +100,18 @@ void ServiceRunner::post_call(const Registry::Handler& handler, Caller caller, s
   });
 }
 
+std::vector<NodeId> ServiceRunner::list_lagging_replicas() const {
+  std::vector<NodeId> nodes;
+  const auto leader = leader_.lock();
+  if (!leader) return nodes;
+  for (const raft::MemberStatus& member : leader->get_group().get_status().members) {
+    if (!member.is_voter || !member.is_reachable || member.has_apply_backlog) {
+      nodes.push_back(member.node);
+    }
+  }
+  return nodes;
+}
+
 void ServiceRunner::signal_session(SessionId session, op::Signal signal) {
   if (const auto leader = leader_.lock()) leader->signal_session(session, signal);
 }

@@ -36,6 +36,7 @@ class ServiceRunner final : public LeaderContext,
   std::shared_ptr<const Reader> get_snapshot() const override {
     return store_->get_snapshot()->create_batch_reader();
   }
+  std::vector<NodeId> list_lagging_replicas() const override;
   void signal_session(SessionId session, op::Signal signal) override;
   void post(std::move_only_function<void()> function) override;
   void propose_raw(const op::Descriptor& operation, std::string body, pb::Priority priority,

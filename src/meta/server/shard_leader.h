@@ -33,6 +33,7 @@ class ShardLeader : public std::enable_shared_from_this<ShardLeader> {
   void stop();
   void tick();
   uint64_t get_term() const { return term_; }
+  const raft::Group& get_group() const { return *group_; }
 
   /// Executes an authorized request. A short query runs on the calling thread.
   void execute_request(const Registry::Handler& handler, pb::MetaRequest request,

@@ -294,6 +294,7 @@ GroupStatus Replica::get_status() const {
       entry.match_index = found->second.match_index;
       entry.is_reachable = is_reachable(found->second);
       entry.is_receiving_snapshot = found->second.mode == Progress::Mode::kSnapshot;
+      entry.has_apply_backlog = is_apply_backlog(found->second.applied_index);
     }
     if (entry.is_voter && incarnation != 0 && incarnation != member.incarnation()) {
       entry.is_voter = false;
