@@ -53,7 +53,7 @@ struct stat make_attributes(MountState& mount, pb::Inode record, KernelInodes::R
   attributes.st_atim = make_timespec(record.atime_ns());
   attributes.st_mtim = make_timespec(record.mtime_ns());
   attributes.st_ctim = make_timespec(record.ctime_ns());
-  mount.kernel_inodes.record_reply(attributes, reply);
+  mount.kernel_inodes.record_reply(attributes, record.version(), reply);
   return attributes;
 }
 
@@ -175,7 +175,7 @@ Status handle_setattr(Request& request, fuse_ino_t inode, struct stat* values, i
   const struct stat attributes = make_attributes(mount, record, KernelInodes::Reply::kForced);
   fuse_reply_attr(request.prepare_reply(), &attributes, 0);
   if (number == 0) return {};
-  mount.invalidator.wait_for_file_lock(
+  mount.self_client.wait_for_file_lock(
       inode, [&mount, inode, number] { mount.kernel_inodes.finish_forced_reply(inode, number); });
   return {};
 }

@@ -150,14 +150,6 @@ void CacheInvalidator::update_other_nodes(NodeId node, const std::string& name) 
   std::this_thread::sleep_until(std::min(last_deadline, timeouts_.get_deadline({inode, name})));
 }
 
-void CacheInvalidator::wait_for_file_lock(InodeId file, TaskPool::Task done) {
-  tasks_.post([this, file, done = std::move(done)]() mutable {
-    // The kernel locks the parent before it finds that it is not a directory.
-    fuse_lowlevel_notify_inval_entry(session_, file, ".", 1);
-    done();
-  });
-}
-
 void CacheInvalidator::invalidate_attributes(InodeId inode, RevocationHold hold) {
   const auto invalidate = [this, inode, hold] { return pages_.invalidate_attributes(inode); };
   if (invalidate() || hold.use_count() == 0) return;

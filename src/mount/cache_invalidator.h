@@ -38,8 +38,6 @@ class CacheInvalidator final : public client::LeaseListener {
   /// Follows a change of `name` in the directory `node`, or of its attributes if `name` is empty.
   /// The kernel updates only that node, so this waits for the timeouts of the directory's others.
   void update_other_nodes(NodeId node, const std::string& name = {});
-  /// Calls `done` in the background once the requests that hold the lock of `file` have returned.
-  void wait_for_file_lock(InodeId file, TaskPool::Task done);
   /// See PageRevocations.
   std::shared_ptr<void> mark_waiting_read(InodeId inode, uint64_t offset, uint64_t length) {
     return page_revocations_.mark_waiting_read(inode, offset, length);

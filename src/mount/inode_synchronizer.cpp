@@ -50,10 +50,9 @@ void InodeSynchronizer::synchronize_attributes(const pb::Inode& record,
   if (kernel_inodes_.is_current(record.id(), attributes, SizeCheck::kExact)) return;
   // A second name would make the kernel move a directory.
   const auto path = S_ISDIR(record.mode()) ? find_directory_path(record.id(), stop_token)
-                                           : SelfClient::Path{self_client_.get_index_name(),
-                                                              std::to_string(record.id())};
+                                           : self_client_.get_index_path(record.id());
   if (!path) return;
-  kernel_inodes_.refresh_attributes(record.id(), attributes,
+  kernel_inodes_.refresh_attributes(record.id(), attributes, record.version(),
                                     [&] { return self_client_.walk_path(*path, stop_token); });
 }
 

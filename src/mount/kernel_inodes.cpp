@@ -14,19 +14,21 @@ constexpr Duration kMaxForcedReplyDelay = 250ms;
 
 }  // namespace
 
-void KernelInodes::State::set_attributes(const KernelAttributes& new_attributes) {
+void KernelInodes::State::set_attributes(const KernelAttributes& new_attributes,
+                                         uint64_t new_version) {
+  version = new_version;
   if (std::exchange(attributes, new_attributes) == new_attributes) return;
   ++change_count;
   is_certain = false;
 }
 
-void KernelInodes::record_reply(const struct stat& status, Reply reply) {
+void KernelInodes::record_reply(const struct stat& status, uint64_t version, Reply reply) {
   const InodeId inode = status.st_ino;
   const KernelAttributes attributes(status);
   Stripe& stripe = get_stripe(inode);
   const std::lock_guard lock(stripe.mutex);
   State& state = stripe.inodes.try_emplace(inode, State{attributes}).first->second;
-  state.set_attributes(attributes);
+  state.set_attributes(attributes, version);
   if (!S_ISREG(status.st_mode)) stripe.special_statuses[inode] = status;
   if (reply == Reply::kEntry) ++state.reference_count;
   if (reply != Reply::kForced) return;
@@ -98,7 +100,7 @@ bool KernelInodes::is_current(InodeId inode, KernelAttributes attributes, SizeCh
 }
 
 void KernelInodes::refresh_attributes(InodeId inode, const KernelAttributes& attributes,
-                                      const Probe& probe) {
+                                      uint64_t version, const Probe& probe) {
   Stripe& stripe = get_stripe(inode);
   std::unique_lock lock(stripe.mutex);
   // Later replies are computed from a record at least as new as `attributes`.
@@ -109,7 +111,7 @@ void KernelInodes::refresh_attributes(InodeId inode, const KernelAttributes& att
   });
   auto entry = stripe.inodes.find(inode);
   if (entry == stripe.inodes.end()) return;
-  entry->second.set_attributes(attributes);
+  if (version >= entry->second.version) entry->second.set_attributes(attributes, version);
   stripe.refreshing_inodes.push_back(inode);
   for (int attempt = 0; attempt < kMaxProbeCount; ++attempt) {
     const uint64_t change_count = entry->second.change_count;
@@ -122,7 +124,8 @@ void KernelInodes::refresh_attributes(InodeId inode, const KernelAttributes& att
     if (!held_attributes || entry == stripe.inodes.end()) break;
     State& state = entry->second;
     state.is_certain = false;
-    if (*held_attributes != state.attributes) continue;
+    // The last reply can come from a request that read its record before the change.
+    if (*held_attributes != state.attributes || state.version < version) continue;
     state.has_unapplied_write = false;
     state.is_certain = state.change_count == change_count &&
                        start_time - state.forced_reply_time > kMaxForcedReplyDelay;

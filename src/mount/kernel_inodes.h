@@ -50,8 +50,8 @@ class KernelInodes {
   /// Makes the kernel request the attributes, and returns those that it holds afterwards.
   using Probe = std::function<std::optional<KernelAttributes>()>;
 
-  /// Must precede each reply that carries attributes.
-  void record_reply(const struct stat& status, Reply reply);
+  /// Must precede each reply that carries attributes. `version` is that of their record.
+  void record_reply(const struct stat& status, uint64_t version, Reply reply);
   /// Makes refresh_attributes wait until a forced reply has been applied. Call it before the reply
   /// is computed, and pass the result to finish_forced_reply.
   uint64_t start_forced_reply(InodeId inode);
@@ -70,18 +70,20 @@ class KernelInodes {
   /// Returns whether the kernel certainly holds `attributes`, or does not know `inode`.
   bool is_current(InodeId inode, KernelAttributes attributes, SizeCheck size_check);
   /// Calls `probe` until the kernel holds `attributes` or newer ones, a bounded number of times.
-  void refresh_attributes(InodeId inode, const KernelAttributes& attributes, const Probe& probe);
+  void refresh_attributes(InodeId inode, const KernelAttributes& attributes, uint64_t version,
+                          const Probe& probe);
 
  private:
   struct State {
     KernelAttributes attributes;  ///< Of the last reply, and the writes since.
+    uint64_t version = 0;         ///< Of the record behind `attributes`.
     uint64_t reference_count = 0;
     uint64_t change_count = 0;  ///< Of `attributes`.
     TimePoint forced_reply_time;
     bool is_certain = true;
     bool has_unapplied_write = false;  ///< The last one that raised the size may not have returned.
 
-    void set_attributes(const KernelAttributes& new_attributes);
+    void set_attributes(const KernelAttributes& new_attributes, uint64_t new_version);
   };
   struct alignas(64) Stripe {
     std::mutex mutex;

@@ -1,7 +1,9 @@
 #include "mount/self_client.h"
 
 #include <fcntl.h>
+#include <linux/posix_acl.h>
 #include <sched.h>
+#include <sys/xattr.h>
 #include <unistd.h>
 
 #include <climits>
@@ -9,6 +11,7 @@
 
 #include "common/error.h"
 #include "common/random.h"
+#include "exnode/posix_acl.h"
 
 namespace exnode::mount {
 namespace {
@@ -53,6 +56,20 @@ std::optional<KernelAttributes> SelfClient::walk_path(Path path, std::stop_token
     return std::nullopt;
   }
   return completion->attributes;
+}
+
+void SelfClient::wait_for_file_lock(InodeId file, TaskPool::Task done) {
+  threads_.post([this, file, done = std::move(done)]() mutable {
+    prepare_thread();
+    // The kernel takes the lock, then refuses a regular file's default ACL without a request.
+    struct {
+      posix_acl_xattr_header header{POSIX_ACL_XATTR_VERSION};
+      posix_acl_xattr_entry entry{.e_tag = ACL_OTHER};
+    } const acl;
+    const auto path = mount_point_ / index_name_ / std::to_string(file);
+    lsetxattr(path.c_str(), kDefaultAclName.data(), &acl, sizeof acl, 0);  // NOLINT(*-data-usage)
+    done();
+  });
 }
 
 void SelfClient::prepare_thread() {

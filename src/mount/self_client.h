@@ -32,10 +32,13 @@ class SelfClient {
 
   /// The name of kIndexInode in the root directory.
   const std::string& get_index_name() const { return index_name_; }
+  Path get_index_path(InodeId file) const { return {index_name_, std::to_string(file)}; }
   bool is_own_thread(pid_t thread);
   /// Walks `path`, and returns the attributes that the kernel then holds, without fetching them.
   std::optional<KernelAttributes> walk_path(Path path, std::stop_token stop_token,
                                             Duration timeout = kWalkTimeout);
+  /// Calls `done` in the background once the calls that hold the lock of `file` have returned.
+  void wait_for_file_lock(InodeId file, TaskPool::Task done);
 
  private:
   void prepare_thread();

@@ -32,8 +32,12 @@ LeaseTable::LeaseTable(TimePoint now, std::function<void(Task)> schedule)
       buckets_(kBucketCount) {}
 
 void LeaseTable::add_session(SessionId session, bool may_hold_earlier_leases) {
-  holders_[session].may_hold_earlier_leases = may_hold_earlier_leases;
-  if (may_hold_earlier_leases) ++unsettled_keys_[make_earlier_terms_key()].revocation_count;
+  Holder& holder = holders_[session];
+  if (!may_hold_earlier_leases) return;
+  holder.may_hold_earlier_leases = true;
+  // Its kernel uses the sizes of open files even before this leader can renew its leases.
+  holder.expiry = earlier_leases_expiry_;
+  ++unsettled_keys_[make_earlier_terms_key()].revocation_count;
 }
 
 void LeaseTable::remove_session(SessionId session) {

@@ -156,6 +156,16 @@ TEST_F(LeaseTableTest, NewLeaderWaitsForEveryEarlierHolder) {
   EXPECT_TRUE(*is_later_acknowledged);
 }
 
+TEST_F(LeaseTableTest, NewLeaderWaitsForAGrantThatPrecedesItsFirstRenewal) {
+  table_.add_session(3, true);
+  ASSERT_TRUE(grant_lease(3));
+  const auto is_acknowledged = change_key(kWriter);
+  EXPECT_EQ(send_heartbeat(3).revoked_size(), 1);
+  EXPECT_FALSE(*is_acknowledged);
+  send_heartbeat(3, 1);
+  EXPECT_TRUE(*is_acknowledged);
+}
+
 TEST_F(LeaseTableTest, GrantIsRememberedUntilItHasAged) {
   ASSERT_TRUE(grant_lease(kReader));
   ASSERT_TRUE(grant_lease(kWriter));

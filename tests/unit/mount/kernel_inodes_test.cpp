@@ -6,6 +6,7 @@ namespace exnode::mount {
 namespace {
 
 constexpr InodeId kInode = 7;
+constexpr uint64_t kVersion = 2;
 
 using SizeCheck = KernelInodes::SizeCheck;
 
@@ -19,7 +20,7 @@ class KernelInodesTest : public testing::Test {
  protected:
   void SetUp() override { record_reply(100, KernelInodes::Reply::kEntry); }
   void record_reply(uint64_t size, KernelInodes::Reply reply = KernelInodes::Reply::kAttributes) {
-    inodes_.record_reply(make_status(size), reply);
+    inodes_.record_reply(make_status(size), kVersion, reply);
   }
   bool is_current(uint64_t size, SizeCheck size_check = SizeCheck::kExact) {
     return inodes_.is_current(kInode, make_attributes(size), size_check);
@@ -45,19 +46,30 @@ TEST_F(KernelInodesTest, ProbesUntilTheKernelHoldsNewAttributes) {
   record_reply(50);
   EXPECT_FALSE(is_current(50));
   int probe_count = 0;
-  inodes_.refresh_attributes(kInode, make_attributes(50),
+  inodes_.refresh_attributes(kInode, make_attributes(50), kVersion,
                              [&] { return make_attributes(++probe_count < 3 ? 100 : 50); });
   EXPECT_EQ(probe_count, 3);
   EXPECT_TRUE(is_current(50));
 }
 
 TEST_F(KernelInodesTest, ProbeThatAnotherReplyMayOverwriteIsUncertain) {
-  inodes_.refresh_attributes(kInode, make_attributes(50), [&] {
+  inodes_.refresh_attributes(kInode, make_attributes(50), kVersion, [&] {
     record_reply(100);
     record_reply(50);
     return make_attributes(50);
   });
   EXPECT_FALSE(is_current(50));
+}
+
+TEST_F(KernelInodesTest, LateReplyOfAnOlderRecordDoesNotEndTheProbes) {
+  int probe_count = 0;
+  inodes_.refresh_attributes(kInode, make_attributes(50), kVersion, [&] {
+    record_reply(50);
+    if (++probe_count > 1) return make_attributes(50);
+    inodes_.record_reply(make_status(100), kVersion - 1, KernelInodes::Reply::kAttributes);
+    return make_attributes(100);
+  });
+  EXPECT_EQ(probe_count, 2);
 }
 
 TEST_F(KernelInodesTest, ForcedReplyCountsOnceItHasBeenApplied) {
