@@ -74,6 +74,7 @@ def summarize_hosts(hosts: list[Json]) -> Json:
     columns = {key: [host[key] for host in hosts] for key in hosts[0]}
     timeline = [round(sum(rates)) for rates in zip(*columns.pop("timeline"))]
     return {"copied_mb_per_s_by_tenth": timeline,
+            "working_migrator_count": sum(rate > 0 for rate in columns["copied_mb_per_s"]),
             **{f"host_{key}": [round(min(values)), round(statistics.fmean(values)),
                                round(max(values))]
                for key, values in columns.items()}}

@@ -5,6 +5,7 @@ rank fails on a wrong answer.
 """
 
 import argparse
+import itertools
 import json
 import os
 import random
@@ -19,10 +20,12 @@ from typing import Any
 
 from bench import host_load
 from bench.jobs import Workload
-from harness.cluster import Json, migrate_paths, run_exnode, run_exnode_json, wait_until
+from harness.cluster import Json, run_exnode_json, wait_until
 
 MIB = 1 << 20
 RECORD_SIZE = 4096
+KILL_DELAY_SECONDS = 10
+LATENCY_SECONDS = 20
 
 
 class Group:
@@ -72,8 +75,7 @@ class Group:
             **host_load.summarize_hosts(hosts)}
 
     def measure_migration(self, policy: str, path: Path) -> Json:
-        return self.measure_phase(
-            lambda: migrate_paths(policy, path, timeout=3000) if self.rank == 0 else None)
+        return self.measure_phase(lambda: migrate_tree(policy, path) if self.rank == 0 else None)
 
     def write_files(self, workload: Workload, file_count: int, total_bytes: int) -> Json:
         """Write one data set on each rank."""
@@ -83,6 +85,12 @@ class Group:
     def print_result(self, name: str, result: object) -> None:
         if self.rank == 0:
             print(json.dumps({"ranks": self.size, name: result}), flush=True)
+
+
+def migrate_tree(policy: str, path: Path, *options: object) -> Json:
+    """Migrate `path` and wait; `options` go to `exnode migrate`."""
+    return run_exnode_json("migrate", path, "--policy", policy, "--recursive", "--wait", *options,
+                           timeout=3000)
 
 
 def time_call(function: Callable[[], object], file_count: int, byte_count: int) -> Json:
@@ -117,14 +125,60 @@ def measure_network(group: Group, arguments: argparse.Namespace) -> None:
     group.print_result("network", group.measure_phase(lambda: time_call(send_all, 0, byte_count)))
 
 
+def time_rebuild(mount_path: Path) -> Json:
+    """Wait until a depot is lost, and time its rebuild from then on."""
+    def fetch_status() -> Json:
+        return run_exnode_json("status", "--mount", mount_path, check=False)
+
+    def list_lost_depots() -> list[Json]:
+        return [depot for depot in fetch_status()["depots"] if depot["state"] == "lost"]
+
+    def wait_for_rebuild() -> None:
+        wait_until(lambda: bool(fetch_status()["degraded_segments"]), 60, "the rebuild begins")
+        wait_until(lambda: not fetch_status()["degraded_segments"], 3000, "the rebuild ends", 0.2)
+
+    lost_depots = wait_until(list_lost_depots, 300, "a depot is lost", 0.2)
+    return time_call(wait_for_rebuild, 0, sum(depot["used_bytes"] for depot in lost_depots))
+
+
+def measure_rebuild(group: Group, kill_command: str) -> None:
+    """Run `kill_command` on the last rank, and time the rebuild of the depot that it kills."""
+    if group.rank == group.size - 1:
+        subprocess.run(kill_command, shell=True, check=True)
+    group.print_result("rebuild", group.measure_phase(
+        lambda: time_rebuild(group.root) if group.rank == 0 else None))
+    if group.rank == 0:
+        group.print_result("fsck", run_exnode_json("fsck", group.root))
+
+
 def measure_throughput(group: Group, arguments: argparse.Namespace) -> None:
-    """Write --files files on each rank, migrate them all through --policies, and verify them."""
+    """Write --files files on each rank, migrate them all through --policies, and verify them.
+    With --kill-command, a depot is lost and rebuilt after the first migration."""
     with Workload([group.root / str(group.rank)]) as workload:
         group.print_result("write", group.write_files(workload, arguments.files,
                                                       arguments.mebibytes * MIB))
-        for policy in arguments.policies:
+        for index, policy in enumerate(arguments.policies):
             group.print_result(policy, group.measure_migration(policy, group.root))
+            if index == 0 and arguments.kill_command:
+                measure_rebuild(group, arguments.kill_command)
         group.print_result("verified_bytes", sum(group.exchange_values(workload.verify_files())))
+
+
+def measure_swap_latency(group: Group, workload: Workload, swap_rate: int) -> None:
+    """Compare metadata latency without migration and during migrations at `swap_rate`."""
+    workload.start_jobs({"stat": 200, "chmod": 100, "rename": 50, "list": 4})
+    time.sleep(5)
+    workload.set_label("idle")
+    time.sleep(LATENCY_SECONDS)
+    workload.set_label("migrating")
+    migrations: list[Json] = []
+    policies = itertools.cycle(["archive", "capacity"])
+    while sum(migration["seconds"] for migration in migrations) < LATENCY_SECONDS:
+        migrations.append(migrate_tree(next(policies), group.root, "--bandwidth-limit",
+                                       swap_rate * RECORD_SIZE))
+    group.print_result("latency", workload.stop_jobs())
+    group.print_result("limited", add_rates({key: sum(migration[key] for migration in migrations)
+                                             for key in ["files", "bytes", "seconds"]}))
 
 
 def measure_swaps(group: Group, arguments: argparse.Namespace) -> None:
@@ -132,17 +186,10 @@ def measure_swaps(group: Group, arguments: argparse.Namespace) -> None:
     with Workload([group.root / str(group.rank)]) as workload:
         group.print_result("write", group.write_files(workload, arguments.files,
                                                       arguments.files * RECORD_SIZE))
-        group.print_result("unlimited", group.measure_migration("capacity", group.root))
+        for policy in ["capacity", "archive", "capacity"]:
+            group.print_result("unlimited", group.measure_migration(policy, group.root))
         if group.rank == 0:
-            workload.start_jobs({"stat": 200, "chmod": 50, "rename": 25, "list": 2})
-            time.sleep(10)
-            workload.set_label("idle")
-            time.sleep(30)
-            workload.set_label("migrating")
-            group.print_result("limited", add_rates(run_exnode_json(
-                "migrate", group.root, "--policy", "archive", "--recursive", "--wait",
-                "--bandwidth-limit", arguments.swap_rate * RECORD_SIZE, timeout=3000)))
-            group.print_result("latency", workload.stop_jobs())
+            measure_swap_latency(group, workload, arguments.swap_rate)
         group.exchange_values()
         group.print_result("verified_bytes", sum(group.exchange_values(workload.verify_files())))
 
@@ -206,12 +253,16 @@ class LargeFile:
 
 
 def measure_large_file(group: Group, arguments: argparse.Namespace) -> None:
-    """F1: all ranks write one file of --mebibytes, which migrates while a job on rank 0 writes."""
+    """F1: all ranks write one file of --mebibytes, which migrates while a job on rank 0 writes.
+    The last rank runs --kill-command KILL_DELAY_SECONDS into the first migration."""
     seed = group.exchange_values(random.getrandbits(32))[0]
     file = LargeFile(group.root / "large", arguments.mebibytes, seed)
     indexes = file.list_blocks(group.rank, group.size)
     group.print_result("write", group.measure_phase(
         lambda: time_call(lambda: file.write_blocks(indexes), 0, len(indexes) * MIB)))
+    if arguments.kill_command and group.rank == group.size - 1:
+        threading.Timer(KILL_DELAY_SECONDS, subprocess.run, [arguments.kill_command],
+                        {"shell": True, "check": True}).start()
     is_done = threading.Event()
     with ThreadPoolExecutor() as executor:
         future = executor.submit(file.run_job, is_done) if group.rank == 0 else None
@@ -230,40 +281,6 @@ def measure_large_file(group: Group, arguments: argparse.Namespace) -> None:
     indexes = file.list_blocks((group.rank + 1) % group.size, group.size)
     verified_bytes = file.verify_blocks(indexes, rewritten_indexes)
     group.print_result("verified_bytes", sum(group.exchange_values(verified_bytes)))
-
-
-def time_rebuild(mount_path: Path) -> Json:
-    """Wait until a depot is lost, and time its rebuild from then on."""
-    def fetch_status() -> Json:
-        return run_exnode_json("status", "--mount", mount_path, check=False)
-
-    def list_lost_depots() -> list[Json]:
-        return [depot for depot in fetch_status()["depots"] if depot["state"] == "lost"]
-
-    def wait_for_rebuild() -> None:
-        wait_until(lambda: bool(fetch_status()["degraded_segments"]), 60, "the rebuild begins")
-        wait_until(lambda: not fetch_status()["degraded_segments"], 3000, "the rebuild ends", 0.2)
-
-    lost_depots = wait_until(list_lost_depots, 300, "a depot is lost", 0.2)
-    return time_call(wait_for_rebuild, 0, sum(depot["used_bytes"] for depot in lost_depots))
-
-
-def measure_rebuild(group: Group, arguments: argparse.Namespace) -> None:
-    """Write under the first of --policies, run --kill-command on the last rank, time the rebuild of
-    the depot that it kills, and verify the files."""
-    directory = group.root / str(group.rank)
-    directory.mkdir()
-    run_exnode("policy", "set", directory, arguments.policies[0])
-    with Workload([directory / "files"]) as workload:
-        group.print_result("write", group.write_files(workload, arguments.files,
-                                                      arguments.mebibytes * MIB))
-        if group.rank == group.size - 1:
-            subprocess.run(arguments.kill_command, shell=True, check=True)
-        group.print_result("rebuild", group.measure_phase(
-            lambda: time_rebuild(group.root) if group.rank == 0 else None))
-        if group.rank == 0:
-            group.print_result("fsck", run_exnode_json("fsck", group.root))
-        group.print_result("verified_bytes", sum(group.exchange_values(workload.verify_files())))
 
 
 def measure_metadata(group: Group, arguments: argparse.Namespace) -> None:
@@ -287,8 +304,7 @@ def measure_metadata(group: Group, arguments: argparse.Namespace) -> None:
 
 
 SCENARIOS = {"network": measure_network, "throughput": measure_throughput, "swaps": measure_swaps,
-             "metadata": measure_metadata, "large-file": measure_large_file,
-             "rebuild": measure_rebuild}
+             "metadata": measure_metadata, "large-file": measure_large_file}
 
 
 def main() -> None:
@@ -301,7 +317,7 @@ def main() -> None:
     parser.add_argument("--mebibytes", type=int, default=1024)
     parser.add_argument("--policies", nargs="*", default=["capacity", "archive"])
     parser.add_argument("--swap-rate", type=int, default=50000, help="files per second")
-    parser.add_argument("--kill-command", help="for the rebuild scenario: kills one depot")
+    parser.add_argument("--kill-command", help="kills a depot (throughput) or migrator (large-file)")
     parser.add_argument("--interface", required=True, help="the network interface to observe")
     parser.add_argument("--migrator-metrics", help="HOST:PORT of this host's migrator, if any")
     parser.add_argument("--host", default=socket.gethostname(), help="for the network scenario")

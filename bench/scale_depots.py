@@ -32,11 +32,13 @@ def measure_idle_cost(cluster: Cluster, step: str) -> None:
 
 def measure_live_tiering(cluster: Cluster, workload: Workload) -> None:
     workload.start_jobs()
+    workload.set_label("idle")
+    time.sleep(5)
     for source, target in TRANSITIONS:
         workload.set_label(target)
         print_result(f"{source}_to_{target}", **migrate_paths(target, workload.roots[0]))
-    longest_stall_ms = max(summary["max_ms"] for classes in workload.stop_jobs().values()
-                           for summary in classes.values())
+    longest_stall_ms = {label: max(summary["max_ms"] for summary in classes.values())
+                        for label, classes in workload.stop_jobs().items()}
     print_result("live_tiering", verified_bytes=workload.verify_files(),
                  longest_stall_ms=longest_stall_ms, down_depots=count_transitions(cluster, "DOWN"))
 
