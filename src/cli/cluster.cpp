@@ -11,6 +11,7 @@
 #include "cli/local_cluster/supervisor.h"
 #include "cli/output.h"
 #include "client/meta/connect.h"
+#include "client/operations/namespace.h"
 #include "common/file.h"
 #include "common/units.h"
 
@@ -116,10 +117,27 @@ Status stop_cluster(const Manifest& manifest) {
   return client_status;
 }
 
+/// A new root directory belongs to root, who has no access to the mounts of another user.
+Status assign_root_directory(const Manifest& manifest) {
+  const std::vector<Process> mounts = manifest.select_processes({"mount"});
+  if (geteuid() == 0 || mounts.empty()) return {};
+  const MountConfig config = TRY(load_mount_config(manifest.get_config_path(mounts.front())));
+  const auto credentials = TRY(rpc::Credentials::load(config.credentials_dir));
+  rpc::Runtime runtime(1);
+  const auto meta = TRY(client::connect_meta_client(config, runtime, credentials));
+  pb::SetAttributesRequest change;
+  change.set_inode(kRootInode);
+  change.set_uid(geteuid());
+  change.set_gid(getegid());
+  TRY(meta->call(op::kSetAttributes, kRootShard, change));
+  return {};
+}
+
 Status start_all_processes(const Manifest& manifest) {
   TRY(start_processes(manifest, manifest.select_processes({"meta"})));
   TRY(LeaderProbe(manifest, TRY(load_admin_credentials(manifest))).wait_for_leaders());
   TRY(start_processes(manifest, manifest.select_processes({"depot"})));
+  TRY(assign_root_directory(manifest));
   return start_processes(manifest, manifest.select_processes({"migrator", "mount"}));
 }
 

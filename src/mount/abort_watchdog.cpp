@@ -16,13 +16,18 @@
 namespace exnode::mount {
 namespace {
 
-/// Uses a detached instance of fusectl, which need not be mounted at /sys/fs/fuse/connections.
-Result<FileDescriptor> open_abort_file(dev_t device) {
+/// Root uses a detached instance, since a container may lack the usual one. Others cannot make one.
+Result<FileDescriptor> open_control_directory() {
+  if (geteuid() != 0) return open_file("/sys/fs/fuse/connections", O_PATH);
   const FileDescriptor context(fsopen("fusectl", FSOPEN_CLOEXEC));
   if (context.get() < 0 || fsconfig(context.get(), FSCONFIG_CMD_CREATE, nullptr, nullptr, 0) != 0) {
     return make_system_error("open", "the fusectl file system");
   }
-  const FileDescriptor root(fsmount(context.get(), FSMOUNT_CLOEXEC, 0));
+  return FileDescriptor(fsmount(context.get(), FSMOUNT_CLOEXEC, 0));
+}
+
+Result<FileDescriptor> open_abort_file(dev_t device) {
+  const FileDescriptor root = TRY(open_control_directory());
   const std::string path = fmt::format("{}/abort", minor(device));
   FileDescriptor file(openat(root.get(), path.c_str(), O_WRONLY | O_CLOEXEC));
   if (file.get() < 0) return make_system_error("open the fusectl file", path);

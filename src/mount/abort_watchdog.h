@@ -13,7 +13,7 @@ namespace exnode::mount {
 /// keeps /dev/fuse open, so neither this process nor the mount's users ever return.
 class AbortWatchdog {
  public:
-  /// `device` is the mount's st_dev. Needs root. The calling thread must outlive the result.
+  /// `device` is the mount's st_dev. The calling thread must outlive the result.
   static Result<std::unique_ptr<AbortWatchdog>> start(dev_t device);
 
   AbortWatchdog(const AbortWatchdog&) = delete;

@@ -1,7 +1,7 @@
 #include "mount/mount.h"
 
 #include <spdlog/spdlog.h>
-#include <sys/mount.h>
+#include <sys/statvfs.h>
 #include <sys/sysmacros.h>
 
 #include <csignal>
@@ -9,6 +9,7 @@
 
 #include "client/file/create_file_io.h"
 #include "client/meta/connect.h"
+#include "common/process.h"
 #include "mount/abort_watchdog.h"
 #include "mount/fuse_channel.h"
 #include "mount/request.h"
@@ -67,9 +68,7 @@ Status prepare_mount_point(const std::filesystem::path& path) {
   struct stat status{};
   // A killed mount process leaves a disconnected mount behind. statfs is never cached.
   if (struct statvfs usage{}; statvfs(path.c_str(), &usage) != 0 && errno == ENOTCONN) {
-    if (umount2(path.c_str(), MNT_DETACH) != 0) {
-      return make_system_error("unmount the disconnected mount at", path.native());
-    }
+    TRY(detach_fuse_mount(path / ""));  // The slash follows a symbolic link.
   }
   if (stat(path.c_str(), &status) != 0) return make_system_error("use mount_point", path.native());
   if (S_ISDIR(status.st_mode)) return {};

@@ -3,7 +3,6 @@
 #include <fcntl.h>
 #include <poll.h>
 #include <spawn.h>
-#include <sys/mount.h>
 #include <sys/wait.h>
 #include <unistd.h>
 
@@ -15,6 +14,7 @@
 
 #include "common/clock.h"
 #include "common/file.h"
+#include "common/process.h"
 
 namespace exnode::cli {
 namespace {
@@ -24,32 +24,10 @@ constexpr Duration kStopTimeout = 15s;
 constexpr int kReadyDescriptor = 3;
 constexpr int kLockDescriptor = 4;
 
-Result<pid_t> spawn_program(std::vector<std::string> arguments,
-                            const posix_spawn_file_actions_t* actions) {
-  std::vector<char*> pointers;
-  pointers.reserve(arguments.size() + 1);
-  for (std::string& argument : arguments) pointers.push_back(argument.data());
-  pointers.push_back(nullptr);
-  posix_spawnattr_t attributes;
-  posix_spawnattr_init(&attributes);
-  posix_spawnattr_setflags(&attributes, POSIX_SPAWN_SETSID);
-  pid_t pid = 0;
-  const int error = posix_spawnp(&pid, pointers[0], actions, &attributes, pointers.data(), environ);
-  posix_spawnattr_destroy(&attributes);
-  errno = error;
-  if (error != 0) return make_system_error("run", arguments[0]);
-  return pid;
-}
-
 /// Removes what a killed mount process left. Nothing being mounted is the common case.
 void detach_mount(const Manifest& manifest, const Process& process) {
   if (process.role != "mount") return;
-  const auto path = manifest.directory / process.mount_point;
-  if (geteuid() == 0) {
-    umount2(path.c_str(), MNT_FORCE | MNT_DETACH | UMOUNT_NOFOLLOW);
-  } else if (const auto pid = spawn_program({"fusermount3", "-uzq", path}, nullptr)) {
-    waitpid(*pid, nullptr, 0);
-  }
+  std::ignore = detach_fuse_mount(manifest.directory / process.mount_point);
 }
 
 /// Returns the pipe on which the daemon reports that it is ready.

@@ -1,0 +1,82 @@
+"""A cluster that an unprivileged user runs, whose mounts fusermount3 makes."""
+
+import json
+import os
+import shutil
+import signal
+import subprocess
+import tempfile
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+
+import pytest
+
+from harness.cluster import BIN_DIRECTORY
+from support import needs_root
+from system_calls import call_libc
+
+USER = 65534  # fusermount3 needs a user that has a name.
+CLONE_NEWNS = 0x20000
+
+pytestmark = needs_root
+
+
+def enter_mount_namespace(directory):
+    """Give this thread the /dev/fuse and fusectl that udev and systemd set up on a usual host."""
+    call_libc("unshare", CLONE_NEWNS)
+    subprocess.run(["sh", "-ec", """
+        mount --make-rprivate /
+        mkdir devices
+        mount -t tmpfs tmpfs devices
+        mknod --mode 666 devices/fuse c 10 229
+        mount --bind devices/fuse /dev/fuse
+        mountpoint -q /sys/fs/fuse/connections || mount -t fusectl none /sys/fs/fuse/connections
+        """], cwd=directory, check=True)
+
+
+@pytest.fixture
+def run_script():
+    """Return a function that runs a shell script as USER in the directory of USER's cluster."""
+    def run_as_user(script):
+        return executor.submit(
+            subprocess.check_output, ["sh", "-ec", script], user=USER, group=USER, extra_groups=[],
+            cwd=directory, env={"PATH": f"{directory}:{os.defpath}"}, text=True,
+            timeout=60).result()
+
+    with tempfile.TemporaryDirectory() as name, ThreadPoolExecutor(1) as executor:
+        directory = Path(name)
+        os.chown(directory, USER, USER)
+        shutil.copy(BIN_DIRECTORY / "exnode", directory)
+        executor.submit(enter_mount_namespace, directory).result()
+        try:
+            run_as_user("exnode cluster up cluster --mounts 2 --no-throttle")
+            yield run_as_user
+        finally:
+            run_as_user("exnode cluster down cluster")
+
+
+def test_user_mounts_are_coherent_and_restart_after_a_kill(run_script):
+    assert run_script("""
+        mkdir -p cluster/mnt0/first/moved cluster/mnt0/second
+        echo one > cluster/mnt0/first/moved/file
+        exec 3< cluster/mnt1/first/moved/file
+        echo two >> cluster/mnt0/first/moved/file
+        mv cluster/mnt0/first/moved cluster/mnt0/second
+        exnode migrate cluster/mnt1/second/moved/file --policy capacity --wait > /dev/null
+        cat - cluster/mnt1/second/moved/file <&3""") == "one\ntwo\n" * 2
+
+    processes = json.loads(run_script("exnode cluster status cluster --json"))["processes"]
+    pid, = (process["pid"] for process in processes if process["name"] == "mount1")
+    command = Path(f"/proc/{pid}/cmdline").read_text().split("\0")
+    watchdog, = Path(f"/proc/{pid}/task/{pid}/children").read_text().split()
+    assert Path(f"/proc/{watchdog}/comm").read_text() == "abort-watchdog\n"
+    os.kill(pid, signal.SIGKILL)
+    # `exnode mount` itself removes the disconnected mount.
+    assert run_script(f"""
+        while stat --file-system cluster/mnt1 > /dev/null 2>&1; do sleep 0.1; done
+        exnode mount --config {command[command.index("--config") + 1]} --ready-fd 3 3>&1 \
+            > mount.log 2>&1 | {{
+            head -c 1 > /dev/null
+            cat cluster/mnt1/second/moved/file
+            fusermount3 -u cluster/mnt1
+        }}""") == "one\ntwo\n"
