@@ -70,6 +70,19 @@ for one or two of the P2 counts.
 
 The hour at f6bd7c9 failed on bugs 4 to 7 and must be repeated. Checking it took 36 s and 420 MB.
 
+## Locks, mappings and listings
+
+Once mounts cached listings and locks, the check had to cover them.
+
+| Subject | Model |
+|---|---|
+| Locks | A holder reads a record and replaces it, so the writes form a chain. Two writes that replace the same one show a broken lock, a stale read or a commit after eviction. Ordering holders by time was rejected (reasoned): a section lasts a few ms, less than the skew between machines |
+| Mappings | The kernel copies to and from the mapping, so a failed page fault is `EFAULT`, not `SIGBUS`. A mapping or `sendfile` may be stale only while a fault stops or cuts off its mount |
+| Punched holes | As a write of zeros, a punch would also have explained a missing end of the file. Sizes are therefore checked in a second sweep without punches |
+| Listings | Contended directories get no lease, so a second tree changes 20 times less often |
+| Directory renames | A directory with one file is created and removed by a rename, so the model of names applies unchanged. Five more directories are moved into each other by all mounts, and must stay reachable |
+| Eviction | No fault had lasted over 11 s, and eviction takes 20 s. Every 15th episode now adds one |
+
 ## Errors of the checker
 
 | Assumed | Actually |
@@ -88,13 +101,22 @@ with 8 readers. That window is known from reasoning only.
 ## Independent review of changed tests
 
 A reviewer (a model) who had written none of them read each relaxation. One was reverted: the check
-again requires that a file exists on every mount once any `open` of it has succeeded. These are weaker
-than before and still have to be restored:
+again requires that a file exists on every mount once any `open` of it has succeeded. Five were weaker
+than before at 3171b72. A second reviewer confirmed that each has been restored:
 
-| Change | What it can hide | Remedy |
+| Weakened at 3171b72 | What it could hide | Now |
 |---|---|---|
-| Any unreachable depot excuses `missing_allocations` during a fault | An allocation missing from a reachable depot | Let `fsck` count the two apart |
-| A room loss lasts at least 4 s | Faults of shorter outages | Schedule short ones again |
-| The `SEEK_END` test uses write-only descriptors, and the POSIX model calls `fstat` first | A stale size after another mount's truncation, which breaks I7 | Fix the mount, and restore `O_RDWR` |
-| The POSIX model retries on `EPERM` and `ESTALE`, skips setuid bits, and unlocks before `close` | Regressions of the limits in `docs/posix.md`; locks leaked by `close` | Retry only in the documented cases |
-| The orphan test's byte bound grows with each retry | Overcounted `orphan_bytes` | Bound it by the files not yet reclaimed |
+| Any unreachable depot excused `missing_allocations` during a fault | An allocation missing from a reachable depot | `fsck` counts the two apart; no excuse |
+| A room loss lasted at least 4 s | Faults of shorter outages | From 1.5 s |
+| The `SEEK_END` test used write-only descriptors, and the POSIX model called `fstat` first | A stale size after another mount's truncation | `O_RDWR`, and no `fstat` |
+| The POSIX model retried on `EPERM` and `ESTALE`, skipped setuid bits, and unlocked before `close` | Regressions; locks leaked by `close` | None of these; one new retry, below |
+| The orphan test's byte bound grew with each retry | Overcounted `orphan_bytes` | Bounded by the files not yet reclaimed |
+
+That reviewer also read every other change to an existing test since 3171b72, without the product's
+source. Three were weaker, and were corrected:
+
+| Change | What it could hide | Correction |
+|---|---|---|
+| Each orphan is timed by its ID, instead of requiring none one lease period after the load. This is what P5 says, and it accepts the new orphans that compaction makes for up to four periods | An orphan that one `fsck` omitted got a new deadline, and one that `fsck` counted but did not list got none | Deadlines are kept, and unlisted orphans have one |
+| The POSIX model repeated a refused lock for 10 s after any locked descriptor was closed, which was nearly always | A transient false refusal | Only on the file that was closed |
+| The test for zero padding in a growing file was replaced by one whose file stays within a page | Padding at a page boundary | Both tests run |

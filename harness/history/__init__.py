@@ -16,7 +16,8 @@ PROMISES = {
     "integrity": "a read returns only bytes that were written at that offset of that file",
     "append": "an O_APPEND write is contiguous, applied once, and ordered after saved ones",
     "local-order": "a mount applies its own writes in order and reads them before they are saved",
-    "namespace": "create, rename, link, unlink and chmod are atomic, durable and applied once",
+    "namespace": "changes of names and attributes are atomic, durable and applied once",
+    "lock": "locks exclude each other, hand over their data, and fence a holder that lost them",
     "availability": "no operation fails or hangs under a tolerated fault, and the cluster heals",
     "process": "no process exits by itself or grows without bound",
 }

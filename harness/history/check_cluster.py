@@ -18,7 +18,7 @@ from collections.abc import Iterator
 from harness.history.log import Operation, Violation
 
 CLUSTER_KINDS = ("fault", "outage", "exit", "memory", "migrate", "fsck", "reclaim", "recover")
-WRITE_KINDS = ("write", "append", "truncate", "fsync", "close", "create")
+WRITE_KINDS = ("write", "append", "truncate", "punch", "fsync", "close", "unlock", "create")
 # The policies of `exnode cluster up`: data count, parity count, tier.
 LAYOUTS = {"mirror": (1, 2, "ssd"), "capacity": (6, 3, "capacity"), "archive": (10, 4, "archive")}
 STAGING_TIER = "ssd"  # each staged copy is on this tier or on the policy's own
@@ -48,6 +48,18 @@ class ClusterHistory:
         return any(operation.mount in fault.values["mounts"] or fault.values["errors"] == "all"
                    or (fault.values["errors"] == "writes" and operation.kind in WRITE_KINDS)
                    for fault in self.find_faults(open_time, operation.end))
+
+    def apply_kernel_read_limits(self, operations: list[Operation]) -> None:
+        """Set `may_be_stale` on the sendfile and mmap reads of a mount that is stopped or cut off.
+        Remove `eof` from an mmap read that can also have ended at an allowed error."""
+        open_times = {call.id: call.start for call in operations if call.kind == "open"}
+        for read in operations:
+            if read.kind != "read" or read.values.get("method") not in ("sendfile", "mmap"):
+                continue
+            read.values["may_be_stale"] = self.is_error_allowed(read, read.start)
+            if read.values["method"] == "mmap" and self.is_error_allowed(
+                    read, open_times.get(read.values["handle"], read.start)):
+                read.values.pop("eof", None)
 
     def find_migrations(self, path: str) -> list[Operation]:
         return [migration for migration in self.by_kind["migrate"]

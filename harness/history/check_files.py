@@ -1,8 +1,9 @@
 """Checks the history of one shared file.
 
-A write takes effect at some time between its invocation and the next successful fsync or close of
-its handle. Without one, it may take effect at any later time, wholly, in part or never. Any other
-mutation takes effect before it returns, or, if it fails, at any later time or never.
+A write or punched hole takes effect at some time between its invocation and the next successful
+fsync, close or unlock of its handle. Without one, it may take effect at any later time, wholly, in
+part or never. Any other mutation takes effect before it returns, or, if it fails, at any later time
+or never.
 """
 
 import math
@@ -15,8 +16,12 @@ from harness.history.client import is_append_file
 from harness.history.content import HOLE_ID, WORD_SIZE
 from harness.history.log import Operation, Violation
 
-CONTENT_KINDS = ("write", "append", "truncate")
-INITIAL_MODE = 0o600
+CONTENT_KINDS = ("write", "append", "truncate", "punch")
+SYNC_KINDS = ("fsync", "close", "unlock")
+OBSERVATION_KINDS = ("read", "stat", "seek")
+# For each kind of mutation: the value that it sets, and that value in a new file.
+ATTRIBUTES: dict[str, tuple[str, object]] = {
+    "chmod": ("mode", 0o600), "chown": ("owner", [0, 0]), "setxattr": ("xattr", None)}
 MAX_OFFSET = 1 << 63
 
 
@@ -26,14 +31,16 @@ def assign_saved_times(operations: list[Operation]) -> None:
     for operation in sorted(operations, key=lambda operation: operation.id):
         handle = operation.values.get("handle", 0)
         if not operation.has_succeeded():
-            if operation.kind in (*CONTENT_KINDS, "fsync", "close"):
+            if operation.kind in (*CONTENT_KINDS, *SYNC_KINDS):
                 pending.pop(handle, None)
-        elif operation.kind in ("write", "append"):
+        elif operation.kind in ("write", "append", "punch"):
             pending[handle].append(operation)
-        elif operation.kind in ("fsync", "close"):
+            if operation.values.get("method") == "mmap":  # includes msync
+                pending[handle].pop().saved = operation.end
+        elif operation.kind in SYNC_KINDS:
             for mutation in pending.pop(handle, []):
                 mutation.saved = operation.end
-        elif operation.kind in ("open", "truncate", "chmod", "unlink"):
+        elif operation.kind in ("open", "truncate", "unlink", *ATTRIBUTES):
             operation.saved = operation.end
 
 
@@ -44,7 +51,7 @@ def is_ordered_before(earlier: Operation, later: Operation) -> bool:
 
 
 def get_range(mutation: Operation) -> tuple[int, int]:
-    """Return the bytes that a write or truncate replaces."""
+    """Return the bytes that a write, punch or truncate replaces."""
     if mutation.kind == "truncate":
         return mutation.values["size"], MAX_OFFSET
     return mutation.values["offset"], mutation.values["offset"] + mutation.values["length"]
@@ -100,12 +107,19 @@ class BarrierMap:
 
 class BlockFileChecker:
     """Replays barriers in the order in which they were established, and checks each read and
-    stat against those that were established before it started."""
+    stat against those that were established before it started.
 
-    def __init__(self, operations: list[Operation]) -> None:
-        self.operations = operations
+    A punched hole replaces bytes but keeps the size, so one instance checks only the sizes, without
+    the punches, and another only the bytes.
+    """
+
+    def __init__(self, operations: list[Operation], checks_size: bool) -> None:
+        self.checks_size = checks_size
+        self.operations = operations = [operation for operation in operations
+                                        if not (checks_size and operation.kind == "punch")]
         self.writes = {write.id: write for write in operations if write.kind == "write"}
-        self.truncates = [operation for operation in operations if operation.kind == "truncate"]
+        self.erasures = [operation for operation in operations
+                         if operation.kind in ("truncate", "punch")]
         self.shared_map = BarrierMap()
         self.local_maps: dict[str, BarrierMap] = defaultdict(BarrierMap)
 
@@ -115,7 +129,7 @@ class BlockFileChecker:
             if operation.kind in CONTENT_KINDS and operation.saved < math.inf:
                 events += [(operation.saved, "saved", operation),
                            (operation.end, "returned", operation)]
-            elif operation.kind in ("read", "stat") and operation.has_succeeded():
+            elif operation.kind in OBSERVATION_KINDS and operation.has_succeeded():
                 events += [(operation.start, "check", operation),
                            (operation.end, "observed", operation)]
         for _, action, operation in sorted(events, key=lambda event: event[:2]):
@@ -123,16 +137,18 @@ class BlockFileChecker:
                 yield from self.check_observation(operation)
             elif action == "observed":
                 for begin, end, write_id in operation.values.get("runs", ()):
-                    if (write := self.writes.get(write_id)) and write.saved < operation.start:
+                    if ((write := self.writes.get(write_id)) and write.saved < operation.start
+                            and not operation.values.get("may_be_stale")):
                         self.shared_map.add_barrier(begin, end, Barrier(operation, write))
             else:
                 target = self.shared_map if action == "saved" else self.local_maps[operation.mount]
                 target.add_barrier(*get_range(operation), Barrier(operation, operation))
 
     def check_observation(self, observation: Operation) -> Iterator[Violation]:
-        runs = list(observation.values.get("runs", ()))
-        if (size := observation.values.get("eof", observation.values.get("size"))) is not None:
-            runs.append((size, MAX_OFFSET, HOLE_ID))
+        runs = observation.values.get("runs", ())
+        if self.checks_size:
+            size = observation.values.get("eof", observation.values.get("size"))
+            runs = [] if size is None else [(size, MAX_OFFSET, HOLE_ID)]
         for begin, end, write_id in runs:
             write = self.writes.get(write_id)
             if write_id != HOLE_ID and not (
@@ -141,10 +157,12 @@ class BlockFileChecker:
                 yield Violation("integrity", f"[{begin}, {end}) has write_id={write_id}, which "
                                 f"was not written there: {observation}")
                 return
-            if violation := self.check_run(observation, begin, end, write):
+            if not observation.values.get("may_be_stale") and (
+                    violation := self.check_run(observation, begin, end, write)):
                 yield violation
                 return
-        if observation.kind == "stat" and not self.is_size_possible(observation):
+        if self.checks_size and "size" in observation.values and not self.is_size_possible(
+                observation):
             yield Violation(get_visibility_promise(observation),
                             f"no current mutation explains the size of {observation}")
 
@@ -155,8 +173,8 @@ class BlockFileChecker:
                                      (self.local_maps[observation.mount], "local-order")):
             for offset, barrier in barrier_map.find_barriers(begin, end):
                 candidates = [write] if write else [
-                    truncate for truncate in self.truncates
-                    if truncate.values["size"] <= offset and truncate.start < observation.end]
+                    erasure for erasure in self.erasures
+                    if offset in range(*get_range(erasure)) and erasure.start < observation.end]
                 if all(map(barrier.supersedes_mutation, candidates)):
                     return Violation(promise, (
                         f"at offset={offset}, {observation}\n  saw {write or 'no data'}\n  after "
@@ -171,7 +189,7 @@ class BlockFileChecker:
         barriers = [barrier for _, barrier in self.shared_map.find_barriers(size - WORD_SIZE, size)]
         if any(barrier.mutation.kind == "write" for barrier in barriers):
             return True
-        candidates = [truncate for truncate in self.truncates if truncate.values["size"] == size]
+        candidates = [erasure for erasure in self.erasures if erasure.values["size"] == size]
         candidates += [write for write in self.writes.values()
                        if get_range(write)[0] < size <= get_range(write)[1]]
         return any(candidate.start < stat.end
@@ -183,7 +201,7 @@ def check_appends(operations: list[Operation]) -> Iterator[Violation]:
     """An append's offset is final once it is saved; until then it may also vanish."""
     appends = {append.id: append for append in operations if append.kind == "append"}
     observations = [operation for operation in operations
-                    if operation.kind in ("read", "stat") and operation.has_succeeded()]
+                    if operation.kind in OBSERVATION_KINDS and operation.has_succeeded()]
     offsets: dict[int, int] = {}
     for read in observations:
         for begin, end, append_id in read.values.get("runs", ()):
@@ -224,21 +242,29 @@ def check_append_visibility(observation: Operation, saved_appends: list[Operatio
             return
 
 
+def check_attribute_values(operations: list[Operation], kind: str) -> Iterator[Violation]:
+    key, initial_value = ATTRIBUTES[kind]
+    mutations = [mutation for mutation in operations if mutation.kind == kind]
+    for observation in operations:
+        if observation.kind == kind or key not in observation.values:
+            continue
+        barrier = max((mutation.start for mutation in mutations
+                       if mutation.saved < observation.start), default=-math.inf)
+        values = [mutation.values[key] for mutation in mutations
+                  if mutation.saved >= barrier and mutation.start < observation.end]
+        if observation.values[key] not in values + [initial_value] * (barrier == -math.inf):
+            yield Violation("namespace", f"{observation} has no current {key}: {values}")
+
+
 def check_attributes(operations: list[Operation]) -> Iterator[Violation]:
-    """Check modes against chmods, and that stats with no mutation between them are equal."""
+    """Check each value, and that stats with no mutation between them are equal."""
     stats = [stat for stat in operations if stat.kind == "stat" and stat.has_succeeded()]
     if len(inodes := {stat.values["inode"] for stat in stats}) > 1:
         yield Violation("P3", f"{stats[0].subject} had the inode numbers {inodes}")
-    chmods = [chmod for chmod in operations if chmod.kind == "chmod"]
-    for stat in stats:
-        barrier = max((chmod.start for chmod in chmods if chmod.saved < stat.start),
-                      default=-math.inf)
-        modes = {chmod.values["mode"] for chmod in chmods
-                 if chmod.saved >= barrier and chmod.start < stat.end}
-        if stat.values["mode"] not in modes | ({INITIAL_MODE} if barrier == -math.inf else set()):
-            yield Violation("namespace", f"{stat} has none of the current modes {modes}")
+    for kind in ATTRIBUTES:
+        yield from check_attribute_values(operations, kind)
     mutations = sorted((operation for operation in operations
-                        if operation.kind in (*CONTENT_KINDS, "chmod", "unlink")),
+                        if operation.kind in (*CONTENT_KINDS, *ATTRIBUTES, "unlink")),
                        key=lambda mutation: mutation.start)
     starts = [mutation.start for mutation in mutations]
     idle_times = [-math.inf]  # idle_times[count]: when the first `count` mutations were all saved
@@ -276,4 +302,5 @@ def check_file(operations: list[Operation], has_audit: bool) -> Iterator[Violati
     if operations and is_append_file(operations[0].subject):
         yield from check_appends(operations)
     else:
-        yield from BlockFileChecker(operations).find_violations()
+        for checks_size in (False, True):
+            yield from BlockFileChecker(operations, checks_size).find_violations()

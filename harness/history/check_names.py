@@ -5,11 +5,11 @@ One client mutates a group of names, so the group passes through a known sequenc
 
 import math
 from bisect import bisect_right
-from collections import defaultdict
+from collections import Counter, defaultdict
 from collections.abc import Iterator
 from dataclasses import dataclass
 
-from harness.history.client import NAME_DIRECTORY_COUNT
+from harness.history.client import NAME_DIRECTORY_COUNT, TREE_DIRECTORIES
 from harness.history.log import Operation, Violation
 
 MUTATION_KINDS = ("create", "rename", "link", "unlink")
@@ -56,6 +56,8 @@ def matches_lookup(version: Version, lookup: Operation) -> bool:
     if lookup.values.get("final") and lookup.values["link_count"] != sum(
             file is create for file in version.files.values()):
         return False
+    if "runs" not in lookup.values:
+        return True
     runs = [tuple(run) for run in lookup.values["runs"]]
     if create.has_succeeded() and create.end < lookup.start:
         return runs == [(0, create.values["length"], create.id)]
@@ -80,10 +82,10 @@ def check_lookups(versions: list[Version], lookups: list[Operation]) -> Iterator
 
 def check_listings(groups: dict[str, list[Version]], index: int,
                    listings: list[Operation]) -> Iterator[Violation]:
-    """A listing has every name that exists throughout it, and none that is absent throughout."""
+    """A listing has each name that exists throughout it once, and none that is absent."""
     listings.sort(key=lambda listing: listing.start)
     starts = [listing.start for listing in listings]
-    name_sets = [set(listing.values["names"]) for listing in listings]
+    name_counts: list[Counter[str]] = [Counter(listing.values["names"]) for listing in listings]
     for listing in listings:
         for group in listing.values["names"]:
             if not any(index in version.files
@@ -93,11 +95,11 @@ def check_listings(groups: dict[str, list[Version]], index: int,
         last_end = max(version.end if index in version.files else 0 for version in versions)
         first, last = bisect_right(starts, versions[0].end), bisect_right(starts, last_end)
         for position in range(first, last):
-            if group not in name_sets[position] and all(
+            if name_counts[position][group] != 1 and all(
                     index in version.files
                     for version in select_versions(versions, listings[position])):
                 yield Violation("namespace",
-                                f"group={group} exists, but is not in {listings[position]}")
+                                f"group={group} exists, but is not once in {listings[position]}")
                 break
 
 
@@ -118,4 +120,13 @@ def check_names(operations: list[Operation]) -> Iterator[Violation]:
     for index in range(NAME_DIRECTORY_COUNT):
         yield from check_listings(groups, index, [
             listing for listing in operations if listing.kind == "list"
-            and listing.has_succeeded() and listing.values["path"] == f"names/{index}"])
+            and listing.has_succeeded()
+            and listing.values["path"] == f"{listing.subject}/{index}"])
+
+
+def check_tree(operations: list[Operation]) -> Iterator[Violation]:
+    """Renames that formed a cycle would have disconnected their directories from the root."""
+    for walk in operations:
+        if walk.kind == "walk" and sorted(
+                path.rsplit("/", 1)[1] for path in walk.values["paths"]) != list(TREE_DIRECTORIES):
+            yield Violation("namespace", f"expected each of {TREE_DIRECTORIES} once in {walk}")

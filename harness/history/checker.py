@@ -17,7 +17,9 @@ from pathlib import Path
 from harness.history import PROMISES
 from harness.history.check_cluster import CLUSTER_KINDS, ClusterHistory
 from harness.history.check_files import assign_saved_times, check_file
-from harness.history.check_names import check_names
+from harness.history.check_locks import check_locked_file
+from harness.history.check_names import check_names, check_tree
+from harness.history.client import LOCK_RECORD_SIZES, NAME_TREES
 from harness.history.log import Operation, Violation, read_operations
 
 PARTITION_COUNT = 64
@@ -25,7 +27,7 @@ WORKER_COUNT = 4
 PRINTED_VIOLATION_COUNT = 5  # for each promise
 # Errors that are answers, which the model of the file or group checks.
 ANSWER_ERRORS = {"open": "ENOENT", "stat": "ENOENT", "lookup": "ENOENT", "unlink": "ENOENT",
-                 "mkdir": "EEXIST"}
+                 "mkdir": "EEXIST", "lock": "EAGAIN", "move": "ENOENT"}
 
 
 @dataclass
@@ -64,7 +66,9 @@ def tally_operations(operations: Iterable[Operation], cluster: ClusterHistory, a
     for operation in sorted(operations, key=lambda operation: operation.id):
         if operation.kind == "open":
             open_times[operation.id] = operation.start
-        if operation.has_succeeded() or operation.error == ANSWER_ERRORS.get(operation.kind, ""):
+        # A directory of the tree can move between two listings.
+        answer_kind = "move" if operation.subject == "tree" else operation.kind
+        if operation.has_succeeded() or operation.error == ANSWER_ERRORS.get(answer_kind, ""):
             report.success_counts[operation.kind] += 1
         else:
             report.error_counts[f"{operation.kind}:{(operation.error or 'unfinished')[:40]}"] += 1
@@ -73,7 +77,8 @@ def tally_operations(operations: Iterable[Operation], cluster: ClusterHistory, a
                     allow_errors or (operation.end < math.inf
                                      and cluster.is_error_allowed(operation, open_time))):
                 report.violations.append(Violation("availability", str(operation)))
-        if operation.kind in (*CLUSTER_KINDS, "show") or operation.end == math.inf:
+        if operation.kind in (*CLUSTER_KINDS, "show") or operation.end == math.inf or (
+                operation.values.get("blocking")):
             continue
         faults = cluster.find_faults(operation.start, operation.end)
         if not any(operation.mount in fault.values["mounts"] for fault in faults):
@@ -87,10 +92,16 @@ def record_stall(report: Report, label: str, operation: Operation) -> None:
 
 def check_subject(operations: list[Operation], cluster: ClusterHistory,
                   has_audit: bool) -> Iterator[Violation]:
-    if operations[0].subject == "names":
+    subject = operations[0].subject
+    assign_saved_times(operations)
+    cluster.apply_kernel_read_limits(operations)
+    if subject in NAME_TREES:
         yield from check_names(operations)
-    elif operations[0].subject != "data":
-        assign_saved_times(operations)
+    elif subject == "tree":
+        yield from check_tree(operations)
+    elif subject in LOCK_RECORD_SIZES:
+        yield from check_locked_file(operations, cluster)
+    elif subject != "data":
         yield from check_file(operations, has_audit)
         yield from cluster.check_policy(operations)
 

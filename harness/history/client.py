@@ -2,6 +2,10 @@
 
 data/EPOCH/FILE    shared files; an epoch is a period of wall-clock time, after which they are cold
 names/INDEX/GROUP  a group is one name in each directory, which only its creator changes
+quiet/INDEX/GROUP  the same, changed so rarely that mounts cache the listings
+staging/           where the directories of groups are filled and emptied
+locks/FILE         records that are read and written only under locks
+tree/              directories that all clients move into each other
 """
 
 import errno
@@ -17,13 +21,21 @@ from pathlib import Path
 
 from harness.history import content
 from harness.history.log import Json, Log
+from harness.history.system_calls import READ_SIZE, Mapping, read_range, send_range
 
 LARGE_FILES = ("large0", "large1")
 SMALL_FILES = ("small0", "small1", "small2")
 APPEND_FILES = ("append0", "append1")
 EPOCH_FILES = LARGE_FILES + SMALL_FILES + APPEND_FILES
+STREAM_FILES = ("stream0", "stream1")
+NAME_TREES = ("names", "quiet")
 NAME_DIRECTORY_COUNT = 4
-READ_SIZE = 4 << 20
+DIRECTORY_GROUP_SUFFIX = ".d"  # such a group's names are directories that hold one file
+LOCK_RECORD_COUNT = 3
+LOCK_RECORD_SIZES = {f"locks/{family}{index}": size for family in ("fcntl", "ofd", "flock")
+                     for index, size in enumerate((8192, 1000))}
+TREE_DIRECTORIES = ("a", "b", "c", "d", "e")
+XATTR_NAME = "user.history"
 
 
 @dataclass(frozen=True)
@@ -43,6 +55,13 @@ class Handle:
     path: str
     descriptor: int
     writable: bool
+    mapping: Mapping | None = None
+
+    def get_mapping(self) -> Mapping:
+        """The mapping lasts as long as the handle, so that its pages can become stale."""
+        self.mapping = self.mapping or Mapping(self.descriptor, content.MAX_FILE_SIZE,
+                                               self.writable)
+        return self.mapping
 
 
 def is_append_file(path: str) -> bool:
@@ -52,21 +71,6 @@ def is_append_file(path: str) -> bool:
 def updates_atime(path: str) -> bool:
     """The other files are read with O_NOATIME, so that no read explains a change of their atime."""
     return path.endswith("1")
-
-
-def read_range(descriptor: int, offset: int, length: float) -> bytes:
-    """Read until `length` bytes or the end of the file; a short read alone proves neither."""
-    chunks = []
-    while length and (chunk := os.pread(descriptor, int(min(length, READ_SIZE)), offset)):
-        chunks.append(chunk)
-        offset += len(chunk)
-        length -= len(chunk)
-    return b"".join(chunks)
-
-
-def write_fully(descriptor: int, data: bytes, offset: int) -> None:
-    if os.pwrite(descriptor, data, offset) != len(data):
-        raise OSError(errno.EIO, f"short write of length={len(data)} at offset={offset}")
 
 
 class Client:
@@ -108,6 +112,11 @@ class Client:
             os.close(self.root)
         self.root = -1
 
+    def reopen_root(self) -> None:
+        """For a client whose steps are so far apart that a whole fault can lie between two."""
+        self.close_root()
+        self.open_root()
+
     def get_epoch(self) -> int:
         return int(time.time() / self.options.epoch_seconds)
 
@@ -120,6 +129,14 @@ class Client:
             finally:
                 os.close(descriptor)
         return names
+
+    def list_tree(self, path: str) -> list[str]:
+        """Return the paths of the directories below `path`, except those that move meanwhile."""
+        paths = []
+        with suppress(FileNotFoundError):
+            for name in self.list_directory(path):
+                paths += [f"{path}/{name}", *self.list_tree(f"{path}/{name}")]
+        return paths
 
     def open_file(self, path: str, flags: int) -> Handle:
         with self.log.record_operation("open", path, create=bool(flags & os.O_CREAT),
@@ -136,12 +153,19 @@ class Client:
 
     def close_file(self, handle: Handle) -> None:
         with suppress(OSError), self.record_on_handle("close", handle):
+            if handle.mapping:
+                handle.mapping.unmap_pages()
             os.close(handle.descriptor)
 
-    def read_file(self, handle: Handle, offset: int, length: float = math.inf) -> None:
+    def read_file(self, handle: Handle, offset: int, length: float = math.inf,
+                  method: str = "pread") -> None:
         decode = content.decode_records if is_append_file(handle.path) else content.decode_blocks
-        with self.record_on_handle("read", handle, offset=offset) as result:
-            data = read_range(handle.descriptor, offset, length)
+        with self.record_on_handle("read", handle, offset=offset, method=method) as result:
+            if method == "mmap":
+                data = handle.get_mapping().read_range(offset, int(length))
+            else:
+                read = send_range if method == "sendfile" else read_range
+                data = read(handle.descriptor, offset, length)
             result["runs"] = decode(data, offset)
             if len(data) < length:
                 result["eof"] = offset + len(data)
@@ -157,20 +181,38 @@ class Client:
                                  None if updates_atime(path) else status.st_atime_ns])
         return status.st_size
 
+    def read_xattr(self, handle: Handle) -> None:
+        with self.record_on_handle("getxattr", handle) as result:
+            try:
+                result["xattr"] = os.getxattr(handle.descriptor, XATTR_NAME).decode("latin-1")
+            except OSError as error:
+                if error.errno != errno.ENODATA:
+                    raise
+                result["xattr"] = None
+
     def audit_file(self, path: str) -> None:
         """Log the attributes and all bytes of `path`, if it exists."""
         with suppress(FileNotFoundError):
             handle = self.open_file(path, os.O_RDONLY)
             try:
-                self.stat_file(path, handle)
-                self.read_file(handle, 0)
+                size = self.stat_file(path, handle)
+                self.read_xattr(handle)
+                # In parts, because the time to decode a read counts as its stall.
+                offsets = range(0, size + 1 if path.endswith(STREAM_FILES) else 1, READ_SIZE)
+                for offset in offsets:
+                    self.read_file(handle, offset, math.inf if offset == offsets[-1] else READ_SIZE)
             finally:
                 self.close_file(handle)
 
-    def look_up_name(self, group: str, index: int) -> None:
+    def look_up_name(self, tree: str, group: str, index: int, opens_file: bool = True) -> None:
+        """Without `opens_file`, the kernel can answer from its caches."""
+        path = f"{tree}/{index}/{group}" + "/file" * group.endswith(DIRECTORY_GROUP_SUFFIX)
         with suppress(FileNotFoundError), self.log.record_operation(
-                "lookup", "names", group=group, index=index, **self.marker) as result:
-            descriptor = os.open(f"names/{index}/{group}", os.O_RDONLY, dir_fd=self.root)
+                "lookup", tree, group=group, index=index, **self.marker) as result:
+            if not opens_file:
+                result["inode"] = os.stat(path, dir_fd=self.root).st_ino
+                return
+            descriptor = os.open(path, os.O_RDONLY, dir_fd=self.root)
             try:
                 result["opened"] = True
                 status = os.fstat(descriptor)

@@ -8,7 +8,7 @@ import random
 import struct
 
 WORD_SIZE = 8
-MAX_FILE_SIZE = 8 << 20
+MAX_FILE_SIZE = 32 << 20
 HOLE_ID = 0
 GARBAGE_ID = -1
 MAX_RUN_COUNT = 8192

@@ -7,7 +7,8 @@ import time
 from contextlib import suppress
 
 from harness.cluster import run_exnode
-from harness.history.client import EPOCH_FILES, NAME_DIRECTORY_COUNT, Client
+from harness.history.client import (EPOCH_FILES, LOCK_RECORD_COUNT, LOCK_RECORD_SIZES,
+                                    NAME_DIRECTORY_COUNT, NAME_TREES, STREAM_FILES, Client)
 from harness.history.log import Json
 
 POLICIES = ("mirror", "capacity", "archive")
@@ -66,12 +67,14 @@ class MigrationClient(CommandClient):
         choice = self.random.random()
         directory = f"data/{epochs[-1] if choice < 0.75 else self.random.choice(epochs)}"
         self.migrate_tree("names" if choice < 0.15 else directory, self.random.choice(POLICIES))
+        if self.random.random() < 0.15:
+            self.migrate_tree("locks", self.random.choice(POLICIES))
         names = sorted(self.list_directory(directory))
         for name in self.random.sample(names, min(2, len(names))):
             self.run_command("show", f"{directory}/{name}")
 
     def delete_epoch(self, epoch: int) -> None:
-        for name in EPOCH_FILES:
+        for name in EPOCH_FILES + STREAM_FILES:
             path = f"data/{epoch}/{name}"
             self.audit_file(path)
             with suppress(FileNotFoundError), self.log.record_operation("unlink", path):
@@ -91,14 +94,24 @@ class AuditClient(CommandClient):
     def audit_tree(self) -> None:
         self.open_root()
         for epoch in self.list_directory("data"):
-            for name in EPOCH_FILES:
+            for name in EPOCH_FILES + STREAM_FILES:
                 self.audit_file(f"data/{epoch}/{name}")
+        for tree in NAME_TREES:
+            self.audit_names(tree)
+        for path, length in LOCK_RECORD_SIZES.items():
+            handle = self.open_file(path, os.O_RDONLY)
+            for index in range(LOCK_RECORD_COUNT):
+                self.read_file(handle, index * length, length)
+            self.close_file(handle)
+        self.log.record_event("walk", "tree", paths=self.list_tree("tree"))
+        self.close_root()
+
+    def audit_names(self, tree: str) -> None:
         indexes = range(NAME_DIRECTORY_COUNT)
-        groups = {group for index in indexes for group in self.list_directory(f"names/{index}")}
+        groups = {group for index in indexes for group in self.list_directory(f"{tree}/{index}")}
         for group in groups:
             for index in indexes:
-                self.look_up_name(group, index)
-        self.close_root()
+                self.look_up_name(tree, group, index)
 
     def wait_for_reclamation(self, lease_period: float) -> None:
         """Re-encode everything, and run fsck until it finds no orphan. Log those that it finds
@@ -110,16 +123,18 @@ class AuditClient(CommandClient):
         with self.log.record_operation("reclaim", lease_period=lease_period) as result:
             absence_time = time.time()
             final_deadline = absence_time + SETTLING_LEASE_PERIODS * lease_period
-            deadlines: dict[int, float] = {}
+            deadlines: dict[int | str, float] = {}
             while True:
                 start_time = time.time()
                 report = self.run_command("fsck", "")
-                deadlines = {orphan: deadlines.get(orphan, absence_time + lease_period)
-                             for orphan in report["orphans"]}
-                result["orphans"] = [orphan for orphan, deadline in deadlines.items()
-                                     if start_time >= min(deadline, final_deadline)]
-                if result["orphans"] or not deadlines:
+                orphans = report["orphans"]
+                is_complete = len(orphans) == report["orphan_allocations"]
+                orphans += ["unlisted"] * (not is_complete)
+                for orphan in orphans:
+                    deadlines.setdefault(orphan, min(absence_time + lease_period, final_deadline))
+                result["orphans"] = [key for key in orphans if start_time >= deadlines[key]]
+                if result["orphans"] or not orphans:
                     return
-                if len(deadlines) == report["orphan_allocations"]:
+                if is_complete:
                     absence_time = start_time
-                time.sleep(max(0, min(0.5, min(deadlines.values()) - time.time())))
+                time.sleep(max(0, min(0.5, min(deadlines[key] for key in orphans) - time.time())))

@@ -1,4 +1,4 @@
-"""Records a history through one mount. Run one for each mount, on any machine.
+"""Records a history through one mount. Run one for each mount, on any machine, as root.
 
 Exactly one recorder of a cluster takes --migrate. When all have ended, and after any restart, run
 one with --audit, then collect the log directories for harness.history.checker.
@@ -11,30 +11,45 @@ import signal
 import socket
 import sys
 import time
+from contextlib import suppress
 from dataclasses import replace
 from multiprocessing.synchronize import Event
 from pathlib import Path
 
-from harness.history.client import NAME_DIRECTORY_COUNT, Client, Options
+from harness.history.client import (LOCK_RECORD_COUNT, LOCK_RECORD_SIZES, NAME_DIRECTORY_COUNT,
+                                    NAME_TREES, TREE_DIRECTORIES, Client, Options)
 from harness.history.control import AuditClient, FsckClient, MigrationClient
-from harness.history.workloads import FileClient, NameClient
+from harness.history.lock_workload import LockClient
+from harness.history.name_workloads import NameClient, QuietNameClient, TreeClient
+from harness.history.workloads import FileClient, StreamClient
 
 
 def run_client(client_type: type[Client], options: Options, stop: Event) -> None:
     client_type(options).run_until_stopped(stop)
 
 
-def create_directories(root: Path) -> None:
-    for name in ("data", *(f"names/{index}" for index in range(NAME_DIRECTORY_COUNT))):
+def create_tree(root: Path) -> None:
+    """All recorders run this at once."""
+    for name in ("data", "staging", "locks", *(
+            f"{tree}/{index}" for tree in NAME_TREES for index in range(NAME_DIRECTORY_COUNT))):
         (root / name).mkdir(parents=True, exist_ok=True)
+    for path, record_size in LOCK_RECORD_SIZES.items():
+        with open(root / path, "ab") as file:
+            os.posix_fallocate(file.fileno(), 0, LOCK_RECORD_COUNT * record_size)
+    with suppress(FileExistsError):
+        (root / "tree").mkdir()
+        for name in TREE_DIRECTORIES:
+            (root / "tree" / name).mkdir()
 
 
 def record_history(options: Options, client_count: int, migrate: bool) -> bool:
     """Run the clients until the deadline or SIGTERM; return whether all ended normally."""
-    create_directories(options.root)
+    create_tree(options.root)
     rate = options.operations_per_second
     plan: list[tuple[type[Client], float]] = [(FileClient, rate)] * client_count
-    plan += [(NameClient, rate), *([(MigrationClient, 3), (FsckClient, 0.5)] if migrate else [])]
+    plan += [(NameClient, rate), *([(MigrationClient, 3), (FsckClient, 0.5)] if migrate else []),
+             (QuietNameClient, rate), (TreeClient, rate / 4), (StreamClient, rate / 50),
+             *[(LockClient, rate / 8)] * 2]
     stop = multiprocessing.Event()
     processes = [
         multiprocessing.Process(target=run_client, args=(client_type, replace(

@@ -34,6 +34,8 @@ DESTRUCTIVE_KINDS = ("empty disk", "old disk", "bit flips", "failed sync")
 RECOVERY_TIMEOUT = 180
 FAILURE_DETECTION_SECONDS = 4  # an election, then 2 s of silence
 FLIPPED_FILE_COUNT = 200
+EVICTION_EPISODE_INTERVAL = 15
+EVICTING_LEASE_PERIODS = 5  # a mount is evicted after four, and at least 20 s
 
 
 @dataclass(frozen=True)
@@ -44,7 +46,8 @@ class Fault:
 
 
 class Scheduler:
-    """`kinds` restricts the faults to these kinds, "room loss" and "site power loss" included."""
+    """`kinds` restricts the faults to these kinds, which may include "room loss", "site power
+    loss" and "eviction"."""
 
     def __init__(self, cluster: faults.FaultyCluster, log: Log, seed: str, lease_period: float,
                  kinds: list[str] | None = None) -> None:
@@ -96,6 +99,11 @@ class Scheduler:
             role = self.random.choice(("depot", "depot", "meta", "meta", "mount", "migrator"))
             self.run_faults(self.draw_faults(role, 1), seconds)
         time.sleep(self.random.uniform(0, 1.5))
+        if self.episode_count % EVICTION_EPISODE_INTERVAL == 0 and (
+                not self.kinds or "eviction" in self.kinds):
+            fault = Fault(self.random.choice(("pause", "partition")), "mount", self.random.choice(
+                [process["name"] for process in self.processes if process["role"] == "mount"]))
+            self.run_faults([fault], EVICTING_LEASE_PERIODS * self.lease_period)
 
     @contextmanager
     def record_fault(self, label: str, description: str, errors: str, mounts: list[str],

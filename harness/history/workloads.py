@@ -1,18 +1,20 @@
-"""The clients that generate load."""
+"""The clients that write and read the shared files."""
 
+import errno
 import os
 import random
-from collections.abc import Callable
 from contextlib import suppress
 
-from harness.history import content
-from harness.history.client import (APPEND_FILES, EPOCH_FILES, LARGE_FILES, NAME_DIRECTORY_COUNT,
-                                    Client, Handle, Options, write_fully)
+from harness.history import content, system_calls
+from harness.history.client import (APPEND_FILES, EPOCH_FILES, LARGE_FILES, STREAM_FILES,
+                                    XATTR_NAME, Client, Handle, Options)
+from harness.history.system_calls import write_fully
 
 MAX_HANDLE_COUNT = 16
+LARGE_FILE_SIZE = 8 << 20
 SMALL_FILE_SIZE = 24 << 10
 MAX_APPEND_SIZE = 256 << 10  # below one FUSE request, the limit of atomicity
-GROUP_MUTATION_COUNT = 25
+STREAM_CHUNK_SIZES = (128 << 10, 1_000_000, 1 << 20, 4 << 20)
 
 
 class FileClient(Client):
@@ -32,14 +34,18 @@ class FileClient(Client):
     def draw_offset(self, limit: int) -> int:
         return self.random.randrange(0, limit + 1, self.random.choice((content.WORD_SIZE, 4096)))
 
-    def choose_handle(self) -> Handle:
-        """Take a handle out of the pool, or open a current or cold file."""
+    def create_epoch_directory(self) -> None:
         epoch = self.get_epoch()
         if epoch != self.created_epoch:
             with suppress(FileExistsError), self.log.record_operation("mkdir", "data"):
                 os.mkdir(f"data/{epoch}", dir_fd=self.root)
             self.epochs = sorted(self.list_directory("data"))
             self.created_epoch = epoch
+
+    def choose_handle(self) -> Handle:
+        """Take a handle out of the pool, or open a current or cold file."""
+        self.create_epoch_directory()
+        epoch = self.created_epoch
         if self.handles and self.random.random() < 0.7:
             return self.handles.pop(self.random.randrange(len(self.handles)))
         name = self.random.choice(EPOCH_FILES)
@@ -55,12 +61,16 @@ class FileClient(Client):
     def run_step(self) -> None:
         handle = self.choose_handle()
         name = handle.path.rsplit("/", 1)[1]
-        size_limit = content.MAX_FILE_SIZE if name in LARGE_FILES else SMALL_FILE_SIZE
+        size_limit = LARGE_FILE_SIZE if name in LARGE_FILES else SMALL_FILE_SIZE
         try:
             is_current = handle.path.startswith(f"data/{self.created_epoch}/")
             if handle.writable and is_current and self.random.random() < 0.5:
                 self.mutate_file(handle, name, size_limit)
+                if self.random.random() < 0.12:
+                    self.mutate_attribute_or_punch(handle, name, size_limit)
             else:
+                if self.random.random() < 0.5:  # first, since a read refreshes the kernel's caches
+                    self.observe_without_read(handle, name, size_limit)
                 self.observe_file(handle, name, size_limit)
         except OSError:
             self.close_file(handle)
@@ -98,9 +108,57 @@ class FileClient(Client):
             data = content.encode_block(self.log.next_id, offset, length)
             with self.record_on_handle("write", handle, offset=offset, length=length):
                 write_fully(handle.descriptor, data, offset)
-        if self.random.random() < 0.7:
+        self.sync_file(handle, 0.7)
+
+    def sync_file(self, handle: Handle, probability: float) -> None:
+        if self.random.random() < probability:
             with self.record_on_handle("fsync", handle):
                 self.random.choice((os.fsync, os.fdatasync))(handle.descriptor)
+
+    def mutate_attribute_or_punch(self, handle: Handle, name: str, size_limit: int) -> None:
+        choice = self.random.random()
+        if choice < 0.25:
+            owner = [self.random.randrange(1000, 1100), self.random.randrange(1000, 1100)]
+            with self.record_on_handle("chown", handle, owner=owner):
+                os.fchown(handle.descriptor, *owner)
+        elif choice < 0.5 or name in APPEND_FILES:
+            value = str(self.log.next_id)
+            with self.record_on_handle("setxattr", handle, xattr=value):
+                os.setxattr(handle.descriptor, XATTR_NAME, value.encode())
+        else:
+            length = self.draw_size(size_limit // 2)
+            offset = self.draw_offset(size_limit - length)
+            mode = system_calls.FALLOC_FL_KEEP_SIZE | self.random.choice((
+                system_calls.FALLOC_FL_PUNCH_HOLE, system_calls.FALLOC_FL_ZERO_RANGE))
+            with self.record_on_handle("punch", handle, offset=offset, length=length):
+                system_calls.call_libc("fallocate", handle.descriptor, mode, offset, length)
+            self.sync_file(handle, 0.7)
+
+    def observe_without_read(self, handle: Handle, name: str, size_limit: int) -> None:
+        choice = self.random.random()
+        if choice < 0.15:
+            self.read_xattr(handle)
+        elif choice < 0.35 or name in APPEND_FILES:
+            with self.record_on_handle("seek", handle) as result:
+                result["size"] = os.lseek(handle.descriptor, 0, os.SEEK_END)
+        elif choice < 0.45:
+            self.find_data(handle, self.draw_offset(size_limit))
+        else:
+            length = min(size_limit, 512 << 10) // self.random.choice((1, 2, 8))
+            # Few offsets, so that the pages are often cached.
+            offset = self.random.randrange(4) * ((size_limit - length) // 24 * content.WORD_SIZE)
+            self.read_file(handle, offset, length, "sendfile" if choice < 0.7 else "mmap")
+
+    def find_data(self, handle: Handle, offset: int) -> None:
+        """Log what SEEK_DATA skips as a read of zeros."""
+        with self.record_on_handle("read", handle, offset=offset, method="SEEK_DATA") as result:
+            try:
+                end = os.lseek(handle.descriptor, offset, os.SEEK_DATA)
+            except OSError as error:
+                if error.errno != errno.ENXIO:
+                    raise
+                end = content.MAX_FILE_SIZE
+            result["runs"] = [(offset, end, content.HOLE_ID)] * (end > offset)
 
     def observe_file(self, handle: Handle, name: str, size_limit: int) -> None:
         choice = self.random.random()
@@ -122,84 +180,34 @@ class FileClient(Client):
             self.close_file(handle)
 
 
-class NameClient(Client):
-    """Mutates one group of names at a time, and looks up the groups of all clients.
-
-    A failed mutation can still apply at any later time, so it is the last one of its group.
-    """
-
-    def __init__(self, options: Options) -> None:
-        super().__init__(options)
-        self.seen_groups: list[str] = []
-        self.first_seen: dict[str, int] = {}
-        self.start_group()
-
-    def start_group(self) -> None:
-        self.group = f"{self.log.next_id:x}"
-        self.files: dict[int, int] = {}  # directory index -> ID of the create
-        self.mutation_count = 0
-        self.is_retained = self.random.random() < 0.05
+class StreamClient(FileClient):
+    """Writes or reads a large file sequentially, which engages write-behind and read-ahead."""
 
     def run_step(self) -> None:
-        choice = self.random.random()
-        if choice < 0.4:
-            try:
-                self.mutate_group()
-            except OSError:
-                self.start_group()
-                raise
-        elif choice < 0.5 or not self.seen_groups:
-            self.seen_groups = sorted(
-                self.list_directory(f"names/{self.random.randrange(NAME_DIRECTORY_COUNT)}"))
-            for group in self.seen_groups:
-                self.first_seen.setdefault(group, len(self.first_seen))
-            self.seen_groups.sort(key=self.first_seen.__getitem__)
-        else:
-            groups = self.seen_groups[-4:] if choice < 0.9 else self.seen_groups
-            self.look_up_name(self.random.choice(groups),
-                              self.random.randrange(NAME_DIRECTORY_COUNT))
+        self.reopen_root()
+        self.create_epoch_directory()
+        path = f"data/{self.created_epoch}/{self.random.choice(STREAM_FILES)}"
+        is_writer = self.random.random() < 0.35
+        flags = os.O_DIRECT if self.random.random() < 0.3 else 0
+        handle = self.open_file(path, flags | (os.O_RDWR | os.O_CREAT if is_writer else 0))
+        chunk_size = self.random.choice(STREAM_CHUNK_SIZES)
+        try:
+            if is_writer:
+                self.write_stream(handle, chunk_size)
+            size = self.stat_file(path, handle)
+            method = self.random.choice(("pread", "pread", "pread", "sendfile", "mmap"))
+            for offset in range(0, size, chunk_size):
+                self.read_file(handle, offset, min(chunk_size, size - offset), method)
+        finally:
+            self.close_file(handle)
 
-    def mutate_group(self) -> None:
-        self.mutation_count += 1
-        if self.mutation_count > GROUP_MUTATION_COUNT:
-            if self.files and not self.is_retained:
-                self.unlink_name(min(self.files))
-            else:
-                self.start_group()
-            return
-        source, target = self.random.sample(range(NAME_DIRECTORY_COUNT), 2)
-        choice = self.random.random()
-        if source not in self.files:
-            self.create_name(source)
-        elif choice < 0.25 or self.files[source] == self.files.get(target):
-            self.unlink_name(source)
-        else:
-            kind = "link" if choice < 0.6 and target not in self.files else "rename"
-            call: Callable[..., None] = getattr(os, kind)
-            with self.log.record_operation(kind, "names", group=self.group, source=source,
-                                           index=target):
-                call(self.get_path(source), self.get_path(target), src_dir_fd=self.root,
-                     dst_dir_fd=self.root)
-            self.files[target] = self.files[source] if kind == "link" else self.files.pop(source)
-
-    def get_path(self, index: int) -> str:
-        return f"names/{index}/{self.group}"
-
-    def create_name(self, index: int) -> None:
-        length = content.WORD_SIZE * int(8192 ** self.random.random())
-        data = content.encode_block(self.log.next_id, 0, length)
-        with self.log.record_operation("create", "names", group=self.group, index=index,
-                                       length=length) as result:
-            descriptor = os.open(self.get_path(index), os.O_WRONLY | os.O_CREAT | os.O_EXCL,
-                                 0o600, dir_fd=self.root)
-            try:
-                result["inode"] = os.fstat(descriptor).st_ino
-                write_fully(descriptor, data, 0)
-            finally:
-                os.close(descriptor)
-        self.files[index] = result["id"]
-
-    def unlink_name(self, index: int) -> None:
-        with self.log.record_operation("unlink", "names", group=self.group, index=index):
-            os.unlink(self.get_path(index), dir_fd=self.root)
-        del self.files[index]
+    def write_stream(self, handle: Handle, chunk_size: int) -> None:
+        if self.random.random() < 0.5:
+            with self.record_on_handle("truncate", handle, size=0):
+                os.ftruncate(handle.descriptor, 0)
+        chunk_count = self.random.randint(1, content.MAX_FILE_SIZE // chunk_size)
+        for offset in range(0, chunk_count * chunk_size, chunk_size):
+            data = content.encode_block(self.log.next_id, offset, chunk_size)
+            with self.record_on_handle("write", handle, offset=offset, length=chunk_size):
+                write_fully(handle.descriptor, data, offset)
+            self.sync_file(handle, 0.7 / chunk_count)

@@ -198,6 +198,18 @@ def test_pages_filled_through_a_direct_handle_are_revoked(paths):
             assert mapping[:] == make_page(number)
 
 
+def test_read_that_overlaps_a_stat_sees_no_padding_of_a_growing_file(paths):
+    """The file grows across several page boundaries."""
+    def read_tail():
+        size = os.stat(paths[1]).st_size
+        assert b"\0" not in os.pread(reader.fileno(), MIB, max(0, size - 16 * PAGE_SIZE))
+
+    with open(paths[0], "ab") as writer, open(paths[1], "rb") as reader, \
+            repeat_calls([read_tail] * 3 + [paths[1].stat] * 2):
+        for _ in range(3 * ROUND_COUNT):
+            save_bytes(writer, b"x" * 100, 0)
+
+
 @with_overlapping_call
 def test_read_sees_no_zeros_while_another_mount_extends_and_shortens(paths, overlapping_call):
     def read_tail():

@@ -14,6 +14,7 @@ from harness.history.checker import check_history
 
 BLOCK_FILE = "data/1/small0"
 APPEND_FILE = "data/1/append0"
+LOCKED_FILE = "locks/ofd0"
 
 
 class History:
@@ -70,6 +71,20 @@ class History:
     def add_lookup(self, index, create_id, **values):
         self.add_operation("lookup", "names", "b", error=None if create_id else "ENOENT", group="g",
                            index=index, inode=7, link_count=1, runs=[(0, 8, create_id)], **values)
+
+    def add_section(self, mount, start, seen, end=None, mode="exclusive", unlock_error=None):
+        """Lock, read write `seen`, write if `mode` is exclusive, and unlock at `end`."""
+        handle = self.add_operation("open", LOCKED_FILE, mount, (start - 0.2, start - 0.1))
+
+        def add_call(kind, time, **values):
+            return self.add_operation(kind, LOCKED_FILE, mount, (time, time + 0.1), handle=handle,
+                                      offset=0, **values)
+
+        add_call("lock", start, family="ofd", mode=mode)
+        add_call("read", start + 0.2, method="pread", runs=[(0, 8, seen)])
+        write_id = mode == "exclusive" and add_call("write", start + 0.4, length=8)
+        add_call("unlock", end or start + 0.6, error=unlock_error)
+        return write_id
 
     def add_fault(self, **values):
         self.add_operation("fault", at=(0, 1000), **{
@@ -315,16 +330,129 @@ def test_file_exists_everywhere_once_any_open_has_succeeded(history):
 @pytest.mark.parametrize("list_orphans, lifetime, expected", [
     (lambda age: [1] * (age < 4.9), 5, []),
     (lambda age: [1] * (age < 5.1), 5, [1]),
-    (lambda age: [int(age / 3)] * (age < 15), 15, []),
+    (lambda age: [int(age / 3) + 1] * (age < 15), 15, []),
     (lambda age: [1] * (age < 3) + [2] * (age > 2), 7, [2]),
-    (lambda age: [int(age)], 20, [20])])
+    (lambda age: [2] if 2 < age < 3 else [1], 5, [1]),
+    (lambda age: [None], 5, ["unlisted"]),
+    (lambda age: [int(age) + 1], 20, [21])])
 def test_each_orphan_gets_one_lease_period(monkeypatch, list_orphans, lifetime, expected):
     clock = SimpleNamespace(now=0, time=lambda: clock.now,
                             sleep=lambda seconds: setattr(clock, "now", clock.now + seconds))
     monkeypatch.setattr(control, "time", clock)
     client, result = MagicMock(), {}
     client.log.record_operation.return_value = nullcontext(result)
-    client.run_command = lambda *_: {"orphans": list_orphans(clock.now),
+    client.run_command = lambda *_: {"orphans": list(filter(None, list_orphans(clock.now))),
                                      "orphan_allocations": len(list_orphans(clock.now))}
     control.AuditClient.wait_for_reclamation(client, lease_period=5)
     assert (result["orphans"], clock.now) == (expected, lifetime)
+
+
+@pytest.mark.parametrize("modes, start, expected", [
+    (("shared", "shared"), 5, set()), (("shared", "exclusive"), 5, {"lock"}),
+    (("exclusive", "shared"), 5, {"lock"}), (("exclusive", "exclusive"), 10, set())])
+def test_conflicting_locks_are_not_held_at_once(history, modes, start, expected):
+    write = history.add_section("a", 1, content.HOLE_ID, end=9, mode=modes[0])
+    history.add_section("b", start, write or content.HOLE_ID, mode=modes[1])
+    assert history.find_broken_promises() == expected
+
+
+@pytest.mark.parametrize("mode, clock_skew, expected", [
+    ("shared", 0, {"P2"}), ("exclusive", 100, {"lock"})])
+def test_next_holder_sees_the_data_written_under_a_lock(history, mode, clock_skew, expected):
+    history.add_section("a", 1, content.HOLE_ID)
+    history.add_section("b", 2, content.HOLE_ID, mode=mode)
+    assert history.find_broken_promises(clock_skew) == expected
+
+
+def test_write_under_a_lost_lock_never_applies_after_the_next_grant(history):
+    lost = history.add_section("a", 1, content.HOLE_ID, end=30, unlock_error="ESTALE")
+    saved = history.add_section("b", 25, content.HOLE_ID)
+    history.add_section("c", 26, saved, mode="shared")
+    assert history.find_broken_promises() == set()
+    history.add_section("c", 40, lost, mode="shared")
+    assert history.find_broken_promises() == {"lock"}
+
+
+@pytest.mark.parametrize("start, expected", [(5, set()), (20, {"lock"})])
+def test_refusal_needs_a_conflicting_lock(history, start, expected):
+    history.add_section("a", 1, content.HOLE_ID, end=9)
+    history.add_operation("lock", LOCKED_FILE, "b", (start, start + 1), "EAGAIN", handle=99,
+                          family="ofd", mode="shared", offset=0)
+    assert history.find_broken_promises() == expected
+
+
+def test_torn_record_is_rejected(history):
+    first = history.add_section("a", 1, content.HOLE_ID)
+    second = history.add_section("b", 2, first)
+    history.add_operation("read", LOCKED_FILE, offset=0, runs=[(0, 4, second), (4, 8, first)])
+    assert history.find_broken_promises() == {"lock"}
+
+
+@pytest.mark.parametrize("method, mount, expected", [
+    ("mmap", "b", set()), ("sendfile", "b", set()), ("pread", "b", {"P2"}),
+    ("mmap", "c", {"P2"}), ("sendfile", "c", {"P2"})])
+def test_only_kernel_reads_of_a_stopped_mount_may_be_stale(history, method, mount, expected):
+    old = history.add_write()
+    history.add_write()
+    history.add_read((0, 16, old), method=method, mount=mount, handle=99)
+    history.add_fault(mounts=["b"])
+    assert history.find_broken_promises() == expected
+
+
+def test_msync_saves_a_mapped_write(history):
+    history.add_write(method="mmap", sync=None)
+    history.add_read((0, 16, content.HOLE_ID))
+    assert history.find_broken_promises() == {"P2"}
+
+
+@pytest.mark.parametrize("hole_offset, size, expected", [
+    (8, 16, set()), (16, 16, {"P2"}), (0, 16, {"P2"}), (8, 8, {"P2"})])
+def test_punched_hole_erases_its_bytes_and_keeps_the_size(history, hole_offset, size, expected):
+    write = history.add_write()
+    history.add_mutation("punch", offset=8, length=8)
+    runs = [(0, hole_offset, write), (hole_offset, size, content.HOLE_ID)]
+    history.add_read(*(run for run in runs if run[0] < run[1]), eof=size)
+    assert history.find_broken_promises() == expected
+
+
+@pytest.mark.parametrize("path, size, expected", [
+    (BLOCK_FILE, 16, set()), (BLOCK_FILE, 8, {"P2"}), (BLOCK_FILE, 24, {"P2"}),
+    (APPEND_FILE, 30, set()), (APPEND_FILE, 0, {"P2"})])
+def test_seek_to_the_end_returns_the_saved_size(history, path, size, expected):
+    history.add_write()
+    history.add_append()
+    history.add_operation("seek", path, "b", size=size)
+    assert history.find_broken_promises() == expected
+
+
+@pytest.mark.parametrize("owner, xattr, expected", [
+    ([1, 2], "new", set()), ([0, 0], "new", {"namespace"}), ([1, 2], "old", {"namespace"}),
+    ([1, 2], None, {"namespace"})])
+def test_stale_owner_and_extended_attribute_are_rejected(history, owner, xattr, expected):
+    history.add_mutation("chown", owner=[1, 2], sync=None)
+    for value in ("old", "new"):
+        history.add_mutation("setxattr", xattr=value, sync=None)
+    history.add_stat(size=0, owner=owner)
+    history.add_operation("getxattr", BLOCK_FILE, "b", xattr=xattr)
+    assert history.find_broken_promises() == expected
+
+
+@pytest.mark.parametrize("values, expected", [
+    ({"inode": 7}, set()), ({"inode": 8}, {"namespace"}), ({"error": "ENOENT"}, {"namespace"})])
+def test_cached_lookup_follows_a_create(history, values, expected):
+    history.add_name_mutation("create", 0)
+    history.add_operation("lookup", "names", "b", group="g", index=0, **values)
+    assert history.find_broken_promises() == expected
+
+
+def test_repeated_name_in_a_listing_is_rejected(history):
+    history.add_name_mutation("create", 0)
+    history.add_operation("list", "names", "b", path="names/0", names=["g", "g"])
+    assert history.find_broken_promises() == {"namespace"}
+
+
+@pytest.mark.parametrize("paths, expected", [
+    ("a a/b a/b/c d e", set()), ("a d e", {"namespace"}), ("a a/b b c d e", {"namespace"})])
+def test_moved_directories_stay_reachable_once(history, paths, expected):
+    history.add_operation("walk", "tree", paths=[f"tree/{path}" for path in paths.split()])
+    assert history.find_broken_promises() == expected

@@ -14,9 +14,13 @@ MAX_OPEN_FILES = 3
 SHARED_GROUP = operations.GROUPS[-1]
 REPLY_TIMEOUT = 120
 # A documented limit: the kernel releases the flock and OFD locks of a description only after close
-# has returned. This is the time at which any actor last closed a descriptor that it had locked.
-LOCKED_CLOSE_TIME = multiprocessing.Value("d", -math.inf, lock=False)
+# has returned. For each file, when any actor last closed a descriptor that it had locked.
+LOCKED_CLOSE_TIMES = multiprocessing.Array("d", [-math.inf] * 4096, lock=False)
 RELEASE_TIMEOUT = 10
+
+
+def get_file_index(pair):
+    return os.fstat(pair[1]).st_ino % len(LOCKED_CLOSE_TIMES)
 
 
 class Actor:
@@ -62,17 +66,19 @@ class Actor:
     def _compare_locks(cls, description, operation, pair):
         _, actual, expected = cls._compare(description, operation, pair)
         while actual != expected and actual in ("EAGAIN", False) and \
-                time.monotonic() < LOCKED_CLOSE_TIME.value + RELEASE_TIMEOUT:
+                time.monotonic() < LOCKED_CLOSE_TIMES[get_file_index(pair)] + RELEASE_TIMEOUT:
             actual = get_outcome(operation, pair[0])
         return description, actual, expected
 
     def _open_pair(self, generator):
         if len(self.open_pairs) == MAX_OPEN_FILES:
-            for descriptor in self.open_pairs.pop(generator.randrange(MAX_OPEN_FILES)):
+            pair = self.open_pairs.pop(generator.randrange(MAX_OPEN_FILES))
+            file_index = get_file_index(pair)
+            for descriptor in pair:
                 os.close(descriptor)
-                if descriptor in self.locked_descriptors:
-                    self.locked_descriptors.remove(descriptor)
-                    LOCKED_CLOSE_TIME.value = time.monotonic()
+            if pair[0] in self.locked_descriptors:
+                self.locked_descriptors.remove(pair[0])
+                LOCKED_CLOSE_TIMES[file_index] = time.monotonic()
         path, mode = choose_path(generator), operations.choose_mode(generator)
         flags = generator.choice([os.O_RDONLY, os.O_WRONLY, os.O_RDWR, os.O_RDWR, os.O_RDWR])
         for flag, probability in (os.O_CREAT, 0.7), (os.O_APPEND, 0.15), (os.O_SYNC, 0.1):
