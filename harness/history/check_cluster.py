@@ -19,6 +19,7 @@ from harness.history.log import Operation, Violation
 
 CLUSTER_KINDS = ("fault", "outage", "exit", "memory", "migrate", "fsck", "reclaim", "recover")
 WRITE_KINDS = ("write", "append", "truncate", "punch", "fsync", "close", "unlock", "create")
+KERNEL_READ_METHODS = ("sendfile", "mmap", "aio", "copy_file_range")
 # The policies of `exnode cluster up`: data count, parity count, tier.
 LAYOUTS = {"mirror": (1, 2, "ssd"), "capacity": (6, 3, "capacity"), "archive": (10, 4, "archive")}
 STAGING_TIER = "ssd"  # each staged copy is on this tier or on the policy's own
@@ -45,18 +46,24 @@ class ClusterHistory:
 
     def is_error_allowed(self, operation: Operation, open_time: float) -> bool:
         """`open_time` is when the operation's handle was opened, since errors stay with it."""
-        return any(operation.mount in fault.values["mounts"] or fault.values["errors"] == "all"
-                   or (fault.values["errors"] == "writes" and operation.kind in WRITE_KINDS)
-                   for fault in self.find_faults(open_time, operation.end))
+        is_write = (operation.kind in WRITE_KINDS
+                    or operation.values.get("method") == "copy_file_range")
+        return self.is_mount_affected(operation.mount, open_time, operation.end) or (
+            is_write and any(fault.values["errors"] == "writes"
+                             for fault in self.find_faults(open_time, operation.end)))
+
+    def is_mount_affected(self, mount: str, start: float, end: float) -> bool:
+        return any(mount in fault.values["mounts"] or fault.values["errors"] == "all"
+                   for fault in self.find_faults(start, end))
 
     def apply_kernel_read_limits(self, operations: list[Operation]) -> None:
-        """Set `may_be_stale` on the sendfile and mmap reads of a mount that is stopped or cut off.
+        """Set `may_be_stale` on the reads that the kernel serves for a stopped or cut-off mount.
         Remove `eof` from an mmap read that can also have ended at an allowed error."""
         open_times = {call.id: call.start for call in operations if call.kind == "open"}
         for read in operations:
-            if read.kind != "read" or read.values.get("method") not in ("sendfile", "mmap"):
+            if read.kind != "read" or read.values.get("method") not in KERNEL_READ_METHODS:
                 continue
-            read.values["may_be_stale"] = self.is_error_allowed(read, read.start)
+            read.values["may_be_stale"] = self.is_mount_affected(read.mount, read.start, read.end)
             if read.values["method"] == "mmap" and self.is_error_allowed(
                     read, open_times.get(read.values["handle"], read.start)):
                 read.values.pop("eof", None)

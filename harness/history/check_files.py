@@ -19,9 +19,11 @@ from harness.history.log import Operation, Violation
 CONTENT_KINDS = ("write", "append", "truncate", "punch")
 SYNC_KINDS = ("fsync", "close", "unlock")
 OBSERVATION_KINDS = ("read", "stat", "seek")
+UNKNOWN = object()
 # For each kind of mutation: the value that it sets, and that value in a new file.
 ATTRIBUTES: dict[str, tuple[str, object]] = {
-    "chmod": ("mode", 0o600), "chown": ("owner", [0, 0]), "setxattr": ("xattr", None)}
+    "chmod": ("mode", 0o600), "chown": ("owner", [0, 0]), "setxattr": ("xattr", None),
+    "utime": ("atime", UNKNOWN)}
 MAX_OFFSET = 1 << 63
 
 
@@ -35,7 +37,7 @@ def assign_saved_times(operations: list[Operation]) -> None:
                 pending.pop(handle, None)
         elif operation.kind in ("write", "append", "punch"):
             pending[handle].append(operation)
-            if operation.values.get("method") == "mmap":  # includes msync
+            if operation.values.get("synchronous"):  # O_SYNC, or a store followed by msync
                 pending[handle].pop().saved = operation.end
         elif operation.kind in SYNC_KINDS:
             for mutation in pending.pop(handle, []):
@@ -252,7 +254,8 @@ def check_attribute_values(operations: list[Operation], kind: str) -> Iterator[V
                        if mutation.saved < observation.start), default=-math.inf)
         values = [mutation.values[key] for mutation in mutations
                   if mutation.saved >= barrier and mutation.start < observation.end]
-        if observation.values[key] not in values + [initial_value] * (barrier == -math.inf):
+        values += [initial_value] * (barrier == -math.inf)
+        if observation.values[key] not in values and UNKNOWN not in values:
             yield Violation("namespace", f"{observation} has no current {key}: {values}")
 
 

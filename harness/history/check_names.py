@@ -12,7 +12,7 @@ from dataclasses import dataclass
 from harness.history.client import NAME_DIRECTORY_COUNT, TREE_DIRECTORIES
 from harness.history.log import Operation, Violation
 
-MUTATION_KINDS = ("create", "rename", "link", "unlink")
+MUTATION_KINDS = ("create", "rename", "exchange", "link", "unlink")
 
 
 @dataclass
@@ -32,6 +32,9 @@ def compute_versions(mutations: list[Operation]) -> list[Version]:
             files[index] = mutation
         elif mutation.kind == "unlink":
             del files[index]
+        elif mutation.kind == "exchange":
+            source = mutation.values["source"]
+            files[index], files[source] = files[source], files[index]
         else:
             files[index] = files[mutation.values["source"]]
             if mutation.kind == "rename":

@@ -3,7 +3,7 @@
 data/EPOCH/FILE    shared files; an epoch is a period of wall-clock time, after which they are cold
 names/INDEX/GROUP  a group is one name in each directory, which only its creator changes
 quiet/INDEX/GROUP  the same, changed so rarely that mounts cache the listings
-staging/           where the directories of groups are filled and emptied
+staging/           where the directories of groups are filled and emptied, and ranges are copied to
 locks/FILE         records that are read and written only under locks
 tree/              directories that all clients move into each other
 """
@@ -21,7 +21,8 @@ from pathlib import Path
 
 from harness.history import content
 from harness.history.log import Json, Log
-from harness.history.system_calls import READ_SIZE, Mapping, read_range, send_range
+from harness.history.system_calls import (READ_SIZE, Mapping, read_asynchronously, read_range,
+                                          read_with_sendfile)
 
 LARGE_FILES = ("large0", "large1")
 SMALL_FILES = ("small0", "small1", "small2")
@@ -54,13 +55,22 @@ class Handle:
     id: int
     path: str
     descriptor: int
-    writable: bool
+    flags: int
     mapping: Mapping | None = None
+
+    def is_readable(self) -> bool:
+        return not self.flags & os.O_WRONLY
+
+    def is_writable(self) -> bool:
+        return bool(self.flags & (os.O_WRONLY | os.O_RDWR))
+
+    def is_synchronous(self) -> bool:
+        return bool(self.flags & os.O_DSYNC)  # O_SYNC includes this bit
 
     def get_mapping(self) -> Mapping:
         """The mapping lasts as long as the handle, so that its pages can become stale."""
         self.mapping = self.mapping or Mapping(self.descriptor, content.MAX_FILE_SIZE,
-                                               self.writable)
+                                               self.is_writable())
         return self.mapping
 
 
@@ -140,10 +150,10 @@ class Client:
 
     def open_file(self, path: str, flags: int) -> Handle:
         with self.log.record_operation("open", path, create=bool(flags & os.O_CREAT),
-                                       direct=bool(flags & os.O_DIRECT)) as result:
+                                       flags=oct(flags)) as result:
             descriptor = os.open(path, flags | (0 if updates_atime(path) else os.O_NOATIME), 0o600,
                                  dir_fd=self.root)
-        return Handle(result["id"], path, descriptor, bool(flags & os.O_RDWR))
+        return Handle(result["id"], path, descriptor, flags)
 
     @contextmanager
     def record_on_handle(self, kind: str, handle: Handle, **arguments: object) -> Iterator[Json]:
@@ -164,11 +174,21 @@ class Client:
             if method == "mmap":
                 data = handle.get_mapping().read_range(offset, int(length))
             else:
-                read = send_range if method == "sendfile" else read_range
-                data = read(handle.descriptor, offset, length)
+                data = read_range(handle.descriptor, offset, length, {
+                    "pread": os.pread, "sendfile": read_with_sendfile, "aio": read_asynchronously,
+                    "copy_file_range": self.read_with_copy}[method])
             result["runs"] = decode(data, offset)
             if len(data) < length:
                 result["eof"] = offset + len(data)
+
+    def read_with_copy(self, descriptor: int, length: int, offset: int) -> bytes:
+        """Like os.pread, through copy_file_range, which needs a target on the same mount."""
+        target = os.open(f"staging/copy-{self.log.client_id:x}", os.O_RDWR | os.O_CREAT, 0o600,
+                         dir_fd=self.root)
+        try:
+            return read_range(target, 0, os.copy_file_range(descriptor, target, length, offset, 0))
+        finally:
+            os.close(target)
 
     def stat_file(self, path: str, handle: Handle | None = None) -> int:
         """Log the attributes, through `handle` if given, and return the size."""
@@ -179,6 +199,8 @@ class Client:
                           owner=[status.st_uid, status.st_gid],
                           times=[status.st_mtime_ns, status.st_ctime_ns,
                                  None if updates_atime(path) else status.st_atime_ns])
+            if not updates_atime(path):
+                result["atime"] = status.st_atime_ns
         return status.st_size
 
     def read_xattr(self, handle: Handle) -> None:

@@ -62,7 +62,7 @@ class LockClient(Client):
         is_mapped = length % os.sysconf("SC_PAGESIZE") == 0 and self.random.random() < 0.3
         data = content.encode_block(self.log.next_id, offset, length)
         with self.record_on_handle("write", handle, offset=offset, length=length,
-                                   method="mmap" if is_mapped else "pwrite"):
+                                   method="mmap" if is_mapped else "pwrite", synchronous=is_mapped):
             if is_mapped:
                 handle.get_mapping().write_range(data, offset)
             else:

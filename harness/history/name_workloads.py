@@ -8,7 +8,7 @@ from contextlib import suppress
 from harness.history import content
 from harness.history.client import (DIRECTORY_GROUP_SUFFIX, NAME_DIRECTORY_COUNT, Client, Handle,
                                     Options)
-from harness.history.system_calls import write_fully
+from harness.history.system_calls import exchange_names, write_fully
 
 GROUP_MUTATION_COUNT = 25
 
@@ -64,7 +64,7 @@ class NameClient(Client):
         if index not in self.directories:
             with self.log.record_operation("open", self.tree) as result:
                 descriptor = os.open(path, os.O_RDONLY | os.O_DIRECTORY, dir_fd=self.root)
-            self.directories[index] = Handle(result["id"], self.tree, descriptor, False)
+            self.directories[index] = Handle(result["id"], self.tree, descriptor, os.O_RDONLY)
         try:
             with self.record_on_handle("list", self.directories[index], path=path) as result:
                 names = result["names"] = os.listdir(self.directories[index].descriptor)
@@ -89,6 +89,11 @@ class NameClient(Client):
         choice = self.random.random()
         if source not in self.files:
             self.create_name(source)
+        elif choice > 0.75 and target in self.files:
+            with self.log.record_operation("exchange", self.tree, group=self.group, source=source,
+                                           index=target):
+                self.call_on_paths(exchange_names, self.get_path(source), self.get_path(target))
+            self.files[source], self.files[target] = self.files[target], self.files[source]
         elif (choice < 0.25 or self.files[source] == self.files.get(target)
               or (self.has_directories and target in self.files)):
             self.unlink_name(source)

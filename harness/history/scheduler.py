@@ -8,6 +8,7 @@ import json
 import os
 import random
 import shutil
+import signal
 import time
 from collections.abc import Iterator
 from contextlib import AbstractContextManager, ExitStack, contextmanager, suppress
@@ -35,6 +36,8 @@ RECOVERY_TIMEOUT = 180
 FAILURE_DETECTION_SECONDS = 4  # an election, then 2 s of silence
 FLIPPED_FILE_COUNT = 200
 EVICTION_EPISODE_INTERVAL = 15
+MAINTENANCE_EPISODE_INTERVAL = 6
+MAINTENANCE_KINDS = ("planned restart", "drain", "key rotation")
 EVICTING_LEASE_PERIODS = 5  # a mount is evicted after four, and at least 20 s
 
 
@@ -47,7 +50,7 @@ class Fault:
 
 class Scheduler:
     """`kinds` restricts the faults to these kinds, which may include "room loss", "site power
-    loss" and "eviction"."""
+    loss", "eviction" and MAINTENANCE_KINDS."""
 
     def __init__(self, cluster: faults.FaultyCluster, log: Log, seed: str, lease_period: float,
                  kinds: list[str] | None = None) -> None:
@@ -104,6 +107,31 @@ class Scheduler:
             fault = Fault(self.random.choice(("pause", "partition")), "mount", self.random.choice(
                 [process["name"] for process in self.processes if process["role"] == "mount"]))
             self.run_faults([fault], EVICTING_LEASE_PERIODS * self.lease_period)
+        kinds = [kind for kind in MAINTENANCE_KINDS if not self.kinds or kind in self.kinds]
+        if kinds and self.episode_count % MAINTENANCE_EPISODE_INTERVAL == 0:
+            self.run_maintenance(self.random.choice(kinds), seconds)
+
+    def run_maintenance(self, kind: str, seconds: float) -> None:
+        """Follow a procedure of the runbook, during which no operation may fail."""
+        roles = ("meta", "depot", "migrator") if kind == "planned restart" else ("depot",)
+        role = self.random.choice(roles)
+        name = self.random.choice([
+            process["name"] for process in self.processes
+            if process["role"] == role and process["name"] not in LONG_LIVED_NAMES])
+        mount_option = "--mount", self.cluster.mounts[0]
+        with self.record_fault(kind, kind if kind == "key rotation" else f"{kind} of {name}",
+                               "none", []):
+            self.restart_crashed_processes()
+            if kind == "key rotation":
+                run_exnode("key", "rotate", "--grace-period", "0s", *mount_option)
+            elif kind == "drain":
+                run_exnode("depot", "drain", name, *mount_option)
+                time.sleep(seconds)
+                run_exnode("depot", "drain", name, "--cancel", *mount_option)
+            else:
+                os.kill(self.get_process(name)["pid"], signal.SIGTERM)
+                wait_until(lambda: not self.get_process(name)["running"], 30, f"{name} has exited")
+                self.cluster.start_processes([self.get_process(name)])
 
     @contextmanager
     def record_fault(self, label: str, description: str, errors: str, mounts: list[str],

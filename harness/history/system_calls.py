@@ -6,8 +6,9 @@ import fcntl
 import mmap
 import os
 import struct
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from contextlib import contextmanager
+from functools import cache
 from typing import BinaryIO
 
 READ_SIZE = 4 << 20
@@ -15,6 +16,12 @@ FALLOC_FL_KEEP_SIZE = 0x01
 FALLOC_FL_PUNCH_HOLE = 0x02
 FALLOC_FL_ZERO_RANGE = 0x10
 MS_SYNC = 4
+RENAME_EXCHANGE = 2
+UTIME_OMIT = (1 << 30) - 2
+IOCB_STRUCT = struct.Struct("16xHhIQQq16x")  # command, priority, descriptor, address, size, offset
+IOCB_CMD_PREAD = 0
+AIO_SYSTEM_CALLS = {"x86_64": {"io_setup": 206, "io_getevents": 208, "io_submit": 209},
+                    "aarch64": {"io_setup": 0, "io_getevents": 4, "io_submit": 2}}
 FLOCK_STRUCT = struct.Struct("hhqqi4x")  # type, whence, start, length, process ID
 LOCK_TYPES = {"shared": (fcntl.F_RDLCK, fcntl.LOCK_SH), "exclusive": (fcntl.F_WRLCK, fcntl.LOCK_EX),
               "none": (fcntl.F_UNLCK, fcntl.LOCK_UN)}
@@ -23,10 +30,11 @@ LOCK_COMMANDS = {"fcntl": (fcntl.F_SETLK, fcntl.F_SETLKW),
 LIBC = ctypes.CDLL(None, use_errno=True)
 
 
-def call_libc(name: str, *arguments: int) -> int:
+def call_libc(name: str, *arguments: object) -> int:
     function = LIBC[name]
     function.restype = ctypes.c_long if name == "mmap" else ctypes.c_int
-    result: int = function(*map(ctypes.c_long, arguments))
+    result: int = function(*(ctypes.c_long(argument) if isinstance(argument, int) else argument
+                             for argument in arguments))
     if result == -1:
         raise OSError(ctypes.get_errno(), f"{name}{arguments} failed")
     return result
@@ -43,10 +51,54 @@ def set_lock(descriptor: int, family: str, mode: str, offset: int, length: int,
                     FLOCK_STRUCT.pack(record_type, os.SEEK_SET, offset, length, 0))
 
 
-def read_range(descriptor: int, offset: int, length: float) -> bytes:
+def set_atime(descriptor: int, seconds: int) -> None:
+    call_libc("futimens", descriptor, struct.pack("4q", seconds, 0, 0, UTIME_OMIT))
+
+
+def exchange_names(source: str, target: str, src_dir_fd: int, dst_dir_fd: int) -> None:
+    """Has the signature of os.rename."""
+    call_libc("renameat2", src_dir_fd, os.fsencode(source), dst_dir_fd, os.fsencode(target),
+              RENAME_EXCHANGE)
+
+
+def call_aio(name: str, *arguments: object) -> None:
+    call_libc("syscall", AIO_SYSTEM_CALLS[os.uname().machine][name], *arguments)
+
+
+@cache
+def get_aio_context() -> int:
+    """One for each process, because io_destroy waits for an RCU grace period."""
+    context = ctypes.c_long()
+    call_aio("io_setup", 1, ctypes.byref(context))
+    return context.value
+
+
+def transfer_asynchronously(command: int, descriptor: int, address: int, length: int,
+                            offset: int) -> int:
+    """Submit one AIO request; return the number of bytes transferred, or the negated errno."""
+    request = ctypes.create_string_buffer(
+        IOCB_STRUCT.pack(command, 0, descriptor, address, length, offset))
+    call_aio("io_submit", get_aio_context(), 1, struct.pack("P", ctypes.addressof(request)))
+    event = (ctypes.c_int64 * 4)()
+    call_aio("io_getevents", get_aio_context(), 1, 1, event, None)
+    return int(event[2])
+
+
+def read_asynchronously(descriptor: int, length: int, offset: int) -> bytes:
+    """Like os.pread, through AIO."""
+    buffer = ctypes.create_string_buffer(length)
+    count = transfer_asynchronously(IOCB_CMD_PREAD, descriptor, ctypes.addressof(buffer), length,
+                                    offset)
+    if count < 0:
+        raise OSError(-count, f"AIO read of length={length} at offset={offset} failed")
+    return buffer.raw[:count]
+
+
+def read_range(descriptor: int, offset: int, length: float,
+               read: Callable[[int, int, int], bytes] = os.pread) -> bytes:
     """Read until `length` bytes or the end of the file; a short read alone proves neither."""
     chunks = []
-    while length and (chunk := os.pread(descriptor, int(min(length, READ_SIZE)), offset)):
+    while length and (chunk := read(descriptor, int(min(length, READ_SIZE)), offset)):
         chunks.append(chunk)
         offset += len(chunk)
         length -= len(chunk)
@@ -64,15 +116,10 @@ def open_memory_file() -> Iterator[BinaryIO]:
         yield file
 
 
-def send_range(descriptor: int, offset: int, length: float) -> bytes:
-    """Like read_range, through sendfile."""
+def read_with_sendfile(descriptor: int, length: int, offset: int) -> bytes:
+    """Like os.pread."""
     with open_memory_file() as file:
-        while length and (count := os.sendfile(file.fileno(), descriptor, offset,
-                                               int(min(length, READ_SIZE)))):
-            offset += count
-            length -= count
-        file.seek(0)
-        return file.read()
+        return os.pread(file.fileno(), os.sendfile(file.fileno(), descriptor, offset, length), 0)
 
 
 class Mapping:

@@ -7,7 +7,7 @@ from contextlib import suppress
 
 from harness.history import content, system_calls
 from harness.history.client import (APPEND_FILES, EPOCH_FILES, LARGE_FILES, STREAM_FILES,
-                                    XATTR_NAME, Client, Handle, Options)
+                                    XATTR_NAME, Client, Handle, Options, updates_atime)
 from harness.history.system_calls import write_fully
 
 MAX_HANDLE_COUNT = 16
@@ -52,10 +52,12 @@ class FileClient(Client):
         flags = os.O_DIRECT if self.random.random() < 0.3 else 0
         if self.random.random() < 0.15:
             return self.open_file(f"data/{self.random.choice(self.epochs)}/{name}", flags)
-        # Each mount only reads some of the files, since a writer changes what it caches.
-        is_read_only = random.Random(f"{self.options.mount}/{epoch}/{name}").random() < 0.25
-        if self.random.random() < 0.85 and not is_read_only:
-            flags |= os.O_RDWR | os.O_CREAT | (os.O_APPEND if name in APPEND_FILES else 0)
+        # Each mount only reads some files and only writes others, which changes what it caches.
+        access_mode = random.Random(f"{self.options.mount}/{epoch}/{name}").choices(
+            (os.O_RDONLY, os.O_WRONLY, os.O_RDWR), (5, 4, 11))[0]
+        if access_mode == os.O_WRONLY or (access_mode == os.O_RDWR and self.random.random() < 0.85):
+            flags |= access_mode | os.O_CREAT | (os.O_APPEND if name in APPEND_FILES else 0)
+            flags |= self.random.choices((0, os.O_SYNC, os.O_DSYNC), (18, 1, 1))[0]
         return self.open_file(f"data/{epoch}/{name}", flags)
 
     def run_step(self) -> None:
@@ -64,10 +66,12 @@ class FileClient(Client):
         size_limit = LARGE_FILE_SIZE if name in LARGE_FILES else SMALL_FILE_SIZE
         try:
             is_current = handle.path.startswith(f"data/{self.created_epoch}/")
-            if handle.writable and is_current and self.random.random() < 0.5:
+            if handle.is_writable() and is_current and self.random.random() < 0.5:
                 self.mutate_file(handle, name, size_limit)
                 if self.random.random() < 0.12:
                     self.mutate_attribute_or_punch(handle, name, size_limit)
+            elif not handle.is_readable():
+                self.observe_write_only_file(handle)
             else:
                 if self.random.random() < 0.5:  # first, since a read refreshes the kernel's caches
                     self.observe_without_read(handle, name, size_limit)
@@ -94,7 +98,8 @@ class FileClient(Client):
             length = (content.RECORD_HEADER.size + self.draw_size(MAX_APPEND_SIZE)
                       + self.random.randrange(content.WORD_SIZE))
             data = content.encode_record(self.log.next_id, length)
-            with self.record_on_handle("append", handle, length=length):
+            with self.record_on_handle("append", handle, length=length,
+                                       synchronous=handle.is_synchronous()):
                 write_fully(handle.descriptor, data, 0)  # O_APPEND overrides the offset on Linux
         elif choice < 0.08:
             size = self.draw_offset(size_limit)
@@ -106,7 +111,8 @@ class FileClient(Client):
                       else self.draw_size(size_limit // 4))
             offset = self.draw_offset(size_limit - length)
             data = content.encode_block(self.log.next_id, offset, length)
-            with self.record_on_handle("write", handle, offset=offset, length=length):
+            with self.record_on_handle("write", handle, offset=offset, length=length,
+                                       synchronous=handle.is_synchronous()):
                 write_fully(handle.descriptor, data, offset)
         self.sync_file(handle, 0.7)
 
@@ -117,7 +123,11 @@ class FileClient(Client):
 
     def mutate_attribute_or_punch(self, handle: Handle, name: str, size_limit: int) -> None:
         choice = self.random.random()
-        if choice < 0.25:
+        if choice < 0.1 and not updates_atime(handle.path):
+            seconds = self.random.randrange(1 << 31)
+            with self.record_on_handle("utime", handle, atime=seconds * 10**9):
+                system_calls.set_atime(handle.descriptor, seconds)
+        elif choice < 0.25:
             owner = [self.random.randrange(1000, 1100), self.random.randrange(1000, 1100)]
             with self.record_on_handle("chown", handle, owner=owner):
                 os.fchown(handle.descriptor, *owner)
@@ -139,15 +149,27 @@ class FileClient(Client):
         if choice < 0.15:
             self.read_xattr(handle)
         elif choice < 0.35 or name in APPEND_FILES:
-            with self.record_on_handle("seek", handle) as result:
-                result["size"] = os.lseek(handle.descriptor, 0, os.SEEK_END)
+            self.seek_to_end(handle)
         elif choice < 0.45:
             self.find_data(handle, self.draw_offset(size_limit))
         else:
             length = min(size_limit, 512 << 10) // self.random.choice((1, 2, 8))
             # Few offsets, so that the pages are often cached.
             offset = self.random.randrange(4) * ((size_limit - length) // 24 * content.WORD_SIZE)
-            self.read_file(handle, offset, length, "sendfile" if choice < 0.7 else "mmap")
+            self.read_file(handle, offset, length, self.random.choices(
+                ("sendfile", "mmap", "aio", "copy_file_range"), (5, 6, 3, 2))[0])
+
+    def observe_write_only_file(self, handle: Handle) -> None:
+        """Rarely, since each of these calls can make the mount cache the size."""
+        choice = self.random.random()
+        if choice < 0.1:
+            self.seek_to_end(handle)
+        elif choice < 0.2:
+            self.stat_file(handle.path, handle)
+
+    def seek_to_end(self, handle: Handle) -> None:
+        with self.record_on_handle("seek", handle) as result:
+            result["size"] = os.lseek(handle.descriptor, 0, os.SEEK_END)
 
     def find_data(self, handle: Handle, offset: int) -> None:
         """Log what SEEK_DATA skips as a read of zeros."""
@@ -195,7 +217,7 @@ class StreamClient(FileClient):
             if is_writer:
                 self.write_stream(handle, chunk_size)
             size = self.stat_file(path, handle)
-            method = self.random.choice(("pread", "pread", "pread", "sendfile", "mmap"))
+            method = self.random.choice(("pread", "pread", "pread", "sendfile", "mmap", "aio"))
             for offset in range(0, size, chunk_size):
                 self.read_file(handle, offset, min(chunk_size, size - offset), method)
         finally:

@@ -744,20 +744,22 @@ def test_create_without_o_excl_never_fails_while_another_mount_unlinks(directori
     run_in_parallel(create_or_unlink, directories * 2)
 
 
-def test_failed_asynchronous_write_keeps_the_bytes_of_another_mount(paths):
+@pytest.mark.parametrize("earlier_contents", [[], [b"first"]])
+def test_failed_asynchronous_write_keeps_the_bytes_of_another_mount(paths, earlier_contents):
     """After such a failure, the kernel truncates the file to the size that it holds."""
     descriptor = os.open(paths[0], os.O_WRONLY | os.O_DIRECT)
-    for content in b"first", b"saved bytes":
+    for content in *earlier_contents, b"saved bytes":
         paths[1].write_bytes(content)
     assert write_asynchronously(descriptor, address=0, size=PAGE_SIZE) == -errno.EFAULT
     os.close(descriptor)
     assert paths[1].read_bytes() == b"saved bytes"
 
 
-def test_append_flag_of_one_write_follows_the_bytes_of_another_mount(paths):
+@pytest.mark.parametrize("earlier_contents", [[], [b"old"]])
+def test_append_flag_of_one_write_follows_the_bytes_of_another_mount(paths, earlier_contents):
     """The kernel turns RWF_APPEND into an offset, from the size that it holds."""
     descriptor = os.open(paths[0], os.O_WRONLY)
-    for content in b"old", b"first":
+    for content in *earlier_contents, b"first":
         paths[1].write_bytes(content)
     os.pwritev(descriptor, [b" second"], 0, os.RWF_APPEND)
     os.close(descriptor)

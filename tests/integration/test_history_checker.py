@@ -390,7 +390,8 @@ def test_torn_record_is_rejected(history):
 
 @pytest.mark.parametrize("method, mount, expected", [
     ("mmap", "b", set()), ("sendfile", "b", set()), ("pread", "b", {"P2"}),
-    ("mmap", "c", {"P2"}), ("sendfile", "c", {"P2"})])
+    ("mmap", "c", {"P2"}), ("sendfile", "c", {"P2"}), ("aio", "b", set()), ("aio", "c", {"P2"}),
+    ("copy_file_range", "b", set()), ("copy_file_range", "c", {"P2"})])
 def test_only_kernel_reads_of_a_stopped_mount_may_be_stale(history, method, mount, expected):
     old = history.add_write()
     history.add_write()
@@ -399,8 +400,8 @@ def test_only_kernel_reads_of_a_stopped_mount_may_be_stale(history, method, moun
     assert history.find_broken_promises() == expected
 
 
-def test_msync_saves_a_mapped_write(history):
-    history.add_write(method="mmap", sync=None)
+def test_synchronous_write_is_saved_on_return(history):
+    history.add_write(synchronous=True, sync=None)
     history.add_read((0, 16, content.HOLE_ID))
     assert history.find_broken_promises() == {"P2"}
 
@@ -455,4 +456,21 @@ def test_repeated_name_in_a_listing_is_rejected(history):
     ("a a/b a/b/c d e", set()), ("a d e", {"namespace"}), ("a a/b b c d e", {"namespace"})])
 def test_moved_directories_stay_reachable_once(history, paths, expected):
     history.add_operation("walk", "tree", paths=[f"tree/{path}" for path in paths.split()])
+    assert history.find_broken_promises() == expected
+
+
+@pytest.mark.parametrize("atime, expected", [(7, set()), (5, {"namespace"})])
+def test_explicit_atime_replaces_any_earlier_one(history, atime, expected):
+    history.add_write()
+    history.add_stat(atime=5)
+    history.add_mutation("utime", atime=7, sync=None)
+    history.add_stat(atime=atime)
+    assert history.find_broken_promises() == expected
+
+
+@pytest.mark.parametrize("seen_index, expected", [(1, set()), (0, {"namespace"})])
+def test_lookup_follows_an_exchange(history, seen_index, expected):
+    create_ids = [history.add_name_mutation("create", index) for index in range(2)]
+    history.add_name_mutation("exchange", 1, source=0)
+    history.add_lookup(0, create_ids[seen_index])
     assert history.find_broken_promises() == expected

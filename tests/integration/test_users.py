@@ -150,7 +150,7 @@ def test_create_that_loses_a_race_checks_the_permissions_of_the_winner(directori
             pathlib.Path(sys.argv[1]).unlink()"""
     with start_python(script, directories[0] / "file") as creator, act_as(USER):
         try:
-            for _ in range(200):
+            for _ in range(1000):
                 try:
                     with open(home / "file", "wb") as file:
                         assert acl_bits == 6 or os.fstat(file.fileno()).st_uid == USER
