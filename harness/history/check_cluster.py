@@ -4,6 +4,7 @@ Whoever injects faults logs these operations:
     fault    from injection until the cluster has healed, with `label`; `mounts`, the names of the
              mounts that may fail; `errors`, what may fail elsewhere: "none", "writes" or "all";
              and `destroys_fragments`
+    kill     from before SIGKILL until the process has exited
     outage   strictly within a time in which no erasure-coded policy can be met
     exit     a process ended by itself
     memory   `bytes` of anonymous memory for each "NAME/PID"
@@ -17,7 +18,8 @@ from collections.abc import Iterator
 
 from harness.history.log import Operation, Violation
 
-CLUSTER_KINDS = ("fault", "outage", "exit", "memory", "migrate", "fsck", "reclaim", "recover")
+CLUSTER_KINDS = ("fault", "kill", "outage", "exit", "memory", "migrate", "fsck", "reclaim",
+                 "recover")
 WRITE_KINDS = ("write", "append", "truncate", "punch", "fsync", "close", "unlock", "create")
 KERNEL_READ_METHODS = ("sendfile", "mmap", "aio", "copy_file_range")
 # The policies of `exnode cluster up`: data count, parity count, tier.
@@ -57,15 +59,19 @@ class ClusterHistory:
                    for fault in self.find_faults(start, end))
 
     def apply_kernel_read_limits(self, operations: list[Operation]) -> None:
-        """Set `may_be_stale` on the reads that the kernel serves for a stopped or cut-off mount.
-        Remove `eof` from an mmap read that can also have ended at an allowed error."""
+        """Set `may_be_stale` on the reads that the kernel serves for a stopped or cut-off mount,
+        or through a handle whose mount process has died. Remove `eof` from an mmap read that can
+        also have ended at an allowed error."""
         open_times = {call.id: call.start for call in operations if call.kind == "open"}
         for read in operations:
             if read.kind != "read" or read.values.get("method") not in KERNEL_READ_METHODS:
                 continue
-            read.values["may_be_stale"] = self.is_mount_affected(read.mount, read.start, read.end)
-            if read.values["method"] == "mmap" and self.is_error_allowed(
-                    read, open_times.get(read.values["handle"], read.start)):
+            open_time = open_times.get(read.values["handle"], read.start)
+            read.values["may_be_stale"] = (
+                self.is_mount_affected(read.mount, read.start, read.end)
+                or any(death.subject == read.mount and death.overlaps_interval(open_time, read.end)
+                       for death in self.by_kind["kill"]))
+            if read.values["method"] == "mmap" and self.is_error_allowed(read, open_time):
                 read.values.pop("eof", None)
 
     def find_migrations(self, path: str) -> list[Operation]:

@@ -214,7 +214,8 @@ class Scheduler:
 
     @contextmanager
     def stop_process(self, process: Json, is_power_lost: bool) -> Iterator[None]:
-        (self.cluster.cut_power if is_power_lost else self.cluster.kill_processes)([process])
+        with self.log.record_operation("kill", process["name"]):
+            (self.cluster.cut_power if is_power_lost else self.cluster.kill_processes)([process])
         try:
             yield
         finally:

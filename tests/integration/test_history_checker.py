@@ -400,6 +400,17 @@ def test_only_kernel_reads_of_a_stopped_mount_may_be_stale(history, method, moun
     assert history.find_broken_promises() == expected
 
 
+@pytest.mark.parametrize("kill_time, mount, expected", [
+    (3, "b", set()), (0, "b", {"P2"}), (3, "c", {"P2"})])
+def test_only_a_mapping_that_outlived_its_mount_stays_stale(history, kill_time, mount, expected):
+    handle = history.add_operation("open", BLOCK_FILE, "b", at=(1, 2))
+    history.add_operation("kill", mount, at=(kill_time, kill_time + 0.5))
+    old = history.add_write()
+    history.add_write()
+    history.add_read((0, 16, old), method="mmap", handle=handle)
+    assert history.find_broken_promises() == expected
+
+
 def test_synchronous_write_is_saved_on_return(history):
     history.add_write(synchronous=True, sync=None)
     history.add_read((0, 16, content.HOLE_ID))
