@@ -34,6 +34,16 @@ Each was a temporary patch to commit 0953a7f, run once for 30 s.
 That commit also had the first bug below, which showed about once in five minutes and may account
 for one or two of the P2 counts.
 
+The extended check ran against the same four patches on ce7b3b6, for 30 s each on 8 cores. Without a
+patch it reported nothing.
+
+| Bug | Violations |
+|---|---|
+| Skipped sync | 66 P5, 4 availability: the cluster never healed |
+| Unconditional swap | 5 P2, 7 local-order, 2 lock |
+| Early release | 15 P1, 13 P2, 15 P5, 46 lock, 590 availability |
+| Missed revocation | 27 P1, 290 P2, 21 P3, 74 namespace, 11 lock, 5 availability |
+
 ## Product bugs found
 
 1. **A read ended at the old size (P2).** Twice in 26,000 reads, a read returned end-of-file although
@@ -68,7 +78,13 @@ for one or two of the P2 counts.
    changed, and a SETATTR cannot do it; those windows remain. The regression test failed 2 of 3 runs
    before and passed 33 of 33 after. A 2-minute run with 52,000 reads then found nothing.
 
-The hour at f6bd7c9 failed on bugs 4 to 7 and must be repeated. Checking it took 36 s and 420 MB.
+8. **Opening or moving a directory that another mount had moved gave `ESTALE`**, during an unrelated
+   rename on this mount: 2 to 10 times in a run of 6 to 10 minutes. Fixed in 481bfc0.
+9. **An unlock succeeded although its flush had failed.** The next holder read the old record, and only
+   a later write or `close` gave `EIO`. It took a room that was down for longer than `write_timeout`,
+   which no local fault had been; a 26 s power loss on separate machines gave 120 reports.
+
+The hour at f6bd7c9 failed on bugs 4 to 7. Checking it took 36 s and 420 MB.
 
 ## Locks, mappings and listings
 
@@ -82,6 +98,12 @@ Once mounts cached listings and locks, the check had to cover them.
 | Listings | Contended directories get no lease, so a second tree changes 20 times less often |
 | Directory renames | A directory with one file is created and removed by a rename, so the model of names applies unchanged. Five more directories are moved into each other by all mounts, and must stay reachable |
 | Eviction | No fault had lasted over 11 s, and eviction takes 20 s. Every 15th episode now adds one |
+| Write-only handles | A mount leases less of a file that it only writes, so each mount opens a fifth of the files only for writing |
+| `copy_file_range` | Its target must be on the mount, so the client copies to a scratch file and reads that |
+| AIO | Only reads. A failed AIO write may truncate the file, as `docs/posix.md` says, which would excuse most losses |
+
+Ten evictions in 6 minutes failed three namespace changes, each with `EIO`. In three of them the mount
+held a lock delegation. Non-blocking lock calls on each other mount then waited once, for 5.2 to 5.7 s.
 
 ## Errors of the checker
 
@@ -93,6 +115,7 @@ Once mounts cached listings and locks, the check had to cover them.
 | `lost_segments` means loss | fsck also counts what its own mount cannot reach during a partition |
 | No erasure-coded append is saved once a room is down | Not before the cluster can know it, 2 s later; the outage now counts from 4 s |
 | SIGTERM may stop the clients | It fails their current call with `EINTR`, as documented |
+| A mapping is current again once its mount has been restarted | It belongs to the dead process's connection and keeps its pages. One read of them, 11 s after the kill, caused 65 reports. Only kernel reads through a handle that was open at the kill are excused |
 | `missing_allocations` needs a destroyed disk | fsck also counts an unreachable depot that was declared lost |
 
 An attempt to show stale reads with a kernel timeout on warm reads found none in 60 pauses of a mount
@@ -120,3 +143,16 @@ source. Three were weaker, and were corrected:
 | Each orphan is timed by its ID, instead of requiring none one lease period after the load. This is what P5 says, and it accepts the new orphans that compaction makes for up to four periods | An orphan that one `fsck` omitted got a new deadline, and one that `fsck` counted but did not list got none | Deadlines are kept, and unlisted orphans have one |
 | The POSIX model repeated a refused lock for 10 s after any locked descriptor was closed, which was nearly always | A transient false refusal | Only on the file that was closed |
 | The test for zero padding in a growing file was replaced by one whose file stays within a page | Padding at a page boundary | Both tests run |
+
+A third reviewer (a model) read the same changes, and those up to 3625331, again. It confirmed the five
+restorations and three corrections, and found:
+
+| Change | Verdict |
+|---|---|
+| a6a2ac7 times orphans by ID | As strict with the correction above: an orphan that exists when the migration ends keeps its old deadline. It does not excuse a killed mount. That mount's uncommitted allocations must be gone after two lease periods in `test_data_loss_regressions.py`; a deleted file that it had open went after 21.6 s, at its eviction, as documented |
+| `node_test` expects `kBusy`, not `kConflict`, from a second node on one `data_dir`; `segment_test` expects `kBusy`, not `kTimeout`, from a stalled depot | As strict: each still requires one exact code |
+| 8a53b3e cut a create race from 1,000 rounds to 200 | Weaker; restored |
+| 7ae98a1 made two tests of a stale size write twice instead of once | Lost the case of a first revocation; both cases run |
+| 91ae989 repeats a proposal of the maximum size until it succeeds | The size limit is checked as before. It no longer notices an election during that proposal, which depended on timing; kept |
+| b6fb7c6 changed the pacing test's expected windows | They follow a new formula, with the same relative tolerance |
+| All others | Renamed interfaces, or added cases |
