@@ -317,7 +317,7 @@ def main() -> None:
     parser.add_argument("--mebibytes", type=int, default=1024)
     parser.add_argument("--policies", nargs="*", default=["capacity", "archive"])
     parser.add_argument("--swap-rate", type=int, default=50000, help="files per second")
-    parser.add_argument("--kill-command", help="kills a depot (throughput) or migrator (large-file)")
+    parser.add_argument("--kill-command", help="kills a depot; for large-file, a migrator")
     parser.add_argument("--interface", required=True, help="the network interface to observe")
     parser.add_argument("--migrator-metrics", help="HOST:PORT of this host's migrator, if any")
     parser.add_argument("--host", default=socket.gethostname(), help="for the network scenario")
