@@ -12,8 +12,18 @@ machine with the cluster on tmpfs.
 | OpenSSL never changes a TLS 1.3 key, but RFC 8446 allows 2^24.5 records, about 390 GB, under one | Reasoned | A key update every 2^23 records |
 | A failed `fdatasync` leaves unwritten pages clean, so a restarted node would recover a Raft frame that the device lacks | Reasoned; no test injects it below the page cache | Recovery drops the newest file's pages first |
 | Some containers' seccomp filters refuse `vmsplice` | Reasoned | The bytes are copied then |
+| Linux reports a writeback error once. If `sync_file_range` took it and the depot closed the file, the next sync would succeed | Reasoned; a unit test makes `sync_file_range` fail | An I/O error in an append seals the allocation |
+| The kernel does not sync after FUSE's `copy_file_range`, and the request has no open flags, so `O_SYNC` was ignored | Reasoned; `test_copy_to_a_synchronous_handle_is_saved_on_return` | The handle keeps the flag |
 
-No mismatch was found for RocksDB or ISA-L.
+No mismatch was found for RocksDB or ISA-L. A second reading found none in these:
+
+| Code | What it relies on |
+|---|---|
+| Zero-copy sends | Spliced pages stay referenced until the peer has read them, so a buffer is held until the peer's count covers it, and is otherwise discarded with `MADV_DONTNEED` |
+| Shard write buffer | One batch and an atomic flush keep the applied index with its data; `kPersistedTier` skips memtables once a write has bypassed the WAL; an iterator that exceeds `max_skippable_internal_keys` turns invalid, and a plain lookup follows |
+| Queries on worker threads | The snapshot is taken after leadership is confirmed, and a lease is refused if its key changed after that snapshot |
+| The mount's segment cache | Segment IDs are not reused, also after `meta recover` |
+| Lock delegation, request relay | No outside interface; read for lost wake-ups, unknown outcomes and role checks |
 
 ## Options for the order of appends
 
@@ -36,5 +46,14 @@ handles lease the whole record again.
 
 ## Known and left
 
-If a depot's `sync_file_range` fails and the file is closed before its next sync, that sync misses the
-error. Checksums then find the damage at the next read or scrub.
+The mount updates the kernel's attributes by walking its own mount point. After `umount -l` or
+`mount --move` that path leads elsewhere, so on handles that are still open, mappings and asynchronous
+calls keep the size of their last `stat`. A descriptor of the root would fix that, but make every
+`umount` fail with `EBUSY`.
+
+## The format fixture
+
+The first fixture could not be read a few commits later: a file's swap was missing, and its old segment
+was gone. No record had changed, but a recursive job's scan had moved to the leader, so replaying the
+old Raft log presumably gave another state. A fixture from the new build passes. Hence the rule in
+`docs/formats.md` that a command's effect is part of the format.

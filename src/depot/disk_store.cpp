@@ -20,7 +20,7 @@ DiskStore::DiskStore(const std::filesystem::path& directory, const StoreOptions&
 
 Status DiskStore::Entry::check_writable(AllocationId id) const {
   if (is_damaged) return make_error(ErrorCode::kIo, "allocation {:#x} is damaged", id);
-  if (is_sealed) return make_error(ErrorCode::kIo, "a sync of allocation {:#x} has failed", id);
+  if (is_sealed) return make_error(ErrorCode::kIo, "a write to allocation {:#x} has failed", id);
   return {};
 }
 
@@ -62,7 +62,10 @@ Status DiskStore::append(AllocationId id, uint64_t offset, const Buffer& bytes,
   const auto write = [&]() -> Result<AllocationEnd> {
     const auto file =
         TRY(offset == 0 ? directory_.open_allocation(id, true) : open_existing_file(id));
-    return file->append(entry.get_end(), bytes.get_view(), checksums, mode);
+    auto end = file->append(entry.get_end(), bytes.get_view(), checksums, mode);
+    // A writeback error may cover earlier bytes, and a sync on a reopened file would not report it.
+    if (!end && end.error().code == ErrorCode::kIo) seal_allocation(id);
+    return end;
   };
   return finish_append(id, write(), added_size);
 }

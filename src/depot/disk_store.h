@@ -83,7 +83,7 @@ class DiskStore final : public AllocationStore {
   struct Entry {
     uint64_t length : 61 = 0;
     uint64_t is_damaged : 1 = 0;
-    uint64_t is_sealed : 1 = 0;        // A journal record was lost, so no later one can follow it.
+    uint64_t is_sealed : 1 = 0;        // A write or journal record was lost, so none may follow.
     uint64_t is_name_durable : 1 = 0;  // The directory was synced after the file's creation.
     uint32_t tail_checksum = 0;
     uint32_t unsynced_size = 0;  // Saturates.

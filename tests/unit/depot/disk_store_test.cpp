@@ -150,6 +150,14 @@ TEST_F(DiskStoreTest, FailedSyncPoisonsTheAllocationPermanently) {
   EXPECT_TRUE(store_->find_allocation(1)->is_damaged);
 }
 
+TEST_F(DiskStoreTest, FailedWriteBackPreventsLaterAppendsAndSyncs) {
+  fs::create_symlink("/dev/null", get_file_path(1));  // Accepts writes, but fails sync_file_range.
+  ASSERT_TRUE(append(1, 0, 100));
+  EXPECT_FALSE(append(1, 100, kMiB, CacheMode::kBackground));
+  EXPECT_FALSE(append(1, 100, 1));
+  EXPECT_FALSE(sync(1));
+}
+
 TEST_F(DiskStoreTest, ReportsAFullDiskAndEnforcesTheCapacity) {
   options_.capacity_bytes = kMiB;
   reopen_store();
