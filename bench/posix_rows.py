@@ -111,7 +111,7 @@ class Rows:
             streams = executor.submit(self.run_load, "write", "neighbours", threads=4, count=512,
                                       blocks=MEBIBYTE_BLOCKS, seconds=2)
             time.sleep(0.2)
-            result = self.run_load("append-fsync", "victim", seconds=1)
+            result = self.run_load("append-fsync", "target", seconds=1)
             megabytes = streams.result()["per_second"] * MEBIBYTE_BLOCKS * MEGABYTES_PER_BLOCK
         self.results["write x4 beside fsync MB/s"] = megabytes
         self.results["fsync in streams p50 ms"] = result["p50_ms"]

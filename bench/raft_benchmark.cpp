@@ -96,11 +96,11 @@ void run_benchmark(const std::filesystem::path& parent_directory) {
   CHECK(cluster.start_node(1));
   report_throughput(cluster, 1, 1024);
   report_throughput(cluster, kGroupCount, 1024);
-  const NodeId victim = cluster.wait_for_leader(0);
+  const NodeId target = cluster.wait_for_leader(0);
   fmt::print("lost node until all groups commit: {:.0f} ms\n", measure_milliseconds([&] {
-               cluster.get_node(victim).disconnect();
+               cluster.get_node(target).disconnect();
                for (GroupId id = 0; id < kGroupCount; ++id) {
-                 CHECK(poll_until([&] { return cluster.find_leader(id) != victim; }));
+                 CHECK(poll_until([&] { return cluster.find_leader(id) != target; }));
                }
                commit_in_all_groups(cluster);
              }));

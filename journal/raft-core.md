@@ -60,7 +60,7 @@ probe it.
 
 - **Identity per replica, not per node.** A replica that is removed and created again forgets its vote
   just as an emptied disk does. One mechanism covers both, and the rolled-back disk.
-- **Witnessed counts are written lazily**, with the next batch or tick. Syncing them before a commit
+- **Observed counts are written lazily**, with the next batch or tick. Syncing them before a commit
   would add a second sync to every commit, to guard only against a double fault.
 - **A leader steps down as it sends TimeoutNow.** Resuming after a timeout looks harmless, but the
   message may still arrive and start an election that ignores the lease.

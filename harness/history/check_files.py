@@ -68,16 +68,16 @@ class Barrier:
     """Proof that older mutations of a range are superseded: a saved mutation, or a read that
     returned `mutation` after it was saved, which decides the order of concurrent writes."""
 
-    witness: Operation
+    confirmation: Operation
     mutation: Operation
 
     def supersedes_mutation(self, mutation: Operation) -> bool:
         return mutation is not self.mutation and (
-            mutation.saved < self.witness.start or is_ordered_before(mutation, self.mutation))
+            mutation.saved < self.confirmation.start or is_ordered_before(mutation, self.mutation))
 
 
 class BarrierMap:
-    """The barrier with the latest witness for each byte range."""
+    """The barrier with the latest confirmation for each byte range."""
 
     def __init__(self) -> None:
         self.offsets = [0]
@@ -94,7 +94,7 @@ class BarrierMap:
         first, last = self.split_range(begin), self.split_range(end)
         for index in reversed(range(first, last)):
             old = self.barriers[index]
-            if old is None or old.witness.start < barrier.witness.start:
+            if old is None or old.confirmation.start < barrier.confirmation.start:
                 self.barriers[index] = barrier
             if index + 1 < last and self.barriers[index + 1] is self.barriers[index]:
                 del self.offsets[index + 1], self.barriers[index + 1]
@@ -180,7 +180,7 @@ class BlockFileChecker:
                 if all(map(barrier.supersedes_mutation, candidates)):
                     return Violation(promise, (
                         f"at offset={offset}, {observation}\n  saw {write or 'no data'}\n  after "
-                        f"{barrier.mutation}\n  was confirmed by id={barrier.witness.id}"))
+                        f"{barrier.mutation}\n  was confirmed by id={barrier.confirmation.id}"))
         return None
 
     def is_size_possible(self, stat: Operation) -> bool:

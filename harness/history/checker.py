@@ -59,7 +59,7 @@ class Report:
         return "\n".join(lines)
 
 
-def tally_operations(operations: Iterable[Operation], cluster: ClusterHistory, allow_errors: bool,
+def count_operations(operations: Iterable[Operation], cluster: ClusterHistory, allow_errors: bool,
                      report: Report) -> None:
     """Add the counts, stalls and disallowed errors of `operations`, all of one subject."""
     open_times: dict[int, float] = {}
@@ -115,7 +115,7 @@ def check_partition(path: Path, cluster: ClusterHistory, allow_errors: bool,
             subjects[operation.subject].append(operation)
     report = Report()
     for operations in subjects.values():
-        tally_operations(operations, cluster, allow_errors, report)
+        count_operations(operations, cluster, allow_errors, report)
         report.violations += check_subject(operations, cluster, has_audit)
     return report
 
@@ -146,7 +146,7 @@ def check_history(log_directory: Path, clock_skew: float = 0, allow_errors: bool
                 report.error_counts += part.error_counts
                 for label, stall in part.stalls.items():
                     record_stall(report, label, stall)
-    tally_operations(cluster_operations, cluster, allow_errors, report)
+    count_operations(cluster_operations, cluster, allow_errors, report)
     report.violations += cluster.find_violations()
     report.fault_counts.update(fault.values["label"] for fault in cluster.by_kind["fault"])
     report.memory_trends = cluster.compute_memory_trends()

@@ -84,17 +84,17 @@ void print_actions(const pb::RuleSet& rules, const ClusterView& cluster,
 }
 
 /// Merges buckets that cover nearly the same times, which bounds the memory of a long dry run.
-void add_census(pb::TierCensus& total, const pb::TierCensus& part) {
+void add_histogram(pb::TierHistogram& total, const pb::TierHistogram& part) {
   total.set_stored_bytes(total.stored_bytes() + part.stored_bytes());
-  std::map<int64_t, pb::TierCensus::Bucket*> buckets;
-  const auto get_key = [](const pb::TierCensus::Bucket& bucket) {
+  std::map<int64_t, pb::TierHistogram::Bucket*> buckets;
+  const auto get_key = [](const pb::TierHistogram::Bucket& bucket) {
     const auto width = static_cast<int64_t>(
         std::bit_floor<uint64_t>(std::max<int64_t>(bucket.newest_ns() - bucket.oldest_ns(), 1)));
     return bucket.newest_ns() / width * width;
   };
   for (auto& bucket : *total.mutable_buckets()) buckets[get_key(bucket)] = &bucket;
   for (const auto& bucket : part.buckets()) {
-    pb::TierCensus::Bucket*& sum = buckets[get_key(bucket)];
+    pb::TierHistogram::Bucket*& sum = buckets[get_key(bucket)];
     if (sum == nullptr) {
       *(sum = total.add_buckets()) = bucket;
       continue;
@@ -121,8 +121,9 @@ Result<pb::RulePassResult> preview_shard(const RulesOptions& options, const pb::
   do {
     const auto reply = TRY(client.call(op::kPreviewRules, shard, request));
     add_result(total, reply.result());
-    for (int index = 0; index < reply.result().censuses_size(); ++index) {
-      add_census(edit_element(total.mutable_censuses(), index), reply.result().censuses(index));
+    for (int index = 0; index < reply.result().histograms_size(); ++index) {
+      add_histogram(edit_element(total.mutable_histograms(), index),
+                    reply.result().histograms(index));
     }
     for (const auto& file : reply.files()) {
       fmt::print("{}\t{}\t{}\n", escape_text(rules.rules(static_cast<int>(file.action())).name()),
@@ -142,12 +143,12 @@ Status run_dry_run(const RulesOptions& options, const pb::RuleSet& rules,
         std::async(std::launch::async, preview_shard, std::cref(options), std::cref(rules), shard));
   }
   pb::RulePassResult total;
-  std::vector<std::vector<pb::TierCensus>> censuses(rules.watermarks_size());
+  std::vector<std::vector<pb::TierHistogram>> histograms(rules.watermarks_size());
   for (auto& preview : previews) {
     const pb::RulePassResult result = TRY(preview.get());
     add_result(total, result);
     for (int index = 0; index < rules.watermarks_size(); ++index) {
-      censuses[index].push_back(result.censuses(index));
+      histograms[index].push_back(result.histograms(index));
     }
   }
   for (int index = 0; index < rules.watermarks_size(); ++index) {
@@ -155,7 +156,7 @@ Status run_dry_run(const RulesOptions& options, const pb::RuleSet& rules,
     const TierSpace space = get_tier_space(cluster, watermark.tier());
     if (!space.has_reached(watermark.high())) continue;
     edit_element(total.mutable_selected(), rules.rules_size() + index) =
-        plan_eviction(censuses[index], 0, space.scale_total(watermark.low())).expected_count;
+        plan_eviction(histograms[index], 0, space.scale_total(watermark.low())).expected_count;
   }
   std::optional<Json> document;
   if (options.is_json) {

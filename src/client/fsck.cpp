@@ -109,10 +109,10 @@ class DepotComparison {
     pb::CheckAllocationsRequest request;
     request.set_depot(depot_);
     for (const auto& [allocation, length] : lengths) request.add_allocations(allocation);
-    const auto verdicts = TRY(meta_.call(op::kCheckAllocations, shard_, request, options_));
-    findings_.unknown_count += verdicts.unknown_size();
-    findings_.orphan_count += verdicts.released_size();
-    for (const AllocationId allocation : verdicts.released()) {
+    const auto statuses = TRY(meta_.call(op::kCheckAllocations, shard_, request, options_));
+    findings_.unknown_count += statuses.unknown_size();
+    findings_.orphan_count += statuses.released_size();
+    for (const AllocationId allocation : statuses.released()) {
       findings_.orphan_bytes += lengths.at(allocation);
       if (findings_.listed_orphans.size() < kMaxListedOrphans)
         findings_.listed_orphans.push_back(allocation);

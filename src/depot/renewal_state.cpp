@@ -51,7 +51,7 @@ Result<std::optional<pb::RenewLeasesRequest>> ShardLeases::handle_reply(
     return make_error(ErrorCode::kCorrupt, "a renewal reply has {} buckets, expected {}",
                       reply.buckets_size(), request.buckets_size());
   }
-  TRY(apply_verdicts(reply.verdicts()));
+  TRY(apply_statuses(reply.statuses()));
   for (int index = 0; index < request.buckets_size(); ++index) {
     const pb::Bucket& bucket = request.buckets(index);
     if (bucket.level() == kLeafLevel) {
@@ -60,12 +60,12 @@ Result<std::optional<pb::RenewLeasesRequest>> ShardLeases::handle_reply(
       compare_children(bucket, reply.buckets(index));
     }
   }
-  const bool has_more_verdicts = !pending_allocations_.empty() || reply.has_more_releases();
-  if (!has_more_verdicts && !std::exchange(has_compared_root_, true)) {
+  const bool has_more_statuses = !pending_allocations_.empty() || reply.has_more_releases();
+  if (!has_more_statuses && !std::exchange(has_compared_root_, true)) {
     const BucketKey root{kRootLevel, make_id(shard_, 0)};
     if (get_digest(root) != reply.root_digest()) pending_buckets_.push_back(root);
   }
-  if (!has_more_verdicts && pending_buckets_.empty()) return std::nullopt;
+  if (!has_more_statuses && pending_buckets_.empty()) return std::nullopt;
   return make_request();
 }
 
@@ -103,19 +103,19 @@ pb::RenewLeasesRequest ShardLeases::make_request() {
   return request;
 }
 
-Status ShardLeases::apply_verdicts(const pb::AllocationVerdicts& verdicts) {
-  for (const pb::ExpectedAllocation& expected : verdicts.confirmed()) confirm_allocation(expected);
-  unknown_.insert(verdicts.unknown().begin(), verdicts.unknown().end());
-  for (const AllocationId allocation : verdicts.open()) {
+Status ShardLeases::apply_statuses(const pb::AllocationStatuses& statuses) {
+  for (const pb::ExpectedAllocation& expected : statuses.confirmed()) confirm_allocation(expected);
+  unknown_.insert(statuses.unknown().begin(), statuses.unknown().end());
+  for (const AllocationId allocation : statuses.open()) {
     unknown_.erase(allocation);
     const auto info = store_.find_allocation(allocation);
     if (info && info->is_damaged) unreported_damage_.insert(allocation);
   }
-  if (verdicts.released().empty()) return {};
+  if (statuses.released().empty()) return {};
   // They stay unconfirmed if the deletion fails, so the next round asks again.
-  for (const AllocationId allocation : verdicts.released()) mark_changed(allocation);
-  TRY(store_.release_allocations({verdicts.released().data(), size_t(verdicts.released_size())}));
-  for (const AllocationId allocation : verdicts.released()) {
+  for (const AllocationId allocation : statuses.released()) mark_changed(allocation);
+  TRY(store_.release_allocations({statuses.released().data(), size_t(statuses.released_size())}));
+  for (const AllocationId allocation : statuses.released()) {
     unconfirmed_.erase(allocation);
     unknown_.erase(allocation);
     unreported_damage_.erase(allocation);

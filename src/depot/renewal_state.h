@@ -43,7 +43,7 @@ class ShardLeases {
   using BucketKey = std::pair<uint32_t, AllocationId>;  ///< (level, start).
 
   pb::RenewLeasesRequest make_request();
-  Status apply_verdicts(const pb::AllocationVerdicts& verdicts);
+  Status apply_statuses(const pb::AllocationStatuses& statuses);
   void compare_leaf(AllocationId start, const pb::RenewLeasesReply::BucketContent& content);
   void compare_children(const pb::Bucket& bucket,
                         const pb::RenewLeasesReply::BucketContent& content);

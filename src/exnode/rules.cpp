@@ -111,13 +111,13 @@ TierSpace get_tier_space(const ClusterView& cluster, std::string_view tier) {
   return space;
 }
 
-EvictionPlan plan_eviction(std::span<const pb::TierCensus> censuses, size_t own_index,
+EvictionPlan plan_eviction(std::span<const pb::TierHistogram> histograms, size_t own_index,
                            uint64_t target_bytes) {
   uint64_t stored_bytes = 0;
-  std::vector<std::pair<const pb::TierCensus::Bucket*, size_t>> buckets;
-  for (size_t index = 0; index < censuses.size(); ++index) {
-    stored_bytes += censuses[index].stored_bytes();
-    for (const auto& bucket : censuses[index].buckets()) buckets.emplace_back(&bucket, index);
+  std::vector<std::pair<const pb::TierHistogram::Bucket*, size_t>> buckets;
+  for (size_t index = 0; index < histograms.size(); ++index) {
+    stored_bytes += histograms[index].stored_bytes();
+    for (const auto& bucket : histograms[index].buckets()) buckets.emplace_back(&bucket, index);
   }
   std::ranges::stable_sort(buckets, {}, [](const auto& entry) { return entry.first->newest_ns(); });
 

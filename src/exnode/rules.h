@@ -66,9 +66,9 @@ struct EvictionPlan {
   pb::FileCount expected_count;
 };
 
-/// Plans for the shard of `censuses[own_index]`, so that the tier keeps at most `target_bytes`.
-/// A missing or outdated census of another shard never makes this shard evict warmer files.
-EvictionPlan plan_eviction(std::span<const pb::TierCensus> censuses, size_t own_index,
+/// Plans for the shard of `histograms[own_index]`, so that the tier keeps at most `target_bytes`.
+/// A missing or outdated histogram of another shard never makes this shard evict warmer files.
+EvictionPlan plan_eviction(std::span<const pb::TierHistogram> histograms, size_t own_index,
                            uint64_t target_bytes);
 
 inline void add_count(pb::FileCount& total, uint64_t files, uint64_t bytes) {

@@ -68,21 +68,21 @@ void ClientConnection::connect_to(std::vector<tcp::endpoint> endpoints) {
 
 bool ClientConnection::send_request(uint64_t call_id, OutgoingFrame& frame, PendingCall* call) {
   bool needs_earlier_sweep = false;
-  Status verdict;
+  Status peer_status;
   {
     const std::lock_guard lock(calls_mutex_);
     if (is_closed()) return false;
     // No sweep has checked the server while the connection was idle.
-    if (sweep_time_ == TimePoint::max()) idle_verdict_ = check_peer(get_peer());
-    verdict = idle_verdict_;
+    if (sweep_time_ == TimePoint::max()) idle_peer_status_ = check_peer(get_peer());
+    peer_status = idle_peer_status_;
     has_unanswered_request_ = true;
     const TimePoint deadline = call != nullptr ? call->deadline : TimePoint::max() - 1s;
     needs_earlier_sweep = deadline + kMinSweepInterval < sweep_time_;
     if (needs_earlier_sweep) sweep_time_ = TimePoint::min();
     if (call != nullptr) calls_.emplace(call_id, std::move(*call));
   }
-  if (!verdict) {
-    get_loop().post([self = share(this), cause = verdict.error()] { self->close(cause); });
+  if (!peer_status) {
+    get_loop().post([self = share(this), cause = peer_status.error()] { self->close(cause); });
     return true;
   }
   send_frame(std::move(frame));

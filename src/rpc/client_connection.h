@@ -58,7 +58,7 @@ class ClientConnection final : public Connection {
   std::mutex calls_mutex_;
   absl::flat_hash_map<uint64_t, PendingCall> calls_;
   TimePoint sweep_time_ = TimePoint::min();  // max() while no sweep is scheduled.
-  Status idle_verdict_;                      // Of check_peer() after the last idle period.
+  Status idle_peer_status_;                  // Of check_peer() after the last idle period.
 };
 
 }  // namespace exnode::rpc

@@ -167,10 +167,10 @@ Result<bool> Connection::exchange_hellos() {
   const std::optional<Hello> peer_hello = TRY(transport_->receive_hello());
   if (!peer_hello) return false;
   if (is_server_) {
-    const Status verdict = check_peer(*peer_);
-    own_hello.is_revoked = !verdict;
+    const Status peer_status = check_peer(*peer_);
+    own_hello.is_revoked = !peer_status;
     TRY(transport_->send_hello(own_hello));
-    TRY(verdict);
+    TRY(peer_status);
   }
   if (peer_hello->version != kProtocolVersion) {
     return make_error(ErrorCode::kUnsupportedVersion,

@@ -89,11 +89,11 @@ Status Transport::check_tls_result(int result) {
     default:
       break;
   }
-  if (const long verdict = SSL_get_verify_result(tls_.get()); verdict != X509_V_OK) {
+  if (const long verify_result = SSL_get_verify_result(tls_.get()); verify_result != X509_V_OK) {
     ERR_clear_error();
     return make_error(ErrorCode::kPermissionDenied,
                       "the peer's certificate is not valid under this cluster's CA: {}",
-                      X509_verify_cert_error_string(verdict));
+                      X509_verify_cert_error_string(verify_result));
   }
   return make_openssl_error(ErrorCode::kUnavailable, "TLS failure");
 }

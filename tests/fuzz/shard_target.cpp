@@ -127,7 +127,7 @@ class ShardFuzzer {
     return progress;
   }
 
-  /// Also teaches the generator valid requests that it could hardly assemble.
+  /// Also gives the generator valid requests that it could hardly assemble.
   void write_file(InodeId inode) {
     pb::CommitWriteRequest write;
     write.set_inode(inode);

@@ -708,12 +708,12 @@ def test_stopping_a_mount_saves_unsynced_bytes(cluster):
 def test_mount_killed_during_a_blocked_invalidation_fails_its_callers(cluster):
     paths = [mount / "file" for mount in cluster.mounts]
     paths[0].write_bytes(bytes(MIB))
-    victim = cluster.list_processes(role="mount")[1]
+    target = cluster.list_processes(role="mount")[1]
     depot_pids = [process["pid"] for process in cluster.list_processes(role="depot", tier="ssd")]
     for pid in depot_pids:
         os.kill(pid, signal.SIGSTOP)
     try:
-        # The page fault keeps pages locked, and the extension makes the victim wait for them.
+        # The page fault keeps pages locked, and the extension makes the target wait for them.
         script = """if True:
             import mmap, sys
             file = open(sys.argv[1])
@@ -723,12 +723,12 @@ def test_mount_killed_during_a_blocked_invalidation_fails_its_callers(cluster):
         time.sleep(0.2)
         with subprocess.Popen(["truncate", "--size=2M", paths[0]]):
             time.sleep(0.2)
-            cluster.kill_processes([victim])
+            cluster.kill_processes([target])
         assert reader.wait(timeout=20) != 0
     finally:
         for pid in depot_pids:
             os.kill(pid, signal.SIGCONT)
-    cluster.start_processes([victim])
+    cluster.start_processes([target])
     assert paths[1].read_bytes() == bytes(2 * MIB)
 
 

@@ -31,20 +31,20 @@ def keep_powered_off(cluster, processes):
 FAULTS = {
     "kill": keep_killed,
     "power_loss": keep_powered_off,
-    "pause": lambda cluster, victims: pause_processes(victims),
-    "partition": lambda cluster, victims: cluster.partition_network(victims),
-    "outgoing_partition": lambda cluster, victims: cluster.partition_network(
-        victims, directions="outgoing"),
-    "incoming_partition": lambda cluster, victims: cluster.partition_network(
-        victims, directions="incoming"),
-    "flapping_partition": lambda cluster, victims: cluster.flap_network(victims),
-    "clock_ahead": lambda cluster, victims: cluster.shift_clocks(victims, 400 * DAY),
-    "clock_behind": lambda cluster, victims: cluster.shift_clocks(victims, -400 * DAY),
+    "pause": lambda cluster, targets: pause_processes(targets),
+    "partition": lambda cluster, targets: cluster.partition_network(targets),
+    "outgoing_partition": lambda cluster, targets: cluster.partition_network(
+        targets, directions="outgoing"),
+    "incoming_partition": lambda cluster, targets: cluster.partition_network(
+        targets, directions="incoming"),
+    "flapping_partition": lambda cluster, targets: cluster.flap_network(targets),
+    "clock_ahead": lambda cluster, targets: cluster.shift_clocks(targets, 400 * DAY),
+    "clock_behind": lambda cluster, targets: cluster.shift_clocks(targets, -400 * DAY),
 }
 ROLES = ["depot", "meta", "migrator", "mount"]
 
 
-def select_victims(cluster, role):
+def select_targets(cluster, role):
     if role == "meta":
         return [cluster.find_leader(0)]
     names = {"depot": ["ssd-0", "capacity-0"], "migrator": ["migrator0"], "mount": ["mount1"]}
@@ -71,10 +71,10 @@ def list_cases():
 def test_fault_for_longer_than_a_lease_period(start_faulty_cluster, fault, roles):
     cluster = start_faulty_cluster(*SMALL_CLUSTER)
     with run_load(cluster) as load:
-        victims = [victim for role in roles for victim in select_victims(cluster, role)]
+        targets = [target for role in roles for target in select_targets(cluster, role)]
         with ExitStack() as stack:
-            for victim in victims:
-                stack.enter_context(FAULTS[fault](cluster, [victim]))
+            for target in targets:
+                stack.enter_context(FAULTS[fault](cluster, [target]))
             time.sleep(LEASE_PERIOD + 1)
             # The rest of the cluster works during the fault, not only after it.
             save_file(cluster.mounts[0] / "probe", b"saved during the fault")
@@ -111,9 +111,9 @@ def test_mount_cut_off_from_some_depots(start_faulty_cluster):
     """The cluster regards the depots as up, so the mount must avoid them by itself."""
     cluster = start_faulty_cluster(*SMALL_CLUSTER)
     with run_load(cluster) as load:
-        with cluster.partition_network(select_victims(cluster, "depot"),
-                                       select_victims(cluster, "mount")
-                                       + select_victims(cluster, "migrator")):
+        with cluster.partition_network(select_targets(cluster, "depot"),
+                                       select_targets(cluster, "mount")
+                                       + select_targets(cluster, "migrator")):
             save_file(cluster.mounts[1] / "probe", b"saved")
             wait_for_migration(load)
 
@@ -137,8 +137,8 @@ def append_until_failure(path, records, max_size=300000):
         pass
 
 
-@pytest.mark.parametrize("victims", ["everything", *list_exhaustive("mount")])
-def test_saved_bytes_survive_power_loss_during_writes(start_faulty_cluster, victims):
+@pytest.mark.parametrize("targets", ["everything", *list_exhaustive("mount")])
+def test_saved_bytes_survive_power_loss_during_writes(start_faulty_cluster, targets):
     cluster = start_faulty_cluster(*SMALL_CLUSTER)
     saved = {}
     for round_index in range(3):
@@ -155,7 +155,7 @@ def test_saved_bytes_survive_power_loss_during_writes(start_faulty_cluster, vict
                 wait_until(lambda: all(len(records) > 20 for records in logs.values()), 60,
                            "every writer has saved records")
             finally:
-                cluster.cut_power(cluster.list_processes() if victims == "everything"
+                cluster.cut_power(cluster.list_processes() if targets == "everything"
                                   else [find_process(cluster, "mount1")])
         cluster.start()
         for name, records in saved.items():
@@ -239,18 +239,18 @@ def test_losses_beyond_the_policy_give_errors_and_never_wrong_bytes(start_cluste
 def test_failed_syncs(start_faulty_cluster, role):
     cluster = start_faulty_cluster(*SMALL_CLUSTER)
     with run_load(cluster) as load:
-        victims = select_victims(cluster, role)
-        with cluster.fail_syncs(victims):
-            wait_until(lambda: all(map(cluster.count_failed_syncs, victims)), 60, "syncs fail")
+        targets = select_targets(cluster, role)
+        with cluster.fail_syncs(targets):
+            wait_until(lambda: all(map(cluster.count_failed_syncs, targets)), 60, "syncs fail")
             wait_for_migration(load)
         cluster.start()
         if role == "depot":
-            # Without these two, every write needs the victims.
+            # Without these two, every write needs the targets.
             with keep_killed(cluster, [find_process(cluster, f"{tier}-1")
                                        for tier in ["ssd", "capacity"]]):
                 wait_for_migration(load)
         wait_for_migration(load)
-        # Whatever the victims have acknowledged since must be on their disks.
+        # Whatever the targets have acknowledged since must be on their disks.
         cluster.cut_power(row for row in cluster.list_processes() if row["role"] == role)
         cluster.start()
         wait_for_migration(load)
@@ -270,7 +270,7 @@ def test_full_disk(start_faulty_cluster, role):
             save_file(cluster.mounts[0] / "probe", generate_bytes(20 * MIB, 1))
         cluster.start()
         wait_for_migration(load)
-        # Now the others cannot do without the victim.
+        # Now the others cannot do without the target.
         with keep_killed(cluster, [find_process(cluster, name[:-1] + "1")]):
             wait_for_migration(load)
     assert (cluster.mounts[1] / "probe").read_bytes() == generate_bytes(20 * MIB, 1)

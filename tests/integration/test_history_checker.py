@@ -156,7 +156,7 @@ def test_unsaved_write_may_apply_at_any_time_or_never(history, options):
     assert history.find_broken_promises() == set()
 
 
-def test_clock_skew_excuses_only_reads_within_its_bound(history):
+def test_clock_skew_permits_only_reads_within_its_bound(history):
     history.add_write(at=(1, 2))
     history.add_read(eof=0, at=(2.25, 3))
     assert history.find_broken_promises(clock_skew=0.1) == set()

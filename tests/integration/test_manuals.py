@@ -50,13 +50,13 @@ def test_status_reports_failed_disk_and_lost_node_until_they_are_replaced(cluste
     with Workload([mount / "data" for mount in cluster.mounts]) as workload:
         workload.write_files(8, 64 * MIB, seed=1)
         wait_for_health(cluster, "ok")
-        victims = [cluster.list_processes(tier="ssd")[0], cluster.find_leader(0)]
-        cluster.kill_processes(victims)
-        wait_until(lambda: all(victim["name"] in str(fetch_status(cluster)["problems"])
-                               for victim in victims), 60, "the status names both")
-        for victim in victims:
-            shutil.rmtree(victim["data_dir"])
-        cluster.start_processes(victims)
+        targets = [cluster.list_processes(tier="ssd")[0], cluster.find_leader(0)]
+        cluster.kill_processes(targets)
+        wait_until(lambda: all(target["name"] in str(fetch_status(cluster)["problems"])
+                               for target in targets), 60, "the status names both")
+        for target in targets:
+            shutil.rmtree(target["data_dir"])
+        cluster.start_processes(targets)
         wait_until(lambda: not cluster.run_fsck()["degraded_segments"], 60, "all is rebuilt")
         wait_for_health(cluster, "ok")
         assert workload.verify_files() == 64 * MIB

@@ -32,18 +32,18 @@ def lose_disk(node, disk, old_disk_path):
 @pytest.mark.parametrize("disk", ["empty", "old"])
 def test_replica_with_a_lost_disk_neither_votes_nor_answers(start_cluster, tmp_path, disk):
     cluster = start_cluster(*SMALL_CLUSTER)
-    current, forgetful, lagging = cluster.list_processes(role="meta")
-    with pause_processes([forgetful]):
-        copy_disk(forgetful, tmp_path / "disk")
+    current, rolled_back, lagging = cluster.list_processes(role="meta")
+    with pause_processes([rolled_back]):
+        copy_disk(rolled_back, tmp_path / "disk")
     save_file(cluster.mounts[0] / "file", b"known to all three")
     time.sleep(1)  # The peers store the node's sync count within 50 ms.
     cluster.kill_processes([lagging])
     save_file(cluster.mounts[0] / "file", b"known to two")
-    cluster.kill_processes([current, forgetful])
-    lose_disk(forgetful, disk, tmp_path / "disk")
+    cluster.kill_processes([current, rolled_back])
+    lose_disk(rolled_back, disk, tmp_path / "disk")
 
     # These two are a majority, and neither has the last write.
-    cluster.start_processes([forgetful, lagging])
+    cluster.start_processes([rolled_back, lagging])
     with subprocess.Popen(["cat", cluster.mounts[1] / "file"], stdout=subprocess.PIPE) as reader:
         try:
             for _ in range(10):

@@ -141,21 +141,21 @@ def test_hot_file_migrates_in_one_pass(cluster):
 
 def test_killed_migrator_loses_nothing_and_leaves_no_orphans(start_cluster):
     cluster = start_cluster("--mounts", 2, "--lease-period", "5s")
-    victim, survivor = cluster.list_processes(role="migrator")
+    target, survivor = cluster.list_processes(role="migrator")
     with Workload([mount / "data" for mount in cluster.mounts]) as workload:
         workload.write_files(4, 1024 * MIB, seed=1)
         cluster.kill_processes([survivor])
         migration = start_migration("archive", workload.roots[0])
         wait_until(lambda: list_allocations(cluster, "archive"), 30, "the copy has begun")
-        os.kill(victim["pid"], signal.SIGKILL)
+        os.kill(target["pid"], signal.SIGKILL)
         deadline = time.monotonic() + 5
         time.sleep(0.3)
-        victim_allocations = list_allocations(cluster, "archive")
+        target_allocations = list_allocations(cluster, "archive")
         assert migration.poll() is None
         cluster.start_processes([survivor])
 
         time.sleep(deadline - time.monotonic())
-        remaining = victim_allocations & list_allocations(cluster, "archive")
+        remaining = target_allocations & list_allocations(cluster, "archive")
         output, errors = migration.communicate(timeout=200)
         assert migration.returncode == 0, errors
         assert json.loads(output)["files"] == 4
@@ -163,7 +163,7 @@ def test_killed_migrator_loses_nothing_and_leaves_no_orphans(start_cluster):
         referenced = {fragment["allocation"] for path in paths
                       for segment in get_exnode(path)["segments"]
                       for fragment in segment["fragments"]}
-        assert victim_allocations - referenced, "the kill left no orphan to reclaim"
+        assert target_allocations - referenced, "the kill left no orphan to reclaim"
         assert remaining <= referenced
         assert all(get_codings(path) == {(10, 4)} for path in paths)
         assert workload.verify_files() == 1024 * MIB

@@ -44,14 +44,14 @@ def test_saved_data_survives_restart_of_every_process(cluster, is_graceful):
 @pytest.mark.sanitizer
 def test_reads_reconstruct_around_the_tolerated_losses(cluster):
     contents = write_tree(cluster.mounts[0])
-    victim_names = {cluster.find_leader(0)["name"]}
+    target_names = {cluster.find_leader(0)["name"]}
     for policy, (_, parity_count) in CODINGS.items():
         migrate_paths(policy, cluster.mounts[0] / policy)
         segment = get_exnode(cluster.mounts[0] / policy / "file0")["segments"][0]
-        victim_names |= {fragment["depot"] for fragment in segment["fragments"][:parity_count]}
-    assert len(victim_names) == 1 + 2 + 3 + 4
+        target_names |= {fragment["depot"] for fragment in segment["fragments"][:parity_count]}
+    assert len(target_names) == 1 + 2 + 3 + 4
 
-    cluster.kill_processes(row for row in cluster.list_processes() if row["name"] in victim_names)
+    cluster.kill_processes(row for row in cluster.list_processes() if row["name"] in target_names)
 
     for name, data in contents.items():
         assert (cluster.mounts[1] / name).read_bytes() == data

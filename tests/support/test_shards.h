@@ -182,7 +182,7 @@ class TestShards {
     deliver_events(shard, context.events);
   }
 
-  /// Decides the fate of each LeaderContext::call_shard. A drop fails it with kUnavailable.
+  /// Decides the outcome of each LeaderContext::call_shard. A drop fails it with kUnavailable.
   std::function<Delivery(const op::Descriptor&, ShardId source, ShardId target)> call_filter;
   // Effects since the test last cleared them.
   std::vector<LeaseKey> invalidated;

@@ -11,7 +11,7 @@
 namespace exnode::meta_protocol {
 
 inline constexpr uint32_t kMaxShardCount = 4096;
-/// How long a node holds a heartbeat that has no news. One that renews leases is held briefly, as
+/// How long a node holds a heartbeat that has no update. One that renews leases is held briefly, as
 /// a lease must outlast two of them.
 inline constexpr Duration kRenewalHoldTime = 300ms;
 inline constexpr Duration kIdleHoldTime = 3s;

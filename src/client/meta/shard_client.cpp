@@ -15,7 +15,7 @@ namespace {
 
 constexpr size_t kMaxCallCount = 65536;
 constexpr Duration kMaxBackoff = 200ms;
-/// Only a backstop: failover follows the new leader's announcement.
+/// Only a fallback: failover follows the new leader's announcement.
 constexpr Duration kAttemptTimeout = 60s;
 /// How long a call to a shard that the cached map lacks waits for a newer map.
 constexpr Duration kUnknownShardTimeout = 3s;

@@ -13,17 +13,17 @@ size_t hash_name(std::string_view name) { return absl::Hash<std::string_view>()(
 
 }  // namespace
 
-ListingCache::Verdict ListingCache::check_name(const LeaseKey& entry) {
+ListingCache::NameState ListingCache::check_name(const LeaseKey& entry) {
   const std::lock_guard lock(mutex_);
   Listing* listing = listings_.find(entry.inode);
-  if (listing == nullptr) return Verdict::kUnknown;
+  if (listing == nullptr) return NameState::kUnknown;
   if (listing->lease && get_remaining_(*listing->lease) > 0s) {
     const bool may_exist = listing->name_hashes.contains(hash_name(entry.name));
-    return may_exist ? Verdict::kUnknown : Verdict::kAbsent;
+    return may_exist ? NameState::kUnknown : NameState::kAbsent;
   }
   const bool is_requested = listing->is_requested;
   listings_.erase(entry.inode);
-  return is_requested ? Verdict::kNeedsListing : Verdict::kUnknown;
+  return is_requested ? NameState::kNeedsListing : NameState::kUnknown;
 }
 
 void ListingCache::record_addition(InodeId directory) {

@@ -17,7 +17,7 @@ namespace exnode::client {
 /// thread-safe; performs no I/O.
 class ListingCache {
  public:
-  enum class Verdict : uint8_t {
+  enum class NameState : uint8_t {
     kAbsent,
     kUnknown,
     kNeedsListing,  ///< Unknown, and the lookup should request the directory's names.
@@ -27,7 +27,7 @@ class ListingCache {
   explicit ListingCache(std::function<Duration(const Lease&)> get_remaining)
       : get_remaining_(std::move(get_remaining)) {}
 
-  Verdict check_name(const LeaseKey& entry);
+  NameState check_name(const LeaseKey& entry);
   /// Makes the next lookup in `directory` request its names, unless they are cached.
   void record_addition(InodeId directory);
   void store_listing(InodeId directory, const pb::LookupReply& reply, const LeaseReceipt& receipt);

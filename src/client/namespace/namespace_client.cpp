@@ -145,10 +145,10 @@ Result<std::optional<pb::Inode>> NamespaceClient::look_up(const LeaseKey& entry,
     auto record = get_inode(cached->inode, stop_token);
     if (record || !is_stale(record.error())) return TRY(std::move(record));
   }
-  const auto verdict = cache_.get_listings().check_name(entry);
-  if (verdict == ListingCache::Verdict::kAbsent) return std::nullopt;
+  const auto name_state = cache_.get_listings().check_name(entry);
+  if (name_state == ListingCache::NameState::kAbsent) return std::nullopt;
   pb::LookupRequest request;
-  request.set_requests_listing(verdict == ListingCache::Verdict::kNeedsListing);
+  request.set_requests_listing(name_state == ListingCache::NameState::kNeedsListing);
   request.set_directory(entry.inode);
   request.set_name(entry.name);
   // An inode on another shard can be replaced and deleted between the two calls.

@@ -35,7 +35,7 @@ inline constexpr Operation<pb::RenewLeasesRequest, pb::RenewLeasesReply> kRenewL
     {209, "renew_leases", Kind::kLeaderCall, kDepot}};
 
 // The queries of fsck.
-inline constexpr Operation<pb::CheckAllocationsRequest, pb::AllocationVerdicts> kCheckAllocations{
+inline constexpr Operation<pb::CheckAllocationsRequest, pb::AllocationStatuses> kCheckAllocations{
     {210, "check_allocations", Kind::kQuery, kMount | kAdmin}};
 inline constexpr Operation<pb::ListExpectedAllocationsRequest, pb::ListExpectedAllocationsReply>
     kListExpectedAllocations{{211, "list_expected_allocations", Kind::kQuery, kMount | kAdmin}};

@@ -64,23 +64,23 @@ void scan_allocations(const Reader& store, DepotId depot, AllocationId start,
              });
 }
 
-pb::AllocationVerdicts check_allocations(const Reader& store, ShardId shard, DepotId depot,
+pb::AllocationStatuses check_allocations(const Reader& store, ShardId shard, DepotId depot,
                                          std::span<const AllocationId> allocations) {
-  pb::AllocationVerdicts verdicts;
-  if (allocations.empty()) return verdicts;
+  pb::AllocationStatuses statuses;
+  if (allocations.empty()) return statuses;
   const ReservationId high_water_mark = get_high_water_mark(store, shard);
   for (const AllocationId allocation : allocations) {
     if (allocation < make_id(shard, kMaxFragmentCount) || allocation >= high_water_mark) {
-      verdicts.add_unknown(allocation);
+      statuses.add_unknown(allocation);
     } else if (const auto record = find_allocation(store, depot, allocation); !record) {
-      verdicts.add_released(allocation);
+      statuses.add_released(allocation);
     } else if (record->length() == 0) {
-      verdicts.add_open(allocation);
+      statuses.add_open(allocation);
     } else {
-      add_expected(*verdicts.mutable_confirmed(), allocation, record->length());
+      add_expected(*statuses.mutable_confirmed(), allocation, record->length());
     }
   }
-  return verdicts;
+  return statuses;
 }
 
 uint64_t get_root_digest(const Reader& store, ShardId shard, DepotId depot) {

@@ -32,7 +32,7 @@ void scan_allocations(const Reader& store, DepotId depot, AllocationId start,
 
 /// Classifies `allocations` of `depot`. A release that any snapshot states is permanent (I6), as a
 /// record is created only together with its ID.
-pb::AllocationVerdicts check_allocations(const Reader& store, ShardId shard, DepotId depot,
+pb::AllocationStatuses check_allocations(const Reader& store, ShardId shard, DepotId depot,
                                          std::span<const AllocationId> allocations);
 
 uint64_t get_root_digest(const Reader& store, ShardId shard, DepotId depot);

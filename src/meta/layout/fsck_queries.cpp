@@ -14,7 +14,7 @@ constexpr size_t kSegmentPageSize = 256;
 constexpr int kMaxSegmentFiles = 256;
 constexpr size_t kMaxVisitedExtents = 65536;
 
-Result<pb::AllocationVerdicts> query_allocations(QueryContext& context,
+Result<pb::AllocationStatuses> query_allocations(QueryContext& context,
                                                  const pb::CheckAllocationsRequest& request) {
   if (request.allocations_size() > op::kMaxRenewalAllocations) {
     return make_error(ErrorCode::kInvalidArgument,

@@ -27,7 +27,7 @@ void RenewalService::renew_leases(const Caller& /*caller*/, pb::RenewLeasesReque
   const auto snapshot = context_.get_snapshot();
   const ShardId shard = context_.get_shard_id();
   pb::RenewLeasesReply reply;
-  *reply.mutable_verdicts() =
+  *reply.mutable_statuses() =
       check_allocations(*snapshot, shard, request.depot(),
                         {request.unconfirmed().data(), size_t(request.unconfirmed_size())});
   add_recent_releases(request.depot(), reply);
@@ -70,7 +70,7 @@ void RenewalService::add_recent_releases(DepotId depot, pb::RenewLeasesReply& re
   std::vector<AllocationId>& releases = entry->second;
   const auto first =
       releases.end() - std::min<ptrdiff_t>(std::ssize(releases), op::kMaxRenewalAllocations);
-  reply.mutable_verdicts()->mutable_released()->Add(first, releases.end());
+  reply.mutable_statuses()->mutable_released()->Add(first, releases.end());
   releases.erase(first, releases.end());
   reply.set_has_more_releases(!releases.empty());
   if (releases.empty()) recent_releases_.erase(entry);

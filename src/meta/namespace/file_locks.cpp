@@ -51,7 +51,7 @@ void store_locks(Transaction& store, InodeId inode, LockList locks) {
   store.store(make_lock_key(inode), table);
 }
 
-/// A delegation precedes the locks that its holder had at the start, and conflicts in their stead.
+/// A delegation precedes the locks that its holder had at the start, and conflicts instead of them.
 bool is_delegated_to(const LockList& locks, SessionId session) {
   return !locks.empty() && locks.front().is_delegation() && locks.front().session() == session;
 }

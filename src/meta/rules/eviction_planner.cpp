@@ -7,7 +7,7 @@ namespace exnode::meta {
 namespace {
 
 /// Allows for shards that noticed the full tier earlier, and for their clocks.
-constexpr Duration kCensusTolerance = 5s;
+constexpr Duration kHistogramTolerance = 5s;
 /// An eviction ends once this fraction of the span between the watermarks remains.
 constexpr double kCompletionFraction = 0.1;
 /// Replaced bytes are freed within this many lease periods.
@@ -79,13 +79,13 @@ void EvictionPlanner::update_overhead(Eviction& eviction, const std::string& tie
 }
 
 EvictionPlan EvictionPlanner::plan_watermark(const pb::RuleSet& rules, int index) {
-  std::vector<pb::TierCensus> censuses(statuses_.size());
+  std::vector<pb::TierHistogram> histograms(statuses_.size());
   bool is_complete = true;
   for (size_t shard = 0; shard < statuses_.size(); ++shard) {
     const pb::RulePassResult& pass = statuses_[shard].last_pass();
-    if (statuses_[shard].rules_version() == rules.version() && index < pass.censuses_size() &&
-        pass.end_time_ns() >= evictions_[index].start_time_ns - kCensusTolerance.count()) {
-      censuses[shard] = pass.censuses(index);
+    if (statuses_[shard].rules_version() == rules.version() && index < pass.histograms_size() &&
+        pass.end_time_ns() >= evictions_[index].start_time_ns - kHistogramTolerance.count()) {
+      histograms[shard] = pass.histograms(index);
     } else {
       is_complete = false;
     }
@@ -93,12 +93,12 @@ EvictionPlan EvictionPlanner::plan_watermark(const pb::RuleSet& rules, int index
   const pb::Watermark& watermark = rules.watermarks(index);
   const TierSpace space = get_tier_space(*context_.get_cluster(), watermark.tier());
   uint64_t unaccounted_bytes = is_complete ? space.used_bytes : 0;
-  for (const auto& census : censuses)
-    unaccounted_bytes -= std::min(unaccounted_bytes, census.stored_bytes());
+  for (const auto& histogram : histograms)
+    unaccounted_bytes -= std::min(unaccounted_bytes, histogram.stored_bytes());
   update_overhead(evictions_[index], watermark.tier(), unaccounted_bytes);
   const uint64_t low_bytes = space.scale_total(watermark.low());
   EvictionPlan plan =
-      plan_eviction(censuses, context_.get_shard_id(),
+      plan_eviction(histograms, context_.get_shard_id(),
                     low_bytes - std::min(low_bytes, evictions_[index].overhead_bytes));
   const uint64_t negligible_bytes =
       space.scale_total(kCompletionFraction * (watermark.high() - watermark.low()));

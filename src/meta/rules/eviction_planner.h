@@ -5,7 +5,7 @@
 
 namespace exnode::meta {
 
-/// Follows the watermarks for one shard. Every shard plans for itself, from all shards' censuses.
+/// Follows the watermarks for one shard. Every shard plans for itself, from all shards' histograms.
 class EvictionPlanner {
  public:
   explicit EvictionPlanner(LeaderContext& context) : context_(context) {}

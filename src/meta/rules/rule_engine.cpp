@@ -135,7 +135,7 @@ void RuleEngine::finish_pass() {
     interval = std::min(interval, kUrgentScanInterval);
   }
   if (is_resumed_) {
-    last_pass_.clear_censuses();
+    last_pass_.clear_histograms();
     interval = {};
   }
   next_pass_time_ = context_.get_time() + interval;

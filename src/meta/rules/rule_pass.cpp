@@ -10,7 +10,7 @@
 namespace exnode::meta {
 namespace {
 
-// A census has logarithmic age buckets, 4.4% wide, from 1 ms to about 140 years.
+// A histogram has logarithmic age buckets, 4.4% wide, from 1 ms to about 140 years.
 constexpr int kBucketsPerOctave = 16;
 constexpr int kBucketCount = 42 * kBucketsPerOctave;
 constexpr double kAgeUnitNs = 1e6;
@@ -34,7 +34,7 @@ RulePass::RulePass(LeaderContext& context, pb::RuleSet rules, Options options)
       rules_(std::move(rules)),
       options_(std::move(options)),
       paths_(context, rules_),
-      censuses_(rules_.watermarks_size(), {.buckets = std::vector<AgeBucket>(kBucketCount)}) {
+      histograms_(rules_.watermarks_size(), {.buckets = std::vector<AgeBucket>(kBucketCount)}) {
   options_.plans.resize(rules_.watermarks_size());
   const auto cluster = context.get_cluster();
   for (const pb::Policy& policy : cluster->get_map().policies()) {
@@ -162,12 +162,12 @@ bool RulePass::offer_move(const pb::Inode& file, PolicyId policy, int action) {
 void RulePass::count_file(const pb::Inode& file, PolicyId policy, bool is_evictable) {
   const int watermark = get_facts(policy).watermark;
   if (watermark < 0 || file.mapped_bytes() == 0) return;
-  Census& census = censuses_[watermark];
+  Histogram& histogram = histograms_[watermark];
   const uint64_t stored_bytes = get_stored_bytes(file, policy);
-  census.stored_bytes += stored_bytes;
+  histogram.stored_bytes += stored_bytes;
   if (!is_evictable) return;
   AgeBucket& bucket =
-      census.buckets[get_age_bucket(get_access_time_ns(file), result_.start_time_ns())];
+      histogram.buckets[get_age_bucket(get_access_time_ns(file), result_.start_time_ns())];
   bucket.stored_bytes += stored_bytes;
   bucket.logical_bytes += file.mapped_bytes();
   ++bucket.file_count;
@@ -176,13 +176,13 @@ void RulePass::count_file(const pb::Inode& file, PolicyId policy, bool is_evicta
 pb::RulePassResult RulePass::build_result() const {
   pb::RulePassResult result = result_;
   result.set_end_time_ns(context_.get_wall_time_ns());
-  for (const Census& census : censuses_) {
-    pb::TierCensus& output = *result.add_censuses();
-    output.set_stored_bytes(census.stored_bytes);
+  for (const Histogram& histogram : histograms_) {
+    pb::TierHistogram& output = *result.add_histograms();
+    output.set_stored_bytes(histogram.stored_bytes);
     for (int index = 0; index < kBucketCount; ++index) {
-      const AgeBucket& bucket = census.buckets[index];
+      const AgeBucket& bucket = histogram.buckets[index];
       if (bucket.file_count == 0) continue;
-      pb::TierCensus::Bucket& entry = *output.add_buckets();
+      pb::TierHistogram::Bucket& entry = *output.add_buckets();
       entry.set_newest_ns(get_newest_time_ns(index, result.start_time_ns()));
       entry.set_oldest_ns(get_newest_time_ns(index + 1, result.start_time_ns()));
       entry.set_stored_bytes(bucket.stored_bytes);

@@ -46,7 +46,7 @@ class RulePass {
     uint64_t file_count = 0;
     uint64_t logical_bytes = 0;
   };
-  struct Census {
+  struct Histogram {
     uint64_t stored_bytes = 0;
     std::vector<AgeBucket> buckets;
   };
@@ -66,8 +66,8 @@ class RulePass {
   const pb::RuleSet rules_;
   Options options_;
   DirectoryPaths paths_;
-  std::vector<PolicyFacts> facts_;  ///< By policy ID.
-  std::vector<Census> censuses_;    ///< For each watermark.
+  std::vector<PolicyFacts> facts_;     ///< By policy ID.
+  std::vector<Histogram> histograms_;  ///< For each watermark.
   std::vector<pb::Inode> unresolved_files_;
   pb::RulePassResult result_;
   int64_t now_ns_ = 0;

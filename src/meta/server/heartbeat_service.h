@@ -7,8 +7,8 @@
 
 namespace exnode::meta {
 
-/// Holds each client's heartbeat until there is news for it: a revocation, a signal, a new leader
-/// or a new map. Thread-safe.
+/// Holds each client's heartbeat until there is an update for it: a revocation, a signal, a new
+/// leader or a new map. Thread-safe.
 class HeartbeatService {
  public:
   HeartbeatService(const client::MapCache& maps, const ReplicaSet& replicas);

@@ -53,10 +53,10 @@ class LeaseTable {
   /// Returns the keys that `operation` changed and whose revocation is not yet settled.
   std::vector<LeaseKey> list_unsettled_keys(uint32_t operation) const;
 
-  /// Processes acknowledgements, renews if `can_renew`, and keeps `wake` until there is news.
+  /// Processes acknowledgements, renews if `can_renew`, and keeps `wake` until there is an update.
   void record_heartbeat(const pb::SessionHeartbeat& heartbeat, bool can_renew, TimePoint now,
                         Task wake);
-  /// Adds the news for the reply to `heartbeat`; may clear `is_renewed`.
+  /// Adds the updates for the reply to `heartbeat`; may clear `is_renewed`.
   void fill_update(const pb::SessionHeartbeat& heartbeat, pb::SessionUpdate& update);
   void signal_session(SessionId session, op::Signal signal);
   /// Settles the revocations whose leases have run out, forgets old grants, and revokes some while

@@ -44,7 +44,7 @@ class ShardLeader : public std::enable_shared_from_this<ShardLeader> {
   /// Sends the replies and events of `commands`, after revoking what they changed.
   void handle_applied(std::span<AppliedCommand> commands);
 
-  /// Returns whether the session's leases were renewed. `wake` runs once there is news.
+  /// Returns whether the session's leases were renewed. `wake` runs once there is an update.
   bool record_heartbeat(const pb::SessionHeartbeat& heartbeat, LeaseTable::Task wake);
   void fill_update(const pb::SessionHeartbeat& heartbeat, pb::SessionUpdate& update);
   void signal_session(SessionId session, op::Signal signal);

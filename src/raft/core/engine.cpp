@@ -314,7 +314,7 @@ LogWrite Engine::start_log_write(bool starts_file) {
     Replica& replica = slot.driver->get_replica();
     write.first_needed_file = std::min(write.first_needed_file, replica.get_log().get_first_file());
     const bool has_changes = replica.has_unwritten_changes();
-    // Writes before verification must not raise the count to what peers have witnessed.
+    // Writes before verification must not raise the count to what peers have observed.
     is_counted |= has_changes && slot.is_verified;
     slot.is_writing = has_changes || starts_file;
     if (slot.is_writing) replica.start_write(*write.batch.add_updates(), starts_file);

@@ -5,7 +5,7 @@
 namespace exnode::raft {
 namespace {
 
-/// After a rollback the count resumes above any that an unreachable peer may have witnessed.
+/// After a rollback the count resumes above any that an unreachable peer may have observed.
 constexpr uint64_t kSyncCountJump = uint64_t{1} << 40;
 
 bool has_entries(const pb::RaftEnvelope& envelope) {
@@ -25,7 +25,7 @@ PeerTable::PeerTable(Context& context, const StoredNode& stored, const std::stri
       writing_count_(stored.sync_count),
       durable_count_(stored.sync_count) {
   update_addresses(stored.addresses);
-  for (const auto& [node, count] : stored.witnessed_counts) peers_[node].witnessed_count = count;
+  for (const auto& [node, count] : stored.observed_counts) peers_[node].observed_count = count;
   are_addresses_dirty_ = false;
 }
 
@@ -56,8 +56,8 @@ bool PeerTable::handle_envelope(const pb::RaftEnvelope& envelope) {
   Peer& peer = peers_[envelope.sender()];
   peer.leader_count = envelope.leader_count();
   peer.is_stopping = envelope.is_stopping();
-  if (envelope.sync_count() > peer.witnessed_count) {
-    peer.witnessed_count = envelope.sync_count();
+  if (envelope.sync_count() > peer.observed_count) {
+    peer.observed_count = envelope.sync_count();
     are_counts_dirty_ = true;
   }
   if (envelope.probe_nonce() != 0) {
@@ -67,12 +67,12 @@ bool PeerTable::handle_envelope(const pb::RaftEnvelope& envelope) {
   }
   const uint64_t own_count = peer.has_answered ? sync_count_ : start_count_;
   peer.has_answered |= envelope.answered_nonce() == probe_nonce_;
-  if (envelope.witnessed_count() <= own_count) return false;
+  if (envelope.observed_count() <= own_count) return false;
   spdlog::warn(
-      "raft: node {} has witnessed sync count {} of node {}, whose disk has only {}; rejoining "
+      "raft: node {} has observed sync count {} of node {}, whose disk has only {}; rejoining "
       "every group as a learner",
-      envelope.sender(), envelope.witnessed_count(), context_.node, own_count);
-  start_count_ = sync_count_ = std::max(sync_count_, envelope.witnessed_count()) + kSyncCountJump;
+      envelope.sender(), envelope.observed_count(), context_.node, own_count);
+  start_count_ = sync_count_ = std::max(sync_count_, envelope.observed_count()) + kSyncCountJump;
   return true;
 }
 
@@ -106,7 +106,7 @@ void PeerTable::fill_header(NodeId node, Peer& peer, pb::RaftEnvelope& envelope)
   envelope.set_sender(context_.node);
   envelope.set_sender_address(own_address_);
   envelope.set_recipient(node);
-  envelope.set_witnessed_count(peer.witnessed_count);
+  envelope.set_observed_count(peer.observed_count);
   envelope.set_is_stopping(context_.is_stopping);
   if (peer.has_answered) {
     envelope.set_sync_count(peer.announced_count = durable_count_);
@@ -129,7 +129,7 @@ void PeerTable::start_write(pb::RaftLogBatch& batch, bool is_counted, bool inclu
   batch.set_node(context_.node);
   batch.set_sync_count(writing_count_ = sync_count_);
   for (const auto& [node, peer] : peers_) {
-    (*batch.mutable_witnessed_counts())[node] = peer.witnessed_count;
+    (*batch.mutable_observed_counts())[node] = peer.observed_count;
   }
   if (include_addresses || are_addresses_dirty_) copy_addresses(*batch.mutable_addresses());
   are_addresses_dirty_ = are_counts_dirty_ = false;

@@ -13,7 +13,7 @@ class PeerTable {
  public:
   struct Peer {
     std::string address;
-    uint64_t witnessed_count = 0;
+    uint64_t observed_count = 0;
     bool has_answered = false;
     uint32_t leader_count = 0;
     bool is_stopping = false;
@@ -42,9 +42,9 @@ class PeerTable {
   /// Drains the Context's outbox.
   std::vector<pb::RaftEnvelope> take_envelopes(uint32_t leader_count);
 
-  /// Returns whether addresses or witnessed counts await a write. Neither is urgent.
+  /// Returns whether addresses or observed counts await a write. Neither is urgent.
   bool has_unwritten_changes() const { return are_addresses_dirty_ || are_counts_dirty_; }
-  /// A write of witnessed counts alone must not count, or two nodes would never stop writing.
+  /// A write of observed counts alone must not count, or two nodes would never stop writing.
   void start_write(pb::RaftLogBatch& batch, bool is_counted, bool include_addresses);
   /// If `is_idle`, no envelope will follow soon, so the count is announced by itself.
   void finish_write(bool is_idle);

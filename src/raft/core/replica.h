@@ -26,7 +26,7 @@ class Replica {
   void handle_tick(Duration stalled_time, bool is_heartbeat_due);
   /// Sends the appends that calls since the last flush have made possible.
   void flush_appends();
-  /// Makes this replica a stranger to every configuration, because its disk was rolled back.
+  /// Excludes this replica from every configuration, because its disk was rolled back.
   void renew_incarnation();
   /// Makes an empty replica the only voter of a new group.
   void start_new_group();

@@ -5,7 +5,7 @@ namespace exnode::raft {
 void LogReplayer::replay_batch(const pb::RaftLogBatch& batch, LogPosition position) {
   stored_.node = batch.node();
   stored_.sync_count = batch.sync_count();
-  for (const auto& [node, count] : batch.witnessed_counts()) stored_.witnessed_counts[node] = count;
+  for (const auto& [node, count] : batch.observed_counts()) stored_.observed_counts[node] = count;
   for (const auto& [node, address] : batch.addresses()) stored_.addresses[node] = address;
   for (const pb::RaftReplicaUpdate& update : batch.updates()) replay_update(update, position);
 }
@@ -117,8 +117,8 @@ Result<pb::RaftLogBatch> make_recovery_batch(const StoredNode& stored,
   batch.set_node(stored.node);
   batch.set_sync_count(stored.sync_count + 1);
   batch.mutable_addresses()->insert(stored.addresses.begin(), stored.addresses.end());
-  batch.mutable_witnessed_counts()->insert(stored.witnessed_counts.begin(),
-                                           stored.witnessed_counts.end());
+  batch.mutable_observed_counts()->insert(stored.observed_counts.begin(),
+                                          stored.observed_counts.end());
   for (const auto& [group, replica] : stored.replicas) {
     pb::RaftReplicaUpdate& update = *batch.add_updates();
     update.set_group(group);

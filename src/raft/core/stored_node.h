@@ -8,7 +8,7 @@ namespace exnode::raft {
 struct StoredNode {
   NodeId node = 0;
   uint64_t sync_count = 0;
-  std::map<NodeId, uint64_t> witnessed_counts;
+  std::map<NodeId, uint64_t> observed_counts;
   AddressBook addresses;
   std::map<GroupId, StoredReplica> replicas;
 };

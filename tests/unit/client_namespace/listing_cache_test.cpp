@@ -7,7 +7,7 @@
 namespace exnode::client {
 namespace {
 
-using enum ListingCache::Verdict;
+using enum ListingCache::NameState;
 
 class ListingCacheTest : public testing::Test {
  protected:

@@ -30,7 +30,7 @@ class RenewalTest : public testing::Test, public LayoutCluster {
   static constexpr DepotId kDepot = 1;
 };
 
-TEST_F(RenewalTest, FencesAZombieWriterAndReclaimsItsLateBytes) {
+TEST_F(RenewalTest, FencesAnExpiredWriterAndReclaimsItsLateBytes) {
   const InodeId inode = create_file();
   const pb::Segment segment = reserve_segment();
   store_bytes(segment, 10);

@@ -75,7 +75,7 @@ class ModelWriter : public ModelClient {
   /// Appends and syncs `bytes`; returns nothing if some depot fails.
   std::optional<pb::SegmentProgress> append_bytes(const pb::Segment& segment, const Bytes& bytes);
   bool grow_fragment(const pb::Fragment& fragment, uint64_t length);
-  /// Runs `commit` soon or, as a zombie, up to two lease periods after its last heartbeat.
+  /// Runs `commit` soon or, as a paused writer, up to two lease periods after its last heartbeat.
   void delay_commit(ReservationId id, rpc::Task commit);
 
  private:

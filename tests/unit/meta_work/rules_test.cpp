@@ -141,25 +141,25 @@ TEST_F(RulesTest, ShardsRefuseAnUnknownPolicy) {
   EXPECT_EQ(get_inode(file).policy(), kMirror);
 }
 
-pb::TierCensus make_census(const std::vector<int64_t>& times_ns) {
-  pb::TierCensus census;
-  census.set_stored_bytes(100 * times_ns.size());
+pb::TierHistogram make_histogram(const std::vector<int64_t>& times_ns) {
+  pb::TierHistogram histogram;
+  histogram.set_stored_bytes(100 * times_ns.size());
   for (const int64_t time_ns : times_ns) {
-    pb::TierCensus::Bucket& bucket = *census.add_buckets();
+    pb::TierHistogram::Bucket& bucket = *histogram.add_buckets();
     bucket.set_newest_ns(time_ns);
     bucket.set_stored_bytes(100);
   }
-  return census;
+  return histogram;
 }
 
 TEST(EvictionPlanTest, TakesTheColdestBytesOfAllShards) {
-  const std::vector censuses{make_census({50, 30, 10}), make_census({60, 20})};
-  const EvictionPlan first = plan_eviction(censuses, 0, 260);
+  const std::vector histograms{make_histogram({50, 30, 10}), make_histogram({60, 20})};
+  const EvictionPlan first = plan_eviction(histograms, 0, 260);
   EXPECT_EQ(std::tuple(first.cutoff_ns, first.partial_cutoff_ns, first.partial_bytes),
             std::tuple(10, 30, 40));
-  const EvictionPlan second = plan_eviction(censuses, 1, 260);
+  const EvictionPlan second = plan_eviction(histograms, 1, 260);
   EXPECT_EQ(std::pair(second.cutoff_ns, second.partial_bytes), std::pair(20L, 0UL));
-  EXPECT_EQ(plan_eviction(censuses, 0, 500).cutoff_ns, INT64_MIN);
+  EXPECT_EQ(plan_eviction(histograms, 0, 500).cutoff_ns, INT64_MIN);
 }
 
 }  // namespace

@@ -191,28 +191,28 @@ TEST_P(BehaviorTest, EmptyMajorityNeverElectsALeader) {
   EXPECT_EQ(cluster.histories[0].leaders.size(), 1U);
 }
 
-/// The only witness of the lost write restarts too, and answers late.
-TEST_P(BehaviorTest, RolledBackDiskWaitsForItsWitness) {
-  for (const NodeId victim : {1, 2}) {
+/// The only observer of the lost write restarts too, and answers late.
+TEST_P(BehaviorTest, RolledBackDiskWaitsForItsObserver) {
+  for (const NodeId target : {1, 2}) {
     CheckedCluster local(GetParam(), make_options());
     Simulator& nodes = local.simulator;
     nodes.bootstrap(3, {{0, {1, 2, 3}}});
     nodes.run_for(1s);
-    const MemoryLogDevice old_disk = nodes.get_nodes().at(victim).disk;
-    const CheckedCluster::Stores old_stores = local.durable_stores[victim];
+    const MemoryLogDevice old_disk = nodes.get_nodes().at(target).disk;
+    const CheckedCluster::Stores old_stores = local.durable_stores[target];
     nodes.crash_node(3);
     local.propose_command(1, 0);
     nodes.run_for(70ms);
     ASSERT_EQ(local.histories[0].acknowledged_index, 3U);
     for (const NodeId node : {1, 2}) nodes.crash_node(node);
-    nodes.get_nodes().at(victim).disk = old_disk;
-    local.durable_stores[victim] = old_stores;
-    for (const NodeId node : {victim, NodeId{3}}) nodes.start_node(node);
+    nodes.get_nodes().at(target).disk = old_disk;
+    local.durable_stores[target] = old_stores;
+    for (const NodeId node : {target, NodeId{3}}) nodes.start_node(node);
     nodes.run_for(1300ms);
     EXPECT_EQ(nodes.find_lease_holder(0), 0U);
-    nodes.start_node(3 - victim);
+    nodes.start_node(3 - target);
     nodes.run_for(5s);
-    const Replica& replica = nodes.find_driver(victim, 0)->get_replica();
+    const Replica& replica = nodes.find_driver(target, 0)->get_replica();
     EXPECT_NE(replica.get_incarnation(), kInitialIncarnation);
     EXPECT_TRUE(replica.is_own_voter());
   }

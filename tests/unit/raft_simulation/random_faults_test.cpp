@@ -204,23 +204,23 @@ class FaultRun {
     has_destroyed_disk_ = true;
     auto backup = backups_.find(node);
     const bool rolls_back =
-        backup != backups_.end() && has_witness(node, backup->second.sync_count);
+        backup != backups_.end() && has_observer(node, backup->second.sync_count);
     spdlog::info("the disk of node {} is {}", node, rolls_back ? "rolled back" : "emptied");
     crash_node(node, 2s);
     get_node(node).disk = rolls_back ? backup->second.disk : MemoryLogDevice();
     cluster_.durable_stores[node] = rolls_back ? backup->second.stores : CheckedCluster::Stores();
     ++(rolls_back ? rollback_count_ : wipe_count_);
     if (!rolls_back) return;
-    // A rollback whose witnesses are all unreachable counts as two faults.
+    // A rollback whose observers are all unreachable counts as two faults.
     simulator_.conditions = {};
     simulator_.start_node(node);
     simulator_.run_for(300ms);
   }
 
-  bool has_witness(NodeId node, uint64_t sync_count) {
+  bool has_observer(NodeId node, uint64_t sync_count) {
     return std::ranges::any_of(simulator_.get_nodes(), [&](const auto& item) {
       const auto& peers = item.second.engine->get_peer_table().get_peers();
-      return peers.contains(node) && peers.at(node).witnessed_count > sync_count;
+      return peers.contains(node) && peers.at(node).observed_count > sync_count;
     });
   }
 
