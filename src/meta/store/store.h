@@ -1,6 +1,8 @@
 #pragma once
 
+#include <absl/container/inlined_vector.h>
 #include <absl/functional/function_ref.h>
+#include <endian.h>
 #include <google/protobuf/message_lite.h>
 
 #include <cstdint>
@@ -22,20 +24,20 @@ class Key {
   Key(Family family, char table) : family_(family), bytes_(1, table) {}
 
   Key&& add_number(uint64_t number) && {
-    for (int shift = 56; shift >= 0; shift -= 8) bytes_ += static_cast<char>(number >> shift);
-    return std::move(*this);
+    const uint64_t big_endian = htobe64(number);
+    return std::move(*this).add_bytes({reinterpret_cast<const char*>(&big_endian), sizeof number});
   }
   Key&& add_bytes(std::string_view bytes) && {
-    bytes_ += bytes;
+    bytes_.insert(bytes_.end(), bytes.begin(), bytes.end());
     return std::move(*this);
   }
 
   Family get_family() const { return family_; }
-  std::string_view get_bytes() const { return bytes_; }
+  std::string_view get_bytes() const { return {bytes_.data(), bytes_.size()}; }
 
  private:
   Family family_;
-  std::string bytes_;
+  absl::InlinedVector<char, 32> bytes_;  // Three numbers fit without an allocation.
 };
 
 /// Returns the number at `field_index` of a key whose earlier fields are all numbers.

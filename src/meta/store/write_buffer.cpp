@@ -16,6 +16,27 @@ constexpr size_t kBytesPerBucket = 128;
 /// Records that a writer or a scan handles with the index locked.
 constexpr size_t kRecordsPerLock = 32;
 
+/// Linux maps memory above 48 bits only on request.
+constexpr int kAddressBits = 48;
+constexpr uint64_t kAddressMask = (uint64_t{1} << kAddressBits) - 1;
+
+/// Returns the first two numbers of `key`, padded with zeros.
+std::array<uint64_t, 2> load_key_words(std::string_view key) {
+  std::array<uint64_t, 2> words{};
+  std::memcpy(words.data(), key.data() + 1, std::min(key.size() - 1, sizeof(words)));
+  return {be64toh(words[0]), be64toh(words[1])};
+}
+
+/// Keys that differ only in the low 3 bits of a number, as those of neighboring inodes do, get
+/// adjacent buckets, which share a cache line.
+size_t hash_key(std::string_view key) {
+  const auto [first, second] = load_key_words(key);
+  const std::string_view rest = key.substr(std::min(key.size(), 1 + 2 * sizeof(uint64_t)));
+  return absl::HashOf(key.front(), first / 8, second / 8, rest) ^ ((first ^ second) % 8);
+}
+
+uint64_t get_filter_bit(size_t hash) { return uint64_t{1} << (kAddressBits + (hash >> 60)); }
+
 }  // namespace
 
 /// Immutable, and followed by the value's bytes.
@@ -98,10 +119,7 @@ class WriteBuffer::Cursor {
 };
 
 WriteBuffer::IndexEntry::IndexEntry(std::string_view key, const Record* indexed_record)
-    : record(indexed_record) {
-  std::memcpy(key_words.data(), key.data() + 1, std::min(key.size() - 1, sizeof(key_words)));
-  for (uint64_t& word : key_words) word = be64toh(word);
-}
+    : key_words(load_key_words(key)), record(indexed_record) {}
 
 bool WriteBuffer::IndexEntry::operator<(const IndexEntry& other) const {
   if (key_words[0] != other.key_words[0]) return key_words[0] < other.key_words[0];
@@ -113,12 +131,11 @@ bool WriteBuffer::IndexEntry::operator<(const IndexEntry& other) const {
 WriteBuffer::WriteBuffer(size_t expected_bytes)
     : buckets_(std::bit_ceil(expected_bytes / kBytesPerBucket)) {}
 
-std::atomic<WriteBuffer::Record*>& WriteBuffer::get_bucket(std::string_view key) const {
-  return buckets_[absl::Hash<std::string_view>()(key) & (buckets_.size() - 1)];
-}
-
-WriteBuffer::Record* WriteBuffer::find_record(Family family, std::string_view key) const {
-  Record* record = get_bucket(key).load(std::memory_order_acquire);
+WriteBuffer::Record* WriteBuffer::find_record(Family family, std::string_view key,
+                                              size_t hash) const {
+  const uint64_t bucket = get_bucket(hash).load(std::memory_order_acquire);
+  if ((bucket & get_filter_bit(hash)) == 0) return nullptr;
+  auto* record = std::bit_cast<Record*>(bucket & kAddressMask);
   while (record != nullptr && (record->family != family || record->get_key() != key)) {
     record = record->next_in_bucket;
   }
@@ -142,14 +159,18 @@ Header* WriteBuffer::allocate_with_bytes(std::string_view bytes) {
 
 const WriteBuffer::Record* WriteBuffer::add_change(Family family, std::string_view key,
                                                    Value value) {
-  Record* record = find_record(family, key);
+  const size_t hash = hash_key(key);
+  Record* record = find_record(family, key, hash);
   const bool is_new = record == nullptr;
   if (is_new) {
-    std::atomic<Record*>& bucket = get_bucket(key);
     record = allocate_with_bytes<Record>(key);
     record->family = family;
-    record->next_in_bucket = bucket.load(std::memory_order_relaxed);
-    bucket.store(record, std::memory_order_release);
+    const auto address = std::bit_cast<uint64_t>(record);
+    CHECK(address <= kAddressMask);
+    const uint64_t bucket = get_bucket(hash).load(std::memory_order_relaxed);
+    record->next_in_bucket = std::bit_cast<Record*>(bucket & kAddressMask);
+    get_bucket(hash).store((bucket & ~kAddressMask) | get_filter_bit(hash) | address,
+                           std::memory_order_release);
   }
   auto* change = allocate_with_bytes<Change>(value.value_or(""));
   change->previous = record->last_change.load(std::memory_order_relaxed);
@@ -185,7 +206,7 @@ uint64_t WriteBuffer::add_version(const Overlay& overlay) {
 }
 
 std::optional<WriteBuffer::Value> WriteBuffer::find_change(const Key& key, uint64_t version) const {
-  const Record* record = find_record(key.get_family(), key.get_bytes());
+  const Record* record = find_record(key.get_family(), key.get_bytes(), hash_key(key.get_bytes()));
   const Change* change = record == nullptr ? nullptr : record->find_change(version);
   if (change == nullptr) return std::nullopt;
   return std::optional<Value>(std::in_place, change->get_value());

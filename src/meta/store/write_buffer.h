@@ -47,13 +47,15 @@ class WriteBuffer {
     IndexEntry(std::string_view key, const Record* indexed_record);
     bool operator<(const IndexEntry& other) const;
 
-    std::array<uint64_t, 2> key_words{};
+    std::array<uint64_t, 2> key_words;
     const Record* record;  ///< Null precedes all records with these words.
   };
   using Table = std::pair<Family, uint8_t>;
 
-  std::atomic<Record*>& get_bucket(std::string_view key) const;
-  Record* find_record(Family family, std::string_view key) const;
+  std::atomic<uint64_t>& get_bucket(size_t hash) const {
+    return buckets_[hash & (buckets_.size() - 1)];
+  }
+  Record* find_record(Family family, std::string_view key, size_t hash) const;
   /// Returns the record of `key` if it is new.
   const Record* add_change(Family family, std::string_view key, Value value);
   void index_records(std::span<const Record* const> records);
@@ -63,7 +65,9 @@ class WriteBuffer {
 
   std::vector<std::unique_ptr<char[]>> blocks_;
   std::span<char> free_bytes_;  // The end of the last block.
-  mutable std::vector<std::atomic<Record*>> buckets_;
+  /// The address of a chain's first record, below a Bloom filter of the chain's keys, which spares
+  /// most lookups of absent keys a cache miss.
+  mutable std::vector<std::atomic<uint64_t>> buckets_;
   uint64_t version_ = 0;
   size_t memory_bytes_ = 0;
   mutable std::mutex index_mutex_;
