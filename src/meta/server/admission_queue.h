@@ -13,11 +13,14 @@ namespace exnode::meta {
 
 /// Holds background commands back, so that those between proposal and application cost only a
 /// small budget of apply time, which bounds what a foreground command can find ahead of it.
-/// Performs no I/O and is not thread-safe.
+/// Beside foreground commands they are admitted in rounds, one budget each. Rounds start together
+/// on all shards of a host, which thus share a log sync (journal/swap-throughput.md). Performs no
+/// I/O and is not thread-safe.
 template <typename Command>
 class AdmissionQueue {
  public:
-  static constexpr Duration kContendedBudget = 1ms;
+  static constexpr Duration kContendedBudget = 2ms;
+  static constexpr Duration kRoundPeriod = 8ms;
   static constexpr Duration kIdleBudget = 8ms;
   /// The shard counts as contended for this long after a foreground command.
   static constexpr Duration kForegroundWindow = 250ms;
@@ -39,16 +42,18 @@ class AdmissionQueue {
         .push_back({std::move(command), operation, charged_size});
   }
 
-  /// Returns the next command if the budget has room for it, or if none is in flight.
+  /// Returns the next command, if the budget allows.
   std::optional<Admission> admit_command(TimePoint now) {
     const bool is_migration_due = admitted_count_ % kMigrationInterval == kMigrationInterval - 1;
     auto& queue =
         repair_.empty() || (is_migration_due && !migration_.empty()) ? migration_ : repair_;
     if (queue.empty()) return std::nullopt;
-    const Duration budget = now < contended_until_ ? kContendedBudget : kIdleBudget;
+    const bool is_contended = now < contended_until_;
+    if (admitted_cost_ >= (is_contended ? kContendedBudget : kIdleBudget)) return std::nullopt;
+    if (is_contended && round_credit_ <= Duration::zero()) return std::nullopt;
     const auto estimate = costs_.find(queue.front().operation);
     const Duration cost = estimate == costs_.end() ? kContendedBudget : estimate->second;
-    if (admitted_cost_ > Duration::zero() && admitted_cost_ + cost > budget) return std::nullopt;
+    if (is_contended) round_credit_ -= cost;
     admitted_cost_ += cost;
     ++admitted_count_;
     queued_bytes_ -= queue.front().size;
@@ -56,6 +61,15 @@ class AdmissionQueue {
     queue.pop_front();
     return admission;
   }
+
+  /// Returns when start_round() is due, if a command waits for it.
+  std::optional<TimePoint> get_next_round_time(TimePoint now) const {
+    if (queued_bytes_ == 0 || now >= contended_until_) return std::nullopt;
+    return now - now.time_since_epoch() % kRoundPeriod + kRoundPeriod;
+  }
+  /// Following rounds repay an overdraft, which bounds the share of apply time.
+  void start_round() { round_credit_ += kContendedBudget; }
+  void finish_round() { round_credit_ = std::min(round_credit_, Duration::zero()); }
 
   void release_cost(Duration cost) { admitted_cost_ -= cost; }
   void record_foreground_command(TimePoint now) { contended_until_ = now + kForegroundWindow; }
@@ -89,6 +103,7 @@ class AdmissionQueue {
   size_t queued_bytes_ = 0;
   uint64_t admitted_count_ = 0;
   Duration admitted_cost_{};
+  Duration round_credit_{};
   TimePoint contended_until_;
   absl::flat_hash_map<uint32_t, Duration> costs_;
 };

@@ -81,6 +81,7 @@ class MetaNode final : public Daemon {
     client_ =
         client::create_meta_client(config_.meta_addresses, runtime_, credentials_, context_.maps);
     context_.client = client_.get();
+    context_.runtime = &runtime_;
     const std::string& advertised_address =
         config_.advertised_address.empty() ? config_.listen_address : config_.advertised_address;
     host_ = TRY(raft::Host::open({.node_id = config_.node_id,

@@ -7,6 +7,7 @@
 #include "meta/server/worker_pool.h"
 #include "proto/meta.pb.h"
 #include "rpc/error_conversion.h"
+#include "rpc/runtime.h"
 
 namespace exnode::meta {
 
@@ -17,6 +18,7 @@ struct NodeContext {
   std::shared_ptr<client::MapCache> maps = std::make_shared<client::MapCache>();
   ActiveClock active_clock;
   client::MetaClient* client = nullptr;
+  rpc::Runtime* runtime = nullptr;
   /// Called with the term when a replica starts to serve as leader, and with 0 when it stops.
   std::function<void(ShardId, uint64_t)> announce_leadership;
 };

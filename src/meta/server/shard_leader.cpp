@@ -318,6 +318,7 @@ void ShardLeader::admit_commands(TimePoint now) {
     admission->command->admitted_cost = admission->cost;
     admitted_commands_.push_back(std::move(admission->command));
   }
+  schedule_round(now);
   if (admitted_commands_.empty() || std::exchange(is_proposing_, true)) return;
   // One thread at a time proposes them, outside the lock, which keeps their order.
   mutex_.defer([this] {
@@ -327,6 +328,20 @@ void ShardLeader::admit_commands(TimePoint now) {
       lock.unlock();
       for (CommandPointer& command : commands) propose_command(std::move(command));
     }
+  });
+}
+
+void ShardLeader::schedule_round(TimePoint now) {
+  const auto round_time = background_commands_.get_next_round_time(now);
+  if (!round_time || std::exchange(is_round_scheduled_, true)) return;
+  node_.runtime->post_after(*round_time - now, [weak = weak_from_this()] {
+    const auto self = weak.lock();
+    if (!self) return;
+    const std::lock_guard lock(self->mutex_);
+    self->is_round_scheduled_ = false;
+    self->background_commands_.start_round();
+    self->admit_commands(Clock::now());
+    self->background_commands_.finish_round();
   });
 }
 

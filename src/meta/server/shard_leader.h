@@ -76,6 +76,7 @@ class ShardLeader : public std::enable_shared_from_this<ShardLeader> {
 
   // These require the mutex.
   void admit_commands(TimePoint now);
+  void schedule_round(TimePoint now);
   void track_sessions(const std::vector<std::any>& events);
   void finish_command(AppliedCommand& applied, TimePoint now);
   void send_reply(CommandPointer command, CommandReply reply, uint64_t index,
@@ -111,6 +112,7 @@ class ShardLeader : public std::enable_shared_from_this<ShardLeader> {
   AdmissionQueue<CommandPointer> background_commands_;
   std::vector<CommandPointer> admitted_commands_;
   bool is_proposing_ = false;
+  bool is_round_scheduled_ = false;
   /// Callers whose reply is deferred, by session and slot.
   std::map<std::pair<SessionId, uint64_t>, CommandPointer> deferred_commands_;
   TimePoint next_service_tick_time_;

@@ -25,10 +25,40 @@ TEST(AdmissionQueueTest, ForegroundLoadShrinksBudgetButNeverToZero) {
     queue.push_command(command, pb::PRIORITY_MIGRATION, kOperation, 1);
   }
   queue.record_foreground_command(kNow);
+  queue.start_round();
   EXPECT_EQ(admit_commands(queue, kNow), std::vector{0});
   queue.release_cost(Queue::kContendedBudget * 2);
   EXPECT_EQ(admit_commands(queue, kNow + Queue::kForegroundWindow).size(),
             Queue::kIdleBudget / (Queue::kContendedBudget * 2));
+}
+
+/// Runs a round whose commands of `cost` are applied at once, and returns their number.
+size_t run_round(Queue& queue, Duration cost) {
+  queue.start_round();
+  const size_t count = admit_commands(queue, kNow).size();
+  queue.finish_round();
+  queue.release_cost(count * cost);
+  return count;
+}
+
+TEST(AdmissionQueueTest, RoundsBoundTheShareOfApplyTimeUnderForegroundLoad) {
+  constexpr int kRoundCount = 12;
+  for (const Duration cost : {Queue::kContendedBudget / 4, Queue::kContendedBudget * 3}) {
+    Queue queue;
+    queue.record_cost(kOperation, cost);
+    queue.record_foreground_command(kNow);
+    EXPECT_EQ(queue.get_next_round_time(kNow), std::nullopt);
+    EXPECT_EQ(run_round(queue, cost), 0);
+    for (int command = 0; command < 100; ++command) {
+      queue.push_command(command, pb::PRIORITY_MIGRATION, kOperation, 1);
+    }
+    EXPECT_TRUE(admit_commands(queue, kNow).empty());
+    EXPECT_EQ(queue.get_next_round_time(kNow + 1us), kNow + Queue::kRoundPeriod);
+
+    size_t admitted_count = 0;
+    for (int round = 0; round < kRoundCount; ++round) admitted_count += run_round(queue, cost);
+    EXPECT_EQ(admitted_count * cost, kRoundCount * Queue::kContendedBudget);
+  }
 }
 
 TEST(AdmissionQueueTest, RepairGoesFirstWithoutStarvingMigration) {

@@ -159,6 +159,7 @@ void MetaProcess::start(const std::vector<std::string>& meta_addresses) {
   client_ =
       client::create_meta_client(meta_addresses, runtime_, process_.credentials, context_.maps);
   context_.client = client_.get();
+  context_.runtime = &runtime_;
   timer_ = runtime_.start_periodic_timer(50ms, [this] {
     context_.active_clock.get_time();
     replicas_.tick();
