@@ -122,6 +122,7 @@ void Connection::wait_until_readable(void (Connection::*handler)()) {
 void Connection::start_handshake(FileDescriptor socket, const Credentials& credentials,
                                  bool is_server, bool allows_plaintext) {
   is_server_ = is_server;
+  if (!is_server) decoder_.enable_page_population();
   allows_plaintext_ = allows_plaintext;
   if (attach_transport(std::make_shared<Transport>(std::move(socket), credentials, is_server))) {
     continue_handshake();

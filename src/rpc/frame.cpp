@@ -1,5 +1,7 @@
 #include "rpc/frame.h"
 
+#include <sys/mman.h>
+
 #include <cstring>
 
 #include "rpc/method.h"
@@ -74,6 +76,9 @@ Result<std::optional<IncomingFrame>> FrameDecoder::decode(std::string_view& inpu
     }
     message_ = Buffer::allocate(header.message_size);
     payload_ = Buffer::allocate(header.payload_size);
+    if (populates_pages_ && payload_.has_own_pages()) {
+      madvise(payload_.data(), payload_.size(), MADV_POPULATE_WRITE);
+    }
   }
   while (!get_missing_bytes().empty()) {
     if (input.empty()) return std::nullopt;

@@ -71,6 +71,9 @@ class FrameDecoder {
   /// caller may fill it directly and then call advance().
   std::span<char> get_missing_bytes() const;
   void advance(size_t size) { body_offset_ += size; }
+  /// Maps the pages of each large payload with one call instead of a fault for each. Only for a
+  /// client, since it lets the peer claim memory by announcing a payload.
+  void enable_page_population() { populates_pages_ = true; }
 
  private:
   std::array<char, sizeof(FrameHeader)> header_bytes_{};
@@ -78,6 +81,7 @@ class FrameDecoder {
   Buffer message_;
   Buffer payload_;
   size_t body_offset_ = 0;
+  bool populates_pages_ = false;
 };
 
 }  // namespace exnode::rpc
