@@ -58,16 +58,14 @@ Status check_certificate_name(const DaemonConfig& config) {
 Result<std::unique_ptr<Daemon>> start_with_retries(const DaemonStarter& start,
                                                    const sigset_t& stop_signals,
                                                    int ready_descriptor) {
-  for (std::string last_message;;) {
+  while (true) {
     auto daemon = start();
     if (daemon || daemon.error().code != ErrorCode::kTimeout) return daemon;
     // The reader of the pipe was interrupted, and does not expect a later start.
     if (pollfd pipe{.fd = ready_descriptor}; poll(&pipe, 1, 0) == 1) return daemon;
     if (const timespec no_wait{}; sigtimedwait(&stop_signals, nullptr, &no_wait) > 0)
       return nullptr;
-    if (std::exchange(last_message, daemon.error().message) != daemon.error().message) {
-      spdlog::warn("waiting for the cluster: {}", last_message);
-    }
+    spdlog::warn("waiting for the cluster: {}", daemon.error());
   }
 }
 
