@@ -42,9 +42,6 @@ def restart_cold(cluster: Cluster) -> float:
 def measure_reads(cluster: Cluster, rate: float) -> None:
     restart_cold(cluster)
     with MetadataLoad(get_config_path(cluster, "mount0"), 16) as load:
-        store_bytes = sum(path.stat().st_size for path in list_store_files(cluster))
-        print_result("size", file_count=load.file_count,
-                     bytes_per_file=store_bytes / load.file_count)
         load.run_command("visit", rate=rate, seconds=2, write_fraction=1, is_uniform=True)
         print_result("restart_after_kill", seconds=restart_cold(cluster))
         node = cluster.list_processes(name="meta0")
@@ -54,6 +51,9 @@ def measure_reads(cluster: Cluster, rate: float) -> None:
         start_cpu_seconds = get_cpu_seconds(node)
         print_result("scan", **load.run_command("scan"), node_mb=get_private_megabytes(node),
                      node_cpu_seconds=get_cpu_seconds(node) - start_cpu_seconds)
+    cluster.kill_processes(node)  # Otherwise a compaction could delete a listed file.
+    store_bytes = sum(path.stat().st_size for path in list_store_files(cluster))
+    print_result("size", file_count=load.file_count, bytes_per_file=store_bytes / load.file_count)
 
 
 def measure_rebuild(cluster: Cluster) -> None:
