@@ -23,6 +23,7 @@ ROWS = [
     ("Hot file's time against an idle file's", "hot.ratio_to_idle_file", "1.5"),
     ("  against that on an idle cluster", "hot.ratio_to_idle_cluster", ""),
     ("Small files per second", "small.mirror_to_capacity.files_per_s", "50000"),
+    ("  percent of the disk's limit", "small.percent_of_disk", ""),
     ("Swaps per second", "swaps.unlimited.files_per_s", "100000"),
     ("  under jobs, with a limit", "swaps.limited.files_per_s", "50000"),
     ("  worst p99 against idle", "swaps.limited.worst_p99_ratio", "1.25"),

@@ -4,6 +4,7 @@ import argparse
 import json
 import os
 import re
+import shutil
 import subprocess
 import tempfile
 import time
@@ -88,11 +89,15 @@ def measure_disk_limit(directory: Path) -> float:
         return round(1 / (1.5 / run_fio("write") + 1 / run_fio("read")), 1)
 
 
-def measure_large_files(arguments: Arguments) -> Json:
+def measure_on_disk(arguments: Arguments, file_count: int, total_bytes: int) -> Json:
     limit = measure_disk_limit(arguments.directory)
-    result = measure_transitions(arguments, arguments.directory, 8, arguments.mebibytes << 20)
+    result = measure_transitions(arguments, arguments.directory, file_count, total_bytes)
     return {**result, "disk_limit_mb_per_s": limit,
             "percent_of_disk": round(100 * result["mirror_to_capacity"]["mb_per_s"] / limit)}
+
+
+def measure_large_files(arguments: Arguments) -> Json:
+    return measure_on_disk(arguments, 8, arguments.mebibytes << 20)
 
 
 def measure_tmpfs(arguments: Arguments) -> Json:
@@ -109,8 +114,7 @@ def measure_throttled_tiers(arguments: Arguments) -> Json:
 
 
 def measure_small_files(arguments: Arguments) -> Json:
-    return measure_transitions(arguments, arguments.directory, arguments.small_files,
-                               arguments.small_files << 14)
+    return measure_on_disk(arguments, arguments.small_files, arguments.small_files << 14)
 
 
 def record_idle_latencies(cluster: Cluster, workload: Workload, label: str, seconds: float) -> None:
@@ -221,6 +225,23 @@ def measure_hot_file(arguments: Arguments) -> Json:
             "ratio_to_idle_cluster": round(seconds["hot"] / seconds["alone"], 2)}
 
 
+@contextmanager
+def store_on_tmpfs(cluster: Cluster, tmpfs: Path) -> Iterator[None]:
+    """Keep the daemons' data on `tmpfs` meanwhile, which writes tiny files three times faster."""
+    data_directory = cluster.directory / "data"
+    with tempfile.TemporaryDirectory(prefix="exnode-bench-", dir=tmpfs) as path:
+        cluster.stop()
+        moved_directory = shutil.move(data_directory, path)
+        data_directory.symlink_to(moved_directory)
+        cluster.start()
+        yield
+        cluster.stop()
+        data_directory.unlink()
+        shutil.move(moved_directory, data_directory)
+    os.sync()
+    cluster.start()
+
+
 def measure_swaps(arguments: Arguments) -> Json:
     """Migrate tiny files back and forth. Each swap also costs a policy stamp and a task."""
     def migrate_repeatedly(seconds: float, *options: object) -> Json:
@@ -238,8 +259,9 @@ def measure_swaps(arguments: Arguments) -> Json:
 
     policies = ["archive", "capacity"]
     with (start_cluster(arguments, arguments.directory) as cluster,
-          write_data_set(cluster, arguments.swap_files,
-                         arguments.swap_files * SWAP_FILE_BYTES) as workload):
+          Workload([mount / "data" for mount in cluster.mounts]) as workload):
+        with store_on_tmpfs(cluster, arguments.tmpfs):
+            workload.write_files(arguments.swap_files, arguments.swap_files * SWAP_FILE_BYTES)
         unlimited = migrate_repeatedly(arguments.swap_seconds)
         workload.start_jobs(METADATA_RATES)
         record_idle_period("before")
@@ -248,6 +270,7 @@ def measure_swaps(arguments: Arguments) -> Json:
                                      f"{SWAP_RATE_LIMIT * SWAP_FILE_BYTES}B/s")
         record_idle_period("after")
         latencies = workload.stop_jobs()
+        workload.verify_files()
     comparison = compare_latencies(latencies["migration"], latencies["before"], latencies["after"])
     return {"unlimited": unlimited, "limited": {**limited, **comparison}}
 
