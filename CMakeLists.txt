@@ -12,6 +12,8 @@ add_link_options(-fuse-ld=mold)
 if(EXNODE_SANITIZERS)
   add_compile_options(-fsanitize=${EXNODE_SANITIZERS} -fno-sanitize-recover=all)
   add_link_options(-fsanitize=${EXNODE_SANITIZERS})
+  # Relocating UBSan's source locations would cost every process over 100 MB and 0.2 s.
+  string(APPEND CMAKE_EXE_LINKER_FLAGS " -no-pie")
 endif()
 if(EXNODE_SANITIZERS MATCHES thread)
   add_compile_options(-include ${PROJECT_SOURCE_DIR}/cmake/protobuf_layout.h)
