@@ -23,7 +23,6 @@ constexpr Duration kMinScoredDuration = 5us;
 constexpr int kMinPollingScore = 8;
 constexpr int kMaxScore = 24;
 constexpr int kLongWaitPenalty = 6;
-/// With fewer cores, polling would take those that applications need.
 constexpr int kMinCoreCount = 8;
 constexpr Duration kLoadSampleInterval = 2ms;
 
@@ -63,6 +62,8 @@ int read_runnable_count() {
 }  // namespace
 
 void enable_polling() { is_polling_enabled = true; }
+
+bool has_cores_for_polling() { return get_core_count() >= kMinCoreCount; }
 
 bool has_idle_cores() {
   static const int core_count = get_core_count();

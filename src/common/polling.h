@@ -11,8 +11,9 @@ namespace exnode {
 /// Lets the calling thread poll in an AdaptiveWait. For threads that serve foreground requests.
 void enable_polling();
 
-/// Returns whether the process has 8 cores or more, and a quarter of that number were recently
-/// idle.
+/// Returns whether the process has 8 cores or more. With fewer, applications need them.
+bool has_cores_for_polling();
+/// As above, and requires that a quarter of that number were recently idle.
 bool has_idle_cores();
 
 /// Lengthens this process's polling for a moment. An application's next synchronous request follows

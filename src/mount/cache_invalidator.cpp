@@ -34,7 +34,7 @@ CacheInvalidator::CacheInvalidator(fuse_session* session, client::NamespaceClien
       stop_token_(std::move(stop_token)),
       page_revocations_(tasks_, std::bind_front(&PageCache::drop_pages, &pages),
                         std::bind_front(&CacheInvalidator::synchronize_attributes, this)),
-      tasks_(kMaxInvalidationThreads),
+      tasks_(kMaxInvalidationThreads, "invalidate"),
       check_timer_(timers.start_periodic_timer(kCheckInterval, [this] { check_open_files(); })) {}
 
 void CacheInvalidator::stop() {

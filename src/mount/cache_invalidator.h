@@ -6,11 +6,11 @@
 #include <mutex>
 
 #include "client/namespace/namespace_client.h"
+#include "common/task_pool.h"
 #include "mount/inode_synchronizer.h"
 #include "mount/kernel_timeouts.h"
 #include "mount/page_cache.h"
 #include "mount/page_revocations.h"
-#include "mount/task_pool.h"
 #include "rpc/runtime.h"
 
 namespace exnode::mount {

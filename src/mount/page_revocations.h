@@ -8,7 +8,7 @@
 #include <vector>
 
 #include "common/ids.h"
-#include "mount/task_pool.h"
+#include "common/task_pool.h"
 
 namespace exnode::mount {
 

@@ -30,7 +30,7 @@ struct Completion {
 SelfClient::SelfClient(const std::filesystem::path& mount_point)
     : mount_point_(std::filesystem::absolute(mount_point)),
       index_name_(fmt::format(".exnode-index-{:x}", generate_random_id())),
-      threads_(kMaxThreadCount) {}
+      threads_(kMaxThreadCount, "self-client") {}
 
 bool SelfClient::is_own_thread(pid_t thread) {
   const std::shared_lock lock(mutex_);

@@ -8,8 +8,8 @@
 #include <string>
 #include <vector>
 
+#include "common/task_pool.h"
 #include "mount/kernel_inodes.h"
-#include "mount/task_pool.h"
 
 namespace exnode::mount {
 

@@ -2,7 +2,6 @@
 
 #include <fcntl.h>
 #include <poll.h>
-#include <sched.h>
 #include <sys/eventfd.h>
 
 #include <array>
@@ -12,6 +11,7 @@
 namespace exnode::mount {
 namespace {
 
+constexpr Duration kSpinDuration = 100us;
 /// With two, the thread that takes a request need not wake another.
 constexpr int kMaxSpinningReceivers = 2;
 /// While cores are idle, this many times more receivers spin, each this many times longer.
@@ -19,19 +19,12 @@ constexpr int kIdleMachineSpinFactor = 2;
 /// How long a parked thread keeps its request buffer of over 1 MiB.
 constexpr Duration kBufferRetention = 10s;
 
-/// On a small machine, spinning would take the core that the application needs.
-Duration choose_spin_duration() {
-  cpu_set_t cores;
-  CHECK(sched_getaffinity(0, sizeof cores, &cores) == 0);
-  return CPU_COUNT(&cores) >= 8 ? 100us : 0us;
-}
-
 }  // namespace
 
 WorkerPool::WorkerPool(fuse_session* session, std::function<void()> on_disconnect)
     : session_(session),
       on_disconnect_(std::move(on_disconnect)),
-      spin_duration_(choose_spin_duration()),
+      spin_duration_(has_cores_for_polling() ? kSpinDuration : 0us),
       stop_event_(eventfd(0, EFD_CLOEXEC)) {
   const int device = fuse_session_fd(session_);
   CHECK(stop_event_.get() >= 0);

@@ -1,21 +1,14 @@
 #pragma once
 
 #include "meta/cluster/module.h"
-#include "meta/layout/module.h"
-#include "meta/namespace/module.h"
-#include "meta/rules/module.h"
+#include "meta/server/file_system_modules.h"
 #include "meta/shard.h"
-#include "meta/work/module.h"
 
 namespace exnode::meta {
 
 /// Returns the modules of a real metadata node, but for the sessions, which TestShards adds.
 inline Registry make_module_registry() {
-  Registry registry;
-  register_namespace(registry);
-  register_layout(registry);
-  register_work(registry);
-  register_rules(registry);
+  Registry registry = make_file_system_modules();
   register_cluster(registry);
   return registry;
 }

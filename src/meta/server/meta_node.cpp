@@ -8,6 +8,7 @@
 #include "meta/cluster/meta_node_monitor.h"
 #include "meta/cluster/module.h"
 #include "meta/cluster/shard_placement.h"
+#include "meta/server/file_system_modules.h"
 #include "meta/server/map_file.h"
 #include "meta/server/map_follower.h"
 #include "meta/server/request_handler.h"
@@ -187,6 +188,10 @@ Status format_meta_node(const MetaConfig& config, const pb::ClusterMap& initial_
   const FileDescriptor directory_lock = TRY(lock_data_directory(config.data_dir));
   TRY(raft::Host::bootstrap(config.data_dir / kRaftDirectory, config.node_id, peers, groups));
   return save_map_file(config.data_dir / kMapFileName, config.node_id, map);
+}
+
+Result<std::unique_ptr<Daemon>> start_meta_node(const MetaConfig& config) {
+  return start_meta_node(config, make_file_system_modules());
 }
 
 Result<std::unique_ptr<Daemon>> start_meta_node(const MetaConfig& config, Registry registry) {

@@ -196,7 +196,7 @@ class NodeHost final : public Host {
   std::map<GroupId, TimePoint> next_join_times_;
   mutable std::mutex groups_mutex_;
   std::map<GroupId, std::shared_ptr<HostedGroup>> groups_;
-  Worker joiner_{"raft-join"};
+  TaskPool joiner_{1, "raft-join"};
 };
 
 }  // namespace

@@ -1,8 +1,8 @@
 #pragma once
 
 #include "common/file.h"
+#include "common/task_pool.h"
 #include "raft/host/engine_runner.h"
-#include "raft/host/worker.h"
 
 namespace exnode::raft {
 
@@ -44,8 +44,8 @@ class SnapshotTransfer {
   const std::filesystem::path directory_;
   std::atomic<bool> is_stopped_ = false;
   std::map<GroupId, Reception> receptions_;  ///< Belongs to receiver_.
-  Worker sender_{"raft-snap-send"};
-  Worker receiver_{"raft-snap-recv"};
+  TaskPool sender_{1, "raft-snap-send"};
+  TaskPool receiver_{1, "raft-snap-recv"};
 };
 
 /// Deletes `directory` recursively; a failure is only logged.

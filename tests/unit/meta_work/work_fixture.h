@@ -9,13 +9,10 @@
 #include "common/buffer.h"
 #include "exnode/policy.h"
 #include "meta/layout/exnode_table.h"
-#include "meta/layout/module.h"
 #include "meta/layout/segment_table.h"
 #include "meta/namespace/inode_table.h"
-#include "meta/namespace/module.h"
-#include "meta/rules/module.h"
+#include "meta/server/file_system_modules.h"
 #include "meta/work/job_table.h"
-#include "meta/work/module.h"
 #include "support/test_shards.h"
 
 namespace exnode::meta {
@@ -28,15 +25,6 @@ inline constexpr PolicyId kArchive = 3;
 class WorkTest : public testing::Test {
  protected:
   static constexpr uint32_t kShardCount = 3;
-
-  static Registry make_registry() {
-    Registry registry;
-    register_namespace(registry);
-    register_layout(registry);
-    register_work(registry);
-    register_rules(registry);
-    return registry;
-  }
 
   WorkTest() {
     for (ShardId shard = 0; shard < kShardCount; ++shard) {
@@ -285,7 +273,7 @@ class WorkTest : public testing::Test {
     std::optional<pb::Claim> claim;
   };
   std::array<PollSlot, kShardCount> poll_slots_;
-  TestShards shards_{make_registry(), make_test_map(kShardCount)};
+  TestShards shards_{make_file_system_modules(), make_test_map(kShardCount)};
   std::vector<SessionId> sessions_;
   uint64_t copied_bytes_ = 0;
 };

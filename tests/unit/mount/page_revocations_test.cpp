@@ -28,7 +28,7 @@ class PageRevocationsTest : public testing::Test {
   std::latch page_lock{1};
   Ranges dropped_ranges;
   std::vector<InodeId> finished_inodes;
-  TaskPool tasks{8};
+  TaskPool tasks{8, "test"};
   PageRevocations revocations{tasks,
                               [this](InodeId, uint64_t offset, uint64_t length) {
                                 dropped_ranges.emplace_back(offset, length);

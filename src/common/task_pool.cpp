@@ -1,6 +1,6 @@
-#include "mount/task_pool.h"
+#include "common/task_pool.h"
 
-namespace exnode::mount {
+namespace exnode {
 
 void TaskPool::post(Task task) {
   const std::lock_guard lock(mutex_);
@@ -22,7 +22,7 @@ void TaskPool::stop() {
 }
 
 void TaskPool::run() {
-  pthread_setname_np(pthread_self(), "invalidate");
+  pthread_setname_np(pthread_self(), thread_name_);
   std::unique_lock lock(mutex_);
   while (true) {
     ++idle_count_;
@@ -39,4 +39,4 @@ void TaskPool::run() {
   }
 }
 
-}  // namespace exnode::mount
+}  // namespace exnode

@@ -7,14 +7,16 @@
 #include <thread>
 #include <vector>
 
-namespace exnode::mount {
+namespace exnode {
 
-/// Runs tasks that may block, and adds a thread, up to a limit, whenever none is idle.
+/// Runs tasks that may block, and adds a thread, up to a limit, whenever none is idle. Tasks
+/// start in the order of posting. Thread-safe.
 class TaskPool {
  public:
   using Task = std::move_only_function<void()>;
 
-  explicit TaskPool(size_t max_thread_count) : max_thread_count_(max_thread_count) {}
+  TaskPool(size_t max_thread_count, const char* thread_name)
+      : max_thread_count_(max_thread_count), thread_name_(thread_name) {}
   ~TaskPool() { stop(); }
 
   void post(Task task);
@@ -25,6 +27,7 @@ class TaskPool {
   void run();
 
   const size_t max_thread_count_;
+  const char* const thread_name_;
   std::mutex mutex_;
   std::condition_variable task_posted_;
   std::deque<Task> tasks_;
@@ -33,4 +36,4 @@ class TaskPool {
   bool is_stopped_ = false;
 };
 
-}  // namespace exnode::mount
+}  // namespace exnode
