@@ -28,7 +28,8 @@ class Key {
     return std::move(*this).add_bytes({reinterpret_cast<const char*>(&big_endian), sizeof number});
   }
   Key&& add_bytes(std::string_view bytes) && {
-    bytes_.insert(bytes_.end(), bytes.begin(), bytes.end());
+    bytes_.resize(bytes_.size() + bytes.size());
+    bytes.copy(bytes_.end() - bytes.size(), bytes.size());
     return std::move(*this);
   }
 
