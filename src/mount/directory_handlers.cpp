@@ -99,8 +99,8 @@ Result<std::span<const pb::DirectoryEntry* const>> get_entries(Request& request,
 }
 
 template <bool kHasAttributes>
-Status handle_readdir(Request& request, fuse_ino_t inode, size_t size, off_t offset,
-                      fuse_file_info* info) {
+Status send_listing(Request& request, fuse_ino_t inode, size_t size, off_t offset,
+                    fuse_file_info* info) {
   auto& directory = get_handle<OpenDirectory>(info);
   std::unique_lock lock(directory.mutex);
   ListingWriter writer(request, inode, size, kHasAttributes);
@@ -122,6 +122,15 @@ Status handle_readdir(Request& request, fuse_ino_t inode, size_t size, off_t off
   lock.unlock();  // The handle may be released as soon as the reply is sent.
   writer.send_reply();
   return {};
+}
+
+template <bool kHasAttributes>
+Status handle_readdir(Request& request, fuse_ino_t inode, size_t size, off_t offset,
+                      fuse_file_info* info) {
+  Status status = send_listing<kHasAttributes>(request, inode, size, offset, info);
+  // Linux reports a removed directory so, and the C library then ends the listing.
+  if (!status && status.error().posix_errno == ESTALE) return make_posix_error(ENOENT);
+  return status;
 }
 
 void close_directory(MountState& mount, InodeId inode, const fuse_file_info& info) {

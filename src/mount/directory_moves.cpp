@@ -59,8 +59,9 @@ void DirectoryMoves::finish_move(pid_t thread, const NodeEntry& entry,
 }
 
 void DirectoryMoves::probe_move(InodeId directory, const std::stop_token& stop_token) {
-  if (!nodes_.is_moving(directory)) return;
-  nodes_.finish_move(directory, synchronizer_.walk_to_directory(directory, stop_token));
+  const auto number = nodes_.find_move(directory);
+  if (!number) return;
+  nodes_.finish_move(directory, *number, synchronizer_.walk_to_directory(directory, stop_token));
 }
 
 }  // namespace exnode::mount

@@ -1,6 +1,7 @@
 #include "mount/directory_nodes.h"
 
 #include <algorithm>
+#include <utility>
 
 namespace exnode::mount {
 namespace {
@@ -22,7 +23,9 @@ DirectoryNodes::Choice DirectoryNodes::acquire_node(InodeId directory, const Nod
   if (is_new && is_further_node(choice.node)) ++further_node_count_;
   ++node->second.reference_count;
   if (choice.is_moving) {
-    node->second.state = lookup == Lookup::kProbe ? State::kProbed : State::kMoving;
+    if (node->second.state != State::kMoving) node->second.move_number = ++last_sequence_;
+    node->second.state = State::kMoving;
+    if (lookup == Lookup::kProbe) node->second.probed_move_number = node->second.move_number;
   }
   auto& [nodes, activation_time] = directories_[directory];
   if (nodes.empty() || nodes.back() != choice.node) {
@@ -41,9 +44,9 @@ DirectoryNodes::Choice DirectoryNodes::choose_node(InodeId directory, NodeId par
   if (const auto node = find_node(known->second, parent)) return {*node};
   const NodeId current = known->second.nodes.back();
   const Node& node = nodes_.at(current);
-  const bool is_possible = node.state == State::kAtEntry
+  const bool is_possible = node.state == State::kAtEntry || node.state == State::kDisplaced
                                ? can_move(current, parent)
-                               : node.state != State::kUnknown && node.entry.parent == parent;
+                               : node.state == State::kMoving && node.entry.parent == parent;
   if (lookup != Lookup::kFinal && is_possible) return {current, true};
   return {make_id(kFurtherNodeShard, ++last_sequence_)};
 }
@@ -77,12 +80,19 @@ void DirectoryNodes::set_entry(NodeId node, const NodeEntry& entry) {
     erase_entry(node);
     moved.entry = entry;
   }
-  entries_[entry] = node;
+  const NodeId previous_node = std::exchange(entries_[entry], node);
+  if (previous_node != 0 && previous_node != node) displace_node(previous_node);
   for (const NodeId other_id : directories_.at(moved.inode).nodes) {
     Node& other = nodes_.at(other_id);
     const bool is_replaced = other.state != State::kAtEntry || other.entry.parent == entry.parent;
     if (other_id != node && is_replaced) other.state = State::kUnknown;
   }
+}
+
+void DirectoryNodes::displace_node(NodeId node) {
+  State& state = nodes_.at(node).state;
+  state =
+      state == State::kAtEntry || state == State::kDisplaced ? State::kDisplaced : State::kUnknown;
 }
 
 void DirectoryNodes::erase_entry(NodeId node) {
@@ -110,21 +120,23 @@ bool DirectoryNodes::is_in_parent(InodeId directory, NodeId parent) {
   return known == directories_.end() || find_node(known->second, parent);
 }
 
-bool DirectoryNodes::is_moving(InodeId directory) {
+std::optional<uint64_t> DirectoryNodes::find_move(InodeId directory) {
   const std::lock_guard lock(mutex_);
   const auto known = directories_.find(directory);
-  if (known == directories_.end()) return false;
-  const State state = nodes_.at(known->second.nodes.back()).state;
-  return state == State::kMoving || state == State::kProbed;
+  if (known == directories_.end()) return std::nullopt;
+  const Node& node = nodes_.at(known->second.nodes.back());
+  return node.state == State::kMoving ? std::optional(node.move_number) : std::nullopt;
 }
 
-void DirectoryNodes::finish_move(InodeId directory, bool is_found) {
+void DirectoryNodes::finish_move(InodeId directory, uint64_t move_number, bool is_found) {
   const std::lock_guard lock(mutex_);
   const auto known = directories_.find(directory);
   if (known == directories_.end()) return;
-  State& state = nodes_.at(known->second.nodes.back()).state;
-  if (state == State::kAtEntry) return;
-  state = state == State::kProbed && is_found ? State::kAtEntry : State::kUnknown;
+  Node& node = nodes_.at(known->second.nodes.back());
+  if (node.state != State::kMoving || node.move_number != move_number) return;
+  // A walk without a probe has used a cached entry at another name.
+  node.state =
+      is_found && node.probed_move_number == move_number ? State::kAtEntry : State::kUnknown;
 }
 
 void DirectoryNodes::record_rename(const NodeEntry& source, const NodeEntry& target,
@@ -132,14 +144,18 @@ void DirectoryNodes::record_rename(const NodeEntry& source, const NodeEntry& tar
   const std::lock_guard lock(mutex_);
   const auto source_node = entries_.extract(source);
   const auto target_node = entries_.extract(target);
-  const auto move_node = [&](NodeId id, InodeId expected_inode, const NodeEntry& entry) {
-    // After another mount's change, the kernel may have renamed this node or a later file.
-    Node& node = nodes_.at(id);
-    if (node.inode != expected_inode) node.state = State::kUnknown;
-    if (node.state != State::kUnknown) set_entry(id, entry);
+  const auto move_node = [&](const auto& renamed, InodeId inode, const NodeEntry& from,
+                             const NodeEntry& to) {
+    if (renamed && nodes_.at(renamed.mapped()).inode == inode)
+      return set_entry(renamed.mapped(), to);
+    // After a concurrent change, the kernel's dentry may belong to either node or to a file.
+    if (renamed) displace_node(renamed.mapped());
+    const auto known = directories_.find(inode);
+    if (known == directories_.end()) return;
+    if (const auto node = find_node(known->second, from.parent)) displace_node(*node);
   };
-  if (source_node) move_node(source_node.mapped(), source_inode, target);
-  if (target_node && target_inode) move_node(target_node.mapped(), *target_inode, source);
+  move_node(source_node, source_inode, source, target);
+  if (target_inode) move_node(target_node, *target_inode, target, source);
 }
 
 InodeId DirectoryNodes::get_inode(NodeId node) {

@@ -51,10 +51,10 @@ class DirectoryNodes {
   void forget_node(NodeId node, uint64_t count);
   /// Returns whether `directory` is unknown to the kernel, or certainly has a node in `parent`.
   bool is_in_parent(InodeId directory, NodeId parent);
-  /// Returns whether a move of `directory` has started and its result is unknown.
-  bool is_moving(InodeId directory);
-  /// `is_found` tells whether a walk to the present name of `directory` succeeded.
-  void finish_move(InodeId directory, bool is_found);
+  /// Returns the number of the move of `directory` whose result is unknown, if there is one.
+  std::optional<uint64_t> find_move(InodeId directory);
+  /// `is_found` tells whether a walk that began after find_move has reached `directory`.
+  void finish_move(InodeId directory, uint64_t move_number, bool is_found);
   /// The kernel renames its dentries `source` and `target`, and the shard has moved `source_inode`.
   /// `target_inode` is set for an exchange, to 0 if it is unknown.
   void record_rename(const NodeEntry& source, const NodeEntry& target, InodeId source_inode,
@@ -71,14 +71,17 @@ class DirectoryNodes {
   enum class State : uint8_t {
     kAtEntry,
     kMoving,  ///< At its entry or at the previous one.
-    kProbed,  ///< As kMoving, and a walk has looked the entry up.
-    kUnknown,
+    /// A reply has named another node as its entry, or a rename in progress may have moved it.
+    kDisplaced,
+    kUnknown,  ///< Never moved again, since a reply that moves it may be on its way.
   };
   struct Node {
     InodeId inode = 0;
     NodeEntry entry;
     State state = State::kAtEntry;
     uint64_t reference_count = 0;
+    uint64_t move_number = 0;
+    uint64_t probed_move_number = 0;
   };
   struct Directory {
     absl::InlinedVector<NodeId, 1> nodes;  ///< The current one is last.
@@ -89,13 +92,14 @@ class DirectoryNodes {
   std::optional<NodeId> find_node(const Directory& directory, NodeId parent) const;
   bool can_move(NodeId node, NodeId parent) const;
   void set_entry(NodeId node, const NodeEntry& entry);
+  void displace_node(NodeId node);
   void erase_entry(NodeId node);
 
   std::mutex mutex_;
   absl::flat_hash_map<NodeId, Node> nodes_;
   absl::flat_hash_map<InodeId, Directory> directories_;
   absl::flat_hash_map<NodeEntry, NodeId> entries_;
-  uint64_t last_sequence_ = 0;
+  uint64_t last_sequence_ = 0;  ///< Numbers both moves and further nodes.
   /// Of the nodes whose ID is not their inode's. While it is 0, most queries need no lock.
   std::atomic<size_t> further_node_count_ = 0;
 };

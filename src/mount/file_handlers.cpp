@@ -40,7 +40,7 @@ Result<pb::Inode> open_handle(Request& request, InodeId inode, fuse_file_info& i
   std::move(close_file).Cancel();
 
   auto& file = mount.handles.create_handle<OpenFile>(info);
-  file.identity = {inode, info.fh, session};
+  file.identity = {inode, info.fh, session, access.can_write ? contents.get() : nullptr};
   file.contents = std::move(contents);
   file.access = access;
   file.updates_atime = (info.flags & O_NOATIME) == 0;

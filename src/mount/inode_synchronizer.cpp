@@ -52,13 +52,17 @@ void InodeSynchronizer::synchronize_attributes(const pb::Inode& record,
   const auto path = S_ISDIR(record.mode()) ? find_directory_path(record.id(), stop_token)
                                            : self_client_.get_index_path(record.id());
   if (!path) return;
-  kernel_inodes_.refresh_attributes(record.id(), attributes, record.version(),
-                                    [&] { return self_client_.walk_path(*path, stop_token); });
+  kernel_inodes_.refresh_attributes(record.id(), attributes, record.version(), [&] {
+    return self_client_.walk_path(*path, stop_token).transform([](const struct stat& status) {
+      return KernelAttributes(status);
+    });
+  });
 }
 
 bool InodeSynchronizer::walk_to_directory(InodeId directory, const std::stop_token& stop_token) {
   const auto path = find_directory_path(directory, stop_token);
-  return path && self_client_.walk_path(*path, stop_token, kMoveTimeout);
+  const auto status = path ? self_client_.walk_path(*path, stop_token, kMoveTimeout) : std::nullopt;
+  return status && status->st_ino == directory;
 }
 
 Result<SelfClient::Path> InodeSynchronizer::find_directory_path(InodeId directory,

@@ -22,7 +22,7 @@ struct Completion {
   std::mutex mutex;
   std::condition_variable_any finished;
   bool is_finished = false;
-  std::optional<KernelAttributes> attributes;
+  std::optional<struct stat> attributes;
 };
 
 }  // namespace
@@ -37,8 +37,8 @@ bool SelfClient::is_own_thread(pid_t thread) {
   return thread_ids_.contains(thread);
 }
 
-std::optional<KernelAttributes> SelfClient::walk_path(Path path, std::stop_token stop_token,
-                                                      Duration timeout) {
+std::optional<struct stat> SelfClient::walk_path(Path path, std::stop_token stop_token,
+                                                 Duration timeout) {
   const auto completion = std::make_shared<Completion>();
   // The deleter also runs if a stopped pool drops the task.
   std::shared_ptr<Completion> notifier(completion.get(), [completion](Completion*) {
@@ -83,7 +83,7 @@ void SelfClient::prepare_thread() {
   thread_ids_.insert(gettid());
 }
 
-std::optional<KernelAttributes> SelfClient::read_cached_attributes(const Path& path) {
+std::optional<struct stat> SelfClient::read_cached_attributes(const Path& path) {
   std::filesystem::path remainder = mount_point_;
   bool is_found = true;
   for (const std::string& name : path) {
@@ -104,7 +104,7 @@ std::optional<KernelAttributes> SelfClient::read_cached_attributes(const Path& p
     read_status(AT_STATX_DONT_SYNC);
   }
   if (remainder.is_relative()) CHECK(chdir("/") == 0);  // Keeps the mount from staying busy.
-  return is_found ? std::optional(KernelAttributes(status)) : std::nullopt;
+  return is_found ? std::optional(status) : std::nullopt;
 }
 
 }  // namespace exnode::mount

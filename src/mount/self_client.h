@@ -1,15 +1,18 @@
 #pragma once
 
 #include <absl/container/flat_hash_set.h>
+#include <sys/stat.h>
 
 #include <filesystem>
+#include <optional>
 #include <shared_mutex>
 #include <stop_token>
 #include <string>
 #include <vector>
 
+#include "common/clock.h"
+#include "common/ids.h"
 #include "common/task_pool.h"
-#include "mount/kernel_inodes.h"
 
 namespace exnode::mount {
 
@@ -35,14 +38,14 @@ class SelfClient {
   Path get_index_path(InodeId file) const { return {index_name_, std::to_string(file)}; }
   bool is_own_thread(pid_t thread);
   /// Walks `path`, and returns the attributes that the kernel then holds, without fetching them.
-  std::optional<KernelAttributes> walk_path(Path path, std::stop_token stop_token,
-                                            Duration timeout = kWalkTimeout);
+  std::optional<struct stat> walk_path(Path path, std::stop_token stop_token,
+                                       Duration timeout = kWalkTimeout);
   /// Calls `done` in the background once the calls that hold the lock of `file` have returned.
   void wait_for_file_lock(InodeId file, TaskPool::Task done);
 
  private:
   void prepare_thread();
-  std::optional<KernelAttributes> read_cached_attributes(const Path& path);
+  std::optional<struct stat> read_cached_attributes(const Path& path);
 
   const std::filesystem::path mount_point_;
   const std::string index_name_;

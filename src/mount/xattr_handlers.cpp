@@ -61,7 +61,13 @@ Status handle_getxattr(Request& request, fuse_ino_t inode, const char* name, siz
     const PolicyId policy = TRY(names.fetch_inode(inode, request.get_stop_token())).policy();
     return reply_with_value(request, TRY(find_policy(request.mount.meta, policy)).name(), capacity);
   }
-  const auto xattrs = TRY(names.get_xattrs(inode, request.get_stop_token()));
+  auto result = names.get_xattrs(inode, request.get_stop_token());
+  // A permission check in a deleted directory asks for its ACL.
+  if (!result && result.error().posix_errno == ESTALE &&
+      request.mount.kernel_inodes.find_special_status(inode)) {
+    return make_posix_error(ENODATA);
+  }
+  const auto xattrs = TRY(std::move(result));
   for (const pb::Xattr& xattr : xattrs->xattrs()) {
     if (xattr.name() == name) return reply_with_value(request, xattr.value(), capacity);
   }

@@ -5,6 +5,8 @@ import os
 import random
 import subprocess
 import sys
+import threading
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import contextmanager
 
 import pytest
@@ -33,6 +35,24 @@ def act_as(user):
     finally:
         os.seteuid(0)
         os.setegid(0)
+
+
+@contextmanager
+def repeat_calls(functions):
+    """Call each of `functions` in a loop on its own thread, and raise their errors at the end."""
+    def repeat_call(function):
+        while not stop_event.is_set():
+            function()
+
+    stop_event = threading.Event()
+    with ThreadPoolExecutor(len(functions)) as executor:
+        futures = [executor.submit(repeat_call, function) for function in functions]
+        try:
+            yield
+        finally:
+            stop_event.set()
+        for future in futures:
+            future.result()
 
 
 def generate_bytes(size, seed):

@@ -6,7 +6,7 @@ import signal
 from pathlib import Path
 
 import pytest
-from support import MIB, generate_bytes, get_codings
+from support import MIB, generate_bytes, get_codings, needs_root
 
 from harness.cluster import get_exnode, migrate_paths, run_exnode, run_exnode_json, wait_until
 
@@ -100,6 +100,7 @@ def test_explain_states_that_archive_does_not_survive_a_room(directories):
     assert result.returncode == 1 and "was not created" in result.stderr
 
 
+@needs_root
 def test_created_policy_survives_the_loss_of_a_room(cluster):
     policy = run_exnode_json("policy", "create", "two-rooms", "--coding", "7+7",
                              "--tier", "archive", "--rooms", 2, "--survive-room-loss",

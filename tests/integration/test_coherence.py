@@ -9,18 +9,17 @@ import random
 import signal
 import subprocess
 import sys
-import threading
 import time
 from concurrent.futures import ThreadPoolExecutor
-from contextlib import ExitStack, contextmanager
+from contextlib import ExitStack
 from functools import partial
+from pathlib import Path
 
 import pytest
 
 from harness.cluster import wait_until
-from support import MIB, generate_bytes, start_python
-from system_calls import (RENAME_EXCHANGE, call_libc, rename_with_flags, request_lock,
-                          write_asynchronously)
+from support import MIB, generate_bytes, repeat_calls, start_python
+from system_calls import request_lock, write_asynchronously
 
 ROUND_COUNT = 100
 PAGE_SIZE = mmap.PAGESIZE
@@ -45,24 +44,6 @@ def save_bytes(file, data, offset):
 def run_in_parallel(function, arguments):
     with ThreadPoolExecutor(len(arguments)) as executor:
         return list(executor.map(function, range(len(arguments)), arguments))
-
-
-@contextmanager
-def repeat_calls(functions):
-    """Call each of `functions` in a loop on its own thread, and raise their errors at the end."""
-    def repeat_call(function):
-        while not stop_event.is_set():
-            function()
-
-    stop_event = threading.Event()
-    with ThreadPoolExecutor(len(functions)) as executor:
-        futures = [executor.submit(repeat_call, function) for function in functions]
-        try:
-            yield
-        finally:
-            stop_event.set()
-        for future in futures:
-            future.result()
 
 
 # Each call can make the kernel ignore the size in a reply, or apply an old one.
@@ -276,112 +257,6 @@ def test_namespace_changes_are_visible_on_return(directories):
         assert not (changer / new_name).exists()
 
 
-def test_directory_moved_by_another_mount_can_be_moved_back(directories):
-    (directories[0] / "first" / "moved").mkdir(parents=True)
-    (directories[0] / "second").mkdir()
-    for _ in range(3):
-        time.sleep(0.3)  # The kernel keeps an entry whose timeout has passed.
-        os.rename(directories[1] / "first" / "moved", directories[1] / "second" / "moved")
-        os.rename(directories[0] / "second" / "moved", directories[0] / "first" / "moved")
-    assert os.listdir(directories[1] / "first") == ["moved"]
-
-
-@pytest.mark.parametrize("flags", [0, RENAME_EXCHANGE])
-@pytest.mark.parametrize("is_relative", [False, True])
-def test_moved_directory_with_an_open_file_can_be_moved_back(directories, flags, is_relative):
-    names = ["first/moved", "second/moved"]
-    (directories[0] / names[0]).mkdir(parents=True)
-    (directories[0] / (names[1] if flags else "second")).mkdir(parents=True)
-    parents = [os.open(directories[0] / name, os.O_RDONLY) for name in ("second", "first")]
-    with open(directories[0] / names[0] / "file", "wb"):
-        for _ in range(10):
-            rename_with_flags(*(directories[1] / name for name in names), flags)
-            if is_relative:
-                call_libc("renameat2", parents[0], b"moved", parents[1], b"moved", flags)
-            else:
-                rename_with_flags(*(directories[0] / name for name in names[::-1]), flags)
-    for descriptor in parents:
-        os.close(descriptor)
-    assert os.listdir(directories[1] / names[0]) == ["file"]
-
-
-def swap_names(paths):
-    os.rename(*paths)
-    os.rename(*paths[::-1])
-
-
-@pytest.mark.parametrize("rename_thread_count", [1, 3])
-def test_moved_directory_is_usable_during_unrelated_renames(directories, rename_thread_count):
-    """The kernel cannot move a dentry to another parent while any rename crosses directories."""
-    changer, observer = directories
-    for name in "x", "y", "first/moved/sub", "second":
-        (observer / name).mkdir(parents=True)
-    renames = []
-    for name in map(str, range(rename_thread_count)):
-        (observer / "x" / name).touch()
-        renames.append(partial(swap_names, [observer / "x" / name, observer / "y" / name]))
-    names = ["first/moved", "second/moved"]
-    with open(observer / "first/moved/sub/file", "wb"), repeat_calls(renames), \
-            ThreadPoolExecutor(2) as executor:
-        inode_number = (observer / names[0]).stat().st_ino
-        for _ in range(20):
-            os.rename(changer / names[0], changer / names[1])
-            names.reverse()
-            listings = executor.map(os.listdir, [observer / names[0] / "sub"] * 2)
-            assert list(listings) == [["file"]] * 2
-            assert (observer / names[0]).stat().st_ino == inode_number
-
-
-def test_directory_can_replace_another_after_both_were_moved(directories):
-    changer, observer = directories
-    for name in "first/source/sub", "second/target", "third", "fourth":
-        (observer / name).mkdir(parents=True)
-    descriptors = [os.open(observer / name, os.O_RDONLY)
-                   for name in ("first/source", "second/target")]
-    os.rename(changer / "first/source", changer / "third/source")
-    os.rename(changer / "second/target", changer / "fourth/target")
-    os.rename(observer / "third/source", observer / "fourth/target")
-    for descriptor in descriptors:
-        os.close(descriptor)
-    assert os.listdir(changer / "fourth/target") == ["sub"]
-
-
-def test_former_parent_and_its_descriptor_agree_after_it_became_a_subdirectory(directories):
-    """The kernel refuses to move a dentry below itself, so the directory gets a second node."""
-    changer, observer = directories
-    (observer / "outer/inner").mkdir(parents=True)
-    old, inner = (os.open(observer / name, os.O_RDONLY) for name in ("outer", "outer/inner"))
-    os.rename(changer / "outer/inner", changer / "inner")
-    os.rename(changer / "outer", changer / "inner/outer")
-    new = os.open("outer", os.O_RDONLY, dir_fd=inner)
-    descriptors = [old, new, os.open(changer / "inner/outer", os.O_RDONLY)]
-    for number, descriptor in enumerate(descriptors):
-        name = f"name{number}"
-        assert not any(os.access(name, os.F_OK, dir_fd=other) for other in descriptors)
-        os.mkdir(name, dir_fd=descriptor)
-        assert all(os.access(name, os.F_OK, dir_fd=other) for other in descriptors)
-        os.rmdir(name, dir_fd=descriptor)
-        assert not any(os.access(name, os.F_OK, dir_fd=other) for other in descriptors)
-        os.chmod(descriptor, 0o700 + number)
-        assert {os.stat(other).st_mode & 0o777 for other in descriptors} == {0o700 + number}
-    for descriptor in descriptors + [inner]:
-        os.close(descriptor)
-
-
-def test_working_directory_follows_a_move_by_another_mount(directories):
-    changer, observer = directories
-    for name in "first/moved", "second":
-        (observer / name).mkdir(parents=True)
-    script = """if True:
-        import os, sys
-        os.chdir(sys.argv[1] + "/first/moved")
-        os.rename(sys.argv[2] + "/first/moved", sys.argv[2] + "/second/moved")
-        os.listdir(sys.argv[1] + "/second/moved")
-        print(os.getcwd(), end="")"""
-    output = subprocess.check_output([sys.executable, "-c", script, observer, changer], timeout=30)
-    assert output.decode() == str(observer / "second/moved")
-
-
 def test_replacement_by_rename_is_atomic(paths):
     paths[0].write_bytes(make_page(0))
 
@@ -463,21 +338,6 @@ def test_file_unlinked_by_another_mount_stays_usable(paths):
         save_bytes(file, b"tail", MIB)
         assert os.fstat(file.fileno()).st_nlink == 0
         assert file.readall() == data + b"tail"
-
-
-def test_directory_and_fifo_removed_by_another_mount_keep_their_status(directories):
-    (directories[0] / "sub").mkdir()
-    os.mkfifo(directories[0] / "fifo")
-    descriptors = [os.open(directories[1] / "sub", os.O_RDONLY),
-                   os.open(directories[1] / "fifo", os.O_RDWR)]
-    expected_modes = [os.fstat(descriptor).st_mode for descriptor in descriptors]
-    (directories[0] / "sub").rmdir()
-    (directories[0] / "fifo").unlink()
-    time.sleep(1)  # Longer than their deletion takes.
-    for descriptor, mode in zip(descriptors, expected_modes):
-        status = os.fstat(descriptor)
-        assert (status.st_mode, status.st_nlink) == (mode, 0)
-        os.close(descriptor)
 
 
 @pytest.mark.parametrize("lock_function", [fcntl.flock, fcntl.lockf])
@@ -685,6 +545,29 @@ def test_mount_that_lost_its_lock_cannot_commit(cluster):
     assert paths[0].read_bytes() == paths[1].read_bytes() == b"fresh"
 
 
+def test_unlock_reports_the_bytes_that_it_cannot_save(cluster):
+    process = cluster.list_processes(role="mount")[0]
+    config = Path(process["config"])
+    config.write_text('write_timeout = "1s"\n' + config.read_text())
+    cluster.kill_processes([process])
+    cluster.start_processes([process])
+    descriptors = [os.open(mount / "file", os.O_RDWR | os.O_CREAT) for mount in cluster.mounts]
+    cluster.kill_processes(cluster.list_processes(tier="ssd"))
+    for lock_function in fcntl.lockf, fcntl.flock:
+        lock_function(descriptors[0], fcntl.LOCK_EX)
+    os.write(descriptors[0], b"lost")
+    # Only the first call saves; the others report the earlier loss.
+    for lock_function in fcntl.lockf, fcntl.flock:
+        for operation in fcntl.LOCK_SH, fcntl.LOCK_UN:
+            with pytest.raises(OSError) as error:
+                lock_function(descriptors[0], operation)
+            assert error.value.errno in (errno.EIO, errno.ENOSPC)
+        lock_function(descriptors[1], fcntl.LOCK_EX | fcntl.LOCK_NB)
+    os.close(descriptors[1])
+    with pytest.raises(OSError):
+        os.close(descriptors[0])
+
+
 def test_stopping_a_mount_saves_unsynced_bytes(cluster):
     paths = [mount / "file" for mount in cluster.mounts]
     script = """if True:
@@ -704,7 +587,7 @@ def test_stopping_a_mount_saves_unsynced_bytes(cluster):
     assert paths[0].read_bytes() == b"written.mapped"
 
 
-@pytest.mark.skipif(os.geteuid() != 0, reason="only root can abort a FUSE connection")
+@pytest.mark.skipif(os.geteuid() != 0, reason="other users need a mounted fusectl")
 def test_mount_killed_during_a_blocked_invalidation_fails_its_callers(cluster):
     paths = [mount / "file" for mount in cluster.mounts]
     paths[0].write_bytes(bytes(MIB))

@@ -71,14 +71,17 @@ Status LockClient::set_lock(const File& file, const pb::FileLock& lock,
                             std::stop_token stop_token) {
   if (lock.type() == F_UNLCK && !has_holders(file.inode)) return {};
   // flock releases the old lock before it waits for the new one, also in an upgrade.
+  Status saved;
   if (add_holder(file, lock) && (lock.type() != F_WRLCK || lock.is_flock())) {
-    // Any other failure has discarded the bytes, and fails the writer's next fsync or close.
-    const Status status = file_io_.flush_inode(file.inode, std::nullopt, stop_token);
-    if (!status && status.error().code == ErrorCode::kCancelled) return status;
+    saved = file.writable_contents != nullptr
+                ? file.writable_contents->flush(stop_token)
+                : file_io_.flush_inode(file.inode, std::nullopt, stop_token);
   }
+  if (!saved && (saved.error().code == ErrorCode::kCancelled || lock.type() != F_UNLCK))
+    return saved;
   if (TRY(find_conflict(&LockRouter::set_lock, file, lock, stop_token)))
     return make_posix_error(EAGAIN);
-  return {};
+  return saved;
 }
 
 Status LockClient::wait_for_lock(const File& file, const pb::FileLock& lock,

@@ -24,6 +24,7 @@ class LockClient {
     InodeId inode = 0;
     uint64_t handle_id = 0;
     SessionId session = 0;  ///< Requests fail with kSessionExpired once it has ended.
+    FileHandle* writable_contents = nullptr;  ///< Null if the description is read-only.
   };
   /// Bounds the threads that wait for locks; a further wait fails with ENOLCK.
   static constexpr int kMaxWaiterCount = 2048;
@@ -34,7 +35,8 @@ class LockClient {
   /// Returns a lock that conflicts with `lock`, if any.
   Result<std::optional<pb::FileLock>> test_lock(const File& file, const pb::FileLock& lock,
                                                 std::stop_token stop_token);
-  /// Fails with EAGAIN on a conflict.
+  /// Fails with EAGAIN on a conflict. If bytes were lost, an unlock takes effect and then reports
+  /// that, and a conversion fails.
   Status set_lock(const File& file, const pb::FileLock& lock, std::stop_token stop_token);
   /// Waits out conflicts. `wait_stop_token` ends only that wait, so it leaves no unknown outcome.
   Status wait_for_lock(const File& file, const pb::FileLock& lock, std::stop_token stop_token,

@@ -154,8 +154,10 @@ Result<std::optional<pb::Inode>> NamespaceClient::look_up(const LeaseKey& entry,
   // An inode on another shard can be replaced and deleted between the two calls.
   for (int attempt = 0; attempt < kMaxLookupAttempts; ++attempt) {
     Receipt receipt;
-    auto reply = TRY(meta_.call(op::kLookup, get_shard(entry.inode), request,
-                                {.stop_token = stop_token, .receipt = &receipt}));
+    auto result = meta_.call(op::kLookup, get_shard(entry.inode), request,
+                             {.stop_token = stop_token, .receipt = &receipt});
+    if (!result && is_stale(result.error())) return std::nullopt;  // The directory is deleted.
+    auto reply = TRY(std::move(result));
     cache_.store_entry(entry, reply.entry().inode(), *receipt);
     if (request.requests_listing())
       cache_.get_listings().store_listing(entry.inode, reply, *receipt);
@@ -274,7 +276,11 @@ Result<ShardId> NamespaceClient::choose_directory_shard(InodeId parent,
 Result<pb::Inode> NamespaceClient::create(pb::CreateRequest request, std::stop_token stop_token) {
   TRY(check_name(request.name()));
   ShardId shard = get_shard(request.directory());
-  if (S_ISDIR(request.mode())) shard = TRY(choose_directory_shard(request.directory(), stop_token));
+  if (S_ISDIR(request.mode())) {
+    auto chosen_shard = choose_directory_shard(request.directory(), stop_token);
+    if (!chosen_shard && is_stale(chosen_shard.error())) return make_posix_error(ENOENT);
+    shard = TRY(std::move(chosen_shard));
+  }
   request.set_target_shard(shard);
   const LeaseKey entry{request.directory(), request.name()};
   Receipt receipt;

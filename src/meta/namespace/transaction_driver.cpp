@@ -86,7 +86,7 @@ class TransactionDriver : public LeaderService {
     context_.call_shard(op::kGetAncestors, get_shard(search.position), request,
                         [this, &progress, searches](Result<pb::GetAncestorsReply> reply) mutable {
                           if (!reply && reply.error().code == ErrorCode::kPosix)
-                            return send(progress, ESTALE);
+                            return send(progress, ENOENT);
                           if (!reply) return delayed_.push_back(&progress);
                           for (const InodeId ancestor : reply->ancestors()) {
                             searches.back().position = ancestor;

@@ -151,7 +151,7 @@ class StageRunner {
 
   Status resolve_entry(pb::TransactionEntry& entry) {
     const pb::Inode* directory = editor_.find_inode(entry.directory());
-    if (!directory) return make_posix_error(ESTALE);
+    if (!directory) return make_posix_error(ENOENT);
     if (!S_ISDIR(directory->mode())) return make_posix_error(ENOTDIR);
     if (directory->link_count() == 0) return make_posix_error(ENOENT);
     const auto& bucket = editor_.get_bucket(entry.directory(), entry.name());

@@ -41,11 +41,13 @@ TEST_F(DirectoryNodesTest, MoveCountsOnlyAfterASuccessfulProbe) {
   EXPECT_FALSE(nodes_.is_in_parent(kDirectory, kFirstParent));
   EXPECT_FALSE(nodes_.is_in_parent(kDirectory, kSecondParent));
   EXPECT_EQ(look_up(kSecondParent, Lookup::kProbe), kDirectory);
-  nodes_.finish_move(kDirectory, true);
+  const uint64_t first_number = nodes_.find_move(kDirectory).value_or(0);
+  nodes_.finish_move(kDirectory, first_number, true);
   EXPECT_EQ(look_up(kSecondParent, Lookup::kFinal), kDirectory);
 
   EXPECT_EQ(look_up(kFirstParent, Lookup::kProbe), kDirectory);
-  nodes_.finish_move(kDirectory, false);
+  nodes_.finish_move(kDirectory, first_number, true);
+  nodes_.finish_move(kDirectory, nodes_.find_move(kDirectory).value_or(0), false);
   EXPECT_NE(look_up(kFirstParent, Lookup::kRepeatable), kDirectory);
 }
 
