@@ -225,7 +225,7 @@ fuse_entry_param make_entry(Request& request, const LeaseKey& entry, const pb::I
   MountState& mount = request.mount;
   if (!choice && S_ISDIR(record.mode())) {
     choice = mount.directory_nodes.acquire_node(record.id(), {request.node, entry.name},
-                                                DirectoryNodes::Lookup::kFinal);
+                                                DirectoryNodes::Lookup::kFinal, request.caller.pid);
   }
   synchronize_mappings(request, record);
   fuse_entry_param reply{.ino = choice ? choice->node : record.id(),

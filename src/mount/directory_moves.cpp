@@ -1,5 +1,7 @@
 #include "mount/directory_moves.h"
 
+#include <thread>
+
 namespace exnode::mount {
 namespace {
 
@@ -21,7 +23,7 @@ DirectoryNodes::Choice DirectoryMoves::acquire_node(InodeId directory, const Nod
                                                     pid_t thread,
                                                     const std::stop_token& stop_token) {
   if (nodes_.is_in_parent(directory, entry.parent)) {
-    return nodes_.acquire_node(directory, entry, Lookup::kFinal);
+    return nodes_.acquire_node(directory, entry, Lookup::kFinal, thread);
   }
   std::unique_lock lock(mutex_);
   const Move* move = moves_.find(thread);
@@ -31,8 +33,11 @@ DirectoryNodes::Choice DirectoryMoves::acquire_node(InodeId directory, const Nod
       move != nullptr && !continues_move && Clock::now() < move->start_time + kMaxRepeatDuration;
   lock.unlock();
   if (!continues_move) probe_move(directory, stop_token);
+  if (!continues_move && !may_be_repeated_call && !nodes_.is_in_parent(directory, entry.parent)) {
+    std::this_thread::sleep_until(nodes_.get_earliest_move_time(directory, thread));
+  }
   const auto choice = nodes_.acquire_node(
-      directory, entry, may_be_repeated_call ? Lookup::kFinal : Lookup::kRepeatable);
+      directory, entry, may_be_repeated_call ? Lookup::kFinal : Lookup::kRepeatable, thread);
   if (!choice.is_moving) return choice;
   lock.lock();
   if (moves_.get_generation_size() >= kMoveGenerationSize) moves_.start_generation();

@@ -10,18 +10,27 @@ namespace {
 constexpr ShardId kFurtherNodeShard = 0xffff;
 /// Bounds a walk over the recorded parents, which need not form a tree.
 constexpr size_t kMaxDepth = 4096;
+/// The caller of a lookup applies its reply when it runs next.
+constexpr Duration kMaxReplyDelay = 50ms;
 
 bool is_further_node(NodeId node) { return get_shard(node) == kFurtherNodeShard; }
 
 }  // namespace
 
+TimePoint DirectoryNodes::Node::get_earliest_move_time(pid_t thread) const {
+  return (thread == last_thread ? other_reply_time : last_reply_time) + kMaxReplyDelay;
+}
+
 DirectoryNodes::Choice DirectoryNodes::acquire_node(InodeId directory, const NodeEntry& entry,
-                                                    Lookup lookup) {
+                                                    Lookup lookup, pid_t thread) {
   const std::lock_guard lock(mutex_);
-  const Choice choice = choose_node(directory, entry.parent, lookup);
+  const Choice choice = choose_node(directory, entry.parent, lookup, thread);
   const auto [node, is_new] = nodes_.try_emplace(choice.node, Node{directory});
   if (is_new && is_further_node(choice.node)) ++further_node_count_;
   ++node->second.reference_count;
+  const TimePoint previous_time = std::exchange(node->second.last_reply_time, Clock::now());
+  if (std::exchange(node->second.last_thread, thread) != thread)
+    node->second.other_reply_time = previous_time;
   if (choice.is_moving) {
     if (node->second.state != State::kMoving) node->second.move_number = ++last_sequence_;
     node->second.state = State::kMoving;
@@ -37,16 +46,17 @@ DirectoryNodes::Choice DirectoryNodes::acquire_node(InodeId directory, const Nod
   return choice;
 }
 
-DirectoryNodes::Choice DirectoryNodes::choose_node(InodeId directory, NodeId parent,
-                                                   Lookup lookup) {
+DirectoryNodes::Choice DirectoryNodes::choose_node(InodeId directory, NodeId parent, Lookup lookup,
+                                                   pid_t thread) {
   const auto known = directories_.find(directory);
   if (known == directories_.end()) return {directory};
   if (const auto node = find_node(known->second, parent)) return {*node};
   const NodeId current = known->second.nodes.back();
   const Node& node = nodes_.at(current);
-  const bool is_possible = node.state == State::kAtEntry || node.state == State::kDisplaced
-                               ? can_move(current, parent)
-                               : node.state == State::kMoving && node.entry.parent == parent;
+  const bool is_possible =
+      node.state == State::kAtEntry || node.state == State::kDisplaced
+          ? Clock::now() >= node.get_earliest_move_time(thread) && can_move(current, parent)
+          : node.state == State::kMoving && node.entry.parent == parent;
   if (lookup != Lookup::kFinal && is_possible) return {current, true};
   return {make_id(kFurtherNodeShard, ++last_sequence_)};
 }
@@ -118,6 +128,13 @@ bool DirectoryNodes::is_in_parent(InodeId directory, NodeId parent) {
   const std::lock_guard lock(mutex_);
   const auto known = directories_.find(directory);
   return known == directories_.end() || find_node(known->second, parent);
+}
+
+TimePoint DirectoryNodes::get_earliest_move_time(InodeId directory, pid_t thread) {
+  const std::lock_guard lock(mutex_);
+  const auto known = directories_.find(directory);
+  if (known == directories_.end()) return {};
+  return nodes_.at(known->second.nodes.back()).get_earliest_move_time(thread);
 }
 
 std::optional<uint64_t> DirectoryNodes::find_move(InodeId directory) {

@@ -45,12 +45,16 @@ class DirectoryNodes {
     bool is_moving = false;
   };
 
-  /// Chooses the node for a reply that names `directory` as `entry`, and adds a reference to it.
-  Choice acquire_node(InodeId directory, const NodeEntry& entry, Lookup lookup);
+  /// Chooses the node for a reply to `thread` that names `directory` as `entry`, and adds a
+  /// reference to it.
+  Choice acquire_node(InodeId directory, const NodeEntry& entry, Lookup lookup, pid_t thread);
   /// Drops `count` references. Ignores a node that is not a directory.
   void forget_node(NodeId node, uint64_t count);
   /// Returns whether `directory` is unknown to the kernel, or certainly has a node in `parent`.
   bool is_in_parent(InodeId directory, NodeId parent);
+  /// Returns the time before which a lookup by `thread` starts no move of `directory`, because an
+  /// earlier reply to another thread could undo it.
+  TimePoint get_earliest_move_time(InodeId directory, pid_t thread);
   /// Returns the number of the move of `directory` whose result is unknown, if there is one.
   std::optional<uint64_t> find_move(InodeId directory);
   /// `is_found` tells whether a walk that began after find_move has reached `directory`.
@@ -82,13 +86,19 @@ class DirectoryNodes {
     uint64_t reference_count = 0;
     uint64_t move_number = 0;
     uint64_t probed_move_number = 0;
+    pid_t last_thread = 0;       ///< That got the node in a reply.
+    TimePoint last_reply_time;   ///< To `last_thread`.
+    TimePoint other_reply_time;  ///< To any other thread.
+
+    /// Returns the time by which the kernel has applied the replies to other threads.
+    TimePoint get_earliest_move_time(pid_t thread) const;
   };
   struct Directory {
     absl::InlinedVector<NodeId, 1> nodes;  ///< The current one is last.
     TimePoint activation_time;
   };
 
-  Choice choose_node(InodeId directory, NodeId parent, Lookup lookup);
+  Choice choose_node(InodeId directory, NodeId parent, Lookup lookup, pid_t thread);
   std::optional<NodeId> find_node(const Directory& directory, NodeId parent) const;
   bool can_move(NodeId node, NodeId parent) const;
   void set_entry(NodeId node, const NodeEntry& entry);

@@ -27,8 +27,8 @@ std::optional<DirectoryNodes::Choice> acquire_directory_node(Request& request, c
   if (!S_ISDIR(record.mode())) return std::nullopt;
   const NodeEntry entry{request.node, name};
   if (request.is_internal()) {
-    return request.mount.directory_nodes.acquire_node(record.id(), entry,
-                                                      DirectoryNodes::Lookup::kProbe);
+    return request.mount.directory_nodes.acquire_node(
+        record.id(), entry, DirectoryNodes::Lookup::kProbe, request.caller.pid);
   }
   return request.mount.directory_moves.acquire_node(record.id(), entry, request.caller.pid,
                                                     request.get_stop_token());

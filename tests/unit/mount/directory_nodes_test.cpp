@@ -14,8 +14,8 @@ using Lookup = DirectoryNodes::Lookup;
 class DirectoryNodesTest : public testing::Test {
  protected:
   void SetUp() override { ASSERT_EQ(look_up(kFirstParent, Lookup::kFinal), kDirectory); }
-  NodeId look_up(NodeId parent, Lookup lookup) {
-    return nodes_.acquire_node(kDirectory, {parent, "name"}, lookup).node;
+  NodeId look_up(NodeId parent, Lookup lookup, pid_t thread = 1) {
+    return nodes_.acquire_node(kDirectory, {parent, "name"}, lookup, thread).node;
   }
 
   DirectoryNodes nodes_;
@@ -49,6 +49,14 @@ TEST_F(DirectoryNodesTest, MoveCountsOnlyAfterASuccessfulProbe) {
   nodes_.finish_move(kDirectory, first_number, true);
   nodes_.finish_move(kDirectory, nodes_.find_move(kDirectory).value_or(0), false);
   EXPECT_NE(look_up(kFirstParent, Lookup::kRepeatable), kDirectory);
+}
+
+TEST_F(DirectoryNodesTest, OnlyAReplyToAnotherThreadDelaysAMove) {
+  const TimePoint start_time = Clock::now();
+  EXPECT_LT(nodes_.get_earliest_move_time(kDirectory, 1), start_time);
+  EXPECT_EQ(look_up(kFirstParent, Lookup::kFinal, 2), kDirectory);
+  EXPECT_EQ(look_up(kFirstParent, Lookup::kFinal, 1), kDirectory);
+  EXPECT_GT(nodes_.get_earliest_move_time(kDirectory, 1), start_time);
 }
 
 TEST_F(DirectoryNodesTest, RenameMovesOnlyTheNodeThatTheShardMoved) {
