@@ -22,8 +22,11 @@ inline constexpr Duration kTransferNotice = 300ms;
 struct LeaseKey {
   InodeId inode = 0;
   std::string name;
+  bool names_directory = false;  ///< A hint in a shard's offers; not a part of the key.
 
-  bool operator==(const LeaseKey&) const = default;
+  bool operator==(const LeaseKey& other) const {
+    return inode == other.inode && name == other.name;
+  }
   /// Unlike absl::Hash, the same in every process, so that a simulation's seed replays.
   uint64_t get_stable_hash() const { return mix_bits(inode + std::hash<std::string>()(name)); }
   template <typename Hash>

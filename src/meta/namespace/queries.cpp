@@ -29,7 +29,7 @@ Status check_directory(const Reader& store, InodeId id) {
 
 /// Adds the record of a local inode to `entry`, and offers leases on both.
 void attach_record(QueryContext& context, InodeId directory, pb::DirectoryEntry& entry) {
-  context.lease_offers.push_back({directory, entry.name()});
+  context.lease_offers.push_back({directory, entry.name(), S_ISDIR(entry.type())});
   if (get_shard(entry.inode()) != context.shard) return;
   if (auto inode = find_inode(context.store, entry.inode())) {
     *entry.mutable_record() = std::move(*inode);

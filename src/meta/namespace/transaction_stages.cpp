@@ -335,7 +335,7 @@ class StageRunner {
     stored.set_inode(inode);
     stored.set_type(type);
     context_.invalidated.push_back({entry.directory(), entry.name()});
-    context_.lease_offers.push_back({entry.directory(), entry.name()});
+    context_.lease_offers.push_back({entry.directory(), entry.name(), S_ISDIR(type)});
     if (inode != 0) added_entries_.push_back({entry.directory(), inode, type});
 
     const int added_links = int{S_ISDIR(type)} - int{S_ISDIR(entry.type())};

@@ -14,6 +14,8 @@ constexpr size_t kMaxRevocationsPerUpdate = 4096;
 constexpr size_t kEvictionThreshold = LeaseTable::kMaxGrantCount * 3 / 4;
 /// Well below kMaxRevocationsPerUpdate, beyond which a holder gets no renewal.
 constexpr size_t kMaxEvictionsPerInterval = 1024;
+/// Bounds the directory entries, and their grants, that evictions spare.
+constexpr size_t kMaxRetainedCount = LeaseTable::kMaxGrantCount / 8;
 /// Below the node's tick of 50 ms, so that a slightly early tick is not skipped.
 constexpr Duration kEvictionInterval = 40ms;
 /// Marks the revocation of a value that has not changed; no operation has this ID.
@@ -62,6 +64,10 @@ bool LeaseTable::grant_lease(SessionId session, const LeaseKey& key, uint64_t in
       holder->second.revocations.size() >= kMaxRevocationsPerUpdate ||
       grant_counts_[0] + grant_counts_[1] >= (is_required ? 2 : 1) * kMaxGrantCount) {
     return false;
+  }
+  if (key.names_directory &&
+      (directory_expiries_.size() < kMaxRetainedCount || directory_expiries_.contains(key))) {
+    directory_expiries_[key] = now + kGenerationPeriod;
   }
   auto& sessions = grants_[0][key];
   if (std::ranges::count(sessions, session) == 0) {
@@ -228,6 +234,23 @@ void LeaseTable::rotate_generations(TimePoint now) {
   // The task frees the old generation outside the caller's lock.
   schedule_([expired = std::exchange(grants_[1], std::exchange(grants_[0], {}))] {});
   grant_counts_ = {0, grant_counts_[0]};
+  retained_grant_count_ = 0;
+  absl::erase_if(directory_expiries_, [&](const auto& entry) { return entry.second <= now; });
+}
+
+bool LeaseTable::retain_directory_grant(const Grants::value_type& grant, TimePoint now) {
+  const auto& [key, sessions] = grant;
+  const auto expiry = directory_expiries_.find(key);
+  if (expiry == directory_expiries_.end() || expiry->second <= now ||
+      retained_grant_count_ + sessions.size() > kMaxRetainedCount) {
+    return false;
+  }
+  // By erase_old_grant, no session is in both generations.
+  auto& new_sessions = grants_[0][key];
+  new_sessions.insert(new_sessions.end(), sessions.begin(), sessions.end());
+  grant_counts_[0] += sessions.size();
+  retained_grant_count_ += sessions.size();
+  return true;
 }
 
 void LeaseTable::evict_old_grants(TimePoint now) {
@@ -238,9 +261,10 @@ void LeaseTable::evict_old_grants(TimePoint now) {
       grant_counts_[1] - std::min(grant_counts_[1], kMaxEvictionsPerInterval);
   for (auto grant = grants_[1].begin(); grant_counts_[1] > target_count;
        grants_[1].erase(grant++)) {
+    grant_counts_[1] -= grant->second.size();
+    if (retain_directory_grant(*grant, now)) continue;
     for (const SessionId session : grant->second)
       revoke_lease(session, grant->first, kNoOperation, now);
-    grant_counts_[1] -= grant->second.size();
   }
 }
 

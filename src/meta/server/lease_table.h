@@ -101,6 +101,8 @@ class LeaseTable {
   void erase_old_grant(SessionId session, const LeaseKey& key);
   void rotate_generations(TimePoint now);
   void evict_old_grants(TimePoint now);
+  /// Moves an old grant to the new generation if it may cover a directory's entry.
+  bool retain_directory_grant(const Grants::value_type& grant, TimePoint now);
   void settle_key(const LeaseKey& key);
   void settle_next_revocation(Holder& holder);
   void settle_earlier_leases(Holder& holder);
@@ -112,6 +114,10 @@ class LeaseTable {
   // The new generation, then the old one, which is dropped when all its grants are past their age.
   std::array<Grants, 2> grants_;
   std::array<size_t, 2> grant_counts_{};
+  /// Until when the entries of directories are leased. Revoking one makes a mount's kernel drop the
+  /// whole cached subtree while lookups in its parent wait, so evictions spare them.
+  absl::flat_hash_map<LeaseKey, TimePoint> directory_expiries_;
+  size_t retained_grant_count_ = 0;  // In the new generation.
   TimePoint rotation_time_;
   TimePoint next_eviction_time_;
   absl::flat_hash_map<LeaseKey, UnsettledKey> unsettled_keys_;

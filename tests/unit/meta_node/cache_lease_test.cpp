@@ -197,6 +197,30 @@ TEST_F(LeaseTableTest, FullTableRevokesOldGrantsToMakeRoom) {
   EXPECT_TRUE(is_acknowledged);
 }
 
+TEST_F(LeaseTableTest, EvictionsSpareADirectoryEntryUntilItsGrantHasExpired) {
+  ASSERT_TRUE(table_.grant_lease(kReader, {key_.inode, key_.name, true}, index_, now_));
+  InodeId inode = 10;
+  const auto evict_all_grants = [&] {
+    while (table_.grant_lease(kWriter, {inode}, index_, now_)) ++inode;
+    for (size_t count = 0; count < 2 * LeaseTable::kMaxGrantCount / 1024; ++count) {
+      advance_time(40ms);
+      send_heartbeat(kWriter, UINT64_MAX - 1);
+      while (table_.grant_lease(kWriter, {inode}, index_, now_)) ++inode;
+    }
+  };
+  evict_all_grants();
+  EXPECT_EQ(send_heartbeat(kReader).revoked_size(), 0);
+  const auto is_acknowledged = change_key(kWriter);
+  EXPECT_FALSE(*is_acknowledged);
+  send_heartbeat(kReader, 1);
+  EXPECT_TRUE(*is_acknowledged);
+
+  ASSERT_TRUE(table_.grant_lease(kReader, {key_.inode, "other", true}, index_, now_));
+  advance_time(client::kMaxGrantAge);
+  evict_all_grants();
+  EXPECT_EQ(send_heartbeat(kReader, 1).revoked_size(), 1);
+}
+
 /// A leader and its clients, whose messages are delayed, reordered and lost. A key's value is the
 /// log index of its last change.
 class CoherenceSimulation {
