@@ -1,5 +1,9 @@
 #include "mount/directory_moves.h"
 
+#include <sys/syscall.h>
+
+#include <algorithm>
+#include <fstream>
 #include <thread>
 
 namespace exnode::mount {
@@ -12,6 +16,27 @@ constexpr size_t kMoveGenerationSize = 4096;
 constexpr Duration kMaxRepeatDelay = 1s;
 /// The lookups of the repeated call can wait for failovers and leases.
 constexpr Duration kMaxRepeatDuration = 60s;
+constexpr int kMaxSystemCallReads = 100;
+/// The kernel does not repeat these after a failed lookup of the new name.
+constexpr std::array kCreatingCalls{SYS_mkdirat, SYS_mknodat, SYS_symlinkat, SYS_linkat, SYS_bind,
+#ifdef SYS_mkdir
+                                    SYS_mkdir,   SYS_mknod,   SYS_symlink,   SYS_link
+#endif
+};
+
+/// A LOOKUP request does not tell. Returns false if this process may not trace `thread`.
+bool is_creating_entry(pid_t thread) {
+  for (int attempt = 0; attempt < kMaxSystemCallReads; ++attempt) {
+    std::string number;
+    std::ifstream(fmt::format("/proc/{}/syscall", thread)) >> number;
+    if (number != "running") {
+      return std::ranges::any_of(kCreatingCalls,
+                                 [&](int call) { return std::to_string(call) == number; });
+    }
+    std::this_thread::sleep_for(100us);
+  }
+  return true;
+}
 
 }  // namespace
 
@@ -33,11 +58,12 @@ DirectoryNodes::Choice DirectoryMoves::acquire_node(InodeId directory, const Nod
       move != nullptr && !continues_move && Clock::now() < move->start_time + kMaxRepeatDuration;
   lock.unlock();
   if (!continues_move) probe_move(directory, stop_token);
-  if (!continues_move && !may_be_repeated_call && !nodes_.is_in_parent(directory, entry.parent)) {
+  const bool is_repeatable = !may_be_repeated_call && !is_creating_entry(thread);
+  if (!continues_move && is_repeatable && !nodes_.is_in_parent(directory, entry.parent)) {
     std::this_thread::sleep_until(nodes_.get_earliest_move_time(directory, thread));
   }
   const auto choice = nodes_.acquire_node(
-      directory, entry, may_be_repeated_call ? Lookup::kFinal : Lookup::kRepeatable, thread);
+      directory, entry, is_repeatable ? Lookup::kRepeatable : Lookup::kFinal, thread);
   if (!choice.is_moving) return choice;
   lock.lock();
   if (moves_.get_generation_size() >= kMoveGenerationSize) moves_.start_generation();

@@ -6,6 +6,7 @@ import subprocess
 import sys
 import time
 from concurrent.futures import ThreadPoolExecutor
+from contextlib import ExitStack
 from functools import partial
 
 import pytest
@@ -68,6 +69,22 @@ def test_moved_directory_is_usable_during_unrelated_renames(directories, rename_
             listings = executor.map(os.listdir, [observer / names[0] / "sub"] * 2)
             assert list(listings) == [["file"]] * 2
             assert (observer / names[0]).stat().st_ino == inode_number
+
+
+def test_new_name_of_a_moved_directory_exists_for_mkdir_during_renames(directories):
+    """Unlike other calls, mkdir is not repeated after a failed lookup of its last name."""
+    changer, observer = directories
+    for name in "x/item", "y", "first", "second":
+        (observer / name).mkdir(parents=True)
+    with repeat_calls([partial(swap_names, [observer / "x/item", observer / "y/item"])]), \
+            ExitStack() as stack:
+        for name in map(str, range(5)):
+            (observer / "first" / name).mkdir()
+            stack.enter_context(open(observer / "first" / name / "file", "wb"))
+            os.rename(changer / "first" / name, changer / "second" / name)
+            # A new thread has no earlier move, after which the mount would avoid another.
+            with ThreadPoolExecutor(1) as executor, expect_errno(errno.EEXIST):
+                executor.submit(os.mkdir, observer / "second" / name).result()
 
 
 def test_directory_can_replace_another_after_both_were_moved(directories):
