@@ -83,6 +83,8 @@ patch it reported nothing.
 9. **An unlock succeeded although its flush had failed.** The next holder read the old record, and only
    a later write or `close` gave `EIO`. It took a room that was down for longer than `write_timeout`,
    which no local fault had been; a 26 s power loss on separate machines gave 120 reports.
+   Every 20th episode now adds such an outage. Six of them gave 251 reports before e5bba7e, and none
+   after. A lock call now reports lost bytes too, so it may fail wherever a write may.
 
 The hour at f6bd7c9 failed on bugs 4 to 7. Checking it took 36 s and 420 MB.
 

@@ -20,7 +20,8 @@ from harness.history.log import Operation, Violation
 
 CLUSTER_KINDS = ("fault", "kill", "outage", "exit", "memory", "migrate", "fsck", "reclaim",
                  "recover")
-WRITE_KINDS = ("write", "append", "truncate", "punch", "fsync", "close", "unlock", "create")
+# The calls that store bytes, or that save them first and report their loss.
+WRITE_KINDS = ("write", "append", "truncate", "punch", "fsync", "close", "lock", "unlock", "create")
 KERNEL_READ_METHODS = ("sendfile", "mmap", "aio", "copy_file_range")
 # The policies of `exnode cluster up`: data count, parity count, tier.
 LAYOUTS = {"mirror": (1, 2, "ssd"), "capacity": (6, 3, "capacity"), "archive": (10, 4, "archive")}

@@ -35,9 +35,10 @@ DESTRUCTIVE_KINDS = ("empty disk", "old disk", "bit flips", "failed sync")
 RECOVERY_TIMEOUT = 180
 FAILURE_DETECTION_SECONDS = 4  # an election, then 2 s of silence
 FLIPPED_FILE_COUNT = 200
-EVICTION_EPISODE_INTERVAL = 15
-MAINTENANCE_EPISODE_INTERVAL = 6
-MAINTENANCE_KINDS = ("planned restart", "drain", "key rotation")
+# Each follows the episodes whose number, divided by the interval, leaves the remainder.
+PERIODIC_KINDS = {"eviction": (15, 0), "long room loss": (20, 10), "planned restart": (18, 6),
+                  "drain": (18, 12), "key rotation": (18, 0)}
+WRITE_TIMEOUT = 20  # the default of a mount
 EVICTING_LEASE_PERIODS = 5  # a mount is evicted after four, and at least 20 s
 
 
@@ -50,7 +51,7 @@ class Fault:
 
 class Scheduler:
     """`kinds` restricts the faults to these kinds, which may include "room loss", "site power
-    loss", "eviction" and MAINTENANCE_KINDS."""
+    loss" and PERIODIC_KINDS."""
 
     def __init__(self, cluster: faults.FaultyCluster, log: Log, seed: str, lease_period: float,
                  kinds: list[str] | None = None) -> None:
@@ -102,14 +103,21 @@ class Scheduler:
             role = self.random.choice(("depot", "depot", "meta", "meta", "mount", "migrator"))
             self.run_faults(self.draw_faults(role, 1), seconds)
         time.sleep(self.random.uniform(0, 1.5))
-        if self.episode_count % EVICTION_EPISODE_INTERVAL == 0 and (
-                not self.kinds or "eviction" in self.kinds):
-            fault = Fault(self.random.choice(("pause", "partition")), "mount", self.random.choice(
-                [process["name"] for process in self.processes if process["role"] == "mount"]))
-            self.run_faults([fault], EVICTING_LEASE_PERIODS * self.lease_period)
-        kinds = [kind for kind in MAINTENANCE_KINDS if not self.kinds or kind in self.kinds]
-        if kinds and self.episode_count % MAINTENANCE_EPISODE_INTERVAL == 0:
-            self.run_maintenance(self.random.choice(kinds), seconds)
+        for kind in self.select_periodic_kinds():
+            if kind == "eviction":
+                name = self.random.choice([process["name"] for process in self.processes
+                                           if process["role"] == "mount"])
+                self.run_faults([Fault(self.random.choice(("pause", "partition")), "mount", name)],
+                                EVICTING_LEASE_PERIODS * self.lease_period)
+            elif kind == "long room loss":
+                self.run_wide_fault("room loss", WRITE_TIMEOUT + 2)
+            else:
+                self.run_maintenance(kind, seconds)
+
+    def select_periodic_kinds(self) -> list[str]:
+        return [kind for kind, (interval, remainder) in PERIODIC_KINDS.items()
+                if self.episode_count % interval == remainder
+                and (not self.kinds or kind in self.kinds)]
 
     def run_maintenance(self, kind: str, seconds: float) -> None:
         """Follow a procedure of the runbook, during which no operation may fail."""
