@@ -12,6 +12,10 @@ constexpr ShardId kFurtherNodeShard = 0xffff;
 constexpr size_t kMaxDepth = 4096;
 /// The caller of a lookup applies its reply when it runs next.
 constexpr Duration kMaxReplyDelay = 50ms;
+/// Between a system call's lookup of an entry and its request to remove that entry.
+constexpr Duration kMaxRemovalDelay = 10s;
+constexpr size_t kDepartureGenerationSize = 4096;
+constexpr size_t kMaxDeparturesPerEntry = 8;
 
 bool is_further_node(NodeId node) { return get_shard(node) == kFurtherNodeShard; }
 
@@ -41,6 +45,11 @@ DirectoryNodes::Choice DirectoryNodes::acquire_node(InodeId directory, const Nod
     if (!nodes.empty()) activation_time = Clock::now();
     if (!is_new) nodes.erase(std::ranges::find(nodes, choice.node));
     nodes.push_back(choice.node);
+  }
+  if (!is_new && node->second.entry != entry) record_departure(choice.node);
+  if (const auto previous = entries_.find(entry);
+      previous != entries_.end() && previous->second != choice.node) {
+    record_departure(previous->second);
   }
   set_entry(choice.node, entry);
   return choice;
@@ -108,6 +117,26 @@ void DirectoryNodes::displace_node(NodeId node) {
 void DirectoryNodes::erase_entry(NodeId node) {
   const auto entry = entries_.find(nodes_.at(node).entry);
   if (entry != entries_.end() && entry->second == node) entries_.erase(entry);
+}
+
+void DirectoryNodes::record_departure(NodeId node) {
+  if (departures_.get_generation_size() >= kDepartureGenerationSize) departures_.start_generation();
+  auto& departures = departures_.find_or_insert(nodes_.at(node).entry);
+  if (departures.size() == kMaxDeparturesPerEntry) departures.erase(departures.begin());
+  departures.emplace_back(node, Clock::now());
+}
+
+void DirectoryNodes::record_removal(const NodeEntry& entry, TimePoint start_time) {
+  const std::lock_guard lock(mutex_);
+  if (const auto removed = entries_.extract(entry))
+    nodes_.at(removed.mapped()).state = State::kUnknown;
+  const auto* departures = departures_.find(entry);
+  if (departures == nullptr) return;
+  for (const auto& [id, time] : *departures) {
+    const auto node = nodes_.find(id);
+    if (node != nodes_.end() && time > start_time - kMaxRemovalDelay)
+      node->second.state = State::kUnknown;
+  }
 }
 
 void DirectoryNodes::forget_node(NodeId node, uint64_t count) {

@@ -7,7 +7,9 @@
 #include <mutex>
 #include <optional>
 #include <string>
+#include <vector>
 
+#include "client/namespace/generational_map.h"
 #include "common/clock.h"
 #include "common/ids.h"
 
@@ -63,6 +65,9 @@ class DirectoryNodes {
   /// `target_inode` is set for an exchange, to 0 if it is unknown.
   void record_rename(const NodeEntry& source, const NodeEntry& target, InodeId source_inode,
                      std::optional<InodeId> target_inode);
+  /// A request that began at `start_time` has removed or replaced `entry`. The kernel marks the
+  /// node of its own dentry as dead, even if another mount had put a different directory there.
+  void record_removal(const NodeEntry& entry, TimePoint start_time);
 
   InodeId get_inode(NodeId node);
   absl::InlinedVector<NodeId, 1> list_nodes(InodeId inode);
@@ -77,7 +82,7 @@ class DirectoryNodes {
     kMoving,  ///< At its entry or at the previous one.
     /// A reply has named another node as its entry, or a rename in progress may have moved it.
     kDisplaced,
-    kUnknown,  ///< Never moved again, since a reply that moves it may be on its way.
+    kUnknown,  ///< Never used again: it may be dead, or a reply may be about to move it.
   };
   struct Node {
     InodeId inode = 0;
@@ -104,11 +109,14 @@ class DirectoryNodes {
   void set_entry(NodeId node, const NodeEntry& entry);
   void displace_node(NodeId node);
   void erase_entry(NodeId node);
+  void record_departure(NodeId node);
 
   std::mutex mutex_;
   absl::flat_hash_map<NodeId, Node> nodes_;
   absl::flat_hash_map<InodeId, Directory> directories_;
   absl::flat_hash_map<NodeEntry, NodeId> entries_;
+  /// The nodes that lookups took from each entry, and when. A call in progress may still hold them.
+  client::GenerationalMap<NodeEntry, std::vector<std::pair<NodeId, TimePoint>>> departures_;
   uint64_t last_sequence_ = 0;  ///< Numbers both moves and further nodes.
   /// Of the nodes whose ID is not their inode's. While it is 0, most queries need no lock.
   std::atomic<size_t> further_node_count_ = 0;

@@ -121,7 +121,9 @@ Status handle_remove(Request& request, fuse_ino_t directory, const char* name) {
   remove.set_directory(directory);
   remove.set_name(name);
   remove.set_is_directory(kIsDirectory);
+  const TimePoint start_time = Clock::now();
   const auto reply = TRY(request.mount.names.remove(remove, request.get_stop_token()));
+  if (kIsDirectory) request.mount.directory_nodes.record_removal({request.node, name}, start_time);
   request.mount.removed_inodes.add_records(reply);
   request.mount.invalidator.update_other_nodes(request.node, name);
   return {};
@@ -152,7 +154,9 @@ Status handle_rename(Request& request, fuse_ino_t source_directory, const char* 
   rename.set_target_directory(target_directory);
   rename.set_target_name(target_name);
   rename.set_flags(flags);
+  const TimePoint start_time = Clock::now();
   const auto reply = TRY(mount.names.rename(rename, request.get_stop_token()));
+  if (flags == 0) mount.directory_nodes.record_removal({target_node, target_name}, start_time);
   mount.removed_inodes.add_records(reply);
   mount.directory_nodes.record_rename(
       {request.node, source_name}, {target_node, target_name}, reply.inode().id(),

@@ -2,6 +2,7 @@
 
 import errno
 import os
+import signal
 import subprocess
 import sys
 import time
@@ -135,6 +136,25 @@ def test_working_directory_follows_a_move_by_another_mount(directories):
         print(os.getcwd(), end="")"""
     output = subprocess.check_output([sys.executable, "-c", script, observer, changer], timeout=30)
     assert output.decode() == str(observer / "second/moved")
+
+
+def test_rmdir_that_overlaps_an_exchange_leaves_the_other_directory_usable(cluster):
+    """The kernel marks the directory that it has looked up as dead, whichever the shard removes."""
+    changer, observer = cluster.mounts
+    mount_pid = cluster.list_processes(role="mount")[1]["pid"]
+    for name in "second", "first/sub":
+        (observer / name).mkdir(parents=True)
+    descriptor = os.open(observer / "first", os.O_RDONLY)  # Keeps the kernel from evicting it.
+    with ThreadPoolExecutor(1) as executor:
+        os.kill(mount_pid, signal.SIGSTOP)
+        try:
+            removal = executor.submit(os.rmdir, observer / "first")  # Uses the cached entry.
+            rename_with_flags(changer / "first", changer / "second", RENAME_EXCHANGE)
+        finally:
+            os.kill(mount_pid, signal.SIGCONT)
+        removal.result()
+    assert os.listdir(observer / "second") == ["sub"]
+    os.close(descriptor)
 
 
 def test_directory_and_fifo_removed_by_another_mount_keep_their_status(directories):

@@ -59,6 +59,17 @@ TEST_F(DirectoryNodesTest, OnlyAReplyToAnotherThreadDelaysAMove) {
   EXPECT_GT(nodes_.get_earliest_move_time(kDirectory, 1), start_time);
 }
 
+TEST_F(DirectoryNodesTest, NodeThatTheKernelMayHaveMarkedDeadIsNotUsedAgain) {
+  nodes_.record_removal({kFirstParent, "name"}, Clock::now());
+  const NodeId node = look_up(kFirstParent, Lookup::kRepeatable);
+  EXPECT_NE(node, kDirectory);
+
+  const NodeEntry renamed{kFirstParent, "renamed"};
+  EXPECT_EQ(nodes_.acquire_node(kDirectory, renamed, Lookup::kFinal, 1).node, node);
+  nodes_.record_removal({kFirstParent, "name"}, Clock::now());
+  EXPECT_NE(nodes_.acquire_node(kDirectory, renamed, Lookup::kFinal, 1).node, node);
+}
+
 TEST_F(DirectoryNodesTest, RenameMovesOnlyTheNodeThatTheShardMoved) {
   nodes_.record_rename({kFirstParent, "name"}, {kSecondParent, "name"}, kDirectory, std::nullopt);
   EXPECT_TRUE(nodes_.is_in_parent(kDirectory, kSecondParent));
