@@ -3,12 +3,17 @@
 #include <sys/stat.h>
 
 #include <cmath>
+#include <thread>
 
 #include "exnode/policy.h"
 #include "meta/namespace/keys.h"
 
 namespace exnode::meta {
 namespace {
+
+/// A request's thread that shares the core would otherwise wait for the scan's whole time slice
+/// (journal/policy-engine.md). This many inodes take about 0.1 ms.
+constexpr int kInodesPerYield = 128;
 
 // A histogram has logarithmic age buckets, 4.4% wide, from 1 ms to about 140 years.
 constexpr int kBucketsPerOctave = 16;
@@ -75,6 +80,7 @@ void RulePass::scan_inodes(int inode_limit) {
           result_.set_file_count(result_.file_count() + 1);
           if (!evaluate_file(inode)) unresolved_files_.push_back(std::move(inode));
         }
+        if (inode_limit % kInodesPerYield == 0) std::this_thread::yield();
         has_reached_end_ = --inode_limit > 0;
         return has_reached_end_;
       });
