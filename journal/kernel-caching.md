@@ -28,9 +28,11 @@ Two stalls showed up in tests:
 Moving a directory back after another mount moved it always gave `ESTALE`: the kernel cannot move a
 directory's dentry while a rename holds its mutex. A fresh node ID would fix every case, but splits
 one directory into two kernel inodes and breaks `getcwd` (reasoned). Pruning the old dentry fixes all
-but a dentry in use.
+but a dentry in use. [Moved directories](moved-directories.md) has the later design.
 
 ## Pages
+
+This section and the next describe the first design, which [direct handles](#page-cache-against-direct_io) replaced.
 
 The design gave contended files no lease, which leaves a mapping with nothing to revoke. Readers of
 pages now demand one.
@@ -61,8 +63,8 @@ The GETATTR before a read has validated the pages, so it can grant a timeout wit
 idle machine warm 4 KiB reads then ran 634,000 times a second, against 718,000 on ext4. It was the
 default for a short time, which was wrong: the kernel starts the timeout when it gets the reply, so a
 mount that is paused between its lease check and that reply serves stale pages after it resumes. Sixty
-pauses did not hit that window, but nothing closes it. It is now `allow_unchecked_reads`, off by
-default.
+pauses did not hit that window, but nothing closes it. It became `allow_unchecked_reads`, off by
+default, and went with the page cache.
 
 ## Polling before sleeping
 
