@@ -11,10 +11,12 @@ from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
-from bench.jobs import Workload
+from bench.jobs import DEFAULT_RATES, Workload
 from harness.cluster import Cluster, get_exnode, migrate_paths
 
 THREAD_COUNT = 32
+# With fewer cores the jobs' rates shrink in proportion, as their queues would otherwise only grow.
+FULL_RATE_CORE_COUNT = 16
 LARGE_FILE_COUNT = 4
 LARGE_FILE_BYTES = 128 << 20
 
@@ -68,7 +70,8 @@ def check_equal(name: str, actual: object, expected: object) -> None:
 
 
 def migrate_under_load(workload: Workload, root: Path) -> None:
-    workload.start_jobs()
+    load_factor = min(1, len(os.sched_getaffinity(0)) / FULL_RATE_CORE_COUNT)
+    workload.start_jobs({name: rate * load_factor for name, rate in DEFAULT_RATES.items()})
     workload.set_label("idle on mirror")
     time.sleep(2)
     labels = ["idle on mirror"]
