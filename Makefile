@@ -5,6 +5,9 @@ PYTHON := /usr/bin/python3
 CORE_COUNT := $(shell nproc)
 # One integration test runs a cluster of about 40 processes.
 TEST_WORKER_COUNT ?= $(shell echo $$(( ($(CORE_COUNT) + 5) / 6 )))
+SUDO := $(if $(filter 0,$(shell id -u)),,sudo)
+# Tests act as other users, and inject faults with network namespaces and mounts.
+ROOT_PYTHON = $(if $(SUDO),sudo EXNODE_BIN_DIR=$(EXNODE_BIN_DIR) $(PYTHON) -B,$(PYTHON))
 export EXNODE_BIN_DIR := $(abspath $(BUILD)/bin)
 
 .PHONY: all configure demo test unit-test integration-test fault-test simulate fuzz lint bench clean
@@ -30,14 +33,14 @@ unit-test: configure
 integration-test: configure
 	@scripts/install-packages test package
 	cmake --build $(BUILD) -j $(CORE_COUNT)
-	$(PYTHON) -m pytest -n $(TEST_WORKER_COUNT) $(PYTEST_ARGUMENTS)
+	$(ROOT_PYTHON) -m pytest -n $(TEST_WORKER_COUNT) $(PYTEST_ARGUMENTS)
 
 # Random faults under recorded load; docs/guarantees.md describes it.
 DURATION ?= 1h
 fault-test: configure
 	@scripts/install-packages test
 	cmake --build $(BUILD) -j $(CORE_COUNT) --target exnode fault_shim
-	$(PYTHON) -m harness.history --duration $(DURATION) $(FAULT_ARGUMENTS)
+	$(ROOT_PYTHON) -m harness.history --duration $(DURATION) $(FAULT_ARGUMENTS)
 
 FIRST_SEED ?= 0
 SEED_COUNT ?= 100000
@@ -93,7 +96,7 @@ package: configure
 	cd $(BUILD) && rm -f exnode_*.deb && cpack
 
 install: package
-	$(if $(filter 0,$(shell id -u)),,sudo) apt-get install --yes --reinstall ./$(BUILD)/exnode_*.deb
+	$(SUDO) apt-get install --yes --reinstall ./$(BUILD)/exnode_*.deb
 
 clean:
 	rm -rf build
