@@ -14,6 +14,11 @@ namespace {
 constexpr uint64_t kMaxForwardTimeoutMs = 300'000;
 constexpr Duration kClusterMapTimeout = 1s;
 
+/// The user who runs a mount holds its key, and root cannot reach that mount.
+bool is_administrator(const Request& request) {
+  return request.caller.uid == 0 || request.caller.uid == geteuid();
+}
+
 Result<std::string> forward_operation(Request& request, const pb::ControlRequest::Forward& call) {
   const auto entry = std::ranges::find(kUserOperations, call.operation(), &op::Descriptor::id);
   if (entry == kUserOperations.end()) {
@@ -21,7 +26,8 @@ Result<std::string> forward_operation(Request& request, const pb::ControlRequest
                       call.operation());
   }
   const op::Descriptor& operation = **entry;
-  if ((operation.callers & op::kUser) == 0 && request.caller.uid != 0) {
+  const bool needs_root = (operation.callers & op::kUser) == 0;
+  if (needs_root && !is_administrator(request)) {
     return make_error(ErrorCode::kPermissionDenied, "only root may run {}", operation.name);
   }
   client::MetaClient& meta = request.mount.meta;
@@ -30,9 +36,10 @@ Result<std::string> forward_operation(Request& request, const pb::ControlRequest
     return make_error(ErrorCode::kInvalidArgument, "shard {} does not exist", call.shard());
   }
   const std::chrono::milliseconds timeout(std::min(call.timeout_ms(), kMaxForwardTimeoutMs));
-  return meta.call_raw(
-      operation, call.shard(), call.body(),
-      {.timeout = timeout, .stop_token = request.get_stop_token(), .user = request.caller.uid});
+  return meta.call_raw(operation, call.shard(), call.body(),
+                       {.timeout = timeout,
+                        .stop_token = request.get_stop_token(),
+                        .user = needs_root ? 0 : request.caller.uid});
 }
 
 std::string get_cluster_map(client::MetaClient& meta) {
@@ -43,7 +50,7 @@ std::string get_cluster_map(client::MetaClient& meta) {
 }
 
 Result<std::string> run_fsck(Request& request) {
-  if (request.caller.uid != 0 && request.caller.uid != geteuid()) {
+  if (!is_administrator(request)) {
     return make_error(ErrorCode::kPermissionDenied, "only root may run fsck");
   }
   MountState& mount = request.mount;

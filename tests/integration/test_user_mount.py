@@ -80,3 +80,10 @@ def test_user_mounts_are_coherent_and_restart_after_a_kill(run_script):
             cat cluster/mnt1/second/moved/file
             fusermount3 -u cluster/mnt1
         }}""") == "one\ntwo\n"
+
+
+def test_user_administers_an_own_cluster(run_script):
+    assert "8+3" in run_script("""
+        cd cluster/mnt0
+        exnode policy create wide --coding 8+3 --tier capacity > /dev/null
+        exnode policy list""")
