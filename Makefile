@@ -7,7 +7,7 @@ CORE_COUNT := $(shell nproc)
 TEST_WORKER_COUNT ?= $(shell echo $$(( ($(CORE_COUNT) + 5) / 6 )))
 SUDO := $(if $(filter 0,$(shell id -u)),,sudo)
 # Tests act as other users, and inject faults with network namespaces and mounts.
-ROOT_PYTHON = $(if $(SUDO),sudo EXNODE_BIN_DIR=$(EXNODE_BIN_DIR) $(PYTHON) -B,$(PYTHON))
+ROOT_PYTHON = $(if $(SUDO),sudo EXNODE_BIN_DIR=$(EXNODE_BIN_DIR) PYTHONDONTWRITEBYTECODE=1) $(PYTHON)
 export EXNODE_BIN_DIR := $(abspath $(BUILD)/bin)
 
 .PHONY: all configure demo test unit-test integration-test fault-test simulate fuzz lint bench clean
