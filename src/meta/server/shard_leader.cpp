@@ -17,6 +17,8 @@ constexpr int kSessionTimeoutLeasePeriods = 4;
 constexpr Duration kEvictionCheckInterval = 500ms;
 /// Long enough to suspend a mount, and within the 3 s that a stopping node allows.
 constexpr Duration kMaxTransferDelay = 2s;
+/// Shards take turns in the work that ticks start, such as a rule pass's scan.
+constexpr Duration kTickPhaseStep = kTickInterval * 3 / 10;
 constexpr size_t kMaxQueuedQueryCount = 8192;
 /// Operations below this ID concern sessions and the cluster map, and change no cached value.
 constexpr uint32_t kFirstModuleOperation = 100;
@@ -125,8 +127,8 @@ void ShardLeader::tick() {
   admit_commands(now);
   if (start_transfer_ && now >= transfer_time_) finish_transfer_notice(now);
   if (now >= next_service_tick_time_) {
-    next_service_tick_time_ =
-        std::max(next_service_tick_time_, now - kTickInterval / 2) + kTickInterval;
+    const Duration phase = (now.time_since_epoch() + shard_ * kTickPhaseStep) % kTickInterval;
+    next_service_tick_time_ = now - phase + kTickInterval;
     for (const auto& service : services_) service->post_tick();
   }
   if (now >= next_eviction_check_time_) {
