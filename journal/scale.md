@@ -1,8 +1,9 @@
 # What broke at each size
 
-All runs were on one 32-core machine whose load average was 80 to 210 from other work. Each process
-got about one or two cores, which made overload easy to reach and wall times unreliable. Most
-comparisons are single runs, not alternated. `docs/scaling.md` has the final figures.
+Unless a section says otherwise, runs were on one 32-core machine whose load average was 80 to 210
+from other work. Each process got about one or two cores, which made overload easy to reach and wall
+times unreliable. Most comparisons are single runs, not alternated. `docs/scaling.md` has the final
+figures, and [separate machines](separate-machines.md) covers 16 to 128 hosts.
 
 ## 600 depots
 
@@ -30,6 +31,26 @@ The restart fell to 5.8 CPU-seconds and from 6.0 to 3.7 s. The longest stall in 
 Each map version woke every long poll, up to 20 times a second. Announcements now follow the clients'
 fetch interval. This was reasoned, not measured.
 
+**On a dedicated 8-core machine, live tiering stalled jobs for 2.8 and 3.6 s**, against 50 ms without
+migration. I first blamed handshakes again, but the stalls lasted through the last five of six migrations in
+a run pinned to 8 cores. That run was 89% busy, and the open-loop jobs queued behind the migration.
+The kernel spent 31% of all samples on allocating and zeroing pages, for tmpfs and for huge pages, which
+is slow in these virtual machines. With 32 cores the stall is 0.68 s. Pacing watches a device, so it does
+not see this. Left, because no real host runs 600 depots.
+
+**Idle CPU depends on the host's cost of a wake-up**: 1.3 to 1.6 cores on the 8-core machine, 1.9 to 2.3
+on the 32-core one. There, beside other work:
+
+| Threads | Wake-ups a second | Cores |
+|---|--:|--:|
+| Depots' metadata I/O | 6,365 | 0.67 |
+| Depots' heartbeat and renewal | 3,274 | 0.40 |
+| Metadata nodes' I/O | 5,014 | 0.59 |
+| Metadata nodes' workers | 3,221 | 0.33 |
+
+Half of the metadata nodes' samples are in system calls, and no function of ours stands out. Fewer
+heartbeats would delay failure detection. A heartbeat without its three thread hand-offs was not tried.
+
 ## 2,000 clients
 
 | Problem | Cause | Change | Result |
@@ -56,7 +77,11 @@ lapse.
 Writes still stalled up to 3.9 s. The new leader had too many shards and passed the same one on, and
 each term restarted the wait. Rebalancing now skips a leadership younger than one pass. Four of eight
 runs then took 2.8 s, apparently because the driver killed a leader just after a transfer to it. With
-the driver waiting for balance, six runs took 1.77 to 1.95 s.
+the driver waiting for balance, six runs took 1.77 to 1.95 s, and 2.0 to 2.4 s with 2,000 clients.
+
+A log entry now suspends a mount whose leases have expired, so the next leader does not wait for it.
+With 2,000 clients on the dedicated 8-core machine, the longest lookup was 1.80 s in the first failover
+after the mount's death, and 0.92 and 0.90 s in the next two.
 
 ## 100 million inodes
 
@@ -69,7 +94,13 @@ The first cold run at 100 million served only 1,400 of 2,000 calls a second, wit
 node was compacting what the generator had left. Two later runs gave 496 and 19 ms, and the difference
 between them is unexplained. Queries read the store on the I/O threads, so a slow disk delays all of a
 thread's connections; only half of the first run's lookups got a lease. Moving reads that miss the
-cache to a worker pool is the next step, and was not built.
+cache to a worker pool is the next step; only long listings and checks run there so far.
+
+A repeat on the dedicated 8-core machine kept 14 files to a segment throughout, and took 18 minutes to
+generate. The first cold p99 was again the worst: 174 ms, then 6.1, 3.1 and 12 ms after the scan. A
+file now takes 163 bytes instead of 139, and the scan 5.2 µs of CPU instead of 2.1; I did not trace
+either to a commit. The driver had listed the store's files while compaction deleted them, which crashed
+one run and gave 165 to 169 bytes in others. It now stops the node first.
 
 ## Ten million allocations
 

@@ -12,7 +12,57 @@
 | 16 hosts, power loss | A buffered read returned zeros for 80 kB that another mount had appended | A concurrent `stat` raised the kernel's size while the READ was in flight | Fixed in the mount; see `history-check.md` |
 | 128 hosts, one 200 GB file | 21 of 127 migrators copied nothing, and the busiest copied five times the median | Inferred from the code: the space budget makes claims scarce, polls time out and return in a stable order, and the oldest poll was served | A claim goes to the migrator that has waited longest for one |
 | 128 hosts | Rebalancing logged 414 failed claims within 20 s while a tier emptied | It excludes all depots but its targets, and placement then failed | Left; nothing was moved or weakened |
-| 128 hosts | Migration reached 52% of linear | Not found. Candidates: the tail of a 40 s run, the service's shared network, and the per-shard space budget on 24 GB disks | Open |
+| 128 hosts | Migration reached 52% of linear | Claims were queued at a job's start, so it ended with the slowest host | See below |
 
 The first swap run gave no result: it verified 1.6 million small files before it printed anything, and
 hit its time limit. The benchmark now prints its figures first.
+
+## From 52% to 84% of linear
+
+| Change | Problem |
+|---|---|
+| A claim goes only to an idle worker, and orders shrink towards a job's end | A job was divided statically |
+| A migrator prefers a source on its own host | Each byte cost 2.5 network bytes |
+| New segments avoid a depot that a worker mostly waits for | Each stripe waited for its slowest depot |
+| Orders shrink until the space budget holds eight for each migrator | The 200 GB file began with 72 orders for 512 workers |
+| [Stall timeouts follow congestion](stall-detection.md) | False stalls repeated uploads |
+
+The figures for each change alone were lost, so only the sum is known, and the runs also grew from 1 GiB
+a host to 2 or 3. One run each:
+
+| Hosts | → 6+3 before, MB/s | After | 200 GB file before | After |
+|--:|--:|--:|--:|--:|
+| 16 | 804 | 958 | | |
+| 32 | 1,278 | 1,756 | | |
+| 64 | 2,156 | 3,370 | | |
+| 128, then 126 | 3,329 | 6,320 | 123 s, 106 migrators | 44 s, all 126 |
+
+I had assumed a network of 170 MB/s a host. With every host sending and receiving, it gives 98 to 132,
+because the tunnel runs on the hosts' two cores. Migration sends 105 to 110, so only fewer bytes would
+help: it sends 2.1 for each byte on 126 hosts, against 1.5 if every source were local. The rate is flat
+from the second tenth of the run to the ninth (6,170 to 6,738 MB/s), so the tail is gone.
+
+The single file still starts slowly: 1.9, 2.8 and 4.0 GB/s in its first three tenths, then 4.7 to 5.7.
+The cause was not found. Two of 128 machines had no working network, hence 126.
+
+## Rebuild
+
+Direct writes had left a few dozen large fragments on a depot. The benchmark now loses a depot after the
+migration, whose smaller orders leave hundreds. That is still at most one for each worker from 64 hosts
+on. On 64 hosts, 81% of the bytes were rebuilt in the first 3.2 s and the rest took 3.3 s; no claim
+failed. I suspect a slow disk, as the next migration logged 2 s stalls on three hosts, but did not
+confirm it. A steady rate would need more than these hosts' 24 GB of disk.
+
+## Metadata
+
+| Observation | Cause | Action |
+|---|---|---|
+| 3 nodes swapped 105,000 files a second, and 6 only 151,000 to 158,000 | Each host's tree lay below the depth at which directories are spread. The fullest of 24 shards had 7 trees, against a mean of 2.7 | The benchmark runs at the root, so 16 directories a host are spread |
+| Spread, 6 nodes gave 135,000 to 170,000, no more than before | The guess above was incomplete. In the 12-node run, one of these machines had 0 to 11% of its CPU idle while another had 17 to 33% | Left. Existing directories never move, and every replica applies every command, so moving leaders would not help |
+| Users' p99 was 4x of idle on 3 and 6 nodes, and 1.28x on 12 | The slowest calls begin during the job's scan: 60 of 61 on 6 nodes, and 37 of 59 on 12. The scan ignores the bandwidth limit, and all shards of a node run it at once | Open. Pacing the scan would lengthen a job, whose copies wait for its end. It was not built |
+
+The earlier ratio of 5.7x was measured from a mount that shared two cores with three depots and a
+migrator, so it cannot be compared. From a mount of its own, before background commands were admitted in
+rounds and with the unspread trees, 6 nodes gave 2.3x at 46,790 swaps a second. Three nodes gave 1.25x at
+12,227, which is the same load for each node as 49,000 on twelve. The rounds did not lower the ratio
+here, though the runs differ in more than that.
