@@ -55,7 +55,9 @@ GETATTR, ran 23,000 times a second.
 
 A mount killed while it dropped pages never exited: the invalidating thread waited on a page that an
 unanswered read had locked, and kept `/dev/fuse` open. A blocked entry invalidation, the first guess,
-did not hang on this kernel. A child process now aborts the connection when the mount dies.
+did not hang on this kernel. A child process now aborts the connection when the mount dies. If
+both are killed, the hang remains: two threads wait in `folio_wait_bit_common` until `umount -f`. An
+`open` without `keep_cache` would drop pages without holding `/dev/fuse`, but cannot drop a range (reasoned).
 
 ## Warm reads without a request
 
@@ -65,6 +67,75 @@ default for a short time, which was wrong: the kernel starts the timeout when it
 mount that is paused between its lease check and that reply serves stale pages after it resumes. Sixty
 pauses did not hit that window, but nothing closes it. It became `allow_unchecked_reads`, off by
 default, and went with the page cache.
+
+## Page cache against `direct_io`
+
+With the page cache, the kernel's size and pages decided what `read` returned, and the kernel ignores
+replies that overlap other calls. The history check found wrong bytes at the end of a growing file
+three times. So every handle became `direct_io`, with a cache of immutable segment bytes in the mount.
+
+Both designs on 6+3, on an otherwise idle 8-core EPYC virtual machine with one disk that ran the whole
+cluster; five alternating runs, median and range. The page cache is the parent of commit `edad830`.
+`direct_io` is `8f37a83`, so it also has the later changes to read-ahead and the one below.
+
+| | Page cache | `direct_io`, cache in the mount |
+|---|---|---|
+| Cold, 1 stream, MB/s | 1,010 (836-1,086) | **1,454** (976-1,586) |
+| Cold, 8 streams, MB/s | **2,631** (2,567-2,832) | 2,278 (1,855-2,359) |
+| The mount's CPU-s for those 2 GiB | **1.84** | 2.56 |
+| Warm, 1 MiB, MB/s | **2,516** (2,386-2,663) | 2,171 (2,059-3,209) |
+| Warm, random 4 KiB, a second | **27,427** (25,197-29,635) | 24,685 (22,908-30,465) |
+| Warm, sequential 4 KiB, a second | **30,289** (25,907-31,023) | 27,141 (25,424-32,371) |
+| Fragmented file, cold, MB/s | 1,195 (618-1,327) | 1,243 (864-1,321) |
+
+`direct_io` loses 10 to 14% in four rows, and its cache is memory that the kernel cannot reclaim. It
+stays, because no `read` can return what the mount has not checked. The page cache had no large lead:
+it too sent one request for each read, a GETATTR. Only `allow_unchecked_reads` avoided that, at the
+price of P2.
+
+### Page faults of a cold stream
+
+The cache keeps a stream's first GiB, so each buffer is new memory. Faults inside `recv` were 24% of
+the machine's busy time. One cold stream on the same machine, in MB/s:
+
+| | 6+3 | Mirror |
+|---|---|---|
+| Before, five runs | 912 (877-1,170) | 1,244 (1,149-1,481) |
+| **`MADV_POPULATE_WRITE` for each large reply** | 1,343 (1,052-1,435) | 1,363 (1,168-1,749) |
+| That, with a cache of 64 MiB; warm reads then fall from 2,100 to 1,300-1,500 | 1,158 (1,099-1,196) | 1,207 (1,127-1,430) |
+| Huge pages instead (`thp:always`), two or three runs against 1,167-1,359 without | 518-552 | 588-1,052 |
+
+Huge pages were the first guess. This machine probably returns free ones to its host, which makes
+their first touch slow. Eight mirror streams read at only 1,040-1,243 MB/s with the default cache and
+at 2,193-2,567 with the small one. The profile showed the depots filling new page-cache memory, so
+that may be the same effect; it was not resolved.
+
+### Small warm reads
+
+They miss the target of 610,000 a second by a factor of 25, and the mount's own code is a few percent
+of their profile. The rest is the wake-up of the caller on another core. Three runs each:
+
+| | Reads a second |
+|---|---|
+| Default | 17,632-19,167 |
+| A `SCHED_IDLE` loop on every core, so that none halts | 15,963-17,457 |
+| The caller and the mount pinned to one core | 46,389-56,693 |
+
+So no placement of threads reaches the target; only reads without a request do.
+
+## Sizes after a failover
+
+With 12 busy loops on 8 cores, `copy_file_range` ended at the old size after 3 of about 370 failovers,
+for 4 to 7 ms. Reading the code gave two causes, which were fixed together, so either may have been the
+one. Then none of 1,344 failovers showed it.
+
+- A new leader did not wait for a holder whose lease it had granted but not yet renewed.
+- A late reply from an older record could end the probes for a newer one.
+
+The wait for a SETATTR's caller used an entry invalidation on the file, since older kernels lock the
+"parent" before they refuse it with `ENOTDIR`. libfuse logged each refusal, and Linux's later
+`fuse_reverse_inval_entry` refuses first, so there the wait did nothing. No invalidation was lost. Setting
+a default ACL takes the same lock; with the metadata nodes paused, it blocked behind an `ftruncate`.
 
 ## Polling before sleeping
 

@@ -19,14 +19,14 @@ met this in `opendir` whenever an unrelated rename was in progress on the same m
 ## What a random test found
 
 Eight processes on two mounts renamed, exchanged, created, removed and listed directories at random
-among 117 paths, for 20 s a run and 9,000 to 21,000 calls. The rows add up; four runs each.
+among 117 paths, for 20 s a run and 8,000 to 21,000 calls, on 8 or on 32 cores. Each row includes the ones above.
 
 | State | `ESTALE` in each run |
 |---|---|
 | New nodes | 3, 8, 12, 22; of these 32 for names in a removed directory |
 | A removed directory gives `ENOENT`; the walk checks the inode number | 7, 4, 6, 1 |
 | A node whose entry another reply took during a rename counts as displaced | 3, 0, 0, 1 |
-| No move within 50 ms of a reply to another thread | 0, 0, 1, 1, all in `mkdir` |
+| No move within 50 ms of a reply to another thread | 3 in 16 runs, all in `mkdir` |
 | `mkdir` and its like get a new node | 0 in 12 runs |
 
 The wrong guess was that the kernel repeats every call: `filename_create` does not repeat the lookup
