@@ -118,6 +118,7 @@ held a lock delegation. Non-blocking lock calls on each other mount then waited 
 | No erasure-coded append is saved once a room is down | Not before the cluster can know it, 2 s later; the outage now counts from 4 s |
 | SIGTERM may stop the clients | It fails their current call with `EINTR`, as documented |
 | A mapping is current again once its mount has been restarted | It belongs to the dead process's connection and keeps its pages. One read of them, 11 s after the kill, caused 65 reports. Only kernel reads through a handle that was open at the kill are excused |
+| A lock holder always reads its own write | Not once the write was refused for lack of depots. The replaced record, and no other, may reappear if the unlock fails |
 | `missing_allocations` needs a destroyed disk | fsck also counts an unreachable depot that was declared lost |
 
 An attempt to show stale reads with a kernel timeout on warm reads found none in 60 pauses of a mount

@@ -128,9 +128,11 @@ def check_chains(sections: list[Section], operations: list[Operation]) -> Iterat
     successors: dict[tuple[int, int], Operation] = {}  # by offset and replaced write ID
     for section in sections:
         current_id = None
+        replaced_id = None  # reappears if the write is lost, which the unlock then reports
         for call in section.calls:
             if call.kind == "read" and call.values.get("runs") and call.has_succeeded():
-                if current_id not in (None, get_first_write_id(call)):
+                if current_id is not None and get_first_write_id(call) not in (
+                        current_id, replaced_id):
                     yield Violation("lock", f"write_id={current_id} changed under {section.lock}"
                                     f"\n  before {call}")
                 current_id = get_first_write_id(call)
@@ -140,6 +142,7 @@ def check_chains(sections: list[Section], operations: list[Operation]) -> Iterat
                     if other is not call:
                         yield Violation("lock", f"write_id={current_id} was replaced by both\n  "
                                         f"{other}\n  {call}")
+                replaced_id = current_id if call.saved == math.inf else None
                 current_id = call.id
     for read in reads:
         successor = successors.get((read.values["offset"], get_first_write_id(read)))

@@ -4,6 +4,7 @@ import itertools
 import json
 import random
 from contextlib import nullcontext
+from functools import partial
 from types import SimpleNamespace
 from unittest.mock import MagicMock
 
@@ -378,6 +379,21 @@ def test_refusal_needs_a_conflicting_lock(history, start, expected):
     history.add_section("a", 1, content.HOLE_ID, end=9)
     history.add_operation("lock", LOCKED_FILE, "b", (start, start + 1), "EAGAIN", handle=99,
                           family="ofd", mode="shared", offset=0)
+    assert history.find_broken_promises() == expected
+
+
+@pytest.mark.parametrize("unlock_error, is_foreign, expected", [
+    ("EIO", False, set()), (None, False, {"lock", "P2"}), ("EIO", True, {"lock"})])
+def test_replaced_record_reappears_under_a_lock_only_if_the_unlock_fails(
+        history, unlock_error, is_foreign, expected):
+    foreign_id = history.add_section("b", 1, content.HOLE_ID, unlock_error="EIO")
+    handle = history.add_operation("open", LOCKED_FILE, at=(10, 11))
+    add_call = partial(history.add_operation, subject=LOCKED_FILE, handle=handle, offset=0)
+    add_call("lock", family="ofd", mode="exclusive")
+    add_call("read", method="pread", runs=[(0, 8, content.HOLE_ID)])
+    add_call("write", length=8)
+    add_call("read", method="pread", runs=[(0, 8, foreign_id if is_foreign else content.HOLE_ID)])
+    add_call("unlock", error=unlock_error)
     assert history.find_broken_promises() == expected
 
 
