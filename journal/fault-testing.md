@@ -70,3 +70,51 @@ stalled for 0.31 s (leader paused), 0.26 s (planned restart) and 1.27 s (mount p
 Two more runs gave no figures: their 330 s limit ended them after the last fault, one of them known
 to be in the final verification. That reads about 15,000 or more new files one by one, which is
 probably slow whenever they end on the archive tier; a hang was not ruled out.
+
+### On a machine of its own
+
+On 8 otherwise idle cores, a2bd70e met every target that had been missed there (two rounds): no fault
+0.10 and 0.13 s, planned restart 0.12 and 0.14 s, paused mount 1.22 and 1.21 s. The misses had been the
+0.3 s that migration alone caused; which of the commits in between removed it was not measured.
+
+Reads stalled for 340 to 360 ms in every round with a killed depot, also 3 s after the kill. A cached
+layout named a segment that a swap had released. Its live depots answered "not found", and the read
+retried the dead one for a third of its 1 s timeout before it refetched the layout. The first attempt
+now refetches as soon as it cannot decode (`TransferOptions::is_layout_cached`).
+
+## Memory over an hour
+
+The hour at a2bd70e passed, but the resident memory of its long-lived mount and metadata node grew by
+22% and 26% from the second quarter to the last. It ran with jemalloc's heap profiler
+(`MALLOC_CONF=prof:true,lg_prof_sample:16,lg_prof_interval:29`). Medians of each 10 minutes, in MiB:
+
+| Process | Measure | 1 | 2 | 3 | 4 | 5 | 6 |
+|---|---|---|---|---|---|---|---|
+| Mount | Resident | 179 | 223 | 226 | 244 | 258 | 272 |
+| | Live objects of 2 KiB or more | 116 | 125 | 117 | 124 | 131 | 140 |
+| | Smaller live objects | 3.8 | 4.8 | 4.8 | 4.9 | 5.1 | 5.9 |
+| Metadata node | Resident | 53 | 67 | 63 | 76 | 76 | 82 |
+| | Live objects of 2 KiB or more | 27 | 36 | 28 | 40 | 36 | 40 |
+| | Smaller live objects | 7.1 | 8.5 | 7.6 | 8.0 | 8.4 | 8.7 |
+
+The large objects are the mount's read cache, which keeps the last 30 s of reads, and the shards'
+write buffers, which fill and flush about every 8 minutes. Between the dumps at 13 and 53 minutes no
+call stack grew by more than 1.5 MiB; the largest were receive buffers and tables with a fixed limit.
+The rest of the growth lay outside the live heap. The mount's pools had reached 237 threads, and a
+thread keeps about 130 KiB of allocator cache and 36 KiB of stack.
+
+| Tried | Result | Kept |
+|---|---|---|
+| `background_thread:true`, on the guess that idle arenas keep dirty pages | Mount 249 to 329 MiB against 239 to 348, in minutes 3 to 7 of simultaneous runs | No |
+| `tcache_max:4096` | Thread caches of 6.0 MiB instead of 7.9, after 3 minutes | No |
+| The same with `narenas:4` | Metadata node 38 MiB instead of 48; no gain on the mount | No: its cost in contention was not measured |
+
+## Sanitizers on 8 cores
+
+Three test clusters under ASan and UBSan exhausted 32 GB, and a quarantine of 32 MB did not help. Each
+process relocated 109 MB of UBSan's source locations. Without PIE, a process starts with 43 MB of
+private memory instead of 144.
+
+TSan reported no race at a2bd70e. One of its 385 tests failed with `ESTALE` from the rename of a
+directory that another mount had moved, which 481bfc0 fixed. After that commit, 13,500 such renames
+passed through leader crashes, with the timeout of the mount's own path walk cut from 100 to 3 ms.
