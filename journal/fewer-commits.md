@@ -51,8 +51,27 @@ less than 10 ms ago, which is the clock tick of a local Linux file system at 100
 come from that commit's reply: one from a query may still have older copies on other mounts.
 `tar --acls` also sets an ACL that repeats the mode, 976 commits for 909 entries; the same rule skips it.
 
+## Result
+
+These changes and [longer polling](polling.md) together, on an otherwise idle 32-core virtual machine.
+Seconds; the last three rows are medians of three alternating runs, and MooseFS ran once for them.
+
+| Program | `baseline` | Now | MooseFS |
+|---|--:|--:|--:|
+| `tar` round trip | | 3.4, 4.1 | 4.8, 5.0 |
+| `rsync -aHAX` round trip | | 4.7, 6.2 | 7.2, 8.0 |
+| SQLite, two writers | | 2.9, 3.9 | 4.1, 4.8 |
+| `git clone` of 1,000 files | 4.78 | 2.87 | 3.73 |
+| `tar x` of 1,000 files | 6.63 | 3.27 | 3.12 |
+| `rm -r` of them | 1.32 | 0.77 | 0.41 |
+
+A trace of `tar x` shows 11 FUSE requests for a file. Three commit, and took 83% of the time in system
+calls: `utimensat` 40% (depot sync and commit), `openat` 24% and `fchmod` 20%.
+
 ## Not done
 
+- **Committing `tar`'s mtime while the depots sync, and the bytes with its `chmod`,** would leave three
+  stages of four as root. Any other user's `tar` makes no `chmod`, and would pay one more commit.
 - **Committing a create together with the file's bytes** would save one of three stages of a small
   file, and is the only way to speed up creates in one directory, which the kernel serializes. But
   `open` would return before the name is durable, against I7.
