@@ -44,7 +44,13 @@ Status handle_lookup(Request& request, fuse_ino_t directory, const char* name) {
   TRY(check_squashed_access(request, directory, X_OK));
   mount.directory_moves.finish_move(request.caller.pid, {request.node, name},
                                     request.get_stop_token());
-  const auto record = TRY(mount.names.look_up(entry, request.get_stop_token()));
+  auto record = TRY(mount.names.look_up(entry, request.get_stop_token()));
+  // The cache names a removed file until the reply to this mount's own removal, which can wait for
+  // other mounts. Opening that file would fail.
+  if (record && mount.open_inodes.is_released(record->id())) {
+    mount.names.get_cache().erase(entry);
+    record = TRY(mount.names.look_up(entry, request.get_stop_token()));
+  }
   const fuse_entry_param reply =
       record ? make_entry(request, entry, *record, acquire_directory_node(request, name, *record))
              : make_absent_entry(request, entry);

@@ -272,6 +272,25 @@ def test_replacement_by_rename_is_atomic(paths):
     run_in_parallel(replace_or_read, [paths[0], paths[1], paths[1]])
 
 
+def test_open_succeeds_while_own_replacement_waits_for_a_paused_mount(cluster):
+    """The mount allows the deletion of the old file before the reply to its rename arrives."""
+    paths = [mount / "file" for mount in cluster.mounts]
+    paths[0].write_bytes(b"old")
+    paths[0].with_name("new").write_bytes(b"new")
+    mount_pid = cluster.list_processes(role="mount")[1]["pid"]
+    assert paths[1].exists() and paths[0].exists()
+    with ThreadPoolExecutor(1) as executor:
+        os.kill(mount_pid, signal.SIGSTOP)
+        try:
+            replacement = executor.submit(paths[0].with_name("new").rename, paths[0])
+            while not replacement.done():
+                assert paths[0].read_bytes() in (b"old", b"new")
+                time.sleep(0.3)  # An open handle would delay the deletion.
+        finally:
+            os.kill(mount_pid, signal.SIGCONT)
+        replacement.result()
+
+
 def test_directory_times_follow_within_a_lease(directories):
     old_status = directories[1].stat()
     (directories[0] / "sub").mkdir()

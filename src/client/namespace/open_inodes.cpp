@@ -46,6 +46,11 @@ void OpenInodes::release(InodeId inode) {
   if (--entry->second == 0) reference_counts_.erase(entry);
 }
 
+bool OpenInodes::is_released(InodeId inode) {
+  const std::lock_guard lock(mutex_);
+  return released_inodes_.find(inode) != nullptr;
+}
+
 void OpenInodes::run(std::stop_token stop_token) {
   while (!stop_token.stop_requested()) {
     {

@@ -23,6 +23,8 @@ class OpenInodes {
   /// ESTALE if this client has allowed its deletion.
   Result<pb::Inode> acquire(InodeId inode, std::stop_token stop_token);
   void release(InodeId inode);
+  /// Returns whether this client has allowed the deletion of `inode`.
+  bool is_released(InodeId inode);
 
  private:
   struct ShardState {
