@@ -80,7 +80,8 @@ On 8 otherwise idle cores, a2bd70e met every target that had been missed there (
 Reads stalled for 340 to 360 ms in every round with a killed depot, also 3 s after the kill. A cached
 layout named a segment that a swap had released. Its live depots answered "not found", and the read
 retried the dead one for a third of its 1 s timeout before it refetched the layout. The first attempt
-now refetches as soon as it cannot decode (`TransferOptions::is_layout_cached`).
+now refetches as soon as it cannot decode (`TransferOptions::is_layout_cached`). At 939b954,
+a killed depot stalled for 0.07 to 0.17 s and a paused one for 0.24 to 0.27 s, against 0.36 s each.
 
 ## Memory over an hour
 
