@@ -81,3 +81,21 @@ place of 25 s.
 
 Falling back to a rewrite on every placement failure would re-code healthy segments once their depots
 return. The fallback now applies only while the segment is degraded and a new one can be placed.
+
+## A job that seemed to leave a file behind
+
+The failover test once found a mirrored file, just after the scan had moved to the leader. I expected a
+fault in the scan. But the test killed the command and waited only for its largest file, so it never
+saw the job's state. On that commit, about 160 runs with other file sizes, loads and times of the pause did not fail.
+With the migrator paused as soon as it held a claim, 4 of 15 runs had mirrored files when the large
+one was done, and the job was still running in all four: a claim is repeated only after 3 s. The
+test now waits for the job, with the migrator still paused, and then checks every file.
+
+Reading the code for such faults found one. A tick refreshed a shard's directory count after that
+shard had ended a wave, so the first of the four waves could count a directory whose scan was pending.
+That left three effective waves, and an exchange across shards could hide a subtree (reasoned; never
+observed). A wave now uses the count of the reply that ended it, and a test counts the waves.
+
+The simulation now checks that each file that stays in a job's tree reaches its policy before the job
+succeeds. 3,600 seeds pass. A job that does not wait for its tasks fails 269 of 500 seeds. Omitting the
+visit on a rename fails none of 500, so only the scripted tests cover that.

@@ -65,6 +65,22 @@ With one command of 128 moves in flight for each shard, 24,000 files of 1 kB mov
 load average near 200. The backlog peaked at 816 files, so the engine and not the migrators set that
 pace. It now proposes all commands of a step at once; that gain was not measured.
 
+## Why one busy core doubled the p99
+
+On an 8-core VM the scan used 0.9 cores, yet added 1 to 5 ms to the p99 of every class, about one time
+slice. My first guess was that all shards scan at the same instant of a tick; spreading them alone
+changed nothing. A yield every 128 inodes did, so requests had been waiting for the scan's core.
+Five rounds a run, on disk, 1.48 to 1.59 million files a second in all:
+
+| p99 in ms: idle, rules | read | stat | append | rewrite | create | Worst |
+|---|---|---|---|---|---|---|
+| Before | 1.8, 3.7 | 1.1, 2.5 | 5.6, 8.7 | 5.8, 8.8 | 9.5, 14.9 | 2.22x |
+| Before | 1.7, 3.4 | 1.0, 2.1 | 6.0, 8.7 | 5.8, 8.6 | 9.0, 13.5 | 2.06x |
+| Before, on a busy host | 2.9, 4.2 | 1.9, 2.7 | 11.0, 11.7 | 11.3, 12.2 | 21.4, 20.8 | 1.44x |
+| Ticks spread over shards | 1.6, 3.2 | 1.0, 2.0 | 6.0, 7.9 | 6.1, 8.8 | 9.9, 13.8 | 2.03x |
+| Yields | 1.4, 1.9 | 0.9, 1.2 | 5.1, 5.9 | 4.9, 6.0 | 8.7, 12.2 | 1.40x |
+| **Both** | 2.2, 2.1 | 1.4, 1.3 | 6.3, 7.6 | 8.2, 8.4 | 10.9, 11.8 | 1.21x |
+
 ## Watermarks
 
 A controller on the depots' reported usage would keep evicting until the copies were done and the old
