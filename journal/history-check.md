@@ -34,7 +34,7 @@ Each was a temporary patch to commit 0953a7f, run once for 30 s.
 That commit also had the first bug below, which showed about once in five minutes and may account
 for one or two of the P2 counts.
 
-The extended check ran against the same four patches on ce7b3b6, for 30 s each on 8 cores. Without a
+The extended check ran against the same four patches on 481bfc0, for 30 s each on 8 cores. Without a
 patch it reported nothing.
 
 | Bug | Violations |
@@ -87,6 +87,22 @@ patch it reported nothing.
    after. A lock call now reports lost bytes too, so it may fail wherever a write may.
 
 The hour at f6bd7c9 failed on bugs 4 to 7. Checking it took 36 s and 420 MB.
+
+## Runs before the release
+
+| Commit | Run | Violations |
+|---|---|---|
+| f6bd7c9 | 1 hour, 930,000 operations, 369 faults | Two reads of wrong bytes, one stale size, two late exits after a full disk |
+| 31cedba | 25 minutes, 161 faults | One late exit after a full disk |
+| 3619611 | 8 minutes, 53 faults | One P4 report, an error of the check |
+| 4ebcb7e | 2 minutes at full speed | One read of wrong bytes at the end of a growing file |
+| e813216 | 22 machines, 220 s | None |
+| a2bd70e | 10 minutes, seed 22 | Bug 8; a mapping of a dead mount, an error of the check |
+| a2bd70e | 22 machines, 430 s, 17 faults | Bug 8 |
+| 2180091 | 22 machines, 260 s, 7 faults | Bug 9 |
+| 755fb77 | 10 minutes each, seeds 22 and 23; 6 minutes at full speed | Bug 9 with seed 22, after `ENOSPC` |
+| 48a0024 | 10 minutes, seed 22 | A lock holder's lost write, an error of the check |
+| 8f37a83 | 9 minutes each, seeds 31 and 32 | None |
 
 ## Locks, mappings and listings
 
@@ -159,3 +175,16 @@ restorations and three corrections, and found:
 | 91ae989 repeats a proposal of the maximum size until it succeeds | The size limit is checked as before. It no longer notices an election during that proposal, which depended on timing; kept |
 | b6fb7c6 changed the pacing test's expected windows | They follow a new formula, with the same relative tolerance |
 | All others | Renamed interfaces, or added cases |
+
+The later changes, up to 24332dc, are as strict as before:
+
+| Change | Verdict |
+|---|---|
+| e5bba7e moved the tests of moved directories to their own file | Their syntax trees are equal |
+| 2c128d1 waits for a job instead of its largest file | Stricter: the same 60 s cover every file, and the count is checked |
+| 2f122b4 lets a user send operation 13 | A new query for `exnode status`; every other operation must still be refused |
+| b439211 removed two assertions on a capability's expiry | They tested a removed function; the refusal is still checked |
+
+The reviewer also relaxed the check three times: a mapping of a dead mount may be stale, a lock holder
+may lose its write if its unlock fails, and a lock call may fail wherever a write may. The first two have
+tests of what is still rejected. None of the three has had an independent review.
