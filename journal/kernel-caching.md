@@ -137,6 +137,20 @@ The wait for a SETATTR's caller used an entry invalidation on the file, since ol
 `fuse_reverse_inval_entry` refuses first, so there the wait did nothing. No invalidation was lost. Setting
 a default ACL takes the same lock; with the metadata nodes paused, it blocked behind an `ftruncate`.
 
+## Two faults that only load showed
+
+The coherence tests ran 28 times beside 8 busy loops on 8 cores.
+
+**Zeros in a mapping, once.** Eight processes that called `fstat` and read the mapping of a growing file
+raised that to 0.5% of the appends. Wrong guess: `fstat` reports a newer record than the one that
+validated the pages. Validating that one too changed nothing (215 against 213 in 40,000 appends). The
+thread that applies a new size calls `truncate_pagecache` afterwards and may sleep on the page's lock.
+A second walk meanwhile read the size back and completed the revocation, so the first zeroed the next
+append. Waiting for overlapping walks gave 0 in 10,000 appends, against 47 in 12,000.
+
+**`ESTALE` from `open`, twice.** While the reply to its own `unlink` waited for another mount, a mount
+had already allowed the file's deletion, but still had its name cached. A lookup now asks the shard again.
+
 ## Polling before sleeping
 
 Alternating runs, with the load average at each start:

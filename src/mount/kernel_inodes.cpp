@@ -11,6 +11,8 @@ constexpr int kMaxProbeCount = 16;
 /// The caller of a SETATTR applies its reply when it runs next. A later one is corrected by the
 /// periodic check.
 constexpr Duration kMaxForcedReplyDelay = 250ms;
+/// Another probe may wait for the page of a READ that waits for the present revocation.
+constexpr Duration kMaxProbeDelay = 250ms;
 
 }  // namespace
 
@@ -99,6 +101,27 @@ bool KernelInodes::is_current(InodeId inode, KernelAttributes attributes, SizeCh
   return state.is_certain && state.attributes == attributes;
 }
 
+std::optional<KernelAttributes> KernelInodes::run_probe(Stripe& stripe,
+                                                        std::unique_lock<std::mutex>& lock,
+                                                        InodeId inode, const Probe& probe) {
+  const std::pair own_probe(inode, ++stripe.probe_count);
+  stripe.running_probes.push_back(own_probe);
+  lock.unlock();
+  const std::optional<KernelAttributes> held_attributes = probe();
+  lock.lock();
+  std::erase(stripe.running_probes, own_probe);
+  stripe.changed.notify_all();
+  // The thread that has set a new size then zeroes the rest of the last page. If the revocation
+  // completed first, that page could by then hold the bytes of the next append.
+  const uint64_t last_number = stripe.probe_count;
+  stripe.changed.wait_for(lock, kMaxProbeDelay, [&] {
+    return std::ranges::none_of(stripe.running_probes, [&](const auto& other) {
+      return other.first == inode && other.second <= last_number;
+    });
+  });
+  return held_attributes;
+}
+
 void KernelInodes::refresh_attributes(InodeId inode, const KernelAttributes& attributes,
                                       uint64_t version, const Probe& probe) {
   Stripe& stripe = get_stripe(inode);
@@ -116,10 +139,8 @@ void KernelInodes::refresh_attributes(InodeId inode, const KernelAttributes& att
   for (int attempt = 0; attempt < kMaxProbeCount; ++attempt) {
     const uint64_t change_count = entry->second.change_count;
     const TimePoint start_time = Clock::now();
-    lock.unlock();
     // Whether or not the kernel applies the probe's reply, it ignores all older ones from then on.
-    const std::optional<KernelAttributes> held_attributes = probe();
-    lock.lock();
+    const std::optional<KernelAttributes> held_attributes = run_probe(stripe, lock, inode, probe);
     entry = stripe.inodes.find(inode);
     if (!held_attributes || entry == stripe.inodes.end()) break;
     State& state = entry->second;

@@ -91,10 +91,16 @@ class KernelInodes {
     uint64_t forced_reply_count = 0;
     absl::flat_hash_map<InodeId, uint64_t> unapplied_replies;  ///< The number of each.
     std::vector<InodeId> refreshing_inodes;
+    uint64_t probe_count = 0;
+    std::vector<std::pair<InodeId, uint64_t>> running_probes;  ///< With the number of each.
     absl::flat_hash_map<InodeId, State> inodes;
     absl::flat_hash_map<InodeId, struct stat> special_statuses;
   };
 
+  /// Returns after `probe` and all probes of `inode` that overlapped it.
+  static std::optional<KernelAttributes> run_probe(Stripe& stripe,
+                                                   std::unique_lock<std::mutex>& lock,
+                                                   InodeId inode, const Probe& probe);
   Stripe& get_stripe(InodeId inode) { return stripes_[inode % stripes_.size()]; }
 
   std::array<Stripe, 61> stripes_;

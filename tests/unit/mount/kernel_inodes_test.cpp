@@ -2,6 +2,9 @@
 
 #include <gtest/gtest.h>
 
+#include <future>
+#include <thread>
+
 namespace exnode::mount {
 namespace {
 
@@ -70,6 +73,22 @@ TEST_F(KernelInodesTest, LateReplyOfAnOlderRecordDoesNotEndTheProbes) {
     return make_attributes(100);
   });
   EXPECT_EQ(probe_count, 2);
+}
+
+TEST_F(KernelInodesTest, RefreshWaitsForAnOverlappingProbe) {
+  std::promise<void> first_probe_started;
+  std::promise<void> second_refresh_finished;
+  std::jthread first_refresh([&] {
+    inodes_.refresh_attributes(kInode, make_attributes(200), kVersion, [&] {
+      first_probe_started.set_value();
+      EXPECT_EQ(second_refresh_finished.get_future().wait_for(20ms), std::future_status::timeout);
+      return make_attributes(200);
+    });
+  });
+  first_probe_started.get_future().wait();
+  inodes_.refresh_attributes(kInode, make_attributes(200), kVersion,
+                             [] { return make_attributes(200); });
+  second_refresh_finished.set_value();
 }
 
 TEST_F(KernelInodesTest, ForcedReplyCountsOnceItHasBeenApplied) {
