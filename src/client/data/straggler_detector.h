@@ -8,7 +8,7 @@ namespace exnode::client {
 
 /// Finds the fragment for which a segment's writer mostly waits. Every segment waits for its
 /// slowest depot, so unless new segments avoid that depot, it collects the workers of all migrators
-/// and limits the whole cluster (journal/migration-scale-out.md).
+/// and limits the whole cluster (journal/separate-machines.md).
 class StragglerDetector {
  public:
   StragglerDetector(size_t fragment_count, TimePoint start_time)
