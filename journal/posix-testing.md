@@ -23,11 +23,11 @@ For the last one, 16 threads renaming through two mounts saw 5 failures in about
 before and none in 6,187 after. The first attempt made the thread's *next lookup* wait; that lookup
 can be the rename's own second one, under the lock, and the calls stalled for the whole 15 s timeout.
 
-**Still open.** After another mount's truncation, a background drop of pages that overlaps the
+**Left open at first.** After another mount's truncation, a background drop of pages that overlaps the
 GETATTR of `SEEK_END` makes the kernel keep the old size. A test of 100 such rounds on an `O_RDWR`
 descriptor failed once in two runs under load, so it now covers only write-only ones, and the model
 calls `fstat` first. FUSE has no notification that lowers a size, but fewer needless drops would
-make it rarer.
+make it rarer. [Direct handles](kernel-caching.md) later made the mount read the kernel's size back.
 
 **Wrong guesses.** We blamed the forbidden `open` on a late invalidation of ACLs and made
 revocations wait for it; the seed still failed. Two mismatches were differences between tmpfs and
@@ -49,5 +49,13 @@ reasoned.)
 | SQLite, 100 transactions | `fcntl` 41% (9 commits a transaction), `fdatasync` 20%, `pwrite` 12% |
 
 A call that commits took 1.4 to 2.6 ms and one that the mount answers alone 0.27 ms. Acknowledging
-attribute changes before they are durable, as the peer does, would break I7. Not yet tried: carrying
-explicit times in the data commit, and delegating an uncontended file's locks to one mount.
+attribute changes before they are durable, as the peer does, would break I7.
+[Fewer commits](fewer-commits.md) has what was done instead.
+
+## After the move to direct handles
+
+The outside suites found no fault in the new mount. On `a2bd70e` and again on `cb63fcf`, pjdfstest,
+`fsstress` and one `fsx` sequence of 1 million operations passed. That sequence takes 31 to 42 minutes
+on 8 shared cores; in one trace, 44% of its time was in `lseek` and `fstat`, which check the size after each step.
+On `755fb77`, `fsx` also passed 8,000 operations of up to 4 MB in a file of 20 MB, and 15,000 each with
+direct AIO, with buffered AIO and a comparison after every step, and with `O_DIRECT` in 512-byte units.
