@@ -80,6 +80,8 @@ Five rounds a run, on disk, 1.48 to 1.59 million files a second in all:
 | Ticks spread over shards | 1.6, 3.2 | 1.0, 2.0 | 6.0, 7.9 | 6.1, 8.8 | 9.9, 13.8 | 2.03x |
 | Yields | 1.4, 1.9 | 0.9, 1.2 | 5.1, 5.9 | 4.9, 6.0 | 8.7, 12.2 | 1.40x |
 | **Both** | 2.2, 2.1 | 1.4, 1.3 | 6.3, 7.6 | 8.2, 8.4 | 10.9, 11.8 | 1.21x |
+| **Both** | 1.9, 2.5 | 1.2, 1.6 | 5.9, 8.1 | 6.5, 8.1 | 10.0, 15.2 | 1.52x |
+| **Both** | 1.8, 2.1 | 1.3, 1.4 | 6.8, 7.5 | 7.6, 7.9 | 10.1, 12.2 | 1.21x |
 
 ## Watermarks
 

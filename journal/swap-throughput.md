@@ -30,8 +30,11 @@ The parts of one commit were not separated. In the last, `WriteBuffer::find_reco
 the apply threads (32 cores) to 6% (8 cores); their profile is now flat. Completing a task within its swap would save a
 third of the commands but hardly any apply time, so it was only reasoned about.
 
-`bench.live_tiering --scenario swaps` over 1 million files gave 116,057 swaps a second for 26 s, before
-the last change.
+`bench.live_tiering --scenario swaps` over 1 million files gave 116,057 swaps a second for 26 s before
+the last change, but **80,309 for 62 s** on the final code, over an hour later (43,241 beside users, at a
+p99 ratio of 5.1). The alternating runs show no regression. The host's load or the data set, which the
+second run wrote on tmpfs, may explain the difference; neither was checked. Two single migrations of 1
+million files on 32 cores gave 118,001 and 109,701 before the last change.
 
 ## Small files
 
@@ -39,7 +42,8 @@ the last change.
 migrations gave 24,900 to 42,900. In the fastest, the disk was busy throughout (1.57 GB read and 2.30
 GB written in 2.33 s), and all twelve apply threads together used 3.6 s. The slowest spent its first
 1.7 s of 4.0 in the kernel's clearing of fresh huge pages, which this VM's host must first back. Metadata
-is no longer the limit.
+is no longer the limit. The final code's one run there gave 23,547, which is 44% of that disk's 877 MB/s
+by `fio`; it was not profiled.
 
 ## Users' latency: rounds
 
