@@ -9,9 +9,11 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack
 from functools import partial
+from pathlib import Path
 
 import pytest
 
+from harness.cluster import wait_until
 from support import expect_errno, repeat_calls
 from system_calls import RENAME_EXCHANGE, call_libc, rename_with_flags
 
@@ -148,6 +150,8 @@ def test_rmdir_that_overlaps_an_exchange_leaves_the_other_directory_usable(clust
     with ThreadPoolExecutor(1) as executor:
         os.kill(mount_pid, signal.SIGSTOP)
         try:
+            wait_until(lambda: "\nState:\tT" in Path(f"/proc/{mount_pid}/status").read_text(), 30,
+                       "the asynchronous SIGSTOP has taken effect", interval=0.001)
             removal = executor.submit(os.rmdir, observer / "first")  # Uses the cached entry.
             rename_with_flags(changer / "first", changer / "second", RENAME_EXCHANGE)
         finally:

@@ -146,11 +146,12 @@ def test_killed_migrator_loses_nothing_and_leaves_no_orphans(start_cluster):
         workload.write_files(4, 1024 * MIB, seed=1)
         cluster.kill_processes([survivor])
         migration = start_migration("archive", workload.roots[0])
-        wait_until(lambda: list_allocations(cluster, "archive"), 30, "the copy has begun")
+        target_allocations = wait_until(lambda: list_allocations(cluster, "archive"), 30,
+                                        "the copy has begun")
         os.kill(target["pid"], signal.SIGKILL)
         deadline = time.monotonic() + 5
         time.sleep(0.3)
-        target_allocations = list_allocations(cluster, "archive")
+        target_allocations |= list_allocations(cluster, "archive")  # Appends that were in flight.
         assert migration.poll() is None
         cluster.start_processes([survivor])
 
