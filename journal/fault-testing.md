@@ -119,3 +119,10 @@ private memory instead of 144.
 TSan reported no race at a2bd70e. One of its 385 tests failed with `ESTALE` from the rename of a
 directory that another mount had moved, which 481bfc0 fixed. After that commit, 13,500 such renames
 passed through leader crashes, with the timeout of the mount's own path walk cut from 100 to 3 ms.
+
+At 939b954 neither sanitizer reported anything, but two of 455 tests failed under TSan:
+
+| Test | Failure | Correction |
+|---|---|---|
+| `test_rmdir_that_overlaps_an_exchange_leaves_the_other_directory_usable` | `ENOTEMPTY`, which is right if the `rmdir` precedes the exchange. We infer that the mount served it before SIGSTOP took effect | It waits until the mount has stopped |
+| `test_killed_migrator_loses_nothing_and_leaves_no_orphans` | It found no orphan to check: the allocations that it saw before the kill were gone when it listed them again | It checks the allocations of both listings |
