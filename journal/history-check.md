@@ -103,6 +103,11 @@ The hour at f6bd7c9 failed on bugs 4 to 7. Checking it took 36 s and 420 MB.
 | 755fb77 | 10 minutes each, seeds 22 and 23; 6 minutes at full speed | Bug 9 with seed 22, after `ENOSPC` |
 | 48a0024 | 10 minutes, seed 22 | A lock holder's lost write, an error of the check |
 | 8f37a83 | 9 minutes each, seeds 31 and 32 | None |
+| 939b954 | 25 minutes, seed 22 | None. A mount grew from 376 to 464 MiB, where the limit was 486 |
+| 0e523f6 | 20 minutes, seed 42 | None. That mount shrank from 449 to 384 MiB |
+
+The check missed the bug that 279f789 fixed, zeros in a mapping of a file that another mount appends to,
+because it maps only the files that are overwritten.
 
 ## Locks, mappings and listings
 
@@ -176,7 +181,7 @@ restorations and three corrections, and found:
 | b6fb7c6 changed the pacing test's expected windows | They follow a new formula, with the same relative tolerance |
 | All others | Renamed interfaces, or added cases |
 
-The later changes, up to 24332dc, are as strict as before:
+The later changes, up to 9f71cfb, are as strict as before:
 
 | Change | Verdict |
 |---|---|
@@ -184,6 +189,7 @@ The later changes, up to 24332dc, are as strict as before:
 | 2c128d1 waits for a job instead of its largest file | Stricter: the same 60 s cover every file, and the count is checked |
 | 2f122b4 lets a user send operation 13 | A new query for `exnode status`; every other operation must still be refused |
 | b439211 removed two assertions on a capability's expiry | They tested a removed function; the refusal is still checked |
+| e13264c removed two races from the set-up of tests | As strict: one waits for SIGSTOP to take effect, and the other requires a superset of the allocations to be reclaimed |
 
 The reviewer also relaxed the check three times: a mapping of a dead mount may be stale, a lock holder
 may lose its write if its unlock fails, and a lock call may fail wherever a write may. The first two have

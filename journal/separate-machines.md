@@ -66,3 +66,12 @@ migrator, so it cannot be compared. From a mount of its own, before background c
 rounds and with the unspread trees, 6 nodes gave 2.3x at 46,790 swaps a second. Three nodes gave 1.25x at
 12,227, which is the same load for each node as 49,000 on twelve. The rounds did not lower the ratio
 here, though the runs differ in more than that.
+
+## Power loss of all machines at 8f518a2
+
+The injected power loss kills every process and drops unsynced writes, but keeps the kernel.
+Twice in one run it did not complete on one machine. After the first, a mount failed to start, because
+its metrics port was still in use. We infer that its killed predecessor was stuck in the kernel, as in the
+table above, and had not exited yet after `umount -f`. The recorder then ran on the local directory under
+the mount point until the next power loss; those ten logs were left out of the check. A second run, which
+waited 3 s after `umount -f`, completed the fault on every machine.
