@@ -110,6 +110,22 @@ thread keeps about 130 KiB of allocator cache and 36 KiB of stack.
 | `tcache_max:4096` | Thread caches of 6.0 MiB instead of 7.9, after 3 minutes | No |
 | The same with `narenas:4` | Metadata node 38 MiB instead of 48; no gain on the mount | No: its cost in contention was not measured |
 
+Two hours at 939b954, with the extended check and jemalloc's `stats_interval` instead of the profiler.
+Other tests shared the machine during the last 25 minutes of seed 1 and 15 early minutes of seed 7.
+
+| Process | Seed | Resident, each 10 minutes | Allocated |
+|---|---|---|---|
+| Mount | 1 | 364, 422, 417, 424, 393, 372 | 306, 361, 362, 363, 331, 301 |
+| | 7 | 395, 411, 426, 435, 453, 426 | 338, 334, 351, 336, 381, 358 |
+| Metadata node | 1 | 55, 61, 66, 62, 65, 77 | 40, 45, 44, 44, 49, 55 |
+| | 7 | 53, 61, 60, 66, 69, 74 | 40, 45, 42, 46, 50, 55 |
+| Migrator | 1 | 54, 54, 50, 40, 48, 43 | 5, 6, 6, 5, 5, 5 |
+| | 7 | 47, 42, 51, 64, 59, 51 | 7, 5, 5, 5, 6, 6 |
+
+The mount's pools never shrink: with seed 7 they rose from 133 to 288 threads. The metadata node's heap
+grew by 10 MiB after the second interval, and was back at 47 and 48 MiB during the final audit. That fits
+write buffers that fill and flush, but these runs did not attribute it.
+
 ## Sanitizers on 8 cores
 
 Three test clusters under ASan and UBSan exhausted 32 GB, and a quarantine of 32 MB did not help. Each
