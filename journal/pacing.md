@@ -101,8 +101,33 @@ Live tiering gave 160 MB/s at 1.74, small files fell from 22,420 to 16,340 a sec
 52,376 to 35,047 with users' p99 at 2.36 instead of 2.02. That host was also short of CPU, so the
 loss is not certain, but nothing improved and both were reverted.
 
+## The controller's percentile
+
+2 GiB on a dedicated 32-core machine, two runs each, in rotation, on `a2bd70e` with the constants changed.
+Without any migration, the worst ratio was 0.86 and 1.05.
+
+| Pacing | MB/s | Worst p99 against idle |
+|---|---|---|
+| **Percentile 95, 25%** | 417, 347 | 2.79, 2.41 |
+| 98, 25% | 281, 307 | 1.98, 1.86 |
+| 99, 25% | 96, 132 | 1.35, 1.35 |
+| 98, 10% | 122, 56 | 1.50, 1.26 |
+| 99, 10% (the minimum window) | 20, 21 | 1.22, 1.10 |
+| Fixed 512 KiB | 171, 194 | 1.51, 1.86 |
+| Fixed 256 KiB | 132, 158 | 1.42, 1.34 |
+| The same, old copies never freed | 242, 248 | 1.92, 1.44 |
+
+The jobs occupy 27 to 32% of the disk. At 256 KiB, discards take 16% and the copy about 26%.
+
+Three guesses gained nothing clear, in one run each at 256 KiB: a quiet time of 200 or 400 µs after
+each foreground request (143 MB/s at 1.46; 103 at 1.62), migrators under `SCHED_IDLE` (162 at 1.51), and
+no polling (114 at 1.36). The first two together, at 384 KiB, gave 146 at 1.28.
+
 ## Open
 
-The 1.25x target is missed at every rate measured. The tail comes in short bursts, whose
-source is not known; the syncs that end a segment are not divided into pieces and are one candidate.
-Metadata-only jobs do not count as contention. A controller fed by the mounts' own p99 was not tried.
+Only the minimum window meets 1.25x, and the default is too permissive: percentile 99 is the candidate.
+
+The controller sees only device latency. On throttled tiers on tmpfs it does not back off: 1,899 MB/s
+at 6.4x. A fixed 64 KiB window there still gave 1.58x at 106 MB/s, so a part of the tail is independent
+of the disk; its source is not known. Metadata-only jobs do not count as contention. A controller fed by
+the mounts' own latency was not tried.
