@@ -31,10 +31,16 @@ def wait_until(predicate: Callable[[], Value], timeout: float, description: str,
 
 def run_exnode(*arguments: object, check: bool = True, timeout: float = 240,
                **options: Any) -> "subprocess.CompletedProcess[str]":
-    """Run the exnode command; `options` go to subprocess.run."""
+    """Run the exnode command; `options` go to subprocess.run.
+
+    `check` accepts exit code 1 from a `status --json` whose report says that health is critical.
+    """
     command = [str(BIN_DIRECTORY / "exnode"), *map(str, arguments)]
     result = subprocess.run(command, capture_output=True, text=True, timeout=timeout, **options)
-    if check and result.returncode != 0:
+    is_critical_status = (
+        result.returncode == 1 and command[1:2] == ["status"] and "--json" in command
+        and result.stdout and json.loads(result.stdout).get("health") == "critical")
+    if check and result.returncode != 0 and not is_critical_status:
         raise RuntimeError(f"{command[:8]} exited with {result.returncode}: {result.stderr}")
     return result
 
