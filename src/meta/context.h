@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "client/meta/cache_leases.h"
+#include "client/operations/operation.h"
 #include "exnode/cluster_view.h"
 #include "meta/store/store.h"
 #include "proto/inode.pb.h"
@@ -61,6 +62,8 @@ struct CommandContext {
   int64_t time_ns;  ///< The leader's wall clock; only for timestamps.
   Caller caller;
   uint64_t sequence = 0;
+  /// The shard's. The effect of a command under a released version must never change.
+  uint32_t format_version = op::kFormatVersion;
 
   // Effects.
   std::vector<LeaseKey> invalidated;   ///< Revoked from other sessions before the reply is sent.
@@ -92,6 +95,9 @@ struct QueryContext {
   /// A reply with lease offers waits until no client can serve an older value of this key.
   std::optional<LeaseKey> settled_key;
 };
+
+/// Returns the version that the shard's next command is applied under.
+uint32_t get_format_version(const Reader& store);
 
 /// Returns the shard's open sessions.
 std::vector<SessionId> list_sessions(const Reader& store);

@@ -1,5 +1,6 @@
 #include "meta/shard.h"
 
+#include <absl/strings/numbers.h>
 #include <spdlog/spdlog.h>
 
 #include "client/meta/lease_key_conversion.h"
@@ -96,6 +97,17 @@ Result<pb::Empty> initialize_shard(CommandContext& context, const pb::ClusterMap
   return pb::Empty();
 }
 
+Result<pb::Empty> raise_shard_format(CommandContext& context, const pb::FormatVersion& request) {
+  if (request.version() > op::kFormatVersion) {
+    spdlog::critical("the log has format version {}; upgrade this node", request.version());
+  }
+  CHECK(request.version() <= op::kFormatVersion);
+  if (request.version() > context.format_version) {
+    context.store.put(make_format_version_key(), std::to_string(request.version()));
+  }
+  return pb::Empty();
+}
+
 Result<pb::OpenSessionReply> open_session(CommandContext& context, const pb::Session& request) {
   const Key nonce_key = make_nonce_key(request.nonce());
   if (auto earlier = context.store.load<pb::OpenSessionReply>(nonce_key)) return *earlier;
@@ -153,6 +165,7 @@ Result<pb::Empty> do_nothing(Context& /*context*/, const pb::Empty& /*request*/)
 
 void register_sessions(Registry& registry) {
   registry.add_command(op::kInitializeShard, initialize_shard);
+  registry.add_command(op::kRaiseShardFormat, raise_shard_format);
   registry.add_command(op::kOpenSession, open_session);
   registry.add_command(op::kCloseSession, close_session);
   registry.add_command(op::kEvictSession, evict_session);
@@ -163,6 +176,13 @@ void register_sessions(Registry& registry) {
 
 bool is_shard_initialized(const Reader& store) {
   return store.get(make_initialized_key()).has_value();
+}
+
+uint32_t get_format_version(const Reader& store) {
+  const auto text = store.get(make_format_version_key());
+  uint32_t version = 1;
+  if (text) CHECK(absl::SimpleAtoi(std::string(*text), &version));
+  return version;
 }
 
 std::vector<SessionId> list_sessions(const Reader& store) {
@@ -210,7 +230,8 @@ CommandOutcome apply_command(const Registry& registry, ShardId shard, Overlay& s
                          .index = index,
                          .time_ns = entry.time_ns(),
                          .caller = {.session = entry.session()},
-                         .sequence = entry.sequence()};
+                         .sequence = entry.sequence(),
+                         .format_version = get_format_version(store)};
   if (entry.has_user()) context.caller.user = entry.user();
   store.set_savepoint();
   CommandOutcome outcome{{handler.apply(context, entry.body())}};

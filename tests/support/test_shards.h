@@ -55,6 +55,7 @@ class TestShards {
   enum class Delivery : uint8_t { kDeliver, kDropRequest, kDropReply, kDuplicate };
 
   /// `registry` holds the modules under test; the session commands are added here.
+  /// Shards start at the map's `format_version`, or at the newest if it has none.
   TestShards(Registry registry, pb::ClusterMap map, uint64_t seed = 1)
       : registry_(std::move(registry)), random_(seed) {
     register_sessions(registry_);
@@ -65,11 +66,20 @@ class TestShards {
     for (Shard& shard : shards_) shard.services.clear();
   }
 
-  /// Replaces the cluster view and starts the shards that it adds.
+  /// Replaces the cluster view, starts the shards that it adds and raises their format version.
   void set_cluster(pb::ClusterMap map) {
+    if (map.format_version() == 0) map.set_format_version(op::kFormatVersion);
+    pb::FormatVersion format;
+    format.set_version(map.format_version());
     cluster_ = std::make_shared<ClusterView>(std::move(map));
-    for (ShardId shard = shards_.size(); shard < cluster_->get_shard_count(); ++shard) {
-      shards_.emplace_back();
+    for (ShardId shard = 0; shard < cluster_->get_shard_count(); ++shard) {
+      const bool is_new = shard == shards_.size();
+      if (is_new) shards_.emplace_back();
+      if (get_format_version(get_store(shard)) < format.version()) {
+        apply_entry(shard, make_entry(op::kRaiseShardFormat, format.SerializeAsString()),
+                    [](auto) {});
+      }
+      if (!is_new) continue;
       apply_entry(shard, make_entry(op::kInitializeShard, cluster_->get_map().SerializeAsString()),
                   [](auto) {});
       restart_leader(shard);

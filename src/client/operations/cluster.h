@@ -3,6 +3,7 @@
 #include "client/operations/operation.h"
 #include "common/clock.h"
 #include "proto/cluster.pb.h"
+#include "proto/meta.pb.h"
 
 namespace exnode::op {
 
@@ -36,6 +37,9 @@ inline constexpr Operation<pb::MetaNodeHeartbeatRequest, pb::Empty> kMetaNodeHea
     {11, "meta_node_heartbeat", Kind::kLeaderCall, kMeta}};
 inline constexpr Operation<pb::SetDownNodesRequest, pb::Empty> kSetDownNodes{
     {12, "set_down_nodes", Kind::kIdempotentCommand, kInternal}};
+/// Records that every metadata node supports the version, so that the shards may adopt it.
+inline constexpr Operation<pb::FormatVersion, pb::Empty> kRaiseClusterFormat{
+    {58, "raise_cluster_format", Kind::kIdempotentCommand, kInternal}};
 /// Served by every shard.
 inline constexpr Operation<pb::Empty, pb::LaggingReplicas> kListLaggingReplicas{
     {13, "list_lagging_replicas", Kind::kLeaderCall, kAdmin | kUser}};

@@ -4,6 +4,9 @@
 
 namespace exnode::op {
 
+/// The newest version of the shards' records and of their commands' effects (docs/formats.md).
+inline constexpr uint32_t kFormatVersion = 2;
+
 enum class Kind : uint8_t {
   kCommand,            ///< Replicated, and applied once per (session, sequence).
   kIdempotentCommand,  ///< Replicated; a repetition is harmless, so it needs no session.
@@ -30,6 +33,7 @@ struct Descriptor {
   const char* name;
   Kind kind;
   uint8_t callers;
+  uint32_t format_version = 1;  ///< A shard at an older version refuses this command.
 };
 
 template <typename RequestType, typename ReplyType>

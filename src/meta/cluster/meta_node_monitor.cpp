@@ -2,12 +2,14 @@
 
 #include <spdlog/spdlog.h>
 
+#include "client/operations/session.h"
+
 namespace exnode::meta {
 
 void MetaNodeMonitor::handle_heartbeat(const Caller& /*caller*/,
                                        pb::MetaNodeHeartbeatRequest request,
                                        ReplyCallback<pb::Empty> callback) {
-  nodes_[request.node()] = {context_.get_time(), true};
+  nodes_[request.node()] = {context_.get_time(), true, request.format_version()};
   callback(pb::Empty());
 }
 
@@ -19,11 +21,38 @@ void MetaNodeMonitor::list_lagging_replicas(const Caller& /*caller*/, pb::Empty 
 }
 
 void MetaNodeMonitor::tick() {
-  if (context_.get_shard_id() != kRootShard || is_updating_) return;
-  const TimePoint now = context_.get_time();
   const auto cluster = context_.get_cluster();
+  const pb::ClusterMap& map = cluster->get_map();
+  if (shard_format_version_ < map.format_version()) {
+    shard_format_version_ = get_format_version(*context_.get_snapshot());
+    raise_format(op::kRaiseShardFormat, shard_format_version_, map.format_version());
+  }
+  if (context_.get_shard_id() != kRootShard || is_updating_) return;
+  update_down_nodes(map);
+  uint32_t common_version = op::kFormatVersion;
+  for (const pb::MetaNodeInfo& node : map.meta_nodes()) {
+    // A node that is down may return with an older program.
+    common_version =
+        std::min(common_version, node.is_down() ? 0 : nodes_[node.id()].format_version);
+  }
+  raise_format(op::kRaiseClusterFormat, std::max(map.format_version(), 1U), common_version);
+}
+
+void MetaNodeMonitor::raise_format(const op::Operation<pb::FormatVersion, pb::Empty>& operation,
+                                   uint32_t current_version, uint32_t version) {
+  if (version <= current_version || std::exchange(is_updating_, true)) return;
+  spdlog::info("shard {} proposes {} to version {}", context_.get_shard_id(), operation.name,
+               version);
+  pb::FormatVersion request;
+  request.set_version(version);
+  context_.propose(operation, request, pb::PRIORITY_FOREGROUND,
+                   [this](auto) { is_updating_ = false; });
+}
+
+void MetaNodeMonitor::update_down_nodes(const pb::ClusterMap& map) {
+  const TimePoint now = context_.get_time();
   pb::SetDownNodesRequest request;
-  for (const pb::MetaNodeInfo& node : cluster->get_map().meta_nodes()) {
+  for (const pb::MetaNodeInfo& node : map.meta_nodes()) {
     const Observation& observation = nodes_.try_emplace(node.id(), Observation{now}).first->second;
     const bool is_down = now - observation.silent_since >= kDownTimeout ||
                          (node.is_down() && !observation.has_heartbeat);

@@ -7,8 +7,8 @@
 
 namespace exnode::meta {
 
-/// Maintains MetaNodeInfo.is_down from the nodes' heartbeats, on the first shard only, and reports
-/// each shard's lagging replicas.
+/// On the first shard, maintains MetaNodeInfo.is_down and the cluster's format version from the
+/// nodes' heartbeats. On each shard, adopts that version and reports the lagging replicas.
 class MetaNodeMonitor final : public LeaderService {
  public:
   static constexpr Duration kHeartbeatInterval = 500ms;
@@ -26,10 +26,17 @@ class MetaNodeMonitor final : public LeaderService {
   struct Observation {
     TimePoint silent_since;
     bool has_heartbeat = false;
+    uint32_t format_version = 0;
   };
+
+  void update_down_nodes(const pb::ClusterMap& map);
+  /// Proposes `operation` if `version` is above `current_version`.
+  void raise_format(const op::Operation<pb::FormatVersion, pb::Empty>& operation,
+                    uint32_t current_version, uint32_t version);
 
   LeaderContext& context_;
   std::map<NodeId, Observation> nodes_;
+  uint32_t shard_format_version_ = 1;
   bool is_updating_ = false;
 };
 

@@ -177,6 +177,13 @@ Result<pb::Empty> set_down_nodes(CommandContext& context, const pb::SetDownNodes
   return store_map(context, std::move(map));
 }
 
+Result<pb::Empty> raise_cluster_format(CommandContext& context, const pb::FormatVersion& request) {
+  pb::ClusterMap map = TRY(load_map(context.store));
+  if (request.version() <= map.format_version()) return pb::Empty();
+  map.set_format_version(request.version());
+  return store_map(context, std::move(map));
+}
+
 Result<pb::Empty> set_shard_count(CommandContext& context,
                                   const pb::SetShardCountRequest& request) {
   pb::ClusterMap map = TRY(load_map(context.store));
@@ -241,6 +248,7 @@ Result<pb::ClusterMap> complete_initial_map(pb::ClusterMap map) {
   for (const pb::MetaNodeInfo& node : map.meta_nodes()) TRY(add_node(checked_nodes, node));
   for (ShardId shard = 0; shard < shard_count; ++shard) TRY(check_initial_shard(map, shard));
   map.set_version(std::max<uint64_t>(map.version(), 1));
+  map.set_format_version(op::kFormatVersion);
   map.set_target_shard_count(shard_count);
   if (map.replica_count() == 0) {
     map.set_replica_count(std::max<uint32_t>(kDefaultReplicaCount, map.shards(0).nodes_size()));
@@ -262,6 +270,7 @@ void register_cluster(Registry& registry) {
   registry.add_command(op::kDiscardNewShard, discard_new_shard);
   registry.add_query(op::kGetMapVersion, get_map_version);
   registry.add_command(op::kSetDownNodes, set_down_nodes);
+  registry.add_command(op::kRaiseClusterFormat, raise_cluster_format);
   registry.add_service<MetaNodeMonitor>();
   registry.add_leader_call(op::kMetaNodeHeartbeat, &MetaNodeMonitor::handle_heartbeat);
   registry.add_leader_call(op::kListLaggingReplicas, &MetaNodeMonitor::list_lagging_replicas);

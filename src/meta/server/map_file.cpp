@@ -2,6 +2,7 @@
 
 #include <sstream>
 
+#include "client/operations/operation.h"
 #include "common/crc32c.h"
 #include "common/file.h"
 
@@ -9,17 +10,16 @@ namespace exnode::meta {
 namespace {
 
 constexpr std::string_view kMagic = "exnode-map";
-constexpr uint32_t kFormatVersion = 1;
 
-std::string make_header(NodeId node_id, std::string_view body) {
-  return fmt::format("{} {} {} {:08x}\n", kMagic, kFormatVersion, node_id, compute_crc32c(body));
+std::string make_header(uint32_t version, NodeId node_id, std::string_view body) {
+  return fmt::format("{} {} {} {:08x}\n", kMagic, version, node_id, compute_crc32c(body));
 }
 
 }  // namespace
 
 Status save_map_file(const std::filesystem::path& path, NodeId node_id, const pb::ClusterMap& map) {
   const std::string body = map.SerializeAsString();
-  return replace_file(path, make_header(node_id, body) + body);
+  return replace_file(path, make_header(std::max(map.format_version(), 1U), node_id, body) + body);
 }
 
 Result<std::optional<pb::ClusterMap>> load_map_file(const std::filesystem::path& path,
@@ -31,14 +31,14 @@ Result<std::optional<pb::ClusterMap>> load_map_file(const std::filesystem::path&
   uint32_t version = 0;
   NodeId owner_id = 0;
   std::istringstream(*contents) >> magic >> version >> owner_id;
-  if (magic == kMagic && version > kFormatVersion) {
+  if (magic == kMagic && version > op::kFormatVersion) {
     return make_error(ErrorCode::kUnsupportedVersion,
                       "{} has format version {}; this program supports {}", path.native(), version,
-                      kFormatVersion);
+                      op::kFormatVersion);
   }
   const std::string body = contents->substr(contents->find('\n') + 1);
   pb::ClusterMap map;
-  if (!contents->starts_with(make_header(owner_id, body)) || !map.ParseFromString(body)) {
+  if (!contents->starts_with(make_header(version, owner_id, body)) || !map.ParseFromString(body)) {
     return make_error(ErrorCode::kCorrupt, "{} is corrupt; delete it to fetch the map from a peer",
                       path.native());
   }

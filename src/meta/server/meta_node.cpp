@@ -102,6 +102,7 @@ class MetaNode final : public Daemon {
     heartbeat_timer_ = runtime_.start_periodic_timer(MetaNodeMonitor::kHeartbeatInterval, [this] {
       pb::MetaNodeHeartbeatRequest request;
       request.set_node(config_.node_id);
+      request.set_format_version(op::kFormatVersion);
       client_->call_async(op::kMetaNodeHeartbeat, kRootShard, request,
                           {.timeout = MetaNodeMonitor::kHeartbeatInterval}, [](auto) {});
     });

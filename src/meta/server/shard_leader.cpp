@@ -294,6 +294,13 @@ void ShardLeader::grant_leases(const pb::MetaRequest& request, std::span<const L
 }
 
 void ShardLeader::submit_command(pb::MetaRequest request, MetaCallback callback) {
+  const op::Descriptor& operation = node_.registry.handlers.at(request.operation()).descriptor;
+  if (operation.format_version > 1 &&
+      operation.format_version > get_format_version(*store_->get_snapshot())) {
+    return callback(make_reply(make_error(ErrorCode::kUnsupportedVersion,
+                                          "{} needs format version {}; upgrade every metadata node",
+                                          operation.name, operation.format_version)));
+  }
   auto command = std::make_unique<PendingCommand>();
   command->request = std::move(request);
   command->request.set_shard(shard_);
@@ -309,9 +316,8 @@ void ShardLeader::submit_command(pb::MetaRequest request, MetaCallback callback)
     });
   }
   command->leader = weak_from_this();
-  const uint32_t operation = command->request.operation();
   const size_t size = command->request.body().size();
-  background_commands_.push_command(std::move(command), priority, operation, size);
+  background_commands_.push_command(std::move(command), priority, operation.id, size);
   admit_commands(Clock::now());
 }
 

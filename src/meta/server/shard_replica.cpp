@@ -126,11 +126,18 @@ void ShardReplica::start_leader_if_ready() {
   if (!is_shard_initialized(*store_->get_snapshot())) {
     if (Clock::now() < next_initialization_time_) return;
     next_initialization_time_ = Clock::now() + kInitializationRetryInterval;
-    pb::LogEntry entry;
-    entry.set_operation(op::kInitializeShard.id);
-    entry.set_time_ns(get_wall_time_ns());
-    if (shard_ == kRootShard) entry.set_body(cluster->get_map().SerializeAsString());
-    return group_->propose(Buffer::copy_from(entry.SerializeAsString()), nullptr, waiting_term_);
+    const auto propose_entry = [&](const op::Descriptor& operation, std::string body) {
+      pb::LogEntry entry;
+      entry.set_operation(operation.id);
+      entry.set_time_ns(get_wall_time_ns());
+      entry.set_body(std::move(body));
+      group_->propose(Buffer::copy_from(entry.SerializeAsString()), nullptr, waiting_term_);
+    };
+    const pb::ClusterMap& map = cluster->get_map();
+    pb::FormatVersion format;
+    format.set_version(map.format_version());
+    if (format.version() > 1) propose_entry(op::kRaiseShardFormat, format.SerializeAsString());
+    return propose_entry(op::kInitializeShard, shard_ == kRootShard ? map.SerializeAsString() : "");
   }
   if (shard_ >= cluster->get_shard_count()) return;
   const raft::Term term = waiting_term_.exchange(0);

@@ -12,6 +12,7 @@
 
 #include <charconv>
 
+#include "client/operations/operation.h"
 #include "common/buffer.h"
 #include "common/clock.h"
 #include "common/file.h"
@@ -218,10 +219,10 @@ Status check_format_version(const std::filesystem::path& directory, const StoreM
                      "open store", directory));
   database.rocks.reset(rocks);
   const uint64_t version = read_number(database, system_keys::make_format_version_key());
-  if (version <= RocksStore::kFormatVersion) return {};
+  if (version <= op::kFormatVersion) return {};
   return make_error(ErrorCode::kUnsupportedVersion,
                     "store {} has format version {}; this program supports {}", directory.string(),
-                    version, RocksStore::kFormatVersion);
+                    version, op::kFormatVersion);
 }
 
 /// Durably stores `buffer` as the state at log index `index`. One batch makes that atomic.
@@ -231,11 +232,8 @@ void flush_buffer(const Database& database, const WriteBuffer& buffer, uint64_t 
     auto* handle = database.get_family(family);
     check_status(value ? batch.Put(handle, key, *value) : batch.Delete(handle, key), database);
   };
-  const auto add_number = [&](const Key& key, uint64_t number) {
-    add_change(key.get_family(), key.get_bytes(), std::to_string(number));
-  };
-  add_number(system_keys::make_applied_index_key(), index);
-  add_number(system_keys::make_format_version_key(), RocksStore::kFormatVersion);
+  const Key index_key = system_keys::make_applied_index_key();
+  add_change(index_key.get_family(), index_key.get_bytes(), std::to_string(index));
   buffer.visit_changes(add_change);
   rocksdb::WriteOptions options;
   options.disableWAL = true;

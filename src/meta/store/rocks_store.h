@@ -31,8 +31,6 @@ class Snapshot : public Reader {
 /// with the data. Only get_snapshot() is thread-safe.
 class RocksStore {
  public:
-  static constexpr uint64_t kFormatVersion = 1;
-
   /// Creates an empty store if `directory` has none.
   static Result<std::unique_ptr<RocksStore>> open(std::filesystem::path directory,
                                                   std::shared_ptr<StoreMemory> memory);

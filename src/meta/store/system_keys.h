@@ -7,6 +7,7 @@
 namespace exnode::meta::system_keys {
 
 inline Key make_applied_index_key() { return {Family::kSystem, 'a'}; }
+/// In decimal; absent means 1.
 inline Key make_format_version_key() { return {Family::kSystem, 'v'}; }
 inline Key make_initialized_key() { return {Family::kSystem, 'i'}; }
 inline Key make_cluster_map_key() { return {Family::kSystem, 'm'}; }

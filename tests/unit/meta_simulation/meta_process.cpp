@@ -169,6 +169,7 @@ void MetaProcess::start(const std::vector<std::string>& meta_addresses) {
   heartbeat_timer_ = runtime_.start_periodic_timer(kInterval, [this, kInterval] {
     pb::MetaNodeHeartbeatRequest request;
     request.set_node(process_.host);
+    request.set_format_version(op::kFormatVersion);
     client_->call_async(op::kMetaNodeHeartbeat, kRootShard, request, {.timeout = kInterval},
                         [](auto) {});
   });
