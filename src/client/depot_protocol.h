@@ -2,6 +2,7 @@
 
 #include "common/buffer.h"
 #include "proto/depot.pb.h"
+#include "proto/depot_health.pb.h"
 #include "rpc/channel.h"
 #include "rpc/method.h"
 
@@ -17,6 +18,8 @@ inline constexpr rpc::Method<pb::ReadRequest, pb::ReadReply> kDepotRead{
 inline constexpr rpc::Method<pb::ListAllocationsRequest, pb::ListAllocationsReply>
     kDepotListAllocations{
         3, "depot_list_allocations", {rpc::Role::kMeta, rpc::Role::kMount, rpc::Role::kAdmin}};
+inline constexpr rpc::Method<pb::PingDepotRequest, pb::PingDepotReply> kDepotPing{
+    4, "depot_ping", {rpc::Role::kDepot}};
 
 /// Returns the options of a channel to a depot. Give background traffic its own channel, so that
 /// its payloads do not delay foreground requests.
