@@ -224,8 +224,8 @@ class FaultyCluster(Cluster):
         self.start_processes([process])
 
     @contextmanager
-    def fill_disk(self, process: Json) -> Iterator[None]:
-        """Shrink the tmpfs of move_to_own_disk to the space that is in use."""
+    def fill_disk(self, process: Json, free_bytes: int = 0) -> Iterator[None]:
+        """Shrink the tmpfs of move_to_own_disk to the space that is in use, plus `free_bytes`."""
         path = process["data_dir"]
         if not os.path.ismount(path):
             raise ValueError(f"data_dir={path} is not on its own disk; call move_to_own_disk")
@@ -236,7 +236,7 @@ class FaultyCluster(Cluster):
 
         original_size = shutil.disk_usage(path).total
         # The kernel refuses a size below the current use, which may grow meanwhile.
-        margins = itertools.count(0, 1 << 16)
+        margins = itertools.count(free_bytes, 1 << 16)
         wait_until(lambda: resize_disk(shutil.disk_usage(path).used + next(margins)), 30,
                    f"{path} has shrunk")
         try:
