@@ -192,10 +192,11 @@ void DataService::handle_append(const rpc::Identity& /*peer*/, pb::AppendRequest
       if (sample) pacer_.finish_request(*sample);
     };
     const CacheMode large_mode = is_foreground ? CacheMode::kStream : CacheMode::kBackground;
-    const Status status =
-        store_.append(request.allocation(), request.offset(), payload,
-                      {request.checksums().data(), size_t(request.checksums_size())},
-                      is_large ? large_mode : CacheMode::kBuffered);
+    const Status status = reserve_.admit_append(request, payload.size(), [&] {
+      return store_.append(request.allocation(), request.offset(), payload,
+                           {request.checksums().data(), size_t(request.checksums_size())},
+                           is_large ? large_mode : CacheMode::kBuffered);
+    });
     if (!status || !request.sync()) return complete(status);
     if (is_foreground) return store_.sync(request.allocation(), std::move(complete));
     std::ignore = pacer_.run_transfer(0, [&](size_t /*offset*/, size_t /*size*/) {

@@ -9,6 +9,7 @@
 #include "depot/scheduler.h"
 #include "depot/scrubber.h"
 #include "depot/shard_clocks.h"
+#include "depot/space_reserve.h"
 #include "exnode/capability.h"
 #include "proto/depot.pb.h"
 #include "rpc/server.h"
@@ -59,6 +60,7 @@ class DataService {
   void schedule_scrub(Duration delay);
 
   DiskStore& store_;
+  SpaceReserve reserve_{store_};
   DevicePacer& pacer_;
   Duration added_latency_;
   std::mutex membership_mutex_;

@@ -1,7 +1,5 @@
 #include "exnode/placement.h"
 
-#include <absl/container/inlined_vector.h>
-
 #include <algorithm>
 #include <map>
 
@@ -17,12 +15,12 @@ namespace {
 constexpr double kBalancedFreeShare = 0.8;
 
 bool is_usable(const pb::DepotInfo& depot, const PlacementOptions& options) {
-  return depot.state() == pb::DEPOT_STATE_UP && !depot.is_draining() &&
-         std::ranges::count(options.excluded_depots, depot.id()) == 0;
+  return accepts_fragments(depot) && std::ranges::count(options.excluded_depots, depot.id()) == 0;
 }
 
-bool has_space(const pb::DepotInfo& depot, SpaceClass space_class) {
-  return depot.free_bytes() > get_reserved_bytes(depot, space_class);
+bool has_space(const pb::DepotInfo& depot, const PlacementOptions& options) {
+  return depot.free_bytes() >
+         get_reserved_bytes(depot, options.space_class) + options.fragment_length;
 }
 
 /// The depots chosen for one segment, under the host and room rules.
@@ -89,7 +87,7 @@ std::string describe_tier(const ClusterView& cluster, std::string_view tier,
       ++draining_count;
     } else if (!is_usable(depot, options)) {
       ++excluded_count;
-    } else if (!has_space(depot, options.space_class)) {
+    } else if (!has_space(depot, options)) {
       ++full_count;
     }
   }
@@ -108,7 +106,7 @@ Status check_tier(const pb::Policy& policy, std::string_view tier, const Cluster
   for (const auto& depot : cluster.get_map().depots()) {
     if (depot.tier() != tier || !is_usable(depot, options)) continue;
     ignoring_space.add_if_allowed(depot);
-    if (has_space(depot, options.space_class)) selection.add_if_allowed(depot);
+    if (has_space(depot, options)) selection.add_if_allowed(depot);
     if (selection.is_complete()) return {};
   }
   return make_error(
@@ -233,7 +231,7 @@ class Tier {
     const size_t size = ring.depots.size();
     for (size_t step = 0; step < 2 * size && !selection.is_complete(); ++step) {
       const pb::DepotInfo& depot = *ring.depots[(start + step) % size];
-      if (!is_usable(depot, options) || !has_space(depot, options.space_class)) continue;
+      if (!is_usable(depot, options) || !has_space(depot, options)) continue;
       if (step < size &&
           double(depot.free_bytes()) < draw_fraction(random) * balanced_free_bytes_) {
         continue;
@@ -248,12 +246,6 @@ class Tier {
   std::vector<Ring> rings_;
 };
 
-/// Returns the tiers that may hold a segment, in order of preference.
-absl::InlinedVector<std::string_view, 2> list_tiers(const pb::Policy& policy, bool is_staged) {
-  if (is_staged && !policy.staging_tier().empty()) return {policy.staging_tier(), policy.tier()};
-  return {policy.tier()};
-}
-
 /// Returns the cause of a failed ring walk.
 Error explain_failure(const pb::Policy& policy, const ClusterView& cluster,
                       const PlacementOptions& options, const Selection& initial_selection) {
@@ -266,19 +258,15 @@ Error explain_failure(const pb::Policy& policy, const ClusterView& cluster,
 
 }  // namespace
 
-uint64_t get_reserved_bytes(const pb::DepotInfo& depot, SpaceClass space_class) {
-  // Grows more slowly above 2 GiB, as it absorbs bursts of writes, which do not scale with size.
-  const uint64_t capacity = depot.capacity_bytes();
-  const uint64_t unit = std::min<uint64_t>(capacity / 100, 16 * kMiB + capacity / 500);
-  switch (space_class) {
-    case SpaceClass::kRecovery:
-      return unit / 2;
-    case SpaceClass::kUser:
-      return 2 * unit;
-    case SpaceClass::kMigration:
-      return 6 * unit;
+bool accepts_fragments(const pb::DepotInfo& depot) {
+  return depot.state() == pb::DEPOT_STATE_UP && !depot.is_draining();
+}
+
+absl::InlinedVector<std::string_view, 2> list_tiers(const pb::Policy& policy, bool is_staged) {
+  if (is_staged && !policy.staging_tier().empty() && policy.staging_tier() != policy.tier()) {
+    return {policy.staging_tier(), policy.tier()};
   }
-  std::unreachable();
+  return {policy.tier()};
 }
 
 Status check_placeable(const pb::Policy& policy, const ClusterView& cluster,
@@ -315,7 +303,9 @@ Result<std::vector<std::vector<DepotId>>> Placer::place_segments(const pb::Polic
                                                                  const PlacementOptions& options,
                                                                  size_t count,
                                                                  std::mt19937_64& random) const {
-  if (options.is_staged) TRY(check_own_layout(policy, *cluster_, options));
+  if (options.is_staged && options.space_class != SpaceClass::kCompaction) {
+    TRY(check_own_layout(policy, *cluster_, options));
+  }
   const Selection empty_selection(policy, options.is_staged);
   for (const std::string_view name : list_tiers(policy, options.is_staged)) {
     const auto tier = tiers_->by_name.find(name);

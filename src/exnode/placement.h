@@ -1,5 +1,7 @@
 #pragma once
 
+#include <absl/container/inlined_vector.h>
+
 #include <cstdint>
 #include <memory>
 #include <random>
@@ -8,18 +10,15 @@
 
 #include "common/error.h"
 #include "exnode/cluster_view.h"
+#include "exnode/space.h"
 
 namespace exnode {
 
-/// Decides how full a depot may be and still receive a fragment.
-enum class SpaceClass : uint8_t {
-  kRecovery,   ///< Repair, and work that frees space on the same tier: may use the last bytes.
-  kUser,       ///< Leaves a little for kRecovery.
-  kMigration,  ///< Leaves headroom for kUser.
-};
+/// Returns true if `depot` gets new fragments while it has space for them.
+bool accepts_fragments(const pb::DepotInfo& depot);
 
-/// Returns the free bytes that `space_class` must leave on `depot`.
-uint64_t get_reserved_bytes(const pb::DepotInfo& depot, SpaceClass space_class);
+/// Returns the tiers that may hold a segment, in order of preference.
+absl::InlinedVector<std::string_view, 2> list_tiers(const pb::Policy& policy, bool is_staged);
 
 /// Checks that a segment in the policy's own layout can be placed now. Fails with
 /// kPolicyUnsatisfiable if too few depots, hosts or rooms are up, and with kNoSpace if only space
@@ -31,6 +30,7 @@ struct PlacementOptions {
   bool is_staged = false;
   SpaceClass space_class = SpaceClass::kUser;
   std::span<const DepotId> excluded_depots;
+  uint64_t fragment_length = 0;  ///< 0 if it is not known in advance.
 };
 
 /// The depots that may hold one fragment of a segment.
@@ -53,7 +53,8 @@ class Placer {
   const ClusterView& get_cluster() const { return *cluster_; }
 
   /// Returns one depot for each fragment. Staged copies go to the staging tier if it can take them,
-  /// else to the policy's own tier, and require that the policy's own layout is placeable.
+  /// else to the policy's own tier, and except in a compaction require that the policy's own layout
+  /// is placeable.
   Result<std::vector<DepotId>> place_segment(const pb::Policy& policy,
                                              const PlacementOptions& options,
                                              std::mt19937_64& random) const;

@@ -47,6 +47,7 @@ class SwapBuilder {
   std::deque<pb::SwapClaimRequest> take_requests(const pb::SegmentProgress& progress) {
     for (pb::SwapClaimRequest& request : requests_) {
       request.set_queue(order_.queue());
+      request.mutable_swap()->set_is_compaction(order_.is_compaction());
       *request.mutable_swap()->add_progress() = progress;
     }
     return std::move(requests_);
@@ -88,7 +89,9 @@ Status check_swap_reply(Result<pb::SwapReply> result) {
     is_partial |= file.outcome() == pb::FileSwapResult::OUTCOME_PARTIAL;
   }
   get_metrics().swapped_bytes.Increment(static_cast<double>(swapped_bytes));
-  if (is_partial) return make_error(ErrorCode::kConflict, "a swap reached its limit of extents");
+  if (is_partial)
+    return make_error(ErrorCode::kConflict,
+                      "a swap reached its limit of extents, or met a compaction");
   return {};
 }
 
@@ -122,17 +125,28 @@ void record_unreadable_ranges(const pb::CopyOrder& order, const SourceStream::Ch
   }
 }
 
+Result<std::shared_ptr<client::Reservation>> reserve_target(client::ReservationPool& reservations,
+                                                            const ClaimContext& claim,
+                                                            const pb::CopyOrder& order) {
+  const client::SegmentClass segment_class{.shard = claim.shard,
+                                           .policy = order.policy(),
+                                           .is_staged = order.is_staged(),
+                                           .is_reclaiming_space = order.is_reclaiming_space()};
+  if (!order.is_compaction()) {
+    return reservations.acquire(segment_class, claim.stop_token, claim.get_call_options().timeout);
+  }
+  uint64_t length = 0;
+  for (const pb::CopyRange& range : order.ranges()) length += range.source().length();
+  return reservations.acquire_for_compaction(segment_class, length, claim.get_call_options());
+}
+
 }  // namespace
 
 Result<UnreadableFiles> execute_copy(const Services& services, const ClaimContext& claim,
                                      const pb::CopyOrder& order) {
   // The first reads overlap the reservation.
   SourceStream source(services.depots, order, claim);
-  const client::SegmentClass segment_class{.shard = claim.shard,
-                                           .policy = order.policy(),
-                                           .is_reclaiming_space = order.is_reclaiming_space()};
-  const auto reservation = TRY(services.reservations.acquire(segment_class, claim.stop_token,
-                                                             claim.get_call_options().timeout));
+  const auto reservation = TRY(reserve_target(services.reservations, claim, order));
   client::SegmentWriter writer(services.depots, reservation->get_segment(), claim.priority);
   SwapBuilder swaps(order, reservation->get_segment().id());
   UnreadableFiles unreadable;

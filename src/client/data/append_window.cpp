@@ -125,6 +125,7 @@ void AppendWindow::send_batch(std::vector<FragmentAppend> appends,
   pb::AppendRequest request;
   request.set_priority(priority_);
   request.set_sync(is_sync);
+  request.set_reserve_access(segment_.reserve_access());
   for (uint32_t index = 0; index < appends.size(); ++index) {
     if ((fragments & get_bit(index)) == 0) continue;
     FragmentAppend& append = appends[index];

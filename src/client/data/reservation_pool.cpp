@@ -92,6 +92,27 @@ struct ReservationPool::State : std::enable_shared_from_this<State> {
     return nullptr;
   }
 
+  /// Returns the first segment that the shard grants, and queues the others.
+  Result<std::shared_ptr<Reservation>> reserve_segments(const SegmentClass& segment_class,
+                                                        pb::ReserveRequest request,
+                                                        const CallOptions& options) {
+    auto reply = meta.call(op::kReserve, segment_class.shard, request, options);
+    if (!reply && request.excluded_depots_size() > 0 &&
+        (reply.error().code == ErrorCode::kPolicyUnsatisfiable ||
+         reply.error().code == ErrorCode::kNoSpace)) {
+      request.clear_excluded_depots();
+      request.set_count(1);
+      reply = meta.call(op::kReserve, segment_class.shard, request, options);
+    }
+    if (!reply) return std::unexpected(std::move(reply.error()));
+    if (reply->segments().empty()) {
+      return make_error(ErrorCode::kBusy, "shard {} granted no reservation", segment_class.shard);
+    }
+    const std::lock_guard lock(mutex);
+    add_entries(queues[segment_class], *reply, 1);
+    return make_reservation(reply->segments(0));
+  }
+
   void start_prefetch(const SegmentClass& segment_class) {
     {
       const std::lock_guard lock(mutex);
@@ -143,23 +164,16 @@ Result<std::shared_ptr<Reservation>> ReservationPool::acquire(const SegmentClass
     state_->start_prefetch(segment_class);
     return reservation;
   }
+  return state_->reserve_segments(segment_class, state_->make_request(segment_class),
+                                  {.timeout = timeout, .stop_token = stop_token});
+}
+
+Result<std::shared_ptr<Reservation>> ReservationPool::acquire_for_compaction(
+    const SegmentClass& segment_class, uint64_t length, const CallOptions& options) {
   pb::ReserveRequest request = state_->make_request(segment_class);
-  const CallOptions options{.timeout = timeout, .stop_token = stop_token};
-  auto reply = state_->meta.call(op::kReserve, segment_class.shard, request, options);
-  if (!reply && request.excluded_depots_size() > 0 &&
-      (reply.error().code == ErrorCode::kPolicyUnsatisfiable ||
-       reply.error().code == ErrorCode::kNoSpace)) {
-    request.clear_excluded_depots();
-    request.set_count(1);
-    reply = state_->meta.call(op::kReserve, segment_class.shard, request, options);
-  }
-  if (!reply) return std::unexpected(std::move(reply.error()));
-  if (reply->segments().empty()) {
-    return make_error(ErrorCode::kBusy, "shard {} granted no reservation", segment_class.shard);
-  }
-  const std::lock_guard lock(state_->mutex);
-  state_->add_entries(state_->queues[segment_class], *reply, 1);
-  return state_->make_reservation(reply->segments(0));
+  request.set_count(1);
+  request.set_compaction_length(length);
+  return state_->reserve_segments(segment_class, std::move(request), options);
 }
 
 std::shared_ptr<Reservation> ReservationPool::adopt(ReservationId id) {

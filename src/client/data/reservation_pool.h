@@ -52,6 +52,11 @@ class ReservationPool {
                                                const std::stop_token& stop_token = {},
                                                Duration timeout = 5min);
 
+  /// Like acquire, for a compaction's segment of `length` bytes, which may use the depots' reserve.
+  Result<std::shared_ptr<Reservation>> acquire_for_compaction(const SegmentClass& segment_class,
+                                                              uint64_t length,
+                                                              const CallOptions& options);
+
   /// Keeps open a reservation that another operation created for this client's session.
   std::shared_ptr<Reservation> adopt(ReservationId id);
 

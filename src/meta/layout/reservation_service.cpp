@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "exnode/segment_geometry.h"
 #include "meta/layout/capabilities.h"
 #include "meta/layout/internal_operations.h"
 #include "meta/layout/keys.h"
@@ -101,12 +102,15 @@ void ReservationService::handle_event(const std::any& event) {
 
 void ReservationService::reserve_segments(const Caller& caller, pb::ReserveRequest request,
                                           ReplyCallback<pb::ReserveReply> callback) {
-  const auto command = plan_segments(caller.session, request);
-  if (!command) return callback(std::unexpected(command.error()));
-  context_.propose(op::kOpenSegments, *command, pb::PRIORITY_FOREGROUND,
-                   [this, callback = std::move(callback)](Result<pb::ReserveReply> reply) mutable {
+  auto plan = plan_segments(caller.session, request);
+  if (!plan) return callback(std::unexpected(plan.error()));
+  plan->command.set_session(caller.session);
+  context_.propose(op::kOpenSegments, plan->command, pb::PRIORITY_FOREGROUND,
+                   [this, reserve_access = plan->reserve_access,
+                    callback = std::move(callback)](Result<pb::ReserveReply> reply) mutable {
                      if (!reply) return callback(std::move(reply));
                      for (pb::Segment& segment : *reply->mutable_segments()) {
+                       segment.set_reserve_access(reserve_access);
                        attach_capabilities(segment, CapabilityRight::kWrite,
                                            *context_.get_cluster(), context_.get_wall_time_ns());
                      }
@@ -186,10 +190,13 @@ Result<const pb::Policy*> ReservationService::find_policy(PolicyId id) {
 Result<pb::OpenSegmentsRequest> ReservationService::place_segments(
     const pb::ReserveRequest& request, uint32_t count, SpaceClass space_class) {
   const pb::Policy& policy = *TRY(find_policy(request.policy()));
+  const bool is_staged = request.is_staged() && policy.data_count() > 1;
   const PlacementOptions options{
-      .is_staged = request.is_staged() && policy.data_count() > 1,
+      .is_staged = is_staged,
       .space_class = space_class,
-      .excluded_depots = TRY(get_excluded_depots(request.excluded_depots()))};
+      .excluded_depots = TRY(get_excluded_depots(request.excluded_depots())),
+      .fragment_length = get_geometry(make_segment(policy, is_staged, {}))
+                             .get_fragment_length(0, request.compaction_length())};
   pb::OpenSegmentsRequest command;
   const auto copysets = TRY(placer_->place_segments(policy, options, count, random_));
   for (const std::vector<DepotId>& depots : copysets) {
@@ -198,12 +205,16 @@ Result<pb::OpenSegmentsRequest> ReservationService::place_segments(
   return command;
 }
 
-Result<pb::OpenSegmentsRequest> ReservationService::plan_segments(
+Result<ReservationService::Plan> ReservationService::plan_segments(
     SessionId session, const pb::ReserveRequest& request) {
   const auto held = session_reservation_counts_.find(session);
   if (held != session_reservation_counts_.end() && held->second >= kMaxSessionReservations) {
     return make_error(ErrorCode::kBusy, "session {:x} has {} open reservations", session,
                       held->second);
+  }
+  if (request.compaction_length() != 0) {
+    auto command = TRY(place_segments(request, 1, SpaceClass::kCompaction));
+    return Plan{std::move(command), pb::RESERVE_ACCESS_COMPACTION};
   }
   const uint32_t count = std::clamp(request.count(), 1U, kMaxReserveCount);
   auto command = place_segments(
@@ -212,10 +223,10 @@ Result<pb::OpenSegmentsRequest> ReservationService::plan_segments(
   if (!command && command.error().code == ErrorCode::kNoSpace && request.is_reclaiming_space() &&
       context_.get_time() >= next_recovery_grant_time_) {
     next_recovery_grant_time_ = context_.get_time() + kRecoveryGrantInterval;
-    command = place_segments(request, 1, SpaceClass::kRecovery);
+    return Plan{TRY(place_segments(request, 1, SpaceClass::kRecovery)),
+                pb::RESERVE_ACCESS_RECOVERY};
   }
-  if (command) command->set_session(session);
-  return command;
+  return Plan{TRY(std::move(command))};
 }
 
 Result<pb::OpenReplacementRequest> ReservationService::plan_replacement(

@@ -44,12 +44,16 @@ class ReservationService : public LeaderService {
     TimePoint heartbeat_time;
   };
 
+  struct Plan {
+    pb::OpenSegmentsRequest command;
+    pb::ReserveAccess reserve_access = pb::RESERVE_ACCESS_NONE;
+  };
+
   const Placer& get_placer();
   Result<const pb::Policy*> find_policy(PolicyId id);
   Result<pb::OpenSegmentsRequest> place_segments(const pb::ReserveRequest& request, uint32_t count,
                                                  SpaceClass space_class);
-  Result<pb::OpenSegmentsRequest> plan_segments(SessionId session,
-                                                const pb::ReserveRequest& request);
+  Result<Plan> plan_segments(SessionId session, const pb::ReserveRequest& request);
   Result<pb::OpenReplacementRequest> plan_replacement(const pb::SegmentRecord* record,
                                                       const pb::ReserveFragmentRequest& request);
   void seal_segment(SegmentId segment, std::move_only_function<void(Status)> callback);

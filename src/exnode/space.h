@@ -1,0 +1,30 @@
+#pragma once
+
+#include <cstdint>
+
+#include "exnode/cluster_view.h"
+
+namespace exnode {
+
+/// Decides how full a depot may be and still receive a fragment. Each class leaves space for those
+/// before it, so nothing can take the space that compaction needs (I11).
+enum class SpaceClass : uint8_t {
+  kCompaction,
+  kRecovery,  ///< Repair, and re-coding that makes bytes smaller on their tier.
+  kUser,
+  kMigration,
+};
+
+/// Returns the free bytes that `space_class` must leave on a depot, which the depot enforces.
+uint64_t get_min_free_bytes(uint64_t capacity_bytes, SpaceClass space_class);
+
+/// Returns the free bytes at which `depot` gets no new fragment of `space_class`. A fragment whose
+/// length is not known in advance, as in all classes but kCompaction, still fits above that level.
+uint64_t get_reserved_bytes(const pb::DepotInfo& depot, SpaceClass space_class);
+
+/// Returns the length limit of a new segment: whole stripes, so few that a copy of the segment fits
+/// in the space of SpaceClass::kCompaction. Takes one pass over the depots.
+uint64_t get_max_segment_length(const pb::Policy& policy, const ClusterView& cluster,
+                                bool is_staged = false);
+
+}  // namespace exnode
