@@ -7,20 +7,17 @@ import signal
 import subprocess
 import sys
 import tempfile
-import threading
 import time
-from collections.abc import Iterator
-from contextlib import contextmanager, suppress
 from pathlib import Path
 
 from harness.faults import FaultyCluster
 from harness.history.checker import Report, check_history
 from harness.history.log import Log, Violation
+from harness.history.memory import sample_memory
 from harness.history.scheduler import Scheduler
 
 MOUNT_COUNT = 3
 LEASE_PERIOD = 5
-MEMORY_SAMPLE_INTERVAL = 10
 RECORDER_TIMEOUT = 240
 REPOSITORY_DIRECTORY = Path(__file__).resolve().parents[2]
 
@@ -36,29 +33,6 @@ def wait_for_recorders(recorders: "list[subprocess.Popen[bytes]]") -> None:
     for recorder in recorders:
         if recorder.wait(RECORDER_TIMEOUT) != 0:
             raise OSError(f"{recorder.args!r} exited with {recorder.returncode}")
-
-
-@contextmanager
-def sample_memory(cluster: FaultyCluster, log: Log) -> Iterator[None]:
-    stop = threading.Event()
-
-    def record_samples() -> None:
-        while not stop.wait(MEMORY_SAMPLE_INTERVAL):
-            sizes = {}
-            for process in cluster.list_processes(running=True):
-                with suppress(FileNotFoundError, ProcessLookupError):
-                    status = Path(f"/proc/{process['pid']}/status").read_text()
-                    if match := re.search(r"RssAnon:\s+(\d+) kB", status):
-                        sizes[f"{process['name']}/{process['pid']}"] = int(match[1]) << 10
-            log.record_event("memory", bytes=sizes)
-
-    thread = threading.Thread(target=record_samples)
-    thread.start()
-    try:
-        yield
-    finally:
-        stop.set()
-        thread.join()
 
 
 def record_run(cluster: FaultyCluster, log_directory: Path, arguments: argparse.Namespace) -> None:

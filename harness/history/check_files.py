@@ -1,9 +1,10 @@
 """Checks the history of one shared file.
 
 A write or punched hole takes effect at some time between its invocation and the next successful
-fsync, close or unlock of its handle. Without one, it may take effect at any later time, wholly, in
-part or never. Any other mutation takes effect before it returns, or, if it fails, at any later time
-or never.
+fsync, close or unlock of its handle, or fsync of another handle on its mount. Without one, it may
+take effect at any later time, wholly, in part or never; but a handle that wrote or read its bytes
+gets an error before it reads older ones. Any other mutation takes effect before it returns, or, if
+it fails, at any later time or never.
 """
 
 import math
@@ -16,14 +17,15 @@ from harness.history.client import is_append_file
 from harness.history.content import HOLE_ID, WORD_SIZE
 from harness.history.log import Operation, Violation
 
-CONTENT_KINDS = ("write", "append", "truncate", "punch")
+BUFFERED_KINDS = ("write", "append", "punch")
+CONTENT_KINDS = (*BUFFERED_KINDS, "truncate")
 SYNC_KINDS = ("fsync", "close", "unlock")
 OBSERVATION_KINDS = ("read", "stat", "seek")
 UNKNOWN = object()
 # For each kind of mutation: the value that it sets, and that value in a new file.
 ATTRIBUTES: dict[str, tuple[str, object]] = {
     "chmod": ("mode", 0o600), "chown": ("owner", [0, 0]), "setxattr": ("xattr", None),
-    "utime": ("atime", UNKNOWN)}
+    "utime": ("atime", UNKNOWN), "setacl": ("reader", None)}
 MAX_OFFSET = 1 << 63
 
 
@@ -35,15 +37,45 @@ def assign_saved_times(operations: list[Operation]) -> None:
         if not operation.has_succeeded():
             if operation.kind in (*CONTENT_KINDS, *SYNC_KINDS):
                 pending.pop(handle, None)
-        elif operation.kind in ("write", "append", "punch"):
+        elif operation.kind in BUFFERED_KINDS:
             pending[handle].append(operation)
             if operation.values.get("synchronous"):  # O_SYNC, or a store followed by msync
                 pending[handle].pop().saved = operation.end
         elif operation.kind in SYNC_KINDS:
             for mutation in pending.pop(handle, []):
                 mutation.saved = operation.end
-        elif operation.kind in ("open", "truncate", "unlink", *ATTRIBUTES):
+        elif operation.kind in ("open", "truncate", "invalid append", "unlink", *ATTRIBUTES):
             operation.saved = operation.end
+    apply_syncs_of_other_handles(operations)
+
+
+def apply_syncs_of_other_handles(operations: list[Operation]) -> None:
+    """A successful fsync saves each earlier write of its mount process, unless a call that can have
+    reported the loss of that write failed in between."""
+    mount_ids = {call.id: call.values.get("mount_id") for call in operations if call.kind == "open"}
+    groups: dict[tuple[str, int | None], list[Operation]] = defaultdict(list)
+    for call in sorted(operations, key=lambda call: call.start):
+        if call.values.get("handle") in mount_ids:
+            groups[call.mount, mount_ids[call.values["handle"]]].append(call)
+    for calls in groups.values():
+        fsyncs = [call for call in calls if call.kind == "fsync" and call.has_succeeded()]
+        failures = [call for call in calls if not call.has_succeeded()]
+        for write in calls:
+            if write.kind not in BUFFERED_KINDS:
+                continue
+            index = bisect_right(fsyncs, write.end, key=lambda fsync: fsync.start)
+            if index < len(fsyncs) and fsyncs[index].end < write.saved and not any(
+                    call.overlaps_interval(write.start, fsyncs[index].end) for call in failures):
+                write.saved = fsyncs[index].end
+
+
+def find_first_errors(operations: list[Operation]) -> dict[int, float]:
+    """Return the ID of the first failed call of each handle; it is infinite by default."""
+    first_ids: dict[int, float] = defaultdict(lambda: math.inf)
+    for call in operations:
+        if "handle" in call.values and (call.error or call.values.get("has_page_fault")):
+            first_ids[call.values["handle"]] = min(first_ids[call.values["handle"]], call.id)
+    return first_ids
 
 
 def is_ordered_before(earlier: Operation, later: Operation) -> bool:
@@ -124,6 +156,14 @@ class BlockFileChecker:
                          if operation.kind in ("truncate", "punch")]
         self.shared_map = BarrierMap()
         self.local_maps: dict[str, BarrierMap] = defaultdict(BarrierMap)
+        # The writes that a handle wrote or read and that were never saved.
+        self.handle_maps: dict[int, BarrierMap] = defaultdict(BarrierMap)
+        self.first_error_ids = find_first_errors(operations)
+
+    def add_unsaved_barrier(self, call: Operation, begin: int, end: int, write: Operation) -> None:
+        if (write.saved == math.inf and write.has_succeeded() and write.mount == call.mount
+                and write.end <= call.end and "handle" in call.values):
+            self.handle_maps[call.values["handle"]].add_barrier(begin, end, Barrier(write, write))
 
     def find_violations(self) -> Iterator[Violation]:
         events: list[tuple[float, str, Operation]] = []
@@ -131,6 +171,8 @@ class BlockFileChecker:
             if operation.kind in CONTENT_KINDS and operation.saved < math.inf:
                 events += [(operation.saved, "saved", operation),
                            (operation.end, "returned", operation)]
+            elif operation.kind == "write":
+                events.append((operation.end, "unsaved", operation))
             elif operation.kind in OBSERVATION_KINDS and operation.has_succeeded():
                 events += [(operation.start, "check", operation),
                            (operation.end, "observed", operation)]
@@ -139,9 +181,12 @@ class BlockFileChecker:
                 yield from self.check_observation(operation)
             elif action == "observed":
                 for begin, end, write_id in operation.values.get("runs", ()):
-                    if ((write := self.writes.get(write_id)) and write.saved < operation.start
-                            and not operation.values.get("may_be_stale")):
+                    if (write := self.writes.get(write_id)) and write.saved < operation.start:
                         self.shared_map.add_barrier(begin, end, Barrier(operation, write))
+                    elif write:
+                        self.add_unsaved_barrier(operation, begin, end, write)
+            elif action == "unsaved":
+                self.add_unsaved_barrier(operation, *get_range(operation), operation)
             else:
                 target = self.shared_map if action == "saved" else self.local_maps[operation.mount]
                 target.add_barrier(*get_range(operation), Barrier(operation, operation))
@@ -171,8 +216,12 @@ class BlockFileChecker:
     def check_run(self, observation: Operation, begin: int, end: int,
                   write: Operation | None) -> Violation | None:
         """Check that `write`, or a hole if it is None, can be current in [begin, end)."""
-        for barrier_map, promise in ((self.shared_map, get_visibility_promise(observation)),
-                                     (self.local_maps[observation.mount], "local-order")):
+        maps = [(self.shared_map, get_visibility_promise(observation)),
+                (self.local_maps[observation.mount], "local-order")]
+        handle = observation.values.get("handle", 0)
+        if handle in self.handle_maps and observation.id < self.first_error_ids[handle]:
+            maps.append((self.handle_maps[handle], "lost-write"))
+        for barrier_map, promise in maps:
             for offset, barrier in barrier_map.find_barriers(begin, end):
                 candidates = [write] if write else [
                     erasure for erasure in self.erasures
@@ -226,6 +275,26 @@ def check_appends(operations: list[Operation]) -> Iterator[Violation]:
     saved_appends = [append for append in appends.values() if append.saved < math.inf]
     for observation in observations:
         yield from check_append_visibility(observation, saved_appends, offsets)
+    yield from check_unsaved_appends(observations, appends, find_first_errors(operations))
+
+
+def check_unsaved_appends(observations: list[Operation], appends: dict[int, Operation],
+                          first_error_ids: dict[int, float]) -> Iterator[Violation]:
+    """A record that a handle has read does not vanish before a call on that handle fails."""
+    seen_offsets: dict[int, dict[int, int]] = defaultdict(dict)  # by handle and append ID
+    for read in sorted(observations, key=lambda read: read.id):
+        handle = read.values.get("handle")
+        if read.kind != "read" or not handle or read.id > first_error_ids[handle]:
+            continue
+        offsets = {append_id: begin for begin, _, append_id in read.values["runs"]
+                   if append_id in appends and appends[append_id].saved == math.inf}
+        for append_id, offset in seen_offsets.pop(handle, {}).items():
+            if offset < read.values["offset"]:
+                offsets.setdefault(append_id, offset)
+            elif append_id not in offsets:
+                yield Violation("lost-write", f"{read}\n  misses {appends[append_id]}, which its "
+                                f"handle had read at offset={offset}")
+        seen_offsets[handle] = offsets
 
 
 def check_append_visibility(observation: Operation, saved_appends: list[Operation],
@@ -244,17 +313,24 @@ def check_append_visibility(observation: Operation, saved_appends: list[Operatio
             return
 
 
-def check_attribute_values(operations: list[Operation], kind: str) -> Iterator[Violation]:
+def list_current_values(mutations: list[Operation], kind: str,
+                        observation: Operation) -> list[object]:
+    """Return the values that `mutations`, all of `kind`, allow during `observation`."""
     key, initial_value = ATTRIBUTES[kind]
+    barrier = max((mutation.start for mutation in mutations if mutation.saved < observation.start),
+                  default=-math.inf)
+    values = [mutation.values[key] for mutation in mutations
+              if mutation.saved >= barrier and mutation.start < observation.end]
+    return values + [initial_value] * (barrier == -math.inf)
+
+
+def check_attribute_values(operations: list[Operation], kind: str) -> Iterator[Violation]:
+    key, _ = ATTRIBUTES[kind]
     mutations = [mutation for mutation in operations if mutation.kind == kind]
     for observation in operations:
         if observation.kind == kind or key not in observation.values:
             continue
-        barrier = max((mutation.start for mutation in mutations
-                       if mutation.saved < observation.start), default=-math.inf)
-        values = [mutation.values[key] for mutation in mutations
-                  if mutation.saved >= barrier and mutation.start < observation.end]
-        values += [initial_value] * (barrier == -math.inf)
+        values = list_current_values(mutations, kind, observation)
         if observation.values[key] not in values and UNKNOWN not in values:
             yield Violation("namespace", f"{observation} has no current {key}: {values}")
 
@@ -266,8 +342,8 @@ def check_attributes(operations: list[Operation]) -> Iterator[Violation]:
         yield Violation("P3", f"{stats[0].subject} had the inode numbers {inodes}")
     for kind in ATTRIBUTES:
         yield from check_attribute_values(operations, kind)
-    mutations = sorted((operation for operation in operations
-                        if operation.kind in (*CONTENT_KINDS, *ATTRIBUTES, "unlink")),
+    mutation_kinds = (*CONTENT_KINDS, *ATTRIBUTES, "invalid append", "unlink")
+    mutations = sorted((operation for operation in operations if operation.kind in mutation_kinds),
                        key=lambda mutation: mutation.start)
     starts = [mutation.start for mutation in mutations]
     idle_times = [-math.inf]  # idle_times[count]: when the first `count` mutations were all saved

@@ -118,8 +118,7 @@ def check_record_read(read: Operation, writes: dict[int, Operation]) -> Violatio
 
 def check_chains(sections: list[Section], operations: list[Operation]) -> Iterator[Violation]:
     writes = {write.id: write for write in operations if write.kind == "write"}
-    reads = [read for read in operations if read.kind == "read" and read.has_succeeded()
-             and not read.values.get("may_be_stale")]
+    reads = [read for read in operations if read.kind == "read" and read.has_succeeded()]
     yield from filter(None, (check_record_read(read, writes) for read in reads))
     reads = [read for read in reads if read.values["runs"]]
     # A mount sees its own bytes before they are committed.
@@ -128,11 +127,9 @@ def check_chains(sections: list[Section], operations: list[Operation]) -> Iterat
     successors: dict[tuple[int, int], Operation] = {}  # by offset and replaced write ID
     for section in sections:
         current_id = None
-        replaced_id = None  # reappears if the write is lost, which the unlock then reports
         for call in section.calls:
             if call.kind == "read" and call.values.get("runs") and call.has_succeeded():
-                if current_id is not None and get_first_write_id(call) not in (
-                        current_id, replaced_id):
+                if current_id not in (None, get_first_write_id(call)):
                     yield Violation("lock", f"write_id={current_id} changed under {section.lock}"
                                     f"\n  before {call}")
                 current_id = get_first_write_id(call)
@@ -142,7 +139,6 @@ def check_chains(sections: list[Section], operations: list[Operation]) -> Iterat
                     if other is not call:
                         yield Violation("lock", f"write_id={current_id} was replaced by both\n  "
                                         f"{other}\n  {call}")
-                replaced_id = current_id if call.saved == math.inf else None
                 current_id = call.id
     for read in reads:
         successor = successors.get((read.values["offset"], get_first_write_id(read)))

@@ -15,12 +15,17 @@ from functools import partial
 from pathlib import Path
 
 from harness.history import PROMISES
-from harness.history.check_cluster import CLUSTER_KINDS, ClusterHistory
+from harness.history.check_access import check_access
+from harness.history.check_cluster import CLUSTER_KINDS, REACTION_PROMISES, ClusterHistory
+from harness.history.check_errors import ErrorModel
 from harness.history.check_files import assign_saved_times, check_file
 from harness.history.check_locks import check_locked_file
 from harness.history.check_names import check_names, check_tree
+from harness.history.check_policy import check_policy
+from harness.history.check_quota import check_quota
 from harness.history.client import LOCK_RECORD_SIZES, NAME_TREES
 from harness.history.log import Operation, Violation, read_operations
+from harness.history.memory import check_memory, format_memory_table
 
 PARTITION_COUNT = 64
 WORKER_COUNT = 4
@@ -38,18 +43,21 @@ class Report:
     fault_counts: Counter[str] = field(default_factory=Counter)
     # The slowest system call for each fault label, on mounts that the fault did not target.
     stalls: dict[str, Operation] = field(default_factory=dict)
-    memory_trends: dict[str, tuple[int, int]] = field(default_factory=dict)
+    memory_table: list[str] = field(default_factory=list)
+    longest_reactions: dict[str, float] = field(default_factory=dict)  # seconds, by kind
+    rule_move_count: int = 0
     has_audit: bool = False
 
     def format_text(self) -> str:
         lines = [f"Succeeded: {dict(sorted(self.success_counts.items()))}",
                  f"Failed: {dict(sorted(self.error_counts.items()))}",
+                 f"Files moved by rules: {self.rule_move_count}",
+                 f"Longest reaction in seconds: {self.longest_reactions}",
                  f"Final audit: {'yes' if self.has_audit else 'no'}", "Longest stall by fault:"]
         lines += [f"  {stall.duration:7.3f} s  {label} x{self.fault_counts[label]} "
                   f"({stall.kind} at {stall.start:.3f})"
                   for label, stall in sorted(self.stalls.items())]
-        lines += [f"Memory of {process}: {before >> 20} -> {after >> 20} MiB"
-                  for process, (before, after) in sorted(self.memory_trends.items())]
+        lines += self.memory_table
         for promise, description in PROMISES.items():
             messages = [violation.message for violation in self.violations
                         if violation.promise == promise]
@@ -59,28 +67,26 @@ class Report:
         return "\n".join(lines)
 
 
-def count_operations(operations: Iterable[Operation], cluster: ClusterHistory, allow_errors: bool,
+def count_operations(operations: Iterable[Operation], errors: ErrorModel, allow_errors: bool,
                      report: Report) -> None:
     """Add the counts, stalls and disallowed errors of `operations`, all of one subject."""
-    open_times: dict[int, float] = {}
-    for operation in sorted(operations, key=lambda operation: operation.id):
-        if operation.kind == "open":
-            open_times[operation.id] = operation.start
+    for operation in operations:
         # A directory of the tree can move between two listings.
         answer_kind = "move" if operation.subject == "tree" else operation.kind
         if operation.has_succeeded() or operation.error == ANSWER_ERRORS.get(answer_kind, ""):
             report.success_counts[operation.kind] += 1
         else:
             report.error_counts[f"{operation.kind}:{(operation.error or 'unfinished')[:40]}"] += 1
-            open_time = open_times.get(operation.values.get("handle", 0), operation.start)
-            if operation.values.get("final") or operation.kind == "recover" or not (
-                    allow_errors or (operation.end < math.inf
-                                     and cluster.is_error_allowed(operation, open_time))):
+            if promise := REACTION_PROMISES.get(operation.kind):
+                report.violations.append(Violation(promise, str(operation)))
+            elif operation.values.get("final") or not (
+                    allow_errors or operation.values.get("is_unsupported")
+                    or (operation.end < math.inf and errors.is_error_allowed(operation))):
                 report.violations.append(Violation("availability", str(operation)))
         if operation.kind in (*CLUSTER_KINDS, "show") or operation.end == math.inf or (
                 operation.values.get("blocking")):
             continue
-        faults = cluster.find_faults(operation.start, operation.end)
+        faults = errors.cluster.find_faults(operation.start, operation.end)
         if not any(operation.mount in fault.values["mounts"] for fault in faults):
             record_stall(report, faults[0].values["label"] if faults else "no fault", operation)
 
@@ -93,17 +99,17 @@ def record_stall(report: Report, label: str, operation: Operation) -> None:
 def check_subject(operations: list[Operation], cluster: ClusterHistory,
                   has_audit: bool) -> Iterator[Violation]:
     subject = operations[0].subject
-    assign_saved_times(operations)
-    cluster.apply_kernel_read_limits(operations)
     if subject in NAME_TREES:
         yield from check_names(operations)
     elif subject == "tree":
         yield from check_tree(operations)
     elif subject in LOCK_RECORD_SIZES:
         yield from check_locked_file(operations, cluster)
-    elif subject != "data":
+    elif subject.startswith("access"):
+        yield from check_access(operations)
+    elif subject not in ("data", "quota"):
         yield from check_file(operations, has_audit)
-        yield from cluster.check_policy(operations)
+        yield from check_policy(operations, cluster)
 
 
 def check_partition(path: Path, cluster: ClusterHistory, allow_errors: bool,
@@ -115,7 +121,11 @@ def check_partition(path: Path, cluster: ClusterHistory, allow_errors: bool,
             subjects[operation.subject].append(operation)
     report = Report()
     for operations in subjects.values():
-        count_operations(operations, cluster, allow_errors, report)
+        assign_saved_times(operations)
+        errors = ErrorModel(operations, cluster)
+        count_operations(operations, errors, allow_errors, report)
+        for operation in operations:
+            errors.apply_kernel_read_limits(operation)
         report.violations += check_subject(operations, cluster, has_audit)
     return report
 
@@ -146,10 +156,15 @@ def check_history(log_directory: Path, clock_skew: float = 0, allow_errors: bool
                 report.error_counts += part.error_counts
                 for label, stall in part.stalls.items():
                     record_stall(report, label, stall)
-    count_operations(cluster_operations, cluster, allow_errors, report)
-    report.violations += cluster.find_violations()
+    count_operations(cluster_operations, ErrorModel([], cluster), allow_errors, report)
+    report.violations += [*cluster.find_violations(), *check_quota(cluster),
+                          *check_memory(cluster.by_kind["memory"])]
     report.fault_counts.update(fault.values["label"] for fault in cluster.by_kind["fault"])
-    report.memory_trends = cluster.compute_memory_trends()
+    report.memory_table = format_memory_table(cluster.by_kind["memory"])
+    report.longest_reactions = {kind: round(max(wait.duration for wait in cluster.by_kind[kind]), 1)
+                                for kind in REACTION_PROMISES if cluster.by_kind[kind]}
+    report.rule_move_count = sum(rules.values.get("move_count", 0)
+                                 for rules in cluster.by_kind["rules"])
     return report
 
 

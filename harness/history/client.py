@@ -5,6 +5,8 @@ names/INDEX/GROUP  a group is one name in each directory, which only its creator
 quiet/INDEX/GROUP  the same, changed so rarely that mounts cache the listings
 staging/           where the directories of groups are filled and emptied, and ranges are copied to
 locks/FILE         records that are read and written only under locks
+access/            files and directories whose ACLs change
+quota/             files of QUOTA_USER that no epoch holds
 tree/              directories that all clients move into each other
 """
 
@@ -19,10 +21,10 @@ from dataclasses import dataclass
 from multiprocessing.synchronize import Event
 from pathlib import Path
 
-from harness.history import content
+from harness.history import content, system_calls
 from harness.history.log import Json, Log
 from harness.history.system_calls import (READ_SIZE, Mapping, read_asynchronously, read_range,
-                                          read_with_sendfile)
+                                          read_with_sendfile, write_fully)
 
 LARGE_FILES = ("large0", "large1")
 SMALL_FILES = ("small0", "small1", "small2")
@@ -37,6 +39,13 @@ LOCK_RECORD_SIZES = {f"locks/{family}{index}": size for family in ("fcntl", "ofd
                      for index, size in enumerate((8192, 1000))}
 TREE_DIRECTORIES = ("a", "b", "c", "d", "e")
 XATTR_NAME = "user.history"
+MAPPING_SIZE = 1 << 36  # above the size of any append file
+POLICY_XATTR_NAME = "user.exnode.policy"
+WRITE_METHODS = {"pwrite": os.pwrite, "aio": system_calls.write_asynchronously}
+QUOTA_USER = 3000
+QUOTA_FILE = "quota"  # the prefix of the names of that user's files
+QUOTA_PERMANENT_FILE_SIZE = 64 << 10
+QUOTA_DELAY_SECONDS = 3  # within which a change applies; the manual says about a second
 
 
 @dataclass(frozen=True)
@@ -69,13 +78,16 @@ class Handle:
 
     def get_mapping(self) -> Mapping:
         """The mapping lasts as long as the handle, so that its pages can become stale."""
-        self.mapping = self.mapping or Mapping(self.descriptor, content.MAX_FILE_SIZE,
-                                               self.is_writable())
+        self.mapping = self.mapping or Mapping(self.descriptor, MAPPING_SIZE, self.is_writable())
         return self.mapping
 
 
 def is_append_file(path: str) -> bool:
     return path.endswith(APPEND_FILES)
+
+
+def is_quota_file(path: str) -> bool:
+    return os.path.basename(path).startswith(QUOTA_FILE)
 
 
 def updates_atime(path: str) -> bool:
@@ -127,6 +139,10 @@ class Client:
         self.close_root()
         self.open_root()
 
+    def get_absolute_path(self, path: str) -> str:
+        """For the calls that take no directory descriptor."""
+        return f"/proc/self/fd/{self.root}/{path}"
+
     def get_epoch(self) -> int:
         return int(time.time() / self.options.epoch_seconds)
 
@@ -153,19 +169,39 @@ class Client:
                                        flags=oct(flags)) as result:
             descriptor = os.open(path, flags | (0 if updates_atime(path) else os.O_NOATIME), 0o600,
                                  dir_fd=self.root)
+            result["mount_id"] = system_calls.get_mount_id(descriptor)
         return Handle(result["id"], path, descriptor, flags)
 
     @contextmanager
     def record_on_handle(self, kind: str, handle: Handle, **arguments: object) -> Iterator[Json]:
         with self.log.record_operation(kind, handle.path, handle=handle.id, **arguments,
                                        **self.marker) as result:
-            yield result
+            try:
+                yield result
+            except OSError as error:
+                if error.errno == errno.ENODEV and arguments.get("method") == "mmap":
+                    result["is_unsupported"] = system_calls.may_refuse_shared_mappings()
+                raise
 
     def close_file(self, handle: Handle) -> None:
         with suppress(OSError), self.record_on_handle("close", handle):
             if handle.mapping:
                 handle.mapping.unmap_pages()
             os.close(handle.descriptor)
+
+    def write_block(self, handle: Handle, offset: int, length: int, method: str = "pwrite",
+                    calls_msync: bool = False) -> None:
+        """`method` is "mmap" or a key of WRITE_METHODS."""
+        data = content.encode_block(self.log.next_id, offset, length)
+        with self.record_on_handle(
+                "write", handle, offset=offset, length=length, method=method,
+                synchronous=calls_msync if method == "mmap" else handle.is_synchronous()):
+            if method == "mmap":
+                handle.get_mapping().write_range(data, offset)
+            else:
+                write_fully(handle.descriptor, data, offset, WRITE_METHODS[method])
+            if calls_msync:
+                handle.get_mapping().sync_pages()
 
     def read_file(self, handle: Handle, offset: int, length: float = math.inf,
                   method: str = "pread") -> None:
@@ -205,12 +241,12 @@ class Client:
 
     def read_xattr(self, handle: Handle) -> None:
         with self.record_on_handle("getxattr", handle) as result:
-            try:
-                result["xattr"] = os.getxattr(handle.descriptor, XATTR_NAME).decode("latin-1")
-            except OSError as error:
-                if error.errno != errno.ENODATA:
-                    raise
-                result["xattr"] = None
+            value = system_calls.read_optional_xattr(handle.descriptor, XATTR_NAME)
+            result["xattr"] = None if value is None else value.decode("latin-1")
+
+    def read_policy(self, handle: Handle) -> None:
+        with self.record_on_handle("getpolicy", handle) as result:
+            result["policy"] = os.getxattr(handle.descriptor, POLICY_XATTR_NAME).decode()
 
     def audit_file(self, path: str) -> None:
         """Log the attributes and all bytes of `path`, if it exists."""
@@ -219,6 +255,7 @@ class Client:
             try:
                 size = self.stat_file(path, handle)
                 self.read_xattr(handle)
+                self.read_policy(handle)
                 # In parts, because the time to decode a read counts as its stall.
                 offsets = range(0, size + 1 if path.endswith(STREAM_FILES) else 1, READ_SIZE)
                 for offset in offsets:

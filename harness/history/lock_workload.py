@@ -4,9 +4,8 @@ import os
 import time
 from contextlib import suppress
 
-from harness.history import content
 from harness.history.client import LOCK_RECORD_COUNT, LOCK_RECORD_SIZES, Client, Handle, Options
-from harness.history.system_calls import set_lock, write_fully
+from harness.history.system_calls import set_lock
 
 MAX_BURST_LENGTH = 32
 MAX_HOLD_SECONDS = 0.3
@@ -59,14 +58,9 @@ class LockClient(Client):
 
     def write_record(self, handle: Handle, offset: int, length: int) -> None:
         """A mapping writes whole pages, so it may only write records that share none."""
-        is_mapped = length % os.sysconf("SC_PAGESIZE") == 0 and self.random.random() < 0.3
-        data = content.encode_block(self.log.next_id, offset, length)
-        with self.record_on_handle("write", handle, offset=offset, length=length,
-                                   method="mmap" if is_mapped else "pwrite", synchronous=is_mapped):
-            if is_mapped:
-                handle.get_mapping().write_range(data, offset)
-            else:
-                write_fully(handle.descriptor, data, offset)
+        is_mapped = length % os.sysconf("SC_PAGESIZE") == 0 and self.random.random() < 0.5
+        self.write_block(handle, offset, length, "mmap" if is_mapped else "pwrite",
+                         calls_msync=is_mapped and self.random.random() < 0.5)
 
     def finish_run(self) -> None:
         for handle in self.handles.values():

@@ -1,7 +1,8 @@
 """Records a history through one mount. Run one for each mount, on any machine, as root.
 
-Exactly one recorder of a cluster takes --migrate. When all have ended, and after any restart, run
-one with --audit, then collect the log directories for harness.history.checker.
+Exactly one recorder of a cluster takes --migrate, which replaces the cluster's rules and sets a
+quota for user 3000. When all have ended, and after any restart, run one with --audit, then collect
+the log directories for harness.history.checker.
 """
 
 import argparse
@@ -16,11 +17,14 @@ from dataclasses import replace
 from multiprocessing.synchronize import Event
 from pathlib import Path
 
+from harness.history.access_workload import AccessClient
 from harness.history.client import (LOCK_RECORD_COUNT, LOCK_RECORD_SIZES, NAME_DIRECTORY_COUNT,
-                                    NAME_TREES, TREE_DIRECTORIES, Client, Options)
+                                    NAME_TREES, QUOTA_PERMANENT_FILE_SIZE, QUOTA_USER,
+                                    TREE_DIRECTORIES, Client, Options)
 from harness.history.control import AuditClient, FsckClient, MigrationClient
 from harness.history.lock_workload import LockClient
 from harness.history.name_workloads import NameClient, QuietNameClient, TreeClient
+from harness.history.quota_workloads import QuotaClient, QuotaFileClient
 from harness.history.workloads import FileClient, StreamClient
 
 
@@ -30,7 +34,7 @@ def run_client(client_type: type[Client], options: Options, stop: Event) -> None
 
 def create_tree(root: Path) -> None:
     """All recorders run this at once."""
-    for name in ("data", "staging", "locks", *(
+    for name in ("data", "staging", "locks", "access", "quota", *(
             f"{tree}/{index}" for tree in NAME_TREES for index in range(NAME_DIRECTORY_COUNT))):
         (root / name).mkdir(parents=True, exist_ok=True)
     for path, record_size in LOCK_RECORD_SIZES.items():
@@ -42,6 +46,13 @@ def create_tree(root: Path) -> None:
             (root / "tree" / name).mkdir()
 
 
+def create_permanent_quota_file(root: Path) -> None:
+    path = root / "quota/quota-permanent"
+    if not path.exists():
+        path.write_bytes(b"q" * QUOTA_PERMANENT_FILE_SIZE)
+        os.chown(path, QUOTA_USER, QUOTA_USER)
+
+
 def record_history(options: Options, client_count: int, migrate: bool) -> bool:
     """Run the clients until the deadline or SIGTERM; return whether all ended normally."""
     create_tree(options.root)
@@ -49,7 +60,10 @@ def record_history(options: Options, client_count: int, migrate: bool) -> bool:
     plan: list[tuple[type[Client], float]] = [(FileClient, rate)] * client_count
     plan += [(NameClient, rate), *([(MigrationClient, 3), (FsckClient, 0.5)] if migrate else []),
              (QuietNameClient, rate), (TreeClient, rate / 4), (StreamClient, rate / 50),
-             *[(LockClient, rate / 8)] * 2]
+             *[(LockClient, rate / 8)] * 2, (AccessClient, rate), (QuotaFileClient, rate / 4)]
+    if migrate:
+        create_permanent_quota_file(options.root)
+        plan.append((QuotaClient, rate))
     stop = multiprocessing.Event()
     processes = [
         multiprocessing.Process(target=run_client, args=(client_type, replace(
@@ -77,14 +91,15 @@ def main() -> int:
     parser.add_argument("--epoch-seconds", type=float, default=20,
                         help="how long a set of files is written; the same for all recorders")
     parser.add_argument("--migrate", action="store_true",
-                        help="also migrate, delete old files, and sample show and fsck")
+                        help="also change policies, rules and a quota, and delete old files")
     parser.add_argument("--audit", action="store_true", help="only read everything once")
     parser.add_argument("--lease-period", type=float, metavar="SECONDS",
-                        help="with --audit: first check that orphans go within this time")
+                        help="with --audit: first clear the rules, and check that orphans go "
+                        "within this time")
     arguments = parser.parse_args()
     os.umask(0o022)
     options = Options(
-        root=arguments.mount_point / "history", log_directory=arguments.log_directory,
+        root=arguments.mount_point.absolute() / "history", log_directory=arguments.log_directory,
         mount=arguments.name or f"{socket.gethostname()}:{arguments.mount_point}",
         seed=arguments.seed, deadline=time.time() + arguments.seconds,
         epoch_seconds=arguments.epoch_seconds, operations_per_second=arguments.rate)
@@ -92,6 +107,7 @@ def main() -> int:
         return 0 if record_history(options, arguments.clients, arguments.migrate) else 1
     auditor = AuditClient(options, final=True)
     if arguments.lease_period:
+        auditor.clear_rules()
         auditor.wait_for_reclamation(arguments.lease_period)
     auditor.audit_tree()
     return 0

@@ -17,6 +17,8 @@ from pathlib import Path
 
 from harness import faults
 from harness.cluster import Json, run_exnode, wait_until
+from harness.history import storage_faults
+from harness.history.control import POLICIES
 from harness.history.log import Log
 
 TOLERATED_DEPOT_COUNTS = {"ssd": 2, "capacity": 3, "archive": 4}
@@ -37,7 +39,8 @@ FAILURE_DETECTION_SECONDS = 4  # an election, then 2 s of silence
 FLIPPED_FILE_COUNT = 200
 # Each follows the episodes whose number, divided by the interval, leaves the remainder.
 PERIODIC_KINDS = {"eviction": (15, 0), "long room loss": (20, 10), "planned restart": (18, 6),
-                  "drain": (18, 12), "key rotation": (18, 0)}
+                  "drain": (18, 12), "key rotation": (18, 0), "disk errors": (24, 5),
+                  "hung disk": (24, 13), "read-only disk": (24, 21), "full tier": (36, 8)}
 WRITE_TIMEOUT = 20  # the default of a mount
 EVICTING_LEASE_PERIODS = 5  # a mount is evicted after four, and at least 20 s
 
@@ -62,11 +65,15 @@ class Scheduler:
         self.kinds = kinds
         self.episode_count = 0
         self.random = random.Random(seed)
-        if not kinds or "full disk" in kinds:
-            for name in OWN_DISK_NAMES:
-                cluster.move_to_own_disk(self.get_process(name), "4G")
+        for process in cluster.list_processes():
+            if (self.is_enabled("full disk") and process["name"] in OWN_DISK_NAMES) or (
+                    self.is_enabled("full tier") and process["tier"] == storage_faults.FULL_TIER):
+                cluster.move_to_own_disk(process, "4G")
                 self.wait_for_recovery()
         self.processes = cluster.list_processes()
+
+    def is_enabled(self, kind: str) -> bool:
+        return not self.kinds or kind in self.kinds
 
     def get_process(self, name: str) -> Json:
         return self.cluster.list_processes(name=name)[0]
@@ -74,7 +81,7 @@ class Scheduler:
     def draw_faults(self, role: str, count: int) -> list[Fault]:
         """Return faults for up to `count` processes of `role`, and of one tier."""
         tier = self.random.choice(list(TOLERATED_DEPOT_COUNTS)) if role == "depot" else None
-        kinds = [kind for kind in KINDS[role] if not self.kinds or kind in self.kinds]
+        kinds = list(filter(self.is_enabled, KINDS[role]))
         chosen: dict[str, Fault] = {}
         for _ in range(min(count, TOLERATED_DEPOT_COUNTS[tier] if tier else 1) if kinds else 0):
             kind = self.random.choice(kinds)
@@ -91,8 +98,7 @@ class Scheduler:
         self.episode_count += 1
         self.random = random.Random(f"{self.seed}/{self.episode_count}")
         seconds = self.random.uniform(0.3, 2.2) * self.lease_period
-        wide_kinds = [kind for kind in ("room loss", "site power loss")
-                      if not self.kinds or kind in self.kinds]
+        wide_kinds = list(filter(self.is_enabled, ("room loss", "site power loss")))
         if wide_kinds and self.random.random() < (0.5 if self.kinds else 0.1):
             self.run_wide_fault(self.random.choice(wide_kinds), seconds)
         elif self.random.random() < combined_probability:
@@ -111,13 +117,30 @@ class Scheduler:
                                 EVICTING_LEASE_PERIODS * self.lease_period)
             elif kind == "long room loss":
                 self.run_wide_fault("room loss", WRITE_TIMEOUT + 2)
+            elif kind in storage_faults.DISK_KINDS:
+                self.run_disk_failure(kind)
+            elif kind == "full tier":
+                with self.record_fault(kind, kind, "writes", [], delays_metadata=False):
+                    storage_faults.run_full_tier(self.cluster, self.log)
             else:
                 self.run_maintenance(kind, seconds)
 
     def select_periodic_kinds(self) -> list[str]:
         return [kind for kind, (interval, remainder) in PERIODIC_KINDS.items()
-                if self.episode_count % interval == remainder
-                and (not self.kinds or kind in self.kinds)]
+                if self.episode_count % interval == remainder and self.is_enabled(kind)]
+
+    def run_disk_failure(self, kind: str) -> None:
+        """Fail the disk under a running depot, then replace it. No operation may fail."""
+        path = storage_faults.create_cold_file(self.cluster.mounts[0], self.random.choice(POLICIES))
+        name = self.random.choice([name for name in storage_faults.list_depots(path)
+                                   if name not in LONG_LIVED_NAMES])
+        with self.record_fault(kind, f"{kind} of {name}", "none", [], destroys_fragments=True,
+                               delays_metadata=False):
+            self.restart_crashed_processes()
+            with storage_faults.use_loop_disk(self.cluster, self.get_process(name)):
+                self.wait_for_recovery()
+                storage_faults.run_disk_failure(self.log, kind, self.get_process(name), path)
+                self.record_exits()
 
     def run_maintenance(self, kind: str, seconds: float) -> None:
         """Follow a procedure of the runbook, during which no operation may fail."""
@@ -143,10 +166,12 @@ class Scheduler:
 
     @contextmanager
     def record_fault(self, label: str, description: str, errors: str, mounts: list[str],
-                     destroys_fragments: bool = False) -> Iterator[None]:
+                     destroys_fragments: bool = False,
+                     delays_metadata: bool = True) -> Iterator[None]:
         print(f"{time.time():.3f} episode {self.episode_count}: {description}", flush=True)
         with self.log.record_operation("fault", label=label, description=description, errors=errors,
-                                       mounts=mounts, destroys_fragments=destroys_fragments):
+                                       mounts=mounts, destroys_fragments=destroys_fragments,
+                                       delays_metadata=delays_metadata):
             yield
             self.wait_for_recovery()
 
@@ -162,7 +187,8 @@ class Scheduler:
                 ", ".join(f"{fault.kind} of {fault.name}" for fault in chosen),
                 "writes" if len(depots) > 1 else "none",
                 [fault.name for fault in chosen if fault.role == "mount"],
-                any(fault.kind in DESTRUCTIVE_KINDS for fault in depots)), ExitStack() as stack:
+                any(fault.kind in DESTRUCTIVE_KINDS for fault in depots),
+                any(fault.role in ("meta", "mount") for fault in chosen)), ExitStack() as stack:
             self.restart_crashed_processes()
             for fault in chosen:
                 stack.enter_context(self.inject_fault(fault.kind, self.get_process(fault.name)))
@@ -291,10 +317,15 @@ class Scheduler:
         faults.erase_disk(process)
         self.cluster.start_processes([process])
 
-    def restart_crashed_processes(self) -> None:
-        for process in self.cluster.list_processes(running=False):
+    def record_exits(self) -> list[Json]:
+        processes = self.cluster.list_processes(running=False)
+        for process in processes:
             self.log.record_event("exit", process["name"],
                                   log=self.cluster.read_log(process["name"])[-3000:])
+        return processes
+
+    def restart_crashed_processes(self) -> None:
+        for process in self.record_exits():
             self.cluster.start_processes([process])
 
     def wait_for_recovery(self) -> None:

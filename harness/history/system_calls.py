@@ -5,8 +5,9 @@ import errno
 import fcntl
 import mmap
 import os
+import re
 import struct
-from collections.abc import Callable, Iterator
+from collections.abc import Callable, Iterable, Iterator
 from contextlib import contextmanager
 from functools import cache
 from typing import BinaryIO
@@ -20,6 +21,8 @@ RENAME_EXCHANGE = 2
 UTIME_OMIT = (1 << 30) - 2
 IOCB_STRUCT = struct.Struct("16xHhIQQq16x")  # command, priority, descriptor, address, size, offset
 IOCB_CMD_PREAD = 0
+IOCB_CMD_PWRITE = 1
+UNMAPPED_ADDRESS = 4096
 AIO_SYSTEM_CALLS = {"x86_64": {"io_setup": 206, "io_getevents": 208, "io_submit": 209},
                     "aarch64": {"io_setup": 0, "io_getevents": 4, "io_submit": 2}}
 FLOCK_STRUCT = struct.Struct("hhqqi4x")  # type, whence, start, length, process ID
@@ -61,6 +64,31 @@ def exchange_names(source: str, target: str, src_dir_fd: int, dst_dir_fd: int) -
               RENAME_EXCHANGE)
 
 
+def encode_acl_entries(entries: Iterable[tuple[int, int, int]]) -> bytes:
+    """Encode (tag, permissions, ID) entries as a system.posix_acl_* value."""
+    return struct.pack("<I", 2) + b"".join(struct.pack("<HHi", *entry) for entry in entries)
+
+
+def read_optional_xattr(file: int | str, name: str) -> bytes | None:
+    try:
+        return os.getxattr(file, name)
+    except OSError as error:
+        if error.errno != errno.ENODATA:
+            raise
+        return None
+
+
+def get_mount_id(descriptor: int) -> int:
+    """The ID tells a mount from its successor for as long as `descriptor` is open."""
+    with open(f"/proc/self/fdinfo/{descriptor}") as file:
+        return int(re.findall(r"mnt_id:\s+(\d+)", file.read())[0])
+
+
+def may_refuse_shared_mappings() -> bool:
+    """Return whether the kernel precedes FUSE_DIRECT_IO_ALLOW_MMAP."""
+    return tuple(map(int, re.findall(r"\d+", os.uname().release)[:2])) < (6, 6)
+
+
 def call_aio(name: str, *arguments: object) -> None:
     call_libc("syscall", AIO_SYSTEM_CALLS[os.uname().machine][name], *arguments)
 
@@ -94,6 +122,23 @@ def read_asynchronously(descriptor: int, length: int, offset: int) -> bytes:
     return buffer.raw[:count]
 
 
+def write_asynchronously(descriptor: int, data: bytes, offset: int) -> int:
+    """Like os.pwrite, through AIO."""
+    buffer = ctypes.create_string_buffer(data)
+    count = transfer_asynchronously(IOCB_CMD_PWRITE, descriptor, ctypes.addressof(buffer),
+                                    len(data), offset)
+    if count < 0:
+        raise OSError(-count, f"AIO write of length={len(data)} at offset={offset} failed")
+    return count
+
+
+def append_from_unmapped_address(descriptor: int) -> None:
+    """Return if an AIO write on `descriptor`, which has O_APPEND, fails with EFAULT."""
+    count = transfer_asynchronously(IOCB_CMD_PWRITE, descriptor, UNMAPPED_ADDRESS, 100, 0)
+    if count != -errno.EFAULT:
+        raise OSError(-count, f"AIO write from an unmapped address returned count={count}")
+
+
 def read_range(descriptor: int, offset: int, length: float,
                read: Callable[[int, int, int], bytes] = os.pread) -> bytes:
     """Read until `length` bytes or the end of the file; a short read alone proves neither."""
@@ -105,8 +150,9 @@ def read_range(descriptor: int, offset: int, length: float,
     return b"".join(chunks)
 
 
-def write_fully(descriptor: int, data: bytes, offset: int) -> None:
-    if os.pwrite(descriptor, data, offset) != len(data):
+def write_fully(descriptor: int, data: bytes, offset: int,
+                write: Callable[[int, bytes, int], int] = os.pwrite) -> None:
+    if write(descriptor, data, offset) != len(data):
         raise OSError(errno.EIO, f"short write of length={len(data)} at offset={offset}")
 
 
@@ -147,11 +193,12 @@ class Mapping:
             return read_range(file.fileno(), 0, file.tell())
 
     def write_range(self, data: bytes, offset: int) -> None:
-        """Store `data`, and return once msync has saved it."""
         with open_memory_file() as file:
             file.write(data)
             if os.preadv(file.fileno(), [self.get_view(offset, len(data))], 0) != len(data):
                 raise OSError(errno.EFAULT, f"short store of length={len(data)} at offset={offset}")
+
+    def sync_pages(self) -> None:
         call_libc("msync", self.address, self.length, MS_SYNC)
 
     def unmap_pages(self) -> None:

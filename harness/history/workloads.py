@@ -7,7 +7,8 @@ from contextlib import suppress
 
 from harness.history import content, system_calls
 from harness.history.client import (APPEND_FILES, EPOCH_FILES, LARGE_FILES, STREAM_FILES,
-                                    XATTR_NAME, Client, Handle, Options, updates_atime)
+                                    WRITE_METHODS, XATTR_NAME, Client, Handle, Options,
+                                    updates_atime)
 from harness.history.system_calls import write_fully
 
 MAX_HANDLE_COUNT = 16
@@ -90,6 +91,10 @@ class FileClient(Client):
 
     def mutate_file(self, handle: Handle, name: str, size_limit: int) -> None:
         choice = self.random.random()
+        method = "aio" if self.random.random() < 0.1 else "pwrite"
+        if name in APPEND_FILES and self.random.random() < 0.02:
+            with self.record_on_handle("invalid append", handle):
+                system_calls.append_from_unmapped_address(handle.descriptor)
         if choice < 0.04:
             mode = 0o600 | self.random.randrange(0o100)
             with self.record_on_handle("chmod", handle, mode=mode):
@@ -98,23 +103,22 @@ class FileClient(Client):
             length = (content.RECORD_HEADER.size + self.draw_size(MAX_APPEND_SIZE)
                       + self.random.randrange(content.WORD_SIZE))
             data = content.encode_record(self.log.next_id, length)
-            with self.record_on_handle("append", handle, length=length,
+            with self.record_on_handle("append", handle, length=length, method=method,
                                        synchronous=handle.is_synchronous()):
-                write_fully(handle.descriptor, data, 0)  # O_APPEND overrides the offset on Linux
+                # O_APPEND overrides the offset on Linux.
+                write_fully(handle.descriptor, data, 0, WRITE_METHODS[method])
         elif choice < 0.08:
-            size = self.draw_offset(size_limit)
-            with self.record_on_handle("truncate", handle, size=size):
-                os.ftruncate(handle.descriptor, size)
+            self.truncate_file(handle, self.draw_offset(size_limit))
         else:
             # A 10+4 stripe is 2.5 MiB, so the largest writes span several.
             length = (self.draw_offset(size_limit - 8) + 8 if choice < 0.12
                       else self.draw_size(size_limit // 4))
-            offset = self.draw_offset(size_limit - length)
-            data = content.encode_block(self.log.next_id, offset, length)
-            with self.record_on_handle("write", handle, offset=offset, length=length,
-                                       synchronous=handle.is_synchronous()):
-                write_fully(handle.descriptor, data, offset)
+            self.write_block(handle, self.draw_offset(size_limit - length), length, method)
         self.sync_file(handle, 0.7)
+
+    def truncate_file(self, handle: Handle, size: int) -> None:
+        with self.record_on_handle("truncate", handle, size=size):
+            os.ftruncate(handle.descriptor, size)
 
     def sync_file(self, handle: Handle, probability: float) -> None:
         if self.random.random() < probability:
@@ -148,8 +152,11 @@ class FileClient(Client):
         choice = self.random.random()
         if choice < 0.15:
             self.read_xattr(handle)
-        elif choice < 0.35 or name in APPEND_FILES:
+            self.read_policy(handle)
+        elif choice < (0.55 if name in APPEND_FILES else 0.35):
             self.seek_to_end(handle)
+        elif name in APPEND_FILES:
+            self.read_mapped_records(handle)
         elif choice < 0.45:
             self.find_data(handle, self.draw_offset(size_limit))
         else:
@@ -158,6 +165,16 @@ class FileClient(Client):
             offset = self.random.randrange(4) * ((size_limit - length) // 24 * content.WORD_SIZE)
             self.read_file(handle, offset, length, self.random.choices(
                 ("sendfile", "mmap", "aio", "copy_file_range"), (5, 6, 3, 2))[0])
+
+    def read_mapped_records(self, handle: Handle) -> None:
+        """Read the end of an append file through its mapping, up to the size that fstat returns."""
+        with self.record_on_handle("read", handle, method="mmap") as result:
+            size = os.fstat(handle.descriptor).st_size
+            offset = max(0, size - 2 * MAX_APPEND_SIZE)
+            data = handle.get_mapping().read_range(offset, size - offset)
+            if offset + len(data) < size:
+                raise OSError(errno.EFAULT, f"a page fault below size={size} failed")
+            result.update(offset=offset, size=size, runs=content.decode_records(data, offset))
 
     def observe_write_only_file(self, handle: Handle) -> None:
         """Rarely, since each of these calls can make the mount cache the size."""
@@ -225,11 +242,8 @@ class StreamClient(FileClient):
 
     def write_stream(self, handle: Handle, chunk_size: int) -> None:
         if self.random.random() < 0.5:
-            with self.record_on_handle("truncate", handle, size=0):
-                os.ftruncate(handle.descriptor, 0)
+            self.truncate_file(handle, 0)
         chunk_count = self.random.randint(1, content.MAX_FILE_SIZE // chunk_size)
         for offset in range(0, chunk_count * chunk_size, chunk_size):
-            data = content.encode_block(self.log.next_id, offset, chunk_size)
-            with self.record_on_handle("write", handle, offset=offset, length=chunk_size):
-                write_fully(handle.descriptor, data, offset)
+            self.write_block(handle, offset, chunk_size)
             self.sync_file(handle, 0.7 / chunk_count)

@@ -5,14 +5,14 @@ import fcntl
 import os
 import struct
 
-from harness.history.system_calls import transfer_asynchronously
+from harness.history.system_calls import IOCB_CMD_PWRITE, transfer_asynchronously
+from harness.history.system_calls import encode_acl_entries  # noqa: F401
 
 LIBC = ctypes.CDLL(None, use_errno=True)
 AT_FDCWD = -100
 RENAME_NOREPLACE, RENAME_EXCHANGE = 1, 2
 FALLOC_FL_KEEP_SIZE, FALLOC_FL_PUNCH_HOLE = 1, 2
 FLOCK_FORMAT = "hhqqi4x"
-IOCB_CMD_PWRITE = 1
 
 
 def call_libc(name, *arguments):
@@ -39,8 +39,3 @@ def request_lock(descriptor, command, lock_type, start, length):
     lock_type, _, start, length, _ = struct.unpack(FLOCK_FORMAT,
                                                    fcntl.fcntl(descriptor, command, request))
     return lock_type, start, length
-
-
-def encode_acl_entries(entries):
-    """Encode (tag, permissions, ID) entries as a system.posix_acl_* value."""
-    return struct.pack("<I", 2) + b"".join(struct.pack("<HHi", *entry) for entry in entries)

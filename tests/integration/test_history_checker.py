@@ -10,12 +10,14 @@ from unittest.mock import MagicMock
 
 import pytest
 
-from harness.history import content, control
+from harness.history import content, control, memory
 from harness.history.checker import check_history
+from harness.history.log import Operation
 
 BLOCK_FILE = "data/1/small0"
 APPEND_FILE = "data/1/append0"
 LOCKED_FILE = "locks/ofd0"
+QUOTA_FILE = "data/1/quota"
 
 
 class History:
@@ -87,8 +89,8 @@ class History:
         add_call("unlock", end or start + 0.6, error=unlock_error)
         return write_id
 
-    def add_fault(self, **values):
-        self.add_operation("fault", at=(0, 1000), **{
+    def add_fault(self, at=(0, 1000), **values):
+        self.add_operation("fault", at=at, **{
             "label": "fault", "mounts": [], "errors": "none", "destroys_fragments": False,
             **values})
 
@@ -383,8 +385,8 @@ def test_refusal_needs_a_conflicting_lock(history, start, expected):
 
 
 @pytest.mark.parametrize("unlock_error, is_foreign, expected", [
-    ("EIO", False, set()), (None, False, {"lock", "P2"}), ("EIO", True, {"lock"})])
-def test_replaced_record_reappears_under_a_lock_only_if_the_unlock_fails(
+    ("EIO", False, {"lock"}), (None, False, {"lock", "P2"}), ("EIO", True, {"lock"})])
+def test_lock_holder_never_reads_another_record_after_its_write(
         history, unlock_error, is_foreign, expected):
     foreign_id = history.add_section("b", 1, content.HOLE_ID, unlock_error="EIO")
     handle = history.add_operation("open", LOCKED_FILE, at=(10, 11))
@@ -501,3 +503,160 @@ def test_lookup_follows_an_exchange(history, seen_index, expected):
     history.add_name_mutation("exchange", 1, source=0)
     history.add_lookup(0, create_ids[seen_index])
     assert history.find_broken_promises() == expected
+
+
+@pytest.mark.parametrize("method, version, expected", [
+    ("mmap", 1, set()), ("mmap", 0, {"P2"}), ("sendfile", 1, {"P2"}), ("aio", 1, {"P2"}),
+    ("copy_file_range", 1, {"P2"})])
+def test_dead_mount_serves_only_the_mapped_pages_of_its_death(history, method, version, expected):
+    handle = history.add_operation("open", BLOCK_FILE, "b")
+    writes = [history.add_write(), history.add_write()]
+    history.add_operation("kill", "b")
+    history.add_write()
+    history.add_read((0, 16, writes[version]), method=method, handle=handle)
+    assert history.find_broken_promises() == expected
+
+
+def test_stopped_mount_serves_nothing_that_was_superseded_before_it_stopped(history):
+    old = history.add_write()
+    history.add_write()
+    history.add_fault(at=(50, 60), mounts=["b"])
+    history.add_read((0, 16, old), method="mmap", handle=99, at=(55, 56))
+    assert history.find_broken_promises() == {"P2"}
+
+
+def test_mapping_of_a_dead_mount_has_only_written_records(history):
+    handle = history.add_operation("open", LOCKED_FILE, "b")
+    history.add_operation("kill", "b")
+    history.add_operation("read", LOCKED_FILE, "b", handle=handle, offset=0, method="mmap",
+                          runs=[(0, 8, content.GARBAGE_ID)])
+    assert history.find_broken_promises() == {"integrity"}
+
+
+@pytest.mark.parametrize("fault, expected", [
+    ({"errors": "writes"}, {"availability"}), ({"mounts": ["a"]}, set())])
+def test_first_lock_does_not_fail_because_writes_do(history, fault, expected):
+    history.add_section("a", 1, content.HOLE_ID, unlock_error="EIO")
+    history.add_operation("lock", LOCKED_FILE, error="EIO", family="ofd", mode="shared", offset=0,
+                          handle=history.add_operation("open", LOCKED_FILE))
+    history.add_fault(**fault)
+    assert history.find_broken_promises(allow_errors=False) == expected
+
+
+@pytest.mark.parametrize("mount, mount_id, close_error, expected", [
+    ("a", None, None, {"P2"}), ("a", None, "EIO", set()), ("a", 2, None, set()),
+    ("c", None, None, set())])
+def test_fsync_on_a_new_handle_saves_a_write_whose_loss_was_not_reported(
+        history, mount, mount_id, close_error, expected):
+    history.add_write(sync=close_error and "close", sync_error=close_error)
+    handle = history.add_operation("open", BLOCK_FILE, mount, mount_id=mount_id)
+    history.add_operation("fsync", BLOCK_FILE, mount, handle=handle)
+    history.add_read(eof=0)
+    assert history.find_broken_promises() == expected
+
+
+@pytest.mark.parametrize("is_writer", [False, True])
+@pytest.mark.parametrize("error, expected", [(None, {"lost-write"}), ("EIO", set())])
+def test_handle_gets_an_error_before_older_bytes(history, is_writer, error, expected):
+    old = history.add_write()
+    writer, reader = (history.add_operation("open", BLOCK_FILE) for _ in range(2))
+    new = history.add_operation("write", BLOCK_FILE, handle=writer, offset=0, length=16)
+    history.add_read((0, 16, new), mount="a", handle=reader)
+    handle = writer if is_writer else reader
+    history.add_read(mount="a", handle=handle, error=error)
+    history.add_read((0, 16, old), mount="a", handle=handle)
+    assert history.find_broken_promises() == expected
+
+
+@pytest.mark.parametrize("error, expected", [(None, {"lost-write"}), ("EIO", set())])
+def test_handle_gets_an_error_before_a_record_vanishes(history, error, expected):
+    append = history.add_append(sync=None)
+    add_read = partial(history.add_operation, "read", APPEND_FILE,
+                       handle=history.add_operation("open", APPEND_FILE))
+    add_read(offset=0, runs=[(0, 30, append)], eof=30)
+    add_read(offset=30, runs=[], eof=30, error=error)
+    add_read(offset=0, runs=[], eof=0)
+    assert history.find_broken_promises() == expected
+
+
+@pytest.mark.parametrize("sync, kinds, expected", [
+    ("close", ["fsync"], set()), ("close", ["fsync", "fsync"], {"availability"}),
+    ("close", ["read"], {"availability"}),
+    (None, ["read"], set()), (None, ["stat"], {"availability"})])
+def test_lost_write_explains_only_its_own_reports(history, sync, kinds, expected):
+    history.add_write(sync=sync, sync_error="EIO")
+    history.add_fault(at=(0, 10), errors="writes")
+    for kind in kinds:
+        history.add_operation(kind, BLOCK_FILE, error="EIO",
+                              handle=history.add_operation("open", BLOCK_FILE))
+    assert history.find_broken_promises(allow_errors=False) == expected
+
+
+@pytest.mark.parametrize("is_unsupported, expected", [(True, set()), (False, {"availability"})])
+def test_only_an_old_kernel_may_refuse_a_mapping(history, is_unsupported, expected):
+    history.add_read(method="mmap", error="ENODEV", is_unsupported=is_unsupported)
+    assert history.find_broken_promises(allow_errors=False) == expected
+
+
+@pytest.mark.parametrize("kind, subject, seen, expected", [
+    ("policy set", BLOCK_FILE, "capacity", set()),
+    ("policy set", BLOCK_FILE, "archive", {"policy"}),
+    ("policy set", APPEND_FILE, "capacity", {"policy"}),
+    ("policy attribute", BLOCK_FILE, "archive", {"policy"}),
+    ("job", "data/1", "archive", set()), ("job", "data/1", "capacity", set()),
+    ("job", "data/1", "mirror", {"policy"}), ("policy unset", "data/1", "mirror", set())])
+def test_policy_follows_its_last_explicit_change(history, kind, subject, seen, expected):
+    history.add_operation("policy unset", "data/1")
+    history.add_operation("migrate", "data/1", policy="archive")
+    history.add_operation(kind, subject, policy="capacity")
+    history.add_operation("getpolicy", BLOCK_FILE, "b", policy=seen)
+    assert history.find_broken_promises() == expected
+
+
+@pytest.mark.parametrize("states, path, error, expected", [
+    ([True], QUOTA_FILE, "EDQUOT", set()), ([True], QUOTA_FILE, "EIO", {"availability"}),
+    ([True], BLOCK_FILE, "EDQUOT", {"availability"}),
+    ([True, False], QUOTA_FILE, "EDQUOT", {"availability"})])
+def test_quota_refuses_only_its_owner_while_it_is_exceeded(history, states, path, error, expected):
+    for is_exceeded in states:
+        history.add_operation("quota", is_exceeded=is_exceeded)
+    history.add_write(subject=path, at=(20, 21), sync_error=error)
+    assert history.find_broken_promises(allow_errors=False) == expected
+
+
+@pytest.mark.parametrize("start, delays_metadata, expected", [
+    (3, False, set()), (9, False, {"quota"}), (9, True, set()), (20, True, {"quota"})])
+def test_quota_applies_soon_after_the_shards_are_reachable(history, start, delays_metadata,
+                                                           expected):
+    history.add_operation("quota", is_exceeded=True)
+    history.add_fault(at=(3, 10), delays_metadata=delays_metadata)
+    history.add_operation("grow", QUOTA_FILE, at=(start, start + 1))
+    assert history.find_broken_promises() == expected
+
+
+@pytest.mark.parametrize("user, is_granted, expected", [
+    (1, False, set()), (2, True, set()), (1, True, {"access"}), (2, False, {"access"})])
+def test_access_follows_the_last_acl(history, user, is_granted, expected):
+    for reader in (1, 2):
+        history.add_operation("setacl", "access/1-file0", reader=reader)
+    history.add_operation("access", "access/1-file0", "b", user=user, is_granted=is_granted)
+    assert history.find_broken_promises() == expected
+
+
+@pytest.mark.parametrize("kind, values, expected", [
+    ("detect", {"error": "timeout"}, "health"), ("rebuild", {"error": "timeout"}, "health"),
+    ("resume", {"error": "timeout"}, "space"), ("verify", {"damaged_files": ["7"]}, "P1"),
+    ("cancel", {"state": "running", "had_ended": True}, "policy"),
+    ("cancel", {"state": "done"}, "policy"),
+    ("account", {"reported": [[1, 2]], "expected": [[0, 2]]}, "quota")])
+def test_no_fault_excuses_a_wrong_reaction_of_the_cluster(history, kind, values, expected):
+    history.add_operation(kind, **values)
+    history.add_fault(errors="all")
+    assert history.find_broken_promises() == {expected}
+
+
+def test_memory_table_shows_the_trend_of_each_role():
+    samples = [Operation(index, "memory", "", "", 60 * index, values={"bytes": {
+        "ssd-0/1": (10 + index) << 20, f"ssd-1/{index}": 99 << 20}}) for index in range(60)]
+    assert memory.format_memory_table(samples)[1].split() == (
+        "ssd MiB 59 min 14 24 34 44 54 64 +60/h peak 99".split())

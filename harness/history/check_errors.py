@@ -1,0 +1,106 @@
+"""Decides which calls on one file or tree may fail, and which reads the kernel may serve late."""
+
+import math
+from collections import defaultdict
+from dataclasses import dataclass
+
+from harness.history.check_cluster import ClusterHistory
+from harness.history.check_files import BUFFERED_KINDS, SYNC_KINDS
+from harness.history.check_quota import may_exceed_quota
+from harness.history.log import Operation
+
+# The calls that store bytes, or that save them first and report their loss.
+WRITE_KINDS = (*BUFFERED_KINDS, *SYNC_KINDS, "invalid append", "truncate", "create", "grow")
+KERNEL_READ_METHODS = ("sendfile", "mmap", "aio", "copy_file_range")
+
+
+@dataclass(frozen=True)
+class Loss:
+    """An unsaved write that a fault or a quota can have discarded between `start` and `end`.
+    Handles that were opened until `report_time` may report it."""
+
+    start: float
+    end: float
+    report_time: float
+
+
+class ErrorModel:
+    """`operations` are those of one subject, for which assign_saved_times has run."""
+
+    def __init__(self, operations: list[Operation], cluster: ClusterHistory) -> None:
+        self.cluster = cluster
+        self.open_times = {call.id: call.start for call in operations if call.kind == "open"}
+        self.closes = {call.values["handle"]: call for call in operations if call.kind == "close"}
+        self.fsyncs = [call for call in operations if call.kind == "fsync"]
+        self.quota_refusals = [call for call in operations if call.error == "EDQUOT"]
+        self.losses: dict[str, list[Loss]] = defaultdict(list)  # by mount
+        for write in operations:
+            if write.kind in BUFFERED_KINDS and write.saved == math.inf and (
+                    loss := self.find_loss(write)):
+                self.losses[write.mount].append(loss)
+
+    def find_loss(self, write: Operation) -> Loss | None:
+        """Return None unless a fault or a quota explains why `write` was not saved."""
+        fsyncs = [fsync for fsync in self.fsyncs
+                  if fsync.mount == write.mount and fsync.start > write.start]
+        close = self.closes.get(write.values["handle"])
+        if close and close.id < write.id:  # a store through the mapping of a closed handle
+            end = report_time = min((fsync.end for fsync in fsyncs), default=math.inf)
+        else:
+            end = close.end if close else math.inf
+            report_time = max(end, min((
+                fsync.end for fsync in fsyncs
+                if fsync.start > end or fsync.values["handle"] == write.values["handle"]),
+                default=math.inf))
+        if self.may_refuse_write(write, end) or (
+                may_exceed_quota(self.cluster, write.subject, self.get_open_time(write), end)
+                and any(call.mount == write.mount and call.overlaps_interval(write.start, end)
+                        for call in self.quota_refusals)):
+            return Loss(write.start, end, report_time)
+        return None
+
+    def get_open_time(self, operation: Operation) -> float:
+        """Return when the handle of `operation` was opened, since errors stay with a handle."""
+        return self.open_times.get(operation.values.get("handle", 0), operation.start)
+
+    def may_refuse_write(self, operation: Operation, end: float) -> bool:
+        return any(operation.mount in fault.values["mounts"] or fault.values["errors"] != "none"
+                   for fault in self.cluster.find_faults(self.get_open_time(operation), end))
+
+    def is_error_allowed(self, operation: Operation) -> bool:
+        open_time = self.get_open_time(operation)
+        is_write = (operation.kind in WRITE_KINDS
+                    or operation.values.get("method") == "copy_file_range")
+        if operation.error == "EDQUOT":
+            if is_write and may_exceed_quota(self.cluster, operation.subject, open_time,
+                                             operation.end):
+                return True
+        elif self.cluster.is_mount_affected(operation.mount, open_time, operation.end) or (
+                is_write and self.may_refuse_write(operation, operation.end)):
+            return True
+        is_sync = operation.kind in ("fsync", "close") or operation.values.get("synchronous")
+        return (is_write or operation.kind == "read") and any(
+            loss.start < operation.end and open_time < (loss.report_time if is_sync else loss.end)
+            for loss in self.losses[operation.mount])
+
+    def apply_kernel_read_limits(self, read: Operation) -> None:
+        """Move the start of a read that the kernel serves for a stopped or cut-off mount, or from
+        the mapping of a dead one, back to the start of that fault. It may return what was current
+        since then, and nothing older.
+
+        Replace `eof` by `has_page_fault` if an mmap read can also have ended at an allowed error.
+        """
+        if read.kind != "read" or read.values.get("method") not in KERNEL_READ_METHODS:
+            return
+        start = read.start
+        if read.values["method"] == "mmap":
+            if "eof" in read.values and self.is_error_allowed(read):
+                del read.values["eof"]
+                read.values["has_page_fault"] = True
+            start = min([start, *(
+                kill.start for kill in self.cluster.by_kind["kill"] if kill.subject == read.mount
+                and kill.overlaps_interval(self.get_open_time(read), read.end))])
+        start = min([start, *(fault.start for fault in self.cluster.find_mount_faults(
+            read.mount, start, read.end))])
+        if start < read.start:
+            read.values["invocation_time"], read.start = read.start, start
