@@ -44,8 +44,9 @@ class TrackedFile {
  public:
   explicit TrackedFile(int descriptor) {
     if (current_process == nullptr) return;
-    if (statx(descriptor, "", AT_EMPTY_PATH, STATX_TYPE | STATX_INO | STATX_BTIME, &status_) != 0 ||
-        !(S_ISREG(status_.stx_mode) || S_ISDIR(status_.stx_mode))) {
+    if (statx(descriptor, "", AT_EMPTY_PATH, STATX_TYPE | STATX_INO | STATX_BTIME | STATX_NLINK,
+              &status_) != 0 ||
+        status_.stx_nlink == 0 || !(S_ISREG(status_.stx_mode) || S_ISDIR(status_.stx_mode))) {
       return;
     }
     path_ = "/proc/self/fd/" + std::to_string(descriptor);
@@ -168,7 +169,8 @@ ssize_t write_file(int descriptor, const void* bytes, size_t size, std::optional
 }
 
 int open_file(const char* path, int flags, mode_t mode) {
-  const bool is_new = current_process != nullptr && (flags & O_CREAT) != 0 && !fs::exists(path);
+  const bool is_new =
+      current_process != nullptr && (flags & O_CREAT) != 0 && access(path, F_OK) != 0;
   const int descriptor = open_directly(path, flags, mode);
   if (descriptor < 0 || !is_new) return descriptor;
   const int parent = open_directly(fs::path(path).parent_path(), O_PATH);

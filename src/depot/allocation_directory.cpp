@@ -13,10 +13,27 @@ namespace {
 constexpr size_t kMaxOpenFileCount = 128;
 constexpr size_t kFileNameSize = 16;
 
+Result<FileDescriptor> open_descriptor(const std::filesystem::path& path, bool should_create) {
+  int descriptor = open(path.c_str(), O_RDWR | O_CLOEXEC | (should_create ? O_CREAT : 0), 0600);
+  if (descriptor < 0 && !should_create && (errno == EROFS || errno == EACCES || errno == EPERM)) {
+    descriptor = open(path.c_str(), O_RDONLY | O_CLOEXEC);
+  }
+  if (descriptor >= 0) return FileDescriptor(descriptor);
+  const bool lacks_resource = errno == EMFILE || errno == ENFILE || errno == ENOMEM;
+  auto failure = make_system_error("open", path.native());
+  if (lacks_resource) failure.error().code = ErrorCode::kBusy;
+  return failure;
+}
+
 }  // namespace
 
 std::filesystem::path AllocationDirectory::get_path(AllocationId id) const {
   return path_ / fmt::format("{:0{}x}", id, kFileNameSize);
+}
+
+Status AllocationDirectory::check_access() const {
+  if (access(path_.c_str(), R_OK | X_OK) != 0) return make_system_error("access", path_.native());
+  return {};
 }
 
 Result<std::vector<AllocationId>> AllocationDirectory::scan() const {
@@ -52,8 +69,8 @@ Result<std::shared_ptr<AllocationFile>> AllocationDirectory::open_allocation(All
   if (auto file = find_open_allocation(id)) return file;
   const uint64_t removal_count = removal_count_;
   const std::filesystem::path path = get_path(id);
-  FileDescriptor descriptor = TRY(open_file(path, O_RDWR | (should_create ? O_CREAT : 0)));
-  FileDescriptor background_descriptor = TRY(open_file(path, O_RDWR));
+  FileDescriptor descriptor = TRY(open_descriptor(path, should_create));
+  FileDescriptor background_descriptor = TRY(open_descriptor(path, false));
   auto file = std::make_shared<AllocationFile>(path, std::move(descriptor),
                                                std::move(background_descriptor), pacer_);
   LruList evicted;  // Closed after the lock is released.

@@ -21,6 +21,8 @@ class AllocationDirectory {
   /// Creates the directory if it is absent. Returns the IDs of its files in ascending order.
   Result<std::vector<AllocationId>> scan() const;
 
+  /// Fails with kBusy if the process lacks descriptors or memory. On a read-only disk, the file
+  /// opens and its writes fail.
   Result<std::shared_ptr<AllocationFile>> open_allocation(AllocationId id, bool should_create);
   /// Returns null unless the file is already open.
   std::shared_ptr<AllocationFile> find_open_allocation(AllocationId id);
@@ -29,6 +31,10 @@ class AllocationDirectory {
   /// Makes the creation of all files durable.
   Status sync() const { return sync_directory(path_); }
 
+  /// Fails unless this process can look up files in the directory.
+  Status check_access() const;
+
+  const std::filesystem::path& get_path() const { return path_; }
   std::filesystem::path get_path(AllocationId id) const;
 
  private:

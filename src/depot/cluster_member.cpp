@@ -4,14 +4,30 @@
 
 #include <condition_variable>
 
+#include "client/depot_protocol.h"
 #include "client/meta/connect.h"
 #include "client/operations/cluster.h"
 #include "depot/renewal.h"
+#include "exnode/segment_health.h"
 
 namespace exnode::depot {
 namespace {
 
 constexpr Duration kCallTimeout = 2s;
+/// A disk at a new address waits this long, so that a copy which starts with its original loses.
+constexpr Duration kMovedDiskDelay = 3s;
+
+std::string get_advertised_address(const DepotConfig& config, const DataService& service) {
+  // Only a configured port of 0 differs from the bound address.
+  const bool is_advertised =
+      !config.advertised_address.empty() && !config.advertised_address.ends_with(":0");
+  return is_advertised ? config.advertised_address : service.get_address();
+}
+
+/// A metadata node of format version 1 takes any heartbeat to mean that the depot is in service.
+bool understands_health(const ClusterView& cluster) {
+  return cluster.get_map().format_version() >= 2;
+}
 
 void sleep_until(TimePoint deadline, const std::stop_token& stop_token) {
   std::mutex mutex;
@@ -30,6 +46,12 @@ void export_usage(const StoreUsage& usage) {
   count.Set(static_cast<double>(usage.allocation_count));
 }
 
+prometheus::Gauge& get_condition_gauge() {
+  static auto& gauge = get_gauge("exnode_depot_condition",
+                                 "0 ok, 1 impaired, 2 full, 3 unwritable, 4 unreachable, 5 failed");
+  return gauge;
+}
+
 void set_usage(const StoreUsage& usage, auto& message) {
   message.set_capacity_bytes(usage.capacity_bytes);
   message.set_free_bytes(usage.free_bytes);
@@ -45,21 +67,28 @@ ClusterMember::ClusterMember(DepotConfig config, rpc::Credentials credentials,
       identity_(identity),
       store_(store),
       service_(service),
+      address_(get_advertised_address(config_, service)),
       thread_([this](const std::stop_token& stop_token) { run(stop_token); }) {}
 
 void ClusterMember::run(const std::stop_token& stop_token) {
   std::optional<LeaseRenewer> renewer;
-  bool is_registered = false;
   const auto take_step = [&]() -> Status {
     if (!meta_) TRY(connect());
     publish_membership();  // A known disk serves even while shard 0 has no leader.
-    if (!is_registered) TRY(register_depot(stop_token));
-    is_registered = true;
+    if (Status status = is_registered_ ? Status() : register_depot(stop_token); !status) {
+      if (status.error().code == ErrorCode::kConflict) report_refusal(status.error(), stop_token);
+      return status;
+    }
     if (!renewer) {
       renewer.emplace(store_, *meta_, service_.get_shard_clocks(), identity_.cluster_id,
                       identity_.depot_id);
     }
-    return send_heartbeat(stop_token);
+    Status status = send_heartbeat(stop_token);
+    if (!status && status.error().code == ErrorCode::kConflict) {
+      withdraw_membership();
+      renewer.reset();
+    }
+    return status;
   };
   while (!stop_token.stop_requested()) {
     const TimePoint next_step_time = Clock::now() + op::kDepotHeartbeatInterval;
@@ -87,18 +116,47 @@ Status ClusterMember::connect() {
   }
   identity_.cluster_id = cluster_id;
   meta_ = std::move(meta);
+  connection_time_ = Clock::now();
+  return {};
+}
+
+Status ClusterMember::check_sole_instance() {
+  const auto cluster = meta_->get_cluster();
+  const pb::DepotInfo* listed = cluster->find_depot(identity_.depot_id);
+  if (listed == nullptr) return {};
+  pb::PingDepotRequest request;
+  request.set_depot(identity_.depot_id);
+  const auto reply = rpc::Channel(runtime_, credentials_, listed->address(),
+                                  client::make_depot_channel_options(true))
+                         .call(client::kDepotPing, request, kCallTimeout);
+  const bool is_other_running = reply && reply->instance_id() != service_.get_instance_id();
+  has_seen_other_instance_ |= is_other_running;
+  // The other process has newer fragments, so a restart must not cost it the identity.
+  const bool may_other_return =
+      listed->state() == pb::DEPOT_STATE_UP || listed->state() == pb::DEPOT_STATE_DOWN;
+  if (is_other_running || (has_seen_other_instance_ && may_other_return &&
+                           listed->instance_id() != service_.get_instance_id())) {
+    withdraw_membership();
+    return make_error(ErrorCode::kConflict,
+                      "data_dir {} is a copy of that of the running depot '{}' at {}; stop one of "
+                      "them, or empty the copy to start a new depot",
+                      config_.data_dir.native(), listed->name(), listed->address());
+  }
+  if (listed->address() != address_ && Clock::now() < connection_time_ + kMovedDiskDelay) {
+    return make_error(ErrorCode::kBusy, "checking that depot '{}' has left {}", listed->name(),
+                      listed->address());
+  }
   return {};
 }
 
 Status ClusterMember::register_depot(const std::stop_token& stop_token) {
+  TRY(check_sole_instance());
   pb::RegisterDepotRequest request;
   request.set_disk_id(identity_.disk_id);
   pb::DepotInfo& depot = *request.mutable_depot();
   depot.set_name(config_.name);
-  // Only a configured port of 0 differs from the bound address.
-  const bool is_advertised =
-      !config_.advertised_address.empty() && !config_.advertised_address.ends_with(":0");
-  depot.set_address(is_advertised ? config_.advertised_address : service_.get_address());
+  depot.set_address(address_);
+  depot.set_instance_id(service_.get_instance_id());
   depot.set_host(config_.host);
   depot.set_room(config_.room);
   depot.set_tier(config_.tier);
@@ -109,13 +167,34 @@ Status ClusterMember::register_depot(const std::stop_token& stop_token) {
   if (identity_.depot_id == 0) {
     TRY(save_identity(config_.data_dir, {identity_.disk_id, identity_.cluster_id, depot_id}));
     identity_.depot_id = depot_id;
-    publish_membership();
   } else if (identity_.depot_id != depot_id) {
     return make_error(ErrorCode::kConflict, "{} is depot {}, but the cluster map lists it as {}",
                       config_.data_dir.native(), identity_.depot_id, depot_id);
   }
   spdlog::info("registered as depot {} at {}", depot_id, depot.address());
+  is_registered_ = true;
+  has_seen_other_instance_ = false;
+  publish_membership();
   return {};
+}
+
+void ClusterMember::report_refusal(const Error& cause, const std::stop_token& stop_token) {
+  get_condition_gauge().Set(pb::DepotHealth::CONDITION_FAILED);
+  const auto cluster = meta_->get_cluster();
+  if (!understands_health(*cluster)) return;
+  for (const pb::DepotInfo& depot : cluster->get_map().depots()) {
+    if (depot.name() != config_.name || depot.address() != address_ ||
+        depot.state() == pb::DEPOT_STATE_REPLACED) {
+      continue;
+    }
+    pb::DepotHeartbeatRequest request;
+    request.set_depot(depot.id());
+    request.set_is_refused(true);
+    request.mutable_health()->set_condition(pb::DepotHealth::CONDITION_FAILED);
+    request.mutable_health()->set_cause(cause.message);
+    std::ignore = meta_->call(op::kDepotHeartbeat, kRootShard, request,
+                              {.timeout = kCallTimeout, .stop_token = stop_token});
+  }
 }
 
 void ClusterMember::publish_membership() {
@@ -124,16 +203,48 @@ void ClusterMember::publish_membership() {
       cluster->get_map().cluster_id() != identity_.cluster_id) {
     return;
   }
+  const pb::DepotInfo* listed = cluster->find_depot(identity_.depot_id);
+  const bool is_listed_here = listed != nullptr && listed->address() == address_;
+  if (!is_registered_ && (has_seen_other_instance_ || !is_listed_here)) return;
   service_.set_membership(identity_.depot_id, cluster->get_map());
   published_cluster_ = std::move(cluster);
 }
 
+void ClusterMember::withdraw_membership() {
+  is_registered_ = false;
+  published_cluster_.reset();
+  service_.clear_membership();
+}
+
+pb::DepotHealth ClusterMember::assess_health() {
+  const TimePoint now = Clock::now();
+  disk_probe_.record_faults(health_state_, now);
+  service_probe_.record_faults(identity_.depot_id, health_state_, now);
+  pb::DepotHealth health = health_state_.get_health(now);
+  get_condition_gauge().Set(health.condition());
+  if (std::exchange(logged_condition_, health.condition()) != health.condition()) {
+    spdlog::warn("health changed: condition={} cause={:?}", get_condition_name(health),
+                 health.cause());
+  }
+  return health;
+}
+
 Status ClusterMember::send_heartbeat(const std::stop_token& stop_token) {
-  // This fails if the disk is gone. The depot then falls silent, and its fragments are rebuilt.
-  const StoreUsage usage = TRY(store_.get_usage());
+  if (const Result<StoreUsage> current_usage = store_.get_usage()) {
+    last_usage_ = *current_usage;
+  } else {
+    health_state_.record_fault({pb::DepotHealth::CONDITION_FAILED, current_usage.error().message},
+                               Clock::now());
+  }
+  const pb::DepotHealth health = assess_health();
+  StoreUsage usage = last_usage_;
+  if (health.condition() == pb::DepotHealth::CONDITION_FULL) usage.free_bytes = 0;
   export_usage(usage);
+  if (is_out_of_service(health) && !understands_health(*meta_->get_cluster())) return {};
   pb::DepotHeartbeatRequest request;
   request.set_depot(identity_.depot_id);
+  request.set_instance_id(service_.get_instance_id());
+  if (health.condition() != pb::DepotHealth::CONDITION_OK) *request.mutable_health() = health;
   set_usage(usage, request);
   TRY(meta_->call(op::kDepotHeartbeat, kRootShard, request,
                   {.timeout = kCallTimeout, .stop_token = stop_token}));

@@ -97,6 +97,11 @@ DataService::DataService(const DepotConfig& config, DiskStore& store, rpc::Crede
                         };
                         scheduler_.submit(std::move(job));
                       });
+  server_.add_handler(client::kDepotPing,
+                      [this](const rpc::Identity&, const pb::PingDepotRequest& request,
+                             const Buffer&, rpc::Responder<pb::PingDepotReply> responder) {
+                        responder.respond(answer_ping(request));
+                      });
   schedule_scrub(kFirstScrubDelay);
   trim_timer_ = background_runtime_.start_periodic_timer(
       HugePagePool::kTrimInterval, [&pool = HugePagePool::enable()] { pool.trim(); });
@@ -136,17 +141,40 @@ void DataService::set_membership(DepotId depot_id, const pb::ClusterMap& map) {
   membership_ = std::move(membership);
 }
 
+void DataService::clear_membership() {
+  const std::lock_guard lock(membership_mutex_);
+  membership_.reset();
+}
+
+uint64_t DataService::get_request_count() {
+  const std::lock_guard lock(membership_mutex_);
+  return request_count_;
+}
+
+void DataService::post_to_io_threads(const std::function<void()>& task) {
+  for (size_t count = 0; count < kForegroundThreadCount; ++count) foreground_runtime_.post(task);
+  background_runtime_.post(task);
+}
+
+Result<pb::PingDepotReply> DataService::answer_ping(const pb::PingDepotRequest& request) {
+  TRY(check_depot_id(request.depot(), /*is_from_client=*/false));
+  pb::PingDepotReply reply;
+  reply.set_instance_id(instance_id_);
+  return reply;
+}
+
 Result<std::shared_ptr<const DataService::Membership>> DataService::check_depot_id(
-    DepotId depot_id) {
+    DepotId depot_id, bool is_from_client) {
   const std::lock_guard lock(membership_mutex_);
   if (!membership_) {
     return make_error(ErrorCode::kUnavailable,
-                      "the depot has not reached the metadata service yet");
+                      "the depot is not registered with the metadata service");
   }
   if (membership_->depot_id != depot_id) {
     return make_error(ErrorCode::kNotFound, "the request is for depot {}, but this is depot {}",
                       depot_id, membership_->depot_id);
   }
+  if (is_from_client) ++request_count_;
   return membership_;
 }
 

@@ -5,6 +5,7 @@
 
 #include "common/config.h"
 #include "common/metrics.h"
+#include "common/random.h"
 #include "depot/disk_store.h"
 #include "depot/scheduler.h"
 #include "depot/scrubber.h"
@@ -27,7 +28,18 @@ class DataService {
 
   /// Sets the ID and capability keys. Until the first call, requests fail with kUnavailable.
   void set_membership(DepotId depot_id, const pb::ClusterMap& map);
+  void clear_membership();
   ShardClocks& get_shard_clocks() { return shard_clocks_; }
+
+  /// Identifies this run of the process; see DepotInfo.instance_id.
+  uint64_t get_instance_id() const { return instance_id_; }
+  /// Returns how many requests of clients have named this depot.
+  uint64_t get_request_count();
+  Scheduler::Delay measure_delay(pb::Priority priority) {
+    return scheduler_.measure_delay(priority);
+  }
+  /// Posts a copy of `task` for each I/O thread; the threads take them in turn.
+  void post_to_io_threads(const std::function<void()>& task);
 
  private:
   struct Membership {
@@ -47,7 +59,9 @@ class DataService {
   static MetricsByPriority create_metrics(const std::string& operation);
 
   bool is_revoked(const rpc::Identity& peer);
-  Result<std::shared_ptr<const Membership>> check_depot_id(DepotId depot_id);
+  Result<std::shared_ptr<const Membership>> check_depot_id(DepotId depot_id,
+                                                           bool is_from_client = true);
+  Result<pb::PingDepotReply> answer_ping(const pb::PingDepotRequest& request);
   template <typename Request>
   Status check_request(const Request& request, CapabilityRight right, size_t size);
   void handle_append(const rpc::Identity& peer, pb::AppendRequest request, Buffer payload,
@@ -63,8 +77,10 @@ class DataService {
   SpaceReserve reserve_{store_};
   DevicePacer& pacer_;
   Duration added_latency_;
+  const uint64_t instance_id_ = generate_random_id();
   std::mutex membership_mutex_;
   std::shared_ptr<const Membership> membership_;
+  uint64_t request_count_ = 0;  // Also under membership_mutex_.
   ShardClocks shard_clocks_;
   MetricsByPriority append_metrics_ = create_metrics("append");
   MetricsByPriority read_metrics_ = create_metrics("read");

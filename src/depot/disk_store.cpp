@@ -39,8 +39,13 @@ Result<DiskStore::Entry> DiskStore::get_writable_entry(AllocationId id) const {
 
 Result<std::shared_ptr<AllocationFile>> DiskStore::open_existing_file(AllocationId id) {
   auto file = directory_.open_allocation(id, false);
-  // Other failures, such as EMFILE, say nothing about the stored bytes.
-  if (!file && file.error().code == ErrorCode::kNotFound) mark_damaged(id, file.error());
+  if (file) return file;
+  // A lack of descriptors or a fault of the whole directory says nothing about the stored bytes.
+  if (file.error().code == ErrorCode::kBusy || !check_paths()) {
+    record_disk_error(file.error());
+  } else {
+    mark_damaged(id, file.error());
+  }
   return file;
 }
 
@@ -67,7 +72,10 @@ Status DiskStore::append(AllocationId id, uint64_t offset, const Buffer& bytes,
     if (!end && end.error().code == ErrorCode::kIo) seal_allocation(id);
     return end;
   };
-  return finish_append(id, write(), added_size);
+  const Result<AllocationEnd> end = write();
+  if (end && mode != CacheMode::kBuffered) ++device_write_count_;
+  if (!end && end.error().code != ErrorCode::kNotFound) record_disk_error(end.error());
+  return finish_append(id, end, added_size);
 }
 
 Status DiskStore::begin_append(AllocationId id, uint64_t offset, uint64_t reserved_size) {
@@ -109,13 +117,19 @@ void DiskStore::sync(AllocationId id, SyncCallback callback) {
   if (!file) return callback(std::unexpected(file.error()));
   Result<Buffer> bytes = prepare_sync(id, *entry, **file);
   if (!bytes) {
+    if (bytes.error().code != ErrorCode::kCorrupt) record_disk_error(bytes.error());
     mark_damaged(id, bytes.error());
     return callback(std::unexpected(bytes.error()));
   }
   const IndexRecord state{.id = id, .length = entry->length, .tail_checksum = entry->tail_checksum};
   journal_.add_record({state, std::move(*bytes)},
                       [this, id, callback = std::move(callback)](const Status& status) mutable {
-                        if (!status) seal_allocation(id);
+                        if (status) {
+                          ++device_write_count_;
+                        } else {
+                          seal_allocation(id);
+                          record_disk_error(status.error());
+                        }
                         // An earlier record that this one continues may have failed.
                         const Result<Entry> current = get_writable_entry(id);
                         callback(!status || current ? status : std::unexpected(current.error()));
@@ -173,10 +187,25 @@ bool DiskStore::detect_damage(const AllocationInfo& allocation) {
   if (allocation.is_damaged || allocation.length == 0) return allocation.is_damaged;
   std::error_code error;
   const uint64_t size = std::filesystem::file_size(directory_.get_path(allocation.id), error);
-  const bool is_damaged = error ? error == std::errc::no_such_file_or_directory
+  const bool is_damaged = error ? error == std::errc::no_such_file_or_directory && check_paths()
                                 : size < get_min_file_size(allocation.length);
   if (is_damaged) mark_damaged(allocation.id, {ErrorCode::kCorrupt, "its file is absent or short"});
   return is_damaged;
+}
+
+Status DiskStore::check_paths() const {
+  TRY(directory_.check_access());
+  return journal_.check_paths();
+}
+
+void DiskStore::record_disk_error(const Error& error) {
+  const std::lock_guard lock(mutex_);
+  if (!disk_error_) disk_error_ = error;
+}
+
+std::optional<Error> DiskStore::take_disk_error() {
+  const std::lock_guard lock(mutex_);
+  return std::exchange(disk_error_, std::nullopt);
 }
 
 void DiskStore::seal_allocation(AllocationId id) {

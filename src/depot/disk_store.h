@@ -67,6 +67,14 @@ class DiskStore final : public AllocationStore {
   /// Empties the journal, which shortens the next start. No other thread may be using the store.
   Status checkpoint_all();
 
+  /// Fails unless the store's paths still name its files, as after a removal or an unmount.
+  Status check_paths() const;
+  const std::filesystem::path& get_allocations_path() const { return directory_.get_path(); }
+  /// Returns a count that rises whenever the device completes a write.
+  uint64_t get_device_write_count() const { return device_write_count_; }
+  /// Returns the first failure of a write, a sync or an open since the previous call.
+  std::optional<Error> take_disk_error();
+
   DevicePacer& get_pacer() { return *pacer_; }
   Result<StoreUsage> get_usage() const;
   /// Returns the allocation with the lowest ID that is at least `start`.
@@ -107,6 +115,7 @@ class DiskStore final : public AllocationStore {
   Status finish_append(AllocationId id, const Result<AllocationEnd>& end, uint64_t reserved_size);
   Result<std::shared_ptr<AllocationFile>> open_existing_file(AllocationId id);
   Result<Buffer> prepare_sync(AllocationId id, const Entry& entry, const AllocationFile& file);
+  void record_disk_error(const Error& error);
   void seal_allocation(AllocationId id);
   void mark_damaged(AllocationId id, const Error& cause);
 
@@ -121,6 +130,8 @@ class DiskStore final : public AllocationStore {
   absl::btree_map<AllocationId, Entry> entries_;
   absl::btree_set<AllocationId> changed_ids_;
   uint64_t used_bytes_ = 0;  // Includes appends in progress.
+  std::optional<Error> disk_error_;
+  std::atomic<uint64_t> device_write_count_ = 0;
 };
 
 }  // namespace exnode::depot

@@ -110,7 +110,9 @@ Status DiskStore::write_checkpoint(const Journal::Summaries& summaries) {
 }
 
 Status DiskStore::checkpoint() {
-  return journal_.checkpoint(std::bind_front(&DiskStore::write_checkpoint, this));
+  Status status = journal_.checkpoint(std::bind_front(&DiskStore::write_checkpoint, this));
+  if (!status) record_disk_error(status.error());
+  return status;
 }
 
 Status DiskStore::checkpoint_all() {

@@ -11,7 +11,6 @@ namespace {
 constexpr uint32_t kMagic = 0x54504458;  // "XDPT"
 // The version of every file in the depot's directory.
 constexpr uint32_t kFormatVersion = 1;
-constexpr const char* kFileName = "identity";
 
 struct StoredIdentity {
   uint32_t magic = 0;
@@ -29,7 +28,7 @@ struct StoredIdentity {
 }  // namespace
 
 Result<DiskIdentity> load_or_create_identity(const std::filesystem::path& directory) {
-  const std::filesystem::path path = directory / kFileName;
+  const std::filesystem::path path = directory / kIdentityFileName;
   const Result<std::string> contents = read_file(path);
   if (!contents) {
     if (contents.error().code != ErrorCode::kNotFound) return std::unexpected(contents.error());
@@ -60,7 +59,7 @@ Status save_identity(const std::filesystem::path& directory, const DiskIdentity&
   StoredIdentity stored{kMagic, kFormatVersion, identity.disk_id, identity.cluster_id,
                         identity.depot_id};
   stored.checksum = stored.compute_checksum();
-  return replace_file(directory / kFileName,
+  return replace_file(directory / kIdentityFileName,
                       {reinterpret_cast<const char*>(&stored), sizeof stored});
 }
 

@@ -7,6 +7,8 @@
 
 namespace exnode::depot {
 
+inline constexpr const char* kIdentityFileName = "identity";
+
 struct DiskIdentity {
   uint64_t disk_id = 0;
   uint64_t cluster_id = 0;  ///< 0 until the depot first reaches a cluster.

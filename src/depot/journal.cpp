@@ -1,6 +1,7 @@
 #include "depot/journal.h"
 
 #include <fcntl.h>
+#include <sys/stat.h>
 #include <unistd.h>
 
 #include <cstring>
@@ -87,11 +88,31 @@ void add_summary(Journal::Summaries& summaries, const JournalRecord& record) {
 
 }  // namespace
 
+std::filesystem::path Journal::get_path(size_t index) const {
+  return directory_ / fmt::format("journal.{}", index);
+}
+
+Status Journal::check_paths() const {
+  for (size_t index = 0; index < files_.size(); ++index) {
+    const auto path = get_path(index);
+    struct stat named{};
+    struct stat opened{};
+    if (stat(path.c_str(), &named) != 0 || fstat(files_[index].descriptor.get(), &opened) != 0) {
+      return make_system_error("stat", path.native());
+    }
+    if (named.st_dev != opened.st_dev || named.st_ino != opened.st_ino) {
+      return make_error(ErrorCode::kIo, "{} was replaced while the depot was running",
+                        path.native());
+    }
+  }
+  return {};
+}
+
 Status Journal::replay(const std::function<Status(const JournalRecord&)>& apply) {
   std::array<FileDescriptor, 2> readers;  // Buffered, for read-ahead.
   for (size_t index = 0; index < files_.size(); ++index) {
     File& file = files_[index];
-    const auto path = directory_ / fmt::format("journal.{}", index);
+    const auto path = get_path(index);
     file.descriptor = TRY(open_file(path, O_WRONLY | O_CREAT | O_DSYNC));
     // Only faster, not needed for durability: tmpfs before Linux 6.6 refuses the flag.
     fcntl(file.descriptor.get(), F_SETFL, O_DIRECT);

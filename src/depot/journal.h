@@ -46,6 +46,9 @@ class Journal {
   /// Commits the queued records, unless another thread is doing so, which then commits them too.
   void flush();
 
+  /// Fails unless the directory still holds the open files, so that a restart would replay them.
+  Status check_paths() const;
+
   bool needs_checkpoint() const { return has_retired_file_; }
   /// True while checkpoints lag; records should then carry no bytes.
   bool is_full() const { return is_full_; }
@@ -67,6 +70,7 @@ class Journal {
     Callback callback;
   };
 
+  std::filesystem::path get_path(size_t index) const;
   Status write_batch(std::span<const QueuedRecord> records);
   void extend_active_file();
   void switch_files();

@@ -35,6 +35,21 @@ TimePoint Scheduler::charge_foreground_transfer(size_t size) {
   return std::max(start_time, throttle_.start_transfer(pb::PRIORITY_FOREGROUND, size, now));
 }
 
+Scheduler::Delay Scheduler::measure_delay(pb::Priority priority) {
+  const std::lock_guard lock(mutex_);
+  const TimePoint now = Clock::now();
+  Delay delay;
+  TimePoint due_time = running_counts_[priority] > 0 ? TimePoint() : now;
+  if (!queues_[priority].empty()) {
+    const auto& [job, queue_time] = queues_[priority].front();
+    delay.queue_delay = now - queue_time;
+    due_time = std::min(
+        due_time, std::max(queue_time, throttle_.get_start_time(priority, job.size, queue_time)));
+  }
+  delay.stall = now - std::max(due_time, progress_times_[priority]);
+  return delay;
+}
+
 void Scheduler::stop() {
   std::unique_lock lock(mutex_);
   is_stopped_ = true;
@@ -119,13 +134,14 @@ void Scheduler::run_job(size_t priority, TimePoint now, std::unique_lock<std::mu
   Job job = std::move(queues_[priority].front().job);
   queues_[priority].pop_front();
   const TimePoint transfer_end = throttle_.start_transfer(job.priority, job.size, now);
-  ++running_counts_[priority];
+  if (running_counts_[priority]++ == 0) progress_times_[priority] = now;
   --idle_count_;
   unlock_and_delegate();
   std::exchange(job.run, nullptr)(transfer_end);
 
   lock.lock();
   --running_counts_[priority];
+  progress_times_[priority] = Clock::now();
   if (job.exclusive_allocation) finish_exclusive_job(*job.exclusive_allocation);
   unlock_and_delegate();
   after_job_();

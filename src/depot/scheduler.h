@@ -29,6 +29,11 @@ struct Job {
 /// limit, so none can occupy the threads of another. Threads exist only while there is work.
 class Scheduler {
  public:
+  struct Delay {
+    Duration queue_delay{};  ///< How long the oldest queued job has waited.
+    Duration stall{};        ///< How long jobs have been due or running while none has ended.
+  };
+
   /// `after_job` runs on a job's thread once the job no longer counts as running.
   Scheduler(uint64_t bytes_per_second, std::function<void()> after_job)
       : after_job_(std::move(after_job)), throttle_(bytes_per_second) {}
@@ -39,6 +44,7 @@ class Scheduler {
   /// Charges the throttle for foreground work that the caller did itself. Returns when the transfer
   /// would end.
   TimePoint charge_foreground_transfer(size_t size);
+  Delay measure_delay(pb::Priority priority);
   /// Waits for the running jobs. Queued and later ones never run.
   void stop();
 
@@ -66,6 +72,8 @@ class Scheduler {
   Throttle throttle_;
   std::array<std::deque<QueuedJob>, kPriorityCount> queues_;
   std::array<size_t, kPriorityCount> running_counts_{};
+  // When a job of the class last ended, or started while no other ran.
+  std::array<TimePoint, kPriorityCount> progress_times_;
   // Has a key while a job of that allocation is queued or running, and holds the jobs behind it.
   absl::flat_hash_map<AllocationId, std::list<Job>> blocked_jobs_;
   ThreadList threads_;

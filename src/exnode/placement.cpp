@@ -225,13 +225,17 @@ class Tier {
     return std::uniform_real_distribution<double>()(random);
   }
 
-  /// The first lap skips depots with little free space at random, and the second skips none.
+  /// The first lap skips depots with little free space at random, and only the third accepts
+  /// impaired depots.
   void walk_ring(const Ring& ring, size_t start, Selection& selection,
                  const PlacementOptions& options, std::mt19937_64& random) const {
     const size_t size = ring.depots.size();
-    for (size_t step = 0; step < 2 * size && !selection.is_complete(); ++step) {
+    for (size_t step = 0; step < 3 * size && !selection.is_complete(); ++step) {
       const pb::DepotInfo& depot = *ring.depots[(start + step) % size];
       if (!is_usable(depot, options) || !has_space(depot, options)) continue;
+      if (step < 2 * size && depot.health().condition() == pb::DepotHealth::CONDITION_IMPAIRED) {
+        continue;
+      }
       if (step < size &&
           double(depot.free_bytes()) < draw_fraction(random) * balanced_free_bytes_) {
         continue;

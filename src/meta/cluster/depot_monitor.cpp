@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "exnode/segment_health.h"
 #include "meta/store/system_keys.h"
 
 namespace exnode::meta {
@@ -13,6 +14,9 @@ constexpr Duration kSpaceIntervalPerDepot = 50ms;
 constexpr int kUrgentSpaceSpeedup = 10;
 /// A change by this fraction of the free space is urgent, so a fuller depot is updated sooner.
 constexpr uint64_t kUrgentSpaceDivisor = 8;
+/// Bounds the rate of maps in which only the health of depots changes.
+constexpr Duration kHealthInterval = 1s;
+constexpr size_t kMaxCauseSize = 400;
 
 bool has_space_changed(const pb::DepotInfo& published, const pb::DepotHeartbeatRequest& current) {
   return published.free_bytes() != current.free_bytes() ||
@@ -30,7 +34,8 @@ DepotMonitor::DepotMonitor(LeaderContext& context)
 
 void DepotMonitor::set_map(std::shared_ptr<const pb::ClusterMap> map) {
   map_ = std::move(map);
-  const Observation initial{.silent_since = context_.get_time()};
+  const Observation initial{.silent_since = context_.get_time(),
+                            .out_of_service_since = context_.get_time()};
   for (const pb::DepotInfo& depot : map_->depots()) {
     depots_.try_emplace(depot.id(), initial).first->second.published = &depot;
   }
@@ -41,7 +46,7 @@ void DepotMonitor::handle_event(const std::any& event) {
   if (change.map->version() > map_->version()) set_map(change.map);
   if (change.registered_depot == 0) return;
   Observation& depot = depots_.at(change.registered_depot);
-  depot.silent_since = context_.get_time();
+  depot.silent_since = depot.out_of_service_since = context_.get_time();
   depot.heartbeat.reset();
 }
 
@@ -52,8 +57,23 @@ void DepotMonitor::handle_heartbeat(const Caller& /*caller*/, pb::DepotHeartbeat
     return callback(
         make_error(ErrorCode::kNotFound, "depot {} is unknown or was replaced", request.depot()));
   }
-  depot->second.silent_since = context_.get_time();
-  depot->second.heartbeat = std::move(request);
+  Observation& observation = depot->second;
+  const TimePoint now = context_.get_time();
+  if (request.health().cause().size() > kMaxCauseSize) {
+    request.mutable_health()->mutable_cause()->resize(kMaxCauseSize);
+  }
+  if (request.is_refused()) {
+    observation.refusal = request.health();
+    observation.refusal_end_time = now + 2 * kDownTimeout;
+  } else if (request.instance_id() != observation.published->instance_id()) {
+    return callback(make_error(
+        ErrorCode::kConflict, "another process has registered as depot {}, as '{}' at {}",
+        request.depot(), observation.published->name(), observation.published->address()));
+  } else {
+    observation.silent_since = now;
+    if (!is_out_of_service(request.health())) observation.out_of_service_since = now;
+    observation.heartbeat = std::move(request);
+  }
   pb::DepotHeartbeatReply reply;
   reply.set_map_version(map_->version());
   callback(std::move(reply));
@@ -64,9 +84,20 @@ pb::DepotState DepotMonitor::infer_state(const Observation& depot, TimePoint now
   const Duration silence = now - depot.silent_since;
   const Duration repair_delay = std::chrono::milliseconds(map_->lease_period_ms() * 3 / 2);
   if (published == pb::DEPOT_STATE_REPLACED) return published;
-  if (silence < kDownTimeout) return depot.heartbeat ? pb::DEPOT_STATE_UP : published;
-  const bool is_lost = silence >= repair_delay || published == pb::DEPOT_STATE_LOST;
+  if (silence < kDownTimeout) {
+    if (!depot.heartbeat) return published;
+    if (!is_out_of_service(depot.heartbeat->health())) return pb::DEPOT_STATE_UP;
+  }
+  const bool is_lost =
+      now - depot.out_of_service_since >= repair_delay || published == pb::DEPOT_STATE_LOST;
   return is_lost ? pb::DEPOT_STATE_LOST : pb::DEPOT_STATE_DOWN;
+}
+
+const pb::DepotHealth& DepotMonitor::infer_health(const Observation& depot, TimePoint now) {
+  if (now - depot.silent_since < kDownTimeout) {
+    return depot.heartbeat ? depot.heartbeat->health() : depot.published->health();
+  }
+  return now < depot.refusal_end_time ? depot.refusal : pb::DepotHealth::default_instance();
 }
 
 bool DepotMonitor::is_space_update_due(TimePoint now) const {
@@ -86,18 +117,28 @@ void DepotMonitor::tick() {
   if (!map_ || is_updating_) return;
   const TimePoint now = context_.get_time();
   const bool is_space_due = is_space_update_due(now);
+  const bool is_health_due =
+      map_->format_version() >= 2 && now - health_update_time_ >= kHealthInterval;
   pb::UpdateDepotsRequest request;
   for (const auto& [id, depot] : depots_) {
     const pb::DepotInfo& published = *depot.published;
     const pb::DepotState state = infer_state(depot, now);
     const bool has_new_space = depot.heartbeat && has_space_changed(published, *depot.heartbeat);
-    if (state == published.state() && !(is_space_due && has_new_space)) continue;
+    const pb::DepotHealth& health = infer_health(depot, now);
+    const bool has_new_health = health.condition() != published.health().condition() ||
+                                health.cause() != published.health().cause();
+    if (state == published.state() && !(is_space_due && has_new_space) &&
+        !(is_health_due && has_new_health)) {
+      continue;
+    }
+    if (has_new_health) health_update_time_ = now;
     if (state != published.state()) {
       spdlog::warn("depot {} (ID {}) becomes {}", published.name(), id, pb::DepotState_Name(state));
     }
     pb::DepotInfo& update = *request.add_depots();
     update.set_id(id);
     update.set_state(state);
+    if (health.condition() != pb::DepotHealth::CONDITION_OK) *update.mutable_health() = health;
     has_new_space ? copy_space(*depot.heartbeat, update) : copy_space(published, update);
   }
   if (request.depots().empty()) return;

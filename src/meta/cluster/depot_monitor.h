@@ -38,17 +38,23 @@ class DepotMonitor final : public LeaderService {
     const pb::DepotInfo* published = nullptr;
     /// Silence counts from this leader's start at the earliest.
     TimePoint silent_since;
+    TimePoint out_of_service_since;  ///< Likewise; silence also counts as being out of service.
     std::optional<pb::DepotHeartbeatRequest> heartbeat;
+    /// From a process that could not register under the depot's name.
+    pb::DepotHealth refusal;
+    TimePoint refusal_end_time;
   };
 
   void set_map(std::shared_ptr<const pb::ClusterMap> map);
   pb::DepotState infer_state(const Observation& depot, TimePoint now) const;
+  static const pb::DepotHealth& infer_health(const Observation& depot, TimePoint now);
   bool is_space_update_due(TimePoint now) const;
 
   LeaderContext& context_;
   std::shared_ptr<const pb::ClusterMap> map_;
   std::map<DepotId, Observation> depots_;
   TimePoint space_update_time_;
+  TimePoint health_update_time_;
   bool is_updating_ = false;
 };
 
