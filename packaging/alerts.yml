@@ -21,12 +21,27 @@ groups:
       - alert: ExnodeDataUnreadable
         expr: sum(exnode_meta_unavailable_segments) > 0
         labels: {severity: critical}
-        annotations: {summary: "Segments have too few fragments; bring the lost depots back"}
+        annotations: {summary: "Segments have too few fragments; run `exnode status` and `exnode fsck`"}
       - alert: ExnodeRepairStalled
         expr: sum(exnode_meta_degraded_segments) > 0 and sum(delta(exnode_meta_degraded_segments[30m])) >= 0
         for: 30m
         labels: {severity: critical}
         annotations: {summary: "Degraded segments are not being rebuilt; run `exnode status`"}
+      - alert: ExnodeDataMisplaced
+        expr: sum(exnode_meta_misplaced_segments) > 0
+        for: 15m
+        labels: {severity: warning}
+        annotations: {summary: "Segments break their policy's placement rules; run `exnode status`"}
+      - alert: ExnodeDepotOutOfService
+        expr: exnode_depot_condition >= 3
+        for: 30s
+        labels: {severity: critical}
+        annotations: {summary: "{{ $labels.instance }} cannot store or serve; run `exnode status`"}
+      - alert: ExnodeDepotImpaired
+        expr: exnode_depot_condition > 0 < 3
+        for: 5m
+        labels: {severity: warning}
+        annotations: {summary: "{{ $labels.instance }} is overloaded or full; run `exnode status`"}
       - alert: ExnodeDepotNearlyFull
         expr: exnode_depot_free_bytes < 0.1 * (exnode_depot_free_bytes + exnode_depot_used_bytes)
         for: 15m

@@ -17,6 +17,7 @@ Json convert_counts(const pb::FsckReport& report) {
           {"orphan_allocations", report.orphan_allocations()},
           {"orphan_bytes", report.orphan_bytes()},
           {"degraded_segments", report.degraded_segments()},
+          {"misplaced_segments", report.misplaced_segments()},
           {"namespace_errors", report.namespace_errors()},
           {"lost_segments", report.lost_segments()},
           {"checked_segments", report.checked_segments()},
@@ -63,7 +64,7 @@ void add_fsck_command(CLI::App& app) {
   command.group("Operations")
       ->footer(
           "Changes nothing. Exits with 1 if data is unreadable or the namespace is inconsistent;\n"
-          "degraded segments and orphans, which the cluster heals by itself, are only counted.\n\n"
+          "what the cluster heals by itself (degraded, misplaced, orphans) is only counted.\n\n"
           "Example:\n  exnode fsck /mnt/exnode --json");
   command.add_option("MOUNT", options->mount_path, "Any path on the mount");
   add_json_flag(command, options->is_json);

@@ -8,6 +8,7 @@
 #include "common/text.h"
 #include "common/units.h"
 #include "exnode/policy.h"
+#include "exnode/segment_health.h"
 
 namespace exnode::cli {
 namespace {
@@ -25,8 +26,15 @@ struct Exnode {
   std::vector<pb::Extent> extents;
   absl::btree_map<SegmentId, pb::Segment> segments;
   std::shared_ptr<const ClusterView> cluster;
+  absl::btree_map<SegmentId, SegmentHealth> health;
 
-  bool is_compliant() const {
+  bool has_segment(bool SegmentHealth::* flag, bool value = true) const {
+    return std::ranges::any_of(health,
+                               [&](const auto& entry) { return entry.second.*flag == value; });
+  }
+  bool is_readable() const { return !has_segment(&SegmentHealth::is_readable, false); }
+  bool is_compliant() const { return is_migrated() && !has_segment(&SegmentHealth::is_misplaced); }
+  bool is_migrated() const {
     return std::ranges::all_of(
         segments, [&](const auto& entry) { return entry.second.policy() == inode.policy(); });
   }
@@ -58,16 +66,55 @@ Result<Exnode> fetch_exnode(const std::string& path) {
     request.set_offset(page.end_offset());
   }
   exnode.cluster = TRY(client.fetch_cluster());
+  for (const auto& [id, segment] : exnode.segments) {
+    exnode.health[id] =
+        assess_segment(segment, *exnode.cluster, {.damaged_mask = segment.damaged_fragments()});
+  }
   return exnode;
+}
+
+/// Returns the name of the file's health, and its explanation.
+std::pair<std::string, std::string> describe_health(const Exnode& exnode) {
+  if (!exnode.is_readable()) return {"unreadable", ": some bytes have too few fragments"};
+  if (exnode.has_segment(&SegmentHealth::is_degraded)) {
+    return {"degraded", ": some bytes lack a fragment"};
+  }
+  if (exnode.has_segment(&SegmentHealth::is_misplaced)) {
+    return {"misplaced", ": a fragment breaks the policy's tier, host or room rule"};
+  }
+  return {"ok", ""};
+}
+
+/// Returns the losses that all segments survive, or nothing for a file without stored bytes.
+std::optional<LossTolerance> compute_file_tolerance(const Exnode& exnode) {
+  std::optional<LossTolerance> minimum;
+  for (const auto& [id, segment] : exnode.segments) {
+    const auto tolerance = compute_loss_tolerance(segment, exnode.health.at(id), *exnode.cluster);
+    const LossTolerance previous = minimum.value_or(tolerance);
+    minimum = {std::min(previous.depot_count, tolerance.depot_count),
+               std::min(previous.host_count, tolerance.host_count),
+               std::min(previous.room_count, tolerance.room_count)};
+  }
+  return minimum;
+}
+
+std::string describe_compliance(const Exnode& exnode) {
+  if (exnode.is_compliant()) return "yes";
+  if (exnode.is_migrated()) return "no: migrators move the misplaced fragments";
+  return "no: migrating, or left by a cancelled job (`exnode migrate` finishes it)";
 }
 
 Json convert_segment(const Exnode& exnode, const pb::Segment& segment) {
   Json fragments = Json::array();
-  for (const pb::Fragment& fragment : segment.fragments()) {
+  const SegmentHealth& health = exnode.health.at(segment.id());
+  for (int index = 0; index < segment.fragments_size(); ++index) {
+    const pb::Fragment& fragment = segment.fragments(index);
     const pb::DepotInfo& depot = exnode.get_depot(fragment);
     fragments.push_back({{"depot", depot.name()},
                          {"tier", depot.tier()},
                          {"room", depot.room()},
+                         {"host", depot.host()},
+                         {"state", get_state_name(health.fragments[index])},
                          {"depot_id", fragment.depot()},
                          {"allocation", fragment.allocation()}});
   }
@@ -78,6 +125,7 @@ Json convert_segment(const Exnode& exnode, const pb::Segment& segment) {
           {"parity_count", segment.parity_count()},
           {"cell_size", segment.cell_size()},
           {"length", segment.length()},
+          {"readable", health.is_readable},
           {"fragments", std::move(fragments)}};
 }
 
@@ -93,23 +141,33 @@ void print_document(const Exnode& exnode) {
   for (const auto& [id, segment] : exnode.segments) {
     segments.push_back(convert_segment(exnode, segment));
   }
+  Json survives;
+  if (const auto tolerance = compute_file_tolerance(exnode)) {
+    survives = {{"depots", tolerance->depot_count},
+                {"hosts", tolerance->host_count},
+                {"rooms", tolerance->room_count}};
+  }
   print_json({{"inode", exnode.inode.id()},
               {"size", exnode.inode.size()},
               {"policy", get_policy_name(*exnode.cluster, exnode.inode.policy())},
               {"explicit", exnode.inode.is_policy_explicit()},
               {"compliant", exnode.is_compliant()},
+              {"health", describe_health(exnode).first},
+              {"readable", exnode.is_readable()},
+              {"survives", std::move(survives)},
               {"extents", std::move(extents)},
               {"segments", std::move(segments)}});
 }
 
 char get_symbol(const Exnode& exnode, const pb::Segment& segment) {
+  if (!exnode.health.at(segment.id()).is_readable) return 'X';
   if (segment.policy() != exnode.inode.policy()) return '!';
   return segment.is_staged() ? 's' : '#';
 }
 
 /// Draws the file as a bar in which each column shows the least settled bytes that it covers.
 std::string draw_layout(const Exnode& exnode) {
-  constexpr std::string_view kPrecedence = ".#s!";
+  constexpr std::string_view kPrecedence = ".#s!X";
   std::string bar(64, '.');
   const auto get_column = [&](uint64_t offset) {
     return std::min<size_t>(bar.size() - 1, 1.0L * offset * bar.size() / exnode.inode.size());
@@ -133,9 +191,12 @@ void print_extents(const Exnode& exnode) {
     coding.set_data_count(segment.data_count());
     coding.set_parity_count(segment.parity_count());
     std::string depots;
-    for (const pb::Fragment& fragment : segment.fragments()) {
-      const pb::DepotInfo& depot = exnode.get_depot(fragment);
-      depots += fmt::format("{}({}) ", depot.name(), depot.room());
+    for (int index = 0; index < segment.fragments_size(); ++index) {
+      const pb::DepotInfo& depot = exnode.get_depot(segment.fragments(index));
+      const FragmentState state = exnode.health.at(segment.id()).fragments[index];
+      const bool is_normal = state == FragmentState::kHealthy || state == FragmentState::kEmpty;
+      depots += fmt::format("{}({}){} ", depot.name(), depot.room(),
+                            is_normal ? "" : fmt::format(":{}", get_state_name(state)));
     }
     rows.push_back({{get_symbol(exnode, segment)},
                     std::to_string(extent.offset()),
@@ -158,18 +219,23 @@ Status show_exnode(const ShowOptions& options) {
     return {};
   }
   const pb::Inode& inode = exnode.inode;
-  print_table({{"path", escape_text(options.path)},
-               {"inode", fmt::format("{} (shard {})", inode.id(), get_shard(inode.id()))},
-               {"size", format_byte_count(inode.size())},
-               {"policy", get_policy_name(*exnode.cluster, inode.policy()) +
-                              (inode.is_policy_explicit() ? " (explicit)" : "")},
-               {"compliant",
-                exnode.is_compliant()
-                    ? "yes"
-                    : "no: migrating, or left by a cancelled job (`exnode migrate` finishes it)"}});
+  const auto [health, explanation] = describe_health(exnode);
+  std::vector<Row> rows{{"path", escape_text(options.path)},
+                        {"inode", fmt::format("{} (shard {})", inode.id(), get_shard(inode.id()))},
+                        {"size", format_byte_count(inode.size())},
+                        {"policy", get_policy_name(*exnode.cluster, inode.policy()) +
+                                       (inode.is_policy_explicit() ? " (explicit)" : "")},
+                        {"compliant", describe_compliance(exnode)},
+                        {"health", health + explanation}};
+  if (const auto tolerance = compute_file_tolerance(exnode); tolerance && exnode.is_readable()) {
+    rows.push_back({"survives", fmt::format("the loss of any {} depots, {} hosts or {} rooms",
+                                            tolerance->depot_count, tolerance->host_count,
+                                            tolerance->room_count)});
+  }
+  print_table(rows);
   if (exnode.extents.empty() || inode.size() == 0) return {};
-  fmt::print("\n[{}]\n # in policy   s staged   ! to be migrated   . hole\n\n",
-             draw_layout(exnode));
+  fmt::print("\n[{}]\n # in policy   s staged   ! to be migrated   . hole{}\n\n",
+             draw_layout(exnode), exnode.is_readable() ? "" : "   X unreadable");
   print_extents(exnode);
   return {};
 }

@@ -11,7 +11,7 @@
 #include "client/namespace_check.h"
 #include "client/operations/layout.h"
 #include "exnode/extent_map.h"
-#include "exnode/segment_geometry.h"
+#include "exnode/segment_health.h"
 
 namespace exnode::client {
 namespace {
@@ -140,6 +140,10 @@ class Checker {
     for (const pb::DepotInfo& depot : cluster_->get_map().depots()) {
       if (depot.state() == pb::DEPOT_STATE_REPLACED) {
         unreachable_depots_.insert(depot.id());
+      } else if (depot.health().condition() >= pb::DepotHealth::CONDITION_UNREACHABLE) {
+        // A depot with a failed disk would still list its allocations, from memory.
+        unreachable_depots_.insert(depot.id());
+        report_.add_unreachable_depots(depot.name());
       } else {
         channels_.try_emplace(depot.id(), runtime, credentials, depot.address(),
                               make_depot_channel_options(options.encrypt_remote_data));
@@ -216,21 +220,30 @@ class Checker {
   }
 
   void check_segment(const pb::Segment& segment) {
-    uint32_t unavailable_count = 0;
+    FragmentEvidence evidence{.damaged_mask = segment.damaged_fragments()};
     for (int index = 0; index < segment.fragments_size(); ++index) {
       const pb::Fragment& fragment = segment.fragments(index);
-      const bool is_suspect = suspects_.contains(fragment.allocation());
-      if (get_fragment_length(segment, index) == 0 ||
-          (!is_suspect && !unreachable_depots_.contains(fragment.depot()))) {
-        continue;
+      const uint64_t bit = uint64_t{1} << index;
+      if (suspects_.contains(fragment.allocation())) {
+        evidence.damaged_mask |= bit;
+      } else if (unreachable_depots_.contains(fragment.depot())) {
+        evidence.unreachable_mask |= bit;
+      } else {
+        evidence.present_mask |= bit;
       }
-      ++unavailable_count;
-      is_suspect ? report_.set_missing_allocations(report_.missing_allocations() + 1)
-                 : report_.set_unreachable_allocations(report_.unreachable_allocations() + 1);
+    }
+    const SegmentHealth health = assess_segment(segment, *cluster_, evidence);
+    for (const FragmentState state : health.fragments) {
+      if (state == FragmentState::kDamaged) {
+        report_.set_missing_allocations(report_.missing_allocations() + 1);
+      } else if (state == FragmentState::kDown || state == FragmentState::kLost) {
+        report_.set_unreachable_allocations(report_.unreachable_allocations() + 1);
+      }
     }
     report_.set_checked_segments(report_.checked_segments() + 1);
-    if (unavailable_count == 0) return;
-    const bool is_lost = unavailable_count > segment.parity_count();
+    if (health.is_misplaced) report_.set_misplaced_segments(report_.misplaced_segments() + 1);
+    if (!health.is_degraded) return;
+    const bool is_lost = !health.is_readable;
     report_.set_degraded_segments(report_.degraded_segments() + 1);
     report_.set_lost_segments(report_.lost_segments() + (is_lost ? 1 : 0));
     auto& listed = is_lost ? lost_segments_ : readable_degraded_segments_;

@@ -60,7 +60,9 @@ Result<pb::ListSegmentsReply> list_segments(QueryContext& context,
       reply.set_end(record.segment().id());
       return false;
     }
-    if (record.live_bytes() > 0) *reply.add_segments() = record.segment();
+    if (record.live_bytes() == 0) return true;
+    pb::Segment& segment = *reply.add_segments() = record.segment();
+    segment.set_damaged_fragments(record.damaged_fragments());
     return true;
   });
   return reply;

@@ -1,51 +1,21 @@
 #include "meta/work/repair_planner.h"
 
-#include "exnode/segment_geometry.h"
-
 namespace exnode::meta {
 namespace {
 
 constexpr int kSegmentsPerStep = 2048;
 constexpr size_t kMaxCandidateCount = 65536;
 constexpr Duration kBusyRoundInterval = 1s;
+constexpr size_t kVisitsPerInterval = 8192;
 constexpr Duration kIdleRoundInterval = 30s;
 constexpr Duration kMinBackoff = 500ms;
 constexpr Duration kMaxBackoff = 30s;
 
-bool is_lost(const pb::DepotInfo& depot) {
-  return depot.state() == pb::DEPOT_STATE_LOST || depot.state() == pb::DEPOT_STATE_REPLACED;
-}
-
-bool is_damaged(const pb::SegmentRecord& record, int index) {
-  return (record.damaged_fragments() >> index & 1) != 0;
-}
-
 }  // namespace
 
 SegmentHealth assess_segment(const pb::SegmentRecord& record, const ClusterView& cluster) {
-  SegmentHealth health;
-  if (record.live_bytes() == 0) return health;
-  const pb::Segment& segment = record.segment();
-  health.spare_count = static_cast<int>(segment.parity_count());
-  uint32_t unreachable_count = 0;
-  std::vector<AllocationId> draining_allocations;
-  for (int index = 0; index < segment.fragments_size(); ++index) {
-    const pb::Fragment& fragment = segment.fragments(index);
-    const pb::DepotInfo* depot = cluster.find_depot(fragment.depot());
-    if (depot == nullptr || get_fragment_length(segment, index) == 0) continue;
-    const bool is_up = depot->state() == pb::DEPOT_STATE_UP;
-    if (!is_up) ++unreachable_count;
-    if (!is_up || is_damaged(record, index)) --health.spare_count;
-    if (is_lost(*depot) || is_damaged(record, index)) {
-      health.allocations_to_replace.push_back(fragment.allocation());
-    } else if (depot->is_draining()) {
-      draining_allocations.push_back(fragment.allocation());
-    }
-  }
-  health.is_degraded = !health.allocations_to_replace.empty();
-  health.is_rebuildable = unreachable_count <= segment.parity_count();
-  std::ranges::copy(draining_allocations, std::back_inserter(health.allocations_to_replace));
-  return health;
+  if (record.live_bytes() == 0) return {};
+  return assess_segment(record.segment(), cluster, {.damaged_mask = record.damaged_fragments()});
 }
 
 bool RepairPlanner::is_round_due() {
@@ -62,16 +32,23 @@ bool RepairPlanner::is_round_due() {
       backoffs_.clear();
     }
   }
+  if (audit_.find_suspects()) {
+    next_round_time_ = {};
+    backoffs_.clear();
+  }
   return !round_ && context_.get_time() >= next_round_time_;
 }
 
 bool RepairPlanner::continue_round() {
   if (is_round_due()) {
-    round_ = Round();
+    round_ = Round{.start_time = context_.get_time()};
     candidates_.clear();
     next_round_time_ = context_.get_time() + kIdleRoundInterval;
     for (const pb::DepotInfo& depot : cluster_->get_map().depots()) {
-      if (is_lost(depot) || depot.is_draining()) round_->depots.push_back(depot.id());
+      if (abnormal_depots_.contains(depot.id()) || audit_.is_suspect(depot.id())) {
+        round_->depots.push_back(depot.id());
+        round_->all_depots.insert(depot.id());
+      }
     }
   }
   if (!round_) return false;
@@ -94,9 +71,12 @@ bool RepairPlanner::continue_round() {
   if (budget <= 0) return true;
 
   counts_ = round_->counts;
-  if (round_->has_found_fragments) {
+  audit_.clear_verified_suspects(round_->start_time);
+  if (round_->has_found_fragments || audit_.has_suspects()) {
     // A long backlog is rescanned less often, which bounds the share of time spent scanning.
-    const Duration delay = kBusyRoundInterval * (1 + candidates_.size() / kSegmentsPerStep);
+    const Duration delay =
+        kBusyRoundInterval * (1 + std::max(candidates_.size() / kSegmentsPerStep,
+                                           round_->visited_count / kVisitsPerInterval));
     next_round_time_ = std::min(next_round_time_, context_.get_time() + delay);
   }
   round_.reset();
@@ -108,29 +88,38 @@ void RepairPlanner::visit_segment(const Reader& store, SegmentId id,
   const auto record = find_segment(store, id);
   if (!record) return;
   const SegmentHealth health = assess_segment(*record, *cluster_);
+  if (audit_.has_suspects() && audit_.check_segment(*record)) next_round_time_ = {};
+  const bool is_abnormal = health.is_degraded || !health.allocations_to_replace.empty();
   // An open segment may gain live bytes later.
-  round_->has_found_fragments |= record->is_open() || !health.allocations_to_replace.empty();
-  if (health.allocations_to_replace.empty()) return;
-  // Each bad fragment leads here once, by its depot or else by the damage index; count the first.
-  const AllocationId first_allocation = health.allocations_to_replace.front();
-  const bool is_first_damaged =
-      is_damaged(*record, static_cast<int>(first_allocation % kMaxFragmentCount));
-  if (found_allocation != (is_first_damaged ? 0 : first_allocation)) return;
-  pb::WorkStatus& counts = round_->counts;
-  if (health.is_degraded) {
-    counts.set_degraded_segments(counts.degraded_segments() + 1);
-    if (!health.is_rebuildable) counts.set_unavailable_segments(counts.unavailable_segments() + 1);
-  } else {
-    counts.set_draining_segments(counts.draining_segments() + 1);
+  round_->has_found_fragments |= record->is_open() || is_abnormal;
+  if (!is_abnormal || found_allocation != find_counted_allocation(record->segment(), health)) {
+    return;
   }
+  pb::WorkStatus& counts = round_->counts;
+  if (health.is_degraded) counts.set_degraded_segments(counts.degraded_segments() + 1);
+  if (!health.is_readable) counts.set_unavailable_segments(counts.unavailable_segments() + 1);
+  if (health.is_misplaced) counts.set_misplaced_segments(counts.misplaced_segments() + 1);
+  if (health.is_draining) counts.set_draining_segments(counts.draining_segments() + 1);
   add_candidate(id, health);
+}
+
+AllocationId RepairPlanner::find_counted_allocation(const pb::Segment& segment,
+                                                    const SegmentHealth& health) const {
+  for (int index = 0; index < segment.fragments_size(); ++index) {
+    const pb::Fragment& fragment = segment.fragments(index);
+    if (health.fragments[index] != FragmentState::kEmpty &&
+        round_->all_depots.contains(fragment.depot())) {
+      return fragment.allocation();
+    }
+  }
+  return 0;
 }
 
 void RepairPlanner::add_candidate(SegmentId id, const SegmentHealth& health) {
   if (health.allocations_to_replace.empty() || !health.is_rebuildable) return;
   const auto backoff = backoffs_.find(id);
   if (backoff != backoffs_.end() && context_.get_time() < backoff->second.retry_time) return;
-  candidates_.insert({!health.is_degraded, health.spare_count, id});
+  candidates_.insert({!health.needs_rebuild, health.spare_count, id});
   if (candidates_.size() > kMaxCandidateCount) candidates_.erase(std::prev(candidates_.end()));
 }
 
@@ -145,14 +134,14 @@ std::optional<pb::Claim> RepairPlanner::plan_repair(bool only_degraded) {
   // Until a round ends, the most endangered segment may be unknown.
   for (int budget = kSegmentsPerStep; budget > 0 && !round_ && !candidates_.empty(); --budget) {
     const Rank rank = *candidates_.begin();
-    if (only_degraded && rank.is_only_draining) break;
+    if (only_degraded && rank.is_only_moving) break;
     candidates_.erase(candidates_.begin());
     const auto record = find_segment(*context_.get_snapshot(), rank.segment);
     if (!record) continue;
     const SegmentHealth health = assess_segment(*record, *context_.get_cluster());
     if (health.allocations_to_replace.empty() || !claim_segment(rank.segment)) continue;
     pb::Claim claim;
-    claim.set_priority(health.is_degraded ? pb::PRIORITY_REPAIR : pb::PRIORITY_MIGRATION);
+    claim.set_priority(health.needs_rebuild ? pb::PRIORITY_REPAIR : pb::PRIORITY_MIGRATION);
     claim.mutable_repair()->set_segment(rank.segment);
     claim.mutable_repair()->mutable_allocations()->Add(health.allocations_to_replace.begin(),
                                                        health.allocations_to_replace.end());
@@ -173,6 +162,8 @@ void RepairPlanner::release_segment(SegmentId id, bool has_failed) {
   backoff.retry_time = context_.get_time() + backoff.delay;
 }
 
-void RepairPlanner::fill_status(pb::WorkStatus& status) const { status.MergeFrom(counts_); }
+void RepairPlanner::fill_status(pb::WorkStatus& status) const {
+  counts_ ? status.MergeFrom(*counts_) : status.set_is_health_unknown(true);
+}
 
 }  // namespace exnode::meta

@@ -6,24 +6,18 @@
 #include <map>
 #include <set>
 
+#include "exnode/segment_health.h"
 #include "meta/leader_service.h"
 #include "meta/work/order_builder.h"
+#include "meta/work/placement_audit.h"
 
 namespace exnode::meta {
 
-/// What a segment needs, given the state of its depots.
-struct SegmentHealth {
-  std::vector<AllocationId> allocations_to_replace;  ///< Lost and damaged ones, then draining ones.
-  int spare_count = 0;                               ///< How many more fragments it can lose.
-  bool is_degraded = false;
-  bool is_rebuildable = true;
-};
-
-/// A depot that is only down counts against `spare_count`, but causes no replacement.
+/// A segment without live bytes needs nothing.
 SegmentHealth assess_segment(const pb::SegmentRecord& record, const ClusterView& cluster);
 
-/// Finds the segments with lost, damaged or draining fragments, in rounds over the depot and damage
-/// indexes, and hands them out most endangered first.
+/// Counts the segments with down, lost, damaged, misplaced or draining fragments, in rounds over
+/// the depot and damage indexes, and hands out those that need work, most endangered first.
 class RepairPlanner {
  public:
   explicit RepairPlanner(LeaderContext& context) : context_(context) {}
@@ -32,7 +26,8 @@ class RepairPlanner {
   bool continue_round();
   void add_segment(SegmentId id);
 
-  /// Returns a claim without an ID. With `only_degraded`, leaves the segments that only drain.
+  /// Returns a claim without an ID. With `only_degraded`, leaves the segments whose fragments only
+  /// move.
   std::optional<pb::Claim> plan_repair(bool only_degraded);
   /// Reserves a segment for a claim that is planned elsewhere. Returns false if it is taken.
   bool claim_segment(SegmentId id) { return claimed_segments_.insert(id).second; }
@@ -45,7 +40,7 @@ class RepairPlanner {
  private:
   /// Sorts the most endangered segment first.
   struct Rank {
-    bool is_only_draining = false;
+    bool is_only_moving = false;
     int spare_count = 0;
     SegmentId segment = 0;
 
@@ -53,7 +48,10 @@ class RepairPlanner {
   };
   struct Round {
     std::deque<DepotId> depots;  ///< Still to scan, after which comes the damage index.
+    std::set<DepotId> all_depots;
+    TimePoint start_time;
     uint64_t cursor = 0;
+    size_t visited_count = 0;
     pb::WorkStatus counts;
     bool has_found_fragments = false;
   };
@@ -65,14 +63,18 @@ class RepairPlanner {
 
   bool is_round_due();
   void visit_segment(const Reader& store, SegmentId id, AllocationId found_allocation);
+  /// Returns the fragment by which this round counts the segment, or 0 for the damage index.
+  AllocationId find_counted_allocation(const pb::Segment& segment,
+                                       const SegmentHealth& health) const;
   void add_candidate(SegmentId id, const SegmentHealth& health);
 
   LeaderContext& context_;
+  PlacementAudit audit_{context_};
   std::shared_ptr<const ClusterView> cluster_;
   std::map<DepotId, std::pair<pb::DepotState, bool>> abnormal_depots_;  ///< With is_draining.
   std::optional<Round> round_;
   TimePoint next_round_time_;
-  pb::WorkStatus counts_;
+  std::optional<pb::WorkStatus> counts_;  ///< Of the last complete round.
   std::set<Rank> candidates_;
   SegmentSet claimed_segments_;
   absl::flat_hash_map<SegmentId, Backoff> backoffs_;

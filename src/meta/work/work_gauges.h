@@ -21,6 +21,7 @@ class WorkGauges {
  private:
   prometheus::Gauge& degraded_segments_;
   prometheus::Gauge& unavailable_segments_;
+  prometheus::Gauge& misplaced_segments_;
   prometheus::Gauge& pending_bytes_;
 };
 
