@@ -11,14 +11,51 @@ struct UsageOptions {
   bool is_json = false;
 };
 
-/// A file counts toward the tier of its policy, also while it is still migrating there.
-std::map<std::string, pb::Usage> group_by_tier(const ClusterView& cluster, const pb::Usage& usage) {
-  std::map<std::string, pb::Usage> tiers;
+/// Inodes count toward the tier of their policy, and bytes toward the tier that stores them.
+using TierUsages = std::map<std::string, pb::PolicyUsage>;
+
+TierUsages group_by_policy_tier(const ClusterView& cluster, const pb::Usage& usage) {
+  TierUsages tiers;
   for (const pb::PolicyUsage& part : usage.policies()) {
     const pb::Policy* policy = cluster.find_policy(part.policy());
-    *tiers[policy ? escape_text(policy->tier()) : "unknown"].add_policies() = part;
+    pb::PolicyUsage& sum = tiers[policy ? policy->tier() : "unknown"];
+    sum.set_bytes(sum.bytes() + part.bytes());
+    sum.set_inodes(sum.inodes() + part.inodes());
   }
   return tiers;
+}
+
+/// Returns no entries for a shard, or through a mount, that runs a version without the query.
+Result<std::vector<pb::GetDisplacedBytesReply::Entry>> fetch_displaced_bytes(
+    mount::ControlClient& client, ShardId shard, std::optional<QuotaSubject> subject) {
+  std::vector<pb::GetDisplacedBytesReply::Entry> entries;
+  pb::GetDisplacedBytesRequest request;
+  if (subject) request.set_subject(*subject);
+  while (true) {
+    auto reply = client.call(op::kGetDisplacedBytes, shard, request);
+    if (!reply && (reply.error().code == ErrorCode::kUnsupportedVersion ||
+                   reply.error().code == ErrorCode::kPermissionDenied)) {
+      fmt::print(stderr,
+                 "until the upgrade is complete, the bytes of shard {} count toward the tier of "
+                 "their policy: {}\n",
+                 shard, reply.error());
+      return entries;
+    }
+    const auto page = TRY(std::move(reply));
+    entries.insert(entries.end(), page.entries().begin(), page.entries().end());
+    if (!page.has_next_inode()) return entries;
+    request.set_start_inode(page.next_inode());
+    request.set_start_offset(page.next_offset());
+  }
+}
+
+void move_displaced_bytes(const pb::GetDisplacedBytesReply::Entry& entry, TierUsages& tiers) {
+  pb::PolicyUsage& source = tiers[entry.policy_tier()];
+  pb::PolicyUsage& target = tiers[entry.actual_tier()];
+  // The entry may include bytes that were written after the counters were read.
+  const uint64_t byte_count = std::min(entry.bytes(), source.bytes());
+  source.set_bytes(source.bytes() - byte_count);
+  target.set_bytes(target.bytes() + byte_count);
 }
 
 Status print_usage(const UsageOptions& options) {
@@ -26,6 +63,13 @@ Status print_usage(const UsageOptions& options) {
   auto client = TRY(mount::ControlClient::connect(options.mount_path));
   const auto cluster = TRY(client.fetch_cluster());
   const auto usages = TRY(fetch_usage(client, *cluster, selected));
+  std::map<QuotaSubject, TierUsages> tiers;
+  for (const auto& [subject, usage] : usages)
+    tiers[subject] = group_by_policy_tier(*cluster, usage);
+  for (ShardId shard = 0; shard < cluster->get_shard_count(); ++shard) {
+    const auto entries = TRY(fetch_displaced_bytes(client, shard, selected));
+    for (const auto& entry : entries) move_displaced_bytes(entry, tiers[entry.subject()]);
+  }
   Json documents = Json::array();
   std::vector<Row> rows{{"TYPE", "NAME", "TIER", "BYTES", "INODES"}};
   for (const auto& [subject, usage] : usages) {
@@ -36,8 +80,8 @@ Status print_usage(const UsageOptions& options) {
       return Json{{"bytes", sum.bytes()}, {"inodes", sum.inodes()}};
     };
     document.update(add_row("(all)", sum_usage(usage)));
-    for (const auto& [tier, tier_usage] : group_by_tier(*cluster, usage)) {
-      document["tiers"][tier] = add_row(tier, sum_usage(tier_usage));
+    for (const auto& [tier, tier_usage] : tiers.at(subject)) {
+      document["tiers"][escape_text(tier)] = add_row(escape_text(tier), tier_usage);
     }
     documents.push_back(std::move(document));
   }

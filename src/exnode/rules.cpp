@@ -5,6 +5,8 @@
 #include <algorithm>
 #include <cmath>
 
+#include "exnode/capacity.h"
+
 namespace exnode {
 namespace {
 
@@ -101,14 +103,9 @@ DirectoryMask match_directory(const pb::RuleSet& rules, const std::string& path)
 }
 
 TierSpace get_tier_space(const ClusterView& cluster, std::string_view tier) {
-  TierSpace space;
-  for (const pb::DepotInfo& depot : cluster.get_map().depots()) {
-    if (depot.tier() != tier || depot.state() != pb::DEPOT_STATE_UP || depot.is_draining())
-      continue;
-    space.used_bytes += depot.used_bytes();
-    space.total_bytes += depot.used_bytes() + depot.free_bytes();
-  }
-  return space;
+  const TierCapacity capacity = get_tier_capacity(cluster, tier);
+  return {.used_bytes = capacity.used_bytes,
+          .total_bytes = capacity.used_bytes + capacity.free_bytes};
 }
 
 EvictionPlan plan_eviction(std::span<const pb::TierHistogram> histograms, size_t own_index,

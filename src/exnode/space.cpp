@@ -4,6 +4,8 @@
 #include <utility>
 
 #include "common/buffer.h"
+#include "exnode/placement.h"
+#include "exnode/policy.h"
 
 namespace exnode {
 namespace {
@@ -15,8 +17,8 @@ uint64_t get_reserve_unit(uint64_t capacity_bytes) {
   return std::min<uint64_t>(capacity_bytes / 100, 16 * kMiB + capacity_bytes / 500);
 }
 
-uint64_t get_max_fragment_length(uint64_t capacity_bytes) {
-  return std::min(get_reserve_unit(capacity_bytes) / 2, kMaxFragmentLength);
+uint64_t get_max_fragment_length(uint64_t capacity_bytes, uint32_t fragments_per_reserve = 1) {
+  return std::min(get_reserve_unit(capacity_bytes) / 2 / fragments_per_reserve, kMaxFragmentLength);
 }
 
 }  // namespace
@@ -42,14 +44,34 @@ uint64_t get_reserved_bytes(const pb::DepotInfo& depot, SpaceClass space_class) 
   return min_free_bytes + get_max_fragment_length(depot.capacity_bytes());
 }
 
+FileSystemSpace get_file_system(const ClusterView& /*cluster*/, const pb::DepotInfo& depot) {
+  return {0, depot.capacity_bytes(), depot.free_bytes()};
+}
+
 uint64_t get_max_segment_length(const pb::Policy& policy, const ClusterView& cluster,
                                 bool is_staged) {
+  struct Sharing {
+    uint32_t depot_count = 0;
+    uint64_t capacity_bytes = 0;
+  };
+  absl::flat_hash_map<uint64_t, Sharing> file_systems;
   uint64_t fragment_length = kMaxFragmentLength;
   for (const pb::DepotInfo& depot : cluster.get_map().depots()) {
     const bool is_in_tier =
         depot.tier() == policy.tier() || (is_staged && depot.tier() == policy.staging_tier());
-    if (!is_in_tier || depot.state() != pb::DEPOT_STATE_UP || depot.is_draining()) continue;
-    fragment_length = std::min(fragment_length, get_max_fragment_length(depot.capacity_bytes()));
+    if (!is_in_tier || !accepts_fragments(depot)) continue;
+    // The depots of an overcommitted file system have one reserve for all their fragments.
+    uint32_t fragments_per_reserve = 1;
+    if (const FileSystemSpace file_system = get_file_system(cluster, depot); file_system.id != 0) {
+      Sharing& sharing = file_systems[file_system.id];
+      sharing = {sharing.depot_count + 1, sharing.capacity_bytes + depot.capacity_bytes()};
+      if (sharing.capacity_bytes > file_system.capacity_bytes) {
+        fragments_per_reserve =
+            std::min(sharing.depot_count, get_fragment_count(policy, is_staged));
+      }
+    }
+    fragment_length = std::min(
+        fragment_length, get_max_fragment_length(depot.capacity_bytes(), fragments_per_reserve));
   }
   const uint64_t cell_count = std::max<uint64_t>(fragment_length / policy.cell_size(), 1);
   return cell_count * policy.cell_size() * (is_staged ? 1 : policy.data_count());

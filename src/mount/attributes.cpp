@@ -1,12 +1,11 @@
 #include "mount/attributes.h"
 
-#include <sys/statvfs.h>
-
 #include <utility>
 
 #include "mount/fuse_channel.h"
 #include "mount/permissions.h"
 #include "mount/root_squash.h"
+#include "mount/statfs.h"
 
 namespace exnode::mount {
 namespace {
@@ -183,28 +182,6 @@ Status handle_setattr(Request& request, fuse_ino_t inode, struct stat* values, i
 Status handle_readlink(Request& request, fuse_ino_t inode) {
   const pb::Inode record = TRY(get_record(request, inode));
   fuse_reply_readlink(request.prepare_reply(), record.symlink_target().c_str());
-  return {};
-}
-
-/// Reports the logical bytes that fit on the tier of the inode's policy.
-Status handle_statfs(Request& request, fuse_ino_t inode) {
-  const auto cluster = request.mount.meta.get_cluster();
-  const auto cached = request.mount.names.get_cache().find_inode(inode);
-  const pb::Policy* policy =
-      cluster->find_policy(cached ? cached->record->policy() : kDefaultPolicy);
-  struct statvfs usage{};
-  for (const pb::DepotInfo& depot : cluster->get_map().depots()) {
-    if (policy == nullptr || depot.tier() != policy->tier()) continue;
-    if (depot.state() != pb::DEPOT_STATE_UP && depot.state() != pb::DEPOT_STATE_DOWN) continue;
-    const uint64_t fragment_count = policy->data_count() + policy->parity_count();
-    usage.f_blocks += depot.capacity_bytes() / kBlockSize * policy->data_count() / fragment_count;
-    usage.f_bfree += depot.free_bytes() / kBlockSize * policy->data_count() / fragment_count;
-  }
-  usage.f_bavail = usage.f_bfree;
-  usage.f_bsize = usage.f_frsize = kBlockSize;
-  usage.f_files = usage.f_ffree = usage.f_favail = uint64_t{1} << kShardShift;
-  usage.f_namemax = client::NamespaceClient::kMaxNameLength;
-  fuse_reply_statfs(request.prepare_reply(), &usage);
   return {};
 }
 

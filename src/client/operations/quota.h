@@ -41,5 +41,7 @@ inline constexpr Operation<pb::SetAllowancesRequest, pb::Empty> kSetAllowances{
 /// The reply has only `inodes`: the number of inodes on the shard.
 inline constexpr Operation<pb::Empty, pb::PolicyUsage> kCountInodes{
     {154, "count_inodes", Kind::kQuery, kMount | kAdmin}};
+inline constexpr Operation<pb::GetDisplacedBytesRequest, pb::GetDisplacedBytesReply>
+    kGetDisplacedBytes{{155, "get_displaced_bytes", Kind::kQuery, kAdmin | kUser}};
 
 }  // namespace exnode::op

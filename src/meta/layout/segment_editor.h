@@ -43,6 +43,7 @@ class SegmentEditor {
   /// Puts the open replacement of a fragment in the segment, and releases the old allocation.
   void install_replacement(SegmentId id, uint32_t fragment_index);
   void mark_damaged(SegmentId id, uint32_t fragment_index);
+  void mark_unmigrated(SegmentId id) { edit(id).set_has_unmigrated_bytes(true); }
   /// Deletes a dead segment and releases its allocations.
   void drop_segment(SegmentId id);
 

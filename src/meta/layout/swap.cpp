@@ -31,8 +31,8 @@ Status validate_request(const pb::SwapRequest& request) {
 
 class Swapper {
  public:
-  Swapper(CommandContext& context, SegmentEditor& segments)
-      : context_(context), segments_(segments) {}
+  Swapper(CommandContext& context, SegmentEditor& segments, bool is_compaction)
+      : context_(context), segments_(segments), is_compaction_(is_compaction) {}
 
   Status swap_file(const pb::FileSwap& file, pb::FileSwapResult& result) {
     const std::optional<pb::Inode> inode = find_inode(context_.store, file.inode());
@@ -53,18 +53,20 @@ class Swapper {
   Status swap_range(const pb::Inode& inode, const pb::SwapRange& range, ExnodeEditor& exnode,
                     pb::FileSwapResult& result) {
     const Extent source = from_proto(range.source());
-    if (!find_unchanged_parts(exnode, source)) {
+    if (!find_unchanged_parts(inode, exnode, source)) {
       result.set_outcome(pb::FileSwapResult::OUTCOME_PARTIAL);
     }
     if (unchanged_parts_.empty()) return {};
 
     const pb::SegmentRecord* record = segments_.find(range.target_segment());
     if (record == nullptr) return make_closed_error(range.target_segment());
-    if (record->segment().is_staged()) {
+    if (is_compaction_ && !is_in_policy_layout(record->segment(), inode.policy()) &&
+        has_layout_of(record->segment(), source.segment)) {
+      segments_.mark_unmigrated(range.target_segment());
+    } else if (record->segment().is_staged()) {
       return make_error(ErrorCode::kInvalidArgument, "the target segment {:x} of a swap is staged",
                         range.target_segment());
-    }
-    if (record->segment().policy() != inode.policy()) {
+    } else if (record->segment().policy() != inode.policy()) {
       result.set_outcome(pb::FileSwapResult::OUTCOME_POLICY_CHANGED);
       return {};
     }
@@ -79,22 +81,38 @@ class Swapper {
     return {};
   }
 
+  bool has_layout_of(const pb::Segment& segment, SegmentId other_id) {
+    const pb::Segment& other = segments_.find(other_id)->segment();
+    return segment.policy() == other.policy() && segment.is_staged() == other.is_staged();
+  }
+
+  /// Returns true if `extent` still awaits a migration, although a compaction has moved it.
+  bool is_unmigrated(const pb::Inode& inode, const Extent& extent) {
+    const pb::SegmentRecord& record = *segments_.find(extent.segment);
+    return record.has_unmigrated_bytes() && !is_in_policy_layout(record.segment(), inode.policy());
+  }
+
   /// Collects the parts of `source` that the file still maps; by I1 they hold the copied bytes.
-  /// Returns false if the command's limit of visited extents ended the search.
-  bool find_unchanged_parts(ExnodeEditor& exnode, const Extent& source) {
+  /// Returns false if the command's limit of visited extents ended the search, or if a compaction
+  /// moved bytes that this swap should have migrated.
+  bool find_unchanged_parts(const pb::Inode& inode, ExnodeEditor& exnode, const Extent& source) {
     unchanged_parts_.clear();
+    bool has_missed_bytes = false;
     exnode.visit(source.offset, source.get_end(), [&](const Extent& current) {
       if (++visited_count_ > op::kMaxReplacedExtents) return false;
       if (current == source.clip(current.offset, current.get_end())) {
         unchanged_parts_.push_back(current);
+      } else if (!is_compaction_ && is_unmigrated(inode, current)) {
+        has_missed_bytes = true;
       }
       return true;
     });
-    return visited_count_ <= op::kMaxReplacedExtents;
+    return !has_missed_bytes && visited_count_ <= op::kMaxReplacedExtents;
   }
 
   CommandContext& context_;
   SegmentEditor& segments_;
+  const bool is_compaction_;
   std::vector<Extent> unchanged_parts_;
   size_t visited_count_ = 0;
 };
@@ -110,7 +128,7 @@ Result<pb::SwapReply> apply_swap(CommandContext& context, const pb::SwapRequest&
     if (record != nullptr && record->is_open()) TRY(segments.apply_progress(progress));
   }
   pb::SwapReply reply;
-  Swapper swapper(context, segments);
+  Swapper swapper(context, segments, request.is_compaction() && context.format_version >= 2);
   for (const pb::FileSwap& file : request.files()) TRY(swapper.swap_file(file, *reply.add_files()));
   for (const ReservationId reservation : request.finished_reservations()) {
     segments.close_reservation(reservation);

@@ -1,107 +1,133 @@
 #include "meta/work/compactor.h"
 
-#include "exnode/placement.h"
-#include "meta/namespace/inode_table.h"
-#include "meta/work/repair_planner.h"
+#include "common/buffer.h"
+#include "meta/layout/capabilities.h"
 
 namespace exnode::meta {
 namespace {
 
-constexpr Duration kInterval = 2s;
-constexpr Duration kDefragmentationInterval = 10s;
-constexpr size_t kSegmentsPerInterval = 512;
-constexpr size_t kMaxRememberedCount = 4096;
-constexpr uint64_t kMaxPendingTaskCount = 16384;
-constexpr int kSegmentsPerTick = 32;
+/// An order exceeds this size only if it has one source.
+constexpr uint64_t kMaxOrderBytes = 64 * kMiB;
+/// About how long an emptied segment keeps its space.
+constexpr Duration kReleaseDelay = 3s;
+/// A shard's pending orders take at most this fraction of the space that compaction may use.
+constexpr uint64_t kBudgetDivisor = 2;
+/// After a failure, a layout pauses for a random time up to this, so that shards that compete for
+/// the reserve do not collide again.
+constexpr std::chrono::milliseconds kMaxFailurePause = 1s;
+constexpr Duration kMinBackoff = 500ms;
+constexpr int kMaxBackoffExponent = 6;
+constexpr int kMinReportedFailureCount = 8;
 
 }  // namespace
 
-void Compactor::note_fragmented_file(const ExnodeFragmented& event) {
-  if (fragmented_files_.size() >= kMaxRememberedCount) return;
-  auto& [start, end] = fragmented_files_.try_emplace(event.inode, kEndOfOffsets, 0).first->second;
-  start = std::min(start, event.offset);
-  end = std::max(end, event.offset + event.length);
+std::optional<Compactor::Plan> Compactor::plan_order() {
+  if (!batch_ && candidates_.get_ranking().empty()) return std::nullopt;
+  const auto store = context_.get_snapshot();
+  if (!batch_) start_batch(*store);
+  if (!batch_) return std::nullopt;
+  if (batch_->collect_ranges(*store)) {
+    const CompactionBatch batch = *std::exchange(batch_, std::nullopt);
+    for (const SegmentId id : batch.get_unmigrated_segments()) {
+      if (auto* candidate = candidates_.find_candidate(id)) candidate->has_unmigrated_bytes = true;
+    }
+    pb::CopyOrder order = batch.make_order();
+    if (!order.ranges().empty()) return start_order(std::move(order), batch.is_truncated());
+    // Only deleted files, which are being purged, use these.
+    for (const pb::Segment& segment : order.segments()) back_off(segment.id());
+  }
+  request_dispatch_();
+  return std::nullopt;
 }
 
-bool Compactor::can_recode_damaged_segment(const Reader& store, SegmentId id) const {
-  const auto cluster = context_.get_cluster();
-  const auto record = find_segment(store, id);
-  if (!record || !assess_segment(*record, *cluster).is_degraded) return false;
-  const pb::Policy* policy = cluster->find_policy(record->segment().policy());
-  return policy != nullptr && check_placeable(*policy, *cluster, SpaceClass::kRecovery).has_value();
-}
-
-void Compactor::note_unrepairable_segment(SegmentId id) {
-  if (unrepairable_segments_.size() < kMaxRememberedCount &&
-      can_recode_damaged_segment(*context_.get_snapshot(), id) &&
-      unrepairable_segments_.insert(id).second) {
-    due_segments_.push_front(id);
+void Compactor::start_batch(const Reader& store) {
+  const bool can_move_unmigrated_bytes = get_format_version(store) >= 2;
+  SegmentLayout layout;
+  uint64_t byte_count = 0;
+  for (const SegmentId id : candidates_.get_ranking()) {
+    const auto& candidate = *candidates_.find_candidate(id);
+    if ((batch_ && candidate.layout != layout) || claimed_segments_.contains(id) ||
+        (candidate.has_unmigrated_bytes && !can_move_unmigrated_bytes) ||
+        !candidates_.is_due(candidate)) {
+      continue;
+    }
+    layout = candidate.layout;
+    const uint64_t order_bytes = byte_count + candidate.live_bytes;
+    const bool is_affordable = is_within_budget(layout, order_bytes);
+    const uint64_t max_bytes =
+        std::min(kMaxOrderBytes, candidates_.get_space(layout).max_segment_length);
+    if (batch_ && (!is_affordable || order_bytes > max_bytes || batch_->is_full())) return;
+    if (!is_affordable) continue;
+    const auto record = find_segment(store, id);
+    if (!record || record->live_bytes() == 0) {
+      back_off(id);  // The next scan removes it.
+      continue;
+    }
+    if (!batch_) batch_.emplace();
+    batch_->add_source(store, *record, candidate.has_unmigrated_bytes);
+    byte_count += record->live_bytes();
   }
 }
 
-void Compactor::tick(uint64_t pending_task_count) {
-  if (pending_task_count >= kMaxPendingTaskCount || !due_files_.empty()) return propose_tasks();
+bool Compactor::is_within_budget(SegmentLayout layout, uint64_t byte_count) {
+  LayoutState& state = layouts_[layout];
   const TimePoint now = context_.get_time();
-  if (now >= next_interval_time_ && due_segments_.empty()) start_interval();
-  if (now >= next_defragmentation_time_) {
-    next_defragmentation_time_ = now + kDefragmentationInterval;
-    due_files_.swap(fragmented_files_);
-  }
-  for (int count = 0; count < kSegmentsPerTick && !due_segments_.empty(); ++count) {
-    if (due_files_.size() >= kMaxRememberedCount) break;
-    add_segment_files(*context_.get_snapshot(), due_segments_.front());
-    due_segments_.pop_front();
-  }
-  propose_tasks();
+  if (now < state.next_order_time) return false;
+  const uint64_t pending_bytes = state.pending.count_bytes(now);
+  return pending_bytes == 0 || pending_bytes + byte_count <=
+                                   candidates_.get_space(layout).placeable_bytes / kBudgetDivisor;
 }
 
-void Compactor::start_interval() {
-  next_interval_time_ = context_.get_time() + kInterval;
-  due_segments_.assign(waiting_segments_.begin(), waiting_segments_.end());
-  waiting_segments_.clear();
-  if (!has_sparse_segments_ && unrepairable_segments_.empty()) return;
-  const auto snapshot = context_.get_snapshot();
-  absl::erase_if(unrepairable_segments_,
-                 [&](SegmentId id) { return !can_recode_damaged_segment(*snapshot, id); });
-  const SegmentId start = std::exchange(cursor_, 0);
-  scan_sparse_segments(*snapshot, start, [&](SegmentId id) {
-    waiting_segments_.push_back(id);
-    if (waiting_segments_.size() == kSegmentsPerInterval) cursor_ = id + 1;
-    return cursor_ == 0;
-  });
-  has_sparse_segments_ = start != 0 || !waiting_segments_.empty();
-}
-
-void Compactor::add_segment_files(const Reader& store, SegmentId id) {
-  const auto record = find_segment(store, id);
-  if (!record || record->live_bytes() == 0) return;
-  const bool is_unrepairable = unrepairable_segments_.contains(id);
-  if (record->segment().is_staged() && !is_unrepairable) return;
-  for (const InodeId inode_id : list_segment_inodes(store, *record)) {
-    const auto inode = find_inode(store, inode_id);
-    if (inode && (is_unrepairable || is_in_policy_layout(record->segment(), inode->policy()))) {
-      due_files_[inode_id] = {0, kEndOfOffsets};
+Compactor::Plan Compactor::start_order(pb::CopyOrder order, bool is_truncated) {
+  Plan plan{
+      .sources = {.layout = {order.policy(), order.is_staged()}, .is_truncated = is_truncated}};
+  const LayoutSpace space = candidates_.get_space(plan.sources.layout);
+  plan.claim.set_priority(pb::PRIORITY_MIGRATION);
+  for (pb::Segment& segment : *order.mutable_segments()) {
+    attach_capabilities(segment, CapabilityRight::kRead, *context_.get_cluster(),
+                        context_.get_wall_time_ns());
+    plan.sources.segments.push_back(segment.id());
+    claimed_segments_.insert(segment.id());
+    const auto* candidate = candidates_.find_candidate(segment.id());
+    if (candidate != nullptr && space.is_urgent(candidate->dead_fraction)) {
+      plan.claim.set_priority(pb::PRIORITY_REPAIR);
     }
   }
+  for (const pb::CopyRange& range : order.ranges())
+    plan.sources.byte_count += range.source().length();
+  layouts_[plan.sources.layout].pending.start_order(plan.sources.byte_count);
+  *plan.claim.mutable_copy() = std::move(order);
+  return plan;
 }
 
-void Compactor::propose_tasks() {
-  if (due_files_.empty() || std::exchange(is_proposal_pending_, true)) return;
-  pb::AddRewriteTasksRequest request;
-  while (!due_files_.empty() && request.files_size() < op::kMaxInodesPerCommand) {
-    const auto entry = due_files_.extract(due_files_.begin());
-    pb::AddRewriteTasksRequest::File& file = *request.add_files();
-    file.set_inode(entry.key());
-    file.set_start(entry.mapped().first);
-    file.set_end(entry.mapped().second);
+void Compactor::finish_order(const Sources& sources, const pb::ClaimResult& result) {
+  const TimePoint now = context_.get_time();
+  LayoutState& state = layouts_[sources.layout];
+  state.pending.finish_order(sources.byte_count, now + kReleaseDelay);
+  for (const SegmentId id : sources.segments) {
+    claimed_segments_.erase(id);
+    // A source that survives an order which should have emptied it must not be copied in a loop.
+    if (result.has_error() || !sources.is_truncated) back_off(id);
   }
-  context_.propose(op::kAddRewriteTasks, request, pb::PRIORITY_MIGRATION,
-                   [this, request](const Result<pb::Empty>& reply) {
-                     is_proposal_pending_ = false;
-                     if (reply) return propose_tasks();
-                     for (const auto& file : request.files())
-                       due_files_[file.inode()] = {0, kEndOfOffsets};
-                   });
+  failure_count_ = result.has_error() ? std::min(failure_count_ + 1, kMinReportedFailureCount) : 0;
+  last_error_ = result.error().message();
+  if (result.has_error()) {
+    state.next_order_time =
+        now + std::chrono::milliseconds(context_.generate_random() % kMaxFailurePause.count());
+  }
+}
+
+void Compactor::back_off(SegmentId id) {
+  auto* candidate = candidates_.find_candidate(id);
+  if (candidate == nullptr) return;
+  candidate->attempt_count = std::min(candidate->attempt_count + 1, kMaxBackoffExponent);
+  candidate->next_attempt_time =
+      context_.get_time() + kMinBackoff * (1 << candidate->attempt_count);
+}
+
+std::string Compactor::get_delay_reason() const {
+  if (failure_count_ < kMinReportedFailureCount || candidates_.get_ranking().empty()) return {};
+  return "cannot compact segments: " + last_error_;
 }
 
 }  // namespace exnode::meta

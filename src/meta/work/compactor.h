@@ -1,50 +1,64 @@
 #pragma once
 
-#include <absl/container/btree_map.h>
+#include <absl/container/flat_hash_set.h>
 
-#include <deque>
-
-#include "meta/layout/exnode_table.h"
-#include "meta/leader_service.h"
-#include "meta/work/order_builder.h"
+#include "meta/work/compaction_batch.h"
+#include "meta/work/compaction_candidates.h"
+#include "meta/work/pending_bytes.h"
 
 namespace exnode::meta {
 
-/// Adds rewrite tasks for the files of mostly dead segments, for fragmented files, and for the
-/// files of segments that cannot be repaired in place.
+/// Plans the orders that move the live bytes of partly dead segments, emptiest first, to new
+/// segments of the same layout. It uses no task or queue, so the state of a file or of its
+/// migration cannot keep dead bytes from being freed.
 class Compactor {
  public:
-  /// Maintains `unrepairable_segments`.
-  Compactor(LeaderContext& context, SegmentSet& unrepairable_segments)
-      : context_(context), unrepairable_segments_(unrepairable_segments) {}
+  /// What finish_order needs to know of an order.
+  struct Sources {
+    SegmentLayout layout;
+    std::vector<SegmentId> segments;
+    uint64_t byte_count = 0;
+    bool is_truncated = false;  ///< See CompactionBatch.
+  };
+  struct Plan {
+    pb::Claim claim;  ///< Its segments have read capabilities.
+    Sources sources;
+  };
 
-  /// `pending_task_count` is the length of the rewrite queues.
-  void tick(uint64_t pending_task_count);
+  /// `request_dispatch` asks for another call of plan_order, later.
+  Compactor(LeaderContext& context, std::function<void()> request_dispatch)
+      : context_(context), request_dispatch_(std::move(request_dispatch)), candidates_(context) {}
 
-  void note_sparse_segment() { has_sparse_segments_ = true; }
-  void note_fragmented_file(const ExnodeFragmented& event);
-  void note_unrepairable_segment(SegmentId id);
+  void tick() { candidates_.tick(); }
+  void note_sparse_segment() { candidates_.note_sparse_segment(); }
+
+  std::optional<Plan> plan_order();
+  /// Also ends a plan that no migrator has taken, with an empty `result`.
+  void finish_order(const Sources& sources, const pb::ClaimResult& result);
+  /// Returns why orders fail, or an empty string.
+  std::string get_delay_reason() const;
 
  private:
-  using FileRanges = absl::btree_map<InodeId, std::pair<uint64_t, uint64_t>>;
+  struct LayoutState {
+    PendingBytes pending;
+    TimePoint next_order_time;
+  };
 
-  bool can_recode_damaged_segment(const Reader& store, SegmentId id) const;
-  void start_interval();
-  void add_segment_files(const Reader& store, SegmentId id);
-  void propose_tasks();
+  /// Fills `batch_` with the first due candidate that the budget allows, and others of its layout.
+  void start_batch(const Reader& store);
+  /// Returns true if `layout` may get an order of `byte_count` bytes now.
+  bool is_within_budget(SegmentLayout layout, uint64_t byte_count);
+  Plan start_order(pb::CopyOrder order, bool is_truncated);
+  void back_off(SegmentId id);
 
   LeaderContext& context_;
-  SegmentSet& unrepairable_segments_;
-  bool has_sparse_segments_ = true;
-  SegmentId cursor_ = 0;
-  TimePoint next_interval_time_;
-  TimePoint next_defragmentation_time_;
-  /// Sparse segments wait for one interval, in which those that are being emptied anyway die.
-  std::vector<SegmentId> waiting_segments_;
-  std::deque<SegmentId> due_segments_;
-  FileRanges fragmented_files_;
-  FileRanges due_files_;
-  bool is_proposal_pending_ = false;
+  std::function<void()> request_dispatch_;
+  CompactionCandidates candidates_;
+  std::optional<CompactionBatch> batch_;
+  std::map<SegmentLayout, LayoutState> layouts_;
+  absl::flat_hash_set<SegmentId> claimed_segments_;
+  int failure_count_ = 0;  ///< Of consecutive orders.
+  std::string last_error_;
 };
 
 }  // namespace exnode::meta

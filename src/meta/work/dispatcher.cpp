@@ -27,7 +27,8 @@ Dispatcher::Dispatcher(LeaderContext& context)
       queues_(context, [this] { request_dispatch(); }),
       repairs_(context),
       rebalancing_(context),
-      compactor_(context, queues_.get_unrepairable_segments()),
+      rewriter_(context, queues_.get_unrepairable_segments()),
+      compactor_(context, [this] { request_dispatch(); }),
       gauges_(context.get_shard_id()),
       // Random, so that a claim from an earlier leader is unknown to this one.
       last_claim_id_(context.generate_random() >> 1) {}
@@ -37,7 +38,9 @@ void Dispatcher::withdraw_offers(Predicate should_withdraw) {
   offers_.remove_if([&](const Offer& offer) {
     const ActiveClaim& active = offer.active;
     if (!should_withdraw(active)) return false;
-    if (active.segment == 0) {
+    if (active.compaction) {
+      compactor_.finish_order(*active.compaction, {});
+    } else if (active.segment == 0) {
       queues_.withdraw_copy(active.queue, active.ranges, active.byte_count);
     } else {
       repairs_.release_segment(active.segment, /*has_failed=*/false);
@@ -52,7 +55,8 @@ void Dispatcher::tick() {
   expire_claims();
   std::erase_if(migrators_,
                 [&](const auto& entry) { return now - entry.second.contact_time > kClaimTimeout; });
-  compactor_.tick(queues_.count_tasks(QueueKind::kRewrite));
+  compactor_.tick();
+  rewriter_.tick(queues_.count_tasks(QueueKind::kRewrite));
   rebalancing_.tick();
   withdraw_offers([&](const ActiveClaim& active) { return active.deadline <= now; });
   // The migrators that were woken may have found work on other shards.
@@ -85,7 +89,7 @@ void Dispatcher::handle_event(const std::any& event) {
     repairs_.add_segment(damage->segment);
     request_dispatch();
   } else if (const auto* fragmentation = std::any_cast<ExnodeFragmented>(&event)) {
-    compactor_.note_fragmented_file(*fragmentation);
+    rewriter_.note_fragmented_file(*fragmentation);
   } else {
     compactor_.note_sparse_segment();
   }
@@ -167,6 +171,20 @@ std::optional<pb::Claim> Dispatcher::plan_claim(ActiveClaim& active) {
 }
 
 std::optional<pb::Claim> Dispatcher::plan_copy(ActiveClaim& active) {
+  auto claim = was_last_copy_compaction_ ? plan_task_copy(active) : plan_compaction(active);
+  if (!claim) claim = was_last_copy_compaction_ ? plan_compaction(active) : plan_task_copy(active);
+  if (claim) was_last_copy_compaction_ = active.compaction.has_value();
+  return claim;
+}
+
+std::optional<pb::Claim> Dispatcher::plan_compaction(ActiveClaim& active) {
+  auto plan = compactor_.plan_order();
+  if (!plan) return std::nullopt;
+  active.compaction = std::move(plan->sources);
+  return std::move(plan->claim);
+}
+
+std::optional<pb::Claim> Dispatcher::plan_task_copy(ActiveClaim& active) {
   auto plan = queues_.plan_copy(migrators_.size());
   if (!plan) return std::nullopt;
   active.queue = plan->order.queue();
@@ -182,7 +200,9 @@ void Dispatcher::finish_claim(const pb::ClaimResult& result) {
   const auto node = claims_.extract(result.claim());
   if (node.empty()) return;
   const ActiveClaim& active = node.mapped();
-  if (active.segment != 0) {
+  if (active.compaction) {
+    compactor_.finish_order(*active.compaction, result);
+  } else if (active.segment != 0) {
     finish_repair(active, result);
   } else {
     queues_.finish_copy(active.queue, active.ranges, active.byte_count, result);
@@ -200,7 +220,7 @@ void Dispatcher::finish_repair(const ActiveClaim& active, const pb::ClaimResult&
   // The live bytes may be intact although the fragment is not, and a new segment has a free choice
   // of depots.
   if (error.code == ErrorCode::kCorrupt || error.code == ErrorCode::kPolicyUnsatisfiable) {
-    compactor_.note_unrepairable_segment(active.segment);
+    rewriter_.note_unrepairable_segment(active.segment);
   }
 }
 
@@ -318,9 +338,11 @@ void Dispatcher::get_status(const Caller& /*caller*/, pb::Empty /*request*/,
 pb::WorkStatus Dispatcher::collect_status() const {
   pb::WorkStatus status;
   repairs_.fill_status(status);
-  const bool needs_repair = status.degraded_segments() + status.draining_segments() > 0;
+  const bool needs_repair =
+      status.degraded_segments() + status.misplaced_segments() + status.draining_segments() > 0;
   if (needs_repair) status.set_delay_reason(last_repair_error_);
   queues_.fill_status(status);
+  if (status.delay_reason().empty()) status.set_delay_reason(compactor_.get_delay_reason());
   if (status.delay_reason().empty() &&
       (needs_repair || status.pending_files() + status.staged_files() > 0)) {
     status.set_delay_reason(check_migrators());

@@ -6,6 +6,7 @@
 #include "meta/work/queue_scheduler.h"
 #include "meta/work/rebalance_planner.h"
 #include "meta/work/repair_planner.h"
+#include "meta/work/rewriter.h"
 #include "meta/work/work_gauges.h"
 
 namespace exnode::meta {
@@ -48,6 +49,7 @@ class Dispatcher : public LeaderService {
     uint64_t byte_count = 0;
     SegmentId segment = 0;  ///< For a repair.
     bool is_rebalancing = false;
+    std::optional<Compactor::Sources> compaction;
   };
   /// A claim that is planned but not taken yet. It shows that waking a migrator is useful, and
   /// several give a migrator the choice of one whose source is on its host.
@@ -73,7 +75,10 @@ class Dispatcher : public LeaderService {
   template <typename Predicate>
   void withdraw_offers(Predicate should_withdraw);
   std::optional<pb::Claim> plan_claim(ActiveClaim& active);
+  /// Alternates between compaction and the queues.
   std::optional<pb::Claim> plan_copy(ActiveClaim& active);
+  std::optional<pb::Claim> plan_task_copy(ActiveClaim& active);
+  std::optional<pb::Claim> plan_compaction(ActiveClaim& active);
   void finish_claim(const pb::ClaimResult& result);
   void finish_repair(const ActiveClaim& active, const pb::ClaimResult& result);
   void expire_claims();
@@ -88,7 +93,9 @@ class Dispatcher : public LeaderService {
   QueueScheduler queues_;
   RepairPlanner repairs_;
   RebalancePlanner rebalancing_;
+  Rewriter rewriter_;
   Compactor compactor_;
+  bool was_last_copy_compaction_ = false;
   WorkGauges gauges_;
   TimePoint next_export_time_;
   std::list<Poll> polls_;

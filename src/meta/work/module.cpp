@@ -1,6 +1,7 @@
 #include "meta/work/module.h"
 
 #include "meta/work/dispatcher.h"
+#include "meta/work/displaced_bytes.h"
 #include "meta/work/job_coordinator.h"
 #include "meta/work/job_discovery.h"
 #include "meta/work/job_scanner.h"
@@ -63,6 +64,7 @@ void register_tasks(Registry& registry) {
 void register_work(Registry& registry) {
   register_jobs(registry);
   register_tasks(registry);
+  register_displaced_bytes(registry);
 }
 
 }  // namespace exnode::meta

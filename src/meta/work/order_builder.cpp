@@ -11,8 +11,8 @@ constexpr int kReadBudget = 12000;
 constexpr size_t kMaxExtentsPerScan = 512;
 constexpr int kMaxRangeCount = 2048;
 constexpr int kMaxSourceCount = 256;
-/// An extent up to this length is not divided between orders.
-constexpr uint64_t kMaxUndividedLength = kMiB;
+/// To leave an extent undivided, an order may exceed its size by this much, and at most double it.
+constexpr uint64_t kMaxExcessLength = kMiB;
 
 /// A rewrite merges runs of at least kMinFragmentedRun adjacent extents below kSmallExtentLength.
 constexpr uint64_t kSmallExtentLength = 256 * kKiB;
@@ -42,13 +42,10 @@ OrderBuilder::Source& OrderBuilder::load_source(SegmentId id) {
 
 bool OrderBuilder::needs_copy(const pb::SegmentRecord& record) const {
   const pb::Segment& segment = record.segment();
-  const bool is_conforming = is_in_policy_layout(segment, order_.policy());
   if (kind_ == QueueKind::kStaged)
     return segment.is_staged() && segment.policy() == order_.policy();
-  if (kind_ != QueueKind::kRewrite) return !is_conforming;
-  // Other non-conforming bytes belong to another queue, which may be paused or limited.
-  const bool is_sparse = !record.is_open() && record.live_bytes() * 2 < segment.length();
-  return (is_conforming && is_sparse) || unrepairable_segments_.contains(segment.id());
+  if (kind_ != QueueKind::kRewrite) return !is_in_policy_layout(segment, order_.policy());
+  return unrepairable_segments_.contains(segment.id());
 }
 
 std::vector<bool> OrderBuilder::select_extents(const std::vector<Extent>& extents) {
@@ -79,8 +76,9 @@ uint64_t OrderBuilder::add_extent(InodeId inode, const Extent& extent) {
     return 0;
   }
   const uint64_t free_bytes = max_bytes_ - byte_count_;
-  const uint64_t length =
-      extent.length <= free_bytes + kMaxUndividedLength ? extent.length : free_bytes;
+  const uint64_t length = extent.length <= free_bytes + std::min(kMaxExcessLength, max_bytes_)
+                              ? extent.length
+                              : free_bytes;
   pb::CopyRange& range = *order_.add_ranges();
   range.set_inode(inode);
   pb::Extent& source_extent = *range.mutable_source();

@@ -8,13 +8,12 @@ namespace exnode::meta {
 namespace {
 
 /// A backlog is divided into about kOrdersPerBacklog orders, so that even one file occupies every
-/// migrator. A long backlog yields fragments of kMaxFragmentBytes.
+/// migrator. A long backlog yields segments of the maximum length.
 constexpr uint64_t kOrdersPerBacklog = 32;
 constexpr uint64_t kMinOrderBytes = 16 * kMiB;
 /// Orders above this size are divided further, which evens out the load on the depots.
 constexpr uint64_t kLargeOrderBytes = 64 * kMiB;
 constexpr uint64_t kLargeOrdersPerBacklog = 256;
-constexpr uint64_t kMaxFragmentBytes = 64 * kMiB;
 /// Orders shrink so that the rest of a job, and the space budget, each make this many for each
 /// migrator. Otherwise a few workers would hold large orders while the others are idle.
 constexpr uint64_t kMinOrdersPerMigrator = 8;
@@ -102,7 +101,7 @@ uint64_t QueueScheduler::get_order_size(const Queue& queue, const pb::Policy& po
   const uint64_t fair_size = available_bytes * get_busy_shard_count(queue) /
                              (kMinOrdersPerMigrator * std::max<size_t>(migrator_count, 1));
   size = std::min({size, std::max(fair_size, kMinOrderBytes),
-                   policy.data_count() * kMaxFragmentBytes, space_limit});
+                   get_max_segment_length(policy, *context_.get_cluster()), space_limit});
   if (const double limit = get_bandwidth_limit(queue); limit > 0) {
     size = static_cast<uint64_t>(std::min(static_cast<double>(size), limit * kLimitedOrderSeconds));
   }
@@ -144,11 +143,16 @@ std::optional<QueuePlanner::Plan> QueueScheduler::plan_copy(size_t migrator_coun
 
 void QueueScheduler::prepare_order(pb::CopyOrder& order) const {
   const auto cluster = context_.get_cluster();
-  const std::string& target_tier = cluster->find_policy(order.policy())->tier();
+  const pb::Policy& policy = *cluster->find_policy(order.policy());
   order.set_is_reclaiming_space(true);
   for (pb::Segment& segment : *order.mutable_segments()) {
     const pb::DepotInfo* depot = cluster->find_depot(segment.fragments(0).depot());
-    if (depot == nullptr || depot->tier() != target_tier) order.set_is_reclaiming_space(false);
+    const bool is_shrinking =
+        depot != nullptr && depot->tier() == policy.tier() &&
+        policy.parity_count() * segment.data_count() < segment.parity_count() * policy.data_count();
+    if (!is_shrinking && !shared_.unrepairable_segments.contains(segment.id())) {
+      order.set_is_reclaiming_space(false);
+    }
     attach_capabilities(segment, CapabilityRight::kRead, *cluster, context_.get_wall_time_ns());
   }
 }

@@ -34,17 +34,13 @@ uint64_t get_shard_share(const pb::Policy& policy, const ClusterView& cluster,
 }  // namespace
 
 uint64_t SpaceBudget::get_order_limit(const pb::Policy& policy) {
-  Tier& tier = tiers_[policy.tier()];
-  for (auto& orders = tier.finished_orders;
-       !orders.empty() && orders.front().first <= context_.get_time(); orders.pop_front()) {
-    tier.pending_bytes -= orders.front().second;
-  }
+  const uint64_t pending_bytes = tiers_[policy.tier()].count_bytes(context_.get_time());
   const auto cluster = context_.get_cluster();
   uint64_t limit = get_shard_share(policy, *cluster, SpaceClass::kMigration);
-  limit -= std::min(limit, tier.pending_bytes);
+  limit -= std::min(limit, pending_bytes);
   const uint64_t stripe_size = uint64_t{policy.data_count()} * policy.cell_size();
-  if (tier.pending_bytes > 0 && limit < get_stored_bytes(policy, stripe_size)) return 0;
-  if (tier.pending_bytes == 0) {
+  if (pending_bytes > 0 && limit < get_stored_bytes(policy, stripe_size)) return 0;
+  if (pending_bytes == 0) {
     // One order is always tried: its reservation either fails with the cause or reclaims space.
     limit = std::max(limit,
                      get_shard_share(policy, *cluster, SpaceClass::kRecovery) / kRecoveryDivisor);
@@ -58,12 +54,12 @@ uint64_t SpaceBudget::get_total_limit(const pb::Policy& policy) const {
 }
 
 void SpaceBudget::start_order(const pb::Policy& policy, uint64_t byte_count) {
-  tiers_[policy.tier()].pending_bytes += get_stored_bytes(policy, byte_count);
+  tiers_[policy.tier()].start_order(get_stored_bytes(policy, byte_count));
 }
 
 void SpaceBudget::finish_order(const pb::Policy& policy, uint64_t byte_count) {
-  tiers_[policy.tier()].finished_orders.emplace_back(context_.get_time() + kMapDelay,
-                                                     get_stored_bytes(policy, byte_count));
+  tiers_[policy.tier()].finish_order(get_stored_bytes(policy, byte_count),
+                                     context_.get_time() + kMapDelay);
 }
 
 }  // namespace exnode::meta

@@ -1,9 +1,9 @@
 #pragma once
 
-#include <deque>
 #include <map>
 
 #include "meta/leader_service.h"
+#include "meta/work/pending_bytes.h"
 
 namespace exnode::meta {
 
@@ -22,13 +22,8 @@ class SpaceBudget {
   void finish_order(const pb::Policy& policy, uint64_t byte_count);
 
  private:
-  struct Tier {
-    uint64_t pending_bytes = 0;  ///< Stored bytes of active and recently finished orders.
-    std::deque<std::pair<TimePoint, uint64_t>> finished_orders;  ///< With their expiry.
-  };
-
   LeaderContext& context_;
-  std::map<std::string, Tier> tiers_;
+  std::map<std::string, PendingBytes> tiers_;  ///< In stored bytes.
 };
 
 }  // namespace exnode::meta

@@ -2,6 +2,7 @@
 
 #include "meta/layout/swap.h"
 #include "meta/namespace/inode_table.h"
+#include "meta/work/displaced_bytes.h"
 
 namespace exnode::meta {
 
@@ -83,12 +84,14 @@ Result<pb::InodeBatch> complete_tasks(CommandContext& context,
   QueueEditor editor(context);
   pb::WorkQueue* queue = editor.edit_queue(request.queue());
   if (queue == nullptr) return changed;
+  std::vector<std::pair<InodeId, uint64_t>> erased_generations;
   for (int index = 0; index < request.inodes_size(); ++index) {
     const Key key = make_work_key(WorkTable::kTasks, {request.queue(), request.inodes(index)});
     auto task = context.store.load<pb::Task>(key);
     if (!task) continue;
     if (task->generation() == request.generations(index)) {
       context.store.erase(key);
+      erased_generations.emplace_back(request.inodes(index), task->generation());
       queue->set_task_count(queue->task_count() - 1);
       queue->set_task_bytes(queue->task_bytes() - task->counted_bytes());
     } else {
@@ -97,6 +100,7 @@ Result<pb::InodeBatch> complete_tasks(CommandContext& context,
       changed.add_inodes(request.inodes(index));
     }
   }
+  update_abandoned_files(context, *queue, erased_generations);
   editor.flush();
   return changed;
 }

@@ -1,0 +1,29 @@
+#pragma once
+
+#include <optional>
+#include <string_view>
+
+#include "exnode/space.h"
+
+namespace exnode {
+
+/// The raw bytes of a tier. A local file system that several depots share counts once.
+struct TierCapacity {
+  /// These two cover the depots whose fragments count, so also those that are down or draining.
+  uint64_t capacity_bytes = 0;
+  uint64_t used_bytes = 0;
+  uint64_t free_bytes = 0;       ///< On the depots that accept fragments.
+  uint64_t available_bytes = 0;  ///< The part of `free_bytes` that is not reserved from users.
+};
+
+TierCapacity get_tier_capacity(const ClusterView& cluster, std::string_view tier);
+
+/// Returns the logical bytes that still fit in the policy's own layout under its host and room
+/// rules, which is 0 if it cannot be placed. Without `space_class`, the reserve counts as free.
+uint64_t get_placeable_bytes(const pb::Policy& policy, const ClusterView& cluster,
+                             std::optional<SpaceClass> space_class);
+
+/// Returns the logical bytes that occupy `raw_bytes` in the policy's own layout.
+uint64_t get_logical_bytes(const pb::Policy& policy, uint64_t raw_bytes);
+
+}  // namespace exnode

@@ -1,0 +1,89 @@
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include <map>
+
+#include "meta/layout/segment_table.h"
+#include "meta/leader_service.h"
+
+namespace exnode::meta {
+
+/// What a compaction preserves of a segment.
+struct SegmentLayout {
+  PolicyId policy = 0;
+  bool is_staged = false;
+
+  auto operator<=>(const SegmentLayout&) const = default;
+};
+
+/// The space for new segments of one layout.
+struct LayoutSpace {
+  uint64_t placeable_bytes = 0;  ///< The logical bytes that compaction could write now.
+  uint64_t max_segment_length = 0;
+  double free_fraction = 1;  ///< Of the tier, without the space that migration must leave.
+
+  /// Returns the dead fraction above which a segment is worth its copy.
+  double get_min_dead_fraction() const;
+  /// Returns true if that includes segments that are at least half live.
+  bool is_scarce() const;
+  /// Returns true if the compaction of a segment with `dead_fraction` must precede migration.
+  bool is_urgent(double dead_fraction) const;
+};
+
+/// Finds the closed segments that are worth compacting, and ranks them. It scans the index of
+/// sparse segments, and all segments while space is scarce.
+class CompactionCandidates {
+ public:
+  struct Candidate {
+    SegmentLayout layout;
+    uint64_t live_bytes = 0;
+    double dead_fraction = 0;
+    uint64_t scan_number = 0;  ///< Of the last scan that found it.
+    TimePoint discovery_time;
+    TimePoint change_time;  ///< Of `live_bytes`.
+    TimePoint next_attempt_time;
+    int attempt_count = 0;
+    bool has_unmigrated_bytes = false;  ///< They await migration or coding.
+  };
+
+  explicit CompactionCandidates(LeaderContext& context) : context_(context) {}
+
+  /// Takes a bounded step of the scan, if one is due.
+  void tick();
+  void note_sparse_segment() { has_sparse_segments_ = true; }
+
+  /// Returns the candidates, emptiest first. Only tick adds or removes any.
+  const std::vector<SegmentId>& get_ranking() const { return ranking_; }
+  /// Returns null if `id` is no candidate.
+  Candidate* find_candidate(SegmentId id);
+  /// Returns false while the segment backs off, or may be emptied without a compaction.
+  bool is_due(const Candidate& candidate);
+  LayoutSpace get_space(SegmentLayout layout);
+
+ private:
+  struct Scan {
+    bool is_exhaustive = false;
+    TimePoint start_time;
+    SegmentId cursor = 0;
+    bool has_overflowed = false;
+  };
+
+  bool is_any_space_scarce();
+  /// Returns true if the scan has reached its end.
+  bool continue_scan();
+  void visit_segment(const pb::SegmentRecord& record);
+  void rank_candidates();
+
+  LeaderContext& context_;
+  std::shared_ptr<const ClusterView> cluster_;  ///< The source of `spaces_`.
+  std::map<SegmentLayout, LayoutSpace> spaces_;
+  absl::flat_hash_map<SegmentId, Candidate> candidates_;
+  std::vector<SegmentId> ranking_;
+  bool has_sparse_segments_ = true;
+  std::optional<Scan> scan_;
+  uint64_t scan_number_ = 0;
+  TimePoint next_scan_time_;
+};
+
+}  // namespace exnode::meta
