@@ -16,6 +16,8 @@ foreach(directory ${test_directories})
   set_tests_properties(${name} PROPERTIES TIMEOUT 600 ENVIRONMENT "RC_PARAMS=seed=1")
 endforeach()
 
+# The data path is tested against the real shard state machine.
+target_link_libraries(client_data_test PRIVATE exnode_meta)
 # These run both sides of lease renewal.
 target_link_libraries(meta_layout_test PRIVATE exnode_depot)
 target_link_libraries(meta_simulation_test PRIVATE exnode_depot)

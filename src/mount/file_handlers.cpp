@@ -14,6 +14,8 @@
 namespace exnode::mount {
 namespace {
 
+using client::FlushCause;
+
 constexpr int kMaxCreateAttempts = 64;
 constexpr size_t kCopyChunkSize = 4 * kMiB;
 constexpr size_t kMaxCopySize = 256 * kMiB;
@@ -36,6 +38,7 @@ Result<pb::Inode> open_handle(Request& request, InodeId inode, fuse_file_info& i
   pb::Inode record = TRY(mount.open_inodes.acquire(inode, stop_token));
   absl::Cleanup release_inode = [&] { mount.open_inodes.release(inode); };
   auto contents = TRY(mount.file_io->open(record));
+  if (contents->was_opened_after_loss()) mount.pages.mark_outdated(inode);
   std::move(release_inode).Cancel();
   std::move(close_file).Cancel();
 
@@ -151,9 +154,10 @@ Status prepare_write(Request& request, InodeId inode) {
   return clear_privileges(request, TRY(names.lease_inode(inode, request.get_stop_token())));
 }
 
-Status flush_file(Request& request, const OpenFile& file) {
+Status flush_file(Request& request, const OpenFile& file, FlushCause cause = FlushCause::kSync) {
   request.mount.kernel_inodes.finish_writes(file.identity.inode);
-  Status status = file.contents->flush(request.get_stop_token());
+  Status status = file.contents->flush(request.get_stop_token(),
+                                       {cause, [&request] { return request.is_caller_exiting(); }});
   // The pages may hold bytes that were lost.
   if (!status) request.mount.pages.mark_outdated(file.identity.inode);
   return status;
@@ -178,7 +182,7 @@ Status handle_write(Request& request, fuse_ino_t inode, const char* data, size_t
   MountState& mount = request.mount;
   const std::stop_token stop_token = request.get_stop_token();
   if (info->writepage) {
-    TRY(get_handle<OpenFile>(info).contents->write(offset, {data, size}, stop_token));
+    TRY(get_handle<OpenFile>(info).contents->write_mapped(offset, {data, size}, stop_token));
   } else if (Status status = write_directly(request, inode, {data, size}, offset, *info); !status) {
     // After a failed asynchronous write, the kernel truncates the file to the size that it holds,
     // which no lease covers for an appender.
@@ -199,7 +203,7 @@ Status handle_fsync(Request& request, fuse_ino_t inode, int /*is_data_only*/,
 
 Status handle_flush(Request& request, fuse_ino_t /*inode*/, fuse_file_info* info) {
   const auto& file = get_handle<OpenFile>(info);
-  Status status = file.access.can_write ? flush_file(request, file) : Status();
+  Status status = file.access.can_write ? flush_file(request, file, FlushCause::kClose) : Status();
   TRY(request.mount.locks.release_owner(file.identity, info->lock_owner, request.get_stop_token()));
   return status;
 }
@@ -208,7 +212,9 @@ Status handle_release(Request& request, fuse_ino_t inode, fuse_file_info* info) 
   const auto& file = get_handle<OpenFile>(info);
   Status status = request.mount.locks.release_handle(file.identity, request.get_stop_token());
   // A mapping outlives close, so its pages arrive after the last FLUSH. No caller sees an error.
-  if (const Status saved = file.access.can_write ? flush_file(request, file) : Status(); !saved) {
+  if (const Status saved =
+          file.access.can_write ? flush_file(request, file, FlushCause::kImplicit) : Status();
+      !saved) {
     spdlog::warn("cannot save inode {} on its last close: {}", inode, saved.error());
   }
   close_handle(request.mount, *info);

@@ -4,6 +4,7 @@
 
 #include <csignal>
 #include <fstream>
+#include <sstream>
 
 #include "client/restrictions.h"
 #include "common/text.h"
@@ -92,6 +93,23 @@ std::vector<gid_t> Request::get_supplementary_groups() const {
 
 bool Request::is_in_group(gid_t group) const {
   return group == caller.gid || std::ranges::count(get_supplementary_groups(), group) > 0;
+}
+
+bool Request::is_caller_exiting() const {
+  constexpr uint64_t kExitingFlag = 0x4;  // PF_EXITING in the kernel's include/linux/sched.h.
+  constexpr int kFieldsBeforeFlags = 6;   // After the command name; see proc(5).
+  std::string text;
+  std::getline(std::ifstream(fmt::format("/proc/{}/stat", caller.pid)), text, '\0');
+  std::istringstream fields(text.substr(text.rfind(')') + 1));
+  for (int index = 0; index < kFieldsBeforeFlags; ++index) fields >> text;
+  uint64_t flags = 0;
+  fields >> flags;
+  return (flags & kExitingFlag) != 0;
+}
+
+bool Request::shares_process_with(pid_t thread) const {
+  return thread == caller.pid ||
+         access(fmt::format("/proc/{}/task/{}", caller.pid, thread).c_str(), F_OK) == 0;
 }
 
 fuse_req_t Request::prepare_reply() {

@@ -9,6 +9,7 @@
 #include <thread>
 #include <vector>
 
+#include "client/file/file_io.h"
 #include "common/clock.h"
 #include "common/file.h"
 
@@ -19,7 +20,8 @@ namespace exnode::mount {
 /// which saves a wake-up per request (journal/kernel-caching.md).
 class WorkerPool {
  public:
-  static constexpr size_t kMaxThreadCount = 4096;
+  /// Calls that wait for write-back take no thread that other requests need.
+  static constexpr size_t kMaxThreadCount = 4096 + client::kMaxWriteWaiterCount;
 
   /// `on_disconnect` runs once, on a worker, if the kernel ends the session.
   WorkerPool(fuse_session* session, std::function<void()> on_disconnect);

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "client/file/segment_uploader.h"
 #include "client/operations/layout.h"
 
 namespace exnode::client {

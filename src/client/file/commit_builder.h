@@ -1,9 +1,9 @@
 #pragma once
 
-#include <absl/container/flat_hash_map.h>
+#include <absl/container/btree_map.h>
 
 #include "client/file/layout_cache.h"
-#include "client/file/segment_uploader.h"
+#include "client/file/upload.h"
 #include "client/file/write_batch.h"
 #include "proto/layout.pb.h"
 
@@ -24,7 +24,7 @@ class CommitBuilder {
   int64_t mtime_ns_ = 0;
   uint64_t byte_count_ = 0;
   ExtentMap extents_;
-  absl::flat_hash_map<SegmentId, UploadPart> longest_parts_;
+  absl::btree_map<SegmentId, UploadPart> longest_parts_;
 };
 
 }  // namespace exnode::client

@@ -16,7 +16,8 @@ class OpenFile final : public FileHandle {
  public:
   OpenFile(FileContext& context, std::shared_ptr<FileWriter> writer, ReadAheadRegistry& streams)
       : writer_(std::move(writer)),
-        initial_loss_count_(writer_->get_loss_count()),
+        unreported_losses_(context.unreported_losses),
+        initial_loss_count_(writer_->get_losses().get_count()),
         reader_(context, *writer_, streams) {}
   ~OpenFile() override {
     if (has_written_) writer_->start_write_back(true);
@@ -24,7 +25,9 @@ class OpenFile final : public FileHandle {
 
   Result<BufferList> read(uint64_t offset, size_t length, std::stop_token stop_token,
                           const ReadOptions& options) override {
-    return reader_.read(offset, length, stop_token, options);
+    BufferList bytes = TRY(reader_.read(offset, length, stop_token, options));
+    TRY(check_read({offset, offset + length}));
+    return bytes;
   }
   Status write(uint64_t offset, std::string_view bytes, std::stop_token stop_token) override {
     return write_bytes(offset, bytes, stop_token);
@@ -32,25 +35,63 @@ class OpenFile final : public FileHandle {
   Status append(std::string_view bytes, std::stop_token stop_token) override {
     return write_bytes(std::nullopt, bytes, stop_token);
   }
-  Status flush(std::stop_token stop_token) override {
-    TRY(writer_->drain_writes(stop_token));
-    return writer_->check_losses(initial_loss_count_);
+  Status write_mapped(uint64_t offset, std::string_view bytes,
+                      std::stop_token stop_token) override {
+    has_written_.store(true, std::memory_order_relaxed);
+    return writer_->write(offset, bytes, stop_token);
   }
+  Status flush(std::stop_token stop_token, const FlushOptions& options) override {
+    if (options.cause != FlushCause::kImplicit && writer_->has_dirty_bytes()) {
+      TRY(writer_->check_waiter_limit());
+    }
+    TRY(writer_->drain_writes(stop_token));
+    Status status = writer_->get_losses().check_file(initial_loss_count_);
+    if (options.cause == FlushCause::kImplicit) return status;
+    Status earlier_status = take_unreported_loss(options);
+    return status ? earlier_status : status;
+  }
+  bool was_opened_after_loss() const override { return initial_loss_count_ > 0; }
   Result<uint64_t> seek(uint64_t offset, int whence, std::stop_token stop_token) override {
-    return reader_.seek(offset, whence, stop_token);
+    Result<uint64_t> result = reader_.seek(offset, whence, stop_token);
+    TRY(check_read({offset, kEndOfOffsets}));
+    return result;
   }
 
  private:
   Status write_bytes(std::optional<uint64_t> offset, std::string_view bytes,
                      const std::stop_token& stop_token) {
-    TRY(writer_->check_losses(initial_loss_count_));
+    TRY(writer_->get_losses().check_file(initial_loss_count_));
+    TRY(writer_->check_waiter_limit());
     has_written_.store(true, std::memory_order_relaxed);
     return writer_->write(offset, bytes, stop_token);
   }
 
+  /// Must follow the read, during which the bytes may have been lost.
+  Status check_read(FileRange range) {
+    return writer_->get_losses().check_range(initial_loss_count_, range, has_written_);
+  }
+
+  Status take_unreported_loss(const FlushOptions& options) {
+    const InodeId inode = writer_->get_inode();
+    const std::lock_guard lock(mutex_);
+    if (Status status = unreported_losses_.check_file(inode); !status) {
+      if (options.cause == FlushCause::kClose && options.is_result_ignored &&
+          options.is_result_ignored()) {
+        return status;
+      }
+      unreported_losses_.remove_file(inode);
+      next_sync_status_ = std::move(status);
+    }
+    return options.cause == FlushCause::kSync ? std::exchange(next_sync_status_, {})
+                                              : next_sync_status_;
+  }
+
   const std::shared_ptr<FileWriter> writer_;
+  UnreportedLosses& unreported_losses_;
   const uint64_t initial_loss_count_;
   std::atomic<bool> has_written_ = false;
+  std::mutex mutex_;
+  Status next_sync_status_;  ///< A loss that only a close has reported.
   FileReader reader_;
 };
 
@@ -63,12 +104,12 @@ class FileTable final : public FileIo {
         timer_(runtime.start_periodic_timer(kMaintenanceInterval, [this] { run_maintenance(); })) {}
 
   ~FileTable() override {
-    timer_.cancel();
     context_.scheduler.start_write_back(true);
-    if (!context_.budget.wait_for_usage(0, context_.outage_timeout, {})) {
+    if (!context_.dirty_memory.wait_until_unused(context_.outage_timeout)) {
       spdlog::error("discarding {} bytes of dirty memory at shutdown",
-                    context_.budget.get_used_bytes());
+                    context_.dirty_memory.get_total_usage());
     }
+    timer_.cancel();  // Only now, since it starts the retries.
     context_.scheduler.stop();
     std::unique_lock lock(mutex_);
     writer_destroyed_.wait(lock, [&] { return writer_count_ == 0; });
@@ -89,10 +130,10 @@ class FileTable final : public FileIo {
                      std::stop_token stop_token) override {
     const auto writer = find_writer(inode);
     if (!writer) return {};
-    const uint64_t loss_count = writer->get_loss_count();
+    const uint64_t loss_count = writer->get_losses().get_count();
     if (mtime_ns) writer->close_with_mtime(*mtime_ns);
     TRY(writer->drain_writes(stop_token));
-    return writer->check_losses(loss_count);
+    return writer->get_losses().check_file(loss_count);
   }
 
   void overlay_attributes(pb::Inode& inode) override {
@@ -124,7 +165,7 @@ class FileTable final : public FileIo {
     std::weak_ptr<FileWriter>& entry = writers_[inode];
     existing = entry.lock();
     if (existing && existing->get_session() == session) return existing;
-    std::shared_ptr<FileWriter> writer(new FileWriter(context_, inode, session),
+    std::shared_ptr<FileWriter> writer(new FileWriter(context_, inode, session, existing),
                                        [this](FileWriter* unused) { destroy_writer(unused); });
     ++writer_count_;
     entry = writer;
@@ -144,7 +185,7 @@ class FileTable final : public FileIo {
   void run_maintenance() {
     static auto& dirty_gauge =
         get_gauge("exnode_client_dirty_bytes", "Memory that uncommitted writes occupy.");
-    dirty_gauge.Set(static_cast<double>(context_.budget.get_used_bytes()));
+    dirty_gauge.Set(static_cast<double>(context_.dirty_memory.get_total_usage()));
     context_.scheduler.start_write_back(false);
     context_.uploader.close_idle_segments();
     streams_.release_idle_streams();

@@ -1,11 +1,12 @@
 #pragma once
 
 #include "client/data/depot_pool.h"
-#include "client/file/dirty_budget.h"
+#include "client/file/fair_share.h"
 #include "client/file/file_io.h"
 #include "client/file/layout_cache.h"
 #include "client/file/segment_cache.h"
 #include "client/file/segment_uploader.h"
+#include "client/file/write_back.h"
 #include "client/file/write_back_scheduler.h"
 
 namespace exnode::client {
@@ -20,9 +21,10 @@ struct FileContext {
         inodes(inode_source),
         outage_timeout(config.write_timeout),
         depots(meta, runtime, credentials, config.encrypt_remote_data),
-        uploader(meta, depots, runtime, config.write_timeout),
+        uploader(meta, depots, runtime),
         segments(config.read_cache_bytes),
-        budget(config.dirty_limit_bytes) {}
+        write_back{UploadTimeouts(config.write_timeout), [this] { return meta.get_cluster(); }},
+        dirty_memory(config.dirty_limit_bytes) {}
 
   /// Calls an operation whose reply has an inode record, and offers that record to `inodes`.
   template <typename Request, typename Reply>
@@ -44,7 +46,10 @@ struct FileContext {
   SegmentUploader uploader;
   LayoutCache layouts{kLayoutCacheBytes};
   SegmentCache segments;
-  DirtyBudget budget;
+  WriteBack::Environment write_back;
+  UnreportedLosses unreported_losses;
+  FairShare dirty_memory;
+  FairShare waiting_threads{kMaxWriteWaiterCount};
   WriteBackScheduler scheduler;
 };
 

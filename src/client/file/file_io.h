@@ -38,8 +38,26 @@ struct ReadOptions {
   CommitWaitObserver observer;
 };
 
-/// One open file description. It is bound to the session that was current when it was opened, and a
-/// lost write fails its every later flush.
+/// The threads that may wait for write-back in FileHandle's write, append and flush. Past its share
+/// of them, a policy or an owner gets EAGAIN.
+inline constexpr size_t kMaxWriteWaiterCount = 6144;
+
+/// Decides whether a failed flush counts as having told an application of a lost write.
+enum class FlushCause : uint8_t {
+  kSync,      ///< fsync, or a synchronous write.
+  kClose,     ///< Counts, but the handle's next kSync fails too: dup2 and exec ignore the result.
+  kImplicit,  ///< Does not count, ignores losses older than the handle, and never gives EAGAIN.
+};
+
+struct FlushOptions {
+  FlushCause cause = FlushCause::kSync;
+  /// If this returns true, a kClose does not count. Called only if there is a loss to report.
+  std::function<bool()> is_result_ignored;
+};
+
+/// One open file description. It is bound to the session that was current when it was opened. If
+/// the file loses a write while the handle is open, every later write and flush fails, as does a
+/// read of the lost range. An earlier loss of which no application was told fails one flush.
 class FileHandle {
  public:
   virtual ~FileHandle() = default;
@@ -55,8 +73,15 @@ class FileHandle {
   virtual Status write(uint64_t offset, std::string_view bytes, std::stop_token stop_token) = 0;
   /// As write; the bytes land contiguously at the end of the file, atomically across clients.
   virtual Status append(std::string_view bytes, std::stop_token stop_token) = 0;
+  /// As write, for a page of a mapping. The kernel sends it through any handle and has no caller to
+  /// tell of a refusal, so neither an earlier loss nor kMaxWriteWaiterCount refuses it.
+  virtual Status write_mapped(uint64_t offset, std::string_view bytes,
+                              std::stop_token stop_token) = 0;
   /// Returns once this client's earlier writes to the file are saved (P1).
-  virtual Status flush(std::stop_token stop_token) = 0;
+  virtual Status flush(std::stop_token stop_token, const FlushOptions& options) = 0;
+  Status flush(std::stop_token stop_token) { return flush(std::move(stop_token), {}); }
+  /// Returns true if a handle that was open before this one may have cached bytes that were lost.
+  virtual bool was_opened_after_loss() const = 0;
   /// `whence` is SEEK_DATA or SEEK_HOLE.
   virtual Result<uint64_t> seek(uint64_t offset, int whence, std::stop_token stop_token) = 0;
 };
@@ -73,7 +98,8 @@ class FileIo {
   virtual Result<pb::Inode> resize(const pb::ResizeRequest& request,
                                    std::stop_token stop_token) = 0;
   /// Saves the dirty bytes of `inode`, such as before its times are set or a lock is released. If
-  /// the caller is about to set `mtime_ns`, their commit may already do so.
+  /// the caller is about to set `mtime_ns`, their commit may already do so. Fails for losses
+  /// during the call, which the next fsync or close reports again.
   virtual Status flush_inode(InodeId inode, std::optional<int64_t> mtime_ns,
                              std::stop_token stop_token) = 0;
   /// Updates `inode` with this client's uncommitted writes (size, times, mapped_bytes) and with any

@@ -2,30 +2,22 @@
 
 #include "client/data/buffer_queue.h"
 #include "exnode/placement.h"
+#include "exnode/space.h"
 
 namespace exnode::client {
 namespace {
 
 /// Uploads of this size would delay the syncs of small files in a shared segment.
 constexpr uint64_t kMinUnsharedLength = 4 * kMiB;
-constexpr uint64_t kMaxFragmentLength = 64 * kMiB;
 // An open segment keeps the space of deleted bytes, and its capabilities expire.
 constexpr Duration kMaxIdleTime = 3s;
 constexpr Duration kMaxSegmentAge = 60s;
 constexpr Duration kClusterRefreshTimeout = 5s;
-/// A full tier rarely recovers within seconds, so kNoSpace gets this fraction of the timeout.
-constexpr int kNoSpaceTimeoutDivisor = 4;
-/// An overloaded cluster still stores bytes, so kBusy gets this multiple of the timeout.
-constexpr int kOverloadTimeoutFactor = 15;
 
 }  // namespace
 
-SegmentUploader::SegmentUploader(MetaClient& meta, DepotPool& depots, rpc::Runtime& runtime,
-                                 Duration write_timeout)
-    : meta_(meta),
-      depots_(depots),
-      write_timeout_(write_timeout),
-      reservations_(meta, depots, runtime) {}
+SegmentUploader::SegmentUploader(MetaClient& meta, DepotPool& depots, rpc::Runtime& runtime)
+    : meta_(meta), depots_(depots), reservations_(meta, depots, runtime) {}
 
 Result<pb::Policy> SegmentUploader::get_placeable_policy(PolicyId policy_id) {
   auto cluster = meta_.get_cluster();
@@ -40,10 +32,9 @@ Result<pb::Policy> SegmentUploader::get_placeable_policy(PolicyId policy_id) {
   return *policy;
 }
 
-Result<Upload> SegmentUploader::start_upload(StreamId stream, PolicyId policy_id,
-                                             const ByteMap& bytes,
+Result<Upload> SegmentUploader::start_upload(StreamId stream, Account account, const ByteMap& bytes,
                                              const std::stop_token& stop_token) {
-  const pb::Policy policy = TRY(get_placeable_policy(policy_id));
+  const pb::Policy policy = TRY(get_placeable_policy(account.policy));
   const SegmentGeometry geometry{policy.data_count(), policy.parity_count(), policy.cell_size()};
   const uint64_t staged_length =
       geometry.is_mirror() ? 0 : bytes.get_byte_count() % geometry.get_stripe_size();
@@ -52,21 +43,26 @@ Result<Upload> SegmentUploader::start_upload(StreamId stream, PolicyId policy_id
 
   Upload upload;
   for (const bool is_staged : {false, true}) {
-    const uint64_t length = is_staged ? staged_length : queue.get_size() - staged_length;
-    if (length == 0) continue;
+    uint64_t length = is_staged ? staged_length : queue.get_size() - staged_length;
     const SlotKey key{is_staged ? kSharedOwner : stream,
-                      {get_shard(stream.inode), policy_id, is_staged}};
-    auto segment = TRY(get_segment(key, length, stop_token));
-    const uint64_t offset = TRY(segment->writer.append(queue.take_bytes(length), stop_token));
-    TRY(segment->writer.start_sync(stop_token));
-    upload.push_back({std::move(segment), offset, length});
+                      {get_shard(stream.inode), account.policy, is_staged}};
+    // Coded and staged bytes get half of kMaxUploadParts each.
+    const uint64_t unit = is_staged || geometry.is_mirror() ? 1 : geometry.get_stripe_size();
+    const uint64_t min_length = (length / unit / (kMaxUploadParts / 2) + 1) * unit;
+    while (length > 0) {
+      UploadPart part =
+          TRY(claim_part(key, policy, account, std::min(min_length, length), length, stop_token));
+      part.segment_offset =
+          TRY(part.segment->writer.append(queue.take_bytes(part.length), stop_token));
+      TRY(part.segment->writer.start_sync(stop_token));
+      length -= part.length;
+      upload.push_back(std::move(part));
+    }
   }
-  const std::lock_guard lock(mutex_);
-  outages_.erase(policy_id);
   return upload;
 }
 
-Status SegmentUploader::wait_for_upload(Upload& upload, const std::stop_token& stop_token) {
+Result<Upload> SegmentUploader::wait_for_upload(Upload upload, const std::stop_token& stop_token) {
   for (UploadPart& part : upload) {
     auto progress =
         part.segment->writer.wait_for_sync(part.segment_offset + part.length, stop_token);
@@ -75,7 +71,7 @@ Status SegmentUploader::wait_for_upload(Upload& upload, const std::stop_token& s
     }
     part.progress = TRY(std::move(progress));
   }
-  return {};
+  return upload;
 }
 
 void SegmentUploader::abandon_segments(const Upload& upload) {
@@ -89,16 +85,20 @@ void SegmentUploader::abandon_segments(const Upload& upload) {
 bool SegmentUploader::is_usable(const OpenSegment& segment) const {
   const pb::Segment& record = segment.writer.get_segment();
   const Duration max_age = std::min(kMaxSegmentAge, meta_.get_cluster()->get_lease_period() / 2);
-  return segment.writer.get_length() < kMaxFragmentLength * record.data_count() &&
-         Clock::now() - segment.creation_time < max_age && !segment.is_abandoned &&
+  return Clock::now() - segment.creation_time < max_age && !segment.is_abandoned &&
          !segment.writer.has_failed() && !segment.reservation->is_closed() &&
          !depots_.should_avoid(record);
 }
 
-Result<std::shared_ptr<OpenSegment>> SegmentUploader::get_segment(
-    SlotKey key, uint64_t length, const std::stop_token& stop_token) {
+Result<UploadPart> SegmentUploader::claim_part(SlotKey key, const pb::Policy& policy,
+                                               Account account, uint64_t min_length,
+                                               uint64_t max_length,
+                                               const std::stop_token& stop_token) {
   std::unique_lock lock(mutex_);
-  if (length < kMinUnsharedLength && !slots_.contains(key)) key.first = kSharedOwner;
+  if (!slots_.contains(key) &&
+      (max_length < kMinUnsharedLength || !unshared_segments_.has_capacity(account))) {
+    key.first = kSharedOwner;
+  }
   const auto is_settled = [&] {
     const auto slot = slots_.find(key);
     return slot == slots_.end() || slot->second.segment != nullptr;
@@ -107,10 +107,14 @@ Result<std::shared_ptr<OpenSegment>> SegmentUploader::get_segment(
     return make_error(ErrorCode::kCancelled, "write cancelled");
   }
   Slot& slot = slots_[key];
-  if (!slot.segment || !is_usable(*slot.segment)) {
+  if (key.first != kSharedOwner && !slot.charge)
+    slot.charge.emplace(unshared_segments_, account, 1);
+  if (!slot.segment || slot.remaining_length < min_length || !is_usable(*slot.segment)) {
     slot.segment = nullptr;
     lock.unlock();
     auto reservation = reservations_.acquire(key.second, stop_token);
+    const uint64_t segment_length =
+        get_max_segment_length(policy, *meta_.get_cluster(), key.second.is_staged);
     lock.lock();
     segment_opened_.notify_all();
     if (!reservation) {
@@ -120,26 +124,12 @@ Result<std::shared_ptr<OpenSegment>> SegmentUploader::get_segment(
     slot.segment = std::make_shared<OpenSegment>(
         depots_, std::move(*reservation),
         key.first == kSharedOwner ? Transfer::kSmallAppend : Transfer::kAppend);
+    slot.remaining_length = std::max(segment_length, min_length);
   }
   slot.last_use_time = Clock::now();
-  return slot.segment;
-}
-
-bool SegmentUploader::should_retry(PolicyId policy, const Error& error,
-                                   TimePoint first_failure_time) {
-  const TimePoint now = Clock::now();
-  if (error.code == ErrorCode::kBusy) {
-    return now - first_failure_time < kOverloadTimeoutFactor * write_timeout_;
-  }
-  const bool is_full = error.code == ErrorCode::kNoSpace;
-  if (is_full || error.code == ErrorCode::kPolicyUnsatisfiable) {
-    const std::lock_guard lock(mutex_);
-    Outage& outage = outages_.try_emplace(policy, Outage{now, now}).first->second;
-    if (now - outage.last_failure_time > write_timeout_) outage.start_time = now;
-    outage.last_failure_time = now;
-    first_failure_time = std::min(first_failure_time, outage.start_time);
-  }
-  return now - first_failure_time < write_timeout_ / (is_full ? kNoSpaceTimeoutDivisor : 1);
+  const uint64_t length = std::min(max_length, slot.remaining_length);
+  slot.remaining_length -= length;
+  return UploadPart{.segment = slot.segment, .length = length};
 }
 
 void SegmentUploader::close_file_segments(InodeId inode) {

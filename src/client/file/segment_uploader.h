@@ -9,6 +9,8 @@
 #include "client/data/reservation_pool.h"
 #include "client/data/segment_writer.h"
 #include "client/file/byte_map.h"
+#include "client/file/fair_share.h"
+#include "client/file/upload.h"
 
 namespace exnode::client {
 
@@ -24,17 +26,6 @@ struct OpenSegment {
   std::atomic<bool> is_abandoned = false;
 };
 
-/// Consecutive bytes of an upload in one segment.
-struct UploadPart {
-  std::shared_ptr<OpenSegment> segment;
-  uint64_t segment_offset = 0;
-  uint64_t length = 0;
-  pb::SegmentProgress progress;  ///< Set by wait_for_upload.
-};
-
-/// Where the pieces of a ByteMap went, concatenated in offset order.
-using Upload = std::vector<UploadPart>;
-
 /// One of the sequences of segments that a file's large uploads fill concurrently.
 struct StreamId {
   InodeId inode = 0;
@@ -45,23 +36,18 @@ struct StreamId {
 
 /// Chooses the segments for files' bytes and writes them. Whole stripes are coded and the rest is
 /// staged. Small uploads of all files share one open segment for each SegmentClass, and a stream
-/// with large uploads gets its own. Thread-safe.
+/// with large uploads gets its own while its account has reservations left. Thread-safe.
 class SegmentUploader {
  public:
-  SegmentUploader(MetaClient& meta, DepotPool& depots, rpc::Runtime& runtime,
-                  Duration write_timeout);
+  SegmentUploader(MetaClient& meta, DepotPool& depots, rpc::Runtime& runtime);
 
   /// Sends `bytes` and requests their sync. Fails if the policy's own layout is not placeable (P4).
-  Result<Upload> start_upload(StreamId stream, PolicyId policy, const ByteMap& bytes,
+  Result<Upload> start_upload(StreamId stream, Account account, const ByteMap& bytes,
                               const std::stop_token& stop_token);
-  /// Returns once `upload` is durable.
-  Status wait_for_upload(Upload& upload, const std::stop_token& stop_token);
+  /// Returns `upload` with its progress, once it is durable.
+  Result<Upload> wait_for_upload(Upload upload, const std::stop_token& stop_token);
   /// Stops using the segments of `upload`, whose reservations the shard has refused.
   void abandon_segments(const Upload& upload);
-
-  /// Returns whether to retry an upload that has been failing since `first_failure_time`. Uploads
-  /// under a policy that cannot be placed share one timeout, so later ones fail at once.
-  bool should_retry(PolicyId policy, const Error& error, TimePoint first_failure_time);
 
   /// Closes the segments that only `inode` uses.
   void close_file_segments(InodeId inode);
@@ -69,30 +55,32 @@ class SegmentUploader {
 
  private:
   static constexpr StreamId kSharedOwner{0, 0};
+  /// Well below the 8,192 reservations that a shard allows a session.
+  static constexpr size_t kUnsharedSegmentLimit = 1024;
   using SlotKey = std::pair<StreamId, SegmentClass>;
 
   struct Slot {
     std::shared_ptr<OpenSegment> segment;  ///< Null while a thread is opening one.
+    uint64_t remaining_length = 0;         ///< Of `segment`, that no upload has claimed.
     TimePoint last_use_time;
-  };
-  struct Outage {
-    TimePoint start_time;
-    TimePoint last_failure_time;
+    std::optional<FairShare::Charge> charge;  ///< Absent for a shared segment.
   };
 
   Result<pb::Policy> get_placeable_policy(PolicyId policy_id);
   bool is_usable(const OpenSegment& segment) const;
-  Result<std::shared_ptr<OpenSegment>> get_segment(SlotKey key, uint64_t length,
-                                                   const std::stop_token& stop_token);
+  /// Claims between `min_length` and `max_length` bytes of an open segment. The caller appends
+  /// them.
+  Result<UploadPart> claim_part(SlotKey key, const pb::Policy& policy, Account account,
+                                uint64_t min_length, uint64_t max_length,
+                                const std::stop_token& stop_token);
 
   MetaClient& meta_;
   DepotPool& depots_;
-  const Duration write_timeout_;
   ReservationPool reservations_;
+  FairShare unshared_segments_{kUnsharedSegmentLimit};
   std::mutex mutex_;
   std::condition_variable_any segment_opened_;
   std::map<SlotKey, Slot> slots_;
-  absl::flat_hash_map<PolicyId, Outage> outages_;
 };
 
 }  // namespace exnode::client

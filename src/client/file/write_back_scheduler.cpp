@@ -1,23 +1,8 @@
 #include "client/file/write_back_scheduler.h"
 
-#include <asio/post.hpp>
-#include <asio/thread_pool.hpp>
-#include <vector>
-
 #include "client/file/file_writer.h"
 
 namespace exnode::client {
-
-/// Workers mostly wait for depots, so their number does not depend on the cores.
-constexpr size_t kWorkerCount = 24;
-
-struct WriteBackScheduler::Workers {
-  asio::thread_pool pool{kWorkerCount};
-};
-
-WriteBackScheduler::WriteBackScheduler() : workers_(std::make_unique<Workers>()) {}
-
-WriteBackScheduler::~WriteBackScheduler() = default;
 
 void WriteBackScheduler::add_file(std::shared_ptr<FileWriter> file) {
   const std::lock_guard lock(mutex_);
@@ -29,25 +14,79 @@ void WriteBackScheduler::remove_file(const std::shared_ptr<FileWriter>& file) {
   dirty_files_.erase(file);
 }
 
-void WriteBackScheduler::start_write_back(bool is_urgent) {
-  std::unique_lock lock(mutex_);
-  const std::vector files(dirty_files_.begin(), dirty_files_.end());
-  lock.unlock();
-  for (const auto& file : files) file->start_write_back(is_urgent);
+std::vector<std::shared_ptr<FileWriter>> WriteBackScheduler::list_files() {
+  const std::lock_guard lock(mutex_);
+  return {dirty_files_.begin(), dirty_files_.end()};
 }
 
-void WriteBackScheduler::post_task(std::function<void()> task) {
+void WriteBackScheduler::start_write_back(bool is_urgent) {
+  for (const auto& file : list_files()) file->start_write_back(is_urgent);
+}
+
+void WriteBackScheduler::reclaim_memory(PolicyId policy) {
+  for (const auto& file : list_files()) file->start_write_back(true, policy);
+}
+
+void WriteBackScheduler::post_task(Account account, std::function<void()> task) {
   const std::lock_guard lock(mutex_);
-  if (!is_stopped_) asio::post(workers_->pool, std::move(task));
+  if (is_stopped_) return;
+  auto& queue = queued_tasks_[account];
+  if (queue.empty()) turns_.push_back(account);
+  queue.push_back(std::move(task));
+  admit_tasks();
+}
+
+void WriteBackScheduler::admit_tasks() {
+  for (auto turn = turns_.begin(); turn != turns_.end();) {
+    const Account account = *turn;
+    if (!worker_share_.has_capacity(account)) {
+      ++turn;
+      continue;
+    }
+    auto& queue = queued_tasks_.at(account);
+    admitted_tasks_.push_back(
+        {std::move(queue.front()), std::make_unique<FairShare::Charge>(worker_share_, account, 1)});
+    queue.pop_front();
+    if (queue.empty()) {
+      queued_tasks_.erase(account);
+    } else {
+      turns_.push_back(account);
+    }
+    turn = turns_.erase(turn);
+    if (workers_.size() < worker_share_.get_total_usage()) {
+      workers_.emplace_back([this] { run_worker(); });
+    }
+    task_admitted_.notify_one();
+  }
+}
+
+void WriteBackScheduler::run_worker() {
+  pthread_setname_np(pthread_self(), "write-back");
+  std::unique_lock lock(mutex_);
+  while (true) {
+    task_admitted_.wait(lock, [&] { return is_stopped_ || !admitted_tasks_.empty(); });
+    if (admitted_tasks_.empty()) return;
+    AdmittedTask task = std::move(admitted_tasks_.front());
+    admitted_tasks_.pop_front();
+    lock.unlock();
+    task.function();
+    task.function = nullptr;  // This may destroy a file, which takes other locks.
+    lock.lock();
+    task.charge.reset();
+    admit_tasks();
+  }
 }
 
 void WriteBackScheduler::stop() {
   std::unique_lock lock(mutex_);
   is_stopped_ = true;
   const auto files = std::exchange(dirty_files_, {});
+  const auto tasks = std::exchange(queued_tasks_, {});
+  turns_.clear();
   lock.unlock();
   stop_source_.request_stop();
-  workers_->pool.join();
+  task_admitted_.notify_all();
+  workers_.clear();
 }
 
 }  // namespace exnode::client

@@ -2,41 +2,70 @@
 
 #include <absl/container/flat_hash_set.h>
 
+#include <condition_variable>
+#include <deque>
 #include <functional>
+#include <list>
+#include <map>
 #include <memory>
 #include <mutex>
 #include <stop_token>
+#include <thread>
+#include <vector>
+
+#include "client/file/fair_share.h"
 
 namespace exnode::client {
 
 class FileWriter;
 
-/// Keeps the files that have dirty bytes alive, and runs their background uploads. Thread-safe.
+/// Keeps the files that have dirty bytes alive, and runs their background uploads on threads that
+/// a FairShare divides. Thread-safe.
 class WriteBackScheduler {
  public:
-  WriteBackScheduler();
-  ~WriteBackScheduler();
+  ~WriteBackScheduler() { stop(); }
 
   void add_file(std::shared_ptr<FileWriter> file);
   /// The caller must hold another reference to `file`.
   void remove_file(const std::shared_ptr<FileWriter>& file);
   /// Starts uploading the dirty bytes of every file, or only those that are due. Does not block.
   void start_write_back(bool is_urgent);
+  /// Starts uploading all dirty bytes under `policy`. Streams under other policies keep their open
+  /// batches, whose tails would be staged.
+  void reclaim_memory(PolicyId policy);
 
-  /// Runs `task`, which may block, on a worker thread, unless the scheduler has stopped.
-  void post_task(std::function<void()> task);
+  /// Runs `task`, which may block, on a worker thread, unless the scheduler stops first. The tasks
+  /// of one account start in order, and accounts take turns.
+  void post_task(Account account, std::function<void()> task);
   /// Cancels and joins the tasks, and drops the files.
   void stop();
   std::stop_token get_stop_token() const { return stop_source_.get_token(); }
 
  private:
-  struct Workers;
+  /// Workers mostly wait for depots, so their number does not depend on the cores. One account gets
+  /// 24.
+  static constexpr size_t kWorkerLimit = 36;
+
+  struct AdmittedTask {
+    std::function<void()> function;
+    std::unique_ptr<FairShare::Charge> charge;
+  };
+
+  std::vector<std::shared_ptr<FileWriter>> list_files();
+  /// Moves tasks to `admitted_tasks_`, and provides a thread for each. Requires `mutex_`.
+  void admit_tasks();
+  void run_worker();
 
   std::stop_source stop_source_;
-  std::unique_ptr<Workers> workers_;
+  FairShare worker_share_{kWorkerLimit};
   std::mutex mutex_;
+  std::condition_variable task_admitted_;
   bool is_stopped_ = false;
   absl::flat_hash_set<std::shared_ptr<FileWriter>> dirty_files_;
+  std::map<Account, std::deque<std::function<void()>>> queued_tasks_;
+  std::list<Account> turns_;  ///< The keys of `queued_tasks_`, least recently served first.
+  std::deque<AdmittedTask> admitted_tasks_;
+  std::vector<std::jthread> workers_;
 };
 
 }  // namespace exnode::client

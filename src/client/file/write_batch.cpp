@@ -14,12 +14,10 @@ constexpr size_t kBufferOverhead = 512;
 void WriteBatch::charge_memory(uint64_t byte_count) {
   memory_bytes_ += byte_count + kBufferOverhead;
   const auto parity_bytes = static_cast<uint64_t>(parity_ratio_ * static_cast<double>(byte_count));
-  const uint64_t charge = byte_count + kBufferOverhead + parity_bytes;
-  charged_bytes_ += charge;
-  budget_.charge(charge);
+  charged_bytes_ += byte_count + kBufferOverhead + parity_bytes;
 }
 
-void WriteBatch::add_bytes(uint64_t offset, std::string_view bytes) {
+void WriteBatch::add_bytes(uint64_t offset, std::string_view bytes, int64_t mtime_ns) {
   if (arena_.size() - arena_used_ < bytes.size()) {
     arena_ = Buffer::allocate(std::max(bytes.size(), std::min(4 * arena_.size(), kMaxArenaSize)));
     charge_memory(arena_.size());
@@ -32,19 +30,19 @@ void WriteBatch::add_bytes(uint64_t offset, std::string_view bytes) {
   last_write_end_ = offset + bytes.size();
   bytes_.insert(last_write_end_ - run_length_,
                 arena_.get_slice(arena_used_ - run_length_, run_length_));
-  mtime_ns_ = get_wall_time_ns();
+  mtime_ns_ = mtime_ns;
 }
 
-void WriteBatch::add_buffer(uint64_t offset, Buffer bytes) {
+void WriteBatch::add_buffer(uint64_t offset, Buffer bytes, int64_t mtime_ns) {
   charge_memory(bytes.size());
   run_length_ = 0;
   last_write_end_ = offset + bytes.size();
   bytes_.insert(offset, std::move(bytes));
-  mtime_ns_ = get_wall_time_ns();
+  mtime_ns_ = mtime_ns;
 }
 
 std::unique_ptr<WriteBatch> WriteBatch::split_after(uint64_t length) {
-  auto tail = std::make_unique<WriteBatch>(budget_, is_append_, parity_ratio_);
+  auto tail = std::make_unique<WriteBatch>(is_append_, parity_ratio_);
   tail->bytes_ = bytes_.split_after(length);
   tail->charge_memory(tail->bytes_.get_byte_count());
   tail->last_write_end_ = last_write_end_;

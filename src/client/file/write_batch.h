@@ -4,29 +4,25 @@
 #include <string_view>
 
 #include "client/file/byte_map.h"
-#include "client/file/dirty_budget.h"
 
 namespace exnode::client {
 
-/// Writes to one file that commit together, charged to a DirtyBudget while the batch exists. Bytes
-/// are never overwritten in memory, so readers and depots may share them. Not thread-safe.
+/// Writes to one file that commit together. Bytes are never overwritten in memory, so readers and
+/// depots may share them. Not thread-safe.
 class WriteBatch {
  public:
   /// Writes of at least this size get a buffer of their own; see add_buffer.
   static constexpr size_t kMinSeparateSize = 64 * kKiB;
 
   /// The offsets of an append batch are relative to the file's size at its commit.
-  /// The budget is also charged `parity_ratio` times the memory, for the parity of the upload.
-  WriteBatch(DirtyBudget& budget, bool is_append, double parity_ratio)
-      : budget_(budget), is_append_(is_append), parity_ratio_(parity_ratio) {}
-  ~WriteBatch() { budget_.release(charged_bytes_); }
-  WriteBatch(const WriteBatch&) = delete;
-  WriteBatch& operator=(const WriteBatch&) = delete;
+  /// Its upload allocates `parity_ratio` bytes of parity for each byte.
+  WriteBatch(bool is_append, double parity_ratio)
+      : is_append_(is_append), parity_ratio_(parity_ratio) {}
 
   /// Copies `bytes` next to those of the previous small write.
-  void add_bytes(uint64_t offset, std::string_view bytes);
+  void add_bytes(uint64_t offset, std::string_view bytes, int64_t mtime_ns);
   /// Takes bytes that the caller has copied, which it can do without holding a lock.
-  void add_buffer(uint64_t offset, Buffer bytes);
+  void add_buffer(uint64_t offset, Buffer bytes, int64_t mtime_ns);
   /// Keeps the first `length` bytes in offset order and returns a batch with the others.
   std::unique_ptr<WriteBatch> split_after(uint64_t length);
 
@@ -35,13 +31,14 @@ class WriteBatch {
   /// Returns true if the last write ended at the highest offset.
   bool is_sequential() const { return last_write_end_ == bytes_.get_end(); }
   uint64_t get_memory_bytes() const { return memory_bytes_; }
+  /// Includes the parity.
+  uint64_t get_charged_bytes() const { return charged_bytes_; }
   /// The wall-clock time of the last write.
   int64_t get_mtime_ns() const { return mtime_ns_; }
 
  private:
   void charge_memory(uint64_t byte_count);
 
-  DirtyBudget& budget_;
   const bool is_append_;
   const double parity_ratio_;
   ByteMap bytes_;

@@ -74,7 +74,7 @@ Status LockClient::set_lock(const File& file, const pb::FileLock& lock,
   Status saved;
   if (add_holder(file, lock) && (lock.type() != F_WRLCK || lock.is_flock())) {
     saved = file.writable_contents != nullptr
-                ? file.writable_contents->flush(stop_token)
+                ? file.writable_contents->flush(stop_token, {FlushCause::kImplicit})
                 : file_io_.flush_inode(file.inode, std::nullopt, stop_token);
   }
   if (!saved && (saved.error().code == ErrorCode::kCancelled || lock.type() != F_UNLCK))

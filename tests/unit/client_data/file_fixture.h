@@ -1,13 +1,15 @@
 #pragma once
 
 #include "client/file/create_file_io.h"
-#include "fake_cluster.h"
+#include "test_cluster.h"
 
 namespace exnode::client {
 
-/// Two clients of one FakeCluster.
+/// Two clients of one TestCluster.
 class FileTest : public testing::Test {
  protected:
+  explicit FileTest(uint32_t format_version = op::kFormatVersion) : cluster(format_version) {}
+
   std::unique_ptr<FileIo> create_client(Duration write_timeout = 20s,
                                         uint64_t dirty_limit_bytes = 64 * kMiB) {
     MountConfig config;
@@ -34,17 +36,7 @@ class FileTest : public testing::Test {
     return record.size();
   }
 
-  void set_policy(const pb::Inode& inode, PolicyId policy) {
-    cluster.access_state([&](FakeCluster::State& state) {
-      pb::Inode& record = state.files.at(inode.id()).inode;
-      record.set_policy(policy);
-      record.set_policy_epoch(record.policy_epoch() + 1);
-    });
-  }
-
-  void close_reservations() {
-    cluster.access_state([](FakeCluster::State& state) { state.open_reservations.clear(); });
-  }
+  void close_reservations() { cluster.close_reservations(cluster.list_open_reservations()); }
 
   /// Makes the `append_number`th append from now on fail on `depot`.
   void fail_append(DepotId depot, size_t append_number) {
@@ -53,7 +45,7 @@ class FileTest : public testing::Test {
     });
   }
 
-  FakeCluster cluster;
+  TestCluster cluster;
   std::unique_ptr<FileIo> client = create_client();
   std::unique_ptr<FileIo> other_client = create_client();
 };

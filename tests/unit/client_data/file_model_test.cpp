@@ -51,7 +51,7 @@ class FileModelTest : public FileTest, public testing::WithParamInterface<uint64
   void inject_fault() {
     switch (random() % 4) {
       case 0:
-        return set_policy(inode, random() % 2 == 0 ? kMirrorPolicy : kCodedPolicy);
+        return cluster.set_policy(inode.id(), random() % 2 == 0 ? kMirrorPolicy : kCodedPolicy);
       case 1:
         return close_reservations();
       case 2:

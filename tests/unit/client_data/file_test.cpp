@@ -2,6 +2,7 @@
 
 #include <thread>
 
+#include "exnode/space.h"
 #include "file_fixture.h"
 
 namespace exnode::client {
@@ -25,8 +26,7 @@ TEST_F(FileTest, SmallFilesShareOneSegmentAndTakeOneCommitAndOneAppendPerCopy) {
     ASSERT_TRUE(handle->append(bytes, {}));
     ASSERT_TRUE(handle->flush({}));
     EXPECT_TRUE(read_range(*handle, 0, 8192) == bytes);
-    segments.insert(cluster.access_state(
-        [&](auto& state) { return state.files.at(inode.id()).extents.query().at(0).segment; }));
+    segments.insert(cluster.list_extents(inode.id()).at(0).segment);
   }
   EXPECT_EQ(segments.size(), 1);
   EXPECT_EQ(cluster.get_call_count(op::kCommitWrite), 20);
@@ -44,13 +44,33 @@ TEST_F(FileTest, StreamLargerThanDirtyLimitIsCodedAndOnlyItsTailIsStaged) {
   ASSERT_TRUE(handle->flush({}));
   EXPECT_TRUE(read_saved(inode) == bytes);
   uint64_t staged_length = 0;
-  cluster.access_state([&](auto& state) {
-    for (const Extent& extent : state.files.at(inode.id()).extents.query()) {
-      if (state.segments.at(extent.segment).is_staged()) staged_length += extent.length;
-    }
-  });
+  for (const Extent& extent : cluster.list_extents(inode.id())) {
+    if (cluster.get_segment(extent.segment).is_staged()) staged_length += extent.length;
+  }
   EXPECT_GT(staged_length, 0);
   EXPECT_LT(staged_length, 8 * kTestStripeSize);
+}
+
+TEST_F(FileTest, UploadIsSplitSoThatNoSegmentExceedsTheLimitOfSmallDepots) {
+  cluster.update_map([](pb::ClusterMap& map) {
+    for (pb::DepotInfo& depot : *map.mutable_depots()) {
+      depot.set_capacity_bytes(100 * kMiB);
+      depot.set_free_bytes(depot.capacity_bytes());
+    }
+  });
+  const std::string bytes = generate_bytes(9 * kMiB + 100, 1);
+  for (const PolicyId policy : {kMirrorPolicy, kCodedPolicy}) {
+    const pb::Inode inode = cluster.create_file(policy);
+    const auto handle = client->open(inode).value();
+    write_stream(*handle, bytes);
+    ASSERT_TRUE(handle->flush({}));
+    EXPECT_TRUE(read_saved(inode) == bytes);
+    const auto view = cluster.get_cluster();
+    for (const Extent& extent : cluster.list_extents(inode.id())) {
+      EXPECT_LE(cluster.get_segment(extent.segment).length(),
+                get_max_segment_length(*view->find_policy(policy), *view));
+    }
+  }
 }
 
 TEST_F(FileTest, StreamSurvivesAFailureOfEachAppend) {
@@ -115,7 +135,7 @@ TEST_F(FileTest, ShutdownSavesDirtyBytesAndClosesReservations) {
   ASSERT_TRUE(client->open(inode).value()->write(0, "bytes", {}));
   client = nullptr;
   EXPECT_EQ(read_saved(inode), "bytes");
-  EXPECT_TRUE(cluster.access_state([](auto& state) { return state.open_reservations.empty(); }));
+  EXPECT_TRUE(cluster.list_open_reservations().empty());
 }
 
 TEST_F(FileTest, UnplaceablePolicyFailsStagedWriteWithStickyError) {
@@ -126,9 +146,7 @@ TEST_F(FileTest, UnplaceablePolicyFailsStagedWriteWithStickyError) {
   ASSERT_TRUE(handle->flush({}));
   // The open staging segment keeps its depots, but 4+2 no longer fits.
   const pb::ClusterMap healthy_map = cluster.get_cluster()->get_map();
-  const pb::Segment staging = cluster.access_state([&](auto& state) {
-    return state.segments.at(state.files.at(inode.id()).extents.query().at(0).segment);
-  });
+  const pb::Segment staging = cluster.get_segment(cluster.list_extents(inode.id()).at(0).segment);
   cluster.update_map([&](pb::ClusterMap& map) {
     for (pb::DepotInfo& depot : *map.mutable_depots()) {
       if (std::ranges::count(staging.fragments(), depot.id(), &pb::Fragment::depot) == 0) {
@@ -177,10 +195,11 @@ TEST_F(FileTest, CancelledFlushKeepsBytesUntilThePolicyIsPlaceable) {
 TEST_F(FileTest, HandleOfEvictedSessionIsStale) {
   const pb::Inode inode = cluster.create_file(kMirrorPolicy);
   const auto handle = client->open(inode).value();
-  cluster.access_state([](auto& state) { ++state.session; });
+  cluster.evict_session();
   ASSERT_TRUE(handle->write(0, "old session", {}));
   const auto new_handle = client->open(inode).value();
   ASSERT_TRUE(new_handle->write(0, "new", {}));
+  EXPECT_EQ(get_errno(new_handle->flush({}).error()), ESTALE);
   EXPECT_TRUE(new_handle->flush({}));
   EXPECT_EQ(get_errno(handle->flush({}).error()), ESTALE);
   EXPECT_EQ(get_errno(handle->read(0, 1, {}).error()), ESTALE);

@@ -5,7 +5,7 @@
 #include "client/data/reservation_pool.h"
 #include "client/data/segment_reader.h"
 #include "client/data/segment_writer.h"
-#include "fake_cluster.h"
+#include "test_cluster.h"
 
 namespace exnode::client {
 namespace {
@@ -58,7 +58,7 @@ class SegmentTest : public testing::Test {
     return segment;
   }
 
-  FakeCluster cluster;
+  TestCluster cluster;
   DepotPool depots{cluster, cluster.get_runtime(), cluster.get_credentials(), true};
   ReservationPool reservations{cluster, depots, cluster.get_runtime()};
   std::vector<std::shared_ptr<Reservation>> held;
@@ -233,13 +233,10 @@ TEST_F(SegmentTest, HeartbeatReportsFinishedAndClosedReservations) {
   cluster.update_map([](pb::ClusterMap& map) { map.set_lease_period_ms(1000); });
   const SegmentId finished_id = reserve_segment(kMirrorPolicy).id();
   held.clear();
-  EXPECT_TRUE(wait_until([&] {
-    return cluster.access_state(
-        [&](auto& state) { return !state.open_reservations.contains(finished_id); });
-  }));
+  EXPECT_TRUE(wait_until([&] { return !cluster.list_open_reservations().contains(finished_id); }));
   const SegmentId closed_id = reserve_segment(kMirrorPolicy).id();
   EXPECT_FALSE(held.back()->is_closed());
-  cluster.access_state([&](auto& state) { state.open_reservations.erase(closed_id); });
+  cluster.close_reservations({closed_id});
   EXPECT_TRUE(wait_until([&] { return held.back()->is_closed(); }));
 }
 

@@ -9,11 +9,14 @@
 #include "client/operations/layout.h"
 #include "exnode/extent_map.h"
 #include "fake_depot.h"
+#include "proto/layout_records.pb.h"
+#include "support/test_shards.h"
 
 namespace exnode::client {
 
-inline constexpr PolicyId kMirrorPolicy = 1;  ///< 3 copies.
-inline constexpr PolicyId kCodedPolicy = 2;   ///< 4+2.
+inline constexpr PolicyId kMirrorPolicy = 1;       ///< 3 copies.
+inline constexpr PolicyId kCodedPolicy = 2;        ///< 4+2.
+inline constexpr PolicyId kUnplaceablePolicy = 3;  ///< Has more fragments than there are depots.
 inline constexpr uint32_t kTestCellSize = 8 * kKiB;
 inline constexpr uint64_t kTestStripeSize = 4 * kTestCellSize;
 inline constexpr DepotId kTestDepotCount = 8;
@@ -23,26 +26,22 @@ std::string join_to_string(const BufferList& buffers);
 /// Polls `is_satisfied` for up to 20 seconds.
 bool wait_until(const std::function<bool()>& is_satisfied);
 
-/// One shard and its depots. It fails the test if a commit names bytes that are not durable (I2).
-class FakeCluster final : public MetaClient, public InodeSource {
+/// The real state machine and leader services of one shard, with depots in memory. It fails the
+/// test if a commit names bytes that are not durable (I2).
+class TestCluster final : public MetaClient, public InodeSource {
  public:
-  struct File {
-    pb::Inode inode;
-    ExtentMap extents;
-  };
+  /// Counters, and the faults that are injected between the clients and the shard.
   struct State {
-    std::map<InodeId, File> files;
-    std::map<SegmentId, pb::Segment> segments;
-    std::set<SegmentId> open_reservations;
-    std::map<uint32_t, size_t> call_counts;  ///< By operation ID.
-    SessionId session = 1;
-    size_t max_layout_extents = 5;
+    std::map<uint32_t, size_t> call_counts;      ///< By operation ID.
+    int max_layout_extents = 5;                  ///< A longer GetLayout reply is shortened.
     uint64_t max_commit_length = kEndOfOffsets;  ///< A longer commit fails with kConflict.
     bool are_commit_replies_held = false;
+    /// Runs before the shard receives a client's request. It may call this object.
+    std::function<void(const op::Descriptor&)> on_request;
   };
 
-  FakeCluster();
-  ~FakeCluster() override;
+  explicit TestCluster(uint32_t format_version = op::kFormatVersion);
+  ~TestCluster() override;
 
   rpc::Runtime& get_runtime() { return runtime_; }
   const rpc::Credentials& get_credentials() const { return credentials_; }
@@ -56,9 +55,31 @@ class FakeCluster final : public MetaClient, public InodeSource {
   /// Returns the sum of one FakeDepot::State counter over all depots.
   size_t get_depot_total(size_t FakeDepot::State::* counter);
 
-  pb::Inode create_file(PolicyId policy);
+  /// Calls the shard as root. The operation must succeed.
+  template <typename Request, typename Reply>
+  Reply call_as_root(const op::Operation<Request, Reply>& operation, const Request& request) {
+    const std::lock_guard lock(mutex_);
+    Result<Reply> reply =
+        shards_.call(operation, kRootShard, request, {.session = session_, .user = 0});
+    if (!reply) throw std::runtime_error(fmt::format("{}: {}", operation.name, reply.error()));
+    return std::move(*reply);
+  }
+  /// Advances the shard's clock until `is_done()`; returns false after a minute on that clock.
+  bool run_shard_until(const std::function<bool()>& is_done);
+
+  pb::Inode create_file(PolicyId policy, uint32_t owner = 0);
+  void set_policy(InodeId inode, PolicyId policy);
+  void evict_session();
+  void close_reservations(const std::set<SegmentId>& ids);
+
+  // These read the shard's store.
+  pb::Inode get_record(InodeId inode);
+  std::vector<Extent> list_extents(InodeId inode);
+  pb::Segment get_segment(SegmentId id);
+  std::set<SegmentId> list_open_reservations();
+
   void update_map(const std::function<void(pb::ClusterMap&)>& update);
-  /// Moves every closed segment to new allocations and deletes the old ones.
+  /// Replaces every fragment of the closed segments, as a drain does, and deletes the old ones.
   void relocate_segments();
   void release_commit_replies();
   /// Returns `segment` at `progress`, after checking that its fragments are durable and intact.
@@ -77,16 +98,16 @@ class FakeCluster final : public MetaClient, public InodeSource {
   void set_lease_listener(LeaseListener*) override {}
   void set_signal_handler(std::function<void(ShardId, op::Signal)>) override {}
 
+  /// As under a cache lease, a change of policy alone does not replace the cached record.
   Result<pb::Inode> get_inode(InodeId inode, std::stop_token) override;
   void update_inode(const pb::Inode&, const LeaseReceipt&) override {}
 
  private:
-  Result<pb::ReserveReply> execute(const pb::ReserveRequest& request);
-  Result<pb::KeepReservationsReply> execute(const pb::KeepReservationsRequest& request);
-  Result<pb::CommitWriteReply> execute(const pb::CommitWriteRequest& request);
-  Result<pb::ResizeReply> execute(const pb::ResizeRequest& request);
-  Result<pb::GetLayoutReply> execute(const pb::GetLayoutRequest& request);
-  Result<pb::Empty> execute(const pb::ReportDamageRequest&) { return pb::Empty(); }
+  Result<std::string> send_request(const op::Descriptor& operation, const std::string& body);
+  Result<std::string> commit_write(const std::string& body);
+  Result<std::string> get_layout(const std::string& body);
+  std::vector<pb::SegmentRecord> list_segments();
+  void relocate_fragment(SegmentId segment, const pb::Fragment& fragment);
 
   rpc::Runtime runtime_{2};
   rpc::Runtime depot_runtime_{4};
@@ -95,11 +116,13 @@ class FakeCluster final : public MetaClient, public InodeSource {
   std::vector<std::unique_ptr<FakeDepot>> depots_;
   mutable std::mutex map_mutex_;
   std::shared_ptr<const ClusterView> cluster_;
-  std::mutex mutex_;
+  std::recursive_mutex mutex_;
+  meta::TestShards shards_;
+  SessionId session_ = shards_.open_session(kRootShard);
+  std::map<InodeId, pb::Inode> cached_records_;
   State state_;
   std::vector<rpc::Task> held_replies_;
-  uint64_t last_id_ = 0;
-  std::mt19937_64 random_{1};
+  uint64_t file_count_ = 0;
 };
 
 }  // namespace exnode::client

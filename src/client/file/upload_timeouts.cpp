@@ -1,0 +1,36 @@
+#include "client/file/upload_timeouts.h"
+
+#include <algorithm>
+
+namespace exnode::client {
+namespace {
+
+/// A full tier rarely recovers within seconds, so kNoSpace gets this fraction of the timeout.
+constexpr int kNoSpaceTimeoutDivisor = 4;
+/// An overloaded cluster still stores bytes, so kBusy gets this multiple of the timeout.
+constexpr int kOverloadTimeoutFactor = 15;
+
+}  // namespace
+
+bool UploadTimeouts::should_retry(PolicyId policy, const Error& error, TimePoint first_failure_time,
+                                  TimePoint now) {
+  if (error.code == ErrorCode::kBusy) {
+    return now - first_failure_time < kOverloadTimeoutFactor * write_timeout_;
+  }
+  const bool is_full = error.code == ErrorCode::kNoSpace;
+  if (is_full || error.code == ErrorCode::kPolicyUnsatisfiable) {
+    const std::lock_guard lock(mutex_);
+    Outage& outage = outages_.try_emplace(policy, Outage{now, now}).first->second;
+    if (now - outage.last_failure_time > write_timeout_) outage.start_time = now;
+    outage.last_failure_time = now;
+    first_failure_time = std::min(first_failure_time, outage.start_time);
+  }
+  return now - first_failure_time < write_timeout_ / (is_full ? kNoSpaceTimeoutDivisor : 1);
+}
+
+void UploadTimeouts::record_success(PolicyId policy) {
+  const std::lock_guard lock(mutex_);
+  outages_.erase(policy);
+}
+
+}  // namespace exnode::client

@@ -1,0 +1,37 @@
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include <mutex>
+
+#include "common/clock.h"
+#include "common/error.h"
+#include "common/ids.h"
+
+namespace exnode::client {
+
+/// Decides how long a mount retries its uploads. Uploads under a policy that cannot be placed share
+/// one timeout, so later ones fail at once. Thread-safe; performs no I/O and reads no clock.
+class UploadTimeouts {
+ public:
+  explicit UploadTimeouts(Duration write_timeout) : write_timeout_(write_timeout) {}
+
+  /// Records `error`, and returns whether to retry an upload that has been failing under `policy`
+  /// since `first_failure_time`.
+  bool should_retry(PolicyId policy, const Error& error, TimePoint first_failure_time,
+                    TimePoint now);
+  /// Ends the outage of `policy`.
+  void record_success(PolicyId policy);
+
+ private:
+  struct Outage {
+    TimePoint start_time;
+    TimePoint last_failure_time;
+  };
+
+  const Duration write_timeout_;
+  std::mutex mutex_;
+  absl::flat_hash_map<PolicyId, Outage> outages_;
+};
+
+}  // namespace exnode::client

@@ -1,0 +1,318 @@
+#include "client/file/write_back.h"
+
+#include <algorithm>
+#include <bit>
+
+#include "client/operations/layout.h"
+
+namespace exnode::client {
+namespace {
+
+constexpr uint64_t kMaxBatchBytes = 16 * kMiB;
+/// A write adds at most two pieces, and each boundary between upload parts one extent.
+constexpr size_t kMaxBatchPieces = op::kMaxCommitExtents - 1 - kMaxUploadParts;
+constexpr Duration kMaxBatchAge = 800ms;
+constexpr size_t kMaxClosedBatches = 64;
+constexpr uint64_t kMaxClosedBytes = 8 * kMaxBatchBytes;
+/// Batches sent at once, each to its own segment. One thread codes and sends under 1 GB/s, and a
+/// file whose writer is slower than that uses only the first stream, and so stays contiguous.
+constexpr uint32_t kMaxStreamCount = 3;
+
+/// The first retries need no delay, because they go to other depots.
+constexpr uint32_t kImmediateRetryCount = 2;
+constexpr Duration kRetryDelay = 100ms;
+constexpr uint32_t kMaxClosedReservationCount = 100;
+
+uint64_t get_size_after(const WriteBatch& batch, uint64_t size) {
+  const ByteMap& bytes = batch.get_bytes();
+  return batch.is_append() ? size + bytes.get_byte_count() : std::max(size, bytes.get_end());
+}
+
+}  // namespace
+
+pb::GetLayoutRequest make_record_request(InodeId inode) {
+  pb::GetLayoutRequest request;
+  request.set_inode(inode);
+  request.set_offset(kMaxFileSize - 1);
+  request.set_length(1);
+  return request;
+}
+
+void WriteBack::add_write(std::optional<uint64_t> offset, std::string_view bytes, Buffer copy,
+                          Time now) {
+  if (open_batch_ && open_batch_->is_append() == offset.has_value()) close_batch();
+  if (!open_batch_) {
+    // The copies of a mirror share one buffer.
+    const auto policy = find_coded_policy();
+    const double parity_ratio =
+        policy ? static_cast<double>(policy->parity_count()) / policy->data_count() : 0;
+    open_batch_ = std::make_unique<WriteBatch>(!offset.has_value(), parity_ratio);
+    open_batch_time_ = now.monotonic;
+  }
+  const uint64_t position = offset.value_or(open_batch_->get_bytes().get_byte_count());
+  if (copy.empty()) {
+    open_batch_->add_bytes(position, bytes, now.wall_ns);
+  } else {
+    open_batch_->add_buffer(position, std::move(copy), now.wall_ns);
+  }
+  if (open_batch_->get_bytes().get_pieces().size() >= kMaxBatchPieces) {
+    close_batch();
+  } else if (open_batch_->get_memory_bytes() >= kMaxBatchBytes) {
+    close_whole_stripes(now.monotonic);
+  }
+}
+
+std::shared_ptr<const pb::Policy> WriteBack::find_coded_policy() const {
+  const auto cluster = environment_.get_cluster();
+  const pb::Policy* policy = cluster->find_policy(record_.policy());
+  if (policy == nullptr || policy->data_count() == 1) return nullptr;
+  return {cluster, policy};
+}
+
+uint64_t WriteBack::close_batch(std::optional<int64_t> mtime_ns) {
+  if (open_batch_) closed_batches_.push_back({std::move(open_batch_), next_sequence_++, mtime_ns});
+  return next_sequence_;
+}
+
+void WriteBack::close_whole_stripes(TimePoint now) {
+  close_batch();
+  WriteBatch& writes = *closed_batches_.back().writes;
+  const auto policy = find_coded_policy();
+  // An append is atomic, so its batch ends only where a request does.
+  if (!policy || writes.is_append() || !writes.is_sequential()) return;
+  const uint64_t byte_count = writes.get_bytes().get_byte_count();
+  const uint64_t tail_length = byte_count % (uint64_t{policy->data_count()} * policy->cell_size());
+  if (tail_length == 0 || tail_length == byte_count) return;
+  open_batch_ = writes.split_after(byte_count - tail_length);
+  open_batch_time_ = now;
+}
+
+void WriteBack::close_due_batch(Time now) {
+  // A stream that waits for its earlier batches is not idle, and closing would stage its tail.
+  if (!open_batch_ || !closed_batches_.empty() || now.monotonic - open_batch_time_ < kMaxBatchAge) {
+    return;
+  }
+  if (std::chrono::nanoseconds(now.wall_ns - open_batch_->get_mtime_ns()) < kMaxBatchAge / 2) {
+    close_whole_stripes(now.monotonic);
+  } else {
+    close_batch();
+  }
+}
+
+bool WriteBack::has_drained(uint64_t end_sequence) const {
+  return closed_batches_.empty() || closed_batches_.front().sequence >= end_sequence;
+}
+
+TimePoint WriteBack::get_next_upload_time() const {
+  TimePoint time = TimePoint::max();
+  if (std::countr_one(busy_streams_) == kMaxStreamCount) return time;
+  for (const ClosedBatch& batch : closed_batches_) {
+    if (batch.stage == Stage::kQueued) time = std::min(time, batch.failures.retry_time);
+  }
+  return time;
+}
+
+std::optional<WriteBack::UploadTask> WriteBack::start_upload(TimePoint now) {
+  const uint32_t stream_index = std::countr_one(busy_streams_);
+  const auto batch = std::ranges::find_if(closed_batches_, [&](const ClosedBatch& candidate) {
+    return candidate.stage == Stage::kQueued && candidate.failures.retry_time <= now;
+  });
+  if (stream_index == kMaxStreamCount || batch == closed_batches_.end()) return std::nullopt;
+  busy_streams_ |= 1U << stream_index;
+  batch->stage = Stage::kUploading;
+  UploadTask task{&*batch, &batch->writes->get_bytes(), stream_index, get_owner()};
+  // Only the first attempt relies on the hint, so a stale one costs one upload and loses nothing.
+  if (!batch->policy) task.policy = batch->policy = record_.policy();
+  return task;
+}
+
+Result<PolicyId> WriteBack::resolve_policy(const UploadTask& task, const pb::Inode& record) {
+  set_current_record(record);
+  ClosedBatch& batch = *task.batch;
+  if (std::exchange(batch.policy, record.policy()) != record.policy()) batch.failures = {};
+  if (batch.failures.final_error) return std::unexpected(*batch.failures.final_error);
+  return record.policy();
+}
+
+WriteBack::Effects WriteBack::finish_upload(const UploadTask& task, Result<Upload> upload,
+                                            TimePoint now) {
+  Effects effects;
+  ClosedBatch& batch = *task.batch;
+  batch.stage = upload ? Stage::kUploaded : Stage::kQueued;
+  if (upload) {
+    batch.upload = std::move(*upload);
+    batch.failures = {};
+    environment_.timeouts.record_success(*batch.policy);
+  } else if (upload.error().code != ErrorCode::kCancelled) {
+    handle_upload_failure(batch, upload.error(), now, effects);
+  }
+  return effects;
+}
+
+void WriteBack::handle_upload_failure(ClosedBatch& batch, const Error& error, TimePoint now,
+                                      Effects& effects) {
+  Failures& failures = batch.failures;
+  if (failures.count++ == 0) {
+    failures.first_time = now;
+    effects.is_first_failure = true;
+  }
+  if (failures.count <= kImmediateRetryCount) return;
+  if (failures.final_error || error.code == ErrorCode::kSessionExpired ||
+      error.code == ErrorCode::kPosix) {
+    drop_batch(batch, error, effects);
+  } else if (environment_.timeouts.should_retry(*batch.policy, error, failures.first_time, now)) {
+    failures.retry_time = now + kRetryDelay;
+  } else {
+    failures.final_error = error;
+  }
+}
+
+std::optional<WriteBack::CommitTask> WriteBack::start_commit() {
+  if (is_mutating_ || closed_batches_.empty() ||
+      closed_batches_.front().stage != Stage::kUploaded) {
+    return std::nullopt;
+  }
+  CommitTask task;
+  std::optional<int64_t> mtime_ns;
+  for (ClosedBatch& batch : closed_batches_) {
+    // The shard would refuse a commit with two policies, whichever is current.
+    if (batch.stage != Stage::kUploaded || batch.policy != closed_batches_.front().policy ||
+        !task.builder.try_add_batch(*batch.writes, batch.upload)) {
+      break;
+    }
+    batch.stage = Stage::kCommitting;
+    mtime_ns = batch.explicit_mtime_ns;
+  }
+  is_mutating_ = true;
+  base_size_ = record_.size();
+  base_data_version_ = record_.data_version();
+  task.request = task.builder.make_request(inode_);
+  if (mtime_ns) task.request.set_mtime_ns(*mtime_ns);
+  return task;
+}
+
+WriteBack::Effects WriteBack::finish_commit(const Result<pb::CommitWriteReply>& reply) {
+  Effects effects;
+  is_mutating_ = false;
+  if (reply) offer_record(reply->inode());
+  for (auto next = closed_batches_.begin();
+       next != closed_batches_.end() && next->stage == Stage::kCommitting;) {
+    const auto batch = next++;
+    if (reply) {
+      closed_batches_.erase(batch);
+    } else {
+      handle_commit_failure(*batch, reply.error(), effects);
+    }
+  }
+  return effects;
+}
+
+void WriteBack::handle_commit_failure(ClosedBatch& batch, const Error& error, Effects& effects) {
+  batch.stage = Stage::kQueued;
+  Upload upload = std::exchange(batch.upload, {});
+  // After the first, each such refusal proves another change of policy, so they have no limit.
+  if (error.code == ErrorCode::kPolicyChanged) return;
+  const uint64_t byte_count = batch.writes->get_bytes().get_byte_count();
+  if (error.code == ErrorCode::kReservationClosed) {
+    effects.refused_uploads.push_back(std::move(upload));
+    if (++batch.closed_reservation_count <= kMaxClosedReservationCount) return;
+  } else if (error.code == ErrorCode::kConflict && !batch.writes->is_append() && byte_count > 1) {
+    const auto position = std::ranges::find(closed_batches_, batch.writes, &ClosedBatch::writes);
+    closed_batches_.insert(std::next(position), {batch.writes->split_after(byte_count / 2),
+                                                 batch.sequence, batch.explicit_mtime_ns});
+    return;
+  }
+  drop_batch(batch, error, effects);
+}
+
+void WriteBack::drop_batch(ClosedBatch& batch, Error cause, Effects& effects) {
+  if (cause.code == ErrorCode::kCancelled) cause.code = ErrorCode::kIo;
+  const WriteBatch& writes = *batch.writes;
+  const ByteMap& bytes = writes.get_bytes();
+  // A write past the end of the file also made the hole before it readable.
+  const FileRange range =
+      writes.is_append()
+          ? FileRange{record_.size(), kEndOfOffsets}
+          : FileRange{std::min(record_.size(), bytes.get_pieces().begin()->first), bytes.get_end()};
+  effects.losses.push_back({std::move(cause), bytes.get_byte_count(), range, writes.is_append()});
+  closed_batches_.erase(std::ranges::find(closed_batches_, batch.writes, &ClosedBatch::writes));
+}
+
+void WriteBack::finish_resize(const pb::Inode& record) {
+  is_mutating_ = false;
+  offer_record(record);
+}
+
+void WriteBack::offer_record(const pb::Inode& record) {
+  if (record.id() != inode_) return;
+  // Without a stamp_job, the epoch is of format version 1 and says nothing about order.
+  const bool has_newer_policy = record.version() == record_.version() && record.has_stamp_job() &&
+                                record.policy_epoch() > record_.policy_epoch();
+  if (record_.id() == 0 || record.version() > record_.version() || has_newer_policy) {
+    record_ = record;
+  }
+}
+
+void WriteBack::set_current_record(const pb::Inode& record) {
+  if (record.version() >= record_.version()) record_ = record;
+}
+
+void WriteBack::merge_record(pb::Inode& record) {
+  offer_record(record);
+  if (record_.version() > record.version()) record = record_;
+}
+
+void WriteBack::overlay_attributes(pb::Inode& record) {
+  merge_record(record);
+  const auto add_batch = [&](const WriteBatch& batch, uint64_t new_size) {
+    record.set_size(new_size);
+    record.set_mapped_bytes(
+        std::min(new_size, record.mapped_bytes() + batch.get_bytes().get_byte_count()));
+    record.set_mtime_ns(batch.get_mtime_ns());
+    record.set_ctime_ns(std::max(record.ctime_ns(), batch.get_mtime_ns()));
+  };
+  // The record may already include the commit in flight, whose appends must not count twice.
+  // base_size_ may predate another client's truncation.
+  uint64_t committing_size = std::min(base_size_, record.size());
+  for (const ClosedBatch& batch : closed_batches_) {
+    if (batch.stage == Stage::kCommitting) {
+      committing_size = get_size_after(*batch.writes, committing_size);
+      add_batch(*batch.writes, std::max(record.size(), committing_size));
+    } else {
+      add_batch(*batch.writes, get_size_after(*batch.writes, record.size()));
+    }
+  }
+  if (open_batch_) add_batch(*open_batch_, get_size_after(*open_batch_, record.size()));
+}
+
+DirtySnapshot WriteBack::take_snapshot(FileRange range) const {
+  DirtySnapshot snapshot;
+  const auto add_batch = [&](const WriteBatch& batch) {
+    snapshot.has_appends |= batch.is_append();
+    if (batch.is_append()) return;
+    snapshot.bytes.copy_range(batch.get_bytes(), range);
+    snapshot.end_offset = std::max(snapshot.end_offset, batch.get_bytes().get_end());
+  };
+  for (const ClosedBatch& batch : closed_batches_) {
+    add_batch(*batch.writes);
+    if (batch.stage == Stage::kCommitting && snapshot.bytes.get_byte_count() > 0) {
+      snapshot.pending_data_version = base_data_version_ + 1;
+    }
+  }
+  if (open_batch_) add_batch(*open_batch_);
+  return snapshot;
+}
+
+bool WriteBack::is_full() const {
+  uint64_t closed_bytes = 0;
+  for (const ClosedBatch& batch : closed_batches_) closed_bytes += batch.writes->get_memory_bytes();
+  return closed_batches_.size() >= kMaxClosedBatches || closed_bytes >= kMaxClosedBytes;
+}
+
+uint64_t WriteBack::get_charged_bytes() const {
+  uint64_t byte_count = open_batch_ ? open_batch_->get_charged_bytes() : 0;
+  for (const ClosedBatch& batch : closed_batches_) byte_count += batch.writes->get_charged_bytes();
+  return byte_count;
+}
+
+}  // namespace exnode::client

@@ -1,0 +1,168 @@
+#pragma once
+
+#include <functional>
+#include <list>
+#include <memory>
+#include <optional>
+#include <utility>
+#include <vector>
+
+#include "client/file/commit_builder.h"
+#include "client/file/lost_writes.h"
+#include "client/file/upload_timeouts.h"
+#include "client/file/write_batch.h"
+#include "exnode/cluster_view.h"
+
+namespace exnode::client {
+
+/// This client's uncommitted writes within a range, at one instant.
+struct DirtySnapshot {
+  ByteMap bytes;
+  uint64_t end_offset = 0;   ///< Of all positioned writes, also outside the range.
+  bool has_appends = false;  ///< Their offsets are unknown, so `bytes` omits them.
+  /// If `bytes` includes a commit in flight: the data version that it yields without other writers.
+  std::optional<uint64_t> pending_data_version;
+};
+
+/// Returns a GetLayout request for the record of `inode` without extents.
+pb::GetLayoutRequest make_record_request(InodeId inode);
+
+/// The write-back state machine of one inode. Writes collect in an open batch. Closed batches
+/// upload concurrently and commit strictly in order, one mutation at a time, and each keeps its
+/// bytes until then, so every failure is answered by uploading the batch again.
+///
+/// It performs no I/O and reads no clock. After each input, and at get_next_upload_time, the caller
+/// executes what start_upload and start_commit return, and reports the results. Not thread-safe.
+class WriteBack {
+  struct ClosedBatch;
+
+ public:
+  /// What the files of a mount share.
+  struct Environment {
+    UploadTimeouts timeouts;
+    std::function<std::shared_ptr<const ClusterView>()> get_cluster;  ///< Returns a cached map.
+  };
+
+  struct Time {
+    TimePoint monotonic;
+    int64_t wall_ns = 0;
+  };
+
+  /// One attempt to store a batch on depots.
+  struct UploadTask {
+    ClosedBatch* batch = nullptr;
+    const ByteMap* bytes = nullptr;  ///< Valid and unchanged until finish_upload.
+    uint32_t stream_index = 0;
+    uint32_t owner = 0;
+    /// If absent, the caller sends make_record_request to the shard and calls resolve_policy.
+    std::optional<PolicyId> policy;
+  };
+
+  struct CommitTask {
+    pb::CommitWriteRequest request;
+    CommitBuilder builder;  ///< Keeps the reservations open, so it must outlive the call.
+  };
+
+  struct Effects {
+    std::vector<LostWrite> losses;
+    std::vector<Upload> refused_uploads;  ///< Their segments must take no more bytes.
+    bool is_first_failure = false;        ///< A batch has started to fail, and will be retried.
+  };
+
+  WriteBack(InodeId inode, Environment& environment) : inode_(inode), environment_(environment) {}
+
+  /// Appends if `offset` is absent. `copy` is empty, or holds `bytes` and is used in their place.
+  void add_write(std::optional<uint64_t> offset, std::string_view bytes, Buffer copy, Time now);
+  /// Closes the open batch, if there is one, so that its commit sets `mtime_ns`. Returns the
+  /// argument for has_drained.
+  uint64_t close_batch(std::optional<int64_t> mtime_ns = std::nullopt);
+  /// Closes the open batch if it is old enough.
+  void close_due_batch(Time now);
+  /// Returns whether all writes before that call of close_batch are committed or lost.
+  bool has_drained(uint64_t end_sequence) const;
+
+  /// Returns from when start_upload has a task, or TimePoint::max() if that needs another input.
+  TimePoint get_next_upload_time() const;
+  std::optional<UploadTask> start_upload(TimePoint now);
+  /// `record` was read from the shard after `task` started. Returns the policy to upload under, or
+  /// the error to pass to finish_upload.
+  Result<PolicyId> resolve_policy(const UploadTask& task, const pb::Inode& record);
+  /// Frees the stream of `task`, whose bytes need not be durable yet. Precedes finish_upload.
+  void finish_sending(const UploadTask& task) { busy_streams_ &= ~(1U << task.stream_index); }
+  [[nodiscard]] Effects finish_upload(const UploadTask& task, Result<Upload> upload, TimePoint now);
+
+  std::optional<CommitTask> start_commit();
+  [[nodiscard]] Effects finish_commit(const Result<pb::CommitWriteReply>& reply);
+
+  /// Holds commits back until finish_resize. Returns false while another mutation is in flight.
+  bool try_start_resize() { return !std::exchange(is_mutating_, true); }
+  /// `record` is from the last reply, or empty.
+  void finish_resize(const pb::Inode& record);
+
+  /// Takes a committed record of any age. Its policy is only a hint.
+  void offer_record(const pb::Inode& record);
+  /// Takes a record that the shard has just returned, whose policy replaces the hint.
+  void set_current_record(const pb::Inode& record);
+  /// Exchanges records: both `record` and this object end up with the newer one.
+  void merge_record(pb::Inode& record);
+  /// As merge_record, and then applies the uncommitted writes to `record`.
+  void overlay_attributes(pb::Inode& record);
+  DirtySnapshot take_snapshot(FileRange range) const;
+
+  PolicyId get_policy() const { return record_.policy(); }
+  uint32_t get_owner() const { return record_.uid(); }
+  bool has_dirty_bytes() const { return open_batch_ || !closed_batches_.empty(); }
+  bool has_closed_batches() const { return !closed_batches_.empty(); }
+  bool may_have_uploaded() const { return next_sequence_ > 0; }
+  /// Returns true while the caller must add no write.
+  bool is_full() const;
+  /// Returns the memory of all batches and of their parity.
+  uint64_t get_charged_bytes() const;
+
+ private:
+  enum class Stage : uint8_t { kQueued, kUploading, kUploaded, kCommitting };
+
+  /// Consecutive failed uploads of one batch under one policy.
+  struct Failures {
+    uint32_t count = 0;
+    TimePoint first_time;
+    TimePoint retry_time;
+    /// Set once the timeout has passed. The batch is lost unless the policy has changed by then.
+    std::optional<Error> final_error;
+  };
+
+  struct ClosedBatch {
+    std::unique_ptr<WriteBatch> writes;
+    uint64_t sequence = 0;
+    std::optional<int64_t> explicit_mtime_ns;
+    Stage stage = Stage::kQueued;
+    std::optional<PolicyId> policy;  ///< Of the last attempt.
+    Upload upload;
+    Failures failures;
+    uint32_t closed_reservation_count = 0;
+  };
+
+  /// Closes the open batch, except for a trailing partial stripe, which later writes complete.
+  void close_whole_stripes(TimePoint now);
+  /// Returns the policy if it is an erasure code, else null.
+  std::shared_ptr<const pb::Policy> find_coded_policy() const;
+  void handle_upload_failure(ClosedBatch& batch, const Error& error, TimePoint now,
+                             Effects& effects);
+  void handle_commit_failure(ClosedBatch& batch, const Error& error, Effects& effects);
+  void drop_batch(ClosedBatch& batch, Error cause, Effects& effects);
+
+  const InodeId inode_;
+  Environment& environment_;
+  pb::Inode record_;  ///< The newest committed record seen.
+  std::unique_ptr<WriteBatch> open_batch_;
+  TimePoint open_batch_time_;
+  std::list<ClosedBatch> closed_batches_;
+  uint64_t next_sequence_ = 0;
+  uint32_t busy_streams_ = 0;  ///< A bit for each stream index to which a batch is being sent.
+  bool is_mutating_ = false;
+  // Of record_ when the commit in flight started.
+  uint64_t base_size_ = 0;
+  uint64_t base_data_version_ = 0;
+};
+
+}  // namespace exnode::client

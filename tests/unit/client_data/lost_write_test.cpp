@@ -1,0 +1,138 @@
+#include <unistd.h>
+
+#include <thread>
+
+#include "file_fixture.h"
+
+namespace exnode::client {
+namespace {
+
+/// A file with ten saved bytes, whose further writes are lost until restore_policy.
+class LostWriteTest : public FileTest {
+ protected:
+  LostWriteTest() {
+    client = create_client(/*write_timeout=*/1ms);
+    const auto handle = other_client->open(inode).value();
+    EXPECT_TRUE(handle->write(0, "0123456789", {}) && handle->flush({}));
+    cluster.set_policy(inode.id(), kUnplaceablePolicy);
+  }
+
+  std::shared_ptr<FileHandle> open_file() {
+    return client->open(cluster.get_record(inode.id())).value();
+  }
+  /// Waits for the loss without reporting it.
+  void lose_writes() {
+    std::ignore = client->flush_inode(inode.id(), std::nullopt, {});
+    ASSERT_FALSE(client->has_dirty_bytes(inode.id()));
+  }
+  void restore_policy() { cluster.set_policy(inode.id(), kMirrorPolicy); }
+  void truncate_file(uint64_t size) {
+    pb::ResizeRequest request;
+    request.set_inode(inode.id());
+    request.set_offset(size);
+    ASSERT_TRUE(client->resize(request, {}));
+  }
+
+  const pb::Inode inode = cluster.create_file(kMirrorPolicy);
+};
+
+TEST_F(LostWriteTest, NewHandleReportsTheLossOnceAfterTheLastHandleHasGone) {
+  ASSERT_TRUE(open_file()->write(0, "lost", {}));
+  lose_writes();
+  restore_policy();
+  std::this_thread::sleep_for(500ms);  // Maintenance destroys the idle FileWriter.
+
+  const auto handle = open_file();
+  EXPECT_EQ(read_range(*handle, 0, 20), "0123456789");
+  ASSERT_TRUE(handle->write(8, "new", {}));
+  EXPECT_TRUE(handle->flush({}, {FlushCause::kImplicit}));
+  EXPECT_EQ(get_errno(handle->flush({}).error()), EIO);
+  EXPECT_TRUE(handle->flush({}));
+  EXPECT_EQ(read_saved(inode), "01234567new");
+}
+
+TEST_F(LostWriteTest, OnlySyncAndCloseCountAsReports) {
+  for (const FlushCause cause : {FlushCause::kSync, FlushCause::kClose, FlushCause::kImplicit}) {
+    const auto handle = open_file();
+    ASSERT_TRUE(handle->write(0, "lost", {}));
+    EXPECT_FALSE(handle->flush({}, {cause}));
+    EXPECT_EQ(open_file()->flush({}).has_value(), cause != FlushCause::kImplicit);
+  }
+}
+
+TEST_F(LostWriteTest, CloseWhoseResultIsIgnoredIsNoReport) {
+  const auto handle = open_file();
+  ASSERT_TRUE(handle->write(0, "lost", {}));
+  EXPECT_FALSE(handle->flush({}, {FlushCause::kClose, [] { return true; }}));
+  EXPECT_FALSE(open_file()->flush({}));
+}
+
+TEST_F(LostWriteTest, CloseOfADuplicateDoesNotHideTheLossFromSync) {
+  ASSERT_TRUE(open_file()->write(0, "lost", {}));
+  lose_writes();
+  const auto handle = open_file();
+  EXPECT_FALSE(handle->flush({}, {FlushCause::kClose}));
+  EXPECT_FALSE(handle->flush({}));
+  EXPECT_TRUE(handle->flush({}, {FlushCause::kClose}));
+}
+
+TEST_F(LostWriteTest, OnlyTruncationToZeroSupersedesTheLoss) {
+  for (const uint64_t size : {1, 0}) {
+    ASSERT_TRUE(open_file()->write(0, "lost", {}));
+    truncate_file(size);
+    EXPECT_EQ(open_file()->flush({}).has_value(), size == 0);
+  }
+}
+
+TEST_F(LostWriteTest, ReadsOfTheLostRangeFailOnEveryHandleThatWasOpen) {
+  const auto writer = open_file();
+  const auto reader = open_file();
+  ASSERT_TRUE(writer->write(4, "ab", {}));
+  lose_writes();
+  for (const auto& handle : {writer, reader, reader}) {
+    EXPECT_FALSE(handle->read(5, 1, {}));
+    EXPECT_FALSE(handle->seek(0, SEEK_HOLE, {}));
+    EXPECT_EQ(read_range(*handle, 0, 4), "0123");
+    EXPECT_EQ(read_range(*handle, 6, 20), "6789");
+  }
+  EXPECT_TRUE(open_file()->was_opened_after_loss());
+  EXPECT_EQ(read_range(*open_file(), 0, 20), "0123456789");
+}
+
+TEST_F(LostWriteTest, HoleBeforeALostWriteDoesNotBecomeTheEndOfTheFile) {
+  const auto reader = open_file();
+  ASSERT_TRUE(open_file()->write(100, "lost", {}));
+  lose_writes();
+  EXPECT_FALSE(reader->read(50, 1, {}));
+}
+
+TEST_F(LostWriteTest, LostAppendFailsTheReadsOfWritersOnly) {
+  const auto writer = open_file();
+  const auto reader = open_file();
+  ASSERT_TRUE(writer->append("lost", {}));
+  EXPECT_EQ(read_range(*reader, 0, 20), "0123456789");
+  EXPECT_FALSE(writer->read(0, 20, {}));
+}
+
+TEST_F(LostWriteTest, FirstLossIsRememberedAfterManyOthers) {
+  const auto reader = open_file();
+  for (int index = 0; index < 100; ++index) {
+    ASSERT_TRUE(open_file()->write(index == 0 ? 2 : 7, "x", {}));
+    lose_writes();
+  }
+  EXPECT_FALSE(reader->read(2, 1, {}));
+  EXPECT_EQ(read_range(*reader, 0, 2), "01");
+}
+
+TEST_F(LostWriteTest, PageIsSavedThroughAHandleThatHasFailed) {
+  const auto handle = open_file();
+  ASSERT_TRUE(handle->write(0, "lost", {}));
+  ASSERT_FALSE(handle->flush({}));
+  restore_policy();
+  ASSERT_TRUE(handle->write_mapped(0, "page", {}));
+  EXPECT_TRUE(open_file()->flush({}));
+  EXPECT_EQ(read_saved(inode), "page456789");
+}
+
+}  // namespace
+}  // namespace exnode::client

@@ -1,0 +1,84 @@
+#include "client/file/write_back.h"
+
+#include <gtest/gtest.h>
+
+namespace exnode::client {
+namespace {
+
+/// Steps the state machine of a file with one closed batch through exact schedules.
+class WriteBackTest : public testing::Test {
+ protected:
+  static constexpr InodeId kInode = 7;
+  static constexpr Duration kTimeout = 20s;
+
+  WriteBackTest() {
+    state.offer_record(make_record(1));
+    state.add_write(0, "bytes", {}, {now});
+    state.close_batch();
+  }
+
+  static pb::Inode make_record(PolicyId policy, uint32_t epoch = 0) {
+    pb::Inode record;
+    record.set_id(kInode);
+    record.set_version(1);
+    record.set_policy(policy);
+    record.set_policy_epoch(epoch);
+    return record;
+  }
+
+  /// Fails the next upload after `duration`, while the shard has `policy`. Returns the losses.
+  size_t fail_upload(PolicyId policy, Duration duration = 0s) {
+    now = std::max(now, state.get_next_upload_time());
+    const WriteBack::UploadTask task = state.start_upload(now).value();
+    if (!task.policy) std::ignore = state.resolve_policy(task, make_record(policy));
+    state.finish_sending(task);
+    now += duration;
+    return state.finish_upload(task, make_error(ErrorCode::kIo, "disk error"), now).losses.size();
+  }
+
+  void use_up_timeout() {
+    for (const Duration duration : {Duration(), Duration(), kTimeout}) {
+      ASSERT_EQ(fail_upload(1, duration), 0);
+    }
+  }
+
+  TimePoint now{1h};
+  WriteBack::Environment environment{
+      UploadTimeouts(kTimeout), [] { return std::make_shared<ClusterView>(pb::ClusterMap()); }};
+  WriteBack state{kInode, environment};
+};
+
+TEST_F(WriteBackTest, ThirdRetryIsDelayed) {
+  for (int attempt = 0; attempt < 3; ++attempt) {
+    EXPECT_LE(state.get_next_upload_time(), now);
+    fail_upload(1);
+  }
+  EXPECT_FALSE(state.start_upload(now));
+  EXPECT_EQ(state.get_next_upload_time(), now + 100ms);
+}
+
+TEST_F(WriteBackTest, BatchIsLostOnlyAfterTheShardHasConfirmedItsPolicy) {
+  use_up_timeout();
+  EXPECT_EQ(fail_upload(1), 1);
+  EXPECT_FALSE(state.has_dirty_bytes());
+}
+
+TEST_F(WriteBackTest, PolicyChangeDuringTheLastAttemptRestartsTheTimeout) {
+  use_up_timeout();
+  const TimePoint change_time = now;
+  while (state.has_dirty_bytes()) fail_upload(2);
+  EXPECT_EQ(now - change_time, kTimeout);
+}
+
+TEST_F(WriteBackTest, OnlyAMonotonicEpochOrdersRecordsOfOneVersion) {
+  state.set_current_record(make_record(2, 5));
+  state.offer_record(make_record(1, (1U << 31) + 4));
+  EXPECT_EQ(state.get_policy(), 2);
+  pb::Inode record = make_record(3, 6);
+  record.set_stamp_job(0);
+  state.offer_record(record);
+  EXPECT_EQ(state.get_policy(), 3);
+}
+
+}  // namespace
+}  // namespace exnode::client
