@@ -3,10 +3,22 @@
 #include <spdlog/spdlog.h>
 
 #include "cli/command.h"
+#include "cli/outage_watchdog.h"
 #include "common/logging.h"
 #include "common/text.h"
+#include "mount/control_client.h"
 
 namespace exnode::cli {
+namespace {
+
+/// Returns the parsed subcommands of `app`, such as "job list".
+std::string get_command_name(const CLI::App& app) {
+  const CLI::App& command = *app.get_subcommands().front();
+  if (command.get_subcommands().empty()) return command.get_name();
+  return command.get_name() + " " + get_command_name(command);
+}
+
+}  // namespace
 
 int run_command_line(int argument_count, char** arguments) {
   CHECK(configure_logging("exnode", {}));
@@ -41,6 +53,9 @@ int run_command_line(int argument_count, char** arguments) {
   add_migrator_command(app);
   add_mount_command(app);
   add_manual_commands(app);
+  mount::ControlClient::set_connect_observer([&app](const std::filesystem::path& path) {
+    start_outage_watchdog(get_command_name(app), path);
+  });
 
   try {
     app.parse(argument_count, arguments);
@@ -57,7 +72,8 @@ int run_command_line(int argument_count, char** arguments) {
     }
     return app.exit(error) == 0 ? 0 : 2;
   } catch (const std::exception& error) {
-    fmt::print(stderr, "exnode: {}\n", error.what());
+    // fmt::print would throw again if standard error is a file on a full disk.
+    std::fprintf(stderr, "exnode: %s\n", error.what());
     return 1;
   }
   return 0;

@@ -4,6 +4,7 @@
 #include <set>
 
 #include "cli/command.h"
+#include "cli/metadata_health.h"
 #include "cli/output.h"
 #include "client/operations/cluster.h"
 #include "client/operations/work.h"
@@ -39,6 +40,7 @@ struct TierUsage {
 
 struct ClusterStatus {
   std::shared_ptr<const ClusterView> cluster;
+  pb::MetadataHealth metadata;
   std::vector<pb::DepotInfo> depots;  ///< Without replaced disks.
   std::map<std::string, TierUsage> tiers;
   pb::WorkStatus work;  ///< Summed over the shards that answered.
@@ -57,10 +59,21 @@ std::string get_state_name(const pb::MetaNodeInfo& node, const ClusterStatus& st
   return status.lagging_shards.contains(node.id()) ? "lagging" : "up";
 }
 
+std::vector<Problem> list_metadata_problems(const pb::MetadataHealth& metadata) {
+  std::vector<Problem> problems;
+  const auto add_problem = [&](const Diagnosis& diagnosis) {
+    problems.push_back({diagnosis.summary, diagnosis.action, true});
+  };
+  if (!metadata.unavailable_shards().empty()) add_problem(diagnose_unavailable_shards(metadata));
+  if (!metadata.rolled_back_shards().empty()) add_problem(diagnose_rolled_back_shards(metadata));
+  return problems;
+}
+
 void check_shards(mount::ControlClient& client, ClusterStatus& status) {
   std::set<std::string> delay_reasons;
   pb::WorkStatus& total = status.work;
   for (const auto& shard : status.cluster->get_map().shards()) {
+    if (std::ranges::binary_search(status.metadata.unavailable_shards(), shard.id())) continue;
     const auto work = client.call(op::kGetWorkStatus, shard.id(), {}, 2s);
     const auto lagging = work ? client.call(op::kListLaggingReplicas, shard.id(), {}, 2s)
                               : std::unexpected(work.error());
@@ -158,6 +171,18 @@ std::string get_health(const ClusterStatus& status) {
   return status.problems.empty() ? "ok" : "warning";
 }
 
+void add_problems(const std::vector<Problem>& problems, const pb::MetadataHealth& metadata,
+                  Json& document) {
+  document["unavailable_shards"] = metadata.unavailable_shards();
+  document["rolled_back_shards"] = metadata.rolled_back_shards();
+  document["problems"] = Json::array();
+  for (const Problem& problem : problems) {
+    document["problems"].push_back({{"summary", problem.summary},
+                                    {"action", problem.action},
+                                    {"critical", problem.is_critical}});
+  }
+}
+
 Json convert_status(const ClusterStatus& status) {
   Json document{{"health", get_health(status)},
                 {"shards", status.cluster->get_shard_count()},
@@ -168,13 +193,8 @@ Json convert_status(const ClusterStatus& status) {
                 {"degraded_segments", status.work.degraded_segments()},
                 {"unavailable_segments", status.work.unavailable_segments()},
                 {"draining_segments", status.work.draining_segments()}};
-  for (const char* list : {"problems", "tiers", "meta_nodes", "depots"})
-    document[list] = Json::array();
-  for (const Problem& problem : status.problems) {
-    document["problems"].push_back({{"summary", problem.summary},
-                                    {"action", problem.action},
-                                    {"critical", problem.is_critical}});
-  }
+  add_problems(status.problems, status.metadata, document);
+  for (const char* list : {"tiers", "meta_nodes", "depots"}) document[list] = Json::array();
   for (const auto& [name, tier] : status.tiers) {
     document["tiers"].push_back({{"name", name},
                                  {"depots", tier.depot_count},
@@ -237,9 +257,39 @@ void print_depots(const ClusterStatus& status) {
   print_table(rows);
 }
 
+void print_problems(const std::vector<Problem>& problems) {
+  for (const Problem& problem : problems) {
+    fmt::print("\n{}: {}\n  {}\n", problem.is_critical ? "CRITICAL" : "WARNING", problem.summary,
+               problem.action);
+  }
+}
+
+/// Without shard 0 the mount's root directory cannot be opened, so `metadata` is all that is known.
+Status print_metadata_outage(const pb::MetadataHealth& metadata, bool is_json) {
+  const std::vector<Problem> problems = list_metadata_problems(metadata);
+  if (is_json) {
+    Json document{{"health", "critical"}};
+    add_problems(problems, metadata, document);
+    print_json(document);
+  } else {
+    print_table({{"health", "critical"}});
+    print_problems(problems);
+  }
+  return make_error(ErrorCode::kUnavailable, "{}", problems.front().summary);
+}
+
 Status print_status(const StatusOptions& options) {
-  auto client = TRY(mount::ControlClient::connect(options.mount_path));
-  ClusterStatus status{TRY(client.fetch_cluster())};
+  std::filesystem::path path = options.mount_path;
+  const pb::MetadataHealth metadata = TRY(mount::ControlClient::probe_metadata(path));
+  if (!metadata.unavailable_shards().empty()) {
+    if (metadata.unavailable_shards(0) == kRootShard) {
+      return print_metadata_outage(metadata, options.is_json);
+    }
+    path = TRY(mount::ControlClient::find_first_mount_point(path));
+  }
+  auto client = TRY(mount::ControlClient::connect(path));
+  ClusterStatus status{TRY(client.fetch_cluster()), metadata};
+  status.problems = list_metadata_problems(metadata);
   check_depots(status);
   check_shards(client, status);
   check_meta_nodes(status);
@@ -249,10 +299,7 @@ Status print_status(const StatusOptions& options) {
   }
   print_summary(status);
   if (options.should_list_depots) print_depots(status);
-  for (const Problem& problem : status.problems) {
-    fmt::print("\n{}: {}\n  {}\n", problem.is_critical ? "CRITICAL" : "WARNING", problem.summary,
-               problem.action);
-  }
+  print_problems(status.problems);
   return {};
 }
 

@@ -1,8 +1,10 @@
 #include "mount/control_client.h"
 
 #include <fcntl.h>
+#include <linux/limits.h>
 #include <mntent.h>
 #include <sys/stat.h>
+#include <sys/xattr.h>
 
 #include <array>
 #include <cstring>
@@ -50,9 +52,64 @@ Status exchange_chunk(int directory, ControlChunk& chunk) {
   return make_system_error("send a request to", "the mount");
 }
 
+std::function<void(const std::filesystem::path&)>& get_connect_observer() {
+  static std::function<void(const std::filesystem::path&)> observer;
+  return observer;
+}
+
+/// Resolves the absolute `path` up to the first exnode mount point. Unlike realpath, it looks up no
+/// name in that mount, also when a symbolic link leads into it.
+Result<std::filesystem::path> resolve_to_mount_point(const std::filesystem::path& path,
+                                                     int remaining_link_count) {
+  std::filesystem::path resolved;
+  for (auto name = path.begin(); name != path.end(); ++name) {
+    resolved = (resolved / *name).lexically_normal();
+    if (auto mount_point = find_mount_point(resolved)) return mount_point;
+    std::error_code error;
+    const std::filesystem::path target = std::filesystem::read_symlink(resolved, error);
+    if (error == std::errc::invalid_argument) continue;
+    if (!error && remaining_link_count == 0) {
+      error = std::make_error_code(std::errc::too_many_symbolic_link_levels);
+    }
+    errno = error.value();
+    if (error) return make_system_error("resolve", path.native());
+    std::filesystem::path expanded = resolved.parent_path() / target;
+    while (++name != path.end()) expanded /= *name;
+    return resolve_to_mount_point(expanded, remaining_link_count - 1);
+  }
+  return find_mount_point(resolved.has_filename() ? resolved : resolved.parent_path());
+}
+
 }  // namespace
 
+void ControlClient::set_connect_observer(
+    std::function<void(const std::filesystem::path&)> observer) {
+  get_connect_observer() = std::move(observer);
+}
+
+Result<std::filesystem::path> ControlClient::find_first_mount_point(
+    const std::filesystem::path& path) {
+  constexpr int kMaxLinkCount = 40;  // As in Linux.
+  std::error_code error;
+  const std::filesystem::path absolute_path = std::filesystem::absolute(path, error);
+  errno = error.value();
+  if (error) return make_system_error("resolve", path.native());
+  return resolve_to_mount_point(absolute_path, kMaxLinkCount);
+}
+
+Result<pb::MetadataHealth> ControlClient::probe_metadata(const std::filesystem::path& path) {
+  const std::filesystem::path mount_point = TRY(find_first_mount_point(path));
+  std::string value(XATTR_SIZE_MAX, '\0');
+  const ssize_t size =
+      getxattr(mount_point.c_str(), kMetadataHealthXattr, value.data(), value.size());
+  if (size < 0 && errno == EOPNOTSUPP) return pb::MetadataHealth();
+  if (size < 0) return make_system_error("query the mount at", mount_point.native());
+  value.resize(size);
+  return parse_reply<pb::MetadataHealth>(std::move(value));
+}
+
 Result<ControlClient> ControlClient::connect(const std::filesystem::path& path) {
+  if (const auto& observer = get_connect_observer()) observer(path);
   const std::unique_ptr<char, void (*)(void*)> canonical(realpath(path.c_str(), nullptr), free);
   if (!canonical) return make_system_error("resolve", path.native());
   std::filesystem::path mount_point = TRY(find_mount_point(canonical.get()));

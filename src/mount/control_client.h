@@ -1,6 +1,7 @@
 #pragma once
 
 #include <filesystem>
+#include <functional>
 #include <memory>
 #include <string>
 
@@ -9,6 +10,7 @@
 #include "common/file.h"
 #include "exnode/cluster_view.h"
 #include "proto/layout.pb.h"
+#include "proto/metadata_health.pb.h"
 
 namespace exnode::pb {
 class ControlRequest;
@@ -25,6 +27,14 @@ class ControlClient {
   /// Connects to the mount that holds `path`. Fails with kNotFound if it is not an exnode
   /// mount.
   static Result<ControlClient> connect(const std::filesystem::path& path = ".");
+  /// Makes every later connect() first call `observer` with its path.
+  static void set_connect_observer(std::function<void(const std::filesystem::path&)> observer);
+
+  /// Returns the first exnode mount point on the way to `path`. Needs no shard.
+  static Result<std::filesystem::path> find_first_mount_point(const std::filesystem::path& path);
+  /// Returns the state of the shards, as the mount that holds `path` sees it. Needs no shard, and
+  /// takes at most about 2.5 s. A mount that runs an older program reports no problem.
+  static Result<pb::MetadataHealth> probe_metadata(const std::filesystem::path& path);
 
   /// Calls an operation of kUserOperations in user_operations.h.
   template <typename Request, typename Reply>

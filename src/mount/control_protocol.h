@@ -29,4 +29,9 @@ struct ControlChunk {
 
 inline constexpr unsigned kControlIoctl = _IOWR(0xE8, 1, ControlChunk);
 
+/// An unlisted attribute that holds a pb::MetadataHealth. Opening a directory for the ioctl needs
+/// its attributes, and so its shard. Linux checks no permission for a `system.` attribute
+/// (xattr_permission in fs/xattr.c), so reading this one from the mount point needs no shard.
+inline constexpr const char* kMetadataHealthXattr = "system.exnode.metadata_health";
+
 }  // namespace exnode::mount

@@ -1,6 +1,8 @@
 // Extended attributes, POSIX ACLs and the policy attribute.
 #include "client/operations/work.h"
 #include "exnode/posix_acl.h"
+#include "mount/control_protocol.h"
+#include "mount/metadata_probe.h"
 #include "mount/permissions.h"
 #include "mount/root_squash.h"
 
@@ -54,6 +56,11 @@ Status set_policy(Request& request, InodeId inode, std::string_view name) {
 }
 
 Status handle_getxattr(Request& request, fuse_ino_t inode, const char* name, size_t capacity) {
+  if (std::string_view(name) == kMetadataHealthXattr) {
+    MountState& mount = request.mount;
+    const auto health = probe_metadata(mount.meta, mount.runtime, mount.credentials);
+    return reply_with_value(request, health.SerializeAsString(), capacity);
+  }
   TRY(check_squashed_xattr(request, inode, name, R_OK));
   TRY(check_name(name));
   client::NamespaceClient& names = request.mount.names;

@@ -1,0 +1,59 @@
+#include "cli/outage_watchdog.h"
+
+#include <thread>
+
+#include "cli/metadata_health.h"
+#include "mount/control_client.h"
+
+namespace exnode::cli {
+namespace {
+
+/// Most commands end before the first probe.
+constexpr Duration kFirstProbeDelay = 1s;
+constexpr Duration kProbeInterval = 5s;
+constexpr Duration kQueryTimeout = 4s;
+
+constexpr auto kQueryCommands = std::to_array<std::string_view>(
+    {"client list", "fsck", "job list", "policy explain", "policy list", "quota list", "rules show",
+     "rules status", "show", "usage"});
+/// These follow a job, which outlasts any outage.
+constexpr auto kWaitingCommands = std::to_array<std::string_view>({"job watch", "migrate"});
+
+Duration get_outage_timeout(std::string_view command) {
+  if (std::ranges::count(kQueryCommands, command) > 0) return kQueryTimeout;
+  if (std::ranges::count(kWaitingCommands, command) > 0) return Duration::max();
+  // `status` reports unavailable shards itself, unless they fail after its own probe.
+  return command == "status" ? 2 * kQueryTimeout : mount::ControlClient::kDefaultTimeout;
+}
+
+/// Returns once every shard answers.
+void wait_for_shards(const std::filesystem::path& path, Duration timeout) {
+  const TimePoint start_time = Clock::now();
+  for (bool is_first_probe = true;; is_first_probe = false) {
+    const auto health = mount::ControlClient::probe_metadata(path);
+    if (!health || health->unavailable_shards().empty()) return;
+    const Diagnosis diagnosis = diagnose_unavailable_shards(*health);
+    if (Clock::now() - start_time >= timeout) {
+      fmt::print(stderr, "exnode: {}. {}\n", diagnosis.summary, diagnosis.action);
+      std::_Exit(EXIT_FAILURE);
+    }
+    if (is_first_probe) fmt::print(stderr, "exnode: waiting, because {}\n", diagnosis.summary);
+    std::this_thread::sleep_for(100ms);
+  }
+}
+
+}  // namespace
+
+void start_outage_watchdog(std::string_view command, const std::filesystem::path& path) {
+  static std::atomic_flag is_started;
+  if (is_started.test_and_set()) return;
+  // Detached, because a probe in progress must not delay the exit of a finished command.
+  std::thread([path, timeout = get_outage_timeout(command)] {
+    for (Duration delay = kFirstProbeDelay;; delay = kProbeInterval) {
+      std::this_thread::sleep_for(delay);
+      wait_for_shards(path, timeout);
+    }
+  }).detach();
+}
+
+}  // namespace exnode::cli

@@ -1,0 +1,14 @@
+#pragma once
+
+#include <filesystem>
+#include <string_view>
+
+namespace exnode::cli {
+
+/// A system call on a mount blocks for minutes while a shard has no leader. This starts a thread
+/// that prints the cause of such an outage of the mount that holds `path`, and ends the process
+/// with exit code 1 after a timeout that depends on `command`, such as "job list". Only the first
+/// call has an effect.
+void start_outage_watchdog(std::string_view command, const std::filesystem::path& path);
+
+}  // namespace exnode::cli
