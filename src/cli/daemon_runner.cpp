@@ -20,6 +20,20 @@
 namespace exnode::cli {
 namespace {
 
+/// Libraries throw std::system_error for an I/O error or a lack of descriptors or threads, which is
+/// no programming error.
+[[noreturn]] void handle_uncaught_exception() {
+  try {
+    if (const auto exception = std::current_exception()) std::rethrow_exception(exception);
+  } catch (const std::system_error& error) {
+    spdlog::critical("stopping, because a system call failed: {}", error.what());
+    std::_Exit(EXIT_FAILURE);
+  } catch (const std::exception& error) {
+    spdlog::critical("terminate called after an exception: {}", error.what());
+  }
+  std::abort();
+}
+
 void raise_descriptor_limit() {
   rlimit limit{};
   CHECK(getrlimit(RLIMIT_NOFILE, &limit) == 0);
@@ -85,7 +99,9 @@ Status run_daemon(const DaemonOptions& options, const DaemonConfig& config,
                   const DaemonStarter& start) {
   absl::InitializeSymbolizer(program_invocation_name);
   absl::InstallFailureSignalHandler({});
+  std::set_terminate(handle_uncaught_exception);
   std::signal(SIGPIPE, SIG_IGN);
+  std::signal(SIGXFSZ, SIG_IGN);  // The write then fails with EFBIG.
   // Blocked before any thread starts, so that only sigwait receives them.
   sigset_t stop_signals;
   sigemptyset(&stop_signals);

@@ -42,6 +42,8 @@ int get_errno(const Error& error) {
 void exit_on_storage_failure(std::string_view message) {
   spdlog::critical("stopping, because data_dir has failed: {}", message);
   spdlog::default_logger()->flush();
+  // log_file may be on the same disk. Unlike fmt::print, fputs does not throw if it fails too.
+  std::fputs(fmt::format("exnode: data_dir has failed: {}\n", message).c_str(), stderr);
   std::_Exit(EXIT_FAILURE);
 }
 

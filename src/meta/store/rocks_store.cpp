@@ -18,6 +18,7 @@
 #include "common/file.h"
 #include "meta/store/batch_reader.h"
 #include "meta/store/buffered_snapshot.h"
+#include "meta/store/rocks_environment.h"
 #include "meta/store/system_keys.h"
 
 namespace exnode::meta {
@@ -165,6 +166,7 @@ class RocksSnapshot final : public Snapshot, public std::enable_shared_from_this
 
 rocksdb::DBOptions make_database_options() {
   rocksdb::DBOptions options;
+  set_rocks_environment(options);
   options.create_if_missing = true;
   options.create_missing_column_families = true;
   options.atomic_flush = true;
@@ -176,9 +178,6 @@ rocksdb::DBOptions make_database_options() {
   options.allow_fallocate = false;
   options.max_file_opening_threads = 2;
   options.max_manifest_file_size = 16 * kMiB;
-  options.info_log_level = rocksdb::WARN_LEVEL;
-  options.max_log_file_size = 4 * kMiB;
-  options.keep_log_file_num = 2;
   options.stats_dump_period_sec = 0;
   options.stats_persist_period_sec = 0;
   return options;
