@@ -72,18 +72,6 @@ class Migrator : public Daemon {
     return std::unexpected(unreadable.first_error);
   }
 
-  /// A depot that cannot reach its own address, as behind NAT, learns from any request that others
-  /// can. It refuses this one.
-  void contact_unreachable_depots() {
-    const auto cluster = meta_->get_cluster();
-    for (const pb::DepotInfo& depot : cluster->get_map().depots()) {
-      if (depot.health().condition() != pb::DepotHealth::CONDITION_UNREACHABLE) continue;
-      pb::ReadRequest request;
-      request.set_depot(depot.id());
-      depots_.get_connection(depot.id())->start_read(request, [](auto, auto) {});
-    }
-  }
-
   const std::unique_ptr<rpc::Runtime> runtime_;
   const std::unique_ptr<client::MetaClient> meta_;
   client::DepotPool depots_;
@@ -91,8 +79,6 @@ class Migrator : public Daemon {
   ClaimPool claims_;
   rpc::Timer trim_timer_ = runtime_->start_periodic_timer(
       HugePagePool::kTrimInterval, [&pool = HugePagePool::enable()] { pool.trim(); });
-  rpc::Timer contact_timer_ =
-      runtime_->start_periodic_timer(1s, [this] { contact_unreachable_depots(); });
   std::vector<std::jthread> workers_;
 };
 
