@@ -56,6 +56,7 @@ void set_usage(const StoreUsage& usage, auto& message) {
   message.set_capacity_bytes(usage.capacity_bytes);
   message.set_free_bytes(usage.free_bytes);
   message.set_used_bytes(usage.used_bytes);
+  *message.mutable_file_system() = usage.file_system;
 }
 
 }  // namespace

@@ -253,15 +253,19 @@ Result<StoreUsage> DiskStore::get_usage() const {
   if (statvfs((path_ / "index").c_str(), &file_system) != 0) {
     return make_system_error("query the free space of", path_.native());
   }
+  pb::FileSystemSpace space;
+  space.set_id(file_system_id_);
+  space.set_capacity_bytes(file_system.f_blocks * file_system.f_frsize);
+  space.set_free_bytes(file_system.f_bavail * file_system.f_frsize);
   const std::lock_guard lock(mutex_);
-  const uint64_t capacity = options_.capacity_bytes > 0
-                                ? options_.capacity_bytes
-                                : file_system.f_blocks * file_system.f_frsize;
-  return StoreUsage{.capacity_bytes = capacity,
-                    .free_bytes = std::min(file_system.f_bavail * file_system.f_frsize,
-                                           capacity - std::min(capacity, used_bytes_)),
-                    .used_bytes = used_bytes_,
-                    .allocation_count = entries_.size()};
+  const uint64_t capacity =
+      options_.capacity_bytes > 0 ? options_.capacity_bytes : space.capacity_bytes();
+  return StoreUsage{
+      .capacity_bytes = capacity,
+      .free_bytes = std::min(space.free_bytes(), capacity - std::min(capacity, used_bytes_)),
+      .used_bytes = used_bytes_,
+      .allocation_count = entries_.size(),
+      .file_system = space};
 }
 
 std::optional<AllocationInfo> DiskStore::find_next_allocation(AllocationId start) const {

@@ -9,6 +9,7 @@
 #include "depot/allocation_directory.h"
 #include "depot/allocation_store.h"
 #include "depot/journal.h"
+#include "proto/cluster_map.pb.h"
 
 namespace exnode::depot {
 
@@ -26,6 +27,7 @@ struct StoreUsage {
   uint64_t free_bytes = 0;
   uint64_t used_bytes = 0;
   uint64_t allocation_count = 0;
+  pb::FileSystemSpace file_system;
 };
 
 /// The allocations in one directory; docs/internals/depot.md describes the format. Thread-safe, but
@@ -121,6 +123,7 @@ class DiskStore final : public AllocationStore {
 
   std::filesystem::path path_;
   StoreOptions options_;
+  uint64_t file_system_id_ = 0;
   std::unique_ptr<DevicePacer> pacer_;
   AllocationDirectory directory_;
   IndexLog index_log_;

@@ -2,6 +2,7 @@
 #include <spdlog/spdlog.h>
 
 #include "depot/disk_store.h"
+#include "depot/file_system_id.h"
 
 namespace exnode::depot {
 
@@ -10,6 +11,7 @@ Result<std::unique_ptr<DiskStore>> DiskStore::open(const std::filesystem::path& 
   auto pacer = TRY(DevicePacer::open(options.pacing));
   std::unique_ptr<DiskStore> store(new DiskStore(directory, options, std::move(pacer)));
   TRY(store->load_index());
+  store->file_system_id_ = TRY(get_file_system_id(directory));
   absl::btree_set<AllocationId> recreated_ids;
   TRY(store->journal_.replay(
       [&](const JournalRecord& record) { return store->replay_record(record, recreated_ids); }));

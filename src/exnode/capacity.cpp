@@ -58,10 +58,10 @@ std::vector<DepotSpace> list_spaces(const ClusterView& cluster, std::string_view
   for (const pb::DepotInfo& depot : cluster.get_map().depots()) {
     if (depot.tier() != tier || !accepts_fragments(depot)) continue;
     const uint64_t reserved_bytes = space_class ? get_reserved_bytes(depot, *space_class) : 0;
-    const FileSystemSpace file_system = get_file_system(cluster, depot);
-    spaces.push_back({&depot, file_system.id, subtract_bytes(depot.free_bytes(), reserved_bytes),
-                      subtract_bytes(file_system.free_bytes, reserved_bytes)});
-    ++depot_counts[file_system.id];
+    const auto& file_system = get_file_system(cluster, depot);
+    spaces.push_back({&depot, file_system.id(), subtract_bytes(depot.free_bytes(), reserved_bytes),
+                      subtract_bytes(file_system.free_bytes(), reserved_bytes)});
+    ++depot_counts[file_system.id()];
   }
   // Most depots have their own file system, and are then summed without a hash lookup.
   for (DepotSpace& space : spaces) {
@@ -86,8 +86,8 @@ TierCapacity get_tier_capacity(const ClusterView& cluster, std::string_view tier
         depot.state() == pb::DEPOT_STATE_REPLACED) {
       continue;
     }
-    const FileSystemSpace file_system = get_file_system(cluster, depot);
-    capacity.add_depot(file_system.id, depot.capacity_bytes(), file_system.capacity_bytes);
+    const auto& file_system = get_file_system(cluster, depot);
+    capacity.add_depot(file_system.id(), depot.capacity_bytes(), file_system.capacity_bytes());
     used_bytes += depot.used_bytes();
   }
   return {.capacity_bytes = capacity.get_total(),

@@ -44,8 +44,9 @@ uint64_t get_reserved_bytes(const pb::DepotInfo& depot, SpaceClass space_class) 
   return min_free_bytes + get_max_fragment_length(depot.capacity_bytes());
 }
 
-FileSystemSpace get_file_system(const ClusterView& /*cluster*/, const pb::DepotInfo& depot) {
-  return {0, depot.capacity_bytes(), depot.free_bytes()};
+const pb::FileSystemSpace& get_file_system(const ClusterView& cluster, const pb::DepotInfo& depot) {
+  return cluster.get_map().format_version() >= 2 ? depot.file_system()
+                                                 : pb::FileSystemSpace::default_instance();
 }
 
 uint64_t get_max_segment_length(const pb::Policy& policy, const ClusterView& cluster,
@@ -62,10 +63,10 @@ uint64_t get_max_segment_length(const pb::Policy& policy, const ClusterView& clu
     if (!is_in_tier || !accepts_fragments(depot)) continue;
     // The depots of an overcommitted file system have one reserve for all their fragments.
     uint32_t fragments_per_reserve = 1;
-    if (const FileSystemSpace file_system = get_file_system(cluster, depot); file_system.id != 0) {
-      Sharing& sharing = file_systems[file_system.id];
+    if (const auto& file_system = get_file_system(cluster, depot); file_system.id() != 0) {
+      Sharing& sharing = file_systems[file_system.id()];
       sharing = {sharing.depot_count + 1, sharing.capacity_bytes + depot.capacity_bytes()};
-      if (sharing.capacity_bytes > file_system.capacity_bytes) {
+      if (sharing.capacity_bytes > file_system.capacity_bytes()) {
         fragments_per_reserve =
             std::min(sharing.depot_count, get_fragment_count(policy, is_staged));
       }

@@ -22,14 +22,8 @@ uint64_t get_min_free_bytes(uint64_t capacity_bytes, SpaceClass space_class);
 /// length is not known in advance, as in all classes but kCompaction, still fits above that level.
 uint64_t get_reserved_bytes(const pb::DepotInfo& depot, SpaceClass space_class);
 
-/// A depot's local file system.
-struct FileSystemSpace {
-  uint64_t id = 0;  ///< Equal for the depots that share it; 0 if it is unknown.
-  uint64_t capacity_bytes = 0;
-  uint64_t free_bytes = 0;
-};
-
-FileSystemSpace get_file_system(const ClusterView& cluster, const pb::DepotInfo& depot);
+/// Returns the figures of the depot's local file system, with ID 0 if the map has no current ones.
+const pb::FileSystemSpace& get_file_system(const ClusterView& cluster, const pb::DepotInfo& depot);
 
 /// Returns the length limit of a new segment: whole stripes, so few that a copy of the segment fits
 /// in the space of SpaceClass::kCompaction. Takes one pass over the depots.

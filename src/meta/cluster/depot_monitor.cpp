@@ -21,7 +21,8 @@ constexpr size_t kMaxCauseSize = 400;
 bool has_space_changed(const pb::DepotInfo& published, const pb::DepotHeartbeatRequest& current) {
   return published.free_bytes() != current.free_bytes() ||
          published.used_bytes() != current.used_bytes() ||
-         published.capacity_bytes() != current.capacity_bytes();
+         published.capacity_bytes() != current.capacity_bytes() ||
+         published.file_system().free_bytes() != current.file_system().free_bytes();
 }
 
 }  // namespace
@@ -140,6 +141,8 @@ void DepotMonitor::tick() {
     update.set_state(state);
     if (health.condition() != pb::DepotHealth::CONDITION_OK) *update.mutable_health() = health;
     has_new_space ? copy_space(*depot.heartbeat, update) : copy_space(published, update);
+    *update.mutable_file_system() =
+        has_new_space ? depot.heartbeat->file_system() : published.file_system();
   }
   if (request.depots().empty()) return;
   if (is_space_due) space_update_time_ = now;

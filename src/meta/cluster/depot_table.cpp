@@ -85,6 +85,7 @@ Result<pb::Empty> update_depots(CommandContext& context, const pb::UpdateDepotsR
     depot.set_state(update.state());
     copy_space(update, depot);
     if (context.format_version < 2) continue;
+    *depot.mutable_file_system() = update.file_system();
     depot.clear_health();
     if (update.has_health()) *depot.mutable_health() = update.health();
   }
