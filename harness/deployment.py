@@ -57,7 +57,7 @@ def create_deployment(arguments: argparse.Namespace) -> None:
                "--meta-shards", arguments.meta_shards, "--lease-period", arguments.lease_period)
     for (_, role, keys), path in zip(daemons, config_paths):
         run_exnode("certificate", "issue", authority, path.parent, "--name", keys["name"],
-                   "--role", role)
+                   "--role", role, *(["--administer"] if role == "mount" else []))
 
 
 def start_daemons(arguments: argparse.Namespace) -> None:

@@ -14,6 +14,7 @@ struct IssueOptions {
   std::string name;
   std::string role;
   std::string trusted_file;
+  bool can_administer = false;
 };
 
 struct CertificateOptions {
@@ -23,6 +24,10 @@ struct CertificateOptions {
   bool is_undo = false;
   bool is_json = false;
 };
+
+Result<rpc::Identity> load_identity(const std::filesystem::path& directory) {
+  return rpc::parse_identity(TRY(rpc::load_key_pair(directory)).certificate_pem);
+}
 
 /// Only a CA's certificate states no role.
 bool is_authority(const std::filesystem::path& directory) {
@@ -38,12 +43,21 @@ Status issue_credentials(const IssueOptions& options) {
                       options.output_directory);
   }
   const rpc::Role role = TRY(rpc::parse_role(options.role));
+  if (options.can_administer && role != rpc::Role::kMount) {
+    return make_error(ErrorCode::kInvalidArgument, "--administer needs --role mount");
+  }
   rpc::KeyPair authority = TRY(rpc::load_key_pair(options.authority_directory));
   if (!is_authority(options.authority_directory)) {
     return make_error(ErrorCode::kInvalidArgument, "AUTHORITY_DIR {} holds no CA",
                       options.authority_directory);
   }
-  const rpc::KeyPair key_pair = TRY(rpc::issue_certificate(authority, options.name, role));
+  const rpc::KeyPair key_pair = TRY(rpc::issue_certificate(
+      authority, {.name = options.name, .role = role, .can_administer = options.can_administer}));
+  const auto previous = load_identity(options.output_directory);
+  if (previous && previous->can_administer && !options.can_administer) {
+    fmt::print(stderr,
+               "The replaced certificate had the administration right; --administer keeps it.\n");
+  }
   if (!options.trusted_file.empty())
     authority.certificate_pem += TRY(read_file(options.trusted_file));
   return rpc::save_credentials(options.output_directory, authority, key_pair);
@@ -59,13 +73,18 @@ Status create_authority(const CertificateOptions& options) {
 }
 
 Status show_certificate(const CertificateOptions& options) {
-  const auto identity =
-      TRY(rpc::parse_identity(TRY(rpc::load_key_pair(options.directory)).certificate_pem));
+  const auto identity = TRY(load_identity(options.directory));
   const std::string name = escape_text(identity.name);
   const std::string role(rpc::get_role_name(identity.role));
   const std::string serial = rpc::format_serial(identity.serial);
-  options.is_json ? print_json({{"name", name}, {"role", role}, {"serial", serial}})
-                  : print_table({{"name", name}, {"role", role}, {"serial", serial}});
+  options.is_json ? print_json({{"name", name},
+                                {"role", role},
+                                {"serial", serial},
+                                {"administer", identity.can_administer}})
+                  : print_table({{"name", name},
+                                 {"role", role},
+                                 {"serial", serial},
+                                 {"administer", identity.can_administer ? "yes" : "no"}});
   return {};
 }
 
@@ -112,6 +131,8 @@ void add_certificate_command(CLI::App& app) {
   issue.add_option("OUTPUT_DIR", options->output_directory, "Receives three PEM files")->required();
   issue.add_option("--name", options->name, "The daemon's name")->required();
   issue.add_option("--role", options->role, "meta, depot, migrator, mount or admin")->required();
+  issue.add_flag("--administer", options->can_administer,
+                 "Let root on this mount administer the cluster");
   issue
       .add_option("--also-trust", options->trusted_file,
                   "Another CA's ca.pem, during a change of CA")

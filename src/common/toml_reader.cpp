@@ -2,6 +2,8 @@
 
 #include <fmt/ranges.h>
 
+#include <algorithm>
+
 #include "common/text.h"
 #include "common/units.h"
 
@@ -12,9 +14,46 @@ std::string format_location(const toml::source_region& region) {
   return fmt::format("{}:{}", region.path ? *region.path : "", std::max(1U, region.begin.line));
 }
 
+/// Returns the index of the last character of the TOML string that starts at `start`.
+size_t find_string_end(std::string_view text, size_t start) {
+  const char quote = text[start];
+  const bool is_multiline = text.substr(start).starts_with(std::string(3, quote));
+  const std::string delimiter(is_multiline ? 3 : 1, quote);
+  for (size_t index = start + delimiter.size(); index < text.size(); ++index) {
+    if (text[index] == '\\' && quote == '"') {
+      ++index;
+    } else if (text.substr(index).starts_with(delimiter)) {
+      return is_multiline ? std::min(text.find_first_not_of(quote, index), text.size()) - 1 : index;
+    }
+  }
+  return text.size();
+}
+
+/// toml++ limits the nesting of values, but recurses without limit over the parts of a dotted key.
+Status check_key_depth(std::string_view text, const std::string& source_name) {
+  constexpr int kMaxKeyPartCount = 16;
+  int part_count = 1;
+  for (size_t index = 0; index < text.size(); ++index) {
+    const char character = text[index];
+    if (character == '"' || character == '\'') {
+      index = find_string_end(text, index);
+    } else if (character == '#') {
+      index = std::min(text.find('\n', index), text.size()) - 1;
+    } else if (character == '\n' || character == '=' || character == ',') {
+      part_count = 1;
+    } else if (character == '.' && ++part_count > kMaxKeyPartCount) {
+      return make_error(ErrorCode::kInvalidArgument, "{}:{}: a dotted key has over {} parts",
+                        source_name, std::ranges::count(text.substr(0, index), '\n') + 1,
+                        kMaxKeyPartCount);
+    }
+  }
+  return {};
+}
+
 }  // namespace
 
 Result<toml::table> parse_toml(std::string_view text, const std::string& source_name) {
+  TRY(check_key_depth(text, source_name));
   try {
     return toml::parse(text, source_name);
   } catch (const toml::parse_error& error) {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <algorithm>
 #include <any>
 #include <functional>
 #include <optional>
@@ -10,6 +11,7 @@
 #include "exnode/cluster_view.h"
 #include "meta/store/store.h"
 #include "proto/inode.pb.h"
+#include "proto/meta.pb.h"
 
 namespace exnode::meta {
 
@@ -24,9 +26,16 @@ struct Caller {
   SessionId session = 0;         ///< For a command, 0 or an open session.
   std::optional<uint32_t> user;  ///< Set for a user's `exnode` command.
   std::string name;              ///< From the certificate; empty in commands.
+  pb::UserRights rights;
 
-  /// Returns true unless the caller is a user other than root and `owner`.
-  bool can_access(uint32_t owner) const { return !user || *user == 0 || *user == owner; }
+  /// Returns true for a daemon, and for root with the power to act on any user's files.
+  bool has_file_override() const { return !user || (*user == 0 && !rights.lacks_file_override()); }
+  bool is_administrator() const { return !user || (*user == 0 && !rights.lacks_administration()); }
+  bool can_access(uint32_t owner) const { return has_file_override() || user == owner; }
+  /// For queries only.
+  bool can_access_group(uint32_t group) const {
+    return has_file_override() || std::ranges::count(rights.groups(), group) != 0;
+  }
 };
 
 /// Lets a higher module act within a lower module's transaction: work uses layout, which uses

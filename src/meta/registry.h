@@ -32,7 +32,7 @@ struct Registry {
   template <typename Request, typename Reply>
   void add_command(const op::Operation<Request, Reply>& operation,
                    Result<Reply> (*handler)(CommandContext&, const Request&)) {
-    add_handler(operation, {.apply = wrap(handler)});
+    add_handler(operation, {.apply = wrap(operation, handler)});
   }
 
   /// The leader runs `admit` before it proposes a client's command, to check what a handler cannot
@@ -44,13 +44,13 @@ struct Registry {
     auto parse_and_admit = [admit](const ClusterView& cluster, std::string_view body) -> Status {
       return admit(cluster, TRY(parse_request<Request>(body)));
     };
-    add_handler(operation, {.apply = wrap(handler), .admit = parse_and_admit});
+    add_handler(operation, {.apply = wrap(operation, handler), .admit = parse_and_admit});
   }
 
   template <typename Request, typename Reply>
   void add_query(const op::Operation<Request, Reply>& operation,
                  Result<Reply> (*handler)(QueryContext&, const Request&)) {
-    add_handler(operation, {.query = wrap(handler)});
+    add_handler(operation, {.query = wrap(operation, handler)});
   }
 
   /// As add_query, for one that reads many records, and so runs on a worker thread where it delays
@@ -64,7 +64,7 @@ struct Registry {
       const auto request = parse_request<Request>(body);
       return request && is_long(*request);
     };
-    add_handler(operation, {.query = wrap(handler), .is_long_query = is_long_query});
+    add_handler(operation, {.query = wrap(operation, handler), .is_long_query = is_long_query});
   }
 
   /// `ServiceType` is constructed from a LeaderContext& and receives events of types `Events`.
@@ -98,8 +98,11 @@ struct Registry {
   Hooks hooks;
 
  private:
+  static Status check_owner(const Reader& store, const Caller& caller, InodeId id);
+
   template <typename Request, typename Reply>
   void add_handler(const op::Operation<Request, Reply>& operation, Handler handler) {
+    CHECK(!handler.call || (operation.callers & op::kOwner) != op::kOwner);
     handler.descriptor = operation;
     handler.request_prototype = &Request::default_instance();
     handler.reply_prototype = &Reply::default_instance();
@@ -116,9 +119,16 @@ struct Registry {
   }
 
   template <typename Context, typename Request, typename Reply>
-  static auto wrap(Result<Reply> (*handler)(Context&, const Request&)) {
-    return [handler](Context& context, std::string_view body) -> Result<std::string> {
+  static auto wrap(const op::Descriptor& operation,
+                   Result<Reply> (*handler)(Context&, const Request&)) {
+    constexpr bool kNamesInode = requires(Request request) { InodeId{request.inode()}; };
+    const bool needs_owner = (operation.callers & op::kOwner) == op::kOwner;
+    CHECK(kNamesInode || !needs_owner);
+    return [=](Context& context, std::string_view body) -> Result<std::string> {
       const Request request = TRY(parse_request<Request>(body));
+      if constexpr (kNamesInode) {
+        if (needs_owner) TRY(check_owner(context.store, context.caller, request.inode()));
+      }
       return TRY(handler(context, request)).SerializeAsString();
     };
   }

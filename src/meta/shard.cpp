@@ -233,6 +233,9 @@ CommandOutcome apply_command(const Registry& registry, ShardId shard, Overlay& s
                          .sequence = entry.sequence(),
                          .format_version = get_format_version(store)};
   if (entry.has_user()) context.caller.user = entry.user();
+  if (entry.has_user_rights() && context.format_version >= 2) {
+    context.caller.rights = entry.user_rights();
+  }
   store.set_savepoint();
   CommandOutcome outcome{{handler.apply(context, entry.body())}};
   if (outcome.reply.body) {

@@ -1,10 +1,12 @@
 // The server side of control_protocol.h.
 #include <cstring>
 
+#include "client/access.h"
 #include "client/fsck.h"
 #include "mount/control_protocol.h"
 #include "mount/request.h"
 #include "mount/user_operations.h"
+#include "mount/user_rights.h"
 #include "proto/control.pb.h"
 #include "rpc/error_conversion.h"
 
@@ -14,9 +16,15 @@ namespace {
 constexpr uint64_t kMaxForwardTimeoutMs = 300'000;
 constexpr Duration kClusterMapTimeout = 1s;
 
-/// The user who runs a mount holds its key, and root cannot reach that mount.
-bool is_administrator(const Request& request) {
-  return request.caller.uid == 0 || request.caller.uid == geteuid();
+/// The mount runs this itself, so it has no operation ID.
+constexpr op::Descriptor kFsck{0, "fsck", op::Kind::kQuery, op::kRootUser};
+
+/// Returns the options for a call of `operation`, if the request's caller may make it.
+Result<client::CallOptions> authorize_call(Request& request, const op::Descriptor& operation) {
+  client::CallOptions options = make_user_call_options(request, operation);
+  TRY(client::check_access(operation, request.mount.credentials.get_current_identity(),
+                           options.user, options.user_rights));
+  return options;
 }
 
 Result<std::string> forward_operation(Request& request, const pb::ControlRequest::Forward& call) {
@@ -26,20 +34,14 @@ Result<std::string> forward_operation(Request& request, const pb::ControlRequest
                       call.operation());
   }
   const op::Descriptor& operation = **entry;
-  const bool needs_root = (operation.callers & op::kUser) == 0;
-  if (needs_root && !is_administrator(request)) {
-    return make_error(ErrorCode::kPermissionDenied, "only root may run {}", operation.name);
-  }
+  client::CallOptions options = TRY(authorize_call(request, operation));
   client::MetaClient& meta = request.mount.meta;
   if (call.shard() >= meta.get_cluster()->get_shard_count() &&
       call.shard() >= TRY(meta.refresh_cluster(kClusterMapTimeout))->get_shard_count()) {
     return make_error(ErrorCode::kInvalidArgument, "shard {} does not exist", call.shard());
   }
-  const std::chrono::milliseconds timeout(std::min(call.timeout_ms(), kMaxForwardTimeoutMs));
-  return meta.call_raw(operation, call.shard(), call.body(),
-                       {.timeout = timeout,
-                        .stop_token = request.get_stop_token(),
-                        .user = needs_root ? 0 : request.caller.uid});
+  options.timeout = std::chrono::milliseconds(std::min(call.timeout_ms(), kMaxForwardTimeoutMs));
+  return meta.call_raw(operation, call.shard(), call.body(), options);
 }
 
 std::string get_cluster_map(client::MetaClient& meta) {
@@ -50,9 +52,7 @@ std::string get_cluster_map(client::MetaClient& meta) {
 }
 
 Result<std::string> run_fsck(Request& request) {
-  if (!is_administrator(request)) {
-    return make_error(ErrorCode::kPermissionDenied, "only root may run fsck");
-  }
+  TRY(authorize_call(request, kFsck));
   MountState& mount = request.mount;
   const client::FsckOptions options{.encrypt_remote_data = mount.config.encrypt_remote_data,
                                     .stop_token = request.get_stop_token()};

@@ -1,15 +1,13 @@
 #include "mount/permissions.h"
 
 #include <linux/capability.h>
-#include <sys/syscall.h>
 #include <unistd.h>
 
-#include <array>
-#include <filesystem>
 #include <fstream>
 
 #include "exnode/posix_acl.h"
 #include "mount/root_squash.h"
+#include "mount/user_rights.h"
 
 namespace exnode::mount {
 namespace {
@@ -17,20 +15,7 @@ namespace {
 constexpr std::string_view kCapabilityXattr = "security.capability";
 
 bool has_capability(const Request& request, int capability) {
-  if (request.caller.uid == 0) return true;
-  if (request.is_squashed) return false;
-  // The ID is 0 for a caller outside the mount's PID namespace, and would name this thread.
-  if (request.caller.pid == 0) return false;
-  __user_cap_header_struct header{_LINUX_CAPABILITY_VERSION_3, request.caller.pid};
-  std::array<__user_cap_data_struct, _LINUX_CAPABILITY_U32S_3> sets{};
-  if (syscall(SYS_capget, &header, sets.data()) != 0 ||
-      (sets[CAP_TO_INDEX(capability)].effective & CAP_TO_MASK(capability)) == 0) {
-    return false;
-  }
-  // capget reports capabilities within the caller's user namespace, which any user can create.
-  std::error_code error;
-  return std::filesystem::equivalent(fmt::format("/proc/{}/ns/user", request.caller.pid),
-                                     "/proc/self/ns/user", error);
+  return request.caller.uid == 0 || has_effective_capability(request, capability);
 }
 
 /// Returns the permission bits that remain after a write by an unprivileged caller.

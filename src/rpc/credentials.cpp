@@ -23,6 +23,7 @@ using PrivateKey = OpensslPointer<EVP_PKEY, EVP_PKEY_free>;
 /// an expiry would stop all of it at once. Revocation ends a certificate.
 constexpr const char* kNoExpiry = "99991231235959Z";
 constexpr size_t kMaxNameSize = 64;  // The X.509 limit on a common name.
+constexpr std::string_view kAdministratorTitle = "administrator";
 constexpr const char* kAuthorityFile = "ca.pem";
 constexpr const char* kCertificateFile = "certificate.pem";
 constexpr const char* kKeyFile = "key.pem";
@@ -142,6 +143,7 @@ Result<Identity> parse_identity(const X509* certificate) {
                       "certificate '{}' has no valid role or serial number", identity.name);
   }
   identity.role = *role;
+  identity.can_administer = get_subject_field(certificate, NID_title) == kAdministratorTitle;
   return identity;
 }
 
@@ -163,7 +165,8 @@ Result<KeyPair> create_authority() {
   return sign_certificate(authority, authority.certificate.get(), authority.key.get());
 }
 
-Result<KeyPair> issue_certificate(const KeyPair& authority, const std::string& name, Role role) {
+Result<KeyPair> issue_certificate(const KeyPair& authority, const Identity& identity) {
+  const std::string& name = identity.name;
   if (name.empty() || name.size() > kMaxNameSize) {
     return make_error(ErrorCode::kInvalidArgument, "certificate name '{}' must have 1 to {} bytes",
                       name, kMaxNameSize);
@@ -172,7 +175,11 @@ Result<KeyPair> issue_certificate(const KeyPair& authority, const std::string& n
   const PrivateKey issuer_key = TRY(parse_key(authority.key_pem));
   const auto subject = TRY(prepare_certificate(name));
   X509* certificate = subject.certificate.get();
-  TRY(add_subject_field(certificate, NID_organizationalUnitName, get_role_name(role)));
+  TRY(add_subject_field(certificate, NID_organizationalUnitName, get_role_name(identity.role)));
+  if (identity.can_administer) TRY(add_subject_field(certificate, NID_title, kAdministratorTitle));
+  if (identity.serial != 0) {
+    ASN1_INTEGER_set_uint64(X509_get_serialNumber(certificate), identity.serial);
+  }
   add_extension(certificate, NID_basic_constraints, "critical,CA:FALSE");
   add_extension(certificate, NID_key_usage, "critical,digitalSignature");
   return sign_certificate(subject, issuer.get(), issuer_key.get());
@@ -254,6 +261,13 @@ std::shared_ptr<SSL_CTX> Credentials::get_tls_context() const {
   return source_->tls_context;
 }
 
+Identity Credentials::get_current_identity() const {
+  if (!source_) return identity_;
+  get_tls_context();
+  const std::lock_guard lock(source_->mutex);
+  return source_->identity;
+}
+
 Result<Credentials> Credentials::create(const std::string& authority_pem, const KeyPair& key_pair) {
   TRY(parse_certificate(authority_pem));
   const Certificate certificate = TRY(parse_certificate(key_pair.certificate_pem));
@@ -283,7 +297,7 @@ Result<Credentials> Credentials::create(const std::string& authority_pem, const 
 
 Result<Credentials> Credentials::issue(const KeyPair& authority, const std::string& name,
                                        Role role) {
-  const KeyPair key_pair = TRY(issue_certificate(authority, name, role));
+  const KeyPair key_pair = TRY(issue_certificate(authority, {name, role}));
   return create(authority.certificate_pem, key_pair);
 }
 

@@ -17,7 +17,8 @@ namespace exnode::rpc {
 struct Identity {
   std::string name;
   Role role = Role::kMount;
-  uint64_t serial = 0;  ///< Random and unique; identifies the certificate for revocation.
+  uint64_t serial = 0;          ///< Random and unique; identifies the certificate for revocation.
+  bool can_administer = false;  ///< Root on this mount may change the cluster.
 };
 
 /// Returns 16 hexadecimal digits.
@@ -33,8 +34,9 @@ struct KeyPair {
 /// Creates the self-signed CA of a new cluster.
 Result<KeyPair> create_authority();
 
-/// Issues a certificate for `name` (1 to 64 bytes) and `role`, signed by `authority`.
-Result<KeyPair> issue_certificate(const KeyPair& authority, const std::string& name, Role role);
+/// Issues a certificate signed by `authority`. The name has 1 to 64 bytes; serial 0 selects a new
+/// one.
+Result<KeyPair> issue_certificate(const KeyPair& authority, const Identity& identity);
 
 /// Returns what the first certificate of `certificate_pem` states.
 Result<Identity> parse_identity(const std::string& certificate_pem);
@@ -61,7 +63,8 @@ class Credentials {
 
   /// Returns that of the first certificate. A later one has the same name and role.
   const Identity& get_identity() const { return identity_; }
-  /// Uses the directory's current files, or the last usable ones.
+  // These use the directory's current files, or the last usable ones.
+  Identity get_current_identity() const;
   std::shared_ptr<ssl_ctx_st> get_tls_context() const;
   /// Returns the list that all copies share. Every Channel refuses the servers on it.
   RevocationList& get_revocations() const { return *revocations_; }

@@ -34,7 +34,8 @@ def get_serial(cluster, name):
 
 def issue_certificate(cluster, authority, process, *options):
     run_exnode("certificate", "issue", authority, cluster.directory / "config" / process["name"],
-               "--name", process["name"], "--role", process["role"], *options)
+               "--name", process["name"], "--role", process["role"], *options,
+               *(["--administer"] if process["role"] == "mount" else []))
 
 
 def get_mount_names(cluster):

@@ -15,7 +15,7 @@ class MetaNodeCluster {
                   const std::filesystem::path& parent = std::filesystem::temp_directory_path())
       : registry_(std::move(registry)), directory_(parent) {
     CHECK(rpc::save_credentials(directory_.get_path() / "credentials", authority_,
-                                *rpc::issue_certificate(authority_, "meta", rpc::Role::kMeta)));
+                                *rpc::issue_certificate(authority_, {"meta", rpc::Role::kMeta})));
     pb::ClusterMap map = make_test_map(shard_count);
     map.clear_depots();
     for (const NodeId node : {1, 2, 3}) {

@@ -118,7 +118,10 @@ std::string format_config(const Manifest& manifest, const Process& process,
 
 Status write_credentials(const Manifest& manifest, const std::string& name, std::string_view role) {
   const rpc::KeyPair authority = TRY(rpc::load_key_pair(manifest.directory / "authority"));
-  const auto key_pair = TRY(rpc::issue_certificate(authority, name, TRY(rpc::parse_role(role))));
+  const rpc::Role parsed_role = TRY(rpc::parse_role(role));
+  const rpc::Identity identity{
+      .name = name, .role = parsed_role, .can_administer = role == "mount"};
+  const auto key_pair = TRY(rpc::issue_certificate(authority, identity));
   return rpc::save_credentials(manifest.get_config_directory(name), authority, key_pair);
 }
 
@@ -181,6 +184,22 @@ Result<Manifest> create_local_cluster(const std::filesystem::path& directory,
   TRY(run_concurrently(nodes, [&](const auto& node) { return meta::format_meta_node(node, map); }));
   TRY(manifest.save());
   return manifest;
+}
+
+Status grant_administration(Manifest manifest) {
+  if (std::exchange(manifest.is_administration_granted, true)) return {};
+  const rpc::KeyPair authority = TRY(rpc::load_key_pair(manifest.directory / "authority"));
+  for (const Process& mount : manifest.select_processes({"mount"})) {
+    const auto directory = manifest.get_config_directory(mount.name);
+    // An operator who replaced the CA also issues the certificates.
+    if (TRY(read_file(directory / "ca.pem")) != authority.certificate_pem) continue;
+    // The serial number stays, and with it any revocation.
+    auto identity = TRY(rpc::parse_identity(TRY(rpc::load_key_pair(directory)).certificate_pem));
+    if (std::exchange(identity.can_administer, true)) continue;
+    TRY(rpc::save_credentials(directory, authority,
+                              TRY(rpc::issue_certificate(authority, identity))));
+  }
+  return manifest.save();
 }
 
 Status extend_local_cluster(Manifest& manifest, const LocalClusterOptions& options) {

@@ -23,6 +23,9 @@ struct LocalClusterOptions : FoundingOptions {
 Result<Manifest> create_local_cluster(const std::filesystem::path& directory,
                                       const LocalClusterOptions& options);
 
+/// Once, adds the administration right to the mounts of a cluster that predates that right.
+Status grant_administration(Manifest manifest);
+
 /// Configures the processes that `options` has and `manifest` lacks, and saves the manifest.
 Status extend_local_cluster(Manifest& manifest, const LocalClusterOptions& options);
 

@@ -32,14 +32,17 @@ Result<Manifest> Manifest::load(const std::filesystem::path& directory) {
                         "{} has format version {}; this program supports {}", path.native(),
                         version, kFormatVersion);
     }
-    return Manifest{canonical(directory), document.at("processes")};
+    return Manifest{canonical(directory), document.at("processes"),
+                    document.value("administration_granted", false)};
   } catch (const nlohmann::json::exception& error) {
     return make_error(ErrorCode::kCorrupt, "cannot parse {}: {}", path.native(), error.what());
   }
 }
 
 Status Manifest::save() const {
-  const nlohmann::json document{{"format_version", kFormatVersion}, {"processes", processes}};
+  const nlohmann::json document{{"format_version", kFormatVersion},
+                                {"administration_granted", is_administration_granted},
+                                {"processes", processes}};
   return replace_file(directory / kFileName, document.dump(1), 0644);
 }
 

@@ -46,6 +46,7 @@ struct Manifest {
 
   std::filesystem::path directory;  ///< Absolute.
   std::vector<Process> processes;
+  bool is_administration_granted = true;  ///< See grant_administration().
 };
 
 }  // namespace exnode::cli

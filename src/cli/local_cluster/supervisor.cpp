@@ -12,6 +12,7 @@
 #include <csignal>
 #include <thread>
 
+#include "cli/local_cluster/creation.h"
 #include "common/clock.h"
 #include "common/file.h"
 #include "common/process.h"
@@ -113,6 +114,7 @@ ProcessState get_process_state(const Manifest& manifest, const Process& process)
 }
 
 Status start_processes(const Manifest& manifest, std::span<const Process> processes) {
+  TRY(grant_administration(manifest));
   TRY(exnode::create_directories(manifest.directory / "logs"));
   TRY(exnode::create_directories(manifest.directory / "run"));
   std::vector<std::pair<const Process*, FileDescriptor>> started;

@@ -11,7 +11,7 @@
 #include "common/config.h"
 #include "common/error.h"
 #include "exnode/cluster_view.h"
-#include "proto/exnode.pb.h"
+#include "proto/meta.pb.h"
 
 namespace exnode::client {
 
@@ -24,6 +24,7 @@ struct CallOptions {
   /// If nonzero, the call fails with kSessionExpired unless this session is still the current one.
   SessionId required_session = 0;
   std::optional<uint32_t> user;  ///< See MetaRequest.user.
+  pb::UserRights user_rights;
   /// If set, requests cache leases; receives a non-null receipt before the call completes.
   std::unique_ptr<LeaseReceipt>* receipt = nullptr;
   bool requires_leases = false;  ///< With `receipt`: grants even contended keys.

@@ -44,7 +44,10 @@ void ShardClient::start_call(const op::Descriptor& operation, std::string body,
   request.set_priority(options.priority);
   request.set_wants_leases(options.receipt != nullptr);
   request.set_requires_leases(options.requires_leases);
-  if (options.user) request.set_user(*options.user);
+  if (options.user) {
+    request.set_user(*options.user);
+    *request.mutable_user_rights() = options.user_rights;
+  }
   const CallId id = ++last_call_id_;
   calls_.emplace(id, std::move(call));
   if (calls_.size() > kMaxCallCount) {

@@ -22,7 +22,7 @@ inline constexpr Operation<pb::CommitWriteRequest, pb::CommitWriteReply> kCommit
 inline constexpr Operation<pb::ResizeRequest, pb::ResizeReply> kResize{
     {203, "resize", Kind::kCommand, kMount}};
 inline constexpr Operation<pb::GetLayoutRequest, pb::GetLayoutReply> kGetLayout{
-    {204, "get_layout", Kind::kQuery, kMount | kMigrator | kUser}};
+    {204, "get_layout", Kind::kQuery, kMount | kMigrator | kOwner}};
 inline constexpr Operation<pb::SwapRequest, pb::SwapReply> kSwap{
     {205, "swap", Kind::kIdempotentCommand, kMigrator}};
 inline constexpr Operation<pb::ReserveFragmentRequest, pb::ReserveFragmentReply> kReserveFragment{

@@ -22,8 +22,9 @@ enum Caller : uint8_t {
   kMigrator = 4,
   kMount = 8,
   kAdmin = 16,
-  kUser = 32,      ///< Any user through a mount; the handler checks ownership.
-  kRootUser = 64,  ///< Root through a mount.
+  kUser = 32,            ///< Any user through a mount. A list omits what meta::Caller hides.
+  kRootUser = 64,        ///< An administrator, through a mount whose certificate has that right.
+  kOwner = kUser | 128,  ///< The owner of the request's `inode`, or root, through a mount.
 };
 
 /// IDs are stored in the log: 1-99 cluster and sessions, 100-199 namespace, 200-299 layout,

@@ -13,7 +13,7 @@ inline constexpr Duration kClaimHeartbeatInterval = 250ms;
 inline constexpr Duration kMaxWorkWait = 10s;
 
 inline constexpr Operation<pb::SetPolicyRequest, pb::Empty> kSetPolicy{
-    {300, "set_policy", Kind::kCommand, kUser}};
+    {300, "set_policy", Kind::kCommand, kOwner}};
 inline constexpr Operation<pb::StartJobRequest, pb::Job> kStartJob{
     {301, "start_job", Kind::kCommand, kUser}};
 inline constexpr Operation<pb::GetJobRequest, pb::Job> kGetJob{

@@ -198,10 +198,6 @@ Result<pb::ResizeReply> resize_file(CommandContext& context, const pb::ResizeReq
 Result<pb::GetLayoutReply> get_layout(QueryContext& context, const pb::GetLayoutRequest& request) {
   pb::GetLayoutReply reply;
   const pb::Inode& inode = *reply.mutable_inode() = TRY(load_inode(context.store, request.inode()));
-  if (!context.caller.can_access(inode.uid())) {
-    return make_posix_error(
-        EPERM, fmt::format("only root and user {} may inspect inode {}", inode.uid(), inode.id()));
-  }
   context.lease_offers.push_back({inode.id(), {}});
   reply.set_end_offset(kEndOfOffsets);
   if (inode.mapped_bytes() == 0) return reply;

@@ -81,7 +81,8 @@ Result<pb::GetUsageReply> get_usage(QueryContext& context, const pb::GetUsageReq
   pb::GetUsageReply reply;
   for (const QuotaSubject subject : request.subjects()) {
     if (!is_subject_visible(context.caller, subject)) {
-      return make_error(ErrorCode::kPermissionDenied, "only root may see the usage of user {}",
+      return make_error(ErrorCode::kPermissionDenied, "only root may see the usage of {} {}",
+                        is_group_subject(subject) ? "the foreign group" : "user",
                         get_subject_id(subject));
     }
     *reply.add_usages() = load_usage(context.store, subject);
@@ -166,7 +167,8 @@ Status check_quota(const Reader& store, const pb::Inode& inode, uint64_t added_b
 }
 
 bool is_subject_visible(const Caller& caller, QuotaSubject subject) {
-  return is_group_subject(subject) || caller.can_access(get_subject_id(subject));
+  const uint32_t id = get_subject_id(subject);
+  return is_group_subject(subject) ? caller.can_access_group(id) : caller.can_access(id);
 }
 
 void register_usage(Registry& registry) {

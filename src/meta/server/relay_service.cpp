@@ -53,6 +53,7 @@ void RelayService::forward_request(const rpc::Identity& caller, pb::RelayRequest
   relayed.set_body(std::move(*request.mutable_body()));
   relayed.set_caller_name(caller.name);
   relayed.set_caller_role(std::string(rpc::get_role_name(caller.role)));
+  relayed.set_can_caller_administer(caller.can_administer);
   channel->call_async(
       meta_protocol::kServeRelayed, relayed,
       std::min<Duration>(request.timeout_ms() * 1ms, kMaxRelayTimeout),
@@ -76,7 +77,10 @@ void RelayService::serve_request(std::string_view message, rpc::RawResponder res
     return responder.send_error({ErrorCode::kInvalidArgument,
                                  fmt::format("method {} cannot be relayed", request.method())});
   }
-  handler->second.serve({request.caller_name(), *role}, request.body(), {}, std::move(responder));
+  const rpc::Identity caller{.name = request.caller_name(),
+                             .role = *role,
+                             .can_administer = request.can_caller_administer()};
+  handler->second.serve(caller, request.body(), {}, std::move(responder));
 }
 
 }  // namespace exnode::meta

@@ -1,48 +1,12 @@
 #include "meta/server/request_handler.h"
 
+#include "client/access.h"
 #include "client/meta/protocol.h"
 #include "client/restrictions.h"
 #include "common/metrics.h"
 #include "common/polling.h"
 
 namespace exnode::meta {
-namespace {
-
-uint8_t get_caller_bits(rpc::Role role) {
-  switch (role) {
-    case rpc::Role::kMeta:
-      return op::kMeta;
-    case rpc::Role::kDepot:
-      return op::kDepot;
-    case rpc::Role::kMigrator:
-      return op::kMigrator;
-    case rpc::Role::kMount:
-      return op::kMount;
-    case rpc::Role::kAdmin:
-      return op::kAdmin | op::kUser | op::kRootUser;
-  }
-  return 0;
-}
-
-}  // namespace
-
-Status authorize_request(const op::Descriptor& operation, rpc::Role role,
-                         const pb::MetaRequest& request) {
-  uint8_t bits = get_caller_bits(role);
-  if (request.has_user()) {
-    if (role != rpc::Role::kMount) {
-      return make_error(ErrorCode::kPermissionDenied, "role {} may not act for a user",
-                        rpc::get_role_name(role));
-    }
-    bits |= request.user() == 0 ? op::kUser | op::kRootUser : op::kUser;
-    if ((operation.callers & bits) == 0 && (operation.callers & op::kRootUser) != 0) {
-      return make_error(ErrorCode::kPermissionDenied, "{} requires root", operation.name);
-    }
-  }
-  if ((operation.callers & bits) != 0) return {};
-  return make_error(ErrorCode::kPermissionDenied, "role {} may not call {}",
-                    rpc::get_role_name(role), operation.name);
-}
 
 RequestHandler::RequestHandler(NodeId node_id, NodeContext& node, const ReplicaSet& replicas,
                                HeartbeatService& heartbeats, const raft::Host& host,
@@ -94,7 +58,8 @@ Result<const Registry::Handler*> RequestHandler::check_request(
                       node_id_, request.operation());
   }
   const op::Descriptor& operation = handler->second.descriptor;
-  TRY(authorize_request(operation, peer.role, request));
+  const auto user = request.has_user() ? std::optional(request.user()) : std::nullopt;
+  TRY(client::check_access(operation, peer, user, request.user_rights()));
   const bool is_command = operation.kind == op::Kind::kCommand;
   if (is_command != (request.sequence() != 0) || (is_command && request.session() == 0)) {
     return make_error(ErrorCode::kInvalidArgument, "{} has invalid session {:#x} or sequence {}",
@@ -106,6 +71,7 @@ Result<const Registry::Handler*> RequestHandler::check_request(
 void RequestHandler::execute_request(const rpc::Identity& peer, pb::MetaRequest request,
                                      rpc::Responder<pb::MetaReply> responder) {
   if (request.has_user() && request.user() == 0) {
+    if (!peer.can_administer) request.mutable_user_rights()->set_lacks_administration(true);
     const auto cluster = node_.maps->get_view();
     if (cluster && client::get_restriction(cluster->get_map(), peer.name).squashes_root())
       request.set_user(client::kNobodyId);

@@ -8,10 +8,6 @@
 
 namespace exnode::meta {
 
-/// Fails with kPermissionDenied unless a peer with `role` may send `request` for `operation`.
-Status authorize_request(const op::Descriptor& operation, rpc::Role role,
-                         const pb::MetaRequest& request);
-
 /// Serves the methods of client/meta/protocol.h.
 class RequestHandler {
  public:

@@ -32,6 +32,10 @@ Buffer encode_log_entry(pb::MetaRequest& request) {
   entry.mutable_abandoned_sequences()->Swap(request.mutable_abandoned_sequences());
   entry.set_time_ns(get_wall_time_ns());
   if (request.has_user()) entry.set_user(request.user());
+  if (request.has_user_rights()) {
+    request.mutable_user_rights()->clear_groups();
+    entry.set_allocated_user_rights(request.release_user_rights());
+  }
   Buffer bytes = Buffer::allocate(entry.ByteSizeLong());
   entry.SerializeWithCachedSizesToArray(reinterpret_cast<uint8_t*>(bytes.data()));
   return bytes;
@@ -202,7 +206,10 @@ void ShardLeader::execute_request(const Registry::Handler& handler, pb::MetaRequ
   }
   if (handler.apply) return submit_command(std::move(request), std::move(callback));
   Caller caller{.session = request.session(), .name = caller_name};
-  if (request.has_user()) caller.user = request.user();
+  if (request.has_user()) {
+    caller.user = request.user();
+    caller.rights = request.user_rights();
+  }
   if (group_->get_lease_expiry()) {
     return serve_read(handler, std::move(request), std::move(caller), std::move(callback));
   }

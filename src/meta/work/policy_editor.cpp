@@ -73,11 +73,6 @@ void PolicyEditor::flush() {
 Result<pb::Empty> set_policy(CommandContext& context, const pb::SetPolicyRequest& request) {
   if (request.policy() == 0) return make_error(ErrorCode::kInvalidArgument, "policy ID is 0");
   pb::Inode inode = TRY(load_inode(context.store, request.inode()));
-  if (!context.caller.can_access(inode.uid())) {
-    return make_error(ErrorCode::kPermissionDenied,
-                      "permission denied: inode {} belongs to user {}, not to user {}", inode.id(),
-                      inode.uid(), *context.caller.user);
-  }
   if (!S_ISREG(inode.mode()) && !S_ISDIR(inode.mode())) {
     return make_error(ErrorCode::kInvalidArgument,
                       "inode {} is neither a regular file nor a directory", inode.id());

@@ -32,6 +32,19 @@ TEST(ConfigTest, ReadsFileWithByteOrderMarkAndCarriageReturns) {
   EXPECT_EQ(config.host, "storage1");
 }
 
+TEST(ConfigTest, RefusesDeepKeysButNotDotsInText) {
+  std::string dotted = "a";
+  for (int index = 0; index < 100'000; ++index) dotted += ".a";
+  for (const char* pattern : {"{} = 1", "[{}]", "[[{}]]", "x = {{{} = 1}}", "'#'.{} = 1",
+                              R"(x = ["""\"""""", {{{} = 1}}])"}) {
+    EXPECT_THAT(load_depot_text(fmt::format(fmt::runtime(pattern), dotted)).error().message,
+                HasSubstr(":1: a dotted key has over 16 parts"))
+        << pattern;
+  }
+  EXPECT_TRUE(load_depot_text(
+      fmt::format("{}host = '{}' # '{}\n", kDepotKeys, dotted.substr(0, 41), dotted)));
+}
+
 TEST(ConfigTest, FailureDomainHasOneSpelling) {
   const auto load_host = [](std::string_view host) {
     return load_depot_text(fmt::format("{}host = '{}'", kDepotKeys, host));

@@ -1,9 +1,9 @@
 #include <gtest/gtest.h>
 
+#include "client/access.h"
 #include "client/operations/cluster.h"
 #include "client/operations/session.h"
 #include "meta/server/admission_queue.h"
-#include "meta/server/request_handler.h"
 
 namespace exnode::meta {
 namespace {
@@ -81,9 +81,8 @@ TEST(AdmissionQueueTest, IsBoundedInBytes) {
 
 bool is_authorized(const op::Descriptor& operation, rpc::Role role,
                    std::optional<uint32_t> user = std::nullopt) {
-  pb::MetaRequest request;
-  if (user) request.set_user(*user);
-  return authorize_request(operation, role, request).has_value();
+  return client::check_access(operation, {.role = role, .can_administer = true}, user, {})
+      .has_value();
 }
 
 TEST(AuthorizationTest, FollowsRoleAndUser) {
@@ -98,6 +97,15 @@ TEST(AuthorizationTest, FollowsRoleAndUser) {
   EXPECT_TRUE(is_authorized(op::kRegisterDepot, kDepot));
   EXPECT_FALSE(is_authorized(op::kRegisterDepot, kAdmin));
   EXPECT_FALSE(is_authorized(op::kEvictSession, kMeta));
+  EXPECT_FALSE(is_authorized(op::kOpenSession, kMount, 1000)) << "a user lacks the mount's rights";
+}
+
+TEST(AuthorizationTest, AdministrationNeedsCertificateAndCapability) {
+  pb::UserRights rights;
+  EXPECT_FALSE(client::check_access(op::kSetDepotDraining, {.can_administer = false}, 0, rights));
+  rights.set_lacks_administration(true);
+  EXPECT_FALSE(client::check_access(op::kSetDepotDraining, {.can_administer = true}, 0, rights));
+  EXPECT_TRUE(client::check_access(op::kListLaggingReplicas, {}, 0, rights));
 }
 
 }  // namespace

@@ -69,7 +69,7 @@ TEST_F(SecurityTest, ChecksTheRolesOfBothEnds) {
 TEST_F(SecurityTest, RefusesCertificatesOfAnotherAuthority) {
   start_server();
   const KeyPair other_authority = create_authority().value();
-  const KeyPair foreign = issue_certificate(other_authority, "foreign", Role::kMount).value();
+  const KeyPair foreign = issue_certificate(other_authority, {"foreign", Role::kMount}).value();
   const auto call_trusting = [&](const KeyPair& authority) {
     return Channel(client_runtime_, Credentials::create(authority.certificate_pem, foreign).value(),
                    server_->get_address())
@@ -78,8 +78,8 @@ TEST_F(SecurityTest, RefusesCertificatesOfAnotherAuthority) {
   EXPECT_EQ(call_trusting(other_authority).error().code, ErrorCode::kPermissionDenied);
   EXPECT_FALSE(call_trusting(authority_));
   // A member's certificate cannot sign others.
-  const KeyPair member = issue_certificate(authority_, "member", Role::kMount).value();
-  const KeyPair derived = issue_certificate(member, "derived", Role::kMount).value();
+  const KeyPair member = issue_certificate(authority_, {"member", Role::kMount}).value();
+  const KeyPair derived = issue_certificate(member, {"derived", Role::kMount}).value();
   EXPECT_FALSE(Channel(client_runtime_,
                        Credentials::create(authority_.certificate_pem, derived).value(),
                        server_->get_address())
@@ -189,7 +189,7 @@ TEST_F(SecurityTest, AllowsPlaintextOnlyForDataOnLoopbackOrByOptOut) {
 
 TEST_F(SecurityTest, StoresAndValidatesCredentials) {
   const TemporaryDirectory directory;
-  KeyPair key_pair = issue_certificate(authority_, "depot-1", Role::kDepot).value();
+  KeyPair key_pair = issue_certificate(authority_, {"depot-1", Role::kDepot}).value();
   ASSERT_TRUE(save_credentials(directory.get_path(), authority_, key_pair));
   const Identity identity = Credentials::load(directory.get_path())->get_identity();
   EXPECT_EQ(identity.name, "depot-1");
@@ -197,7 +197,7 @@ TEST_F(SecurityTest, StoresAndValidatesCredentials) {
   key_pair.key_pem = authority_.key_pem;
   EXPECT_FALSE(Credentials::create(authority_.certificate_pem, key_pair));
   EXPECT_FALSE(Credentials::create(authority_.certificate_pem, authority_));
-  EXPECT_FALSE(issue_certificate(authority_, "", Role::kMount));
+  EXPECT_FALSE(issue_certificate(authority_, {"", Role::kMount}));
 }
 
 TEST(FrameDecoderTest, DecodesAStreamSplitAtAnyInterval) {

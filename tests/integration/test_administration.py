@@ -1,0 +1,96 @@
+"""Who may administer a cluster, act on other users' files, and see a group's usage."""
+
+import json
+import os
+import shutil
+import subprocess
+
+import pytest
+
+from harness.cluster import BIN_DIRECTORY, get_exnode, run_exnode, run_exnode_json
+from support import needs_root
+
+USER, GROUP = 4001, 4100
+WITHOUT_CAPABILITIES = ["--bounding-set=-all", "--inh-caps=-all"]
+WITHOUT_SYS_ADMIN = ["--bounding-set=-sys_admin", "--inh-caps=-all"]
+ADMINISTRATION_COMMANDS = [["depot", "drain", "ssd-0"], ["key", "rotate"],
+                           ["quota", "set", "--user", USER, "--inodes", 1],
+                           ["client", "revoke", "migrator0"], ["certificate", "revoke", "1"]]
+
+pytestmark = needs_root
+
+
+@pytest.fixture
+def small_cluster(start_cluster):
+    cluster = start_cluster("--mounts", 2, "--no-throttle", "--depots",
+                            "ssd=4,capacity=9,archive=0")
+    shutil.copy(BIN_DIRECTORY / "exnode", cluster.directory)
+    return cluster
+
+
+def run_restricted(cluster, mount_index, restrictions, *arguments):
+    """Run exnode in a mount under the options `restrictions` of setpriv(1)."""
+    command = ["setpriv", *restrictions, cluster.directory / "exnode", *arguments]
+    return subprocess.run(list(map(str, command)), cwd=cluster.mounts[mount_index],
+                          capture_output=True, text=True, timeout=120)
+
+
+def check_administration_is_refused(cluster, mount_index, restrictions, cause):
+    for arguments in [*ADMINISTRATION_COMMANDS, ["fsck", cluster.mounts[mount_index]]]:
+        result = run_restricted(cluster, mount_index, restrictions, *arguments)
+        assert result.returncode == 1 and cause in result.stderr, (arguments, result.stderr)
+    status = run_restricted(cluster, mount_index, restrictions, "status", "--json")
+    assert {depot["state"] for depot in json.loads(status.stdout)["depots"]} == {"up"}
+
+
+def test_mount_needs_the_right_in_its_certificate(small_cluster):
+    keys = small_cluster.directory / "config/mount1"
+    assert run_exnode_json("certificate", "show", keys)["administer"]
+    small_cluster.stop()
+    result = run_exnode("certificate", "issue", small_cluster.directory / "authority", keys,
+                        "--name", "mount1", "--role", "mount")
+    assert "--administer keeps it" in result.stderr
+    small_cluster.start()
+    check_administration_is_refused(small_cluster, 1, [], "--administer")
+    path = small_cluster.mounts[1] / "file"
+    path.write_bytes(b"data")
+    os.chown(path, USER, USER)
+    run_exnode("migrate", path, "--policy", "capacity", "--wait")
+    assert get_exnode(path)["policy"] == "capacity"
+    run_exnode("depot", "drain", "ssd-0", "--mount", small_cluster.mounts[0])
+
+
+def test_root_needs_cap_sys_admin(small_cluster):
+    for restrictions in WITHOUT_CAPABILITIES, WITHOUT_SYS_ADMIN, ["unshare", "--map-root-user"]:
+        check_administration_is_refused(small_cluster, 0, restrictions, "CAP_SYS_ADMIN")
+
+
+def test_root_without_capabilities_manages_only_its_own_files(small_cluster):
+    tree = small_cluster.mounts[0] / "tree"
+    tree.mkdir()
+    for name, owner in ("own", 0), ("foreign", USER):
+        (tree / name).write_bytes(b"data")
+        (tree / name).chmod(0o666)
+        os.chown(tree / name, owner, owner)
+    for arguments in (["policy", "set", "tree/foreign", "capacity"], ["show", "tree/foreign"],
+                      ["migrate", "tree/foreign", "--policy", "capacity", "--wait"]):
+        assert run_restricted(small_cluster, 0, WITHOUT_CAPABILITIES, *arguments).returncode == 1
+    assert subprocess.run(["setpriv", *WITHOUT_CAPABILITIES, "setfattr", "-n", "user.exnode.policy",
+                           "-v", "capacity", tree / "foreign"], timeout=60).returncode == 1
+    run_restricted(small_cluster, 0, WITHOUT_CAPABILITIES, "migrate", "tree", "--recursive",
+                   "--policy", "capacity", "--wait")
+    assert get_exnode(tree / "own")["policy"] == "capacity"
+    assert get_exnode(tree / "foreign")["policy"] == "mirror"
+
+
+def test_group_usage_and_quota_are_visible_only_to_members(small_cluster):
+    path = small_cluster.mounts[0] / "file"
+    path.write_bytes(bytes(100))
+    os.chown(path, 0, GROUP)
+    run_exnode("quota", "set", "--group", GROUP, "--inodes", 77, "--mount", path.parent)
+    for groups, is_member in ((["--regid", USER, "--clear-groups"], False),
+                              (["--regid", USER, "--groups", GROUP], True),
+                              (["--regid", GROUP, "--clear-groups"], True)):
+        for arguments in ["usage"], ["usage", "--group", GROUP], ["quota", "list"]:
+            result = run_restricted(small_cluster, 0, ["--reuid", USER, *groups], *arguments)
+            assert (str(GROUP) in result.stdout) == is_member, (groups, arguments, result)
