@@ -35,6 +35,19 @@ integration-test: configure
 	cmake --build $(BUILD) -j $(CORE_COUNT)
 	$(ROOT_PYTHON) -m pytest -n $(TEST_WORKER_COUNT) $(PYTEST_ARGUMENTS)
 
+# Builds the last release from the git history, and upgrades its cluster under load.
+RELEASED_COMMIT := 6163211
+RELEASED_TREE := build/released-$(RELEASED_COMMIT)
+.PHONY: upgrade-test
+upgrade-test: configure
+	@scripts/install-packages test
+	cmake --build $(BUILD) -j $(CORE_COUNT) --target exnode workload
+	test -d $(RELEASED_TREE) || git archive --prefix=$(RELEASED_TREE)/ $(RELEASED_COMMIT) | tar -x
+	$(MAKE) -C $(RELEASED_TREE) PRESET=release
+	$(SUDO) env EXNODE_BIN_DIR=$(EXNODE_BIN_DIR) \
+	  EXNODE_RELEASED_PROGRAM=$(abspath $(RELEASED_TREE))/build/release/bin/exnode \
+	  $(PYTHON) -B -m pytest -n $(TEST_WORKER_COUNT) -m upgrade
+
 # Random faults under recorded load; docs/guarantees.md describes it.
 DURATION ?= 1h
 fault-test: configure
