@@ -147,16 +147,18 @@ void print_document(const Exnode& exnode) {
                 {"hosts", tolerance->host_count},
                 {"rooms", tolerance->room_count}};
   }
-  print_json({{"inode", exnode.inode.id()},
-              {"size", exnode.inode.size()},
-              {"policy", get_policy_name(*exnode.cluster, exnode.inode.policy())},
-              {"explicit", exnode.inode.is_policy_explicit()},
-              {"compliant", exnode.is_compliant()},
-              {"health", describe_health(exnode).first},
-              {"readable", exnode.is_readable()},
-              {"survives", std::move(survives)},
-              {"extents", std::move(extents)},
-              {"segments", std::move(segments)}});
+  print_json(
+      {{"inode", exnode.inode.id()},
+       {"size", exnode.inode.size()},
+       {"policy", get_policy_name(*exnode.cluster, exnode.inode.policy())},
+       {"explicit", exnode.inode.is_policy_explicit()},
+       {"compliant", exnode.is_compliant()},
+       {"health", describe_health(exnode).first},
+       {"readable", exnode.is_readable()},
+       {"survives", std::move(survives)},
+       {"metadata_survives_room_loss", does_metadata_survive_room_loss(exnode.cluster->get_map())},
+       {"extents", std::move(extents)},
+       {"segments", std::move(segments)}});
 }
 
 char get_symbol(const Exnode& exnode, const pb::Segment& segment) {
@@ -228,9 +230,13 @@ Status show_exnode(const ShowOptions& options) {
                         {"compliant", describe_compliance(exnode)},
                         {"health", health + explanation}};
   if (const auto tolerance = compute_file_tolerance(exnode); tolerance && exnode.is_readable()) {
-    rows.push_back({"survives", fmt::format("the loss of any {} depots, {} hosts or {} rooms",
-                                            tolerance->depot_count, tolerance->host_count,
-                                            tolerance->room_count)});
+    std::string text =
+        fmt::format("the loss of any {} depot(s), {} host(s) or {} room(s)", tolerance->depot_count,
+                    tolerance->host_count, tolerance->room_count);
+    if (tolerance->room_count > 0 && !does_metadata_survive_room_loss(exnode.cluster->get_map())) {
+      text += "; the metadata does not survive that of a room";
+    }
+    rows.push_back({"data survives", std::move(text)});
   }
   print_table(rows);
   if (exnode.extents.empty() || inode.size() == 0) return {};

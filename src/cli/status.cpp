@@ -4,6 +4,7 @@
 #include <set>
 
 #include "cli/command.h"
+#include "cli/depot_health.h"
 #include "cli/metadata_health.h"
 #include "cli/output.h"
 #include "client/operations/cluster.h"
@@ -11,6 +12,7 @@
 #include "common/text.h"
 #include "common/units.h"
 #include "exnode/placement.h"
+#include "exnode/segment_health.h"
 #include "mount/control_client.h"
 
 namespace exnode::cli {
@@ -54,6 +56,11 @@ std::string get_state_name(const pb::DepotInfo& depot) {
   return depot.state() == pb::DEPOT_STATE_DOWN ? "down" : "lost";
 }
 
+std::string_view get_depot_condition(const pb::DepotInfo& depot) {
+  const bool is_silent = depot.state() != pb::DEPOT_STATE_UP && !depot.has_health();
+  return is_silent ? "silent" : get_condition_name(depot.health());
+}
+
 std::string get_state_name(const pb::MetaNodeInfo& node, const ClusterStatus& status) {
   if (node.is_down()) return "down";
   return status.lagging_shards.contains(node.id()) ? "lagging" : "up";
@@ -67,6 +74,31 @@ std::vector<Problem> list_metadata_problems(const pb::MetadataHealth& metadata) 
   if (!metadata.unavailable_shards().empty()) add_problem(diagnose_unavailable_shards(metadata));
   if (!metadata.rolled_back_shards().empty()) add_problem(diagnose_rolled_back_shards(metadata));
   return problems;
+}
+
+void check_segments(ClusterStatus& status) {
+  const pb::WorkStatus& total = status.work;
+  if (total.unavailable_segments() != 0) {
+    status.problems.push_back(
+        {fmt::format("{} segments have too few fragments to be read", total.unavailable_segments()),
+         "Bring back any depots that are down. `exnode fsck` lists the files to restore otherwise.",
+         true});
+  }
+  if (total.degraded_segments() != 0) {
+    status.problems.push_back(
+        {fmt::format("{} segments lack a fragment", total.degraded_segments()),
+         "Migrators rebuild lost and damaged ones. If the count does not fall, add depots."});
+  }
+  if (total.misplaced_segments() != 0) {
+    status.problems.push_back(
+        {fmt::format("{} segments break their policy's tier, host or room rule",
+                     total.misplaced_segments()),
+         "Migrators move them. If the count does not fall, check the depots' labels."});
+  }
+  if (total.is_health_unknown()) {
+    status.problems.push_back(
+        {"a new shard leader is still counting its segments", "Repeat this command."});
+  }
 }
 
 void check_shards(mount::ControlClient& client, ClusterStatus& status) {
@@ -91,19 +123,12 @@ void check_shards(mount::ControlClient& client, ClusterStatus& status) {
     total.set_degraded_segments(total.degraded_segments() + work->degraded_segments());
     total.set_unavailable_segments(total.unavailable_segments() + work->unavailable_segments());
     total.set_draining_segments(total.draining_segments() + work->draining_segments());
+    total.set_misplaced_segments(total.misplaced_segments() + work->misplaced_segments());
+    if (work->is_health_unknown()) total.set_is_health_unknown(true);
     status.migrators.insert(work->migrators().begin(), work->migrators().end());
     if (!work->delay_reason().empty()) delay_reasons.insert(escape_text(work->delay_reason()));
   }
-  if (total.unavailable_segments() != 0) {
-    status.problems.push_back(
-        {fmt::format("{} segments have too few fragments to be read", total.unavailable_segments()),
-         "Bring the lost depots back with their disks. `exnode fsck` lists the files.", true});
-  }
-  if (total.degraded_segments() != 0) {
-    status.problems.push_back(
-        {fmt::format("{} segments lack a fragment", total.degraded_segments()),
-         "Migrators rebuild them. If the count does not fall, add depots to their tier."});
-  }
+  check_segments(status);
   if (status.migrators.empty()) {
     status.problems.push_back(
         {"no migrator is running, so nothing migrates or is repaired", "Start `exnode migrator`."});
@@ -131,26 +156,19 @@ void check_meta_nodes(ClusterStatus& status) {
 }
 
 void check_depots(ClusterStatus& status) {
-  std::vector<std::string> silent_names;
   for (const auto& depot : status.cluster->get_map().depots()) {
     if (depot.state() == pb::DEPOT_STATE_REPLACED) continue;
     status.depots.push_back(depot);
     TierUsage& tier = status.tiers[depot.tier()];
     ++tier.depot_count;
-    if (depot.state() != pb::DEPOT_STATE_UP) {
-      if (!depot.is_draining()) silent_names.push_back(depot.name());
-      continue;
-    }
+    if (depot.state() != pb::DEPOT_STATE_UP) continue;
     ++tier.up_count;
     tier.capacity_bytes += depot.capacity_bytes();
     tier.used_bytes += depot.used_bytes();
     tier.free_bytes += depot.free_bytes();
   }
-  if (!silent_names.empty()) {
-    status.problems.push_back(
-        {fmt::format("depots are not answering: {}", fmt::join(silent_names, ", ")),
-         "Restart each, on an empty data_dir if its disk failed; or retire it with `exnode depot "
-         "drain`."});
+  for (const auto& [summary, action] : diagnose_depots(status.cluster->get_map())) {
+    status.problems.push_back({summary, action});
   }
   for (const auto& [name, tier] : status.tiers) {
     if (tier.used_bytes <= kNearlyFullFraction * (tier.used_bytes + tier.free_bytes)) continue;
@@ -192,6 +210,7 @@ Json convert_status(const ClusterStatus& status) {
                 {"staged_files", status.work.staged_files()},
                 {"degraded_segments", status.work.degraded_segments()},
                 {"unavailable_segments", status.work.unavailable_segments()},
+                {"misplaced_segments", status.work.misplaced_segments()},
                 {"draining_segments", status.work.draining_segments()}};
   add_problems(status.problems, status.metadata, document);
   for (const char* list : {"tiers", "meta_nodes", "depots"}) document[list] = Json::array();
@@ -220,6 +239,8 @@ Json convert_status(const ClusterStatus& status) {
                                   {"room", depot.room()},
                                   {"host", depot.host()},
                                   {"state", get_state_name(depot)},
+                                  {"condition", get_depot_condition(depot)},
+                                  {"cause", escape_text(depot.health().cause())},
                                   {"used_bytes", depot.used_bytes()},
                                   {"free_bytes", depot.free_bytes()}});
   }
@@ -295,12 +316,14 @@ Status print_status(const StatusOptions& options) {
   check_meta_nodes(status);
   if (options.is_json) {
     print_json(convert_status(status));
-    return {};
+  } else {
+    print_summary(status);
+    if (options.should_list_depots) print_depots(status);
+    print_problems(status.problems);
   }
-  print_summary(status);
-  if (options.should_list_depots) print_depots(status);
-  print_problems(status.problems);
-  return {};
+  const auto critical = std::ranges::find(status.problems, true, &Problem::is_critical);
+  if (critical == status.problems.end()) return {};
+  return make_error(ErrorCode::kUnavailable, "{}", critical->summary);
 }
 
 }  // namespace
@@ -308,7 +331,10 @@ Status print_status(const StatusOptions& options) {
 void add_status_command(CLI::App& app) {
   auto options = std::make_shared<StatusOptions>();
   auto& command = *app.add_subcommand("status", "Show health, capacity, backlog and what to do");
-  command.group("Operations")->footer("Example:\n  exnode status --mount /mnt/exnode --depots");
+  command.group("Operations")
+      ->footer(
+          "Exits with 1 if the health is critical.\n\n"
+          "Example:\n  exnode status --mount /mnt/exnode --depots");
   add_mount_option(command, options->mount_path);
   command.add_flag("--depots", options->should_list_depots, "Also list every depot");
   add_json_flag(command, options->is_json);

@@ -54,6 +54,8 @@ std::vector<uint32_t> list_room_maximums(const pb::Policy& policy, const Cluster
   return maximums;
 }
 
+}  // namespace
+
 bool does_metadata_survive_room_loss(const pb::ClusterMap& map) {
   absl::flat_hash_map<NodeId, std::string_view> rooms;
   for (const auto& node : map.meta_nodes()) rooms[node.id()] = node.room();
@@ -64,8 +66,6 @@ bool does_metadata_survive_room_loss(const pb::ClusterMap& map) {
     });
   });
 }
-
-}  // namespace
 
 std::vector<pb::Policy> make_default_policies() {
   return {make_policy(kDefaultPolicy, "mirror", 1, 2, "ssd", 0),

@@ -26,12 +26,14 @@ uint32_t get_room_limit(const pb::Policy& policy, bool is_staged = false);
 /// Returns a description such as "3 copies" or "6+3".
 std::string describe_coding(const pb::Policy& policy);
 
+/// Returns whether every shard keeps a majority after the loss of any one room.
+bool does_metadata_survive_room_loss(const pb::ClusterMap& map);
+
 /// The simultaneous losses that every segment of a policy survives, whatever its placement.
 struct FaultTolerance {
   uint32_t depot_count = 0;  ///< Also a number of hosts, as fragments are on distinct hosts.
   uint32_t room_count = 0;
   uint32_t max_fragments_per_room = 0;
-  /// Whether every shard keeps a majority after the loss of any one room.
   bool does_metadata_survive_room_loss = false;
 };
 

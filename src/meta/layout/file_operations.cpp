@@ -218,6 +218,7 @@ Result<pb::GetLayoutReply> get_layout(QueryContext& context, const pb::GetLayout
                  if (is_new_segment) {
                    auto record = find_segment(context.store, extent.segment);
                    CHECK(record);
+                   record->mutable_segment()->set_damaged_fragments(record->damaged_fragments());
                    reply.mutable_segments()->AddAllocated(record->release_segment());
                  }
                  return true;

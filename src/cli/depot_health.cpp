@@ -1,0 +1,60 @@
+#include "cli/depot_health.h"
+
+#include <fmt/ranges.h>
+
+#include "common/text.h"
+#include "exnode/segment_health.h"
+#include "exnode/space.h"
+
+namespace exnode::cli {
+namespace {
+
+const char* get_action(const pb::DepotHealth& health) {
+  switch (health.condition()) {
+    case pb::DepotHealth::CONDITION_IMPAIRED:
+      return "New data avoids it. If this lasts, check its disk and network, or drain it.";
+    case pb::DepotHealth::CONDITION_FULL:
+      return "It gets no new data. Free space, inodes or quota on its file system.";
+    case pb::DepotHealth::CONDITION_UNREACHABLE:
+      return "Check its advertised_address, its firewall and its certificate.";
+    default:
+      return "Remove the cause, or restart it on an empty data_dir on a new disk. Its fragments "
+             "are rebuilt once it is lost.";
+  }
+}
+
+}  // namespace
+
+std::vector<Diagnosis> diagnose_depots(const pb::ClusterMap& map) {
+  std::vector<Diagnosis> diagnoses;
+  std::vector<std::string_view> silent_names;
+  std::vector<std::string_view> full_names;
+  for (const pb::DepotInfo& depot : map.depots()) {
+    if (depot.state() == pb::DEPOT_STATE_REPLACED) continue;
+    const pb::DepotHealth& health = depot.health();
+    if (health.condition() != pb::DepotHealth::CONDITION_OK) {
+      diagnoses.push_back({fmt::format("depot {} ({}): {}", depot.name(),
+                                       get_condition_name(health), escape_text(health.cause())),
+                           get_action(health)});
+    } else if (depot.is_draining()) {
+      continue;
+    } else if (depot.state() != pb::DEPOT_STATE_UP) {
+      silent_names.push_back(depot.name());
+    } else if (depot.free_bytes() <= get_reserved_bytes(depot, SpaceClass::kUser)) {
+      full_names.push_back(depot.name());
+    }
+  }
+  if (!silent_names.empty()) {
+    diagnoses.push_back(
+        {fmt::format("depots are not answering: {}", fmt::join(silent_names, ", ")),
+         "Restart each, on an empty data_dir if its disk failed; or retire it with `exnode depot "
+         "drain`."});
+  }
+  if (!full_names.empty()) {
+    diagnoses.push_back({fmt::format("depots are full: {}", fmt::join(full_names, ", ")),
+                         "They get no new data. Free space, or add depots to their tier."});
+  }
+  return diagnoses;
+}
+
+}  // namespace exnode::cli
