@@ -169,7 +169,9 @@ Result<BlockRange> DiskStore::read(AllocationId id, uint64_t offset, uint64_t le
   const auto file = TRY(open_existing_file(id));
   Result<BlockRange> range = file->read_blocks(offset, length, end, mode);
   TRY(get_entry(id));  // A release truncates the file.
-  if (!range) mark_damaged(id, range.error());
+  if (range) return range;
+  if (range.error().code == ErrorCode::kIo) record_disk_error(range.error());
+  mark_damaged(id, range.error());
   return range;
 }
 

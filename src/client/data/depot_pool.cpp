@@ -25,6 +25,7 @@ DepotPool::DepotPool(MetaClient& meta, rpc::Runtime& runtime, rpc::Credentials c
       host_(std::move(host)) {}
 
 DepotPool::~DepotPool() {
+  reporter_.reset();
   for (const auto& [depot, connection] : connections_) connection->close();
 }
 

@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "client/data/depot_connection.h"
+#include "client/data/reachability_reporter.h"
 #include "client/meta/meta_client.h"
 #include "exnode/placement.h"
 
@@ -55,6 +56,7 @@ class DepotPool {
   absl::flat_hash_map<DepotId, std::shared_ptr<DepotConnection>> connections_;
   std::shared_ptr<const Placer> placer_;
   absl::flat_hash_set<AllocationId> reported_allocations_;
+  std::optional<ReachabilityReporter> reporter_{std::in_place, *this, meta_, runtime_};
 };
 
 }  // namespace exnode::client

@@ -4,6 +4,7 @@
 #include "common/clock.h"
 #include "proto/cluster.pb.h"
 #include "proto/meta.pb.h"
+#include "proto/reachability.pb.h"
 
 namespace exnode::op {
 
@@ -13,6 +14,8 @@ inline constexpr Operation<pb::RegisterDepotRequest, pb::RegisterDepotReply> kRe
     {1, "register_depot", Kind::kIdempotentCommand, kDepot}};
 inline constexpr Operation<pb::DepotHeartbeatRequest, pb::DepotHeartbeatReply> kDepotHeartbeat{
     {2, "depot_heartbeat", Kind::kLeaderCall, kDepot}};
+inline constexpr Operation<pb::ReportUnreachableDepotsRequest, pb::Empty> kReportUnreachableDepots{
+    {14, "report_unreachable_depots", Kind::kLeaderCall, kMount | kMigrator}};
 inline constexpr Operation<pb::CreatePolicyRequest, pb::Policy> kCreatePolicy{
     {3, "create_policy", Kind::kCommand, kAdmin | kRootUser}};
 inline constexpr Operation<pb::SetDepotDrainingRequest, pb::Empty> kSetDepotDraining{

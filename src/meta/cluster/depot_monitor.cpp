@@ -16,6 +16,7 @@ constexpr int kUrgentSpaceSpeedup = 10;
 constexpr uint64_t kUrgentSpaceDivisor = 8;
 /// Bounds the rate of maps in which only the health of depots changes.
 constexpr Duration kHealthInterval = 1s;
+constexpr Duration kReportLifetime = 3s;
 constexpr size_t kMaxCauseSize = 400;
 
 bool has_space_changed(const pb::DepotInfo& published, const pb::DepotHeartbeatRequest& current) {
@@ -64,8 +65,7 @@ void DepotMonitor::handle_heartbeat(const Caller& /*caller*/, pb::DepotHeartbeat
     request.mutable_health()->mutable_cause()->resize(kMaxCauseSize);
   }
   if (request.is_refused()) {
-    observation.refusal = request.health();
-    observation.refusal_end_time = now + 2 * kDownTimeout;
+    observation.refusal = {request.health(), now + kReportLifetime};
   } else if (request.instance_id() != observation.published->instance_id()) {
     return callback(make_error(
         ErrorCode::kConflict, "another process has registered as depot {}, as '{}' at {}",
@@ -78,6 +78,25 @@ void DepotMonitor::handle_heartbeat(const Caller& /*caller*/, pb::DepotHeartbeat
   pb::DepotHeartbeatReply reply;
   reply.set_map_version(map_->version());
   callback(std::move(reply));
+}
+
+void DepotMonitor::handle_client_report(const Caller& caller,
+                                        pb::ReportUnreachableDepotsRequest request,
+                                        ReplyCallback<pb::Empty> callback) {
+  const TimePoint now = context_.get_time();
+  pb::DepotHealth health;
+  health.set_condition(pb::DepotHealth::CONDITION_IMPAIRED);
+  health.set_cause(fmt::format("it does not answer client '{}'", caller.name));
+  for (const DepotId id : request.depots()) {
+    const auto depot = depots_.find(id);
+    if (depot == depots_.end()) continue;
+    // The first client stays named while it reports, as each change makes a new map.
+    Report& report = depot->second.client_report;
+    if (report.end_time <= now || report.health.cause() == health.cause()) {
+      report = {health, now + kReportLifetime};
+    }
+  }
+  callback(pb::Empty());
 }
 
 pb::DepotState DepotMonitor::infer_state(const Observation& depot, TimePoint now) const {
@@ -95,10 +114,12 @@ pb::DepotState DepotMonitor::infer_state(const Observation& depot, TimePoint now
 }
 
 const pb::DepotHealth& DepotMonitor::infer_health(const Observation& depot, TimePoint now) {
-  if (now - depot.silent_since < kDownTimeout) {
-    return depot.heartbeat ? depot.heartbeat->health() : depot.published->health();
-  }
-  return now < depot.refusal_end_time ? depot.refusal : pb::DepotHealth::default_instance();
+  if (now - depot.silent_since >= kDownTimeout) return depot.refusal.get_health(now);
+  if (!depot.heartbeat) return depot.published->health();
+  const pb::DepotHealth& own_health = depot.heartbeat->health();
+  return own_health.condition() != pb::DepotHealth::CONDITION_OK
+             ? own_health
+             : depot.client_report.get_health(now);
 }
 
 bool DepotMonitor::is_space_update_due(TimePoint now) const {

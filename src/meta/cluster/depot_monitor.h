@@ -32,8 +32,20 @@ class DepotMonitor final : public LeaderService {
   void handle_event(const std::any& event) override;
   void handle_heartbeat(const Caller& caller, pb::DepotHeartbeatRequest request,
                         ReplyCallback<pb::DepotHeartbeatReply> callback);
+  /// One client's own link may be at fault, so its report makes depots impaired, never down.
+  void handle_client_report(const Caller& caller, pb::ReportUnreachableDepotsRequest request,
+                            ReplyCallback<pb::Empty> callback);
 
  private:
+  /// What a process other than the registered one says about a depot.
+  struct Report {
+    pb::DepotHealth health;
+    TimePoint end_time;
+
+    const pb::DepotHealth& get_health(TimePoint now) const {
+      return now < end_time ? health : pb::DepotHealth::default_instance();
+    }
+  };
   struct Observation {
     const pb::DepotInfo* published = nullptr;
     /// Silence counts from this leader's start at the earliest.
@@ -41,8 +53,8 @@ class DepotMonitor final : public LeaderService {
     TimePoint out_of_service_since;  ///< Likewise; silence also counts as being out of service.
     std::optional<pb::DepotHeartbeatRequest> heartbeat;
     /// From a process that could not register under the depot's name.
-    pb::DepotHealth refusal;
-    TimePoint refusal_end_time;
+    Report refusal;
+    Report client_report;
   };
 
   void set_map(std::shared_ptr<const pb::ClusterMap> map);

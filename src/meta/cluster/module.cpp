@@ -200,6 +200,7 @@ void register_cluster(Registry& registry) {
   registry.add_leader_call(op::kListLaggingReplicas, &MetaNodeMonitor::list_lagging_replicas);
   registry.add_service<DepotMonitor, MapChanged>();
   registry.add_leader_call(op::kDepotHeartbeat, &DepotMonitor::handle_heartbeat);
+  registry.add_leader_call(op::kReportUnreachableDepots, &DepotMonitor::handle_client_report);
 }
 
 }  // namespace exnode::meta
