@@ -207,8 +207,11 @@ class StageRunner {
     pb::Inode& inode = *record_.mutable_inode();
     inode.set_policy(directory.policy());
     inode.set_is_policy_explicit(directory.is_policy_explicit());
-    // A directory's epoch is the stamp of a recursive job, which covers new subdirectories.
-    if (S_ISDIR(inode.mode())) inode.set_policy_epoch(directory.policy_epoch());
+    // The stamp of a recursive job covers new subdirectories. Either field may hold it.
+    if (S_ISDIR(inode.mode())) {
+      inode.set_policy_epoch(directory.policy_epoch());
+      if (directory.has_stamp_job()) inode.set_stamp_job(directory.stamp_job());
+    }
     if (directory.mode() & S_ISGID) {
       inode.set_gid(directory.gid());
       if (S_ISDIR(inode.mode())) inode.set_mode(inode.mode() | S_ISGID);

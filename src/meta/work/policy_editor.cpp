@@ -5,6 +5,29 @@
 #include "meta/namespace/inode_table.h"
 
 namespace exnode::meta {
+namespace {
+
+/// Format version 1 stores a stamp as the policy epoch: this bit, plus the job's ID.
+constexpr uint32_t kStampEpochBit = uint32_t{1} << 31;
+
+void advance_epoch(pb::Inode& inode, JobId stamp_job, uint32_t format_version) {
+  const uint32_t next_epoch = inode.policy_epoch() + 1;
+  if (format_version >= 2) {
+    inode.set_policy_epoch(next_epoch);
+    inode.set_stamp_job(stamp_job);
+    return;
+  }
+  inode.set_policy_epoch(stamp_job != 0 ? kStampEpochBit | stamp_job
+                                        : next_epoch & ~kStampEpochBit);
+  inode.clear_stamp_job();  // A directory may have inherited one from a shard at version 2.
+}
+
+}  // namespace
+
+JobId get_stamp_job(const pb::Inode& inode) {
+  if (inode.has_stamp_job()) return inode.stamp_job();
+  return (inode.policy_epoch() & kStampEpochBit) != 0 ? inode.policy_epoch() & ~kStampEpochBit : 0;
+}
 
 pb::JobTable load_shard_jobs(const Reader& store) {
   return store.load<pb::JobTable>(make_work_key(WorkTable::kShardJobs)).value_or(pb::JobTable());
@@ -15,7 +38,7 @@ PolicyEditor::PolicyEditor(CommandContext& context)
 
 bool PolicyEditor::is_stamped(const pb::JobSpec& job, const pb::Inode& inode) const {
   if (inode.policy() != job.policy()) return false;
-  return inode.policy_epoch() == get_job_epoch(job.id()) ||
+  return get_stamp_job(inode) == job.id() ||
          context_.store.get(make_work_key(WorkTable::kStamps, {job.id(), inode.id()})).has_value();
 }
 
@@ -39,18 +62,18 @@ void PolicyEditor::fail_superseded_job(JobId job, InodeId inode) {
 
 void PolicyEditor::stamp_inode(const pb::JobSpec& job, pb::Inode& inode) {
   inode.set_is_policy_explicit(true);
-  change_policy(inode, job.policy(), get_job_epoch(job.id()), make_job_queue_id(job.id()));
+  change_policy(inode, job.policy(), job.id(), make_job_queue_id(job.id()));
 }
 
 void PolicyEditor::set_policy(pb::Inode& inode, PolicyId policy, bool is_explicit) {
   inode.set_is_policy_explicit(is_explicit);
-  const uint32_t epoch = (inode.policy_epoch() + 1) & ~get_job_epoch(0);
-  change_policy(inode, policy, epoch, make_queue_id(QueueKind::kPolicy, policy));
+  change_policy(inode, policy, /*stamp_job=*/0, make_queue_id(QueueKind::kPolicy, policy));
 }
 
-void PolicyEditor::change_policy(pb::Inode& inode, PolicyId policy, uint32_t epoch, QueueId queue) {
+void PolicyEditor::change_policy(pb::Inode& inode, PolicyId policy, JobId stamp_job,
+                                 QueueId queue) {
   for (const pb::JobSpec& job : jobs_.jobs()) {
-    if (get_job_epoch(job.id()) == epoch || !is_stamped(job, inode)) continue;
+    if (job.id() == stamp_job || !is_stamped(job, inode)) continue;
     if (job.policy() == policy) {
       preserve_stamp(job.id(), inode.id());
     } else {
@@ -58,7 +81,7 @@ void PolicyEditor::change_policy(pb::Inode& inode, PolicyId policy, uint32_t epo
     }
   }
   usage_.set_policy(inode, policy);
-  inode.set_policy_epoch(epoch);
+  advance_epoch(inode, stamp_job, context_.format_version);
   store_inode_policy(context_, inode);
   if (S_ISREG(inode.mode()) && inode.mapped_bytes() > 0) {
     queues_.add_task(queue, inode, 0, inode.size());

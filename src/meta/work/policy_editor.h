@@ -5,9 +5,8 @@
 
 namespace exnode::meta {
 
-/// A job stamps each inode that it visits by setting the policy epoch to this value. A new
-/// directory inherits the epoch, and so the stamp.
-constexpr uint32_t get_job_epoch(JobId job) { return uint32_t{1} << 31 | job; }
+/// Returns the job that set the policy of `inode`, or 0. A new directory inherits this stamp.
+JobId get_stamp_job(const pb::Inode& inode);
 
 /// Returns the shard's copy of the job table, reduced to the jobs that run on the shard.
 pb::JobTable load_shard_jobs(const Reader& store);
@@ -37,7 +36,8 @@ class PolicyEditor {
   void flush();
 
  private:
-  void change_policy(pb::Inode& inode, PolicyId policy, uint32_t epoch, QueueId queue);
+  /// `stamp_job` is 0 outside any job.
+  void change_policy(pb::Inode& inode, PolicyId policy, JobId stamp_job, QueueId queue);
 
   CommandContext& context_;
   const pb::JobTable jobs_;

@@ -103,7 +103,10 @@ size_t TestCluster::get_depot_total(size_t FakeDepot::State::* counter) {
 
 bool TestCluster::run_shard_until(const std::function<bool()>& is_done) {
   const std::lock_guard lock(mutex_);
-  return shards_.run_until(is_done);
+  while (!is_done()) {
+    if (!shards_.run_one_task()) return shards_.run_until(is_done);
+  }
+  return true;
 }
 
 pb::Inode TestCluster::create_file(PolicyId policy, uint32_t owner) {

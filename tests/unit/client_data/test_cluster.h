@@ -64,7 +64,15 @@ class TestCluster final : public MetaClient, public InodeSource {
     if (!reply) throw std::runtime_error(fmt::format("{}: {}", operation.name, reply.error()));
     return std::move(*reply);
   }
-  /// Advances the shard's clock until `is_done()`; returns false after a minute on that clock.
+  /// Only queues the request, and ignores its reply.
+  template <typename Request, typename Reply>
+  void post_as_root(const op::Operation<Request, Reply>& operation, const Request& request) {
+    const std::lock_guard lock(mutex_);
+    shards_.call_async(operation, kRootShard, request, {.session = session_, .user = 0},
+                       [](auto) {});
+  }
+  /// Runs the shard's queued tasks one by one, and then advances its clock, until `is_done()`.
+  /// Returns false after a minute on that clock.
   bool run_shard_until(const std::function<bool()>& is_done);
 
   pb::Inode create_file(PolicyId policy, uint32_t owner = 0);
