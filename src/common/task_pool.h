@@ -3,20 +3,25 @@
 #include <condition_variable>
 #include <deque>
 #include <functional>
+#include <list>
 #include <mutex>
 #include <thread>
-#include <vector>
+
+#include "common/clock.h"
 
 namespace exnode {
 
-/// Runs tasks that may block, and adds a thread, up to a limit, whenever none is idle. Tasks
-/// start in the order of posting. Thread-safe.
+/// Runs tasks that may block, and adds a thread, up to a limit, whenever none is idle. Threads
+/// that were not needed for `idle_timeout` exit, except the last. Tasks start in the order of
+/// posting. Thread-safe.
 class TaskPool {
  public:
   using Task = std::move_only_function<void()>;
 
-  TaskPool(size_t max_thread_count, const char* thread_name)
-      : max_thread_count_(max_thread_count), thread_name_(thread_name) {}
+  TaskPool(size_t max_thread_count, const char* thread_name, Duration idle_timeout = 10s)
+      : max_thread_count_(max_thread_count),
+        thread_name_(thread_name),
+        idle_timeout_(idle_timeout) {}
   ~TaskPool() { stop(); }
 
   void post(Task task);
@@ -24,14 +29,21 @@ class TaskPool {
   void stop();
 
  private:
-  void run();
+  using Threads = std::list<std::jthread>;
+
+  /// Requires `mutex_`.
+  void add_thread();
+  void run_tasks(Threads::iterator own_thread);
 
   const size_t max_thread_count_;
   const char* const thread_name_;
+  const Duration idle_timeout_;
   std::mutex mutex_;
   std::condition_variable task_posted_;
   std::deque<Task> tasks_;
-  std::vector<std::jthread> threads_;
+  Threads threads_;
+  std::jthread exited_thread_;  ///< The next thread that exits joins it.
+  TimePoint saturation_time_;   ///< When the last task took the only idle thread.
   size_t idle_count_ = 0;
   bool is_stopped_ = false;
 };

@@ -1,5 +1,6 @@
 #include "mount/self_client.h"
 
+#include <absl/cleanup/cleanup.h>
 #include <fcntl.h>
 #include <linux/posix_acl.h>
 #include <sched.h>
@@ -79,6 +80,11 @@ void SelfClient::prepare_thread() {
   // must not share the descriptor table. It also gets a working directory of its own.
   CHECK(close_range(STDERR_FILENO + 1, UINT_MAX, CLOSE_RANGE_UNSHARE) == 0);
   CHECK(unshare(CLONE_FS) == 0);
+  // Another process may get the ID of a thread that has exited.
+  thread_local const absl::Cleanup forget_thread = [this] {
+    const std::lock_guard lock(mutex_);
+    thread_ids_.erase(gettid());
+  };
   const std::lock_guard lock(mutex_);
   thread_ids_.insert(gettid());
 }

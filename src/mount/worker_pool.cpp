@@ -16,8 +16,8 @@ constexpr Duration kSpinDuration = 100us;
 constexpr int kMaxSpinningReceivers = 2;
 /// While cores are idle, this many times more receivers spin, each this many times longer.
 constexpr int kIdleMachineSpinFactor = 2;
-/// How long a parked thread keeps its request buffer of over 1 MiB.
-constexpr Duration kBufferRetention = 10s;
+/// A worker that stays parked this long ends, and frees its request buffer of over 1 MiB.
+constexpr Duration kParkTimeout = 10s;
 
 }  // namespace
 
@@ -39,11 +39,10 @@ WorkerPool::~WorkerPool() {
     for (const auto& worker : parked_workers_) worker->resumed.notify_one();
   }
   eventfd_write(stop_event_.get(), 1);
-  threads_.clear();
+  threads_.stop();
 }
 
 void WorkerPool::run() {
-  pthread_setname_np(pthread_self(), "fuse");
   enable_polling();
   fuse_buf buffer{};
   while (receive_request(buffer)) {
@@ -53,7 +52,6 @@ void WorkerPool::run() {
     ++receiver_count_;
   }
   free(buffer.mem);
-  if (!is_stopping_) std::call_once(disconnect_flag_, on_disconnect_);
 }
 
 bool WorkerPool::receive_request(fuse_buf& buffer) {
@@ -61,7 +59,10 @@ bool WorkerPool::receive_request(fuse_buf& buffer) {
   while (!is_stopping_) {
     const int result = fuse_session_receive_buf(session_, &buffer);
     if (result > 0) return true;
-    if (result != -EAGAIN && result != -EINTR) return false;
+    if (result != -EAGAIN && result != -EINTR) {
+      if (!is_stopping_) std::call_once(disconnect_flag_, on_disconnect_);
+      return false;
+    }
     // On a busy machine, a yield would cost this thread a whole time slice.
     const bool is_idle = has_idle_cores();
     const int scale = is_idle ? kIdleMachineSpinFactor : 1;
@@ -70,7 +71,9 @@ bool WorkerPool::receive_request(fuse_buf& buffer) {
       if (is_idle) std::this_thread::yield();
       continue;
     }
-    if (!try_park(buffer)) {
+    const ParkResult park_result = park_worker();
+    if (park_result == ParkResult::kTimedOut) return false;
+    if (park_result == ParkResult::kOnlyReceiver) {
       std::array<pollfd, 2> sources{
           {{fuse_session_fd(session_), POLLIN}, {stop_event_.get(), POLLIN}}};
       poll(sources.data(), sources.size(), -1);
@@ -80,17 +83,17 @@ bool WorkerPool::receive_request(fuse_buf& buffer) {
   return false;
 }
 
-bool WorkerPool::try_park(fuse_buf& buffer) {
+WorkerPool::ParkResult WorkerPool::park_worker() {
   int count = receiver_count_;
-  if (count <= 1) return false;
+  if (count <= 1) return ParkResult::kOnlyReceiver;
   std::unique_lock lock(mutex_);
-  if (!receiver_count_.compare_exchange_strong(count, count - 1)) return true;
+  if (!receiver_count_.compare_exchange_strong(count, count - 1)) return ParkResult::kResumed;
   const auto worker = parked_workers_.emplace_back(std::make_shared<ParkedWorker>());
   const auto should_resume = [&] { return worker->is_resumed || is_stopping_; };
-  if (worker->resumed.wait_for(lock, kBufferRetention, should_resume)) return true;
-  free(std::exchange(buffer.mem, nullptr));  // The next receive allocates one.
-  worker->resumed.wait(lock, should_resume);
-  return true;
+  if (worker->resumed.wait_for(lock, kParkTimeout, should_resume)) return ParkResult::kResumed;
+  std::erase(parked_workers_, worker);
+  --worker_count_;
+  return ParkResult::kTimedOut;
 }
 
 void WorkerPool::add_receiver() {
@@ -103,9 +106,10 @@ void WorkerPool::add_receiver() {
     worker->is_resumed = true;
     lock.unlock();  // Waking an idle core is slow, and every request may need the mutex.
     worker->resumed.notify_one();
-  } else if (threads_.size() < kMaxThreadCount) {
+  } else if (worker_count_ < kMaxThreadCount) {
     ++receiver_count_;
-    threads_.emplace_back([this] { run(); });
+    ++worker_count_;
+    threads_.post([this] { run(); });
   }
 }
 

@@ -12,6 +12,7 @@
 #include "client/file/file_io.h"
 #include "common/clock.h"
 #include "common/file.h"
+#include "common/task_pool.h"
 
 namespace exnode::mount {
 
@@ -34,11 +35,13 @@ class WorkerPool {
     bool is_resumed = false;
   };
 
+  enum class ParkResult : uint8_t { kOnlyReceiver, kResumed, kTimedOut };
+
   void run();
-  /// Returns false once the pool stops or the session ends.
+  /// Returns false if this worker is no longer needed, the pool stops or the session ends.
   bool receive_request(fuse_buf& buffer);
-  /// Sleeps until add_receiver selects this thread, unless it is the only receiver.
-  bool try_park(fuse_buf& buffer);
+  /// Sleeps until add_receiver selects this worker, unless it is the only receiver.
+  ParkResult park_worker();
   void add_receiver();
 
   fuse_session* const session_;
@@ -50,7 +53,8 @@ class WorkerPool {
   std::once_flag disconnect_flag_;
   std::mutex mutex_;
   std::vector<std::shared_ptr<ParkedWorker>> parked_workers_;
-  std::vector<std::jthread> threads_;
+  size_t worker_count_ = 0;
+  TaskPool threads_{kMaxThreadCount, "fuse", /*idle_timeout=*/1s};
 };
 
 }  // namespace exnode::mount
