@@ -4,7 +4,9 @@
 
 #include <algorithm>
 
+#include "client/meta/inode_watch.h"
 #include "client/meta/reserved_lease_keys.h"
+#include "client/operations/inode_watch.h"
 #include "client/operations/namespace_internal.h"
 #include "meta/namespace/directory_table.h"
 #include "meta/namespace/inode_table.h"
@@ -91,6 +93,12 @@ Result<pb::GetInodesReply> lease_permissions(QueryContext& context,
   return reply;
 }
 
+Result<pb::Empty> watch_inodes(QueryContext& context, const pb::InodeWatch& request) {
+  TRY(client::InodeRanges::decode(request));
+  context.lease_offers.push_back(client::make_watch_key(request));
+  return pb::Empty();
+}
+
 /// A page ends before a locked name, whose state another shard may already have decided.
 Result<pb::ReadDirectoryReply> read_directory(QueryContext& context,
                                               const pb::ReadDirectoryRequest& request) {
@@ -169,6 +177,7 @@ void register_namespace_queries(Registry& registry) {
                             return request.cookie() != 0;
                           });
   registry.add_query(op::kLeasePermissions, lease_permissions);
+  registry.add_query(op::kWatchInodes, watch_inodes);
   registry.add_query(op::kGetAncestors, get_ancestors);
   registry.add_long_query(op::kScanInodes, scan_inode_page);
   registry.add_long_query(op::kScanEntries, scan_entry_page);

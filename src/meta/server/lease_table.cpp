@@ -20,6 +20,7 @@ constexpr size_t kMaxRetainedCount = LeaseTable::kMaxGrantCount / 8;
 constexpr Duration kEvictionInterval = 40ms;
 /// Marks the revocation of a value that has not changed; no operation has this ID.
 constexpr uint32_t kNoOperation = 0;
+constexpr size_t kMaxEarlyChangeCount = 65536;
 constexpr Duration kGenerationPeriod = client::kMaxGrantAge * 21 / 20;
 
 /// Stands for all leases of earlier terms; no inode has ID 0.
@@ -30,6 +31,7 @@ LeaseKey make_earlier_terms_key() { return {}; }
 LeaseTable::LeaseTable(TimePoint now, std::function<void(Task)> schedule)
     : schedule_(std::move(schedule)),
       earlier_leases_expiry_(now + kLeaderLeaseDuration),
+      early_changes_expiry_(now + kGenerationPeriod),
       rotation_time_(now + kGenerationPeriod),
       buckets_(kBucketCount) {}
 
@@ -45,6 +47,7 @@ void LeaseTable::add_session(SessionId session, bool may_hold_earlier_leases) {
 void LeaseTable::remove_session(SessionId session) {
   auto entry = holders_.extract(session);
   if (!entry) return;
+  watches_.erase(session);
   Holder& holder = entry.mapped();
   while (holder.settled_count < holder.revocations.size()) settle_next_revocation(holder);
   settle_earlier_leases(holder);
@@ -57,6 +60,7 @@ LeaseTable::Bucket& LeaseTable::get_bucket(const LeaseKey& key) {
 
 bool LeaseTable::grant_lease(SessionId session, const LeaseKey& key, uint64_t index, TimePoint now,
                              bool is_required) {
+  if (const auto watch = client::parse_watch_key(key)) return grant_watch(session, *watch, now);
   const Bucket& bucket = get_bucket(key);
   const auto holder = holders_.find(session);
   const bool is_contended = now < bucket.contended_until || unsettled_keys_.contains(key);
@@ -76,6 +80,40 @@ bool LeaseTable::grant_lease(SessionId session, const LeaseKey& key, uint64_t in
     erase_old_grant(session, key);
   }
   return true;
+}
+
+bool LeaseTable::grant_watch(SessionId session, const pb::InodeWatch& request, TimePoint now) {
+  const auto holder = holders_.find(session);
+  auto ranges = client::InodeRanges::decode(request);
+  if (holder == holders_.end() || !ranges) return false;
+  const auto [entry, is_first] = watches_.try_emplace(session);
+  Watch& watch = entry->second;
+  if (request.sequence() < watch.sequence) return false;
+  watch = {std::move(*ranges), request.sequence(), now + kGenerationPeriod};
+  if (!is_first || !request.is_resumed()) return true;
+  for (const InodeId inode : early_changes_) {
+    if (watch.ranges.contains(inode)) revoke_lease(session, {inode}, kNoOperation, now);
+  }
+  // Revocations settle in order, so the replies that wait for this session also wait for those.
+  if (holder->second.may_hold_earlier_leases) {
+    revoke_lease(session, make_earlier_terms_key(), kNoOperation, now);
+  }
+  return true;
+}
+
+void LeaseTable::notify_watchers(InodeId inode, SessionId caller, TimePoint now) {
+  if (now < early_changes_expiry_ && early_changes_.size() < kMaxEarlyChangeCount) {
+    early_changes_.insert(inode);
+  }
+  const LeaseKey key{inode};
+  for (const auto& [session, watch] : watches_) {
+    if (session == caller || !watch.ranges.contains(inode)) continue;
+    const bool holds_lease = std::ranges::any_of(grants_, [&](const Grants& grants) {
+      const auto grant = grants.find(key);
+      return grant != grants.end() && std::ranges::count(grant->second, session) > 0;
+    });
+    if (!holds_lease) revoke_lease(session, key, kNoOperation, now);
+  }
 }
 
 void LeaseTable::erase_old_grant(SessionId session, const LeaseKey& key) {
@@ -100,6 +138,7 @@ void LeaseTable::invalidate_keys(std::span<const LeaseKey> keys, SessionId calle
 void LeaseTable::invalidate_key(const LeaseKey& key, SessionId caller, uint64_t index,
                                 uint32_t operation, TimePoint now) {
   get_bucket(key).changed_index = index;
+  if (key.name.empty()) notify_watchers(key.inode, caller, now);
   if (const auto unsettled = unsettled_keys_.find(key);
       unsettled != unsettled_keys_.end() && unsettled->second.operation == kNoOperation) {
     unsettled->second.operation = operation;
@@ -270,6 +309,8 @@ void LeaseTable::evict_old_grants(TimePoint now) {
 
 void LeaseTable::tick(TimePoint now) {
   if (now >= rotation_time_) rotate_generations(now);
+  if (now >= early_changes_expiry_) early_changes_.clear();
+  std::erase_if(watches_, [&](const auto& entry) { return entry.second.expiry <= now; });
   if (grant_counts_[0] + grant_counts_[1] > kEvictionThreshold) evict_old_grants(now);
   if (unsettled_keys_.empty()) return;
   for (auto& [session, holder] : holders_) {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <absl/container/btree_set.h>
 #include <absl/container/flat_hash_map.h>
 #include <absl/container/inlined_vector.h>
 
@@ -10,6 +11,7 @@
 #include <span>
 
 #include "client/meta/cache_leases.h"
+#include "client/meta/inode_watch.h"
 #include "client/operations/operation.h"
 #include "proto/cache_lease.pb.h"
 
@@ -43,6 +45,7 @@ class LeaseTable {
 
   /// Grants the value of `key` that was read at log index `index`, unless it has changed since, is
   /// contended, or the table is full. `is_required` overrides contention and has reserved space.
+  /// A key from make_watch_key replaces the watch of `session`.
   bool grant_lease(SessionId session, const LeaseKey& key, uint64_t index, TimePoint now,
                    bool is_required = false);
   /// Records that `operation` changed `keys` at `index`, and revokes them from all but `caller`.
@@ -77,6 +80,11 @@ class LeaseTable {
     uint32_t signals = 0;
     Task wake;
   };
+  struct Watch {
+    client::InodeRanges ranges;
+    uint64_t sequence = 0;
+    TimePoint expiry;
+  };
   struct Barrier {
     size_t unsettled_key_count = 0;
     Task task;
@@ -94,6 +102,8 @@ class LeaseTable {
   using Grants = absl::flat_hash_map<LeaseKey, absl::InlinedVector<SessionId, 1>>;
 
   Bucket& get_bucket(const LeaseKey& key);
+  bool grant_watch(SessionId session, const pb::InodeWatch& request, TimePoint now);
+  void notify_watchers(InodeId inode, SessionId caller, TimePoint now);
   void invalidate_key(const LeaseKey& key, SessionId caller, uint64_t index, uint32_t operation,
                       TimePoint now);
   void revoke_lease(SessionId session, const LeaseKey& key, uint32_t operation, TimePoint now);
@@ -111,6 +121,10 @@ class LeaseTable {
   std::function<void(Task)> schedule_;
   TimePoint earlier_leases_expiry_;
   std::map<SessionId, Holder> holders_;  // Ordered, so that tick() is deterministic.
+  std::map<SessionId, Watch> watches_;
+  /// The first inodes that changed in this term, for the watches that resume an earlier leader's.
+  absl::btree_set<InodeId> early_changes_;
+  TimePoint early_changes_expiry_;
   // The new generation, then the old one, which is dropped when all its grants are past their age.
   std::array<Grants, 2> grants_;
   std::array<size_t, 2> grant_counts_{};
