@@ -14,6 +14,7 @@
 #include "client/operations/namespace.h"
 #include "common/file.h"
 #include "common/units.h"
+#include "raft/core/configuration.h"
 
 namespace exnode::cli {
 namespace {
@@ -27,14 +28,36 @@ struct ClusterOptions : LocalClusterOptions {
 
 using ShardsByNode = std::map<std::string, std::vector<ShardId>>;
 
+struct Leader {
+  std::string name;
+  uint64_t term;
+};
+
+struct ShardRoles {
+  ShardsByNode led;
+  ShardsByNode voted;
+  ShardsByNode fenced;
+  std::map<ShardId, std::vector<Leader>> leaders;  ///< Of each shard that some node holds.
+};
+
+/// Erases each leader that its own Raft group has replaced, and that therefore serves nothing.
+/// Leaders on different sides of a forced recovery both serve, and so both stay.
+void erase_deposed_leaders(std::vector<Leader>& leaders) {
+  std::ranges::sort(leaders, std::greater{}, &Leader::term);
+  const auto deposed = std::ranges::unique(leaders, [](const Leader& left, const Leader& right) {
+    return left.term != right.term &&
+           raft::get_recovery_rank(left.term) == raft::get_recovery_rank(right.term);
+  });
+  leaders.erase(deposed.begin(), deposed.end());
+}
+
 /// Asks the metadata nodes directly, so that it works while no mount does.
 class LeaderProbe {
  public:
   LeaderProbe(const Manifest& manifest, rpc::Credentials credentials)
       : nodes_(manifest.select_processes({"meta"})), credentials_(std::move(credentials)) {}
 
-  /// Returns the shards that each node leads. Of two claims on a shard, the later term wins.
-  ShardsByNode fetch_leaders() {
+  ShardRoles fetch_roles() {
     std::vector<std::future<Result<pb::NodeStatus>>> replies;
     replies.reserve(nodes_.size());
     for (const Process& node : nodes_) {
@@ -42,32 +65,36 @@ class LeaderProbe {
         return client::fetch_node_status(runtime_, credentials_, node.address, 700ms);
       }));
     }
-    std::map<ShardId, std::pair<uint64_t, std::string>> claims;
-    voters_.clear();
+    ShardRoles roles;
     for (size_t index = 0; index < nodes_.size(); ++index) {
       const pb::NodeStatus status = replies[index].get().value_or(pb::NodeStatus());
+      const std::string& name = nodes_[index].name;
       for (const auto& replica : status.replicas()) {
-        if (replica.is_voter()) voters_[nodes_[index].name].push_back(replica.shard());
-        auto& claim = claims[replica.shard()];
-        if (replica.is_leader()) claim = std::max(claim, {replica.term(), nodes_[index].name});
+        if (replica.is_voter()) roles.voted[name].push_back(replica.shard());
+        if (replica.is_superseded()) roles.fenced[name].push_back(replica.shard());
+        auto& leaders = roles.leaders[replica.shard()];
+        if (replica.is_leader()) leaders.push_back({name, replica.term()});
       }
     }
-    ShardsByNode leaders;
-    for (const auto& [shard, claim] : claims) leaders[claim.second].push_back(shard);
-    return leaders;
+    for (auto& [shard, leaders] : roles.leaders) {
+      erase_deposed_leaders(leaders);
+      for (const Leader& leader : leaders) roles.led[leader.name].push_back(shard);
+    }
+    return roles;
   }
-
-  /// Returns the shards in which each node voted at the last fetch_leaders.
-  const ShardsByNode& get_voters() const { return voters_; }
 
   Status wait_for_leaders() {
     const TimePoint deadline = Clock::now() + 60s;
     while (true) {
-      ShardsByNode leaders = fetch_leaders();
-      if (!leaders.empty() && !leaders.contains("")) return {};
+      const ShardRoles roles = fetch_roles();
+      std::vector<ShardId> leaderless_shards;
+      for (const auto& [shard, leaders] : roles.leaders) {
+        if (leaders.empty()) leaderless_shards.push_back(shard);
+      }
+      if (!roles.leaders.empty() && leaderless_shards.empty()) return {};
       if (Clock::now() > deadline) {
         return make_error(ErrorCode::kTimeout, "shards {} elected no leader within 60s",
-                          leaders[""]);
+                          leaderless_shards);
       }
       std::this_thread::sleep_for(20ms);
     }
@@ -180,11 +207,24 @@ Status start_process(const ClusterOptions& options) {
   return start_processes(manifest, {process, 1});
 }
 
+void print_shard_warnings(const ShardRoles& roles) {
+  for (const auto& [shard, leaders] : roles.leaders) {
+    if (leaders.size() < 2) continue;
+    fmt::print(stderr, "CRITICAL: shard {} has {} leaders, whose metadata diverges\n", shard,
+               leaders.size());
+  }
+  for (const auto& [name, shards] : roles.fenced) {
+    if (shards.empty()) continue;
+    fmt::print(stderr,
+               "WARNING: `exnode meta recover` has fenced the replicas of shards {} on {}; restart "
+               "it on an emptied data_dir\n",
+               fmt::join(shards, ","), name);
+  }
+}
+
 Status print_cluster_status(const ClusterOptions& options) {
   const Manifest manifest = TRY(Manifest::load(options.directory));
-  LeaderProbe probe(manifest, TRY(load_admin_credentials(manifest)));
-  ShardsByNode leaders = probe.fetch_leaders();
-  ShardsByNode voters = probe.get_voters();
+  ShardRoles roles = LeaderProbe(manifest, TRY(load_admin_credentials(manifest))).fetch_roles();
   const auto get_optional = [](const std::string& text) {
     return text.empty() ? Json() : Json(text);
   };
@@ -192,7 +232,7 @@ Status print_cluster_status(const ClusterOptions& options) {
   std::vector<Row> rows{{"NAME", "ROLE", "PID", "STATE", "TIER", "ROOM", "LEADER OF"}};
   for (const Process& process : manifest.processes) {
     const ProcessState state = get_process_state(manifest, process);
-    const auto& shards = leaders[process.name];
+    const auto& shards = roles.led[process.name];
     const bool is_mount = process.role == "mount";
     processes.push_back(
         {{"name", process.name},
@@ -203,7 +243,8 @@ Status print_cluster_status(const ClusterOptions& options) {
          {"tier", get_optional(process.tier)},
          {"room", get_optional(process.room)},
          {"leader_of", shards},
-         {"voter_of", voters[process.name]},
+         {"voter_of", roles.voted[process.name]},
+         {"fenced_shards", roles.fenced[process.name]},
          {"address", get_optional(process.address)},
          {"metrics_address", process.metrics_address},
          {"config", manifest.get_config_path(process)},
@@ -213,6 +254,7 @@ Status print_cluster_status(const ClusterOptions& options) {
                     fmt::format("{}", fmt::join(shards, ","))});
   }
   options.is_json ? print_json({{"processes", processes}}) : print_table(rows);
+  print_shard_warnings(roles);
   return {};
 }
 

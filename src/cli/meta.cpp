@@ -3,7 +3,9 @@
 #include "cli/daemon_runner.h"
 #include "cli/founding.h"
 #include "client/operations/cluster.h"
+#include "client/operations/lineage.h"
 #include "meta/server/meta_node.h"
+#include "meta/server/shard_recovery.h"
 #include "mount/control_client.h"
 
 namespace exnode::cli {
@@ -75,24 +77,60 @@ void add_recover_command(CLI::App& command) {
   auto& recover = *command.add_subcommand(
       "recover", "Make a stopped node the only voter of shards whose majority is lost for good");
   recover.add_option("CONFIG", options->config_path, "The surviving node's TOML file")->required();
-  recover.add_option("--shards", options->shards, "Default: all shards of that node")
+  recover
+      .add_option("--shards", options->shards,
+                  "Default: all of the node's, if they have the same voters")
       ->delimiter(',');
   recover.add_flag("--accept-data-loss")
       ->description("Changes that only the lost nodes held are lost")
       ->required();
   recover.footer(
-      "Stop all mounts and migrators first, and run it on one survivor of each shard. Then start\n"
-      "the other nodes on emptied directories, and run `exnode fsck`.\n\n"
-      "Example:\n  exnode meta recover /etc/exnode/meta.toml --accept-data-loss");
+      "Stop all mounts and migrators first, and run it on one survivor of each shard. It refuses "
+      "a\n"
+      "shard that has a majority or a newer replica on a running node, and the node checks that\n"
+      "again when it starts. Then start the other nodes of the shards on emptied directories, and\n"
+      "run `exnode status` and `exnode fsck`.\n\n"
+      "Example:\n  exnode meta recover /etc/exnode/meta.toml --shards 0,3 --accept-data-loss");
   set_action(recover, [options]() -> Status {
     const MetaConfig config = TRY(load_meta_config(options->config_path));
-    const auto shards = TRY(meta::recover_meta_node(config, options->shards));
+    const auto shards = TRY(meta::request_forced_recovery(config, options->shards));
     fmt::print(
-        "{} is now the only voter of shards {}. Start it, then the other nodes on emptied "
-        "directories.\n",
+        "{} becomes the only voter of shards {} when it starts, unless the nodes that run then "
+        "have "
+        "a majority or a newer replica. Start it with all surviving nodes, and read its log.\n",
         config.name, fmt::join(shards, ","));
     return {};
   });
+}
+
+Status resume_reclamation(const std::string& mount_path) {
+  auto client = TRY(mount::ControlClient::connect(mount_path));
+  const uint32_t shard_count = TRY(client.fetch_cluster())->get_shard_count();
+  std::vector<ShardId> resumed_shards;
+  for (ShardId shard = 0; shard < shard_count; ++shard) {
+    const pb::RollbackState earlier_state = TRY(client.call(op::kAcceptRollback, shard, {}));
+    if (earlier_state.is_rolled_back()) resumed_shards.push_back(shard);
+  }
+  if (resumed_shards.empty()) {
+    fmt::print("No shard was rolled back; nothing has changed.\n");
+  } else {
+    fmt::print("Depots reclaim the space of shards {} again.\n", fmt::join(resumed_shards, ","));
+  }
+  return {};
+}
+
+void add_resume_command(CLI::App& command) {
+  auto mount_path = std::make_shared<std::string>();
+  auto& resume = *command.add_subcommand(
+      "resume-reclamation", "Accept a metadata rollback, so that depots free space (root only)");
+  add_mount_option(resume, *mount_path);
+  resume.add_flag("--accept-data-loss")
+      ->description("Depots delete the data that only the lost metadata references")
+      ->required();
+  resume.footer(
+      "Run it only if the newer metadata cannot be restored.\n\n"
+      "Example:\n  exnode meta resume-reclamation --accept-data-loss");
+  set_action(resume, [mount_path] { return resume_reclamation(*mount_path); });
 }
 
 }  // namespace
@@ -106,6 +144,7 @@ void add_meta_command(CLI::App& app) {
       add_daemon_command(app, "meta", "Serve metadata shards, or add nodes and shards", *options);
   add_growth_commands(command);
   add_recover_command(command);
+  add_resume_command(command);
   command
       .add_option("--format", options->founding_map_path,
                   "Prepare data_dir from the founding map that `exnode init` wrote, and exit. Run "

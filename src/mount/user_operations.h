@@ -5,6 +5,7 @@
 
 #include "client/operations/cluster.h"
 #include "client/operations/layout.h"
+#include "client/operations/lineage.h"
 #include "client/operations/namespace.h"
 #include "client/operations/namespace_internal.h"
 #include "client/operations/quota.h"
@@ -26,6 +27,7 @@ inline constexpr auto kUserOperations = std::to_array<const op::Descriptor*>({
     &op::kSetRules,          &op::kGetRules,         &op::kGetRuleStatus,
     &op::kPreviewRules,      &op::kUnsetPolicy,      &op::kRestrictClient,
     &op::kRevokeCertificate, &op::kStartKeyRotation, &op::kListLaggingReplicas,
+    &op::kAcceptRollback,
 });
 
 static_assert(std::ranges::all_of(kUserOperations, [](const op::Descriptor* operation) {

@@ -90,9 +90,13 @@ class Host {
                           const AddressBook& peers,
                           const std::map<GroupId, std::vector<NodeId>>& groups);
 
+  /// Describes the replicas of a stopped node, and changes no file. One that has not received its
+  /// data has `last_index` 0.
+  static Result<std::map<GroupId, GroupStatus>> read_groups(const std::filesystem::path& directory);
+
   /// Operator recovery from a lost majority, on a stopped node: makes it the only voter of each of
   /// `groups` (all its groups if empty). Entries that only lost replicas held are lost. Other
-  /// former members become learners that are promoted once they return with empty directories.
+  /// former members are fenced, and rejoin as learners once they return with empty directories.
   static Status force_single_voter(const std::filesystem::path& directory, NodeId node_id,
                                    const std::vector<GroupId>& groups = {});
 

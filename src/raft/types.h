@@ -51,6 +51,9 @@ struct GroupStatus {
   /// The node has restarted and is still asking its peers whether its disk was rolled back.
   bool is_verifying_disk = false;
   std::vector<MemberStatus> members;  ///< Empty until a new replica has received a configuration.
+  Term last_term = 0;                 ///< Of the entry at `last_index`.
+  /// A forced recovery has fenced this replica, which keeps its data and handles no message.
+  bool is_superseded = false;
 };
 
 }  // namespace exnode::raft

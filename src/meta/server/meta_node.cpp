@@ -12,6 +12,7 @@
 #include "meta/server/map_file.h"
 #include "meta/server/map_follower.h"
 #include "meta/server/request_handler.h"
+#include "meta/server/shard_recovery.h"
 
 namespace exnode::meta {
 namespace {
@@ -19,8 +20,6 @@ namespace {
 constexpr Duration kNodeTickInterval = 50ms;
 /// Adds to the wait for a silent mount's cache leases.
 constexpr Duration kReplicaTickInterval = 10ms;
-constexpr Duration kPeerStatusTimeout = 2s;
-constexpr const char* kRaftDirectory = "raft";
 constexpr const char* kShardsDirectory = "shards";
 
 size_t get_thread_count() { return std::clamp(std::thread::hardware_concurrency() / 2, 2U, 8U); }
@@ -140,39 +139,7 @@ class MetaNode final : public Daemon {
   std::optional<MapFollower> map_follower_;
 };
 
-Status check_no_peer_leads(const MetaConfig& config, const pb::ClusterMap& map,
-                           const std::vector<ShardId>& shards) {
-  const rpc::Credentials credentials = TRY(rpc::Credentials::load(config.credentials_dir));
-  rpc::Runtime runtime;
-  for (const pb::MetaNodeInfo& node : map.meta_nodes()) {
-    const pb::NodeStatus status =
-        client::fetch_node_status(runtime, credentials, node.address(), kPeerStatusTimeout)
-            .value_or(pb::NodeStatus());
-    for (const auto& replica : status.replicas()) {
-      if (!replica.is_leader() || std::ranges::count(shards, replica.shard()) == 0) continue;
-      return make_error(ErrorCode::kConflict,
-                        "shard {} has not lost its majority: node {} leads it", replica.shard(),
-                        node.name());
-    }
-  }
-  return {};
-}
-
 }  // namespace
-
-Result<std::vector<ShardId>> recover_meta_node(const MetaConfig& config,
-                                               std::vector<ShardId> shards) {
-  const FileDescriptor directory_lock = TRY(lock_data_directory(config.data_dir));
-  const std::optional<pb::ClusterMap> map = TRY(load_own_map(config));
-  if (map && shards.empty()) shards = list_assigned_shards(*map, config.node_id);
-  if (!map || shards.empty()) {
-    return make_error(ErrorCode::kNotFound, "data_dir {} holds no replica",
-                      config.data_dir.native());
-  }
-  TRY(check_no_peer_leads(config, *map, shards));
-  TRY(raft::Host::force_single_voter(config.data_dir / kRaftDirectory, config.node_id, shards));
-  return shards;
-}
 
 Status format_meta_node(const MetaConfig& config, const pb::ClusterMap& initial_map) {
   const pb::ClusterMap map = TRY(complete_initial_map(initial_map));
@@ -203,6 +170,7 @@ Result<std::unique_ptr<Daemon>> start_meta_node(const MetaConfig& config, Regist
                       rpc::get_role_name(credentials.get_identity().role));
   }
   FileDescriptor directory_lock = TRY(lock_data_directory(config.data_dir));
+  TRY(complete_forced_recovery(config, credentials));
   auto node = std::make_unique<MetaNode>(config, std::move(credentials), std::move(registry),
                                          std::move(directory_lock));
   TRY(node->start());

@@ -17,12 +17,6 @@ struct Registry;
 /// ever joins an existing cluster. Fails with kConflict if the directory is already in use.
 Status format_meta_node(const MetaConfig& config, const pb::ClusterMap& initial_map);
 
-/// Makes this stopped node the only voter of `shards`, or of all its shards if that is empty, and
-/// returns them. Whatever only the lost replicas held is lost. Fails with kConflict if a peer
-/// answers that it leads one of them.
-Result<std::vector<ShardId>> recover_meta_node(const MetaConfig& config,
-                                               std::vector<ShardId> shards);
-
 /// Returns once the node accepts connections; its shards elect their leaders later.
 Result<std::unique_ptr<Daemon>> start_meta_node(const MetaConfig& config);
 /// Runs the modules of `registry`, beside sessions and the cluster map, instead of the file system.

@@ -5,6 +5,7 @@
 #include "client/restrictions.h"
 #include "common/metrics.h"
 #include "common/polling.h"
+#include "meta/server/recovery_check.h"
 
 namespace exnode::meta {
 
@@ -115,13 +116,8 @@ pb::NodeStatus RequestHandler::get_node_status() const {
     if (!group) continue;
     const raft::GroupStatus group_status = group->get_status();
     pb::NodeStatus::Replica& replica = *status.add_replicas();
-    replica.set_shard(shard);
+    replica = describe_replica(node_id_, shard, group_status);
     replica.set_is_leader(group_status.role == raft::Role::kLeader && replicas_.find_leader(shard));
-    replica.set_is_voter(std::ranges::any_of(group_status.members, [&](const auto& member) {
-      return member.node == node_id_ && member.is_voter;
-    }));
-    replica.set_term(group_status.term);
-    replica.set_applied_index(group_status.applied_index);
   }
   return status;
 }

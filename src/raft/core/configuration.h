@@ -17,6 +17,12 @@ inline constexpr uint64_t kInitialIncarnation = 1;
 /// The bits of a term above this count the group's forced recoveries from a lost majority.
 inline constexpr int kRecoveryEpochShift = 48;
 
+/// The 16 bits between this and kRecoveryEpochShift name the node of the last forced recovery.
+inline constexpr int kRecoveryNodeShift = 32;
+
+/// Replicas of one group exchange entries only if their terms have the same rank.
+constexpr uint64_t get_recovery_rank(Term term) { return term >> kRecoveryNodeShift; }
+
 inline bool is_voter(const pb::RaftMember& member) {
   return member.state() == pb::RaftMember::VOTER;
 }

@@ -85,6 +85,13 @@ void Engine::handle_envelope(const pb::RaftEnvelope& envelope) {
       slot.is_verified = true;
     }
   }
+  // This precedes the verification, so a replica that returns after a recovery never campaigns.
+  for (const auto& [group, term] : envelope.recovered_terms()) {
+    ReplicaDriver* driver = find_driver(group);
+    if (driver == nullptr) continue;
+    driver->get_replica().check_recovery(envelope.sender(), term);
+    driver->update();
+  }
   update_verification();
   for (const pb::RaftMessage& message : envelope.messages()) {
     if (message.type() != pb::RaftMessage::SNAPSHOT) handle_message(envelope.sender(), message);
@@ -140,7 +147,19 @@ std::vector<pb::RaftEnvelope> Engine::flush() {
     slot.driver->update();
   }
   constexpr uint32_t kOverloadedLeaderCount = 1 << 20;  // Above any real count.
-  return peers_.take_envelopes(is_overloaded_ ? kOverloadedLeaderCount : count_leaders());
+  auto envelopes = peers_.take_envelopes(is_overloaded_ ? kOverloadedLeaderCount : count_leaders());
+  for (pb::RaftEnvelope& envelope : envelopes) {
+    if (envelope.answered_nonce() != 0 || envelope.probe_nonce() != 0)
+      add_recovered_terms(envelope);
+  }
+  return envelopes;
+}
+
+void Engine::add_recovered_terms(pb::RaftEnvelope& envelope) const {
+  for (const auto& [group, slot] : slots_) {
+    const Term term = slot.driver->get_replica().get_latest_term();
+    if (get_recovery_rank(term) != 0) (*envelope.mutable_recovered_terms())[group] = term;
+  }
 }
 
 uint32_t Engine::count_leaders() const {

@@ -76,6 +76,7 @@ class Engine {
   bool is_verification_over() const;
   bool has_majority_of_answers(const Replica& replica) const;
   void handle_message(NodeId sender, const pb::RaftMessage& message);
+  void add_recovered_terms(pb::RaftEnvelope& envelope) const;
   uint32_t count_leaders() const;
   NodeId select_successor(const Replica& replica) const;
   void leave_stalled_leaderships();

@@ -12,6 +12,7 @@ Replica::Replica(Context& context, GroupId group, const StoredReplica& stored, I
       incarnation_(stored.state.incarnation()),
       term_(stored.state.term()),
       has_voted_(stored.state.has_voted()),
+      superseding_term_(stored.state.superseding_term()),
       writing_term_(term_),
       durable_term_(term_),
       commit_index_(applied_index),
@@ -48,7 +49,8 @@ pb::RaftMessage& Replica::send_message(NodeId recipient, Message::Type type, siz
 }
 
 void Replica::handle_message(NodeId sender, const Message& message) {
-  if (!update_term(sender, message)) return;
+  check_recovery(sender, message.term());
+  if (superseding_term_ != 0 || !update_term(sender, message)) return;
   switch (message.type()) {
     case Message::APPEND:
       return handle_append(sender, message);
@@ -77,20 +79,23 @@ void Replica::handle_message(NodeId sender, const Message& message) {
   }
 }
 
+void Replica::check_recovery(NodeId sender, Term term) {
+  if (get_recovery_rank(term) <= get_recovery_rank(get_latest_term())) return;
+  // Any other replica may hold the only copy of entries that the recovered group lacks.
+  if (log_.get_last_index() == 0 && !pending_snapshot_) return;
+  spdlog::error(
+      "raft group {}: this replica is fenced, because node {} reports a forced recovery without "
+      "it; empty this node's data directory to rejoin",
+      group_, sender);
+  become_follower(term_, 0);
+  unsent_vote_ = 0;
+  superseding_term_ = term;
+  is_state_dirty_ = true;
+}
+
 /// Adopts a newer term of `message`, and returns whether the message is to be handled.
 bool Replica::update_term(NodeId sender, const Message& message) {
   const Message::Type type = message.type();
-  if (message.term() >> kRecoveryEpochShift > term_ >> kRecoveryEpochShift &&
-      log_.get_last_index() > 0) {
-    // This replica may have applied entries that the recovered group lacks.
-    if (!std::exchange(has_reported_recovery_, true)) {
-      spdlog::error(
-          "raft group {}: node {} was recovered by force without this replica; empty this node's "
-          "data directory to rejoin",
-          group_, sender);
-    }
-    return false;
-  }
   if (message.term() < term_) {
     if (type == Message::APPEND || type == Message::PRE_VOTE || type == Message::VOTE) {
       send_message(sender, Message::STALE_TERM);
@@ -251,6 +256,7 @@ void Replica::start_write(pb::RaftReplicaUpdate& update, bool include_state) {
   state.set_incarnation(incarnation_);
   state.set_term(term_);
   state.set_has_voted(has_voted_);
+  state.set_superseding_term(superseding_term_);
   *state.mutable_base() = log_.describe_prefix(log_.get_base_index());
   if (pending_snapshot_) *state.mutable_pending_snapshot() = *pending_snapshot_;
 }
@@ -282,6 +288,8 @@ GroupStatus Replica::get_status() const {
   GroupStatus status{
       role_,         term_,         leader_, log_.get_base_index() + 1, log_.get_last_index(),
       commit_index_, applied_index_};
+  status.last_term = log_.get_last_term();
+  status.is_superseded = superseding_term_ != 0;
   for (const pb::RaftMember& member : log_.get_configuration().members()) {
     MemberStatus entry{member.node(), is_voter(member), member.state() == pb::RaftMember::JOINING};
     uint64_t incarnation = 0;

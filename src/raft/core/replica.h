@@ -28,6 +28,8 @@ class Replica {
   void flush_appends();
   /// Excludes this replica from every configuration, because its disk was rolled back.
   void renew_incarnation();
+  /// Fences this replica for good if `term` of `sender` follows a forced recovery without it.
+  void check_recovery(NodeId sender, Term term);
   /// Makes an empty replica the only voter of a new group.
   void start_new_group();
 
@@ -85,6 +87,8 @@ class Replica {
   /// Returns whether this replica has transferred leadership and not yet heard from the successor.
   bool is_awaiting_successor() const { return is_awaiting_successor_; }
   Term get_term() const { return term_; }
+  /// Returns the latest term of the group that this replica knows, even if it is fenced.
+  Term get_latest_term() const { return std::max(term_, superseding_term_); }
   uint64_t get_incarnation() const { return incarnation_; }
   NodeId get_leader() const { return leader_; }
   Index get_commit_index() const { return commit_index_; }
@@ -172,6 +176,7 @@ class Replica {
   Term term_;
   bool has_voted_;  ///< A vote is granted once and never repeated, so its recipient is not stored.
   std::optional<pb::RaftSnapshot> pending_snapshot_;
+  Term superseding_term_;
   bool is_state_dirty_ = false;
   bool is_state_writing_ = false;
   Term writing_term_;
@@ -181,7 +186,6 @@ class Replica {
   NodeId leader_ = 0;
   Index commit_index_;
   Index applied_index_;
-  bool has_reported_recovery_ = false;
 
   // Follower.
   Index verified_index_ = 0;  ///< The log is known to equal the current leader's up to here.

@@ -54,6 +54,19 @@ Result<StoredNode> LogReplayer::finish() {
   return std::move(stored_);
 }
 
+GroupStatus get_stored_status(NodeId node, const StoredReplica& replica) {
+  const pb::RaftReplicaState& state = replica.state;
+  GroupStatus status{.term = state.term(), .is_superseded = state.superseding_term() != 0};
+  if (state.has_pending_snapshot()) return status;  // The store may not match the log.
+  status.last_index = replica.get_last_index();
+  status.last_term = replica.entries.empty() ? state.base().term() : replica.entries.back().term;
+  for (const pb::RaftMember& member : replica.get_configuration().members()) {
+    const bool is_replaced = member.node() == node && member.incarnation() != state.incarnation();
+    status.members.push_back({member.node(), is_voter(member) && !is_replaced});
+  }
+  return status;
+}
+
 pb::RaftLogBatch make_bootstrap_batch(NodeId node, const AddressBook& peers,
                                       const std::map<GroupId, std::vector<NodeId>>& groups) {
   pb::RaftLogBatch batch;
@@ -94,7 +107,10 @@ Status add_forced_configuration(NodeId node, const StoredReplica& replica,
     if (is_voter(member)) set_member(configuration, member.node(), pb::RaftMember::JOINING);
   }
   set_member(configuration, node, pb::RaftMember::VOTER, replica.state.incarnation());
-  const Term term = ((replica.state.term() >> kRecoveryEpochShift) + 1) << kRecoveryEpochShift;
+  const Term latest_term = std::max(replica.state.term(), replica.state.superseding_term());
+  const Term term = ((latest_term >> kRecoveryEpochShift) + 1) << kRecoveryEpochShift |
+                    Term{static_cast<uint16_t>(node)} << kRecoveryNodeShift;
+  update.mutable_state()->clear_superseding_term();
   update.mutable_state()->set_term(term);
   update.set_first_index(replica.get_last_index() + 1);
   pb::RaftEntry& entry = *update.add_entries();

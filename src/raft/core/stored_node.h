@@ -27,6 +27,9 @@ class LogReplayer {
   std::map<GroupId, Index> first_indexes_;
 };
 
+/// Describes the log and the members of a replica of `node`; see Host::read_groups().
+GroupStatus get_stored_status(NodeId node, const StoredReplica& replica);
+
 /// Returns the first batch of a node's log; see Host::bootstrap().
 pb::RaftLogBatch make_bootstrap_batch(NodeId node, const AddressBook& peers,
                                       const std::map<GroupId, std::vector<NodeId>>& groups);

@@ -48,6 +48,15 @@ Status Host::bootstrap(const std::filesystem::path& directory, NodeId node_id,
   });
 }
 
+Result<std::map<GroupId, GroupStatus>> Host::read_groups(const std::filesystem::path& directory) {
+  const std::unique_ptr<LogDevice> device = TRY(inspect_log_directory(directory / "log"));
+  const StoredNode stored = TRY(SharedLog(*device, Options().log_file_bytes, 0).recover());
+  std::map<GroupId, GroupStatus> groups;
+  for (const auto& [id, replica] : stored.replicas)
+    groups[id] = get_stored_status(stored.node, replica);
+  return groups;
+}
+
 Status Host::force_single_voter(const std::filesystem::path& directory, NodeId node_id,
                                 const std::vector<GroupId>& groups) {
   return append_to_log(directory, [&](const StoredNode& stored) -> Result<pb::RaftLogBatch> {

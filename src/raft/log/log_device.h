@@ -33,4 +33,7 @@ class LogDevice {
 Result<std::unique_ptr<LogDevice>> open_log_directory(const std::filesystem::path& directory,
                                                       size_t file_bytes);
 
+/// Opens `directory` for reading. The device ignores every change.
+Result<std::unique_ptr<LogDevice>> inspect_log_directory(const std::filesystem::path& directory);
+
 }  // namespace exnode::raft

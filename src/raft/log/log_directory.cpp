@@ -37,28 +37,38 @@ Status write_zero_file(const fs::path& path, size_t file_bytes) {
   return {};
 }
 
-class LogDirectory final : public LogDevice {
+class LogDirectory : public LogDevice {
  public:
   LogDirectory(fs::path directory, size_t file_bytes)
       : directory_(std::move(directory)), file_bytes_(file_bytes) {}
 
   Status open() {
     TRY(exnode::create_directories(directory_));
+    for (const fs::path& path : TRY(open_files())) {
+      if (unlink(path.c_str()) != 0) return make_system_error("unlink", path.native());
+    }
+    if (!descriptors_.empty()) TRY(drop_cached_pages(descriptors_.rbegin()->first));
+    // A killed process may have left a rename unsynced.
+    return sync_directory(directory_);
+  }
+
+  /// Locks the directory and opens its log files. Returns the spare files of an earlier process.
+  Result<std::vector<fs::path>> open_files() {
     lock_ = TRY(open_file(directory_, O_RDONLY | O_DIRECTORY));
     if (flock(lock_.get(), LOCK_EX | LOCK_NB) != 0) {
       return make_error(ErrorCode::kConflict, "{} is in use by another process",
                         directory_.native());
     }
     std::error_code error;
+    std::vector<fs::path> spare_paths;
     for (const fs::directory_entry& entry : fs::directory_iterator(directory_, error)) {
+      if (entry.path().extension() == ".spare") spare_paths.push_back(entry.path());
       TRY(adopt_file(entry.path()));
     }
     if (error) {
       return make_error(ErrorCode::kIo, "list {}: {}", directory_.native(), error.message());
     }
-    if (!descriptors_.empty()) TRY(drop_cached_pages(descriptors_.rbegin()->first));
-    // A killed process may have left a rename unsynced.
-    return sync_directory(directory_);
+    return spare_paths;
   }
 
   std::vector<uint64_t> list_files() const override {
@@ -125,9 +135,6 @@ class LogDirectory final : public LogDevice {
   }
 
   Status adopt_file(const fs::path& path) {
-    if (path.extension() == ".spare" && unlink(path.c_str()) != 0) {
-      return make_system_error("unlink", path.native());
-    }
     const std::string stem = path.stem();
     uint64_t file = 0;
     std::from_chars(stem.data(), stem.data() + stem.size(), file);
@@ -169,7 +176,24 @@ class LogDirectory final : public LogDevice {
   std::future<Status> preparation_;
 };
 
+class ReadOnlyLogDirectory final : public LogDirectory {
+ public:
+  using LogDirectory::LogDirectory;
+
+  Status add_file(uint64_t /*file*/) override { return {}; }
+  Status write_file(uint64_t /*file*/, uint64_t /*offset*/, std::string_view /*bytes*/) override {
+    return {};
+  }
+  Status release_file(uint64_t /*file*/) override { return {}; }
+};
+
 }  // namespace
+
+Result<std::unique_ptr<LogDevice>> inspect_log_directory(const fs::path& directory) {
+  auto device = std::make_unique<ReadOnlyLogDirectory>(directory, 0);
+  TRY(device->open_files());
+  return device;
+}
 
 Result<std::unique_ptr<LogDevice>> open_log_directory(const fs::path& directory,
                                                       size_t file_bytes) {

@@ -1,0 +1,121 @@
+#include "meta/server/recovery_check.h"
+
+#include <set>
+
+#include "raft/core/configuration.h"
+
+namespace exnode::meta {
+namespace {
+
+using Replica = pb::NodeStatus::Replica;
+
+std::string get_node_name(const RecoverySurvey& survey, NodeId id) {
+  const auto node = std::ranges::find(survey.map.meta_nodes(), id, &pb::MetaNodeInfo::id);
+  return node == survey.map.meta_nodes().end() ? fmt::format("#{}", id) : node->name();
+}
+
+std::string format_nodes(const RecoverySurvey& survey, const std::set<NodeId>& ids) {
+  std::vector<std::string> names;
+  names.reserve(ids.size());
+  for (const NodeId id : ids) names.push_back(get_node_name(survey, id));
+  return fmt::format("{}", fmt::join(names, ", "));
+}
+
+std::set<NodeId> list_voters(const raft::GroupStatus& status) {
+  std::set<NodeId> voters;
+  for (const raft::MemberStatus& member : status.members) {
+    if (member.is_voter) voters.insert(member.node);
+  }
+  return voters;
+}
+
+Status check_peer_replica(const RecoverySurvey& survey, const Replica& own, NodeId peer_id,
+                          const Replica& peer) {
+  const std::string name = get_node_name(survey, peer_id);
+  if (raft::get_recovery_rank(peer.term()) > raft::get_recovery_rank(own.term())) {
+    return make_error(ErrorCode::kConflict,
+                      "shard {} was already recovered, and node {} has the result; to rejoin, "
+                      "empty this node's data_dir",
+                      own.shard(), name);
+  }
+  if (peer.is_leader()) {
+    return make_error(ErrorCode::kConflict, "shard {} has not lost its majority: node {} leads it",
+                      own.shard(), name);
+  }
+  const auto order = std::pair(peer.last_term(), peer.last_index()) <=>
+                     std::pair(own.last_term(), own.last_index());
+  // An older program reports only applied_index.
+  if (std::is_gt(order) || peer.applied_index() > own.last_index()) {
+    return make_error(ErrorCode::kConflict,
+                      "node {} has a newer replica of shard {} (index {}, against {} here); "
+                      "recover the shard there",
+                      name, own.shard(), std::max(peer.last_index(), peer.applied_index()),
+                      own.last_index());
+  }
+  if (std::is_eq(order) && peer.is_recovery_pending() && peer_id < survey.node) {
+    return make_error(ErrorCode::kConflict, "node {} is recovering shard {} too", name,
+                      own.shard());
+  }
+  return {};
+}
+
+}  // namespace
+
+Replica describe_replica(NodeId node, ShardId shard, const raft::GroupStatus& status) {
+  Replica replica;
+  replica.set_shard(shard);
+  replica.set_is_voter(!status.is_superseded && list_voters(status).contains(node));
+  replica.set_is_superseded(status.is_superseded);
+  replica.set_term(status.term);
+  replica.set_applied_index(status.applied_index);
+  replica.set_last_index(status.last_index);
+  replica.set_last_term(status.last_term);
+  return replica;
+}
+
+Result<std::vector<ShardId>> select_default_shards(const RecoverySurvey& survey) {
+  std::map<std::set<NodeId>, std::vector<ShardId>> shards_by_voters;
+  for (const auto& [shard, status] : survey.replicas) {
+    shards_by_voters[list_voters(status)].push_back(shard);
+  }
+  if (shards_by_voters.size() == 1) return shards_by_voters.begin()->second;
+  std::string listing;
+  for (const auto& [voters, shards] : shards_by_voters) {
+    listing +=
+        fmt::format("\n  --shards {}: {}", fmt::join(shards, ","), format_nodes(survey, voters));
+  }
+  return make_error(ErrorCode::kConflict,
+                    "the shards of this node have different voters; list with --shards only those "
+                    "whose majority is lost for good:{}",
+                    listing);
+}
+
+Status check_recovery(const RecoverySurvey& survey, ShardId shard) {
+  const auto status = survey.replicas.find(shard);
+  if (status == survey.replicas.end() || status->second.last_index == 0) {
+    return make_error(ErrorCode::kNotFound, "node {} holds no replica of shard {}",
+                      get_node_name(survey, survey.node), shard);
+  }
+  const Replica own = describe_replica(survey.node, shard, status->second);
+  const std::set<NodeId> voters = list_voters(status->second);
+  std::set<NodeId> living_voters;
+  if (own.is_voter()) living_voters.insert(survey.node);
+  Status result;
+  for (const auto& [id, peer] : survey.peers) {
+    const auto replica = std::ranges::find(peer.replicas(), shard, &Replica::shard);
+    if (replica == peer.replicas().end() || replica->is_superseded()) continue;
+    if (result) result = check_peer_replica(survey, own, id, *replica);
+    if (replica->is_voter() && voters.contains(id) &&
+        raft::get_recovery_rank(replica->term()) == raft::get_recovery_rank(own.term())) {
+      living_voters.insert(id);
+    }
+  }
+  if (2 * living_voters.size() <= voters.size()) return result;
+  return make_error(ErrorCode::kConflict,
+                    "shard {} has not lost its majority: {} of its {} voters have their replicas "
+                    "({}), and elect a leader once they all run",
+                    shard, living_voters.size(), voters.size(),
+                    format_nodes(survey, living_voters));
+}
+
+}  // namespace exnode::meta

@@ -1,0 +1,21 @@
+#pragma once
+
+#include "common/config.h"
+#include "rpc/credentials.h"
+
+// Recovery from a lost majority. The operator requests it on a stopped node, usually while the
+// other nodes are stopped too and so cannot object. It takes effect when the node next starts,
+// after a second check against the nodes that run then.
+namespace exnode::meta {
+
+/// Requests the recovery of `shards`, or of select_default_shards() if that is empty, and returns
+/// them. Changes nothing if check_recovery() fails for any of them.
+Result<std::vector<ShardId>> request_forced_recovery(const MetaConfig& config,
+                                                     std::vector<ShardId> shards);
+
+/// Makes this node the only voter of each requested shard that still passes check_recovery(), and
+/// logs an error for each other one. Call it with `config.data_dir` locked, before the node
+/// listens.
+Status complete_forced_recovery(const MetaConfig& config, const rpc::Credentials& credentials);
+
+}  // namespace exnode::meta
