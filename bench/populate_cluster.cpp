@@ -17,6 +17,7 @@
 #include "exnode/placement.h"
 #include "exnode/segment_geometry.h"
 #include "meta/layout/internal_operations.h"
+#include "meta/layout/lineage.h"
 #include "meta/layout/module.h"
 #include "meta/namespace/directory_table.h"
 #include "meta/namespace/inode_table.h"
@@ -139,8 +140,9 @@ class ShardWriter {
     entry_.set_session(session_);
     // Up to a second between commands, so that timestamps compress no better than real ones.
     entry_.set_time_ns(time_ns_ += static_cast<int64_t>(random_() % 1'000'000'000));
-    const auto body =
-        apply_command(registry_, get_shard(top_directory_), *overlay_, ++index_, entry_).reply.body;
+    const auto body = apply_command(registry_, get_shard(top_directory_), *overlay_,
+                                    ++index_ + index_offset_, entry_)
+                          .reply.body;
     if (!body) spdlog::critical("{} failed: {}", operation.name, body.error());
     return parse_record<Reply>(body.value());
   }
@@ -220,6 +222,7 @@ class ShardWriter {
   std::shared_ptr<const Snapshot> snapshot_;
   std::optional<Overlay> overlay_;
   uint64_t index_;
+  const uint64_t index_offset_ = load_lineage(*snapshot_).index_offset();
   std::mt19937_64 random_;
   pb::LogEntry entry_;
   SessionId session_ = 0;

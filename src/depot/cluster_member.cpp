@@ -81,7 +81,8 @@ void ClusterMember::run(const std::stop_token& stop_token) {
       return status;
     }
     if (!renewer) {
-      renewer.emplace(store_, *meta_, service_.get_shard_clocks(), identity_.cluster_id,
+      renewer.emplace(store_, *meta_, service_.get_shard_clocks(),
+                      TRY(PositionFile::open(config_.data_dir)), identity_.cluster_id,
                       identity_.depot_id);
     }
     Status status = send_heartbeat(stop_token);

@@ -18,6 +18,9 @@ namespace {
 
 constexpr Duration kCallTimeout = 10s;
 constexpr Duration kMinInterval = 1s;
+/// A starting depot deletes nothing for this long. Depots that start with it may have seen later
+/// metadata, and report that first.
+constexpr Duration kStartReleaseDelay = kMinInterval + 500ms;
 /// Bounds an idle depot's request rate, however many shards there are.
 constexpr Duration kIntervalPerShard = 250ms;
 /// Bounds the request rate of all idle depots together.
@@ -57,9 +60,11 @@ class Mailbox {
 class RenewalLoop {
  public:
   RenewalLoop(AllocationStore& store, client::MetaClient& meta, ShardClocks& clocks,
-              uint64_t cluster_id, DepotId depot, std::stop_token stop_token)
+              PositionFile positions, uint64_t cluster_id, DepotId depot,
+              std::stop_token stop_token)
       : meta_(meta),
         clocks_(clocks),
+        positions_(std::move(positions)),
         table_(store, cluster_id, depot),
         stop_token_(std::move(stop_token)) {}
 
@@ -73,6 +78,7 @@ class RenewalLoop {
   struct Schedule {
     bool is_running = false;
     bool is_failing = false;
+    bool is_rolled_back = false;
   };
 
   /// Starts the rounds of all shards at once, so that the requests to one metadata node share a
@@ -83,7 +89,11 @@ class RenewalLoop {
     const auto cluster = meta_.get_cluster();
     const Duration interval = get_round_interval(*cluster);
     next_round_time_ = now + interval - draw_duration(interval / 4);
-    schedules_.resize(cluster->get_shard_count());
+    for (ShardId shard = schedules_.size(); shard < cluster->get_shard_count(); ++shard) {
+      schedules_.emplace_back();
+      table_.get_leases(shard).set_position(positions_.get_position(shard));
+    }
+    if (std::exchange(has_new_data_, false)) log_position_error(positions_.sync());
     table_.collect_changes();
     rpc::WriteBatch batch;
     for (ShardId shard = 0; shard < schedules_.size(); ++shard) {
@@ -114,13 +124,39 @@ class RenewalLoop {
   void send_renewal(ShardId shard, const pb::RenewLeasesRequest& request) {
     request_count_.Increment();
     call_shard(op::kRenewLeases, shard, request,
-               [this, shard](const auto& sent, const auto& reply) {
+               [this, shard](const auto& sent, pb::RenewLeasesReply reply) {
                  clocks_.record_time(shard, reply.time_ns());
+                 if (Clock::now() < first_release_time_) reply.mutable_statuses()->clear_released();
                  const auto next_request = table_.get_leases(shard).handle_reply(sent, reply);
+                 has_new_data_ |= !sent.unconfirmed().empty();
+                 record_position(shard);
                  if (!next_request) return fail_round(shard, next_request.error());
                  if (*next_request) return send_renewal(shard, **next_request);
                  send_damage_report(shard);
                });
+  }
+
+  void record_position(ShardId shard) {
+    const ShardLeases& leases = table_.get_leases(shard);
+    log_position_error(positions_.write_position(shard, leases.get_position()));
+    const bool is_rolled_back = leases.is_rolled_back();
+    if (std::exchange(schedules_[shard].is_rolled_back, is_rolled_back) == is_rolled_back) return;
+    rolled_back_shard_count_.Set(std::ranges::count_if(schedules_, &Schedule::is_rolled_back));
+    if (is_rolled_back) {
+      spdlog::error(
+          "the metadata of shard {} was rolled back, so all its allocations are kept; "
+          "run `exnode status`",
+          shard);
+    } else {
+      spdlog::info("reclaiming the allocations that shard {} releases again", shard);
+    }
+  }
+
+  /// Renewal continues, because it frees the space whose lack may be the cause (I11).
+  void log_position_error(const Status& status) {
+    if (status || status.error().message == last_position_error_) return;
+    last_position_error_ = status.error().message;
+    spdlog::error("cannot store the positions of the shards: {}", last_position_error_);
   }
 
   void send_damage_report(ShardId shard) {
@@ -141,7 +177,7 @@ class RenewalLoop {
       failing_shard_count_.Decrement();
       spdlog::info("lease renewal with shard {} works again", shard);
     }
-    const size_t count = table_.count_unknown_allocations(schedules_.size());
+    const size_t count = table_.count_unknown_allocations(meta_.get_cluster()->get_shard_count());
     if (double(count) > unknown_count_.Value()) {
       spdlog::error("keeping {} allocations that no shard has issued; the metadata may be outdated",
                     count);
@@ -159,12 +195,17 @@ class RenewalLoop {
 
   client::MetaClient& meta_;
   ShardClocks& clocks_;
+  PositionFile positions_;
+  /// A position since the last sync may be the first to cover a commit to one of the allocations.
+  bool has_new_data_ = false;
+  std::string last_position_error_;
   LeaseTable table_;
   std::stop_token stop_token_;
   std::shared_ptr<Mailbox> mailbox_ = std::make_shared<Mailbox>();
   std::vector<Schedule> schedules_;  ///< By shard.
   std::minstd_rand random_{generate_random_id()};
   TimePoint next_round_time_ = Clock::now() + draw_duration(kMinInterval);
+  const TimePoint first_release_time_ = Clock::now() + kStartReleaseDelay;
 
   prometheus::Counter& request_count_ =
       get_counter("exnode_depot_renewal_requests_total", "Lease renewal requests sent to shards");
@@ -172,6 +213,8 @@ class RenewalLoop {
       get_counter("exnode_depot_reported_damage_total", "Allocations reported for repair");
   prometheus::Gauge& unknown_count_ =
       get_gauge("exnode_depot_unknown_allocations", "Kept allocations that no shard has issued");
+  prometheus::Gauge& rolled_back_shard_count_ = get_gauge(
+      "exnode_depot_rolled_back_shards", "Shards whose metadata is older than depots have seen");
   prometheus::Gauge& failing_shard_count_ =
       get_gauge("exnode_depot_unrenewed_shards", "Shards whose last lease renewal failed");
 };
@@ -179,9 +222,10 @@ class RenewalLoop {
 }  // namespace
 
 LeaseRenewer::LeaseRenewer(AllocationStore& store, client::MetaClient& meta, ShardClocks& clocks,
-                           uint64_t cluster_id, DepotId depot)
-    : thread_([&store, &meta, &clocks, cluster_id, depot](const std::stop_token& stop_token) {
-        RenewalLoop(store, meta, clocks, cluster_id, depot, stop_token).run();
+                           PositionFile positions, uint64_t cluster_id, DepotId depot)
+    : thread_([&store, &meta, &clocks, positions = std::move(positions), cluster_id,
+               depot](const std::stop_token& stop_token) mutable {
+        RenewalLoop(store, meta, clocks, std::move(positions), cluster_id, depot, stop_token).run();
       }) {}
 
 }  // namespace exnode::depot

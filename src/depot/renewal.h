@@ -4,6 +4,7 @@
 
 #include "client/meta/meta_client.h"
 #include "depot/allocation_store.h"
+#include "depot/position_file.h"
 #include "depot/shard_clocks.h"
 
 namespace exnode::depot {
@@ -15,7 +16,7 @@ class LeaseRenewer {
   /// `cluster_id` and `depot` are the identity stored on the depot's disk. `store`, `meta` and
   /// `clocks` must outlive this object.
   LeaseRenewer(AllocationStore& store, client::MetaClient& meta, ShardClocks& clocks,
-               uint64_t cluster_id, DepotId depot);
+               PositionFile positions, uint64_t cluster_id, DepotId depot);
 
  private:
   std::jthread thread_;

@@ -20,6 +20,10 @@ void visit_allocations(const AllocationStore& store, ShardId shard,
   }
 }
 
+auto get_order(const pb::LineagePosition& position) {
+  return std::tuple(position.generation(), position.epoch_first_id(), position.index());
+}
+
 }  // namespace
 
 ShardLeases::ShardLeases(AllocationStore& store, uint64_t cluster_id, DepotId depot, ShardId shard)
@@ -51,6 +55,7 @@ Result<std::optional<pb::RenewLeasesRequest>> ShardLeases::handle_reply(
     return make_error(ErrorCode::kCorrupt, "a renewal reply has {} buckets, expected {}",
                       reply.buckets_size(), request.buckets_size());
   }
+  update_position(reply);
   TRY(apply_statuses(reply.statuses()));
   for (int index = 0; index < request.buckets_size(); ++index) {
     const pb::Bucket& bucket = request.buckets(index);
@@ -88,6 +93,10 @@ pb::RenewLeasesRequest ShardLeases::make_request() {
   pb::RenewLeasesRequest request;
   request.set_cluster_id(cluster_id_);
   request.set_depot(depot_);
+  *request.mutable_seen_position() = position_;
+  request.set_highest_allocation(std::max({confirmed_.empty() ? 0 : confirmed_.rbegin()->first,
+                                           unconfirmed_.empty() ? 0 : *unconfirmed_.rbegin(),
+                                           withheld_.empty() ? 0 : *withheld_.rbegin()}));
   while (!pending_allocations_.empty() && request.unconfirmed_size() < op::kMaxRenewalAllocations) {
     request.add_unconfirmed(pending_allocations_.back());
     pending_allocations_.pop_back();
@@ -103,6 +112,27 @@ pb::RenewLeasesRequest ShardLeases::make_request() {
   return request;
 }
 
+void ShardLeases::update_position(const pb::RenewLeasesReply& reply) {
+  // A program that sends no position cannot open metadata that has an epoch.
+  is_rolled_back_ =
+      reply.is_rolled_back() || (!reply.has_position() && position_.epoch_first_id() != 0);
+  if (is_rolled_back_) return;
+  if (get_order(reply.position()) > get_order(position_)) position_ = reply.position();
+  for (const AllocationId allocation : std::exchange(withheld_, {})) {
+    mark_changed(allocation);
+    pending_allocations_.push_back(allocation);
+  }
+}
+
+void ShardLeases::withhold_allocations(
+    const google::protobuf::RepeatedField<AllocationId>& allocations) {
+  for (const AllocationId allocation : allocations) {
+    remove_confirmed(allocation);
+    unconfirmed_.erase(allocation);
+    withheld_.insert(allocation);
+  }
+}
+
 Status ShardLeases::apply_statuses(const pb::AllocationStatuses& statuses) {
   for (const pb::ExpectedAllocation& expected : statuses.confirmed()) confirm_allocation(expected);
   unknown_.insert(statuses.unknown().begin(), statuses.unknown().end());
@@ -110,6 +140,12 @@ Status ShardLeases::apply_statuses(const pb::AllocationStatuses& statuses) {
     unknown_.erase(allocation);
     const auto info = store_.find_allocation(allocation);
     if (info && info->is_damaged) unreported_damage_.insert(allocation);
+  }
+  withhold_allocations(statuses.withheld());
+  if (is_rolled_back_) {
+    withhold_allocations(statuses.unknown());
+    withhold_allocations(statuses.released());
+    return {};
   }
   if (statuses.released().empty()) return {};
   // They stay unconfirmed if the deletion fails, so the next round asks again.

@@ -25,6 +25,12 @@ class ShardLeases {
   /// Records that `allocation` was created, grew or became damaged.
   void mark_changed(AllocationId allocation);
 
+  /// The latest state of the shard that this depot has seen, unless the shard was rolled back.
+  const pb::LineagePosition& get_position() const { return position_; }
+  void set_position(const pb::LineagePosition& position) { position_ = position; }
+  /// Returns whether the last reply came from metadata that was rolled back.
+  bool is_rolled_back() const { return is_rolled_back_; }
+
   /// Abandons any round in progress and returns the first request of a new one.
   pb::RenewLeasesRequest start_round();
   /// Deletes what `reply` releases. Returns the round's next request, or nothing at its end.
@@ -43,7 +49,9 @@ class ShardLeases {
   using BucketKey = std::pair<uint32_t, AllocationId>;  ///< (level, start).
 
   pb::RenewLeasesRequest make_request();
+  void update_position(const pb::RenewLeasesReply& reply);
   Status apply_statuses(const pb::AllocationStatuses& statuses);
+  void withhold_allocations(const google::protobuf::RepeatedField<AllocationId>& allocations);
   void compare_leaf(AllocationId start, const pb::RenewLeasesReply::BucketContent& content);
   void compare_children(const pb::Bucket& bucket,
                         const pb::RenewLeasesReply::BucketContent& content);
@@ -57,6 +65,8 @@ class ShardLeases {
   uint64_t cluster_id_;
   DepotId depot_;
   ShardId shard_;
+  pb::LineagePosition position_;
+  bool is_rolled_back_ = false;
 
   /// The lengths that the shard expects. Includes missing allocations, so that the digests agree
   /// while those await repair.
@@ -64,6 +74,7 @@ class ShardLeases {
   absl::btree_map<BucketKey, uint64_t> digests_;  ///< Of `confirmed_`; absent if 0.
   absl::btree_set<AllocationId> unconfirmed_;
   absl::btree_set<AllocationId> unknown_;
+  absl::btree_set<AllocationId> withheld_;  ///< Not asked about until the rollback has ended.
   absl::btree_set<AllocationId> unreported_damage_;
 
   // The round in progress.

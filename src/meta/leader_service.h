@@ -29,6 +29,8 @@ class LeaderContext {
   /// Returns applied state that includes every command acknowledged by this leader or an earlier
   /// one. It may be ahead of the events delivered so far. Only the strand may read it.
   virtual std::shared_ptr<const Reader> get_snapshot() const = 0;
+  /// Returns the Raft index of the last applied entry.
+  virtual uint64_t get_applied_index() const = 0;
   /// Returns the nodes whose replica is unreachable, does not vote, or is far behind.
   virtual std::vector<NodeId> list_lagging_replicas() const = 0;
   /// Sends `signal` to `session` with its next heartbeat reply; may be lost.

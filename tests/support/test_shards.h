@@ -215,6 +215,7 @@ class TestShards {
     std::shared_ptr<const Reader> get_snapshot() const override {
       return owner.shards_[shard].store;
     }
+    uint64_t get_applied_index() const override { return owner.shards_[shard].index; }
     std::vector<NodeId> list_lagging_replicas() const override { return {}; }
     void signal_session(SessionId session, op::Signal signal) override {
       owner.signals.emplace_back(session, signal);

@@ -4,6 +4,7 @@
 
 #include "exnode/allocation_digest.h"
 #include "meta/layout/keys.h"
+#include "meta/layout/lineage.h"
 
 namespace exnode::meta {
 namespace {
@@ -40,6 +41,11 @@ ReservationId get_high_water_mark(const Reader& store, ShardId shard) {
   return make_id(shard, (count + 1) * kMaxFragmentCount);
 }
 
+void raise_high_water_mark(Transaction& store, uint64_t sequence) {
+  store_number(store, make_layout_key(LayoutTable::kReservationCount),
+               sequence / kMaxFragmentCount - 1);
+}
+
 ReservationId issue_reservation_id(CommandContext& context) {
   const Key key = make_layout_key(LayoutTable::kReservationCount);
   const uint64_t epoch_start = context.index >> kEpochIndexShift << kEpochIndexShift;
@@ -73,7 +79,8 @@ pb::AllocationStatuses check_allocations(const Reader& store, ShardId shard, Dep
     if (allocation < make_id(shard, kMaxFragmentCount) || allocation >= high_water_mark) {
       statuses.add_unknown(allocation);
     } else if (const auto record = find_allocation(store, depot, allocation); !record) {
-      statuses.add_released(allocation);
+      is_skipped_allocation(store, allocation) ? statuses.add_unknown(allocation)
+                                               : statuses.add_released(allocation);
     } else if (record->length() == 0) {
       statuses.add_open(allocation);
     } else {

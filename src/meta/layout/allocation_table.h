@@ -17,8 +17,10 @@ struct AllocationsReleased {
   std::vector<std::pair<DepotId, AllocationId>> allocations;
 };
 
-/// Returns the ID of the next reservation. Every lower allocation ID of `shard` has been issued.
+/// Returns the ID of the next reservation. Every lower ID of `shard` was issued or skipped.
 ReservationId get_high_water_mark(const Reader& store, ShardId shard);
+/// Skips the IDs below `sequence`, a multiple of kMaxFragmentCount without the shard's bits.
+void raise_high_water_mark(Transaction& store, uint64_t sequence);
 
 /// Issues a reservation ID. The same command must open all of its allocations.
 ReservationId issue_reservation_id(CommandContext& context);

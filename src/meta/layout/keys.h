@@ -6,6 +6,8 @@ namespace exnode::meta {
 
 /// The tables of Family::kLayout, each with its key fields and value.
 enum class LayoutTable : char {
+  kEpochs = 'E',            ///< (first ID): LineageEpoch.
+  kLineage = 'L',           ///< (): Lineage.
   kAllocations = 'a',       ///< (depot, allocation): AllocationRecord.
   kDamagedSegments = 'b',   ///< (segment).
   kDigests = 'g',           ///< (depot, level, bucket start): a number; absent if 0.

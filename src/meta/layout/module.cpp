@@ -3,6 +3,7 @@
 #include "meta/layout/file_operations.h"
 #include "meta/layout/fsck_queries.h"
 #include "meta/layout/garbage_collection.h"
+#include "meta/layout/lineage.h"
 #include "meta/layout/renewal_service.h"
 #include "meta/layout/repair.h"
 #include "meta/layout/reservation_service.h"
@@ -39,6 +40,7 @@ void register_layout(Registry& registry) {
   registry.add_service<RenewalService, AllocationsReleased>();
   registry.add_leader_call(op::kRenewLeases, &RenewalService::renew_leases);
 
+  register_lineage(registry);
   register_fsck_queries(registry);
 }
 

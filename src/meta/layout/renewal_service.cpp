@@ -1,13 +1,40 @@
 #include "meta/layout/renewal_service.h"
 
+#include <spdlog/spdlog.h>
+
 #include "client/operations/layout.h"
 #include "exnode/allocation_digest.h"
 #include "meta/layout/allocation_table.h"
+#include "meta/layout/lineage.h"
 
 namespace exnode::meta {
 namespace {
 
 constexpr size_t kMaxRecentReleases = 16384;
+
+/// Describes what the depot of `request` has seen although the shard has not, if anything. The
+/// depot saw it before it sent `request`, and `snapshot` holds all that was committed by then.
+std::optional<std::string> find_rollback_evidence(const Reader& snapshot, ShardId shard,
+                                                  const pb::RenewLeasesRequest& request,
+                                                  const pb::RenewLeasesReply& reply) {
+  if (!descends_from(snapshot, reply.position(), request.seen_position())) {
+    return fmt::format("has seen position [{}], which does not precede [{}]",
+                       request.seen_position().ShortDebugString(),
+                       reply.position().ShortDebugString());
+  }
+  // This covers what the depot stored after its last renewal.
+  const AllocationId highest = request.highest_allocation();
+  const auto statuses =
+      check_allocations(snapshot, shard, request.depot(), {&highest, highest == 0 ? 0U : 1U});
+  for (const auto* unknown : {&statuses.unknown(), &reply.statuses().unknown()}) {
+    const auto allocation = std::ranges::find_if(*unknown, [&](AllocationId id) {
+      return get_shard(id) == shard && is_plausible_allocation(id);
+    });
+    if (allocation == unknown->end()) continue;
+    return fmt::format("holds allocation {:#x}, which the shard has not issued", *allocation);
+  }
+  return std::nullopt;
+}
 
 }  // namespace
 
@@ -24,6 +51,8 @@ void RenewalService::renew_leases(const Caller& /*caller*/, pb::RenewLeasesReque
   if (const Status status = validate_request(request); !status) {
     return callback(std::unexpected(status.error()));
   }
+  // Read first, so that it cannot belong to a later epoch than the snapshot's.
+  const uint64_t applied_index = context_.get_applied_index();
   const auto snapshot = context_.get_snapshot();
   const ShardId shard = context_.get_shard_id();
   pb::RenewLeasesReply reply;
@@ -31,6 +60,18 @@ void RenewalService::renew_leases(const Caller& /*caller*/, pb::RenewLeasesReque
       check_allocations(*snapshot, shard, request.depot(),
                         {request.unconfirmed().data(), size_t(request.unconfirmed_size())});
   add_recent_releases(request.depot(), reply);
+  const pb::Lineage lineage = load_lineage(*snapshot);
+  *reply.mutable_position() = make_lineage_position(lineage, applied_index);
+  const auto evidence = find_rollback_evidence(*snapshot, shard, request, reply);
+  if (evidence && (!lineage.is_rolled_back() ||
+                   request.seen_position().generation() > lineage.reported_generation())) {
+    record_rollback(request, *evidence);
+  }
+  if (lineage.is_rolled_back() || is_recording_rollback_) {
+    reply.set_is_rolled_back(true);
+    reply.mutable_statuses()->mutable_withheld()->Swap(
+        reply.mutable_statuses()->mutable_released());
+  }
   reply.set_time_ns(context_.get_wall_time_ns());
   reply.set_root_digest(get_root_digest(*snapshot, shard, request.depot()));
   for (const pb::Bucket& bucket : request.buckets()) {
@@ -62,6 +103,21 @@ Status RenewalService::validate_request(const pb::RenewLeasesRequest& request) c
     }
   }
   return {};
+}
+
+void RenewalService::record_rollback(const pb::RenewLeasesRequest& request,
+                                     const std::string& evidence) {
+  if (std::exchange(is_recording_rollback_, true)) return;
+  spdlog::error("the metadata of shard {} was rolled back, so no space is reclaimed: depot {} {}",
+                context_.get_shard_id(), request.depot(), evidence);
+  pb::RecordRollbackRequest command;
+  command.set_nonce(context_.generate_random());
+  command.set_generation(request.seen_position().generation());
+  command.set_highest_id(
+      std::max(request.highest_allocation(),
+               make_id(context_.get_shard_id(), request.seen_position().epoch_first_id())));
+  context_.propose(op::kRecordRollback, command, pb::PRIORITY_FOREGROUND,
+                   [this](auto) { is_recording_rollback_ = false; });
 }
 
 void RenewalService::add_recent_releases(DepotId depot, pb::RenewLeasesReply& reply) {

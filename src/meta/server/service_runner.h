@@ -36,6 +36,7 @@ class ServiceRunner final : public LeaderContext,
   std::shared_ptr<const Reader> get_snapshot() const override {
     return store_->get_snapshot()->create_batch_reader();
   }
+  uint64_t get_applied_index() const override { return store_->get_snapshot()->get_index(); }
   std::vector<NodeId> list_lagging_replicas() const override;
   void signal_session(SessionId session, op::Signal signal) override;
   void post(std::move_only_function<void()> function) override;

@@ -4,6 +4,8 @@
 
 #include "client/operations/session.h"
 #include "common/metrics.h"
+#include "common/random.h"
+#include "meta/layout/lineage.h"
 #include "meta/store/system_keys.h"
 #include "raft/core/configuration.h"
 
@@ -18,7 +20,11 @@ constexpr Duration kInitializationRetryInterval = 1s;
 
 ShardReplica::ShardReplica(NodeContext& node, ShardId shard, std::shared_ptr<raft::Group> group,
                            std::shared_ptr<RocksStore> store)
-    : node_(node), shard_(shard), group_(std::move(group)), store_(std::move(store)) {
+    : node_(node),
+      shard_(shard),
+      group_(std::move(group)),
+      store_(std::move(store)),
+      index_offset_(load_lineage(*store_->get_snapshot()).index_offset()) {
   publish_map();
 }
 
@@ -57,8 +63,12 @@ size_t ShardReplica::apply_batch(std::span<raft::CommittedEntry> entries) {
     if (committed.data.empty()) continue;
     CHECK(entry.ParseFromArray(committed.data.data(), static_cast<int>(committed.data.size())));
     const uint64_t epoch = committed.term >> raft::kRecoveryEpochShift;
-    CommandOutcome outcome = apply_command(node_.registry, shard_, overlay,
-                                           committed.index + (epoch << kEpochIndexShift), entry);
+    CommandOutcome outcome =
+        apply_command(node_.registry, shard_, overlay,
+                      committed.index + (epoch << kEpochIndexShift) + index_offset_, entry);
+    if (entry.operation() == op::kBeginEpoch.id || entry.operation() == op::kRecordRollback.id) {
+      index_offset_ = load_lineage(overlay).index_offset();
+    }
     if (!leader) continue;
     const TimePoint previous_time = std::exchange(time, Clock::now());
     commands.push_back({committed.index,
@@ -97,6 +107,7 @@ Status ShardReplica::install_checkpoint(const std::filesystem::path& directory, 
     return make_error(ErrorCode::kCorrupt, "checkpoint of shard {} is at index {}, expected {}",
                       shard_, stored_index, index);
   }
+  index_offset_ = load_lineage(*store_->get_snapshot()).index_offset();
   publish_map();
   return {};
 }
@@ -119,25 +130,45 @@ void ShardReplica::prepare_leadership_transfer(std::function<void()> proceed) {
   leader ? leader->announce_transfer(std::move(proceed)) : proceed();
 }
 
+bool ShardReplica::needs_epoch(const Reader& snapshot, uint32_t format_version) const {
+  return format_version >= op::kBeginEpoch.format_version &&
+         node_.registry.handlers.contains(op::kBeginEpoch.id) &&
+         load_lineage(snapshot).epoch().term() < waiting_term_;
+}
+
+void ShardReplica::propose_first_entries(const Snapshot& snapshot, const pb::ClusterMap& map) {
+  const auto propose_entry = [&](const op::Descriptor& operation, std::string body) {
+    pb::LogEntry entry;
+    entry.set_operation(operation.id);
+    entry.set_time_ns(get_wall_time_ns());
+    entry.set_body(std::move(body));
+    group_->propose(Buffer::copy_from(entry.SerializeAsString()), nullptr, waiting_term_);
+  };
+  pb::FormatVersion format;
+  format.set_version(get_format_version(snapshot));
+  if (!is_shard_initialized(snapshot)) {
+    format.set_version(std::max(format.version(), map.format_version()));
+    if (format.version() > 1) propose_entry(op::kRaiseShardFormat, format.SerializeAsString());
+    propose_entry(op::kInitializeShard, shard_ == kRootShard ? map.SerializeAsString() : "");
+  }
+  if (!needs_epoch(snapshot, format.version())) return;
+  pb::BeginEpochRequest epoch;
+  epoch.set_nonce(generate_random_id());
+  epoch.set_term(waiting_term_);
+  // The snapshot includes this term's first entry, which no earlier leader has served.
+  epoch.set_previous_last_index(snapshot.get_index() - 1);
+  propose_entry(op::kBeginEpoch, epoch.SerializeAsString());
+}
+
 void ShardReplica::start_leader_if_ready() {
   if (waiting_term_ == 0) return;
   const auto cluster = node_.maps->get_view();
   if (!cluster) return;
-  if (!is_shard_initialized(*store_->get_snapshot())) {
+  const auto snapshot = store_->get_snapshot();
+  if (!is_shard_initialized(*snapshot) || needs_epoch(*snapshot, get_format_version(*snapshot))) {
     if (Clock::now() < next_initialization_time_) return;
     next_initialization_time_ = Clock::now() + kInitializationRetryInterval;
-    const auto propose_entry = [&](const op::Descriptor& operation, std::string body) {
-      pb::LogEntry entry;
-      entry.set_operation(operation.id);
-      entry.set_time_ns(get_wall_time_ns());
-      entry.set_body(std::move(body));
-      group_->propose(Buffer::copy_from(entry.SerializeAsString()), nullptr, waiting_term_);
-    };
-    const pb::ClusterMap& map = cluster->get_map();
-    pb::FormatVersion format;
-    format.set_version(map.format_version());
-    if (format.version() > 1) propose_entry(op::kRaiseShardFormat, format.SerializeAsString());
-    return propose_entry(op::kInitializeShard, shard_ == kRootShard ? map.SerializeAsString() : "");
+    return propose_first_entries(*snapshot, cluster->get_map());
   }
   if (shard_ >= cluster->get_shard_count()) return;
   const raft::Term term = waiting_term_.exchange(0);

@@ -31,6 +31,9 @@ class ShardReplica final : public raft::StateMachine {
   /// Applies and writes a prefix of `entries`, and returns its length.
   size_t apply_batch(std::span<raft::CommittedEntry> entries);
   void publish_map();
+  bool needs_epoch(const Reader& snapshot, uint32_t format_version) const;
+  /// Proposes what must be applied before this leader serves.
+  void propose_first_entries(const Snapshot& snapshot, const pb::ClusterMap& map);
   void start_leader_if_ready();
   void stop_leader();
 
@@ -38,10 +41,11 @@ class ShardReplica final : public raft::StateMachine {
   const ShardId shard_;
   const std::shared_ptr<raft::Group> group_;
   const std::shared_ptr<RocksStore> store_;
+  uint64_t index_offset_;  ///< That of the stored pb::Lineage; only for the apply thread.
 
   std::mutex apply_mutex_;  // Orders the start of a leader with the application of entries.
-  /// A term that this replica leads, while it waits for the shard's initialization or for a map
-  /// that lists the shard.
+  /// A term that this replica leads, while it waits for the shard's initialization, for the term's
+  /// epoch or for a map that lists the shard.
   std::atomic<raft::Term> waiting_term_ = 0;
   TimePoint next_initialization_time_;
   mutable std::mutex leader_mutex_;

@@ -7,6 +7,7 @@
 
 #include "client/operations/namespace_internal.h"
 #include "common/hash.h"
+#include "meta/layout/lineage.h"
 #include "meta/namespace/directory_table.h"
 #include "meta/namespace/inode_table.h"
 #include "meta/namespace/keys.h"
@@ -65,7 +66,8 @@ void Oracle::record_committed_entry(ShardId id, uint64_t index, std::string_view
   const meta::Registry& registry = meta::get_file_system_registry();
   const auto entry = meta::parse_record<pb::LogEntry>(data);
   meta::Overlay overlay(shard.store);
-  const meta::CommandOutcome outcome = apply_command(registry, id, overlay, index, entry);
+  const meta::CommandOutcome outcome = apply_command(
+      registry, id, overlay, index + meta::load_lineage(shard.store).index_offset(), entry);
   const Step step{entry, outcome, shard.store, overlay};
   const char* name = registry.handlers.at(entry.operation()).descriptor.name;
   const Tag tag = find_tag(step);

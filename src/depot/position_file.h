@@ -1,0 +1,45 @@
+#pragma once
+
+#include <array>
+#include <vector>
+
+#include "common/file.h"
+#include "common/ids.h"
+#include "proto/lineage.pb.h"
+
+namespace exnode::depot {
+
+/// Stores the latest position that the depot has seen of each shard. A shard's record is rewritten
+/// in place and lies within one sector, so an update is atomic and needs no free space.
+class PositionFile {
+ public:
+  /// Opens or creates the file in `data_directory`. A corrupt record is logged and ignored.
+  static Result<PositionFile> open(const std::filesystem::path& data_directory);
+
+  /// Returns the position that every shard descends from if none is stored.
+  pb::LineagePosition get_position(ShardId shard) const;
+  /// The position survives a crash of the process, and after sync() also a power loss.
+  Status write_position(ShardId shard, const pb::LineagePosition& position);
+  Status sync();
+
+ private:
+  struct Record {
+    uint32_t version = 0;  ///< 0 if the record was never written.
+    uint32_t checksum = 0;
+    uint64_t generation = 0;
+    uint64_t epoch_first_id = 0;
+    uint64_t epoch_nonce = 0;
+    uint64_t index = 0;
+    std::array<uint64_t, 3> padding{};
+
+    uint32_t compute_checksum() const;
+    bool operator==(const Record&) const = default;
+  };
+
+  std::filesystem::path path_;
+  FileDescriptor descriptor_;
+  std::vector<Record> records_;  ///< By shard.
+  bool has_unsynced_writes_ = false;
+};
+
+}  // namespace exnode::depot

@@ -1,0 +1,157 @@
+#include "meta/layout/lineage.h"
+
+#include "meta/layout/allocation_table.h"
+#include "meta/layout/keys.h"
+
+namespace exnode::meta {
+namespace {
+
+constexpr int64_t kNanosecondsPerMillisecond = 1'000'000;
+/// One reservation or 64 log entries. The clock reaches kMaxJumpTarget after 69 years.
+constexpr uint64_t kIdsPerMillisecond = kMaxFragmentCount;
+/// Leaves half of a shard's IDs whatever a clock or a depot reports.
+constexpr uint64_t kMaxJumpTarget = uint64_t{1} << (kShardShift - 1);
+/// Covers the IDs that the lost metadata issued after the highest one of the reporting depot.
+constexpr uint64_t kRollbackIdMargin = uint64_t{1} << 32;
+
+uint64_t get_sequence(uint64_t id) { return id - make_id(get_shard(id), 0); }
+
+Key make_epoch_key(uint64_t first_id) { return make_layout_key(LayoutTable::kEpochs, first_id); }
+
+void store_lineage(Transaction& store, const pb::Lineage& lineage) {
+  store.store(make_layout_key(LayoutTable::kLineage), lineage);
+}
+
+/// Returns the first epoch that begins above `sequence`.
+std::optional<pb::LineageEpoch> find_next_epoch(const Reader& store, uint64_t sequence) {
+  std::optional<pb::LineageEpoch> epoch;
+  store.scan(make_layout_key(LayoutTable::kEpochs), make_epoch_key(sequence + 1),
+             [&](std::string_view, std::string_view value) {
+               epoch = parse_record<pb::LineageEpoch>(value);
+               return false;
+             });
+  return epoch;
+}
+
+/// Begins an epoch whose IDs are above `jump_target` and above all IDs that were issued.
+void append_epoch(CommandContext& context, pb::Lineage& lineage,
+                  const pb::BeginEpochRequest& request, uint64_t jump_target) {
+  const uint64_t high_water_mark = get_sequence(get_high_water_mark(context.store, context.shard));
+  const uint64_t first_id =
+      kMaxFragmentCount + get_reservation(std::max({std::min(jump_target, kMaxJumpTarget),
+                                                    context.index, high_water_mark}));
+  pb::LineageEpoch& epoch = *lineage.mutable_epoch();
+  epoch.set_first_id(first_id);
+  epoch.set_nonce(request.nonce());
+  epoch.set_term(request.term());
+  epoch.set_previous_last_index(request.previous_last_index());
+  epoch.set_previous_high_water_mark(high_water_mark);
+  context.store.store(make_epoch_key(first_id), epoch);
+  lineage.set_index_offset(lineage.index_offset() + first_id - context.index);
+  raise_high_water_mark(context.store, first_id);
+}
+
+Result<pb::Empty> begin_epoch(CommandContext& context, const pb::BeginEpochRequest& request) {
+  pb::Lineage lineage = load_lineage(context.store);
+  if (request.term() <= lineage.epoch().term()) return pb::Empty();
+  const int64_t time_ns = std::max(context.time_ns, lineage.time_ns());
+  const uint64_t elapsed_ms =
+      lineage.time_ns() == 0 ? 0 : (time_ns - lineage.time_ns()) / kNanosecondsPerMillisecond;
+  lineage.set_time_ns(time_ns);
+  append_epoch(context, lineage, request,
+               lineage.epoch().first_id() + elapsed_ms * kIdsPerMillisecond);
+  store_lineage(context.store, lineage);
+  return pb::Empty();
+}
+
+Result<pb::Empty> record_rollback(CommandContext& context,
+                                  const pb::RecordRollbackRequest& request) {
+  pb::Lineage lineage = load_lineage(context.store);
+  if (!lineage.is_rolled_back()) {
+    pb::BeginEpochRequest epoch;
+    epoch.set_nonce(request.nonce());
+    epoch.set_term(lineage.epoch().term());
+    // The next generation makes every position in the previous epoch obsolete.
+    epoch.set_previous_last_index(UINT64_MAX);
+    append_epoch(context, lineage, epoch,
+                 std::max(get_sequence(request.highest_id()), context.index) + kRollbackIdMargin);
+  }
+  lineage.set_is_rolled_back(true);
+  lineage.set_reported_generation(std::max(lineage.reported_generation(), request.generation()));
+  store_lineage(context.store, lineage);
+  return pb::Empty();
+}
+
+pb::RollbackState make_rollback_state(const pb::Lineage& lineage) {
+  pb::RollbackState state;
+  state.set_is_rolled_back(lineage.is_rolled_back());
+  return state;
+}
+
+Result<pb::RollbackState> accept_rollback(CommandContext& context, const pb::Empty& /*request*/) {
+  pb::Lineage lineage = load_lineage(context.store);
+  pb::RollbackState earlier_state = make_rollback_state(lineage);
+  if (!lineage.is_rolled_back()) return earlier_state;
+  lineage.set_is_rolled_back(false);
+  lineage.set_generation(std::max(lineage.generation(), lineage.reported_generation()) + 1);
+  lineage.set_accepted_high_water_mark(
+      get_sequence(get_high_water_mark(context.store, context.shard)));
+  store_lineage(context.store, lineage);
+  return earlier_state;
+}
+
+Result<pb::RollbackState> get_rollback_state(QueryContext& context, const pb::Empty& /*request*/) {
+  return make_rollback_state(load_lineage(context.store));
+}
+
+}  // namespace
+
+void register_lineage(Registry& registry) {
+  registry.add_command(op::kBeginEpoch, begin_epoch);
+  registry.add_command(op::kRecordRollback, record_rollback);
+  registry.add_command(op::kAcceptRollback, accept_rollback);
+  registry.add_query(op::kGetRollbackState, get_rollback_state);
+}
+
+pb::Lineage load_lineage(const Reader& store) {
+  return store.load<pb::Lineage>(make_layout_key(LayoutTable::kLineage)).value_or(pb::Lineage());
+}
+
+pb::LineagePosition make_lineage_position(const pb::Lineage& lineage, uint64_t applied_index) {
+  pb::LineagePosition position;
+  position.set_generation(lineage.generation());
+  position.set_epoch_first_id(lineage.epoch().first_id());
+  position.set_epoch_nonce(lineage.epoch().nonce());
+  position.set_index(applied_index);
+  return position;
+}
+
+bool descends_from(const Reader& store, const pb::LineagePosition& current,
+                   const pb::LineagePosition& seen) {
+  if (seen.generation() != current.generation()) return seen.generation() < current.generation();
+  if (seen.epoch_first_id() == current.epoch_first_id()) {
+    return seen.epoch_nonce() == current.epoch_nonce() && seen.index() <= current.index();
+  }
+  if (seen.epoch_first_id() != 0) {
+    const auto epoch = store.load<pb::LineageEpoch>(make_epoch_key(seen.epoch_first_id()));
+    if (!epoch || epoch->nonce() != seen.epoch_nonce()) return false;
+  }
+  const auto next_epoch = find_next_epoch(store, seen.epoch_first_id());
+  return next_epoch && seen.index() <= next_epoch->previous_last_index();
+}
+
+bool is_skipped_allocation(const Reader& store, AllocationId allocation) {
+  const uint64_t sequence = get_sequence(allocation);
+  const pb::Lineage lineage = load_lineage(store);
+  if (sequence >= lineage.epoch().first_id() || sequence < lineage.accepted_high_water_mark()) {
+    return false;
+  }
+  const auto next_epoch = find_next_epoch(store, sequence);
+  return next_epoch && sequence >= next_epoch->previous_high_water_mark();
+}
+
+bool is_plausible_allocation(AllocationId allocation) {
+  return get_sequence(allocation) >= kMaxFragmentCount && get_sequence(allocation) < kMaxJumpTarget;
+}
+
+}  // namespace exnode::meta

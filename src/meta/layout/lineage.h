@@ -1,0 +1,30 @@
+#pragma once
+
+#include "client/operations/lineage.h"
+#include "meta/registry.h"
+
+// A shard's lineage is the sequence of its epochs: each leader begins one before it serves. It lets
+// the shard tell whether it descends from a state that a depot has seen (I6). IDs jump with the
+// wall clock at each epoch, so that a restored copy does not issue those of its lost future (I1).
+namespace exnode::meta {
+
+void register_lineage(Registry& registry);
+
+pb::Lineage load_lineage(const Reader& store);
+
+pb::LineagePosition make_lineage_position(const pb::Lineage& lineage, uint64_t applied_index);
+
+/// Returns whether the shard, now at `current`, has passed through `seen`, or an operator has
+/// accepted a rollback since.
+bool descends_from(const Reader& store, const pb::LineagePosition& current,
+                   const pb::LineagePosition& seen);
+
+/// Returns whether the start of an epoch has skipped `allocation`, and no operator has accepted a
+/// rollback since. Only metadata that was lost can have issued such an ID.
+bool is_skipped_allocation(const Reader& store, AllocationId allocation);
+
+/// Returns false for an unknown ID that lost metadata cannot have issued, such as that of a
+/// stray file on a depot. Accepting a rollback would not release it.
+bool is_plausible_allocation(AllocationId allocation);
+
+}  // namespace exnode::meta
