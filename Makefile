@@ -11,7 +11,7 @@ ROOT_PYTHON = $(if $(SUDO),sudo EXNODE_BIN_DIR=$(EXNODE_BIN_DIR) PYTHONDONTWRITE
 export EXNODE_BIN_DIR := $(abspath $(BUILD)/bin)
 
 .PHONY: all configure demo test unit-test integration-test fault-test simulate fuzz lint bench clean
-.PHONY: program-test limit-test check-alerts package install bench-posix
+.PHONY: kernel-test program-test limit-test check-alerts package install bench-posix
 
 all: configure
 	cmake --build $(BUILD) -j $(CORE_COUNT) --target exnode
@@ -47,6 +47,15 @@ upgrade-test: configure
 	$(SUDO) env EXNODE_BIN_DIR=$(EXNODE_BIN_DIR) \
 	  EXNODE_RELEASED_PROGRAM=$(abspath $(RELEASED_TREE))/build/release/bin/exnode \
 	  $(PYTHON) -B -m pytest -n $(TEST_WORKER_COUNT) -m upgrade
+
+# The mount's tests and the demo under Debian's own kernel, in a QEMU guest.
+KERNEL_TESTS ?= kernel_features kernel_state coherence posix posix_model directory_moves users
+GUEST_PYTHON = $(PYTHON) -m harness.virtual_machine $(GUEST_ARGUMENTS) -- $(PYTHON)
+kernel-test: configure
+	@scripts/install-packages test guest
+	cmake --build $(BUILD) -j $(CORE_COUNT) --target exnode fault_shim workload
+	$(GUEST_PYTHON) -m pytest $(KERNEL_TESTS:%=tests/integration/test_%.py) $(PYTEST_ARGUMENTS)
+	$(GUEST_PYTHON) -m bench.demo
 
 # Random faults under recorded load; docs/guarantees.md describes it.
 DURATION ?= 1h

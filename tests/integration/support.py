@@ -1,5 +1,7 @@
 """Helpers that several test modules use."""
 
+import errno
+import functools
 import hashlib
 import os
 import random
@@ -12,6 +14,7 @@ from contextlib import contextmanager
 import pytest
 
 from harness.cluster import BIN_DIRECTORY, get_exnode
+from harness.kernel import HAS_SHARED_MAPPINGS
 
 MIB = 1 << 20
 CODINGS = {"mirror": (1, 2), "capacity": (6, 3), "archive": (10, 4)}
@@ -24,6 +27,16 @@ def expect_errno(expected_errno):
     with pytest.raises(OSError) as raised:
         yield
     assert raised.value.errno == expected_errno
+
+
+def uses_shared_mappings(test):
+    """On a kernel without shared mappings, require that `test` ends with mmap's ENODEV."""
+    @functools.wraps(test)
+    def check_refusal(*arguments, **fixtures):
+        with expect_errno(errno.ENODEV):
+            test(*arguments, **fixtures)
+
+    return test if HAS_SHARED_MAPPINGS else check_refusal
 
 
 @contextmanager

@@ -18,7 +18,8 @@ from pathlib import Path
 import pytest
 
 from harness.cluster import wait_until
-from support import MIB, generate_bytes, repeat_calls, start_python
+from harness.kernel import HAS_SHARED_MAPPINGS, READ_MAPPING_FLAGS
+from support import MIB, generate_bytes, repeat_calls, start_python, uses_shared_mappings
 from system_calls import request_lock, write_asynchronously
 
 ROUND_COUNT = 100
@@ -116,6 +117,7 @@ def test_sendfile_sees_growth_while_own_appends_commit(paths):
             assert os.sendfile(output.fileno(), reader.fileno(), number * PAGE_SIZE - 1, 1) == 1
 
 
+@uses_shared_mappings
 def test_appending_handle_can_be_mapped(paths):
     with open(paths[0], "a+b", buffering=0) as file:
         file.write(b"appended")
@@ -128,7 +130,7 @@ def test_appending_handle_can_be_mapped(paths):
 def test_mapping_sees_every_overwrite(paths):
     paths[0].write_bytes(make_page(0))
     with open(paths[0], "r+b") as writer, open(paths[1], "rb") as reader, \
-            mmap.mmap(reader.fileno(), 0, prot=mmap.PROT_READ) as mapping:
+            mmap.mmap(reader.fileno(), 0, READ_MAPPING_FLAGS, mmap.PROT_READ) as mapping:
         for number in range(1, ROUND_COUNT):
             assert mapping[:] == make_page(number - 1)
             save_bytes(writer, make_page(number), 0)
@@ -172,7 +174,8 @@ def test_size_during_own_commit_follows_a_truncation_by_another_mount(paths):
 def test_pages_filled_through_a_direct_handle_are_revoked(paths):
     os.truncate(paths[0], PAGE_SIZE)
     descriptor = os.open(paths[1], os.O_RDONLY | os.O_DIRECT)
-    with open(paths[0], "r+b") as writer, mmap.mmap(descriptor, 0, prot=mmap.PROT_READ) as mapping:
+    with open(paths[0], "r+b") as writer, \
+            mmap.mmap(descriptor, 0, READ_MAPPING_FLAGS, mmap.PROT_READ) as mapping:
         os.close(descriptor)
         for number in range(10):
             save_bytes(writer, make_page(number), 0)
@@ -213,7 +216,7 @@ def test_mapping_has_no_zeros_below_the_size_of_a_growing_file(paths):
 
     paths[0].write_bytes(b"x")
     with open(paths[0], "ab") as writer, open(paths[1], "r+b") as reader, \
-            mmap.mmap(reader.fileno(), 1) as mapping:
+            mmap.mmap(reader.fileno(), 1, READ_MAPPING_FLAGS) as mapping:
         # The whole page is mapped, but the mmap object ends at the size that the file had.
         address = ctypes.addressof(ctypes.c_char.from_buffer(mapping))
         with repeat_calls([read_tail] * 3):
@@ -221,6 +224,7 @@ def test_mapping_has_no_zeros_below_the_size_of_a_growing_file(paths):
                 save_bytes(writer, b"x" * 10, 0)
 
 
+@uses_shared_mappings
 def test_msync_saves_a_shared_mapping(paths):
     os.truncate(paths[0], PAGE_SIZE)
     with open(paths[0], "r+b") as writer, mmap.mmap(writer.fileno(), 0) as mapping:
@@ -593,12 +597,15 @@ def test_stopping_a_mount_saves_unsynced_bytes(cluster):
         import mmap, os, sys
         descriptor = os.open(sys.argv[1], os.O_RDWR | os.O_CREAT)
         os.write(descriptor, b"written.......")
-        mapping = mmap.mmap(descriptor, 0)
-        mapping[8:] = b"mapped"
+        if sys.argv[2] == "True":
+            mapping = mmap.mmap(descriptor, 0)
+            mapping[8:] = b"mapped"
+        else:
+            os.pwrite(descriptor, b"mapped", 8)
         print()
         sys.stdin.readline()"""
     process = cluster.list_processes(role="mount")[1]
-    with start_python(script, paths[1]):
+    with start_python(script, paths[1], str(HAS_SHARED_MAPPINGS)):
         os.kill(process["pid"], signal.SIGTERM)
         wait_until(lambda: cluster.list_processes(name=process["name"], running=False), 30,
                    "the mount has exited")
@@ -620,8 +627,8 @@ def test_mount_killed_during_a_blocked_invalidation_fails_its_callers(cluster):
             import mmap, sys
             file = open(sys.argv[1])
             print()
-            mmap.mmap(file.fileno(), 0, prot=mmap.PROT_READ).read()"""
-        reader = start_python(script, paths[1])
+            mmap.mmap(file.fileno(), 0, int(sys.argv[2]), mmap.PROT_READ).read()"""
+        reader = start_python(script, paths[1], str(READ_MAPPING_FLAGS))
         time.sleep(0.2)
         with subprocess.Popen(["truncate", "--size=2M", paths[0]]):
             time.sleep(0.2)

@@ -14,7 +14,7 @@ from concurrent.futures import ThreadPoolExecutor
 import pytest
 
 from harness.cluster import get_exnode, wait_until
-from support import MIB, act_as, expect_errno, generate_bytes, needs_root
+from support import MIB, act_as, expect_errno, generate_bytes, needs_root, uses_shared_mappings
 from system_calls import (FALLOC_FL_KEEP_SIZE, FALLOC_FL_PUNCH_HOLE, RENAME_EXCHANGE,
                           RENAME_NOREPLACE, allocate_range, encode_acl_entries, rename_with_flags,
                           request_lock, write_asynchronously)
@@ -168,6 +168,7 @@ def test_copy_file_range(directory):
     assert (directory / "target").read_bytes() == b"\0\0" + data[1:]
 
 
+@uses_shared_mappings
 def test_mapping_and_write_only_handle_see_each_other(directory):
     path = directory / "file"
     path.write_bytes(bytes(8192))

@@ -7,6 +7,7 @@ import os
 import stat
 import zlib
 
+from harness.kernel import HAS_SHARED_MAPPINGS, READ_MAPPING_FLAGS
 from system_calls import (FALLOC_FL_KEEP_SIZE, FALLOC_FL_PUNCH_HOLE, RENAME_EXCHANGE,
                           RENAME_NOREPLACE, allocate_range, encode_acl_entries, rename_with_flags,
                           request_lock)
@@ -79,7 +80,7 @@ def access_mapping(descriptor, offset, data, should_write):
     if not os.fstat(descriptor).st_size:
         return None
     protection = mmap.PROT_READ | (mmap.PROT_WRITE if should_write else 0)
-    with mmap.mmap(descriptor, 0, prot=protection) as mapping:
+    with mmap.mmap(descriptor, 0, READ_MAPPING_FLAGS, protection) as mapping:
         start = offset % len(mapping)
         end = min(start + len(data), len(mapping))
         old_data = mapping[start:end]
@@ -87,7 +88,7 @@ def access_mapping(descriptor, offset, data, should_write):
             mapping[start:end] = data[:end - start]
             mapping.flush()
     if should_write:  # Not every local file system sets mtime for a store to a mapping.
-        os.pwrite(descriptor, data[:1], start)
+        os.pwrite(descriptor, data[:1 if HAS_SHARED_MAPPINGS else end - start], start)
     return describe_bytes(old_data)
 
 
