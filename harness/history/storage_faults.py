@@ -5,6 +5,7 @@ import fcntl
 import itertools
 import os
 import random
+import re
 import shutil
 import struct
 import subprocess
@@ -36,8 +37,8 @@ RESUMPTION_TIMEOUT = 120
 def record_wait(log: Log, kind: str, subject: str, predicate: Callable[[], object], timeout: float,
                 description: str) -> None:
     """Log a timeout as the error of operation `kind`, and let the run continue."""
-    with suppress(TimeoutError), log.record_operation(kind, subject):
-        wait_until(predicate, timeout, description, interval=0.5)
+    with suppress(TimeoutError), log.record_operation(kind, subject) as result:
+        result["evidence"] = wait_until(predicate, timeout, description, interval=0.5)
 
 
 @contextmanager
@@ -97,12 +98,13 @@ def run_disk_failure(log: Log, kind: str, depot: Json, cold_path: Path) -> None:
     """`depot` is within use_loop_disk, and holds a fragment of `cold_path`."""
     name = depot["name"]
 
-    def is_reported() -> bool:
+    def list_reports() -> list[str]:
         status = run_exnode_json("status", "--mount", cold_path.parent)
-        return status["health"] != "ok" and name in str(status["problems"])
+        return [problem for problem in map(str, status["problems"])
+                if status["health"] != "ok" and re.search(rf"\b{name}\b", problem)]
 
     with fail_disk(kind, depot["data_dir"]):
-        record_wait(log, "detect", name, is_reported, DETECTION_TIMEOUT,
+        record_wait(log, "detect", name, list_reports, DETECTION_TIMEOUT,
                     f"status reports the {kind} of {name}")
         record_wait(log, "rebuild", name, lambda: name not in list_depots(cold_path),
                     REBUILD_TIMEOUT, f"a fragment is rebuilt after the {kind} of {name}")
