@@ -109,6 +109,60 @@ The hour at f6bd7c9 failed on bugs 4 to 7. Checking it took 36 s and 420 MB.
 The check missed the bug that 279f789 fixed, zeros in a mapping of a file that another mount appends to,
 because it maps only the files that are overwritten.
 
+## Runs that passed before the release
+
+These used the check before its second extension, with the three relaxations described below.
+
+Commit **8f518a2** passed on one machine and on separate machines; 9d28039 has the same product source.
+The two 1-hour runs precede its last two fixes, both in the mount.
+
+| Commit | Run | Faults | Violations |
+|---|---|--:|---|
+| 939b954 | One machine of 8 cores, 1 hour, `--seed 1`, 2.9 million operations | 325 | None |
+| 939b954 | One machine of 8 cores, 1 hour, `--seed 7`, 3.3 million operations | 359 | None |
+| 9d28039 | One machine of 8 cores, 28 minutes, `--seed 12`, 1.2 million operations | 155 | None |
+| 8f518a2 | 22 machines, 540 s, 452,000 operations | 20 | None |
+| 8f518a2 | 22 machines, 60 s, 60,000 operations, then a power loss of all | 1 | None |
+| 8f518a2 | One machine of 8 cores, 15 minutes, `--seed 43 --combined 0.6`, 780,000 operations | 90 | None |
+| 939b954 | 22 machines, 530 s, 485,000 operations | 20 | None |
+| 939b954 | One machine of 8 cores, 25 minutes, `--seed 22`, 1.4 million operations | 151 | None |
+| 939b954 | One machine of 8 cores, 15 minutes, `--seed 41 --combined 0.8`, 680,000 operations | 90 | None |
+| a2bd70e | One machine of 8 cores, 1 hour, seed 1, 1.3 million operations; before locks, mappings and evictions were checked | 404 | None |
+
+Median resident memory in the second and the last quarter of the two hours at 939b954, in MiB:
+
+| Process | Seed 1 | Seed 7 |
+|---|---|---|
+| Mount, mostly its read cache | 424, 382 | 412, 441 |
+| Metadata node | 65, 75 | 60, 74 |
+| Migrator | 51, 44 | 49, 59 |
+| Depot of the `ssd` tier; the others have 13 to 15 | 27, 26 | 29, 34 |
+
+Only the metadata node grew in both. Its caches were far below their limit of 1 GiB, so an hour does
+not show where it levels off; a [heap profile](fault-testing.md#memory-over-an-hour) of an
+earlier hour showed no leak.
+
+The 22 virtual machines were 3 metadata nodes with 2 cores, 16 storage hosts with 1 core in two rooms,
+and 3 mounts with 4 cores, with a lease period of 5 s. Power loss dropped their unsynced writes. The
+faults were logged, so the check accepted errors only on a mount that a fault hit, or while a whole room
+was down.
+
+| Fault | Longest call on the other mounts, s: 8f518a2, 939b954 | Failed calls |
+|---|---|---|
+| None | 2.3 (13 s after all machines restarted), 0.76 | None |
+| A storage host loses power, or is cut off fully or one way | 1.00, 0.80 | None |
+| A metadata node loses power, or is cut off fully or one way | 1.17, 1.36 | None |
+| One room cannot send to the other | 2.6, 1.8 | None |
+| All metadata nodes lose power for 26 s | 29, 29 | None |
+| A mount loses power, or is cut off fully or one way | 1.7, 5.4 (a lock) | Only on that mount |
+| A room is cut off for 14 s | 16, 15 | None |
+| A room loses power for 26 s | 25, 21 | `EIO` after `write_timeout` |
+| All servers lose power for 4 s | 8.3, 8.3 | None |
+| All machines lose power | | Those in progress |
+
+In the longer run of 8f518a2, the two power losses of all machines did not complete on one of them, and
+one mount missed a restart. The shorter run repeats that fault alone.
+
 ## Locks, mappings and listings
 
 Once mounts cached listings and locks, the check had to cover them.
@@ -193,4 +247,49 @@ The later changes, up to 9f71cfb, are as strict as before:
 
 The reviewer also relaxed the check three times: a mapping of a dead mount may be stale, a lock holder
 may lose its write if its unlock fails, and a lock call may fail wherever a write may. The first two have
-tests of what is still rejected. None of the three has had an independent review.
+tests of what is still rejected. A later independent review rejected all three.
+
+## The three relaxations, withdrawn
+
+The work in this section and the next was done by a model that had not read the product's source.
+
+| Relaxation | What it hid | Now |
+|---|---|---|
+| f4153f9 skipped all kernel reads through a dead mount's handles | Bytes of any age; in lock files, bytes that nobody wrote; a false end of file | Only a mapping is excused, and it is checked as a read that began when the mount died. The older excuse for a paused mount got the same bound |
+| 7170f9d let a lock call fail wherever a write may | A first lock that fails for another handle's write: at least 30 in one full-tier episode of 6163211 | It may fail only where a read of saved bytes may. The long room loss stays |
+| 939b954 let a lock holder read the replaced record if its unlock failed | New bytes, then old ones, before any error | Rejected, and for every handle of every file |
+
+2f122b4, which lets a user send operation 13, is as strict as before for every other operation: each of
+them must still be refused. Operation 13 itself now gets 60 more malformed requests, and like the other
+user operations it is only required to answer.
+
+## Policies, quotas, ACLs and failed disks
+
+Two passing hours had missed faults that users then found. Each lay outside the workload: only `migrate`
+changed policies, every mapped store had an `msync`, and no disk failed under a running depot.
+
+| Subject | Choice |
+|---|---|
+| Policy routes | One client takes all routes in turn, since concurrent changes would make `migrate --wait` fail legitimately. Three permanent rules move each unpinned, recently written file to the next policy every second |
+| Lost writes | A quota discards writes on a healthy cluster several times a second; a lost room does so once in 20 episodes |
+| `fsync` on a new handle | It saves every earlier write of its mount process, unless a call failed in between. The kernel's mount ID tells a restarted mount from its predecessor |
+| Reads after a loss | They may fail on the handles that were open, if a fault or quota explains the loss. That is the only alternative to returning older bytes |
+| Failed disks | Real ext4 on a loop device. The preloaded library was rejected (reasoned): it fails only the calls that it intercepts, which a health probe need not use |
+| Full tier | The `ssd` depots are on tmpfs, shrunk to 384 MiB above their use. Filling fixed capacities that last an hour would write 9 GB an episode (estimated) |
+
+Runs on the released commit 6163211, on a shared machine of 32 cores:
+
+| Run | Violations | Fault |
+|---|---|---|
+| `--faults 'disk errors'`, and `'hung disk'` | 2 health each: not reported in 30 s, not rebuilt in 120 s | Protection falls while health is `ok` |
+| `--faults 'read-only disk'` | 1 health: not rebuilt | The same |
+| `--duration 60s --faults 'clock jump'` | 206 availability, with 314 calls that gave `EIO` on a healthy cluster | Writes fail after a policy change |
+| The same run | 24 P1, 150 P2, 9 local-order, 12 lost-write | Among them, `fsync` on a new handle succeeds after a loss, and new bytes revert without an error |
+| The same run | 89 lock | An unlock does not save mapped stores |
+| The same run | 1 append, 9 integrity | A failed AIO append truncates saved bytes, or corrupts a record that its own mount had not yet saved. The second was not known |
+| `--faults 'full tier'` | 1 space | Deleting 90% of 2,128 files did not make room for a quarter as many |
+
+In the read-only run and an earlier one with disk errors, the check accepted a `status` report after 15
+and 6 s, and had not logged it. It matched names by substring then; it now matches whole names and logs
+the report. The check did not find that commit's stale ACL, its stale size during `ftruncate`, or the
+paths broken by a failed `rmdir`.

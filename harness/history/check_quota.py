@@ -37,9 +37,10 @@ def may_exceed_quota(cluster: ClusterHistory, path: str, start: float, end: floa
     return is_quota_file(path) and True in list_quota_states(cluster, start, end)
 
 
-def check_quota(cluster: ClusterHistory) -> Iterator[Violation]:
+def check_quota(cluster: ClusterHistory, has_unlogged_faults: bool) -> Iterator[Violation]:
     for growth in filter(Operation.has_succeeded, cluster.by_kind["grow"]):
-        if list_quota_states(cluster, growth.start, growth.end) == {True}:
+        states = list_quota_states(cluster, growth.start, growth.end)
+        if states == {True} and not has_unlogged_faults:
             yield Violation("quota", f"the owner was over its quota, but {growth}")
     for usage in filter(Operation.has_succeeded, cluster.by_kind["account"]):
         if usage.values["reported"] != usage.values["expected"]:

@@ -80,7 +80,7 @@ def count_operations(operations: Iterable[Operation], errors: ErrorModel, allow_
             if promise := REACTION_PROMISES.get(operation.kind):
                 report.violations.append(Violation(promise, str(operation)))
             elif operation.values.get("final") or not (
-                    allow_errors or operation.values.get("is_unsupported")
+                    allow_errors
                     or (operation.end < math.inf and errors.is_error_allowed(operation))):
                 report.violations.append(Violation("availability", str(operation)))
         if operation.kind in (*CLUSTER_KINDS, "show") or operation.end == math.inf or (
@@ -157,7 +157,7 @@ def check_history(log_directory: Path, clock_skew: float = 0, allow_errors: bool
                 for label, stall in part.stalls.items():
                     record_stall(report, label, stall)
     count_operations(cluster_operations, ErrorModel([], cluster), allow_errors, report)
-    report.violations += [*cluster.find_violations(), *check_quota(cluster),
+    report.violations += [*cluster.find_violations(), *check_quota(cluster, allow_errors),
                           *check_memory(cluster.by_kind["memory"])]
     report.fault_counts.update(fault.values["label"] for fault in cluster.by_kind["fault"])
     report.memory_table = format_memory_table(cluster.by_kind["memory"])

@@ -10,7 +10,6 @@ quota/             files of QUOTA_USER that no epoch holds
 tree/              directories that all clients move into each other
 """
 
-import errno
 import math
 import os
 import random
@@ -176,12 +175,7 @@ class Client:
     def record_on_handle(self, kind: str, handle: Handle, **arguments: object) -> Iterator[Json]:
         with self.log.record_operation(kind, handle.path, handle=handle.id, **arguments,
                                        **self.marker) as result:
-            try:
-                yield result
-            except OSError as error:
-                if error.errno == errno.ENODEV and arguments.get("method") == "mmap":
-                    result["is_unsupported"] = system_calls.may_refuse_shared_mappings()
-                raise
+            yield result
 
     def close_file(self, handle: Handle) -> None:
         with suppress(OSError), self.record_on_handle("close", handle):

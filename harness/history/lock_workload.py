@@ -6,6 +6,7 @@ from contextlib import suppress
 
 from harness.history.client import LOCK_RECORD_COUNT, LOCK_RECORD_SIZES, Client, Handle, Options
 from harness.history.system_calls import set_lock
+from harness.kernel import HAS_SHARED_MAPPINGS
 
 MAX_BURST_LENGTH = 32
 MAX_HOLD_SECONDS = 0.3
@@ -58,7 +59,8 @@ class LockClient(Client):
 
     def write_record(self, handle: Handle, offset: int, length: int) -> None:
         """A mapping writes whole pages, so it may only write records that share none."""
-        is_mapped = length % os.sysconf("SC_PAGESIZE") == 0 and self.random.random() < 0.5
+        is_mapped = (length % os.sysconf("SC_PAGESIZE") == 0 and self.random.random() < 0.5
+                     and HAS_SHARED_MAPPINGS)
         self.write_block(handle, offset, length, "mmap" if is_mapped else "pwrite",
                          calls_msync=is_mapped and self.random.random() < 0.5)
 

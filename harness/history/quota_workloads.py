@@ -12,9 +12,11 @@ from harness.history.client import (QUOTA_DELAY_SECONDS, QUOTA_FILE, QUOTA_PERMA
 from harness.history.control import CommandClient
 from harness.history.system_calls import Mapping, write_fully
 from harness.history.workloads import FileClient
+from harness.kernel import HAS_SHARED_MAPPINGS
 
 PAGE_COUNT = 8
 FILE_SIZE = PAGE_COUNT * mmap.PAGESIZE
+PWRITE_PROBABILITY = 0.65
 UNSAVED_SECONDS = (0, 0, 0.05, 0.3, 2.5)  # the last outlasts the delay of background write-back
 
 
@@ -51,16 +53,16 @@ class QuotaFileClient(FileClient):
         self.create_epoch_directory()
         shared_path = f"data/{self.created_epoch}/{QUOTA_FILE}"
         private_path = f"{shared_path}-{self.log.client_id:x}"
-        choice = self.random.random()
+        choice = self.random.uniform(0, 1 if HAS_SHARED_MAPPINGS else PWRITE_PROBABILITY)
         path = shared_path if choice < 0.3 else private_path
         with self.open_owned_file(path) as handle:
             if choice < 0.8:
-                self.write_without_sync(handle, is_mapped=choice > 0.65)
+                self.write_without_sync(handle, is_mapped=choice > PWRITE_PROBABILITY)
                 self.sync_through_new_handle(path)
                 self.read_file(handle, 0)
                 return
             self.truncate_file(handle, FILE_SIZE)
-            with self.record_on_handle("map", handle, method="mmap"):
+            with self.record_on_handle("map", handle):
                 mapping = Mapping(handle.descriptor, FILE_SIZE, writable=True)
         handle.mapping = mapping
         try:

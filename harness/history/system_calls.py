@@ -12,6 +12,8 @@ from contextlib import contextmanager
 from functools import cache
 from typing import BinaryIO
 
+from harness.kernel import HAS_SHARED_MAPPINGS, READ_MAPPING_FLAGS
+
 READ_SIZE = 4 << 20
 FALLOC_FL_KEEP_SIZE = 0x01
 FALLOC_FL_PUNCH_HOLE = 0x02
@@ -82,11 +84,6 @@ def get_mount_id(descriptor: int) -> int:
     """The ID tells a mount from its successor for as long as `descriptor` is open."""
     with open(f"/proc/self/fdinfo/{descriptor}") as file:
         return int(re.findall(r"mnt_id:\s+(\d+)", file.read())[0])
-
-
-def may_refuse_shared_mappings() -> bool:
-    """Return whether the kernel precedes FUSE_DIRECT_IO_ALLOW_MMAP."""
-    return tuple(map(int, re.findall(r"\d+", os.uname().release)[:2])) < (6, 6)
 
 
 def call_aio(name: str, *arguments: object) -> None:
@@ -171,12 +168,15 @@ def read_with_sendfile(descriptor: int, length: int, offset: int) -> bytes:
 class Mapping:
     """A shared mapping that may extend past the end of the file. The kernel copies its bytes, so
     a failed page fault is EFAULT instead of SIGBUS. Unlike `mmap.mmap`, it neither refreshes the
-    size nor duplicates the descriptor, whose close would release fcntl locks."""
+    size nor duplicates the descriptor, whose close would release fcntl locks.
+
+    It is private and read-only where the kernel refuses shared mappings.
+    """
 
     def __init__(self, descriptor: int, length: int, writable: bool) -> None:
         self.length = length
-        self.address = call_libc("mmap", 0, length, mmap.PROT_READ | mmap.PROT_WRITE * writable,
-                                 mmap.MAP_SHARED, descriptor, 0)
+        protection = mmap.PROT_READ | mmap.PROT_WRITE * (writable and HAS_SHARED_MAPPINGS)
+        self.address = call_libc("mmap", 0, length, protection, READ_MAPPING_FLAGS, descriptor, 0)
 
     def get_view(self, offset: int, length: int) -> memoryview:
         return memoryview((ctypes.c_char * length).from_address(self.address + offset))

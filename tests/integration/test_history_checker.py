@@ -592,12 +592,6 @@ def test_lost_write_explains_only_its_own_reports(history, sync, kinds, expected
     assert history.find_broken_promises(allow_errors=False) == expected
 
 
-@pytest.mark.parametrize("is_unsupported, expected", [(True, set()), (False, {"availability"})])
-def test_only_an_old_kernel_may_refuse_a_mapping(history, is_unsupported, expected):
-    history.add_read(method="mmap", error="ENODEV", is_unsupported=is_unsupported)
-    assert history.find_broken_promises(allow_errors=False) == expected
-
-
 @pytest.mark.parametrize("kind, subject, seen, expected", [
     ("policy set", BLOCK_FILE, "capacity", set()),
     ("policy set", BLOCK_FILE, "archive", {"policy"}),
@@ -631,7 +625,7 @@ def test_quota_applies_soon_after_the_shards_are_reachable(history, start, delay
     history.add_operation("quota", is_exceeded=True)
     history.add_fault(at=(3, 10), delays_metadata=delays_metadata)
     history.add_operation("grow", QUOTA_FILE, at=(start, start + 1))
-    assert history.find_broken_promises() == expected
+    assert history.find_broken_promises(allow_errors=False) == expected
 
 
 @pytest.mark.parametrize("user, is_granted, expected", [
