@@ -27,7 +27,7 @@ Reservation::Reservation(std::shared_ptr<ReservationRegistry> registry, Reservat
   registry_->add_reservation(id_);
 }
 
-Reservation::~Reservation() { registry_->finish_reservation(id_); }
+Reservation::~Reservation() { registry_->finish_reservation(id_, written_length_); }
 
 bool Reservation::is_closed() const { return registry_->is_closed(id_); }
 

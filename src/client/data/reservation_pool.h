@@ -31,11 +31,14 @@ class Reservation {
   const pb::Segment& get_segment() const { return segment_; }
   /// Returns true once a heartbeat reply has said that the shard closed it.
   bool is_closed() const;
+  /// Lets the shard count the bytes that were appended but never committed as dead.
+  void set_written_length(uint64_t length) { written_length_ = length; }
 
  private:
   std::shared_ptr<ReservationRegistry> registry_;
   ReservationId id_;
   pb::Segment segment_;
+  uint64_t written_length_ = 0;
 };
 
 /// Obtains reservations ahead of their use and sends the KeepReservations heartbeat. Thread-safe.

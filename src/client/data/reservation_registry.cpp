@@ -20,7 +20,9 @@ pb::KeepReservationsRequest ReservationRegistry::ShardState::take_request() {
   }
   // If this request is lost, the shard closes these for being unlisted.
   request.mutable_finished()->Assign(finished_ids.begin(), finished_ids.end());
+  request.mutable_written_lengths()->Assign(written_lengths.begin(), written_lengths.end());
   finished_ids.clear();
+  written_lengths.clear();
   return request;
 }
 
@@ -29,11 +31,12 @@ void ReservationRegistry::add_reservation(ReservationId id) {
   shards_[get_shard(id)].is_closed_by_id[id] = false;
 }
 
-void ReservationRegistry::finish_reservation(ReservationId id) {
+void ReservationRegistry::finish_reservation(ReservationId id, uint64_t written_length) {
   const std::lock_guard lock(mutex_);
   ShardState& state = shards_[get_shard(id)];
   state.is_closed_by_id.erase(id);
   state.finished_ids.push_back(id);
+  state.written_lengths.push_back(written_length);
 }
 
 bool ReservationRegistry::is_closed(ReservationId id) {

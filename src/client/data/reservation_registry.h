@@ -15,7 +15,7 @@ namespace exnode::client {
 class ReservationRegistry : public std::enable_shared_from_this<ReservationRegistry> {
  public:
   void add_reservation(ReservationId id);
-  void finish_reservation(ReservationId id);
+  void finish_reservation(ReservationId id, uint64_t written_length);
   bool is_closed(ReservationId id);
 
   /// Sends the heartbeats that are due, without blocking.
@@ -27,6 +27,7 @@ class ReservationRegistry : public std::enable_shared_from_this<ReservationRegis
   struct ShardState {
     absl::flat_hash_map<ReservationId, bool> is_closed_by_id;
     std::vector<ReservationId> finished_ids;
+    std::vector<uint64_t> written_lengths;  ///< Of `finished_ids`.
     TimePoint last_heartbeat_time;
     bool is_heartbeat_pending = false;
 

@@ -19,6 +19,7 @@ struct OpenSegment {
   OpenSegment(DepotPool& depots, std::shared_ptr<Reservation> open_reservation, Transfer transfer)
       : reservation(std::move(open_reservation)),
         writer(depots, reservation->get_segment(), pb::PRIORITY_FOREGROUND, transfer) {}
+  ~OpenSegment() { reservation->set_written_length(writer.get_length()); }
 
   const std::shared_ptr<Reservation> reservation;
   SegmentWriter writer;

@@ -58,8 +58,10 @@ Result<pb::ReserveReply> open_segments(CommandContext& context,
 Result<pb::Empty> close_reservations(CommandContext& context,
                                      const pb::CloseReservationsRequest& request) {
   SegmentEditor segments(context);
-  for (const ReservationId reservation : request.reservations()) {
-    segments.close_reservation(reservation);
+  for (int index = 0; index < request.reservations_size(); ++index) {
+    const bool has_length = context.format_version >= 2 && index < request.written_lengths_size();
+    segments.close_reservation(request.reservations(index),
+                               has_length ? request.written_lengths(index) : 0);
   }
   segments.flush();
   return pb::Empty{};
@@ -161,8 +163,13 @@ void ReservationService::keep_reservations(const Caller& /*caller*/,
       reply.add_closed(id);
     }
   }
-  for (const ReservationId id : request.finished()) {
-    if (open_reservations_.contains(id)) closing_queue_.insert(id);
+  for (int index = 0; index < request.finished_size(); ++index) {
+    const auto entry = open_reservations_.find(request.finished(index));
+    if (entry == open_reservations_.end()) continue;
+    closing_queue_.insert(entry->first);
+    if (index < request.written_lengths_size()) {
+      entry->second.written_length = request.written_lengths(index);
+    }
   }
   propose_closing();
   callback(std::move(reply));
@@ -284,6 +291,7 @@ void ReservationService::propose_closing() {
   pb::CloseReservationsRequest command;
   for (const ReservationId id : closing_queue_) {
     command.add_reservations(id);
+    command.add_written_lengths(open_reservations_.at(id).written_length);
     if (command.reservations_size() == kClosingBatchSize) break;
   }
   is_closing_ = true;

@@ -42,6 +42,7 @@ class ReservationService : public LeaderService {
   struct Reservation {
     SessionId session = 0;
     TimePoint heartbeat_time;
+    uint64_t written_length = 0;  ///< Known once the writer has finished.
   };
 
   struct Plan {

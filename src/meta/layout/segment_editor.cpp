@@ -104,7 +104,7 @@ void SegmentEditor::remove_reference(const Extent& extent) {
   record.set_live_bytes(record.live_bytes() - extent.length);
 }
 
-void SegmentEditor::close_reservation(ReservationId reservation) {
+void SegmentEditor::close_reservation(ReservationId reservation, uint64_t written_length) {
   const auto open_reservation = context_.store.load<pb::ReservationRecord>(
       make_layout_key(LayoutTable::kReservations, reservation));
   if (!open_reservation) return;
@@ -124,6 +124,8 @@ void SegmentEditor::close_reservation(ReservationId reservation) {
   for (int index = 0; index < segment.fragments_size(); ++index) {
     allocations_.close(segment.fragments(index), reservation, get_fragment_length(segment, index));
   }
+  record.set_uncommitted_bytes(std::clamp(written_length, segment.length(), kMaxSegmentLength) -
+                               segment.length());
   // No reader can know a segment that never had a byte, so it needs no grace period.
   if (segment.length() == 0) drop_segment(reservation);
 }
@@ -187,7 +189,7 @@ void SegmentEditor::flush() {
 SegmentEditor::Membership SegmentEditor::get_membership(const pb::SegmentRecord& record) {
   if (record.is_open()) return {};
   if (record.live_bytes() == 0) return {.is_dead = true};
-  return {.is_sparse = 2 * record.live_bytes() < record.segment().length(),
+  return {.is_sparse = 2 * record.live_bytes() < get_written_length(record),
           .is_damaged = record.damaged_fragments() != 0};
 }
 

@@ -35,7 +35,8 @@ class SegmentEditor {
   Status add_reference(const Extent& extent, InodeId inode);
   void remove_reference(const Extent& extent);
   /// Closes the reservation of a segment or of a replacement fragment, if it is open.
-  void close_reservation(ReservationId reservation);
+  /// `written_length` is what the writer appended to the segment, or 0 if that is unknown.
+  void close_reservation(ReservationId reservation, uint64_t written_length = 0);
 
   /// Opens a reservation for a new copy of one fragment of a closed segment, and closes any other.
   pb::Fragment open_replacement(SegmentId id, uint32_t fragment_index, DepotId depot,

@@ -45,6 +45,11 @@ void scan_sparse_segments(const Reader& store, SegmentId start, SegmentVisitor v
 /// fragment may still be readable, in part or in whole.
 void scan_damaged_segments(const Reader& store, SegmentId start, SegmentVisitor visitor);
 
+/// Returns the logical bytes, live or dead, for which a closed segment takes space.
+inline uint64_t get_written_length(const pb::SegmentRecord& record) {
+  return record.segment().length() + record.uncommitted_bytes();
+}
+
 /// Returns true if `segment` is in the layout of `policy` itself, so a migration need not copy it.
 inline bool is_in_policy_layout(const pb::Segment& segment, PolicyId policy) {
   return segment.policy() == policy && !segment.is_staged();

@@ -140,7 +140,7 @@ void CompactionCandidates::visit_segment(const pb::SegmentRecord& record) {
   const pb::Segment& segment = record.segment();
   if (record.is_open() || record.live_bytes() == 0) return;
   const SegmentLayout layout{segment.policy(), segment.is_staged()};
-  const double dead_fraction = 1 - double(record.live_bytes()) / double(segment.length());
+  const double dead_fraction = 1 - double(record.live_bytes()) / double(get_written_length(record));
   const LayoutSpace space = get_space(layout);
   if (space.placeable_bytes == 0 || dead_fraction <= space.get_min_dead_fraction()) return;
   const TimePoint now = context_.get_time();
