@@ -154,7 +154,7 @@ MetaProcess::~MetaProcess() {
   context_.announce_leadership = [](ShardId, uint64_t) {};  // `heartbeats_` is destroyed first.
 }
 
-void MetaProcess::start(const std::vector<std::string>& meta_addresses) {
+void MetaProcess::start(const std::vector<std::string>& meta_addresses, uint32_t format_version) {
   world_.enter_process(process_);
   client_ =
       client::create_meta_client(meta_addresses, runtime_, process_.credentials, context_.maps);
@@ -166,10 +166,10 @@ void MetaProcess::start(const std::vector<std::string>& meta_addresses) {
     heartbeats_.tick();
   });
   constexpr Duration kInterval = meta::MetaNodeMonitor::kHeartbeatInterval;
-  heartbeat_timer_ = runtime_.start_periodic_timer(kInterval, [this, kInterval] {
+  heartbeat_timer_ = runtime_.start_periodic_timer(kInterval, [this, kInterval, format_version] {
     pb::MetaNodeHeartbeatRequest request;
     request.set_node(process_.host);
-    request.set_format_version(op::kFormatVersion);
+    request.set_format_version(format_version);
     client_->call_async(op::kMetaNodeHeartbeat, kRootShard, request, {.timeout = kInterval},
                         [](auto) {});
   });

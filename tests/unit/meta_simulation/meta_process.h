@@ -13,7 +13,7 @@ class MetaProcess {
   ~MetaProcess();
 
   /// Starts the node's own client and timers; all metadata hosts must have a process by then.
-  void start(const std::vector<std::string>& meta_addresses);
+  void start(const std::vector<std::string>& meta_addresses, uint32_t format_version);
   std::unique_ptr<raft::StateMachine> open_replica(ShardId shard);
 
  private:

@@ -18,7 +18,8 @@ struct Environment {
   std::map<DepotId, std::unique_ptr<depot::MemoryDepot>> disks;
   std::map<NodeId, const ModelCache*> caches;  ///< By host.
   uint32_t next_byte_value = 1;
-  bool is_settling = false;  ///< No operation or fault starts any more.
+  bool is_settling = false;              ///< No operation or fault starts any more.
+  bool orders_records_by_epoch = false;  ///< See ScenarioOptions.
 };
 
 /// A model daemon, which talks to the shards through the real metadata client.

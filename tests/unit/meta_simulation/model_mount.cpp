@@ -5,10 +5,12 @@
 
 #include "client/operations/layout.h"
 #include "client/operations/namespace.h"
+#include "client/operations/rules.h"
 #include "client/operations/work.h"
 #include "exnode/extent_map.h"
+#include "exnode/rules.h"
 #include "meta/namespace/inode_table.h"
-#include "unit/meta_simulation/model_client.h"
+#include "unit/meta_simulation/model_write_back.h"
 
 namespace exnode::simulation {
 namespace {
@@ -17,16 +19,19 @@ constexpr int kMaxConcurrentOperations = 4;
 constexpr uint64_t kMaxFileOffset = 100;
 
 /// Issues random operations on a few names, so that they collide, and caches what it reads.
-class ModelMount final : public ModelWriter {
+class ModelMount final : public ModelWriteBack {
  public:
   ModelMount(Environment& environment, NodeId host)
-      : ModelWriter(environment, host, rpc::Role::kMount), cache_(world_, oracle_, *meta_) {
+      : ModelWriteBack(environment, host), cache_(world_, oracle_, *meta_) {
     environment.caches[host] = &cache_;
     meta_->set_signal_handler([this](ShardId shard, op::Signal) { report_unlinked(shard, 0); });
     schedule_operation();
+    if (world_.draw_percent(30)) schedule_open_file_operation();
   }
 
-  bool is_idle() const override { return operation_count_ == 0 && job_count_ == 0; }
+  bool is_idle() const override {
+    return ModelWriteBack::is_idle() && operation_count_ == 0 && job_count_ == 0;
+  }
 
  private:
   using Receipt = std::unique_ptr<client::LeaseReceipt>;
@@ -43,6 +48,23 @@ class ModelMount final : public ModelWriter {
       if (choice < 25) return read_inode();
       if (choice < 60 || oracle_.files.empty()) return change_namespace();
       change_file(draw_element(oracle_.files));
+    });
+  }
+
+  /// Alternates buffered writes with policy changes, on the oldest file.
+  void schedule_open_file_operation() {
+    run_after(world_.draw_duration(150ms), [this] {
+      if (environment_.is_settling) return;
+      schedule_open_file_operation();
+      if (oracle_.files.empty()) return;
+      const InodeId inode = oracle_.files.front();
+      if (open_file_record_.id() != inode || world_.draw_percent(20)) {
+        open_file_record_ = get_current_inode(inode);
+      }
+      if (world_.draw_percent(60)) return buffer_writes(open_file_record_);
+      if (operation_count_ >= 2 * kMaxConcurrentOperations) return;
+      ++operation_count_;
+      change_policy(inode);
     });
   }
 
@@ -99,11 +121,13 @@ class ModelMount final : public ModelWriter {
   /// Caches the inode in the reply, if any, and then runs `callback`, or ends the operation.
   template <typename Request, typename Reply>
   void send_command(const op::Operation<Request, Reply>& operation, InodeId target,
-                    const Request& request, std::function<void(const Reply*)> callback = {}) {
+                    const Request& request,
+                    std::type_identity_t<std::function<void(const Result<Reply>&)>> callback = {},
+                    bool may_time_out = true) {
     const Tag tag = oracle_.issue_tag();
     const auto receipt = std::make_shared<Receipt>();
-    client::CallOptions options{.timeout = 60s, .receipt = receipt.get()};
-    if (world_.draw_percent(10)) options.timeout = world_.draw_duration(1s);
+    client::CallOptions options{.receipt = receipt.get()};
+    if (may_time_out) options.timeout = world_.draw_percent(10) ? world_.draw_duration(1s) : 60s;
     if ((operation.callers & op::kMount) == 0) options.user = 0;
     auto handle_reply = [=, this, &process = process_](const Result<std::string>& body) {
       if (!process.is_alive) return;
@@ -115,10 +139,16 @@ class ModelMount final : public ModelWriter {
       for (const auto& [host, cache] : environment_.caches) {
         if (world_.get_process(host).is_alive) cache->check_values();
       }
-      callback ? callback(body ? &reply : nullptr) : finish_operation();
+      if (!callback) return finish_operation();
+      callback(body ? Result<Reply>(reply) : std::unexpected(body.error()));
     };
     meta_->call_raw_async(operation, get_shard(target), add_tag(request.SerializeAsString(), tag),
                           options, handle_reply);
+  }
+
+  void send_commit(const pb::CommitWriteRequest& request, CommitCallback callback) override {
+    send_command(op::kCommitWrite, request.inode(), request, std::move(callback),
+                 /*may_time_out=*/false);
   }
 
   void cache_inode(const pb::Inode& inode, const client::LeaseReceipt& receipt) {
@@ -177,19 +207,59 @@ class ModelMount final : public ModelWriter {
 
   void change_file(InodeId inode) {
     const uint64_t choice = world_.draw_number(100);
-    const PolicyId policy = 1 + world_.draw_number(kPolicyCount);
     if (choice < 72) return start_write(inode);
-    if (choice < 76) return migrate_tree(policy);
+    if (choice < 76) return start_job(draw_element(oracle_.directories), false);
     if (choice < 84) {
       pb::ResizeRequest request;
       request.set_inode(inode);
       request.set_offset(world_.draw_number(kMaxFileOffset));
       return send_command(op::kResize, inode, request);
     }
+    set_policy(inode);
+  }
+
+  PolicyId draw_policy() { return 1 + world_.draw_number(kPolicyCount); }
+
+  void change_policy(InodeId inode) {
+    const uint64_t choice = world_.draw_number(100);
+    if (choice < 40) return start_job(inode, /*should_cancel=*/choice < 12);
+    if (choice < 52) return move_into_job_tree(inode);
+    if (choice < 75) return set_policy(inode);
+    if (choice < 85) return set_rules();
+    pb::InodeBatch request;
+    request.add_inodes(inode);
+    send_command(op::kUnsetPolicy, inode, request);
+  }
+
+  void move_into_job_tree(InodeId inode) {
+    const pb::Inode record = get_current_inode(inode);
+    const CacheKey target = draw_entry();
+    start_job(target.first, /*should_cancel=*/false);
+    pb::RenameRequest request;
+    request.set_source_directory(record.link_directory());
+    request.set_source_name(record.link_name());
+    request.set_target_directory(target.first);
+    request.set_target_name(target.second);
+    ++operation_count_;
+    run_after(world_.draw_duration(30ms),
+              [this, request] { send_command(op::kRename, request.source_directory(), request); });
+  }
+
+  /// The command behind both `policy set` and the policy attribute.
+  void set_policy(InodeId inode) {
     pb::SetPolicyRequest request;
     request.set_inode(inode);
-    request.set_policy(policy);
+    request.set_policy(draw_policy());
     send_command(op::kSetPolicy, inode, request);
+  }
+
+  void set_rules() {
+    pb::RulesDocument request;
+    pb::RuleSet& rules = *request.mutable_rule_set();
+    rules.set_scan_interval_ns(kMinScanInterval.count());
+    rules.set_scan_rate(kMaxScanRate);
+    rules.add_rules()->set_policy(draw_policy());
+    send_command(op::kSetRules, kRootInode, request);
   }
 
   void start_write(InodeId inode) {
@@ -220,27 +290,36 @@ class ModelMount final : public ModelWriter {
     *request.add_extents() =
         to_proto({request.is_append() ? 0 : world_.draw_number(kMaxFileOffset), bytes.size(),
                   segment.id(), progress->length() - bytes.size()});
-    const auto continue_writing = [=, this](const pb::CommitWriteReply* reply) {
+    const auto continue_writing = [=, this](const Result<pb::CommitWriteReply>& reply) {
       if (!reply || segment.data_count() > 1 || world_.draw_percent(50)) return finish();
       const InodeId next = draw_inode();
       write_range(get_shard(next) == get_shard(inode) ? next : inode, segment);
     };
-    delay_commit(segment.id(), [=, this] {
-      send_command<pb::CommitWriteRequest, pb::CommitWriteReply>(op::kCommitWrite, inode, request,
-                                                                 continue_writing);
-    });
+    delay_commit(segment.id(),
+                 [=, this] { send_command(op::kCommitWrite, inode, request, continue_writing); });
   }
 
-  void migrate_tree(PolicyId policy) {
+  void start_job(InodeId root, bool should_cancel) {
     pb::StartJobRequest request;
-    request.add_roots(draw_element(oracle_.directories));
-    request.set_policy(policy);
+    request.add_roots(root);
+    request.set_policy(draw_policy());
     request.set_is_recursive(true);
-    const auto callback = [this](const pb::Job* job) {
-      finish_operation();
+    const auto callback = [this, should_cancel](const Result<pb::Job>& job) {
+      if (job && should_cancel) {
+        run_after(world_.draw_duration(200ms), [this, id = job->id()] { cancel_job(id); });
+      } else {
+        finish_operation();
+      }
       if (job) wait_for_job(job->id());
     };
-    send_command<pb::StartJobRequest, pb::Job>(op::kStartJob, kRootInode, request, callback);
+    send_command(op::kStartJob, kRootInode, request, callback);
+  }
+
+  void cancel_job(uint64_t id) {
+    pb::UpdateJobRequest request;
+    request.set_job(id);
+    request.set_state(pb::Job::STATE_CANCELLED);
+    send_command(op::kUpdateJob, kRootInode, request);
   }
 
   void wait_for_job(uint64_t id) {
@@ -265,6 +344,7 @@ class ModelMount final : public ModelWriter {
   }
 
   ModelCache cache_;
+  pb::Inode open_file_record_;  ///< As in a cache, it may be stale.
   int operation_count_ = 0;
   int job_count_ = 0;
 };

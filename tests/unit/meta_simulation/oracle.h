@@ -63,6 +63,8 @@ class Oracle {
   // The inodes that exist.
   std::vector<InodeId> directories;
   std::vector<InodeId> files;
+  /// How often a file's policy had changed at the first commit that named the segment.
+  std::map<SegmentId, uint64_t> policy_change_counts_at_commit;
   // What the models have stored, and what faults have destroyed.
   std::map<SegmentId, Bytes> segment_bytes;
   std::map<DepotId, const depot::MemoryDepot*> depots;
@@ -112,6 +114,7 @@ class Oracle {
 
   // oracle_layout.cpp
   void check_layout_changes(const Step& step);
+  void check_policy_changes(const Step& step);
   void check_issued_segments(const Step& step);
   void check_segment_change(const Step& step, SegmentId id);
   void check_swap(const Step& step);
@@ -131,6 +134,8 @@ class Oracle {
   std::set<InodeId> issued_inodes_;
   std::set<SegmentId> issued_segments_;
   std::map<InodeId, Bytes> file_bytes_;
+  std::map<InodeId, uint64_t> policy_change_counts_;
+  std::set<uint64_t> cancelled_jobs_;  ///< Their files may keep bytes of an earlier policy.
   std::map<uint64_t, Job> active_jobs_;
 };
 

@@ -9,6 +9,9 @@
 #include "meta/layout/keys.h"
 #include "meta/layout/segment_table.h"
 #include "meta/namespace/inode_table.h"
+#include "meta/namespace/keys.h"
+#include "meta/work/policy_editor.h"
+#include "support/file_system_registry.h"
 #include "unit/meta_simulation/oracle.h"
 
 namespace exnode::simulation {
@@ -36,6 +39,18 @@ bool is_mapped(const meta::Reader& store, InodeId inode, const Extent& extent) {
   return list_extents(store, inode, extent.offset, extent.get_end()) == std::vector{extent};
 }
 
+/// Returns whether all of `range` is in segments like `segment`, as before a compaction's swap.
+bool has_layout(const meta::Reader& store, InodeId inode, const Extent& range,
+                const pb::Segment& segment) {
+  uint64_t length = 0;
+  for (const Extent& part : list_extents(store, inode, range.offset, range.get_end())) {
+    const pb::Segment source = find_segment(store, part.segment)->segment();
+    if (source.policy() != segment.policy() || source.is_staged() != segment.is_staged()) continue;
+    length += part.length;
+  }
+  return length == range.length;
+}
+
 /// Returns the fragments of `segment` that hold committed bytes, with their lengths.
 std::vector<std::pair<pb::Fragment, uint64_t>> list_used_fragments(const pb::Segment& segment) {
   std::vector<std::pair<pb::Fragment, uint64_t>> fragments;
@@ -56,6 +71,7 @@ bool is_stored(const Oracle& oracle, const pb::Fragment& fragment, uint64_t leng
 void Oracle::check_layout_changes(const Step& step) {
   if (step.entry.operation() == op::kOpenSegments.id) check_issued_segments(step);
   if (is_swap(step.entry)) check_swap(step);
+  check_policy_changes(step);
   std::set<InodeId> changed_files{apply_to_file_model(step)};
   for (const auto& [key, value] : step.after.get_changes(Family::kLayout)) {
     const auto table = static_cast<meta::LayoutTable>(key.front());
@@ -65,6 +81,33 @@ void Oracle::check_layout_changes(const Step& step) {
       check_segment_change(step, meta::get_key_number(key, 0));
   }
   for (const InodeId id : changed_files) check_file(step, id);
+}
+
+void Oracle::check_policy_changes(const Step& step) {
+  if (step.entry.operation() == op::kCommitWrite.id) {
+    const auto request = parse_record<pb::CommitWriteRequest>(step.entry.body());
+    policy_change_counts_at_commit.try_emplace(request.progress(0).segment(),
+                                               policy_change_counts_[request.inode()]);
+  }
+  if (step.entry.operation() == op::kUpdateJob.id) {
+    const auto job = parse_record<pb::Job>(step.outcome.reply.body.value_or(""));
+    if (job.state() == pb::Job::STATE_CANCELLED) cancelled_jobs_.insert(job.id());
+  }
+  for (const auto& [key, value] : step.after.get_changes(Family::kNamespace)) {
+    if (static_cast<meta::NamespaceTable>(key.front()) != meta::NamespaceTable::kInodes) continue;
+    const InodeId id = meta::get_key_number(key, 0);
+    const auto before = meta::find_inode(step.before, id);
+    const auto after = meta::find_inode(step.after, id);
+    if (!before || !after || before->policy() == after->policy()) continue;
+    ++policy_change_counts_[id];
+    const auto& handler = meta::get_file_system_registry().handlers.at(step.entry.operation());
+    count_event(fmt::format("policy changes by {}", handler.descriptor.name));
+    if (after->policy_epoch() > before->policy_epoch()) continue;
+    count_event("decreased policy epochs");
+    expect(meta::get_format_version(step.before) == 1,
+           "policy: the epoch of inode {:x} went from {} to {}", id, before->policy_epoch(),
+           after->policy_epoch());
+  }
 }
 
 void Oracle::check_issued_segments(const Step& step) {
@@ -154,7 +197,8 @@ void Oracle::check_file(const Step& step, InodeId id) {
     }
     std::copy_n(&segment_bytes.at(extent.segment).at(extent.segment_offset), extent.length,
                 &actual[extent.offset]);
-    expect(record->segment().policy() == inode->policy() || is_mapped(step.before, id, extent),
+    expect(record->segment().policy() == inode->policy() || is_mapped(step.before, id, extent) ||
+               (is_swap(step.entry) && has_layout(step.before, id, extent, record->segment())),
            "I3: inode {:x} with policy {} gained bytes of policy {}", id, inode->policy(),
            record->segment().policy());
   }
@@ -187,7 +231,9 @@ std::optional<std::string> Oracle::find_unfinished_layout_work(ShardId shard) co
   for (const InodeId id : files) {
     for (const Extent& extent : list_extents(store, id)) {
       const auto record = find_segment(store, extent.segment);
-      if (!record || record->segment().policy() != meta::find_inode(store, id)->policy()) {
+      const pb::Inode inode = *meta::find_inode(store, id);
+      if (!record || (record->segment().policy() != inode.policy() &&
+                      !cancelled_jobs_.contains(meta::get_stamp_job(inode)))) {
         return fmt::format("inode {:x} has bytes outside its policy", id);
       }
       for (const auto& [fragment, length] : list_used_fragments(record->segment())) {

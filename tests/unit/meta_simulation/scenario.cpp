@@ -74,12 +74,15 @@ pb::ClusterMap make_cluster_map(uint32_t shard_count) {
 
 class Scenario final : public raft::SimulatedStores {
  public:
-  explicit Scenario(uint64_t seed)
+  Scenario(uint64_t seed, const ScenarioOptions& options)
       : oracle_(2 + seed % 3 / 2),
         world_(seed, make_raft_options(seed), *this),
         simulator_(world_.get_simulator()),
         environment_{world_, oracle_, make_cluster_map(oracle_.get_shard_count())},
-        fault_period_(get_fault_period(seed)) {}
+        fault_period_(get_fault_period(seed)),
+        format_version_(options.format_version.value_or(seed % 7 == 3 ? 1 : op::kFormatVersion)) {
+    environment_.orders_records_by_epoch = options.orders_records_by_epoch;
+  }
 
   ~Scenario() override {
     world_.shut_down();
@@ -127,7 +130,7 @@ class Scenario final : public raft::SimulatedStores {
   }
 
   void start_meta_process(NodeId node) {
-    current_meta_processes_[node]->start(environment_.meta_addresses);
+    current_meta_processes_[node]->start(environment_.meta_addresses, format_version_);
     simulator_.start_node(node);
   }
 
@@ -268,6 +271,7 @@ class Scenario final : public raft::SimulatedStores {
   raft::Simulator& simulator_;
   Environment environment_;
   const Duration fault_period_;
+  const uint32_t format_version_;
   const bool is_long_ = fault_period_ == kLongFaultPeriod;
   // The objects of dead processes stay until the end, as queued events refer to them.
   std::deque<MetaProcess> meta_processes_;
@@ -278,9 +282,9 @@ class Scenario final : public raft::SimulatedStores {
 
 }  // namespace
 
-RunResult run_scenario(uint64_t seed) {
+RunResult run_scenario(uint64_t seed, const ScenarioOptions& options) {
   spdlog::set_pattern(fmt::format("seed {} %M:%S.%e %v", seed));
-  return Scenario(seed).run();
+  return Scenario(seed, options).run();
 }
 
 }  // namespace exnode::simulation

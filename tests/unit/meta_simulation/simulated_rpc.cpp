@@ -124,7 +124,9 @@ void Channel::call_raw(const MethodInfo& method, const google::protobuf::Message
         server, delay,
         [&client, &server, call, id = method.id, body = request.SerializeAsString()] {
           get_world().add_to_trace(body);
-          server.handlers.at(id)(client.credentials.get_identity(), body, {}, {call, 0, 0});
+          Identity identity = client.credentials.get_identity();
+          identity.can_administer = true;  // Model mounts set rules.
+          server.handlers.at(id)(identity, body, {}, {call, 0, 0});
         });
   }
 }

@@ -32,12 +32,47 @@ TEST_F(SimulationTest, KeepsInvariantsUnderRandomFaults) {
   }
   for (const auto& [name, count] : event_counts) spdlog::debug("{} {}", count, name);
   if (seed_count < 100) return;
-  for (const char* name : {"advance_transaction", "commit_write", "swap_claim", "replace_fragment",
-                           "evict_session", "fence_commands", "end_job", "delete_unlinked",
-                           "installed snapshots", "repetitions", "revocations", "stale swap ranges",
-                           "fenced swaps", "released allocations", "succeeded jobs with files"}) {
+  for (const char* name : {"advance_transaction",
+                           "commit_write",
+                           "swap_claim",
+                           "replace_fragment",
+                           "evict_session",
+                           "fence_commands",
+                           "end_job",
+                           "delete_unlinked",
+                           "installed snapshots",
+                           "repetitions",
+                           "revocations",
+                           "stale swap ranges",
+                           "fenced swaps",
+                           "released allocations",
+                           "succeeded jobs with files",
+                           "write-back commits",
+                           "write-back policy refusals",
+                           "decreased policy epochs",
+                           "policy changes by set_policy",
+                           "policy changes by apply_moves",
+                           "policy changes by rename",
+                           "policy changes by visit_inodes",
+                           "unset_policy",
+                           "update_job"}) {
     EXPECT_GT(event_counts[name], 0U) << "no run covers: " << name;
   }
+}
+
+TEST_F(SimulationTest, FindsAMountThatOrdersRecordsByTheEpochOfFormatVersion1) {
+  for (uint64_t seed = 0; seed < 100; ++seed) {
+    const RunResult result =
+        run_scenario(seed, {.format_version = 1, .orders_records_by_epoch = true});
+    if (!result.violation) continue;
+    EXPECT_TRUE(result.violation->starts_with("write-back: two commits")) << *result.violation;
+    // The right mount and the monotonic epoch each suffice.
+    EXPECT_EQ(run_scenario(seed, {.format_version = 1}).violation, std::nullopt);
+    EXPECT_EQ(run_scenario(seed, {.format_version = 2, .orders_records_by_epoch = true}).violation,
+              std::nullopt);
+    return;
+  }
+  FAIL() << "no seed finds the injected bug";
 }
 
 uint64_t sum_trace_hashes() {
