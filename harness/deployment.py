@@ -23,9 +23,11 @@ def list_daemons(arguments: argparse.Namespace) -> list[tuple[str, str, Json]]:
     for index, host in enumerate(arguments.meta_hosts):
         daemons.append((host, "meta", {"name": f"meta-{host}", "node_id": index + 1,
                                        "room": "abc"[index % 3]}))
-    for index, host in enumerate(arguments.depot_hosts):
-        for tier in arguments.tiers:
-            daemons.append((host, "depot", {"name": f"{tier}-{host}", "tier": tier,
+    for index, entry in enumerate(arguments.depot_hosts):
+        host, *tiers = entry.split("/")
+        for position, tier in enumerate(tiers or arguments.tiers):
+            suffix = f"-{position}" if tiers.count(tier) > 1 else ""
+            daemons.append((host, "depot", {"name": f"{tier}-{host}{suffix}", "tier": tier,
                                             "room": "ab"[index % 2]}))
     for host in arguments.migrator_hosts:
         daemons.append((host, "migrator", {"name": f"migrator-{host}", "host": host}))
@@ -57,7 +59,8 @@ def create_deployment(arguments: argparse.Namespace) -> None:
                "--meta-shards", arguments.meta_shards, "--lease-period", arguments.lease_period)
     for (_, role, keys), path in zip(daemons, config_paths):
         run_exnode("certificate", "issue", authority, path.parent, "--name", keys["name"],
-                   "--role", role, *(["--administer"] if role == "mount" else []))
+                   "--role", role,
+                   *(["--administer"] if arguments.administer and role == "mount" else []))
 
 
 def start_daemons(arguments: argparse.Namespace) -> None:
@@ -110,10 +113,13 @@ def main() -> None:
     for role in ROLES:
         create.add_argument(f"--{role}-hosts", type=parse_list, required=True)
     create.add_argument("--tiers", type=parse_list, default="ssd,capacity,archive",
-                        help="each depot host runs one depot of each")
+                        help="a depot host runs one depot of each, unless it is given as "
+                             "HOST/TIER/TIER...")
     create.add_argument("--data-directory", type=Path, required=True)
     create.add_argument("--meta-shards", type=int, default=4)
     create.add_argument("--lease-period", default="20s")
+    create.add_argument("--administer", action=argparse.BooleanOptionalAction, default=True,
+                        help="give every mount the administration right")
     create.add_argument("--plaintext-data", action="store_true", help="turn data encryption off")
     start = commands.add_parser("start", help="start this host's daemons")
     start.set_defaults(action=start_daemons)

@@ -6,7 +6,10 @@
 
 #include <algorithm>
 #include <bit>
+#include <cstring>
 #include <thread>
+
+#include "common/buffer.h"
 
 namespace exnode::workload {
 namespace {
@@ -16,10 +19,33 @@ constexpr size_t kCreatedFileSize = 16384;
 
 struct alignas(kBlockSize) Block : std::array<char, kBlockSize> {};
 
-std::string generate_created_contents(uint64_t index) {
-  std::string contents(kCreatedFileSize, 0);
+std::string generate_created_contents(uint64_t index, size_t size) {
+  std::string contents(size, 0);
   FileModel{.seed = index << 32}.generate_bytes(0, 0, contents);
   return contents;
+}
+
+std::string get_created_name(uint64_t index, size_t size, size_t root_count) {
+  return fmt::format("new{}/{}{}", index % root_count, size == kCreatedFileSize ? 'f' : 'c', index);
+}
+
+Status write_new_file(const std::vector<std::filesystem::path>& roots, uint64_t index,
+                      size_t size) {
+  const auto path = roots[index % roots.size()] / get_created_name(index, size, roots.size());
+  const int descriptor = open(path.c_str(), O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC, 0640);
+  if (descriptor < 0) return make_system_error("create", path.native());
+  Status status = write_at(descriptor, generate_created_contents(index, size), 0);
+  if (close(descriptor) != 0) return make_system_error("close", path.native());
+  return status;
+}
+
+Status verify_new_files(const std::vector<std::filesystem::path>& roots, uint64_t count,
+                        size_t size) {
+  return run_in_parallel(count, [&](size_t index) -> Status {
+    const auto path = roots.back() / get_created_name(index, size, roots.size());
+    if (TRY(read_file(path)) == generate_created_contents(index, size)) return {};
+    return make_error(ErrorCode::kCorrupt, "{} has wrong bytes", path.native());
+  });
 }
 
 Status check_call(int result, std::string_view operation, const FileModel& file) {
@@ -31,6 +57,8 @@ Status check_call(int result, std::string_view operation, const FileModel& file)
 
 JobOperations::Operation JobOperations::find_operation(std::string_view name) {
   if (name == "read") return &JobOperations::read_block;
+  if (name == "scan") return &JobOperations::scan_range;
+  if (name == "checkpoint") return &JobOperations::write_checkpoint;
   if (name == "rewrite") return &JobOperations::rewrite_block;
   if (name == "append") return &JobOperations::append_block;
   if (name == "create") return &JobOperations::create_file;
@@ -90,21 +118,40 @@ FileModel& JobOperations::select_file(Random& random, size_t parity) {
 }
 
 Status JobOperations::read_block(Random& random) {
-  const HotFile& file = select_hot_file(random);
+  Block block{};
+  return read_blocks(select_hot_file(random), block, random);
+}
+
+Status JobOperations::scan_range(Random& random) {
+  const HotFile* file = &select_hot_file(random);
+  while (file->model->initial_size < kStreamSize) file = &select_hot_file(random);
+  thread_local const Buffer buffer = Buffer::allocate(kStreamSize);
+  return read_blocks(*file, buffer.get_span(), random);
+}
+
+Status JobOperations::read_blocks(const HotFile& file, std::span<char> output, Random& random) {
   const FileModel& model = *file.model;
-  const uint64_t block_index = random() % (model.initial_size / kBlockSize);
-  const uint64_t offset = block_index * kBlockSize;
-  const uint32_t oldest_version = model.block_states[block_index] / 2;
-  Block actual{};
-  TRY(read_at(file.handles[random() % roots_.size()].get(), actual, offset));
-  const uint32_t newest_version = (model.block_states[block_index] + 1) / 2;
-  for (uint32_t version = oldest_version; version <= newest_version; ++version) {
-    Block expected;
-    model.generate_bytes(offset, version, expected);
-    if (actual == expected) return {};
+  const size_t block_count = output.size() / kBlockSize;
+  const uint64_t first_block = random() % (model.initial_size / kBlockSize - block_count + 1);
+  const std::span states(&model.block_states[first_block], block_count);
+  const std::vector<uint32_t> earlier_states(states.begin(), states.end());
+  TRY(read_at(file.handles[random() % roots_.size()].get(), output, first_block * kBlockSize));
+  for (size_t index = 0; index < block_count; ++index) {
+    const uint64_t offset = (first_block + index) * kBlockSize;
+    const uint32_t oldest_version = earlier_states[index] / 2;
+    const uint32_t newest_version = (states[index] + 1) / 2;
+    bool is_correct = false;
+    for (uint32_t version = oldest_version; version <= newest_version && !is_correct; ++version) {
+      Block expected;
+      model.generate_bytes(offset, version, expected);
+      is_correct = std::memcmp(expected.data(), &output[index * kBlockSize], kBlockSize) == 0;
+    }
+    if (is_correct) continue;
+    return make_error(ErrorCode::kCorrupt,
+                      "{}: wrong bytes at offset={}, expected version {} to {}",
+                      model.relative_path.native(), offset, oldest_version, newest_version);
   }
-  return make_error(ErrorCode::kCorrupt, "{}: wrong bytes at offset={}, expected version {} to {}",
-                    model.relative_path.native(), offset, oldest_version, newest_version);
+  return {};
 }
 
 Status JobOperations::rewrite_block(Random& random) {
@@ -143,24 +190,16 @@ Status JobOperations::append_block(Random& random) {
 }
 
 Status JobOperations::create_file(Random& /*random*/) {
-  const uint64_t index = created_count_++;
-  const size_t mount_index = index % roots_.size();
-  const auto path = roots_[mount_index] / fmt::format("new{}/f{}", mount_index, index);
-  const int descriptor = open(path.c_str(), O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC, 0640);
-  if (descriptor < 0) return make_system_error("create", path.native());
-  Status status = write_at(descriptor, generate_created_contents(index), 0);
-  if (close(descriptor) != 0) return make_system_error("close", path.native());
-  return status;
+  return write_new_file(roots_, created_count_++, kCreatedFileSize);
+}
+
+Status JobOperations::write_checkpoint(Random& /*random*/) {
+  return write_new_file(roots_, checkpoint_count_++, kStreamSize);
 }
 
 Status JobOperations::verify_created_files() {
-  return run_in_parallel(created_count_, [&](size_t index) -> Status {
-    const auto path = roots_.back() / fmt::format("new{}/f{}", index % roots_.size(), index);
-    if (TRY(read_file(path)) != generate_created_contents(index)) {
-      return make_error(ErrorCode::kCorrupt, "{} has wrong bytes", path.native());
-    }
-    return {};
-  });
+  TRY(verify_new_files(roots_, created_count_, kCreatedFileSize));
+  return verify_new_files(roots_, checkpoint_count_, kStreamSize);
 }
 
 Status JobOperations::stat_file(Random& random) {

@@ -2,6 +2,7 @@
 
 #include <sys/prctl.h>
 
+#include <bit>
 #include <condition_variable>
 #include <mutex>
 #include <ranges>
@@ -10,6 +11,7 @@ namespace exnode::workload {
 namespace {
 
 constexpr size_t kWorkersPerClass = 16;
+constexpr int kHistogramBits = 8;  // Rounds a latency down by under 1%.
 
 /// The arrival times of one class, which its idle workers take in turn.
 class Schedule {
@@ -48,11 +50,15 @@ nlohmann::json summarize_latencies(std::vector<LabeledSample>& samples) {
     tail_times_ms.push_back(sample.time_in_label / 1ms);
   }
   std::ranges::sort(tail_times_ms);
-  return {{"count", samples.size()},
-          {"p50_ms", get_milliseconds(0.5)},
-          {"p99_ms", get_milliseconds(0.99)},
-          {"max_ms", get_milliseconds(1)},
-          {"tail_times_ms", tail_times_ms}};
+  std::map<int64_t, uint64_t> histogram;
+  for (const LabeledSample& sample : samples) {
+    const auto microseconds = static_cast<uint64_t>(sample.latency / 1us);
+    const int shift = std::max<int>(std::bit_width(microseconds), kHistogramBits) - kHistogramBits;
+    ++histogram[microseconds >> shift << shift];
+  }
+  return {{"count", samples.size()},         {"histogram_us", histogram},
+          {"p50_ms", get_milliseconds(0.5)}, {"p99_ms", get_milliseconds(0.99)},
+          {"max_ms", get_milliseconds(1)},   {"tail_times_ms", tail_times_ms}};
 }
 
 }  // namespace

@@ -20,7 +20,8 @@ class OpenLoop {
   void set_label(const std::string& label);
   /// Ends the load. Returns the first wrong answer or error, or else the latencies as
   /// {label: {class: {count, p50_ms, p99_ms, max_ms, tail_times_ms}}}. tail_times_ms says when
-  /// the slowest 1% were scheduled, counted from the label's start.
+  /// the slowest 1% were scheduled, counted from the label's start. histogram_us has [latency,
+  /// count] pairs, from which several programs' samples can be pooled.
   Result<nlohmann::json> finish();
 
  private:

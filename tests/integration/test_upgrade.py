@@ -10,7 +10,7 @@ from conftest import run_cluster
 from support import needs_root
 
 from bench.checked_load import run_checked_load
-from harness.cluster import Cluster, run_exnode, run_exnode_json, wait_until
+from harness.cluster import Cluster, run_exnode_json, wait_until
 from harness.format_fixture import describe_files, populate_tree
 
 pytestmark = [needs_root, pytest.mark.upgrade]

@@ -1,0 +1,1 @@
+"""Live tiering on hosts that each have their own link, device and cores."""
