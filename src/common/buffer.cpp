@@ -1,6 +1,7 @@
 #include "common/buffer.h"
 
 #include <sys/mman.h>
+#include <unistd.h>
 
 #include <atomic>
 #include <cstdlib>
@@ -32,6 +33,8 @@ char* allocate_aligned(size_t size, size_t alignment) {
 
 }  // namespace
 
+size_t get_page_size() { return static_cast<size_t>(getpagesize()); }
+
 Buffer Buffer::adopt_pages(char* data, size_t size, void (*release)(char* data, size_t size)) {
   return {std::shared_ptr<char>(data, PageDeleter{size, release}), size};
 }
@@ -48,8 +51,9 @@ Buffer Buffer::allocate(size_t size) {
     if (HugePagePool* pool = HugePagePool::find_enabled()) return pool->allocate(size);
   }
   if (size >= kMinOwnPagesSize) {
-    const size_t aligned_size = (size + kAlignment - 1) / kAlignment * kAlignment;
-    return adopt_pages(allocate_aligned(aligned_size, kAlignment), aligned_size,
+    const size_t page_size = get_page_size();
+    const size_t aligned_size = (size + page_size - 1) / page_size * page_size;
+    return adopt_pages(allocate_aligned(aligned_size, page_size), aligned_size,
                        [](char* data, size_t /*size*/) { std::free(data); })
         .get_slice(0, size);
   }

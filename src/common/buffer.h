@@ -12,16 +12,20 @@ inline constexpr size_t kKiB = 1024;
 inline constexpr size_t kMiB = 1024 * kKiB;
 inline constexpr size_t kGiB = 1024 * kMiB;
 
+/// Returns the kernel's page size, which is 16 or 64 KiB on some ARM and POWER systems.
+size_t get_page_size();
+
 /// A reference-counted view of bytes. Copies and slices share the storage.
 class Buffer {
  public:
+  /// What O_DIRECT needs. A page may be larger.
   static constexpr size_t kAlignment = 4096;
 
   Buffer() = default;
   /// Shares ownership of `size` bytes at `data`.
   Buffer(std::shared_ptr<char> data, size_t size) : data_(std::move(data)), size_(size) {}
 
-  /// Owns `size` bytes of anonymous memory at `data`, both multiples of kAlignment.
+  /// Owns `size` bytes of anonymous memory at `data`, both multiples of get_page_size().
   static Buffer adopt_pages(char* data, size_t size, void (*release)(char* data, size_t size));
 
   /// Returns uninitialized bytes, aligned for O_DIRECT if `size` is at least kAlignment.

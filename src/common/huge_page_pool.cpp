@@ -41,7 +41,7 @@ HugePagePool& HugePagePool::enable() {
 HugePagePool* HugePagePool::find_enabled() { return enabled_pool; }
 
 Buffer HugePagePool::allocate(size_t size) {
-  const size_t aligned_size = round_up(size, Buffer::kAlignment);
+  const size_t aligned_size = round_up(size, get_page_size());
   if (aligned_size >= kHugePageSize) return allocate_chunk(size).get_slice(0, size);
   const std::lock_guard lock(remainder_mutex_);
   if (remainder_.size() < aligned_size) remainder_ = allocate_chunk(size);

@@ -63,7 +63,7 @@ class DeadlineTimer {
     CHECK(sigaction(SIGRTMIN, &action, nullptr) == 0);
     sigevent event{.sigev_signo = SIGRTMIN, .sigev_notify = SIGEV_THREAD_ID};
     event._sigev_un._tid = gettid();
-    is_created_ = timer_create(CLOCK_MONOTONIC, &event, &timer_) == 0;
+    is_created_ = timer_create(Clock::kId, &event, &timer_) == 0;
   }
   DeadlineTimer(const DeadlineTimer&) = delete;
   DeadlineTimer& operator=(const DeadlineTimer&) = delete;

@@ -1,8 +1,8 @@
 #pragma once
 
+#include <asio/basic_waitable_timer.hpp>
 #include <asio/ip/address.hpp>
 #include <asio/posix/stream_descriptor.hpp>
-#include <asio/steady_timer.hpp>
 #include <atomic>
 #include <deque>
 #include <memory>
@@ -95,7 +95,7 @@ class Connection : public LoopResource, public std::enable_shared_from_this<Conn
 
   std::shared_ptr<EventLoop> loop_;
   asio::posix::stream_descriptor readiness_;  // Borrows the transport's descriptor.
-  asio::steady_timer timer_;
+  asio::basic_waitable_timer<Clock> timer_;
   bool is_server_ = false;
   bool allows_plaintext_ = false;
   bool is_established_ = false;

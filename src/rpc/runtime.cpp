@@ -1,6 +1,6 @@
 #include "rpc/runtime.h"
 
-#include <asio/steady_timer.hpp>
+#include <asio/basic_waitable_timer.hpp>
 
 #include "common/error.h"
 #include "common/polling.h"
@@ -59,7 +59,7 @@ class TimerState final : public LoopResource, public std::enable_shared_from_thi
   }
 
   std::shared_ptr<EventLoop> loop_;
-  asio::steady_timer timer_;
+  asio::basic_waitable_timer<Clock> timer_;
   Duration period_;
   std::recursive_mutex mutex_;  // Held while the task runs.
   std::shared_ptr<Task> task_;

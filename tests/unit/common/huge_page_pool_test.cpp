@@ -19,7 +19,7 @@ TEST(HugePagePoolTest, LiveBuffersAreAlignedAndDisjointThroughReuseAndTrimming) 
         HugePagePool::kMinBufferSize + random() % (round % 4 == 0 ? 5 * kMiB : kMiB);
     buffer = Buffer::allocate(size);
     ASSERT_EQ(buffer.size(), size);
-    ASSERT_EQ(reinterpret_cast<uintptr_t>(buffer.data()) % Buffer::kAlignment, 0);
+    ASSERT_EQ(reinterpret_cast<uintptr_t>(buffer.data()) % get_page_size(), 0);
     std::ranges::fill(buffer.get_span(), value = static_cast<char>(round));
     if (round % 10 == 0) pool.trim();
   }

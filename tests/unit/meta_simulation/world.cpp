@@ -104,11 +104,17 @@ void World::add_to_trace(std::string_view bytes) {
 
 }  // namespace exnode::simulation
 
-// These take precedence over the definitions in libstdc++ and libcrypto.
+// These take precedence over the definitions in exnode_common, libstdc++ and libcrypto.
+
+exnode::TimePoint exnode::Clock::now() noexcept {
+  using namespace exnode::simulation;
+  return instance ? instance->get_process_time() : time_point(read_host_clock(kId));
+}
 
 std::chrono::steady_clock::time_point std::chrono::steady_clock::now() noexcept {
   using namespace exnode::simulation;
-  return instance ? instance->get_process_time() : time_point(read_host_clock(CLOCK_MONOTONIC));
+  return time_point(instance ? instance->get_process_time().time_since_epoch()
+                             : read_host_clock(CLOCK_MONOTONIC));
 }
 
 std::chrono::system_clock::time_point std::chrono::system_clock::now() noexcept {

@@ -20,7 +20,7 @@ std::atomic<int> live_buffer_count = 0;
 /// Returns a buffer whose bytes are overwritten at its release, as a reuse would do.
 Buffer make_counted_buffer(size_t size, char value) {
   ++live_buffer_count;
-  auto* memory = static_cast<char*>(std::aligned_alloc(Buffer::kAlignment, size));
+  auto* memory = static_cast<char*>(std::aligned_alloc(get_page_size(), size));
   std::fill_n(memory, size, value);
   return Buffer::adopt_pages(memory, size, [](char* data, size_t data_size) {
     explicit_bzero(data, data_size);
