@@ -1,20 +1,37 @@
 #include "mount/abort_watchdog.h"
 
 #include <fcntl.h>
+#include <linux/fuse.h>
 #include <linux/oom.h>
+#include <poll.h>
 #include <sys/mount.h>
 #include <sys/prctl.h>
 #include <sys/sysmacros.h>
+#include <sys/uio.h>
 #include <sys/wait.h>
 #include <unistd.h>
 
+#include <array>
 #include <csignal>
 #include <fstream>
+#include <utility>
 
+#include "common/buffer.h"
+#include "common/clock.h"
 #include "common/file.h"
 
 namespace exnode::mount {
 namespace {
+
+constexpr int kDeathSignal = SIGUSR1;
+constexpr int kStopSignal = SIGUSR2;
+/// A drop blocks on the pages of a READ that the dead process had taken. After this long without
+/// progress, a further process takes over the remaining files.
+constexpr Duration kStallTimeout = 10ms;
+constexpr Duration kDropTimeout = 500ms;  ///< Without progress.
+/// The kernel refuses a buffer that cannot hold its largest WRITE, of 256 pages and a header.
+constexpr size_t kRequestPageCount = 257;
+constexpr uint64_t kUnreachableSize = uint64_t{1} << 62;
 
 /// Root uses a detached instance, since a container may lack the usual one. Others cannot make one.
 Result<FileDescriptor> open_control_directory() {
@@ -34,40 +51,99 @@ Result<FileDescriptor> open_abort_file(dev_t device) {
   return file;
 }
 
-/// Runs in the child of a multithreaded process, so it only makes system calls.
-[[noreturn]] void abort_after_parent_exit(pid_t parent, int abort_file) {
+// The rest runs in the child of a multithreaded process, so it only makes system calls.
+
+template <typename Body>
+void send_notification(int channel, fuse_notify_code code, Body body, size_t data_size = 0) {
+  char data = 0;
+  fuse_out_header header{.len = static_cast<uint32_t>(sizeof header + sizeof body + data_size),
+                         .error = code};
+  const std::array<iovec, 3> parts{
+      {{&header, sizeof header}, {&body, sizeof body}, {&data, data_size}}};
+  std::ignore = writev(channel, parts.data(), parts.size());
+}
+
+[[noreturn]] void drop_remaining_files(int channel, SharedInodeList& files) {
+  while (const auto inode = files.take_next_inode()) {
+    // The kernel reports the end of a file from its own size. With this size, every read
+    // sends a request instead, and fails.
+    send_notification(
+        channel, FUSE_NOTIFY_STORE,
+        fuse_notify_store_out{.nodeid = *inode, .offset = kUnreachableSize, .size = 1}, 1);
+    send_notification(channel, FUSE_NOTIFY_INVAL_INODE, fuse_notify_inval_inode_out{.ino = *inode});
+  }
+  _exit(0);
+}
+
+/// Fails the next request, if one arrives within a millisecond, as the abort would.
+void refuse_request(int channel, const Buffer& buffer) {
+  pollfd source{channel, POLLIN};
+  poll(&source, 1, 1);
+  if (read(channel, buffer.data(), buffer.size()) <= 0) return;
+  const fuse_out_header reply{sizeof reply, -ENOTCONN,
+                              reinterpret_cast<const fuse_in_header*>(buffer.data())->unique};
+  std::ignore = write(channel, &reply, sizeof reply);
+}
+
+/// Dropping a page can wait for a request, so other processes drop while this one replies.
+void drop_files(int channel, SharedInodeList& files, const Buffer& buffer) {
+  size_t remaining_count = files.get_remaining_count();
+  TimePoint progress_time = Clock::now();
+  TimePoint fork_time = progress_time;
+  while ((remaining_count > 0 || waitpid(-1, nullptr, WNOHANG) >= 0) &&
+         Clock::now() < progress_time + kDropTimeout) {
+    if (remaining_count > 0 && Clock::now() >= fork_time) {
+      if (fork() == 0) drop_remaining_files(channel, files);
+      fork_time = Clock::now() + kStallTimeout;
+    }
+    refuse_request(channel, buffer);
+    const size_t previous_count = std::exchange(remaining_count, files.get_remaining_count());
+    if (remaining_count == previous_count) continue;
+    progress_time = Clock::now();
+    fork_time = progress_time + kStallTimeout;
+  }
+}
+
+[[noreturn]] void watch_parent(pid_t parent, int abort_file, int channel, SharedInodeList& files,
+                               const Buffer& buffer) {
   sigset_t signals;
   sigfillset(&signals);
   sigprocmask(SIG_SETMASK, &signals, nullptr);
   setsid();
-  dup2(abort_file, 0);
-  closefrom(1);
+  abort_file = dup2(abort_file, 0);
+  channel = dup2(channel, 1);
+  closefrom(2);
   prctl(PR_SET_NAME, "abort-watchdog");
   // Sent when the forking thread exits, even if other threads of the parent cannot.
-  prctl(PR_SET_PDEATHSIG, SIGUSR1);
+  prctl(PR_SET_PDEATHSIG, kDeathSignal);
   sigemptyset(&signals);
-  sigaddset(&signals, SIGUSR1);
-  if (getppid() == parent) {
-    while (sigwaitinfo(&signals, nullptr) != SIGUSR1) continue;
-  }
-  _exit(write(0, "1", 1) == 1 ? 0 : 1);
+  sigaddset(&signals, kDeathSignal);
+  sigaddset(&signals, kStopSignal);
+  int signal = getppid() == parent ? -1 : kDeathSignal;
+  while (signal < 0) signal = sigwaitinfo(&signals, nullptr);
+  drop_files(channel, files, buffer);
+  // libfuse does not unmount an aborted connection.
+  _exit(signal == kStopSignal || write(abort_file, "1", 1) == 1 ? 0 : 1);
 }
 
 }  // namespace
 
-Result<std::unique_ptr<AbortWatchdog>> AbortWatchdog::start(dev_t device) {
+Result<std::unique_ptr<AbortWatchdog>> AbortWatchdog::start(dev_t device, int channel,
+                                                            SharedInodeList& readable_files) {
   const FileDescriptor abort_file = TRY(open_abort_file(device));
+  const Buffer buffer = Buffer::allocate(kRequestPageCount * get_page_size());
   const pid_t parent = getpid();
   const pid_t child = fork();
   if (child < 0) return make_system_error("fork", "the abort watchdog");
-  if (child == 0) abort_after_parent_exit(parent, abort_file.get());
+  if (child == 0) watch_parent(parent, abort_file.get(), channel, readable_files, buffer);
   // Exempts it from the OOM killer, even under memory.oom.group. A container may forbid that.
   std::ofstream(fmt::format("/proc/{}/oom_score_adj", child)) << OOM_SCORE_ADJ_MIN;
   return std::unique_ptr<AbortWatchdog>(new AbortWatchdog(child));
 }
 
 AbortWatchdog::~AbortWatchdog() {
-  kill(process_, SIGKILL);
+  kill(process_, kStopSignal);
+  kill(process_, SIGCONT);
   waitpid(process_, nullptr, 0);
 }
 

@@ -5,19 +5,26 @@
 #include <memory>
 
 #include "common/error.h"
+#include "mount/shared_inode_list.h"
 
 namespace exnode::mount {
 
-/// A child process that aborts the FUSE connection if this process is killed. Without it, a thread
-/// inside a kernel invalidation can wait for ever on a lock that an unanswered request holds; it
-/// keeps /dev/fuse open, so neither this process nor the mount's users ever return.
+/// A child process that makes the mount's users fail once this process is killed or stops serving.
+///
+/// It drops the kernel's pages and sizes of the open files, which no lease covers any more. After a
+/// kill it then aborts the FUSE connection. Otherwise a thread inside a kernel invalidation can
+/// wait for ever on a lock that an unanswered request holds; it keeps /dev/fuse open, so neither
+/// this process nor the mount's users ever return.
 class AbortWatchdog {
  public:
-  /// `device` is the mount's st_dev. The calling thread must outlive the result.
-  static Result<std::unique_ptr<AbortWatchdog>> start(dev_t device);
+  /// `device` is the mount's st_dev, and `channel` its non-blocking descriptor of /dev/fuse. The
+  /// calling thread must outlive the result.
+  static Result<std::unique_ptr<AbortWatchdog>> start(dev_t device, int channel,
+                                                      SharedInodeList& readable_files);
 
   AbortWatchdog(const AbortWatchdog&) = delete;
   AbortWatchdog& operator=(const AbortWatchdog&) = delete;
+  /// Waits for the drop. No other thread may receive requests any more.
   ~AbortWatchdog();
 
  private:

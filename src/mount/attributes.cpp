@@ -107,8 +107,14 @@ Status handle_getattr(Request& request, fuse_ino_t inode, fuse_file_info* info) 
     mount.synchronizer.synchronize_attributes(record, request.get_stop_token());
   }
   const struct stat attributes = make_attributes(mount, record, KernelInodes::Reply::kAttributes);
+  if (S_ISREG(record.mode()) && !request.is_internal()) {
+    Status status = mount.synchronizer.wait_for_valid_size(inode, request.get_stop_token());
+    if (!status && get_errno(status.error()) != ESTALE) return status;  // Else it was deleted.
+  }
   start_grants();
-  const double timeout = grant_attribute_timeout(mount, request.node, record);
+  const double timeout = mount.synchronizer.validate_acls(record)
+                             ? grant_attribute_timeout(mount, request.node, record)
+                             : 0;
   fuse_reply_attr(request.prepare_reply(), &attributes, timeout);
   return {};
 }
@@ -161,9 +167,13 @@ Result<pb::Inode> change_attributes(Request& request, InodeId inode, const struc
 }
 
 Status handle_setattr(Request& request, fuse_ino_t inode, struct stat* values, int fields,
-                      fuse_file_info* /*info*/) {
+                      fuse_file_info* info) {
   MountState& mount = request.mount;
   mount.kernel_inodes.finish_forced_reply(inode);
+  const bool truncates_handle = info != nullptr && fields == FUSE_SET_ATTR_SIZE;
+  if (mount.truncations.is_rollback(request.caller.pid, inode, truncates_handle)) {
+    return make_posix_error(ECANCELED);  // The kernel reports the write's own error.
+  }
   const pb::Inode record = TRY(change_attributes(request, inode, *values, fields));
   mount.invalidator.update_other_nodes(request.node);
   // The kernel applies this reply even over a later one. So it gets no timeout, and a reader's size
@@ -210,6 +220,7 @@ fuse_entry_param make_entry(Request& request, const LeaseKey& entry, const pb::I
   // DirectoryMoves learns the result of a move from the requests that follow it.
   if (entry.inode == SelfClient::kIndexInode || (choice && choice->is_moving)) return reply;
   start_grants();
+  if (!mount.synchronizer.validate_acls(record)) return reply;
   reply.attr_timeout = grant_attribute_timeout(mount, reply.ino, record);
   // With root squash, every path walk must reach check_squashed_access.
   if (squashes_root(mount) || !mount.directory_nodes.is_current(request.node)) return reply;

@@ -3,8 +3,6 @@
 #include <algorithm>
 #include <thread>
 
-#include "client/meta/reserved_lease_keys.h"
-
 namespace exnode::mount {
 namespace {
 
@@ -70,7 +68,6 @@ void CacheInvalidator::revoke(std::vector<LeaseKey> keys, std::function<void()> 
   std::vector<std::pair<InodeId, RevocationHold>> inodes;
   std::vector<std::pair<LeaseKey, RevocationHold>> entries;
   for (LeaseKey& key : keys) {
-    if (key == client::make_permissions_key(key.inode)) key.name.clear();
     const TimePoint deadline = timeouts_.get_deadline(key);
     const bool suggests_sharing = keys.size() < kMinEvictionBatchSize || deadline > now;
     if (suggests_sharing && !key.name.empty() && !timeouts_.is_being_mutated(key)) {
@@ -79,8 +76,8 @@ void CacheInvalidator::revoke(std::vector<LeaseKey> keys, std::function<void()> 
     if (key.name.empty()) {
       // The kernel caches ACLs with no timeout, so attributes are invalidated even after theirs.
       inodes.emplace_back(key.inode, hold_until(std::max(deadline, now + kMaxKernelTimeout)));
-      if (const auto scope = find_missing_lease(key.inode)) {
-        refresh_files({key.inode}, hold_until(now + kPageRevocationTimeout), *scope);
+      if (timeouts_.revoke_inode(key.inode) || pages_.find_open_file(key.inode)) {
+        refresh_files({key.inode}, hold_until(now + kPageRevocationTimeout));
       }
     } else if (deadline > now && timeouts_.is_being_mutated(key)) {
       expire_entry(std::move(key));
@@ -92,23 +89,38 @@ void CacheInvalidator::revoke(std::vector<LeaseKey> keys, std::function<void()> 
   // Attributes go first: that does not block, and an entry's invalidation may evict its inode.
   tasks_.post([this, inodes = std::move(inodes), entries = std::move(entries)]() mutable {
     for (auto& [inode, hold] : inodes) invalidate_attributes(inode, std::move(hold));
-    for (auto& [key, hold] : entries) {
-      tasks_.post([this, key = std::move(key), hold = std::move(hold)] {
-        for (const NodeId node : nodes_.list_nodes(key.inode)) {
-          fuse_lowlevel_notify_inval_entry(session_, node, key.name.c_str(), key.name.size());
-        }
-      });
-    }
+    for (auto& [key, hold] : entries) revoke_entry(key, std::move(hold));
   });
 }
 
-std::optional<CacheInvalidator::LeaseScope> CacheInvalidator::find_missing_lease(InodeId inode) {
-  const auto file = pages_.find_open_file(inode);
-  if (timeouts_.revoke_inode(inode) || (file && (!file->is_append_only() || file->has_pages())))
-    return LeaseScope::kRecord;
-  if (!file || names_.get_remaining_lease(inode, LeaseScope::kPermissions) > 0s)
-    return std::nullopt;
-  return LeaseScope::kPermissions;
+void CacheInvalidator::revoke_entry(const LeaseKey& key, RevocationHold hold) {
+  const InodeId granted_inode = timeouts_.get_granted_inode(key);
+  if (granted_inode == 0) return notify_entry(key, FUSE_LL_EXPIRE_ONLY, std::move(hold));
+  start_call();
+  names_.fetch_entry(key, [this, key, granted_inode,
+                           hold = std::move(hold)](const Result<InodeId>& inode) mutable {
+    if (inode && *inode != granted_inode) {
+      notify_entry(key, {}, std::move(hold));
+    } else {
+      // Unlike a removal, an expiry is undone by a reply that the kernel applies after it.
+      timers_.post_after(timeouts_.get_delivery_deadline(key) - Clock::now(),
+                         [this, key, hold = std::move(hold)]() mutable {
+                           notify_entry(key, FUSE_LL_EXPIRE_ONLY, std::move(hold));
+                         });
+    }
+    const std::lock_guard lock(mutex_);
+    finish_call();
+  });
+}
+
+void CacheInvalidator::start_call() {
+  const std::lock_guard lock(mutex_);
+  ++call_count_;
+}
+
+void CacheInvalidator::finish_call() {
+  --call_count_;
+  call_finished_.notify_all();
 }
 
 void CacheInvalidator::drop_pages(InodeId inode, RevocationHold hold) {
@@ -131,11 +143,10 @@ void CacheInvalidator::revoke_shard(ShardId shard, std::function<void()> done) {
   if (!batch.empty()) refresh_files(std::move(batch), hold);
 }
 
-void CacheInvalidator::expire_entry(LeaseKey key) {
-  tasks_.post([this, key = std::move(key)] {
+void CacheInvalidator::notify_entry(LeaseKey key, fuse_expire_flags flags, RevocationHold hold) {
+  tasks_.post([this, key = std::move(key), flags, hold = std::move(hold)] {
     for (const NodeId node : nodes_.list_nodes(key.inode)) {
-      fuse_lowlevel_notify_expire_entry(session_, node, key.name.c_str(), key.name.size(),
-                                        FUSE_LL_EXPIRE_ONLY);
+      fuse_lowlevel_notify_expire_entry(session_, node, key.name.c_str(), key.name.size(), flags);
     }
   });
 }
@@ -151,7 +162,9 @@ void CacheInvalidator::update_other_nodes(NodeId node, const std::string& name) 
 }
 
 void CacheInvalidator::invalidate_attributes(InodeId inode, RevocationHold hold) {
-  const auto invalidate = [this, inode, hold] { return pages_.invalidate_attributes(inode); };
+  const auto invalidate = [this, inode, hold] {
+    return synchronizer_.invalidate_attributes(inode);
+  };
   if (invalidate() || hold.use_count() == 0) return;
   // The kernel evicted the inode, or has yet to instantiate it from a recent reply.
   const Duration delay = timeouts_.get_delivery_deadline({inode}) - Clock::now();
@@ -159,32 +172,27 @@ void CacheInvalidator::invalidate_attributes(InodeId inode, RevocationHold hold)
 }
 
 void CacheInvalidator::refresh_files(std::vector<InodeId> inodes, RevocationHold hold,
-                                     LeaseScope scope, int attempt) {
-  {
-    const std::lock_guard lock(mutex_);
-    ++call_count_;
-  }
+                                     int attempt) {
+  start_call();
   names_.lease_inodes(
-      inodes, scope, [this, inodes, hold, scope, attempt](const pb::GetInodesReply& reply) mutable {
+      inodes, [this, inodes, hold, attempt](const pb::GetInodesReply& reply) mutable {
         absl::flat_hash_set<InodeId> missing_inodes(inodes.begin(), inodes.end());
         std::vector<InodeId> unleased_inodes;
         for (const pb::Inode& record : reply.inodes()) {
           missing_inodes.erase(record.id());
-          if (names_.get_remaining_lease(record.id(), scope) == 0s)
-            unleased_inodes.push_back(record.id());
+          if (!names_.get_cache().find_inode(record.id())) unleased_inodes.push_back(record.id());
           page_revocations_.post_task(record.id(), hold, [this, record] {
             synchronizer_.synchronize_inode(record, stop_token_);
           });
         }
         if (!unleased_inodes.empty() && attempt < client::NamespaceClient::kMaxLeaseAttempts) {
-          refresh_files(std::move(unleased_inodes), hold, scope, attempt + 1);
+          refresh_files(std::move(unleased_inodes), hold, attempt + 1);
         }
         for (const InodeId inode : missing_inodes) drop_pages(inode, hold);
         hold.reset();
         const std::lock_guard lock(mutex_);
         for (const InodeId inode : inodes) refreshing_inodes_.erase(inode);
-        --call_count_;
-        call_finished_.notify_all();
+        finish_call();
       });
 }
 
@@ -206,10 +214,7 @@ void CacheInvalidator::check_open_files() {
     } else if (file.has_pages() && remaining < 2 * kCheckInterval) {
       post_check_task(file.inode, [this, inode = file.inode] { pages_.drop_pages(inode); });
     }
-    if (remaining >= kRenewalMargin ||
-        (file.is_append_only() &&
-         names_.get_remaining_lease(file.inode, LeaseScope::kPermissions) >= kRenewalMargin))
-      continue;
+    if (remaining >= kRenewalMargin) continue;
     std::unique_lock lock(mutex_);
     if (!refreshing_inodes_.insert(file.inode).second) continue;
     lock.unlock();

@@ -34,7 +34,7 @@ class CacheInvalidator final : public client::LeaseListener {
   void prepare_shard_revocation() override { timeouts_.suspend_grants(); }
 
   /// Ends the kernel's timeout of an entry in the background.
-  void expire_entry(LeaseKey key);
+  void expire_entry(LeaseKey key) { notify_entry(std::move(key), FUSE_LL_EXPIRE_ONLY, nullptr); }
   /// Follows a change of `name` in the directory `node`, or of its attributes if `name` is empty.
   /// The kernel updates only that node, so this waits for the timeouts of the directory's others.
   void update_other_nodes(NodeId node, const std::string& name = {});
@@ -46,16 +46,19 @@ class CacheInvalidator final : public client::LeaseListener {
  private:
   /// The revocation completes when its last copy is destroyed, or at its deadline.
   using RevocationHold = std::shared_ptr<void>;
-  using LeaseScope = client::NamespaceClient::LeaseScope;
 
   RevocationHold start_revocation(std::function<void()> done, TimePoint deadline);
-  /// Returns the lease that the kernel's use of `inode` needs after a revocation, if it lacks one.
-  std::optional<LeaseScope> find_missing_lease(InodeId inode);
+  /// Removes the kernel's entry if it has changed, and else only ends its timeout: a failed command
+  /// and an eviction also revoke, and a removal breaks getcwd and detaches the mounts below it.
+  void revoke_entry(const LeaseKey& key, RevocationHold hold);
+  void notify_entry(LeaseKey key, fuse_expire_flags flags, RevocationHold hold);
+  /// Makes stop wait for finish_call, which requires `mutex_`.
+  void start_call();
+  void finish_call();
   void drop_pages(InodeId inode, RevocationHold hold);
   void invalidate_attributes(InodeId inode, RevocationHold hold);
   /// Leases `inodes` of one shard again, and brings the kernel's pages and attributes up to date.
-  void refresh_files(std::vector<InodeId> inodes, RevocationHold hold,
-                     LeaseScope scope = LeaseScope::kRecord, int attempt = 1);
+  void refresh_files(std::vector<InodeId> inodes, RevocationHold hold, int attempt = 1);
   /// What remains of a revocation once all pages but those of waiting READs have been dropped.
   void synchronize_attributes(InodeId inode);
   void check_open_files();

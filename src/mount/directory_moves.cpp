@@ -3,8 +3,9 @@
 #include <sys/syscall.h>
 
 #include <algorithm>
-#include <fstream>
 #include <thread>
+
+#include "mount/system_call.h"
 
 namespace exnode::mount {
 namespace {
@@ -16,7 +17,7 @@ constexpr size_t kMoveGenerationSize = 4096;
 constexpr Duration kMaxRepeatDelay = 1s;
 /// The lookups of the repeated call can wait for failovers and leases.
 constexpr Duration kMaxRepeatDuration = 60s;
-constexpr int kMaxSystemCallReads = 100;
+constexpr Duration kSystemCallTimeout = 15ms;
 /// The kernel does not repeat these after a failed lookup of the new name.
 constexpr std::array kCreatingCalls{SYS_mkdirat, SYS_mknodat, SYS_symlinkat, SYS_linkat, SYS_bind,
 #ifdef SYS_mkdir
@@ -26,16 +27,9 @@ constexpr std::array kCreatingCalls{SYS_mkdirat, SYS_mknodat, SYS_symlinkat, SYS
 
 /// A LOOKUP request does not tell. Returns false if this process may not trace `thread`.
 bool is_creating_entry(pid_t thread) {
-  for (int attempt = 0; attempt < kMaxSystemCallReads; ++attempt) {
-    std::string number;
-    std::ifstream(fmt::format("/proc/{}/syscall", thread)) >> number;
-    if (number != "running") {
-      return std::ranges::any_of(kCreatingCalls,
-                                 [&](int call) { return std::to_string(call) == number; });
-    }
-    std::this_thread::sleep_for(100us);
-  }
-  return true;
+  const auto call = find_system_call(thread, kSystemCallTimeout);
+  return call && (call->number == SystemCall::kRunning ||
+                  std::ranges::count(kCreatingCalls, call->number) > 0);
 }
 
 }  // namespace

@@ -27,10 +27,8 @@ Result<pb::Inode> open_handle(Request& request, InodeId inode, fuse_file_info& i
   const std::stop_token stop_token = request.get_stop_token();
   const SessionId session =
       TRY(mount.meta.get_session(get_shard(inode), {.stop_token = stop_token}));
-  const PageCache::Access access{
-      .can_read = (info.flags & O_ACCMODE) != O_WRONLY,
-      .can_write = (info.flags & O_ACCMODE) != O_RDONLY,
-      .is_append_only = (info.flags & (O_ACCMODE | O_APPEND)) == (O_WRONLY | O_APPEND)};
+  const PageCache::Access access{.can_read = (info.flags & O_ACCMODE) != O_WRONLY,
+                                 .can_write = (info.flags & O_ACCMODE) != O_RDONLY};
   // In this order, a revocation of the lease finds the file open.
   mount.pages.open_file(inode, access);
   absl::Cleanup close_file = [&] { mount.pages.close_file(inode, access); };
@@ -150,7 +148,6 @@ Status prepare_write(Request& request, InodeId inode) {
   client::NamespaceClient& names = request.mount.names;
   if (const auto cached = names.get_cache().find_inode(inode))
     return clear_privileges(request, *cached->record);
-  if (names.is_known_unprivileged(inode)) return {};
   return clear_privileges(request, TRY(names.lease_inode(inode, request.get_stop_token())));
 }
 
@@ -165,9 +162,12 @@ Status flush_file(Request& request, const OpenFile& file, FlushCause cause = Flu
 
 Status write_directly(Request& request, InodeId inode, std::string_view bytes, off_t offset,
                       const fuse_file_info& info) {
-  const auto& file = get_handle<OpenFile>(&info);
-  const bool is_append = info.flags & O_APPEND;
-  if (is_append) wait_for_earlier_appends();
+  auto& file = get_handle<OpenFile>(&info);
+  const bool has_append_flag = info.flags & O_APPEND;
+  if (has_append_flag) wait_for_earlier_appends();
+  const bool is_append = file.appends.is_append(
+      {request.caller.pid, inode, static_cast<uint64_t>(offset), bytes.size(), has_append_flag},
+      request.mount.kernel_inodes, *request.mount.file_io);
   TRY(prepare_write(request, inode));
   TRY(is_append ? file.contents->append(bytes, request.get_stop_token())
                 : file.contents->write(offset, bytes, request.get_stop_token()));
@@ -179,17 +179,11 @@ Status write_directly(Request& request, InodeId inode, std::string_view bytes, o
 
 Status handle_write(Request& request, fuse_ino_t inode, const char* data, size_t size, off_t offset,
                     fuse_file_info* info) {
-  MountState& mount = request.mount;
   const std::stop_token stop_token = request.get_stop_token();
   if (info->writepage) {
     TRY(get_handle<OpenFile>(info).contents->write_mapped(offset, {data, size}, stop_token));
-  } else if (Status status = write_directly(request, inode, {data, size}, offset, *info); !status) {
-    // After a failed asynchronous write, the kernel truncates the file to the size that it holds,
-    // which no lease covers for an appender.
-    if (const auto record = mount.names.get_inode(inode, stop_token)) {
-      mount.synchronizer.synchronize_attributes(*record, stop_token);
-    }
-    return status;
+  } else {
+    TRY(write_directly(request, inode, {data, size}, offset, *info));
   }
   fuse_reply_write(request.prepare_reply(), size);
   return {};
@@ -224,6 +218,7 @@ Status handle_release(Request& request, fuse_ino_t inode, fuse_file_info* info) 
 /// Reserves no space: an overwrite takes new space anyway, since stored bytes are immutable (I1).
 Status handle_fallocate(Request& request, fuse_ino_t inode, int mode, off_t offset, off_t length,
                         fuse_file_info* /*info*/) {
+  request.mount.truncations.take_privilege_check(request.caller.pid, inode);
   constexpr int kZeroingModes = FALLOC_FL_PUNCH_HOLE | FALLOC_FL_ZERO_RANGE;
   if ((mode & ~(kZeroingModes | FALLOC_FL_KEEP_SIZE)) != 0) return make_posix_error(EOPNOTSUPP);
   TRY(prepare_write(request, inode));
@@ -262,7 +257,12 @@ Status handle_copy_file_range(Request& request, fuse_ino_t /*source_inode*/, off
   client::FileHandle& source = *get_handle<OpenFile>(source_info).contents;
   const auto& target = get_handle<OpenFile>(target_info);
   const std::stop_token stop_token = request.get_stop_token();
-  TRY(prepare_write(request, target.identity.inode));
+  MountState& mount = request.mount;
+  const InodeId inode = target.identity.inode;
+  mount.truncations.take_privilege_check(request.caller.pid, inode);
+  TRY(prepare_write(request, inode));
+  const absl::Cleanup end_copy = [&] { mount.kernel_inodes.finish_copy(inode); };
+  mount.synchronizer.start_copy(inode, stop_token);
   length = std::min(length, kMaxCopySize);
   size_t copied_size = 0;
   while (copied_size < length) {
@@ -276,7 +276,7 @@ Status handle_copy_file_range(Request& request, fuse_ino_t /*source_inode*/, off
   }
   if (target.is_synchronous) TRY(flush_file(request, target));
   if (copied_size > 0) {
-    request.mount.kernel_inodes.record_write(target.identity.inode, target_offset + copied_size);
+    mount.kernel_inodes.record_write(inode, target_offset + copied_size);
   }
   fuse_reply_write(request.prepare_reply(), copied_size);
   return {};

@@ -11,7 +11,7 @@
 #include <optional>
 #include <utility>
 
-#include "mount/append_sequencer.h"
+#include "mount/request_sequencer.h"
 
 namespace exnode::mount {
 namespace {
@@ -19,10 +19,13 @@ namespace {
 /// FUSE_DIRECT_IO_ALLOW_MMAP, within the upper 32 flags.
 constexpr uint32_t kDirectIoAllowMmapFlag = 1U << (36 - 32);
 
-AppendSequencer append_sequencer;
+RequestSequencer append_sequencer;      // By offset.
+RequestSequencer page_write_sequencer;  // By request ID.
 
 thread_local uint32_t request_opcode = 0;
-thread_local std::optional<AppendSequencer::Append> request_append;
+thread_local std::optional<RequestSequencer::Position> request_append;
+thread_local RequestSequencer::Position request_position;
+thread_local bool is_page_write = false;
 thread_local std::optional<TimePoint> reply_deadline;
 /// The body of the reply that this thread is about to write, for the signal handler.
 thread_local std::atomic<const iovec*> guarded_body = nullptr;
@@ -96,11 +99,19 @@ ssize_t write_before(TimePoint deadline, int descriptor, const iovec* parts, int
   return result;
 }
 
-std::optional<AppendSequencer::Append> parse_append(const fuse_in_header& header) {
-  if (header.opcode != FUSE_WRITE) return std::nullopt;
-  const auto& write = *reinterpret_cast<const fuse_write_in*>(&header + 1);
-  if ((write.flags & O_APPEND) == 0 || (write.write_flags & FUSE_WRITE_CACHE)) return std::nullopt;
-  return AppendSequencer::Append(header.nodeid, write.offset);
+const fuse_write_in& get_write(const fuse_in_header& header) {
+  return *reinterpret_cast<const fuse_write_in*>(&header + 1);
+}
+
+bool writes_pages(const fuse_in_header& header) {
+  return header.opcode == FUSE_WRITE && (get_write(header).write_flags & FUSE_WRITE_CACHE);
+}
+
+std::optional<RequestSequencer::Position> parse_append(const fuse_in_header& header) {
+  if (header.opcode != FUSE_WRITE || writes_pages(header) ||
+      (get_write(header).flags & O_APPEND) == 0)
+    return std::nullopt;
+  return RequestSequencer::Position(header.nodeid, get_write(header).offset);
 }
 
 }  // namespace
@@ -117,11 +128,21 @@ void set_reply_deadline(TimePoint deadline) {
 
 void wait_for_earlier_appends() { append_sequencer.wait_for_predecessors(request_append.value()); }
 
+void wait_for_earlier_page_writes() {
+  page_write_sequencer.wait_for_predecessors(request_position);
+}
+
 ssize_t read_request(int descriptor, void* buffer, size_t size, void* /*user_data*/) {
   const auto& header = *static_cast<const fuse_in_header*>(buffer);
   ssize_t result = 0;
-  request_append = append_sequencer.receive_request([&] {
+  const auto receive_page_write = [&]() -> std::optional<RequestSequencer::Position> {
     result = read(descriptor, buffer, size);
+    if (result <= 0) return std::nullopt;
+    request_position = {header.nodeid, header.unique};
+    return writes_pages(header) ? std::optional(request_position) : std::nullopt;
+  };
+  request_append = append_sequencer.receive_request([&] {
+    is_page_write = page_write_sequencer.receive_request(receive_page_write).has_value();
     return result > 0 ? parse_append(header) : std::nullopt;
   });
   if (result > 0) request_opcode = header.opcode;
@@ -132,7 +153,9 @@ ssize_t write_message(int descriptor, iovec* parts, int count, void* /*user_data
   const bool is_reply = static_cast<const fuse_out_header*>(parts[0].iov_base)->unique != 0;
   const auto deadline = is_reply ? std::exchange(reply_deadline, std::nullopt) : std::nullopt;
   if (is_reply && request_append)
-    append_sequencer.finish_append(*std::exchange(request_append, {}));
+    append_sequencer.finish_request(*std::exchange(request_append, {}));
+  if (is_reply && std::exchange(is_page_write, false))
+    page_write_sequencer.finish_request(request_position);
   if (!is_reply || count < 2) return writev(descriptor, parts, count);
   if (request_opcode == FUSE_INIT) {
     static_cast<fuse_init_out*>(parts[1].iov_base)->flags2 |= kDirectIoAllowMmapFlag;

@@ -1,6 +1,6 @@
 // The messages between libfuse and /dev/fuse pass through these functions, which add what libfuse
 // lacks: shared mappings of direct handles, a deadline for replies that carry timeouts, and the
-// order of appends.
+// order of writes.
 #pragma once
 
 #include <fuse_lowlevel.h>
@@ -21,8 +21,12 @@ Status install_channel(fuse_session* session);
 /// `deadline`. Of several calls before one reply, the first counts.
 void set_reply_deadline(TimePoint deadline);
 
-/// Requires that this thread's request is an O_APPEND write; see AppendSequencer.
+/// Requires that this thread's request is an O_APPEND write. The kernel queues the requests of an
+/// asynchronous write all at once, and holds the inode's lock until they end.
 void wait_for_earlier_appends();
+/// Waits for the page writes to the inode of this thread's request that the kernel queued before
+/// it. Some kernels count a page as clean once its WRITE is queued, so that munmap does not wait.
+void wait_for_earlier_page_writes();
 
 /// Receives one request, as read(2) does.
 ssize_t read_request(int descriptor, void* buffer, size_t size, void* user_data);

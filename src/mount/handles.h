@@ -9,7 +9,9 @@
 #include <string>
 
 #include "client/namespace/lock_client.h"
+#include "mount/append_detector.h"
 #include "mount/page_cache.h"
+#include "mount/shared_inode_list.h"
 
 namespace exnode::mount {
 
@@ -21,6 +23,8 @@ struct OpenFile final : Handle {
   client::LockClient::File identity;
   std::shared_ptr<client::FileHandle> contents;
   PageCache::Access access;
+  SharedInodeList::Entry watchdog_entry;
+  AppendDetector appends;
   bool updates_atime = false;
   bool is_synchronous =
       false;  ///< O_SYNC or O_DSYNC, which a COPY_FILE_RANGE request does not state.

@@ -25,8 +25,26 @@ class InodeSynchronizer {
   /// Drops outdated pages, then updates the attributes: the size only if the file is open.
   /// In this order, the padding of the old last page never becomes readable.
   void synchronize_inode(const pb::Inode& record, const std::stop_token& stop_token);
-  /// Updates the attributes, with the size.
-  void synchronize_attributes(const pb::Inode& record, const std::stop_token& stop_token);
+  /// Updates the attributes, with the size. Returns false if the kernel ignored the update.
+  bool synchronize_attributes(const pb::Inode& record, const std::stop_token& stop_token,
+                              bool waits_for_forced_reply = true);
+  /// Must precede a reply to stat. While this mount resizes the regular file `inode`, the kernel
+  /// ignores replies and may report its own size instead, so this waits until that size is valid.
+  Status wait_for_valid_size(InodeId inode, const std::stop_token& stop_token);
+  /// Spares stat that wait during a long copy to `inode`, until KernelInodes::finish_copy.
+  void start_copy(InodeId inode, const std::stop_token& stop_token);
+
+  /// Ends the kernel's attribute timeout and drops its ACLs. Does not block. Returns false for an
+  /// unknown inode.
+  bool invalidate_attributes(InodeId inode);
+  /// Returns the extended attributes for a reply with an ACL, which the kernel keeps with no
+  /// timeout.
+  Result<client::MetadataCache::Xattrs> get_acl_xattrs(InodeId inode,
+                                                       const std::stop_token& stop_token);
+  /// Returns whether the kernel holds no ACL that is older than `record`, which is the condition
+  /// for a timeout. Drops such ACLs if that is safe. Does not block.
+  bool validate_acls(const pb::Inode& record);
+
   /// Walks the present path of `directory`, which moves its dentry there. Returns whether it did.
   bool walk_to_directory(InodeId directory, const std::stop_token& stop_token);
 

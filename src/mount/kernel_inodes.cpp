@@ -13,12 +13,28 @@ constexpr int kMaxProbeCount = 16;
 constexpr Duration kMaxForcedReplyDelay = 250ms;
 /// Another probe may wait for the page of a READ that waits for the present revocation.
 constexpr Duration kMaxProbeDelay = 250ms;
+constexpr size_t kMaxFormerSizeCount = 256;
+/// The kernel may cache either of two versions.
+constexpr uint64_t kMixedAclVersion = UINT64_MAX;
 
 }  // namespace
+
+template <typename Function>
+auto KernelInodes::access_state(InodeId inode, Function function) {
+  Stripe& stripe = get_stripe(inode);
+  const std::lock_guard lock(stripe.mutex);
+  const auto entry = stripe.inodes.find(inode);
+  State unknown;
+  return function(entry == stripe.inodes.end() ? unknown : entry->second);
+}
 
 void KernelInodes::State::set_attributes(const KernelAttributes& new_attributes,
                                          uint64_t new_version) {
   version = new_version;
+  if (attributes.size != new_attributes.size) {
+    if (former_sizes.size() == kMaxFormerSizeCount) former_sizes.erase(former_sizes.begin());
+    former_sizes.push_back(attributes.size);
+  }
   if (std::exchange(attributes, new_attributes) == new_attributes) return;
   ++change_count;
   is_certain = false;
@@ -34,7 +50,8 @@ void KernelInodes::record_reply(const struct stat& status, uint64_t version, Rep
   if (!S_ISREG(status.st_mode)) stripe.special_statuses[inode] = status;
   if (reply == Reply::kEntry) ++state.reference_count;
   if (reply != Reply::kForced) return;
-  state.is_certain = true;
+  state.has_unapplied_resize = !std::exchange(state.is_certain, true);
+  state.former_sizes.clear();
   state.forced_reply_time = Clock::now();
 }
 
@@ -48,7 +65,12 @@ void KernelInodes::finish_forced_reply(InodeId inode, std::optional<uint64_t> nu
   Stripe& stripe = get_stripe(inode);
   const std::lock_guard lock(stripe.mutex);
   const auto entry = stripe.unapplied_replies.find(inode);
-  if (entry == stripe.unapplied_replies.end() || (number && entry->second != *number)) return;
+  const bool is_awaited = entry != stripe.unapplied_replies.end();
+  if (number && (!is_awaited || entry->second != *number)) return;
+  if (const auto state = stripe.inodes.find(inode); state != stripe.inodes.end()) {
+    state->second.has_unapplied_resize = false;
+  }
+  if (!is_awaited) return;
   stripe.unapplied_replies.erase(entry);
   stripe.changed.notify_all();
 }
@@ -59,16 +81,15 @@ void KernelInodes::record_write(InodeId inode, uint64_t end_offset) {
   stripe.changed.wait(lock,
                       [&] { return std::ranges::count(stripe.refreshing_inodes, inode) == 0; });
   State& state = stripe.inodes[inode];
+  if (state.is_certain) state.former_sizes.clear();
+  for (uint64_t& size : state.former_sizes) size = std::max(size, end_offset);
   if (end_offset <= state.attributes.size) return;
   state.attributes.size = end_offset;
   state.has_unapplied_write = true;
 }
 
 void KernelInodes::finish_writes(InodeId inode) {
-  Stripe& stripe = get_stripe(inode);
-  const std::lock_guard lock(stripe.mutex);
-  const auto entry = stripe.inodes.find(inode);
-  if (entry != stripe.inodes.end()) entry->second.has_unapplied_write = false;
+  access_state(inode, [](State& state) { state.has_unapplied_write = false; });
 }
 
 bool KernelInodes::forget_inode(InodeId inode, uint64_t count) {
@@ -95,7 +116,8 @@ bool KernelInodes::is_current(InodeId inode, KernelAttributes attributes, SizeCh
   const auto entry = stripe.inodes.find(inode);
   if (entry == stripe.inodes.end()) return true;
   const State& state = entry->second;
-  const bool is_changing = state.has_unapplied_write || stripe.unapplied_replies.contains(inode);
+  const bool is_changing = state.has_unapplied_write || state.has_unapplied_resize ||
+                           stripe.unapplied_replies.contains(inode);
   if (size_check == SizeCheck::kExact && is_changing) return false;
   if (size_check == SizeCheck::kNone) attributes.size = state.attributes.size;
   return state.is_certain && state.attributes == attributes;
@@ -122,21 +144,24 @@ std::optional<KernelAttributes> KernelInodes::run_probe(Stripe& stripe,
   return held_attributes;
 }
 
-void KernelInodes::refresh_attributes(InodeId inode, const KernelAttributes& attributes,
-                                      uint64_t version, const Probe& probe) {
+bool KernelInodes::refresh_attributes(InodeId inode, const KernelAttributes& attributes,
+                                      uint64_t version, const Probe& probe,
+                                      bool waits_for_forced_reply) {
   Stripe& stripe = get_stripe(inode);
   std::unique_lock lock(stripe.mutex);
   // Later replies are computed from a record at least as new as `attributes`.
   const uint64_t last_number = stripe.forced_reply_count;
   stripe.changed.wait_for(lock, kMaxForcedReplyDelay, [&] {
     const auto reply = stripe.unapplied_replies.find(inode);
-    return reply == stripe.unapplied_replies.end() || reply->second > last_number;
+    return !waits_for_forced_reply || reply == stripe.unapplied_replies.end() ||
+           reply->second > last_number;
   });
   auto entry = stripe.inodes.find(inode);
-  if (entry == stripe.inodes.end()) return;
+  if (entry == stripe.inodes.end()) return true;
   if (version >= entry->second.version) entry->second.set_attributes(attributes, version);
   stripe.refreshing_inodes.push_back(inode);
-  for (int attempt = 0; attempt < kMaxProbeCount; ++attempt) {
+  int attempt = 0;
+  for (; attempt < kMaxProbeCount; ++attempt) {
     const uint64_t change_count = entry->second.change_count;
     const TimePoint start_time = Clock::now();
     // Whether or not the kernel applies the probe's reply, it ignores all older ones from then on.
@@ -147,13 +172,65 @@ void KernelInodes::refresh_attributes(InodeId inode, const KernelAttributes& att
     state.is_certain = false;
     // The last reply can come from a request that read its record before the change.
     if (*held_attributes != state.attributes || state.version < version) continue;
-    state.has_unapplied_write = false;
+    state.has_unapplied_write = state.has_unapplied_resize = false;
     state.is_certain = state.change_count == change_count &&
                        start_time - state.forced_reply_time > kMaxForcedReplyDelay;
     break;
   }
   stripe.refreshing_inodes.erase(std::ranges::find(stripe.refreshing_inodes, inode));
   stripe.changed.notify_all();
+  return attempt < kMaxProbeCount;
+}
+
+bool KernelInodes::has_valid_size(InodeId inode) {
+  return access_state(inode, [](const State& state) {
+    return state.copy_stage == CopyStage::kSizeValid ||
+           (state.is_certain && !state.has_unapplied_resize);
+  });
+}
+
+void KernelInodes::start_copy(InodeId inode, const std::function<bool()>& synchronize) {
+  access_state(inode, [](State& state) { state.copy_stage = CopyStage::kStarting; });
+  if (!synchronize()) return;
+  access_state(inode, [](State& state) {
+    if (state.copy_stage == CopyStage::kStarting) state.copy_stage = CopyStage::kSizeValid;
+  });
+}
+
+void KernelInodes::finish_copy(InodeId inode) {
+  access_state(inode, [](State& state) { state.copy_stage = CopyStage::kNone; });
+}
+
+KernelInodes::Sizes KernelInodes::list_possible_sizes(InodeId inode) {
+  return access_state(inode, [](const State& state) {
+    Sizes sizes = state.former_sizes;
+    sizes.push_back(state.attributes.size);
+    return sizes;
+  });
+}
+
+void KernelInodes::record_acl(InodeId inode, uint64_t xattr_version) {
+  access_state(inode, [&](State& state) {
+    const bool is_mixed = state.acl_version && state.acl_version != xattr_version;
+    state.acl_version = is_mixed ? kMixedAclVersion : xattr_version;
+    ++state.acl_count;
+  });
+}
+
+bool KernelInodes::has_outdated_acl(InodeId inode, uint64_t xattr_version) {
+  return access_state(inode, [&](const State& state) {
+    return state.acl_version && state.acl_version != xattr_version;
+  });
+}
+
+void KernelInodes::invalidate_attributes(InodeId inode, const std::function<void()>& invalidate) {
+  const uint64_t acl_count =
+      access_state(inode, [](const State& state) { return state.acl_count; });
+  invalidate();
+  access_state(inode, [&](State& state) {
+    if (state.acl_count == acl_count) state.acl_version.reset();
+    state.copy_stage = CopyStage::kNone;
+  });
 }
 
 }  // namespace exnode::mount

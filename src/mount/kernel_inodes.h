@@ -1,6 +1,7 @@
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
+#include <absl/container/inlined_vector.h>
 #include <sys/stat.h>
 
 #include <array>
@@ -49,6 +50,7 @@ class KernelInodes {
   };
   /// Makes the kernel request the attributes, and returns those that it holds afterwards.
   using Probe = std::function<std::optional<KernelAttributes>()>;
+  using Sizes = absl::InlinedVector<uint64_t, 2>;
 
   /// Must precede each reply that carries attributes. `version` is that of their record.
   void record_reply(const struct stat& status, uint64_t version, Reply reply);
@@ -70,17 +72,43 @@ class KernelInodes {
   /// Returns whether the kernel certainly holds `attributes`, or does not know `inode`.
   bool is_current(InodeId inode, KernelAttributes attributes, SizeCheck size_check);
   /// Calls `probe` until the kernel holds `attributes` or newer ones, a bounded number of times.
-  void refresh_attributes(InodeId inode, const KernelAttributes& attributes, uint64_t version,
-                          const Probe& probe);
+  /// Returns false if the kernel ignored every reply. `waits_for_forced_reply` must be false in a
+  /// request that may hold the inode's lock.
+  bool refresh_attributes(InodeId inode, const KernelAttributes& attributes, uint64_t version,
+                          const Probe& probe, bool waits_for_forced_reply = true);
+
+  /// Returns whether the kernel's size includes every change that the last reply does, other than
+  /// those of this mount's calls in progress.
+  bool has_valid_size(InodeId inode);
+  /// The kernel ignores replies during a copy. If `synchronize` confirms its size, that stays valid
+  /// until finish_copy or an invalidation.
+  void start_copy(InodeId inode, const std::function<bool()>& synchronize);
+  void finish_copy(InodeId inode);
+
+  /// Returns the sizes that the kernel may have held since the last write; the last is the latest.
+  Sizes list_possible_sizes(InodeId inode);
+
+  /// Records that the kernel may cache an ACL of the extended attributes `xattr_version`.
+  void record_acl(InodeId inode, uint64_t xattr_version);
+  /// Returns whether the kernel may cache an ACL of another version than `xattr_version`.
+  bool has_outdated_acl(InodeId inode, uint64_t xattr_version);
+  /// Calls `invalidate`, which makes the kernel forget the attributes and ACLs of `inode`.
+  void invalidate_attributes(InodeId inode, const std::function<void()>& invalidate);
 
  private:
+  enum class CopyStage : uint8_t { kNone, kStarting, kSizeValid };
   struct State {
     KernelAttributes attributes;  ///< Of the last reply, and the writes since.
     uint64_t version = 0;         ///< Of the record behind `attributes`.
     uint64_t reference_count = 0;
     uint64_t change_count = 0;  ///< Of `attributes`.
     TimePoint forced_reply_time;
+    Sizes former_sizes;  ///< Those that a write in progress may have read.
+    std::optional<uint64_t> acl_version;
+    uint64_t acl_count = 0;  ///< The calls of record_acl.
     bool is_certain = true;
+    bool has_unapplied_resize = false;  ///< The last forced reply may not have been applied.
+    CopyStage copy_stage = CopyStage::kNone;
     bool has_unapplied_write = false;  ///< The last one that raised the size may not have returned.
 
     void set_attributes(const KernelAttributes& new_attributes, uint64_t new_version);
@@ -101,6 +129,9 @@ class KernelInodes {
   static std::optional<KernelAttributes> run_probe(Stripe& stripe,
                                                    std::unique_lock<std::mutex>& lock,
                                                    InodeId inode, const Probe& probe);
+  /// Returns the result of `function` for the locked state of `inode`, or for a default one.
+  template <typename Function>
+  auto access_state(InodeId inode, Function function);
   Stripe& get_stripe(InodeId inode) { return stripes_[inode % stripes_.size()]; }
 
   std::array<Stripe, 61> stripes_;

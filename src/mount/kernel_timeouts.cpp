@@ -68,7 +68,9 @@ Duration KernelTimeouts::grant_entry(const LeaseKey& key, InodeId inode) {
   const std::lock_guard lock(stripe.mutex);
   const auto cached = cache_.find_entry(key);
   if (!cached || cached->inode != inode) return 0s;
-  return record_timeout(stripe, key, cached->remaining);
+  const Duration timeout = record_timeout(stripe, key, cached->remaining);
+  if (timeout > 0s) stripe.grants.find(key)->inode = inode;
+  return timeout;
 }
 
 bool KernelTimeouts::adopt_entry(const LeaseKey& key, InodeId inode) {

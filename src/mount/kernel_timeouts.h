@@ -61,6 +61,8 @@ class KernelTimeouts {
   TimePoint get_deadline(const LeaseKey& key);
   /// Returns the time by which the kernel has applied the last grant for `key`.
   TimePoint get_delivery_deadline(const LeaseKey& key);
+  /// Returns the inode of the last grant for the entry `key`, which is 0 for an absent name.
+  InodeId get_granted_inode(const LeaseKey& key) { return get_grant(key).inode; }
   /// Returns the latest deadline of any key.
   TimePoint get_latest_deadline();
   bool is_being_mutated(const LeaseKey& key);
@@ -69,6 +71,7 @@ class KernelTimeouts {
   struct Grant {
     TimePoint deadline;
     TimePoint delivery_deadline;
+    InodeId inode = 0;  ///< For an entry.
     bool is_revoked = false;
   };
   struct alignas(64) Stripe {

@@ -3,6 +3,7 @@
 
 #include <thread>
 
+#include "mount/fuse_channel.h"
 #include "mount/request.h"
 
 namespace exnode::mount {
@@ -21,11 +22,33 @@ pb::FileLock make_lock(const fuse_file_info& info, const struct flock& range) {
   return lock;
 }
 
+/// Makes the kernel write the dirty pages of shared mappings, which it does not for a lock request.
+void write_back_mappings(MountState& mount, InodeId inode) {
+  const auto file = mount.pages.find_open_file(inode);
+  if (!file || file->last_fill == 0 || file->writer_count == 0) return;
+  mount.pages.drop_pages(inode);
+  wait_for_earlier_page_writes();
+}
+
+/// The previous holder's commit has revoked the pages and size, unless this mount's lease lapsed.
+void validate_mappings(Request& request, InodeId inode) {
+  MountState& mount = request.mount;
+  if (const auto record = mount.names.lease_inode(inode, request.get_stop_token())) {
+    mount.synchronizer.synchronize_inode(*record, request.get_stop_token());
+  } else {
+    mount.pages.drop_pages(inode);
+  }
+}
+
 Status apply_lock(Request& request, const OpenFile& file, const pb::FileLock& lock, bool waits) {
   client::LockClient& locks = request.mount.locks;
-  if (!waits) return locks.set_lock(file.identity, lock, request.get_stop_token());
-  return locks.wait_for_lock(file.identity, lock, request.get_stop_token(),
-                             request.create_signal_token());
+  const InodeId inode = file.identity.inode;
+  if (locks.is_release(inode, lock)) write_back_mappings(request.mount, inode);
+  TRY(waits ? locks.wait_for_lock(file.identity, lock, request.get_stop_token(),
+                                  request.create_signal_token())
+            : locks.set_lock(file.identity, lock, request.get_stop_token()));
+  if (lock.type() != F_UNLCK) validate_mappings(request, inode);
+  return {};
 }
 
 Status handle_getlk(Request& request, fuse_ino_t /*inode*/, fuse_file_info* info,

@@ -96,6 +96,7 @@ class Mount final : public Daemon {
       state_->self_client.stop();
     }
     workers_.reset();
+    watchdog_.reset();
     if (session_) fuse_session_unmount(session_.get());
     if (state_) state_->timers.stop();
     state_.reset();  // FileIo saves the remaining dirty bytes.
@@ -133,7 +134,8 @@ class Mount final : public Daemon {
     // This first lookup takes the lock of the root directory, which no request holds yet.
     state_->self_client.walk_path({state_->self_client.get_index_name()}, {});
     raise_read_ahead(root.st_dev);
-    if (auto watchdog = AbortWatchdog::start(root.st_dev)) {
+    if (auto watchdog = AbortWatchdog::start(root.st_dev, fuse_session_fd(session_.get()),
+                                             state_->readable_files)) {
       watchdog_ = std::move(*watchdog);
     } else {
       spdlog::info("if this process is killed, the mount may need umount -f: {}", watchdog.error());

@@ -11,6 +11,7 @@
 #include "mount/directory_moves.h"
 #include "mount/handles.h"
 #include "mount/removed_inodes.h"
+#include "mount/truncation_filter.h"
 #include "rpc/credentials.h"
 
 namespace exnode::mount {
@@ -34,6 +35,7 @@ struct MountState {
   client::AccessTimes access_times;
   client::LockClient locks;
   RemovedInodes removed_inodes;
+  TruncationFilter truncations;
   KernelTimeouts timeouts;
   DirectoryNodes directory_nodes;
   PageCache pages;
@@ -42,6 +44,7 @@ struct MountState {
   InodeSynchronizer synchronizer;
   DirectoryMoves directory_moves;
   CacheInvalidator invalidator;
+  SharedInodeList readable_files;  ///< One entry for each such handle, for the AbortWatchdog.
   HandleTable handles;
 };
 

@@ -13,7 +13,6 @@ void PageCache::open_file(InodeId inode, Access access) {
   ++state.open_count;
   if (access.can_read) ++state.reader_count;
   if (access.can_write) ++state.writer_count;
-  if (access.is_append_only) ++state.appender_count;
 }
 
 void PageCache::close_file(InodeId inode, Access access) {
@@ -28,7 +27,6 @@ void PageCache::close_file(InodeId inode, Access access) {
   OpenFile& state = get_state();
   if (access.can_read) --state.reader_count;
   if (access.can_write) --state.writer_count;
-  if (access.is_append_only) --state.appender_count;
   if (--state.open_count == 0) stripe.open_files.erase(inode);
 }
 

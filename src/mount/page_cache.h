@@ -26,19 +26,16 @@ class PageCache {
     uint32_t open_count = 0;
     uint32_t reader_count = 0;
     uint32_t writer_count = 0;
-    uint32_t appender_count = 0;
     std::optional<uint64_t> data_version;  ///< Of the pages.
     uint64_t last_fill = 0;                ///< A sequence number from Stripe::fill_count.
     uint64_t last_dropped_fill = 0;        ///< The last fill that a completed drop has covered.
 
-    bool is_append_only() const { return appender_count == open_count; }
     bool has_pages() const { return last_fill > last_dropped_fill; }
   };
   /// To the contents of a regular file; a directory handle has none.
   struct Access {
     bool can_read = false;
     bool can_write = false;
-    bool is_append_only = false;  ///< O_WRONLY | O_APPEND.
   };
 
   PageCache(fuse_session* session, DirectoryNodes& nodes) : session_(session), nodes_(nodes) {}

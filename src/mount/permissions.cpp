@@ -12,8 +12,6 @@
 namespace exnode::mount {
 namespace {
 
-constexpr std::string_view kCapabilityXattr = "security.capability";
-
 bool has_capability(const Request& request, int capability) {
   return request.caller.uid == 0 || has_effective_capability(request, capability);
 }

@@ -9,6 +9,8 @@
 
 namespace exnode::mount {
 
+inline constexpr std::string_view kCapabilityXattr = "security.capability";
+
 /// Fails with EPERM unless the caller owns `inode` or has CAP_FOWNER.
 Status check_ownership(Request& request, InodeId inode);
 

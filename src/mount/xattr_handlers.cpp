@@ -61,6 +61,9 @@ Status handle_getxattr(Request& request, fuse_ino_t inode, const char* name, siz
     const auto health = probe_metadata(mount.meta, mount.runtime, mount.credentials);
     return reply_with_value(request, health.SerializeAsString(), capacity);
   }
+  if (name == kCapabilityXattr && capacity == 0) {
+    request.mount.truncations.record_privilege_check(request.caller.pid, inode);
+  }
   TRY(check_squashed_xattr(request, inode, name, R_OK));
   TRY(check_name(name));
   client::NamespaceClient& names = request.mount.names;
@@ -68,7 +71,9 @@ Status handle_getxattr(Request& request, fuse_ino_t inode, const char* name, siz
     const PolicyId policy = TRY(names.fetch_inode(inode, request.get_stop_token())).policy();
     return reply_with_value(request, TRY(find_policy(request.mount.meta, policy)).name(), capacity);
   }
-  auto result = names.get_xattrs(inode, request.get_stop_token());
+  auto result = name == kAccessAclName || name == kDefaultAclName
+                    ? request.mount.synchronizer.get_acl_xattrs(inode, request.get_stop_token())
+                    : names.get_xattrs(inode, request.get_stop_token());
   // A permission check in a deleted directory asks for its ACL.
   if (!result && result.error().posix_errno == ESTALE &&
       request.mount.kernel_inodes.find_special_status(inode)) {

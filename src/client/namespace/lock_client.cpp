@@ -70,18 +70,41 @@ LockClient::Holder* LockClient::find_holder(InodeId inode, const pb::FileLock& l
 Status LockClient::set_lock(const File& file, const pb::FileLock& lock,
                             std::stop_token stop_token) {
   if (lock.type() == F_UNLCK && !has_holders(file.inode)) return {};
-  // flock releases the old lock before it waits for the new one, also in an upgrade.
+  const bool must_save = is_release(file.inode, lock);
+  add_holder(file, lock);
   Status saved;
-  if (add_holder(file, lock) && (lock.type() != F_WRLCK || lock.is_flock())) {
+  if (must_save) {
     saved = file.writable_contents != nullptr
                 ? file.writable_contents->flush(stop_token, {FlushCause::kImplicit})
                 : file_io_.flush_inode(file.inode, std::nullopt, stop_token);
   }
   if (!saved && (saved.error().code == ErrorCode::kCancelled || lock.type() != F_UNLCK))
     return saved;
-  if (TRY(find_conflict(&LockRouter::set_lock, file, lock, stop_token)))
-    return make_posix_error(EAGAIN);
+  const auto conflict = TRY(find_conflict(&LockRouter::set_lock, file, lock, stop_token));
+  record_outcome(file, lock, !conflict);
+  if (conflict) return make_posix_error(EAGAIN);
   return saved;
+}
+
+bool LockClient::is_release(InodeId inode, const pb::FileLock& lock) {
+  const std::lock_guard guard(mutex_);
+  const Holder* holder = find_holder(inode, lock);
+  if (holder == nullptr) return false;
+  return lock.type() == F_UNLCK || std::ranges::any_of(holder->locks, [&](const auto& held) {
+           // flock releases the old lock before it waits for the new one, also in an upgrade.
+           if (lock.is_flock()) return held.type() != lock.type();
+           return lock.type() == F_RDLCK && held.type() == F_WRLCK && held.start() <= lock.end() &&
+                  lock.start() <= held.end();
+         });
+}
+
+void LockClient::record_outcome(const File& file, pb::FileLock lock, bool is_granted) {
+  if (!is_granted && !lock.is_flock()) return;
+  if (!is_granted) lock.set_type(F_UNLCK);
+  const std::lock_guard guard(mutex_);
+  // The locks of one owner do not conflict, and are within the limit of the file.
+  if (Holder* holder = find_holder(file.inode, lock))
+    std::ignore = request_lock(holder->locks, std::move(lock));
 }
 
 Status LockClient::wait_for_lock(const File& file, const pb::FileLock& lock,
@@ -129,15 +152,16 @@ bool LockClient::has_holders(InodeId inode) {
   return holders_.contains(inode);
 }
 
-bool LockClient::add_holder(const File& file, const pb::FileLock& lock) {
-  const Holder new_holder{lock.owner(), lock.is_flock(), file};
+void LockClient::add_holder(const File& file, const pb::FileLock& lock) {
   const std::lock_guard guard(mutex_);
   Holder* holder = find_holder(file.inode, lock);
-  const bool is_known = holder != nullptr;
-  if (!is_known) holder = &holders_[file.inode].emplace_back();
-  *holder = new_holder;
-  holder->sequence = ++last_sequence_;
-  return is_known;
+  if (holder == nullptr) holder = &holders_[file.inode].emplace_back();
+  LockList locks = holder->file.session == file.session ? std::move(holder->locks) : LockList();
+  *holder = {.owner = lock.owner(),
+             .is_flock = lock.is_flock(),
+             .file = file,
+             .sequence = ++last_sequence_,
+             .locks = std::move(locks)};
 }
 
 template <typename Predicate>

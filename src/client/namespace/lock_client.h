@@ -11,6 +11,7 @@
 
 #include "client/file/file_io.h"
 #include "client/namespace/lock_router.h"
+#include "exnode/lock_list.h"
 
 namespace exnode::client {
 
@@ -35,6 +36,8 @@ class LockClient {
   /// Returns a lock that conflicts with `lock`, if any.
   Result<std::optional<pb::FileLock>> test_lock(const File& file, const pb::FileLock& lock,
                                                 std::stop_token stop_token);
+  /// Returns whether `lock` may release or downgrade a lock, so that set_lock saves the file.
+  bool is_release(InodeId inode, const pb::FileLock& lock);
   /// Fails with EAGAIN on a conflict. If bytes were lost, an unlock takes effect and then reports
   /// that, and a conversion fails.
   Status set_lock(const File& file, const pb::FileLock& lock, std::stop_token stop_token);
@@ -56,6 +59,7 @@ class LockClient {
     uint64_t sequence = 0;  ///< Of its last request.
     bool is_releasing = false;
     TimePoint close_time;  ///< Of any descriptor of `file`; it may have been the last.
+    LockList locks;        ///< Those that it was granted.
   };
 
   /// Calls `operation` and returns the conflicting lock. close returns before the kernel releases a
@@ -70,8 +74,9 @@ class LockClient {
   /// Applies `change` to the holders whose last request came through `file`.
   void update_holders(const File& file, const std::function<void(Holder&)>& change);
   bool has_holders(InodeId inode);
-  /// Returns whether the owner of `lock` may already hold locks on the file.
-  bool add_holder(const File& file, const pb::FileLock& lock);
+  void add_holder(const File& file, const pb::FileLock& lock);
+  /// Applies the outcome of the request `lock` to the locks of its holder.
+  void record_outcome(const File& file, pb::FileLock lock, bool is_granted);
   template <typename Predicate>
   Status release_holders(InodeId inode, Predicate is_selected, std::stop_token stop_token);
 

@@ -4,7 +4,6 @@
 
 #include <future>
 
-#include "client/meta/reserved_lease_keys.h"
 #include "client/operations/namespace.h"
 #include "client/operations/quota.h"
 #include "common/random.h"
@@ -100,41 +99,32 @@ Result<pb::Inode> NamespaceClient::fetch_record(InodeId inode, CallOptions optio
   return std::move(*reply.mutable_inodes(0));
 }
 
-void NamespaceClient::lease_inodes(std::span<const InodeId> inodes, LeaseScope scope,
+void NamespaceClient::lease_inodes(std::span<const InodeId> inodes,
                                    std::move_only_function<void(const pb::GetInodesReply&)> done) {
   pb::GetInodesRequest request;
   request.mutable_inodes()->Add(inodes.begin(), inodes.end());
   auto receipt = std::make_unique<Receipt>();
   const CallOptions options{
       .timeout = kCacheLeaseDuration, .receipt = receipt.get(), .requires_leases = true};
-  const auto& operation = scope == LeaseScope::kRecord ? op::kGetInodes : op::kLeasePermissions;
-  meta_.call_async(operation, get_shard(inodes.front()), request, options,
-                   [this, scope, receipt = std::move(receipt),
+  meta_.call_async(op::kGetInodes, get_shard(inodes.front()), request, options,
+                   [this, receipt = std::move(receipt),
                     done = std::move(done)](Result<pb::GetInodesReply> reply) mutable {
                      if (!reply) return done({});
-                     for (const auto& record : reply->inodes()) {
-                       update_inode(record, **receipt);
-                       if (scope == LeaseScope::kRecord) continue;
-                       // The entry names the inode if it may have privileges, and is absent if not.
-                       const bool is_privileged =
-                           (record.mode() & (S_ISUID | S_ISGID)) || record.has_xattrs();
-                       cache_.store_entry(make_permissions_key(record.id()),
-                                          is_privileged ? record.id() : 0, **receipt);
-                     }
+                     for (const auto& record : reply->inodes()) update_inode(record, **receipt);
                      done(*reply);
                    });
 }
 
-Duration NamespaceClient::get_remaining_lease(InodeId inode, LeaseScope scope) {
-  const auto get_remaining = [](const auto& cached) { return cached ? cached->remaining : 0s; };
-  return scope == LeaseScope::kRecord
-             ? get_remaining(cache_.find_inode(inode))
-             : get_remaining(cache_.find_entry(make_permissions_key(inode)));
-}
-
-bool NamespaceClient::is_known_unprivileged(InodeId inode) {
-  const auto cached = cache_.find_entry(make_permissions_key(inode));
-  return cached && cached->inode == 0;
+void NamespaceClient::fetch_entry(const LeaseKey& entry,
+                                  std::move_only_function<void(const Result<InodeId>&)> done) {
+  pb::LookupRequest request;
+  request.set_directory(entry.inode);
+  request.set_name(entry.name);
+  meta_.call_async(op::kLookup, get_shard(entry.inode), request, {.timeout = kCacheLeaseDuration},
+                   [done = std::move(done)](const Result<pb::LookupReply>& reply) mutable {
+                     if (!reply) return done(std::unexpected(reply.error()));
+                     done(reply->entry().inode());
+                   });
 }
 
 Result<std::optional<pb::Inode>> NamespaceClient::look_up(const LeaseKey& entry,

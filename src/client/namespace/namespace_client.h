@@ -27,8 +27,6 @@ class NamespaceClient final : public InodeSource {
   /// A grant fails when a change races with its call.
   static constexpr int kMaxLeaseAttempts = 3;
 
-  enum class LeaseScope : uint8_t { kRecord, kPermissions };
-
   explicit NamespaceClient(MetaClient& meta);
 
   Result<pb::Inode> get_inode(InodeId inode, std::stop_token stop_token) override;
@@ -38,18 +36,17 @@ class NamespaceClient final : public InodeSource {
   Result<pb::Inode> fetch_inode(InodeId inode, std::stop_token stop_token);
   /// Fetches `inodes` into the cache with leases, even if they are contended. They must be on one
   /// shard. `done` runs on an I/O thread with the records, which are none after a failure.
-  void lease_inodes(std::span<const InodeId> inodes, LeaseScope scope,
+  void lease_inodes(std::span<const InodeId> inodes,
                     std::move_only_function<void(const pb::GetInodesReply&)> done);
-  /// Returns zero without such a lease.
-  Duration get_remaining_lease(InodeId inode, LeaseScope scope);
-  /// Returns true if a lease on its permissions proves that `inode` has no setuid or setgid bit and
-  /// no extended attribute.
-  bool is_known_unprivileged(InodeId inode);
   /// Like get_inode, but obtains a lease even if `inode` is contended.
   Result<pb::Inode> lease_inode(InodeId inode, std::stop_token stop_token);
 
   /// Returns nullopt if the name does not exist.
   Result<std::optional<pb::Inode>> look_up(const LeaseKey& entry, std::stop_token stop_token);
+  /// Asks the shard which inode `entry` names, or 0. Takes no lease, and so does not wait for the
+  /// entry's revocations. `done` runs on an I/O thread.
+  void fetch_entry(const LeaseKey& entry,
+                   std::move_only_function<void(const Result<InodeId>&)> done);
   /// With `include_records`, also caches the entries and their inodes, on whichever shard.
   Result<pb::ReadDirectoryReply> read_directory(const pb::ReadDirectoryRequest& request,
                                                 std::stop_token stop_token);

@@ -1,23 +1,23 @@
-#include "mount/append_sequencer.h"
+#include "mount/request_sequencer.h"
 
 #include <thread>
 
 namespace exnode::mount {
 
-std::optional<AppendSequencer::Append> AppendSequencer::receive_request(
-    absl::FunctionRef<std::optional<Append>()> receive) {
+std::optional<RequestSequencer::Position> RequestSequencer::receive_request(
+    absl::FunctionRef<std::optional<Position>()> receive) {
   std::atomic<int>& receiver_count = receiver_counts_[counter_index_];
   ++receiver_count;
-  const std::optional<Append> append = receive();
-  if (append) {
+  const std::optional<Position> position = receive();
+  if (position) {
     const std::lock_guard lock(mutex_);
-    appends_.insert(*append);
+    positions_.insert(*position);
   }
   --receiver_count;
-  return append;
+  return position;
 }
 
-void AppendSequencer::wait_for_predecessors(Append append) {
+void RequestSequencer::wait_for_predecessors(Position position) {
   // A thread may have taken a predecessor from the queue without having registered it yet.
   for (size_t index = 0; index < receiver_counts_.size(); ++index) {
     while (receiver_counts_[index] != 0) {
@@ -26,12 +26,14 @@ void AppendSequencer::wait_for_predecessors(Append append) {
     }
   }
   std::unique_lock lock(mutex_);
-  finished_.wait(lock, [&] { return *appends_.lower_bound({append.first, 0}) == append; });
+  finished_.wait(lock, [&] {
+    return positions_.lower_bound({position.first, 0}) == positions_.lower_bound(position);
+  });
 }
 
-void AppendSequencer::finish_append(Append append) {
+void RequestSequencer::finish_request(Position position) {
   const std::lock_guard lock(mutex_);
-  appends_.erase(appends_.find(append));
+  positions_.erase(positions_.find(position));
   finished_.notify_all();
 }
 

@@ -1,0 +1,26 @@
+#include "mount/system_call.h"
+
+#include <fmt/format.h>
+
+#include <fstream>
+#include <thread>
+
+namespace exnode::mount {
+
+std::optional<SystemCall> find_system_call(pid_t thread, Duration timeout) {
+  SystemCall call;
+  for (const TimePoint deadline = Clock::now() + timeout;; std::this_thread::sleep_for(100us)) {
+    const bool is_last_attempt = Clock::now() >= deadline;
+    std::ifstream file(fmt::format("/proc/{}/syscall", thread));
+    std::string number;
+    if (!(file >> number)) return std::nullopt;
+    if (number != "running") {
+      call.number = std::stoll(number);
+      for (uint64_t& argument : call.arguments) file >> std::hex >> argument;
+      return call;
+    }
+    if (is_last_attempt) return call;
+  }
+}
+
+}  // namespace exnode::mount

@@ -1,0 +1,25 @@
+#pragma once
+
+#include <sys/types.h>
+
+#include <array>
+#include <cstdint>
+#include <optional>
+
+#include "common/clock.h"
+
+namespace exnode::mount {
+
+/// The system call in which a thread waits. It tells what the thread's FUSE request omits.
+struct SystemCall {
+  /// The `number` of a thread that did not go to sleep.
+  static constexpr int64_t kRunning = -2;
+
+  int64_t number = kRunning;
+  std::array<uint64_t, 6> arguments{};
+};
+
+/// Waits up to `timeout` for `thread` to sleep. Returns nullopt if this process may not trace it.
+std::optional<SystemCall> find_system_call(pid_t thread, Duration timeout = 1s);
+
+}  // namespace exnode::mount
