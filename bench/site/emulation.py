@@ -59,7 +59,7 @@ class Site:
 
     def create_network(self) -> None:
         lines = ["mount -t tmpfs tmpfs /run", "mount -t tmpfs tmpfs /dev/shm",
-                 "ip link add name switch up type bridge"]
+                 "ip netns attach switch 1", "ip link add name switch up type bridge"]
         for host in self.hosts:
             name, port = f"host{host.index}", f"port{host.index}"
             lines += [f"ip netns add {name}",
@@ -72,10 +72,10 @@ class Site:
     def format_link_command(self, link_mbit: int) -> str:
         """Return a shell command that caps both directions of every link, or with 0 lifts that."""
         queue = f"tbf rate {link_mbit}mbit burst 128kb latency 100ms" if link_mbit else "pfifo"
-        return " && ".join(f"tc {namespace} qdisc replace dev {device} root {queue}"
+        return " && ".join(f"tc -n {namespace} qdisc replace dev {device} root {queue}"
                            for host in self.hosts
-                           for namespace, device in [("", f"port{host.index}"),
-                                                     (f"-n host{host.index}", "eth0")])
+                           for namespace, device in [("switch", f"port{host.index}"),
+                                                     (f"host{host.index}", "eth0")])
 
     def start_cluster(self, depots_per_host: int, depot_keys: dict[str, list[str]]) -> None:
         deployment = self.directory / "deployment"
