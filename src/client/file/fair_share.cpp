@@ -25,7 +25,10 @@ void FairShare::Charge::set_amount(Account account, uint64_t amount) {
   const std::lock_guard lock(share_.mutex_);
   share_.add_usage(account, static_cast<int64_t>(amount));
   share_.add_usage(account_, -static_cast<int64_t>(amount_));
-  if (amount < amount_ || (amount_ > 0 && account != account_)) share_.released_.notify_all();
+  if (amount < amount_ || (amount_ > 0 && account != account_)) {
+    share_.get_condition(account_.policy).notify_all();
+  }
+  if (share_.total_usage_ == 0) share_.unused_.notify_all();
   account_ = account;
   amount_ = amount;
 }
@@ -57,12 +60,14 @@ bool FairShare::has_capacity(Account account, Demand demand) {
 void FairShare::wait_for_capacity(Account account, Demand demand, Duration timeout,
                                   const std::stop_token& stop_token) {
   std::unique_lock lock(mutex_);
-  released_.wait_for(lock, stop_token, timeout, [&] { return is_within_share(account, demand); });
+  get_condition(account.policy).wait_for(lock, stop_token, timeout, [&] {
+    return is_within_share(account, demand);
+  });
 }
 
 bool FairShare::wait_until_unused(Duration timeout) {
   std::unique_lock lock(mutex_);
-  return released_.wait_for(lock, timeout, [&] { return total_usage_ == 0; });
+  return unused_.wait_for(lock, timeout, [&] { return total_usage_ == 0; });
 }
 
 }  // namespace exnode::client

@@ -2,6 +2,7 @@
 
 #include <absl/container/flat_hash_map.h>
 
+#include <array>
 #include <atomic>
 #include <condition_variable>
 #include <mutex>
@@ -55,7 +56,8 @@ class FairShare {
   bool is_uncontended() const { return total_usage_ < limit_ / 2; }
   /// Returns whether `account` may make one more request.
   bool has_capacity(Account account, Demand demand = Demand::kSmall);
-  /// Waits until has_capacity holds, for `timeout`, or for a stop request.
+  /// Waits until has_capacity holds, for `timeout`, or for a stop request. A release under another
+  /// policy need not end the wait.
   void wait_for_capacity(Account account, Demand demand, Duration timeout,
                          const std::stop_token& stop_token);
   /// Returns false if something is still in use after `timeout`.
@@ -63,6 +65,9 @@ class FairShare {
   uint64_t get_total_usage() const { return total_usage_; }
 
  private:
+  std::condition_variable_any& get_condition(PolicyId policy) {
+    return released_[policy % released_.size()];
+  }
   // These require `mutex_`.
   bool is_within_share(Account account, Demand demand) const;
   void add_usage(Account account, int64_t amount);
@@ -70,7 +75,9 @@ class FairShare {
   const uint64_t limit_;
   std::atomic<uint64_t> total_usage_ = 0;
   std::mutex mutex_;
-  std::condition_variable_any released_;
+  /// By policy, so that a healthy policy's commits do not wake a stalled one's waiters.
+  std::array<std::condition_variable_any, 64> released_;
+  std::condition_variable unused_;
   absl::flat_hash_map<PolicyId, uint64_t> policy_usage_;
   absl::flat_hash_map<std::pair<PolicyId, uint32_t>, uint64_t> account_usage_;
 };

@@ -69,6 +69,8 @@ Status FileWriter::wait_for_memory(Lock& lock, const std::stop_token& stop_token
     }
     const FairShare::Demand demand = get_demand();
     const bool is_uploading = state_.has_closed_batches();
+    if (!is_uploading) state_.close_batch();
+    schedule_upload();
     lock.unlock();
     recheck_time = std::min(recheck_time, Clock::now() + kPolicyRecheckInterval);
     if (!is_uploading) context_.scheduler.reclaim_memory(account.policy);

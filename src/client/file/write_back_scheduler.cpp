@@ -4,6 +4,9 @@
 
 namespace exnode::client {
 
+/// Each waiting writer asks for a pass over all dirty files.
+constexpr Duration kMinReclaimInterval = 10ms;
+
 void WriteBackScheduler::add_file(std::shared_ptr<FileWriter> file) {
   const std::lock_guard lock(mutex_);
   dirty_files_.insert(std::move(file));
@@ -24,6 +27,12 @@ void WriteBackScheduler::start_write_back(bool is_urgent) {
 }
 
 void WriteBackScheduler::reclaim_memory(PolicyId policy) {
+  {
+    const std::lock_guard lock(mutex_);
+    TimePoint& next_time = next_reclaim_times_[policy];
+    if (Clock::now() < next_time) return;
+    next_time = Clock::now() + kMinReclaimInterval;
+  }
   for (const auto& file : list_files()) file->start_write_back(true, policy);
 }
 

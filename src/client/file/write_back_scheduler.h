@@ -31,7 +31,7 @@ class WriteBackScheduler {
   /// Starts uploading the dirty bytes of every file, or only those that are due. Does not block.
   void start_write_back(bool is_urgent);
   /// Starts uploading all dirty bytes under `policy`. Streams under other policies keep their open
-  /// batches, whose tails would be staged.
+  /// batches, whose tails would be staged. Does nothing shortly after another such call.
   void reclaim_memory(PolicyId policy);
 
   /// Runs `task`, which may block, on a worker thread, unless the scheduler stops first. The tasks
@@ -63,6 +63,7 @@ class WriteBackScheduler {
   bool is_stopped_ = false;
   absl::flat_hash_set<std::shared_ptr<FileWriter>> dirty_files_;
   std::map<Account, std::deque<std::function<void()>>> queued_tasks_;
+  absl::flat_hash_map<PolicyId, TimePoint> next_reclaim_times_;
   std::list<Account> turns_;  ///< The keys of `queued_tasks_`, least recently served first.
   std::deque<AdmittedTask> admitted_tasks_;
   std::vector<std::jthread> workers_;

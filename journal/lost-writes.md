@@ -1,0 +1,29 @@
+# Reporting lost writes
+
+## Problem
+
+A loss was recorded only for the handles that were open. With a mapping that outlived its descriptor,
+every call succeeded, also `fsync` on a new handle, and 0 of 1 MiB was stored. Reads never checked for
+losses, so a handle read new bytes and then old ones.
+
+## When a loss counts as reported
+
+| Option | Outcome |
+|---|---|
+| At any failed flush | The kernel also flushes at exit and at the end of a mapping, where nobody receives the result |
+| Only at `fsync` | Rejected by reasoning: a program that was told by `close` and writes again would get a second error for bytes that are saved, and repeat an append |
+| At `fsync`, and at `close` unless the caller is exiting | Built first. The integration test failed: each child process that it started closed the inherited descriptor, and took the report |
+| As before, and only in the process that opened the handle | Chosen. `/proc` is read only when there is a loss to report |
+
+`dup2` and `exec` in the opening process still ignore a result. The handle's own next `fsync`
+therefore fails even after its `close` of a duplicate has.
+
+## Which reads fail
+
+Failing all reads of an open handle would let one user's quota end every reader of a large file. Failing
+one read is not enough, because the kernel ignores errors of read-ahead. So reads fail for good, but only
+in the lost range. No read returns an uncommitted append, so its loss fails only handles that have
+written, and `tail -f` continues.
+
+A mapped page was also refused if the handle that the kernel picked for it had an earlier loss, which
+lost that page too. Pages now bypass the check.
