@@ -26,3 +26,9 @@ A waiting FUSE thread cannot queue for its share, because waiting is the use. De
 avoid the threads, but keep each request's buffer and need asynchronous handlers. Instead these waits
 have threads of their own, and an account past its share gets `EAGAIN`. That share, 4,032 calls, is about
 what used to stop the whole mount.
+
+## Result
+
+4,600 threads of one user each wrote 200 kB under an unplaceable policy, on a local cluster without a
+throttle, on 32 shared cores. 4,034 waited and then got `EIO`, and 566 got `EAGAIN`. Meanwhile four
+mirrored files of 4 KiB took 8 to 54 ms each, and four of 4 MiB took 37 to 47 ms.
