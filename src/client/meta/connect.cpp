@@ -181,7 +181,7 @@ class RemoteMetaClient final : public MetaClient {
       }
     }
     const TimePoint deadline = Clock::now() + kCloseSessionTimeout;
-    for (const auto& reply : replies) reply.wait_until(deadline);
+    for (const auto& reply : replies) reply.wait_for(deadline - Clock::now());
   }
 
   std::shared_ptr<ClientCore> core_;
