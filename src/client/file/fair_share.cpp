@@ -13,7 +13,9 @@ uint64_t get_entry(const Map& usage, const typename Map::key_type& key) {
 
 template <typename Map>
 void add_to_entry(Map& usage, const typename Map::key_type& key, int64_t amount) {
-  if ((usage[key] += amount) == 0) usage.erase(key);
+  uint64_t& total = usage[key];
+  total += amount;
+  if (total == 0) usage.erase(key);
 }
 
 uint64_t get_remainder(uint64_t limit, uint64_t usage) { return limit - std::min(limit, usage); }
