@@ -16,7 +16,7 @@ from contextlib import ExitStack, contextmanager, suppress
 from pathlib import Path
 
 from harness import faults
-from harness.cluster import Json, get_exnode, migrate_paths, run_exnode_json, wait_until
+from harness.cluster import Json, get_exnode, migrate_paths, run_exnode, run_exnode_json, wait_until
 from harness.history.log import Log
 
 DISK_KINDS = ("disk errors", "read-only disk", "hung disk")
@@ -54,7 +54,8 @@ def use_loop_disk(cluster: faults.FaultyCluster, depot: Json) -> Iterator[None]:
     try:
         image_path.unlink()
         os.chmod(depot["data_dir"], 0o700)
-        cluster.start_processes([depot])
+        # Without the preloaded library, which aborts if it cannot read the bytes of its undo log.
+        run_exnode("cluster", "start", cluster.directory, depot["name"])
         yield
         cluster.kill_processes(cluster.list_processes(name=depot["name"], running=True))
     finally:
@@ -82,8 +83,11 @@ def fail_disk(kind: str, path: str) -> Iterator[None]:
 
 
 def list_depots(path: Path) -> list[str]:
+    """Omit the data fragments of a short segment that hold no byte, and so are never rebuilt."""
     return sorted({fragment["depot"] for segment in get_exnode(path)["segments"]
-                   for fragment in segment["fragments"]})
+                   for index, fragment in enumerate(segment["fragments"])
+                   if index >= segment["data_count"]
+                   or index * segment["cell_size"] < segment["length"]})
 
 
 def create_cold_file(mount: Path, policy: str) -> Path:
