@@ -16,8 +16,8 @@ constexpr int kFileCost = 16;
 }  // namespace
 
 void CompactionBatch::add_source(const Reader& store, const pb::SegmentRecord& record,
-                                 bool allows_unmigrated_bytes) {
-  sources_[record.segment().id()] = {record.segment(), allows_unmigrated_bytes};
+                                 bool allows_other_policy) {
+  sources_[record.segment().id()] = {record.segment(), allows_other_policy};
   source_order_.push_back(record.segment().id());
   const std::vector<InodeId> inodes = list_segment_inodes(store, record);
   remaining_inodes_.insert(inodes.begin(), inodes.end());
@@ -53,12 +53,12 @@ bool CompactionBatch::collect_file_ranges(const Reader& store, InodeId inode_id,
     const auto entry = sources_.find(extent.segment);
     if (entry == sources_.end()) return --budget > 0;
     const Source& source = entry->second;
-    if (source.allows_unmigrated_bytes || is_in_policy_layout(source.segment, inode->policy())) {
+    if (source.allows_other_policy || source.segment.policy() == inode->policy()) {
       pb::CopyRange& range = ranges_.emplace_back();
       range.set_inode(inode_id);
       *range.mutable_source() = to_proto(extent);
     } else {
-      unmigrated_segments_.push_back(extent.segment);
+      other_policy_segments_.push_back(extent.segment);
       drop_source(extent.segment);
     }
     return --budget > 0;
@@ -76,12 +76,12 @@ void CompactionBatch::drop_source(SegmentId id) {
 pb::CopyOrder CompactionBatch::make_order() const {
   pb::CopyOrder order;
   order.set_is_compaction(true);
+  order.set_is_staged(is_target_staged_);
   order.set_is_reclaiming_space(true);  // For a migrator that does not know is_compaction.
   order.mutable_ranges()->Add(ranges_.begin(), ranges_.end());
   for (const SegmentId id : source_order_) {
     const pb::Segment& segment = *order.add_segments() = sources_.at(id).segment;
     order.set_policy(segment.policy());
-    order.set_is_staged(segment.is_staged());
   }
   return order;
 }

@@ -7,19 +7,20 @@
 
 namespace exnode::meta {
 
-/// Collects, in bounded steps, the live bytes of whole segments of one layout for one order. An
+/// Collects, in bounded steps, the live bytes of whole segments of one policy for one order. An
 /// order that empties its sources frees more than it takes, and one that fails takes nothing.
 class CompactionBatch {
  public:
   struct Source {
     pb::Segment segment;
     /// If false, the source is dropped once a file with another policy is found to use it.
-    bool allows_unmigrated_bytes = false;
+    bool allows_other_policy = false;
   };
 
+  explicit CompactionBatch(bool is_target_staged) : is_target_staged_(is_target_staged) {}
+
   /// Sources that do not fit in the order are dropped, the last one first.
-  void add_source(const Reader& store, const pb::SegmentRecord& record,
-                  bool allows_unmigrated_bytes);
+  void add_source(const Reader& store, const pb::SegmentRecord& record, bool allows_other_policy);
   bool is_full() const;
 
   /// Takes one step. Returns true once the order is complete.
@@ -28,8 +29,8 @@ class CompactionBatch {
   pb::CopyOrder make_order() const;
   /// Returns true if the only source has more ranges than the order holds.
   bool is_truncated() const { return is_truncated_; }
-  /// Returns the sources that were dropped because of `allows_unmigrated_bytes`.
-  const std::vector<SegmentId>& get_unmigrated_segments() const { return unmigrated_segments_; }
+  /// Returns the sources that were dropped because of `allows_other_policy`.
+  const std::vector<SegmentId>& get_other_policy_segments() const { return other_policy_segments_; }
 
  private:
   /// Continues at `offset_`, and deducts the extents that it visits from `budget`. Returns true at
@@ -37,12 +38,13 @@ class CompactionBatch {
   bool collect_file_ranges(const Reader& store, InodeId inode_id, int& budget);
   void drop_source(SegmentId id);
 
+  bool is_target_staged_;
   std::map<SegmentId, Source> sources_;
   std::vector<SegmentId> source_order_;
   absl::btree_set<InodeId> remaining_inodes_;
   uint64_t offset_ = 0;  ///< In the first of `remaining_inodes_`.
   std::vector<pb::CopyRange> ranges_;
-  std::vector<SegmentId> unmigrated_segments_;
+  std::vector<SegmentId> other_policy_segments_;
   bool is_truncated_ = false;
 };
 

@@ -2,6 +2,7 @@
 
 #include "exnode/capacity.h"
 #include "exnode/placement.h"
+#include "exnode/policy.h"
 
 namespace exnode::meta {
 namespace {
@@ -82,9 +83,9 @@ CompactionCandidates::Candidate* CompactionCandidates::find_candidate(SegmentId 
 bool CompactionCandidates::is_due(const Candidate& candidate) {
   const TimePoint now = context_.get_time();
   const Duration age = now - candidate.discovery_time;
-  if (now < candidate.next_attempt_time) return false;
+  if (now < candidate.next_attempt_time || candidate.dead_fraction == 0) return false;
   const LayoutSpace space = get_space(candidate.layout);
-  if (!candidate.has_unmigrated_bytes) {
+  if (!candidate.has_unmigrated_bytes()) {
     return age >= kSettlingTime ||
            (candidate.dead_fraction > kSparseDeadFraction && space.is_scarce());
   }
@@ -136,17 +137,39 @@ bool CompactionCandidates::continue_scan() {
   return visited_count < kSegmentsPerTick;
 }
 
+void CompactionCandidates::note_other_policy(SegmentId id) {
+  Candidate* candidate = find_candidate(id);
+  if (candidate == nullptr) return;
+  candidate->has_other_policy = true;
+  if (candidate->is_staged == candidate->layout.is_staged) return;
+  candidate->layout.is_staged = true;
+  candidate->dead_fraction = 0;  // Unknown until the next scan.
+}
+
+bool CompactionCandidates::is_staged_on_own_full_tier(const pb::Segment& segment) {
+  if (!segment.is_staged() || get_space({segment.policy(), false}).free_fraction > 0) return false;
+  const pb::DepotInfo* depot = cluster_->find_depot(segment.fragments(0).depot());
+  return depot != nullptr && depot->tier() == cluster_->find_policy(segment.policy())->tier();
+}
+
 void CompactionCandidates::visit_segment(const pb::SegmentRecord& record) {
   const pb::Segment& segment = record.segment();
   if (record.is_open() || record.live_bytes() == 0) return;
-  const SegmentLayout layout{segment.policy(), segment.is_staged()};
-  const double dead_fraction = 1 - double(record.live_bytes()) / double(get_written_length(record));
+  SegmentLayout layout{segment.policy(), segment.is_staged()};
+  double dead_fraction = 1 - double(record.live_bytes()) / double(get_written_length(record));
+  const Candidate* known = find_candidate(segment.id());
+  if ((known == nullptr || !known->has_other_policy) && is_staged_on_own_full_tier(segment)) {
+    const pb::Policy& policy = *cluster_->find_policy(segment.policy());
+    layout.is_staged = false;
+    dead_fraction = 1 - (1 - dead_fraction) * get_fragment_count(policy) / policy.data_count() /
+                            segment.fragments_size();
+  }
   const LayoutSpace space = get_space(layout);
   if (space.placeable_bytes == 0 || dead_fraction <= space.get_min_dead_fraction()) return;
   const TimePoint now = context_.get_time();
-  const Candidate initial{
-      .layout = layout, .discovery_time = now, .has_unmigrated_bytes = layout.is_staged};
+  const Candidate initial{.is_staged = segment.is_staged(), .discovery_time = now};
   Candidate& candidate = candidates_.try_emplace(segment.id(), initial).first->second;
+  candidate.layout = layout;
   if (candidate.live_bytes != record.live_bytes()) candidate.change_time = now;
   candidate.live_bytes = record.live_bytes();
   candidate.dead_fraction = dead_fraction;

@@ -9,7 +9,7 @@
 
 namespace exnode::meta {
 
-/// What a compaction preserves of a segment.
+/// The coding and placement rules of a segment.
 struct SegmentLayout {
   PolicyId policy = 0;
   bool is_staged = false;
@@ -36,15 +36,20 @@ struct LayoutSpace {
 class CompactionCandidates {
  public:
   struct Candidate {
+    /// Of the copy: that of the segment, unless it is staged on its policy's own tier and that tier
+    /// is full. Coding it then frees the most, and the staged queue may be waiting for space.
     SegmentLayout layout;
+    bool is_staged = false;
     uint64_t live_bytes = 0;
-    double dead_fraction = 0;
+    double dead_fraction = 0;  ///< The part of its space that the copy frees.
     uint64_t scan_number = 0;  ///< Of the last scan that found it.
     TimePoint discovery_time;
     TimePoint change_time;  ///< Of `live_bytes`.
     TimePoint next_attempt_time;
     int attempt_count = 0;
-    bool has_unmigrated_bytes = false;  ///< They await migration or coding.
+    bool has_other_policy = false;  ///< A file that uses the segment has another policy.
+
+    bool has_unmigrated_bytes() const { return has_other_policy || layout.is_staged; }
   };
 
   explicit CompactionCandidates(LeaderContext& context) : context_(context) {}
@@ -52,6 +57,9 @@ class CompactionCandidates {
   /// Takes a bounded step of the scan, if one is due.
   void tick();
   void note_sparse_segment() { has_sparse_segments_ = true; }
+
+  /// Records that a file with another policy uses the segment, so its copy must keep its layout.
+  void note_other_policy(SegmentId id);
 
   /// Returns the candidates, emptiest first. Only tick adds or removes any.
   const std::vector<SegmentId>& get_ranking() const { return ranking_; }
@@ -72,6 +80,7 @@ class CompactionCandidates {
   bool is_any_space_scarce();
   /// Returns true if the scan has reached its end.
   bool continue_scan();
+  bool is_staged_on_own_full_tier(const pb::Segment& segment);
   void visit_segment(const pb::SegmentRecord& record);
   void rank_candidates();
 

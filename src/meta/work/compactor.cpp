@@ -28,8 +28,8 @@ std::optional<Compactor::Plan> Compactor::plan_order() {
   if (!batch_) return std::nullopt;
   if (batch_->collect_ranges(*store)) {
     const CompactionBatch batch = *std::exchange(batch_, std::nullopt);
-    for (const SegmentId id : batch.get_unmigrated_segments()) {
-      if (auto* candidate = candidates_.find_candidate(id)) candidate->has_unmigrated_bytes = true;
+    for (const SegmentId id : batch.get_other_policy_segments()) {
+      candidates_.note_other_policy(id);
     }
     pb::CopyOrder order = batch.make_order();
     if (!order.ranges().empty()) return start_order(std::move(order), batch.is_truncated());
@@ -47,7 +47,7 @@ void Compactor::start_batch(const Reader& store) {
   for (const SegmentId id : candidates_.get_ranking()) {
     const auto& candidate = *candidates_.find_candidate(id);
     if ((batch_ && candidate.layout != layout) || claimed_segments_.contains(id) ||
-        (candidate.has_unmigrated_bytes && !can_move_unmigrated_bytes) ||
+        (candidate.has_unmigrated_bytes() && !can_move_unmigrated_bytes) ||
         !candidates_.is_due(candidate)) {
       continue;
     }
@@ -63,8 +63,8 @@ void Compactor::start_batch(const Reader& store) {
       back_off(id);  // The next scan removes it.
       continue;
     }
-    if (!batch_) batch_.emplace();
-    batch_->add_source(store, *record, candidate.has_unmigrated_bytes);
+    if (!batch_) batch_.emplace(layout.is_staged);
+    batch_->add_source(store, *record, candidate.has_other_policy);
     byte_count += record->live_bytes();
   }
 }

@@ -7,6 +7,11 @@
 namespace exnode::simulation {
 namespace {
 
+bool is_partial(const pb::SwapReply& reply) {
+  return std::ranges::count(reply.files(), pb::FileSwapResult::OUTCOME_PARTIAL,
+                            &pb::FileSwapResult::outcome) != 0;
+}
+
 /// Executes the shards' copy and repair orders. It ignores the expiry of its claims.
 class ModelMigrator final : public ModelWriter {
  public:
@@ -57,6 +62,7 @@ class ModelMigrator final : public ModelWriter {
   void copy_ranges(const Claim& claim) {
     pb::ReserveRequest request;
     request.set_policy(claim.message.copy().policy());
+    request.set_is_staged(claim.message.copy().is_staged());
     request.set_count(1);
     request.set_priority(claim.message.priority());
     reserve_segment(claim.shard, request, [this, claim](const std::optional<pb::Segment>& target) {
@@ -69,8 +75,8 @@ class ModelMigrator final : public ModelWriter {
       if (!swap) return finish(false);
       delay_commit(target->id(), [=, this] {
         call_shard(
-            op::kSwapClaim, claim.shard, *swap, [finish](auto reply) { finish(reply.has_value()); },
-            claim.get_options());
+            op::kSwapClaim, claim.shard, *swap,
+            [finish](auto reply) { finish(reply && !is_partial(*reply)); }, claim.get_options());
       });
     });
   }
@@ -79,6 +85,7 @@ class ModelMigrator final : public ModelWriter {
                                                  const pb::Segment& target) {
     pb::SwapClaimRequest request;
     request.set_queue(order.queue());
+    request.mutable_swap()->set_is_compaction(order.is_compaction());
     Bytes bytes;
     for (const pb::CopyRange& source : order.ranges()) {
       pb::FileSwap& file = *request.mutable_swap()->add_files();

@@ -182,8 +182,8 @@ class WorkTest : public testing::Test {
     *request.add_finished() = result;
     call(op::kReportClaims, shard, request);
   }
-  void execute_copy(ShardId shard, const pb::CopyOrder& order) {
-    const pb::Segment target = reserve_segment(shard, order.policy());
+  pb::SwapReply execute_copy(ShardId shard, const pb::CopyOrder& order) {
+    const pb::Segment target = reserve_segment(shard, order.policy(), order.is_staged());
     pb::SwapClaimRequest request;
     request.set_queue(order.queue());
     uint64_t length = 0;
@@ -198,8 +198,9 @@ class WorkTest : public testing::Test {
     }
     *request.mutable_swap()->add_progress() = make_progress(target, length);
     request.mutable_swap()->add_finished_reservations(target.id());
-    call(op::kSwapClaim, shard, request);
+    request.mutable_swap()->set_is_compaction(order.is_compaction());
     copied_bytes_ += length;
+    return call(op::kSwapClaim, shard, request);
   }
   void execute_repair(ShardId shard, const pb::RepairOrder& order) {
     for (const AllocationId allocation : order.allocations()) {
