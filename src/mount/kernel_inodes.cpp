@@ -160,16 +160,18 @@ bool KernelInodes::refresh_attributes(InodeId inode, const KernelAttributes& att
   if (entry == stripe.inodes.end()) return true;
   if (version >= entry->second.version) entry->second.set_attributes(attributes, version);
   stripe.refreshing_inodes.push_back(inode);
-  int attempt = 0;
-  for (; attempt < kMaxProbeCount; ++attempt) {
+  bool has_old_size = false;
+  for (int attempt = 0; attempt < kMaxProbeCount; ++attempt) {
     const uint64_t change_count = entry->second.change_count;
     const TimePoint start_time = Clock::now();
     // Whether or not the kernel applies the probe's reply, it ignores all older ones from then on.
     const std::optional<KernelAttributes> held_attributes = run_probe(stripe, lock, inode, probe);
     entry = stripe.inodes.find(inode);
+    has_old_size = false;
     if (!held_attributes || entry == stripe.inodes.end()) break;
     State& state = entry->second;
     state.is_certain = false;
+    has_old_size = held_attributes->size != state.attributes.size || state.version < version;
     // The last reply can come from a request that read its record before the change.
     if (*held_attributes != state.attributes || state.version < version) continue;
     state.has_unapplied_write = state.has_unapplied_resize = false;
@@ -179,7 +181,7 @@ bool KernelInodes::refresh_attributes(InodeId inode, const KernelAttributes& att
   }
   stripe.refreshing_inodes.erase(std::ranges::find(stripe.refreshing_inodes, inode));
   stripe.changed.notify_all();
-  return attempt < kMaxProbeCount;
+  return !has_old_size;
 }
 
 bool KernelInodes::has_valid_size(InodeId inode) {

@@ -72,7 +72,7 @@ class KernelInodes {
   /// Returns whether the kernel certainly holds `attributes`, or does not know `inode`.
   bool is_current(InodeId inode, KernelAttributes attributes, SizeCheck size_check);
   /// Calls `probe` until the kernel holds `attributes` or newer ones, a bounded number of times.
-  /// Returns false if the kernel ignored every reply. `waits_for_forced_reply` must be false in a
+  /// Returns false if the kernel kept an old size. `waits_for_forced_reply` must be false in a
   /// request that may hold the inode's lock.
   bool refresh_attributes(InodeId inode, const KernelAttributes& attributes, uint64_t version,
                           const Probe& probe, bool waits_for_forced_reply = true);
