@@ -42,7 +42,7 @@ open only for writing, own writes do not count as a difference, so only shared f
 
 Mounts that only append lease the permissions alone, which triples their rate on a shared log, so they
 get no revocation. For them the first fix stays, and an `EFAULT` can still truncate. Other write-only
-handles lease the whole record again.
+handles lease the whole record again. [Kernel state](kernel-state.md) has the later design.
 
 ## Known and left
 

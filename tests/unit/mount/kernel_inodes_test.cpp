@@ -101,6 +101,40 @@ TEST_F(KernelInodesTest, ForcedReplyCountsOnceItHasBeenApplied) {
   EXPECT_TRUE(is_current(50));
 }
 
+TEST_F(KernelInodesTest, SizeThatAResizeHidIsInvalidUntilItIsReadBack) {
+  EXPECT_FALSE(inodes_.refresh_attributes(kInode, make_attributes(300), kVersion,
+                                          [] { return make_attributes(100); }));
+  record_reply(200, KernelInodes::Reply::kForced);
+  EXPECT_FALSE(inodes_.has_valid_size(kInode));
+  EXPECT_TRUE(inodes_.refresh_attributes(kInode, make_attributes(200), kVersion,
+                                         [] { return make_attributes(200); }));
+}
+
+TEST_F(KernelInodesTest, SizeStaysValidDuringACopyUntilAnInvalidation) {
+  inodes_.start_copy(kInode, [] { return true; });
+  record_reply(200);
+  EXPECT_TRUE(inodes_.has_valid_size(kInode));
+  inodes_.invalidate_attributes(kInode, [] {});
+  EXPECT_FALSE(inodes_.has_valid_size(kInode));
+}
+
+TEST_F(KernelInodesTest, WriteRaisesEverySizeThatTheKernelMayHold) {
+  record_reply(300);
+  inodes_.record_write(kInode, 150);
+  EXPECT_EQ(inodes_.list_possible_sizes(kInode), (KernelInodes::Sizes{150, 300}));
+  record_reply(50, KernelInodes::Reply::kForced);
+  EXPECT_EQ(inodes_.list_possible_sizes(kInode), KernelInodes::Sizes{50});
+}
+
+TEST_F(KernelInodesTest, InvalidationForgetsOnlyTheAclsThatPrecedeIt) {
+  inodes_.record_acl(kInode, 1);
+  EXPECT_FALSE(inodes_.has_outdated_acl(kInode, 1));
+  inodes_.invalidate_attributes(kInode, [&] { inodes_.record_acl(kInode, 1); });
+  EXPECT_TRUE(inodes_.has_outdated_acl(kInode, 2));
+  inodes_.invalidate_attributes(kInode, [] {});
+  EXPECT_FALSE(inodes_.has_outdated_acl(kInode, 2));
+}
+
 TEST_F(KernelInodesTest, KeepsAnInodeUntilItsLastReferenceIsDropped) {
   record_reply(50, KernelInodes::Reply::kEntry);
   EXPECT_FALSE(inodes_.forget_inode(kInode, 1));
