@@ -8,6 +8,8 @@ namespace {
 
 constexpr size_t kMaxInvalidationThreads = 128;
 constexpr Duration kCheckInterval = 100ms;
+/// Pages are dropped once less than this remains of their lease.
+constexpr Duration kLapseMargin = 2 * kCheckInterval;
 /// An open file's lease is renewed once less than this remains.
 constexpr Duration kRenewalMargin = 400ms;
 /// Pages have no timeout; the shard stops waiting for a holder after about this long anyway.
@@ -15,13 +17,16 @@ constexpr Duration kPageRevocationTimeout = client::kCacheLeaseDuration;
 /// So many revocations at once come from a shard that evicts old leases, not from changes.
 constexpr size_t kMinEvictionBatchSize = 64;
 constexpr size_t kMaxRefreshBatchSize = 256;
+/// Bounds the renewals in flight, whose replies share a connection with the heartbeats.
+constexpr size_t kMaxRefreshingCount = 16384;
 
 }  // namespace
 
-CacheInvalidator::CacheInvalidator(fuse_session* session, client::NamespaceClient& names,
-                                   KernelTimeouts& timeouts, DirectoryNodes& nodes,
-                                   PageCache& pages, InodeSynchronizer& synchronizer,
-                                   rpc::Runtime& timers, std::stop_token stop_token)
+CacheInvalidator::CacheInvalidator(fuse_session* session, client::MetaClient& meta,
+                                   client::NamespaceClient& names, KernelTimeouts& timeouts,
+                                   DirectoryNodes& nodes, PageCache& pages,
+                                   InodeSynchronizer& synchronizer, rpc::Runtime& timers,
+                                   std::stop_token stop_token)
     : session_(session),
       names_(names),
       timeouts_(timeouts),
@@ -33,10 +38,16 @@ CacheInvalidator::CacheInvalidator(fuse_session* session, client::NamespaceClien
       page_revocations_(tasks_, std::bind_front(&PageCache::drop_pages, &pages),
                         std::bind_front(&CacheInvalidator::synchronize_attributes, this)),
       tasks_(kMaxInvalidationThreads, "invalidate"),
+      idle_files_(meta, names.get_cache(), pages, synchronizer, kLapseMargin,
+                  {[this](std::vector<InodeId> inodes, RevocationHold hold) {
+                     refresh_files(std::move(inodes), std::move(hold));
+                   },
+                   std::bind_front(&CacheInvalidator::drop_pages, this)}),
       check_timer_(timers.start_periodic_timer(kCheckInterval, [this] { check_open_files(); })) {}
 
 void CacheInvalidator::stop() {
   check_timer_.cancel();
+  idle_files_.stop();
   tasks_.stop();
   std::unique_lock lock(mutex_);
   call_finished_.wait(lock, [&] { return call_count_ == 0; });
@@ -52,11 +63,14 @@ CacheInvalidator::RevocationHold CacheInvalidator::start_revocation(std::functio
 }
 
 void CacheInvalidator::forget(const std::vector<LeaseKey>& keys) {
-  for (const LeaseKey& key : keys) names_.get_cache().erase(key);
+  for (const LeaseKey& key : keys) {
+    names_.get_cache().erase(key);
+    if (key.name.empty()) pages_.activate_file(key.inode);
+  }
 }
 
 void CacheInvalidator::revoke(std::vector<LeaseKey> keys, std::function<void()> done) {
-  forget(keys);
+  for (const LeaseKey& key : keys) names_.get_cache().erase(key);
   const auto all_keys = RevocationHold(nullptr, [done = std::move(done)](void*) { done(); });
   const TimePoint now = Clock::now();
   // Each part has its own deadline, and holds the whole until it completes.
@@ -67,6 +81,7 @@ void CacheInvalidator::revoke(std::vector<LeaseKey> keys, std::function<void()> 
   };
   std::vector<std::pair<InodeId, RevocationHold>> inodes;
   std::vector<std::pair<LeaseKey, RevocationHold>> entries;
+  std::vector<InodeId> idle_inodes;
   for (LeaseKey& key : keys) {
     const TimePoint deadline = timeouts_.get_deadline(key);
     const bool suggests_sharing = keys.size() < kMinEvictionBatchSize || deadline > now;
@@ -76,14 +91,21 @@ void CacheInvalidator::revoke(std::vector<LeaseKey> keys, std::function<void()> 
     if (key.name.empty()) {
       // The kernel caches ACLs with no timeout, so attributes are invalidated even after theirs.
       inodes.emplace_back(key.inode, hold_until(std::max(deadline, now + kMaxKernelTimeout)));
-      if (timeouts_.revoke_inode(key.inode) || pages_.find_open_file(key.inode)) {
+      const auto file = pages_.find_open_file(key.inode);
+      if (timeouts_.revoke_inode(key.inode) || (file && !file->is_idle())) {
+        pages_.activate_file(key.inode);
         refresh_files({key.inode}, hold_until(now + kPageRevocationTimeout));
+      } else if (file) {
+        idle_inodes.push_back(key.inode);
       }
     } else if (deadline > now && timeouts_.is_being_mutated(key)) {
       expire_entry(std::move(key));
     } else if (deadline > now) {
       entries.emplace_back(std::move(key), hold_until(deadline));
     }
+  }
+  if (!idle_inodes.empty()) {
+    idle_files_.revoke_files(std::move(idle_inodes), hold_until(now + kPageRevocationTimeout));
   }
   if (inodes.empty() && entries.empty()) return;
   // Attributes go first: that does not block, and an entry's invalidation may evict its inode.
@@ -133,8 +155,9 @@ void CacheInvalidator::revoke_shard(ShardId shard, std::function<void()> done) {
       start_revocation(std::move(done), Clock::now() + kPageRevocationTimeout);
   timers_.post_after(timeouts_.get_latest_deadline() - Clock::now(), [hold] {});
   // A new leader knows of no lease, and acknowledges changes once this revocation is complete.
+  idle_files_.revoke_shard(shard, hold);
   std::vector<InodeId> batch;
-  for (const auto& file : pages_.list_open_files()) {
+  for (const auto& file : pages_.list_active_files()) {
     if (get_shard(file.inode) != shard) continue;
     if (file.has_pages()) drop_pages(file.inode, hold);
     batch.push_back(file.inode);
@@ -203,20 +226,23 @@ void CacheInvalidator::synchronize_attributes(InodeId inode) {
 }
 
 void CacheInvalidator::check_open_files() {
+  idle_files_.tick();
   absl::flat_hash_map<ShardId, std::vector<InodeId>> renewals;
-  for (const auto& file : pages_.list_open_files()) {
+  for (const auto& file : pages_.list_active_files()) {
     const auto cached = names_.get_cache().find_inode(file.inode);
     const Duration remaining = cached ? cached->remaining : 0s;
     if (cached && !synchronizer_.is_synchronized(*cached->record)) {
       post_check_task(file.inode, [this, record = cached->record] {
         synchronizer_.synchronize_inode(*record, stop_token_);
       });
-    } else if (file.has_pages() && remaining < 2 * kCheckInterval) {
+    } else if (file.has_pages() && remaining < kLapseMargin) {
       post_check_task(file.inode, [this, inode = file.inode] { pages_.drop_pages(inode); });
     }
     if (remaining >= kRenewalMargin) continue;
     std::unique_lock lock(mutex_);
-    if (!refreshing_inodes_.insert(file.inode).second) continue;
+    if (refreshing_inodes_.size() >= kMaxRefreshingCount ||
+        !refreshing_inodes_.insert(file.inode).second)
+      continue;
     lock.unlock();
     auto& batch = renewals[get_shard(file.inode)];
     batch.push_back(file.inode);

@@ -7,6 +7,7 @@
 
 #include "client/namespace/namespace_client.h"
 #include "common/task_pool.h"
+#include "mount/idle_files.h"
 #include "mount/inode_synchronizer.h"
 #include "mount/kernel_timeouts.h"
 #include "mount/page_cache.h"
@@ -16,14 +17,16 @@
 namespace exnode::mount {
 
 /// Carries revocations into the mount's cache and the kernel's. It keeps a lease on every inode
-/// that the kernel can use without a request: those that are open or have a timeout running. Kernel
-/// invalidations can block on locks that requests hold, so they run on their own threads, and a
-/// revocation also completes once the kernel's timeout has passed.
+/// that the kernel can use without a request: those that are open or have a timeout running.
+/// IdleFiles bounds their number. Kernel invalidations can block on locks that requests hold, so
+/// they run on their own threads, and a revocation also completes once the kernel's timeout has
+/// passed.
 class CacheInvalidator final : public client::LeaseListener {
  public:
-  CacheInvalidator(fuse_session* session, client::NamespaceClient& names, KernelTimeouts& timeouts,
-                   DirectoryNodes& nodes, PageCache& pages, InodeSynchronizer& synchronizer,
-                   rpc::Runtime& timers, std::stop_token stop_token);
+  CacheInvalidator(fuse_session* session, client::MetaClient& meta, client::NamespaceClient& names,
+                   KernelTimeouts& timeouts, DirectoryNodes& nodes, PageCache& pages,
+                   InodeSynchronizer& synchronizer, rpc::Runtime& timers,
+                   std::stop_token stop_token);
 
   /// Waits for the invalidations and calls in progress, so requests must still be served.
   void stop();
@@ -80,6 +83,7 @@ class CacheInvalidator final : public client::LeaseListener {
   absl::flat_hash_set<InodeId> refreshing_inodes_;
   PageRevocations page_revocations_;  // Outlives the tasks that use it.
   TaskPool tasks_;
+  IdleFiles idle_files_;
   rpc::Timer check_timer_;
 };
 

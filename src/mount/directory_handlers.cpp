@@ -69,22 +69,21 @@ class ListingWriter {
   size_t length_ = 0;
 };
 
-/// Returns the entries after `cookie`, from the handle's page or a new one. Empty at the end.
-Result<std::span<const pb::DirectoryEntry* const>> get_entries(Request& request, InodeId inode,
-                                                               OpenDirectory& directory,
-                                                               uint64_t cookie,
-                                                               bool needs_records) {
-  const auto get_remainder = [&] {
-    const auto& entries = directory.page->entries();
-    const std::span all_entries(entries.data(), entries.size());
-    return std::span(std::ranges::upper_bound(all_entries, cookie, {}, &pb::DirectoryEntry::cookie),
-                     all_entries.end());
-  };
-  if (directory.page && cookie >= directory.page_cookie) {
-    const auto remainder = get_remainder();
-    if (remainder.empty() ? !directory.page->has_more()
-                          : directory.page_has_records || !needs_records) {
-      return remainder;
+std::span<const pb::DirectoryEntry* const> get_entries_after(const DirectoryPages::Page& page,
+                                                             uint64_t cookie) {
+  const std::span entries(page.listing.entries().data(), page.listing.entries().size());
+  return {std::ranges::upper_bound(entries, cookie, {}, &pb::DirectoryEntry::cookie),
+          entries.end()};
+}
+
+/// Returns the page of `handle` or a new one, which has no entry after `cookie` only at the end.
+Result<DirectoryPages::PagePointer> get_page(Request& request, InodeId inode, uint64_t handle,
+                                             uint64_t cookie, bool needs_records) {
+  DirectoryPages& pages = request.mount.directory_pages;
+  if (auto page = pages.find_page(handle); page && cookie >= page->cookie) {
+    if (get_entries_after(*page, cookie).empty() ? !page->listing.has_more()
+                                                 : page->has_cached_records || !needs_records) {
+      return page;
     }
   }
   pb::ReadDirectoryRequest query;
@@ -92,21 +91,18 @@ Result<std::span<const pb::DirectoryEntry* const>> get_entries(Request& request,
   query.set_cookie(cookie);
   query.set_limit(cookie == 0 && needs_records ? kFirstPageSize : kPageSize);
   query.set_include_records(needs_records);
-  directory.page = TRY(request.mount.names.read_directory(query, request.get_stop_token()));
-  directory.page_cookie = cookie;
-  directory.page_has_records = needs_records;
-  return get_remainder();
+  auto listing = TRY(request.mount.names.read_directory(query, request.get_stop_token()));
+  return pages.store_page(handle, {std::move(listing), cookie, needs_records});
 }
 
 template <bool kHasAttributes>
 Status send_listing(Request& request, fuse_ino_t inode, size_t size, off_t offset,
                     fuse_file_info* info) {
-  auto& directory = get_handle<OpenDirectory>(info);
-  std::unique_lock lock(directory.mutex);
+  const auto& directory = get_handle<OpenDirectory>(info);
   ListingWriter writer(request, inode, size, kHasAttributes);
   auto cookie = static_cast<uint64_t>(offset);
   if (cookie < kDotDotCookie) {
-    directory.page.reset();
+    request.mount.directory_pages.erase_page(info->fh);
     const pb::Inode record = TRY(request.mount.names.get_inode(inode, request.get_stop_token()));
     if (directory.updates_atime) request.mount.access_times.record_access(record);
     if (cookie < kDotCookie) writer.add_entry(".", inode, S_IFDIR, kDotCookie);
@@ -116,10 +112,10 @@ Status send_listing(Request& request, fuse_ino_t inode, size_t size, off_t offse
   // The kernel goes on with READDIRPLUS only if it could use the entries, so not in a shared
   // directory. There, the records spare `ls -l` a call for each name.
   const bool needs_records = kHasAttributes || request.mount.timeouts.is_shared(inode);
-  for (const auto* entry : TRY(get_entries(request, inode, directory, cookie, needs_records))) {
+  const auto page = TRY(get_page(request, inode, info->fh, cookie, needs_records));
+  for (const auto* entry : get_entries_after(*page, cookie)) {
     if (!writer.add_entry(entry->name(), entry->inode(), entry->type(), entry->cookie())) break;
   }
-  lock.unlock();  // The handle may be released as soon as the reply is sent.
   writer.send_reply();
   return {};
 }
@@ -135,10 +131,12 @@ Status handle_readdir(Request& request, fuse_ino_t inode, size_t size, off_t off
 
 void close_directory(MountState& mount, InodeId inode, const fuse_file_info& info) {
   mount.pages.close_file(inode, {});
+  mount.directory_pages.erase_page(info.fh);
   mount.handles.destroy_handle(info);
 }
 
 Status handle_opendir(Request& request, fuse_ino_t inode, fuse_file_info* info) {
+  TRY(request.mount.handles.check_capacity(request.caller.uid));
   TRY(check_squashed_access(request, inode, R_OK));
   MountState& mount = request.mount;
   mount.pages.open_file(inode, {});
@@ -146,7 +144,7 @@ Status handle_opendir(Request& request, fuse_ino_t inode, fuse_file_info* info) 
   const pb::Inode record = TRY(mount.names.lease_inode(inode, request.get_stop_token()));
   mount.synchronizer.synchronize_inode(record, request.get_stop_token());
   std::move(close_file).Cancel();
-  auto& directory = mount.handles.create_handle<OpenDirectory>(*info);
+  auto& directory = mount.handles.create_handle<OpenDirectory>(*info, request.caller.uid);
   directory.updates_atime = (info->flags & O_NOATIME) == 0;
   if (fuse_reply_open(request.prepare_reply(), info) != 0)
     close_directory(request.mount, inode, *info);

@@ -40,10 +40,11 @@ Result<pb::Inode> open_handle(Request& request, InodeId inode, fuse_file_info& i
   std::move(release_inode).Cancel();
   std::move(close_file).Cancel();
 
-  auto& file = mount.handles.create_handle<OpenFile>(info);
+  auto& file = mount.handles.create_handle<OpenFile>(info, request.caller.uid);
   file.identity = {inode, info.fh, session, access.can_write ? contents.get() : nullptr};
   file.contents = std::move(contents);
   file.access = access;
+  if (access.can_read) file.watchdog_entry = mount.readable_files.add_inode(inode);
   file.updates_atime = (info.flags & O_NOATIME) == 0;
   file.is_synchronous = (info.flags & O_DSYNC) != 0;
   info.direct_io = 1;
@@ -61,6 +62,7 @@ void close_handle(MountState& mount, const fuse_file_info& info) {
 }
 
 Status handle_open(Request& request, fuse_ino_t inode, fuse_file_info* info) {
+  TRY(request.mount.handles.check_capacity(request.caller.uid));
   TRY(check_squashed_open(request, inode, info->flags));
   TRY(open_handle(request, inode, *info));
   if (fuse_reply_open(request.prepare_reply(), info) != 0) close_handle(request.mount, *info);
@@ -95,6 +97,7 @@ Result<pb::Inode> create_or_open_file(Request& request, const LeaseKey& entry, m
 
 Status handle_create(Request& request, fuse_ino_t directory, const char* name, mode_t mode,
                      fuse_file_info* info) {
+  TRY(request.mount.handles.check_capacity(request.caller.uid));
   const LeaseKey entry{directory, name};
   Result<pb::Inode> record = make_posix_error(ESTALE);
   for (int attempt = 0;
@@ -144,6 +147,7 @@ Status handle_read(Request& request, fuse_ino_t inode, size_t size, off_t offset
 
 /// Clears what a write must clear. On a direct handle, the kernel does not even try.
 Status prepare_write(Request& request, InodeId inode) {
+  request.mount.pages.activate_file(inode);
   request.mount.kernel_inodes.finish_forced_reply(inode);
   client::NamespaceClient& names = request.mount.names;
   if (const auto cached = names.get_cache().find_inode(inode))

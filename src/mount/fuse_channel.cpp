@@ -3,6 +3,7 @@
 #include <fcntl.h>
 #include <linux/fuse.h>
 #include <sys/uio.h>
+#include <sys/utsname.h>
 #include <unistd.h>
 
 #include <atomic>
@@ -16,13 +17,13 @@
 namespace exnode::mount {
 namespace {
 
-/// FUSE_DIRECT_IO_ALLOW_MMAP, within the upper 32 flags.
-constexpr uint32_t kDirectIoAllowMmapFlag = 1U << (36 - 32);
+constexpr int kFlags2Shift = 32;
 
 RequestSequencer append_sequencer;      // By offset.
 RequestSequencer page_write_sequencer;  // By request ID.
 
 thread_local uint32_t request_opcode = 0;
+thread_local KernelFeatures kernel_features;
 thread_local std::optional<RequestSequencer::Position> request_append;
 thread_local RequestSequencer::Position request_position;
 thread_local bool is_page_write = false;
@@ -99,6 +100,14 @@ ssize_t write_before(TimePoint deadline, int descriptor, const iovec* parts, int
   return result;
 }
 
+KernelFeatures parse_init(const fuse_in_header& header) {
+  const auto& init = *reinterpret_cast<const fuse_init_in*>(&header + 1);
+  const uint64_t flags2 = init.flags & FUSE_INIT_EXT ? init.flags2 : 0;
+  utsname system{};
+  CHECK(uname(&system) == 0);
+  return KernelFeatures::detect(init.flags | flags2 << kFlags2Shift, system.release);
+}
+
 const fuse_write_in& get_write(const fuse_in_header& header) {
   return *reinterpret_cast<const fuse_write_in*>(&header + 1);
 }
@@ -121,6 +130,8 @@ Status install_channel(fuse_session* session) {
   if (fuse_session_custom_io(session, &io, fuse_session_fd(session)) == 0) return {};
   return make_error(ErrorCode::kIo, "cannot set the I/O functions of the FUSE session");
 }
+
+KernelFeatures get_kernel_features() { return kernel_features; }
 
 void set_reply_deadline(TimePoint deadline) {
   if (!reply_deadline) reply_deadline = deadline;
@@ -146,6 +157,7 @@ ssize_t read_request(int descriptor, void* buffer, size_t size, void* /*user_dat
     return result > 0 ? parse_append(header) : std::nullopt;
   });
   if (result > 0) request_opcode = header.opcode;
+  if (result > 0 && header.opcode == FUSE_INIT) kernel_features = parse_init(header);
   return result;
 }
 
@@ -157,8 +169,8 @@ ssize_t write_message(int descriptor, iovec* parts, int count, void* /*user_data
   if (is_reply && std::exchange(is_page_write, false))
     page_write_sequencer.finish_request(request_position);
   if (!is_reply || count < 2) return writev(descriptor, parts, count);
-  if (request_opcode == FUSE_INIT) {
-    static_cast<fuse_init_out*>(parts[1].iov_base)->flags2 |= kDirectIoAllowMmapFlag;
+  if (request_opcode == FUSE_INIT && kernel_features.has_shared_mappings) {
+    static_cast<fuse_init_out*>(parts[1].iov_base)->flags2 |= kDirectIoAllowMmap >> kFlags2Shift;
   }
   return deadline ? write_before(*deadline, descriptor, parts, count)
                   : writev(descriptor, parts, count);

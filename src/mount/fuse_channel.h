@@ -7,14 +7,15 @@
 
 #include "common/clock.h"
 #include "common/error.h"
+#include "mount/kernel_features.h"
 
 namespace exnode::mount {
 
-/// The protocol of Linux 6.6, which added FUSE_DIRECT_IO_ALLOW_MMAP.
-inline constexpr unsigned kMinProtocolMinorVersion = 39;
-
 /// Call it after fuse_session_mount and before the first request is received.
 Status install_channel(fuse_session* session);
+
+/// Requires that this thread's request is INIT.
+KernelFeatures get_kernel_features();
 
 /// The kernel starts a timeout when it gets the reply, which a paused process may send long after
 /// its lease has ended. So this thread's next reply loses its timeouts unless its write starts by

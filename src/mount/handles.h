@@ -8,6 +8,7 @@
 #include <mutex>
 #include <string>
 
+#include "client/file/fair_share.h"
 #include "client/namespace/lock_client.h"
 #include "mount/append_detector.h"
 #include "mount/page_cache.h"
@@ -17,6 +18,8 @@ namespace exnode::mount {
 
 struct Handle {
   virtual ~Handle() = default;
+
+  std::optional<client::FairShare::Charge> charge;
 };
 
 struct OpenFile final : Handle {
@@ -62,10 +65,6 @@ struct ControlBuffers {
 
 struct OpenDirectory final : Handle {
   std::mutex mutex;
-  /// The entries that follow `page_cookie`; absent before the first read.
-  std::optional<pb::ReadDirectoryReply> page;
-  uint64_t page_cookie = 0;
-  bool page_has_records = false;
   bool updates_atime = false;
   ControlBuffers control;
 };
@@ -73,11 +72,23 @@ struct OpenDirectory final : Handle {
 /// Owns the open handles, since the kernel releases none when the mount stops. Thread-safe.
 class HandleTable {
  public:
+  /// Bounds the memory of all handles. One user gets about two thirds of what the others leave.
+  static constexpr size_t kMaxHandleCount = size_t{1} << 21;
+
+  explicit HandleTable(size_t capacity = kMaxHandleCount) : share_(capacity) {}
+
+  /// Fails with ENFILE if `user` may open no further handle.
+  Status check_capacity(uid_t user) {
+    if (share_.is_uncontended() || share_.has_capacity({.owner = user})) return {};
+    return make_posix_error(ENFILE);
+  }
+
   /// Creates a handle and stores its address in `info`.
   template <typename Type>
-  Type& create_handle(fuse_file_info& info) {
+  Type& create_handle(fuse_file_info& info, uid_t user) {
     auto handle = std::make_unique<Type>();
     Type& result = *handle;
+    result.charge.emplace(share_, client::Account{.owner = user}, 1);
     info.fh = reinterpret_cast<uint64_t>(&result);
     const std::lock_guard lock(mutex_);
     handles_[info.fh] = std::move(handle);
@@ -91,6 +102,7 @@ class HandleTable {
   }
 
  private:
+  client::FairShare share_;
   std::mutex mutex_;
   absl::flat_hash_map<uint64_t, std::unique_ptr<Handle>> handles_;
 };

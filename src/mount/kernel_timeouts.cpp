@@ -63,7 +63,7 @@ bool KernelTimeouts::is_shared(InodeId directory) const {
 void KernelTimeouts::suspend_grants() { suspended_until_ = Clock::now() + kSuspensionPeriod; }
 
 Duration KernelTimeouts::grant_entry(const LeaseKey& key, InodeId inode) {
-  if (is_shared(key.inode)) return 0s;
+  if (!grants_entries_ || is_shared(key.inode)) return 0s;
   Stripe& stripe = get_stripe(key);
   const std::lock_guard lock(stripe.mutex);
   const auto cached = cache_.find_entry(key);

@@ -53,6 +53,8 @@ class KernelTimeouts {
   bool is_shared(InodeId directory) const;
   /// Grants nothing for a while, so that all timeouts have run out at a planned change of leader.
   void suspend_grants();
+  /// Gives no entry a timeout from now on.
+  void disable_entry_grants() { grants_entries_ = false; }
   /// Accounts for a timeout that a rename carried over to `key`. Returns false if no lease covers
   /// it.
   bool adopt_entry(const LeaseKey& key, InodeId inode);
@@ -91,6 +93,7 @@ class KernelTimeouts {
   /// By directory hash; a collision costs only cache hits.
   std::array<std::atomic<TimePoint>, 1021> shared_until_;
   std::atomic<TimePoint> suspended_until_;
+  std::atomic<bool> grants_entries_ = true;
 };
 
 }  // namespace exnode::mount

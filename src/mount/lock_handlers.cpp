@@ -44,7 +44,7 @@ Status apply_lock(Request& request, const OpenFile& file, const pb::FileLock& lo
   client::LockClient& locks = request.mount.locks;
   const InodeId inode = file.identity.inode;
   if (locks.is_release(inode, lock)) write_back_mappings(request.mount, inode);
-  TRY(waits ? locks.wait_for_lock(file.identity, lock, request.get_stop_token(),
+  TRY(waits ? locks.wait_for_lock(file.identity, lock, request.caller.uid, request.get_stop_token(),
                                   request.create_signal_token())
             : locks.set_lock(file.identity, lock, request.get_stop_token()));
   if (lock.type() != F_UNLCK) validate_mappings(request, inode);

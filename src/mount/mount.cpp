@@ -23,8 +23,10 @@ constexpr unsigned kMaxBackgroundRequests = 512;
 constexpr unsigned kReadAheadKib = 2048;
 
 void configure_connection(void* state, fuse_conn_info* connection) {
-  (*static_cast<std::unique_ptr<MountState>*>(state))->protocol_minor_version =
-      connection->proto_minor;
+  MountState& mount = **static_cast<std::unique_ptr<MountState>*>(state);
+  const KernelFeatures features = get_kernel_features();
+  if (!features.has_entry_expiry) mount.timeouts.disable_entry_grants();
+  mount.kernel_features.set_value(features);
   // Omitted: WRITEBACK_CACHE breaks P2 and O_APPEND; with ATOMIC_O_TRUNC or HANDLE_KILLPRIV the
   // kernel would not clear setuid bits.
   connection->want = connection->capable &
@@ -126,10 +128,10 @@ class Mount final : public Daemon {
     if (stat(config_.mount_point.c_str(), &root) != 0) {
       return make_system_error("stat", config_.mount_point.native());
     }
-    if (state_->protocol_minor_version < kMinProtocolMinorVersion) {
-      return make_error(ErrorCode::kUnsupportedVersion,
-                        "the kernel has FUSE protocol 7.{}, but a mount needs 7.{} (Linux 6.6)",
-                        state_->protocol_minor_version.load(), kMinProtocolMinorVersion);
+    const KernelFeatures features = state_->kernel_features.get_future().get();
+    TRY(features.check_requirements());
+    if (!features.has_shared_mappings) {
+      spdlog::info("mmap with MAP_SHARED fails with ENODEV on this kernel; Linux 6.9 supports it");
     }
     // This first lookup takes the lock of the root directory, which no request holds yet.
     state_->self_client.walk_path({state_->self_client.get_index_name()}, {});
@@ -193,7 +195,7 @@ MountState::MountState(const MountConfig& config, rpc::Runtime& runtime,
       self_client(config.mount_point),
       synchronizer(names, *file_io, pages, kernel_inodes, self_client),
       directory_moves(directory_nodes, pages, synchronizer),
-      invalidator(session, names, timeouts, directory_nodes, pages, synchronizer, timers,
+      invalidator(session, meta, names, timeouts, directory_nodes, pages, synchronizer, timers,
                   shutdown.get_token()) {}
 
 Result<std::unique_ptr<Daemon>> start_mount(const MountConfig& config) {

@@ -2,6 +2,7 @@
 
 #include <fuse_lowlevel.h>
 
+#include <future>
 #include <stop_token>
 
 #include "client/namespace/access_times.h"
@@ -9,7 +10,9 @@
 #include "client/namespace/open_inodes.h"
 #include "mount/cache_invalidator.h"
 #include "mount/directory_moves.h"
+#include "mount/directory_pages.h"
 #include "mount/handles.h"
+#include "mount/kernel_features.h"
 #include "mount/removed_inodes.h"
 #include "mount/truncation_filter.h"
 #include "rpc/credentials.h"
@@ -27,7 +30,7 @@ struct MountState {
   client::MetaClient& meta;
   /// Cancels the requests in progress when the mount stops.
   std::stop_source shutdown;
-  std::atomic<unsigned> protocol_minor_version = 0;  ///< Of the kernel, after its INIT request.
+  std::promise<KernelFeatures> kernel_features;  ///< Set by the INIT request.
   rpc::Runtime timers{1, "timers"};
   client::NamespaceClient names;
   std::unique_ptr<client::FileIo> file_io;
@@ -45,6 +48,7 @@ struct MountState {
   DirectoryMoves directory_moves;
   CacheInvalidator invalidator;
   SharedInodeList readable_files;  ///< One entry for each such handle, for the AbortWatchdog.
+  DirectoryPages directory_pages;
   HandleTable handles;
 };
 

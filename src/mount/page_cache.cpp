@@ -6,10 +6,17 @@
 
 namespace exnode::mount {
 
+PageCache::OpenFile& PageCache::Stripe::activate_file(OpenFile& file) {
+  if (file.is_idle()) active_inodes.insert(file.inode);
+  file.activation_time = Clock::now();
+  return file;
+}
+
 void PageCache::open_file(InodeId inode, Access access) {
   Stripe& stripe = get_stripe(inode);
   const std::lock_guard lock(stripe.mutex);
   OpenFile& state = stripe.open_files.try_emplace(inode, OpenFile{inode}).first->second;
+  stripe.activate_file(state);
   ++state.open_count;
   if (access.can_read) ++state.reader_count;
   if (access.can_write) ++state.writer_count;
@@ -27,19 +34,21 @@ void PageCache::close_file(InodeId inode, Access access) {
   OpenFile& state = get_state();
   if (access.can_read) --state.reader_count;
   if (access.can_write) --state.writer_count;
-  if (--state.open_count == 0) stripe.open_files.erase(inode);
+  if (--state.open_count > 0) return;
+  stripe.open_files.erase(inode);
+  stripe.active_inodes.erase(inode);
 }
 
 void PageCache::record_fill(InodeId inode) {
   Stripe& stripe = get_stripe(inode);
   const std::lock_guard lock(stripe.mutex);
-  stripe.open_files.at(inode).last_fill = ++stripe.fill_count;
+  stripe.activate_file(stripe.open_files.at(inode)).last_fill = ++stripe.fill_count;
 }
 
 void PageCache::mark_outdated(InodeId inode) {
   Stripe& stripe = get_stripe(inode);
   const std::lock_guard lock(stripe.mutex);
-  stripe.open_files.at(inode).data_version.reset();
+  stripe.activate_file(stripe.open_files.at(inode)).data_version.reset();
 }
 
 bool PageCache::has_outdated_pages(const pb::Inode& record) {
@@ -92,11 +101,39 @@ std::optional<PageCache::OpenFile> PageCache::find_open_file(InodeId inode) {
   return entry->second;
 }
 
-std::vector<PageCache::OpenFile> PageCache::list_open_files() {
+std::vector<PageCache::OpenFile> PageCache::list_open_files(std::optional<ShardId> shard) {
   std::vector<OpenFile> files;
   for (Stripe& stripe : stripes_) {
     const std::lock_guard lock(stripe.mutex);
-    for (const auto& [inode, state] : stripe.open_files) files.push_back(state);
+    for (const auto& [inode, state] : stripe.open_files) {
+      if (!shard || get_shard(inode) == *shard) files.push_back(state);
+    }
+  }
+  return files;
+}
+
+void PageCache::activate_file(InodeId inode) {
+  Stripe& stripe = get_stripe(inode);
+  const std::lock_guard lock(stripe.mutex);
+  const auto entry = stripe.open_files.find(inode);
+  if (entry != stripe.open_files.end()) stripe.activate_file(entry->second);
+}
+
+bool PageCache::deactivate_file(InodeId inode, TimePoint limit) {
+  Stripe& stripe = get_stripe(inode);
+  const std::lock_guard lock(stripe.mutex);
+  const auto entry = stripe.open_files.find(inode);
+  if (entry == stripe.open_files.end() || entry->second.activation_time > limit) return false;
+  entry->second.activation_time = {};
+  stripe.active_inodes.erase(inode);
+  return true;
+}
+
+std::vector<PageCache::OpenFile> PageCache::list_active_files() {
+  std::vector<OpenFile> files;
+  for (Stripe& stripe : stripes_) {
+    const std::lock_guard lock(stripe.mutex);
+    for (const InodeId inode : stripe.active_inodes) files.push_back(stripe.open_files.at(inode));
   }
   return files;
 }

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
+#include <absl/container/flat_hash_set.h>
 #include <fuse_lowlevel.h>
 
 #include <array>
@@ -8,6 +9,7 @@
 #include <optional>
 #include <vector>
 
+#include "common/clock.h"
 #include "common/ids.h"
 #include "mount/directory_nodes.h"
 #include "proto/inode.pb.h"
@@ -29,7 +31,9 @@ class PageCache {
     std::optional<uint64_t> data_version;  ///< Of the pages.
     uint64_t last_fill = 0;                ///< A sequence number from Stripe::fill_count.
     uint64_t last_dropped_fill = 0;        ///< The last fill that a completed drop has covered.
+    TimePoint activation_time;             ///< The clock's epoch while the file is idle.
 
+    bool is_idle() const { return activation_time == TimePoint(); }
     bool has_pages() const { return last_fill > last_dropped_fill; }
   };
   /// To the contents of a regular file; a directory handle has none.
@@ -57,13 +61,22 @@ class PageCache {
   bool invalidate_attributes(InodeId inode);
 
   std::optional<OpenFile> find_open_file(InodeId inode);
-  std::vector<OpenFile> list_open_files();
+  std::vector<OpenFile> list_open_files(std::optional<ShardId> shard = std::nullopt);
+
+  /// See IdleFiles. open_file, record_fill and mark_outdated also activate. Ignores a closed file.
+  void activate_file(InodeId inode);
+  /// Makes `inode` idle and returns true, unless it is closed or was activated after `limit`.
+  bool deactivate_file(InodeId inode, TimePoint limit);
+  std::vector<OpenFile> list_active_files();
 
  private:
   struct alignas(64) Stripe {
     std::mutex mutex;
     uint64_t fill_count = 0;
     absl::flat_hash_map<InodeId, OpenFile> open_files;
+    absl::flat_hash_set<InodeId> active_inodes;
+
+    OpenFile& activate_file(OpenFile& file);
   };
 
   Stripe& get_stripe(InodeId inode) { return stripes_[inode % stripes_.size()]; }

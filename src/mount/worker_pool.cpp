@@ -7,6 +7,7 @@
 #include <array>
 
 #include "common/polling.h"
+#include "mount/fuse_channel.h"
 
 namespace exnode::mount {
 namespace {
@@ -48,10 +49,22 @@ void WorkerPool::run() {
   while (receive_request(buffer)) {
     if (--receiver_count_ == 0) add_receiver();
     record_application_request();
-    fuse_session_process_buf(session_, &buffer);
+    handle_request(buffer);
     ++receiver_count_;
   }
   free(buffer.mem);
+}
+
+void WorkerPool::handle_request(const fuse_buf& buffer) {
+  const auto header = *static_cast<const fuse_in_header*>(buffer.mem);
+  if (admission_.start_request(header)) {
+    fuse_session_process_buf(session_, &buffer);
+  } else {
+    fuse_out_header reply{.len = sizeof reply, .error = -EAGAIN, .unique = header.unique};
+    iovec part{&reply, sizeof reply};
+    write_message(fuse_session_fd(session_), &part, 1, nullptr);
+  }
+  admission_.finish_request(header);
 }
 
 bool WorkerPool::receive_request(fuse_buf& buffer) {

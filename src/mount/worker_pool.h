@@ -10,9 +10,11 @@
 #include <vector>
 
 #include "client/file/file_io.h"
+#include "client/namespace/lock_client.h"
 #include "common/clock.h"
 #include "common/file.h"
 #include "common/task_pool.h"
+#include "mount/request_admission.h"
 
 namespace exnode::mount {
 
@@ -21,8 +23,9 @@ namespace exnode::mount {
 /// which saves a wake-up per request (journal/kernel-caching.md).
 class WorkerPool {
  public:
-  /// Calls that wait for write-back take no thread that other requests need.
-  static constexpr size_t kMaxThreadCount = 4096 + client::kMaxWriteWaiterCount;
+  /// Calls that wait for write-back or locks take no thread that other requests need.
+  static constexpr size_t kMaxThreadCount =
+      2048 + client::kMaxWriteWaiterCount + client::LockClient::kMaxWaiterCount;
 
   /// `on_disconnect` runs once, on a worker, if the kernel ends the session.
   WorkerPool(fuse_session* session, std::function<void()> on_disconnect);
@@ -38,6 +41,7 @@ class WorkerPool {
   enum class ParkResult : uint8_t { kOnlyReceiver, kResumed, kTimedOut };
 
   void run();
+  void handle_request(const fuse_buf& buffer);
   /// Returns false if this worker is no longer needed, the pool stops or the session ends.
   bool receive_request(fuse_buf& buffer);
   /// Sleeps until add_receiver selects this worker, unless it is the only receiver.
@@ -48,6 +52,7 @@ class WorkerPool {
   const std::function<void()> on_disconnect_;
   const Duration spin_duration_;
   FileDescriptor stop_event_;
+  RequestAdmission admission_{kMaxThreadCount, geteuid()};
   std::atomic<int> receiver_count_ = 0;
   std::atomic<bool> is_stopping_ = false;
   std::once_flag disconnect_flag_;

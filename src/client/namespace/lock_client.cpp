@@ -107,10 +107,10 @@ void LockClient::record_outcome(const File& file, pb::FileLock lock, bool is_gra
     std::ignore = request_lock(holder->locks, std::move(lock));
 }
 
-Status LockClient::wait_for_lock(const File& file, const pb::FileLock& lock,
+Status LockClient::wait_for_lock(const File& file, const pb::FileLock& lock, uint32_t user,
                                  std::stop_token stop_token, std::stop_token wait_stop_token) {
-  const bool can_wait = ++waiter_count_ <= kMaxWaiterCount;
-  const absl::Cleanup decrement = [&] { --waiter_count_; };
+  const bool can_wait = waiters_.has_capacity({.owner = user});
+  const FairShare::Charge charge(waiters_, {.owner = user}, can_wait ? 1 : 0);
   while (true) {
     Status status = set_lock(file, lock, stop_token);
     if (status || status.error().posix_errno != EAGAIN) return status;

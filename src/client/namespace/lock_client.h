@@ -2,13 +2,13 @@
 
 #include <absl/container/flat_hash_map.h>
 
-#include <atomic>
 #include <condition_variable>
 #include <functional>
 #include <mutex>
 #include <optional>
 #include <vector>
 
+#include "client/file/fair_share.h"
 #include "client/file/file_io.h"
 #include "client/namespace/lock_router.h"
 #include "exnode/lock_list.h"
@@ -27,8 +27,9 @@ class LockClient {
     SessionId session = 0;  ///< Requests fail with kSessionExpired once it has ended.
     FileHandle* writable_contents = nullptr;  ///< Null if the description is read-only.
   };
-  /// Bounds the threads that wait for locks; a further wait fails with ENOLCK.
-  static constexpr int kMaxWaiterCount = 2048;
+  /// Bounds the threads that wait for locks. A wait beyond its user's share, which is at most
+  /// 2,100, fails with ENOLCK.
+  static constexpr size_t kMaxWaiterCount = 3200;
 
   LockClient(MetaClient& meta, MetadataCache& cache, FileIo& file_io)
       : router_(meta, cache), file_io_(file_io) {}
@@ -42,8 +43,8 @@ class LockClient {
   /// that, and a conversion fails.
   Status set_lock(const File& file, const pb::FileLock& lock, std::stop_token stop_token);
   /// Waits out conflicts. `wait_stop_token` ends only that wait, so it leaves no unknown outcome.
-  Status wait_for_lock(const File& file, const pb::FileLock& lock, std::stop_token stop_token,
-                       std::stop_token wait_stop_token);
+  Status wait_for_lock(const File& file, const pb::FileLock& lock, uint32_t user,
+                       std::stop_token stop_token, std::stop_token wait_stop_token);
 
   /// Releases the fcntl locks of `owner`, as closing any descriptor of the file does.
   Status release_owner(const File& file, uint64_t owner, std::stop_token stop_token);
@@ -86,7 +87,7 @@ class LockClient {
   std::condition_variable_any release_finished_;
   absl::flat_hash_map<InodeId, std::vector<Holder>> holders_;
   uint64_t last_sequence_ = 0;
-  std::atomic<int> waiter_count_ = 0;
+  FairShare waiters_{kMaxWaiterCount};
 };
 
 }  // namespace exnode::client

@@ -32,7 +32,7 @@ Result<pb::Inode> OpenInodes::acquire(InodeId inode, std::stop_token stop_token)
   {
     const std::lock_guard lock(mutex_);
     if (released_inodes_.find(inode) != nullptr) return make_posix_error(ESTALE);
-    ++reference_counts_[inode];
+    ++references_[inode].count;
   }
   auto record = names_.get_inode(inode, std::move(stop_token));
   if (!record) release(inode);
@@ -41,9 +41,11 @@ Result<pb::Inode> OpenInodes::acquire(InodeId inode, std::stop_token stop_token)
 
 void OpenInodes::release(InodeId inode) {
   const std::lock_guard lock(mutex_);
-  const auto entry = reference_counts_.find(inode);
-  CHECK(entry != reference_counts_.end());
-  if (--entry->second == 0) reference_counts_.erase(entry);
+  const auto entry = references_.find(inode);
+  CHECK(entry != references_.end());
+  if (--entry->second.count > 0) return;
+  if (entry->second.is_held) closed_inodes_.push_back(inode);
+  references_.erase(entry);
 }
 
 bool OpenInodes::is_released(InodeId inode) {
@@ -59,6 +61,9 @@ void OpenInodes::run(std::stop_token stop_token) {
                           [&] { return !signalled_shards_.empty(); });
       for (const ShardId shard : signalled_shards_) shards_[shard].needs_report = true;
       signalled_shards_.clear();
+      for (const InodeId inode : std::exchange(closed_inodes_, {})) {
+        shards_[get_shard(inode)].unchecked_inodes.insert(inode);
+      }
     }
     for (auto& [shard, state] : shards_) {
       if (!remove_closed_inodes(state) && !state.needs_report) continue;
@@ -81,6 +86,7 @@ Status OpenInodes::report(ShardId shard, std::stop_token stop_token) {
     request.mutable_open_inodes()->Add(state.held_inodes.begin(), state.held_inodes.end());
     const auto reply = TRY(meta_.call(op::kReportUnlinked, shard, request, options));
     state.held_inodes.insert(reply.inodes().begin(), reply.inodes().end());
+    state.unchecked_inodes.insert(reply.inodes().begin(), reply.inodes().end());
     remove_closed_inodes(state);
     state.cursor = reply.cursor();
     if (reply.inodes().empty()) return {};
@@ -89,14 +95,18 @@ Status OpenInodes::report(ShardId shard, std::stop_token stop_token) {
 
 bool OpenInodes::remove_closed_inodes(ShardState& state) {
   const size_t previous_count = state.held_inodes.size();
-  absl::erase_if(state.held_inodes, [&](InodeId inode) {
+  absl::erase_if(state.unchecked_inodes, [&](InodeId inode) {
     if (file_io_.has_dirty_bytes(inode)) return false;
     const std::lock_guard lock(mutex_);
-    if (reference_counts_.contains(inode)) return false;
+    if (const auto entry = references_.find(inode); entry != references_.end()) {
+      entry->second.is_held = true;
+      return true;
+    }
     if (released_inodes_.get_generation_size() >= kReleasedGenerationSize) {
       released_inodes_.start_generation();
     }
     released_inodes_.find_or_insert(inode);
+    state.held_inodes.erase(inode);
     return true;
   });
   return state.held_inodes.size() != previous_count;

@@ -31,7 +31,13 @@ class OpenInodes {
     uint64_t cursor = 0;
     SessionId session = 0;                     ///< The session that `cursor` was reported under.
     absl::flat_hash_set<InodeId> held_inodes;  ///< Unlinked, and reported as open.
+    /// Those of `held_inodes` that are not known to have a reference.
+    absl::flat_hash_set<InodeId> unchecked_inodes;
     bool needs_report = false;
+  };
+  struct References {
+    uint32_t count = 0;
+    bool is_held = false;  ///< The last release must add the inode to `closed_inodes_`.
   };
 
   void run(std::stop_token stop_token);
@@ -44,7 +50,8 @@ class OpenInodes {
   FileIo& file_io_;
   std::mutex mutex_;
   std::condition_variable_any signalled_;
-  absl::flat_hash_map<InodeId, uint32_t> reference_counts_;
+  absl::flat_hash_map<InodeId, References> references_;
+  std::vector<InodeId> closed_inodes_;
   /// Recently reported as closed. An open follows its lookup closely, so older ones do not matter.
   GenerationalMap<InodeId, std::monostate> released_inodes_;
   absl::flat_hash_set<ShardId> signalled_shards_;
