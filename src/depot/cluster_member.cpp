@@ -242,7 +242,11 @@ Status ClusterMember::send_heartbeat(const std::stop_token& stop_token) {
   StoreUsage usage = last_usage_;
   if (health.condition() == pb::DepotHealth::CONDITION_FULL) usage.free_bytes = 0;
   export_usage(usage);
-  if (is_out_of_service(health) && !understands_health(*meta_->get_cluster())) return {};
+  // Silence takes the depot out of service instead. No client would then disprove a failed ping.
+  if (!understands_health(*meta_->get_cluster()) && is_out_of_service(health) &&
+      health.condition() != pb::DepotHealth::CONDITION_UNREACHABLE) {
+    return {};
+  }
   pb::DepotHeartbeatRequest request;
   request.set_depot(identity_.depot_id);
   request.set_instance_id(service_.get_instance_id());

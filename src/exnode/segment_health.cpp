@@ -32,7 +32,8 @@ FragmentState classify_fragment(const pb::DepotInfo& depot, const FragmentEviden
     return FragmentState::kLost;
   }
   if (depot.state() != pb::DEPOT_STATE_UP || has_bit(evidence.unreachable_mask, index)) {
-    return FragmentState::kDown;
+    // A draining depot's fragments are replaced even if it returns, so there is no delay.
+    return depot.is_draining() ? FragmentState::kLost : FragmentState::kDown;
   }
   return depot.is_draining() ? FragmentState::kDraining : FragmentState::kHealthy;
 }

@@ -187,10 +187,12 @@ void AppendWindow::check_for_stall(std::unique_lock<std::mutex>& lock) {
     DepotConnection& connection = *connections_[index];
     const DepotId depot = segment_.fragments(index).depot();
     if ((pending_fragments & get_bit(index)) == 0 ||
-        !connection.is_stalled(transfer_, priority_, due_time) ||
-        !depots_.has_alternative(segment_, depot)) {
+        !connection.is_stalled(transfer_, priority_, due_time)) {
       continue;
     }
+    // A repair onto a hung disk would otherwise hold its segment until the request's timeout.
+    const bool is_target_down = priority_ != pb::PRIORITY_FOREGROUND && !depots_.is_up(depot);
+    if (!is_target_down && !depots_.has_alternative(segment_, depot)) continue;
     static auto& stall_counter = get_counter("exnode_client_append_stalls_total",
                                              "Segments abandoned because a depot stalled.");
     stall_counter.Increment();

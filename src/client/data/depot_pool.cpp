@@ -48,11 +48,14 @@ std::shared_ptr<DepotConnection> DepotPool::get_connection(DepotId depot) {
   return connection;
 }
 
-bool DepotPool::is_unresponsive(DepotId depot) {
+bool DepotPool::is_up(DepotId depot) const {
   const auto cluster = get_cluster();
   const pb::DepotInfo* info = cluster->find_depot(depot);
-  return info == nullptr || info->state() != pb::DEPOT_STATE_UP ||
-         get_connection(depot)->is_unresponsive();
+  return info != nullptr && info->state() == pb::DEPOT_STATE_UP;
+}
+
+bool DepotPool::is_unresponsive(DepotId depot) {
+  return !is_up(depot) || get_connection(depot)->is_unresponsive();
 }
 
 bool DepotPool::is_local(DepotId depot) const {

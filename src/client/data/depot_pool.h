@@ -41,6 +41,7 @@ class DepotPool {
   /// Asks the owning shard, without waiting, to repair a fragment that failed verification.
   void report_damage(const pb::Fragment& fragment);
 
+  bool is_up(DepotId depot) const;
   std::shared_ptr<const ClusterView> get_cluster() const { return meta_.get_cluster(); }
 
  private:

@@ -34,7 +34,8 @@ void RebalancePlanner::tick() {
   const auto cluster = context_.get_cluster();
   std::map<std::string_view, std::vector<const pb::DepotInfo*>> tiers;
   for (const pb::DepotInfo& depot : cluster->get_map().depots()) {
-    if (depot.state() == pb::DEPOT_STATE_UP && !depot.is_draining() && depot.capacity_bytes() > 0) {
+    if (depot.state() == pb::DEPOT_STATE_UP && !depot.is_draining() && depot.capacity_bytes() > 0 &&
+        !depot.has_health()) {
       tiers[depot.tier()].push_back(&depot);
     }
   }

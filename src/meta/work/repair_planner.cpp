@@ -56,6 +56,7 @@ bool RepairPlanner::continue_round() {
   int budget = kSegmentsPerStep;
   const auto visit = [&](uint64_t position, SegmentId segment, AllocationId allocation) {
     round_->cursor = position + 1;
+    ++round_->visited_count;
     visit_segment(*snapshot, segment, allocation);
     return --budget > 0;
   };
