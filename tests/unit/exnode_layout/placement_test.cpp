@@ -79,6 +79,19 @@ TEST_F(PlacementTest, DistinguishesMissingDepotsFromMissingSpace) {
               HasSubstr("the tier has 0 depots"));
 }
 
+TEST_F(PlacementTest, UsesAnImpairedDepotOnlyWithoutAnAlternative) {
+  add_depots("ssd", 4);
+  get_depot(1).mutable_health()->set_condition(pb::DepotHealth::CONDITION_IMPAIRED);
+  get_depot(2).set_free_bytes(kCapacityBytes / 8);
+  for (int trial = 0; trial < 100; ++trial) {
+    EXPECT_THAT(make_placer().place_segment(mirror_, {}, random_).value(),
+                testing::UnorderedElementsAre(2, 3, 4));
+  }
+  get_depot(2).set_state(pb::DEPOT_STATE_DOWN);
+  EXPECT_THAT(make_placer().place_segment(mirror_, {}, random_).value(),
+              testing::UnorderedElementsAre(1, 3, 4));
+}
+
 TEST_F(PlacementTest, StagesOnTheOwnTierIfTheStagingTierIsTooSmall) {
   add_depots("ssd", 3);
   add_depots("capacity", 9);

@@ -60,6 +60,8 @@ TEST_F(SegmentHealthTest, DownDepotsLowerProtectionButCauseNoRebuild) {
   EXPECT_FALSE(assess_health().is_readable);
   EXPECT_TRUE(assess_health({.present_mask = 1}).is_readable);
   EXPECT_THAT(assess_health().allocations_to_replace, IsEmpty());
+  edit_depot(2).set_is_draining(true);
+  EXPECT_THAT(assess_health().allocations_to_replace, ElementsAre(2));
 }
 
 TEST_F(SegmentHealthTest, DamageAndLossAddUpButRebuildIsStillTried) {
