@@ -173,6 +173,7 @@ Status LockClient::release_holders(InodeId inode, Predicate is_selected,
     if (entry == holders_.end()) return {};
     const auto selected = std::ranges::find_if(entry->second, is_selected);
     if (selected == entry->second.end()) return {};
+    // NOLINTNEXTLINE(performance-unnecessary-copy-initialization): used without the mutex.
     const Holder holder = *selected;
     guard.unlock();
 
