@@ -255,7 +255,7 @@ The work in this section and the next was done by a model that had not read the 
 
 | Relaxation | What it hid | Now |
 |---|---|---|
-| f4153f9 skipped all kernel reads through a dead mount's handles | Bytes of any age; in lock files, bytes that nobody wrote; a false end of file | Only a mapping is excused, and it is checked as a read that began when the mount died. The older excuse for a paused mount got the same bound |
+| f4153f9 skipped all kernel reads through a dead mount's handles | Bytes of any age; in lock files, bytes that nobody wrote; a false end of file | No excuse after 1.2 s, since the watchdog now drops the pages. The older excuse for a paused mount is bounded too: the read is checked as if it had begun with the fault |
 | 7170f9d let a lock call fail wherever a write may | A first lock that fails for another handle's write: at least 30 in one full-tier episode of 6163211 | It may fail only where a read of saved bytes may. The long room loss stays |
 | 939b954 let a lock holder read the replaced record if its unlock failed | New bytes, then old ones, before any error | Rejected, and for every handle of every file |
 

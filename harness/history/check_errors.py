@@ -12,6 +12,7 @@ from harness.history.log import Operation
 # The calls that store bytes, or that save them first and report their loss.
 WRITE_KINDS = (*BUFFERED_KINDS, *SYNC_KINDS, "invalid append", "truncate", "create", "grow")
 KERNEL_READ_METHODS = ("sendfile", "mmap", "aio", "copy_file_range")
+CACHE_LEASE_SECONDS = 1.2
 
 
 @dataclass(frozen=True)
@@ -84,23 +85,20 @@ class ErrorModel:
             for loss in self.losses[operation.mount])
 
     def apply_kernel_read_limits(self, read: Operation) -> None:
-        """Move the start of a read that the kernel serves for a stopped or cut-off mount, or from
-        the mapping of a dead one, back to the start of that fault. It may return what was current
-        since then, and nothing older.
+        """Move the start of a read that the kernel serves for a stopped or cut-off mount back to
+        the start of that fault. It may return what was current since then, and nothing older. A
+        dead mount gets only the time that its watchdog needs to drop the pages.
 
         Replace `eof` by `has_page_fault` if an mmap read can also have ended at an allowed error.
         """
         if read.kind != "read" or read.values.get("method") not in KERNEL_READ_METHODS:
             return
-        start = read.start
-        if read.values["method"] == "mmap":
-            if "eof" in read.values and self.is_error_allowed(read):
-                del read.values["eof"]
-                read.values["has_page_fault"] = True
-            start = min([start, *(
-                kill.start for kill in self.cluster.by_kind["kill"] if kill.subject == read.mount
-                and kill.overlaps_interval(self.get_open_time(read), read.end))])
-        start = min([start, *(fault.start for fault in self.cluster.find_mount_faults(
-            read.mount, start, read.end))])
-        if start < read.start:
-            read.values["invocation_time"], read.start = read.start, start
+        if read.values["method"] == "mmap" and "eof" in read.values and self.is_error_allowed(read):
+            del read.values["eof"]
+            read.values["has_page_fault"] = True
+        faults = self.cluster.find_mount_faults(read.mount, read.start, read.end)
+        if faults and faults[0].start < read.start and not any(
+                kill.subject == read.mount
+                and self.get_open_time(read) < kill.end < read.start - CACHE_LEASE_SECONDS
+                for kill in self.cluster.by_kind["kill"]):
+            read.values["invocation_time"], read.start = read.start, faults[0].start

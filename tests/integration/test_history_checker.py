@@ -418,17 +418,6 @@ def test_only_kernel_reads_of_a_stopped_mount_may_be_stale(history, method, moun
     assert history.find_broken_promises() == expected
 
 
-@pytest.mark.parametrize("kill_time, mount, expected", [
-    (3, "b", set()), (0, "b", {"P2"}), (3, "c", {"P2"})])
-def test_only_a_mapping_that_outlived_its_mount_stays_stale(history, kill_time, mount, expected):
-    handle = history.add_operation("open", BLOCK_FILE, "b", at=(1, 2))
-    history.add_operation("kill", mount, at=(kill_time, kill_time + 0.5))
-    old = history.add_write()
-    history.add_write()
-    history.add_read((0, 16, old), method="mmap", handle=handle)
-    assert history.find_broken_promises() == expected
-
-
 def test_synchronous_write_is_saved_on_return(history):
     history.add_write(synchronous=True, sync=None)
     history.add_read((0, 16, content.HOLE_ID))
@@ -505,15 +494,16 @@ def test_lookup_follows_an_exchange(history, seen_index, expected):
     assert history.find_broken_promises() == expected
 
 
-@pytest.mark.parametrize("method, version, expected", [
-    ("mmap", 1, set()), ("mmap", 0, {"P2"}), ("sendfile", 1, {"P2"}), ("aio", 1, {"P2"}),
-    ("copy_file_range", 1, {"P2"})])
-def test_dead_mount_serves_only_the_mapped_pages_of_its_death(history, method, version, expected):
+@pytest.mark.parametrize("method", ["mmap", "sendfile", "aio", "copy_file_range"])
+@pytest.mark.parametrize("killed_mount, fault_end, expected", [
+    ("b", 12, {"P2"}), ("b", 1000, {"P2"}), ("c", 1000, set())])
+def test_dead_mount_serves_no_old_pages(history, method, killed_mount, fault_end, expected):
     handle = history.add_operation("open", BLOCK_FILE, "b")
-    writes = [history.add_write(), history.add_write()]
-    history.add_operation("kill", "b")
+    old = history.add_write()
+    history.add_operation("kill", killed_mount)
     history.add_write()
-    history.add_read((0, 16, writes[version]), method=method, handle=handle)
+    history.add_read((0, 16, old), method=method, handle=handle)
+    history.add_fault(at=(8.5, fault_end), mounts=["b", "c"])
     assert history.find_broken_promises() == expected
 
 
@@ -525,11 +515,12 @@ def test_stopped_mount_serves_nothing_that_was_superseded_before_it_stopped(hist
     assert history.find_broken_promises() == {"P2"}
 
 
-def test_mapping_of_a_dead_mount_has_only_written_records(history):
+def test_mapping_of_a_stopped_or_dead_mount_has_only_written_records(history):
     handle = history.add_operation("open", LOCKED_FILE, "b")
     history.add_operation("kill", "b")
     history.add_operation("read", LOCKED_FILE, "b", handle=handle, offset=0, method="mmap",
                           runs=[(0, 8, content.GARBAGE_ID)])
+    history.add_fault(mounts=["b"])
     assert history.find_broken_promises() == {"integrity"}
 
 
