@@ -6,6 +6,7 @@
 #include "cli/command.h"
 #include "cli/mount_access.h"
 #include "cli/output.h"
+#include "cli/tree_walk.h"
 #include "client/operations/cluster.h"
 #include "client/operations/rules.h"
 #include "client/operations/work.h"
@@ -116,18 +117,17 @@ Status unset_policy(const PolicyOptions& options) {
     return {};
   };
   TRY(add_inode(TRY(client.resolve_inode(options.path)), 1));
+  Status walk_status;
   if (options.is_recursive && std::filesystem::is_directory(options.path)) {
-    for (const auto& entry : std::filesystem::recursive_directory_iterator(options.path)) {
-      const auto inode = client.resolve_inode(entry.path());
-      if (entry.is_symlink() || !inode) continue;
-      // A directory goes first and alone, so that files created during its scan are not explicit.
-      TRY(add_inode(*inode, entry.is_directory() ? 1 : op::kMaxUnsetCount));
-    }
+    // A directory goes first and alone, so that files created during its scan are not explicit.
+    walk_status = walk_tree(options.path, [&](InodeId inode, bool is_directory) {
+      return add_inode(inode, is_directory ? 1 : op::kMaxUnsetCount);
+    });
   }
   for (const auto& [shard, batch] : batches) {
     refused_count += TRY(client.call(op::kUnsetPolicy, shard, batch)).inodes_size();
   }
-  if (refused_count == 0) return {};
+  if (!walk_status || refused_count == 0) return walk_status;
   return make_error(
       ErrorCode::kPermissionDenied,
       "permission denied: {} files or directories of other users keep their explicit policy",
