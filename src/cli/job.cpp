@@ -1,3 +1,7 @@
+#include <fmt/ranges.h>
+
+#include <thread>
+
 #include "cli/command.h"
 #include "cli/job_progress.h"
 #include "cli/mount_access.h"
@@ -17,8 +21,14 @@ struct JobOptions {
 };
 
 std::string get_reason(const pb::Job& job) {
-  if (!job.reason().empty() || job.skipped_files() == 0) return escape_text(job.reason());
-  return make_skip_error(job.skipped_files()).error().message;
+  std::vector<std::string> reasons{escape_text(job.reason()), describe_hold(job)};
+  if (job.is_settling() && job.state() == pb::Job::STATE_FAILED) {
+    reasons.emplace_back("its other files are still queued");
+  }
+  if (job.skipped_files() != 0)
+    reasons.push_back(make_skip_error(job.skipped_files()).error().message);
+  std::erase(reasons, "");
+  return fmt::to_string(fmt::join(reasons, "; "));
 }
 
 Status print_jobs(mount::ControlClient& client, const auto& jobs, bool is_json) {
@@ -41,10 +51,13 @@ Status print_jobs(mount::ControlClient& client, const auto& jobs, bool is_json) 
                          {"found_bytes", job.found_bytes()},
                          {"files", job.finished_files()},
                          {"skipped_files", job.skipped_files()},
+                         {"deleted_files", job.deleted_files()},
                          {"bytes", job.swapped_bytes()},
                          {"seconds", seconds},
                          {"eta_seconds", remaining_time ? Json(*remaining_time / 1s) : Json()},
                          {"bandwidth_limit", job.bandwidth_limit()},
+                         {"held", !describe_hold(job).empty()},
+                         {"settling", job.is_settling()},
                          {"reason", get_reason(job)}});
     rows.push_back({std::to_string(job.id()), state, policy, std::to_string(job.user()),
                     fmt::format("{}/{}", job.finished_files(), job.found_files()),
@@ -66,9 +79,21 @@ Status list_jobs(const JobOptions& options) {
 Status watch_job(const JobOptions& options) {
   auto client = TRY(mount::ControlClient::connect(options.mount_path));
   const std::array jobs{TRY(wait_for_job(client, options.job_id))};
+  TRY(check_job_outcome(jobs[0]));
   TRY(print_jobs(client, jobs, options.is_json));
   if (jobs[0].skipped_files() == 0) return {};
   return make_skip_error(jobs[0].skipped_files());
+}
+
+/// Returns the job with its counters. Those of a cancelled job are final within moments.
+Result<pb::Job> fetch_job(mount::ControlClient& client, uint64_t job_id) {
+  pb::GetJobRequest request;
+  request.set_job(job_id);
+  for (const TimePoint deadline = Clock::now() + 5s;; std::this_thread::sleep_for(20ms)) {
+    pb::Job job = TRY(client.call(op::kGetJob, kRootShard, request));
+    if (job.state() != pb::Job::STATE_CANCELLED || !job.is_settling() || Clock::now() >= deadline)
+      return job;
+  }
 }
 
 /// Sets the state, or without one the bandwidth limit.
@@ -77,12 +102,17 @@ Status update_job(const JobOptions& options, std::optional<pb::Job::State> state
   pb::UpdateJobRequest request;
   request.set_job(options.job_id);
   state ? request.set_state(*state) : request.set_bandwidth_limit(options.bandwidth_limit);
-  const std::array jobs{TRY(client.call(op::kUpdateJob, kRootShard, request))};
+  TRY(client.call(op::kUpdateJob, kRootShard, request));
+  const std::array jobs{TRY(fetch_job(client, options.job_id))};
   if (state == pb::Job::STATE_CANCELLED) {
     fmt::print(stderr,
                "Files that the job did not finish stay readable, with their old protection, and "
                "are not compliant.\nRun `exnode migrate PATH --recursive --policy POLICY` with the "
                "job's policy to finish, or with the old one to undo.\n");
+    if (const std::string hold = describe_hold(jobs[0]); !hold.empty()) {
+      fmt::print(stderr, "Because {}, an administrator must first run `exnode job cancel {}`.\n",
+                 hold, options.job_id);
+    }
   }
   return print_jobs(client, jobs, options.is_json);
 }

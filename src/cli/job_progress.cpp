@@ -12,9 +12,27 @@ namespace {
 
 constexpr const char* kClearLine = "\r\033[K";
 
+uint64_t get_remaining_bytes(const pb::Job& job) {
+  const uint64_t uncopied_bytes =
+      job.found_bytes() - std::min(job.found_bytes(), job.swapped_bytes());
+  return job.has_remaining_bytes() ? job.remaining_bytes() : uncopied_bytes;
+}
+
+bool is_outage(ErrorCode code) {
+  return code == ErrorCode::kTimeout || code == ErrorCode::kUnavailable ||
+         code == ErrorCode::kNotLeader || code == ErrorCode::kBusy;
+}
+
+std::string describe_delay(const pb::Job& job) {
+  if (job.is_paused_by_administrator()) return describe_hold(job);
+  if (job.state() == pb::Job::STATE_PAUSED) return "it is paused";
+  return job.reason().empty() ? describe_hold(job) : job.reason();
+}
+
 void print_progress_bar(const pb::Job& job) {
   constexpr size_t kWidth = 20;
-  const double fraction = std::min(1.0, 1.0 * job.swapped_bytes() / (job.found_bytes() + 1));
+  const double fraction =
+      1.0 * (job.found_bytes() - get_remaining_bytes(job)) / (job.found_bytes() + 1);
   const auto remaining_time = estimate_remaining_time(job);
   fmt::print(stderr, "{}[{:{}}] {}/{} files, {}, {}/s, ETA {}", kClearLine,
              std::string(static_cast<size_t>(fraction * kWidth), '#'), kWidth, job.finished_files(),
@@ -25,21 +43,30 @@ void print_progress_bar(const pb::Job& job) {
 
 }  // namespace
 
+std::string describe_hold(const pb::Job& job) {
+  if (job.is_paused_by_administrator()) return "it is paused by an administrator";
+  if (job.administrator_limit() == 0) return {};
+  return fmt::format("it is limited to {}/s by an administrator",
+                     format_byte_count(job.administrator_limit()));
+}
+
 Duration get_elapsed_time(const pb::Job& job) {
-  const int64_t end_time_ns = job.end_time_ns() != 0 ? job.end_time_ns() : get_wall_time_ns();
+  const bool is_copying =
+      job.end_time_ns() == 0 || (job.is_settling() && job.state() == pb::Job::STATE_FAILED);
+  const int64_t end_time_ns = is_copying ? get_wall_time_ns() : job.end_time_ns();
   return std::max<Duration>(1ms, std::chrono::nanoseconds(end_time_ns - job.start_time_ns()));
 }
 
 std::optional<Duration> estimate_remaining_time(const pb::Job& job) {
   if (job.state() != pb::Job::STATE_RUNNING || job.swapped_bytes() == 0) return std::nullopt;
-  const double ratio = std::max(0.0, 1.0 * job.found_bytes() / job.swapped_bytes() - 1);
+  const double ratio = 1.0 * get_remaining_bytes(job) / job.swapped_bytes();
   const double seconds = std::min(1e9, get_seconds(get_elapsed_time(job)) * ratio);
   return std::chrono::seconds(std::llround(seconds));
 }
 
 std::unexpected<Error> make_skip_error(uint64_t skipped_count) {
-  return make_error(ErrorCode::kPermissionDenied, "skipped {} files that belong to other users",
-                    skipped_count);
+  return make_error(ErrorCode::kPermissionDenied,
+                    "skipped {} files or directories that belong to other users", skipped_count);
 }
 
 Result<pb::Job> wait_for_job(mount::ControlClient& client, uint64_t job_id) {
@@ -58,24 +85,23 @@ Result<pb::Job> wait_for_job(mount::ControlClient& client, uint64_t job_id) {
   request.set_wait_ms(is_terminal ? 200 : 500);
   while (true) {
     const auto reply = client.call(op::kGetJob, kRootShard, request, 5s);
-    if (!reply && reply.error().code == ErrorCode::kTimeout) {
+    if (!reply && is_outage(reply.error().code)) {
       print_reason("metadata shard 0 does not answer");
       continue;
     }
     pb::Job job = TRY(reply);
-    switch (job.state()) {
-      case pb::Job::STATE_SUCCEEDED:
-        return job;
-      case pb::Job::STATE_FAILED:
-        return make_error(ErrorCode::kConflict, "job {} failed: {}", job_id,
-                          escape_text(job.reason()));
-      case pb::Job::STATE_CANCELLED:
-        return make_error(ErrorCode::kCancelled, "job {} was cancelled", job_id);
-      default:
-        print_reason(job.state() == pb::Job::STATE_PAUSED ? "it is paused" : job.reason());
-        if (is_terminal) print_progress_bar(job);
-    }
+    if (job.state() != pb::Job::STATE_RUNNING && job.state() != pb::Job::STATE_PAUSED) return job;
+    print_reason(describe_delay(job));
+    if (is_terminal) print_progress_bar(job);
   }
+}
+
+Status check_job_outcome(const pb::Job& job) {
+  if (job.state() == pb::Job::STATE_SUCCEEDED) return {};
+  if (job.state() == pb::Job::STATE_CANCELLED) {
+    return make_error(ErrorCode::kCancelled, "job {} was cancelled", job.id());
+  }
+  return make_error(ErrorCode::kConflict, "job {} failed: {}", job.id(), escape_text(job.reason()));
 }
 
 }  // namespace exnode::cli

@@ -8,14 +8,19 @@
 
 namespace exnode::cli {
 
+/// Returns an empty string unless an administrator has paused or limited the job.
+std::string describe_hold(const pb::Job& job);
+
 Duration get_elapsed_time(const pb::Job& job);
 
 /// Extrapolates from the bytes found so far; empty while there is no rate.
 std::optional<Duration> estimate_remaining_time(const pb::Job& job);
 
-/// Waits for the job to end, also through metadata outages, and fails unless it succeeded. Prints
+/// Waits for the job to end, also through metadata outages. Prints
 /// each new reason for a delay to standard error, and a progress bar if that is a terminal.
 Result<pb::Job> wait_for_job(mount::ControlClient& client, uint64_t job_id);
+/// Fails unless the ended `job` succeeded.
+Status check_job_outcome(const pb::Job& job);
 
 /// The result of a job that left `skipped_count` files under their old policy.
 std::unexpected<Error> make_skip_error(uint64_t skipped_count);

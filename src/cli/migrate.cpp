@@ -1,3 +1,7 @@
+#include <fmt/ranges.h>
+
+#include <thread>
+
 #include "cli/command.h"
 #include "cli/job_progress.h"
 #include "cli/mount_access.h"
@@ -18,6 +22,30 @@ struct MigrateOptions {
   bool is_json = false;
 };
 
+/// Without --wait, the command waits this long for a job slot.
+constexpr Duration kSlotTimeout = 20s;
+
+Result<pb::Job> start_job(mount::ControlClient& client, const pb::StartJobRequest& request) {
+  const TimePoint deadline = request.is_awaited() ? TimePoint::max() : Clock::now() + kSlotTimeout;
+  std::string printed_reason;
+  for (Duration delay = 50ms;; delay = std::min<Duration>(2 * delay, 1s)) {
+    Result<pb::Job> job = client.call(op::kStartJob, kRootShard, request);
+    if (job || job.error().code != ErrorCode::kConflict || Clock::now() >= deadline) return job;
+    if (std::exchange(printed_reason, job.error().message) != job.error().message) {
+      fmt::print(stderr, "waiting for a job slot: {}\n", printed_reason);
+    }
+    std::this_thread::sleep_for(delay);
+  }
+}
+
+/// Lets later jobs of this user evict the job's record. After a failure it only lasts longer.
+void acknowledge_job(mount::ControlClient& client, uint64_t job_id) {
+  pb::UpdateJobRequest request;
+  request.set_job(job_id);
+  request.set_is_acknowledged(true);
+  std::ignore = client.call(op::kUpdateJob, kRootShard, request, 1s);
+}
+
 /// Resolves every path before the first job starts, so that a bad path changes nothing.
 Result<std::vector<uint64_t>> start_jobs(mount::ControlClient& client,
                                          const MigrateOptions& options) {
@@ -28,6 +56,8 @@ Result<std::vector<uint64_t>> start_jobs(mount::ControlClient& client,
       auto& request = requests.emplace_back();
       request.set_policy(policy.id());
       request.set_is_recursive(options.is_recursive);
+      request.set_is_awaited(options.should_wait);
+      request.set_reports_limit(true);
       request.set_description(std::filesystem::absolute(path).native().substr(0, 200) +
                               (options.paths.size() > 1 ? " ..." : ""));
     }
@@ -42,7 +72,13 @@ Result<std::vector<uint64_t>> start_jobs(mount::ControlClient& client,
   std::vector<uint64_t> job_ids;
   for (auto& request : requests) {
     request.set_bandwidth_limit((options.bandwidth_limit + requests.size() - 1) / requests.size());
-    job_ids.push_back(TRY(client.call(op::kStartJob, kRootShard, request)).id());
+    Result<pb::Job> job = start_job(client, request);
+    if (!job && !job_ids.empty()) {
+      job.error().message +=
+          fmt::format("; jobs {} have started for the first {} paths", fmt::join(job_ids, ", "),
+                      job_ids.size() * op::kMaxJobRoots);
+    }
+    job_ids.push_back(TRY(std::move(job)).id());
   }
   return job_ids;
 }
@@ -63,6 +99,8 @@ Status migrate_paths(const MigrateOptions& options) {
   uint64_t skipped_count = 0;
   for (const uint64_t id : job_ids) {
     const pb::Job job = TRY(wait_for_job(client, id));
+    acknowledge_job(client, id);
+    TRY(check_job_outcome(job));
     file_count += job.finished_files();
     byte_count += job.swapped_bytes();
     skipped_count += job.skipped_files();

@@ -5,6 +5,7 @@
 #include "cli/mount_access.h"
 #include "cli/output.h"
 #include "client/operations/layout.h"
+#include "client/operations/work.h"
 #include "common/text.h"
 #include "common/units.h"
 #include "exnode/policy.h"
@@ -23,6 +24,7 @@ struct ShowOptions {
 /// A file's whole exnode. A large one is fetched in pages, which are not one snapshot.
 struct Exnode {
   pb::Inode inode;
+  std::optional<pb::FileWork> work;  ///< Empty if a daemon is too old to tell.
   std::vector<pb::Extent> extents;
   absl::btree_map<SegmentId, pb::Segment> segments;
   std::shared_ptr<const ClusterView> cluster;
@@ -49,6 +51,11 @@ Result<Exnode> fetch_exnode(const std::string& path) {
   pb::GetLayoutRequest request;
   request.set_inode(TRY(client.resolve_inode(path)));
   Exnode exnode;
+  // Before the layout, so that a task that ends in between does not look like a dropped one.
+  pb::GetFileWorkRequest work_request;
+  work_request.set_inode(request.inode());
+  if (auto work = client.call(op::kGetFileWork, get_shard(request.inode()), work_request, 5s))
+    exnode.work = std::move(*work);
   while (request.offset() != UINT64_MAX) {
     request.set_length(UINT64_MAX - request.offset());
     auto page = TRY(client.call(op::kGetLayout, get_shard(request.inode()), request));
@@ -98,10 +105,25 @@ std::optional<LossTolerance> compute_file_tolerance(const Exnode& exnode) {
   return minimum;
 }
 
+/// Returns the state of the file's migration, and an explanation.
+std::pair<std::string, std::string> describe_migration(const Exnode& exnode) {
+  if (exnode.is_migrated()) return {"complete", ""};
+  if (!exnode.work) return {"unknown", "migrating, or left by a cancelled job"};
+  const uint32_t job = exnode.work->job();
+  switch (exnode.work->state()) {
+    case pb::FileWork::STATE_QUEUED:
+      return {"queued", job == 0 ? "migrating" : fmt::format("migrating in job {}", job)};
+    case pb::FileWork::STATE_PAUSED:
+      return {"paused", fmt::format("job {} is paused", job)};
+    default:
+      return {"cancelled", "left by a cancelled job (`exnode migrate` finishes it)"};
+  }
+}
+
 std::string describe_compliance(const Exnode& exnode) {
   if (exnode.is_compliant()) return "yes";
   if (exnode.is_migrated()) return "no: migrators move the misplaced fragments";
-  return "no: migrating, or left by a cancelled job (`exnode migrate` finishes it)";
+  return "no: " + describe_migration(exnode).second;
 }
 
 Json convert_segment(const Exnode& exnode, const pb::Segment& segment) {
@@ -153,6 +175,7 @@ void print_document(const Exnode& exnode) {
        {"policy", get_policy_name(*exnode.cluster, exnode.inode.policy())},
        {"explicit", exnode.inode.is_policy_explicit()},
        {"compliant", exnode.is_compliant()},
+       {"migration", describe_migration(exnode).first},
        {"health", describe_health(exnode).first},
        {"readable", exnode.is_readable()},
        {"survives", std::move(survives)},

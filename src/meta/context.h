@@ -49,6 +49,8 @@ struct Hooks {
   List<SessionId> on_session_closed;
   /// (directory, child, S_IFMT bits): a create, link or rename added an entry to a local directory.
   List<InodeId, InodeId, uint32_t> on_entry_added;
+  /// The same for an entry that an unlink, rmdir or rename removed or replaced.
+  List<InodeId, InodeId, uint32_t> on_entry_removed;
   List<const pb::Inode&> on_inode_deleted;
   /// (file, offset, length): a write mapped staged bytes within that range.
   List<const pb::Inode&, uint64_t, uint64_t> on_bytes_staged;

@@ -334,6 +334,7 @@ class TestShards {
     pb::LogEntry entry = make_entry(handler.descriptor, body);
     entry.set_session(caller.session);
     if (caller.user) entry.set_user(*caller.user);
+    *entry.mutable_user_rights() = caller.rights;
     if (handler.descriptor.kind == op::Kind::kCommand) {
       entry.set_sequence(allocate_sequence(caller.session));
     }

@@ -25,6 +25,8 @@ inline constexpr Operation<pb::UpdateJobRequest, pb::Job> kUpdateJob{
 /// Answered by each shard for itself.
 inline constexpr Operation<pb::Empty, pb::WorkStatus> kGetWorkStatus{
     {305, "get_work_status", Kind::kLeaderCall, kUser | kAdmin}};
+inline constexpr Operation<pb::GetFileWorkRequest, pb::FileWork> kGetFileWork{
+    {314, "get_file_work", Kind::kQuery, kOwner}};
 
 /// Does not wait. A migrator calls it once for each idle worker, so that no claim queues behind a
 /// slow migrator while others are idle.

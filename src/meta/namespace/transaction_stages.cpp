@@ -90,7 +90,7 @@ class StageRunner {
   }
 
  private:
-  struct AddedEntry {
+  struct ChangedEntry {
     InodeId directory;
     InodeId inode;
     uint32_t type;
@@ -339,6 +339,8 @@ class StageRunner {
     stored.set_type(type);
     context_.invalidated.push_back({entry.directory(), entry.name()});
     context_.lease_offers.push_back({entry.directory(), entry.name(), S_ISDIR(type)});
+    if (entry.inode() != 0)
+      removed_entries_.push_back({entry.directory(), entry.inode(), entry.type()});
     if (inode != 0) added_entries_.push_back({entry.directory(), inode, type});
 
     const int added_links = int{S_ISDIR(type)} - int{S_ISDIR(entry.type())};
@@ -392,19 +394,24 @@ class StageRunner {
       *record_.mutable_inode() = std::move(*changed);
       changed_inodes.erase(changed);
     }
-    for (const AddedEntry& entry : added_entries_) {
-      for (const auto& hook : context_.hooks.on_entry_added) {
-        hook(context_, entry.directory, entry.inode, entry.type);
-      }
-    }
+    run_hooks(context_.hooks.on_entry_removed, removed_entries_);
+    run_hooks(context_.hooks.on_entry_added, added_entries_);
     return changed_inodes;
+  }
+
+  void run_hooks(const Hooks::List<InodeId, InodeId, uint32_t>& hooks,
+                 const std::vector<ChangedEntry>& entries) {
+    for (const ChangedEntry& entry : entries) {
+      for (const auto& hook : hooks) hook(context_, entry.directory, entry.inode, entry.type);
+    }
   }
 
   CommandContext& context_;
   Record& record_;
   std::optional<int> cycle_errno_;
   NamespaceEditor editor_;
-  std::vector<AddedEntry> added_entries_;
+  std::vector<ChangedEntry> added_entries_;
+  std::vector<ChangedEntry> removed_entries_;
 };
 
 }  // namespace

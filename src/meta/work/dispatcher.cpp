@@ -299,9 +299,13 @@ bool Dispatcher::is_wait_over(const JobWaiter& waiter) const {
   if (waiter.deadline <= context_.get_time()) return true;
   const pb::WorkQueue* queue = queues_.find_queue(make_job_queue_id(waiter.request.job()));
   if (queue == nullptr) return false;
-  if (!queue->failure().empty()) return true;
+  if (!queue->failure().empty() && !queue->is_retained()) return true;
   switch (waiter.request.condition()) {
     case pb::WaitForJobRequest::CONDITION_SCANNED:
+      if (waiter.request.has_scan_position()) {
+        return queue->scans().head() >= waiter.request.scan_position() &&
+               queue->forwards().head() >= waiter.request.forward_position();
+      }
       return get_length(queue->scans()) == 0 && get_length(queue->forwards()) == 0;
     case pb::WaitForJobRequest::CONDITION_DRAINED:
       return queue->task_count() == 0;

@@ -10,12 +10,25 @@ constexpr size_t kMaxWaiterCount = 4096;
 
 }  // namespace
 
+JobCoordinator::JobCoordinator(LeaderContext& context)
+    : context_(context), counter_deadline_(context.get_time() + kMaxWait) {}
+
+bool JobCoordinator::should_defer_call() const {
+  return context_.get_shard_id() == kRootShard && !has_counters_ &&
+         deferred_calls_.size() < kMaxWaiterCount;
+}
+
 void JobCoordinator::tick() {
   if (context_.get_shard_id() != kRootShard) return;
   if (!std::exchange(has_resumed_, true)) resume_jobs();
   for (const auto& [id, run] : runs_) run->advance(/*is_tick=*/true);
   std::erase_if(runs_, [](const auto& entry) { return entry.second->is_finished(); });
   answer_waiters(0);
+  has_counters_ =
+      has_counters_ || context_.get_time() >= counter_deadline_ ||
+      std::ranges::all_of(runs_, [](const auto& entry) { return entry.second->has_counters(); });
+  if (!has_counters_) return;
+  for (auto& call : std::exchange(deferred_calls_, {})) call();
 }
 
 void JobCoordinator::handle_event(const std::any& event) {
@@ -25,6 +38,7 @@ void JobCoordinator::handle_event(const std::any& event) {
 void JobCoordinator::resume_jobs() {
   const pb::JobTable table = load_job_table(*context_.get_snapshot());
   for (const pb::JobSpec& spec : table.jobs()) update_run(spec.id());
+  for (const pb::JobSpec& spec : table.ended_jobs()) update_run(spec.id());
   if (table.last_job() == 0) return;
   // The previous leader may have ended a job without telling its shards.
   pb::JobSpec all_shards;
@@ -40,6 +54,13 @@ void JobCoordinator::update_run(JobId id) {
   const auto run = runs_.find(id);
   if (spec == table.jobs().end()) {
     answer_waiters(id);
+    const auto ended_spec = std::ranges::find(table.ended_jobs(), id, &pb::JobSpec::id);
+    if (ended_spec != table.ended_jobs().end()) {
+      if (run == runs_.end()) {
+        runs_[id] = std::make_shared<JobRun>(context_, *ended_spec, std::vector<InodeId>());
+      }
+      return runs_[id]->settle();
+    }
     if (run == runs_.end()) return resume_jobs();
     run->second->propose_end(pb::Job::STATE_CANCELLED, {});
     return run->second->announce_end();
@@ -54,7 +75,8 @@ void JobCoordinator::update_run(JobId id) {
 Result<pb::Job> JobCoordinator::describe_job(const Caller& caller, uint64_t id) const {
   pb::Job job = TRY(load_job(*context_.get_snapshot(), caller, id)).job();
   const auto run = runs_.find(static_cast<JobId>(id));
-  const bool has_final_counters = has_ended(job) && job.state() != pb::Job::STATE_CANCELLED;
+  // Under format version 1, the counters of a cancelled job follow in a later command.
+  const bool has_final_counters = has_ended(job) && !job.is_settling() && job.found_files() != 0;
   if (run != runs_.end() && !has_final_counters) run->second->fill_progress(job);
   return job;
 }
@@ -70,6 +92,11 @@ void JobCoordinator::answer_waiters(JobId ended_job) {
 
 void JobCoordinator::get_job(const Caller& caller, pb::GetJobRequest request,
                              ReplyCallback<pb::Job> callback) {
+  if (should_defer_call()) {
+    return deferred_calls_.push_back([=, this, callback = std::move(callback)]() mutable {
+      get_job(caller, request, std::move(callback));
+    });
+  }
   Result<pb::Job> job = describe_job(caller, request.job());
   if (!job || has_ended(*job) || request.wait_ms() == 0 || waiters_.size() >= kMaxWaiterCount) {
     return callback(std::move(job));
@@ -81,10 +108,15 @@ void JobCoordinator::get_job(const Caller& caller, pb::GetJobRequest request,
 
 void JobCoordinator::list_jobs(const Caller& caller, pb::Empty /*request*/,
                                ReplyCallback<pb::ListJobsReply> callback) {
+  if (should_defer_call()) {
+    return deferred_calls_.push_back([=, this, callback = std::move(callback)]() mutable {
+      list_jobs(caller, {}, std::move(callback));
+    });
+  }
   const auto snapshot = context_.get_snapshot();
-  const pb::JobHistory history = load_job_history(*snapshot);
   const pb::JobTable table = load_job_table(*snapshot);
-  std::vector<JobId> ids(history.jobs().begin(), history.jobs().end());
+  std::vector<JobId> ids = list_ended_jobs(*snapshot, caller);
+  for (const pb::JobSpec& spec : table.ended_jobs()) ids.push_back(spec.id());
   for (const pb::JobSpec& spec : table.jobs()) ids.push_back(spec.id());
   std::ranges::sort(ids);
   pb::ListJobsReply reply;

@@ -9,7 +9,7 @@ namespace exnode::meta {
 /// Runs the jobs of the job table and answers users' questions about them. Idle except on shard 0.
 class JobCoordinator : public LeaderService {
  public:
-  explicit JobCoordinator(LeaderContext& context) : context_(context) {}
+  explicit JobCoordinator(LeaderContext& context);
 
   void tick() override;
   void handle_event(const std::any& event) override;
@@ -25,6 +25,8 @@ class JobCoordinator : public LeaderService {
     ReplyCallback<pb::Job> callback;
   };
 
+  /// Returns true while a new leader collects the counters of its jobs from the shards.
+  bool should_defer_call() const;
   void resume_jobs();
   void update_run(JobId id);
   Result<pb::Job> describe_job(const Caller& caller, uint64_t id) const;
@@ -32,6 +34,9 @@ class JobCoordinator : public LeaderService {
   void answer_waiters(JobId ended_job);
 
   LeaderContext& context_;
+  const TimePoint counter_deadline_;
+  bool has_counters_ = false;
+  std::vector<std::move_only_function<void()>> deferred_calls_;
   bool has_resumed_ = false;
   std::map<JobId, std::shared_ptr<JobRun>> runs_;
   std::list<Waiter> waiters_;

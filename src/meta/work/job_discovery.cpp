@@ -4,10 +4,15 @@
 
 #include "meta/namespace/inode_table.h"
 #include "meta/namespace/transactions.h"
+#include "meta/work/job_admission.h"
 #include "meta/work/policy_editor.h"
+#include "meta/work/removal_log.h"
 
 namespace exnode::meta {
 namespace {
+
+/// Added to an inode's ID in the stamp table, it marks the inode as counted among the skipped ones.
+constexpr uint64_t kSkipMarkBit = uint64_t{1} << 63;
 
 /// Visits inodes for one job within one command.
 class JobVisitor {
@@ -18,7 +23,7 @@ class JobVisitor {
   void visit_root(InodeId id) {
     auto inode = find_inode(context_.store, id);
     if (!inode) return;
-    if (can_change(*inode)) return visit_inode(*inode);
+    if (can_change(job_, *inode)) return visit_inode(*inode);
     queue_.set_failure(fmt::format("permission denied: inode {} belongs to user {}, not to user {}",
                                    id, inode->uid(), job_.user()));
   }
@@ -33,8 +38,15 @@ class JobVisitor {
     if (auto inode = find_inode(context_.store, id)) return visit_inode(*inode);
     // The children of a directory that was deleted unstamped may be on their way to other shards.
     if (S_ISDIR(type) && !context_.store.get(make_work_key(WorkTable::kStamps, {job_.id(), id}))) {
-      count_discovery();
+      if (job_.stage() == pb::JobSpec::STAGE_OPEN) return count_discovery();
+      editor_.preserve_stamp(job_.id(), id);
+      add_scan(id);
     }
+  }
+
+  void visit_added_child(InodeId id, uint32_t type) {
+    if (S_ISDIR(type)) count_late_directory();
+    visit_child(id, type);
   }
 
   void store_forwards() {
@@ -46,11 +58,33 @@ class JobVisitor {
   }
 
  private:
-  bool can_change(const pb::Inode& inode) const {
-    return job_.user() == 0 || job_.user() == inode.uid();
+  void count_discovery() { queue_.set_discovery_count(queue_.discovery_count() + 1); }
+
+  void count_late_directory() {
+    if (context_.format_version < 2) return;
+    queue_.set_late_directory_count(queue_.late_directory_count() + 1);
   }
 
-  void count_discovery() { queue_.set_discovery_count(queue_.discovery_count() + 1); }
+  /// Renames, links and repeated scans present an inode more than once.
+  void count_skipped_inode(InodeId id) {
+    if (context_.format_version >= 2) {
+      const Key key = make_work_key(WorkTable::kStamps, {job_.id(), kSkipMarkBit | id});
+      if (context_.store.get(key)) return;
+      context_.store.put(key, {});
+    }
+    queue_.set_skipped_files(queue_.skipped_files() + 1);
+  }
+
+  void add_scan(InodeId directory) {
+    if (queue_.first_new_inode() != 0 && directory >= queue_.first_new_inode()) {
+      if (job_.stage() == pb::JobSpec::STAGE_BOUNDED) return;
+      count_late_directory();
+    }
+    pb::DirectoryScan scan;
+    scan.set_directory(directory);
+    push(WorkTable::kScans, *queue_.mutable_scans(), scan);
+    count_discovery();
+  }
 
   void push(WorkTable table, pb::FifoRange& fifo, const google::protobuf::MessageLite& record) {
     context_.store.store(make_work_key(table, {job_.id(), fifo.tail()}), record);
@@ -60,19 +94,20 @@ class JobVisitor {
   void visit_inode(pb::Inode& inode) {
     if (!S_ISREG(inode.mode()) && !S_ISDIR(inode.mode())) return;
     if (!queue_.failure().empty() || editor_.is_stamped(job_, inode)) return;
-    if (!can_change(inode)) return queue_.set_skipped_files(queue_.skipped_files() + 1);
+    if (!can_change(job_, inode)) return count_skipped_inode(inode.id());
     if (editor_.is_superseded(job_, inode)) {
       return editor_.fail_superseded_job(job_.id(), inode.id());
+    }
+    const pb::JobSpec* holder = is_administrator_job(job_) ? nullptr : editor_.find_hold(inode);
+    if (holder != nullptr && job_.id() > holder->last_job_before_hold()) {
+      return queue_.set_failure(make_hold_error(holder->id(), inode.id()).error().message);
     }
     editor_.stamp_inode(job_, inode);
     if (S_ISREG(inode.mode())) {
       queue_.set_found_files(queue_.found_files() + 1);
       queue_.set_found_bytes(queue_.found_bytes() + inode.mapped_bytes());
     } else if (job_.is_recursive()) {
-      pb::DirectoryScan scan;
-      scan.set_directory(inode.id());
-      push(WorkTable::kScans, *queue_.mutable_scans(), scan);
-      count_discovery();
+      add_scan(inode.id());
     }
   }
 
@@ -118,14 +153,44 @@ bool erase_stamps(Transaction& store, JobId job, pb::WorkQueue& queue) {
   return inodes.size() < op::kMaxInodesPerCommand;
 }
 
-const pb::JobSpec* find_spec(const pb::JobTable& table, JobId job) {
-  const auto spec = std::ranges::find(table.jobs(), job, &pb::JobSpec::id);
-  return spec == table.jobs().end() ? nullptr : &*spec;
+/// Makes `queue` follow `spec`, which is in the table's active or ended jobs.
+void apply_spec(const CommandContext& context, const pb::JobSpec& spec, bool has_ended,
+                pb::WorkQueue& queue) {
+  *queue.mutable_spec() = spec;
+  if (has_ended) {
+    queue.set_is_retained(true);
+    return queue.set_state(spec.is_cancelled() ? pb::WorkQueue::STATE_CANCELLED
+                                               : pb::WorkQueue::STATE_DETACHED);
+  }
+  if (spec.stage() >= pb::JobSpec::STAGE_LOGGING && queue.log_start_index() == 0) {
+    queue.set_log_start_index(context.index);
+  }
+  if (spec.stage() >= pb::JobSpec::STAGE_SEALED && queue.first_new_inode() == 0) {
+    queue.set_first_new_inode(make_id(context.shard, context.index + kRootInode));
+  }
+}
+
+void release_queue(const pb::JobTable& table, pb::WorkQueue& queue) {
+  queue.set_is_retained(false);
+  if (queue.state() != pb::WorkQueue::STATE_ACTIVE) return;
+  const bool is_cancelled = std::ranges::count(table.cancelled_jobs(), queue.spec().id()) > 0;
+  queue.set_state(is_cancelled ? pb::WorkQueue::STATE_CANCELLED : pb::WorkQueue::STATE_DETACHED);
+}
+
+std::vector<pb::WorkQueue> list_logging_queues(const Reader& store, const pb::JobTable& table) {
+  std::vector<pb::WorkQueue> queues;
+  for (const pb::JobSpec& spec : table.jobs()) {
+    if (spec.stage() >= pb::JobSpec::STAGE_LOGGING && !spec.is_discovered()) {
+      queues.push_back(find_queue(store, make_job_queue_id(spec.id())).value());
+    }
+  }
+  return queues;
 }
 
 /// A file without bytes that already has the job's policy is usually a new one, and needs nothing.
 bool needs_visit(const CommandContext& context, const pb::JobSpec& job, InodeId child,
                  uint32_t type) {
+  if (S_ISDIR(type)) return job.stage() < pb::JobSpec::STAGE_SEALED;
   if (!S_ISREG(type) || get_shard(child) != context.shard) return true;
   const auto inode = find_inode(context.store, child);
   return inode && (inode->mapped_bytes() > 0 || inode->policy() != job.policy());
@@ -145,24 +210,29 @@ Result<pb::Empty> set_shard_jobs(CommandContext& context, const pb::JobTable& ta
   current.set_version(table.version());
   current.set_last_job(table.last_job());
   QueueEditor editor(context);
-  for (const pb::JobSpec& spec : table.jobs()) {
-    if (!spec.is_recursive() && std::ranges::count(spec.shards(), context.shard) == 0) continue;
-    *current.add_jobs() = spec;
-    const QueueId id = make_job_queue_id(spec.id());
-    const pb::JobSpec* previous_spec = find_spec(previous, spec.id());
-    if (previous_spec == nullptr) {
-      *editor.create_queue(id, spec.policy()).mutable_spec() = spec;
-    } else if (previous_spec->SerializeAsString() != spec.SerializeAsString()) {
-      *editor.edit_queue(id)->mutable_spec() = spec;
+  // The previous specs that `table` has not matched yet, and whether their jobs had ended.
+  std::map<JobId, std::pair<const pb::JobSpec*, bool>> unmatched;
+  for (const pb::JobSpec& spec : previous.jobs()) unmatched[spec.id()] = {&spec, false};
+  for (const pb::JobSpec& spec : previous.ended_jobs()) unmatched[spec.id()] = {&spec, true};
+  for (const bool has_ended : {false, true}) {
+    for (const pb::JobSpec& spec : has_ended ? table.ended_jobs() : table.jobs()) {
+      if (!spec.is_recursive() && std::ranges::count(spec.shards(), context.shard) == 0) continue;
+      *(has_ended ? current.add_ended_jobs() : current.add_jobs()) = spec;
+      const auto match = unmatched.extract(spec.id());
+      if (match && match.mapped().second == has_ended &&
+          match.mapped().first->SerializeAsString() == spec.SerializeAsString()) {
+        continue;
+      }
+      const QueueId id = make_job_queue_id(spec.id());
+      apply_spec(context, spec, has_ended,
+                 match ? *editor.edit_queue(id) : editor.create_queue(id, spec.policy()));
     }
   }
-  for (const pb::JobSpec& spec : previous.jobs()) {
-    if (find_spec(current, spec.id()) != nullptr) continue;
-    const bool is_cancelled = std::ranges::count(table.cancelled_jobs(), spec.id()) > 0;
-    editor.edit_queue(make_job_queue_id(spec.id()))
-        ->set_state(is_cancelled ? pb::WorkQueue::STATE_CANCELLED : pb::WorkQueue::STATE_DETACHED);
+  for (const auto& [job, match] : unmatched) {
+    release_queue(table, *editor.edit_queue(make_job_queue_id(job)));
   }
   editor.flush();
+  configure_removal_log(context.store, list_logging_queues(context.store, current));
   context.store.store(make_work_key(WorkTable::kShardJobs), current);
   return pb::Empty();
 }
@@ -212,11 +282,13 @@ Result<pb::Empty> purge_job(CommandContext& context, const pb::JobReference& req
   QueueEditor editor(context);
   const JobId job = request.job();
   pb::WorkQueue* queue = editor.edit_queue(make_job_queue_id(job));
-  if (queue == nullptr || queue->state() == pb::WorkQueue::STATE_ACTIVE) return pb::Empty();
+  if (queue == nullptr || queue->state() == pb::WorkQueue::STATE_ACTIVE || queue->is_retained())
+    return pb::Empty();
   erase_fifo_elements(context.store, WorkTable::kScans, job, *queue->mutable_scans(), UINT64_MAX);
   erase_fifo_elements(context.store, WorkTable::kForwards, job, *queue->mutable_forwards(),
                       UINT64_MAX);
   queue->set_is_purged(erase_stamps(context.store, job, *queue) &&
+                       purge_removal_log(context.store, *queue) &&
                        get_length(queue->scans()) == 0 && get_length(queue->forwards()) == 0);
   editor.flush();
   return pb::Empty();
@@ -247,7 +319,7 @@ void visit_added_entry(CommandContext& context, InodeId directory, InodeId child
     if (job.is_recursive() && !job.is_discovered() && editor.is_stamped(job, *parent) &&
         needs_visit(context, job, child, type)) {
       run_visitor(context, editor, job.id(),
-                  [&](JobVisitor& visitor) { visitor.visit_child(child, type); });
+                  [&](JobVisitor& visitor) { visitor.visit_added_child(child, type); });
     }
   }
   editor.flush();

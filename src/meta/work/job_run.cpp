@@ -3,6 +3,16 @@
 #include "meta/work/job_table.h"
 
 namespace exnode::meta {
+namespace {
+
+/// A job is sealed after this many waves in which directories entered its tree, or after
+/// kMaxOpenWaves of any kind.
+constexpr int kMaxLateOpenWaves = 4;
+constexpr int kMaxOpenWaves = 32;
+/// A sealed job follows new directories for this many waves, each of which descends about a level.
+constexpr int kMaxLateSealedWaves = 32;
+
+}  // namespace
 
 JobRun::JobRun(LeaderContext& context, pb::JobSpec spec, std::vector<InodeId> roots)
     : context_(context), spec_(std::move(spec)) {
@@ -21,8 +31,18 @@ void JobRun::add_parts() {
 }
 
 void JobRun::announce_change() {
-  for (auto& [shard, part] : parts_) part.is_table_stale = true;
+  for (auto& [shard, part] : parts_) {
+    if (std::exchange(part.is_table_stale, true) || !part.is_call_pending) continue;
+    // A pause must not wait for the end of a long poll. send_table confirms the delivery later.
+    context_.call_shard(op::kSetShardJobs, shard, load_job_table(*context_.get_snapshot()),
+                        [](const Result<pb::Empty>&) {});
+  }
   advance();
+}
+
+void JobRun::settle() {
+  if (phase_ < Phase::kSettle) start_phase(Phase::kSettle);
+  announce_change();
 }
 
 void JobRun::announce_end() {
@@ -33,10 +53,10 @@ void JobRun::announce_end() {
 
 void JobRun::advance(bool is_tick) {
   if (is_tick && phase_ == Phase::kWave) add_parts();
-  while (phase_ != Phase::kFinished) {
+  while (phase_ != Phase::kFinished && !is_change_pending_) {
     bool is_done = true;
     for (auto& [shard, part] : parts_) {
-      if (!part.queue.failure().empty() && phase_ != Phase::kRetire) {
+      if (!part.queue.failure().empty() && phase_ < Phase::kSettle) {
         return propose_end(pb::Job::STATE_FAILED, part.queue.failure());
       }
       advance_part(shard, part, is_tick);
@@ -44,6 +64,7 @@ void JobRun::advance(bool is_tick) {
     }
     if (!is_done) return;
     if (phase_ == Phase::kDrain) return propose_end(pb::Job::STATE_SUCCEEDED, {});
+    if (phase_ == Phase::kSettle) return propose_settlement();
     finish_phase();
   }
 }
@@ -53,11 +74,9 @@ void JobRun::advance_part(ShardId shard, Part& part, bool is_tick) {
   if (part.is_call_pending || part.has_failed_call) return;
   if (part.is_table_stale) return send_table(shard, part);
   if (phase_ == Phase::kVisitRoots && !part.unsent_roots.empty()) return send_roots(shard, part);
-  if (phase_ != Phase::kWave && phase_ != Phase::kDrain) {
-    part.is_done = true;
-    return;
-  }
-  if (part.is_done && !is_tick) return;
+  if (phase_ < Phase::kWave || phase_ > Phase::kSettle) part.is_done = true;
+  // A part that waits for the others keeps its counters current.
+  if (part.is_done && (!is_tick || phase_ >= Phase::kSettle)) return;
   if (part.wait_condition) return wait_for_part(shard, part);
   query_part(shard);
 }
@@ -87,20 +106,64 @@ void JobRun::finish_phase() {
   }
 }
 
+template <typename Request>
+void JobRun::propose_change(const op::Operation<Request, pb::Empty>& operation,
+                            const Request& request) {
+  is_change_pending_ = true;
+  context_.propose(operation, request, pb::PRIORITY_FOREGROUND,
+                   [run = shared_from_this()](const Result<pb::Empty>& reply) {
+                     run->is_change_pending_ = false;
+                     if (reply && run->phase_ == Phase::kWave) {
+                       run->stage_ = static_cast<pb::JobSpec::Stage>(run->stage_ + 1);
+                       run->wave_count_ = run->late_wave_count_ = 0;
+                     }
+                     run->announce_change();
+                   });
+}
+
 void JobRun::finish_wave() {
   uint64_t count = 0;
-  for (const auto& [shard, part] : parts_) count += part.discovery_count;
+  bool has_pending_scans = false;
+  for (const auto& [shard, part] : parts_) {
+    count += part.discovery_count.value_or(0);
+    has_pending_scans |= !part.discovery_count;
+  }
   if (!discovery_counts_.empty() && discovery_counts_.back() != count) discovery_counts_.clear();
   discovery_counts_.push_back(count);
+  if (has_pending_scans) discovery_counts_.clear();
   // The first and fourth counts enclose two waves: one that ends the pending transactions, and one
   // that delivers the forwards that those caused on any shard.
-  if (discovery_counts_.size() < 4) return start_phase(Phase::kWave);
-  start_phase(Phase::kDrain);
-  pb::JobReference request;
+  if (discovery_counts_.size() == 4) {
+    start_phase(Phase::kDrain);
+    pb::JobReference request;
+    request.set_job(spec_.id());
+    return propose_change(op::kMarkJobDiscovered, request);
+  }
+  start_phase(Phase::kWave);
+  if (!is_stage_over() || get_format_version(*context_.get_snapshot()) < 2) return;
+  pb::SetJobStageRequest request;
   request.set_job(spec_.id());
-  // A proposal fails only when leadership is lost, and the next leader repeats the waves.
-  context_.propose(op::kMarkJobDiscovered, request, pb::PRIORITY_FOREGROUND,
-                   [](const Result<pb::Empty>&) {});
+  request.set_stage(static_cast<pb::JobSpec::Stage>(stage_ + 1));
+  propose_change(op::kSetJobStage, request);
+}
+
+bool JobRun::is_stage_over() {
+  uint64_t late_count = 0;
+  for (const auto& [shard, part] : parts_) late_count += part.queue.late_directory_count();
+  ++wave_count_;
+  if (std::exchange(late_directory_count_, late_count) != late_count) ++late_wave_count_;
+  if (discovery_counts_.size() > 1) return false;  // Discovery may be about to end.
+  switch (stage_) {
+    case pb::JobSpec::STAGE_OPEN:
+      return late_wave_count_ >= kMaxLateOpenWaves || wave_count_ >= kMaxOpenWaves;
+    case pb::JobSpec::STAGE_LOGGING:
+      // After one wave every shard logs. The second ends the renames whose removal was not logged.
+      return wave_count_ >= 2;
+    case pb::JobSpec::STAGE_SEALED:
+      return late_wave_count_ >= kMaxLateSealedWaves;
+    default:
+      return false;
+  }
 }
 
 template <typename Request, typename Reply, typename Handler>
@@ -143,6 +206,10 @@ void JobRun::wait_for_part(ShardId shard, Part& part) {
   pb::WaitForJobRequest request;
   request.set_job(spec_.id());
   request.set_condition(*std::exchange(part.wait_condition, std::nullopt));
+  if (part.awaited_forward_position) {
+    request.set_forward_position(*part.awaited_forward_position);
+    request.set_scan_position(part.awaited_scan_position);
+  }
   request.set_busy_shard_count(std::ranges::count_if(
       parts_, [](const auto& entry) { return entry.second.queue.task_count() > 0; }));
   call_part(op::kWaitForJob, shard, request,
@@ -175,31 +242,58 @@ void JobRun::check_wave(Part& part, const pb::JobProgress& progress) {
     return;
   }
   const pb::FifoRange& forwards = part.queue.forwards();
-  if (!part.awaited_forward_position) part.awaited_forward_position = forwards.tail();
+  const pb::FifoRange& scans = part.queue.scans();
+  if (!part.awaited_forward_position) {
+    part.awaited_forward_position = forwards.tail();
+    part.awaited_scan_position = scans.tail();
+  }
   part.is_done =
-      part.queue.spec().is_discovered() ||
-      (forwards.head() >= *part.awaited_forward_position && get_length(part.queue.scans()) == 0);
-  part.discovery_count = part.queue.discovery_count();
+      part.queue.spec().is_discovered() || (forwards.head() >= *part.awaited_forward_position &&
+                                            scans.head() >= part.awaited_scan_position);
+  part.discovery_count.reset();
+  if (get_length(scans) == 0) part.discovery_count = part.queue.discovery_count();
   if (!part.is_done) part.wait_condition = pb::WaitForJobRequest::CONDITION_SCANNED;
 }
 
+bool JobRun::has_counters() const {
+  return phase_ > Phase::kSettle || std::ranges::all_of(parts_, [](const auto& entry) {
+           return entry.second.queue.has_spec();
+         });
+}
+
 void JobRun::fill_progress(pb::Job& job) const {
-  uint64_t task_count = 0;
+  uint64_t unfinished_count = 0;
   pb::Job sum;
   for (const auto& [shard, part] : parts_) {
-    task_count += part.queue.task_count();
-    sum.set_found_files(sum.found_files() + part.queue.found_files());
-    sum.set_found_bytes(sum.found_bytes() + part.queue.found_bytes());
-    sum.set_swapped_bytes(sum.swapped_bytes() + part.queue.swapped_bytes());
-    sum.set_skipped_files(sum.skipped_files() + part.queue.skipped_files());
+    const pb::WorkQueue& queue = part.queue;
+    unfinished_count += queue.task_count() + queue.dropped_files() + queue.deleted_files();
+    const uint64_t uncopied_bytes =
+        queue.found_bytes() - std::min(queue.found_bytes(), queue.swapped_bytes());
+    sum.set_remaining_bytes(sum.remaining_bytes() + std::min(uncopied_bytes, queue.task_bytes()));
+    sum.set_deleted_files(sum.deleted_files() + queue.deleted_files());
+    sum.set_found_files(sum.found_files() + queue.found_files());
+    sum.set_found_bytes(sum.found_bytes() + queue.found_bytes());
+    sum.set_swapped_bytes(sum.swapped_bytes() + queue.swapped_bytes());
+    sum.set_skipped_files(sum.skipped_files() + queue.skipped_files());
     if (sum.reason().empty() && !has_ended(job)) sum.set_reason(part.delay_reason);
   }
-  sum.set_finished_files(sum.found_files() - task_count);
+  sum.set_finished_files(sum.found_files() - unfinished_count);
   job.MergeFrom(sum);
 }
 
+void JobRun::propose_settlement() {
+  if (std::exchange(is_settlement_proposed_, true)) return;
+  pb::Job result;
+  result.set_id(spec_.id());
+  fill_progress(result);
+  context_.propose(op::kSettleJob, result, pb::PRIORITY_FOREGROUND,
+                   [run = shared_from_this()](const Result<pb::Empty>& reply) {
+                     run->is_settlement_proposed_ = reply.has_value();
+                   });
+}
+
 void JobRun::propose_end(pb::Job::State state, const std::string& reason) {
-  if (std::exchange(is_end_proposed_, true)) return;
+  if (phase_ >= Phase::kSettle || std::exchange(is_end_proposed_, true)) return;
   pb::Job result;
   result.set_id(spec_.id());
   result.set_state(state);

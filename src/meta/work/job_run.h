@@ -13,7 +13,8 @@ namespace exnode::meta {
 ///
 /// Discovery ends by waves. A wave waits, on each shard, for the cross-shard transactions, forwards
 /// and scans that were pending at its start. If no directory was stamped from before two waves
-/// until after them, every file in the tree has its task (docs/internals/migration.md).
+/// until after them, every file in the tree has its task. If the tree keeps growing, the job
+/// advances its stage, which confines it to the tree of one moment (docs/internals/jobs.md).
 class JobRun : public std::enable_shared_from_this<JobRun> {
  public:
   /// `roots` is sorted.
@@ -23,17 +24,21 @@ class JobRun : public std::enable_shared_from_this<JobRun> {
   void advance(bool is_tick = false);
   /// Sends the current job table to the job's shards.
   void announce_change();
+  /// Follows a failed or cancelled job until it has no task, and then replicates its counters.
+  void settle();
   /// Stops the run, once its shards have a table without the job.
   void announce_end();
   bool is_finished() const { return phase_ == Phase::kFinished; }
 
+  /// Returns true once every shard has reported, or the counters no longer matter.
+  bool has_counters() const;
   /// Sets the counters of `job` and the reason for a delay.
   void fill_progress(pb::Job& job) const;
   /// Replicates the counters, and `state` unless the job has ended.
   void propose_end(pb::Job::State state, const std::string& reason);
 
  private:
-  enum class Phase : uint8_t { kAnnounce, kVisitRoots, kWave, kDrain, kRetire, kFinished };
+  enum class Phase : uint8_t { kAnnounce, kVisitRoots, kWave, kDrain, kSettle, kRetire, kFinished };
 
   /// The job on one shard. At most one call is pending.
   struct Part {
@@ -45,10 +50,12 @@ class JobRun : public std::enable_shared_from_this<JobRun> {
     bool is_table_stale = true;
     bool is_done = false;  ///< With the current phase or wave.
     /// From the reply that ended the wave here. A later `queue` may count an unscanned directory.
-    uint64_t discovery_count = 0;
+    /// Empty if scans were pending.
+    std::optional<uint64_t> discovery_count;
     std::optional<pb::WaitForJobRequest::Condition> wait_condition;
     std::optional<std::vector<uint64_t>> awaited_transactions;
     std::optional<uint64_t> awaited_forward_position;
+    uint64_t awaited_scan_position = 0;
   };
 
   void add_parts();
@@ -56,6 +63,12 @@ class JobRun : public std::enable_shared_from_this<JobRun> {
   void start_phase(Phase phase);
   void finish_phase();
   void finish_wave();
+  /// Counts the wave that has ended, and returns true if the job should enter its next stage.
+  bool is_stage_over();
+  /// Replicates a change of the job's spec. The run continues once its shards have that spec.
+  template <typename Request>
+  void propose_change(const op::Operation<Request, pb::Empty>& operation, const Request& request);
+  void propose_settlement();
 
   template <typename Request, typename Reply, typename Handler>
   void call_part(const op::Operation<Request, Reply>& operation, ShardId shard,
@@ -72,7 +85,13 @@ class JobRun : public std::enable_shared_from_this<JobRun> {
   Phase phase_ = Phase::kAnnounce;
   uint64_t round_ = 0;  ///< Counts phases and waves; a reply counts only for its own round.
   std::vector<uint64_t> discovery_counts_;  ///< At the ends of the last waves.
+  pb::JobSpec::Stage stage_ = spec_.stage();
+  int wave_count_ = 0;       ///< In this stage and under this leader.
+  int late_wave_count_ = 0;  ///< Those of them in which `late_directory_count_` grew.
+  uint64_t late_directory_count_ = 0;
+  bool is_change_pending_ = false;
   bool is_end_proposed_ = false;
+  bool is_settlement_proposed_ = false;
 };
 
 }  // namespace exnode::meta

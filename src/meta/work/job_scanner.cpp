@@ -5,7 +5,8 @@
 namespace exnode::meta {
 namespace {
 
-/// Scan steps in flight for one job, so that a scan is not limited by the log's latency.
+/// Scan steps in flight for the jobs of one owner, so that a scan is not limited by the log's
+/// latency.
 constexpr int kMaxPendingScanSteps = 16;
 /// The entries that the rounds of all jobs hold, at 8 bytes each.
 constexpr size_t kMaxScannedEntryCount = 1 << 19;
@@ -54,7 +55,8 @@ void JobScanner::advance(JobId id) {
     job.round.reset();
     pb::JobReference request;
     request.set_job(id);
-    if (!queue.is_purged() && job.pending_step_count == 0) propose_step(id, op::kPurgeJob, request);
+    if (!queue.is_purged() && !queue.is_retained() && job.pending_step_count == 0)
+      propose_step(id, op::kPurgeJob, request);
     return;
   }
   if (!is_discovering(queue) || queue.spec().is_paused()) {
@@ -67,7 +69,11 @@ void JobScanner::advance(JobId id) {
 
 void JobScanner::advance_scan(JobId id) {
   Job& job = jobs_.at(id);
-  while (job.round && !job.round->is_reading() && job.pending_step_count < kMaxPendingScanSteps) {
+  const auto round_count = !job.round ? 1 : std::ranges::count_if(jobs_, [&](const auto& entry) {
+    return entry.second.round && entry.second.queue.spec().user() == job.queue.spec().user();
+  });
+  const auto max_step_count = std::max<ptrdiff_t>(kMaxPendingScanSteps / round_count, 1);
+  while (job.round && !job.round->is_reading() && job.pending_step_count < max_step_count) {
     const auto visit = job.round->take_visit();
     if (!visit) break;
     propose_step(id, op::kVisitInodes, *visit);

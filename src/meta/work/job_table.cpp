@@ -5,38 +5,98 @@
 namespace exnode::meta {
 namespace {
 
-Key make_job_key(uint64_t job) { return make_work_key(WorkTable::kJobs, {job}); }
-
 void store_job_table(CommandContext& context, pb::JobTable& table, JobId changed_job) {
   table.set_version(context.index);
   context.store.store(make_work_key(WorkTable::kJobTable), table);
   context.events.emplace_back(JobChanged{changed_job});
 }
 
-auto find_spec(pb::JobTable& table, uint64_t job) {
-  return std::ranges::find(*table.mutable_jobs(), job, &pb::JobSpec::id);
+using JobSpecs = google::protobuf::RepeatedPtrField<pb::JobSpec>;
+
+pb::JobSpec* find_spec(JobSpecs& specs, uint64_t job) {
+  const auto spec = std::ranges::find(specs, job, &pb::JobSpec::id);
+  return spec == specs.end() ? nullptr : &*spec;
 }
 
-/// Moves an active job to the history, and erases the oldest job of a full history.
-void retire_job(CommandContext& context, pb::JobTable& table, pb::StoredJob& stored) {
-  const auto id = static_cast<JobId>(stored.job().id());
-  stored.clear_roots();
-  stored.mutable_job()->set_end_time_ns(context.time_ns);
-  table.mutable_jobs()->erase(find_spec(table, id));
-  auto& cancelled_jobs = *table.mutable_cancelled_jobs();
-  if (stored.job().state() == pb::Job::STATE_CANCELLED) cancelled_jobs.Add(id);
+void erase_spec(JobSpecs& specs, uint64_t job) {
+  specs.erase(std::ranges::find(specs, job, &pb::JobSpec::id));
+}
 
-  pb::JobHistory history = load_job_history(context.store);
-  history.add_jobs(id);
-  if (history.jobs_size() > kMaxEndedJobs) {
-    const JobId oldest = history.jobs(0);
-    context.store.erase(make_job_key(oldest));
-    history.mutable_jobs()->erase(history.jobs().begin());
-    if (!cancelled_jobs.empty() && cancelled_jobs[0] == oldest) {
-      cancelled_jobs.erase(cancelled_jobs.begin());
-    }
+/// Ends an active job. One that may have tasks stays in the table until it is settled.
+void retire_job(CommandContext& context, pb::JobTable& table, pb::StoredJob& stored) {
+  pb::Job& job = *stored.mutable_job();
+  stored.clear_roots();
+  job.set_end_time_ns(context.time_ns);
+  if (context.format_version >= 2 && job.state() != pb::Job::STATE_SUCCEEDED) {
+    pb::JobSpec& spec = *table.add_ended_jobs() = *find_spec(*table.mutable_jobs(), job.id());
+    spec.set_is_cancelled(job.state() == pb::Job::STATE_CANCELLED);
+    spec.set_is_paused(job.is_paused_by_administrator());
+    job.set_is_settling(true);
+  } else {
+    job.clear_is_paused_by_administrator();
+    job.clear_administrator_limit();
+    add_to_history(context, table, stored);
   }
-  context.store.store(make_work_key(WorkTable::kJobHistory), history);
+  erase_spec(*table.mutable_jobs(), job.id());
+}
+
+/// Moves an ended job from the table to the history, once it is settled and not held.
+void archive_job(CommandContext& context, pb::JobTable& table, const pb::JobSpec& spec,
+                 const pb::StoredJob& stored) {
+  if (!spec.is_settled() || is_held(spec)) return;
+  erase_spec(*table.mutable_ended_jobs(), spec.id());
+  add_to_history(context, table, stored);
+}
+
+void copy_counters(const pb::Job& source, pb::Job& job) {
+  job.set_found_files(source.found_files());
+  job.set_found_bytes(source.found_bytes());
+  job.set_finished_files(source.finished_files());
+  job.set_swapped_bytes(source.swapped_bytes());
+  job.set_skipped_files(source.skipped_files());
+}
+
+/// Refuses what only an administrator may change.
+Status check_user_update(const pb::JobSpec& spec, const pb::Job& job,
+                         const pb::UpdateJobRequest& request) {
+  if (is_administrator_job(spec)) {
+    return make_error(ErrorCode::kPermissionDenied,
+                      "permission denied: an administrator started job {}", job.id());
+  }
+  if (job.is_paused_by_administrator() && request.has_state() &&
+      request.state() == pb::Job::STATE_RUNNING) {
+    return make_error(ErrorCode::kPermissionDenied,
+                      "permission denied: an administrator paused job {}", job.id());
+  }
+  if (job.administrator_limit() != 0 && request.has_bandwidth_limit() &&
+      (request.bandwidth_limit() == 0 || request.bandwidth_limit() > job.administrator_limit())) {
+    return make_error(ErrorCode::kPermissionDenied,
+                      "permission denied: an administrator limited job {} to {} bytes a second",
+                      job.id(), job.administrator_limit());
+  }
+  return {};
+}
+
+/// Records an administrator's `request` on another user's job. A cancellation lifts the hold.
+void update_hold(const pb::JobTable& table, const pb::UpdateJobRequest& request, pb::JobSpec& spec,
+                 pb::Job& job) {
+  if (request.has_state())
+    job.set_is_paused_by_administrator(request.state() == pb::Job::STATE_PAUSED);
+  if (request.has_bandwidth_limit()) job.set_administrator_limit(request.bandwidth_limit());
+  if (request.state() == pb::Job::STATE_CANCELLED) job.clear_administrator_limit();
+  if (!job.is_paused_by_administrator() && job.administrator_limit() == 0) {
+    spec.clear_last_job_before_hold();
+  } else if (!is_held(spec)) {
+    spec.set_last_job_before_hold(table.last_job());
+  }
+}
+
+pb::Job acknowledge_job(CommandContext& context, pb::StoredJob stored) {
+  if (!stored.is_awaited()) return stored.job();
+  stored.set_is_awaited(false);
+  context.store.store(make_job_key(stored.job().id()), stored);
+  update_history_account(context, stored);
+  return stored.job();
 }
 
 Status validate_request(const CommandContext& context, const pb::StartJobRequest& request) {
@@ -56,27 +116,10 @@ Status validate_request(const CommandContext& context, const pb::StartJobRequest
   return {};
 }
 
-Status check_job_limits(const pb::JobTable& table, uint32_t user) {
-  if (table.jobs_size() >= kMaxActiveJobs) {
-    return make_error(ErrorCode::kBusy, "the limit of {} active jobs is reached", kMaxActiveJobs);
-  }
-  if (user != 0 &&
-      std::ranges::count(table.jobs(), user, &pb::JobSpec::user) >= kMaxActiveJobsPerUser) {
-    return make_error(ErrorCode::kBusy, "user {} has reached the limit of {} active jobs", user,
-                      kMaxActiveJobsPerUser);
-  }
-  return {};
-}
-
 }  // namespace
 
 pb::JobTable load_job_table(const Reader& store) {
   return store.load<pb::JobTable>(make_work_key(WorkTable::kJobTable)).value_or(pb::JobTable());
-}
-
-pb::JobHistory load_job_history(const Reader& store) {
-  return store.load<pb::JobHistory>(make_work_key(WorkTable::kJobHistory))
-      .value_or(pb::JobHistory());
 }
 
 Result<pb::StoredJob> load_job(const Reader& store, const Caller& caller, uint64_t job) {
@@ -93,13 +136,22 @@ Result<pb::Job> start_job(CommandContext& context, const pb::StartJobRequest& re
   TRY(validate_request(context, request));
   pb::JobTable table = load_job_table(context.store);
   const uint32_t user = context.caller.user.value_or(0);
-  TRY(check_job_limits(table, user));
+  pb::JobSpec spec;
+  spec.set_user(user);
+  if (context.format_version >= 2 && user == 0) {
+    spec.set_lacks_file_override(!context.caller.has_file_override());
+    spec.set_lacks_administration(!context.caller.is_administrator());
+  }
+  if (Status status = admit_job(table, spec, context.format_version); !status) {
+    // A mount retries kBusy in silence.
+    if (context.format_version >= 2 && request.reports_limit())
+      status.error().code = ErrorCode::kConflict;
+    return std::unexpected(std::move(status.error()));
+  }
   table.set_last_job(table.last_job() + 1);
 
-  pb::JobSpec& spec = *table.add_jobs();
   spec.set_id(table.last_job());
   spec.set_policy(request.policy());
-  spec.set_user(user);
   spec.set_is_recursive(request.is_recursive());
   spec.set_bandwidth_limit(request.bandwidth_limit());
   pb::StoredJob stored;
@@ -109,6 +161,8 @@ Result<pb::Job> start_job(CommandContext& context, const pb::StartJobRequest& re
       spec.add_shards(get_shard(root));
     }
   }
+  *table.add_jobs() = spec;
+  stored.set_is_awaited(context.format_version >= 2 && request.is_awaited());
 
   pb::Job& job = *stored.mutable_job();
   job.set_id(spec.id());
@@ -124,21 +178,40 @@ Result<pb::Job> start_job(CommandContext& context, const pb::StartJobRequest& re
 
 Result<pb::Job> update_job(CommandContext& context, const pb::UpdateJobRequest& request) {
   pb::StoredJob stored = TRY(load_job(context.store, context.caller, request.job()));
+  const bool has_holds = context.format_version >= 2;
+  if (has_holds && request.is_acknowledged()) return acknowledge_job(context, std::move(stored));
   pb::Job& job = *stored.mutable_job();
-  if (has_ended(job)) return make_error(ErrorCode::kConflict, "job {} has already ended", job.id());
-  if (request.has_state()) job.set_state(request.state());
-  if (has_ended(job) && job.state() != pb::Job::STATE_CANCELLED) {
+  pb::JobTable table = load_job_table(context.store);
+  const bool is_active = !has_ended(job);
+  pb::JobSpec* spec =
+      find_spec(*(is_active ? table.mutable_jobs() : table.mutable_ended_jobs()), job.id());
+  const bool is_administrator = context.caller.is_administrator();
+  // What remains of an ended job is the tasks of a failed one, and a hold.
+  if (spec == nullptr ||
+      ((spec->is_cancelled() || spec->is_settled()) && !(is_administrator && is_held(*spec)))) {
+    return make_error(ErrorCode::kConflict, "job {} has already ended", job.id());
+  }
+  const pb::Job::State state = request.state();
+  if (state != pb::Job::STATE_RUNNING && state != pb::Job::STATE_PAUSED &&
+      state != pb::Job::STATE_CANCELLED) {
     return make_error(ErrorCode::kInvalidArgument,
                       "job state must be running, paused or cancelled, not {}",
-                      static_cast<int>(job.state()));
+                      static_cast<int>(state));
+  }
+  if (has_holds && !is_administrator) TRY(check_user_update(*spec, job, request));
+  if (has_holds && is_administrator && !is_administrator_job(*spec)) {
+    update_hold(table, request, *spec, job);
   }
   if (request.has_bandwidth_limit()) job.set_bandwidth_limit(request.bandwidth_limit());
-
-  pb::JobTable table = load_job_table(context.store);
-  const auto spec = find_spec(table, job.id());
-  spec->set_is_paused(job.state() == pb::Job::STATE_PAUSED);
   spec->set_bandwidth_limit(job.bandwidth_limit());
-  if (has_ended(job)) retire_job(context, table, stored);
+  if (request.has_state()) spec->set_is_paused(state == pb::Job::STATE_PAUSED);
+  if (is_active) {
+    if (request.has_state()) job.set_state(state);
+    if (has_ended(job)) retire_job(context, table, stored);
+  } else {
+    if (state == pb::Job::STATE_CANCELLED) spec->set_is_cancelled(true);
+    archive_job(context, table, *spec, stored);
+  }
   context.store.store(make_job_key(job.id()), stored);
   store_job_table(context, table, static_cast<JobId>(job.id()));
   return job;
@@ -146,8 +219,17 @@ Result<pb::Job> update_job(CommandContext& context, const pb::UpdateJobRequest& 
 
 Result<pb::Empty> mark_job_discovered(CommandContext& context, const pb::JobReference& request) {
   pb::JobTable table = load_job_table(context.store);
-  if (const auto spec = find_spec(table, request.job()); spec != table.jobs().end()) {
+  if (pb::JobSpec* spec = find_spec(*table.mutable_jobs(), request.job())) {
     spec->set_is_discovered(true);
+    store_job_table(context, table, request.job());
+  }
+  return pb::Empty();
+}
+
+Result<pb::Empty> set_job_stage(CommandContext& context, const pb::SetJobStageRequest& request) {
+  pb::JobTable table = load_job_table(context.store);
+  if (pb::JobSpec* spec = find_spec(*table.mutable_jobs(), request.job())) {
+    spec->set_stage(std::max(spec->stage(), request.stage()));
     store_job_table(context, table, request.job());
   }
   return pb::Empty();
@@ -156,11 +238,12 @@ Result<pb::Empty> mark_job_discovered(CommandContext& context, const pb::JobRefe
 Result<pb::Empty> end_job(CommandContext& context, const pb::Job& result) {
   pb::StoredJob stored = TRY(load_job(context.store, Caller(), result.id()));
   pb::Job& job = *stored.mutable_job();
-  job.set_found_files(result.found_files());
-  job.set_found_bytes(result.found_bytes());
-  job.set_finished_files(result.finished_files());
-  job.set_swapped_bytes(result.swapped_bytes());
-  job.set_skipped_files(result.skipped_files());
+  if (context.format_version >= 2) {
+    // A late repetition must not replace the counters that settle_job stored.
+    if (has_ended(job) && !job.is_settling() && job.found_files() != 0) return pb::Empty();
+    job.set_deleted_files(result.deleted_files());
+  }
+  copy_counters(result, job);
   if (!has_ended(job)) {
     job.set_state(result.state());
     job.set_reason(result.reason());
@@ -169,6 +252,24 @@ Result<pb::Empty> end_job(CommandContext& context, const pb::Job& result) {
     store_job_table(context, table, static_cast<JobId>(job.id()));
   }
   context.store.store(make_job_key(job.id()), stored);
+  return pb::Empty();
+}
+
+Result<pb::Empty> settle_job(CommandContext& context, const pb::Job& result) {
+  pb::JobTable table = load_job_table(context.store);
+  pb::JobSpec* spec = find_spec(*table.mutable_ended_jobs(), result.id());
+  if (spec == nullptr || spec->is_settled()) return pb::Empty();
+  spec->set_is_settled(true);
+  pb::StoredJob stored = TRY(load_job(context.store, Caller(), result.id()));
+  pb::Job& job = *stored.mutable_job();
+  // The elapsed time must cover the bytes that a failed job's tasks copied afterwards.
+  if (job.state() == pb::Job::STATE_FAILED) job.set_end_time_ns(context.time_ns);
+  copy_counters(result, job);
+  job.set_deleted_files(result.deleted_files());
+  job.set_is_settling(false);
+  archive_job(context, table, *spec, stored);
+  context.store.store(make_job_key(job.id()), stored);
+  store_job_table(context, table, static_cast<JobId>(job.id()));
   return pb::Empty();
 }
 

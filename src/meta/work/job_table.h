@@ -1,13 +1,10 @@
 #pragma once
 
-#include "meta/work/task_queue.h"
+#include "meta/work/job_admission.h"
+#include "meta/work/job_history.h"
 
 /// The replicated list of jobs on shard 0.
 namespace exnode::meta {
-
-inline constexpr int kMaxActiveJobs = 256;
-inline constexpr int kMaxActiveJobsPerUser = 64;  ///< Does not apply to root.
-inline constexpr int kMaxEndedJobs = 256;
 
 /// The event for every change of a job.
 struct JobChanged {
@@ -19,14 +16,16 @@ inline bool has_ended(const pb::Job& job) {
 }
 
 pb::JobTable load_job_table(const Reader& store);
-pb::JobHistory load_job_history(const Reader& store);
 /// Fails with kNotFound, or with kPermissionDenied if the job is not the caller's.
 Result<pb::StoredJob> load_job(const Reader& store, const Caller& caller, uint64_t job);
 
 Result<pb::Job> start_job(CommandContext& context, const pb::StartJobRequest& request);
 Result<pb::Job> update_job(CommandContext& context, const pb::UpdateJobRequest& request);
 Result<pb::Empty> mark_job_discovered(CommandContext& context, const pb::JobReference& request);
+Result<pb::Empty> set_job_stage(CommandContext& context, const pb::SetJobStageRequest& request);
 /// Stores the final state and counters of a job. A cancelled job takes only the counters.
 Result<pb::Empty> end_job(CommandContext& context, const pb::Job& result);
+/// Stores the counters of a failed or cancelled job whose last task has ended.
+Result<pb::Empty> settle_job(CommandContext& context, const pb::Job& result);
 
 }  // namespace exnode::meta

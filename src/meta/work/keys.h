@@ -11,7 +11,9 @@ enum class WorkTable : char {
   kShardJobs = 'a',          ///< ()
   kScans = 'd',              ///< (job, FIFO position)
   kForwards = 'f',           ///< (job, FIFO position)
-  kStamps = 's',             ///< (job, inode): a stamp that the inode's record no longer holds.
+  kStamps = 's',             ///< (job, inode): a stamp outside the inode's record, or a skip mark.
+  kRemovals = 'm',           ///< (directory, inode)
+  kRemovalLogState = 'M',    ///< ()
   kJobTable = 'T',           ///< (), on shard 0
   kJobs = 'J',               ///< (job), on shard 0
   kJobHistory = 'H',         ///< (), on shard 0

@@ -2,11 +2,13 @@
 
 #include "meta/work/dispatcher.h"
 #include "meta/work/displaced_bytes.h"
+#include "meta/work/file_work.h"
 #include "meta/work/job_coordinator.h"
 #include "meta/work/job_discovery.h"
 #include "meta/work/job_scanner.h"
 #include "meta/work/job_table.h"
 #include "meta/work/policy_editor.h"
+#include "meta/work/removal_log.h"
 
 namespace exnode::meta {
 namespace {
@@ -28,6 +30,8 @@ void register_jobs(Registry& registry) {
   registry.add_command(op::kUpdateJob, update_job);
   registry.add_command(op::kMarkJobDiscovered, mark_job_discovered);
   registry.add_command(op::kEndJob, end_job);
+  registry.add_command(op::kSetJobStage, set_job_stage);
+  registry.add_command(op::kSettleJob, settle_job);
   registry.add_service<JobCoordinator, JobChanged>();
   registry.add_leader_call(op::kGetJob, &JobCoordinator::get_job);
   registry.add_leader_call(op::kListJobs, &JobCoordinator::list_jobs);
@@ -40,6 +44,7 @@ void register_jobs(Registry& registry) {
   registry.add_query(op::kGetJobProgress, get_job_progress);
   registry.add_service<JobScanner, QueueChanged>();
   registry.hooks.on_entry_added.emplace_back(visit_added_entry);
+  registry.hooks.on_entry_removed.emplace_back(log_removed_entry);
   registry.hooks.on_inode_deleted.emplace_back(preserve_directory_stamps);
 }
 
@@ -48,6 +53,7 @@ void register_tasks(Registry& registry) {
   registry.add_command(op::kSwapClaim, swap_claim);
   registry.add_command(op::kCompleteTasks, complete_tasks);
   registry.add_command(op::kAddRewriteTasks, add_rewrite_tasks);
+  registry.add_query(op::kGetFileWork, get_file_work);
   registry.hooks.on_bytes_staged.emplace_back(add_staged_task);
 
   registry.add_service<Dispatcher, QueueChanged, SegmentDamaged, SegmentBecameSparse,

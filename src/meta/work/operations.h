@@ -32,5 +32,9 @@ inline constexpr Operation<pb::CompleteTasksRequest, pb::InodeBatch> kCompleteTa
     {339, "complete_tasks", Kind::kIdempotentCommand, kInternal}};
 inline constexpr Operation<pb::AddRewriteTasksRequest, pb::Empty> kAddRewriteTasks{
     {340, "add_rewrite_tasks", Kind::kIdempotentCommand, kInternal}};
+inline constexpr Operation<pb::SetJobStageRequest, pb::Empty> kSetJobStage{
+    {341, "set_job_stage", Kind::kIdempotentCommand, kInternal, 2}};
+inline constexpr Operation<pb::Job, pb::Empty> kSettleJob{
+    {342, "settle_job", Kind::kIdempotentCommand, kInternal, 2}};
 
 }  // namespace exnode::op

@@ -3,6 +3,7 @@
 #include <sys/stat.h>
 
 #include "meta/namespace/inode_table.h"
+#include "meta/work/job_admission.h"
 
 namespace exnode::meta {
 namespace {
@@ -33,6 +34,13 @@ pb::JobTable load_shard_jobs(const Reader& store) {
   return store.load<pb::JobTable>(make_work_key(WorkTable::kShardJobs)).value_or(pb::JobTable());
 }
 
+std::unexpected<Error> make_hold_error(JobId job, InodeId inode) {
+  return make_error(ErrorCode::kPermissionDenied,
+                    "permission denied: inode {} belongs to job {}, which an administrator has "
+                    "paused or limited",
+                    inode, job);
+}
+
 PolicyEditor::PolicyEditor(CommandContext& context)
     : context_(context), jobs_(load_shard_jobs(context.store)), queues_(context) {}
 
@@ -40,6 +48,15 @@ bool PolicyEditor::is_stamped(const pb::JobSpec& job, const pb::Inode& inode) co
   if (inode.policy() != job.policy()) return false;
   return get_stamp_job(inode) == job.id() ||
          context_.store.get(make_work_key(WorkTable::kStamps, {job.id(), inode.id()})).has_value();
+}
+
+const pb::JobSpec* PolicyEditor::find_hold(const pb::Inode& inode) const {
+  for (const auto* jobs : {&jobs_.jobs(), &jobs_.ended_jobs()}) {
+    for (const pb::JobSpec& job : *jobs) {
+      if (is_held(job) && can_change(job, inode) && is_stamped(job, inode)) return &job;
+    }
+  }
+  return nullptr;
 }
 
 void PolicyEditor::preserve_stamp(JobId job, InodeId inode) {
@@ -61,6 +78,13 @@ void PolicyEditor::fail_superseded_job(JobId job, InodeId inode) {
 }
 
 void PolicyEditor::stamp_inode(const pb::JobSpec& job, pb::Inode& inode) {
+  // Joining an active job of the same policy costs the same however many have joined before.
+  if (context_.format_version >= 2 && inode.policy() == job.policy() &&
+      inode.is_policy_explicit() &&
+      std::ranges::binary_search(jobs_.jobs(), get_stamp_job(inode), {}, &pb::JobSpec::id)) {
+    preserve_stamp(job.id(), inode.id());
+    return add_file_task(make_job_queue_id(job.id()), inode);
+  }
   inode.set_is_policy_explicit(true);
   change_policy(inode, job.policy(), job.id(), make_job_queue_id(job.id()));
 }
@@ -83,6 +107,10 @@ void PolicyEditor::change_policy(pb::Inode& inode, PolicyId policy, JobId stamp_
   usage_.set_policy(inode, policy);
   advance_epoch(inode, stamp_job, context_.format_version);
   store_inode_policy(context_, inode);
+  add_file_task(queue, inode);
+}
+
+void PolicyEditor::add_file_task(QueueId queue, const pb::Inode& inode) {
   if (S_ISREG(inode.mode()) && inode.mapped_bytes() > 0) {
     queues_.add_task(queue, inode, 0, inode.size());
   }
@@ -101,6 +129,10 @@ Result<pb::Empty> set_policy(CommandContext& context, const pb::SetPolicyRequest
                       "inode {} is neither a regular file nor a directory", inode.id());
   }
   PolicyEditor editor(context);
+  if (const pb::JobSpec* holder = editor.find_hold(inode);
+      holder && !context.caller.is_administrator()) {
+    return make_hold_error(holder->id(), inode.id());
+  }
   editor.set_policy(inode, request.policy(), /*is_explicit=*/true);
   editor.flush();
   return pb::Empty();

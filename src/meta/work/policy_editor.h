@@ -11,6 +11,8 @@ JobId get_stamp_job(const pb::Inode& inode);
 /// Returns the shard's copy of the job table, reduced to the jobs that run on the shard.
 pb::JobTable load_shard_jobs(const Reader& store);
 
+std::unexpected<Error> make_hold_error(JobId job, InodeId inode);
+
 /// Changes policies within one command, and keeps the stamps and tasks of jobs consistent with
 /// them. Every policy change goes through this class.
 class PolicyEditor {
@@ -21,6 +23,8 @@ class PolicyEditor {
   QueueEditor& get_queues() { return queues_; }
 
   bool is_stamped(const pb::JobSpec& job, const pb::Inode& inode) const;
+  /// Returns a held job, active or ended, that has stamped `inode`, or null.
+  const pb::JobSpec* find_hold(const pb::Inode& inode) const;
   /// Stores the stamp of `job` on `inode` in a record of its own.
   void preserve_stamp(JobId job, InodeId inode);
   /// Returns true if an active job that started after `job` has set another policy on `inode`.
@@ -38,6 +42,7 @@ class PolicyEditor {
  private:
   /// `stamp_job` is 0 outside any job.
   void change_policy(pb::Inode& inode, PolicyId policy, JobId stamp_job, QueueId queue);
+  void add_file_task(QueueId queue, const pb::Inode& inode);
 
   CommandContext& context_;
   const pb::JobTable jobs_;

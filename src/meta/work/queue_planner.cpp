@@ -60,7 +60,9 @@ void QueuePlanner::start_pass(InodeId inode, const pb::Task& task) {
   if (const auto pass = passes_.find(inode); pass != passes_.end()) {
     if (pass->second.generation != task.generation()) schedule_retry(inode);
   } else if (is_cool(task)) {
-    passes_[inode] = {task.generation(), {{task.start(), task.end()}}};
+    passes_[inode] = {.generation = task.generation(),
+                      .unplanned_ranges = {{task.start(), task.end()}},
+                      .counted_bytes = task.counted_bytes()};
     unplanned_inodes_.insert(inode);
   } else {
     schedule_retry(inode);
@@ -139,6 +141,7 @@ void QueuePlanner::plan_file(const Reader& store, InodeId inode, Pass& pass, Ord
       queue_.state() == pb::WorkQueue::STATE_CANCELLED) {
     pass.unplanned_ranges.clear();
     pass.has_unreadable_range = false;
+    pass.is_dropped = true;
   }
   while (!pass.unplanned_ranges.empty() && builder.can_continue()) {
     auto& [begin, end] = pass.unplanned_ranges.back();
@@ -149,6 +152,7 @@ void QueuePlanner::plan_file(const Reader& store, InodeId inode, Pass& pass, Ord
       const uint64_t byte_count = builder.get_byte_count() - previous_byte_count;
       plan.ranges.push_back({inode, begin, next, byte_count});
       pass.planned_bytes += byte_count;
+      pass.claimed_bytes += byte_count;
       planned_bytes_ += byte_count;
       ++pass.claimed_range_count;
       ++claimed_range_count_;
@@ -185,6 +189,7 @@ void QueuePlanner::release_ranges(const std::vector<FileRange>& ranges, bool is_
     }
     Pass& pass = passes_.at(range.inode);
     --pass.claimed_range_count;
+    pass.claimed_bytes -= range.byte_count;
     pass.has_unreadable_range |= unreadable_inodes.contains(range.inode);
     if (!is_swapped) {
       pass.planned_bytes -= range.byte_count;
@@ -205,9 +210,28 @@ std::optional<pb::CompleteTasksRequest> QueuePlanner::take_completed_tasks() {
   for (const InodeId inode : std::span(completed_inodes_).last(count)) {
     request.add_inodes(inode);
     request.add_generations(passes_.at(inode).generation);
+    if (passes_.at(inode).is_dropped) request.add_dropped_inodes(inode);
   }
   completed_inodes_.resize(completed_inodes_.size() - count);
   return request;
+}
+
+void QueuePlanner::add_backlog(Backlog& backlog) const {
+  if (queue_.task_count() == 0 || queue_.state() == pb::WorkQueue::STATE_CANCELLED) return;
+  uint64_t other_bytes = queue_.task_bytes();
+  for (const auto& [inode, pass] : passes_) {
+    other_bytes -= std::min(other_bytes, pass.counted_bytes);
+    if (pass.unplanned_ranges.empty() && pass.claimed_range_count == 0) continue;
+    uint64_t unplanned_length = 0;  // Includes holes, unlike `counted_bytes`.
+    for (const auto& [begin, end] : pass.unplanned_ranges) unplanned_length += end - begin;
+    const uint64_t unplanned_bytes =
+        pass.counted_bytes - std::min(pass.counted_bytes, pass.planned_bytes);
+    uint64_t& byte_count = backlog.examined_files[inode];
+    byte_count =
+        std::max(byte_count, pass.claimed_bytes + std::min(unplanned_length, unplanned_bytes));
+  }
+  backlog.other_file_count += queue_.task_count() - std::min(queue_.task_count(), passes_.size());
+  backlog.other_byte_count += other_bytes;
 }
 
 void QueuePlanner::forget_tasks(const pb::CompleteTasksRequest& request,

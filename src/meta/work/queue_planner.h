@@ -28,6 +28,14 @@ struct SharedPlanState {
   SegmentSet unrepairable_segments;
 };
 
+/// What a shard's queues have yet to copy.
+struct Backlog {
+  /// The remaining bytes of the files that have a pass. A file in several queues counts once.
+  absl::flat_hash_map<InodeId, uint64_t> examined_files;
+  uint64_t other_file_count = 0;
+  uint64_t other_byte_count = 0;
+};
+
 /// Walks the tasks of one queue in inode order and makes one pass over each file. The cursors are
 /// in memory only: a new leader restarts a pass, which skips the extents that already conform.
 class QueuePlanner {
@@ -63,6 +71,7 @@ class QueuePlanner {
   uint64_t get_unplanned_bytes() const {
     return queue_.task_bytes() - std::min(queue_.task_bytes(), planned_bytes_);
   }
+  void add_backlog(Backlog& backlog) const;
   bool has_claims() const { return claimed_range_count_ > 0; }
   bool has_passes() const { return !passes_.empty(); }
 
@@ -73,6 +82,9 @@ class QueuePlanner {
     uint64_t planned_bytes = 0;
     int claimed_range_count = 0;
     bool has_unreadable_range = false;
+    bool is_dropped = false;     ///< It ended with unexamined ranges.
+    uint64_t counted_bytes = 0;  ///< Of its task.
+    uint64_t claimed_bytes = 0;  ///< The part of `planned_bytes` that is not swapped yet.
   };
 
   /// Starts passes for the next tasks. Returns false if there are none for now.

@@ -3,6 +3,7 @@
 #include "common/buffer.h"
 #include "exnode/placement.h"
 #include "meta/layout/capabilities.h"
+#include "meta/work/job_admission.h"
 
 namespace exnode::meta {
 namespace {
@@ -24,8 +25,12 @@ constexpr int kMaxPendingCompletions = 8;
 constexpr Duration kBackoffStep = 100ms;
 constexpr int kMaxBackoffSteps = 10;
 
-bool is_paused(const pb::WorkQueue& queue) {
-  return queue.state() == pb::WorkQueue::STATE_ACTIVE && queue.spec().is_paused();
+/// A migrator spends about as long on one range as on this many bytes.
+constexpr uint64_t kRangeCostBytes = 16 * kKiB;
+
+/// Returns the user of a job's queue. Any other queue is an owner itself, with an ID above 2^32.
+uint64_t get_owner(const pb::WorkQueue& queue) {
+  return queue.has_spec() ? queue.spec().user() : queue.id();
 }
 
 }  // namespace
@@ -117,18 +122,40 @@ std::optional<QueuePlanner::Plan> QueueScheduler::plan_queue(Queue& queue, uint6
   return std::nullopt;
 }
 
+uint64_t QueueScheduler::get_start_tag(const Queue& queue) const {
+  const auto tag = finish_tags_.find(get_owner(queue.planner.get_queue()));
+  return tag == finish_tags_.end() ? virtual_time_ : tag->second;
+}
+
+std::vector<QueueScheduler::Queue*> QueueScheduler::rank_queues() {
+  std::vector<Queue*> ranking;
+  for (auto& [id, queue] : queues_) {
+    if (queue.planner.get_queue().task_count() > 0) ranking.push_back(&queue);
+  }
+  std::ranges::stable_sort(ranking, {}, [&](const Queue* queue) {
+    return std::pair(get_start_tag(*queue), queue->last_turn);
+  });
+  return ranking;
+}
+
+void QueueScheduler::charge_owner(Queue& queue, const QueuePlanner::Plan& plan) {
+  queue.last_turn = ++turn_count_;
+  virtual_time_ = get_start_tag(queue);
+  finish_tags_[get_owner(queue.planner.get_queue())] =
+      virtual_time_ + plan.byte_count + plan.ranges.size() * kRangeCostBytes;
+  std::erase_if(finish_tags_, [&](const auto& entry) { return entry.second <= virtual_time_; });
+}
+
 std::optional<QueuePlanner::Plan> QueueScheduler::plan_copy(size_t migrator_count) {
-  auto position = queues_.upper_bound(last_served_queue_);
-  for (size_t count = 0; count < queues_.size(); ++count, ++position) {
-    if (position == queues_.end()) position = queues_.begin();
-    Queue& queue = position->second;
+  for (Queue* candidate : rank_queues()) {
+    Queue& queue = *candidate;
     if (!can_claim(queue)) continue;
     const auto cluster = context_.get_cluster();
     const pb::Policy& policy = *cluster->find_policy(queue.planner.get_queue().policy());
     auto plan = plan_queue(queue, get_order_size(queue, policy, migrator_count));
     if (!plan) continue;
     space_budget_.start_order(policy, plan->byte_count);
-    last_served_queue_ = position->first;
+    charge_owner(queue, *plan);
     if (const double limit = get_bandwidth_limit(queue); limit > 0) {
       const std::chrono::duration<double> duration(static_cast<double>(plan->byte_count) / limit);
       // Claims start on ticks, so a limited queue may catch up by one tick.
@@ -234,12 +261,15 @@ uint64_t QueueScheduler::count_tasks(QueueKind kind) const {
 
 void QueueScheduler::fill_status(pb::WorkStatus& status) const {
   status.set_staged_files(count_tasks(QueueKind::kStaged));
+  Backlog backlog;
   for (const auto& [id, queue] : queues_) {
     if (status.delay_reason().empty()) status.set_delay_reason(get_delay_reason(id));
-    if (get_queue_kind(id) == QueueKind::kStaged) continue;
-    status.set_pending_files(status.pending_files() + queue.planner.get_queue().task_count());
-    status.set_pending_bytes(status.pending_bytes() + queue.planner.get_queue().task_bytes());
+    if (get_queue_kind(id) != QueueKind::kStaged) queue.planner.add_backlog(backlog);
   }
+  uint64_t byte_count = backlog.other_byte_count;
+  for (const auto& [inode, remaining_bytes] : backlog.examined_files) byte_count += remaining_bytes;
+  status.set_pending_files(backlog.examined_files.size() + backlog.other_file_count);
+  status.set_pending_bytes(byte_count);
 }
 
 }  // namespace exnode::meta

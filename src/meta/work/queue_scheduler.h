@@ -7,8 +7,9 @@
 
 namespace exnode::meta {
 
-/// Decides which queue supplies the next copy order, and how large it is: round robin over the
-/// queues that are not paused, over their bandwidth limit, unplaceable or backing off.
+/// Decides which queue supplies the next copy order, and how large it is. Owners get equal shares
+/// by start-time fair queuing, and an owner's queues take turns. A queue is passed over while it is
+/// paused, over its bandwidth limit, unplaceable or backing off.
 class QueueScheduler {
  public:
   /// `request_dispatch` asks for another call of plan_copy or finish_idle_tasks, later.
@@ -38,6 +39,7 @@ class QueueScheduler {
   struct Queue {
     QueuePlanner planner;
     TimePoint next_claim_time;
+    uint64_t last_turn = 0;
     uint32_t busy_shard_count = 0;
     int pending_completion_count = 0;
     int failure_count = 0;  ///< Of consecutive claims.
@@ -46,6 +48,11 @@ class QueueScheduler {
 
   Status check_policy(PolicyId id) const;
   bool can_claim(const Queue& queue) const;
+  /// Returns the virtual time at which the next order of the queue's owner would start.
+  uint64_t get_start_tag(const Queue& queue) const;
+  /// Returns the queues that have tasks, in the order in which they are due.
+  std::vector<Queue*> rank_queues();
+  void charge_owner(Queue& queue, const QueuePlanner::Plan& plan);
   uint32_t get_busy_shard_count(const Queue& queue) const;
   /// Returns the shard's share of the limit in bytes a second, or 0.
   double get_bandwidth_limit(const Queue& queue) const;
@@ -60,7 +67,9 @@ class QueueScheduler {
   SharedPlanState shared_;
   SpaceBudget space_budget_;
   std::map<QueueId, Queue> queues_;
-  QueueId last_served_queue_ = 0;
+  std::map<uint64_t, uint64_t> finish_tags_;  ///< By owner; those not ahead of the time are absent.
+  uint64_t virtual_time_ = 0;                 ///< In bytes.
+  uint64_t turn_count_ = 0;
 };
 
 }  // namespace exnode::meta

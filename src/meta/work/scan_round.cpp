@@ -3,6 +3,7 @@
 #include <sys/stat.h>
 
 #include "meta/namespace/directory_table.h"
+#include "meta/work/removal_log.h"
 
 namespace exnode::meta {
 namespace {
@@ -11,6 +12,8 @@ namespace {
 constexpr size_t kEntriesPerRead = 2048;
 constexpr size_t kDirectoryCost = 16;
 constexpr uint64_t kMaxDirectoryCount = 16384;
+/// A cookie with this bit holds an inode of the removal log. Those of entries have 62 bits.
+constexpr uint64_t kRemovalCookieBit = uint64_t{1} << 63;
 
 void move_inodes(std::vector<InodeId>& inodes, google::protobuf::RepeatedField<uint64_t>& output,
                  int limit) {
@@ -27,6 +30,10 @@ ScanRound::ScanRound(const pb::WorkQueue& queue, size_t max_entry_count)
       head_(finished_head_) {}
 
 void ScanRound::read_entries(const Reader& store) {
+  // From the same snapshot as the entries: logging may have begun since the last call.
+  if (const auto queue = find_queue(store, make_job_queue_id(job_))) {
+    log_start_index_ = queue->log_start_index();
+  }
   for (size_t cost = 0; cost < kEntriesPerRead && is_reading_; cost += kDirectoryCost) {
     // The record is missing if the job has ended.
     const auto scan =
@@ -39,17 +46,31 @@ void ScanRound::read_entries(const Reader& store) {
   std::ranges::sort(files_, std::greater());
 }
 
+void ScanRound::add_entry(InodeId inode, uint32_t type) {
+  if (inode != 0 && S_ISREG(type)) files_.push_back(inode);
+  if (inode != 0 && S_ISDIR(type)) directories_.push_back(inode);
+}
+
 size_t ScanRound::read_directory(const Reader& store, const pb::DirectoryScan& scan, size_t limit) {
   size_t count = 0;
-  scan_stored_entries(store, scan.directory(), std::max(cookie_, scan.cookie()),
-                      [&](const pb::StoredEntry& entry, uint64_t cookie) {
-                        if (entry.inode() != 0 && S_ISREG(entry.type()))
-                          files_.push_back(entry.inode());
-                        if (entry.inode() != 0 && S_ISDIR(entry.type()))
-                          directories_.push_back(entry.inode());
-                        cookie_ = cookie;
-                        return ++count < limit;
-                      });
+  cookie_ = std::max(cookie_, scan.cookie());
+  if (cookie_ < kRemovalCookieBit) {
+    scan_stored_entries(store, scan.directory(), cookie_,
+                        [&](const pb::StoredEntry& entry, uint64_t cookie) {
+                          add_entry(entry.inode(), entry.type());
+                          cookie_ = cookie;
+                          return ++count < limit;
+                        });
+  }
+  if (count < limit && log_start_index_ != 0) {
+    scan_removed_entries(store, scan.directory(),
+                         std::max(cookie_, kRemovalCookieBit) - kRemovalCookieBit,
+                         [&](InodeId inode, const pb::RemovedEntry& entry) {
+                           if (entry.index() >= log_start_index_) add_entry(inode, entry.type());
+                           cookie_ = kRemovalCookieBit | inode;
+                           return ++count < limit;
+                         });
+  }
   if (count < limit) {
     ++head_;
     cookie_ = 0;

@@ -9,6 +9,8 @@ namespace exnode::meta {
 /// Reads a job's pending directories from the leader's snapshots, off the apply thread, and turns
 /// their entries into visits in inode order, in which records are far cheaper to read. An entry
 /// that is added meanwhile is visited by its own command, as its directory is already stamped.
+/// A directory's part of the removal log is read after its entries, so none escapes between the
+/// two.
 class ScanRound {
  public:
   /// `queue` must be from a snapshot and have pending scans.
@@ -25,6 +27,7 @@ class ScanRound {
  private:
   /// Returns the number of entries read.
   size_t read_directory(const Reader& store, const pb::DirectoryScan& scan, size_t limit);
+  void add_entry(InodeId inode, uint32_t type);
 
   const JobId job_;
   const size_t max_entry_count_;
@@ -32,6 +35,7 @@ class ScanRound {
   uint64_t finished_head_;
   uint64_t head_;        ///< The first scan that has not been read to its end.
   uint64_t cookie_ = 0;  ///< The last entry of that scan that has been read.
+  uint64_t log_start_index_ = 0;
   bool is_reading_ = true;
   bool is_finished_ = false;
   std::vector<InodeId> directories_;  ///< After the reading, both are in descending order.

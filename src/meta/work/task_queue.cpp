@@ -5,6 +5,22 @@
 #include "meta/work/displaced_bytes.h"
 
 namespace exnode::meta {
+namespace {
+
+/// Counts the ended task of a job, unless its file reached the policy.
+void count_unfinished_file(const Reader& store, pb::WorkQueue& queue, InodeId id, bool is_dropped) {
+  // A change of the file's policy would have failed an active job.
+  if (!is_dropped && queue.state() == pb::WorkQueue::STATE_ACTIVE && queue.failure().empty())
+    return;
+  const auto inode = find_inode(store, id);
+  if (!inode) {
+    queue.set_deleted_files(queue.deleted_files() + 1);
+  } else if (is_dropped || inode->policy() != queue.policy()) {
+    queue.set_dropped_files(queue.dropped_files() + 1);
+  }
+}
+
+}  // namespace
 
 bool is_obsolete(const pb::WorkQueue& queue) {
   return queue.task_count() == 0 &&
@@ -94,6 +110,11 @@ Result<pb::InodeBatch> complete_tasks(CommandContext& context,
       erased_generations.emplace_back(request.inodes(index), task->generation());
       queue->set_task_count(queue->task_count() - 1);
       queue->set_task_bytes(queue->task_bytes() - task->counted_bytes());
+      if (context.format_version >= 2 && queue->has_spec()) {
+        const InodeId inode = request.inodes(index);
+        count_unfinished_file(context.store, *queue, inode,
+                              std::ranges::count(request.dropped_inodes(), inode) > 0);
+      }
     } else {
       task->set_first_time_ns(context.time_ns);
       context.store.store(key, *task);

@@ -1,0 +1,11 @@
+#pragma once
+
+#include "meta/work/task_queue.h"
+
+namespace exnode::meta {
+
+/// Finds the task that will migrate a file to its current policy, preferring one that is not
+/// paused.
+Result<pb::FileWork> get_file_work(QueryContext& context, const pb::GetFileWorkRequest& request);
+
+}  // namespace exnode::meta
