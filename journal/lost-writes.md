@@ -27,3 +27,8 @@ written, and `tail -f` continues.
 
 A mapped page was also refused if the handle that the kernel picked for it had an earlier loss, which
 lost that page too. Pages now bypass the check.
+
+That was believed to be all, but the history check then saw `sendfile` return the old end of file on the
+writing handle: the kernel had learned the smaller size and sent no request. Keeping the unsaved size
+and failing page faults until the exposed handles have failed fixes that. The cost is that `stat` shows
+the larger size, as on a local file system after a failed write-back, while such a handle is idle.

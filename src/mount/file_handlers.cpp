@@ -45,6 +45,7 @@ Result<pb::Inode> open_handle(Request& request, InodeId inode, fuse_file_info& i
   file.contents = std::move(contents);
   file.access = access;
   if (access.can_read) file.watchdog_entry = mount.readable_files.add_inode(inode);
+  file.opening_thread = request.caller.pid;
   file.updates_atime = (info.flags & O_NOATIME) == 0;
   file.is_synchronous = (info.flags & O_DSYNC) != 0;
   info.direct_io = 1;
@@ -157,8 +158,11 @@ Status prepare_write(Request& request, InodeId inode) {
 
 Status flush_file(Request& request, const OpenFile& file, FlushCause cause = FlushCause::kSync) {
   request.mount.kernel_inodes.finish_writes(file.identity.inode);
-  Status status = file.contents->flush(request.get_stop_token(),
-                                       {cause, [&request] { return request.is_caller_exiting(); }});
+  // A child process closes the descriptors that it inherited without checking the result.
+  const auto is_result_ignored = [&] {
+    return request.is_caller_exiting() || !request.shares_process_with(file.opening_thread);
+  };
+  Status status = file.contents->flush(request.get_stop_token(), {cause, is_result_ignored});
   // The pages may hold bytes that were lost.
   if (!status) request.mount.pages.mark_outdated(file.identity.inode);
   return status;

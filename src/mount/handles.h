@@ -28,6 +28,7 @@ struct OpenFile final : Handle {
   PageCache::Access access;
   SharedInodeList::Entry watchdog_entry;
   AppendDetector appends;
+  pid_t opening_thread = 0;
   bool updates_atime = false;
   bool is_synchronous =
       false;  ///< O_SYNC or O_DSYNC, which a COPY_FILE_RANGE request does not state.

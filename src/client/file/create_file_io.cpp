@@ -12,6 +12,11 @@ namespace {
 
 constexpr Duration kMaintenanceInterval = 200ms;
 
+bool is_result_ignored(const FlushOptions& options) {
+  return options.cause == FlushCause::kClose && options.is_result_ignored &&
+         options.is_result_ignored();
+}
+
 class OpenFile final : public FileHandle {
  public:
   OpenFile(FileContext& context, std::shared_ptr<FileWriter> writer, ReadAheadRegistry& streams)
@@ -25,8 +30,17 @@ class OpenFile final : public FileHandle {
 
   Result<BufferList> read(uint64_t offset, size_t length, std::stop_token stop_token,
                           const ReadOptions& options) override {
+    const uint64_t loss_count = writer_->get_losses().get_count();
     BufferList bytes = TRY(reader_.read(offset, length, stop_token, options));
-    TRY(check_read({offset, offset + length}));
+    if (writer_->may_have_dirty_bytes()) start_exposure(loss_count);
+    const FileRange range{offset, offset + length};
+    if (options.fills_pages()) {
+      // The kernel ignores the errors of read-ahead, so these end no exposure.
+      TRY(check_read(range));
+      TRY(writer_->get_losses().check_pending_range(range));
+    } else {
+      TRY(deliver_status(check_read(range)));
+    }
     return bytes;
   }
   Status write(uint64_t offset, std::string_view bytes, std::stop_token stop_token) override {
@@ -37,7 +51,7 @@ class OpenFile final : public FileHandle {
   }
   Status write_mapped(uint64_t offset, std::string_view bytes,
                       std::stop_token stop_token) override {
-    has_written_.store(true, std::memory_order_relaxed);
+    record_write();
     return writer_->write(offset, bytes, stop_token);
   }
   Status flush(std::stop_token stop_token, const FlushOptions& options) override {
@@ -48,22 +62,41 @@ class OpenFile final : public FileHandle {
     Status status = writer_->get_losses().check_file(initial_loss_count_);
     if (options.cause == FlushCause::kImplicit) return status;
     Status earlier_status = take_unreported_loss(options);
-    return status ? earlier_status : status;
+    if (status) return earlier_status;
+    return is_result_ignored(options) ? status : deliver_status(status);
   }
   bool was_opened_after_loss() const override { return initial_loss_count_ > 0; }
   Result<uint64_t> seek(uint64_t offset, int whence, std::stop_token stop_token) override {
     Result<uint64_t> result = reader_.seek(offset, whence, stop_token);
-    TRY(check_read({offset, kEndOfOffsets}));
+    TRY(deliver_status(check_read({offset, kEndOfOffsets})));
     return result;
   }
 
  private:
   Status write_bytes(std::optional<uint64_t> offset, std::string_view bytes,
                      const std::stop_token& stop_token) {
-    TRY(writer_->get_losses().check_file(initial_loss_count_));
+    TRY(deliver_status(writer_->get_losses().check_file(initial_loss_count_)));
     TRY(writer_->check_waiter_limit());
-    has_written_.store(true, std::memory_order_relaxed);
+    record_write();
     return writer_->write(offset, bytes, stop_token);
+  }
+
+  void record_write() {
+    has_written_.store(true, std::memory_order_relaxed);
+    start_exposure(writer_->get_losses().get_count());
+  }
+
+  void start_exposure(uint64_t loss_count) {
+    const std::lock_guard lock(mutex_);
+    if (!exposure_) exposure_.emplace(writer_->get_losses(), loss_count);
+  }
+
+  /// Returns `status`, which the application is about to receive.
+  Status deliver_status(Status status) {
+    if (status) return status;
+    const std::lock_guard lock(mutex_);
+    exposure_.reset();
+    return status;
   }
 
   /// Must follow the read, during which the bytes may have been lost.
@@ -75,10 +108,7 @@ class OpenFile final : public FileHandle {
     const InodeId inode = writer_->get_inode();
     const std::lock_guard lock(mutex_);
     if (Status status = unreported_losses_.check_file(inode); !status) {
-      if (options.cause == FlushCause::kClose && options.is_result_ignored &&
-          options.is_result_ignored()) {
-        return status;
-      }
+      if (is_result_ignored(options)) return status;
       unreported_losses_.remove_file(inode);
       next_sync_status_ = std::move(status);
     }
@@ -91,6 +121,7 @@ class OpenFile final : public FileHandle {
   const uint64_t initial_loss_count_;
   std::atomic<bool> has_written_ = false;
   std::mutex mutex_;
+  std::optional<LossHistory::Exposure> exposure_;
   Status next_sync_status_;  ///< A loss that only a close has reported.
   FileReader reader_;
 };

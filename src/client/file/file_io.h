@@ -35,7 +35,10 @@ using CommitWaitObserver = std::function<std::shared_ptr<void>()>;
 struct ReadOptions {
   /// Reads from the depots, and keeps nothing in the SegmentCache.
   bool bypasses_cache = false;
+  /// Set for exactly the reads that fill the kernel's pages.
   CommitWaitObserver observer;
+
+  bool fills_pages() const { return observer != nullptr; }
 };
 
 /// The threads that may wait for write-back in FileHandle's write, append and flush. Past its share

@@ -44,7 +44,7 @@ Status FileWriter::write(std::optional<uint64_t> offset, std::string_view bytes,
 
   Lock lock(mutex_);
   TRY(wait_for_memory(lock, stop_token));
-  if (!std::exchange(is_registered_, true)) context_.scheduler.add_file(shared_from_this());
+  if (!is_registered_.exchange(true)) context_.scheduler.add_file(shared_from_this());
   state_.add_write(offset, bytes, std::move(copy), get_time());
   update_charge();
   schedule_upload();
@@ -109,7 +109,7 @@ void FileWriter::start_write_back(bool is_urgent, std::optional<PolicyId> policy
   }
   update_charge();
   schedule_upload();
-  if (!state_.has_dirty_bytes() && std::exchange(is_registered_, false)) {
+  if (!state_.has_dirty_bytes() && is_registered_.exchange(false)) {
     context_.scheduler.remove_file(shared_from_this());
   }
 }
@@ -258,10 +258,11 @@ Result<pb::Inode> FileWriter::resize(const pb::ResizeRequest& request,
   pb::ResizeReply reply;
   const absl::Cleanup end_mutation = [&] {
     lock.lock();
-    // The truncation would have removed whatever was lost before it.
     if (reply.is_complete() && request.mode() == pb::ResizeRequest::MODE_TRUNCATE &&
-        request.offset() == 0 && losses_.get_count() == loss_count) {
-      context_.unreported_losses.remove_file(inode_);
+        losses_.get_count() == loss_count) {
+      losses_.record_truncation();
+      // This truncation would have removed whatever was lost before it.
+      if (request.offset() == 0) context_.unreported_losses.remove_file(inode_);
     }
     state_.finish_resize(reply.inode());
     advance_pipeline(lock, {});
@@ -286,6 +287,7 @@ void FileWriter::merge_record(pb::Inode& inode) {
 void FileWriter::overlay_attributes(pb::Inode& inode) {
   const Lock lock(mutex_);
   state_.overlay_attributes(inode);
+  inode.set_size(losses_.get_pending_size(inode.size()));
 }
 
 bool FileWriter::has_dirty_bytes() {

@@ -1,11 +1,20 @@
 #include "client/file/lost_writes.h"
 
 #include <algorithm>
-#include <span>
 
 namespace exnode::client {
 
 constexpr size_t kMaxHistoryLength = 64;
+
+LossHistory::Exposure::Exposure(LossHistory& history, uint64_t known_count) : history_(history) {
+  const std::lock_guard lock(history_.mutex_);
+  entry_ = history_.exposed_counts_.insert(known_count);
+}
+
+LossHistory::Exposure::~Exposure() {
+  const std::lock_guard lock(history_.mutex_);
+  history_.exposed_counts_.erase(entry_);
+}
 
 void LossHistory::add_loss(const LostWrite& loss) {
   const std::lock_guard lock(mutex_);
@@ -15,6 +24,7 @@ void LossHistory::add_loss(const LostWrite& loss) {
     merged.range = {std::min(oldest.range.begin, merged.range.begin),
                     std::max(oldest.range.end, merged.range.end)};
     merged.is_append &= oldest.is_append;
+    merged.unsaved_size = std::max(oldest.unsaved_size, merged.unsaved_size);
     losses_.erase(losses_.begin());
   }
   losses_.push_back(loss);
@@ -30,14 +40,46 @@ Status LossHistory::check_file(uint64_t known_count) {
 Status LossHistory::check_range(uint64_t known_count, FileRange range, bool includes_appends) {
   if (count_ == known_count) return {};
   const std::lock_guard lock(mutex_);
-  const size_t unknown_count = std::min<uint64_t>(count_ - known_count, losses_.size());
-  for (const LostWrite& loss : std::span(losses_).last(unknown_count)) {
+  for (const LostWrite& loss : list_losses_after(known_count)) {
     if ((includes_appends || !loss.is_append) && loss.range.begin < range.end &&
         range.begin < loss.range.end) {
       return std::unexpected(loss.cause);
     }
   }
   return {};
+}
+
+Status LossHistory::check_pending_range(FileRange range) {
+  if (count_ == 0) return {};
+  std::unique_lock lock(mutex_);
+  const uint64_t settled_count = count_settled_losses();
+  lock.unlock();
+  return check_range(settled_count, range, /*includes_appends=*/true);
+}
+
+uint64_t LossHistory::get_pending_size(uint64_t size) {
+  if (count_ == 0) return size;
+  const std::lock_guard lock(mutex_);
+  uint64_t pending_size = size;
+  for (const LostWrite& loss : list_losses_after(count_settled_losses())) {
+    // Otherwise another mount has truncated the file.
+    if (size >= loss.saved_size) pending_size = std::max(pending_size, loss.unsaved_size);
+  }
+  return pending_size;
+}
+
+void LossHistory::record_truncation() {
+  const std::lock_guard lock(mutex_);
+  count_at_truncation_ = count_;
+}
+
+std::span<const LostWrite> LossHistory::list_losses_after(uint64_t known_count) const {
+  return std::span(losses_).last(std::min<uint64_t>(count_ - known_count, losses_.size()));
+}
+
+uint64_t LossHistory::count_settled_losses() const {
+  if (exposed_counts_.empty()) return count_;
+  return std::max(*exposed_counts_.begin(), count_at_truncation_);
 }
 
 void UnreportedLosses::add_file(InodeId inode, const Error& cause) {

@@ -4,6 +4,8 @@
 
 #include <atomic>
 #include <mutex>
+#include <set>
+#include <span>
 #include <vector>
 
 #include "client/file/byte_map.h"
@@ -17,13 +19,30 @@ struct LostWrite {
   Error cause;
   uint64_t byte_count = 0;
   FileRange range;  ///< Includes every offset at which a read's result changes with the loss.
-  bool is_append = false;  ///< No read has returned such bytes.
+  bool is_append = false;     ///< No read has returned such bytes.
+  uint64_t saved_size = 0;    ///< Of the file.
+  uint64_t unsaved_size = 0;  ///< Of the file, had the writes been saved.
 };
 
 /// The losses of one open file. A handle is concerned by those after the count at its opening,
 /// which it passes as `known_count`. Thread-safe.
 class LossHistory {
  public:
+  /// Held by a handle that has written or read unsaved bytes, until it receives an error. Later
+  /// losses stay pending while it exists: the kernel shares one size and one set of pages among
+  /// handles, and would otherwise give this one the older contents without asking.
+  class Exposure {
+   public:
+    Exposure(LossHistory& history, uint64_t known_count);
+    ~Exposure();
+    Exposure(const Exposure&) = delete;
+    Exposure& operator=(const Exposure&) = delete;
+
+   private:
+    LossHistory& history_;
+    std::multiset<uint64_t>::iterator entry_;
+  };
+
   void add_loss(const LostWrite& loss);
   uint64_t get_count() const { return count_; }
 
@@ -32,11 +51,24 @@ class LossHistory {
   /// Fails if a loss that is not known overlaps `range`.
   Status check_range(uint64_t known_count, FileRange range, bool includes_appends);
 
+  /// Fails if a pending loss overlaps `range`.
+  Status check_pending_range(FileRange range);
+  /// Returns the size that a file of `size` would have without its pending losses.
+  uint64_t get_pending_size(uint64_t size);
+  /// Ends the pending state of the losses so far.
+  void record_truncation();
+
  private:
+  // These require `mutex_`.
+  std::span<const LostWrite> list_losses_after(uint64_t known_count) const;
+  uint64_t count_settled_losses() const;
+
   std::atomic<uint64_t> count_ = 0;
   std::mutex mutex_;
   /// The last losses. The first element also covers all earlier ones.
   std::vector<LostWrite> losses_;
+  std::multiset<uint64_t> exposed_counts_;
+  uint64_t count_at_truncation_ = 0;
 };
 
 /// The files of a mount that lost a write of which no application has been told. An entry outlives

@@ -234,7 +234,8 @@ void WriteBack::drop_batch(ClosedBatch& batch, Error cause, Effects& effects) {
       writes.is_append()
           ? FileRange{record_.size(), kEndOfOffsets}
           : FileRange{std::min(record_.size(), bytes.get_pieces().begin()->first), bytes.get_end()};
-  effects.losses.push_back({std::move(cause), bytes.get_byte_count(), range, writes.is_append()});
+  effects.losses.push_back({std::move(cause), bytes.get_byte_count(), range, writes.is_append(),
+                            record_.size(), get_size_after(writes, record_.size())});
   closed_batches_.erase(std::ranges::find(closed_batches_, batch.writes, &ClosedBatch::writes));
 }
 

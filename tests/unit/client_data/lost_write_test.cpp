@@ -114,6 +114,32 @@ TEST_F(LostWriteTest, LostAppendFailsTheReadsOfWritersOnly) {
   EXPECT_FALSE(writer->read(0, 20, {}));
 }
 
+TEST_F(LostWriteTest, KernelGetsNoOlderSizeOrPagesUntilEachExposedHandleHasFailed) {
+  const auto idle_handle = open_file();
+  const auto writer = open_file();
+  const auto reader = open_file();
+  ASSERT_TRUE(writer->write(8, "lost", {}));
+  std::ignore = reader->read(0, 20, {});
+  ASSERT_FALSE(writer->flush({}));
+  const auto fill_pages = [&] {
+    return open_file()->read(0, 4096, {}, {.observer = [] { return nullptr; }});
+  };
+  EXPECT_EQ(get_visible_size(inode), 12);
+  EXPECT_FALSE(fill_pages());
+
+  ASSERT_FALSE(reader->read(0, 20, {}));
+
+  EXPECT_EQ(get_visible_size(inode), 10);
+  EXPECT_TRUE(fill_pages());
+}
+
+TEST_F(LostWriteTest, TruncationEndsAPendingSize) {
+  const auto writer = open_file();
+  ASSERT_TRUE(writer->append("lost", {}));
+  truncate_file(11);
+  EXPECT_EQ(get_visible_size(inode), 11);
+}
+
 TEST_F(LostWriteTest, FirstLossIsRememberedAfterManyOthers) {
   const auto reader = open_file();
   for (int index = 0; index < 100; ++index) {

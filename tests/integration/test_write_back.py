@@ -1,0 +1,169 @@
+"""Write-back through real mounts: policy changes, reports of lost writes, and isolation."""
+
+import errno
+import itertools
+import os
+import subprocess
+import sys
+from contextlib import contextmanager, suppress
+
+import pytest
+from fault_support import find_process, keep_killed, restart_processes, save_file
+from support import CODINGS, MIB, expect_errno, generate_bytes, needs_root, repeat_calls
+
+from harness.cluster import migrate_paths, run_exnode, wait_until
+
+POLICY_ATTRIBUTE = "user.exnode.policy"
+UNUSED_USER_IDS = itertools.count(5101)
+SAVED_CONTENT = b"saved" * 400
+
+# Each script loses a write to the file argv[1], and no call of it fails.
+WRITE_AND_EXIT = """
+import os, sys
+os.pwrite(os.open(sys.argv[1], os.O_WRONLY), bytes(5000), 0)
+os._exit(0)
+"""
+STORE_AFTER_CLOSE = """
+import mmap, os, sys
+descriptor = os.open(sys.argv[1], os.O_RDWR)
+os.ftruncate(descriptor, 1 << 16)
+mapping = mmap.mmap(descriptor, 0)
+os.closerange(descriptor, descriptor + 2)
+mapping[-4:] = b"lost"
+os._exit(0)
+"""
+
+
+@contextmanager
+def open_descriptor(path, flags=os.O_RDWR):
+    """Yield a descriptor whose close may fail."""
+    descriptor = os.open(path, flags)
+    try:
+        yield descriptor
+    finally:
+        with suppress(OSError):
+            os.close(descriptor)
+
+
+@contextmanager
+def wait_for_loss(cluster):
+    """Leave the block once the first mount has lost further bytes."""
+    def count_lost_bytes():
+        return cluster.sum_metric("exnode_client_failed_write_bytes_total", name="mount0")
+
+    earlier_count = count_lost_bytes()
+    yield
+    wait_until(lambda: count_lost_bytes() > earlier_count, 30, "the write is lost")
+
+
+@pytest.fixture
+def full_file(directories):
+    """A file with SAVED_CONTENT, which its owner's quota keeps from growing."""
+    def is_growth_refused():
+        try:
+            save_file(probe, b"x")
+        except OSError as error:
+            return error.errno == errno.EDQUOT
+        return False
+
+    path, probe = directories[0] / "file", directories[0] / "probe"
+    owner = next(UNUSED_USER_IDS)
+    for file in (path, probe):
+        save_file(file, SAVED_CONTENT)
+        os.chown(file, owner, owner)
+    run_exnode("quota", "set", "--user", owner, "--bytes", 100, cwd=directories[0])
+    wait_until(is_growth_refused, 30, "the quota applies")
+    return path
+
+
+def test_open_file_is_written_across_alternating_jobs_and_policy_changes(directories):
+    path = directories[0] / "log"
+    policies = itertools.cycle(["capacity", "archive", "mirror"])
+    routes = [lambda policy: migrate_paths(policy, path),
+              lambda policy: os.setxattr(path, POLICY_ATTRIBUTE, policy.encode()),
+              lambda policy: migrate_paths(policy, directories[1]),
+              lambda policy: run_exnode("policy", "set", directories[1] / "log", policy)]
+    records = [generate_bytes(70_000, seed) for seed in range(2 * len(routes))]
+    with open(path, "ab", buffering=0) as file:
+        for record, change_policy in zip(records, itertools.cycle(routes)):
+            change_policy(next(policies))
+            file.write(record)
+            os.fsync(file.fileno())
+    assert (directories[1] / "log").read_bytes() == b"".join(records)
+
+
+def test_stream_is_saved_while_another_mount_keeps_changing_its_policy(directories):
+    content = generate_bytes(40 * MIB, 1)
+    (directories[0] / "file").touch()
+    policies = itertools.cycle(name.encode() for name in CODINGS)
+    with repeat_calls([lambda: os.setxattr(directories[1] / "file", POLICY_ATTRIBUTE,
+                                           next(policies))]):
+        save_file(directories[0] / "file", content)
+    assert (directories[1] / "file").read_bytes() == content
+
+
+@needs_root
+@pytest.mark.parametrize("script", [WRITE_AND_EXIT, STORE_AFTER_CLOSE], ids=["write", "mapping"])
+def test_loss_of_an_exited_writer_fails_the_next_fsync_only(shared_cluster, full_file, script):
+    with wait_for_loss(shared_cluster):
+        subprocess.run([sys.executable, "-c", script, full_file], check=True, timeout=60)
+    with open_descriptor(full_file, os.O_RDONLY) as descriptor:
+        with expect_errno(errno.EDQUOT):
+            os.fsync(descriptor)
+        os.fsync(descriptor)
+        assert os.pread(descriptor, len(SAVED_CONTENT), 0) == SAVED_CONTENT
+
+
+@needs_root
+def test_background_loss_fails_the_reader_of_its_bytes_and_the_next_close(shared_cluster,
+                                                                          full_file):
+    with open_descriptor(full_file) as writer, open_descriptor(full_file, os.O_RDONLY) as reader:
+        # The wait starts child processes, which close their copies of `writer`.
+        with wait_for_loss(shared_cluster):
+            os.pwrite(writer, bytes(3000), 1000)
+        with expect_errno(errno.EDQUOT):
+            os.pread(reader, 10, 1500)
+        assert os.pread(reader, 1000, 0) == SAVED_CONTENT[:1000]
+        with expect_errno(errno.EDQUOT):
+            os.close(os.open(full_file, os.O_WRONLY))
+        assert full_file.read_bytes() == SAVED_CONTENT
+        os.close(os.open(full_file, os.O_WRONLY))
+
+
+@needs_root
+def test_sendfile_of_a_lost_extension_fails_instead_of_ending_early(shared_cluster, full_file):
+    with open_descriptor(full_file) as writer, open(os.devnull, "wb") as output:
+        with wait_for_loss(shared_cluster):
+            os.pwrite(writer, b"lost", 8192)
+        full_file.stat()
+        with pytest.raises(OSError):
+            os.sendfile(output.fileno(), writer, 8192, 4)
+        with expect_errno(errno.EDQUOT):
+            os.fsync(writer)
+        assert full_file.stat().st_size == len(SAVED_CONTENT)
+
+
+def test_writes_finish_while_writers_under_an_unplaceable_policy_wait(cluster):
+    with open(find_process(cluster, "mount0")["config"], "a") as config:
+        config.write('write_timeout = "60s"\ndirty_limit = "32MiB"\n')
+    restart_processes(cluster, name="mount0")
+    directory = cluster.mounts[0] / "archived"
+    directory.mkdir()
+    run_exnode("policy", "set", directory, "archive")
+    content = generate_bytes(MIB, 1)
+    source = cluster.directory / "source"
+    source.write_bytes(content)
+
+    with keep_killed(cluster, cluster.list_processes(tier="archive")[:3]):
+        wait_until(lambda: "cannot be placed" in run_exnode("policy", "explain", "archive",
+                                                            cwd=directory).stdout,
+                   30, "the depots are marked down")
+        writers = [subprocess.Popen(["dd", f"if={source}", f"of={directory}/{index}", "bs=1M",
+                                     "conv=fsync", "status=none"]) for index in range(64)]
+        wait_until(lambda: cluster.sum_metric("exnode_client_dirty_bytes", name="mount0")
+                   > 20 * MIB, 30, "the writers hold their share of memory")
+        save_file(cluster.mounts[0] / "mirrored", 40 * content)
+        assert all(writer.poll() is None for writer in writers)
+    assert {writer.wait(60) for writer in writers} == {0}
+    assert (cluster.mounts[1] / "mirrored").read_bytes() == 40 * content
+    assert all(path.read_bytes() == content for path in (cluster.mounts[1] / "archived").iterdir())
