@@ -27,6 +27,7 @@ namespace {
     if (const auto exception = std::current_exception()) std::rethrow_exception(exception);
   } catch (const std::system_error& error) {
     spdlog::critical("stopping, because a system call failed: {}", error.what());
+    std::fprintf(stderr, "exnode: %s\n", error.what());
     std::_Exit(EXIT_FAILURE);
   } catch (const std::exception& error) {
     spdlog::critical("terminate called after an exception: {}", error.what());

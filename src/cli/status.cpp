@@ -285,7 +285,7 @@ void print_problems(const std::vector<Problem>& problems) {
   }
 }
 
-/// Without shard 0 the mount's root directory cannot be opened, so `metadata` is all that is known.
+/// For a mount on which no directory can be opened, so that `metadata` is all that is known.
 Status print_metadata_outage(const pb::MetadataHealth& metadata, bool is_json) {
   const std::vector<Problem> problems = list_metadata_problems(metadata);
   if (is_json) {
@@ -308,7 +308,12 @@ Status print_status(const StatusOptions& options) {
     }
     path = TRY(mount::ControlClient::find_first_mount_point(path));
   }
-  auto client = TRY(mount::ControlClient::connect(path));
+  auto connection = mount::ControlClient::connect(path);
+  // A rolled-back shard refuses a mount that has cached the lost metadata.
+  if (!connection && !metadata.rolled_back_shards().empty()) {
+    return print_metadata_outage(metadata, options.is_json);
+  }
+  auto client = TRY(std::move(connection));
   ClusterStatus status{TRY(client.fetch_cluster()), metadata};
   status.problems = list_metadata_problems(metadata);
   check_depots(status);

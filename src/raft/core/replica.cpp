@@ -231,6 +231,10 @@ void Replica::handle_tick(Duration stalled_time, bool is_heartbeat_due) {
 }
 
 void Replica::renew_incarnation() {
+  // A forced recovery that no election has followed yet made this very disk the only voter.
+  const bool is_recovery_term = term_ != 0 && term_ == get_recovery_rank(term_)
+                                                           << kRecoveryNodeShift;
+  if (is_recovery_term && is_own_voter()) return;
   become_follower(term_, 0);
   unsent_vote_ = 0;
   incarnation_ = context_.draw_identity();
