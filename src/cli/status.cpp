@@ -11,6 +11,7 @@
 #include "client/operations/work.h"
 #include "common/text.h"
 #include "common/units.h"
+#include "exnode/capacity.h"
 #include "exnode/placement.h"
 #include "exnode/segment_health.h"
 #include "mount/control_client.h"
@@ -32,12 +33,9 @@ struct Problem {
   bool is_critical = false;  ///< Some data or service is unavailable.
 };
 
-struct TierUsage {
+struct TierUsage : TierCapacity {
   uint32_t depot_count = 0;
   uint32_t up_count = 0;
-  uint64_t capacity_bytes = 0;
-  uint64_t used_bytes = 0;
-  uint64_t free_bytes = 0;
 };
 
 struct ClusterStatus {
@@ -160,18 +158,18 @@ void check_depots(ClusterStatus& status) {
     if (depot.state() == pb::DEPOT_STATE_REPLACED) continue;
     status.depots.push_back(depot);
     TierUsage& tier = status.tiers[depot.tier()];
+    if (tier.depot_count == 0) tier = {get_tier_capacity(*status.cluster, depot.tier())};
     ++tier.depot_count;
-    if (depot.state() != pb::DEPOT_STATE_UP) continue;
-    ++tier.up_count;
-    tier.capacity_bytes += depot.capacity_bytes();
-    tier.used_bytes += depot.used_bytes();
-    tier.free_bytes += depot.free_bytes();
+    if (depot.state() == pb::DEPOT_STATE_UP) ++tier.up_count;
   }
   for (const auto& [summary, action] : diagnose_depots(status.cluster->get_map())) {
     status.problems.push_back({summary, action});
   }
   for (const auto& [name, tier] : status.tiers) {
-    if (tier.used_bytes <= kNearlyFullFraction * (tier.used_bytes + tier.free_bytes)) continue;
+    if (tier.up_count == 0 ||
+        tier.used_bytes <= kNearlyFullFraction * (tier.used_bytes + tier.free_bytes)) {
+      continue;
+    }
     status.problems.push_back(
         {fmt::format("tier '{}' has only {} free", name, format_byte_count(tier.free_bytes)),
          "Add depots, delete files, or move data to another tier with `exnode migrate`."});
@@ -220,7 +218,8 @@ Json convert_status(const ClusterStatus& status) {
                                  {"depots_up", tier.up_count},
                                  {"capacity_bytes", tier.capacity_bytes},
                                  {"used_bytes", tier.used_bytes},
-                                 {"free_bytes", tier.free_bytes}});
+                                 {"free_bytes", tier.free_bytes},
+                                 {"available_bytes", tier.available_bytes}});
   }
   for (const auto& node : status.cluster->get_map().meta_nodes()) {
     std::vector<ShardId> shard_ids;
@@ -260,11 +259,11 @@ void print_summary(const ClusterStatus& status) {
                                work.pending_files(), format_byte_count(work.pending_bytes()),
                                work.staged_files(), work.draining_segments())},
        {"degraded", fmt::format("{} segments", work.degraded_segments())}});
-  std::vector<Row> rows{{}, {"TIER", "DEPOTS UP", "CAPACITY", "USED", "FREE"}};
+  std::vector<Row> rows{{}, {"TIER", "DEPOTS UP", "CAPACITY", "USED", "FREE", "AVAILABLE"}};
   for (const auto& [name, tier] : status.tiers) {
     rows.push_back({name, fmt::format("{}/{}", tier.up_count, tier.depot_count),
                     format_byte_count(tier.capacity_bytes), format_byte_count(tier.used_bytes),
-                    format_byte_count(tier.free_bytes)});
+                    format_byte_count(tier.free_bytes), format_byte_count(tier.available_bytes)});
   }
   print_table(rows);
 }
