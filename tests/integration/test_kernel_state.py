@@ -8,11 +8,12 @@ import time
 from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack, suppress
 from functools import partial
+from itertools import product
 
 import pytest
 
 from harness.cluster import run_exnode, wait_until
-from harness.history.system_calls import Mapping, read_asynchronously, set_lock
+from harness.history.system_calls import Mapping, read_asynchronously, read_with_sendfile, set_lock
 from support import MIB, act_as, expect_errno, needs_root, repeat_calls, uses_shared_mappings
 from system_calls import allocate_range, encode_acl_entries, write_asynchronously
 
@@ -228,6 +229,7 @@ def test_dead_mount_serves_no_page_and_no_end_of_file(cluster, open_file, exit_s
     size = 2 * PAGE_SIZE
     paths[0].write_bytes(b"o" * size)
     descriptor = open_file(paths[1], os.O_RDWR | os.O_DIRECT)
+    buffered_descriptor = open_file(paths[1], os.O_RDONLY)
     target = open_file(paths[1].with_name("copy"), os.O_WRONLY | os.O_CREAT)
     process = cluster.list_processes(role="mount")[1]
     mapping = Mapping(descriptor, size, writable=True)
@@ -239,8 +241,10 @@ def test_dead_mount_serves_no_page_and_no_end_of_file(cluster, open_file, exit_s
                    "the mount has exited")
         paths[0].write_bytes(b"n" * 2 * size)
         assert [mapping.read_range(offset, 1) for offset in (0, PAGE_SIZE)] == [b"", b""]
-        with pytest.raises(OSError):
-            read_asynchronously(descriptor, PAGE_SIZE, size)
+        for read, source, offset in product([read_asynchronously, read_with_sendfile],
+                                            [descriptor, buffered_descriptor], [0, size]):
+            with pytest.raises(OSError):
+                read(source, PAGE_SIZE, offset)
         with pytest.raises(OSError):
             os.copy_file_range(descriptor, target, PAGE_SIZE, size, 0)
     finally:
