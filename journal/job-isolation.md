@@ -18,6 +18,9 @@ superseding the job, whose remaining tasks then ignored the pause. The options w
 | The user's later jobs inherit the restriction | Stops unrelated work, and leaves `policy set` |
 | **Hold the inodes that the job has stamped** | Chosen. Files that the scan has not reached are not held |
 
+A sixth route was found afterwards: each change of the limit cleared the queue's wait, so alternating
+between two permitted limits started an order every time. The wait is now rescaled.
+
 ## Figures
 
 Finished files were found files less tasks, so a cancelled job claimed the files whose tasks it had

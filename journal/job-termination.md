@@ -19,6 +19,9 @@ Shards switch at different times, so both barriers overlap for two waves. The ag
 the seal, not when logging begins: otherwise a file could move from a shard that does not log yet into a
 directory that already counts as new. The thresholds of 4 and 32 waves were not tuned.
 
+With scans made to ignore the log, `JobChurnTest.FindsFilesThatAlwaysMoveAheadOfTheScan` fails for all 8
+seeds. With the thresholds lowered so that jobs advance from their first wave, 300 seeds of the metadata simulation pass.
+
 ## Identical jobs
 
 64 jobs on 32,000 files did not end in 100 s. Each stamp looked up and rewrote the stamps of all

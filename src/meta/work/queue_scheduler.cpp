@@ -20,6 +20,8 @@ constexpr uint64_t kLargeOrdersPerBacklog = 256;
 constexpr uint64_t kMinOrdersPerMigrator = 8;
 /// Under a bandwidth limit, an order holds the bytes of this long.
 constexpr double kLimitedOrderSeconds = 0.25;
+/// Keeps a wait under an extreme limit within the range of Duration.
+constexpr std::chrono::duration<double> kMaxLimitedWait(1e9);
 
 constexpr int kMaxPendingCompletions = 8;
 constexpr Duration kBackoffStep = 100ms;
@@ -49,9 +51,16 @@ void QueueScheduler::update_queue(const QueueChanged& change) {
     entry = queues_.emplace(change.queue.id(), std::move(queue)).first;
   }
   Queue& queue = entry->second;
-  // The wait that the old limit imposed must not outlast it.
-  if (queue.planner.get_queue().spec().bandwidth_limit() != change.queue.spec().bandwidth_limit()) {
-    queue.next_claim_time = std::min(queue.next_claim_time, context_.get_time());
+  // The rest of the wait is converted to the new limit. Clearing it would let an owner exceed an
+  // administrator's limit by alternating between two lower ones.
+  const auto old_limit = static_cast<double>(queue.planner.get_queue().spec().bandwidth_limit());
+  const auto new_limit = static_cast<double>(change.queue.spec().bandwidth_limit());
+  if (const TimePoint now = context_.get_time();
+      old_limit != new_limit && queue.next_claim_time > now) {
+    const std::chrono::duration<double> wait = queue.next_claim_time - now;
+    const double factor = new_limit == 0 ? 0 : old_limit / new_limit;
+    queue.next_claim_time =
+        now + std::chrono::duration_cast<Duration>(std::min(wait * factor, kMaxLimitedWait));
   }
   queue.planner.update_queue(change.queue, change.first_added_inode);
 }

@@ -125,6 +125,22 @@ TEST_F(JobControlTest, OwnerMayOnlyLowerAdministratorsLimit) {
   EXPECT_TRUE(request_limit(job, 5001, kUser));
 }
 
+TEST_F(JobControlTest, AlternatingLowerLimitsStartsNoFurtherOrder) {
+  const uint64_t job = start_job(add_file(100 * kMiB), kCapacity, kUser);
+  ASSERT_TRUE(request_limit(job, 5000, 0));
+  run_migrator_for(kTickInterval);
+  const uint64_t first_order_bytes = copied_bytes_;
+
+  for (int count = 0; count < 20; ++count) {
+    ASSERT_TRUE(request_limit(job, count % 2 == 0 ? 1 : 5000, kUser));
+    run_migrator_for(kTickInterval);
+  }
+
+  EXPECT_EQ(copied_bytes_, first_order_bytes);
+  ASSERT_TRUE(request_limit(job, 100 * kMiB, 0));
+  EXPECT_EQ(run_job(job, 2s).state(), pb::Job::STATE_SUCCEEDED);
+}
+
 TEST_F(JobControlTest, NoRouteOfTheOwnerUndoesAdministratorsPause) {
   const InodeId file = add_file(kMiB);
   const uint64_t job = start_job(home_, kCapacity, kUser);
