@@ -45,9 +45,20 @@ a tier filled to ENOSPC with 128 KiB files, of which a random part was then dele
 | The same, 8 directories | 499 MiB | 499 MiB | 10% | 20 s | 45 s | 345 MiB | 47 MiB |
 | 12 × 128 MiB, 6+3 | 998 MiB | 529 MiB | 30% | 10 s | 20 s | 603 MiB | 605 MiB |
 
-Copying stopped in all three. In the second, the available space fell from 9 MiB to 0 once: the copies
-of four shards held it until their sources were released. Dividing the budget by the shard count would
-reduce that, but would slow the recovery of a tier whose data is on one shard by the same factor.
+Copying stopped in all three. Each shard then had a budget of half the free space. In the second row
+the available space fell from 9 MiB to 0 once: the copies of four shards held it until their sources
+were released. That was first judged harmless, until a test's write of half the space that `df` showed
+failed with ENOSPC. Dividing the budget by the shard count would slow a tier whose data is on one shard,
+so a shard's share is now its candidates' fraction of the used space:
+
+| Deleted | Directories | First available | Available after 25 s | After 60 s | Fell to 0 again |
+|---|---|---|---|---|---|
+| 40% | 1 | 10 s | 136 MiB | 144 MiB | No |
+| 40% | 8 | 5 s | 163 MiB | 164 MiB | No |
+| 10% | 8 | 20 s | 4 MiB | 34 MiB, still rising | No |
+
+With two depots of 256 MiB and two of 64 MiB, `df` showed 125 MiB for three copies, and 28 files of
+4 MiB fitted. The sum of the free space over three is 213 MiB.
 
 ## Wrong guesses
 

@@ -42,6 +42,7 @@ LayoutSpace compute_space(const pb::Policy& policy, const ClusterView& cluster, 
     const uint64_t used_bytes =
         get_logical_bytes(layout, get_tier_capacity(cluster, tier).used_bytes);
     if (used_bytes == 0) continue;
+    space.used_bytes += used_bytes;
     const uint64_t free_bytes = get_placeable_bytes(layout, cluster, SpaceClass::kMigration);
     space.free_fraction =
         std::min(space.free_fraction, double(free_bytes) / double(free_bytes + used_bytes));
@@ -66,6 +67,10 @@ LayoutSpace CompactionCandidates::get_space(SegmentLayout layout) {
   const pb::Policy* policy = is_new ? cluster_->find_policy(layout.policy) : nullptr;
   if (policy != nullptr) entry->second = compute_space(*policy, *cluster_, layout.is_staged);
   return entry->second;
+}
+
+double CompactionCandidates::get_used_fraction(SegmentLayout layout) {
+  return std::min(occupied_bytes_[layout] / double(get_space(layout).used_bytes + 1), 1.0);
 }
 
 bool CompactionCandidates::is_any_space_scarce() {
@@ -187,9 +192,13 @@ void CompactionCandidates::rank_candidates() {
   }
   std::ranges::sort(entries);
   ranking_.clear();
+  occupied_bytes_.clear();
   for (const auto& [is_failing, rank, id] : entries) {
     if (ranking_.size() < kMaxCandidateCount) {
       ranking_.push_back(id);
+      const Candidate& candidate = candidates_.at(id);
+      occupied_bytes_[candidate.layout] +=
+          double(candidate.live_bytes) / (1 - candidate.dead_fraction);
     } else {
       candidates_.erase(id);
       scan_->has_overflowed = true;

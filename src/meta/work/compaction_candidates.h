@@ -20,6 +20,7 @@ struct SegmentLayout {
 /// The space for new segments of one layout.
 struct LayoutSpace {
   uint64_t placeable_bytes = 0;  ///< The logical bytes that compaction could write now.
+  uint64_t used_bytes = 0;       ///< Of its tiers, as logical bytes of this layout.
   uint64_t max_segment_length = 0;
   double free_fraction = 1;  ///< Of the tier, without the space that migration must leave.
 
@@ -68,6 +69,8 @@ class CompactionCandidates {
   /// Returns false while the segment backs off, or may be emptied without a compaction.
   bool is_due(const Candidate& candidate);
   LayoutSpace get_space(SegmentLayout layout);
+  /// Returns the fraction of the layout's used space that this shard's candidates occupy.
+  double get_used_fraction(SegmentLayout layout);
 
  private:
   struct Scan {
@@ -89,6 +92,7 @@ class CompactionCandidates {
   std::map<SegmentLayout, LayoutSpace> spaces_;
   absl::flat_hash_map<SegmentId, Candidate> candidates_;
   std::vector<SegmentId> ranking_;
+  std::map<SegmentLayout, double> occupied_bytes_;  ///< By the segments of `ranking_`.
   bool has_sparse_segments_ = true;
   std::optional<Scan> scan_;
   uint64_t scan_number_ = 0;

@@ -10,8 +10,9 @@ namespace {
 constexpr uint64_t kMaxOrderBytes = 64 * kMiB;
 /// About how long an emptied segment keeps its space.
 constexpr Duration kReleaseDelay = 3s;
-/// A shard's pending orders take at most this fraction of the space that compaction may use.
-constexpr uint64_t kBudgetDivisor = 2;
+/// The pending orders of all shards take about this fraction of the space that compaction may use,
+/// which includes what is available to users.
+constexpr double kBudgetFraction = 0.5;
 /// After a failure, a layout pauses for a random time up to this, so that shards that compete for
 /// the reserve do not collide again.
 constexpr std::chrono::milliseconds kMaxFailurePause = 1s;
@@ -74,8 +75,11 @@ bool Compactor::is_within_budget(SegmentLayout layout, uint64_t byte_count) {
   const TimePoint now = context_.get_time();
   if (now < state.next_order_time) return false;
   const uint64_t pending_bytes = state.pending.count_bytes(now);
-  return pending_bytes == 0 || pending_bytes + byte_count <=
-                                   candidates_.get_space(layout).placeable_bytes / kBudgetDivisor;
+  const double share = std::max(candidates_.get_used_fraction(layout),
+                                1.0 / context_.get_cluster()->get_shard_count());
+  const double budget =
+      kBudgetFraction * share * double(candidates_.get_space(layout).placeable_bytes);
+  return pending_bytes == 0 || double(pending_bytes + byte_count) <= budget;
 }
 
 Compactor::Plan Compactor::start_order(pb::CopyOrder order, bool is_truncated) {
