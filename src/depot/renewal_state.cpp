@@ -4,6 +4,7 @@
 
 #include "client/operations/layout.h"
 #include "exnode/allocation_digest.h"
+#include "exnode/lineage_position.h"
 
 namespace exnode::depot {
 namespace {
@@ -18,10 +19,6 @@ void visit_allocations(const AllocationStore& store, ShardId shard,
     if (page.size() < kListingPageSize) return;
     start = page.back().id + 1;
   }
-}
-
-auto get_order(const pb::LineagePosition& position) {
-  return std::tuple(position.generation(), position.epoch_first_id(), position.index());
 }
 
 }  // namespace
@@ -117,7 +114,7 @@ void ShardLeases::update_position(const pb::RenewLeasesReply& reply) {
   is_rolled_back_ =
       reply.is_rolled_back() || (!reply.has_position() && position_.epoch_first_id() != 0);
   if (is_rolled_back_) return;
-  if (get_order(reply.position()) > get_order(position_)) position_ = reply.position();
+  advance_position(position_, reply.position());
   for (const AllocationId allocation : std::exchange(withheld_, {})) {
     mark_changed(allocation);
     pending_allocations_.push_back(allocation);

@@ -8,6 +8,7 @@
 #include "client/meta/protocol.h"
 #include "client/operations/cluster.h"
 #include "common/random.h"
+#include "exnode/lineage_position.h"
 #include "rpc/error_conversion.h"
 
 namespace exnode::client {
@@ -124,6 +125,9 @@ void ShardClient::dispatch_slot_waiters() {
 
 void ShardClient::send_call(CallId id, Call& call) {
   call.request.set_cluster_id(context_.maps->get_cluster_id());
+  if (context_.credentials.get_identity().role == rpc::Role::kMount) {
+    *call.request.mutable_seen_position() = position_;
+  }
   if (call.request.session() != 0) window_.list_abandoned_sequences(call.request);
   if (call.operation.kind == op::Kind::kCommand) ++call.unresolved_attempt_count;
   const TimePoint now = Clock::now();
@@ -149,6 +153,7 @@ void ShardClient::handle_reply(CallId id, uint64_t attempt, Result<pb::MetaReply
     return fail_call(id, std::unexpected(std::move(reply.error())));
   }
   if (route_.node) route_.node->record_reply();
+  if (call.request.has_seen_position()) record_position(call.request, *reply);
   const bool is_command = call.operation.kind == op::Kind::kCommand;
   std::optional<Error> error;
   if (reply->has_error()) error = rpc::decode_error(reply->error());
@@ -176,6 +181,13 @@ void ShardClient::handle_reply(CallId id, uint64_t attempt, Result<pb::MetaReply
     finish_call(id, std::unexpected(std::move(*error)), *reply);
   }
   dispatch_slot_waiters();
+}
+
+void ShardClient::record_position(const pb::MetaRequest& request, const pb::MetaReply& reply) {
+  if (reply.has_position()) return advance_position(position_, reply.position());
+  pb::LineagePosition position = request.seen_position();
+  position.set_index(reply.index());
+  advance_position(position_, position);
 }
 
 void ShardClient::retry_call(CallId id, Call& call, const Error& cause) {

@@ -55,6 +55,7 @@ class ShardClient {
   void release_sequence(Call& call);
   void send_call(CallId id, Call& call);
   void handle_reply(CallId id, uint64_t attempt, Result<pb::MetaReply> reply);
+  void record_position(const pb::MetaRequest& request, const pb::MetaReply& reply);
   void retry_call(CallId id, Call& call, const Error& cause);
   void forget_own_changes(const pb::MetaReply& reply);
   void finish_call(CallId id, Result<std::string> result, const pb::MetaReply& reply);
@@ -80,6 +81,7 @@ class ShardClient {
   absl::btree_set<CallId> slot_waiters_;
 
   SessionId session_ = 0;
+  pb::LineagePosition position_;
   bool is_opening_session_ = false;
   bool is_fencing_ = false;
   CommandWindow window_;

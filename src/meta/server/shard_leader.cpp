@@ -7,6 +7,8 @@
 #include "client/operations/session.h"
 #include "client/restrictions.h"
 #include "common/metrics.h"
+#include "common/random.h"
+#include "meta/layout/lineage.h"
 #include "meta/store/system_keys.h"
 
 namespace exnode::meta {
@@ -53,6 +55,12 @@ bool is_user_command(const AppliedCommand& command) {
   return command.caller.sequence != 0 || command.operation == op::kAdvanceTransaction.id;
 }
 
+/// Returns false for what a mount needs to keep its session and to run `exnode` commands.
+bool uses_mount_caches(const pb::MetaRequest& request) {
+  return request.operation() >= kFirstModuleOperation && !request.has_user() &&
+         request.operation() != op::kGetRollbackState.id;
+}
+
 std::pair<SessionId, uint64_t> get_slot(const DeferredReply& caller) {
   return {caller.session, caller.sequence % op::kCommandSlotCount};
 }
@@ -88,6 +96,7 @@ ShardLeader::ShardLeader(NodeContext& node, ShardId shard, uint64_t term,
       leases_(Clock::now(), [this](LeaseTable::Task task) { mutex_.defer(std::move(task)); }) {
   for (WorkerPool::Strand& strand : query_strands_) strand = node.workers.create_strand();
   const auto snapshot = store_->get_snapshot();
+  epoch_ = load_lineage(*snapshot).epoch();
   for (const SessionId session : list_sessions(*snapshot)) {
     const pb::Session record =
         snapshot->load<pb::Session>(system_keys::make_session_key(session)).value_or(pb::Session());
@@ -200,6 +209,65 @@ void ShardLeader::propose_suspension(SessionId session, Liveness& liveness, bool
 
 void ShardLeader::execute_request(const Registry::Handler& handler, pb::MetaRequest request,
                                   const std::string& caller_name, MetaCallback callback) {
+  if (!request.has_seen_position()) {
+    return dispatch_request(handler, std::move(request), caller_name, std::move(callback));
+  }
+  const pb::LineagePosition& seen = request.seen_position();
+  const auto snapshot = store_->get_snapshot();
+  pb::LineagePosition current;
+  current.set_generation(seen.generation());  // Accepting a rollback does not repair a cache.
+  current.set_epoch_first_id(epoch_.first_id());
+  current.set_epoch_nonce(epoch_.nonce());
+  current.set_index(snapshot->get_index());
+  const bool has_diverged = !descends_from(*snapshot, current, seen);
+  if (has_diverged && uses_mount_caches(request))
+    return refuse_diverged_mount(seen, std::move(callback));
+  if (has_diverged || seen.epoch_first_id() != current.epoch_first_id()) {
+    current.set_generation(load_lineage(*snapshot).generation());
+    callback = [has_diverged, position = has_diverged ? seen : current,
+                callback = std::move(callback)](pb::MetaReply reply) mutable {
+      if (!has_diverged) position.set_index(reply.index());
+      *reply.mutable_position() = position;
+      callback(std::move(reply));
+    };
+  }
+  dispatch_request(handler, std::move(request), caller_name, std::move(callback));
+}
+
+/// The mount's caches compare versions, which the restored metadata repeats with other contents.
+void ShardLeader::refuse_diverged_mount(const pb::LineagePosition& seen, MetaCallback callback) {
+  // To a deposed leader, the position of its successor looks diverged too.
+  group_->confirm_leadership(
+      [self = shared_from_this(), seen, callback = std::move(callback)](Status status) mutable {
+        if (!status) return callback(make_reply(std::unexpected(std::move(status.error()))));
+        self->record_rollback(seen);
+        callback(make_reply(make_error(
+            ErrorCode::kCorrupt,
+            "the metadata of shard {} is older than what this mount has cached; restart the mount",
+            self->shard_)));
+      });
+}
+
+/// A mount knows of its own last commits, which no depot may have seen yet.
+void ShardLeader::record_rollback(const pb::LineagePosition& seen) {
+  const pb::Lineage lineage = load_lineage(*store_->get_snapshot());
+  if (lineage.is_rolled_back() || seen.generation() < lineage.generation()) return;
+  spdlog::error(
+      "the metadata of shard {} was rolled back, so no space is reclaimed: a mount has seen "
+      "position [{}]",
+      shard_, seen.ShortDebugString());
+  pb::RecordRollbackRequest rollback;
+  rollback.set_nonce(generate_random_id());
+  rollback.set_generation(seen.generation());
+  rollback.set_highest_id(seen.epoch_first_id());
+  pb::MetaRequest request;
+  request.set_operation(op::kRecordRollback.id);
+  request.set_body(rollback.SerializeAsString());
+  submit_command(std::move(request), [](auto) {});
+}
+
+void ShardLeader::dispatch_request(const Registry::Handler& handler, pb::MetaRequest request,
+                                   const std::string& caller_name, MetaCallback callback) {
   if (handler.admit) {
     Status status = handler.admit(*node_.maps->get_view(), request.body());
     if (!status) return callback(make_reply(std::unexpected(std::move(status.error()))));

@@ -65,6 +65,10 @@ class ShardLeader : public std::enable_shared_from_this<ShardLeader> {
     bool is_being_evicted = false;
   };
 
+  void dispatch_request(const Registry::Handler& handler, pb::MetaRequest request,
+                        const std::string& caller_name, MetaCallback callback);
+  void refuse_diverged_mount(const pb::LineagePosition& seen, MetaCallback callback);
+  void record_rollback(const pb::LineagePosition& seen);
   void serve_read(const Registry::Handler& handler, pb::MetaRequest request, Caller caller,
                   MetaCallback callback);
   void post_query(const Registry::Handler& handler, pb::MetaRequest request, Caller caller,
@@ -95,6 +99,7 @@ class ShardLeader : public std::enable_shared_from_this<ShardLeader> {
   NodeContext& node_;
   const ShardId shard_;
   const uint64_t term_;
+  pb::LineageEpoch epoch_;  ///< That with which the term began.
   const std::shared_ptr<raft::Group> group_;
   const std::shared_ptr<const RocksStore> store_;
   std::vector<std::shared_ptr<ServiceRunner>> services_;

@@ -1,0 +1,128 @@
+"""`exnode meta recover` refuses what is unsafe, and fences the replicas that it leaves out."""
+
+import re
+import time
+from pathlib import Path
+
+from fault_support import find_process, save_file
+
+from harness.cluster import run_exnode, wait_until
+from harness.faults import copy_disk, erase_disk, pause_processes, restore_disk
+
+CLUSTER_OPTIONS = ("--lease-period", "5s", "--no-throttle", "--migrators", 0,
+                   "--depots", "ssd=3,capacity=0,archive=0")
+
+
+def recover_node(node, *options):
+    return run_exnode("meta", "recover", node["config"], "--accept-data-loss", *options,
+                      check=False)
+
+
+def read_disk(node):
+    return {path: hash(path.read_bytes())
+            for path in Path(node["data_dir"]).rglob("*") if path.is_file()}
+
+
+def check_refusal(node, expected_pattern, *options):
+    disk = read_disk(node)
+    result = recover_node(node, *options)
+    assert result.returncode == 1 and re.search(expected_pattern, result.stderr), result.stderr
+    assert read_disk(node) == disk
+
+
+def count_led_shards(cluster, **expected):
+    return cluster.sum_metric("exnode_meta_led_shards", role="meta", **expected)
+
+
+def test_shards_with_a_stopped_majority_are_not_taken_over(start_cluster):
+    shard_count = 10
+    cluster = start_cluster(*CLUSTER_OPTIONS, "--meta-nodes", 5, "--meta-shards", shard_count)
+    save_file(cluster.mounts[0] / "file", b"saved")
+    nodes = cluster.list_processes(role="meta")
+    cluster.stop()
+    check_refusal(nodes[0], r"different voters.*\n  --shards \d.*meta0")
+    for node in nodes[:2]:  # No stopped node can object to these requests.
+        assert recover_node(node, "--shards", ",".join(map(str, node["voter_of"]))).returncode == 0
+    cluster.start()
+
+    time.sleep(2)  # Every group that can elect a leader does so.
+    wait_until(lambda: count_led_shards(cluster) == shard_count, 10, "each shard has one leader")
+    assert ([node["voter_of"] for node in cluster.list_processes(role="meta")]
+            == [node["voter_of"] for node in nodes])
+    assert "cancelled the recovery of shard" in cluster.read_log("meta0")
+    assert (cluster.mounts[0] / "file").read_bytes() == b"saved"
+
+
+def test_only_the_newest_survivor_recovers(start_cluster, tmp_path):
+    cluster = start_cluster(*CLUSTER_OPTIONS, "--meta-shards", 1)
+    older, newer, lost = cluster.list_processes(role="meta")
+    with pause_processes([older]):
+        copy_disk(older, tmp_path / "disk")
+    save_file(cluster.mounts[0] / "file", b"not in the copy")
+    time.sleep(0.5)  # The peers store the node's sync count within 50 ms.
+    cluster.kill_processes(row for row in cluster.list_processes() if row["name"] != newer["name"])
+    erase_disk(lost)
+    check_refusal(older, "2 of its 3 voters")
+    check_refusal(older, "holds no replica of shard 7", "--shards", 7)
+
+    wait_until(lambda: count_led_shards(cluster) == 0, 10, "the shard has no leader")
+    restore_disk(older, tmp_path / "disk")
+    cluster.start_processes([older])
+    wait_until(lambda: not find_process(cluster, older["name"])["voter_of"], 10,
+               "the old disk has lost its vote")
+    cluster.stop()
+    cluster.start_processes([newer])
+    check_refusal(older, f"{newer['name']} has a newer replica")
+    cluster.stop()
+
+    assert [recover_node(node).returncode for node in (older, newer)] == [0, 0]
+    cluster.start()
+    assert (cluster.mounts[0] / "file").read_bytes() == b"not in the copy"
+    wait_until(lambda: find_process(cluster, older["name"])["fenced_shards"] == [0], 10,
+               "the older replica is fenced")
+
+
+def test_old_majority_stays_fenced_until_it_is_emptied(start_cluster):
+    cluster = start_cluster(*CLUSTER_OPTIONS, "--meta-shards", 2)
+    survivor, *old_nodes = cluster.list_processes(role="meta")
+    cluster.stop()
+    assert recover_node(survivor).returncode == 0
+    cluster.start_processes(row for row in cluster.list_processes()
+                            if row["name"] not in {node["name"] for node in old_nodes})
+    save_file(cluster.mounts[0] / "file", b"after the recovery")
+    check_refusal(old_nodes[0], "already recovered")
+
+    def check_old_nodes_never_lead():
+        cluster.start_processes(old_nodes)
+        deadline = time.monotonic() + 3
+        while time.monotonic() < deadline:
+            assert not any(count_led_shards(cluster, name=node["name"]) for node in old_nodes)
+
+    check_old_nodes_never_lead()
+    assert "fenced" in run_exnode("cluster", "status", cluster.directory).stderr
+    cluster.kill_processes(cluster.list_processes(role="meta"))
+    check_old_nodes_never_lead()
+
+    cluster.kill_processes(cluster.list_processes(role="meta", running=True))
+    for node in old_nodes:
+        erase_disk(node)
+    cluster.start()
+    wait_until(lambda: len(cluster.list_processes(voter_of=[0, 1])) == 3, 30, "all nodes vote")
+    assert (cluster.mounts[0] / "file").read_bytes() == b"after the recovery"
+
+
+def test_recovery_behind_a_partition_shows_both_leaders_until_it_heals(start_faulty_cluster):
+    cluster = start_faulty_cluster(*CLUSTER_OPTIONS, "--meta-shards", 1, "--mounts", 0)
+    node = find_process(cluster, "meta2")
+
+    def list_leaders():
+        return [row["name"] for row in cluster.list_processes(leader_of=[0])]
+
+    cluster.kill_processes(cluster.list_processes(role="meta"))
+    assert recover_node(node).returncode == 0
+    with cluster.partition_network([node]):
+        cluster.start()
+        wait_until(lambda: len(list_leaders()) == 2, 30, "both leaders are listed")
+        assert "shard 0 has 2 leaders" in run_exnode("cluster", "status", cluster.directory).stderr
+    wait_until(lambda: list_leaders() == ["meta2"], 30, "the old leader is fenced")
+    wait_until(lambda: count_led_shards(cluster) == 1, 10, "the old leader has stopped serving")

@@ -1,0 +1,179 @@
+"""Metadata that is older than what depots have seen frees nothing and reuses no ID (I1, I6)."""
+
+import time
+
+import pytest
+from fault_support import (LEASE_PERIOD, find_process, get_allocation_path, list_fragments,
+                           restart_processes, save_file)
+from support import MIB, generate_bytes
+
+from harness.cluster import migrate_paths, run_exnode, run_exnode_json, wait_until
+from harness.faults import copy_disk, erase_disk, pause_processes, restore_disk
+
+CLUSTER_OPTIONS = ("--lease-period", f"{LEASE_PERIOD}s", "--no-throttle", "--migrators", 1,
+                   "--meta-shards", 2)
+MIRROR_DEPOTS = ("--depots", "ssd=3,capacity=0,archive=0")
+
+
+def write_files(cluster, prefix, file_count=4):
+    contents = {cluster.mounts[0] / f"{prefix}{index}/file": generate_bytes(2 * MIB,
+                                                                            f"{prefix}{index}")
+                for index in range(file_count)}
+    for path, data in contents.items():
+        path.parent.mkdir()
+        save_file(path, data)
+    return contents
+
+
+def list_fragment_paths(cluster, paths):
+    return {get_allocation_path(cluster, row) for path in paths for row in list_fragments(path)}
+
+
+def list_ids(paths):
+    return ({("inode", inode.stat().st_ino) for path in paths for inode in (path, path.parent)}
+            | {("allocation", row["allocation"]) for path in paths for row in list_fragments(path)})
+
+
+def copy_disks(nodes, directory):
+    directory.mkdir()
+    for node in nodes:
+        copy_disk(node, directory / node["name"])
+
+
+def restore_disks(nodes, directory):
+    for node in nodes:
+        restore_disk(node, directory / node["name"])
+
+
+def get_status(cluster):
+    return run_exnode_json("status", "--mount", cluster.mounts[0], check=False)
+
+
+def check_rollback_is_reported(cluster, fragment_paths):
+    """Wait out a lease period; all of `fragment_paths` must remain, and the alert must be up."""
+    time.sleep(LEASE_PERIOD)
+    assert all(path.exists() for path in fragment_paths), "I6: a depot deleted live data"
+    status = wait_until(lambda: (status := get_status(cluster))["rolled_back_shards"] and status,
+                        30, "the status shows the rollback")
+    assert status["health"] == "critical"
+    assert any("resume-reclamation" in problem["action"] for problem in status["problems"])
+    wait_until(lambda: cluster.sum_metric("exnode_depot_rolled_back_shards", role="depot"), 30,
+               "the metric shows the rollback")
+    return status["rolled_back_shards"]
+
+
+def wait_until_deleted(fragment_paths):
+    wait_until(lambda: not any(path.exists() for path in fragment_paths), 30, "space is reclaimed")
+
+
+def resume_reclamation(cluster):
+    run_exnode("meta", "resume-reclamation", "--accept-data-loss", "--mount", cluster.mounts[0])
+
+
+def test_migrated_files_survive_a_run_on_an_old_copy(start_cluster, tmp_path):
+    cluster = start_cluster(*CLUSTER_OPTIONS, "--depots", "ssd=3,capacity=9,archive=0")
+    nodes = cluster.list_processes(role="meta")
+    contents = write_files(cluster, "early")
+    cluster.stop()
+    copy_disks(nodes, tmp_path / "old")
+    cluster.start()
+    migrate_paths("capacity", *contents)
+    contents |= write_files(cluster, "late")
+    fragment_paths, ids = list_fragment_paths(cluster, contents), list_ids(contents)
+    cluster.stop()
+    copy_disks(nodes, tmp_path / "current")
+
+    restore_disks(nodes, tmp_path / "old")
+    cluster.start()
+    other_contents = write_files(cluster, "other", 12)
+    assert not list_ids(other_contents) & ids, "I1: an ID was issued twice"
+    assert all(path.read_bytes() == data for path, data in other_contents.items())
+    cluster.stop()
+    cluster.start()
+    check_rollback_is_reported(cluster, fragment_paths)
+
+    cluster.stop()
+    restore_disks(nodes, tmp_path / "current")
+    cluster.start()
+    assert all(path.read_bytes() == data for path, data in contents.items())
+
+
+def test_stored_position_proves_a_rollback_after_the_log_has_grown(start_cluster, tmp_path):
+    """The lost changes issue no allocation ID: they append to a segment that the copy has open."""
+    cluster = start_cluster(*CLUSTER_OPTIONS, *MIRROR_DEPOTS)
+    nodes, depots = cluster.list_processes(role="meta"), cluster.list_processes(role="depot")
+    root = cluster.mounts[0]
+    save_file(root / "first", b"in the copy")
+    with pause_processes(nodes):
+        copy_disks(nodes, tmp_path / "old")
+    save_file(root / "second", b"after the copy")
+    fragment_paths = list_fragment_paths(cluster, [root / "second"])
+    time.sleep(LEASE_PERIOD / 2)  # Each depot renews twice.
+    cluster.kill_processes(cluster.list_processes())
+
+    restore_disks(nodes, tmp_path / "old")
+    cluster.start_processes([*nodes, find_process(cluster, "mount0")])
+    (root / "first").unlink()
+    for index in range(300):
+        (root / f"empty{index}").touch()
+    cluster.start_processes(depots[:-1])
+    assert 0 in check_rollback_is_reported(cluster, fragment_paths)
+
+    assert run_exnode("meta", "resume-reclamation", "--mount", root, check=False).returncode == 2
+    resume_reclamation(cluster)
+    cluster.start()  # The last depot has missed the whole incident.
+    wait_until_deleted(fragment_paths)
+    assert get_status(cluster)["rolled_back_shards"] == []
+
+
+def test_rollback_under_running_depots_and_mounts(start_cluster, tmp_path):
+    cluster = start_cluster(*CLUSTER_OPTIONS, *MIRROR_DEPOTS, "--mounts", 2)
+    nodes = cluster.list_processes(role="meta")
+    [path] = write_files(cluster, "early", 1)
+    with pause_processes(nodes):
+        copy_disks(nodes, tmp_path / "old")
+    lost_data, new_data = generate_bytes(5 * MIB, "lost"), generate_bytes(5 * MIB, "new")
+    save_file(path, lost_data)
+    assert path.read_bytes() == lost_data
+    fragment_paths = list_fragment_paths(cluster, [path])
+    cluster.kill_processes([*nodes, find_process(cluster, "mount1")])
+    restore_disks(nodes, tmp_path / "old")
+    cluster.start()
+
+    # The file reaches the version that mount0 has cached, with other bytes.
+    save_file(cluster.mounts[1] / path.relative_to(cluster.mounts[0]), new_data)
+    with pytest.raises(OSError, match="Input/output error"):
+        path.read_bytes()
+    assert "restart the mount" in cluster.read_log("mount0")
+    check_rollback_is_reported(cluster, fragment_paths)
+    restart_processes(cluster, name="mount0")
+    assert path.read_bytes() == new_data
+
+
+def test_only_the_shard_with_a_lossy_recovery_stops_reclamation(start_cluster, tmp_path):
+    cluster = start_cluster(*CLUSTER_OPTIONS, *MIRROR_DEPOTS, "--meta-nodes", 4)
+    [current_node], [restored_node], lost_nodes = (
+        cluster.list_processes(voter_of=shards) for shards in ([0], [1], [0, 1]))
+    paths = {path.stat().st_ino >> 48: path for path in write_files(cluster, "directory")}
+    with pause_processes([restored_node]):
+        copy_disk(restored_node, tmp_path / "disk")
+    save_file(paths[1], generate_bytes(5 * MIB, "lost"))
+    fragment_paths = {shard: list_fragment_paths(cluster, [path]) for shard, path in paths.items()}
+    time.sleep(LEASE_PERIOD / 2)  # Each depot renews twice.
+    cluster.kill_processes(cluster.list_processes(role="depot"))
+    time.sleep(1)  # Each node receives all that the depots have seen.
+    cluster.kill_processes(cluster.list_processes(running=True))
+    for node in lost_nodes:
+        erase_disk(node)
+    restore_disk(restored_node, tmp_path / "disk")
+    for node in (current_node, restored_node):
+        run_exnode("meta", "recover", node["config"], "--accept-data-loss")
+    cluster.start()
+
+    for path in cluster.mounts[0].glob("*/file"):
+        path.unlink()
+    assert check_rollback_is_reported(cluster, fragment_paths[1]) == [1]
+    wait_until_deleted(fragment_paths[0])
+    resume_reclamation(cluster)
+    wait_until_deleted(fragment_paths[1])
+    wait_until(lambda: get_status(cluster)["health"] == "ok", 30, "the status is ok")
