@@ -47,6 +47,8 @@ def run_load(cluster, **options):
         yield load
         time.sleep(1)
     wait_until_healed(cluster)
+    for node in cluster.list_processes(role="meta"):
+        assert "was rolled back" not in cluster.read_log(node["name"]), "false rollback alert"
 
 
 @contextmanager
