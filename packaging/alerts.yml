@@ -51,6 +51,10 @@ groups:
         expr: increase(exnode_depot_damaged_allocations_total[1h]) > 0
         labels: {severity: warning}
         annotations: {summary: "{{ $labels.instance }} found damaged data; check its disk"}
+      - alert: ExnodeMetadataRolledBack
+        expr: max(exnode_depot_rolled_back_shards) > 0
+        labels: {severity: critical}
+        annotations: {summary: "Metadata was rolled back, so no space is freed; run `exnode status`"}
       - alert: ExnodeUnknownAllocations
         expr: exnode_depot_unknown_allocations > 0
         for: 5m

@@ -1,0 +1,71 @@
+# Metadata recovery and rollback
+
+## Problems
+
+- With six nodes and all of them stopped, `meta recover` took over every shard of a survivor. Its one
+  check, whether a peer leads the shard, passes when no peer runs. The healthy majorities ignored the
+  higher term and elected their own leaders: 17 for 12 shards.
+- On an old copy of the metadata, IDs above the high-water mark were kept, but the copy issued them
+  again and closed them, and the depots deleted the only copy of migrated files.
+- A node aborted on a full disk, and `status` hung without a majority.
+
+Options were compared by reasoning unless a test is named; nothing here was benchmarked.
+
+## Forced recovery
+
+| Option | Result |
+|---|---|
+| Require the other nodes to run | A lost node never runs, and the documented procedure stops everything |
+| Require `--shards` always | Breaks the three-node procedure, where all shards lose their majority together. Required only if the voters differ |
+| Check once, in the command | A wrong `--shards`, or a second survivor, still takes over while the peers are stopped |
+| **Record a request, and check again at start** | Chosen. Costs 3 s once. The node answers status requests meanwhile, or two survivors would not see each other |
+| Reset a superseded replica automatically | Destroys what may be the only copy of newer entries. It is fenced and kept instead |
+| Let every node and depot spread the fence | An operator who finds the lost disks could no longer go back to them. Only the shard's replicas spread it |
+
+Writing the test of a survivor restored from a backup exposed a trap: its peers prove that its disk is
+old, it takes a new incarnation, and the group has no voter. A replica now keeps its incarnation between a forced
+recovery and its first election.
+
+## Rollback detection
+
+| Option | Result |
+|---|---|
+| Depots store the highest index | Fails once the copy's log grows past it |
+| Term and index | The copy elects leaders with the same terms again |
+| Highest allocation ID alone | Misses commits to reservations that the copy has open, and IDs that were issued again |
+| A random ID for the current leader only | A depot that missed two elections cannot tell them from a rollback |
+| **A record with a random nonce for each leader** | Chosen. One more commit in each failover, and about 40 stored bytes |
+| Each depot pauses by itself | One that saw nothing newer would delete its fragment of the same segment. The mark is in the shard instead, which also covers depots with the older program |
+| `replace_file` for the depot's positions | Two syncs a second on each depot, and it fails on a full disk. Records are rewritten in place |
+
+IDs must differ before any depot has reported. A random jump of up to 2^24 reservations at each election
+would exhaust 2^42 in about 500,000 elections. A jump by the wall clock uses half of the IDs in 69 years,
+however many elections there are.
+
+**Wrong guess:** that unique inode and allocation IDs make a surviving mount safe. In a test, another
+mount rewrote a file on the restored copy, the file reached the version that the survivor had cached, and
+the survivor read bytes other than the new ones without an error. Versions that jump would not help a file that only went
+back. Mounts now present their position with each request, and the shard refuses them.
+
+**Wrong guess:** that restoring the three nodes of one shard is a rollback for depots to find. A fourth
+node had recorded their sync counts, so they all became learners and no leader was elected. Such a shard
+comes back only through a forced recovery.
+
+Two tests lost data when they killed the metadata nodes right after a write into a prefetched reservation:
+no depot had renewed, and no ID was new. A surviving mount now reports that rollback. If the mount
+dies too, it stays undetected. Sending the writer's position with each append would narrow this to the
+last commit, at the cost of a second stored position on the depots' write path; that was not built.
+
+## Full disk
+
+The abort was an assertion in RocksDB's `WritableFileWriter`, which Debian's build keeps, on a
+second use of a writer after a failure. A free-space check at start would race and cover one cause. A
+file system wrapper now ends the process at the first failed write, and RocksDB's warnings go to the daemon's log.
+Starting daemons with few descriptors found another member: an uncaught `std::system_error` in a depot's thread.
+
+## Commands without a majority
+
+The control ioctl needs an open directory, and with `default_permissions` opening one needs its
+attributes from the shard. A timeout alone gives no diagnosis, and stale root attributes would be a wrong
+answer. A socket beside the mount needs its own discovery and authentication. Linux checks no permission
+for a `system.` attribute, so the mount answers one on its mount point, and asks all shards at once.
