@@ -54,7 +54,8 @@ GUEST_PYTHON = $(PYTHON) -m harness.virtual_machine $(GUEST_ARGUMENTS) -- $(PYTH
 kernel-test: configure
 	@scripts/install-packages test guest
 	cmake --build $(BUILD) -j $(CORE_COUNT) --target exnode fault_shim workload
-	$(GUEST_PYTHON) -m pytest $(KERNEL_TESTS:%=tests/integration/test_%.py) $(PYTEST_ARGUMENTS)
+	$(GUEST_PYTHON) -m pytest --timeout=1800 $(KERNEL_TESTS:%=tests/integration/test_%.py) \
+	  $(PYTEST_ARGUMENTS)
 	$(GUEST_PYTHON) -m bench.demo
 
 # Random faults under recorded load; docs/guarantees.md describes it.

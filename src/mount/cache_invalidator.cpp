@@ -146,6 +146,7 @@ void CacheInvalidator::finish_call() {
 }
 
 void CacheInvalidator::drop_pages(InodeId inode, RevocationHold hold) {
+  if (const auto file = pages_.find_open_file(inode); !file || !file->has_pages()) return;
   page_revocations_.post_task(inode, std::move(hold), [this, inode] { pages_.drop_pages(inode); });
 }
 
@@ -199,24 +200,39 @@ void CacheInvalidator::refresh_files(std::vector<InodeId> inodes, RevocationHold
   start_call();
   names_.lease_inodes(
       inodes, [this, inodes, hold, attempt](const pb::GetInodesReply& reply) mutable {
-        absl::flat_hash_set<InodeId> missing_inodes(inodes.begin(), inodes.end());
         std::vector<InodeId> unleased_inodes;
         for (const pb::Inode& record : reply.inodes()) {
-          missing_inodes.erase(record.id());
           if (!names_.get_cache().find_inode(record.id())) unleased_inodes.push_back(record.id());
-          page_revocations_.post_task(record.id(), hold, [this, record] {
-            synchronizer_.synchronize_inode(record, stop_token_);
-          });
         }
         if (!unleased_inodes.empty() && attempt < client::NamespaceClient::kMaxLeaseAttempts) {
           refresh_files(std::move(unleased_inodes), hold, attempt + 1);
         }
-        for (const InodeId inode : missing_inodes) drop_pages(inode, hold);
+        // A thread wake-up for each file of a batch would delay this I/O thread's heartbeats.
+        if (inodes.size() == 1) {
+          synchronize_files(inodes, reply, hold);
+        } else {
+          tasks_.post([this, inodes, reply, hold] { synchronize_files(inodes, reply, hold); });
+        }
         hold.reset();
         const std::lock_guard lock(mutex_);
-        for (const InodeId inode : inodes) refreshing_inodes_.erase(inode);
         finish_call();
       });
+}
+
+void CacheInvalidator::synchronize_files(const std::vector<InodeId>& inodes,
+                                         const pb::GetInodesReply& reply,
+                                         const RevocationHold& hold) {
+  absl::flat_hash_set<InodeId> missing_inodes(inodes.begin(), inodes.end());
+  for (const pb::Inode& record : reply.inodes()) {
+    missing_inodes.erase(record.id());
+    if (inodes.size() > 1 && synchronizer_.is_synchronized(record)) continue;
+    page_revocations_.post_task(record.id(), hold, [this, record] {
+      synchronizer_.synchronize_inode(record, stop_token_);
+    });
+  }
+  for (const InodeId inode : missing_inodes) drop_pages(inode, hold);
+  const std::lock_guard lock(mutex_);
+  for (const InodeId inode : inodes) refreshing_inodes_.erase(inode);
 }
 
 void CacheInvalidator::synchronize_attributes(InodeId inode) {

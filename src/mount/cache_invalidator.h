@@ -62,6 +62,10 @@ class CacheInvalidator final : public client::LeaseListener {
   void invalidate_attributes(InodeId inode, RevocationHold hold);
   /// Leases `inodes` of one shard again, and brings the kernel's pages and attributes up to date.
   void refresh_files(std::vector<InodeId> inodes, RevocationHold hold, int attempt = 1);
+  /// Posts the tasks that bring the kernel up to `reply`, which lacks the records of failed
+  /// `inodes`.
+  void synchronize_files(const std::vector<InodeId>& inodes, const pb::GetInodesReply& reply,
+                         const RevocationHold& hold);
   /// What remains of a revocation once all pages but those of waiting READs have been dropped.
   void synchronize_attributes(InodeId inode);
   void check_open_files();
