@@ -293,3 +293,16 @@ In the read-only run and an earlier one with disk errors, the check accepted a `
 and 6 s, and had not logged it. It matched names by substring then; it now matches whole names and logs
 the report. The check did not find that commit's stale ACL, its stale size during `ftruncate`, or the
 paths broken by a failed `rmdir`.
+
+Runs of 1 to 10 minutes while those faults were being fixed found:
+
+| Commit | Finding |
+|---|---|
+| 64d2d55 | After a discarded write past the end, `sendfile` and AIO reads returned the old end of the file without an error. Fixed in 8b98168 |
+| a15a662 | `sendfile` served a dead mount's pages. At 4817595 it fails with `ENOTCONN` |
+| 4817595 | After a room had returned, `sendfile` on a new handle failed on a lost range, while an idle handle from before the loss was open |
+
+Two reports were errors of the check. An empty data fragment of a short segment has no allocation and is
+never rebuilt; with that corrected, 6163211 still fails the run with disk errors, and its other two disk
+runs were not repeated. And the preloaded library, not the depot, is presumed to have aborted on a disk
+that returned `EIO`: it does so when it cannot read, and no depot has exited since it was left out.
