@@ -15,6 +15,13 @@ from bench.site.emulation import Profile, Site, run_script
 
 PROFILES = {
     "links": Profile("every link at 400 Mbit/s", 300, 12288, link_mbit=400),
+    "iops": Profile("destination volumes with quotas of 200 IOPS and 150 MiB/s", 1258, 32768,
+                    slow_disk=f"quota 200 {150 << 20}"),
+    "seeks": Profile("destination disks with seeks of 5 ms, and 150 MiB/s", 1059, 32768,
+                     slow_disk=f"seek 200 {150 << 20}"),
+    "throttled": Profile("the throttled tiers of a local cluster", 2000, 32768, depot_keys={
+        tier: [f'bandwidth_limit = "{rate}MB/s"', f'added_latency = "{latency}ms"']
+        for tier, rate, latency in [("ssd", 2000, 0), ("capacity", 250, 4), ("archive", 120, 10)]}),
     "uncapped": Profile("only the hosts' cores are scarce", 0, 24576),
 }
 
@@ -58,7 +65,8 @@ def main() -> None:
     print(f"Profile '{arguments.profile}': {profile.description}", flush=True)
     try:
         site.start_cluster(arguments.depots_per_host, {
-            tier: profile.depot_keys.get(tier, []) + arguments.depot_option for tier in tiers})
+            tier: profile.depot_keys.get(tier, []) + arguments.depot_option for tier in tiers},
+            profile.slow_disk)
         run_clients(site, arguments.link_mbit or profile.link_mbit,
                     ["--mebibytes", str(profile.mebibytes), *site_parser.parse_known_args()[1]])
     finally:

@@ -7,6 +7,8 @@ from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass, field
 from pathlib import Path
 
+from harness.cluster import BIN_DIRECTORY
+
 HOST_COUNTS = {"meta": 3, "ssd": 8, "capacity": 12, "archive": 16, "client": 4}
 
 
@@ -17,6 +19,7 @@ class Profile:
     mebibytes: int  # Enough for a minute.
     link_mbit: int = 0  # 0 leaves the links uncapped.
     depot_keys: dict[str, list[str]] = field(default_factory=dict)  # TOML lines, by tier.
+    slow_disk: str = ""  # Of every tier but `ssd`; harness/disk_shim.cpp has the syntax.
 
 
 @dataclass
@@ -77,7 +80,8 @@ class Site:
                            for namespace, device in [("switch", f"port{host.index}"),
                                                      (f"host{host.index}", "eth0")])
 
-    def start_cluster(self, depots_per_host: int, depot_keys: dict[str, list[str]]) -> None:
+    def start_cluster(self, depots_per_host: int, depot_keys: dict[str, list[str]],
+                      slow_disk: str) -> None:
         deployment = self.directory / "deployment"
         command = [sys.executable, "-m", "harness.deployment", str(deployment)]
 
@@ -97,7 +101,10 @@ class Site:
                 path.write_text(path.read_text().replace("/mnt/exnode", str(mount_point)))
             for path in deployment.glob(f"{host.address}/depot/*/config.toml"):
                 path.write_text("\n".join([path.read_text(), *depot_keys[host.role]]))
+            variables = [f"LD_PRELOAD={BIN_DIRECTORY / 'disk_shim.so'}",
+                         f"EXNODE_EMULATED_DISK={slow_disk}"]
             subprocess.run(host.wrap_command(
+                "env", *(variables if slow_disk and host.role in ("capacity", "archive") else []),
                 *command, "--mount-point", mount_point, "start", host.address, "--format",
                 "--log-directory", self.directory), check=True)
 
