@@ -12,6 +12,7 @@ from fault_support import find_process, keep_killed, restart_processes, save_fil
 from support import CODINGS, MIB, expect_errno, generate_bytes, needs_root, repeat_calls
 
 from harness.cluster import migrate_paths, run_exnode, wait_until
+from harness.kernel import HAS_SHARED_MAPPINGS
 
 POLICY_ATTRIBUTE = "user.exnode.policy"
 UNUSED_USER_IDS = itertools.count(5101)
@@ -103,7 +104,10 @@ def test_stream_is_saved_while_another_mount_keeps_changing_its_policy(directori
 
 
 @needs_root
-@pytest.mark.parametrize("script", [WRITE_AND_EXIT, STORE_AFTER_CLOSE], ids=["write", "mapping"])
+@pytest.mark.parametrize("script", [
+    WRITE_AND_EXIT, pytest.param(STORE_AFTER_CLOSE, marks=pytest.mark.skipif(
+        not HAS_SHARED_MAPPINGS, reason="test_kernel_features.py checks that mmap is refused"))
+], ids=["write", "mapping"])
 def test_loss_of_an_exited_writer_fails_the_next_fsync_only(shared_cluster, full_file, script):
     with wait_for_loss(shared_cluster):
         subprocess.run([sys.executable, "-c", script, full_file], check=True, timeout=60)
