@@ -33,6 +33,8 @@ class LeaderContext {
   virtual uint64_t get_applied_index() const = 0;
   /// Returns the nodes whose replica is unreachable, does not vote, or is far behind.
   virtual std::vector<NodeId> list_lagging_replicas() const = 0;
+  /// Returns whether users' commands have reached this node lately.
+  virtual bool has_foreground() const { return false; }
   /// Sends `signal` to `session` with its next heartbeat reply; may be lost.
   virtual void signal_session(SessionId session, op::Signal signal) = 0;
   /// Runs `function` on the strand after the work that is already queued.

@@ -17,6 +17,8 @@ struct NodeContext {
   WorkerPool workers;
   std::shared_ptr<client::MapCache> maps = std::make_shared<client::MapCache>();
   ActiveClock active_clock;
+  /// Of the last user's command on any shard, as all of them share the depots.
+  std::atomic<TimePoint> foreground_time;
   client::MetaClient* client = nullptr;
   rpc::Runtime* runtime = nullptr;
   /// Called with the term when a replica starts to serve as leader, and with 0 when it stops.

@@ -112,6 +112,11 @@ std::vector<NodeId> ServiceRunner::list_lagging_replicas() const {
   return nodes;
 }
 
+bool ServiceRunner::has_foreground() const {
+  constexpr Duration kForegroundTimeout = 250ms;
+  return Clock::now() < node_.foreground_time.load() + kForegroundTimeout;
+}
+
 void ServiceRunner::signal_session(SessionId session, op::Signal signal) {
   if (const auto leader = leader_.lock()) leader->signal_session(session, signal);
 }

@@ -38,6 +38,7 @@ class ServiceRunner final : public LeaderContext,
   }
   uint64_t get_applied_index() const override { return store_->get_snapshot()->get_index(); }
   std::vector<NodeId> list_lagging_replicas() const override;
+  bool has_foreground() const override;
   void signal_session(SessionId session, op::Signal signal) override;
   void post(std::move_only_function<void()> function) override;
   void propose_raw(const op::Descriptor& operation, std::string body, pb::Priority priority,

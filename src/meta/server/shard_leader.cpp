@@ -5,6 +5,7 @@
 #include "client/meta/lease_key_conversion.h"
 #include "client/operations/namespace_internal.h"
 #include "client/operations/session.h"
+#include "client/operations/work.h"
 #include "client/restrictions.h"
 #include "common/metrics.h"
 #include "common/random.h"
@@ -478,6 +479,7 @@ void ShardLeader::finish_command(AppliedCommand& applied, TimePoint now) {
     background_commands_.record_cost(applied.operation, applied.apply_time);
   } else if (is_user_command(applied)) {
     background_commands_.record_foreground_command(now);
+    if (applied.operation != op::kStartJob.id) node_.foreground_time = now;
   }
 
   // A client learns of its own changes from its reply, if that reply is stored for its retries.

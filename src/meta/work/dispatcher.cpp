@@ -55,6 +55,7 @@ void Dispatcher::tick() {
   expire_claims();
   std::erase_if(migrators_,
                 [&](const auto& entry) { return now - entry.second.contact_time > kClaimTimeout; });
+  slow_start_.tick(claims_.size());
   compactor_.tick();
   rewriter_.tick(queues_.count_tasks(QueueKind::kRewrite));
   rebalancing_.tick();
@@ -256,6 +257,10 @@ void Dispatcher::take_claim(const Caller& caller, pb::TakeClaimRequest request,
   migrator.contact_time = context_.get_time();
   auto position = find_offer(request.host());
   if (position == offers_.end() && !request.requires_locality()) position = offers_.begin();
+  if (position != offers_.end() && position->claim.priority() == pb::PRIORITY_MIGRATION &&
+      !slow_start_.admit_claim(claims_.size(), context_.has_foreground())) {
+    return callback(pb::Claim());
+  }
   if (position == offers_.end()) {
     pb::Claim reply;
     reply.set_is_declined(!offers_.empty());

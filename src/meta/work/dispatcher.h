@@ -7,6 +7,7 @@
 #include "meta/work/rebalance_planner.h"
 #include "meta/work/repair_planner.h"
 #include "meta/work/rewriter.h"
+#include "meta/work/slow_start.h"
 #include "meta/work/work_gauges.h"
 
 namespace exnode::meta {
@@ -96,6 +97,7 @@ class Dispatcher : public LeaderService {
   Rewriter rewriter_;
   Compactor compactor_;
   bool was_last_copy_compaction_ = false;
+  SlowStart slow_start_;
   WorkGauges gauges_;
   TimePoint next_export_time_;
   std::list<Poll> polls_;
