@@ -46,6 +46,11 @@ class ChannelCore {
     return connection_ ? connection_->get_queued_bytes() : 0;
   }
 
+  TimePoint get_progress_time() {
+    const std::lock_guard lock(mutex_);
+    return connection_ ? connection_->get_progress_time() : TimePoint();
+  }
+
   EventLoop& get_loop() const { return *loop_; }
   const std::string& get_address() const { return target_->address; }
 
@@ -87,6 +92,8 @@ void Channel::close() {
 const std::string& Channel::get_address() const { return core_->get_address(); }
 
 size_t Channel::get_queued_bytes() const { return core_->get_queued_bytes(); }
+
+TimePoint Channel::get_progress_time() const { return core_->get_progress_time(); }
 
 void Channel::call_raw(const MethodInfo& method, const google::protobuf::MessageLite& request,
                        BufferList payload, Duration timeout, RawCallback callback) {

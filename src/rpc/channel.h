@@ -24,6 +24,9 @@ struct ChannelOptions {
   /// See ServerOptions.
   bool is_data_channel = false;
   bool encrypt_remote_data = true;
+  /// Makes traffic to another host yield to jobs on both links. No call times out while a payload
+  /// advances.
+  bool is_background = false;
   /// While more bytes than this await transmission, calls fail with kBusy and send() drops.
   size_t max_queued_bytes = 256 * kMiB;
   /// A connection with outstanding requests is pinged when it is silent, and closed (its calls fail
@@ -99,6 +102,8 @@ class Channel {
   const std::string& get_address() const;
   /// Returns the number of bytes that await transmission.
   size_t get_queued_bytes() const;
+  /// Returns when a paced payload last advanced in either direction, or the epoch.
+  TimePoint get_progress_time() const;
 
   /// The message view is valid only during the callback.
   using RawCallback = std::move_only_function<void(Result<std::string_view>, Buffer)>;

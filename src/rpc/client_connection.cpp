@@ -60,9 +60,12 @@ void ClientConnection::connect_to(std::vector<tcp::endpoint> endpoints) {
     if (error && !endpoints.empty()) return self->connect_to(endpoints);
     if (error) return self->close({ErrorCode::kUnavailable, error.message()});
     const ChannelOptions& options = self->target_->options;
+    const bool is_remote =
+        self->connecting_socket_.local_endpoint(error).address() != endpoint.address();
     self->start_handshake(
         FileDescriptor(self->connecting_socket_.release()), self->target_->credentials, false,
-        allows_plaintext(options.is_data_channel, options.encrypt_remote_data, endpoint.address()));
+        allows_plaintext(options.is_data_channel, options.encrypt_remote_data, endpoint.address()),
+        options.is_background && is_remote);
   });
 }
 
@@ -149,9 +152,12 @@ void ClientConnection::handle_timer() {
 
 void ClientConnection::expire_calls(TimePoint now) {
   std::vector<std::pair<uint64_t, PendingCall>> expired_calls;
+  // Pacing may delay a call for any time, and repeating the call would only add to its queue.
+  const TimePoint min_deadline = get_progress_time() + target_->options.silence_timeout;
   {
     const std::lock_guard lock(calls_mutex_);
     for (auto& [id, call] : calls_) {
+      if (target_->options.is_background) call.deadline = std::max(call.deadline, min_deadline);
       if (call.deadline <= now) expired_calls.emplace_back(id, std::move(call));
     }
     for (const auto& [id, call] : expired_calls) calls_.erase(id);

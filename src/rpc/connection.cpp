@@ -5,6 +5,7 @@
 
 #include <algorithm>
 #include <array>
+#include <asio/ip/tcp.hpp>
 #include <ranges>
 
 namespace exnode::rpc {
@@ -25,7 +26,12 @@ constexpr RoleSet kZeroCopyPeerRoles{Role::kDepot, Role::kMigrator};
 /// Gathers the bytes for one system call, which are either all copied or all zero-copy.
 class PartCollector {
  public:
-  explicit PartCollector(size_t skipped_size) : skipped_size_(skipped_size) {}
+  /// Takes `header`, then skips `skipped_size` bytes of the frames and takes at most `max_size`.
+  PartCollector(std::span<char> header, size_t skipped_size, size_t max_size) {
+    add_part(header, false);
+    skipped_size_ = skipped_size;
+    remaining_size_ = max_size;
+  }
 
   /// Returns false if a part of `frame` is left for a later call.
   bool add_frame(OutgoingFrame& frame) {
@@ -45,19 +51,31 @@ class PartCollector {
     const size_t offset = std::min(skipped_size_, bytes.size());
     skipped_size_ -= offset;
     if (offset == bytes.size()) return true;
+    if (remaining_size_ == 0) return false;
     has_more_ = part_count_ == parts_.size() || (part_count_ > 0 && is_zero_copy != is_zero_copy_);
     if (has_more_) return false;
     is_zero_copy_ = is_zero_copy;
-    parts_[part_count_++] = {bytes.data() + offset, bytes.size() - offset};
+    const size_t size = std::min(bytes.size() - offset, remaining_size_);
+    parts_[part_count_++] = {bytes.data() + offset, size};
+    remaining_size_ -= size;
     return true;
   }
 
-  size_t skipped_size_;
+  size_t skipped_size_ = 0;
+  size_t remaining_size_ = SIZE_MAX;
   std::array<iovec, kMaxWriteParts> parts_;
   size_t part_count_ = 0;
   bool is_zero_copy_ = false;
   bool has_more_ = false;
 };
+
+/// `get_name` is getsockname or getpeername. Returns the unspecified address if it fails.
+asio::ip::address get_socket_address(int socket, decltype(getsockname) get_name) {
+  asio::ip::tcp::endpoint endpoint;
+  socklen_t size = endpoint.capacity();
+  get_name(socket, endpoint.data(), &size);
+  return endpoint.address();
+}
 
 }  // namespace
 
@@ -81,7 +99,10 @@ WriteBatch::~WriteBatch() {
 }
 
 Connection::Connection(std::shared_ptr<EventLoop> loop)
-    : loop_(std::move(loop)), readiness_(loop_->get_context()), timer_(loop_->get_context()) {}
+    : loop_(std::move(loop)),
+      readiness_(loop_->get_context()),
+      timer_(loop_->get_context()),
+      pacing_timer_(loop_->get_context()) {}
 
 void Connection::shut_down() { close({ErrorCode::kCancelled, "the connection was shut down"}); }
 
@@ -97,6 +118,7 @@ void Connection::close(const Error& cause) {
   }
   if (readiness_.is_open()) readiness_.release();
   timer_.cancel();
+  pacing_timer_.cancel();
   transport.reset();
   if (is_writer) write_frames();  // Discards the queue.
   zero_copy_tracker_.abandon_payloads();
@@ -120,11 +142,12 @@ void Connection::wait_until_readable(void (Connection::*handler)()) {
 }
 
 void Connection::start_handshake(FileDescriptor socket, const Credentials& credentials,
-                                 bool is_server, bool allows_plaintext) {
+                                 bool is_server, bool allows_plaintext, bool requests_pacing) {
   is_server_ = is_server;
   if (!is_server) decoder_.enable_page_population();
   allows_plaintext_ = allows_plaintext;
   if (attach_transport(std::make_shared<Transport>(std::move(socket), credentials, is_server))) {
+    if (requests_pacing) transport_->request_pacing();
     continue_handshake();
   }
 }
@@ -149,7 +172,43 @@ void Connection::continue_handshake() {
   hand_over(transport_) ? shut_down() : start_frames();
 }
 
+void Connection::attach_link() {
+  if (!transport_->is_paced() && !serves_jobs()) return;
+  const int socket = transport_->get_descriptor();
+  const asio::ip::address address = get_socket_address(socket, getsockname);
+  const asio::ip::address peer_address = get_socket_address(socket, getpeername);
+  if (transport_->is_paced()) {
+    Link& link = Link::open(address);
+    const std::lock_guard lock(mutex_);
+    paced_stream_.emplace(link, std::hash<asio::ip::address>()(peer_address));
+  } else if (!address.is_loopback() && address != peer_address) {
+    job_link_ = &Link::open(address);
+  }
+}
+
+void Connection::record_job_traffic(LinkController Link::* direction, size_t size) {
+  if (job_link_ == nullptr) return;
+  const TimePoint now = Clock::now();
+  job_link_->foreground_end_time = now + Link::kContentionTimeout;
+  (job_link_->*direction).record_foreground(size, now);
+}
+
+TimePoint Connection::get_progress_time() {
+  const std::lock_guard lock(mutex_);
+  return paced_stream_ ? paced_stream_->get_progress_time() : TimePoint();
+}
+
+void Connection::set_pacing_timer() {
+  const TimePoint wake_time = paced_stream_->get_wake_time();
+  if (is_closed_ || wake_time == TimePoint::max()) return;
+  pacing_timer_.expires_after(wake_time - Clock::now());
+  pacing_timer_.async_wait([self = shared_from_this()](std::error_code error) {
+    if (!error) self->request_write(std::unique_lock(self->mutex_));
+  });
+}
+
 void Connection::start_frames() {
+  attach_link();
   is_established_ = true;
   wait_until_readable(&Connection::read_frames);
   write_frames();
@@ -187,6 +246,7 @@ Result<bool> Connection::exchange_hellos() {
 
 void Connection::resume_reading() {
   if (is_closed_) return;
+  if (paced_stream_) paced_stream_->set_reading_paused(false);
   const Result<bool> should_continue = dispatch_frames(std::exchange(unconsumed_input_, {}));
   if (!should_continue) return close(should_continue.error());
   if (*should_continue) read_frames();
@@ -195,8 +255,13 @@ void Connection::resume_reading() {
 void Connection::read_frames() {
   std::array<char, kReadBufferSize> buffer;
   const TimePoint yield_time = Clock::now() + kMaxDispatchTime;
+  const auto get_missing_bytes = [&] {
+    const std::span<char> bytes = decoder_.get_missing_bytes();
+    return paced_stream_ ? bytes.first(std::min(bytes.size(), paced_stream_->get_expected_size()))
+                         : bytes;
+  };
   for (size_t total_size = 0; total_size < kMaxBytesPerReadTurn;) {
-    const std::span<char> missing = decoder_.get_missing_bytes();
+    const std::span<char> missing = get_missing_bytes();
     const size_t buffer_size =
         missing.size() > buffer.size() ? kReadAheadAfterLargeFrame : buffer.size();
     const auto result = transport_->read(missing, {buffer.data(), buffer_size});
@@ -205,12 +270,19 @@ void Connection::read_frames() {
       const size_t direct_size = std::min(result->size, missing.size());
       decoder_.advance(direct_size);
       handle_bytes_received(result->size);
-      const auto should_continue = dispatch_frames({buffer.data(), result->size - direct_size});
+      record_job_traffic(&Link::incoming, result->size);
+      std::span input(buffer.data(), result->size - direct_size);
+      if (paced_stream_) {
+        input = paced_stream_->receive_bytes(direct_size, input, Clock::now());
+        // A header may bring a credit, or call for one.
+        if (direct_size + input.size() < result->size) request_write(std::unique_lock(mutex_));
+      }
+      const auto should_continue = dispatch_frames({input.data(), input.size()});
       if (!should_continue) return close(should_continue.error());
       if (!*should_continue) return;
     }
     if (!result->may_have_more) {
-      transport_->expect_bytes(decoder_.get_missing_bytes().size());
+      transport_->expect_bytes(get_missing_bytes().size());
       return wait_until_readable(&Connection::read_frames);
     }
     total_size += result->size;
@@ -233,6 +305,10 @@ Result<bool> Connection::dispatch_frames(std::string_view input) {
     if (is_closed_) return false;
     if (should_pause_reading()) {
       unconsumed_input_ = input;
+      if (paced_stream_) {
+        paced_stream_->set_reading_paused(true);
+        request_write(std::unique_lock(mutex_));
+      }
       return false;
     }
     if (!input.empty() && Clock::now() >= yield_time) {
@@ -253,6 +329,11 @@ void Connection::send_frame(OutgoingFrame frame) {
     return dequeue_bytes(size);
   }
   queued_frames_.push_back(std::move(frame));
+  request_write(std::move(lock));
+}
+
+void Connection::request_write(std::unique_lock<std::mutex> lock) {
+  has_write_request_ = true;
   if (std::exchange(is_writing_, true)) return;
   lock.unlock();
   if (WriteBatch::current_ == nullptr) return write_frames();
@@ -267,7 +348,7 @@ void Connection::write_frames() {
       const std::lock_guard lock(mutex_);
       std::ranges::move(queued_frames_, std::back_inserter(active_frames_));
       queued_frames_.clear();
-      if (round > 0 && active_frames_.empty()) {
+      if (!std::exchange(has_write_request_, false) && round > 0 && transport_) {
         is_writing_ = false;
         return;
       }
@@ -302,12 +383,27 @@ void Connection::prepare_frames(size_t first_index, const Transport& transport) 
   for (OutgoingFrame& frame : active_frames_ | std::views::drop(first_index)) {
     frame.set_zero_copy_fields(allows_zero_copy && zero_copy_tracker_.add_payload(frame.payload),
                                acknowledged_count_ = received_count_.load());
+    unwritten_size_ += frame.size;
   }
 }
 
+bool Connection::continue_piece() {
+  if (!piece_header_.empty() || piece_size_ != 0) return true;
+  if (const auto header = paced_stream_->start_piece(unwritten_size_, Clock::now())) {
+    piece_header_.assign(reinterpret_cast<const char*>(&*header), sizeof *header);
+    piece_size_ = header->size;
+    return true;
+  }
+  const TimePoint wake_time = paced_stream_->get_wake_time();
+  if (std::exchange(wake_time_, wake_time) != wake_time && wake_time != TimePoint::max()) {
+    loop_->post([self = shared_from_this()] { self->set_pacing_timer(); });
+  }
+  return false;
+}
+
 Result<bool> Connection::write_active_frames(Transport& transport) {
-  while (!active_frames_.empty()) {
-    PartCollector collector(written_size_);
+  while (paced_stream_ ? continue_piece() : !active_frames_.empty()) {
+    PartCollector collector(piece_header_, written_size_, paced_stream_ ? piece_size_ : SIZE_MAX);
     for (OutgoingFrame& frame : active_frames_) {
       if (!collector.add_frame(frame)) break;
     }
@@ -319,6 +415,14 @@ Result<bool> Connection::write_active_frames(Transport& transport) {
 }
 
 void Connection::remove_written_bytes(size_t size) {
+  record_job_traffic(&Link::outgoing, size);
+  if (paced_stream_) {
+    const size_t header_size = std::min(size, piece_header_.size());
+    piece_header_.erase(0, header_size);
+    size -= header_size;
+    piece_size_ -= size;
+  }
+  unwritten_size_ -= size;
   written_size_ += size;
   size_t removed_size = 0;
   while (!active_frames_.empty() && written_size_ >= active_frames_.front().size) {

@@ -10,6 +10,7 @@
 
 #include "rpc/event_loop.h"
 #include "rpc/frame.h"
+#include "rpc/paced_stream.h"
 #include "rpc/transport.h"
 #include "rpc/write_batch.h"
 #include "rpc/zero_copy_tracker.h"
@@ -40,11 +41,12 @@ class Connection : public LoopResource, public std::enable_shared_from_this<Conn
   bool is_closed() const { return is_closed_; }
   size_t get_queued_bytes() const { return queued_bytes_; }
   EventLoop& get_loop() const { return *loop_; }
+  TimePoint get_progress_time();
 
  protected:
   /// Starts the handshake on `socket`, which is connected.
   void start_handshake(FileDescriptor socket, const Credentials& credentials, bool is_server,
-                       bool allows_plaintext);
+                       bool allows_plaintext, bool requests_pacing = false);
   /// Starts exchanging frames over the transport of a connection whose handshake is complete.
   void adopt_transport(std::shared_ptr<Transport> transport, Identity peer);
   void resume_reading();
@@ -69,6 +71,8 @@ class Connection : public LoopResource, public std::enable_shared_from_this<Conn
   virtual void handle_bytes_received(size_t size) = 0;
   virtual void handle_timer() = 0;
   virtual void handle_close(const Error& cause) = 0;
+  /// Returns whether background traffic on this link must yield to this connection.
+  virtual bool serves_jobs() const { return false; }
   /// Asked after each frame. After true, nothing is read until resume_reading().
   virtual bool should_pause_reading() { return false; }
   /// Reports that frames were written or discarded. Runs on any thread.
@@ -84,11 +88,20 @@ class Connection : public LoopResource, public std::enable_shared_from_this<Conn
   void wait_until_readable(void (Connection::*handler)());
   void read_frames();
   Result<bool> dispatch_frames(std::string_view input);
+  void attach_link();
+  void set_pacing_timer();
+
+  // Thread-safe.
+  void record_job_traffic(LinkController Link::* direction, size_t size);
+  /// Releases `lock`. Writes from the calling thread, unless another is writing and so takes over.
+  void request_write(std::unique_lock<std::mutex> lock);
 
   // Only the thread that set is_writing_ calls these.
   void write_frames();
   void prepare_frames(size_t first_index, const Transport& transport);
   Result<bool> write_active_frames(Transport& transport);
+  /// Returns whether a piece is in progress, after starting one if the pacing allows it.
+  bool continue_piece();
   void remove_written_bytes(size_t size);
   void wait_until_writable();
   void dequeue_bytes(size_t size);
@@ -96,6 +109,9 @@ class Connection : public LoopResource, public std::enable_shared_from_this<Conn
   std::shared_ptr<EventLoop> loop_;
   asio::posix::stream_descriptor readiness_;  // Borrows the transport's descriptor.
   asio::basic_waitable_timer<Clock> timer_;
+  asio::basic_waitable_timer<Clock> pacing_timer_;
+  Link* job_link_ = nullptr;  // Set if serves_jobs().
+  std::optional<PacedStream> paced_stream_;
   bool is_server_ = false;
   bool allows_plaintext_ = false;
   bool is_established_ = false;
@@ -107,6 +123,7 @@ class Connection : public LoopResource, public std::enable_shared_from_this<Conn
   std::shared_ptr<Transport> transport_;  // A writer's copy keeps the descriptor open.
   std::vector<OutgoingFrame> queued_frames_;
   bool is_writing_ = true;  // The handshake is the first writer.
+  bool has_write_request_ = false;
   std::atomic<bool> is_closed_ = false;
   std::atomic<size_t> queued_bytes_ = 0;
 
@@ -116,6 +133,11 @@ class Connection : public LoopResource, public std::enable_shared_from_this<Conn
 
   std::deque<OutgoingFrame> active_frames_;  // Owned by the writer.
   size_t written_size_ = 0;                  // Of the first active frame.
+  size_t unwritten_size_ = 0;                // Of all active frames.
+  // The unwritten parts of the current piece.
+  std::string piece_header_;
+  size_t piece_size_ = 0;
+  TimePoint wake_time_ = TimePoint::max();  // The last one that the writer saw.
 };
 
 }  // namespace exnode::rpc

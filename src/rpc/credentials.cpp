@@ -97,6 +97,17 @@ Status check_own_chain(SSL_CTX* context) {
                     X509_verify_cert_error_string(X509_STORE_CTX_get_error(verifier.get())));
 }
 
+int select_protocol(SSL* /*tls*/, const unsigned char** selected, unsigned char* selected_size,
+                    const unsigned char* offered, unsigned offered_size, void* /*argument*/) {
+  if (std::string_view(reinterpret_cast<const char*>(offered), offered_size) !=
+      kPacedProtocolList) {
+    return SSL_TLSEXT_ERR_NOACK;
+  }
+  *selected = offered + 1;
+  *selected_size = offered[0];
+  return SSL_TLSEXT_ERR_OK;
+}
+
 struct UnsignedCertificate {
   Certificate certificate;
   PrivateKey key;
@@ -288,6 +299,7 @@ Result<Credentials> Credentials::create(const std::string& authority_pem, const 
   SSL_CTX_set_verify(context, SSL_VERIFY_PEER | SSL_VERIFY_FAIL_IF_NO_PEER_CERT, nullptr);
   // Without tickets no TLS record follows the hello, so a connection can continue in plaintext.
   SSL_CTX_set_num_tickets(context, 0);
+  SSL_CTX_set_alpn_select_cb(context, select_protocol, nullptr);
   SSL_CTX_set_session_cache_mode(context, SSL_SESS_CACHE_OFF);
   SSL_CTX_set_mode(context, SSL_MODE_RELEASE_BUFFERS | SSL_MODE_NO_AUTO_CHAIN);
   // Frames carry their size, so truncation is detected without close_notify.

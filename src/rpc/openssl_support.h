@@ -10,6 +10,9 @@
 
 namespace exnode::rpc {
 
+/// In ALPN's wire format: the name follows its length.
+inline constexpr std::string_view kPacedProtocolList = "\016exnode-paced/1";
+
 template <auto kFree>
 struct OpensslDeleter {
   void operator()(auto* pointer) const { kFree(pointer); }

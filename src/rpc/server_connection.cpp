@@ -150,6 +150,10 @@ void ServerConnection::handle_close(const Error& cause) {
   server_->connections.erase(this);
 }
 
+bool ServerConnection::serves_jobs() const {
+  return server_->options.is_data_channel && get_peer().role == Role::kMount;
+}
+
 bool ServerConnection::exceeds_limits() const {
   const ServerOptions& options = server_->options;
   const size_t bytes = charged_bytes_;

@@ -52,6 +52,7 @@ class ServerConnection final : public Connection {
   void handle_bytes_received(size_t size) override;
   void handle_timer() override;
   void handle_close(const Error& cause) override;
+  bool serves_jobs() const override;
   bool should_pause_reading() override;
   void handle_bytes_dequeued(size_t size) override;
 

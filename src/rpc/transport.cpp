@@ -76,6 +76,12 @@ Transport::Transport(FileDescriptor socket, const Credentials& credentials, bool
   is_server ? SSL_set_accept_state(tls_.get()) : SSL_set_connect_state(tls_.get());
 }
 
+void Transport::request_pacing() {
+  CHECK(SSL_set_alpn_protos(tls_.get(),
+                            reinterpret_cast<const unsigned char*>(kPacedProtocolList.data()),
+                            kPacedProtocolList.size()) == 0);
+}
+
 Status Transport::check_tls_result(int result) {
   const int error_number = errno;
   switch (SSL_get_error(tls_.get(), result)) {
@@ -106,6 +112,10 @@ Result<std::optional<Identity>> Transport::continue_handshake() {
   TRY(handshake_status);
   TRY(flush_status);
   if (result != 1) return std::nullopt;
+  const unsigned char* protocol = nullptr;
+  unsigned protocol_size = 0;
+  SSL_get0_alpn_selected(tls_.get(), &protocol, &protocol_size);
+  is_paced_ = protocol_size != 0;
   return parse_identity(SSL_get0_peer_certificate(tls_.get()));
 }
 

@@ -27,6 +27,10 @@ class Transport {
 
   int get_descriptor() const { return socket_.get(); }
 
+  /// Asks the server, by ALPN, for a PacedStream. One that predates pacing ignores that.
+  void request_pacing();
+  bool is_paced() const { return is_paced_; }
+
   /// Advances the TLS handshake. Returns the peer's identity once it is complete.
   Result<std::optional<Identity>> continue_handshake();
   Status send_hello(const Hello& hello);
@@ -67,6 +71,7 @@ class Transport {
   FileDescriptor socket_;
   const uint64_t records_per_key_;
   uint64_t record_count_ = 0;
+  bool is_paced_ = false;
   std::mutex tls_mutex_;        // An SSL object does not allow a concurrent read and write.
   std::string new_ciphertext_;  // The output of tls_.
   OpensslPointer<SSL, SSL_free> tls_;

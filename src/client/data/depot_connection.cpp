@@ -11,6 +11,7 @@ constexpr Duration kForegroundRequestTimeout = 30s;
 constexpr Duration kBackgroundRequestTimeout = 120s;
 /// By lane: foreground read, append and small append; background read and append.
 constexpr std::array<Duration, 5> kMinStallTimeouts{200ms, 250ms, 250ms, 1s, 2s};
+constexpr size_t kFirstBackgroundLane = 3;
 constexpr Duration kMaxStallTimeout = 4s;
 constexpr Duration kProbeInterval = 500ms;
 /// Reply intervals older than this no longer influence decisions.
@@ -36,8 +37,9 @@ DepotConnection::DepotConnection(rpc::Runtime& runtime, const rpc::Credentials& 
   // Channels get I/O threads in turn. In a fixed order, one thread could get all depots' reads.
   for (size_t position = 0; position < lanes_.size(); ++position) {
     const size_t index = (position + id) % lanes_.size();
-    lanes_[index].channel.emplace(runtime, credentials, address,
-                                  make_depot_channel_options(encrypt_remote_data));
+    rpc::ChannelOptions options = make_depot_channel_options(encrypt_remote_data);
+    options.is_background = index >= kFirstBackgroundLane;
+    lanes_[index].channel.emplace(runtime, credentials, address, options);
     lanes_[index].min_stall_timeout = kMinStallTimeouts[index];
   }
   get_lane(Transfer::kAppend, pb::PRIORITY_FOREGROUND).congestion = &congestion_->front();
@@ -45,7 +47,8 @@ DepotConnection::DepotConnection(rpc::Runtime& runtime, const rpc::Credentials& 
 }
 
 DepotConnection::Lane& DepotConnection::get_lane(Transfer transfer, pb::Priority priority) {
-  return lanes_.at((priority == pb::PRIORITY_FOREGROUND ? 0 : 3) + static_cast<size_t>(transfer));
+  return lanes_.at((priority == pb::PRIORITY_FOREGROUND ? 0 : kFirstBackgroundLane) +
+                   static_cast<size_t>(transfer));
 }
 
 void DepotConnection::record_request(Lane& lane) {
@@ -108,8 +111,11 @@ void DepotConnection::close() {
 
 bool DepotConnection::is_stalled(Transfer transfer, pb::Priority priority, TimePoint due_time) {
   const Lane& lane = get_lane(transfer, priority);
+  // A paced payload can take longer than any interval between replies.
+  const TimePoint progress_time = lane.channel->get_progress_time();
   const std::lock_guard lock(mutex_);
-  const Duration silence = Clock::now() - std::max(due_time, lane.last_activity_time);
+  const Duration silence =
+      Clock::now() - std::max({due_time, lane.last_activity_time, progress_time});
   return silence > (is_unresponsive_ ? kStallCheckInterval : lane.get_stall_timeout());
 }
 

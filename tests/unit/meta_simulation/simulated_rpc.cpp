@@ -111,6 +111,7 @@ Channel::Channel(Runtime& /*runtime*/, Credentials /*credentials*/, std::string 
                                           options.silence_timeout)) {}
 Channel::~Channel() = default;
 void Channel::close() {}
+TimePoint Channel::get_progress_time() const { return {}; }
 const std::string& Channel::get_address() const { return core_->address; }
 
 void Channel::call_raw(const MethodInfo& method, const google::protobuf::MessageLite& request,
