@@ -23,7 +23,8 @@ from harness.cluster import BIN_DIRECTORY, Cluster, Json, wait_until
 
 CLONE_NEWNET = 0x40000000
 # The int64 fields of Control in fault_shim/shim.h.
-CONTROL_FIELDS = ("clock_offset_seconds", "is_sync_failing", "failed_sync_count", "is_power_lost")
+CONTROL_FIELDS = ("clock_offset_seconds", "is_sync_failing", "failed_sync_count", "is_power_lost",
+                  "awaits_data_sync")
 # Both sets hold (client address, server port). Packets are dropped on input, so senders get no
 # error, as in a real partition.
 PACKET_FILTER = """
@@ -185,7 +186,7 @@ class FaultyCluster(Cluster):
             os.pwrite(file.fileno(), struct.pack("q", value), 8 * CONTROL_FIELDS.index(field))
 
     def count_failed_syncs(self, process: Json) -> int:
-        values = struct.unpack("4q", self.get_control_path(process).read_bytes())
+        values = memoryview(self.get_control_path(process).read_bytes()).cast("q")
         return int(values[CONTROL_FIELDS.index("failed_sync_count")])
 
     @contextmanager
@@ -203,6 +204,13 @@ class FaultyCluster(Cluster):
     def fail_syncs(self, processes: Iterable[Json]) -> AbstractContextManager[None]:
         """Make each sync fail with EIO and lose its bytes. A metadata node exits on that."""
         return self.override_control(processes, "is_sync_failing", 1)
+
+    @contextmanager
+    def fail_data_syncs(self, processes: list[Json]) -> Iterator[None]:
+        """Like fail_syncs, but a depot's first failure is of client data, not of its disk probe."""
+        depots = [process for process in processes if process["role"] == "depot"]
+        with self.override_control(depots, "awaits_data_sync", 1), self.fail_syncs(processes):
+            yield
 
     def cut_power(self, processes: Iterable[Json]) -> None:
         """Kill `processes` at once. Their next start drops all that they had not synced."""

@@ -64,6 +64,12 @@ class TrackedFile {
 
   explicit operator bool() const { return lock_.owns_lock(); }
 
+  bool holds_allocation_data() const {
+    const std::string name =
+        read_symlink(path_).lexically_relative(current_process->data_directory);
+    return name.starts_with("allocations/") || name.starts_with("journal.");
+  }
+
   void record_write(int64_t offset, int64_t size) const {
     const auto file_size = static_cast<int64_t>(fs::file_size(path_));
     std::string bytes(std::clamp<int64_t>(file_size - offset, 0, size), 0);
@@ -130,9 +136,12 @@ class TrackedFile {
   std::unique_lock<std::mutex> lock_;
 };
 
-bool inject_sync_failure() {
-  if (current_process->control.is_sync_failing == 0) return false;
-  ++current_process->control.failed_sync_count;
+bool inject_sync_failure(const TrackedFile& file) {
+  Control& control = current_process->control;
+  if (control.is_sync_failing == 0) return false;
+  if (control.awaits_data_sync != 0 && !file.holds_allocation_data()) return false;
+  control.awaits_data_sync = 0;
+  ++control.failed_sync_count;
   return true;
 }
 
@@ -144,7 +153,7 @@ int fail_with_io_error() {
 /// As on Linux, a failed sync loses the dirty pages, and the next one reports success.
 int sync_file(long system_call, int descriptor) {
   const TrackedFile file(descriptor);
-  if (file && inject_sync_failure()) {
+  if (file && inject_sync_failure(file)) {
     file.revert_writes(/*keeps_size=*/true);
     return fail_with_io_error();
   }
@@ -160,7 +169,7 @@ ssize_t write_file(int descriptor, const void* bytes, size_t size, std::optional
     if ((flags & O_DSYNC) == 0) {
       const int origin = (flags & O_APPEND) != 0 ? SEEK_END : SEEK_CUR;
       file.record_write(offset ? *offset : lseek(descriptor, 0, origin), size);
-    } else if (inject_sync_failure()) {
+    } else if (inject_sync_failure(file)) {
       return fail_with_io_error();
     }
   }

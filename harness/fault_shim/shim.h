@@ -14,6 +14,8 @@ struct Control {
   std::atomic<int64_t> failed_sync_count;
   /// Set by the harness while the process is dead; the next start drops the unsynced writes.
   std::atomic<int64_t> is_power_lost;
+  /// While set, only the sync of a depot's allocation or journal can fail, which clears it.
+  std::atomic<int64_t> awaits_data_sync;
 };
 
 struct Process {

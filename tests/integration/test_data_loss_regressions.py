@@ -142,7 +142,7 @@ def test_target_depot_fails_at_each_step_and_the_source_outlives_the_commit(star
         with hold_conversion_at_its_first_read(cluster, path):
             cluster.cut_power([target])
     elif step == "sync":
-        with cluster.fail_syncs([target]):
+        with cluster.fail_data_syncs([target]):
             run_exnode("migrate", path, "--policy", "capacity")
             wait_until(lambda: cluster.count_failed_syncs(target), 30, "a sync fails")
             cluster.cut_power([target])

@@ -56,6 +56,11 @@ os.fdatasync(file)
     assert cluster.count_failed_syncs(depot) == 1
     assert run_as_daemon(cluster, depot, describe).stdout == "durable False\n"
 
+    with cluster.fail_data_syncs([depot]):
+        for name, expected_count in [("probe", 1), ("allocations/data", 2), ("probe", 3)]:
+            run_as_daemon(cluster, depot, f"os.fsync(os.open('{name}', os.O_CREAT | os.O_RDWR))")
+            assert cluster.count_failed_syncs(depot) == expected_count
+
     cluster.move_to_own_disk(peer)
     fill = "open('filler', 'wb').write(bytes(1 << 24))"
     with cluster.fill_disk(peer):

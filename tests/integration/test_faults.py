@@ -240,7 +240,7 @@ def test_failed_syncs(start_faulty_cluster, role):
     cluster = start_faulty_cluster(*SMALL_CLUSTER)
     with run_load(cluster) as load:
         targets = select_targets(cluster, role)
-        with cluster.fail_syncs(targets):
+        with cluster.fail_data_syncs(targets):
             wait_until(lambda: all(map(cluster.count_failed_syncs, targets)), 60, "syncs fail")
             wait_for_migration(load)
         cluster.start()

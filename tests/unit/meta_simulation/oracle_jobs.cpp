@@ -40,6 +40,7 @@ void Oracle::check_jobs(const pb::LogEntry& entry, const meta::CommandOutcome& o
 }
 
 std::set<InodeId> Oracle::list_tree_files(InodeId root) const {
+  if (std::ranges::count(files, root) != 0) return {root};
   std::set<InodeId> tree_files;
   std::set<InodeId> visited_directories{root};
   for (std::vector<InodeId> pending{root}; !pending.empty();) {

@@ -25,6 +25,11 @@ bool is_swap(const pb::LogEntry& entry) {
   return entry.operation() == op::kSwap.id || entry.operation() == op::kSwapClaim.id;
 }
 
+bool is_compaction(const pb::LogEntry& entry) {
+  return entry.operation() == op::kSwapClaim.id &&
+         parse_record<pb::SwapClaimRequest>(entry.body()).swap().is_compaction();
+}
+
 std::vector<Extent> list_extents(const meta::Reader& store, InodeId inode, uint64_t begin = 0,
                                  uint64_t end = kEndOfOffsets) {
   std::vector<Extent> extents;
@@ -92,6 +97,11 @@ void Oracle::check_policy_changes(const Step& step) {
   if (step.entry.operation() == op::kUpdateJob.id) {
     const auto job = parse_record<pb::Job>(step.outcome.reply.body.value_or(""));
     if (job.state() == pb::Job::STATE_CANCELLED) cancelled_jobs_.insert(job.id());
+  }
+  if (step.entry.operation() == op::kSetPolicy.id && step.outcome.reply.body && step.has_effect()) {
+    const InodeId id = parse_record<pb::SetPolicyRequest>(step.entry.body()).inode();
+    expect(meta::get_stamp_job(*meta::find_inode(step.after, id)) == 0,
+           "policy: inode {:x} keeps the stamp of a job after set_policy", id);
   }
   for (const auto& [key, value] : step.after.get_changes(Family::kNamespace)) {
     if (static_cast<meta::NamespaceTable>(key.front()) != meta::NamespaceTable::kInodes) continue;
@@ -197,10 +207,11 @@ void Oracle::check_file(const Step& step, InodeId id) {
     }
     std::copy_n(&segment_bytes.at(extent.segment).at(extent.segment_offset), extent.length,
                 &actual[extent.offset]);
-    expect(record->segment().policy() == inode->policy() || is_mapped(step.before, id, extent) ||
-               (is_swap(step.entry) && has_layout(step.before, id, extent, record->segment())),
-           "I3: inode {:x} with policy {} gained bytes of policy {}", id, inode->policy(),
-           record->segment().policy());
+    expect(
+        record->segment().policy() == inode->policy() || is_mapped(step.before, id, extent) ||
+            (is_compaction(step.entry) && has_layout(step.before, id, extent, record->segment())),
+        "I3: inode {:x} with policy {} gained bytes of policy {}", id, inode->policy(),
+        record->segment().policy());
   }
   expect(actual == file_bytes_[id], "{}: inode {:x} has other bytes than were written",
          is_swap(step.entry) ? "I4" : "I2", id);
