@@ -204,8 +204,7 @@ class BlockFileChecker:
                 yield Violation("integrity", f"[{begin}, {end}) has write_id={write_id}, which "
                                 f"was not written there: {observation}")
                 return
-            if not observation.values.get("may_be_stale") and (
-                    violation := self.check_run(observation, begin, end, write)):
+            if violation := self.check_run(observation, begin, end, write):
                 yield violation
                 return
         if self.checks_size and "size" in observation.values and not self.is_size_possible(
