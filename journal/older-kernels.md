@@ -32,3 +32,8 @@ the host's binaries. Cluster data goes to an ext4 disk. A trivial command takes 
 
 Wrong guess: that `/dev/kvm` means KVM works. In a nested virtual machine the kernel printed one line in
 14 s with KVM, and reached its root mount in 2.4 s under emulation. So the runner boots once to decide.
+
+Emulation on a host with a load average above 100 was too slow for the whole target. Under 6.1.197, the first
+34 tests of `test_kernel_features.py` and `test_posix.py` passed, and the next reached its 300 s timeout.
+The first four of `test_coherence.py` passed. The demo started its cluster in 110 s, and had not finished its
+next step after 13 minutes. With five guests at once, the tests failed in their set-up; the cause was not recorded.
