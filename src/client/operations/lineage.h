@@ -15,6 +15,6 @@ inline constexpr Operation<pb::RecordRollbackRequest, pb::Empty> kRecordRollback
 inline constexpr Operation<pb::Empty, pb::RollbackState> kAcceptRollback{
     {242, "accept_rollback", Kind::kCommand, kAdmin | kRootUser, 2}};
 inline constexpr Operation<pb::Empty, pb::RollbackState> kGetRollbackState{
-    {243, "get_rollback_state", Kind::kQuery, kMount | kAdmin}};
+    {243, "get_rollback_state", Kind::kQuery, kMeta | kMount | kAdmin}};
 
 }  // namespace exnode::op

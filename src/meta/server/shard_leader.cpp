@@ -57,7 +57,7 @@ bool is_user_command(const AppliedCommand& command) {
 }
 
 /// Returns false for what a mount needs to keep its session and to run `exnode` commands.
-bool uses_mount_caches(const pb::MetaRequest& request) {
+bool uses_client_state(const pb::MetaRequest& request) {
   return request.operation() >= kFirstModuleOperation && !request.has_user() &&
          request.operation() != op::kGetRollbackState.id;
 }
@@ -221,8 +221,8 @@ void ShardLeader::execute_request(const Registry::Handler& handler, pb::MetaRequ
   current.set_epoch_nonce(epoch_.nonce());
   current.set_index(snapshot->get_index());
   const bool has_diverged = !descends_from(*snapshot, current, seen);
-  if (has_diverged && uses_mount_caches(request))
-    return refuse_diverged_mount(seen, std::move(callback));
+  if (has_diverged && uses_client_state(request))
+    return refuse_diverged_client(seen, std::move(callback));
   if (has_diverged || seen.epoch_first_id() != current.epoch_first_id()) {
     current.set_generation(load_lineage(*snapshot).generation());
     callback = [has_diverged, position = has_diverged ? seen : current,
@@ -235,26 +235,27 @@ void ShardLeader::execute_request(const Registry::Handler& handler, pb::MetaRequ
   dispatch_request(handler, std::move(request), caller_name, std::move(callback));
 }
 
-/// The mount's caches compare versions, which the restored metadata repeats with other contents.
-void ShardLeader::refuse_diverged_mount(const pb::LineagePosition& seen, MetaCallback callback) {
+/// A mount's caches compare versions, and a migrator's swaps compare segment IDs. The restored
+/// metadata may repeat both with other contents.
+void ShardLeader::refuse_diverged_client(const pb::LineagePosition& seen, MetaCallback callback) {
   // To a deposed leader, the position of its successor looks diverged too.
   group_->confirm_leadership(
       [self = shared_from_this(), seen, callback = std::move(callback)](Status status) mutable {
         if (!status) return callback(make_reply(std::unexpected(std::move(status.error()))));
         self->record_rollback(seen);
-        callback(make_reply(make_error(
-            ErrorCode::kCorrupt,
-            "the metadata of shard {} is older than what this mount has cached; restart the mount",
-            self->shard_)));
+        callback(make_reply(make_error(ErrorCode::kCorrupt,
+                                       "the metadata of shard {} is older than what this client "
+                                       "has seen; restart the mount or migrator",
+                                       self->shard_)));
       });
 }
 
-/// A mount knows of its own last commits, which no depot may have seen yet.
+/// A client knows of its own last commits, which no depot may have seen yet.
 void ShardLeader::record_rollback(const pb::LineagePosition& seen) {
   const pb::Lineage lineage = load_lineage(*store_->get_snapshot());
   if (lineage.is_rolled_back() || seen.generation() < lineage.generation()) return;
   spdlog::error(
-      "the metadata of shard {} was rolled back, so no space is reclaimed: a mount has seen "
+      "the metadata of shard {} was rolled back, so no space is reclaimed: a client has seen "
       "position [{}]",
       shard_, seen.ShortDebugString());
   pb::RecordRollbackRequest rollback;

@@ -67,7 +67,7 @@ class ShardLeader : public std::enable_shared_from_this<ShardLeader> {
 
   void dispatch_request(const Registry::Handler& handler, pb::MetaRequest request,
                         const std::string& caller_name, MetaCallback callback);
-  void refuse_diverged_mount(const pb::LineagePosition& seen, MetaCallback callback);
+  void refuse_diverged_client(const pb::LineagePosition& seen, MetaCallback callback);
   void record_rollback(const pb::LineagePosition& seen);
   void serve_read(const Registry::Handler& handler, pb::MetaRequest request, Caller caller,
                   MetaCallback callback);

@@ -157,6 +157,9 @@ void ShardReplica::propose_first_entries(const Snapshot& snapshot, const pb::Clu
   epoch.set_term(waiting_term_);
   // The snapshot includes this term's first entry, which no earlier leader has served.
   epoch.set_previous_last_index(snapshot.get_index() - 1);
+  epoch.set_follows_forced_recovery(
+      (waiting_term_ >> raft::kRecoveryEpochShift) >
+      (load_lineage(snapshot).epoch().term() >> raft::kRecoveryEpochShift));
   propose_entry(op::kBeginEpoch, epoch.SerializeAsString());
 }
 
