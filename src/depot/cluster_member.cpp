@@ -7,7 +7,6 @@
 #include "client/depot_protocol.h"
 #include "client/meta/connect.h"
 #include "client/operations/cluster.h"
-#include "depot/renewal.h"
 #include "exnode/segment_health.h"
 
 namespace exnode::depot {
@@ -16,6 +15,8 @@ namespace {
 constexpr Duration kCallTimeout = 2s;
 /// A disk at a new address waits this long, so that a copy which starts with its original loses.
 constexpr Duration kMovedDiskDelay = 3s;
+/// Exceeds the paced deletion of one allocation.
+constexpr Duration kRenewalHangTimeout = 10s;
 
 std::string get_advertised_address(const DepotConfig& config, const DataService& service) {
   // Only a configured port of 0 differs from the bound address.
@@ -72,7 +73,6 @@ ClusterMember::ClusterMember(DepotConfig config, rpc::Credentials credentials,
       thread_([this](const std::stop_token& stop_token) { run(stop_token); }) {}
 
 void ClusterMember::run(const std::stop_token& stop_token) {
-  std::optional<LeaseRenewer> renewer;
   const auto take_step = [&]() -> Status {
     if (!meta_) TRY(connect());
     publish_membership();  // A known disk serves even while shard 0 has no leader.
@@ -80,15 +80,15 @@ void ClusterMember::run(const std::stop_token& stop_token) {
       if (status.error().code == ErrorCode::kConflict) report_refusal(status.error(), stop_token);
       return status;
     }
-    if (!renewer) {
-      renewer.emplace(store_, *meta_, service_.get_shard_clocks(),
-                      TRY(PositionFile::open(config_.data_dir)), identity_.cluster_id,
-                      identity_.depot_id);
+    if (!renewer_) {
+      renewer_.emplace(store_, *meta_, service_.get_shard_clocks(),
+                       TRY(PositionFile::open(config_.data_dir)), identity_.cluster_id,
+                       identity_.depot_id);
     }
     Status status = send_heartbeat(stop_token);
     if (!status && status.error().code == ErrorCode::kConflict) {
       withdraw_membership();
-      renewer.reset();
+      renewer_.reset();
     }
     return status;
   };
@@ -218,10 +218,30 @@ void ClusterMember::withdraw_membership() {
   service_.clear_membership();
 }
 
+void ClusterMember::check_renewal(TimePoint now) {
+  if (const uint64_t count = store_.get_release_count();
+      std::exchange(release_count_, count) != count) {
+    release_time_ = now;
+  }
+  if (now - std::max(renewer_->get_due_time(), release_time_) < kRenewalHangTimeout) return;
+  health_state_.record_fault(
+      {pb::DepotHealth::CONDITION_IMPAIRED,
+       fmt::format(
+           "lease renewal has hung for over {} s, so it frees no space and reports no damage",
+           kRenewalHangTimeout / 1s)},
+      now);
+}
+
 pb::DepotHealth ClusterMember::assess_health() {
   const TimePoint now = Clock::now();
   disk_probe_.record_faults(health_state_, now);
-  service_probe_.record_faults(identity_.depot_id, health_state_, now);
+  const auto cluster = meta_->get_cluster();
+  const pb::DepotInfo* listed = cluster->find_depot(identity_.depot_id);
+  service_probe_.record_faults(
+      identity_.depot_id,
+      listed != nullptr ? listed->health() : pb::DepotHealth::default_instance(), health_state_,
+      now);
+  check_renewal(now);
   pb::DepotHealth health = health_state_.get_health(now);
   get_condition_gauge().Set(health.condition());
   if (std::exchange(logged_condition_, health.condition()) != health.condition()) {

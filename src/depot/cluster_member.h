@@ -6,6 +6,7 @@
 #include "depot/data_service.h"
 #include "depot/disk_probe.h"
 #include "depot/identity.h"
+#include "depot/renewal.h"
 #include "depot/service_probe.h"
 #include "proto/cluster.pb.h"
 
@@ -26,6 +27,7 @@ class ClusterMember {
   Status register_depot(const std::stop_token& stop_token);
   /// Lets `exnode status` show why the depot of this name and address stays down.
   void report_refusal(const Error& cause, const std::stop_token& stop_token);
+  void check_renewal(TimePoint now);
   pb::DepotHealth assess_health();
   Status send_heartbeat(const std::stop_token& stop_token);
   void publish_membership();
@@ -52,6 +54,9 @@ class ClusterMember {
   HealthState health_state_;
   StoreUsage last_usage_;
   Condition logged_condition_ = pb::DepotHealth::CONDITION_OK;
+  std::optional<LeaseRenewer> renewer_;
+  uint64_t release_count_ = 0;
+  TimePoint release_time_;  ///< When release_count_ last changed.
   std::jthread thread_;
 };
 

@@ -43,6 +43,11 @@ void DiskProbe::record_faults(HealthState& state, TimePoint now) {
     state.record_delay(step_->subject, now - step_->start_time,
                        now - std::max(step_->start_time, write_time_), step_->hang_condition, now);
   }
+  if (const auto start_time = store_.get_commit_start_time()) {
+    state.record_delay("a journal commit", now - *start_time,
+                       now - std::max(*start_time, write_time_),
+                       pb::DepotHealth::CONDITION_UNWRITABLE, now);
+  }
   if (const std::optional<Error> error = store_.take_disk_error()) {
     state.record_fault({pb::DepotHealth::CONDITION_IMPAIRED, "requests fail: " + error->message},
                        now);
@@ -60,7 +65,7 @@ void DiskProbe::run(const std::stop_token& stop_token) {
   while (!stop_token.stop_requested()) {
     Fault fault = probe_disk();
     std::unique_lock lock(mutex_);
-    step_.reset();
+    step_ = {"the disk probe", pb::DepotHealth::CONDITION_IMPAIRED, Clock::now() + kProbeInterval};
     fault_ = std::move(fault);
     is_probe_requested_ = false;
     const TimePoint earliest_time = Clock::now() + kMinProbeInterval;

@@ -242,6 +242,7 @@ Status DiskStore::release_allocations(std::span<const AllocationId> ids) {
     changed_ids_.erase(id);
     lock.unlock();
     const Status status = directory_.remove_allocation(id);
+    ++release_count_;
     if (status) continue;
     lock.lock();  // It stays listed, so that the release is repeated.
     if (entries_.emplace(id, removed.mapped()).second) used_bytes_ += stored_size;

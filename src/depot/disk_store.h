@@ -74,6 +74,9 @@ class DiskStore final : public AllocationStore {
   const std::filesystem::path& get_allocations_path() const { return directory_.get_path(); }
   /// Returns a count that rises whenever the device completes a write.
   uint64_t get_device_write_count() const { return device_write_count_; }
+  /// Counts the attempted deletions of allocations.
+  uint64_t get_release_count() const { return release_count_; }
+  std::optional<TimePoint> get_commit_start_time() { return journal_.get_commit_start_time(); }
   /// Returns the first failure of a write, a sync or an open since the previous call.
   std::optional<Error> take_disk_error();
 
@@ -135,6 +138,7 @@ class DiskStore final : public AllocationStore {
   uint64_t used_bytes_ = 0;  // Includes appends in progress.
   std::optional<Error> disk_error_;
   std::atomic<uint64_t> device_write_count_ = 0;
+  std::atomic<uint64_t> release_count_ = 0;
 };
 
 }  // namespace exnode::depot

@@ -151,8 +151,9 @@ void Journal::add_record(JournalRecord record, Callback callback) {
 
 void Journal::flush() {
   std::unique_lock lock(mutex_);
-  if (std::exchange(is_flushing_, true)) return;
+  if (commit_start_time_) return;
   while (!queue_.empty()) {
+    commit_start_time_ = Clock::now();
     std::vector<QueuedRecord> records = std::exchange(queue_, {});
     lock.unlock();
     for (std::span remaining(records); !remaining.empty();) {
@@ -165,7 +166,12 @@ void Journal::flush() {
     extend_active_file();
     lock.lock();
   }
-  is_flushing_ = false;
+  commit_start_time_.reset();
+}
+
+std::optional<TimePoint> Journal::get_commit_start_time() {
+  const std::lock_guard lock(mutex_);
+  return commit_start_time_;
 }
 
 Status Journal::write_batch(std::span<const QueuedRecord> records) {

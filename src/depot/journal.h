@@ -6,7 +6,9 @@
 #include <atomic>
 #include <functional>
 #include <mutex>
+#include <optional>
 
+#include "common/clock.h"
 #include "depot/index_log.h"
 
 namespace exnode::depot {
@@ -45,6 +47,8 @@ class Journal {
   void add_record(JournalRecord record, Callback callback);
   /// Commits the queued records, unless another thread is doing so, which then commits them too.
   void flush();
+  /// Returns when the commit in progress began, if there is one.
+  std::optional<TimePoint> get_commit_start_time();
 
   /// Fails unless the directory still holds the open files, so that a restart would replay them.
   Status check_paths() const;
@@ -85,7 +89,7 @@ class Journal {
 
   std::mutex mutex_;
   std::vector<QueuedRecord> queue_;
-  bool is_flushing_ = false;
+  std::optional<TimePoint> commit_start_time_;
 };
 
 }  // namespace exnode::depot

@@ -27,9 +27,9 @@ uint32_t PositionFile::Record::compute_checksum() const {
 Result<PositionFile> PositionFile::open(const std::filesystem::path& data_directory) {
   PositionFile file;
   file.path_ = data_directory / kFileName;
-  file.descriptor_ = TRY(open_file(file.path_, O_RDWR | O_CREAT));
-  TRY(sync_directory(data_directory));
-  const std::string contents = TRY(read_file(file.path_));
+  Result<std::string> stored = read_file(file.path_);
+  if (!stored && stored.error().code == ErrorCode::kNotFound) return file;
+  const std::string contents = TRY(std::move(stored));
   file.records_.resize(contents.size() / sizeof(Record));
   for (ShardId shard = 0; shard < file.records_.size(); ++shard) {
     Record record;
@@ -62,6 +62,11 @@ Status PositionFile::write_position(ShardId shard, const pb::LineagePosition& po
   record.checksum = record.compute_checksum();
   if (shard >= records_.size()) records_.resize(shard + 1);
   if (record == records_[shard]) return {};
+  if (descriptor_.get() < 0) {
+    FileDescriptor descriptor = TRY(open_file(path_, O_WRONLY | O_CREAT));
+    TRY(sync_directory(path_.parent_path()));
+    descriptor_ = std::move(descriptor);
+  }
   TRY(write_at(descriptor_.get(), get_bytes(record), shard * sizeof record));
   records_[shard] = record;
   has_unsynced_writes_ = true;

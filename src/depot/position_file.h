@@ -13,7 +13,8 @@ namespace exnode::depot {
 /// in place and lies within one sector, so an update is atomic and needs no free space.
 class PositionFile {
  public:
-  /// Opens or creates the file in `data_directory`. A corrupt record is logged and ignored.
+  /// Reads the file in `data_directory`, if it exists. A corrupt record is logged and ignored. The
+  /// first write creates the file, so that a full disk does not prevent the renewal that frees it.
   static Result<PositionFile> open(const std::filesystem::path& data_directory);
 
   /// Returns the position that every shard descends from if none is stored.

@@ -1,5 +1,6 @@
 #include "depot/renewal.h"
 
+#include <pthread.h>
 #include <spdlog/spdlog.h>
 
 #include <condition_variable>
@@ -68,9 +69,10 @@ class RenewalLoop {
         table_(store, cluster_id, depot),
         stop_token_(std::move(stop_token)) {}
 
-  void run() {
+  void run(std::atomic<TimePoint>& due_time) {
     while (!stop_token_.stop_requested()) {
-      for (auto& task : mailbox_->wait_for_tasks(stop_token_, start_due_rounds())) task();
+      due_time = start_due_rounds();
+      for (auto& task : mailbox_->wait_for_tasks(stop_token_, due_time)) task();
     }
   }
 
@@ -223,9 +225,11 @@ class RenewalLoop {
 
 LeaseRenewer::LeaseRenewer(AllocationStore& store, client::MetaClient& meta, ShardClocks& clocks,
                            PositionFile positions, uint64_t cluster_id, DepotId depot)
-    : thread_([&store, &meta, &clocks, positions = std::move(positions), cluster_id,
+    : thread_([this, &store, &meta, &clocks, positions = std::move(positions), cluster_id,
                depot](const std::stop_token& stop_token) mutable {
-        RenewalLoop(store, meta, clocks, std::move(positions), cluster_id, depot, stop_token).run();
+        pthread_setname_np(pthread_self(), "renewal");
+        RenewalLoop(store, meta, clocks, std::move(positions), cluster_id, depot, stop_token)
+            .run(due_time_);
       }) {}
 
 }  // namespace exnode::depot

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <atomic>
 #include <thread>
 
 #include "client/meta/meta_client.h"
@@ -18,7 +19,12 @@ class LeaseRenewer {
   LeaseRenewer(AllocationStore& store, client::MetaClient& meta, ShardClocks& clocks,
                PositionFile positions, uint64_t cluster_id, DepotId depot);
 
+  /// Returns when the thread should start its next rounds. It stays in the past if the thread
+  /// hangs.
+  TimePoint get_due_time() const { return due_time_; }
+
  private:
+  std::atomic<TimePoint> due_time_ = Clock::now();
   std::jthread thread_;
 };
 

@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "client/depot_protocol.h"
+#include "exnode/client_report.h"
 
 namespace exnode::depot {
 namespace {
@@ -13,6 +14,8 @@ constexpr Duration kPingTimeout = 2s;
 constexpr Duration kMinFailureDuration = 2s;
 /// Exceeds the interval at which migrators contact an unreachable depot.
 constexpr Duration kRequestEvidenceLifetime = 3s;
+/// Covers the delivery of a cluster map to the clients, and the timeout of a broken connection.
+constexpr Duration kClientContactTimeout = 7s;
 /// A new connection also tests the listener and the certificate, but costs a TLS handshake.
 constexpr Duration kReconnectionInterval = 2min;
 /// Background requests also wait for the pacer and the throttle.
@@ -20,17 +23,30 @@ constexpr Duration kBackgroundHangTimeout = 30s;
 
 }  // namespace
 
-void ServiceProbe::record_faults(DepotId depot, HealthState& state, TimePoint now) {
+void ServiceProbe::record_faults(DepotId depot, const pb::DepotHealth& listed_health,
+                                 HealthState& state, TimePoint now) {
   check_threads(state, now);
   if (const uint64_t count = service_.get_request_count();
       std::exchange(request_count_, count) != count) {
     request_time_ = now;
+    doubt_time_.reset();
   }
   if (ping_.valid() && ping_.wait_for(0s) == std::future_status::ready) {
     finish_ping(ping_.get(), now);
   }
   if (!ping_.valid() && now >= next_ping_time_) start_ping(depot, now);
   state.record_fault(address_fault_, now);
+  check_clients(listed_health, state, now);
+}
+
+void ServiceProbe::check_clients(const pb::DepotHealth& listed_health, HealthState& state,
+                                 TimePoint now) {
+  if (!is_reachability_in_doubt(listed_health)) return doubt_time_.reset();
+  if (!doubt_time_) doubt_time_ = now;
+  if (now - *doubt_time_ < kClientContactTimeout) return;
+  state.record_fault({pb::DepotHealth::CONDITION_UNREACHABLE,
+                      fmt::format("no client reaches its advertised address {}", address_)},
+                     now);
 }
 
 void ServiceProbe::check_threads(HealthState& state, TimePoint now) {
@@ -78,7 +94,10 @@ void ServiceProbe::finish_ping(const Result<pb::PingDepotReply>& reply, TimePoin
   }
   if (!ping_failure_time_) ping_failure_time_ = now;
   const bool has_clients = now - request_time_ < kRequestEvidenceLifetime;
-  if (has_clients && !has_ping_succeeded_ && now - *ping_failure_time_ >= kMinFailureDuration) {
+  // Clients use a former address until they fetch the new map, which must not pass for NAT.
+  const bool is_other_depot = reply || reply.error().code == ErrorCode::kNotFound;
+  if (has_clients && !is_other_depot && !has_ping_succeeded_ &&
+      now - *ping_failure_time_ >= kMinFailureDuration) {
     spdlog::warn("clients reach {} but this host does not, as behind NAT; it is not probed again",
                  address_);
     next_ping_time_ = TimePoint::max();

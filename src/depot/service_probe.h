@@ -18,10 +18,13 @@ class ServiceProbe {
         address_(std::move(address)) {}
 
   /// Records the results so far, and starts the probes that are due. Does not block.
-  void record_faults(DepotId depot, HealthState& state, TimePoint now);
+  /// `listed_health` is the depot's health in the cluster map.
+  void record_faults(DepotId depot, const pb::DepotHealth& listed_health, HealthState& state,
+                     TimePoint now);
 
  private:
   void check_threads(HealthState& state, TimePoint now);
+  void check_clients(const pb::DepotHealth& listed_health, HealthState& state, TimePoint now);
   void start_ping(DepotId depot, TimePoint now);
   void finish_ping(const Result<pb::PingDepotReply>& reply, TimePoint now);
 
@@ -43,6 +46,8 @@ class ServiceProbe {
   uint64_t request_count_ = 0;
   TimePoint request_time_;  ///< When request_count_ last changed.
   Fault address_fault_;
+  /// Since when no request has arrived, although all clients have been asked to send one.
+  std::optional<TimePoint> doubt_time_;
 };
 
 }  // namespace exnode::depot

@@ -184,6 +184,40 @@ def test_depot_that_a_client_cannot_reach_is_reported(start_faulty_cluster):
         with cluster.partition_network([depot], [find_process(cluster, "mount1")]):
             executor.submit((cluster.mounts[1] / "file").read_bytes)  # It may time out.
             wait_for_causes(cluster, {depot["name"]: "does not answer client 'mount1'"})
+            time.sleep(2 * LEASE_PERIOD)
+    wait_for_health(cluster, "ok")
+    assert "condition=unreachable" not in cluster.read_log(depot["name"])
+
+
+def test_idle_depot_that_no_client_reaches_is_rebuilt_and_returns(start_faulty_cluster):
+    cluster = start_faulty_cluster(*make_options(4))
+    path = save_file_on(cluster, ["ssd-0", "ssd-1"])
+    clients = cluster.list_processes(role="mount") + cluster.list_processes(role="migrator")
+    with cluster.partition_network([find_process(cluster, "ssd-0")], clients):
+        wait_for_causes(cluster, {"ssd-0": "no client reaches"})
+        wait_until(lambda: "ssd-0" not in list_used_depots(path), 60, "the copy is rebuilt", 0.2)
+    wait_for_health(cluster, "ok")
+    assert (cluster.mounts[1] / path.name).read_bytes() == DATA
+
+
+def test_flapping_depot_is_rebuilt(start_cluster):
+    cluster = start_cluster(*make_options(4))
+    path = save_file_on(cluster, ["ssd-0", "ssd-1"])
+
+    def is_rebuilt_after_outage():
+        with keep_killed(cluster, [find_process(cluster, "ssd-0")]):
+            time.sleep(LEASE_PERIOD)
+        time.sleep(1)
+        return "ssd-0" not in list_used_depots(path)
+
+    wait_until(is_rebuilt_after_outage, 60, "the copy is rebuilt")
+    assert (cluster.mounts[1] / path.name).read_bytes() == DATA
+
+
+def test_hung_renewal_is_reported(start_cluster):
+    cluster = start_cluster(*make_options(3))
+    with stop_thread(find_process(cluster, "ssd-0"), "renewal"):
+        wait_for_causes(cluster, {"ssd-0": "lease renewal has hung"})
     wait_for_health(cluster, "ok")
 
 

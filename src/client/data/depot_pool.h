@@ -57,7 +57,8 @@ class DepotPool {
   absl::flat_hash_map<DepotId, std::shared_ptr<DepotConnection>> connections_;
   std::shared_ptr<const Placer> placer_;
   absl::flat_hash_set<AllocationId> reported_allocations_;
-  std::optional<ReachabilityReporter> reporter_{std::in_place, *this, meta_, runtime_};
+  std::optional<ReachabilityReporter> reporter_{std::in_place, *this, meta_, runtime_,
+                                                credentials_.get_identity().role};
 };
 
 }  // namespace exnode::client

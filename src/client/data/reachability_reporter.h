@@ -3,6 +3,7 @@
 #include <map>
 
 #include "client/meta/meta_client.h"
+#include "rpc/credentials.h"
 #include "rpc/runtime.h"
 
 namespace exnode::client {
@@ -10,20 +11,27 @@ namespace exnode::client {
 class DepotPool;
 
 /// Supplies what a depot's probe of its own address cannot observe: whether other hosts reach it.
-/// Sends nothing while all depots answer.
+/// A migrator contacts all depots in turn; a mount sends nothing while they all answer.
 class ReachabilityReporter {
  public:
-  ReachabilityReporter(DepotPool& depots, MetaClient& meta, rpc::Runtime& runtime);
+  ReachabilityReporter(DepotPool& depots, MetaClient& meta, rpc::Runtime& runtime, rpc::Role role);
 
  private:
   /// Reports the depots that are up but do not answer this client, as behind a firewall.
   void report_silent_depots(const ClusterView& cluster);
-  /// Sends a request to each depot that cannot reach its own address, as behind NAT.
-  void contact_unreachable_depots(const ClusterView& cluster);
+  /// Contacts each depot that another client cannot reach, or that cannot reach its own address.
+  void contact_doubted_depots(const ClusterView& cluster);
+  /// Finds unreachable depots in a cluster that is idle.
+  void contact_next_depots(const ClusterView& cluster);
+  /// Does nothing while an earlier contact is pending.
+  void contact_depot(DepotId depot);
 
   DepotPool& depots_;
   MetaClient& meta_;
   std::map<DepotId, TimePoint> silent_since_;
+  /// The callback of a pending contact owns the pointer.
+  std::map<DepotId, std::weak_ptr<void>> contacts_;
+  uint64_t next_depot_index_;
   rpc::Timer timer_;
 };
 

@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "exnode/client_report.h"
 #include "exnode/segment_health.h"
 #include "meta/store/system_keys.h"
 
@@ -18,6 +19,20 @@ constexpr uint64_t kUrgentSpaceDivisor = 8;
 constexpr Duration kHealthInterval = 1s;
 constexpr Duration kReportLifetime = 3s;
 constexpr size_t kMaxCauseSize = 400;
+/// Two outages are routine, as when a repaired host is restarted once more.
+constexpr int kMinFlappingOutageCount = 3;
+/// Outages are forgotten after this multiple of the repair delay in service.
+constexpr int kOutageMemoryFactor = 4;
+
+const pb::DepotHealth& get_flapping_health() {
+  static const pb::DepotHealth kHealth = [] {
+    pb::DepotHealth health;
+    health.set_condition(pb::DepotHealth::CONDITION_IMPAIRED);
+    health.set_cause("it keeps failing and recovering");
+    return health;
+  }();
+  return kHealth;
+}
 
 bool has_space_changed(const pb::DepotInfo& published, const pb::DepotHeartbeatRequest& current) {
   return published.free_bytes() != current.free_bytes() ||
@@ -84,9 +99,7 @@ void DepotMonitor::handle_client_report(const Caller& caller,
                                         pb::ReportUnreachableDepotsRequest request,
                                         ReplyCallback<pb::Empty> callback) {
   const TimePoint now = context_.get_time();
-  pb::DepotHealth health;
-  health.set_condition(pb::DepotHealth::CONDITION_IMPAIRED);
-  health.set_cause(fmt::format("it does not answer client '{}'", caller.name));
+  const pb::DepotHealth health = make_client_report(caller.name);
   for (const DepotId id : request.depots()) {
     const auto depot = depots_.find(id);
     if (depot == depots_.end()) continue;
@@ -99,27 +112,50 @@ void DepotMonitor::handle_client_report(const Caller& caller,
   callback(pb::Empty());
 }
 
+Duration DepotMonitor::get_repair_delay() const {
+  return std::chrono::milliseconds(map_->lease_period_ms() * 3 / 2);
+}
+
+void DepotMonitor::update_outages(Observation& depot, TimePoint now) const {
+  OutageHistory& outages = depot.outages;
+  const bool is_in_outage = depot.published->state() != pb::DEPOT_STATE_UP;
+  if (outages.is_in_outage) {
+    outages.total_duration += now - std::exchange(outages.end_time, now);
+  } else if (is_in_outage) {
+    ++outages.count;
+    outages.end_time = now;
+  } else if (now - outages.end_time >= kOutageMemoryFactor * get_repair_delay()) {
+    outages = {};
+  }
+  outages.is_in_outage = is_in_outage;
+}
+
+bool DepotMonitor::is_flapping(const Observation& depot) const {
+  return depot.outages.count >= kMinFlappingOutageCount &&
+         depot.outages.total_duration >= get_repair_delay();
+}
+
 pb::DepotState DepotMonitor::infer_state(const Observation& depot, TimePoint now) const {
   const pb::DepotState published = depot.published->state();
   const Duration silence = now - depot.silent_since;
-  const Duration repair_delay = std::chrono::milliseconds(map_->lease_period_ms() * 3 / 2);
   if (published == pb::DEPOT_STATE_REPLACED) return published;
   if (silence < kDownTimeout) {
     if (!depot.heartbeat) return published;
     if (!is_out_of_service(depot.heartbeat->health())) return pb::DEPOT_STATE_UP;
   }
-  const bool is_lost =
-      now - depot.out_of_service_since >= repair_delay || published == pb::DEPOT_STATE_LOST;
+  const bool is_lost = now - depot.out_of_service_since >= get_repair_delay() ||
+                       is_flapping(depot) || published == pb::DEPOT_STATE_LOST;
   return is_lost ? pb::DEPOT_STATE_LOST : pb::DEPOT_STATE_DOWN;
 }
 
-const pb::DepotHealth& DepotMonitor::infer_health(const Observation& depot, TimePoint now) {
+const pb::DepotHealth& DepotMonitor::infer_health(const Observation& depot, TimePoint now) const {
   if (now - depot.silent_since >= kDownTimeout) return depot.refusal.get_health(now);
   if (!depot.heartbeat) return depot.published->health();
   const pb::DepotHealth& own_health = depot.heartbeat->health();
-  return own_health.condition() != pb::DepotHealth::CONDITION_OK
-             ? own_health
-             : depot.client_report.get_health(now);
+  if (own_health.condition() != pb::DepotHealth::CONDITION_OK) return own_health;
+  if (now < depot.client_report.end_time) return depot.client_report.health;
+  const bool has_recent_outage = now - depot.outages.end_time < get_repair_delay();
+  return has_recent_outage && is_flapping(depot) ? get_flapping_health() : own_health;
 }
 
 bool DepotMonitor::is_space_update_due(TimePoint now) const {
@@ -142,7 +178,8 @@ void DepotMonitor::tick() {
   const bool is_health_due =
       map_->format_version() >= 2 && now - health_update_time_ >= kHealthInterval;
   pb::UpdateDepotsRequest request;
-  for (const auto& [id, depot] : depots_) {
+  for (auto& [id, depot] : depots_) {
+    update_outages(depot, now);
     const pb::DepotInfo& published = *depot.published;
     const pb::DepotState state = infer_state(depot, now);
     const bool has_new_space = depot.heartbeat && has_space_changed(published, *depot.heartbeat);

@@ -46,6 +46,13 @@ class DepotMonitor final : public LeaderService {
       return now < end_time ? health : pb::DepotHealth::default_instance();
     }
   };
+  /// The outages since the depot was last in service for a long time.
+  struct OutageHistory {
+    int count = 0;
+    Duration total_duration{};
+    TimePoint end_time;
+    bool is_in_outage = false;
+  };
   struct Observation {
     const pb::DepotInfo* published = nullptr;
     /// Silence counts from this leader's start at the earliest.
@@ -55,11 +62,16 @@ class DepotMonitor final : public LeaderService {
     /// From a process that could not register under the depot's name.
     Report refusal;
     Report client_report;
+    OutageHistory outages;
   };
 
   void set_map(std::shared_ptr<const pb::ClusterMap> map);
   pb::DepotState infer_state(const Observation& depot, TimePoint now) const;
-  static const pb::DepotHealth& infer_health(const Observation& depot, TimePoint now);
+  const pb::DepotHealth& infer_health(const Observation& depot, TimePoint now) const;
+  Duration get_repair_delay() const;
+  void update_outages(Observation& depot, TimePoint now) const;
+  /// Returns whether repeated outages have added up to the repair delay.
+  bool is_flapping(const Observation& depot) const;
   bool is_space_update_due(TimePoint now) const;
 
   LeaderContext& context_;

@@ -67,6 +67,34 @@ TEST_F(DepotHealthTest, FailedDepotIsDownAtOnceThenLostAndReturns) {
   EXPECT_FALSE(get_depot().has_health());
 }
 
+TEST_F(DepotHealthTest, ShortOutagesAddUpUntilTheDepotIsStable) {
+  for (int count = 0; count < 4; ++count) {
+    ASSERT_TRUE(send_heartbeats(7s, Health::CONDITION_FAILED));
+    EXPECT_EQ(get_depot().state(), pb::DEPOT_STATE_DOWN);
+    ASSERT_TRUE(register_instance(1, "a"));
+    ASSERT_TRUE(send_heartbeats(10s, Health::CONDITION_OK));
+    EXPECT_FALSE(get_depot().has_health());
+  }
+  ASSERT_TRUE(send_heartbeats(4s, Health::CONDITION_FAILED));
+  EXPECT_EQ(get_depot().state(), pb::DEPOT_STATE_LOST);
+  ASSERT_TRUE(send_heartbeats(10s, Health::CONDITION_OK));
+  EXPECT_EQ(get_depot().state(), pb::DEPOT_STATE_UP);
+  EXPECT_EQ(get_depot().health().condition(), Health::CONDITION_IMPAIRED);
+
+  ASSERT_TRUE(send_heartbeats(2min, Health::CONDITION_OK));
+  EXPECT_FALSE(get_depot().has_health());
+  ASSERT_TRUE(send_heartbeats(29s, Health::CONDITION_FAILED));
+  EXPECT_EQ(get_depot().state(), pb::DEPOT_STATE_DOWN);
+}
+
+TEST_F(DepotHealthTest, RestartAfterLongOutageGetsTheWholeRepairDelay) {
+  shards_.advance_time(1min);
+  ASSERT_TRUE(send_heartbeats(5s, Health::CONDITION_OK));
+  EXPECT_FALSE(get_depot().has_health());
+  shards_.advance_time(25s);
+  EXPECT_EQ(get_depot().state(), pb::DEPOT_STATE_DOWN);
+}
+
 TEST_F(DepotHealthTest, FullOrImpairedDepotIsPublishedAndStaysUp) {
   for (const auto condition : {Health::CONDITION_IMPAIRED, Health::CONDITION_FULL}) {
     ASSERT_TRUE(send_heartbeats(1min, condition));
