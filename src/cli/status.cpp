@@ -8,6 +8,7 @@
 #include "cli/metadata_health.h"
 #include "cli/output.h"
 #include "client/operations/cluster.h"
+#include "client/operations/quota.h"
 #include "client/operations/work.h"
 #include "common/text.h"
 #include "common/units.h"
@@ -174,9 +175,35 @@ void check_depots(ClusterStatus& status) {
         {fmt::format("tier '{}' has only {} free", name, format_byte_count(tier.free_bytes)),
          "Add depots, delete files, or move data to another tier with `exnode migrate`."});
   }
+}
+
+/// Returns false if the policy could not be placed even with every depot in service.
+bool fits_topology(const pb::Policy& policy, pb::ClusterMap map) {
+  for (pb::DepotInfo& depot : *map.mutable_depots()) {
+    if (depot.state() != pb::DEPOT_STATE_REPLACED) depot.set_state(pb::DEPOT_STATE_UP);
+  }
+  const Status status = check_placeable(policy, ClusterView(std::move(map)));
+  return status || status.error().code == ErrorCode::kNoSpace;
+}
+
+/// Returns false only if every shard confirms that no inode has `policy`.
+bool may_be_in_use(mount::ControlClient& client, const ClusterStatus& status, PolicyId policy) {
+  if (!status.metadata.unavailable_shards().empty()) return true;
+  return std::ranges::any_of(status.cluster->get_map().shards(), [&](const auto& shard) {
+    const auto usage = client.call(op::kListUsedPolicies, shard.id(), {}, 2s);
+    return !usage || std::ranges::count(usage->policies(), policy, &pb::PolicyUsage::policy) != 0;
+  });
+}
+
+void check_policies(mount::ControlClient& client, ClusterStatus& status) {
   for (const auto& policy : status.cluster->get_map().policies()) {
     const Status placeable = check_placeable(policy, *status.cluster);
     if (placeable || !status.tiers.contains(policy.tier())) continue;
+    // Policies cannot be deleted, so a small or retired tier keeps some that nothing uses.
+    if (!fits_topology(policy, status.cluster->get_map()) &&
+        !may_be_in_use(client, status, policy.id())) {
+      continue;
+    }
     status.problems.push_back({"writes fail: " + placeable.error().message,
                                "Restore or add depots, or free space, in that tier.", true});
   }
@@ -316,6 +343,7 @@ Status print_status(const StatusOptions& options) {
   ClusterStatus status{TRY(client.fetch_cluster()), metadata};
   status.problems = list_metadata_problems(metadata);
   check_depots(status);
+  check_policies(client, status);
   check_shards(client, status);
   check_meta_nodes(status);
   if (options.is_json) {

@@ -239,3 +239,33 @@ def test_all_reports_agree_on_deleted_fragments(start_cluster):
                30, "the metric of the alert counts the segment")
     path.unlink()
     wait_for_health(cluster, "ok")
+
+
+def test_policy_that_exceeds_its_tier_is_critical_only_while_in_use(start_cluster):
+    cluster = start_cluster(*make_options(3, capacity_count=4))
+    directory = cluster.mounts[0] / "coded"
+    directory.mkdir()
+    wait_for_health(cluster, "ok")
+    run_exnode("policy", "set", directory, "capacity")
+    assert "writes fail" in wait_for_health(cluster, "critical")["problems"][0]["summary"]
+    directory.rmdir()
+    wait_for_health(cluster, "ok")
+
+
+def test_depot_that_starts_without_inodes_frees_its_space(start_faulty_cluster):
+    cluster = start_faulty_cluster(*make_options(3))
+    depot = find_process(cluster, "ssd-0")
+    cluster.move_to_own_disk(depot)
+    path = save_file_on(cluster, ["ssd-0"])
+    [fragment] = list_fragments(path)
+    cluster.kill_processes([depot])
+    for name in "shard_positions", "probe":  # Format version 1 has neither.
+        Path(depot["data_dir"], name).unlink(missing_ok=True)
+    usage = os.statvfs(depot["data_dir"])
+    with remount_disk(depot, f"nr_inodes={usage.f_files - usage.f_ffree}",
+                      f"nr_inodes={usage.f_files}"):
+        cluster.start_processes([depot])
+        wait_for_causes(cluster, {"ssd-0": "full"})
+        path.unlink()
+        wait_until(lambda: not get_allocation_path(cluster, fragment).exists(), 60,
+                   "the allocation is deleted")

@@ -43,5 +43,8 @@ inline constexpr Operation<pb::Empty, pb::PolicyUsage> kCountInodes{
     {154, "count_inodes", Kind::kQuery, kMount | kAdmin}};
 inline constexpr Operation<pb::GetDisplacedBytesRequest, pb::GetDisplacedBytesReply>
     kGetDisplacedBytes{{155, "get_displaced_bytes", Kind::kQuery, kAdmin | kUser}};
+/// The reply has only the `policy` of each policy that an inode on the shard has.
+inline constexpr Operation<pb::Empty, pb::Usage> kListUsedPolicies{
+    {156, "list_used_policies", Kind::kQuery, kAdmin | kUser}};
 
 }  // namespace exnode::op

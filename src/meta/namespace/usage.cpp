@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <cerrno>
+#include <set>
 
 #include "meta/namespace/keys.h"
 
@@ -71,6 +72,19 @@ void add_to_inode_count(Transaction& store, int64_t difference) {
 
 Result<pb::PolicyUsage> count_inodes(QueryContext& context, const pb::Empty& /*request*/) {
   return load_inode_count(context.store);
+}
+
+Result<pb::Usage> list_used_policies(QueryContext& context, const pb::Empty& /*request*/) {
+  std::set<PolicyId> policies;
+  const Key table = make_key(NamespaceTable::kUsage);
+  context.store.scan(table, table, [&](std::string_view key, std::string_view value) {
+    const auto usage = parse_record<pb::Usage>(value);
+    for (const pb::PolicyUsage& part : usage.policies()) policies.insert(part.policy());
+    return !is_group_subject(get_key_number(key, 0));  // The users' records cover every inode.
+  });
+  pb::Usage reply;
+  for (const PolicyId policy : policies) reply.add_policies()->set_policy(policy);
+  return reply;
 }
 
 Result<pb::GetUsageReply> get_usage(QueryContext& context, const pb::GetUsageRequest& request) {
@@ -174,6 +188,7 @@ bool is_subject_visible(const Caller& caller, QuotaSubject subject) {
 void register_usage(Registry& registry) {
   registry.add_query(op::kGetUsage, get_usage);
   registry.add_query(op::kCountInodes, count_inodes);
+  registry.add_long_query(op::kListUsedPolicies, list_used_policies);
   registry.add_command(op::kSetAllowances, set_allowances);
 }
 
