@@ -212,6 +212,12 @@ class Tier {
     return copysets;
   }
 
+  /// Adds as many depots as `selection` lacks and this tier has.
+  void extend_selection(Selection& selection, const PlacementOptions& options,
+                        std::mt19937_64& random) const {
+    walk_ring(rings_.front(), random() % depots_.size(), selection, options, random);
+  }
+
   /// Completes `selection` from the copyset that `fragments` came from.
   void complete_copyset(std::span<const FragmentLocation> fragments, Selection& selection,
                         const PlacementOptions& options, std::mt19937_64& random) const {
@@ -279,7 +285,7 @@ Status check_placeable(const pb::Policy& policy, const ClusterView& cluster,
 }
 
 struct Placer::Tiers {
-  absl::flat_hash_map<std::string_view, Tier> by_name;
+  std::map<std::string_view, Tier> by_name;
 };
 
 Placer::Placer(std::shared_ptr<const ClusterView> cluster, size_t ring_count)
@@ -317,6 +323,23 @@ Result<std::vector<std::vector<DepotId>>> Placer::place_segments(const pb::Polic
     auto copysets = tier->second.select_copysets(empty_selection, options, count, random);
     if (!copysets.empty()) return copysets;
   }
+  return std::unexpected(explain_failure(policy, *cluster_, options, empty_selection));
+}
+
+Result<std::vector<DepotId>> Placer::place_across_tiers(const pb::Policy& policy,
+                                                        const PlacementOptions& options,
+                                                        std::mt19937_64& random) const {
+  const Selection empty_selection(policy, options.is_staged);
+  Selection selection = empty_selection;
+  if (const auto tier = tiers_->by_name.find(policy.tier()); tier != tiers_->by_name.end()) {
+    tier->second.extend_selection(selection, options, random);
+  }
+  PlacementOptions other_tier_options = options;
+  other_tier_options.space_class = SpaceClass::kMigration;
+  for (const auto& [name, tier] : tiers_->by_name) {
+    tier.extend_selection(selection, other_tier_options, random);
+  }
+  if (selection.is_complete()) return selection.get_depots();
   return std::unexpected(explain_failure(policy, *cluster_, options, empty_selection));
 }
 

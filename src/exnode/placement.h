@@ -67,6 +67,12 @@ class Placer {
                                                            size_t count,
                                                            std::mt19937_64& random) const;
 
+  /// As place_segment(), but the fragments for which the policy's tier has no space go to other
+  /// tiers, where they leave the headroom of user writes free. The host and room rules hold.
+  Result<std::vector<DepotId>> place_across_tiers(const pb::Policy& policy,
+                                                  const PlacementOptions& options,
+                                                  std::mt19937_64& random) const;
+
   /// Returns a new depot for `fragments[fragment_index]`. The host and room rules then hold
   /// whichever of the other fragments' pending replacements complete.
   Result<DepotId> place_replacement(const pb::Policy& policy, const PlacementOptions& options,

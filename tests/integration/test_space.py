@@ -11,8 +11,9 @@ from contextlib import ExitStack
 
 import pytest
 
-from fault_support import restart_processes
+from fault_support import keep_killed, restart_processes
 from harness.cluster import get_exnode, migrate_paths, run_exnode, run_exnode_json, wait_until
+from health_support import list_used_depots, set_config
 from support import CODINGS, MIB, expect_errno, generate_bytes, get_codings, needs_root
 
 DEPOT_CAPACITY = 64 * MIB
@@ -113,6 +114,25 @@ def test_deletion_frees_full_tier_whatever_state_files_are_in(small_cluster):
     check_contents(small_cluster, remaining_paths)
     assert get_codings(remaining_paths[0]) == {CODINGS["mirror"]}
     assert list(get_tier_bytes(small_cluster)) == ["ssd"]
+
+
+def test_tier_without_its_reserve_is_compacted_through_another_tier(small_cluster):
+    root = small_cluster.mounts[0]
+    paths = fill_tier(root)
+    depots = [depot for depot in small_cluster.list_processes(role="depot")
+              if depot["name"].startswith("ssd")]
+    with keep_killed(small_cluster, depots):
+        for depot in depots:
+            set_config(depot, capacity="60MiB")
+
+    for path in paths:
+        os.truncate(path, FILE_SIZE // 4)
+
+    write_when_available(root / "new", 20 * MIB)
+    for path in paths[::20]:
+        wait_until(lambda: all(name.startswith("ssd") for name in list_used_depots(path)), 60,
+                   "the fragments are back on their tier")
+    check_contents(small_cluster, paths, FILE_SIZE // 4)
 
 
 def test_truncation_frees_full_erasure_coded_tier(small_cluster):

@@ -19,6 +19,10 @@ constexpr int kMaxExcludedDepots = 1024;
 constexpr int kClosingBatchSize = 64;
 /// Leaves time for the space that one such segment frees to show in the cluster map.
 constexpr Duration kRecoveryGrantInterval = 1s;
+/// Exceeds the time for which the compactions of other shards occupy the reserve.
+constexpr Duration kMinCompactionStall = 10s;
+/// Exceeds the longest backoff of a compaction.
+constexpr Duration kMaxCompactionRetryInterval = 1min;
 
 pb::Segment make_segment(const pb::Policy& policy, bool is_staged,
                          const std::vector<DepotId>& depots) {
@@ -205,11 +209,34 @@ Result<pb::OpenSegmentsRequest> ReservationService::place_segments(
       .fragment_length = get_geometry(make_segment(policy, is_staged, {}))
                              .get_fragment_length(0, request.compaction_length())};
   pb::OpenSegmentsRequest command;
+  if (space_class == SpaceClass::kCompaction) {
+    const std::vector<DepotId> depots = TRY(place_compaction(policy, options));
+    *command.add_segments() = make_segment(policy, is_staged, depots);
+    return command;
+  }
   const auto copysets = TRY(placer_->place_segments(policy, options, count, random_));
   for (const std::vector<DepotId>& depots : copysets) {
     *command.add_segments() = make_segment(policy, options.is_staged, depots);
   }
   return command;
+}
+
+Result<std::vector<DepotId>> ReservationService::place_compaction(const pb::Policy& policy,
+                                                                  const PlacementOptions& options) {
+  const std::pair layout(policy.id(), options.is_staged);
+  auto depots = placer_->place_segment(policy, options, random_);
+  if (depots || depots.error().code != ErrorCode::kNoSpace) {
+    compaction_stalls_.erase(layout);
+    return depots;
+  }
+  const TimePoint now = context_.get_time();
+  CompactionStall& stall =
+      compaction_stalls_.try_emplace(layout, CompactionStall{now, now}).first->second;
+  if (now - std::exchange(stall.last_failure_time, now) > kMaxCompactionRetryInterval) {
+    stall.start_time = now;
+  }
+  if (now - stall.start_time < kMinCompactionStall) return depots;
+  return placer_->place_across_tiers(policy, options, random_);
 }
 
 Result<ReservationService::Plan> ReservationService::plan_segments(

@@ -50,10 +50,19 @@ class ReservationService : public LeaderService {
     pb::ReserveAccess reserve_access = pb::RESERVE_ACCESS_NONE;
   };
 
+  /// A period in which no compaction of one layout has found space.
+  struct CompactionStall {
+    TimePoint start_time;
+    TimePoint last_failure_time;
+  };
+
   const Placer& get_placer();
   Result<const pb::Policy*> find_policy(PolicyId id);
   Result<pb::OpenSegmentsRequest> place_segments(const pb::ReserveRequest& request, uint32_t count,
                                                  SpaceClass space_class);
+  /// Uses other tiers once the layout's own has lacked its reserve for a while (I11).
+  Result<std::vector<DepotId>> place_compaction(const pb::Policy& policy,
+                                                const PlacementOptions& options);
   Result<Plan> plan_segments(SessionId session, const pb::ReserveRequest& request);
   Result<pb::OpenReplacementRequest> plan_replacement(const pb::SegmentRecord* record,
                                                       const pb::ReserveFragmentRequest& request);
@@ -68,6 +77,8 @@ class ReservationService : public LeaderService {
   absl::btree_map<ReservationId, Reservation> open_reservations_;
   absl::flat_hash_map<SessionId, uint32_t> session_reservation_counts_;
   absl::btree_set<ReservationId> closing_queue_;
+  /// By policy and is_staged.
+  absl::flat_hash_map<std::pair<PolicyId, bool>, CompactionStall> compaction_stalls_;
   bool is_closing_ = false;
   TimePoint next_expiry_check_time_;
   TimePoint next_recovery_grant_time_;

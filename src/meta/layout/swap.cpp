@@ -126,6 +126,7 @@ Result<pb::SwapReply> apply_swap(CommandContext& context, const pb::SwapRequest&
     // A repetition may find the reservation closed, and then has nothing left to map.
     const pb::SegmentRecord* record = segments.find(progress.segment());
     if (record != nullptr && record->is_open()) TRY(segments.apply_progress(progress));
+    if (request.is_compaction()) context.events.emplace_back(CompactionSwapped{progress.segment()});
   }
   pb::SwapReply reply;
   Swapper swapper(context, segments, request.is_compaction() && context.format_version >= 2);

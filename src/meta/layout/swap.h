@@ -5,6 +5,11 @@
 
 namespace exnode::meta {
 
+/// A command event: a compaction has moved bytes to `segment`, which may be outside its tier.
+struct CompactionSwapped {
+  SegmentId segment;
+};
+
 /// The handler of op::kSwap (I3, I4, I5). Another command may call it, and must then fail if it
 /// fails. Costs two gets and one put for each small file, and a few operations for each segment.
 Result<pb::SwapReply> apply_swap(CommandContext& context, const pb::SwapRequest& request);

@@ -36,9 +36,10 @@ LayoutSpace compute_space(const pb::Policy& policy, const ClusterView& cluster, 
   if (is_staged) layout.set_data_count(1);
   for (const std::string_view tier : list_tiers(policy, is_staged)) {
     layout.set_tier(std::string(tier));
-    const uint64_t placeable_bytes = get_placeable_bytes(layout, cluster, SpaceClass::kCompaction);
-    if (placeable_bytes == 0) continue;
-    space.placeable_bytes += placeable_bytes;
+    const Status status = check_placeable(layout, cluster, SpaceClass::kCompaction);
+    if (!status && status.error().code != ErrorCode::kNoSpace) continue;
+    space.has_depots = true;
+    space.placeable_bytes += get_placeable_bytes(layout, cluster, SpaceClass::kCompaction);
     const uint64_t used_bytes =
         get_logical_bytes(layout, get_tier_capacity(cluster, tier).used_bytes);
     if (used_bytes == 0) continue;
@@ -170,7 +171,7 @@ void CompactionCandidates::visit_segment(const pb::SegmentRecord& record) {
                             segment.fragments_size();
   }
   const LayoutSpace space = get_space(layout);
-  if (space.placeable_bytes == 0 || dead_fraction <= space.get_min_dead_fraction()) return;
+  if (!space.has_depots || dead_fraction <= space.get_min_dead_fraction()) return;
   const TimePoint now = context_.get_time();
   const Candidate initial{.is_staged = segment.is_staged(), .discovery_time = now};
   Candidate& candidate = candidates_.try_emplace(segment.id(), initial).first->second;

@@ -22,6 +22,7 @@ struct LayoutSpace {
   uint64_t placeable_bytes = 0;  ///< The logical bytes that compaction could write now.
   uint64_t used_bytes = 0;       ///< Of its tiers, as logical bytes of this layout.
   uint64_t max_segment_length = 0;
+  bool has_depots = false;   ///< Enough are up, although they may lack space.
   double free_fraction = 1;  ///< Of the tier, without the space that migration must leave.
 
   /// Returns the dead fraction above which a segment is worth its copy.

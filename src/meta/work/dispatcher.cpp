@@ -1,5 +1,6 @@
 #include "meta/work/dispatcher.h"
 
+#include "meta/layout/swap.h"
 #include "meta/work/locality.h"
 #include "rpc/error_conversion.h"
 
@@ -91,6 +92,8 @@ void Dispatcher::handle_event(const std::any& event) {
     request_dispatch();
   } else if (const auto* fragmentation = std::any_cast<ExnodeFragmented>(&event)) {
     rewriter_.note_fragmented_file(*fragmentation);
+  } else if (const auto* compaction = std::any_cast<CompactionSwapped>(&event)) {
+    repairs_.check_placement(compaction->segment);
   } else {
     compactor_.note_sparse_segment();
   }

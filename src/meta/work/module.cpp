@@ -1,5 +1,6 @@
 #include "meta/work/module.h"
 
+#include "meta/layout/swap.h"
 #include "meta/work/dispatcher.h"
 #include "meta/work/displaced_bytes.h"
 #include "meta/work/file_work.h"
@@ -57,7 +58,7 @@ void register_tasks(Registry& registry) {
   registry.hooks.on_bytes_staged.emplace_back(add_staged_task);
 
   registry.add_service<Dispatcher, QueueChanged, SegmentDamaged, SegmentBecameSparse,
-                       ExnodeFragmented>();
+                       ExnodeFragmented, CompactionSwapped>();
   registry.add_leader_call(op::kWaitForWork, &Dispatcher::wait_for_work);
   registry.add_leader_call(op::kTakeClaim, &Dispatcher::take_claim);
   registry.add_leader_call(op::kReportClaims, &Dispatcher::report_claims);

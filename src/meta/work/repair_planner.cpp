@@ -131,6 +131,11 @@ void RepairPlanner::add_segment(SegmentId id) {
   next_round_time_ = std::min(next_round_time_, context_.get_time() + kBusyRoundInterval);
 }
 
+void RepairPlanner::check_placement(SegmentId id) {
+  const auto record = find_segment(*context_.get_snapshot(), id);
+  if (record && audit_.check_segment(*record)) next_round_time_ = {};
+}
+
 std::optional<pb::Claim> RepairPlanner::plan_repair(bool only_degraded) {
   // Until a round ends, the most endangered segment may be unknown.
   for (int budget = kSegmentsPerStep; budget > 0 && !round_ && !candidates_.empty(); --budget) {

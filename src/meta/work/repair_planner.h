@@ -25,6 +25,8 @@ class RepairPlanner {
   /// Starts a round if one is due and takes a bounded step. Returns true if the round goes on.
   bool continue_round();
   void add_segment(SegmentId id);
+  /// Makes the rounds cover the segment, if it is misplaced.
+  void check_placement(SegmentId id);
 
   /// Returns a claim without an ID. With `only_degraded`, leaves the segments whose fragments only
   /// move.

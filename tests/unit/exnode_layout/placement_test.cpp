@@ -39,6 +39,20 @@ class PlacementTest : public testing::Test {
   pb::Policy archive_ = make_default_policies()[2];
 };
 
+TEST_F(PlacementTest, OtherTiersTakeOnlyTheFragmentsThatLackSpace) {
+  add_depots("ssd", 3);
+  add_depots("archive", 2);
+  get_depot(1).set_free_bytes(0);
+  get_depot(4).set_host(get_depot(2).host());
+  const PlacementOptions options{.space_class = SpaceClass::kCompaction};
+  EXPECT_THAT(make_placer().place_across_tiers(mirror_, options, random_).value(),
+              testing::UnorderedElementsAre(2, 3, 5));
+
+  get_depot(5).set_free_bytes(get_reserved_bytes(get_depot(5), SpaceClass::kMigration));
+  EXPECT_EQ(make_placer().place_across_tiers(mirror_, options, random_).error().code,
+            ErrorCode::kNoSpace);
+}
+
 TEST_F(PlacementTest, FollowsTheHostAndRoomRules) {
   add_depots("ssd", 9, 3);
   add_depots("archive", 60, 3, 2);
