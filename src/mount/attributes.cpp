@@ -35,9 +35,15 @@ Result<pb::Inode> get_record(Request& request, InodeId inode) {
   return record;
 }
 
+struct Attributes {
+  struct stat status;
+  uint64_t readable_size;  ///< Below st_size while a lost extension is pending.
+};
+
 /// Returns the attributes of `record` with this mount's unsaved changes, for `reply`.
-struct stat make_attributes(MountState& mount, pb::Inode record, KernelInodes::Reply reply) {
-  if (S_ISREG(record.mode())) mount.file_io->overlay_attributes(record);
+Attributes make_attributes(MountState& mount, pb::Inode record, KernelInodes::Reply reply) {
+  const uint64_t readable_size =
+      S_ISREG(record.mode()) ? mount.file_io->overlay_attributes(record) : record.size();
   mount.access_times.overlay_attributes(record);
   struct stat attributes{};
   attributes.st_ino = record.id();
@@ -53,15 +59,17 @@ struct stat make_attributes(MountState& mount, pb::Inode record, KernelInodes::R
   attributes.st_mtim = make_timespec(record.mtime_ns());
   attributes.st_ctim = make_timespec(record.ctime_ns());
   mount.kernel_inodes.record_reply(attributes, record.version(), reply);
-  return attributes;
+  return {attributes, readable_size};
 }
 
 /// Must precede the lease check of each grant.
 void start_grants() { set_reply_deadline(Clock::now() + kKernelTimeoutSlack); }
 
 /// Returns 0 for a file that this mount is writing, since a commit changes times and block count.
-double grant_attribute_timeout(MountState& mount, NodeId node, const pb::Inode& record) {
+double grant_attribute_timeout(MountState& mount, NodeId node, const pb::Inode& record,
+                               uint64_t reported_size) {
   if (S_ISREG(record.mode())) {
+    if (reported_size != record.size()) return 0;
     const auto file = mount.pages.find_open_file(record.id());
     if ((file && file->writer_count > 0) || mount.file_io->has_dirty_bytes(record.id())) return 0;
   } else if (mount.directory_moves.has_recent_move() || !mount.directory_nodes.is_current(node)) {
@@ -102,19 +110,27 @@ Status handle_getattr(Request& request, fuse_ino_t inode, fuse_file_info* info) 
   synchronize_mappings(request, record);
   // SEEK_END sends a handle. It uses the kernel's size, whether or not this reply is applied.
   if (info != nullptr) {
+    get_handle<OpenFile>(info).contents->reveal_range({record.size(), UINT64_MAX});
     mount.kernel_inodes.finish_forced_reply(inode);
     mount.kernel_inodes.finish_writes(inode);
     mount.synchronizer.synchronize_attributes(record, request.get_stop_token());
   }
-  const struct stat attributes = make_attributes(mount, record, KernelInodes::Reply::kAttributes);
+  auto [attributes, readable_size] =
+      make_attributes(mount, record, KernelInodes::Reply::kAttributes);
   if (S_ISREG(record.mode()) && !request.is_internal()) {
     Status status = mount.synchronizer.wait_for_valid_size(inode, request.get_stop_token());
     if (!status && get_errno(status.error()) != ESTALE) return status;  // Else it was deleted.
   }
   start_grants();
-  const double timeout = mount.synchronizer.validate_acls(record)
-                             ? grant_attribute_timeout(mount, request.node, record)
-                             : 0;
+  const double timeout =
+      mount.synchronizer.validate_acls(record)
+          ? grant_attribute_timeout(mount, request.node, record, attributes.st_size)
+          : 0;
+  if (std::cmp_less(readable_size, attributes.st_size)) {
+    // After an invalidation, the kernel passes the reply to stat and keeps its own size.
+    mount.pages.invalidate_attributes(inode);
+    attributes.st_size = static_cast<off_t>(readable_size);
+  }
   fuse_reply_attr(request.prepare_reply(), &attributes, timeout);
   return {};
 }
@@ -181,7 +197,8 @@ Status handle_setattr(Request& request, fuse_ino_t inode, struct stat* values, i
   const auto file = mount.pages.find_open_file(inode);
   const uint64_t number =
       file && file->reader_count > 0 ? mount.kernel_inodes.start_forced_reply(inode) : 0;
-  const struct stat attributes = make_attributes(mount, record, KernelInodes::Reply::kForced);
+  const struct stat attributes =
+      make_attributes(mount, record, KernelInodes::Reply::kForced).status;
   fuse_reply_attr(request.prepare_reply(), &attributes, 0);
   if (number == 0) return {};
   mount.self_client.wait_for_file_lock(
@@ -215,13 +232,14 @@ fuse_entry_param make_entry(Request& request, const LeaseKey& entry, const pb::I
                                                 DirectoryNodes::Lookup::kFinal, request.caller.pid);
   }
   synchronize_mappings(request, record);
-  fuse_entry_param reply{.ino = choice ? choice->node : record.id(),
-                         .attr = make_attributes(mount, record, KernelInodes::Reply::kEntry)};
+  fuse_entry_param reply{
+      .ino = choice ? choice->node : record.id(),
+      .attr = make_attributes(mount, record, KernelInodes::Reply::kEntry).status};
   // DirectoryMoves learns the result of a move from the requests that follow it.
   if (entry.inode == SelfClient::kIndexInode || (choice && choice->is_moving)) return reply;
   start_grants();
   if (!mount.synchronizer.validate_acls(record)) return reply;
-  reply.attr_timeout = grant_attribute_timeout(mount, reply.ino, record);
+  reply.attr_timeout = grant_attribute_timeout(mount, reply.ino, record, reply.attr.st_size);
   // With root squash, every path walk must reach check_squashed_access.
   if (squashes_root(mount) || !mount.directory_nodes.is_current(request.node)) return reply;
   const Duration timeout = mount.timeouts.grant_entry(entry, record.id());

@@ -127,6 +127,18 @@ void reply_with_buffers(Request& request, const BufferList& buffers) {
   fuse_reply_iov(request.prepare_reply(), parts.data(), static_cast<int>(parts.size()));
 }
 
+/// Prepares the kernel for pages that lack a lost write. A handle that has yet to be told of the
+/// loss would find them without a request, so they last only until the next validation.
+void reveal_saved_pages(Request& request, const OpenFile& file, uint64_t offset,
+                        size_t requested_size, size_t read_size) {
+  const InodeId inode = file.identity.inode;
+  const bool has_pending_loss = file.contents->reveal_range({offset, offset + requested_size});
+  if (read_size < requested_size && (has_pending_loss || file.contents->was_opened_after_loss())) {
+    request.mount.synchronizer.lower_size(inode, offset + read_size, request.get_stop_token());
+  }
+  if (has_pending_loss) request.mount.pages.mark_outdated(inode);
+}
+
 Status handle_read(Request& request, fuse_ino_t inode, size_t size, off_t offset,
                    fuse_file_info* info) {
   MountState& mount = request.mount;
@@ -142,7 +154,9 @@ Status handle_read(Request& request, fuse_ino_t inode, size_t size, off_t offset
   if (file.updates_atime && (!options.bypasses_cache || mount.access_times.is_used_by_rules())) {
     mount.access_times.record_access(record);
   }
-  reply_with_buffers(request, TRY(file.contents->read(offset, size, stop_token, options)));
+  const BufferList bytes = TRY(file.contents->read(offset, size, stop_token, options));
+  if (options.fills_pages()) reveal_saved_pages(request, file, offset, size, get_total_size(bytes));
+  reply_with_buffers(request, bytes);
   return {};
 }
 

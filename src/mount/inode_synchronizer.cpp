@@ -13,6 +13,8 @@ constexpr size_t kMaxPathDepth = 4096;
 /// The walk may wait for the very lookup that waits for it, which then takes a new node instead.
 constexpr Duration kMoveTimeout = 100ms;
 constexpr Duration kMaxResizePollInterval = 100ms;
+/// The walk sets the size, and then waits for the pages of the READ that waits for it.
+constexpr Duration kLowerSizeTimeout = 250ms;
 
 uint64_t get_xattr_version(const pb::Inode& record) {
   return record.has_xattrs() ? record.version() : 0;
@@ -81,6 +83,12 @@ Status InodeSynchronizer::wait_for_valid_size(InodeId inode, const std::stop_tok
     std::this_thread::sleep_for(delay);
   }
   return {};
+}
+
+void InodeSynchronizer::lower_size(InodeId inode, uint64_t end_offset,
+                                   const std::stop_token& stop_token) {
+  if (kernel_inodes_.list_possible_sizes(inode).back() <= end_offset) return;
+  self_client_.walk_path(self_client_.get_index_path(inode), stop_token, kLowerSizeTimeout);
 }
 
 void InodeSynchronizer::start_copy(InodeId inode, const std::stop_token& stop_token) {

@@ -31,6 +31,9 @@ class InodeSynchronizer {
   /// Must precede a reply to stat. While this mount resizes the regular file `inode`, the kernel
   /// ignores replies and may report its own size instead, so this waits until that size is valid.
   Status wait_for_valid_size(InodeId inode, const std::stop_token& stop_token);
+  /// Must precede the reply to a READ of pages that has found the end of the file at `end_offset`.
+  /// Lowers a larger size in the kernel, which would otherwise pad the file with zeros.
+  void lower_size(InodeId inode, uint64_t end_offset, const std::stop_token& stop_token);
   /// Spares stat that wait during a long copy to `inode`, until KernelInodes::finish_copy.
   void start_copy(InodeId inode, const std::stop_token& stop_token);
 

@@ -2,6 +2,7 @@
 
 import errno
 import itertools
+import mmap
 import os
 import subprocess
 import sys
@@ -12,6 +13,7 @@ from fault_support import find_process, keep_killed, restart_processes, save_fil
 from support import CODINGS, MIB, expect_errno, generate_bytes, needs_root, repeat_calls
 
 from harness.cluster import migrate_paths, run_exnode, wait_until
+from harness.history.system_calls import open_memory_file, read_asynchronously, read_with_sendfile
 from harness.kernel import HAS_SHARED_MAPPINGS
 
 POLICY_ATTRIBUTE = "user.exnode.policy"
@@ -139,12 +141,43 @@ def test_sendfile_of_a_lost_extension_fails_instead_of_ending_early(shared_clust
     with open_descriptor(full_file) as writer, open(os.devnull, "wb") as output:
         with wait_for_loss(shared_cluster):
             os.pwrite(writer, b"lost", 8192)
-        full_file.stat()
+        assert full_file.stat().st_size == len(SAVED_CONTENT)
+        with open_descriptor(full_file, os.O_RDONLY) as reader:
+            assert os.fstat(reader).st_size == len(SAVED_CONTENT)
+            assert os.pread(reader, MIB, 0) == SAVED_CONTENT
         with pytest.raises(OSError):
             os.sendfile(output.fileno(), writer, 8192, 4)
         with expect_errno(errno.EDQUOT):
             os.fsync(writer)
         assert full_file.stat().st_size == len(SAVED_CONTENT)
+
+
+def read_with_mapping(descriptor, length, offset):
+    with mmap.mmap(descriptor, 0, mmap.MAP_PRIVATE, mmap.PROT_READ) as mapping:
+        with open_memory_file() as copy:  # A failed page fault is then EFAULT, not SIGBUS.
+            copy.write(mapping)
+            return os.pread(copy.fileno(), length, offset)
+
+
+def read_to_seek_end(descriptor, length, offset):
+    size = os.lseek(descriptor, 0, os.SEEK_END)
+    return os.pread(descriptor, length, offset).ljust(size - offset, b"\0")
+
+
+@needs_root
+@pytest.mark.parametrize("read, write_flags", [
+    (read_with_sendfile, 0), (read_with_sendfile, os.O_APPEND), (read_with_mapping, 0),
+    (read_asynchronously, os.O_APPEND), (read_to_seek_end, 0)])
+def test_new_handle_reads_saved_content_beside_an_idle_writer_with_a_loss(
+        shared_cluster, full_file, read, write_flags):
+    with open_descriptor(full_file, os.O_RDWR | write_flags) as writer:
+        with wait_for_loss(shared_cluster):
+            os.pwrite(writer, b"lost" * 5000, 500)
+        with open_descriptor(full_file, os.O_DIRECT * (read is read_asynchronously)) as reader:
+            assert read(reader, MIB, 0) == SAVED_CONTENT
+            assert os.fstat(reader).st_size == len(SAVED_CONTENT)
+            with pytest.raises(OSError):
+                read_with_sendfile(writer, MIB, 500)
 
 
 def test_writes_finish_while_writers_under_an_unplaceable_policy_wait(cluster):

@@ -34,13 +34,8 @@ class OpenFile final : public FileHandle {
     BufferList bytes = TRY(reader_.read(offset, length, stop_token, options));
     if (writer_->may_have_dirty_bytes()) start_exposure(loss_count);
     const FileRange range{offset, offset + length};
-    if (options.fills_pages()) {
-      // The kernel ignores the errors of read-ahead, so these end no exposure.
-      TRY(check_read(range));
-      TRY(writer_->get_losses().check_pending_range(range));
-    } else {
-      TRY(deliver_status(check_read(range)));
-    }
+    // The kernel ignores the errors of read-ahead, so these end no exposure.
+    TRY(options.fills_pages() ? check_read(range) : deliver_status(check_read(range)));
     return bytes;
   }
   Status write(uint64_t offset, std::string_view bytes, std::stop_token stop_token) override {
@@ -66,6 +61,9 @@ class OpenFile final : public FileHandle {
     return is_result_ignored(options) ? status : deliver_status(status);
   }
   bool was_opened_after_loss() const override { return initial_loss_count_ > 0; }
+  bool reveal_range(FileRange range) override {
+    return check_read(range) && writer_->get_losses().reveal_range(range);
+  }
   Result<uint64_t> seek(uint64_t offset, int whence, std::stop_token stop_token) override {
     Result<uint64_t> result = reader_.seek(offset, whence, stop_token);
     TRY(deliver_status(check_read({offset, kEndOfOffsets})));
@@ -167,11 +165,11 @@ class FileTable final : public FileIo {
     return writer->get_losses().check_file(loss_count);
   }
 
-  void overlay_attributes(pb::Inode& inode) override {
+  uint64_t overlay_attributes(pb::Inode& inode) override {
     const auto writer = find_writer(inode.id());
     // The writer that committed after `inode` was read may be gone by now.
     context_.layouts.refresh_record(inode);
-    if (writer) writer->overlay_attributes(inode);
+    return writer ? writer->overlay_attributes(inode) : inode.size();
   }
 
   bool has_dirty_bytes(InodeId inode) override {

@@ -6,6 +6,7 @@
 #include <stop_token>
 #include <string_view>
 
+#include "client/file/byte_map.h"
 #include "client/meta/meta_client.h"
 #include "common/buffer.h"
 #include "proto/inode.pb.h"
@@ -85,6 +86,10 @@ class FileHandle {
   Status flush(std::stop_token stop_token) { return flush(std::move(stop_token), {}); }
   /// Returns true if a handle that was open before this one may have cached bytes that were lost.
   virtual bool was_opened_after_loss() const = 0;
+  /// Must precede a reply that gives the kernel the saved pages or end of file in `range` for this
+  /// handle. Returns true if a pending loss overlaps `range` and does not fail this handle's reads;
+  /// overlay_attributes then gives the readable size.
+  virtual bool reveal_range(FileRange range) = 0;
   /// `whence` is SEEK_DATA or SEEK_HOLE.
   virtual Result<uint64_t> seek(uint64_t offset, int whence, std::stop_token stop_token) = 0;
 };
@@ -106,8 +111,9 @@ class FileIo {
   virtual Status flush_inode(InodeId inode, std::optional<int64_t> mtime_ns,
                              std::stop_token stop_token) = 0;
   /// Updates `inode` with this client's uncommitted writes (size, times, mapped_bytes) and with any
-  /// commit of its own that is newer than the record.
-  virtual void overlay_attributes(pb::Inode& inode) = 0;
+  /// commit of its own that is newer than the record. That size is for the kernel, and includes
+  /// pending losses (see LossHistory). Returns the size without them, at which reads end.
+  virtual uint64_t overlay_attributes(pb::Inode& inode) = 0;
   /// Returns true if `inode` has uncommitted bytes, which keep an unlinked inode in use.
   virtual bool has_dirty_bytes(InodeId inode) = 0;
 };

@@ -260,7 +260,7 @@ Result<pb::Inode> FileWriter::resize(const pb::ResizeRequest& request,
     lock.lock();
     if (reply.is_complete() && request.mode() == pb::ResizeRequest::MODE_TRUNCATE &&
         losses_.get_count() == loss_count) {
-      losses_.record_truncation();
+      losses_.end_pending_size();
       // This truncation would have removed whatever was lost before it.
       if (request.offset() == 0) context_.unreported_losses.remove_file(inode_);
     }
@@ -284,10 +284,12 @@ void FileWriter::merge_record(pb::Inode& inode) {
   state_.merge_record(inode);
 }
 
-void FileWriter::overlay_attributes(pb::Inode& inode) {
+uint64_t FileWriter::overlay_attributes(pb::Inode& inode) {
   const Lock lock(mutex_);
   state_.overlay_attributes(inode);
-  inode.set_size(losses_.get_pending_size(inode.size()));
+  const uint64_t readable_size = inode.size();
+  inode.set_size(losses_.get_pending_size(readable_size));
+  return readable_size;
 }
 
 bool FileWriter::has_dirty_bytes() {

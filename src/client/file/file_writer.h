@@ -36,11 +36,12 @@ class FileWriter : public std::enable_shared_from_this<FileWriter> {
   void start_write_back(bool is_urgent, std::optional<PolicyId> policy = std::nullopt);
 
   LossHistory& get_losses() { return losses_; }
+  /// See FileIo.
+  uint64_t overlay_attributes(pb::Inode& inode);
 
   // See WriteBack.
   DirtySnapshot take_snapshot(FileRange range);
   void merge_record(pb::Inode& inode);
-  void overlay_attributes(pb::Inode& inode);
   bool has_dirty_bytes();
   /// Lock-free. Stays true for a moment after the last dirty byte has gone.
   bool may_have_dirty_bytes() const { return is_registered_; }

@@ -49,28 +49,31 @@ Status LossHistory::check_range(uint64_t known_count, FileRange range, bool incl
   return {};
 }
 
-Status LossHistory::check_pending_range(FileRange range) {
-  if (count_ == 0) return {};
+bool LossHistory::reveal_range(FileRange range) {
+  if (count_ == 0) return false;
   std::unique_lock lock(mutex_);
   const uint64_t settled_count = count_settled_losses();
   lock.unlock();
-  return check_range(settled_count, range, /*includes_appends=*/true);
+  if (check_range(settled_count, range, /*includes_appends=*/true)) return false;
+  end_pending_size();
+  return true;
 }
 
 uint64_t LossHistory::get_pending_size(uint64_t size) {
   if (count_ == 0) return size;
   const std::lock_guard lock(mutex_);
   uint64_t pending_size = size;
-  for (const LostWrite& loss : list_losses_after(count_settled_losses())) {
+  const uint64_t settled_count = std::max(count_settled_losses(), size_settled_count_);
+  for (const LostWrite& loss : list_losses_after(settled_count)) {
     // Otherwise another mount has truncated the file.
     if (size >= loss.saved_size) pending_size = std::max(pending_size, loss.unsaved_size);
   }
   return pending_size;
 }
 
-void LossHistory::record_truncation() {
+void LossHistory::end_pending_size() {
   const std::lock_guard lock(mutex_);
-  count_at_truncation_ = count_;
+  size_settled_count_ = count_;
 }
 
 std::span<const LostWrite> LossHistory::list_losses_after(uint64_t known_count) const {
@@ -78,8 +81,7 @@ std::span<const LostWrite> LossHistory::list_losses_after(uint64_t known_count) 
 }
 
 uint64_t LossHistory::count_settled_losses() const {
-  if (exposed_counts_.empty()) return count_;
-  return std::max(*exposed_counts_.begin(), count_at_truncation_);
+  return exposed_counts_.empty() ? count_.load() : *exposed_counts_.begin();
 }
 
 void UnreportedLosses::add_file(InodeId inode, const Error& cause) {

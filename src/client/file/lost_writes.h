@@ -51,12 +51,12 @@ class LossHistory {
   /// Fails if a loss that is not known overlaps `range`.
   Status check_range(uint64_t known_count, FileRange range, bool includes_appends);
 
-  /// Fails if a pending loss overlaps `range`.
-  Status check_pending_range(FileRange range);
+  /// If a pending loss overlaps `range`, calls end_pending_size and returns true.
+  bool reveal_range(FileRange range);
   /// Returns the size that a file of `size` would have without its pending losses.
   uint64_t get_pending_size(uint64_t size);
-  /// Ends the pending state of the losses so far.
-  void record_truncation();
+  /// Makes get_pending_size ignore the losses so far.
+  void end_pending_size();
 
  private:
   // These require `mutex_`.
@@ -68,7 +68,7 @@ class LossHistory {
   /// The last losses. The first element also covers all earlier ones.
   std::vector<LostWrite> losses_;
   std::multiset<uint64_t> exposed_counts_;
-  uint64_t count_at_truncation_ = 0;
+  uint64_t size_settled_count_ = 0;  ///< The count at the last end_pending_size.
 };
 
 /// The files of a mount that lost a write of which no application has been told. An entry outlives

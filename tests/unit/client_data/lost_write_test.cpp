@@ -114,23 +114,39 @@ TEST_F(LostWriteTest, LostAppendFailsTheReadsOfWritersOnly) {
   EXPECT_FALSE(writer->read(0, 20, {}));
 }
 
-TEST_F(LostWriteTest, KernelGetsNoOlderSizeOrPagesUntilEachExposedHandleHasFailed) {
+TEST_F(LostWriteTest, KernelGetsNoOlderSizeUntilEachExposedHandleHasFailed) {
   const auto idle_handle = open_file();
   const auto writer = open_file();
   const auto reader = open_file();
   ASSERT_TRUE(writer->write(8, "lost", {}));
   std::ignore = reader->read(0, 20, {});
   ASSERT_FALSE(writer->flush({}));
-  const auto fill_pages = [&] {
-    return open_file()->read(0, 4096, {}, {.observer = [] { return nullptr; }});
-  };
+  EXPECT_FALSE(reader->read(0, 4096, {}, {.observer = [] { return nullptr; }}));
+  EXPECT_FALSE(reader->reveal_range({0, 4096}));
   EXPECT_EQ(get_visible_size(inode), 12);
-  EXPECT_FALSE(fill_pages());
 
   ASSERT_FALSE(reader->read(0, 20, {}));
 
   EXPECT_EQ(get_visible_size(inode), 10);
-  EXPECT_TRUE(fill_pages());
+  EXPECT_FALSE(open_file()->reveal_range({0, 4096}));
+}
+
+TEST_F(LostWriteTest, NewHandleGetsSavedPagesAndSizeWhileTheLossIsPending) {
+  const auto writer = open_file();
+  ASSERT_TRUE(writer->write(8, "lost", {}));
+  lose_writes();
+  const auto reader = open_file();
+  EXPECT_FALSE(reader->reveal_range({0, 8}));
+  pb::Inode record = cluster.get_record(inode.id());
+  EXPECT_EQ(client->overlay_attributes(record), 10);
+  EXPECT_EQ(record.size(), 12);
+
+  const auto pages = reader->read(0, 4096, {}, {.observer = [] { return nullptr; }});
+
+  EXPECT_EQ(get_total_size(pages.value()), 10);
+  EXPECT_TRUE(reader->reveal_range({0, 4096}));
+  EXPECT_EQ(get_visible_size(inode), 10);
+  EXPECT_FALSE(writer->read(8, 1, {}));
 }
 
 TEST_F(LostWriteTest, TruncationEndsAPendingSize) {
