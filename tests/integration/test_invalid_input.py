@@ -241,7 +241,7 @@ def send_invalid_control_requests(descriptor):
     assert error.value.errno == errno.EMSGSIZE
 
     generator = random.Random(1)
-    user_operations = [13, 31, 150, 152, 204, 300, 301, 302, 303, 304, 305, 360, 364]
+    user_operations = [13, 31, 150, 152, 155, 156, 204, 300, 301, 302, 303, 304, 305, 314, 360, 364]
     for operation in list(range(400)) + user_operations * 60:
         forward = encode_message({1: operation, 2: generator.choice([0, 0, 0, 1, 2**32 - 1]),
                                   3: generate_message(generator), 4: 200})

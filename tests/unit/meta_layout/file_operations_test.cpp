@@ -136,8 +136,8 @@ TEST_F(FileOperationsTest, GivesCapabilitiesToMountsButNotToUsers) {
   const auto owner_reply = shards.call(op::kGetLayout, kShard, request, {.user = 1000});
   EXPECT_EQ(owner_reply.value().segments(0).fragments(0).capability(), "");
   EXPECT_EQ(owner_reply.value().segments(0).fragments(0).checksum(), 0);
-  EXPECT_EQ(shards.call(op::kGetLayout, kShard, request, {.user = 1001}).error().posix_errno,
-            EPERM);
+  EXPECT_EQ(shards.call(op::kGetLayout, kShard, request, {.user = 1001}).error().code,
+            ErrorCode::kPermissionDenied);
 }
 
 TEST_F(FileOperationsTest, HandlesAMillionExtentsInBoundedSteps) {

@@ -99,16 +99,19 @@ TEST_F(QuotasTest, ByteQuotaRefusesOnlyGrowth) {
   EXPECT_TRUE(check_quota(shards.get_store(0), file, 0));
 }
 
-TEST_F(QuotasTest, HidesOtherUsers) {
+TEST_F(QuotasTest, HidesOtherUsersAndGroups) {
   ASSERT_TRUE(create_owned_file(kRootInode));
-  const auto reply = shards.call(op::kGetUsage, 0, {}, {.user = kUid}).value();
+  Caller member{.user = kUid};
+  member.rights.add_groups(kGid);
+  const auto reply = shards.call(op::kGetUsage, 0, {}, member).value();
   std::vector<QuotaSubject> subjects;
   for (const auto& usage : reply.usages()) subjects.push_back(usage.subject());
-  EXPECT_THAT(subjects, ElementsAre(make_user_subject(kUid), make_group_subject(0),
-                                    make_group_subject(kGid)));
-  pb::GetUsageRequest request;
-  request.add_subjects(make_user_subject(0));
-  EXPECT_FALSE(shards.call(op::kGetUsage, 0, request, {.user = kUid}));
+  EXPECT_THAT(subjects, ElementsAre(make_user_subject(kUid), make_group_subject(kGid)));
+  for (const QuotaSubject subject : {make_user_subject(0), make_group_subject(0)}) {
+    pb::GetUsageRequest request;
+    request.add_subjects(subject);
+    EXPECT_FALSE(shards.call(op::kGetUsage, 0, request, member));
+  }
 }
 
 }  // namespace
