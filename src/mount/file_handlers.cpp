@@ -129,12 +129,12 @@ void reply_with_buffers(Request& request, const BufferList& buffers) {
 
 /// Prepares the kernel for pages that lack a lost write. A handle that has yet to be told of the
 /// loss would find them without a request, so they last only until the next validation.
-void reveal_saved_pages(Request& request, const OpenFile& file, uint64_t offset,
-                        size_t requested_size, size_t read_size) {
+void reveal_saved_pages(Request& request, const OpenFile& file, client::FileRange range,
+                        uint64_t read_end) {
   const InodeId inode = file.identity.inode;
-  const bool has_pending_loss = file.contents->reveal_range({offset, offset + requested_size});
-  if (read_size < requested_size && (has_pending_loss || file.contents->was_opened_after_loss())) {
-    request.mount.synchronizer.lower_size(inode, offset + read_size, request.get_stop_token());
+  const bool has_pending_loss = file.contents->reveal_range(range);
+  if (read_end < range.end && (has_pending_loss || file.contents->was_opened_after_loss())) {
+    request.mount.synchronizer.lower_size(inode, read_end, request.get_stop_token());
   }
   if (has_pending_loss) request.mount.pages.mark_outdated(inode);
 }
@@ -155,7 +155,11 @@ Status handle_read(Request& request, fuse_ino_t inode, size_t size, off_t offset
     mount.access_times.record_access(record);
   }
   const BufferList bytes = TRY(file.contents->read(offset, size, stop_token, options));
-  if (options.fills_pages()) reveal_saved_pages(request, file, offset, size, get_total_size(bytes));
+  if (options.fills_pages()) {
+    const client::FileRange range{static_cast<uint64_t>(offset), offset + size};
+    reveal_saved_pages(request, file, range, offset + get_total_size(bytes));
+    mount.mapped_writes.record_fill(inode, range, bytes);
+  }
   reply_with_buffers(request, bytes);
   return {};
 }
@@ -203,7 +207,12 @@ Status handle_write(Request& request, fuse_ino_t inode, const char* data, size_t
                     fuse_file_info* info) {
   const std::stop_token stop_token = request.get_stop_token();
   if (info->writepage) {
-    TRY(get_handle<OpenFile>(info).contents->write_mapped(offset, {data, size}, stop_token));
+    client::FileHandle& contents = *get_handle<OpenFile>(info).contents;
+    const std::string_view pages(data, size);
+    for (const auto& [begin, end] :
+         request.mount.mapped_writes.take_changed_ranges(inode, offset, pages)) {
+      TRY(contents.write_mapped(begin, pages.substr(begin - offset, end - begin), stop_token));
+    }
   } else {
     TRY(write_directly(request, inode, {data, size}, offset, *info));
   }
@@ -221,12 +230,14 @@ Status handle_flush(Request& request, fuse_ino_t /*inode*/, fuse_file_info* info
   const auto& file = get_handle<OpenFile>(info);
   Status status = file.access.can_write ? flush_file(request, file, FlushCause::kClose) : Status();
   TRY(request.mount.locks.release_owner(file.identity, info->lock_owner, request.get_stop_token()));
+  request.mount.mapped_writes.remove_unlocked_pages(file.identity.inode);
   return status;
 }
 
 Status handle_release(Request& request, fuse_ino_t inode, fuse_file_info* info) {
   const auto& file = get_handle<OpenFile>(info);
   Status status = request.mount.locks.release_handle(file.identity, request.get_stop_token());
+  request.mount.mapped_writes.remove_unlocked_pages(file.identity.inode);
   // A mapping outlives close, so its pages arrive after the last FLUSH. No caller sees an error.
   if (const Status saved =
           file.access.can_write ? flush_file(request, file, FlushCause::kImplicit) : Status();

@@ -40,13 +40,29 @@ void validate_mappings(Request& request, InodeId inode) {
   }
 }
 
+/// Makes the kernel fill the pages that `lock` has divided again; see MappedWriteFilter.
+void drop_divided_pages(MountState& mount, InodeId inode, const pb::FileLock& lock) {
+  const auto file = mount.pages.find_open_file(inode);
+  if (!file || !file->has_pages()) return;
+  const std::vector<uint64_t> boundaries = mount.locks.list_write_boundaries(inode);
+  for (const uint64_t offset : {lock.start(), lock.end() + 1}) {
+    if (offset % get_page_size() != 0 && std::ranges::binary_search(boundaries, offset)) {
+      mount.pages.drop_pages(inode, offset, 1);
+    }
+  }
+}
+
 Status apply_lock(Request& request, const OpenFile& file, const pb::FileLock& lock, bool waits) {
   client::LockClient& locks = request.mount.locks;
   const InodeId inode = file.identity.inode;
   if (locks.is_release(inode, lock)) write_back_mappings(request.mount, inode);
-  TRY(waits ? locks.wait_for_lock(file.identity, lock, request.caller.uid, request.get_stop_token(),
-                                  request.create_signal_token())
-            : locks.set_lock(file.identity, lock, request.get_stop_token()));
+  Status status = waits
+                      ? locks.wait_for_lock(file.identity, lock, request.caller.uid,
+                                            request.get_stop_token(), request.create_signal_token())
+                      : locks.set_lock(file.identity, lock, request.get_stop_token());
+  request.mount.mapped_writes.remove_unlocked_pages(inode);
+  if (!status) return status;
+  drop_divided_pages(request.mount, inode, lock);
   if (lock.type() != F_UNLCK) validate_mappings(request, inode);
   return {};
 }

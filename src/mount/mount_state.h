@@ -13,6 +13,7 @@
 #include "mount/directory_pages.h"
 #include "mount/handles.h"
 #include "mount/kernel_features.h"
+#include "mount/mapped_write_filter.h"
 #include "mount/removed_inodes.h"
 #include "mount/truncation_filter.h"
 #include "rpc/credentials.h"
@@ -37,6 +38,7 @@ struct MountState {
   client::OpenInodes open_inodes;
   client::AccessTimes access_times;
   client::LockClient locks;
+  MappedWriteFilter mapped_writes;
   RemovedInodes removed_inodes;
   TruncationFilter truncations;
   KernelTimeouts timeouts;

@@ -88,6 +88,40 @@ def test_next_lock_holder_sees_mapped_writes(paths, open_file, family, released_
                 set_lock(descriptor, family, "none", 0, 0)
 
 
+@pytest.mark.parametrize("family, thread_count", [("fcntl", 2), ("ofd", 6)])
+@uses_shared_mappings
+def test_locked_records_in_one_mapped_page_lose_no_update(paths, open_file, family, thread_count):
+    record_size, record_count, round_count = 7, 4, 60
+    first_offset = PAGE_SIZE - 17
+    os.truncate(paths[0], first_offset + record_count * record_size)
+
+    def increment_records(thread_index, descriptor, mapping):
+        for index in range(thread_index, thread_index + round_count):
+            offset = first_offset + index % record_count * record_size
+            set_lock(descriptor, family, "exclusive", offset, record_size, blocking=True)
+            mapping[offset:offset + record_size] = bytes([mapping[offset] + 1]) * record_size
+            set_lock(descriptor, family, "none", offset, record_size)
+
+    descriptors = [open_file(paths[index % 2], os.O_RDWR) for index in range(thread_count)]
+    with ExitStack() as stack, ThreadPoolExecutor(thread_count) as executor:
+        mappings = [stack.enter_context(mmap.mmap(descriptor, 0)) for descriptor in descriptors]
+        list(executor.map(increment_records, range(thread_count), descriptors, mappings))
+    assert set(paths[0].read_bytes()[first_offset:]) == {thread_count * round_count // record_count}
+
+
+@uses_shared_mappings
+def test_store_under_a_lock_keeps_a_saved_write_to_the_rest_of_its_page(paths, open_file):
+    paths[0].write_bytes(b"." * 12)
+    descriptor = open_file(paths[0], os.O_RDWR)
+    with mmap.mmap(descriptor, 0) as mapping:
+        assert mapping[:] == b"." * 12
+        set_lock(descriptor, "fcntl", "exclusive", 4, 4)
+        mapping[:2] = b"ab"
+        mapping[4:8] = b"lock"
+        os.pwrite(open_file(paths[1], os.O_WRONLY | os.O_SYNC), b"sync", 8)
+    assert paths[1].read_bytes() == b"ab..locksync"
+
+
 @needs_root
 @pytest.mark.parametrize("family", LOCK_FAMILIES)
 def test_lost_write_does_not_fail_a_lock_that_releases_nothing(paths, open_file, family):

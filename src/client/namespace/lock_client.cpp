@@ -98,6 +98,21 @@ bool LockClient::is_release(InodeId inode, const pb::FileLock& lock) {
          });
 }
 
+std::vector<uint64_t> LockClient::list_write_boundaries(InodeId inode) {
+  const std::lock_guard guard(mutex_);
+  const auto entry = holders_.find(inode);
+  if (entry == holders_.end()) return {};
+  std::vector<uint64_t> boundaries;
+  for (const Holder& holder : entry->second) {
+    for (const pb::FileLock& lock : holder.locks) {
+      if (lock.type() == F_WRLCK)
+        boundaries.insert(boundaries.end(), {lock.start(), lock.end() + 1});
+    }
+  }
+  std::ranges::sort(boundaries);
+  return boundaries;
+}
+
 void LockClient::record_outcome(const File& file, pb::FileLock lock, bool is_granted) {
   if (!is_granted && !lock.is_flock()) return;
   if (!is_granted) lock.set_type(F_UNLCK);
