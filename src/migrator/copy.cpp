@@ -10,8 +10,12 @@
 namespace exnode::migrator {
 namespace {
 
-/// Bounds one swap command to about 1 ms of apply time.
-constexpr int kMaxRangesPerSwap = 128;
+/// Bounds one swap command to about 0.5 ms of apply time. A small file costs 1.
+constexpr int kMaxSwapCost = 128;
+/// An isolated range inside a file makes the shard seek and rewrite a page of up to 128 extents.
+constexpr int kIsolatedRangeCost = 8;
+/// Orders take turns in a shard's admission queue, so that one of many ranges delays no other.
+constexpr size_t kMaxPendingSwapCount = 4;
 
 struct Metrics {
   prometheus::Counter& copied_bytes =
@@ -55,8 +59,15 @@ class SwapBuilder {
 
  private:
   void add_range(const SourceStream::Chunk::Piece& piece, uint64_t target_offset) {
-    if (range_count_++ % kMaxRangesPerSwap == 0) requests_.emplace_back();
     const pb::CopyRange& range = order_.ranges(piece.range_index);
+    const uint64_t offset = range.source().offset() + piece.range_offset;
+    const bool is_adjacent = last_range_ != nullptr && offset == last_range_->source().offset() +
+                                                                     last_range_->source().length();
+    if (requests_.empty() || request_cost_ >= kMaxSwapCost) {
+      requests_.emplace_back();
+      request_cost_ = 0;
+    }
+    request_cost_ += offset == 0 || is_adjacent ? 1 : kIsolatedRangeCost;
     auto& files = *requests_.back().mutable_swap()->mutable_files();
     if (files.empty() || files.rbegin()->inode() != range.inode()) {
       files.Add()->set_inode(range.inode());
@@ -65,7 +76,7 @@ class SwapBuilder {
     last_range_->set_target_segment(target_);
     last_range_->set_target_offset(target_offset);
     pb::Extent& source = *last_range_->mutable_source();
-    source.set_offset(range.source().offset() + piece.range_offset);
+    source.set_offset(offset);
     source.set_length(piece.length);
     source.set_segment(range.source().segment());
     source.set_segment_offset(range.source().segment_offset() + piece.range_offset);
@@ -74,7 +85,7 @@ class SwapBuilder {
   const pb::CopyOrder& order_;
   const SegmentId target_;
   std::deque<pb::SwapClaimRequest> requests_;
-  int range_count_ = 0;
+  int request_cost_ = 0;
   pb::SwapRange* last_range_ = nullptr;
   int last_range_index_ = -1;
   uint64_t last_range_end_ = 0;
@@ -95,11 +106,21 @@ Status check_swap_reply(Result<pb::SwapReply> result) {
   return {};
 }
 
-/// Sends all requests at once and waits for every reply.
+/// Sends all requests and waits for every reply.
 Status send_swaps(client::MetaClient& meta, const ClaimContext& claim,
                   const std::deque<pb::SwapClaimRequest>& requests) {
-  std::vector<std::future<Result<pb::SwapReply>>> replies;
+  std::deque<std::future<Result<pb::SwapReply>>> replies;
+  Status status;
+  const auto wait_for_reply = [&] {
+    if (Status checked = check_swap_reply(replies.front().get()); !checked)
+      status = std::move(checked);
+    replies.pop_front();
+  };
   for (const pb::SwapClaimRequest& request : requests) {
+    if (replies.size() == kMaxPendingSwapCount) wait_for_reply();
+    // A conflict concerns one request. After another error, each of the rest might time out in
+    // turn.
+    if (!status && status.error().code != ErrorCode::kConflict) break;
     std::promise<Result<pb::SwapReply>> promise;
     replies.push_back(promise.get_future());
     meta.call_async(op::kSwapClaim, claim.shard, request, claim.get_call_options(),
@@ -107,10 +128,7 @@ Status send_swaps(client::MetaClient& meta, const ClaimContext& claim,
                       promise.set_value(std::move(reply));
                     });
   }
-  Status status;
-  for (auto& reply : replies) {
-    if (Status checked = check_swap_reply(reply.get()); !checked) status = std::move(checked);
-  }
+  while (!replies.empty()) wait_for_reply();
   return status;
 }
 
