@@ -131,6 +131,7 @@ Status handle_remove(Request& request, fuse_ino_t directory, const char* name) {
   const auto reply = TRY(request.mount.names.remove(remove, request.get_stop_token()));
   if (kIsDirectory) request.mount.directory_nodes.record_removal({request.node, name}, start_time);
   request.mount.removed_inodes.add_records(reply);
+  request.mount.inode_count.invalidate_count();
   request.mount.invalidator.update_other_nodes(request.node, name);
   return {};
 }
@@ -164,6 +165,7 @@ Status handle_rename(Request& request, fuse_ino_t source_directory, const char* 
   const auto reply = TRY(mount.names.rename(rename, request.get_stop_token()));
   if (flags == 0) mount.directory_nodes.record_removal({target_node, target_name}, start_time);
   mount.removed_inodes.add_records(reply);
+  mount.inode_count.invalidate_count();
   mount.directory_nodes.record_rename(
       {request.node, source_name}, {target_node, target_name}, reply.inode().id(),
       (flags & RENAME_EXCHANGE) ? std::optional(find_exchanged_inode(request, source))
@@ -194,6 +196,7 @@ Result<pb::Inode> create_inode(Request& request, const LeaseKey& entry, pb::Crea
   details.set_uid(request.caller.uid);
   details.set_gid(request.caller.gid);
   pb::Inode record = TRY(request.mount.names.create(std::move(details), request.get_stop_token()));
+  request.mount.inode_count.invalidate_count();
   request.mount.invalidator.update_other_nodes(request.node, entry.name);
   return record;
 }

@@ -12,6 +12,7 @@
 #include "mount/directory_moves.h"
 #include "mount/directory_pages.h"
 #include "mount/handles.h"
+#include "mount/inode_count_cache.h"
 #include "mount/kernel_features.h"
 #include "mount/mapped_write_filter.h"
 #include "mount/removed_inodes.h"
@@ -40,6 +41,7 @@ struct MountState {
   client::LockClient locks;
   MappedWriteFilter mapped_writes;
   RemovedInodes removed_inodes;
+  InodeCountCache inode_count;
   TruncationFilter truncations;
   KernelTimeouts timeouts;
   DirectoryNodes directory_nodes;

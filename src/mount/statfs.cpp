@@ -27,6 +27,19 @@ std::future<Result<Reply>> start_query(client::MetaClient& meta,
   return future;
 }
 
+Result<uint64_t> count_inodes(MountState& mount, size_t shard_count) {
+  if (const auto count = mount.inode_count.find_count()) return *count;
+  const TimePoint query_time = Clock::now();
+  std::vector<std::future<Result<pb::PolicyUsage>>> replies(shard_count);
+  for (ShardId shard = 0; shard < shard_count; ++shard) {
+    replies[shard] = start_query(mount.meta, op::kCountInodes, shard, {});
+  }
+  uint64_t count = 0;
+  for (auto& reply : replies) count += TRY(reply.get()).inodes();
+  mount.inode_count.store_count(count, query_time);
+  return count;
+}
+
 /// A cached policy may be outdated, so it serves only if `reply` has none.
 PolicyId choose_policy(MountState& mount, InodeId inode, const Result<pb::GetInodesReply>& reply) {
   if (reply && !reply->inodes().empty()) return reply->inodes(0).policy();
@@ -51,22 +64,14 @@ Status handle_statfs(Request& request, fuse_ino_t inode) {
   pb::GetInodesRequest inode_request;
   inode_request.add_inodes(inode);
   auto inode_reply = start_query(meta, op::kGetInodes, get_shard(inode), inode_request);
-  std::vector<std::future<Result<pb::PolicyUsage>>> count_replies(cluster->get_shard_count());
-  for (ShardId shard = 0; shard < count_replies.size(); ++shard) {
-    count_replies[shard] = start_query(meta, op::kCountInodes, shard, {});
-  }
 
   struct statvfs usage{};
   usage.f_bsize = usage.f_frsize = kBlockSize;
   usage.f_namemax = client::NamespaceClient::kMaxNameLength;
-  usage.f_files = usage.f_ffree = uint64_t{1} << kShardShift;
-  for (auto& future : count_replies) {
-    const Result<pb::PolicyUsage> reply = future.get();
-    if (!reply) {
-      usage.f_files = usage.f_ffree = 0;  // Means that the counts are unknown.
-      break;
-    }
-    usage.f_files += reply->inodes();
+  // Counts of 0 mean that they are unknown.
+  if (const auto inode_count = count_inodes(request.mount, cluster->get_shard_count())) {
+    usage.f_ffree = uint64_t{1} << kShardShift;
+    usage.f_files = usage.f_ffree + *inode_count;
   }
   const PolicyId policy_id = choose_policy(request.mount, inode, inode_reply.get());
   if (cluster->find_policy(policy_id) == nullptr)
