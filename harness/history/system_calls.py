@@ -25,8 +25,9 @@ IOCB_STRUCT = struct.Struct("16xHhIQQq16x")  # command, priority, descriptor, ad
 IOCB_CMD_PREAD = 0
 IOCB_CMD_PWRITE = 1
 UNMAPPED_ADDRESS = 4096
-AIO_SYSTEM_CALLS = {"x86_64": {"io_setup": 206, "io_getevents": 208, "io_submit": 209},
-                    "aarch64": {"io_setup": 0, "io_getevents": 4, "io_submit": 2}}
+AIO_SYSTEM_CALLS = {
+    "x86_64": {"io_setup": 206, "io_destroy": 207, "io_getevents": 208, "io_submit": 209},
+    "aarch64": {"io_setup": 0, "io_destroy": 1, "io_getevents": 4, "io_submit": 2}}
 FLOCK_STRUCT = struct.Struct("hhqqi4x")  # type, whence, start, length, process ID
 LOCK_TYPES = {"shared": (fcntl.F_RDLCK, fcntl.LOCK_SH), "exclusive": (fcntl.F_WRLCK, fcntl.LOCK_EX),
               "none": (fcntl.F_UNLCK, fcntl.LOCK_UN)}

@@ -18,8 +18,9 @@
 namespace exnode::mount {
 namespace {
 
-/// Read-ahead, write-back and RELEASE requests share this limit, which is 12 by default.
-constexpr unsigned kMaxBackgroundRequests = 512;
+/// All users' read-ahead, page write-back, asynchronous I/O and RELEASE requests share this limit.
+/// It exceeds the writes that one account may have waiting, and stays below the limit of those.
+constexpr unsigned kMaxBackgroundRequests = client::kMaxWriteWaiterCount * 3 / 4;
 constexpr unsigned kReadAheadKib = 2048;
 
 void configure_connection(void* state, fuse_conn_info* connection) {

@@ -4,8 +4,10 @@ import ctypes
 import fcntl
 import os
 import struct
+from contextlib import contextmanager
 
-from harness.history.system_calls import IOCB_CMD_PWRITE, transfer_asynchronously
+from harness.history.system_calls import (IOCB_CMD_PWRITE, IOCB_STRUCT, call_aio,
+                                          transfer_asynchronously)
 from harness.history.system_calls import encode_acl_entries  # noqa: F401
 
 LIBC = ctypes.CDLL(None, use_errno=True)
@@ -31,6 +33,22 @@ def allocate_range(descriptor, mode, offset, length):
 def write_asynchronously(descriptor, address, size):
     """Write at offset 0 with one AIO request; return the size written, or the negated errno."""
     return transfer_asynchronously(IOCB_CMD_PWRITE, descriptor, address, size, 0)
+
+
+@contextmanager
+def submit_writes(descriptor, data, count):
+    """Submit `count` consecutive AIO writes of `data`, and wait for them after the block."""
+    context, buffer = ctypes.c_long(), ctypes.create_string_buffer(data)
+    call_aio("io_setup", count, ctypes.byref(context))
+    try:
+        for index in range(count):
+            request = ctypes.create_string_buffer(IOCB_STRUCT.pack(
+                IOCB_CMD_PWRITE, 0, descriptor, ctypes.addressof(buffer), len(data),
+                index * len(data)))
+            call_aio("io_submit", context, 1, struct.pack("P", ctypes.addressof(request)))
+        yield
+    finally:
+        call_aio("io_destroy", context)
 
 
 def request_lock(descriptor, command, lock_type, start, length):

@@ -6,11 +6,12 @@ import mmap
 import os
 import subprocess
 import sys
-from contextlib import contextmanager, suppress
+from contextlib import ExitStack, contextmanager, suppress
 
 import pytest
 from fault_support import find_process, keep_killed, restart_processes, save_file
 from support import CODINGS, MIB, expect_errno, generate_bytes, needs_root, repeat_calls
+from system_calls import submit_writes
 
 from harness.cluster import migrate_paths, run_exnode, wait_until
 from harness.history.system_calls import open_memory_file, read_asynchronously, read_with_sendfile
@@ -191,7 +192,11 @@ def test_writes_finish_while_writers_under_an_unplaceable_policy_wait(cluster):
     source = cluster.directory / "source"
     source.write_bytes(content)
 
-    with keep_killed(cluster, cluster.list_processes(tier="archive")[:3]):
+    with ExitStack() as stack, keep_killed(cluster, cluster.list_processes(tier="archive")[:3]):
+        descriptor = stack.enter_context(
+            open_descriptor(directory / "asynchronous", os.O_WRONLY | os.O_CREAT | os.O_DIRECT))
+        os.ftruncate(descriptor, 4 * MIB)
+        os.unlink(directory / "asynchronous")
         wait_until(lambda: "cannot be placed" in run_exnode("policy", "explain", "archive",
                                                             cwd=directory).stdout,
                    30, "the depots are marked down")
@@ -199,7 +204,10 @@ def test_writes_finish_while_writers_under_an_unplaceable_policy_wait(cluster):
                                      "conv=fsync", "status=none"]) for index in range(64)]
         wait_until(lambda: cluster.sum_metric("exnode_client_dirty_bytes", name="mount0")
                    > 20 * MIB, 30, "the writers hold their share of memory")
+        stack.enter_context(submit_writes(descriptor, content[:4096], 700))
         save_file(cluster.mounts[0] / "mirrored", 40 * content)
+        with open_descriptor(cluster.mounts[0] / "mirrored") as reader:
+            assert read_with_mapping(reader, MIB, 0) == content
         assert all(writer.poll() is None for writer in writers)
     assert {writer.wait(60) for writer in writers} == {0}
     assert (cluster.mounts[1] / "mirrored").read_bytes() == 40 * content
