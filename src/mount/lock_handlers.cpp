@@ -96,6 +96,7 @@ Status handle_flock(Request& request, fuse_ino_t /*inode*/, fuse_file_info* info
   range.l_pid = request.caller.pid;
   pb::FileLock lock = make_lock(*info, range);
   lock.set_is_flock(true);
+  lock.set_owner(info->fh);  // The kernel reuses its owner ID before RELEASE has ended.
   const auto& file = get_handle<OpenFile>(info);
   const bool waits = (operation & LOCK_NB) == 0;
   Status status = apply_lock(request, file, lock, waits);

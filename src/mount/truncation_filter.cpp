@@ -25,11 +25,14 @@ bool TruncationFilter::take_privilege_check(pid_t thread, InodeId inode) {
 }
 
 bool TruncationFilter::is_rollback(pid_t thread, InodeId inode, bool truncates_handle) {
+  const bool has_check = take_privilege_check(thread, inode);
   // All threads outside the mount's PID namespace have ID 0, and would take each other's checks.
-  if (take_privilege_check(thread, inode) || !truncates_handle || thread == 0) return false;
-  // A check can be evicted while its thread waits for the file's lock.
+  if (!truncates_handle || thread == 0) return false;
+  // A check can be evicted while its thread waits for the file's lock, and a getxattr call leaves
+  // one that no SETATTR follows.
   const auto call = find_system_call(thread);
-  return !call || call->number != SYS_ftruncate;
+  if (call && call->number == SYS_io_submit) return true;
+  return !has_check && !(call && (call->number == SYS_ftruncate || call->number == SYS_openat));
 }
 
 }  // namespace exnode::mount

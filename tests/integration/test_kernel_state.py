@@ -13,7 +13,8 @@ from itertools import product
 import pytest
 
 from harness.cluster import run_exnode, wait_until
-from harness.history.system_calls import Mapping, read_asynchronously, read_with_sendfile, set_lock
+from harness.history.system_calls import (Mapping, read_asynchronously, read_optional_xattr,
+                                          read_with_sendfile, set_lock)
 from support import MIB, act_as, expect_errno, needs_root, repeat_calls, uses_shared_mappings
 from system_calls import allocate_range, encode_acl_entries, write_asynchronously
 
@@ -40,13 +41,18 @@ def open_file():
             os.close(descriptor)
 
 
-@pytest.mark.parametrize("flags", [os.O_WRONLY | os.O_APPEND, os.O_RDWR | os.O_APPEND, os.O_WRONLY])
-def test_failing_asynchronous_writes_keep_concurrent_appends(paths, open_file, flags):
+@pytest.mark.parametrize("flags, reads_capabilities", [
+    (os.O_WRONLY | os.O_APPEND, False), (os.O_RDWR | os.O_APPEND, False), (os.O_WRONLY, False),
+    (os.O_WRONLY, True)])
+def test_failing_asynchronous_writes_keep_concurrent_appends(paths, open_file, flags,
+                                                             reads_capabilities):
     descriptor = open_file(paths[0], flags | os.O_DIRECT)
     appender = open_file(paths[1], os.O_WRONLY | os.O_APPEND | os.O_SYNC)
     records = [b"%07d\n" % index for index in range(100)]
 
     def fail_write():
+        if reads_capabilities:  # As the kernel does before an ftruncate.
+            read_optional_xattr(descriptor, "security.capability")
         assert write_asynchronously(descriptor, address=0, size=MIB) == -errno.EFAULT
 
     with repeat_calls([fail_write]):
@@ -86,6 +92,22 @@ def test_next_lock_holder_sees_mapped_writes(paths, open_file, family, released_
             assert os.pread(descriptors[reader], len(content), 0) == content
             for descriptor in descriptors:
                 set_lock(descriptor, family, "none", 0, 0)
+
+
+@pytest.mark.parametrize("family", ["ofd", "flock"])
+def test_lock_outlasts_the_release_of_an_earlier_description(paths, open_file, family):
+    """The kernel reuses the lock owner of a closed description, whose release saves the file."""
+    writer, contender = (open_file(path, os.O_RDWR) for path in paths)
+    for index in range(20):
+        with open(paths[0]) as file:
+            set_lock(file.fileno(), family, "shared", 0, 1, blocking=True)
+            os.pwrite(writer, bytes(MIB * (index % 2)), 0)
+        with open(paths[0]) as file:
+            set_lock(file.fileno(), family, "shared", 1, 1, blocking=True)
+            os.fsync(writer)
+            time.sleep(0.02)  # For the release.
+            with expect_errno(errno.EAGAIN):
+                set_lock(contender, family, "exclusive", 1, 1)
 
 
 @pytest.mark.parametrize("family, thread_count", [("fcntl", 2), ("ofd", 6)])

@@ -70,8 +70,9 @@ LockClient::Holder* LockClient::find_holder(InodeId inode, const pb::FileLock& l
 Status LockClient::set_lock(const File& file, const pb::FileLock& lock,
                             std::stop_token stop_token) {
   if (lock.type() == F_UNLCK && !has_holders(file.inode)) return {};
+  wait_for_former_owner(file, lock, stop_token);
   const bool must_save = is_release(file.inode, lock);
-  add_holder(file, lock);
+  add_holder(file, lock, stop_token);
   Status saved;
   if (must_save) {
     saved = file.writable_contents != nullptr
@@ -167,9 +168,24 @@ bool LockClient::has_holders(InodeId inode) {
   return holders_.contains(inode);
 }
 
-void LockClient::add_holder(const File& file, const pb::FileLock& lock) {
-  const std::lock_guard guard(mutex_);
-  Holder* holder = find_holder(file.inode, lock);
+void LockClient::wait_for_former_owner(const File& file, const pb::FileLock& lock,
+                                       const std::stop_token& stop_token) {
+  std::unique_lock guard(mutex_);
+  const Holder* holder = find_holder(file.inode, lock);
+  if (holder == nullptr || holder->file.handle_id == file.handle_id || holder->locks.empty())
+    return;
+  guard.unlock();
+  wait_for_release(file.inode, lock, stop_token);
+}
+
+void LockClient::add_holder(const File& file, const pb::FileLock& lock,
+                            const std::stop_token& stop_token) {
+  std::unique_lock guard(mutex_);
+  Holder* holder = nullptr;
+  release_finished_.wait(guard, stop_token, [&] {
+    holder = find_holder(file.inode, lock);
+    return holder == nullptr || !holder->is_releasing;
+  });
   if (holder == nullptr) holder = &holders_[file.inode].emplace_back();
   LockList locks = holder->file.session == file.session ? std::move(holder->locks) : LockList();
   *holder = {.owner = lock.owner(),

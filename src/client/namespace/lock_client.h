@@ -77,7 +77,11 @@ class LockClient {
   /// Applies `change` to the holders whose last request came through `file`.
   void update_holders(const File& file, const std::function<void(Holder&)>& change);
   bool has_holders(InodeId inode);
-  void add_holder(const File& file, const pb::FileLock& lock);
+  /// The kernel gives a new description the owner ID of a closed one, whose release would then take
+  /// the new description's locks. Waits for that release.
+  void wait_for_former_owner(const File& file, const pb::FileLock& lock,
+                             const std::stop_token& stop_token);
+  void add_holder(const File& file, const pb::FileLock& lock, const std::stop_token& stop_token);
   /// Applies the outcome of the request `lock` to the locks of its holder.
   void record_outcome(const File& file, pb::FileLock lock, bool is_granted);
   template <typename Predicate>
