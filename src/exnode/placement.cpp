@@ -23,6 +23,10 @@ bool has_space(const pb::DepotInfo& depot, const PlacementOptions& options) {
          get_reserved_bytes(depot, options.space_class) + options.fragment_length;
 }
 
+bool is_impaired(const pb::DepotInfo& depot) {
+  return depot.health().condition() == pb::DepotHealth::CONDITION_IMPAIRED;
+}
+
 /// The depots chosen for one segment, under the host and room rules.
 class Selection {
  public:
@@ -31,6 +35,7 @@ class Selection {
         room_limit_(get_room_limit(policy, is_staged)) {}
 
   bool is_complete() const { return depots_.size() == fragment_count_; }
+  uint32_t get_complete_size() const { return fragment_count_; }
   const std::vector<DepotId>& get_depots() const { return depots_; }
 
   bool can_add(const pb::DepotInfo& depot) const {
@@ -179,13 +184,22 @@ class Tier {
   Tier(std::vector<const pb::DepotInfo*> depots, size_t ring_count) : depots_(std::move(depots)) {
     double total_free_bytes = 0;
     size_t usable_count = 0;
+    absl::flat_hash_map<std::string_view, uint64_t> spare_bytes_by_host;
     for (const auto* depot : depots_) {
       if (is_usable(*depot, {})) {
         total_free_bytes += double(depot->free_bytes());
         ++usable_count;
+        spare_bytes_by_host[depot->host()] +=
+            depot->free_bytes() -
+            std::min(depot->free_bytes(), get_reserved_bytes(*depot, SpaceClass::kUser));
       }
       cumulative_free_bytes_.push_back(total_free_bytes);
     }
+    for (const auto& [host, spare_bytes] : spare_bytes_by_host) {
+      hosts_.emplace_back(spare_bytes, host);
+      spare_bytes_ += spare_bytes;
+    }
+    std::ranges::sort(hosts_, std::greater{});
     balanced_free_bytes_ =
         kBalancedFreeShare * total_free_bytes / double(std::max<size_t>(usable_count, 1));
     for (size_t index = 0; index < ring_count; ++index)
@@ -201,9 +215,11 @@ class Tier {
     const double point = draw_fraction(random) * cumulative_free_bytes_.back();
     const size_t index =
         std::ranges::lower_bound(cumulative_free_bytes_, point) - cumulative_free_bytes_.begin();
+    const auto required_hosts = list_required_hosts(empty_selection.get_complete_size());
     std::vector<std::vector<DepotId>> copysets;
     for (size_t start = ring.positions.at(depots_[index]->id()); copysets.size() < count;) {
       Selection selection = empty_selection;
+      add_hosts(required_hosts, ring, start, selection, options);
       walk_ring(ring, start, selection, options, random);
       if (!selection.is_complete()) return {};
       start = ring.positions.at(selection.get_depots().back()) + 1;
@@ -227,6 +243,33 @@ class Tier {
   }
 
  private:
+  using HostSpace = std::pair<uint64_t, std::string_view>;
+
+  /// Returns the hosts whose space outlasts that of the others even if they hold a fragment of
+  /// every segment. A segment that omits one of them wastes capacity.
+  std::span<const HostSpace> list_required_hosts(uint32_t fragment_count) const {
+    uint64_t remaining_bytes = spare_bytes_;
+    size_t count = 0;
+    while (count < std::min<size_t>(hosts_.size(), fragment_count) &&
+           hosts_[count].first * (fragment_count - count) > remaining_bytes) {
+      remaining_bytes -= hosts_[count++].first;
+    }
+    // Without a spare host there is no choice, and ring order spreads the parity fragments.
+    return std::span(hosts_).first(hosts_.size() > fragment_count ? count : 0);
+  }
+
+  static void add_hosts(std::span<const HostSpace> hosts, const Ring& ring, size_t start,
+                        Selection& selection, const PlacementOptions& options) {
+    const size_t size = ring.depots.size();
+    for (size_t step = 0; step < size && selection.get_depots().size() < hosts.size(); ++step) {
+      const pb::DepotInfo& depot = *ring.depots[(start + step) % size];
+      if (std::ranges::count(hosts, std::string_view(depot.host()), &HostSpace::second) != 0 &&
+          is_usable(depot, options) && has_space(depot, options) && !is_impaired(depot)) {
+        selection.add_if_allowed(depot);
+      }
+    }
+  }
+
   static double draw_fraction(std::mt19937_64& random) {
     return std::uniform_real_distribution<double>()(random);
   }
@@ -239,9 +282,7 @@ class Tier {
     for (size_t step = 0; step < 3 * size && !selection.is_complete(); ++step) {
       const pb::DepotInfo& depot = *ring.depots[(start + step) % size];
       if (!is_usable(depot, options) || !has_space(depot, options)) continue;
-      if (step < 2 * size && depot.health().condition() == pb::DepotHealth::CONDITION_IMPAIRED) {
-        continue;
-      }
+      if (step < 2 * size && is_impaired(depot)) continue;
       if (step < size &&
           double(depot.free_bytes()) < draw_fraction(random) * balanced_free_bytes_) {
         continue;
@@ -253,6 +294,8 @@ class Tier {
   std::vector<const pb::DepotInfo*> depots_;
   std::vector<double> cumulative_free_bytes_;
   double balanced_free_bytes_ = 0;
+  std::vector<HostSpace> hosts_;  ///< By descending bytes that users may add.
+  uint64_t spare_bytes_ = 0;
   std::vector<Ring> rings_;
 };
 

@@ -5,6 +5,7 @@
 #include <map>
 #include <set>
 
+#include "exnode/capacity.h"
 #include "exnode/policy.h"
 
 namespace exnode {
@@ -51,6 +52,29 @@ TEST_F(PlacementTest, OtherTiersTakeOnlyTheFragmentsThatLackSpace) {
   get_depot(5).set_free_bytes(get_reserved_bytes(get_depot(5), SpaceClass::kMigration));
   EXPECT_EQ(make_placer().place_across_tiers(mirror_, options, random_).error().code,
             ErrorCode::kNoSpace);
+}
+
+TEST_F(PlacementTest, UnequalDepotsTakeTheReportedCapacity) {
+  constexpr uint64_t kFragmentLength = uint64_t{1} << 30;
+  const std::vector<int> weights{1, 8, 2, 1, 4, 1, 3, 1, 2, 6, 1, 2};
+  add_depots("ssd", 5);
+  add_depots("capacity", 12);
+  for (pb::DepotInfo& depot : *map_.mutable_depots()) {
+    depot.set_capacity_bytes(200 * kFragmentLength * weights[(depot.id() - 1) % weights.size()]);
+    depot.set_free_bytes(depot.capacity_bytes());
+  }
+  for (const pb::Policy& policy : {mirror_, capacity_}) {
+    const auto expected_bytes =
+        double(get_placeable_bytes(policy, ClusterView(map_), SpaceClass::kUser));
+    uint64_t placed_bytes = 0;
+    while (const auto depots = make_placer().place_segment(policy, {}, random_)) {
+      placed_bytes += kFragmentLength * policy.data_count();
+      for (const DepotId id : *depots) {
+        get_depot(id).set_free_bytes(get_depot(id).free_bytes() - kFragmentLength);
+      }
+    }
+    EXPECT_NEAR(double(placed_bytes) / expected_bytes, 1, 0.02) << policy.name();
+  }
 }
 
 TEST_F(PlacementTest, FollowsTheHostAndRoomRules) {
