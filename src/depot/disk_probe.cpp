@@ -16,6 +16,8 @@ constexpr Duration kProbeInterval = 4s;
 /// The interval while the disk is faulty, or its requests fail.
 constexpr Duration kMinProbeInterval = 1s;
 constexpr int kMaxSampleCount = 4096;
+/// Like the scrub, the probe leaves the disk of a starting depot to its clients.
+constexpr Duration kFirstBlockReadDelay = 15s;
 
 /// Opens a file whose I/O bypasses the page cache.
 Result<FileDescriptor> open_uncached_file(const std::filesystem::path& path, int flags) {
@@ -127,9 +129,18 @@ void DiskProbe::sample_allocations() {
     if (!allocation) allocation = store_.find_next_allocation(0);
     if (!allocation) break;
     next_sampled_id_ = allocation->id + 1;
-    begin_step("a lookup on the disk", pb::DepotHealth::CONDITION_FAILED);
-    if (!store_.detect_damage(*allocation)) break;
+    begin_step("a read from the disk", pb::DepotHealth::CONDITION_FAILED);
+    if (!detect_damage(*allocation)) break;
   }
+}
+
+bool DiskProbe::detect_damage(const AllocationInfo& allocation) {
+  if (store_.detect_damage(allocation)) return true;
+  if (Clock::now() - start_time_ < kFirstBlockReadDelay) return false;
+  if (allocation.length == 0 || store_.read(allocation.id, 0, 1)) return false;
+  // The read also fails after a release, and for lack of descriptors.
+  const auto current = store_.find_allocation(allocation.id);
+  return current && current->is_damaged;
 }
 
 }  // namespace exnode::depot

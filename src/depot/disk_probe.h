@@ -31,12 +31,15 @@ class DiskProbe {
   Status check_reading();
   Status check_writing();
   Status check_file_creation();
-  /// Looks for deleted and truncated allocation files, and goes on for as long as it finds some.
+  /// Looks for damaged allocation files, and goes on for as long as it finds some.
   void sample_allocations();
+  /// Checks the file's size and its first block. Returns whether the allocation is damaged.
+  bool detect_damage(const AllocationInfo& allocation);
 
   const std::filesystem::path directory_;
   DiskStore& store_;
   // Of the probing thread.
+  const TimePoint start_time_ = Clock::now();
   const Buffer block_ = Buffer::allocate(kBlockSize);
   AllocationId next_sampled_id_ = 0;
   // Of the thread that calls record_faults().

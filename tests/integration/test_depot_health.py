@@ -254,8 +254,8 @@ def test_policy_that_exceeds_its_tier_is_critical_only_while_in_use(start_cluste
 
 def test_depot_that_starts_without_inodes_frees_its_space(start_faulty_cluster):
     cluster = start_faulty_cluster(*make_options(3))
+    cluster.move_to_own_disk(find_process(cluster, "ssd-0"))
     depot = find_process(cluster, "ssd-0")
-    cluster.move_to_own_disk(depot)
     path = save_file_on(cluster, ["ssd-0"])
     [fragment] = list_fragments(path)
     cluster.kill_processes([depot])
@@ -269,3 +269,16 @@ def test_depot_that_starts_without_inodes_frees_its_space(start_faulty_cluster):
         path.unlink()
         wait_until(lambda: not get_allocation_path(cluster, fragment).exists(), 60,
                    "the allocation is deleted")
+
+
+def test_disk_that_returns_wrong_bytes_is_rebuilt_without_a_reader(start_cluster):
+    cluster = start_cluster(*make_options(4))
+    path = save_file_on(cluster, ["ssd-0", "ssd-1"])
+    fragment = list_fragments(path)[0]
+    allocation_path = get_allocation_path(cluster, fragment)
+    with open(allocation_path, "r+b") as file:
+        file.write(bytes(allocation_path.stat().st_size))
+    wait_until(lambda: fragment["allocation"] not in {
+        other["allocation"] for other in list_fragments(path)}, 40, "the copy is rebuilt", 0.2)
+    assert cluster.sum_metric("exnode_depot_scrubbed_bytes_total", role="depot") == 0
+    assert (cluster.mounts[1] / path.name).read_bytes() == DATA
