@@ -58,7 +58,7 @@ class DepotPool {
   std::shared_ptr<const Placer> placer_;
   absl::flat_hash_set<AllocationId> reported_allocations_;
   std::optional<ReachabilityReporter> reporter_{std::in_place, *this, meta_, runtime_,
-                                                credentials_.get_identity().role};
+                                                credentials_};
 };
 
 }  // namespace exnode::client

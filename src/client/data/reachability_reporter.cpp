@@ -13,23 +13,32 @@ namespace {
 constexpr Duration kInterval = 1s;
 /// Exceeds the time in which the cluster map shows a dead depot as down.
 constexpr Duration kMinSilence = 4s;
-/// A migrator contacts each depot once in this many intervals, or less often in a large cluster.
 constexpr int kIntervalsPerRound = 4;
-constexpr int kMaxContactsPerInterval = 16;
+/// Bounds the connections of a large cluster. Each round shifts the probed range by one depot.
+constexpr int kMaxProbeCount = 64;
+
+/// The depot counts this request, and then refuses it.
+pb::ReadRequest make_probe_request(DepotId depot) {
+  pb::ReadRequest request;
+  request.set_depot(depot);
+  return request;
+}
 
 }  // namespace
 
 ReachabilityReporter::ReachabilityReporter(DepotPool& depots, MetaClient& meta,
-                                           rpc::Runtime& runtime, rpc::Role role)
+                                           rpc::Runtime& runtime, rpc::Credentials credentials)
     : depots_(depots),
       meta_(meta),
-      next_depot_index_(generate_random_id()),
-      timer_(runtime.start_periodic_timer(kInterval, [this, role] {
+      runtime_(runtime),
+      credentials_(std::move(credentials)),
+      interval_number_(generate_random_id()),
+      timer_(runtime.start_periodic_timer(kInterval, [this] {
         const auto cluster = meta_.get_cluster();
         if (cluster->get_map().format_version() < 2) return;
         report_silent_depots(*cluster);
         contact_doubted_depots(*cluster);
-        if (role == rpc::Role::kMigrator) contact_next_depots(*cluster);
+        if (credentials_.get_identity().role == rpc::Role::kMigrator) probe_depots(*cluster);
       })) {}
 
 void ReachabilityReporter::report_silent_depots(const ClusterView& cluster) {
@@ -61,13 +70,36 @@ void ReachabilityReporter::contact_doubted_depots(const ClusterView& cluster) {
   }
 }
 
-void ReachabilityReporter::contact_next_depots(const ClusterView& cluster) {
+void ReachabilityReporter::probe_depots(const ClusterView& cluster) {
+  for (auto& [key, probe] : probes_) {
+    std::future<bool> has_reply = std::exchange(probe.has_reply, {});
+    if (!has_reply.valid()) continue;
+    if (has_reply.wait_for(0s) != std::future_status::ready || !has_reply.get()) {
+      contact_depot(key.first);
+    }
+  }
+  if (++interval_number_ % kIntervalsPerRound != 0) return;
   const auto& depots = cluster.get_map().depots();
-  const int contact_count = std::min((depots.size() + kIntervalsPerRound - 1) / kIntervalsPerRound,
-                                     kMaxContactsPerInterval);
-  for (int count = 0; count < contact_count; ++count) {
-    const pb::DepotInfo& depot = depots[static_cast<int>(next_depot_index_++ % depots.size())];
-    if (depot.state() == pb::DEPOT_STATE_UP) contact_depot(depot.id());
+  const uint64_t first_index = interval_number_ / kIntervalsPerRound;
+  auto previous = std::exchange(probes_, {});
+  for (int count = 0; count < std::min(depots.size(), kMaxProbeCount); ++count) {
+    const pb::DepotInfo& depot = depots[static_cast<int>((first_index + count) % depots.size())];
+    if (depot.state() != pb::DEPOT_STATE_UP) continue;
+    const std::pair key(depot.id(), depot.address());
+    probes_.insert(previous.extract(key));
+    Probe& probe = probes_[key];
+    if (!probe.channel) {
+      probe.channel.emplace(runtime_, credentials_, depot.address(),
+                            make_depot_channel_options(true));
+    }
+    std::promise<bool> promise;
+    probe.has_reply = promise.get_future();
+    probe.channel->call_async(
+        kDepotRead, make_probe_request(depot.id()), kInterval,
+        [promise = std::move(promise)](const Result<pb::ReadReply>& reply, const Buffer&) mutable {
+          promise.set_value(reply || (reply.error().code != ErrorCode::kUnavailable &&
+                                      reply.error().code != ErrorCode::kTimeout));
+        });
   }
 }
 
@@ -76,9 +108,8 @@ void ReachabilityReporter::contact_depot(DepotId depot) {
   if (!contact.expired()) return;
   auto token = std::make_shared<char>();
   contact = token;
-  pb::ReadRequest request;  // The depot counts it, and then refuses it.
-  request.set_depot(depot);
-  depots_.get_connection(depot)->start_read(request, [token = std::move(token)](auto, auto) {});
+  depots_.get_connection(depot)->start_read(make_probe_request(depot),
+                                            [token = std::move(token)](auto, auto) {});
 }
 
 }  // namespace exnode::client
