@@ -39,9 +39,19 @@ A disk whose writes fail is rebuilt, but its fragments still count as readable. 
 
 A ping from the depot to itself finds a wrong address and stuck threads, and is wrong in two ways.
 Behind NAT it may never succeed, so clients contact such depots, and their requests disprove it. It
-also misses firewalls, so clients report silent depots. Those reports cause no rebuild: one client with
+also misses firewalls, so clients report silent depots. Those reports alone cause no rebuild: one client with
 a bad link could otherwise take every idle depot down. Probing all depots from all migrators was
 rejected for its 360,000 connections.
+
+That left a depot behind a firewall `ok` in an idle cluster, and never rebuilt. Probes between depots
+were rejected, because nothing else needs those links. Each migrator now probes at most 64 depots. After a
+report all clients contact the depot, and it counts their requests, which needs no vote among clients.
+The probes exposed a wrong guess: requests that still came to a former address passed for NAT.
+
+## Repeated outages
+
+A depot that was killed for 5 s of every 6, with a repair delay of 7.5 s, was not rebuilt in 60 s. Its
+outages now add up. Two are not enough, because a host that returns from repair is often restarted once more.
 
 ## Copies
 

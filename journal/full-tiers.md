@@ -60,6 +60,25 @@ so a shard's share is now its candidates' fraction of the used space:
 With two depots of 256 MiB and two of 64 MiB, `df` showed 125 MiB for three copies, and 28 files of
 4 MiB fitted. The sum of the free space over three is 213 MiB.
 
+With depots of 40, 40, 80, 160 and 320 MiB, `df` showed 156 MiB and 131 MiB fitted: random placement
+filled the small depots while the two large ones had space. Lowering the figure would have kept the waste.
+Placement now always includes the hosts that the figure assumes in every segment, and a simulated fill
+ends within 2% of it.
+
+## A tier without its reserve
+
+Format version 1 filled depots to within 12 KiB. After the upgrade, deleting 90% of the 48 KiB files
+freed nothing in 40 s.
+
+| Option | Result |
+|---|---|
+| Punch holes in dead ranges | Not built: parity needs the dead cells, and the scrub would report damage |
+| Let compaction exceed `capacity` | Not built: no help on a full file system |
+| Compact to fewer copies | Not built: lowers protection |
+| Put the fragments that do not fit on other tiers | Chosen: four 64 MiB depots were 90% free and `ok` within 20 s, and a 6+3 tier too |
+
+A cluster of one tier still needs a deleted large file or added capacity.
+
 ## Wrong guesses
 
 - The third row was expected to fill as the others did. Its files are smaller than a stripe, so they
