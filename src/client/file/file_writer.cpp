@@ -69,7 +69,7 @@ Status FileWriter::wait_for_memory(Lock& lock, const std::stop_token& stop_token
     }
     const FairShare::Demand demand = get_demand();
     const bool is_uploading = state_.has_closed_batches();
-    if (!is_uploading) state_.close_batch();
+    state_.close_batch_for_memory(Clock::now());
     schedule_upload();
     lock.unlock();
     recheck_time = std::min(recheck_time, Clock::now() + kPolicyRecheckInterval);
@@ -99,9 +99,15 @@ void FileWriter::close_with_mtime(int64_t mtime_ns) {
   state_.close_batch(mtime_ns);
 }
 
-void FileWriter::start_write_back(bool is_urgent, std::optional<PolicyId> policy) {
+void FileWriter::reclaim_memory(PolicyId policy) {
   const Lock lock(mutex_);
-  if (policy && policy != state_.get_policy()) return;
+  if (policy != state_.get_policy()) return;
+  state_.close_batch_for_memory(Clock::now());
+  schedule_upload();
+}
+
+void FileWriter::start_write_back(bool is_urgent) {
+  const Lock lock(mutex_);
   if (is_urgent) {
     state_.close_batch();
   } else {
@@ -148,11 +154,12 @@ void FileWriter::schedule_upload() {
     return;
   }
   scheduled_account_ = get_account();
-  context_.scheduler.post_task(get_account(), [self = shared_from_this()] {
+  auto task = [self = shared_from_this()] {
     Lock lock(self->mutex_);
     self->scheduled_account_.reset();
     self->upload_batch(lock, self->context_.scheduler.get_stop_token());
-  });
+  };
+  context_.scheduler.post_task(get_account(), std::move(task), state_.get_next_upload_length());
 }
 
 void FileWriter::upload_batch(Lock& lock, const std::stop_token& stop_token) {

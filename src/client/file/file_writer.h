@@ -32,8 +32,10 @@ class FileWriter : public std::enable_shared_from_this<FileWriter> {
   void close_with_mtime(int64_t mtime_ns);
   Result<pb::Inode> resize(const pb::ResizeRequest& request, const std::stop_token& stop_token);
   /// Hands a worker the retries that are due, and the open batch if it is due or `is_urgent`. Does
-  /// nothing if the file has another policy than `policy`. Does not block.
-  void start_write_back(bool is_urgent, std::optional<PolicyId> policy = std::nullopt);
+  /// not block.
+  void start_write_back(bool is_urgent);
+  /// Starts an upload that frees memory, if the file has `policy`. Does not block.
+  void reclaim_memory(PolicyId policy);
 
   LossHistory& get_losses() { return losses_; }
   /// See FileIo.

@@ -1,6 +1,7 @@
 #include "client/file/segment_uploader.h"
 
 #include "client/data/buffer_queue.h"
+#include "common/metrics.h"
 #include "exnode/placement.h"
 #include "exnode/space.h"
 
@@ -14,7 +15,26 @@ constexpr Duration kMaxIdleTime = 3s;
 constexpr Duration kMaxSegmentAge = 60s;
 constexpr Duration kClusterRefreshTimeout = 5s;
 
+/// An upload is short if its length is in this range and it ends within a stripe. Smaller ones are
+/// always staged, for their latency; of longer ones, at most a third is.
+constexpr uint64_t kMinPackedLength = 64 * kKiB;
+constexpr uint64_t kMaxPackedStripes = 2;
+/// A short upload is packed if others of this total length are pending. By Little's law, its stripe
+/// then fills within half the latency of an upload (journal/packed-stripes.md).
+constexpr uint64_t kMinPendingStripes = 2;
+constexpr Duration kMinStripeWait = 10ms;
+constexpr Duration kMaxStripeWait = 250ms;
+
+/// Excludes the bytes of an incomplete stripe, which have not been sent.
+uint64_t get_coded_length(const SegmentWriter& writer) {
+  const SegmentGeometry geometry = get_geometry(writer.get_segment());
+  const uint64_t length = writer.get_length();
+  return geometry.is_mirror() ? length : length - length % geometry.get_stripe_size();
+}
+
 }  // namespace
+
+OpenSegment::~OpenSegment() { reservation->set_written_length(get_coded_length(writer)); }
 
 SegmentUploader::SegmentUploader(MetaClient& meta, DepotPool& depots, rpc::Runtime& runtime)
     : meta_(meta), depots_(depots), reservations_(meta, depots, runtime) {}
@@ -36,30 +56,86 @@ Result<Upload> SegmentUploader::start_upload(StreamId stream, Account account, c
                                              const std::stop_token& stop_token) {
   const pb::Policy policy = TRY(get_placeable_policy(account.policy));
   const SegmentGeometry geometry{policy.data_count(), policy.parity_count(), policy.cell_size()};
-  const uint64_t staged_length =
-      geometry.is_mirror() ? 0 : bytes.get_byte_count() % geometry.get_stripe_size();
+  const uint64_t unit = geometry.is_mirror() ? 1 : geometry.get_stripe_size();
+  const uint64_t length = bytes.get_byte_count();
+  SegmentClass segment_class{get_shard(stream.inode), account.policy, false};
+  BufferList buffers;
+  for (const auto& [offset, buffer] : bytes.get_pieces()) buffers.push_back(buffer);
   BufferQueue queue;
-  for (const auto& [offset, buffer] : bytes.get_pieces()) queue.add_buffers({buffer});
+  queue.add_buffers(buffers);
+
+  uint64_t staged_length = length % unit;
+  bool is_packed = false;
+  std::shared_ptr<void> registration;
+  if (staged_length > 0 && length >= kMinPackedLength && length < kMaxPackedStripes * unit) {
+    std::atomic<uint64_t>& pending_bytes = get_pending_bytes(segment_class);
+    is_packed = pending_bytes.fetch_add(length) >= kMinPendingStripes * unit;
+    registration = {&pending_bytes, [length](auto* counter) { *counter -= length; }};
+  }
 
   Upload upload;
-  for (const bool is_staged : {false, true}) {
-    uint64_t length = is_staged ? staged_length : queue.get_size() - staged_length;
-    const SlotKey key{is_staged ? kSharedOwner : stream,
-                      {get_shard(stream.inode), account.policy, is_staged}};
-    // Coded and staged bytes get half of kMaxUploadParts each.
-    const uint64_t unit = is_staged || geometry.is_mirror() ? 1 : geometry.get_stripe_size();
-    const uint64_t min_length = (length / unit / (kMaxUploadParts / 2) + 1) * unit;
-    while (length > 0) {
-      UploadPart part =
-          TRY(claim_part(key, policy, account, std::min(min_length, length), length, stop_token));
-      part.segment_offset =
-          TRY(part.segment->writer.append(queue.take_bytes(part.length), stop_token));
-      TRY(part.segment->writer.start_sync(stop_token));
-      length -= part.length;
-      upload.push_back(std::move(part));
-    }
+  if (is_packed) {
+    TRY(send_parts({kPackedOwner, segment_class}, policy, account, buffers, 1, upload, stop_token));
+    staged_length = wait_for_stripe(upload.back(), segment_class, stop_token);
+    // The upload that completed the stripe may have been cancelled before its sync.
+    TRY(upload.back().segment->writer.start_sync(stop_token));
+    upload.back().length -= staged_length;
+    if (upload.back().length == 0) upload.pop_back();
+    queue.take_bytes(length - staged_length);
+  } else {
+    TRY(send_parts({stream, segment_class}, policy, account,
+                   queue.take_bytes(length - staged_length), unit, upload, stop_token));
   }
+  segment_class.is_staged = true;
+  TRY(send_parts({kSharedOwner, segment_class}, policy, account, queue.take_bytes(staged_length), 1,
+                 upload, stop_token));
+  static auto& staged_counter = get_counter(
+      "exnode_client_staged_bytes_total", "Bytes that were uploaded as copies, to be coded later.");
+  staged_counter.Increment(static_cast<double>(staged_length));
+  if (registration) upload.back().registration = std::move(registration);
   return upload;
+}
+
+Status SegmentUploader::send_parts(SlotKey key, const pb::Policy& policy, Account account,
+                                   const BufferList& bytes, uint64_t unit, Upload& upload,
+                                   const std::stop_token& stop_token) {
+  BufferQueue queue;
+  queue.add_buffers(bytes);
+  // Coded and staged bytes get half of kMaxUploadParts each. Packed bytes fill a segment to its
+  // end, which completes its last stripe.
+  const uint64_t min_length =
+      key.first == kPackedOwner ? 1 : (queue.get_size() / unit / (kMaxUploadParts / 2) + 1) * unit;
+  while (const uint64_t length = queue.get_size()) {
+    UploadPart part =
+        TRY(claim_part(key, policy, account, std::min(min_length, length), length, stop_token));
+    part.segment_offset =
+        TRY(part.segment->writer.append(queue.take_bytes(part.length), stop_token));
+    TRY(part.segment->writer.start_sync(stop_token));
+    upload.push_back(std::move(part));
+  }
+  return {};
+}
+
+std::atomic<uint64_t>& SegmentUploader::get_pending_bytes(const SegmentClass& segment_class) {
+  const std::lock_guard lock(mutex_);
+  return pending_bytes_[segment_class];
+}
+
+uint64_t SegmentUploader::wait_for_stripe(const UploadPart& part, const SegmentClass& segment_class,
+                                          const std::stop_token& stop_token) {
+  const SegmentWriter& writer = part.segment->writer;
+  const uint64_t stripe_size = get_geometry(writer.get_segment()).get_stripe_size();
+  const uint64_t end = part.segment_offset + part.length;
+  const auto is_complete = [&] { return get_coded_length(writer) >= end; };
+  const std::atomic<uint64_t>& pending_bytes = get_pending_bytes(segment_class);
+  const TimePoint deadline = Clock::now() + kMaxStripeWait;
+  std::unique_lock lock(mutex_);
+  bytes_packed_.notify_all();
+  for (bool expects_bytes = true; expects_bytes && !stop_token.stop_requested();) {
+    expects_bytes = pending_bytes >= stripe_size + part.length && Clock::now() < deadline;
+    if (bytes_packed_.wait_for(lock, stop_token, kMinStripeWait, is_complete)) return 0;
+  }
+  return std::min(part.length, end % stripe_size);
 }
 
 Result<Upload> SegmentUploader::wait_for_upload(Upload upload, const std::stop_token& stop_token) {
@@ -70,6 +146,7 @@ Result<Upload> SegmentUploader::wait_for_upload(Upload upload, const std::stop_t
       abandon_segments(upload);
     }
     part.progress = TRY(std::move(progress));
+    part.registration = nullptr;
   }
   return upload;
 }
@@ -95,7 +172,7 @@ Result<UploadPart> SegmentUploader::claim_part(SlotKey key, const pb::Policy& po
                                                uint64_t max_length,
                                                const std::stop_token& stop_token) {
   std::unique_lock lock(mutex_);
-  if (!slots_.contains(key) &&
+  if (key.first != kPackedOwner && !slots_.contains(key) &&
       (max_length < kMinUnsharedLength || !unshared_segments_.has_capacity(account))) {
     key.first = kSharedOwner;
   }
@@ -107,8 +184,7 @@ Result<UploadPart> SegmentUploader::claim_part(SlotKey key, const pb::Policy& po
     return make_error(ErrorCode::kCancelled, "write cancelled");
   }
   Slot& slot = slots_[key];
-  if (key.first != kSharedOwner && !slot.charge)
-    slot.charge.emplace(unshared_segments_, account, 1);
+  if (key.first.inode != 0 && !slot.charge) slot.charge.emplace(unshared_segments_, account, 1);
   if (!slot.segment || slot.remaining_length < min_length || !is_usable(*slot.segment)) {
     slot.segment = nullptr;
     lock.unlock();

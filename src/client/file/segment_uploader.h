@@ -19,7 +19,7 @@ struct OpenSegment {
   OpenSegment(DepotPool& depots, std::shared_ptr<Reservation> open_reservation, Transfer transfer)
       : reservation(std::move(open_reservation)),
         writer(depots, reservation->get_segment(), pb::PRIORITY_FOREGROUND, transfer) {}
-  ~OpenSegment() { reservation->set_written_length(writer.get_length()); }
+  ~OpenSegment();
 
   const std::shared_ptr<Reservation> reservation;
   SegmentWriter writer;
@@ -36,7 +36,8 @@ struct StreamId {
 };
 
 /// Chooses the segments for files' bytes and writes them. Whole stripes are coded and the rest is
-/// staged. Small uploads of all files share one open segment for each SegmentClass, and a stream
+/// staged, unless enough short uploads are pending to be packed: to complete each other's stripes.
+/// Small uploads of all files share one open segment for each SegmentClass, and a stream
 /// with large uploads gets its own while its account has reservations left. Thread-safe.
 class SegmentUploader {
  public:
@@ -56,6 +57,7 @@ class SegmentUploader {
 
  private:
   static constexpr StreamId kSharedOwner{0, 0};
+  static constexpr StreamId kPackedOwner{0, 1};
   /// Well below the 8,192 reservations that a shard allows a session.
   static constexpr size_t kUnsharedSegmentLimit = 1024;
   using SlotKey = std::pair<StreamId, SegmentClass>;
@@ -74,6 +76,15 @@ class SegmentUploader {
   Result<UploadPart> claim_part(SlotKey key, const pb::Policy& policy, Account account,
                                 uint64_t min_length, uint64_t max_length,
                                 const std::stop_token& stop_token);
+  /// Sends `bytes` in parts of at least `unit` bytes, and adds those to `upload`.
+  Status send_parts(SlotKey key, const pb::Policy& policy, Account account, const BufferList& bytes,
+                    uint64_t unit, Upload& upload, const std::stop_token& stop_token);
+  /// Returns the bytes of the short uploads that are not durable yet. The reference stays valid.
+  std::atomic<uint64_t>& get_pending_bytes(const SegmentClass& segment_class);
+  /// Waits while other uploads are likely to complete the last stripe of a packed part. Returns the
+  /// number of the part's bytes that remain in an incomplete stripe.
+  uint64_t wait_for_stripe(const UploadPart& part, const SegmentClass& segment_class,
+                           const std::stop_token& stop_token);
 
   MetaClient& meta_;
   DepotPool& depots_;
@@ -81,7 +92,9 @@ class SegmentUploader {
   FairShare unshared_segments_{kUnsharedSegmentLimit};
   std::mutex mutex_;
   std::condition_variable_any segment_opened_;
+  std::condition_variable_any bytes_packed_;
   std::map<SlotKey, Slot> slots_;
+  std::map<SegmentClass, std::atomic<uint64_t>> pending_bytes_;
 };
 
 }  // namespace exnode::client

@@ -99,6 +99,10 @@ void WriteBack::close_due_batch(Time now) {
   }
 }
 
+void WriteBack::close_batch_for_memory(TimePoint now) {
+  if (open_batch_ && closed_batches_.empty()) close_whole_stripes(now);
+}
+
 bool WriteBack::has_drained(uint64_t end_sequence) const {
   return closed_batches_.empty() || closed_batches_.front().sequence >= end_sequence;
 }
@@ -110,6 +114,11 @@ TimePoint WriteBack::get_next_upload_time() const {
     if (batch.stage == Stage::kQueued) time = std::min(time, batch.failures.retry_time);
   }
   return time;
+}
+
+uint64_t WriteBack::get_next_upload_length() const {
+  const auto batch = std::ranges::find(closed_batches_, Stage::kQueued, &ClosedBatch::stage);
+  return batch == closed_batches_.end() ? 0 : batch->writes->get_bytes().get_byte_count();
 }
 
 std::optional<WriteBack::UploadTask> WriteBack::start_upload(TimePoint now) {

@@ -78,11 +78,15 @@ class WriteBack {
   uint64_t close_batch(std::optional<int64_t> mtime_ns = std::nullopt);
   /// Closes the open batch if it is old enough.
   void close_due_batch(Time now);
+  /// Closes the open batch to free its memory, unless closed batches are about to free theirs.
+  void close_batch_for_memory(TimePoint now);
   /// Returns whether all writes before that call of close_batch are committed or lost.
   bool has_drained(uint64_t end_sequence) const;
 
   /// Returns from when start_upload has a task, or TimePoint::max() if that needs another input.
   TimePoint get_next_upload_time() const;
+  /// Returns the length of the first batch that awaits an upload, or 0.
+  uint64_t get_next_upload_length() const;
   std::optional<UploadTask> start_upload(TimePoint now);
   /// `record` was read from the shard after `task` started. Returns the policy to upload under, or
   /// the error to pass to finish_upload.

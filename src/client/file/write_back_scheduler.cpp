@@ -6,6 +6,7 @@ namespace exnode::client {
 
 /// Each waiting writer asks for a pass over all dirty files.
 constexpr Duration kMinReclaimInterval = 10ms;
+constexpr uint64_t kUploadLengthPerWeight = 2 * kMiB;
 
 void WriteBackScheduler::add_file(std::shared_ptr<FileWriter> file) {
   const std::lock_guard lock(mutex_);
@@ -33,15 +34,17 @@ void WriteBackScheduler::reclaim_memory(PolicyId policy) {
     if (Clock::now() < next_time) return;
     next_time = Clock::now() + kMinReclaimInterval;
   }
-  for (const auto& file : list_files()) file->start_write_back(true, policy);
+  for (const auto& file : list_files()) file->reclaim_memory(policy);
 }
 
-void WriteBackScheduler::post_task(Account account, std::function<void()> task) {
+void WriteBackScheduler::post_task(Account account, std::function<void()> task,
+                                   uint64_t upload_length) {
   const std::lock_guard lock(mutex_);
   if (is_stopped_) return;
   auto& queue = queued_tasks_[account];
   if (queue.empty()) turns_.push_back(account);
-  queue.push_back(std::move(task));
+  queue.push_back(
+      {std::move(task), std::min(1 + upload_length / kUploadLengthPerWeight, kLongUploadWeight)});
   admit_tasks();
 }
 
@@ -54,7 +57,8 @@ void WriteBackScheduler::admit_tasks() {
     }
     auto& queue = queued_tasks_.at(account);
     admitted_tasks_.push_back(
-        {std::move(queue.front()), std::make_unique<FairShare::Charge>(worker_share_, account, 1)});
+        {std::move(queue.front().function),
+         std::make_unique<FairShare::Charge>(worker_share_, account, queue.front().weight)});
     queue.pop_front();
     if (queue.empty()) {
       queued_tasks_.erase(account);
@@ -62,7 +66,7 @@ void WriteBackScheduler::admit_tasks() {
       turns_.push_back(account);
     }
     turn = turns_.erase(turn);
-    if (workers_.size() < worker_share_.get_total_usage()) {
+    if (workers_.size() < ++unfinished_count_) {
       workers_.emplace_back([this] { run_worker(); });
     }
     task_admitted_.notify_one();
@@ -82,6 +86,7 @@ void WriteBackScheduler::run_worker() {
     task.function = nullptr;  // This may destroy a file, which takes other locks.
     lock.lock();
     task.charge.reset();
+    --unfinished_count_;
     admit_tasks();
   }
 }
