@@ -28,11 +28,19 @@ void FairShare::Charge::set_amount(Account account, uint64_t amount) {
   share_.add_usage(account, static_cast<int64_t>(amount));
   share_.add_usage(account_, -static_cast<int64_t>(amount_));
   if (amount < amount_ || (amount_ > 0 && account != account_)) {
-    share_.get_condition(account_.policy).notify_all();
+    share_.wake_waiters(account_.policy);
   }
   if (share_.total_usage_ == 0) share_.unused_.notify_all();
   account_ = account;
   amount_ = amount;
+}
+
+void FairShare::wake_waiters(PolicyId policy) {
+  for (auto entry = wait_queues_.lower_bound({{policy, 0}, Demand::kSmall});
+       entry != wait_queues_.end() && entry->first.first.policy == policy; ++entry) {
+    const auto& [account, demand] = entry->first;
+    if (is_within_share(account, demand)) entry->second.released.notify_one();
+  }
 }
 
 void FairShare::add_usage(Account account, int64_t amount) {
@@ -62,9 +70,13 @@ bool FairShare::has_capacity(Account account, Demand demand) {
 void FairShare::wait_for_capacity(Account account, Demand demand, Duration timeout,
                                   const std::stop_token& stop_token) {
   std::unique_lock lock(mutex_);
-  get_condition(account.policy).wait_for(lock, stop_token, timeout, [&] {
-    return is_within_share(account, demand);
-  });
+  WaitQueue& queue = wait_queues_[{account, demand}];
+  ++queue.waiter_count;
+  if (queue.released.wait_for(lock, stop_token, timeout,
+                              [&] { return is_within_share(account, demand); })) {
+    queue.released.notify_one();
+  }
+  if (--queue.waiter_count == 0) wait_queues_.erase({account, demand});
 }
 
 bool FairShare::wait_until_unused(Duration timeout) {

@@ -2,9 +2,9 @@
 
 #include <absl/container/flat_hash_map.h>
 
-#include <array>
 #include <atomic>
 #include <condition_variable>
+#include <map>
 #include <mutex>
 #include <stop_token>
 
@@ -65,18 +65,21 @@ class FairShare {
   uint64_t get_total_usage() const { return total_usage_; }
 
  private:
-  std::condition_variable_any& get_condition(PolicyId policy) {
-    return released_[policy % released_.size()];
-  }
+  struct WaitQueue {
+    std::condition_variable_any released;
+    size_t waiter_count = 0;
+  };
+
   // These require `mutex_`.
   bool is_within_share(Account account, Demand demand) const;
+  void wake_waiters(PolicyId policy);
   void add_usage(Account account, int64_t amount);
 
   const uint64_t limit_;
   std::atomic<uint64_t> total_usage_ = 0;
   std::mutex mutex_;
-  /// By policy, so that a healthy policy's commits do not wake a stalled one's waiters.
-  std::array<std::condition_variable_any, 64> released_;
+  /// A release wakes one waiter of each queue that has capacity, and that waiter wakes the next.
+  std::map<std::pair<Account, Demand>, WaitQueue> wait_queues_;
   std::condition_variable unused_;
   absl::flat_hash_map<PolicyId, uint64_t> policy_usage_;
   absl::flat_hash_map<std::pair<PolicyId, uint32_t>, uint64_t> account_usage_;
