@@ -178,7 +178,7 @@ Status flush_file(Request& request, const OpenFile& file, FlushCause cause = Flu
   request.mount.kernel_inodes.finish_writes(file.identity.inode);
   // A child process closes the descriptors that it inherited without checking the result.
   const auto is_result_ignored = [&] {
-    return request.is_caller_exiting() || !request.shares_process_with(file.opening_thread);
+    return request.is_implicit_close() || !request.shares_process_with(file.opening_thread);
   };
   Status status = file.contents->flush(request.get_stop_token(), {cause, is_result_ignored});
   // The pages may hold bytes that were lost.

@@ -1,14 +1,15 @@
 #include "mount/request.h"
 
 #include <spdlog/spdlog.h>
+#include <sys/syscall.h>
 
 #include <csignal>
 #include <fstream>
-#include <sstream>
 
 #include "client/restrictions.h"
 #include "common/text.h"
 #include "mount/root_squash.h"
+#include "mount/system_call.h"
 
 namespace exnode::mount {
 namespace {
@@ -16,6 +17,11 @@ namespace {
 constexpr Duration kSignalCheckInterval = 200ms;
 /// Longer than a failover, which a timer or child signal must not turn into an error.
 constexpr Duration kOtherSignalDelay = 10s;
+constexpr std::array kImplicitCloseCalls{
+#ifdef SYS_dup2
+    SYS_dup2,
+#endif
+    SYS_dup3, SYS_close_range, SYS_execve, SYS_execveat};
 
 /// Returns whether a signal that asks `thread` to exit is pending.
 bool has_termination_signal(pid_t thread) {
@@ -95,16 +101,16 @@ bool Request::is_in_group(gid_t group) const {
   return group == caller.gid || std::ranges::count(get_supplementary_groups(), group) > 0;
 }
 
-bool Request::is_caller_exiting() const {
-  constexpr uint64_t kExitingFlag = 0x4;  // PF_EXITING in the kernel's include/linux/sched.h.
-  constexpr int kFieldsBeforeFlags = 6;   // After the command name; see proc(5).
-  std::string text;
-  std::getline(std::ifstream(fmt::format("/proc/{}/stat", caller.pid)), text, '\0');
-  std::istringstream fields(text.substr(text.rfind(')') + 1));
-  for (int index = 0; index < kFieldsBeforeFlags; ++index) fields >> text;
-  uint64_t flags = 0;
-  fields >> flags;
-  return (flags & kExitingFlag) != 0;
+bool Request::is_implicit_close() const {
+  // A thread has no code in exit, and none yet in execve. Its `stat` and `syscall` files would
+  // block until execve ends (exec_update_lock), which waits for this request.
+  std::ifstream memory(fmt::format("/proc/{}/statm", caller.pid));
+  uint64_t unused = 0;
+  uint64_t code_page_count = 0;
+  if (!(memory >> unused >> unused >> unused >> code_page_count)) return false;
+  if (code_page_count == 0) return true;
+  const auto call = find_system_call(caller.pid);
+  return call && std::ranges::count(kImplicitCloseCalls, call->number) > 0;
 }
 
 bool Request::shares_process_with(pid_t thread) const {

@@ -26,8 +26,9 @@ class Request {
   bool is_in_group(gid_t group) const;
   /// Returns whether the caller is this mount's SelfClient.
   bool is_internal() const { return mount.self_client.is_own_thread(caller.pid); }
-  /// Returns whether the caller's thread is exiting, and so receives no result. Reads /proc.
-  bool is_caller_exiting() const;
+  /// Returns whether a FLUSH comes from exit, execve, dup2 or close_range, which discard its
+  /// result. Reads /proc.
+  bool is_implicit_close() const;
   /// Returns whether `thread` belongs to the caller's process. May read /proc.
   bool shares_process_with(pid_t thread) const;
   fuse_req_t get_fuse_request() const { return request_; }

@@ -20,6 +20,10 @@ from harness.kernel import HAS_SHARED_MAPPINGS
 POLICY_ATTRIBUTE = "user.exnode.policy"
 UNUSED_USER_IDS = itertools.count(5101)
 SAVED_CONTENT = b"saved" * 400
+IMPLICIT_CLOSES = {"dup2": "os.dup2(0, descriptor)",
+                   "dup3": "os.dup2(0, descriptor, inheritable=False)",
+                   "close_range": "ctypes.CDLL(None).close_range(descriptor, descriptor, 0)",
+                   "execve": "os.execv('/bin/true', ['true'])"}
 
 # Each script loses a write to the file argv[1], and no call of it fails.
 WRITE_AND_EXIT = """
@@ -119,6 +123,16 @@ def test_loss_of_an_exited_writer_fails_the_next_fsync_only(shared_cluster, full
             os.fsync(descriptor)
         os.fsync(descriptor)
         assert os.pread(descriptor, len(SAVED_CONTENT), 0) == SAVED_CONTENT
+
+
+@needs_root
+@pytest.mark.parametrize("statement", IMPLICIT_CLOSES.values(), ids=IMPLICIT_CLOSES)
+def test_loss_during_an_implicit_close_fails_the_next_fsync(full_file, statement):
+    script = ("import ctypes, os, sys; descriptor = os.open(sys.argv[1], os.O_WRONLY); "
+              f"os.write(descriptor, bytes(5000)); {statement}")
+    subprocess.run([sys.executable, "-c", script, full_file], check=True, timeout=60)
+    with open_descriptor(full_file, os.O_RDONLY) as descriptor, expect_errno(errno.EDQUOT):
+        os.fsync(descriptor)
 
 
 @needs_root
