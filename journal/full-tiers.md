@@ -63,7 +63,7 @@ With two depots of 256 MiB and two of 64 MiB, `df` showed 125 MiB for three copi
 With depots of 40, 40, 80, 160 and 320 MiB, `df` showed 156 MiB and 131 MiB fitted: random placement
 filled the small depots while the two large ones had space. Lowering the figure would have kept the waste.
 Placement now always includes the hosts that the figure assumes in every segment, and a simulated fill
-ends within 2% of it.
+ends within 2% of it. On the same five depots, 151 MiB fitted.
 
 ## A tier without its reserve
 
