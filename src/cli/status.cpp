@@ -47,6 +47,7 @@ struct ClusterStatus {
   pb::WorkStatus work;  ///< Summed over the shards that answered.
   std::set<std::string> migrators;
   std::map<NodeId, std::vector<ShardId>> lagging_shards;
+  std::map<NodeId, std::vector<ShardId>> fenced_shards;
   std::vector<Problem> problems;
 };
 
@@ -62,6 +63,7 @@ std::string_view get_depot_condition(const pb::DepotInfo& depot) {
 
 std::string get_state_name(const pb::MetaNodeInfo& node, const ClusterStatus& status) {
   if (node.is_down()) return "down";
+  if (status.fenced_shards.contains(node.id())) return "fenced";
   return status.lagging_shards.contains(node.id()) ? "lagging" : "up";
 }
 
@@ -116,6 +118,9 @@ void check_shards(mount::ControlClient& client, ClusterStatus& status) {
       continue;
     }
     for (const NodeId node : lagging->nodes()) status.lagging_shards[node].push_back(shard.id());
+    for (const auto& fenced : lagging->fenced_nodes()) {
+      status.fenced_shards[fenced.node()].assign(fenced.shards().begin(), fenced.shards().end());
+    }
     total.set_pending_files(total.pending_files() + work->pending_files());
     total.set_pending_bytes(total.pending_bytes() + work->pending_bytes());
     total.set_staged_files(total.staged_files() + work->staged_files());
@@ -145,6 +150,14 @@ void check_meta_nodes(ClusterStatus& status) {
           {fmt::format("metadata node {} is down", node.name()),
            "Restart it, on an empty data_dir if its disk failed; or run `exnode meta add` and "
            "`exnode meta remove` to replace it."});
+    } else if (status.fenced_shards.contains(node.id())) {
+      status.problems.push_back(
+          {fmt::format("metadata node {} is fenced on shards {}: a forced recovery left these "
+                       "replicas out, and they never catch up",
+                       node.name(), fmt::join(status.fenced_shards.at(node.id()), ", ")),
+           "Stop the node, move its data_dir away (it may hold changes that the recovery lost), "
+           "and "
+           "start it on an empty one. Do so for one node at a time."});
     } else if (status.lagging_shards.contains(node.id())) {
       status.problems.push_back(
           {fmt::format("metadata node {} has not caught up on shards {}", node.name(),

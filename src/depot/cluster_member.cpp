@@ -30,6 +30,14 @@ bool understands_health(const ClusterView& cluster) {
   return cluster.get_map().format_version() >= 2;
 }
 
+/// Returns whether the `error` of a heartbeat means that another process has registered as `depot`,
+/// or that a rollback of the map has lost its registration. A replaced depot does not register.
+bool must_register_again(const Error& error, const ClusterView& cluster, DepotId depot) {
+  const pb::DepotInfo* listed = cluster.find_depot(depot);
+  return error.code == ErrorCode::kConflict ||
+         (error.code == ErrorCode::kNotFound && (listed == nullptr || listed->name().empty()));
+}
+
 void sleep_until(TimePoint deadline, const std::stop_token& stop_token) {
   std::mutex mutex;
   std::unique_lock lock(mutex);
@@ -86,7 +94,7 @@ void ClusterMember::run(const std::stop_token& stop_token) {
                        identity_.depot_id);
     }
     Status status = send_heartbeat(stop_token);
-    if (!status && status.error().code == ErrorCode::kConflict) {
+    if (!status && must_register_again(status.error(), *meta_->get_cluster(), identity_.depot_id)) {
       withdraw_membership();
       renewer_.reset();
     }
@@ -155,6 +163,7 @@ Status ClusterMember::register_depot(const std::stop_token& stop_token) {
   TRY(check_sole_instance());
   pb::RegisterDepotRequest request;
   request.set_disk_id(identity_.disk_id);
+  request.set_stored_depot_id(identity_.depot_id);
   pb::DepotInfo& depot = *request.mutable_depot();
   depot.set_name(config_.name);
   depot.set_address(address_);

@@ -6,7 +6,7 @@ from pathlib import Path
 
 from fault_support import find_process, save_file
 
-from harness.cluster import run_exnode, wait_until
+from harness.cluster import run_exnode, run_exnode_json, wait_until
 from harness.faults import copy_disk, erase_disk, pause_processes, restore_disk
 
 CLUSTER_OPTIONS = ("--lease-period", "5s", "--no-throttle", "--migrators", 0,
@@ -100,6 +100,10 @@ def test_old_majority_stays_fenced_until_it_is_emptied(start_cluster):
 
     check_old_nodes_never_lead()
     assert "fenced" in run_exnode("cluster", "status", cluster.directory).stderr
+    status = run_exnode_json("status", "--mount", cluster.mounts[0], check=False)
+    assert [node["state"] for node in status["meta_nodes"]] == ["up", "fenced", "fenced"]
+    assert sum("fenced on shards 0, 1" in problem["summary"] and "empty" in problem["action"]
+               for problem in status["problems"]) == 2
     cluster.kill_processes(cluster.list_processes(role="meta"))
     check_old_nodes_never_lead()
 

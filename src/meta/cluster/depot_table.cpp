@@ -2,10 +2,14 @@
 
 #include "meta/cluster/depot_monitor.h"
 #include "meta/cluster/map_table.h"
+#include "meta/layout/lineage.h"
 #include "meta/store/system_keys.h"
 
 namespace exnode::meta {
 namespace {
+
+/// Bounds the entries that one registration adds to the map.
+constexpr DepotId kMaxMissingDepotCount = 4096;
 
 Result<pb::DepotInfo*> find_depot(pb::ClusterMap& map, DepotId id) {
   auto& depots = *map.mutable_depots();
@@ -37,6 +41,43 @@ Status check_disk_is_free(const pb::DepotInfo& depot, const pb::DepotInfo& info)
                     depot.name(), depot.address());
 }
 
+/// Returns an entry of `map` for a disk that registered in a part of the history that was lost.
+/// Other shards still name the disk by `id`. Lower IDs are reserved by entries without a name.
+Result<DepotId> restore_depot_id(pb::ClusterMap& map, DepotId id, const pb::DepotInfo& info) {
+  if (id > map.depots_size() + kMaxMissingDepotCount) {
+    return make_error(ErrorCode::kConflict,
+                      "the data_dir of '{}' has depot ID {}, but the cluster "
+                      "map ends at {}",
+                      info.name(), id, map.depots_size());
+  }
+  while (DepotId(map.depots_size()) < id) {
+    pb::DepotInfo& reserved = *map.add_depots();
+    reserved.set_id(map.depots_size());
+    reserved.set_state(pb::DEPOT_STATE_REPLACED);
+  }
+  if (const std::string& owner = TRY(find_depot(map, id))->name(); !owner.empty()) {
+    return make_error(ErrorCode::kConflict,
+                      "the data_dir of '{}' has depot ID {}, which the "
+                      "cluster map gives to another disk, '{}'",
+                      info.name(), id, owner);
+  }
+  return id;
+}
+
+Result<DepotId> assign_depot_id(const CommandContext& context, pb::ClusterMap& map,
+                                const pb::RegisterDepotRequest& request) {
+  if (context.format_version >= 2 && request.stored_depot_id() != 0) {
+    return restore_depot_id(map, request.stored_depot_id(), request.depot());
+  }
+  if (load_lineage(context.store).is_rolled_back()) {
+    return make_error(ErrorCode::kConflict,
+                      "the cluster map was rolled back, so the next depot ID may be in use; start "
+                      "all existing depots, then run `exnode meta resume-reclamation`");
+  }
+  map.add_depots();
+  return map.depots_size();
+}
+
 Result<pb::RegisterDepotReply> register_depot(CommandContext& context,
                                               const pb::RegisterDepotRequest& request) {
   const pb::DepotInfo& info = request.depot();
@@ -49,8 +90,8 @@ Result<pb::RegisterDepotReply> register_depot(CommandContext& context,
   const bool is_new_disk = !reply;
   if (is_new_disk) {
     TRY(check_name_is_free(map, info));
-    map.add_depots()->set_tier(info.tier());
-    reply.emplace().set_depot(map.depots_size());
+    reply.emplace().set_depot(TRY(assign_depot_id(context, map, request)));
+    TRY(find_depot(map, reply->depot()))->set_tier(info.tier());
     context.store.store(disk_key, *reply);
   }
   pb::DepotInfo& depot = *TRY(find_depot(map, reply->depot()));

@@ -9,7 +9,10 @@ namespace exnode::meta {
 void MetaNodeMonitor::handle_heartbeat(const Caller& /*caller*/,
                                        pb::MetaNodeHeartbeatRequest request,
                                        ReplyCallback<pb::Empty> callback) {
-  nodes_[request.node()] = {context_.get_time(), true, request.format_version()};
+  nodes_[request.node()] = {context_.get_time(),
+                            true,
+                            request.format_version(),
+                            {request.fenced_shards().begin(), request.fenced_shards().end()}};
   callback(pb::Empty());
 }
 
@@ -17,6 +20,13 @@ void MetaNodeMonitor::list_lagging_replicas(const Caller& /*caller*/, pb::Empty 
                                             ReplyCallback<pb::LaggingReplicas> callback) {
   pb::LaggingReplicas reply;
   for (const NodeId node : context_.list_lagging_replicas()) reply.add_nodes(node);
+  for (const auto& [node, observation] : nodes_) {
+    if (observation.fenced_shards.empty()) continue;
+    pb::LaggingReplicas::FencedNode& fenced = *reply.add_fenced_nodes();
+    fenced.set_node(node);
+    fenced.mutable_shards()->Add(observation.fenced_shards.begin(),
+                                 observation.fenced_shards.end());
+  }
   callback(std::move(reply));
 }
 

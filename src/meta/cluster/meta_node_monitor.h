@@ -27,6 +27,7 @@ class MetaNodeMonitor final : public LeaderService {
     TimePoint silent_since;
     bool has_heartbeat = false;
     uint32_t format_version = 0;
+    std::vector<ShardId> fenced_shards;
   };
 
   void update_down_nodes(const pb::ClusterMap& map);

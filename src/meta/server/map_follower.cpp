@@ -5,7 +5,9 @@
 #include <condition_variable>
 #include <future>
 
+#include "client/meta/connect.h"
 #include "client/operations/cluster.h"
+#include "client/operations/lineage.h"
 #include "meta/cluster/shard_placement.h"
 #include "meta/server/map_file.h"
 
@@ -15,17 +17,20 @@ namespace {
 constexpr Duration kPassInterval = 100ms;
 constexpr Duration kSaveInterval = 1s;
 constexpr Duration kRootShardTimeout = 1s;
+constexpr Duration kPeerTimeout = 500ms;
 /// A new shard without a leader for this long is discarded and founded again.
 constexpr Duration kNewShardLeaderTimeout = 5s;
 
 }  // namespace
 
 MapFollower::MapFollower(NodeId node_id, std::filesystem::path data_directory, NodeContext& node,
-                         raft::Host& host)
+                         raft::Host& host, const ReplicaSet& replicas, rpc::Credentials credentials)
     : node_id_(node_id),
       data_directory_(std::move(data_directory)),
       node_(node),
       host_(host),
+      replicas_(replicas),
+      credentials_(std::move(credentials)),
       thread_([this](const std::stop_token& stop_token) { run(stop_token); }) {}
 
 void MapFollower::run(const std::stop_token& stop_token) {
@@ -48,7 +53,7 @@ void MapFollower::run(const std::stop_token& stop_token) {
       const pb::ShardInfo* shard = find_shard(map, id);
       if (!group || shard == nullptr || stop_token.stop_requested()) continue;
       log_failure(is_assigned(*shard, node_id_) ? update_members(map, *shard, *group)
-                                                : delete_moved_replica(id));
+                                                : handle_unassigned_replica(id, *group));
     }
   }
 }
@@ -76,8 +81,21 @@ Status MapFollower::found_new_shard(const pb::ClusterMap& map) {
   // An old map could name a shard that has other replicas by now.
   const auto current = TRY(node_.client->refresh_cluster(kRootShardTimeout));
   if (!is_founder(current->get_map())) return {};
-  TRY(host_.create_group(current->get_map().new_shard().id()));
-  return confirm_members(current->get_map().new_shard());
+  const pb::ShardInfo& shard = current->get_map().new_shard();
+  // The leader of a shard in use adds the nodes that the map assigns.
+  if (!TRY(is_shard_in_use(current->get_map(), shard.id()))) TRY(host_.create_group(shard.id()));
+  return confirm_members(shard);
+}
+
+Result<bool> MapFollower::is_shard_in_use(const pb::ClusterMap& map, ShardId shard) const {
+  bool have_all_answered = true;
+  for (const pb::MetaNodeInfo& node : map.meta_nodes()) {
+    const auto replica = fetch_replica(node, shard);
+    if (replica && replica->has_inodes()) return true;
+    have_all_answered &= replica.has_value();
+  }
+  if (!have_all_answered) TRY(check_not_rolled_back(kRootShard));
+  return false;
 }
 
 Status MapFollower::check_new_shard_leader(const pb::ClusterMap& map) {
@@ -103,7 +121,7 @@ Status MapFollower::discard_new_replica(const pb::ClusterMap& map) {
   const auto current = TRY(node_.client->refresh_cluster(kRootShardTimeout));
   const pb::ShardInfo& shard = current->get_map().new_shard();
   if (shard.leaving_node() != node_id_) return {};
-  TRY(host_.remove_group(shard.id()));
+  if (!replicas_.has_inodes(shard.id())) TRY(host_.remove_group(shard.id()));
   return confirm_members(shard);
 }
 
@@ -157,13 +175,61 @@ Status MapFollower::confirm_members(const pb::ShardInfo& shard) {
   return {};
 }
 
-Status MapFollower::delete_moved_replica(ShardId shard) {
+Status MapFollower::handle_unassigned_replica(ShardId id, raft::Group& group) {
   // The cached map may predate the move that brought the replica here.
   const auto current = TRY(node_.client->refresh_cluster(kRootShardTimeout));
-  const pb::ShardInfo* info = find_shard(current->get_map(), shard);
-  if (info == nullptr || is_assigned(*info, node_id_)) return {};
-  spdlog::info("deleting the replica of shard {}, which has moved to other nodes", shard);
-  return host_.remove_group(shard);
+  const pb::ClusterMap& map = current->get_map();
+  const pb::ShardInfo* shard = find_shard(map, id);
+  if (shard == nullptr || is_assigned(*shard, node_id_)) return {};
+  if (group.get_leader_hint() == node_id_) return update_members(map, *shard, group);
+  if (const Status status = check_replica_is_obsolete(map, *shard, group.get_status()); !status) {
+    const std::string& cause = status.error().message;
+    if (std::exchange(logged_retention_causes_[id], cause) != cause) {
+      spdlog::warn("keeping the replica of shard {}, which the map assigns to other nodes: {}", id,
+                   cause);
+    }
+    return {};
+  }
+  spdlog::info("deleting the replica of shard {}, which has moved to other nodes", id);
+  logged_retention_causes_.erase(id);
+  return host_.remove_group(id);
+}
+
+Status MapFollower::check_replica_is_obsolete(const pb::ClusterMap& map, const pb::ShardInfo& shard,
+                                              const raft::GroupStatus& own_status) {
+  if (own_status.last_index == 0) return {};
+  for (const pb::MetaNodeInfo& node : map.meta_nodes()) {
+    if (!is_assigned(shard, node.id()) || node.is_down()) continue;
+    const auto replica = fetch_replica(node, shard.id());
+    if (!replica || !replica->is_leader()) continue;
+    if (std::ranges::count(replica->members(), node_id_) != 0) {
+      return make_error(ErrorCode::kBusy, "this node is still a member of its group");
+    }
+    if (replica->applied_index() < own_status.commit_index) {
+      return make_error(ErrorCode::kConflict, "its leader {} has not reached index {}", node.name(),
+                        own_status.commit_index);
+    }
+    TRY(check_not_rolled_back(kRootShard));
+    return check_not_rolled_back(shard.id());
+  }
+  return make_error(ErrorCode::kUnavailable, "none of those nodes leads it");
+}
+
+Status MapFollower::check_not_rolled_back(ShardId shard) const {
+  const auto state =
+      node_.client->call(op::kGetRollbackState, shard, {}, {.timeout = kRootShardTimeout});
+  // A leader that runs an older program refuses the query.
+  if (!state && state.error().code == ErrorCode::kUnsupportedVersion) return {};
+  if (!TRY(state).is_rolled_back()) return {};
+  return make_error(ErrorCode::kConflict, "the metadata of shard {} was rolled back", shard);
+}
+
+Result<pb::NodeStatus::Replica> MapFollower::fetch_replica(const pb::MetaNodeInfo& node,
+                                                           ShardId shard) const {
+  const pb::NodeStatus status =
+      TRY(client::fetch_node_status(*node_.runtime, credentials_, node.address(), kPeerTimeout));
+  const auto replica = std::ranges::find(status.replicas(), shard, &pb::NodeStatus::Replica::shard);
+  return replica == status.replicas().end() ? pb::NodeStatus::Replica() : *replica;
 }
 
 }  // namespace exnode::meta

@@ -3,16 +3,19 @@
 #include <thread>
 
 #include "meta/server/node_context.h"
+#include "meta/server/replica_set.h"
+#include "proto/cluster.pb.h"
 #include "raft/host.h"
 
 namespace exnode::meta {
 
 /// A thread that brings a node in line with the cluster map: it saves the map, founds new shards,
 /// changes the membership of the shards that the node leads, and deletes replicas that have moved.
+/// The map may have been rolled back, so it alone never causes a deletion.
 class MapFollower {
  public:
   MapFollower(NodeId node_id, std::filesystem::path data_directory, NodeContext& node,
-              raft::Host& host);
+              raft::Host& host, const ReplicaSet& replicas, rpc::Credentials credentials);
 
  private:
   void run(const std::stop_token& stop_token);
@@ -21,13 +24,25 @@ class MapFollower {
   Status check_new_shard_leader(const pb::ClusterMap& map);
   Status discard_new_replica(const pb::ClusterMap& map);
   Status update_members(const pb::ClusterMap& map, const pb::ShardInfo& shard, raft::Group& group);
-  Status delete_moved_replica(ShardId shard);
+  Status handle_unassigned_replica(ShardId id, raft::Group& group);
+  /// Fails unless the group of `shard` has removed this node and holds all that it has committed.
+  Status check_replica_is_obsolete(const pb::ClusterMap& map, const pb::ShardInfo& shard,
+                                   const raft::GroupStatus& own_status);
+  Status check_not_rolled_back(ShardId shard) const;
+  /// Returns an empty message if `node` has no replica of `shard`.
+  Result<pb::NodeStatus::Replica> fetch_replica(const pb::MetaNodeInfo& node, ShardId shard) const;
+  /// Returns whether `shard` has files already, because only the lost part of the map's history
+  /// knew it.
+  Result<bool> is_shard_in_use(const pb::ClusterMap& map, ShardId shard) const;
   Status confirm_members(const pb::ShardInfo& shard);
 
   NodeId node_id_;
   std::filesystem::path data_directory_;
   NodeContext& node_;
   raft::Host& host_;
+  const ReplicaSet& replicas_;
+  rpc::Credentials credentials_;
+  std::map<ShardId, std::string> logged_retention_causes_;
   uint64_t saved_version_ = 0;
   TimePoint next_save_time_;
   raft::AddressBook addresses_;

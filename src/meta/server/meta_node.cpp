@@ -102,10 +102,15 @@ class MetaNode final : public Daemon {
       pb::MetaNodeHeartbeatRequest request;
       request.set_node(config_.node_id);
       request.set_format_version(op::kFormatVersion);
+      for (const ShardId shard : host_->list_groups()) {
+        const auto group = host_->find_group(shard);
+        if (group && group->get_status().is_superseded) request.add_fenced_shards(shard);
+      }
       client_->call_async(op::kMetaNodeHeartbeat, kRootShard, request,
                           {.timeout = MetaNodeMonitor::kHeartbeatInterval}, [](auto) {});
     });
-    map_follower_.emplace(config_.node_id, config_.data_dir, context_, *host_);
+    map_follower_.emplace(config_.node_id, config_.data_dir, context_, *host_, replicas_,
+                          credentials_);
     spdlog::info("metadata node {} listens on {}", config_.node_id, server_.get_address());
     return {};
   }

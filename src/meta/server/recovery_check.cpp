@@ -70,6 +70,7 @@ Replica describe_replica(NodeId node, ShardId shard, const raft::GroupStatus& st
   replica.set_applied_index(status.applied_index);
   replica.set_last_index(status.last_index);
   replica.set_last_term(status.last_term);
+  for (const raft::MemberStatus& member : status.members) replica.add_members(member.node);
   return replica;
 }
 

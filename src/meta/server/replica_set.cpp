@@ -4,6 +4,7 @@
 #include <thread>
 
 #include "common/file.h"
+#include "meta/namespace/inode_table.h"
 
 namespace exnode::meta {
 namespace {
@@ -39,6 +40,20 @@ std::shared_ptr<ShardLeader> ReplicaSet::find_leader(ShardId shard) const {
   const std::shared_lock lock(mutex_);
   const auto replica = replicas_.find(shard);
   return replica == replicas_.end() ? nullptr : replica->second->get_leader();
+}
+
+bool ReplicaSet::has_inodes(ShardId shard) const {
+  std::shared_lock lock(mutex_);
+  const auto entry = stores_.find(shard);
+  if (entry == stores_.end() || !entry->second) return false;
+  const auto snapshot = entry->second->get_snapshot();
+  lock.unlock();
+  bool has_found_inode = false;
+  scan_inodes(*snapshot, 0, [&](const pb::Inode&) {
+    has_found_inode = true;
+    return false;
+  });
+  return has_found_inode;
 }
 
 void ReplicaSet::tick() {

@@ -18,6 +18,7 @@ class ReplicaSet final : public raft::StateMachineFactory {
   /// Closes all replicas, in parallel, as each flushes its store. The Raft host must have stopped.
   void close_replicas();
   std::shared_ptr<ShardLeader> find_leader(ShardId shard) const;
+  bool has_inodes(ShardId shard) const;
   void tick();
 
   Result<std::shared_ptr<raft::StateMachine>> open_state_machine(
