@@ -52,9 +52,34 @@ node had recorded their sync counts, so they all became learners and no leader w
 comes back only through a forced recovery.
 
 Two tests lost data when they killed the metadata nodes right after a write into a prefetched reservation:
-no depot had renewed, and no ID was new. A surviving mount now reports that rollback. If the mount
-dies too, it stays undetected. Sending the writer's position with each append would narrow this to the
-last commit, at the cost of a second stored position on the depots' write path; that was not built.
+no depot had renewed, and no ID was new. A surviving mount now reports that rollback.
+
+## Bytes in open reservations
+
+A review took up the case in which the mount dies too.
+
+| Option | Result |
+|---|---|
+| Keep what was open across any election | Orphans of every failover stay, or raise a false alert |
+| Keep it until all depots have renewed | No depot knows anything in this case, and one that is down delays every orphan |
+| Tell the depots after each commit | Complete, but a second depot sync in each `fsync` |
+| Recognize a copy by its files' inode numbers | Misses block snapshots, and holds for one replica, not for the shard |
+| The writer's position in `shard_positions` | A second sync, or lost in a power loss. One slot also lets an append of the restored history overwrite the evidence |
+| **The writer's position in the journal record's batch** | Chosen. About 55 bytes for each sync and no further write, but one small file for each checkpoint |
+| Mark every forced recovery as a rollback | Stops reclamation after recoveries that lost nothing |
+| **After a forced recovery, compare stored and committed lengths** | Chosen. Needs no witness |
+
+What remains equals a power loss; `docs/internals/leases.md` has the proof. The review also found:
+
+- A depot deleted first and stored its position afterwards, unsynced. After a power loss, nothing proved
+  the swap whose source it had deleted.
+- Migrators presented no position, and a swap compares only IDs. One that survived a restore could have
+  swapped its old bytes into a reissued segment.
+- One clock reading 69 years ahead took the IDs to their limit. Any reading ahead ended all jumps until
+  that time. Adding a random number to every jump was rejected: the lost history would run ahead of the clock,
+  and the normal case would lose its certainty. It is added only where the clock gives no jump.
+- An old map deleted moved replicas, could found an existing shard again, and gave the depots added since
+  each other's IDs, after which they never registered.
 
 ## Full disk
 

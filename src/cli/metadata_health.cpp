@@ -39,7 +39,7 @@ Diagnosis diagnose_rolled_back_shards(const pb::MetadataHealth& health) {
                       "so they keep all data and reclaim no space",
                       format_shards(health.rolled_back_shards())),
           "If the newer metadata exists, stop the cluster and restore it. If it is lost, restart "
-          "the mounts that used it, and run `exnode fsck` and `exnode meta "
+          "the mounts and migrators, and run `exnode fsck` and `exnode meta "
           "resume-reclamation --accept-data-loss`."};
 }
 

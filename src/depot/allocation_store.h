@@ -7,6 +7,7 @@
 
 #include "common/error.h"
 #include "common/ids.h"
+#include "depot/writer_positions.h"
 
 namespace exnode::depot {
 
@@ -40,6 +41,9 @@ class AllocationStore {
   /// Deletes allocations and ignores absent ones. Call it only on the owning shard's word (I6).
   /// Blocks on the disk, so it must not run on an I/O thread. A crash may undo a deletion.
   virtual Status release_allocations(std::span<const AllocationId> ids) = 0;
+
+  /// Includes the position of every acknowledged sync that no shard has confirmed yet.
+  virtual WriterPositions& get_writer_positions() = 0;
 };
 
 }  // namespace exnode::depot

@@ -226,9 +226,10 @@ void DataService::handle_append(const rpc::Identity& /*peer*/, pb::AppendRequest
                            is_large ? large_mode : CacheMode::kBuffered);
     });
     if (!status || !request.sync()) return complete(status);
-    if (is_foreground) return store_.sync(request.allocation(), std::move(complete));
+    if (is_foreground)
+      return store_.sync(request.allocation(), std::move(complete), request.seen_position());
     std::ignore = pacer_.run_transfer(0, [&](size_t /*offset*/, size_t /*size*/) {
-      store_.sync(request.allocation(), std::move(complete));
+      store_.sync(request.allocation(), std::move(complete), request.seen_position());
       return Status();
     });
   };

@@ -110,7 +110,16 @@ Status DiskStore::finish_append(AllocationId id, const Result<AllocationEnd>& en
   return {};
 }
 
-void DiskStore::sync(AllocationId id, SyncCallback callback) {
+void DiskStore::add_position_record(ShardId shard, const pb::LineagePosition& position) {
+  writer_positions_.add_position(shard, position);
+  Buffer bytes = Buffer::copy_from(position.SerializeAsString());
+  // At offset 1, an older program takes it for an append to a released allocation, and skips it.
+  const IndexRecord state{.id = get_position_record_id(shard), .length = bytes.size() + 1};
+  journal_.add_record({state, std::move(bytes)}, [](const Status&) {});
+}
+
+void DiskStore::sync(AllocationId id, SyncCallback callback,
+                     const pb::LineagePosition& writer_position) {
   const Result<Entry> entry = get_writable_entry(id);
   if (!entry) return callback(std::unexpected(entry.error()));
   const auto file = open_existing_file(id);
@@ -121,6 +130,7 @@ void DiskStore::sync(AllocationId id, SyncCallback callback) {
     mark_damaged(id, bytes.error());
     return callback(std::unexpected(bytes.error()));
   }
+  if (writer_position.index() != 0) add_position_record(get_shard(id), writer_position);
   const IndexRecord state{.id = id, .length = entry->length, .tail_checksum = entry->tail_checksum};
   journal_.add_record({state, std::move(*bytes)},
                       [this, id, callback = std::move(callback)](const Status& status) mutable {

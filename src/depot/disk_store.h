@@ -47,7 +47,9 @@ class DiskStore final : public AllocationStore {
 
   /// Starts making all of the allocation durable; a following flush() completes that. After a
   /// failure the allocation refuses appends and syncs; it is damaged if its own file failed.
-  void sync(AllocationId id, SyncCallback callback);
+  /// `writer_position` is as in pb::AppendRequest.
+  void sync(AllocationId id, SyncCallback callback,
+            const pb::LineagePosition& writer_position = {});
   /// Commits the pending syncs of all threads together, and runs their callbacks.
   void flush() { journal_.flush(); }
 
@@ -91,6 +93,7 @@ class DiskStore final : public AllocationStore {
   std::optional<AllocationInfo> find_allocation(AllocationId id) const override;
   std::vector<AllocationInfo> take_changed_allocations() override;
   Status release_allocations(std::span<const AllocationId> ids) override;
+  WriterPositions& get_writer_positions() override { return writer_positions_; }
 
  private:
   struct Entry {
@@ -108,6 +111,10 @@ class DiskStore final : public AllocationStore {
 
   DiskStore(const std::filesystem::path& directory, const StoreOptions& options,
             std::unique_ptr<DevicePacer> pacer);
+
+  /// Returns the ID, which no allocation has, of the journal records that hold a writer's position.
+  static AllocationId get_position_record_id(ShardId shard) { return make_id(shard + 1, 0) - 1; }
+  void add_position_record(ShardId shard, const pb::LineagePosition& position);
 
   Status load_index();
   Status replay_record(const JournalRecord& record, absl::btree_set<AllocationId>& recreated_ids);
@@ -131,6 +138,7 @@ class DiskStore final : public AllocationStore {
   AllocationDirectory directory_;
   IndexLog index_log_;
   Journal journal_;
+  WriterPositions writer_positions_;
 
   mutable std::mutex mutex_;
   absl::btree_map<AllocationId, Entry> entries_;

@@ -11,6 +11,7 @@ Result<std::unique_ptr<DiskStore>> DiskStore::open(const std::filesystem::path& 
   auto pacer = TRY(DevicePacer::open(options.pacing));
   std::unique_ptr<DiskStore> store(new DiskStore(directory, options, std::move(pacer)));
   TRY(store->load_index());
+  TRY(store->writer_positions_.load_file(directory));
   store->file_system_id_ = TRY(get_file_system_id(directory));
   absl::btree_set<AllocationId> recreated_ids;
   TRY(store->journal_.replay(
@@ -47,6 +48,12 @@ Status DiskStore::load_index() {
 Status DiskStore::replay_record(const JournalRecord& record,
                                 absl::btree_set<AllocationId>& recreated_ids) {
   const IndexRecord& state = record.state;
+  if (pb::LineagePosition position; state.id == get_position_record_id(get_shard(state.id))) {
+    if (position.ParseFromArray(record.bytes.data(), static_cast<int>(record.bytes.size()))) {
+      writer_positions_.add_position(get_shard(state.id), position);
+    }
+    return {};
+  }
   const uint64_t offset = state.length - record.bytes.size();
   const bool is_creation = offset == 0 && !state.is_damaged;
   if (!is_creation && !entries_.contains(state.id)) return {};  // It was released.
@@ -102,6 +109,10 @@ Status DiskStore::write_checkpoint(const Journal::Summaries& summaries) {
   }
   TRY(directory_.sync());
   TRY(index_log_.append(records));
+  // A full disk must not block the checkpoint, on which compaction depends (I11).
+  if (const Status saved = writer_positions_.save_file(path_); !saved) {
+    spdlog::error("cannot store the positions of the writers: {}", saved.error());
+  }
   std::unique_lock lock(mutex_);
   const size_t live_count = entries_.size();
   lock.unlock();

@@ -12,6 +12,7 @@
 #include "common/metrics.h"
 #include "common/random.h"
 #include "depot/renewal_state.h"
+#include "exnode/lineage_position.h"
 #include "rpc/write_batch.h"
 
 namespace exnode::depot {
@@ -129,6 +130,7 @@ class RenewalLoop {
                [this, shard](const auto& sent, pb::RenewLeasesReply reply) {
                  clocks_.record_time(shard, reply.time_ns());
                  if (Clock::now() < first_release_time_) reply.mutable_statuses()->clear_released();
+                 if (!reply.statuses().released().empty()) store_release_position(shard, reply);
                  const auto next_request = table_.get_leases(shard).handle_reply(sent, reply);
                  has_new_data_ |= !sent.unconfirmed().empty();
                  record_position(shard);
@@ -136,6 +138,15 @@ class RenewalLoop {
                  if (*next_request) return send_renewal(shard, **next_request);
                  send_damage_report(shard);
                });
+  }
+
+  /// Older metadata still references what `reply` releases, such as the source of a migration, and
+  /// takes the target for an orphan. So the evidence against it is durable before the deletion.
+  void store_release_position(ShardId shard, const pb::RenewLeasesReply& reply) {
+    pb::LineagePosition position = table_.get_leases(shard).get_position();
+    advance_position(position, reply.position());
+    log_position_error(positions_.write_position(shard, position));
+    log_position_error(positions_.sync());
   }
 
   void record_position(ShardId shard) {

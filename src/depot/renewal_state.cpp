@@ -53,6 +53,11 @@ Result<std::optional<pb::RenewLeasesRequest>> ShardLeases::handle_reply(
                       reply.buckets_size(), request.buckets_size());
   }
   update_position(reply);
+  if (!is_rolled_back_) {
+    for (const pb::LineagePosition& position : request.writer_positions()) {
+      store_.get_writer_positions().remove_position(shard_, position);
+    }
+  }
   TRY(apply_statuses(reply.statuses()));
   for (int index = 0; index < request.buckets_size(); ++index) {
     const pb::Bucket& bucket = request.buckets(index);
@@ -91,11 +96,16 @@ pb::RenewLeasesRequest ShardLeases::make_request() {
   request.set_cluster_id(cluster_id_);
   request.set_depot(depot_);
   *request.mutable_seen_position() = position_;
+  for (pb::LineagePosition& position : store_.get_writer_positions().list_positions(shard_)) {
+    *request.add_writer_positions() = std::move(position);
+  }
   request.set_highest_allocation(std::max({confirmed_.empty() ? 0 : confirmed_.rbegin()->first,
                                            unconfirmed_.empty() ? 0 : *unconfirmed_.rbegin(),
                                            withheld_.empty() ? 0 : *withheld_.rbegin()}));
   while (!pending_allocations_.empty() && request.unconfirmed_size() < op::kMaxRenewalAllocations) {
     request.add_unconfirmed(pending_allocations_.back());
+    request.add_unconfirmed_lengths(
+        store_.find_allocation(pending_allocations_.back()).value_or(AllocationInfo()).length);
     pending_allocations_.pop_back();
   }
   // Depth first, and only once the allocations are drained, which bounds both lists.

@@ -1,5 +1,9 @@
 #include "migrator/claim_pool.h"
 
+#include <spdlog/spdlog.h>
+
+#include <cstdlib>
+
 #include "client/operations/work.h"
 
 namespace exnode::migrator {
@@ -8,6 +12,16 @@ namespace {
 const client::CallOptions kCallOptions{.timeout = 5s};
 /// Shards to ask for a local copy before any copy will do.
 constexpr ptrdiff_t kMaxDeclineCount = 8;
+
+/// A shard refuses for good a migrator that has seen changes which a rollback has lost: its copies
+/// in progress name IDs that the shard may issue again. A new process has no such state.
+template <typename Reply>
+void exit_if_diverged(const Result<Reply>& reply) {
+  if (reply || reply.error().code != ErrorCode::kCorrupt) return;
+  spdlog::critical("{}", reply.error());
+  spdlog::default_logger()->flush();
+  std::_Exit(EXIT_FAILURE);
+}
 
 }  // namespace
 
@@ -92,6 +106,7 @@ void ClaimPool::prepare_takes(Calls& calls) {
     calls.emplace_back([this, id, request] {
       meta_.call_async(op::kTakeClaim, id, request, kCallOptions,
                        [state = state_, id](Result<pb::Claim> reply) {
+                         exit_if_diverged(reply);
                          state->handle_take_reply(id, std::move(reply));
                        });
     });
@@ -108,6 +123,7 @@ void ClaimPool::prepare_wait(ShardId id, Shard& shard, Calls& calls) {
     meta_.call_async(
         op::kWaitForWork, id, pb::Empty(), {.timeout = op::kMaxWorkWait + kCallOptions.timeout},
         [state = state_, id](const Result<pb::WaitForWorkReply>& reply) {
+          exit_if_diverged(reply);
           const std::lock_guard lock(state->mutex);
           state->finish_poll(state->shards[id], reply.has_value(), reply && reply->has_work());
         });

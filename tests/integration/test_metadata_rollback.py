@@ -1,18 +1,21 @@
 """Metadata that is older than what depots have seen frees nothing and reuses no ID (I1, I6)."""
 
+import tempfile
 import time
+from pathlib import Path
 
 import pytest
-from fault_support import (LEASE_PERIOD, find_process, get_allocation_path, list_fragments,
-                           restart_processes, save_file)
+from fault_support import (LEASE_PERIOD, find_process, get_allocation_path, keep_killed,
+                           list_fragments, restart_processes, save_file)
 from support import MIB, generate_bytes
 
 from harness.cluster import migrate_paths, run_exnode, run_exnode_json, wait_until
 from harness.faults import copy_disk, erase_disk, pause_processes, restore_disk
 
-CLUSTER_OPTIONS = ("--lease-period", f"{LEASE_PERIOD}s", "--no-throttle", "--migrators", 1,
-                   "--meta-shards", 2)
+COMMON_OPTIONS = ("--lease-period", f"{LEASE_PERIOD}s", "--no-throttle", "--migrators", 1)
+CLUSTER_OPTIONS = (*COMMON_OPTIONS, "--meta-shards", 2)
 MIRROR_DEPOTS = ("--depots", "ssd=3,capacity=0,archive=0")
+CODING_DEPOTS = ("--depots", "ssd=3,capacity=9,archive=0")
 
 
 def write_files(cluster, prefix, file_count=4):
@@ -66,12 +69,17 @@ def wait_until_deleted(fragment_paths):
     wait_until(lambda: not any(path.exists() for path in fragment_paths), 30, "space is reclaimed")
 
 
+def count_replica_deletions(cluster):
+    return sum(cluster.read_log(node["name"]).count("deleting the replica")
+               for node in cluster.list_processes(role="meta"))
+
+
 def resume_reclamation(cluster):
     run_exnode("meta", "resume-reclamation", "--accept-data-loss", "--mount", cluster.mounts[0])
 
 
 def test_migrated_files_survive_a_run_on_an_old_copy(start_cluster, tmp_path):
-    cluster = start_cluster(*CLUSTER_OPTIONS, "--depots", "ssd=3,capacity=9,archive=0")
+    cluster = start_cluster(*CLUSTER_OPTIONS, *CODING_DEPOTS)
     nodes = cluster.list_processes(role="meta")
     contents = write_files(cluster, "early")
     cluster.stop()
@@ -98,7 +106,9 @@ def test_migrated_files_survive_a_run_on_an_old_copy(start_cluster, tmp_path):
     assert all(path.read_bytes() == data for path, data in contents.items())
 
 
-def test_stored_position_proves_a_rollback_after_the_log_has_grown(start_cluster, tmp_path):
+@pytest.mark.parametrize("renewal_wait", [0, LEASE_PERIOD / 2])
+def test_stored_position_proves_a_rollback_after_the_log_has_grown(start_cluster, tmp_path,
+                                                                   renewal_wait):
     """The lost changes issue no allocation ID: they append to a segment that the copy has open."""
     cluster = start_cluster(*CLUSTER_OPTIONS, *MIRROR_DEPOTS)
     nodes, depots = cluster.list_processes(role="meta"), cluster.list_processes(role="depot")
@@ -108,7 +118,7 @@ def test_stored_position_proves_a_rollback_after_the_log_has_grown(start_cluster
         copy_disks(nodes, tmp_path / "old")
     save_file(root / "second", b"after the copy")
     fragment_paths = list_fragment_paths(cluster, [root / "second"])
-    time.sleep(LEASE_PERIOD / 2)  # Each depot renews twice.
+    time.sleep(renewal_wait)
     cluster.kill_processes(cluster.list_processes())
 
     restore_disks(nodes, tmp_path / "old")
@@ -127,14 +137,16 @@ def test_stored_position_proves_a_rollback_after_the_log_has_grown(start_cluster
 
 
 def test_rollback_under_running_depots_and_mounts(start_cluster, tmp_path):
-    cluster = start_cluster(*CLUSTER_OPTIONS, *MIRROR_DEPOTS, "--mounts", 2)
+    cluster = start_cluster(*CLUSTER_OPTIONS, *CODING_DEPOTS, "--mounts", 2)
     nodes = cluster.list_processes(role="meta")
-    [path] = write_files(cluster, "early", 1)
+    path, migrated_path = write_files(cluster, "early", 2)
     with pause_processes(nodes):
         copy_disks(nodes, tmp_path / "old")
     lost_data, new_data = generate_bytes(5 * MIB, "lost"), generate_bytes(5 * MIB, "new")
     save_file(path, lost_data)
     assert path.read_bytes() == lost_data
+    migrate_paths("capacity", migrated_path)
+    migrator = find_process(cluster, "migrator0")
     fragment_paths = list_fragment_paths(cluster, [path])
     cluster.kill_processes([*nodes, find_process(cluster, "mount1")])
     restore_disks(nodes, tmp_path / "old")
@@ -145,6 +157,9 @@ def test_rollback_under_running_depots_and_mounts(start_cluster, tmp_path):
     with pytest.raises(OSError, match="Input/output error"):
         path.read_bytes()
     assert "restart the mount" in cluster.read_log("mount0")
+    wait_until(lambda: not cluster.list_processes(pid=migrator["pid"], running=True), 30,
+               "the migrator exits")
+    assert "restart the mount or migrator" in cluster.read_log("migrator0")
     check_rollback_is_reported(cluster, fragment_paths)
     restart_processes(cluster, name="mount0")
     assert path.read_bytes() == new_data
@@ -159,7 +174,6 @@ def test_only_the_shard_with_a_lossy_recovery_stops_reclamation(start_cluster, t
         copy_disk(restored_node, tmp_path / "disk")
     save_file(paths[1], generate_bytes(5 * MIB, "lost"))
     fragment_paths = {shard: list_fragment_paths(cluster, [path]) for shard, path in paths.items()}
-    time.sleep(LEASE_PERIOD / 2)  # Each depot renews twice.
     cluster.kill_processes(cluster.list_processes(role="depot"))
     time.sleep(1)  # Each node receives all that the depots have seen.
     cluster.kill_processes(cluster.list_processes(running=True))
@@ -177,3 +191,50 @@ def test_only_the_shard_with_a_lossy_recovery_stops_reclamation(start_cluster, t
     resume_reclamation(cluster)
     wait_until_deleted(fragment_paths[1])
     wait_until(lambda: get_status(cluster)["health"] == "ok", 30, "the status is ok")
+
+
+def test_old_cluster_map_loses_no_replica_shard_or_depot(start_cluster):
+    """Shard 0 alone goes back to a time before nodes, shards and depots were added."""
+    cluster = start_cluster(*COMMON_OPTIONS, *MIRROR_DEPOTS, "--meta-shards", 4)
+    root, stale_node = cluster.mounts[0], find_process(cluster, "meta0")
+    directory = next(path.parent for path in write_files(cluster, "early")
+                     if path.stat().st_ino >> 48)
+    cluster.options = ("--meta-nodes", 6)
+    cluster.start()
+    time.sleep(1)  # Each node receives the directories.
+    cluster.kill_processes([stale_node])
+    wait_until(lambda: "meta0 is down" in str(get_status(cluster)), 30, "the node is down")
+
+    nodes, depots = cluster.list_processes(role="meta"), cluster.list_processes(role="depot")
+    for node in nodes[3:]:
+        run_exnode("meta", "add", node["config"], cwd=root)
+    run_exnode("meta", "shards", 5, cwd=root)
+    for depot in depots[1:]:  # Each gets a new ID.
+        with keep_killed(cluster, [depot]):
+            erase_disk(depot)
+    wait_until(lambda: get_status(cluster)["shards"] == 5
+               and all(node["voter_of"] for node in cluster.list_processes(role="meta")[3:]),
+               60, "the cluster has grown")
+    contents = {}
+    while {path.stat().st_ino >> 48 for path in contents} != {1, 2, 3, 4}:
+        path = Path(tempfile.mkdtemp(dir=directory)) / "file"
+        if path.parent.stat().st_ino >> 48:
+            contents[path] = generate_bytes(1000, str(len(contents)))
+            save_file(path, contents[path])
+    cluster.stop()
+
+    run_exnode("meta", "recover", stale_node["config"], "--shards", 0, "--accept-data-loss")
+    deletion_count = count_replica_deletions(cluster)
+    cluster.start_processes([stale_node, *reversed(depots)])
+    cluster.start_processes(cluster.list_processes(running=False))
+    assert 0 in check_rollback_is_reported(cluster, [])
+    assert get_status(cluster)["shards"] == 4
+    run_exnode("meta", "shards", 5, cwd=root)
+    wait_until(lambda: get_status(cluster).get("shards") == 5, 60, "shard 4 is back")
+    assert count_replica_deletions(cluster) == deletion_count
+    cluster.kill_processes([find_process(cluster, depots[0]["name"])])
+    assert all(path.read_bytes() == data for path, data in contents.items())
+
+    resume_reclamation(cluster)
+    wait_until(lambda: count_replica_deletions(cluster) > deletion_count, 30,
+               "the replicas that have moved back are deleted")

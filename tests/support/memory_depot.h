@@ -58,11 +58,14 @@ class MemoryDepot : public AllocationStore {
     return {};
   }
 
+  WriterPositions& get_writer_positions() override { return writer_positions_; }
+
   std::map<AllocationId, AllocationInfo> allocations;
   bool is_failing = false;
 
  private:
   std::set<AllocationId> changed_;
+  WriterPositions writer_positions_;
 };
 
 }  // namespace exnode::depot

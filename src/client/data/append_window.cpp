@@ -125,6 +125,8 @@ void AppendWindow::send_batch(std::vector<FragmentAppend> appends,
   pb::AppendRequest request;
   request.set_priority(priority_);
   request.set_sync(is_sync);
+  if (is_sync)
+    *request.mutable_seen_position() = depots_.get_seen_position(get_shard(segment_.id()));
   request.set_reserve_access(segment_.reserve_access());
   for (uint32_t index = 0; index < appends.size(); ++index) {
     if ((fragments & get_bit(index)) == 0) continue;

@@ -43,6 +43,7 @@ class DepotPool {
 
   bool is_up(DepotId depot) const;
   std::shared_ptr<const ClusterView> get_cluster() const { return meta_.get_cluster(); }
+  pb::LineagePosition get_seen_position(ShardId shard) { return meta_.get_seen_position(shard); }
 
  private:
   std::shared_ptr<const Placer> get_placer();

@@ -144,6 +144,12 @@ class RemoteMetaClient final : public MetaClient {
     }
   }
 
+  pb::LineagePosition get_seen_position(ShardId shard) override {
+    const std::lock_guard lock(context_.mutex);
+    const auto client = core_->shards.find(shard);
+    return client == core_->shards.end() ? pb::LineagePosition() : client->second->get_position();
+  }
+
   Duration get_remaining(const Lease& lease) const override {
     const HeldLeases* leases = core_->leases.at(lease.shard);
     return leases == nullptr ? Duration::zero() : leases->get_remaining(lease, Clock::now());

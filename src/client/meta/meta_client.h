@@ -69,6 +69,9 @@ class MetaClient {
   /// Returns the current session on `shard`, opening one if there is none.
   virtual Result<SessionId> get_session(ShardId shard, const CallOptions& options = {}) = 0;
 
+  /// Returns the latest state of `shard` that a reply to a mount or migrator has reflected.
+  virtual pb::LineagePosition get_seen_position(ShardId /*shard*/) { return {}; }
+
   /// Returns how long `lease` remains valid without a further heartbeat, or zero. Lock-free.
   virtual Duration get_remaining(const Lease& lease) const = 0;
   /// Null detaches the listener; no call to it is in progress on return.

@@ -125,7 +125,8 @@ void ShardClient::dispatch_slot_waiters() {
 
 void ShardClient::send_call(CallId id, Call& call) {
   call.request.set_cluster_id(context_.maps->get_cluster_id());
-  if (context_.credentials.get_identity().role == rpc::Role::kMount) {
+  if (const rpc::Role role = context_.credentials.get_identity().role;
+      role == rpc::Role::kMount || role == rpc::Role::kMigrator) {
     *call.request.mutable_seen_position() = position_;
   }
   if (call.request.session() != 0) window_.list_abandoned_sequences(call.request);

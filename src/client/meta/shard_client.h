@@ -30,6 +30,7 @@ class ShardClient {
   void cancel_calls();
 
   SessionId get_session() const { return session_; }
+  const pb::LineagePosition& get_position() const { return position_; }
   const HeldLeases& get_leases() const { return *leases_; }
 
  private:

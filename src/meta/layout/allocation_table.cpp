@@ -132,6 +132,8 @@ void AllocationEditor::open(const pb::Fragment& fragment, SegmentId segment, boo
 }
 
 void AllocationEditor::close(const pb::Fragment& fragment, SegmentId segment, uint64_t length) {
+  if (!lineage_) lineage_ = load_lineage(context_.store);
+  record_recovered_length(context_.store, *lineage_, fragment.allocation(), length);
   if (length == 0) return context_.store.erase(make_allocation_key(fragment));
   pb::AllocationRecord record;
   record.set_segment(segment);

@@ -61,6 +61,7 @@ class AllocationEditor {
   /// By (depot, level, bucket start).
   absl::btree_map<std::tuple<DepotId, uint32_t, AllocationId>, uint64_t> digest_deltas_;
   AllocationsReleased released_;
+  std::optional<pb::Lineage> lineage_;  ///< Loaded by the first close().
 };
 
 }  // namespace exnode::meta

@@ -8,6 +8,7 @@ namespace exnode::meta {
 enum class LayoutTable : char {
   kEpochs = 'E',            ///< (first ID): LineageEpoch.
   kLineage = 'L',           ///< (): Lineage.
+  kRecoveredLengths = 'R',  ///< (generation, allocation): its committed length, as a number.
   kAllocations = 'a',       ///< (depot, allocation): AllocationRecord.
   kDamagedSegments = 'b',   ///< (segment).
   kDigests = 'g',           ///< (depot, level, bucket start): a number; absent if 0.

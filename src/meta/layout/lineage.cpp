@@ -1,5 +1,7 @@
 #include "meta/layout/lineage.h"
 
+#include <google/protobuf/wrappers.pb.h>
+
 #include "meta/layout/allocation_table.h"
 #include "meta/layout/keys.h"
 
@@ -11,12 +13,19 @@ constexpr int64_t kNanosecondsPerMillisecond = 1'000'000;
 constexpr uint64_t kIdsPerMillisecond = kMaxFragmentCount;
 /// Leaves half of a shard's IDs whatever a clock or a depot reports.
 constexpr uint64_t kMaxJumpTarget = uint64_t{1} << (kShardShift - 1);
+/// 199 days of the clock. One epoch jumps by less than twice this, however wrong its clock is.
+constexpr uint64_t kLongClockJump = uint64_t{1} << 40;
+constexpr uint64_t kMaxRandomJump = uint64_t{1} << 30;
 /// Covers the IDs that the lost metadata issued after the highest one of the reporting depot.
 constexpr uint64_t kRollbackIdMargin = uint64_t{1} << 32;
 
 uint64_t get_sequence(uint64_t id) { return id - make_id(get_shard(id), 0); }
 
 Key make_epoch_key(uint64_t first_id) { return make_layout_key(LayoutTable::kEpochs, first_id); }
+
+Key make_recovered_length_key(const pb::Lineage& lineage, AllocationId allocation) {
+  return make_layout_key(LayoutTable::kRecoveredLengths, lineage.generation(), allocation);
+}
 
 void store_lineage(Transaction& store, const pb::Lineage& lineage) {
   store.store(make_layout_key(LayoutTable::kLineage), lineage);
@@ -51,15 +60,30 @@ void append_epoch(CommandContext& context, pb::Lineage& lineage,
   raise_high_water_mark(context.store, first_id);
 }
 
+/// Returns an ID that other continuations of the current state have not reached by now. If the
+/// clock cannot provide that, returns one that they are unlikely to have used.
+uint64_t select_jump_target(const CommandContext& context, const pb::Lineage& lineage,
+                            uint64_t nonce) {
+  const uint64_t high_water_mark = get_sequence(get_high_water_mark(context.store, context.shard));
+  const uint64_t highest_id = std::max(context.index, high_water_mark);
+  if (lineage.time_ns() == 0) {
+    if (high_water_mark == kMaxFragmentCount) return 0;  // A new shard.
+  } else if (context.time_ns > lineage.time_ns()) {
+    uint64_t jump =
+        (context.time_ns - lineage.time_ns()) / kNanosecondsPerMillisecond * kIdsPerMillisecond;
+    if (jump > kLongClockJump) jump = kLongClockJump + jump % kLongClockJump;
+    if (lineage.epoch().first_id() + jump > highest_id) return lineage.epoch().first_id() + jump;
+  }
+  return highest_id + nonce % kMaxRandomJump;
+}
+
 Result<pb::Empty> begin_epoch(CommandContext& context, const pb::BeginEpochRequest& request) {
   pb::Lineage lineage = load_lineage(context.store);
   if (request.term() <= lineage.epoch().term()) return pb::Empty();
-  const int64_t time_ns = std::max(context.time_ns, lineage.time_ns());
-  const uint64_t elapsed_ms =
-      lineage.time_ns() == 0 ? 0 : (time_ns - lineage.time_ns()) / kNanosecondsPerMillisecond;
-  lineage.set_time_ns(time_ns);
-  append_epoch(context, lineage, request,
-               lineage.epoch().first_id() + elapsed_ms * kIdsPerMillisecond);
+  append_epoch(context, lineage, request, select_jump_target(context, lineage, request.nonce()));
+  // Following a clock backward would let two nodes' clocks repeat a long jump at each failover.
+  lineage.set_time_ns(std::max(context.time_ns, lineage.time_ns()));
+  if (request.follows_forced_recovery()) lineage.set_recovery_first_id(lineage.epoch().first_id());
   store_lineage(context.store, lineage);
   return pb::Empty();
 }
@@ -93,6 +117,7 @@ Result<pb::RollbackState> accept_rollback(CommandContext& context, const pb::Emp
   pb::RollbackState earlier_state = make_rollback_state(lineage);
   if (!lineage.is_rolled_back()) return earlier_state;
   lineage.set_is_rolled_back(false);
+  lineage.clear_recovery_first_id();
   lineage.set_generation(std::max(lineage.generation(), lineage.reported_generation()) + 1);
   lineage.set_accepted_high_water_mark(
       get_sequence(get_high_water_mark(context.store, context.shard)));
@@ -148,6 +173,22 @@ bool is_skipped_allocation(const Reader& store, AllocationId allocation) {
   }
   const auto next_epoch = find_next_epoch(store, sequence);
   return next_epoch && sequence >= next_epoch->previous_high_water_mark();
+}
+
+void record_recovered_length(Transaction& store, const pb::Lineage& lineage,
+                             AllocationId allocation, uint64_t length) {
+  if (get_sequence(allocation) >= lineage.recovery_first_id()) return;
+  google::protobuf::UInt64Value record;
+  record.set_value(length);
+  store.store(make_recovered_length_key(lineage, allocation), record);
+}
+
+std::optional<uint64_t> find_recovered_length(const Reader& store, const pb::Lineage& lineage,
+                                              AllocationId allocation) {
+  if (get_sequence(allocation) >= lineage.recovery_first_id()) return std::nullopt;
+  const auto record =
+      store.load<google::protobuf::UInt64Value>(make_recovered_length_key(lineage, allocation));
+  return record ? std::optional(record->value()) : std::nullopt;
 }
 
 bool is_plausible_allocation(AllocationId allocation) {

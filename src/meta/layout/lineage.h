@@ -23,6 +23,14 @@ bool descends_from(const Reader& store, const pb::LineagePosition& current,
 /// rollback since. Only metadata that was lost can have issued such an ID.
 bool is_skipped_allocation(const Reader& store, AllocationId allocation);
 
+/// Records the final `length` of `allocation` if its reservation was open in a forced recovery,
+/// which may have lost commits to it.
+void record_recovered_length(Transaction& store, const pb::Lineage& lineage,
+                             AllocationId allocation, uint64_t length);
+/// Returns that length, unless an operator has accepted a rollback since.
+std::optional<uint64_t> find_recovered_length(const Reader& store, const pb::Lineage& lineage,
+                                              AllocationId allocation);
+
 /// Returns false for an unknown ID that lost metadata cannot have issued, such as that of a
 /// stray file on a depot. Accepting a rollback would not release it.
 bool is_plausible_allocation(AllocationId allocation);

@@ -12,15 +12,37 @@ namespace {
 
 constexpr size_t kMaxRecentReleases = 16384;
 
+/// After a forced recovery, uncommitted bytes may be those of an acknowledged commit that it lost.
+std::optional<std::string> find_lost_commit(const Reader& snapshot, const pb::Lineage& lineage,
+                                            const pb::RenewLeasesRequest& request) {
+  for (int index = 0; index < request.unconfirmed_size(); ++index) {
+    const auto committed_length =
+        find_recovered_length(snapshot, lineage, request.unconfirmed(index));
+    // An older program reports no length.
+    if (!committed_length || (index < request.unconfirmed_lengths_size() &&
+                              request.unconfirmed_lengths(index) <= *committed_length)) {
+      continue;
+    }
+    return fmt::format(
+        "holds more of allocation {:#x} than the {} bytes that a forced recovery "
+        "left committed",
+        request.unconfirmed(index), *committed_length);
+  }
+  return std::nullopt;
+}
+
 /// Describes what the depot of `request` has seen although the shard has not, if anything. The
 /// depot saw it before it sent `request`, and `snapshot` holds all that was committed by then.
 std::optional<std::string> find_rollback_evidence(const Reader& snapshot, ShardId shard,
+                                                  const pb::Lineage& lineage,
                                                   const pb::RenewLeasesRequest& request,
                                                   const pb::RenewLeasesReply& reply) {
-  if (!descends_from(snapshot, reply.position(), request.seen_position())) {
+  std::vector positions{&request.seen_position()};
+  for (const auto& position : request.writer_positions()) positions.push_back(&position);
+  for (const pb::LineagePosition* position : positions) {
+    if (descends_from(snapshot, reply.position(), *position)) continue;
     return fmt::format("has seen position [{}], which does not precede [{}]",
-                       request.seen_position().ShortDebugString(),
-                       reply.position().ShortDebugString());
+                       position->ShortDebugString(), reply.position().ShortDebugString());
   }
   // This covers what the depot stored after its last renewal.
   const AllocationId highest = request.highest_allocation();
@@ -33,7 +55,7 @@ std::optional<std::string> find_rollback_evidence(const Reader& snapshot, ShardI
     if (allocation == unknown->end()) continue;
     return fmt::format("holds allocation {:#x}, which the shard has not issued", *allocation);
   }
-  return std::nullopt;
+  return find_lost_commit(snapshot, lineage, request);
 }
 
 }  // namespace
@@ -59,10 +81,10 @@ void RenewalService::renew_leases(const Caller& /*caller*/, pb::RenewLeasesReque
   *reply.mutable_statuses() =
       check_allocations(*snapshot, shard, request.depot(),
                         {request.unconfirmed().data(), size_t(request.unconfirmed_size())});
-  add_recent_releases(request.depot(), reply);
   const pb::Lineage lineage = load_lineage(*snapshot);
+  add_recent_releases(*snapshot, lineage, request.depot(), reply);
   *reply.mutable_position() = make_lineage_position(lineage, applied_index);
-  const auto evidence = find_rollback_evidence(*snapshot, shard, request, reply);
+  const auto evidence = find_rollback_evidence(*snapshot, shard, lineage, request, reply);
   if (evidence && (!lineage.is_rolled_back() ||
                    request.seen_position().generation() > lineage.reported_generation())) {
     record_rollback(request, *evidence);
@@ -120,13 +142,19 @@ void RenewalService::record_rollback(const pb::RenewLeasesRequest& request,
                    [this](auto) { is_recording_rollback_ = false; });
 }
 
-void RenewalService::add_recent_releases(DepotId depot, pb::RenewLeasesReply& reply) {
+void RenewalService::add_recent_releases(const Reader& snapshot, const pb::Lineage& lineage,
+                                         DepotId depot, pb::RenewLeasesReply& reply) {
   const auto entry = recent_releases_.find(depot);
   if (entry == recent_releases_.end()) return;
   std::vector<AllocationId>& releases = entry->second;
   const auto first =
       releases.end() - std::min<ptrdiff_t>(std::ssize(releases), op::kMaxRenewalAllocations);
-  reply.mutable_statuses()->mutable_released()->Add(first, releases.end());
+  for (const AllocationId allocation : std::span(first, releases.end())) {
+    // The digests make the depot ask about the others, and so report their lengths.
+    if (!find_recovered_length(snapshot, lineage, allocation)) {
+      reply.mutable_statuses()->add_released(allocation);
+    }
+  }
   releases.erase(first, releases.end());
   reply.set_has_more_releases(!releases.empty());
   if (releases.empty()) recent_releases_.erase(entry);

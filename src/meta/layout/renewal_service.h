@@ -24,7 +24,8 @@ class RenewalService : public LeaderService {
  private:
   Status validate_request(const pb::RenewLeasesRequest& request) const;
   void record_rollback(const pb::RenewLeasesRequest& request, const std::string& evidence);
-  void add_recent_releases(DepotId depot, pb::RenewLeasesReply& reply);
+  void add_recent_releases(const Reader& snapshot, const pb::Lineage& lineage, DepotId depot,
+                           pb::RenewLeasesReply& reply);
 
   LeaderContext& context_;
   bool is_recording_rollback_ = false;

@@ -11,9 +11,10 @@ namespace {
 /// A shard is deterministic, so a second instance that takes the same steps is a copy of it.
 class History : public LayoutCluster {
  public:
-  void elect_leader(uint64_t nonce) {
+  void elect_leader(uint64_t nonce, bool follows_forced_recovery = false) {
     pb::BeginEpochRequest request;
     request.set_nonce(nonce);
+    request.set_follows_forced_recovery(follows_forced_recovery);
     request.set_term(load_lineage(get_store()).epoch().term() + 1);
     shards.run_command(kShard, [&](CommandContext& context) {
       request.set_previous_last_index(context.index - 1);
@@ -38,9 +39,38 @@ class History : public LayoutCluster {
   void adopt_depots(History& other) {
     for (auto& [id, table] : other.lease_tables) {
       depots[id].allocations = other.depots[id].allocations;
+      for (const auto& position : other.depots[id].get_writer_positions().list_positions(kShard)) {
+        depots[id].get_writer_positions().add_position(kShard, position);
+      }
       restart_depot(id);
       lease_tables.at(id).get_leases(kShard).set_position(table.get_leases(kShard).get_position());
     }
+  }
+
+  /// Like store_bytes, for a writer that has seen the current state of the shard.
+  pb::SegmentProgress sync_bytes(const pb::Segment& segment, uint64_t length) {
+    pb::RenewLeasesRequest request;
+    request.set_cluster_id(shards.get_cluster().get_map().cluster_id());
+    request.set_depot(segment.fragments(0).depot());
+    const pb::LineagePosition position = call(op::kRenewLeases, request).value().position();
+    for (const pb::Fragment& fragment : segment.fragments()) {
+      depots[fragment.depot()].get_writer_positions().add_position(kShard, position);
+    }
+    return store_bytes(segment, length);
+  }
+
+  /// Returns the first ID of a new epoch whose leader's clock reads `time`.
+  uint64_t begin_epoch_at(std::chrono::nanoseconds time, uint64_t nonce) {
+    Registry registry;
+    register_lineage(registry);
+    pb::BeginEpochRequest request;
+    request.set_nonce(nonce);
+    request.set_term(load_lineage(get_store()).epoch().term() + 1);
+    shards.run_command(kShard, [&](CommandContext& context) {
+      context.time_ns = time.count();
+      CHECK(registry.handlers.at(op::kBeginEpoch.id).apply(context, request.SerializeAsString()));
+    });
+    return load_lineage(get_store()).epoch().first_id();
   }
 
   bool is_rolled_back() { return call(op::kGetRollbackState, {}).value().is_rolled_back(); }
@@ -111,6 +141,104 @@ TEST(RollbackTest, AcceptanceDoesNotCoverALaterRollback) {
     history->renew_all_depots();
     EXPECT_TRUE(history->is_rolled_back());
   }
+}
+
+TEST(RollbackTest, PositionOfAnAppendIsEvidenceWithoutARenewal) {
+  History lost;
+  History restored;
+  pb::Segment segment;
+  for (History* history : {&lost, &restored}) {
+    history->elect_leader(1);
+    segment = history->reserve_segment();
+  }
+  const InodeId inode = lost.create_file();
+  ASSERT_TRUE(lost.commit_extents(inode, lost.sync_bytes(segment, 10), {{0, 10, segment.id(), 0}}));
+
+  restored.elect_leader(2);
+  restored.adopt_depots(lost);
+  restored.sync_bytes(segment, 20);  // A later epoch must not displace the evidence.
+  restored.run_lease_period();
+  EXPECT_TRUE(restored.is_rolled_back());
+  EXPECT_EQ(restored.count_stored_allocations(), segment.fragments_size());
+
+  ASSERT_TRUE(restored.call(op::kAcceptRollback, {}));
+  restored.run_lease_period();
+  EXPECT_FALSE(restored.is_rolled_back());
+  EXPECT_EQ(restored.count_stored_allocations(), 0);
+}
+
+TEST(RollbackTest, PowerLossBeforeACommitLeavesNoOrphan) {
+  History history;
+  history.elect_leader(1);
+  const pb::Segment segment = history.reserve_segment();
+  history.sync_bytes(segment, 10);
+  history.elect_leader(2);
+  history.run_lease_period();
+  EXPECT_FALSE(history.is_rolled_back());
+  EXPECT_EQ(history.count_stored_allocations(), 0);
+  for (auto& [id, depot] : history.depots) {
+    EXPECT_TRUE(depot.get_writer_positions().list_positions(History::kShard).empty());
+  }
+}
+
+TEST(RollbackTest, ForcedRecoveryKeepsExactlyTheUncommittedBytes) {
+  for (const uint64_t committed_length : {0, 4, 10}) {
+    for (const bool are_depots_down : {false, true}) {
+      SCOPED_TRACE(fmt::format("{} {}", committed_length, are_depots_down));
+      History history;
+      history.elect_leader(1);
+      const pb::Segment segment = history.reserve_segment();
+      const InodeId inode = history.create_file();
+      if (committed_length > 0) {
+        ASSERT_TRUE(history.commit_extents(inode, history.sync_bytes(segment, committed_length),
+                                           {{0, committed_length, segment.id(), 0}}));
+      }
+      history.sync_bytes(segment, 10);
+      history.elect_leader(2, /*follows_forced_recovery=*/true);
+      history.elect_leader(3);
+      history.delete_file(inode);
+      if (are_depots_down) {
+        history.shards.advance_time(2 * History::kLeasePeriod);
+        for (const auto& fragment : segment.fragments()) history.restart_depot(fragment.depot());
+      }
+      history.run_lease_period();
+      const bool may_be_lossy = committed_length < 10;
+      ASSERT_EQ(history.is_rolled_back(), may_be_lossy);
+      ASSERT_EQ(history.count_stored_allocations(), may_be_lossy ? segment.fragments_size() : 0);
+
+      ASSERT_TRUE(history.call(op::kAcceptRollback, {}));
+      history.sync_bytes(history.reserve_segment(), 10);  // An ordinary orphan.
+      history.run_lease_period();
+      ASSERT_FALSE(history.is_rolled_back());
+      ASSERT_EQ(history.count_stored_allocations(), 0);
+    }
+  }
+}
+
+TEST(RollbackTest, ContinuationsDifferWhereTheClockGivesNoJump) {
+  std::mt19937_64 random(1);
+  for (const auto elapsed : {-3'600'000ms, 0ms, 1ms}) {
+    std::vector<int64_t> first_ids;
+    for (int copy = 0; copy < 2; ++copy) {
+      History history;
+      history.begin_epoch_at(24h, 1);
+      for (int count = 0; count < 10; ++count) history.reserve_segment();
+      first_ids.push_back(static_cast<int64_t>(history.begin_epoch_at(24h + elapsed, random())));
+    }
+    EXPECT_GT(std::abs(first_ids[0] - first_ids[1]), 1000 * kMaxFragmentCount);
+  }
+}
+
+TEST(RollbackTest, WrongClocksDoNotExhaustTheIds) {
+  std::mt19937_64 random(1);
+  History history;
+  uint64_t first_id = history.begin_epoch_at(24h, 1);
+  for (int election = 0; election < 1000; ++election) {
+    const auto time = 24h + election * 1min + (election % 2) * std::chrono::years(200);
+    const uint64_t previous_id = std::exchange(first_id, history.begin_epoch_at(time, random()));
+    ASSERT_GT(first_id, previous_id);
+  }
+  EXPECT_LT(first_id, (uint64_t{1} << kShardShift) / 64);
 }
 
 }  // namespace
