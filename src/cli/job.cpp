@@ -2,6 +2,7 @@
 
 #include <thread>
 
+#include "cli/bottleneck.h"
 #include "cli/command.h"
 #include "cli/job_progress.h"
 #include "cli/mount_access.h"
@@ -58,13 +59,18 @@ Status print_jobs(mount::ControlClient& client, const auto& jobs, bool is_json) 
                          {"bandwidth_limit", job.bandwidth_limit()},
                          {"held", !describe_hold(job).empty()},
                          {"settling", job.is_settling()},
+                         {"bottleneck", convert_bottleneck(job.bottleneck())},
                          {"reason", get_reason(job)}});
+    std::string reason = get_reason(job);
+    if (reason.empty() && job.has_bottleneck()) {
+      reason = "limited by " + describe_bottleneck(job.bottleneck());
+    }
     rows.push_back({std::to_string(job.id()), state, policy, std::to_string(job.user()),
                     fmt::format("{}/{}", job.finished_files(), job.found_files()),
                     format_byte_count(job.swapped_bytes()),
                     format_byte_count(job.swapped_bytes() / seconds) + "/s",
                     remaining_time ? format_duration(*remaining_time) : "-",
-                    escape_text(job.description()), get_reason(job)});
+                    escape_text(job.description()), reason});
   }
   is_json ? print_json({{"jobs", documents}}) : print_table(rows);
   return {};
@@ -78,7 +84,7 @@ Status list_jobs(const JobOptions& options) {
 
 Status watch_job(const JobOptions& options) {
   auto client = TRY(mount::ControlClient::connect(options.mount_path));
-  const std::array jobs{TRY(wait_for_job(client, options.job_id))};
+  const std::array jobs{TRY(wait_for_job(client, options.job_id, /*is_watching=*/true))};
   TRY(check_job_outcome(jobs[0]));
   TRY(print_jobs(client, jobs, options.is_json));
   if (jobs[0].skipped_files() == 0) return {};

@@ -3,6 +3,7 @@
 #include <absl/cleanup/cleanup.h>
 #include <unistd.h>
 
+#include "cli/bottleneck.h"
 #include "client/operations/work.h"
 #include "common/text.h"
 #include "common/units.h"
@@ -11,6 +12,9 @@ namespace exnode::cli {
 namespace {
 
 constexpr const char* kClearLine = "\r\033[K";
+/// A job that ends sooner gets no line about its bottleneck.
+constexpr Duration kFirstBottleneckDelay = 2s;
+constexpr Duration kMinBottleneckInterval = 10s;
 
 uint64_t get_remaining_bytes(const pb::Job& job) {
   const uint64_t uncopied_bytes =
@@ -69,7 +73,7 @@ std::unexpected<Error> make_skip_error(uint64_t skipped_count) {
                     "skipped {} files or directories that belong to other users", skipped_count);
 }
 
-Result<pb::Job> wait_for_job(mount::ControlClient& client, uint64_t job_id) {
+Result<pb::Job> wait_for_job(mount::ControlClient& client, uint64_t job_id, bool is_watching) {
   const bool is_terminal = isatty(STDERR_FILENO) != 0;
   const char* line_start = is_terminal ? kClearLine : "";
   const absl::Cleanup clear_bar = [&] { fmt::print(stderr, "{}", line_start); };
@@ -79,6 +83,21 @@ Result<pb::Job> wait_for_job(mount::ControlClient& client, uint64_t job_id) {
       fmt::print(stderr, "{}job {} is delayed: {}\n", line_start, job_id, escape_text(reason));
     }
     printed_reason = reason;
+  };
+  pb::ResourceWait printed_bottleneck;
+  TimePoint next_bottleneck_time;
+  const auto print_bottleneck = [&](const pb::Job& job) {
+    const pb::ResourceWait& bottleneck = job.bottleneck();
+    const bool has_changed = bottleneck.resource() != printed_bottleneck.resource() ||
+                             bottleneck.tier() != printed_bottleneck.tier();
+    if (!job.has_bottleneck() || !has_changed || Clock::now() < next_bottleneck_time ||
+        get_elapsed_time(job) < kFirstBottleneckDelay) {
+      return;
+    }
+    fmt::print(stderr, "{}job {} is limited by {}\n", line_start, job_id,
+               describe_bottleneck(bottleneck));
+    printed_bottleneck = bottleneck;
+    next_bottleneck_time = Clock::now() + kMinBottleneckInterval;
   };
   pb::GetJobRequest request;
   request.set_job(job_id);
@@ -92,6 +111,7 @@ Result<pb::Job> wait_for_job(mount::ControlClient& client, uint64_t job_id) {
     pb::Job job = TRY(reply);
     if (job.state() != pb::Job::STATE_RUNNING && job.state() != pb::Job::STATE_PAUSED) return job;
     print_reason(describe_delay(job));
+    if (printed_reason.empty() && (is_terminal || is_watching)) print_bottleneck(job);
     if (is_terminal) print_progress_bar(job);
   }
 }

@@ -18,7 +18,9 @@ std::optional<Duration> estimate_remaining_time(const pb::Job& job);
 
 /// Waits for the job to end, also through metadata outages. Prints
 /// each new reason for a delay to standard error, and a progress bar if that is a terminal.
-Result<pb::Job> wait_for_job(mount::ControlClient& client, uint64_t job_id);
+/// Names the job's bottleneck on a terminal, or if `is_watching`.
+Result<pb::Job> wait_for_job(mount::ControlClient& client, uint64_t job_id,
+                             bool is_watching = false);
 /// Fails unless the ended `job` succeeded.
 Status check_job_outcome(const pb::Job& job);
 

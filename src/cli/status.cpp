@@ -3,6 +3,7 @@
 #include <map>
 #include <set>
 
+#include "cli/bottleneck.h"
 #include "cli/command.h"
 #include "cli/depot_health.h"
 #include "cli/metadata_health.h"
@@ -15,6 +16,7 @@
 #include "exnode/capacity.h"
 #include "exnode/placement.h"
 #include "exnode/segment_health.h"
+#include "exnode/wait_profile.h"
 #include "mount/control_client.h"
 
 namespace exnode::cli {
@@ -104,6 +106,7 @@ void check_segments(ClusterStatus& status) {
 
 void check_shards(mount::ControlClient& client, ClusterStatus& status) {
   std::set<std::string> delay_reasons;
+  WaitProfile bottlenecks;
   pb::WorkStatus& total = status.work;
   for (const auto& shard : status.cluster->get_map().shards()) {
     if (std::ranges::binary_search(status.metadata.unavailable_shards(), shard.id())) continue;
@@ -131,7 +134,9 @@ void check_shards(mount::ControlClient& client, ClusterStatus& status) {
     if (work->is_health_unknown()) total.set_is_health_unknown(true);
     status.migrators.insert(work->migrators().begin(), work->migrators().end());
     if (!work->delay_reason().empty()) delay_reasons.insert(escape_text(work->delay_reason()));
+    bottlenecks.add_wait(work->bottleneck());
   }
+  if (auto bottleneck = bottlenecks.find_bottleneck()) *total.mutable_bottleneck() = *bottleneck;
   check_segments(status);
   if (status.migrators.empty()) {
     status.problems.push_back(
@@ -246,6 +251,7 @@ Json convert_status(const ClusterStatus& status) {
                 {"pending_files", status.work.pending_files()},
                 {"pending_bytes", status.work.pending_bytes()},
                 {"staged_files", status.work.staged_files()},
+                {"bottleneck", convert_bottleneck(status.work.bottleneck())},
                 {"degraded_segments", status.work.degraded_segments()},
                 {"unavailable_segments", status.work.unavailable_segments()},
                 {"misplaced_segments", status.work.misplaced_segments()},
@@ -298,6 +304,7 @@ void print_summary(const ClusterStatus& status) {
        {"backlog", fmt::format("{} files ({}), {} staged files, {} segments to drain",
                                work.pending_files(), format_byte_count(work.pending_bytes()),
                                work.staged_files(), work.draining_segments())},
+       {"limited by", work.has_bottleneck() ? describe_bottleneck(work.bottleneck()) : "-"},
        {"degraded", fmt::format("{} segments", work.degraded_segments())}});
   std::vector<Row> rows{{}, {"TIER", "DEPOTS UP", "CAPACITY", "USED", "FREE", "AVAILABLE"}};
   for (const auto& [name, tier] : status.tiers) {

@@ -46,6 +46,7 @@ class DataService::Completion {
     const bool is_foreground = priority_ == pb::PRIORITY_FOREGROUND;
     metrics_.latency->Observe(get_seconds(latency));
     if (reply) {
+      reply->set_service_us(latency / 1us);
       metrics_.bytes->Increment(static_cast<double>(size_));
     } else {
       metrics_.errors->Increment();

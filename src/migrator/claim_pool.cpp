@@ -5,6 +5,7 @@
 #include <cstdlib>
 
 #include "client/operations/work.h"
+#include "migrator/core_load.h"
 
 namespace exnode::migrator {
 namespace {
@@ -25,8 +26,9 @@ void exit_if_diverged(const Result<Reply>& reply) {
 
 }  // namespace
 
-ClaimPool::ClaimPool(client::MetaClient& meta, std::string host)
+ClaimPool::ClaimPool(client::MetaClient& meta, WaitLog& waits, std::string host)
     : meta_(meta),
+      waits_(waits),
       host_(std::move(host)),
       thread_([this](const std::stop_token& stop_token) { run_calls(stop_token); }) {}
 
@@ -101,6 +103,7 @@ void ClaimPool::prepare_takes(Calls& calls) {
     ++state_->pending_take_count;
     pb::TakeClaimRequest request;
     request.set_host(host_);
+    request.set_has_busy_cores(has_busy_cores());
     request.set_requires_locality(!state_->shards[id].has_declined &&
                                   decline_count < kMaxDeclineCount);
     calls.emplace_back([this, id, request] {
@@ -139,6 +142,7 @@ void ClaimPool::prepare_report(ShardId id, Shard& shard, Calls& calls) {
   pb::ReportClaimsRequest request;
   for (const auto& [claim, source] : shard.active_claims) request.add_active(claim);
   request.mutable_finished()->Add(shard.results.begin(), shard.results.end());
+  waits_.fill_report(id, request);
   calls.emplace_back([this, id, request = std::move(request)] {
     meta_.call_async(op::kReportClaims, id, request, kCallOptions,
                      [state = state_, id, result_count = request.finished_size()](

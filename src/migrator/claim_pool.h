@@ -24,7 +24,7 @@ class ClaimPool {
   };
 
   /// Prefers copies whose source is on `host`, unless it is empty.
-  ClaimPool(client::MetaClient& meta, std::string host);
+  ClaimPool(client::MetaClient& meta, WaitLog& waits, std::string host);
 
   /// Blocks until there is a claim. Returns nothing after abandon_claims.
   std::optional<Assignment> take_claim();
@@ -34,8 +34,9 @@ class ClaimPool {
 
  private:
   struct Shard {
-    bool has_declined = false;     ///< Since the last claim from any shard.
-    bool has_work = false;         ///< According to the last reply.
+    bool has_declined = false;  ///< Since the last claim from any shard.
+    /// According to the last reply. The first request for a claim tells the shard `host_`.
+    bool has_work = true;
     bool is_poll_pending = false;  ///< A call of kWaitForWork or kTakeClaim.
     bool is_report_pending = false;
     TimePoint next_poll_time;
@@ -71,6 +72,7 @@ class ClaimPool {
   void prepare_report(ShardId id, Shard& shard, Calls& calls);
 
   client::MetaClient& meta_;
+  WaitLog& waits_;
   const std::string host_;
   const std::shared_ptr<State> state_ = std::make_shared<State>();
   std::minstd_rand random_{generate_random_id()};

@@ -1,5 +1,6 @@
 #include "migrator/copy.h"
 
+#include <condition_variable>
 #include <future>
 
 #include "client/data/segment_writer.h"
@@ -16,6 +17,8 @@ constexpr int kMaxSwapCost = 128;
 constexpr int kIsolatedRangeCost = 8;
 /// Orders take turns in a shard's admission queue, so that one of many ranges delays no other.
 constexpr size_t kMaxPendingSwapCount = 4;
+/// A paced order moves the bytes of this long at a time, and at least a stripe.
+constexpr uint64_t kStepMilliseconds = 20;
 
 struct Metrics {
   prometheus::Counter& copied_bytes =
@@ -143,6 +146,29 @@ void record_unreadable_ranges(const pb::CopyOrder& order, const SourceStream::Ch
   }
 }
 
+uint64_t get_order_length(const pb::CopyOrder& order) {
+  uint64_t length = 0;
+  for (const pb::CopyRange& range : order.ranges()) length += range.source().length();
+  return length;
+}
+
+/// Returns nothing if the order is not paced.
+std::optional<uint64_t> get_step_bytes(const pb::CopyOrder& order, const ClusterView& cluster) {
+  const pb::Policy* policy = cluster.find_policy(order.policy());
+  if (order.duration_ms() == 0 || policy == nullptr) return std::nullopt;
+  const uint64_t stripe_size = uint64_t{policy->data_count()} * policy->cell_size();
+  const uint64_t length =
+      std::min(get_order_length(order) * kStepMilliseconds / order.duration_ms(), kBatchBytes);
+  return std::max<uint64_t>(length / stripe_size, 1) * stripe_size;
+}
+
+void sleep_until(TimePoint time, const std::stop_token& stop_token) {
+  std::mutex mutex;
+  std::unique_lock lock(mutex);
+  std::condition_variable_any().wait_for(lock, stop_token, time - Clock::now(),
+                                         [] { return false; });
+}
+
 Result<std::shared_ptr<client::Reservation>> reserve_target(client::ReservationPool& reservations,
                                                             const ClaimContext& claim,
                                                             const pb::CopyOrder& order) {
@@ -153,22 +179,34 @@ Result<std::shared_ptr<client::Reservation>> reserve_target(client::ReservationP
   if (!order.is_compaction()) {
     return reservations.acquire(segment_class, claim.stop_token, claim.get_call_options().timeout);
   }
-  uint64_t length = 0;
-  for (const pb::CopyRange& range : order.ranges()) length += range.source().length();
-  return reservations.acquire_for_compaction(segment_class, length, claim.get_call_options());
+  return reservations.acquire_for_compaction(segment_class, get_order_length(order),
+                                             claim.get_call_options());
 }
 
 }  // namespace
 
 Result<UnreadableFiles> execute_copy(const Services& services, const ClaimContext& claim,
                                      const pb::CopyOrder& order) {
+  WaitMeter meter(services.waits, services.depots, services.host, claim.shard, order.queue());
+  const auto step_bytes = get_step_bytes(order, *services.meta.get_cluster());
+  const auto time_per_byte =
+      order.duration_ms() * 1.0ms / std::max<uint64_t>(get_order_length(order), 1);
   // The first reads overlap the reservation.
-  SourceStream source(services.depots, order, claim);
+  SourceStream source(services.depots, order, claim, step_bytes);
+  const TimePoint start_time = Clock::now();
   const auto reservation = TRY(reserve_target(services.reservations, claim, order));
+  meter.record_shard_wait(start_time);
   client::SegmentWriter writer(services.depots, reservation->get_segment(), claim.priority);
   SwapBuilder swaps(order, reservation->get_segment().id());
   UnreadableFiles unreadable;
   while (!source.is_at_end()) {
+    if (step_bytes) {
+      TRY(writer.send_stripes(claim.stop_token));
+      const TimePoint sleep_time = Clock::now();
+      sleep_until(start_time + duration_cast<Duration>(time_per_byte * writer.get_length()),
+                  claim.stop_token);
+      meter.record_limit_wait(sleep_time);
+    }
     const SourceStream::Chunk chunk = TRY(source.read_chunk());
     record_unreadable_ranges(order, chunk, unreadable);
     if (chunk.pieces.empty()) continue;
@@ -177,7 +215,9 @@ Result<UnreadableFiles> execute_copy(const Services& services, const ClaimContex
   }
   if (writer.get_length() == 0) return unreadable;
   const pb::SegmentProgress progress = TRY(writer.finish(claim.stop_token));
+  const TimePoint swap_time = Clock::now();
   TRY(send_swaps(services.meta, claim, swaps.take_requests(progress)));
+  meter.record_shard_wait(swap_time);
   return unreadable;
 }
 

@@ -2,6 +2,9 @@
 
 #include <pthread.h>
 #include <spdlog/spdlog.h>
+#include <sys/utsname.h>
+
+#include <future>
 
 #include "client/meta/connect.h"
 #include "common/huge_page_pool.h"
@@ -12,6 +15,14 @@
 
 namespace exnode::migrator {
 namespace {
+
+constexpr size_t kMaxPacedClaimCount = 32;
+
+std::string get_host_name(const MigratorConfig& config) {
+  utsname system{};
+  uname(&system);
+  return config.host.empty() ? system.nodename : config.host;
+}
 
 uint32_t get_worker_count(const MigratorConfig& config) {
   if (config.worker_count != 0) return config.worker_count;
@@ -32,7 +43,8 @@ class Migrator : public Daemon {
         meta_(std::move(meta)),
         depots_(*meta_, *runtime_, credentials, config.encrypt_remote_data, config.host),
         reservations_(*meta_, depots_, *runtime_, pb::PRIORITY_MIGRATION),
-        claims_(*meta_, config.host) {
+        host_(get_host_name(config)),
+        claims_(*meta_, waits_, config.host) {
     register_copy_metrics();
     for (uint32_t count = get_worker_count(config); count > 0; --count) {
       workers_.emplace_back([this] { run_worker(); });
@@ -43,24 +55,44 @@ class Migrator : public Daemon {
  private:
   void run_worker() {
     pthread_setname_np(pthread_self(), "worker");
-    while (const auto assignment = claims_.take_claim()) {
-      const ClaimContext& context = assignment->context;
-      pb::ClaimResult result;
-      result.set_claim(assignment->claim.id());
-      if (const Status status = execute_claim(*assignment, result); !status) {
-        spdlog::warn("claim failed: shard={} claim={} error={}", context.shard, result.claim(),
-                     status.error());
-        if (is_reservation_stale(status.error().code)) {
-          reservations_.discard_prefetched(context.shard);
-        }
-        *result.mutable_error() = rpc::encode_error(status.error());
+    while (auto assignment = claims_.take_claim()) {
+      if (assignment->claim.copy().duration_ms() != 0) {
+        if (try_start_paced_claim(*assignment)) continue;
+        assignment->claim.mutable_copy()->clear_duration_ms();
       }
-      claims_.finish_claim(context.shard, std::move(result));
+      run_claim(*assignment);
     }
   }
 
+  /// A paced copy mostly sleeps. On a worker, it would delay other jobs and repairs.
+  bool try_start_paced_claim(const ClaimPool::Assignment& assignment) {
+    const std::lock_guard lock(paced_mutex_);
+    std::erase_if(paced_claims_, [](const std::future<void>& claim) {
+      return claim.wait_for(0s) == std::future_status::ready;
+    });
+    if (paced_claims_.size() >= kMaxPacedClaimCount) return false;
+    paced_claims_.push_back(
+        std::async(std::launch::async, [this, assignment] { run_claim(assignment); }));
+    return true;
+  }
+
+  void run_claim(const ClaimPool::Assignment& assignment) {
+    const ClaimContext& context = assignment.context;
+    pb::ClaimResult result;
+    result.set_claim(assignment.claim.id());
+    if (const Status status = execute_claim(assignment, result); !status) {
+      spdlog::warn("claim failed: shard={} claim={} error={}", context.shard, result.claim(),
+                   status.error());
+      if (is_reservation_stale(status.error().code)) {
+        reservations_.discard_prefetched(context.shard);
+      }
+      *result.mutable_error() = rpc::encode_error(status.error());
+    }
+    claims_.finish_claim(context.shard, std::move(result));
+  }
+
   Status execute_claim(const ClaimPool::Assignment& assignment, pb::ClaimResult& result) {
-    const Services services{*meta_, depots_, reservations_};
+    const Services services{*meta_, depots_, reservations_, waits_, host_};
     const auto& [context, claim] = assignment;
     if (claim.has_repair()) return execute_repair(services, context, claim.repair());
     if (!claim.has_copy()) {
@@ -76,9 +108,13 @@ class Migrator : public Daemon {
   const std::unique_ptr<client::MetaClient> meta_;
   client::DepotPool depots_;
   client::ReservationPool reservations_;
+  const std::string host_;
+  WaitLog waits_;
   ClaimPool claims_;
   rpc::Timer trim_timer_ = runtime_->start_periodic_timer(
       HugePagePool::kTrimInterval, [&pool = HugePagePool::enable()] { pool.trim(); });
+  std::mutex paced_mutex_;
+  std::vector<std::future<void>> paced_claims_;
   std::vector<std::jthread> workers_;
 };
 

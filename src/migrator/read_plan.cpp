@@ -29,7 +29,7 @@ void merge_reads(const pb::CopyOrder& order, ReadBatch& batch) {
 
 }  // namespace
 
-std::vector<ReadBatch> plan_reads(const pb::CopyOrder& order) {
+std::vector<ReadBatch> plan_reads(const pb::CopyOrder& order, uint64_t batch_bytes) {
   std::vector<ReadBatch> batches;
   uint64_t free_bytes = 0;
   for (int index = 0; index < order.ranges_size(); ++index) {
@@ -37,7 +37,7 @@ std::vector<ReadBatch> plan_reads(const pb::CopyOrder& order) {
     for (uint64_t offset = 0; offset < range_length;) {
       if (free_bytes == 0 || batches.back().pieces.size() == kMaxPiecesPerBatch) {
         batches.emplace_back();
-        free_bytes = kBatchBytes;
+        free_bytes = batch_bytes;
       }
       const uint64_t length = std::min(range_length - offset, free_bytes);
       batches.back().pieces.push_back({index, offset, length});

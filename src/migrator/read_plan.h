@@ -34,6 +34,6 @@ struct ReadBatch {
 };
 
 /// Divides the ranges of `order` into batches, each read with as few requests as possible.
-std::vector<ReadBatch> plan_reads(const pb::CopyOrder& order);
+std::vector<ReadBatch> plan_reads(const pb::CopyOrder& order, uint64_t batch_bytes = kBatchBytes);
 
 }  // namespace exnode::migrator

@@ -26,8 +26,11 @@ void append_slices(const BufferList& buffers, uint64_t offset, uint64_t length,
 }  // namespace
 
 SourceStream::SourceStream(client::DepotPool& depots, const pb::CopyOrder& order,
-                           const ClaimContext& claim)
-    : depots_(depots), claim_(claim), batches_(plan_reads(order)) {
+                           const ClaimContext& claim, std::optional<uint64_t> step_bytes)
+    : depots_(depots),
+      claim_(claim),
+      batches_(plan_reads(order, step_bytes.value_or(kBatchBytes))),
+      max_pending_count_(step_bytes ? 1 : kMaxPendingBatchCount) {
   for (const pb::Segment& segment : order.segments()) {
     sources_[segment.id()].segment = std::make_shared<const pb::Segment>(segment);
   }
@@ -36,7 +39,7 @@ SourceStream::SourceStream(client::DepotPool& depots, const pb::CopyOrder& order
 
 void SourceStream::send_requests() {
   for (size_t index = finished_batch_count_ + pending_batches_.size();
-       index < batches_.size() && pending_batches_.size() < kMaxPendingBatchCount; ++index) {
+       index < batches_.size() && pending_batches_.size() < max_pending_count_; ++index) {
     std::vector<client::SegmentRead>& requests = pending_batches_.emplace_back();
     for (const ReadBatch::Read& read : batches_[index].reads) {
       requests.emplace_back(depots_, sources_.at(read.segment).segment, read.offset, read.length,

@@ -24,8 +24,10 @@ class SourceStream {
     std::vector<std::pair<int, Error>> unreadable_ranges;
   };
 
-  /// Sends the first requests. `order` must outlive the stream.
-  SourceStream(client::DepotPool& depots, const pb::CopyOrder& order, const ClaimContext& claim);
+  /// Sends the first requests. `order` must outlive the stream. With `step_bytes`, chunks have
+  /// that size and only one is read ahead, so that the reads follow the caller's pace.
+  SourceStream(client::DepotPool& depots, const pb::CopyOrder& order, const ClaimContext& claim,
+               std::optional<uint64_t> step_bytes);
 
   bool is_at_end() const { return pending_batches_.empty(); }
   /// Fails only with kCancelled.
@@ -44,6 +46,7 @@ class SourceStream {
   const ClaimContext claim_;
   absl::flat_hash_map<SegmentId, Source> sources_;
   const std::vector<ReadBatch> batches_;
+  const size_t max_pending_count_;
   size_t finished_batch_count_ = 0;
   std::deque<std::vector<client::SegmentRead>> pending_batches_;
 };

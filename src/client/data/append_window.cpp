@@ -1,5 +1,6 @@
 #include "client/data/append_window.h"
 
+#include "client/data/wait_observer.h"
 #include "common/metrics.h"
 
 namespace exnode::client {
@@ -38,6 +39,17 @@ Duration get_straggler_exclusion(const ClusterView& cluster, const pb::Segment& 
              : 0s;
 }
 
+void report_wait(const pb::Segment& segment, uint64_t pending_fragments, TimePoint start_time) {
+  WaitObserver* observer = WaitObserver::get_current();
+  if (observer == nullptr) return;
+  std::vector<DepotId> depots;
+  for (int index = 0; index < segment.fragments_size(); ++index) {
+    if ((pending_fragments & get_bit(index)) != 0)
+      depots.push_back(segment.fragments(index).depot());
+  }
+  observer->record_depot_wait(Transfer::kAppend, depots, start_time);
+}
+
 }  // namespace
 
 AppendWindow::AppendWindow(DepotPool& depots, const pb::Segment& segment, pb::Priority priority,
@@ -65,9 +77,12 @@ Status AppendWindow::wait_until(std::unique_lock<std::mutex>& lock,
   while (!is_satisfied()) {
     if (error_) return std::unexpected(*error_);
     if (stop_token.stop_requested()) return make_error(ErrorCode::kCancelled, "write cancelled");
+    const uint64_t pending_fragments = batches_.empty() ? 0 : batches_.front().pending_fragments;
+    const TimePoint start_time = Clock::now();
     if (changed_.wait_for(lock, kStallCheckInterval) == std::cv_status::timeout) {
       check_for_stall(lock);
     }
+    report_wait(segment_, pending_fragments, start_time);
   }
   return {};
 }

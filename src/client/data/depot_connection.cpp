@@ -57,7 +57,8 @@ void DepotConnection::record_request(Lane& lane) {
 }
 
 template <typename Reply>
-void DepotConnection::record_reply(Lane& lane, const Result<Reply>& reply, size_t appended_size) {
+void DepotConnection::record_reply(Lane& lane, const Result<Reply>& reply, TimePoint start_time,
+                                   size_t appended_size) {
   const TimePoint now = Clock::now();
   const std::lock_guard lock(mutex_);
   --lane.pending_count;
@@ -69,6 +70,10 @@ void DepotConnection::record_reply(Lane& lane, const Result<Reply>& reply, size_
     // The cap keeps one long pause from delaying the detection of the next.
     const Duration sample = std::min(silence, stall_timeout);
     lane.reply_interval += (sample - lane.reply_interval) / (sample > lane.reply_interval ? 3 : 8);
+    const Duration latency = now - start_time;
+    const Duration service_time = reply->has_service_us() ? reply->service_us() * 1us : latency;
+    lane.mean_latency += (latency - lane.mean_latency) / 8;
+    lane.mean_transit_time += (std::max(latency - service_time, {}) - lane.mean_transit_time) / 8;
   } else if (reply.error().code == ErrorCode::kUnavailable ||
              reply.error().code == ErrorCode::kTimeout) {
     if (!std::exchange(is_unresponsive_, true)) {
@@ -83,12 +88,13 @@ void DepotConnection::record_reply(Lane& lane, const Result<Reply>& reply, size_
 void DepotConnection::start_read(const pb::ReadRequest& request, ReadCallback callback) {
   Lane& lane = get_lane(Transfer::kRead, request.priority());
   record_request(lane);
-  lane.channel->call_async(kDepotRead, request, get_request_timeout(request.priority()),
-                           [self = shared_from_this(), &lane, callback = std::move(callback)](
-                               Result<pb::ReadReply> reply, Buffer payload) mutable {
-                             self->record_reply(lane, reply);
-                             callback(std::move(reply), std::move(payload));
-                           });
+  lane.channel->call_async(
+      kDepotRead, request, get_request_timeout(request.priority()),
+      [self = shared_from_this(), &lane, start_time = Clock::now(), callback = std::move(callback)](
+          Result<pb::ReadReply> reply, Buffer payload) mutable {
+        self->record_reply(lane, reply, start_time);
+        callback(std::move(reply), std::move(payload));
+      });
 }
 
 void DepotConnection::start_append(Transfer transfer, const pb::AppendRequest& request,
@@ -98,9 +104,9 @@ void DepotConnection::start_append(Transfer transfer, const pb::AppendRequest& r
   const size_t size = get_total_size(payload);
   lane.channel->call_async(kDepotAppend, request, std::move(payload),
                            get_request_timeout(request.priority()),
-                           [self = shared_from_this(), &lane, size,
+                           [self = shared_from_this(), &lane, size, start_time = Clock::now(),
                             callback = std::move(callback)](Result<pb::AppendReply> reply) mutable {
-                             self->record_reply(lane, reply, size);
+                             self->record_reply(lane, reply, start_time, size);
                              callback(reply ? Status() : std::unexpected(std::move(reply.error())));
                            });
 }
@@ -157,6 +163,12 @@ size_t DepotConnection::get_append_size(Transfer transfer, pb::Priority priority
   const Lane& lane = get_lane(transfer, priority);
   const std::lock_guard lock(mutex_);
   return lane.append_sizer.get_size(Clock::now());
+}
+
+double DepotConnection::get_transit_share(Transfer transfer, pb::Priority priority) {
+  const Lane& lane = get_lane(transfer, priority);
+  const std::lock_guard lock(mutex_);
+  return get_seconds(lane.mean_transit_time) / get_seconds(lane.mean_latency + 1us);
 }
 
 uint64_t DepotConnection::get_read_cost(pb::Priority priority) {

@@ -58,6 +58,9 @@ class DepotConnection : public std::enable_shared_from_this<DepotConnection> {
   uint64_t get_read_cost(pb::Priority priority);
   /// Returns the size that suits the next append.
   size_t get_append_size(Transfer transfer, pb::Priority priority);
+  /// Returns the share of recent requests' latency that passed outside the depot, from 0 to 1. It
+  /// is 0 for a depot that does not report its own time.
+  double get_transit_share(Transfer transfer, pb::Priority priority);
   const std::string& get_address() const { return address_; }
 
  private:
@@ -69,6 +72,8 @@ class DepotConnection : public std::enable_shared_from_this<DepotConnection> {
     Duration min_stall_timeout{};
     CongestionEstimator* congestion = nullptr;
     AppendSizer append_sizer;
+    Duration mean_latency{};
+    Duration mean_transit_time{};
 
     Duration get_stall_timeout() const;
   };
@@ -76,7 +81,8 @@ class DepotConnection : public std::enable_shared_from_this<DepotConnection> {
   Lane& get_lane(Transfer transfer, pb::Priority priority);
   void record_request(Lane& lane);
   template <typename Reply>
-  void record_reply(Lane& lane, const Result<Reply>& reply, size_t appended_size = 0);
+  void record_reply(Lane& lane, const Result<Reply>& reply, TimePoint start_time,
+                    size_t appended_size = 0);
 
   const DepotId id_;
   const std::string address_;

@@ -7,6 +7,7 @@
 
 #include "client/data/buffer_queue.h"
 #include "client/data/segment_reader.h"
+#include "client/data/wait_observer.h"
 #include "common/metrics.h"
 #include "common/polling.h"
 #include "exnode/checksums.h"
@@ -182,13 +183,25 @@ bool FragmentRead::start_decoding_attempts() {
   return is_decodable;
 }
 
+void FragmentRead::report_wait(TimePoint start_time) const {
+  WaitObserver* observer = WaitObserver::get_current();
+  if (observer == nullptr) return;
+  std::vector<DepotId> depots;
+  for (const auto& attempt : attempts_) {
+    if (!attempt->result) depots.push_back(segment_->fragments(attempt->range.index).depot());
+  }
+  observer->record_depot_wait(Transfer::kRead, depots, start_time);
+}
+
 void FragmentRead::receive_replies(Duration timeout) {
   std::unique_lock lock(inbox_->mutex);
   if (timeout > 0s) {
     const auto has_replies = [&] { return !inbox_->replies.empty(); };
+    const TimePoint start_time = Clock::now();
     const AdaptiveWait wait;
     inbox_->changed.poll_until(wait, lock, has_replies);
     inbox_->changed.wait_for(lock, timeout, has_replies);
+    report_wait(start_time);
   }
   auto replies = std::exchange(inbox_->replies, {});
   lock.unlock();

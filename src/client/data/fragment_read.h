@@ -45,6 +45,8 @@ class FragmentRead {
   /// Starts the attempts that decoding lacks. Returns false if too few fragments remain for it.
   bool start_decoding_attempts();
   void receive_replies(Duration timeout);
+  /// Tells the thread's WaitObserver, if any, about the pending attempts.
+  void report_wait(TimePoint start_time) const;
   void mark_late_attempts();
   /// Returns the error that ends the read while too few fragments are usable, if any.
   std::optional<Error> find_final_error(Duration elapsed, const TransferOptions& options) const;

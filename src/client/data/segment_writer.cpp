@@ -38,6 +38,13 @@ Result<uint64_t> SegmentWriter::append(const BufferList& bytes, const std::stop_
   return offset;
 }
 
+Status SegmentWriter::send_stripes(const std::stop_token& stop_token) {
+  const std::lock_guard lock(mutex_);
+  const uint64_t stripe_size = geometry_.get_stripe_size();
+  const uint64_t length = encoder_->get_pending_length() / stripe_size * stripe_size;
+  return length == 0 ? Status() : send_pending(length, false, stop_token);
+}
+
 Status SegmentWriter::send_pending(uint64_t length, bool is_sync,
                                    const std::stop_token& stop_token) {
   TRY(window_->wait_for_capacity(stop_token));

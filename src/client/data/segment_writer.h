@@ -34,6 +34,8 @@ class SegmentWriter {
   /// Adds `bytes` contiguously and returns their segment offset. They are not copied and must not
   /// change. Blocks while the pipeline is full. After kCancelled they remain in the segment.
   Result<uint64_t> append(const BufferList& bytes, const std::stop_token& stop_token = {});
+  /// Sends the whole stripes that append has held back, without a sync.
+  Status send_stripes(const std::stop_token& stop_token = {});
 
   /// Makes the appended bytes durable: all of a mirror's, or the whole stripes of an erasure code.
   Result<pb::SegmentProgress> sync(const std::stop_token& stop_token = {});

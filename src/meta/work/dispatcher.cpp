@@ -12,6 +12,10 @@ constexpr Duration kMinPollTimeout = 800ms;
 /// Bounds the rate at which idle migrators repeat their polls on one shard.
 constexpr Duration kPollTimeoutPerMigrator = 50ms;
 constexpr Duration kOfferTimeout = 10s;
+/// A migrator is silent towards a shard while other shards occupy all its workers.
+constexpr Duration kHostTimeout = 10s;
+/// How long a queue without any claim waits for a migrator on a source host.
+constexpr Duration kMaxLocalWait = 500ms;
 constexpr size_t kMaxOfferCount = 16;
 /// Bounds the planning ahead for small files, whose limit is not the network.
 constexpr int kMaxRangesForLocality = 256;
@@ -56,6 +60,7 @@ void Dispatcher::tick() {
   expire_claims();
   std::erase_if(migrators_,
                 [&](const auto& entry) { return now - entry.second.contact_time > kClaimTimeout; });
+  update_locality();
   slow_start_.tick(claims_.size());
   compactor_.tick();
   rewriter_.tick(queues_.count_tasks(QueueKind::kRewrite));
@@ -119,13 +124,19 @@ bool Dispatcher::plan_offer() {
   Offer offer{.active = {.deadline = context_.get_time() + kOfferTimeout}};
   std::optional<pb::Claim> claim = plan_claim(offer.active);
   if (!claim) {
-    if (offers_.empty()) wake_count_ = 1;
+    if (!offers_.empty()) return false;
+    wake_count_ = 1;
+    queues_.record_refusals();
     return false;
   }
   offer.active.segment = claim->repair().segment();
   if (claim->copy().ranges_size() <= kMaxRangesForLocality) {
     offer.source_hosts = find_source_hosts(claim->copy(), *context_.get_cluster());
   }
+  const auto has_migrator = [&](const std::string& host) { return migrator_hosts_.contains(host); };
+  offer.has_local_workers =
+      offer.active.queue != 0 && std::ranges::any_of(offer.source_hosts, has_migrator) &&
+      can_sources_saturate(claim->copy(), *context_.get_cluster(), has_migrator);
   offer.claim = std::move(*claim);
   offers_.push_back(std::move(offer));
   ++planned_offer_count_;
@@ -133,11 +144,46 @@ bool Dispatcher::plan_offer() {
   return true;
 }
 
+bool Dispatcher::is_local(const Offer& offer, const std::string& host) {
+  return host.empty() || offer.source_hosts.empty() ||
+         std::ranges::count(offer.source_hosts, host) > 0;
+}
+
+bool Dispatcher::allows_remote_reads(const Offer& offer, bool has_busy_cores) const {
+  if (!offer.has_local_workers) return true;
+  const auto demand = remote_demands_.find(offer.active.queue);
+  return demand != remote_demands_.end() &&
+         (demand->second != RemoteDemand::kIdleCores || !has_busy_cores);
+}
+
+void Dispatcher::update_locality() {
+  remote_demands_.clear();
+  absl::flat_hash_set<QueueId> queues;
+  for (const Offer& offer : offers_) {
+    const QueueId queue = offer.active.queue;
+    if (!offer.has_local_workers || !queues.insert(queue).second) continue;
+    const Resource resource =
+        queues_.find_bottleneck(queue).value_or(pb::ResourceWait()).resource();
+    const bool is_stalled =
+        context_.get_time() - (offer.active.deadline - kOfferTimeout) > kMaxLocalWait &&
+        std::ranges::none_of(claims_,
+                             [&](const auto& entry) { return entry.second.queue == queue; });
+    if (!is_stalled && !queues_.is_host_bound(queue)) continue;
+    if (resource == pb::ResourceWait::RESOURCE_NETWORK) {
+      remote_demands_[queue] = RemoteDemand::kAnyHost;
+    } else if (is_stalled) {
+      remote_demands_[queue] = RemoteDemand::kOneClaim;
+    } else if (resource == pb::ResourceWait::RESOURCE_MIGRATOR_CORES) {
+      remote_demands_[queue] = RemoteDemand::kIdleCores;
+    }
+  }
+  absl::erase_if(migrator_hosts_, [&](const auto& entry) {
+    return context_.get_time() - entry.second > kHostTimeout;
+  });
+}
+
 std::list<Dispatcher::Offer>::iterator Dispatcher::find_offer(const std::string& host) {
-  const auto is_suitable = [&](const Offer& offer) {
-    return host.empty() || offer.source_hosts.empty() ||
-           std::ranges::count(offer.source_hosts, host) > 0;
-  };
+  const auto is_suitable = [&](const Offer& offer) { return is_local(offer, host); };
   auto offer = std::ranges::find_if(offers_, is_suitable);
   while (offer == offers_.end() && plan_offer()) {
     if (is_suitable(offers_.back())) offer = std::prev(offers_.end());
@@ -147,13 +193,26 @@ std::list<Dispatcher::Offer>::iterator Dispatcher::find_offer(const std::string&
 
 void Dispatcher::announce_offers() {
   is_announcement_due_ = false;
+  absl::flat_hash_set<std::string_view> source_hosts{""};  // An unknown host may be any.
+  bool has_open_offer = false;
+  for (const Offer& offer : offers_) {
+    source_hosts.insert(offer.source_hosts.begin(), offer.source_hosts.end());
+    has_open_offer |= allows_remote_reads(offer, /*has_busy_cores=*/false);
+  }
+  const bool has_preference =
+      std::ranges::none_of(offers_, [](const Offer& offer) { return offer.source_hosts.empty(); });
+  // Polls time out and return in a stable order, so serving the oldest would starve the migrators
+  // at the back whenever claims are scarce.
+  const auto get_rank = [&](const Poll& poll) {
+    const Migrator& migrator = migrators_[poll.migrator];
+    const bool is_remote = has_preference && !source_hosts.contains(migrator.host);
+    return std::pair(is_remote, migrator.last_claim_id);
+  };
   pb::WaitForWorkReply reply;
   reply.set_has_work(true);
   for (size_t count = std::min(wake_count_, polls_.size()); count > 0; --count) {
-    // Polls time out and return in a stable order, so serving the oldest would starve the migrators
-    // at the back whenever claims are scarce.
-    const auto poll = std::ranges::min_element(
-        polls_, {}, [&](const Poll& other) { return migrators_[other.migrator].last_claim_id; });
+    const auto poll = std::ranges::min_element(polls_, {}, get_rank);
+    if (!has_open_offer && get_rank(*poll).first) break;
     poll->callback(reply);
     polls_.erase(poll);
   }
@@ -250,7 +309,9 @@ void Dispatcher::wait_for_work(const Caller& caller, pb::Empty /*request*/,
   const Duration timeout = std::clamp<Duration>(kPollTimeoutPerMigrator * std::ssize(migrators_),
                                                 kMinPollTimeout, op::kMaxWorkWait);
   polls_.push_back({context_.get_time() + timeout, caller.name, std::move(callback)});
-  migrators_[caller.name].contact_time = context_.get_time() + timeout - kMinPollTimeout;
+  Migrator& migrator = migrators_[caller.name];
+  migrator.contact_time = context_.get_time() + timeout - kMinPollTimeout;
+  migrator_hosts_[migrator.host] = context_.get_time();
   request_dispatch();
 }
 
@@ -258,19 +319,31 @@ void Dispatcher::take_claim(const Caller& caller, pb::TakeClaimRequest request,
                             ReplyCallback<pb::Claim> callback) {
   Migrator& migrator = migrators_[caller.name];
   migrator.contact_time = context_.get_time();
+  migrator.host = request.host();
+  if (!request.host().empty()) {
+    migrator_hosts_[request.host()] = context_.get_time();
+    queues_.enable_locality();
+  }
   auto position = find_offer(request.host());
-  if (position == offers_.end() && !request.requires_locality()) position = offers_.begin();
+  const auto open_position = std::ranges::find_if(offers_, [&](const Offer& offer) {
+    return allows_remote_reads(offer, request.has_busy_cores());
+  });
+  if (position == offers_.end() && !request.requires_locality()) position = open_position;
   if (position != offers_.end() && position->claim.priority() == pb::PRIORITY_MIGRATION &&
       !slow_start_.admit_claim(claims_.size(), context_.has_foreground())) {
     return callback(pb::Claim());
   }
   if (position == offers_.end()) {
     pb::Claim reply;
-    reply.set_is_declined(!offers_.empty());
+    reply.set_is_declined(open_position != offers_.end());
     return callback(std::move(reply));
   }
   Offer offer = std::move(*position);
   offers_.erase(position);
+  if (const auto demand = remote_demands_.find(offer.active.queue);
+      demand != remote_demands_.end() && demand->second == RemoteDemand::kOneClaim) {
+    remote_demands_.erase(demand);
+  }
   is_announcement_due_ = true;
   migrator.last_claim_id = ++last_claim_id_;
   offer.claim.set_id(last_claim_id_);
@@ -282,7 +355,9 @@ void Dispatcher::take_claim(const Caller& caller, pb::TakeClaimRequest request,
 
 void Dispatcher::report_claims(const Caller& caller, pb::ReportClaimsRequest request,
                                ReplyCallback<pb::ReportClaimsReply> callback) {
-  migrators_[caller.name].contact_time = context_.get_time();
+  Migrator& migrator = migrators_[caller.name];
+  migrator_hosts_[migrator.host] = migrator.contact_time = context_.get_time();
+  for (const pb::QueueWaits& report : request.queue_waits()) queues_.add_waits(report);
   for (const pb::ClaimResult& result : request.finished()) finish_claim(result);
   pb::ReportClaimsReply reply;
   for (const uint64_t id : request.active()) {
@@ -326,7 +401,9 @@ void Dispatcher::answer_job_waiters() {
   job_waiters_.remove_if([&](JobWaiter& waiter) {
     if (!is_wait_over(waiter)) return false;
     pb::WaitForJobReply reply;
-    reply.set_delay_reason(queues_.get_delay_reason(make_job_queue_id(waiter.request.job())));
+    const QueueId queue = make_job_queue_id(waiter.request.job());
+    if (auto bottleneck = queues_.find_bottleneck(queue)) *reply.mutable_bottleneck() = *bottleneck;
+    reply.set_delay_reason(queues_.get_delay_reason(queue));
     if (reply.delay_reason().empty()) reply.set_delay_reason(check_migrators());
     waiter.callback(std::move(reply));
     return true;

@@ -42,6 +42,7 @@ class Dispatcher : public LeaderService {
   struct Migrator {
     TimePoint contact_time;  ///< In the future during an extended poll.
     uint64_t last_claim_id = 0;
+    std::string host;  ///< Empty until it has asked for a claim.
   };
   struct ActiveClaim {
     TimePoint deadline;
@@ -58,7 +59,10 @@ class Dispatcher : public LeaderService {
     pb::Claim claim;
     ActiveClaim active;
     std::vector<std::string> source_hosts;  ///< Empty if every migrator suits it equally.
+    bool has_local_workers = false;         ///< The source tier's migrators can do its queue alone.
   };
+  /// The migrators that speed up a queue although they read its sources over the network.
+  enum class RemoteDemand : uint8_t { kOneClaim, kIdleCores, kAnyHost };
   struct JobWaiter {
     pb::WaitForJobRequest request;
     TimePoint deadline;
@@ -72,6 +76,10 @@ class Dispatcher : public LeaderService {
   /// Returns the oldest offer that `host` can read as well as any other, planning more if
   /// necessary.
   std::list<Offer>::iterator find_offer(const std::string& host);
+  static bool is_local(const Offer& offer, const std::string& host);
+  /// Returns false if the offer waits for a migrator on one of its source hosts.
+  bool allows_remote_reads(const Offer& offer, bool has_busy_cores) const;
+  void update_locality();
   void announce_offers();
   template <typename Predicate>
   void withdraw_offers(Predicate should_withdraw);
@@ -109,6 +117,8 @@ class Dispatcher : public LeaderService {
   uint64_t last_claim_id_;
   std::list<JobWaiter> job_waiters_;
   std::map<std::string, Migrator> migrators_;
+  absl::flat_hash_map<std::string, TimePoint> migrator_hosts_;  ///< With their last requests.
+  absl::flat_hash_map<QueueId, RemoteDemand> remote_demands_;   ///< As of the last tick.
   std::string last_repair_error_;
   bool is_dispatch_requested_ = false;
 };

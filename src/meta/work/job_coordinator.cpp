@@ -78,6 +78,7 @@ Result<pb::Job> JobCoordinator::describe_job(const Caller& caller, uint64_t id) 
   // Under format version 1, the counters of a cancelled job follow in a later command.
   const bool has_final_counters = has_ended(job) && !job.is_settling() && job.found_files() != 0;
   if (run != runs_.end() && !has_final_counters) run->second->fill_progress(job);
+  if (run != runs_.end()) run->second->fill_bottleneck(job);
   return job;
 }
 

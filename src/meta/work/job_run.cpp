@@ -1,5 +1,6 @@
 #include "meta/work/job_run.h"
 
+#include "exnode/wait_profile.h"
 #include "meta/work/job_table.h"
 
 namespace exnode::meta {
@@ -215,6 +216,7 @@ void JobRun::wait_for_part(ShardId shard, Part& part) {
   call_part(op::kWaitForJob, shard, request,
             [](Part& answered_part, const pb::WaitForJobReply& reply) {
               answered_part.delay_reason = reply.delay_reason();
+              answered_part.bottleneck = reply.bottleneck();
             });
 }
 
@@ -279,6 +281,16 @@ void JobRun::fill_progress(pb::Job& job) const {
   }
   sum.set_finished_files(sum.found_files() - unfinished_count);
   job.MergeFrom(sum);
+}
+
+void JobRun::fill_bottleneck(pb::Job& job) const {
+  if (job.state() != pb::Job::STATE_RUNNING) return;
+  WaitProfile profile;
+  for (const auto& [shard, part] : parts_) {
+    if (part.queue.task_count() + get_length(part.queue.scans()) > 0)
+      profile.add_wait(part.bottleneck);
+  }
+  if (auto bottleneck = profile.find_bottleneck()) *job.mutable_bottleneck() = *bottleneck;
 }
 
 void JobRun::propose_settlement() {

@@ -34,6 +34,8 @@ class JobRun : public std::enable_shared_from_this<JobRun> {
   bool has_counters() const;
   /// Sets the counters of `job` and the reason for a delay.
   void fill_progress(pb::Job& job) const;
+  /// Sets the resource that limits the job, if its shards know one.
+  void fill_bottleneck(pb::Job& job) const;
   /// Replicates the counters, and `state` unless the job has ended.
   void propose_end(pb::Job::State state, const std::string& reason);
 
@@ -45,6 +47,7 @@ class JobRun : public std::enable_shared_from_this<JobRun> {
     std::vector<InodeId> unsent_roots;
     pb::WorkQueue queue;  ///< As last reported.
     std::string delay_reason;
+    pb::ResourceWait bottleneck;
     bool is_call_pending = false;
     bool has_failed_call = false;
     bool is_table_stale = true;

@@ -18,6 +18,15 @@ constexpr uint64_t kMaxExcessLength = kMiB;
 constexpr uint64_t kSmallExtentLength = 256 * kKiB;
 constexpr size_t kMinFragmentedRun = 8;
 
+/// An extent of these lengths decides whether it and the shorter ones after it are deferred. A
+/// later decision in the same range divides the file between segments, so it needs a longer extent.
+constexpr uint64_t kMinFirstRunLength = 128 * kKiB;
+constexpr uint64_t kMinLaterRunLength = 2 * kMiB;
+/// After this many deferrals, an order ends if it has kMinLocalOrderBytes, or else takes any
+/// source.
+constexpr int kMaxDeferralCount = 256;
+constexpr uint64_t kMinLocalOrderBytes = 8 * kMiB;
+
 }  // namespace
 
 OrderBuilder::OrderBuilder(const Reader& store, const pb::WorkQueue& queue, uint64_t max_bytes,
@@ -70,8 +79,19 @@ std::vector<bool> OrderBuilder::select_extents(const std::vector<Extent>& extent
   return is_selected;
 }
 
+bool OrderBuilder::should_defer(const Extent& extent) {
+  if (!common_hosts_ || byte_count_ >= max_bytes_ ||
+      common_hosts_->try_add_source(load_source(extent.segment).record.segment())) {
+    return false;
+  }
+  if (++deferral_count_ <= kMaxDeferralCount) return true;
+  is_full_ = byte_count_ >= kMinLocalOrderBytes;
+  common_hosts_.reset();
+  return false;
+}
+
 uint64_t OrderBuilder::add_extent(InodeId inode, const Extent& extent) {
-  if (byte_count_ >= max_bytes_ || order_.ranges_size() >= kMaxRangeCount ||
+  if (is_full_ || byte_count_ >= max_bytes_ || order_.ranges_size() >= kMaxRangeCount ||
       order_.segments_size() >= kMaxSourceCount) {
     return 0;
   }
@@ -92,7 +112,8 @@ uint64_t OrderBuilder::add_extent(InodeId inode, const Extent& extent) {
   return length;
 }
 
-uint64_t OrderBuilder::add_file_range(InodeId inode, uint64_t begin, uint64_t end) {
+uint64_t OrderBuilder::add_file_range(InodeId inode, uint64_t begin, uint64_t end,
+                                      Selection& selection) {
   std::vector<Extent> extents;
   scan_extents(store_, inode, begin, end, [&](const Extent& extent) {
     extents.push_back(extent);
@@ -100,15 +121,35 @@ uint64_t OrderBuilder::add_file_range(InodeId inode, uint64_t begin, uint64_t en
   });
   spend_budget(1 + static_cast<int>(extents.size()));
   const std::vector<bool> is_selected = select_extents(extents);
-  for (size_t index = 0; index < extents.size(); ++index) {
+  uint64_t next =
+      extents.size() < kMaxExtentsPerScan ? end : extents.back().offset + extents.back().length;
+  FileRange run{inode, begin};
+  bool is_deferred = false;
+  const auto finish_run = [&](uint64_t offset) {
+    run.end = offset;
+    if (is_deferred) selection.deferred_ranges.emplace_back(run.begin, run.end);
+    if (run.byte_count > 0) selection.added_ranges.push_back(run);
+    run = {inode, offset};
+  };
+  uint64_t min_deciding_length = kMinFirstRunLength;
+  for (size_t index = 0; index < extents.size() && !is_full_; ++index) {
+    const Extent& extent = extents[index];
     if (!is_selected[index]) continue;
-    const uint64_t length = add_extent(inode, extents[index]);
-    if (length < extents[index].length) {
-      is_full_ = true;
-      return extents[index].offset + length;
+    if (extent.length >= min_deciding_length) {
+      min_deciding_length = kMinLaterRunLength;
+      if (should_defer(extent) != is_deferred) {
+        finish_run(extent.offset);
+        is_deferred = !is_deferred;
+      }
     }
+    if (is_deferred) continue;
+    const uint64_t length = add_extent(inode, extent);
+    run.byte_count += length;
+    is_full_ = length < extent.length;
+    if (is_full_) next = extent.offset + length;
   }
-  return extents.size() < kMaxExtentsPerScan ? end : extents.back().offset + extents.back().length;
+  finish_run(next);
+  return next;
 }
 
 }  // namespace exnode::meta

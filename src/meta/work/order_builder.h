@@ -5,11 +5,19 @@
 
 #include "exnode/extent_map.h"
 #include "meta/layout/segment_table.h"
+#include "meta/work/locality.h"
 #include "meta/work/task_queue.h"
 
 namespace exnode::meta {
 
 using SegmentSet = absl::flat_hash_set<SegmentId>;
+
+struct FileRange {
+  InodeId inode = 0;
+  uint64_t begin = 0;
+  uint64_t end = 0;
+  uint64_t byte_count = 0;  ///< Of the extents to copy.
+};
 
 /// Selects the extents that a queue's tasks must copy and collects them, with bounded effort, into
 /// one order.
@@ -20,15 +28,23 @@ class OrderBuilder {
   OrderBuilder(const Reader& store, const pb::WorkQueue& queue, uint64_t max_bytes,
                const SegmentSet& unrepairable_segments);
 
-  /// Adds selected extents of [begin, end). Returns the offset below which none is left.
-  uint64_t add_file_range(InodeId inode, uint64_t begin, uint64_t end);
+  struct Selection {
+    std::vector<FileRange> added_ranges;
+    std::vector<std::pair<uint64_t, uint64_t>> deferred_ranges;  ///< Left for other orders.
+  };
+
+  /// Defers extents whose copies are on other hosts than the order's, so that one migrator can read
+  /// all of it locally. `cluster` must outlive the builder.
+  void require_common_hosts(const ClusterView& cluster) { common_hosts_.emplace(cluster); }
+  /// Adds or defers selected extents of [begin, end), and appends their ranges to `selection`.
+  /// Returns the offset below which none is left.
+  uint64_t add_file_range(InodeId inode, uint64_t begin, uint64_t end, Selection& selection);
   /// Accounts for `count` store reads.
   void spend_budget(int count) { budget_ -= count; }
 
   bool is_full() const { return is_full_; }
   bool is_out_of_budget() const { return budget_ <= 0; }
   bool can_continue() const { return !is_full() && !is_out_of_budget(); }
-  int get_range_count() const { return order_.ranges_size(); }
   uint64_t get_byte_count() const { return byte_count_; }
   /// The segments have no capabilities.
   pb::CopyOrder take_order() { return std::move(order_); }
@@ -42,6 +58,7 @@ class OrderBuilder {
   Source& load_source(SegmentId id);
   bool needs_copy(const pb::SegmentRecord& record) const;
   std::vector<bool> select_extents(const std::vector<Extent>& extents);
+  bool should_defer(const Extent& extent);
   /// Returns the number of leading bytes of `extent` that fit.
   uint64_t add_extent(InodeId inode, const Extent& extent);
 
@@ -50,6 +67,8 @@ class OrderBuilder {
   const uint64_t max_bytes_;
   const SegmentSet& unrepairable_segments_;
   absl::node_hash_map<SegmentId, Source> sources_;
+  std::optional<CommonHosts> common_hosts_;
+  int deferral_count_ = 0;
   pb::CopyOrder order_;
   uint64_t byte_count_ = 0;
   int budget_;

@@ -21,6 +21,9 @@ constexpr Duration kMaxStagedTime = 30s;
 constexpr uint64_t kMaxHeldTaskCount = 2048;
 constexpr uint64_t kMaxHeldBytes = kGiB;
 
+/// Dividing a shorter backlog by its sources' hosts would yield small segments.
+constexpr uint64_t kMinOrdersForLocality = 2;
+
 }  // namespace
 
 QueuePlanner::QueuePlanner(LeaderContext& context, SharedPlanState& shared, InodeId first_inode)
@@ -106,6 +109,13 @@ QueuePlanner::Plan QueuePlanner::plan_order(uint64_t max_bytes) {
   }
   const auto snapshot = context_.get_snapshot();
   OrderBuilder builder(*snapshot, queue_, max_bytes, shared_.unrepairable_segments);
+  const auto cluster = context_.get_cluster();
+  const QueueKind kind = get_queue_kind(queue_.id());
+  // Coding staged bytes and rewriting also serve to merge adjacent extents.
+  if (shared_.has_local_migrators && kind != QueueKind::kStaged && kind != QueueKind::kRewrite &&
+      get_unplanned_bytes() >= kMinOrdersForLocality * max_bytes) {
+    builder.require_common_hosts(*cluster);
+  }
   do {
     plan_passes(*snapshot, builder, plan);
   } while (builder.can_continue() && load_tasks(*snapshot, builder));
@@ -143,25 +153,24 @@ void QueuePlanner::plan_file(const Reader& store, InodeId inode, Pass& pass, Ord
     pass.has_unreadable_range = false;
     pass.is_dropped = true;
   }
+  OrderBuilder::Selection selection;
   while (!pass.unplanned_ranges.empty() && builder.can_continue()) {
     auto& [begin, end] = pass.unplanned_ranges.back();
-    const int previous_range_count = builder.get_range_count();
-    const uint64_t previous_byte_count = builder.get_byte_count();
-    const uint64_t next = builder.add_file_range(inode, begin, end);
-    if (builder.get_range_count() > previous_range_count) {
-      const uint64_t byte_count = builder.get_byte_count() - previous_byte_count;
-      plan.ranges.push_back({inode, begin, next, byte_count});
-      pass.planned_bytes += byte_count;
-      pass.claimed_bytes += byte_count;
-      planned_bytes_ += byte_count;
-      ++pass.claimed_range_count;
-      ++claimed_range_count_;
-      SharedPlanState::Owner& owner = shared_.claimed_files[inode];
-      owner.queue = queue_.id();
-      ++owner.range_count;
-    }
-    begin = next;
+    begin = builder.add_file_range(inode, begin, end, selection);
     if (begin >= end) pass.unplanned_ranges.pop_back();
+  }
+  pass.unplanned_ranges.insert(pass.unplanned_ranges.end(), selection.deferred_ranges.rbegin(),
+                               selection.deferred_ranges.rend());
+  for (const FileRange& range : selection.added_ranges) {
+    plan.ranges.push_back(range);
+    pass.planned_bytes += range.byte_count;
+    pass.claimed_bytes += range.byte_count;
+    planned_bytes_ += range.byte_count;
+    ++pass.claimed_range_count;
+    ++claimed_range_count_;
+    SharedPlanState::Owner& owner = shared_.claimed_files[inode];
+    owner.queue = queue_.id();
+    ++owner.range_count;
   }
 }
 

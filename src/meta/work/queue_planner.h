@@ -9,13 +9,6 @@
 
 namespace exnode::meta {
 
-struct FileRange {
-  InodeId inode = 0;
-  uint64_t begin = 0;
-  uint64_t end = 0;
-  uint64_t byte_count = 0;  ///< Of the extents to copy.
-};
-
 /// State that the planners of one shard share.
 struct SharedPlanState {
   struct Owner {
@@ -26,6 +19,7 @@ struct SharedPlanState {
   /// twice.
   absl::flat_hash_map<InodeId, Owner> claimed_files;
   SegmentSet unrepairable_segments;
+  bool has_local_migrators = false;  ///< Some migrator runs beside depots.
 };
 
 /// What a shard's queues have yet to copy.

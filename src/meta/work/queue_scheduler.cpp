@@ -18,8 +18,11 @@ constexpr uint64_t kLargeOrdersPerBacklog = 256;
 /// Orders shrink so that the rest of a job, and the space budget, each make this many for each
 /// migrator. Otherwise a few workers would hold large orders while the others are idle.
 constexpr uint64_t kMinOrdersPerMigrator = 8;
-/// Under a bandwidth limit, an order holds the bytes of this long.
-constexpr double kLimitedOrderSeconds = 0.25;
+/// Under a bandwidth limit, an order holds the bytes of this long. It is paced for at most twice
+/// that, which bounds the time for which it outlasts a pause or a new limit.
+constexpr double kLimitedOrderSeconds = 0.5;
+/// With more unfinished orders, a queue is not keeping up with its limit, or their bursts overlap.
+constexpr int kMaxPacedOrderCount = 3;
 /// Keeps a wait under an extreme limit within the range of Duration.
 constexpr std::chrono::duration<double> kMaxLimitedWait(1e9);
 
@@ -165,11 +168,16 @@ std::optional<QueuePlanner::Plan> QueueScheduler::plan_copy(size_t migrator_coun
     if (!plan) continue;
     space_budget_.start_order(policy, plan->byte_count);
     charge_owner(queue, *plan);
+    ++queue.order_count;
     if (const double limit = get_bandwidth_limit(queue); limit > 0) {
       const std::chrono::duration<double> duration(static_cast<double>(plan->byte_count) / limit);
       // Claims start on ticks, so a limited queue may catch up by one tick.
       queue.next_claim_time = std::max(queue.next_claim_time, context_.get_time() - kTickInterval) +
                               std::chrono::duration_cast<Duration>(duration);
+      if (queue.order_count <= kMaxPacedOrderCount) {
+        const double seconds = std::min(duration.count(), 2 * kLimitedOrderSeconds);
+        plan->order.set_duration_ms(static_cast<uint32_t>(1000 * seconds));
+      }
     }
     prepare_order(plan->order);
     return plan;
@@ -195,6 +203,7 @@ void QueueScheduler::prepare_order(pb::CopyOrder& order) const {
 
 void QueueScheduler::withdraw_copy(QueueId id, const std::vector<FileRange>& ranges,
                                    uint64_t byte_count) {
+  --queues_.at(id).order_count;
   QueuePlanner& planner = queues_.at(id).planner;
   space_budget_.finish_order(*context_.get_cluster()->find_policy(planner.get_queue().policy()),
                              byte_count);
@@ -204,6 +213,7 @@ void QueueScheduler::withdraw_copy(QueueId id, const std::vector<FileRange>& ran
 void QueueScheduler::finish_copy(QueueId id, const std::vector<FileRange>& ranges,
                                  uint64_t byte_count, const pb::ClaimResult& result) {
   Queue& queue = queues_.at(id);
+  --queue.order_count;
   space_budget_.finish_order(
       *context_.get_cluster()->find_policy(queue.planner.get_queue().policy()), byte_count);
   const absl::flat_hash_set<InodeId> unreadable_inodes(result.unreadable_inodes().begin(),
@@ -260,6 +270,45 @@ std::string QueueScheduler::get_delay_reason(QueueId id) const {
   return queue.failure_count > 1 ? queue.last_error : std::string();
 }
 
+void QueueScheduler::add_waits(const pb::QueueWaits& report) {
+  if (const auto entry = queues_.find(report.queue()); entry != queues_.end()) {
+    entry->second.bottleneck.add_waits(report.waits(), context_.get_time());
+  }
+}
+
+void QueueScheduler::record_refusals() {
+  const TimePoint now = context_.get_time();
+  const auto cluster = context_.get_cluster();
+  for (auto& entry : queues_) {
+    Queue& queue = entry.second;
+    const pb::WorkQueue& record = queue.planner.get_queue();
+    const pb::Policy* policy = cluster->find_policy(record.policy());
+    if (policy == nullptr || is_paused(record)) continue;
+    const auto record_refusal = [&](Resource resource, std::string subject, std::string tier) {
+      queue.bottleneck.record_refusal(make_wait(resource, std::move(subject), std::move(tier), 1),
+                                      now);
+    };
+    const bool has_bytes = queue.planner.get_unplanned_bytes() > 0;
+    if (has_bytes && now < queue.next_claim_time && queue.failure_count == 0) {
+      record_refusal(pb::ResourceWait::RESOURCE_BANDWIDTH_LIMIT, {}, {});
+    } else if (has_bytes && space_budget_.get_order_limit(*policy) == 0) {
+      record_refusal(pb::ResourceWait::RESOURCE_SPACE, {}, policy->tier());
+    } else if (get_length(record.scans()) > 0) {
+      record_refusal(pb::ResourceWait::RESOURCE_METADATA, std::to_string(context_.get_shard_id()),
+                     {});
+    }
+  }
+}
+
+std::optional<pb::ResourceWait> QueueScheduler::find_bottleneck(QueueId id) const {
+  const pb::WorkQueue* record = find_queue(id);
+  if (record == nullptr || is_paused(*record) ||
+      record->task_count() + get_length(record->scans()) == 0) {
+    return std::nullopt;
+  }
+  return queues_.at(id).bottleneck.find_bottleneck(context_.get_time());
+}
+
 uint64_t QueueScheduler::count_tasks(QueueKind kind) const {
   uint64_t count = 0;
   for (const auto& [id, queue] : queues_) {
@@ -271,10 +320,13 @@ uint64_t QueueScheduler::count_tasks(QueueKind kind) const {
 void QueueScheduler::fill_status(pb::WorkStatus& status) const {
   status.set_staged_files(count_tasks(QueueKind::kStaged));
   Backlog backlog;
+  WaitProfile bottlenecks;
   for (const auto& [id, queue] : queues_) {
+    if (const auto bottleneck = find_bottleneck(id)) bottlenecks.add_wait(*bottleneck);
     if (status.delay_reason().empty()) status.set_delay_reason(get_delay_reason(id));
     if (get_queue_kind(id) != QueueKind::kStaged) queue.planner.add_backlog(backlog);
   }
+  if (auto bottleneck = bottlenecks.find_bottleneck()) *status.mutable_bottleneck() = *bottleneck;
   uint64_t byte_count = backlog.other_byte_count;
   for (const auto& [inode, remaining_bytes] : backlog.examined_files) byte_count += remaining_bytes;
   status.set_pending_files(backlog.examined_files.size() + backlog.other_file_count);

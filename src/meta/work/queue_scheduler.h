@@ -2,6 +2,7 @@
 
 #include <map>
 
+#include "meta/work/bottleneck_tracker.h"
 #include "meta/work/queue_planner.h"
 #include "meta/work/space_budget.h"
 
@@ -25,6 +26,14 @@ class QueueScheduler {
   /// Completes the tasks that need no copy, so that they do not wait for a migrator or for depots.
   void finish_idle_tasks();
 
+  /// Makes later orders come from the mirrors of common hosts.
+  void enable_locality() { shared_.has_local_migrators = true; }
+  void add_waits(const pb::QueueWaits& report);
+  /// Records, for each queue, why an idle migrator has just found no order.
+  void record_refusals();
+  std::optional<pb::ResourceWait> find_bottleneck(QueueId id) const;
+  bool is_host_bound(QueueId id) const { return queues_.at(id).bottleneck.is_host_bound(); }
+
   /// Returns null if there is no such queue.
   const pb::WorkQueue* find_queue(QueueId id) const;
   /// Divides the queue's bandwidth limit by `shard_count`.
@@ -44,6 +53,8 @@ class QueueScheduler {
     int pending_completion_count = 0;
     int failure_count = 0;  ///< Of consecutive claims.
     std::string last_error;
+    int order_count = 0;  ///< Planned and not finished.
+    BottleneckTracker bottleneck;
   };
 
   Status check_policy(PolicyId id) const;
