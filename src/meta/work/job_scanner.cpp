@@ -10,6 +10,19 @@ namespace {
 constexpr int kMaxPendingScanSteps = 16;
 /// The entries that the rounds of all jobs hold, at 8 bytes each.
 constexpr size_t kMaxScannedEntryCount = 1 << 19;
+/// A scan that is this many tasks ahead keeps only kLeadingScanSteps in flight. It thus yields to
+/// the swaps, which then find their files' records still in the write buffer.
+constexpr uint64_t kMinLeadTaskCount = 8192;
+constexpr int kLeadingScanSteps = 2;
+/// The visits of a scan that is also a second ahead of its job's bandwidth limit.
+constexpr int kLimitedStepsPerTick = 2;
+/// Beside users' commands, a round continues its reading only on ticks. A read takes about 1 ms.
+constexpr int kContendedReadsPerTick = 4;
+
+bool is_ahead_of_limit(const pb::WorkQueue& queue) {
+  const uint64_t limit = queue.spec().bandwidth_limit();
+  return limit != 0 && queue.task_count() >= kMinLeadTaskCount && queue.task_bytes() >= limit;
+}
 
 int count_inodes(const pb::VisitRequest& request) {
   return request.files_size() + request.directories_size();
@@ -27,6 +40,9 @@ void JobScanner::tick() {
   for (auto& [id, job] : jobs_) {
     if (job.pending_forward_count == 0) job.has_failed_call = false;
     advance(id);
+    propose_visits(id, kLimitedStepsPerTick);
+    while (job.round && job.round->is_reading() && job.pending_step_count < kContendedReadsPerTick)
+      read_round(id);
   }
 }
 
@@ -72,19 +88,27 @@ void JobScanner::advance_scan(JobId id) {
   const auto round_count = !job.round ? 1 : std::ranges::count_if(jobs_, [&](const auto& entry) {
     return entry.second.round && entry.second.queue.spec().user() == job.queue.spec().user();
   });
-  const auto max_step_count = std::max<ptrdiff_t>(kMaxPendingScanSteps / round_count, 1);
+  const int step_count =
+      job.queue.task_count() < kMinLeadTaskCount ? kMaxPendingScanSteps : kLeadingScanSteps;
+  if (!is_ahead_of_limit(job.queue))
+    propose_visits(id, std::max<ptrdiff_t>(step_count / round_count, 1));
+  if (job.pending_step_count > 0) return;
+  if (job.round && !job.round->is_reading()) {
+    if (job.round->has_visits()) return;
+    while (const auto finish = job.round->take_finish())
+      propose_step(id, op::kFinishScans, *finish);
+    job.round.reset();
+  } else if (get_length(job.queue.scans()) > 0 && !(job.round && context_.has_foreground())) {
+    read_round(id);
+  }
+}
+
+void JobScanner::propose_visits(JobId id, ptrdiff_t max_step_count) {
+  Job& job = jobs_.at(id);
   while (job.round && !job.round->is_reading() && job.pending_step_count < max_step_count) {
     const auto visit = job.round->take_visit();
     if (!visit) break;
     propose_step(id, op::kVisitInodes, *visit);
-  }
-  if (job.pending_step_count > 0) return;
-  if (job.round && !job.round->is_reading()) {
-    while (const auto finish = job.round->take_finish())
-      propose_step(id, op::kFinishScans, *finish);
-    job.round.reset();
-  } else if (get_length(job.queue.scans()) > 0) {
-    read_round(id);
   }
 }
 

@@ -27,6 +27,7 @@ class JobScanner : public LeaderService {
 
   void advance(JobId id);
   void advance_scan(JobId id);
+  void propose_visits(JobId id, ptrdiff_t max_step_count);
   void read_round(JobId id);
   template <typename Request>
   void propose_step(JobId id, const op::Operation<Request, pb::Empty>& operation,

@@ -79,7 +79,7 @@ size_t ScanRound::read_directory(const Reader& store, const pb::DirectoryScan& s
 }
 
 std::optional<pb::VisitRequest> ScanRound::take_visit() {
-  if (directories_.empty() && files_.empty()) return std::nullopt;
+  if (!has_visits()) return std::nullopt;
   pb::VisitRequest request;
   request.set_job(job_);
   move_inodes(directories_, *request.mutable_directories(), op::kMaxInodesPerCommand);

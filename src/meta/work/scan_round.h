@@ -17,6 +17,7 @@ class ScanRound {
   ScanRound(const pb::WorkQueue& queue, size_t max_entry_count);
 
   bool is_reading() const { return is_reading_; }
+  bool has_visits() const { return !directories_.empty() || !files_.empty(); }
   /// Reads a bounded number of entries.
   void read_entries(const Reader& store);
   /// Returns the next request after the reading, if any.
