@@ -4,6 +4,7 @@
 #include "client/meta/meta_client.h"
 #include "meta/registry.h"
 #include "meta/server/active_clock.h"
+#include "meta/server/share_controller.h"
 #include "meta/server/worker_pool.h"
 #include "proto/meta.pb.h"
 #include "rpc/error_conversion.h"
@@ -19,6 +20,7 @@ struct NodeContext {
   ActiveClock active_clock;
   /// Of the last user's command on any shard, as all of them share the depots.
   std::atomic<TimePoint> foreground_time;
+  ShareController share_controller;
   client::MetaClient* client = nullptr;
   rpc::Runtime* runtime = nullptr;
   /// Called with the term when a replica starts to serve as leader, and with 0 when it stops.

@@ -84,6 +84,7 @@ struct ShardLeader::PendingCommand final : raft::Proposal {
   MetaCallback callback;
   std::weak_ptr<ShardLeader> leader;  // Set for a background command.
   Duration admitted_cost{};
+  TimePoint arrival_time = Clock::now();
 };
 
 ShardLeader::ShardLeader(NodeContext& node, ShardId shard, uint64_t term,
@@ -327,6 +328,7 @@ void ShardLeader::post_query(const Registry::Handler& handler, pb::MetaRequest r
 
 void ShardLeader::run_query(const Registry::Handler& handler, const pb::MetaRequest& request,
                             Caller caller, MetaCallback callback) {
+  const TimePoint start_time = Clock::now();
   auto snapshot = store_->get_snapshot();
   if (handler.is_long_query) snapshot = snapshot->create_batch_reader();
   const auto cluster = node_.maps->get_view();
@@ -335,7 +337,11 @@ void ShardLeader::run_query(const Registry::Handler& handler, const pb::MetaRequ
   reply.set_index(snapshot->get_index());
   if (request.wants_leases() && !reply.has_error() && !context.lease_offers.empty()) {
     const std::lock_guard lock(mutex_);
-    grant_leases(request, context.lease_offers, Clock::now(), reply);
+    const TimePoint now = Clock::now();
+    if (!request.has_user()) {
+      node_.share_controller.record_request(ShareController::RequestKind::kQuery, start_time, now);
+    }
+    grant_leases(request, context.lease_offers, now, reply);
     if (context.settled_key) {
       return send_settled_reply(std::move(*context.settled_key), std::move(reply),
                                 std::move(callback));
@@ -394,14 +400,21 @@ void ShardLeader::submit_command(pb::MetaRequest request, MetaCallback callback)
   }
   command->leader = weak_from_this();
   const size_t size = command->request.body().size();
-  background_commands_.push_command(std::move(command), priority, operation.id, size);
-  admit_commands(Clock::now());
+  const TimePoint now = Clock::now();
+  background_commands_.push_command(std::move(command), priority, operation.id, size, now);
+  admit_commands(now);
 }
 
 void ShardLeader::admit_commands(TimePoint now) {
+  const auto share =
+      node_.share_controller.get_share(now, std::chrono::nanoseconds(get_wall_time_ns()));
+  background_commands_.set_share(share);
   while (auto admission = background_commands_.admit_command(now)) {
     admission->command->admitted_cost = admission->cost;
     admitted_commands_.push_back(std::move(admission->command));
+  }
+  if (share && background_commands_.is_share_exhausted(now)) {
+    node_.share_controller.record_exhaustion(*share, now);
   }
   schedule_round(now);
   if (admitted_commands_.empty() || std::exchange(is_proposing_, true)) return;
@@ -433,6 +446,10 @@ void ShardLeader::schedule_round(TimePoint now) {
 void ShardLeader::propose_command(CommandPointer command) {
   Buffer entry = encode_log_entry(command->request);
   group_->propose(std::move(entry), std::move(command), term_);
+}
+
+bool ShardLeader::is_background_proposal(const raft::Proposal& proposal) {
+  return static_cast<const PendingCommand&>(proposal).request.priority() != pb::PRIORITY_FOREGROUND;
 }
 
 void ShardLeader::release_cost(Duration cost) {
@@ -475,12 +492,13 @@ void ShardLeader::track_sessions(const std::vector<std::any>& events) {
 void ShardLeader::finish_command(AppliedCommand& applied, TimePoint now) {
   CommandOutcome& outcome = applied.outcome;
   CommandPointer command(static_cast<PendingCommand*>(applied.proposal.release()));
-  if (command && command->request.priority() != pb::PRIORITY_FOREGROUND) {
+  if (command && is_background_proposal(*command)) {
     background_commands_.release_cost(command->admitted_cost);
     background_commands_.record_cost(applied.operation, applied.apply_time);
-  } else if (is_user_command(applied)) {
-    background_commands_.record_foreground_command(now);
-    if (applied.operation != op::kStartJob.id) node_.foreground_time = now;
+  } else if (command && is_user_command(applied) && applied.operation != op::kStartJob.id) {
+    node_.foreground_time = now;
+    node_.share_controller.record_request(ShareController::RequestKind::kCommand,
+                                          command->arrival_time, now);
   }
 
   // A client learns of its own changes from its reply, if that reply is stored for its retries.

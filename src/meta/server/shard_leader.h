@@ -39,6 +39,8 @@ class ShardLeader : public std::enable_shared_from_this<ShardLeader> {
   void execute_request(const Registry::Handler& handler, pb::MetaRequest request,
                        const std::string& caller_name, MetaCallback callback);
   void submit_command(pb::MetaRequest request, MetaCallback callback);
+  /// `proposal` must be one that a ShardLeader has made.
+  static bool is_background_proposal(const raft::Proposal& proposal);
   /// Precedes the write of a batch that ends at `index`; handle_applied() must follow.
   void announce_batch(uint64_t index) { publishing_index_ = index; }
   /// Sends the replies and events of `commands`, after revoking what they changed.

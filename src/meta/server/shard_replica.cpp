@@ -57,9 +57,16 @@ size_t ShardReplica::apply_batch(std::span<raft::CommittedEntry> entries) {
   const TimePoint start_time = Clock::now();
   TimePoint time = start_time;
   size_t entry_count = 0;
+  bool has_foreground = false;
   pb::LogEntry entry;
   while (entry_count < entries.size() && (!leader || time - start_time < kMaxLeaderBatchTime)) {
-    raft::CommittedEntry& committed = entries[entry_count++];
+    raft::CommittedEntry& committed = entries[entry_count];
+    if (committed.proposal) {
+      const bool is_background = ShardLeader::is_background_proposal(*committed.proposal);
+      if (is_background && has_foreground) break;  // Its reply need not wait for this command.
+      has_foreground = !is_background;
+    }
+    ++entry_count;
     if (committed.data.empty()) continue;
     CHECK(entry.ParseFromArray(committed.data.data(), static_cast<int>(committed.data.size())));
     const uint64_t epoch = committed.term >> raft::kRecoveryEpochShift;

@@ -22,20 +22,20 @@ TEST(AdmissionQueueTest, ForegroundLoadShrinksBudgetButNeverToZero) {
   Queue queue;
   queue.record_cost(kOperation, Queue::kContendedBudget * 2);
   for (int command = 0; command < 100; ++command) {
-    queue.push_command(command, pb::PRIORITY_MIGRATION, kOperation, 1);
+    queue.push_command(command, pb::PRIORITY_MIGRATION, kOperation, 1, kNow);
   }
-  queue.record_foreground_command(kNow);
+  queue.set_share(1);
   queue.start_round();
   EXPECT_EQ(admit_commands(queue, kNow), std::vector{0});
   queue.release_cost(Queue::kContendedBudget * 2);
-  EXPECT_EQ(admit_commands(queue, kNow + Queue::kForegroundWindow).size(),
-            Queue::kIdleBudget / (Queue::kContendedBudget * 2));
+  queue.set_share(std::nullopt);
+  EXPECT_EQ(admit_commands(queue, kNow).size(), Queue::kIdleBudget / (Queue::kContendedBudget * 2));
 }
 
 /// Runs a round whose commands of `cost` are applied at once, and returns their number.
-size_t run_round(Queue& queue, Duration cost) {
+size_t run_round(Queue& queue, Duration cost, int round = 0) {
   queue.start_round();
-  const size_t count = admit_commands(queue, kNow).size();
+  const size_t count = admit_commands(queue, kNow + round * Queue::kRoundPeriod).size();
   queue.finish_round();
   queue.release_cost(count * cost);
   return count;
@@ -46,18 +46,37 @@ TEST(AdmissionQueueTest, RoundsBoundTheShareOfApplyTimeUnderForegroundLoad) {
   for (const Duration cost : {Queue::kContendedBudget / 4, Queue::kContendedBudget * 3}) {
     Queue queue;
     queue.record_cost(kOperation, cost);
-    queue.record_foreground_command(kNow);
+    queue.set_share(1);
     EXPECT_EQ(queue.get_next_round_time(kNow), std::nullopt);
     EXPECT_EQ(run_round(queue, cost), 0);
     for (int command = 0; command < 100; ++command) {
-      queue.push_command(command, pb::PRIORITY_MIGRATION, kOperation, 1);
+      queue.push_command(command, pb::PRIORITY_MIGRATION, kOperation, 1, kNow);
     }
     EXPECT_TRUE(admit_commands(queue, kNow).empty());
     EXPECT_EQ(queue.get_next_round_time(kNow + 1us), kNow + Queue::kRoundPeriod);
 
     size_t admitted_count = 0;
-    for (int round = 0; round < kRoundCount; ++round) admitted_count += run_round(queue, cost);
+    for (int round = 0; round < kRoundCount; ++round)
+      admitted_count += run_round(queue, cost, round);
     EXPECT_EQ(admitted_count * cost, kRoundCount * Queue::kContendedBudget);
+  }
+}
+
+TEST(AdmissionQueueTest, ShareLimitsOnlyMigrationThatIsNotOverdue) {
+  constexpr int kRoundCount = Queue::kMaxPacedWait / Queue::kRoundPeriod;
+  constexpr Duration kCost = 500us;
+  for (const pb::Priority priority : {pb::PRIORITY_MIGRATION, pb::PRIORITY_REPAIR}) {
+    Queue queue;
+    queue.record_cost(kOperation, kCost);
+    queue.set_share(0.02);
+    for (int command = 0; command < 2000; ++command) {
+      queue.push_command(command, priority, kOperation, 1, kNow);
+    }
+    size_t admitted_count = 0;
+    for (int round = 0; round < kRoundCount; ++round)
+      admitted_count += run_round(queue, kCost, round);
+    EXPECT_NEAR(admitted_count, priority == pb::PRIORITY_MIGRATION ? 80 : 1000, 1);
+    EXPECT_EQ(run_round(queue, kCost, kRoundCount), Queue::kContendedBudget / kCost);
   }
 }
 
@@ -65,15 +84,15 @@ TEST(AdmissionQueueTest, RepairGoesFirstWithoutStarvingMigration) {
   Queue queue;
   queue.record_cost(kOperation, 1us);
   for (const int command : {10, 11})
-    queue.push_command(command, pb::PRIORITY_MIGRATION, kOperation, 1);
+    queue.push_command(command, pb::PRIORITY_MIGRATION, kOperation, 1, kNow);
   for (const int command : {0, 1, 2, 3})
-    queue.push_command(command, pb::PRIORITY_REPAIR, kOperation, 1);
+    queue.push_command(command, pb::PRIORITY_REPAIR, kOperation, 1, kNow);
   EXPECT_EQ(admit_commands(queue, kNow), (std::vector{0, 1, 2, 10, 3, 11}));
 }
 
 TEST(AdmissionQueueTest, IsBoundedInBytes) {
   Queue queue;
-  queue.push_command(0, pb::PRIORITY_MIGRATION, kOperation, Queue::kMaxQueuedBytes);
+  queue.push_command(0, pb::PRIORITY_MIGRATION, kOperation, Queue::kMaxQueuedBytes, kNow);
   EXPECT_TRUE(queue.is_full());
   admit_commands(queue, kNow);
   EXPECT_FALSE(queue.is_full());
