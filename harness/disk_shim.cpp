@@ -3,7 +3,7 @@
 //
 // EXNODE_EMULATED_DISK is "MODEL REQUESTS_PER_SECOND BYTES_PER_SECOND". With the model "seek", each
 // request takes a seek and then its transfer. With "quota", as on a cloud volume, requests and
-// bytes have a token bucket each, and a request waits only while one is empty.
+// bytes have a token bucket each, and the disk stalls for 100 ms when one runs out.
 #include <fcntl.h>
 #include <sys/stat.h>
 #include <sys/syscall.h>
@@ -27,7 +27,8 @@ using Clock = std::chrono::steady_clock;
 
 constexpr size_t kPageSize = 4096;
 constexpr size_t kMaxRequestSize = 4 << 20;
-constexpr auto kBucketDuration = std::chrono::milliseconds(50);
+constexpr auto kBucketDuration = std::chrono::milliseconds(100);
+constexpr auto kStallDuration = std::chrono::milliseconds(100);
 
 class Disk {
  public:
@@ -112,10 +113,14 @@ class Disk {
     if (has_seeks_) {
       transfer_end_ = std::max(transfer_end_, now) + request_duration + transfer_duration;
     } else {
-      request_end_ = std::max(request_end_, now - kBucketDuration) + request_duration;
-      transfer_end_ = std::max(transfer_end_, now - kBucketDuration) + transfer_duration;
+      const auto start_time = std::max(now, resume_time_);
+      request_end_ = std::max(request_end_, start_time - kBucketDuration) + request_duration;
+      transfer_end_ = std::max(transfer_end_, start_time - kBucketDuration) + transfer_duration;
+      const auto refill_time = std::max(request_end_, transfer_end_);
+      if (refill_time > start_time)
+        resume_time_ = std::max(refill_time, start_time + kStallDuration);
     }
-    const auto end_time = std::max(request_end_, transfer_end_);
+    const auto end_time = has_seeks_ ? transfer_end_ : resume_time_;
     lock.unlock();
     std::this_thread::sleep_until(end_time);
   }
@@ -125,6 +130,7 @@ class Disk {
   size_t bytes_per_second_ = 0;
   std::mutex mutex_;
   std::unordered_map<ino_t, File> files_;
+  Clock::time_point resume_time_;
   Clock::time_point request_end_;
   Clock::time_point transfer_end_;
 };

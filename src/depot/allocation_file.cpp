@@ -95,8 +95,10 @@ Status AllocationFile::write_data(std::string_view bytes, uint64_t file_offset, 
   const auto write = [&](size_t offset, size_t size) {
     return write_piece(bytes.substr(offset, size), file_offset + offset);
   };
-  return mode == CacheMode::kStream ? pacer_.run_stream_transfer(bytes.size(), write)
-                                    : pacer_.run_transfer(bytes.size(), write);
+  if (mode == CacheMode::kStream) return pacer_.run_stream_transfer(bytes.size(), write);
+  return pacer_.run_transfer(
+      bytes.size(), write,
+      mode == CacheMode::kRepair ? BackgroundWork::kRepairTransfer : BackgroundWork::kTransfer);
 }
 
 Status AllocationFile::write_piece(std::string_view bytes, uint64_t file_offset) {
@@ -108,9 +110,10 @@ Status AllocationFile::write_piece(std::string_view bytes, uint64_t file_offset)
 }
 
 Status AllocationFile::write_back(uint64_t offset, uint64_t size) const {
-  return pacer_.run_transfer(size, [&](size_t piece_offset, size_t piece_size) {
+  const auto write = [&](size_t piece_offset, size_t piece_size) {
     return write_back_piece(get_data_position(offset + piece_offset), piece_size);
-  });
+  };
+  return pacer_.run_transfer(size, write, BackgroundWork::kMaintenance);
 }
 
 Status AllocationFile::write_back_piece(uint64_t file_offset, size_t size) const {
@@ -124,12 +127,12 @@ Status AllocationFile::write_back_piece(uint64_t file_offset, size_t size) const
 
 Status AllocationFile::read_data(std::span<char> output, uint64_t file_offset,
                                  ReadMode mode) const {
-  if (mode != ReadMode::kBackground && mode != ReadMode::kBackgroundUnverified) {
+  if (mode == ReadMode::kBlocking || mode == ReadMode::kCachedOnly) {
     return read_exactly(output, file_offset, mode);
   }
   // The first access to a huge page can take milliseconds, and must not hold a slot of the pacer.
   for (size_t offset = 0; offset < output.size(); offset += kMiB) output[offset] = 0;
-  return pacer_.run_transfer(output.size(), [&](size_t offset, size_t size) -> Status {
+  const auto read = [&](size_t offset, size_t size) -> Status {
     const std::span<char> piece = output.subspan(offset, size);
     const uint64_t piece_offset = file_offset + offset;
     const size_t aligned_size = get_aligned_size(piece, piece_offset);
@@ -137,7 +140,10 @@ Status AllocationFile::read_data(std::span<char> output, uint64_t file_offset,
     const size_t count =
         read_at(background_file_.get(), piece.first(aligned_size), piece_offset).value_or(0);
     return read_exactly(piece.subspan(count), piece_offset + count, ReadMode::kBlocking);
-  });
+  };
+  return pacer_.run_transfer(output.size(), read,
+                             mode == ReadMode::kRepairUnverified ? BackgroundWork::kRepairTransfer
+                                                                 : BackgroundWork::kTransfer);
 }
 
 Status AllocationFile::read_exactly(std::span<char> output, uint64_t file_offset,
@@ -167,7 +173,7 @@ Result<BlockRange> AllocationFile::read_blocks(uint64_t offset, uint64_t length,
                   get_data_position(slice.offset), mode));
     position += slice.size;
   }
-  if (mode == ReadMode::kBackgroundUnverified) return range;
+  if (mode == ReadMode::kBackgroundUnverified || mode == ReadMode::kRepairUnverified) return range;
   if (const auto index = find_corrupt_block(range.bytes.get_view(), range.checksums)) {
     return make_error(ErrorCode::kCorrupt, "checksum mismatch in {} at allocation offset {}",
                       path_.native(), start + *index * kBlockSize);
@@ -181,12 +187,13 @@ Status AllocationFile::free_blocks() const {
   off_t remaining = lseek(file_.get(), 0, SEEK_END);
   while (remaining > kNegligibleSize) {
     const size_t size = std::min<uint64_t>(remaining, kMaxTransferSize);
-    TRY(pacer_.run_transfer(size, [&](size_t /*offset*/, size_t piece_size) -> Status {
+    const auto truncate = [&](size_t /*offset*/, size_t piece_size) -> Status {
       remaining -= std::min<off_t>(remaining, piece_size);
       remaining = round_down_to_block(remaining);
       if (ftruncate(file_.get(), remaining) == 0) return {};
       return make_system_error("truncate", path_.native());
-    }));
+    };
+    TRY(pacer_.run_transfer(size, truncate, BackgroundWork::kMaintenance));
   }
   return {};
 }

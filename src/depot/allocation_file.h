@@ -48,6 +48,7 @@ enum class CacheMode : uint8_t {
   kBuffered,    ///< The bytes stay dirty in the page cache.
   kStream,      ///< They go to the device in pieces that yield to small requests.
   kBackground,  ///< They go to the device in paced pieces.
+  kRepair,      ///< Like kBackground, at the rate of repair.
 };
 
 enum class ReadMode : uint8_t {
@@ -57,6 +58,7 @@ enum class ReadMode : uint8_t {
   /// Like kBackground, but leaves the checksums to the receiver, which checks them anyway. After
   /// direct I/O, a check here is the only access of this CPU to the bytes.
   kBackgroundUnverified,
+  kRepairUnverified,  ///< Like kBackgroundUnverified, at the rate of repair.
 };
 
 /// The file of one allocation: groups of one block of checksums followed by the 1024 blocks that

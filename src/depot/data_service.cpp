@@ -13,6 +13,8 @@ constexpr size_t kForegroundThreadCount = 2;
 constexpr size_t kMaxListingSize = 16384;
 // Copying this much from the page cache costs the I/O thread less than waking a worker.
 constexpr size_t kMaxInlineReadSize = 128 * kKiB;
+constexpr std::array<CacheMode, kPriorityCount> kLargeAppendModes{
+    CacheMode::kStream, CacheMode::kRepair, CacheMode::kBackground};
 
 constexpr Duration kCheckpointRetryDelay = 1s;
 
@@ -38,6 +40,7 @@ class DataService::Completion {
         responder_(std::move(responder)) {}
 
   bool is_connected() const { return responder_.is_connected(); }
+  Duration get_age() const { return Clock::now() - arrival_time_; }
 
   void complete(TimePoint transfer_end, Result<Reply> reply, Buffer payload = {}) && {
     const TimePoint now = Clock::now();
@@ -210,8 +213,8 @@ void DataService::handle_append(const rpc::Identity& /*peer*/, pb::AppendRequest
     const bool is_large = payload.size() > kMaxJournaledSize;
     std::optional<DevicePacer::Sample> sample;
     if (is_foreground && (is_large || request.sync())) {
-      sample =
-          pacer_.start_request(is_large ? RequestClass::kLargeAppend : RequestClass::kSmallAppend);
+      sample = pacer_.start_request(
+          is_large ? RequestClass::kLargeAppend : RequestClass::kSmallAppend, completion.get_age());
     }
     auto complete = [this, sample, transfer_end,
                      completion = std::move(completion)](Status status) mutable {
@@ -220,19 +223,19 @@ void DataService::handle_append(const rpc::Identity& /*peer*/, pb::AppendRequest
                     status ? Result<pb::AppendReply>() : std::unexpected(status.error()));
       if (sample) pacer_.finish_request(*sample);
     };
-    const CacheMode large_mode = is_foreground ? CacheMode::kStream : CacheMode::kBackground;
     const Status status = reserve_.admit_append(request, payload.size(), [&] {
       return store_.append(request.allocation(), request.offset(), payload,
                            {request.checksums().data(), size_t(request.checksums_size())},
-                           is_large ? large_mode : CacheMode::kBuffered);
+                           is_large ? kLargeAppendModes[request.priority()] : CacheMode::kBuffered);
     });
     if (!status || !request.sync()) return complete(status);
     if (is_foreground)
       return store_.sync(request.allocation(), std::move(complete), request.seen_position());
-    std::ignore = pacer_.run_transfer(0, [&](size_t /*offset*/, size_t /*size*/) {
+    const auto sync = [&](size_t /*offset*/, size_t /*size*/) {
       store_.sync(request.allocation(), std::move(complete), request.seen_position());
       return Status();
-    });
+    };
+    std::ignore = pacer_.run_transfer(0, sync, BackgroundWork::kMaintenance);
   };
   scheduler_.submit(std::move(job));
 }
@@ -260,12 +263,12 @@ void DataService::handle_read(const rpc::Identity& /*peer*/, pb::ReadRequest req
   job.run = [this, send_range, request = std::move(request),
              completion = std::move(completion)](TimePoint transfer_end) mutable {
     if (!completion.is_connected()) return;
-    send_range(completion, transfer_end, read_range(request));
+    send_range(completion, transfer_end, read_range(request, completion.get_age()));
   };
   scheduler_.submit(std::move(job));
 }
 
-Result<BlockRange> DataService::read_range(const pb::ReadRequest& request) {
+Result<BlockRange> DataService::read_range(const pb::ReadRequest& request, Duration queue_delay) {
   const AllocationId id = request.allocation();
   const bool is_small = request.length() <= kMaxInlineReadSize;
   if (request.priority() != pb::PRIORITY_FOREGROUND) {
@@ -273,10 +276,12 @@ Result<BlockRange> DataService::read_range(const pb::ReadRequest& request) {
     auto range =
         is_small ? store_.read_cached(id, request.offset(), request.length()) : std::nullopt;
     if (range) return std::move(*range);
-    return store_.read(id, request.offset(), request.length(), ReadMode::kBackgroundUnverified);
+    return store_.read(id, request.offset(), request.length(),
+                       request.priority() == pb::PRIORITY_REPAIR ? ReadMode::kRepairUnverified
+                                                                 : ReadMode::kBackgroundUnverified);
   }
-  const DevicePacer::Sample sample =
-      pacer_.start_request(is_small ? RequestClass::kSmallRead : RequestClass::kLargeRead);
+  const DevicePacer::Sample sample = pacer_.start_request(
+      is_small ? RequestClass::kSmallRead : RequestClass::kLargeRead, queue_delay);
   Result<BlockRange> range = store_.read(id, request.offset(), request.length());
   pacer_.finish_request(sample);
   return range;

@@ -68,7 +68,7 @@ class DataService {
                      rpc::Responder<pb::AppendReply> responder);
   void handle_read(const rpc::Identity& peer, pb::ReadRequest request, Buffer payload,
                    rpc::Responder<pb::ReadReply> responder);
-  Result<BlockRange> read_range(const pb::ReadRequest& request);
+  Result<BlockRange> read_range(const pb::ReadRequest& request, Duration queue_delay);
   Result<pb::ListAllocationsReply> list_allocations(const pb::ListAllocationsRequest& request);
   void finish_job();
   void schedule_scrub(Duration delay);

@@ -2,7 +2,6 @@
 
 #include <future>
 #include <latch>
-#include <random>
 #include <thread>
 
 #include "common/device_pacer.h"
@@ -13,43 +12,6 @@ namespace exnode::depot {
 namespace {
 
 constexpr RequestClass kClass = RequestClass::kSmallRead;
-
-/// Returns the mean window on a FIFO device, where a request waits for up to the whole window.
-double simulate_device(WindowController& controller, Duration service_time, Duration time_per_mib) {
-  std::mt19937_64 random(1);
-  std::uniform_real_distribution<double> uniform(0, 1);
-  const auto draw_duration = [&](Duration limit, double factor) {
-    return std::chrono::duration_cast<Duration>(limit * factor * uniform(random));
-  };
-  for (int count = 0; count < 1000; ++count) {
-    controller.add_baseline_sample(kClass, service_time + draw_duration(service_time, 0.01));
-  }
-  constexpr int kSampleCount = 20000;
-  double window_sum = 0;
-  for (int count = 0; count < 2 * kSampleCount; ++count) {
-    const auto window = static_cast<double>(controller.get_window());
-    controller.add_loaded_sample(kClass, service_time + draw_duration(time_per_mib, window / kMiB),
-                                 25);
-    if (count >= kSampleCount) window_sum += window;
-  }
-  return window_sum / kSampleCount;
-}
-
-TEST(WindowControllerTest, FindsTheToleratedWindowAndFollowsTheDevice) {
-  WindowController controller;
-  // The tolerated delay is 25% of the sum of the service time and 1 ms.
-  EXPECT_NEAR(simulate_device(controller, 20ms, 1ms) / kMiB, 5.25, 0.8);
-  EXPECT_NEAR(simulate_device(controller, 400us, 500us) / kMiB, 0.7, 0.1);
-}
-
-TEST(WindowControllerTest, StaysWithinItsLimits) {
-  WindowController controller;
-  controller.add_loaded_sample(kClass, 1s, 25);
-  EXPECT_EQ(controller.get_window(), WindowController::kInitialWindow) << "there is no baseline";
-  EXPECT_EQ(simulate_device(controller, 1ms, 0ms), WindowController::kMaxWindow);
-  for (int count = 0; count < 1000; ++count) controller.add_loaded_sample(kClass, 1s, 25);
-  EXPECT_EQ(controller.get_window(), WindowController::kMinWindow);
-}
 
 std::vector<size_t> list_piece_sizes(DevicePacer& pacer, size_t size) {
   std::vector<size_t> sizes;
@@ -66,7 +28,7 @@ TEST(DevicePacerTest, DividesTransfersOnlyUnderAWindow) {
   EXPECT_EQ(list_piece_sizes(*DevicePacer::open({}).value(), 4 * kMiB), std::vector{4 * kMiB});
   const auto pacer = DevicePacer::open({.fixed_window = 256 * kKiB}).value();
   EXPECT_EQ(list_piece_sizes(*pacer, 512 * kKiB + 1),
-            (std::vector<size_t>{256 * kKiB, 256 * kKiB, 1}));
+            (std::vector<size_t>{256 * kKiB, 256 * kKiB + 1}));
   EXPECT_EQ(list_piece_sizes(*pacer, 0), std::vector<size_t>{0});
 }
 
@@ -79,7 +41,7 @@ TEST(DevicePacerTest, ForegroundRequestsLimitEveryDepotOfTheDevice) {
   first->finish_request(first->start_request(RequestClass::kLogWrite));
   EXPECT_EQ(second->get_window(), 0);
   first->finish_request(first->start_request(kClass));
-  EXPECT_EQ(second->get_window(), WindowController::kInitialWindow);
+  EXPECT_EQ(second->get_window(), 256 * kKiB);
   EXPECT_EQ(DevicePacer::open({}).value()->get_window(), 0);
 }
 
@@ -127,6 +89,29 @@ TEST(DevicePacerTest, FixedBandwidthSpacesTransfers) {
   const TimePoint start_time = Clock::now();
   for (int count = 0; count < 6; ++count) list_piece_sizes(*pacer, kMiB);
   EXPECT_GE(Clock::now() - start_time, 50ms);
+}
+
+TEST(DevicePacerTest, SpreadsPiecesAtTheAdaptiveRate) {
+  const auto pacer = DevicePacer::open({}).value();
+  const TimePoint start_time = Clock::now();
+  pacer->finish_request(pacer->start_request(kClass));
+  EXPECT_TRUE(pacer->run_transfer(RateController::kInitialRate / 16, [](size_t, size_t) {
+    std::this_thread::sleep_for(600us);  // A faster device's floor would exceed the initial rate.
+    return Status();
+  }));
+  EXPECT_GE(Clock::now() - start_time, 55ms);
+}
+
+TEST(DevicePacerTest, EnlargesPiecesOnADeviceWithSlowRequests) {
+  const auto pacer = DevicePacer::open({}).value();
+  pacer->finish_request(pacer->start_request(kClass));
+  size_t max_size = 0;
+  EXPECT_TRUE(pacer->run_transfer(12 * kMiB, [&](size_t /*offset*/, size_t size) {
+    std::this_thread::sleep_for(5ms);
+    max_size = std::max(max_size, size);
+    return Status();
+  }));
+  EXPECT_GE(max_size, kMiB);
 }
 
 TEST(DevicePacerTest, RefusesANewerStateFile) {
