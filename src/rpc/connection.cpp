@@ -8,6 +8,8 @@
 #include <asio/ip/tcp.hpp>
 #include <ranges>
 
+#include "common/metrics.h"
+
 namespace exnode::rpc {
 namespace {
 
@@ -68,6 +70,17 @@ class PartCollector {
   bool is_zero_copy_ = false;
   bool has_more_ = false;
 };
+
+void export_rates(const Link& link) {
+  const auto get_rate_gauge = [](const char* direction) {
+    return &get_gauge("exnode_link_rate_bytes_per_second",
+                      "The limit at which a paced link was last used", {{"direction", direction}});
+  };
+  static auto* const outgoing = get_rate_gauge("outgoing");
+  static auto* const incoming = get_rate_gauge("incoming");
+  outgoing->Set(link.outgoing.get_rate());
+  incoming->Set(link.incoming.get_rate());
+}
 
 /// `get_name` is getsockname or getpeername. Returns the unspecified address if it fails.
 asio::ip::address get_socket_address(int socket, decltype(getsockname) get_name) {
@@ -201,6 +214,7 @@ TimePoint Connection::get_progress_time() {
 void Connection::set_pacing_timer() {
   const TimePoint wake_time = paced_stream_->get_wake_time();
   if (is_closed_ || wake_time == TimePoint::max()) return;
+  export_rates(paced_stream_->get_link());
   pacing_timer_.expires_after(wake_time - Clock::now());
   pacing_timer_.async_wait([self = shared_from_this()](std::error_code error) {
     if (!error) self->request_write(std::unique_lock(self->mutex_));

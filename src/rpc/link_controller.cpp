@@ -8,7 +8,7 @@ namespace {
 
 constexpr double kInitialRate = 16e6;
 /// The rate after a reduction, as a share of the throughput that built a queue.
-constexpr double kUtilization = 0.7;
+constexpr double kUtilization = 0.75;
 constexpr Duration kInterval = 25ms;
 /// The rate grows only while it is the limit.
 constexpr double kMinBusyShare = 0.8;
@@ -31,10 +31,15 @@ constexpr double kMinRateShare = 0.6;
 constexpr uint32_t kMinSlowQueueCount = 5;
 constexpr Duration kMaxSlowQueueInterval = 300ms;
 
-/// A probe ends in a queue of some 80 ms, which must stay well below 1% of the time.
-constexpr Duration kProbeInterval = 60s;
-/// What has lowered the capacity may end soon.
-constexpr Duration kRecoveryProbeDelay = 2s;
+/// A saturated link delivers evenly. A gap of this share of a run is a host's pause.
+constexpr double kMaxGapShare = 0.3;
+
+/// A probe ends in a queue that lasts some 50 ms, so probes become rare while they agree. A wrong
+/// capacity slows every stripe that includes this host, so one that disagrees is repeated soon.
+constexpr Duration kMinProbeInterval = 1s;
+constexpr Duration kFirstProbeInterval = 8s;
+constexpr Duration kMaxProbeInterval = 64s;
+constexpr int kProbeIntervalFactor = 8;
 
 constexpr double kPieceSeconds = 0.001;
 constexpr size_t kMinPieceSize = 16 * kKiB;  // One TLS record.
@@ -103,20 +108,35 @@ void LinkController::finish_interval(TimePoint now) {
   const double throughput = static_cast<double>(interval_bytes_.exchange(0)) / seconds;
   interval_foreground_bytes_ = 0;
   const double rate = get_rate();
-  if (now < probe_time_.load() || throughput < kMinBusyShare * rate ||
-      foreground_burst_time_.load() >= start_time)
+  if (now < probe_time_.load() || throughput < kMinBusyShare * rate) return;
+  // Beside a burst no capacity can be measured, so growth needs proof that there is no queue.
+  if (foreground_burst_time_.load() >= start_time &&
+      (last_prompt_time_.load() < start_time || last_delay_time_.load() + kDrainTime > now)) {
     return;
+  }
   const Duration doubling_time = capacity_ == 0 ? kInitialDoublingTime : kDoublingTime;
   rate_ = rate * std::exp2(get_seconds(kInterval) / get_seconds(doubling_time));
 }
 
+void LinkController::record_prompt_piece(TimePoint now) {
+  last_prompt_time_ = now;
+  delayed_count_ = 0;
+}
+
 void LinkController::record_delayed_piece(size_t size, uint64_t peer, TimePoint now) {
+  longest_gap_ = std::max(longest_gap_.load(), now - last_delay_time_.exchange(now));
   if (now < std::max<TimePoint>(reduction_time_, foreground_burst_time_) + kDrainTime) {
     delayed_count_ = 0;
+    const double capacity = capacity_;
+    if (capacity != 0 && get_rate() > kMinCapacityShare * capacity) {
+      capacity_ = std::max(capacity, get_rate());
+      finish_probe(now);
+    }
   } else if (++delayed_count_ == 1) {
     first_delay_time_ = now;
     first_delayed_peer_ = peer;
     delayed_bytes_ = 0;
+    longest_gap_ = Duration();
   } else {
     const uint64_t byte_count = delayed_bytes_ += size;
     const Duration duration = now - first_delay_time_.load();
@@ -125,6 +145,7 @@ void LinkController::record_delayed_piece(size_t size, uint64_t peer, TimePoint 
         peer == first_delayed_peer_)
       return;
     delayed_count_ = 0;
+    if (longest_gap_.load() > duration * kMaxGapShare) return;
     handle_standing_queue(static_cast<double>(byte_count) / get_seconds(duration), now);
   }
 }
@@ -142,10 +163,22 @@ void LinkController::handle_standing_queue(double throughput, TimePoint now) {
     if (++slow_queue_count_ < kMinSlowQueueCount) return;
   }
   slow_queue_count_ = 0;
+  const bool agrees = !is_slow && throughput * kMinCapacityShare < capacity;
+  if (capacity == 0 && !is_slow) {
+    probe_interval_ = kFirstProbeInterval;
+  } else {
+    probe_interval_ =
+        agrees ? std::min(probe_interval_.load() * kProbeIntervalFactor, kMaxProbeInterval)
+               : kMinProbeInterval;
+  }
   capacity_ = throughput;
-  rate_ = std::max(kUtilization * throughput, kMinRate);
+  finish_probe(now);
+}
+
+void LinkController::finish_probe(TimePoint now) {
+  rate_ = std::max(kUtilization * capacity_, kMinRate);
   reduction_time_ = now;
-  probe_time_ = now + (is_slow ? kRecoveryProbeDelay : kProbeInterval);
+  probe_time_ = now + probe_interval_.load();
 }
 
 }  // namespace exnode::rpc

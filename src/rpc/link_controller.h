@@ -25,7 +25,7 @@ class LinkController {
   /// Delays later reservations by the time of `size` bytes.
   void record_foreground(size_t size, TimePoint now);
   /// Records that a piece has arrived without meeting a queue.
-  void record_prompt_piece() { delayed_count_ = 0; }
+  void record_prompt_piece(TimePoint now);
   /// Records that `size` bytes to or from the host `peer` have just arrived through a queue.
   void record_delayed_piece(size_t size, uint64_t peer, TimePoint now);
 
@@ -38,6 +38,7 @@ class LinkController {
   void finish_interval(TimePoint now);
   /// `throughput` is that of the time in which the queue has stood.
   void handle_standing_queue(double throughput, TimePoint now);
+  void finish_probe(TimePoint now);
 
   std::atomic<double> rate_;
   std::atomic<TimePoint> next_start_time_;
@@ -48,11 +49,15 @@ class LinkController {
   std::atomic<uint64_t> interval_foreground_bytes_;
   std::atomic<TimePoint> foreground_burst_time_;
 
+  std::atomic<TimePoint> last_prompt_time_;
+  std::atomic<TimePoint> last_delay_time_;
+
   // The current run of delayed pieces.
   std::atomic<uint32_t> delayed_count_;
   std::atomic<TimePoint> first_delay_time_;
   std::atomic<uint64_t> first_delayed_peer_;
   std::atomic<uint64_t> delayed_bytes_;
+  std::atomic<Duration> longest_gap_;
 
   // Recent standing queues that drained slower than expected.
   std::atomic<uint32_t> slow_queue_count_;
@@ -61,6 +66,7 @@ class LinkController {
 
   std::atomic<double> capacity_;  // 0 until it is measured.
   std::atomic<TimePoint> reduction_time_;
+  std::atomic<Duration> probe_interval_;
   std::atomic<TimePoint> probe_time_;  // From which the rate grows again.
 };
 

@@ -134,7 +134,7 @@ void PacedStream::handle_header(const PieceHeader& header, TimePoint now) {
   if (queue_delay < 0s) base_delay_ = delay;
 
   const bool is_contended = link_.is_contended(now);
-  if ((header.flags & PieceHeader::kSawPromptPiece) != 0) link_.outgoing.record_prompt_piece();
+  if ((header.flags & PieceHeader::kSawPromptPiece) != 0) link_.outgoing.record_prompt_piece(now);
   if (is_contended && header.delayed_kibibytes != 0) {
     link_.outgoing.record_delayed_piece(header.delayed_kibibytes * kKiB, peer_, now);
   }
@@ -153,7 +153,7 @@ void PacedStream::handle_header(const PieceHeader& header, TimePoint now) {
   } else {
     has_prompt_piece_ = true;
     delayed_size_ = 0;
-    link_.incoming.record_prompt_piece();
+    link_.incoming.record_prompt_piece(now);
   }
 }
 

@@ -43,6 +43,8 @@ class PacedStream {
   /// Returns when a piece of a large frame was last sent or received.
   TimePoint get_progress_time() const;
 
+  const Link& get_link() const { return link_; }
+
   /// Returns how many bytes will arrive before the next header.
   size_t get_expected_size() const;
   /// Consumes `direct_size` of the expected bytes and then `input`, from which it removes the

@@ -133,7 +133,7 @@ class Network {
 };
 
 void expect_paced_share(const Wire& wire, Duration duration) {
-  EXPECT_NEAR(wire.background_bytes / get_seconds(duration) / wire.capacity, 0.7, 0.12);
+  EXPECT_NEAR(wire.background_bytes / get_seconds(duration) / wire.capacity, 0.75, 0.12);
 }
 
 /// Host 0 exchanges bytes with nine others.
@@ -184,6 +184,29 @@ TEST(LinkSimulationTest, YieldsToJobsDownToTheFloorAndTakesAnIdleLink) {
   EXPECT_GT(host.egress.background_bytes, 0.95 * host.egress.capacity);
 }
 
+TEST(LinkSimulationTest, UsesWhatSteadyJobsLeaveOfAFastLink) {
+  Network network(10, 500e6);
+  Host& host = network.hosts[0];
+  host.foreground_rate = 100e6;  // Above the initial rate.
+  connect_star(network, true).run_for(6s);
+  EXPECT_LT(network.run_for(1s), 2ms);
+  EXPECT_NEAR(host.egress.background_bytes, 275e6, 60e6);
+}
+
+TEST(LinkSimulationTest, TakesNoPauseForTheCapacity) {
+  Network network(10, 200e6);
+  Wire& wire = network.hosts[0].egress;
+  connect_star(network, true);
+  std::mt19937 random(3);
+  for (int count = 0; count < 100; ++count) {
+    network.run_for(60ms);
+    wire.idle_time += 5ms + random() % 10 * 1ms;
+    network.run_for(16ms);
+    wire.idle_time += 10ms + random() % 10 * 1ms;
+  }
+  EXPECT_GT(network.hosts[0].link.outgoing.get_rate(), wire.capacity / 2);
+}
+
 TEST(LinkSimulationTest, FollowsAChangingCapacity) {
   Network network(10, 100e6);
   Wire& wire = network.hosts[0].egress;
@@ -193,7 +216,7 @@ TEST(LinkSimulationTest, FollowsAChangingCapacity) {
   EXPECT_LT(network.run_for(500ms), 2ms);
   expect_paced_share(wire, 500ms);
   wire.capacity = 100e6;
-  network.run_for(5s);
+  network.run_for(10s);
   network.run_for(1s);
   expect_paced_share(wire, 1s);
 }
