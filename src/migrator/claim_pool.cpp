@@ -103,7 +103,7 @@ void ClaimPool::prepare_takes(Calls& calls) {
     ++state_->pending_take_count;
     pb::TakeClaimRequest request;
     request.set_host(host_);
-    request.set_has_busy_cores(has_busy_cores());
+    request.set_has_busy_cores(get_core_load().is_busy);
     request.set_requires_locality(!state_->shards[id].has_declined &&
                                   decline_count < kMaxDeclineCount);
     calls.emplace_back([this, id, request] {

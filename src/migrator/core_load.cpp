@@ -15,7 +15,10 @@ namespace exnode::migrator {
 namespace {
 
 constexpr Duration kSampleInterval = 250ms;
-constexpr double kMaxIdleShare = 0.2;
+constexpr double kSaturatedIdleShare = 0.1;
+constexpr double kBusyIdleShare = 0.5;
+/// Shards still name the cores as a bottleneck for about this long after the load has ended.
+constexpr Duration kBusyLifetime = 3s;
 
 struct CoreTicks {
   double idle = 0;
@@ -32,7 +35,7 @@ CoreTicks read_core_ticks() {
   while (std::getline(file, line) && line.starts_with("cpu")) {
     std::istringstream fields(line.substr(3));
     size_t core = 0;
-    std::array<double, 8> columns{};  // user, nice, system, idle, iowait, irq, softirq, steal.
+    std::array<double, 7> columns{};  // user, nice, system, idle, iowait, irq, softirq.
     fields >> core;
     if (!CPU_ISSET(core, &cores)) continue;
     for (double& column : columns) fields >> column;
@@ -44,18 +47,21 @@ CoreTicks read_core_ticks() {
 
 }  // namespace
 
-bool has_busy_cores() {
+CoreLoad get_core_load() {
   static std::mutex mutex;
   static TimePoint next_sample_time;
   static CoreTicks last_ticks;
-  static bool is_busy = false;
+  static TimePoint busy_end_time;
+  static CoreLoad load;
   const std::lock_guard lock(mutex);
-  if (Clock::now() < next_sample_time) return is_busy;
+  if (Clock::now() < next_sample_time) return load;
   next_sample_time = Clock::now() + kSampleInterval;
   const CoreTicks ticks = read_core_ticks();
-  is_busy = ticks.idle - last_ticks.idle < kMaxIdleShare * (ticks.total - last_ticks.total);
+  const CoreTicks sample{ticks.idle - last_ticks.idle, ticks.total - last_ticks.total};
+  if (sample.idle < kBusyIdleShare * sample.total) busy_end_time = Clock::now() + kBusyLifetime;
+  load = {sample.idle < kSaturatedIdleShare * sample.total, Clock::now() < busy_end_time};
   last_ticks = ticks;
-  return is_busy;
+  return load;
 }
 
 }  // namespace exnode::migrator

@@ -2,8 +2,13 @@
 
 namespace exnode::migrator {
 
-/// Returns true if the cores that this process may use have lately had almost no idle time.
+/// The recent load of the cores that this process may use.
+struct CoreLoad {
+  bool is_saturated = false;  ///< They have had almost no idle time in the last sample.
+  bool is_busy = false;       ///< A sample of the last few seconds was less than half idle.
+};
+
 /// Thread-safe.
-bool has_busy_cores();
+CoreLoad get_core_load();
 
 }  // namespace exnode::migrator

@@ -35,7 +35,7 @@ void WaitMeter::record_depot_wait(client::Transfer transfer, std::span<const Dep
   const Resource resource = transfer == client::Transfer::kRead ? Wait::RESOURCE_SOURCE_DEPOTS
                                                                 : Wait::RESOURCE_DESTINATION_DEPOTS;
   const auto cluster = depots_.get_cluster();
-  const bool is_busy = has_busy_cores();  // Transfers then wait for the I/O threads.
+  const bool is_saturated = get_core_load().is_saturated;  // Transfers then wait for I/O threads.
   std::vector<Wait> waits;
   for (const DepotId id : depots) {
     const pb::DepotInfo* depot = cluster->find_depot(id);
@@ -44,7 +44,7 @@ void WaitMeter::record_depot_wait(client::Transfer transfer, std::span<const Dep
     const double transit_seconds =
         seconds * connection->get_transit_share(transfer, pb::PRIORITY_MIGRATION);
     waits.push_back(make_wait(resource, depot->name(), depot->tier(), seconds - transit_seconds));
-    if (is_busy || depots_.is_local(id) || connection->get_address().starts_with("127.")) {
+    if (is_saturated || depots_.is_local(id) || connection->get_address().starts_with("127.")) {
       waits.push_back(make_wait(Wait::RESOURCE_MIGRATOR_CORES, host_, {}, transit_seconds));
       continue;
     }

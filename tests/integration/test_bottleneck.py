@@ -15,22 +15,22 @@ def start_job(path, size, *options):
 
 
 def test_limited_job_copies_a_stripe_at_a_time_and_names_its_limit(shared_cluster, directories):
-    order_size = 6 * MIB  # Half a second's bytes.
-    job_id = start_job(directories[0] / "file", 60 * MIB, "--bandwidth-limit", "12MiB/s")
+    stripe_size = 3 * MIB // 2  # An order has four.
+    job_id = start_job(directories[0] / "file", 96 * MIB, "--bandwidth-limit", "12MiB/s")
     copied_counts = set()
     for _ in range(100):
         copied_counts.add(
             shared_cluster.sum_metric("exnode_migrator_copied_bytes_total", role="migrator"))
-        if sum(count % order_size != 0 for count in copied_counts) >= 4:
+        if sum(count % (2 * stripe_size) == stripe_size for count in copied_counts) >= 2:
             break
         time.sleep(0.05)
     else:
-        raise AssertionError(f"only whole orders were observed: {sorted(copied_counts)}")
+        raise AssertionError(f"no odd stripe counts were observed: {sorted(copied_counts)}")
 
     result = run_exnode("job", "watch", job_id, "--mount", directories[0])
 
     assert f"job {job_id} is limited by the job's bandwidth limit" in result.stderr
-    assert (directories[1] / "file").read_bytes() == generate_bytes(60 * MIB, 1)
+    assert (directories[1] / "file").read_bytes() == generate_bytes(96 * MIB, 1)
     assert run_exnode_json("status", "--mount", directories[0])["bottleneck"] is None
 
 
@@ -41,8 +41,7 @@ def test_slow_destination_depots_are_named(cluster):
         set_config(depot, bandwidth_limit="1MB/s")
     cluster.stop()
     cluster.start()
-    expected = [{
-  "resource" : "destination_depots", "tier" : "capacity", "worst" : depot["name"]}
+    expected = [{"resource": "destination_depots", "tier": "capacity", "worst": depot["name"]}
                 for depot in slow_depots]
 
     start_job(mount / "file", 200 * MIB)
