@@ -1,5 +1,6 @@
 """Metadata that is older than what depots have seen frees nothing and reuses no ID (I1, I6)."""
 
+import os
 import tempfile
 import time
 from pathlib import Path
@@ -191,6 +192,29 @@ def test_only_the_shard_with_a_lossy_recovery_stops_reclamation(start_cluster, t
     resume_reclamation(cluster)
     wait_until_deleted(fragment_paths[1])
     wait_until(lambda: get_status(cluster)["health"] == "ok", 30, "the status is ok")
+
+
+def test_forced_recovery_keeps_a_commit_that_nobody_else_saw(start_cluster, tmp_path):
+    cluster = start_cluster(*COMMON_OPTIONS, *MIRROR_DEPOTS, "--meta-shards", 1)
+    processes = cluster.list_processes()
+    survivor = cluster.find_leader(0)
+    path = cluster.mounts[0] / "file"
+    with open(path, "wb", buffering=0) as file:
+        file.write(b"in the copy")
+        os.fsync(file.fileno())
+        fragment_paths = list_fragment_paths(cluster, [path])
+        with pause_processes(cluster.list_processes(role="meta")):
+            copy_disk(survivor, tmp_path / "disk")
+        file.write(b"after the copy")
+        os.fsync(file.fileno())
+    cluster.kill_processes(processes)
+    for node in cluster.list_processes(role="meta"):
+        erase_disk(node)
+    restore_disk(survivor, tmp_path / "disk")
+    run_exnode("meta", "recover", survivor["config"], "--accept-data-loss")
+    cluster.start()
+    path.unlink()
+    assert check_rollback_is_reported(cluster, fragment_paths) == [0]
 
 
 def test_old_cluster_map_loses_no_replica_shard_or_depot(start_cluster):
