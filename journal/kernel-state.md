@@ -24,6 +24,10 @@ success, so a wrong guess could not be silent. Appenders lease the whole record 
 callers that have no thread ID. That gives up the threefold rate on a shared log that the review had
 measured; it was not measured again.
 
+Wrong guess: only a truncation asks for that attribute. With a `getxattr` of it before each failing write,
+64 of 100 appends survived. A thread in `io_submit` is now refused in any case. Truncations through
+`io_uring`, `O_TRUNC`, user and PID namespaces were tried, and none is refused.
+
 ## `stat` during the mount's own resize
 
 `stat` gave a size from before another mount's `fsync` in 57 of 3,198 rounds, and `fstat` in 115 of 500.
@@ -46,6 +50,29 @@ therefore makes a mapping of a file that is open for writing fault its pages in 
 
 A lock that released nothing used to report an earlier lost write, because the mount remembered owners
 but not their ranges. It now keeps the ranges.
+
+Records that shared a page still lost updates under their own locks, since the kernel writes whole pages.
+
+| Option | Outcome |
+|---|---|
+| Round locks to pages | Reasoned: adds conflicts and deadlocks that POSIX does not have |
+| Compare every page with a copy | Reasoned: doubles a mapping's memory, and splits random data into an extent for each 256 bytes |
+| **A digest of each part between lock boundaries** | Six threads on two mounts keep all 360 increments of 7-byte records |
+
+## Reused lock owners
+
+Two mounts that opened, `flock`ed, incremented and closed kept 93 of 120 increments. Wrong guess: `close` of
+a read-only handle wrote no pages back. The kernel derives the owner from the address of the description
+and reuses it at once, so the next lock was granted to the "same" owner, and the RELEASE then removed it.
+With the handle as the owner, all 120 survive.
+
+## The background queue
+
+One process's AIO writes under an unplaceable policy filled the kernel's 512 slots, and a `sendfile` of a
+mirrored file waited 20 s. With 4,608 slots the mount's own admission refuses the writer first, and that
+call takes under 2 s. On a healthy cluster and a busy machine, 3,000 AIO writes of 128 KiB took 1.8 and
+2.3 s before and 1.3 and 1.8 s after; 20,480 scattered mapped pages 1.6 and 1.8 s, then 1.7 and 2.5 s. The
+mount's peak memory was about 600 MB both times.
 
 ## ACLs
 
@@ -72,7 +99,9 @@ renew a changed one (reasoned). The mount asks the shard, and removes only what 
 A WRITE request has neither `RWF_APPEND` nor `RWF_NOAPPEND`. The offset alone cannot decide: a `pwrite`
 at the end looks like an append. Reading `/proc/TID/syscall` for every write would slow all of them, so
 the mount reads it only where the offset allows a flag to matter, and for a sequential writer once after
-each save and every 100 ms. The cost was not measured.
+each save and every 100 ms. On a busy machine, the median of a file's first write rose from 209-249 µs to
+300-338 µs; later writes and appends did not change measurably. Keeping the `/proc` file open and yielding
+instead of sleeping gained nothing.
 
 A `writev` of over 256 pages could be joined the same way, but only by checking every append and reading
 the caller's memory, and its first part would have to wait for a rest that may never come. Not built.
