@@ -1,5 +1,7 @@
 # Pacing background I/O
 
+A [rate](device-rate.md) has since replaced the adaptive window.
+
 **Problem.** The baseline saturated the disk: jobs' p99 was 77 to 129 times idle, with stalls of
 seconds. All figures are single runs of `bench.live_tiering --mebibytes 2048` on otherwise idle 32-core
 virtual machines, unless stated. The rule of three alternating runs was not met, and hosts differed.
