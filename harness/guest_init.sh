@@ -22,6 +22,7 @@ mount -t tmpfs tmpfs run
 mount -t ext4 -o noinit_itable dev/vda scratch
 ln -s /proc/self/fd dev/fd
 chmod 1777 scratch
+mount --bind scratch var/tmp
 chmod 666 dev/fuse
 ip link set lo up
 hostname guest

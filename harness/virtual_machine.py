@@ -76,7 +76,13 @@ def make_qemu_command(kernel: Path, accelerator: str) -> list[str]:
     processor = "host" if accelerator == "kvm" else "Westmere"
     return ["qemu-system-x86_64", "-accel", accelerator, "-cpu", processor, "-nodefaults",
             "-display", "none", "-no-reboot", "-kernel", str(kernel),
-            "-append", "console=ttyS0 quiet panic=-1 mitigations=off tsc=reliable"]
+            "-append", "console=ttyS0 quiet panic=-1 mitigations=off tsc=reliable no_timer_check"]
+
+
+def make_clock_command(slowdown: float) -> list[str]:
+    """Return the prefix of QEMU's command that makes a guest second last `slowdown` seconds.
+    Otherwise an emulated cluster's heartbeats take most of the processors, and timeouts expire."""
+    return ["faketime", "-m", "-f", f"+0 x{1 / slowdown}"]
 
 
 def choose_accelerator(kernel: Path) -> str:
@@ -93,12 +99,16 @@ def choose_accelerator(kernel: Path) -> str:
 def main() -> int:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--kernel-package", default="linux-image-amd64", help="a metapackage")
+    parser.add_argument("--kernel", type=lambda text: Path(text).resolve(),
+                        help="an image below build/kernels/RELEASE/boot, instead of a package")
     parser.add_argument("--accelerator", choices=("kvm", "tcg"), help="default: kvm if it works")
+    parser.add_argument("--clock-slowdown", type=float, default=10,
+                        help="host seconds per guest second under tcg")
     parser.add_argument("--cores", type=int, default=min(8, len(os.sched_getaffinity(0))))
     parser.add_argument("--memory", default="12G")
     parser.add_argument("command", nargs="+")
     arguments = parser.parse_args()
-    kernel = fetch_kernel(arguments.kernel_package)
+    kernel = arguments.kernel or fetch_kernel(arguments.kernel_package)
     accelerator = arguments.accelerator or choose_accelerator(kernel)
     print(f"Booting {kernel.name} with accelerator {accelerator}", flush=True)
     with tempfile.TemporaryDirectory(prefix="exnode-guest-") as directory:
@@ -106,6 +116,7 @@ def main() -> int:
         read_output("/sbin/mkfs.ext4", "-q", "-E", "lazy_journal_init", Path(directory, "disk"),
                     f"{SCRATCH_DISK_BYTES >> 10}k")
         subprocess.run([
+            *(make_clock_command(arguments.clock_slowdown) if accelerator == "tcg" else []),
             *make_qemu_command(kernel, accelerator), "-smp", str(arguments.cores),
             "-m", arguments.memory, "-initrd", "initramfs", "-serial", "stdio",
             "-serial", "file:status", "-drive", "file=disk,format=raw,if=virtio,cache=unsafe",

@@ -15,6 +15,7 @@ import pytest
 from harness.cluster import run_exnode, wait_until
 from harness.history.system_calls import (Mapping, read_asynchronously, read_optional_xattr,
                                           read_with_sendfile, set_lock)
+from harness.kernel import HAS_SHARED_MAPPINGS
 from support import MIB, act_as, expect_errno, needs_root, repeat_calls, uses_shared_mappings
 from system_calls import allocate_range, encode_acl_entries, write_asynchronously
 
@@ -279,7 +280,6 @@ def test_write_with_rwf_noappend_uses_its_offset(paths, open_file, offset, lengt
 
 @pytest.mark.skipif(os.geteuid() != 0, reason="other users need a mounted fusectl")
 @pytest.mark.parametrize("exit_signal", [signal.SIGKILL, signal.SIGTERM], ids=["kill", "stop"])
-@uses_shared_mappings
 def test_dead_mount_serves_no_page_and_no_end_of_file(cluster, open_file, exit_signal):
     paths = [mount / "file" for mount in cluster.mounts]
     size = 2 * PAGE_SIZE
@@ -291,7 +291,8 @@ def test_dead_mount_serves_no_page_and_no_end_of_file(cluster, open_file, exit_s
     mapping = Mapping(descriptor, size, writable=True)
     try:
         assert mapping.read_range(0, size) == b"o" * size
-        mapping.write_range(b"dirty", 0)
+        if HAS_SHARED_MAPPINGS:
+            mapping.write_range(b"dirty", 0)
         os.kill(process["pid"], exit_signal)
         wait_until(lambda: cluster.list_processes(name=process["name"], running=False), 30,
                    "the mount has exited")
