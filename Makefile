@@ -98,10 +98,19 @@ lint: configure
 	cmake --build $(BUILD) -j $(CORE_COUNT) --target exnode_proto
 	git ls-files -z '*.cpp' | xargs -0 -n 1 -P $(CORE_COUNT) clang-tidy-19 -p $(BUILD) --quiet
 
-bench: bench-posix
+bench: bench-posix bench-site
 	@scripts/install-packages bench
 	cmake --build $(BUILD) -j $(CORE_COUNT) --target exnode workload
 	$(PYTHON) -m bench.live_tiering $(BENCH_ARGUMENTS)
+
+SITE_PROFILES ?= links iops seeks throttled uncapped
+.PHONY: bench-site
+bench-site: configure
+	@scripts/install-packages bench
+	cmake --build $(BUILD) -j $(CORE_COUNT) --target exnode workload disk_shim
+	for profile in $(SITE_PROFILES); do \
+	  $(ROOT_PYTHON) -m bench.site --profile $$profile $(SITE_ARGUMENTS) || exit 1; \
+	done
 
 bench-posix: configure
 	@scripts/install-packages bench

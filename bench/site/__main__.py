@@ -15,14 +15,14 @@ from bench.site.emulation import Profile, Site, run_script
 
 PROFILES = {
     "links": Profile("every link at 400 Mbit/s", 300, 12288, link_mbit=400),
-    "iops": Profile("destination volumes with quotas of 200 IOPS and 150 MiB/s", 1258, 32768,
+    "iops": Profile("destination volumes with quotas of 200 IOPS and 150 MiB/s", 1258, 20480,
                     slow_disk=f"quota 200 {150 << 20}"),
-    "seeks": Profile("destination disks with seeks of 5 ms, and 150 MiB/s", 1059, 32768,
+    "seeks": Profile("destination disks with seeks of 5 ms, and 150 MiB/s", 1059, 20480,
                      slow_disk=f"seek 200 {150 << 20}"),
-    "throttled": Profile("the throttled tiers of a local cluster", 2000, 32768, depot_keys={
+    "throttled": Profile("the throttled tiers of a local cluster", 2000, 20480, depot_keys={
         tier: [f'bandwidth_limit = "{rate}MB/s"', f'added_latency = "{latency}ms"']
         for tier, rate, latency in [("ssd", 2000, 0), ("capacity", 250, 4), ("archive", 120, 10)]}),
-    "uncapped": Profile("only the hosts' cores are scarce", 0, 24576),
+    "uncapped": Profile("only the hosts' cores are scarce", 0, 20480),
 }
 
 
@@ -63,6 +63,8 @@ def main() -> None:
     run_script([f"mount -t tmpfs -o size=90% tmpfs {site.directory}"])
     site.create_network()
     print(f"Profile '{arguments.profile}': {profile.description}", flush=True)
+    if profile.roofline_mb_per_s and not arguments.link_mbit:
+        print(f"Roofline for mirror -> 6+3: {profile.roofline_mb_per_s} MB/s", flush=True)
     try:
         site.start_cluster(arguments.depots_per_host, {
             tier: profile.depot_keys.get(tier, []) + arguments.depot_option for tier in tiers},

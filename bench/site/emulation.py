@@ -16,7 +16,7 @@ HOST_COUNTS = {"meta": 3, "ssd": 8, "capacity": 12, "archive": 16, "client": 4}
 class Profile:
     description: str
     roofline_mb_per_s: float  # For mirror -> 6+3; docs/performance.md derives it.
-    mebibytes: int  # Enough for a minute.
+    mebibytes: int  # The site needs five times this much memory.
     link_mbit: int = 0  # 0 leaves the links uncapped.
     depot_keys: dict[str, list[str]] = field(default_factory=dict)  # TOML lines, by tier.
     slow_disk: str = ""  # Of every tier but `ssd`; harness/disk_shim.cpp has the syntax.
