@@ -108,3 +108,49 @@ Three nodes, each with a replica of every shard; 300,000 files; three alternatin
 One shard is limited by its one apply thread. Twelve gain nothing on 8 cores and double the p99,
 probably because each round then wakes 36 apply threads: the share is bounded for each shard, not for
 each host. Four stays the default, and `--meta-shards` selects another count.
+
+## What the correctness fixes cost
+
+Three alternating runs on 8-core VMs, each from a copy of one stored data set; no bytes verified.
+
+| Per second | 6163211 | 4817595 |
+|---|---|---|
+| Swaps, 1 million files | 88,218; 92,175; 115,737 | 92,774; 91,302; 93,830 |
+| Files of 16 KiB, mirror to 6+3 | 41,985; 34,909; 44,062 | 48,374; 38,561; 44,063 |
+| Creates with a write and fsync, 32 threads | 2,163; 2,278; 2,491 | 2,042; 2,195; 2,183 |
+
+Migration shows no cost, so the format version is still read for each command. Creates lost 4% to 12%.
+The mount's FUSE threads use 7% to 20% more CPU time, but their profile is flat and gave no cause.
+
+## The scan's lead
+
+Limiting an order to four swap commands in flight lowered the rate from 72,000-90,000 to
+63,000-68,000 (not alternating). I first blamed the host. The likely cause is that the scan's 16
+commands then got far more of the admission queue and ran ahead, so that tasks and inodes were
+flushed before their swaps: apply time rose from 34 to 44 s. The scan now keeps two commands in flight
+once it is 8,192 tasks ahead; 20,000 was no better. Three alternating runs of two migrations, at up to
+2% steal:
+
+| Version | First migration, swaps/s | Second |
+|---|---|---|
+| 6163211 | 73,416; 82,588; 76,655 | 67,287; 68,586; 72,035 |
+| Bounded lead | 75,844; 76,810; 76,835 | 67,797; 72,662; 66,974 |
+
+## What still bounds both rates
+
+**100,000 swaps a second are not sustained on 8 cores.** That rate leaves 80 µs of CPU time a file.
+Repeated migrations take 85 to 105: apply threads 36, compactions 19, planners 8 and flushes 5. Only a
+first migration, with few compactions, reached 107,000 to 116,000. One series of each, none kept:
+
+| Store option | Swaps/s with | Without | Reason |
+|---|---|---|---|
+| Compression only at the last level | 89,435; 76,852; 85,124 | 87,696; 80,916; 86,023 | No gain |
+| No compaction on deletion markers | 102,718; 85,179; 91,791 | The same | Scans of queues and emptied directories need it |
+| Compaction at 8 files in level 0 | 58,796 to 69,921 | 62,700 to 67,886 | Reads cost what compactions save |
+
+**Files of 16 KiB** moved at 27,878 to 60,732 a second on one VM with one binary (6163211). A file costs
+80 to 130 µs of CPU time, a third of it in apply threads. The profile is flat, with no symbol above 2%.
+The cores idle for a third to half of these runs of 2 to 3 s; whether the disk or the job's start and end
+cause that was not separated. With the bounded lead and later changes to the data path, five alternating pairs were
+all slower than 6163211: 39,727, 34,833, 36,357, 30,857 and 29,709 against 49,977, 41,540, 38,908, 48,387
+and 32,580. The last two slower runs had 3% to 6% steal. The cause was not found.
