@@ -306,3 +306,54 @@ Two reports were errors of the check. An empty data fragment of a short segment 
 never rebuilt; with that corrected, 6163211 still fails the run with disk errors, and its other two disk
 runs were not repeated. And the preloaded library, not the depot, is presumed to have aborted on a disk
 that returned `EIO`: it does so when it cannot read, and no depot has exited since it was left out.
+
+## Review of the changes since 6163211
+
+A model that had written none of these changes read them. Its corrections are in 2fe7330 and its parent.
+
+| Change | Verdict |
+|---|---|
+| The disk probe syncs every 4 s | Weakened two tests that wait for a failed sync: the probe could fail first and take the depot out of service. Their first failure is now of an allocation or the journal |
+| The simulation's I3 check lets a swap keep bytes in their old policy | Needed for compaction, and limited to a range that had that layout. It excused every swap; now only a compaction's |
+| The simulation excuses files that a cancelled job stamped | As documented, but it trusted the stamp, and a later job whose root is a file was never checked. `set_policy` must now clear the stamp, and such jobs are checked |
+| The fault shim ignores unlinked files, and tests existence with `access` | As strict: no unlinked file survives a power loss |
+| A rebuild need not move an empty fragment | As strict: it holds no byte, and the failed depot is chosen among the others |
+| A depot on a loop device runs without the shim | As strict: no other fault runs meanwhile, and it restarts with the shim |
+| Handles that were open at a loss may fail | Follows from P1, and needs a fault or quota that explains the loss. Wider than P1 in one respect, which remains: it does not require that a failed read overlaps the lost range |
+
+## Runs of the extended check
+
+One machine has 8 cores. The 22 machines are as described above; each such run had 19 faults in 550 s.
+
+| Commit | Run | Operations | Faults | Violations |
+|---|---|--:|--:|---|
+| 049326d | Seed 7, stopped after 18 minutes | 1.0 million | 89 | 9, bug 10 |
+| 049326d | Seed 1, stopped after 40 minutes | 2.0 million | 164 | 33, bug 10 |
+| 3ee8d1d | Seed 7, stopped after 21 minutes | 1.1 million | 95 | None |
+| 049326d | 22 machines | 516,000 | 19 | One failed `fsck` |
+| 3ee8d1d | 22 machines | 536,000 | 19 | One failed `fsck` |
+| d64db44 | 22 machines | 500,000 | 19 | One failed `fsck` |
+
+Simulation seeds 0 to 99,999 passed at d64db44.
+
+**Bug 10: `sendfile` and mappings failed on a new handle after another handle had lost a write**, mostly
+on a full tier. Fixed in ec8b601.
+
+The failed `fsck` ran while all metadata nodes were off. The command now gives up after 5 s and names
+them, where it used to wait. No promise covers that fault, but it was logged as allowing no error, and
+every system call did wait. Calls that were in progress when their own machine lost power have no outcome,
+and were not counted as violations: 27, 27 and 34.
+
+| Fault on 22 machines, d64db44 | Longest call on the other mounts, s |
+|---|--:|
+| A storage host loses power, or is cut off fully or one way | 0.69 |
+| A metadata node loses power, or is cut off fully or one way | 1.15 |
+| One room cannot send to the other | 0.91 |
+| A mount loses power, or is cut off fully or one way | 5.8 (a lock) |
+| All servers lose power for 7 s | 10.7 |
+| A room is cut off for 14 s, or loses power for 26 s | 14, 21 |
+| All metadata nodes lose power for 26 s | 29 |
+
+These runs also showed that pacing slows small jobs on files in use. The median `migrate --wait` took
+0.68 s at 049326d, 1.36 s at 3ee8d1d and 0.95 s at d64db44, in one run each. At 3ee8d1d, a link's rate
+did not grow beside heavy foreground traffic.
