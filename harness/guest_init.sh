@@ -26,6 +26,9 @@ mount --bind scratch var/tmp
 chmod 666 dev/fuse
 ip link set lo up
 hostname guest
+# As systemd does on a booted Debian.
+ulimit -Hn 524288
+chroot . /sbin/sysctl -q -p /usr/lib/sysctl.d/99-protect-links.conf
 
 cp /command /bin/busybox run
 exec switch_root /guest /bin/sh -c '/bin/sh -e /run/command; echo $? >/dev/ttyS1; /run/busybox poweroff -fn'
