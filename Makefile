@@ -49,14 +49,15 @@ upgrade-test: configure
 	  $(PYTHON) -B -m pytest -n $(TEST_WORKER_COUNT) -m upgrade
 
 # The mount's tests and the demo under Debian's own kernel, in a QEMU guest.
-KERNEL_TESTS ?= kernel_features kernel_state coherence posix posix_model directory_moves users
+KERNEL_TESTS ?= kernel_features kernel_state coherence posix posix_model directory_moves users \
+  write_back
 GUEST_PYTHON = $(PYTHON) -m harness.virtual_machine $(GUEST_ARGUMENTS) -- $(PYTHON)
 kernel-test: configure
 	@scripts/install-packages test guest
 	cmake --build $(BUILD) -j $(CORE_COUNT) --target exnode fault_shim workload
 	$(GUEST_PYTHON) -m pytest --timeout=1800 $(KERNEL_TESTS:%=tests/integration/test_%.py) \
 	  $(PYTEST_ARGUMENTS)
-	$(GUEST_PYTHON) -m bench.demo
+	$(GUEST_PYTHON) -m bench.demo $(DEMO_ARGUMENTS)
 
 # Random faults under recorded load; docs/guarantees.md describes it.
 DURATION ?= 1h
