@@ -13,6 +13,11 @@ namespace {
 constexpr uint64_t kHasExpireOnly = uint64_t{1} << 35;
 constexpr uint64_t kHasResend = uint64_t{1} << 39;
 
+/// Without the first, ending an entry's timeout detaches the paths that are in use below it. The
+/// second stands for Linux commit 7d875e66859a of the same release, 6.6. Before it, a cached entry
+/// outlives the EEXIST or ENOENT that contradicts it, and no notification can precede that reply.
+constexpr uint64_t kEntryCacheFlags = kHasExpireOnly | kDirectIoAllowMmap;
+
 constexpr auto kRequiredFlags = std::to_array<std::pair<uint64_t, const char*>>({
     {FUSE_POSIX_LOCKS, "FUSE_POSIX_LOCKS"},
     {FUSE_FLOCK_LOCKS, "FUSE_FLOCK_LOCKS"},
@@ -41,7 +46,7 @@ KernelFeatures KernelFeatures::detect(uint64_t init_flags, const std::string& re
   return {.init_flags = init_flags,
           .has_shared_mappings = (init_flags & kDirectIoAllowMmap) != 0 &&
                                  writes_back_direct_mappings(init_flags, release),
-          .has_entry_expiry = (init_flags & kHasExpireOnly) != 0};
+          .can_cache_entries = (init_flags & kEntryCacheFlags) == kEntryCacheFlags};
 }
 
 Status KernelFeatures::check_requirements() const {

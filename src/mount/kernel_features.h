@@ -21,8 +21,8 @@ struct KernelFeatures {
   uint64_t init_flags = 0;
   /// Without them, mmap with MAP_SHARED fails with ENODEV.
   bool has_shared_mappings = false;
-  /// Without it, ending an entry's timeout also detaches the paths that are in use below it.
-  bool has_entry_expiry = false;
+  /// Whether entries may get timeouts. Without them, every path component is a request.
+  bool can_cache_entries = false;
 };
 
 }  // namespace exnode::mount

@@ -26,7 +26,7 @@ constexpr unsigned kReadAheadKib = 2048;
 void configure_connection(void* state, fuse_conn_info* connection) {
   MountState& mount = **static_cast<std::unique_ptr<MountState>*>(state);
   const KernelFeatures features = get_kernel_features();
-  if (!features.has_entry_expiry) mount.timeouts.disable_entry_grants();
+  if (!features.can_cache_entries) mount.timeouts.disable_entry_grants();
   mount.kernel_features.set_value(features);
   // Omitted: WRITEBACK_CACHE breaks P2 and O_APPEND; with ATOMIC_O_TRUNC or HANDLE_KILLPRIV the
   // kernel would not clear setuid bits.

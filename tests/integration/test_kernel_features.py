@@ -1,11 +1,12 @@
-"""A mount serves each kind of mapping correctly, or refuses it on a kernel that cannot."""
+"""A mount serves each call correctly, or refuses it on a kernel that cannot."""
 
 import errno
 import mmap
 import os
 import shutil
 import subprocess
-from contextlib import nullcontext
+from concurrent.futures import ThreadPoolExecutor
+from contextlib import nullcontext, suppress
 
 import pytest
 
@@ -43,3 +44,21 @@ def test_program_runs_after_another_mount_has_rewritten_it(directories):
     for source, expected_status in [("/bin/true", 0), ("/bin/false", 1)] * 2:
         shutil.copy(source, directories[0] / "program")
         assert subprocess.run([directories[1] / "program"]).returncode == expected_status
+
+
+@pytest.mark.parametrize("change_entry, creates", [(os.mkdir, True), (os.rmdir, False)])
+def test_loser_of_a_race_sees_the_change_of_the_winner(directories, change_entry, creates):
+    def change_and_look_up(path):
+        with suppress(FileExistsError if creates else FileNotFoundError):
+            change_entry(path)
+        return path.exists()
+
+    with ThreadPoolExecutor(4) as executor:
+        for index in range(40):  # A new parent, since a shared one's entries get no timeout.
+            paths = [directory / f"{index}/name" for directory in directories]
+            (paths[0].parent if creates else paths[0]).mkdir(parents=True)
+            assert [path.exists() for path in paths] == [not creates] * 2
+            results = executor.map(change_and_look_up, paths)
+            # These calls take the parent's lock next, which delays the entry's invalidation.
+            list(executor.map(os.mkdir, [paths[0].with_name("a"), paths[1].with_name("b")]))
+            assert list(results) == [creates] * 2, f"round {index}"

@@ -17,8 +17,9 @@ TEST(KernelFeaturesTest, FollowsFlagsWhateverTheRelease) {
   for (const char* release : {"5.14.0-570.el9", "6.1.0-40-amd64", "6.6.30", "7.0.0", ""}) {
     SCOPED_TRACE(release);
     EXPECT_TRUE(KernelFeatures::detect(kFlagsWithoutExpiry, release).check_requirements());
-    EXPECT_FALSE(KernelFeatures::detect(kFlagsWithoutExpiry, release).has_entry_expiry);
-    EXPECT_TRUE(KernelFeatures::detect(kFlagsWithExpiry, release).has_entry_expiry);
+    EXPECT_FALSE(KernelFeatures::detect(kFlagsWithoutExpiry, release).can_cache_entries);
+    EXPECT_FALSE(KernelFeatures::detect(kFlagsWithExpiry, release).can_cache_entries);
+    EXPECT_TRUE(KernelFeatures::detect(kFlagsWithMappings, release).can_cache_entries);
     EXPECT_FALSE(KernelFeatures::detect(kFlagsWithExpiry, release).has_shared_mappings);
     EXPECT_TRUE(KernelFeatures::detect(kFlagsWithResend, release).has_shared_mappings);
   }
