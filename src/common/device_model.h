@@ -8,8 +8,9 @@
 namespace exnode {
 
 /// Stored times may be from an earlier boot, so those in the future count as distant too.
+/// Zero means never, also just after a boot.
 inline bool is_near(TimePoint time, TimePoint now, Duration distance) {
-  return time > now - distance && time < now + distance;
+  return time != TimePoint() && time > now - distance && time < now + distance;
 }
 
 /// Estimates a device's speed from the durations of background pieces. Like RateController, it does

@@ -126,6 +126,10 @@ TEST_F(DeviceModelTest, IgnoresOneStallOfAFastDevice) {
   EXPECT_FALSE(model_.has_quota(now_));
 }
 
+TEST_F(DeviceModelTest, HasNoQuotaJustAfterABoot) {
+  EXPECT_FALSE(model_.has_quota(TimePoint(10s)));
+}
+
 TEST_F(DeviceModelTest, MeasuresSeeks) {
   record_pieces(200, 6ms);
   EXPECT_EQ(model_.get_request_cost(now_), 6ms);
