@@ -33,7 +33,45 @@ the host's binaries. Cluster data goes to an ext4 disk. A trivial command takes 
 Wrong guess: that `/dev/kvm` means KVM works. In a nested virtual machine the kernel printed one line in
 14 s with KVM, and reached its root mount in 2.4 s under emulation. So the runner boots once to decide.
 
-Emulation on a host with a load average above 100 was too slow for the whole target. Under 6.1.197, the first
-34 tests of `test_kernel_features.py` and `test_posix.py` passed, and the next reached its 300 s timeout.
-The first four of `test_coherence.py` passed. The demo started its cluster in 110 s, and had not finished its
-next step after 13 minutes. With five guests at once, the tests failed in their set-up; the cause was not recorded.
+Emulation with the host's clock failed even on 8 otherwise idle cores. A second cluster did not start beside
+an idle one, the demo's copy ended with EIO after five minutes, and
+`test_working_directory_follows_a_move_by_another_mount` failed. Their logs were not kept. `faketime` now makes
+QEMU's clocks run ten times slower, so the guest sees a faster processor, and all three pass. That suggests
+expired timeouts, but the demo's directory moved from the overlay to ext4 at the same time. The kernel needs
+`no_timer_check` to boot like this. The demo then copies `/usr/include` in about 9 minutes, so an earlier
+13 minutes without output, on a host with a load average above 100, are no sign of a hang.
+
+## What the guest found
+
+**A cached entry outlived the error that contradicted it.** The history check's three recorders create the same
+directories at once. One got EEXIST from `mkdir` and then ENOENT from `stat`. The mount invalidates an entry
+that it is changing only after its own request, which holds the directory's lock. Linux 6.6 hid that window:
+since commit 7d875e66859a the kernel drops the entry itself after EEXIST or ENOENT.
+
+| Option | Verdict |
+|---|---|
+| Invalidate before the reply | Reasoned: the notification waits for the lock that the request holds |
+| No timeout for absent entries | Reasoned: leaves the name that `stat` finds after `rmdir` gave ENOENT |
+| Reply ESTALE, so that the kernel looks the name up again | Reasoned: the kernel repeats only once, so a second race shows ESTALE |
+| No entry timeouts before 6.6 | Chosen. Each path component is a request there; that cost was not measured |
+
+A plain race of 40 rounds did not reproduce the fault. With a second caller queued for the directory's lock,
+both `mkdir` and `rmdir` failed in the first round, and they pass with the change.
+
+The other findings came from a freshly booted Debian, not from its kernel's version:
+
+- For two minutes after a boot, the device model took its zero `quota_time_` for a recent one, and two unit
+  tests of the pacer failed. A time namespace reproduced that on Linux 7.3.
+- Debian sets `fs.protected_regular`, under which `do_open` refuses a squashed root the file that it has just
+  created in a sticky directory. The test failed on 7.3 too with that setting. It now expects the refusal.
+- The guest lacked systemd's hard limit of 524,288 descriptors, which `test_open_files.py` needs.
+
+Wrong guess: that the fixes for truncation, dead mounts and appends, written against 7.3, would fail. They passed.
+
+## Results under 6.1.197
+
+| Run | Result |
+|---|---|
+| With entry timeouts: `coherence`, `posix`, `posix_model`, `kernel_features`, `kernel_state`, `write_back`, `directory_moves`, `open_files`, `users`, `user_mount`, `administration`, `sharing`, `namespace`, `quota`, `leases`, `limits`, `migration`, `cli`, `invalid_input`, `operator_errors`, `formats`, `format_fixture`, `fault_harness`; the root squash test; the demo | Passed. Five cases skip, for `RWF_NOAPPEND` and a shared mapping |
+| Without them, as today: `kernel_features`, `kernel_state`, `posix`, `directory_moves`, `history`, and parts of `coherence` and `users` | Passed |
+| The other fault tests, and most unit tests | Not run |
