@@ -24,17 +24,20 @@ class ArchivedCluster(Cluster):
                         "--directory", self.directory], check=True)
         authority = self.directory / "authority"
         run_exnode("certificate", "create-authority", authority)
-        processes = json.loads((self.directory / "cluster.json").read_text())["processes"]
+        manifest = json.loads((self.directory / "cluster.json").read_text())
+        processes = manifest["processes"]
         for name, role in [("admin", "admin"), *((row["name"], row["role"]) for row in processes)]:
+            # `cluster up` grants the right to a cluster that predates it.
+            has_right = role == "mount" and manifest.get("administration_granted")
             run_exnode("certificate", "issue", authority, self.directory / "config" / name,
-                       "--name", name, "--role", role)
+                       "--name", name, "--role", role, *(["--administer"] if has_right else []))
         subprocess.run(["unshare", "--net", "sh", "-ec", 'ip link set lo up; "$0" cluster up "$1"',
                         BIN_DIRECTORY / "exnode", self.directory], check=True, timeout=200)
         self.mounts = [self.directory / "mnt0"]
 
 
 @needs_root
-@pytest.mark.parametrize("archive_name", ["cluster-1.tar.xz"])
+@pytest.mark.parametrize("archive_name", ["cluster-1.tar.xz", "cluster-2.tar.xz"])
 def test_archived_cluster_is_intact_and_usable(archive_name):
     with run_cluster(FIXTURE_DIRECTORY / archive_name, cluster_type=ArchivedCluster) as cluster:
         [mount] = cluster.mounts
