@@ -73,8 +73,19 @@ A second series at 80%, on a host with up to 100 s of steal in a run, settled no
 
 The slower start did remove the first seconds from the tail, and cost about a sixth of the rate.
 
+## Result
+
+Three alternating runs against the first release; `docs/performance.md` has each. On separate machines the
+worst ratio fell from 40-101 to 0.97-1.87 at 155-200 MB/s, and in namespaces from 18-30 to 1.9-2.2 at
+184-188 MB/s. Without jobs, one run each gave 1,327 MB/s against 1,404.
+
 ## Open
 
 - No slow loop sets the share from what mounts feel, so `foreground_slowdown_percent` does not reach the links.
 - The simulation has 600 hosts and their jobs' bytes, but no mounts, devices or shards.
+- On uncapped links, hosts with CPU steal still held rates of 51 to 86 MB/s for a whole run, against their
+  peers' 200 to 400.
+- With the source tier 84% full, 45 to 114 claims a run failed on a swap conflict, probably with compaction.
+- One run with `--streams` gave 182 MB/s, at 3.44 against the first idle reference and 1.00 against the second,
+  whose writes had a p99 of about 1 s without any migration.
 - Routing around busy hosts was not tried.
