@@ -333,6 +333,8 @@ One machine has 8 cores. The 22 machines are as described above; each such run h
 | 049326d | 22 machines | 516,000 | 19 | One failed `fsck` |
 | 3ee8d1d | 22 machines | 536,000 | 19 | One failed `fsck` |
 | d64db44 | 22 machines | 500,000 | 19 | One failed `fsck` |
+| d64db44 | Seeds 41 and 43, `--combined 0.8`, 22 minutes each | 1.3 million each | 90, 87 | None |
+| 37f8a79 | Seeds 51 and 52, 20 minutes each | 1.3, 1.2 million | 87, 77 | None |
 
 Simulation seeds 0 to 99,999 passed at d64db44.
 
