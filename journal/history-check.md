@@ -333,6 +333,8 @@ One machine has 8 cores. The 22 machines are as described above; each such run h
 | 049326d | 22 machines | 516,000 | 19 | One failed `fsck` |
 | 3ee8d1d | 22 machines | 536,000 | 19 | One failed `fsck` |
 | d64db44 | 22 machines | 500,000 | 19 | One failed `fsck` |
+| d64db44 | Seed 7, 1 hour | 3.7 million | 265 | None |
+| d64db44 | Seed 1, 1 hour | 3.6 million | 245 | 1, bug 11 |
 | d64db44 | Seeds 41 and 43, `--combined 0.8`, 22 minutes each | 1.3 million each | 90, 87 | None |
 | 37f8a79 | Seeds 51 and 52, 20 minutes each | 1.3, 1.2 million | 87, 77 | None |
 
@@ -359,3 +361,11 @@ and were not counted as violations: 27, 27 and 34.
 These runs also showed that pacing slows small jobs on files in use. The median `migrate --wait` took
 0.68 s at 049326d, 1.36 s at 3ee8d1d and 0.95 s at d64db44, in one run each. At 3ee8d1d, a link's rate
 did not grow beside heavy foreground traffic.
+
+**Bug 11, not fixed: a mapping returned bytes that nobody wrote, in place of a lost append.** While a room
+was down, `fstat` counted an unsaved append of 76 bytes. A mapped read through another handle of that mount
+waited 20 s, until `write_timeout` discarded the append. It then succeeded with other bytes in that range,
+probably the last page's zero padding, and the next `fstat` gave the older size. P1 requires an error.
+
+Memory passed its check in both hours. From the first to the last 10 minutes, the median of a metadata node
+rose from 58 to 76 and from 54 to 74 MiB, and that of a mount from 400 to 456 and from 363 to 421 MiB.
