@@ -13,17 +13,16 @@ constexpr Duration kFirstProbeDelay = 1s;
 constexpr Duration kProbeInterval = 5s;
 constexpr Duration kQueryTimeout = 4s;
 
-constexpr auto kQueryCommands = std::to_array<std::string_view>(
-    {"client list", "fsck", "job list", "policy explain", "policy list", "quota list", "rules show",
-     "rules status", "show", "usage"});
-/// These follow a job, which outlasts any outage.
-constexpr auto kWaitingCommands = std::to_array<std::string_view>({"job watch", "migrate"});
+/// These are cheap to repeat. Any other command would lose its progress or leave a change
+/// incomplete, so only the timeouts of its own requests end it.
+constexpr auto kQueryCommands =
+    std::to_array<std::string_view>({"client list", "job list", "policy explain", "policy list",
+                                     "quota list", "rules show", "rules status", "show", "usage"});
 
 Duration get_outage_timeout(std::string_view command) {
   if (std::ranges::count(kQueryCommands, command) > 0) return kQueryTimeout;
-  if (std::ranges::count(kWaitingCommands, command) > 0) return Duration::max();
   // `status` reports unavailable shards itself, unless they fail after its own probe.
-  return command == "status" ? 2 * kQueryTimeout : mount::ControlClient::kDefaultTimeout;
+  return command == "status" ? 2 * kQueryTimeout : Duration::max();
 }
 
 /// Returns once every shard answers.

@@ -37,7 +37,7 @@ def test_commands_diagnose_a_lost_majority(start_cluster, tmp_path):
     commands = [prepare_command(directory, *arguments) for arguments in [
         ["status", "--json"], ["status"], ["status", "--mount", tmp_path / "link"],
         ["status", "--mount", cluster.mounts[0]], ["usage"], ["job", "list"], ["show", "file"],
-        ["fsck"], ["policy", "list"]]]
+        ["policy", "list"]]]
     migration = prepare_command(directory, "migrate", "file", "--policy", "mirror", "--wait")
     _, dead_node, paused_node = cluster.list_processes(role="meta")
     cluster.kill_processes([dead_node])
@@ -54,6 +54,33 @@ def test_commands_diagnose_a_lost_majority(start_cluster, tmp_path):
         assert migration.returncode == 0
     finally:
         for command in [*commands, migration]:
+            command.kill()
+
+
+def test_long_commands_outlast_a_restart_of_all_metadata_nodes(start_cluster):
+    cluster = start_cluster(*CLUSTER_OPTIONS)
+    directory = cluster.mounts[0] / "directory"
+    directory.mkdir()
+    (directory / "file").write_bytes(b"data")
+    run_exnode("migrate", directory / "file", "--policy", "mirror", "--wait")
+    commands = [prepare_command(directory, *arguments) for arguments in [
+        ["fsck", "--json"], ["job", "watch", "1"], ["policy", "unset", "--recursive", "."]]]
+    query = prepare_command(directory, "usage")
+    nodes = cluster.list_processes(role="meta")
+    cluster.kill_processes(nodes)
+    try:
+        start_commands(commands)
+        time.sleep(CACHE_LEASE_EXPIRY_SECONDS)
+        start_commands([query])
+        query.communicate(timeout=COMMAND_TIMEOUT)
+        assert [command.poll() for command in [query, *commands]] == [1, None, None, None]
+        cluster.start_processes(nodes)
+        outputs = [command.communicate(timeout=COMMAND_TIMEOUT) for command in commands]
+        for command, (_, errors) in zip(commands, outputs):
+            assert command.returncode == 0 and "waiting, because" in errors, (command.args, errors)
+        assert json.loads(outputs[0][0])["checked_inodes"] == 3
+    finally:
+        for command in [query, *commands]:
             command.kill()
 
 
