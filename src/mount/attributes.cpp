@@ -110,7 +110,10 @@ Status handle_getattr(Request& request, fuse_ino_t inode, fuse_file_info* info) 
   synchronize_mappings(request, record);
   // SEEK_END sends a handle. It uses the kernel's size, whether or not this reply is applied.
   if (info != nullptr) {
-    get_handle<OpenFile>(info).contents->reveal_range({record.size(), UINT64_MAX});
+    client::FileHandle& contents = *get_handle<OpenFile>(info).contents;
+    const client::FileRange unsaved_range{record.size(), UINT64_MAX};
+    TRY(contents.check_range(unsaved_range));
+    contents.reveal_range(unsaved_range);
     mount.kernel_inodes.finish_forced_reply(inode);
     mount.kernel_inodes.finish_writes(inode);
     mount.synchronizer.synchronize_attributes(record, request.get_stop_token());

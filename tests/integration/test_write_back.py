@@ -6,7 +6,9 @@ import mmap
 import os
 import subprocess
 import sys
+import tempfile
 from contextlib import ExitStack, contextmanager, suppress
+from pathlib import Path
 
 import pytest
 from fault_support import find_process, keep_killed, restart_processes, save_file
@@ -14,7 +16,8 @@ from support import CODINGS, MIB, expect_errno, generate_bytes, needs_root, repe
 from system_calls import submit_writes
 
 from harness.cluster import migrate_paths, run_exnode, wait_until
-from harness.history.system_calls import open_memory_file, read_asynchronously, read_with_sendfile
+from harness.history.system_calls import (Mapping, open_memory_file, read_asynchronously,
+                                          read_with_sendfile)
 from harness.kernel import HAS_SHARED_MAPPINGS
 
 POLICY_ATTRIBUTE = "user.exnode.policy"
@@ -193,6 +196,47 @@ def test_new_handle_reads_saved_content_beside_an_idle_writer_with_a_loss(
             assert os.fstat(reader).st_size == len(SAVED_CONTENT)
             with pytest.raises(OSError):
                 read_with_sendfile(writer, MIB, 500)
+
+
+def read_with_copy(descriptor, length, offset):
+    with tempfile.TemporaryFile(dir=Path(f"/proc/self/fd/{descriptor}").resolve().parent) as copy:
+        count = os.copy_file_range(descriptor, copy.fileno(), length, offset, 0)
+        return os.pread(copy.fileno(), count, 0)
+
+
+@contextmanager
+def map_file(descriptor, length):
+    mapping = Mapping(descriptor, length, writable=False)
+    try:
+        yield mapping
+    finally:
+        mapping.unmap_pages()
+
+
+@needs_root
+def test_page_fault_that_waits_for_a_lost_append_fails(full_file):
+    with open_descriptor(full_file, os.O_WRONLY | os.O_APPEND) as writer, \
+            open_descriptor(full_file, os.O_RDONLY) as reader, map_file(reader, MIB) as mapping:
+        os.write(writer, b"lost")
+        assert mapping.read_range(len(SAVED_CONTENT), 4) == b""
+
+
+@needs_root
+@pytest.mark.parametrize("write_flags", [0, os.O_APPEND], ids=["extension", "append"])
+def test_handles_that_can_have_seen_only_the_size_of_a_lost_write_fail(full_file, write_flags):
+    reads = [read_asynchronously, read_with_copy, read_with_sendfile, os.pread,
+             lambda descriptor, *_: os.lseek(descriptor, 0, os.SEEK_END)]
+    with ExitStack() as stack:
+        readers = [stack.enter_context(open_descriptor(full_file, os.O_DIRECT)) for _ in reads]
+        with open_descriptor(full_file, os.O_WRONLY | write_flags) as writer:
+            os.pwrite(writer, b"lost", len(SAVED_CONTENT))
+        for read, reader in zip(reads, readers):
+            assert os.fstat(reader).st_size == len(SAVED_CONTENT)
+            with map_file(reader, MIB) as mapping:
+                assert mapping.read_range(len(SAVED_CONTENT), 4) == b""
+            with pytest.raises(OSError) as error:
+                read(reader, 4, len(SAVED_CONTENT))
+            assert error.value.errno in (errno.EDQUOT, errno.EIO)
 
 
 def test_writes_finish_while_writers_under_an_unplaceable_policy_wait(cluster):

@@ -22,7 +22,7 @@ class OpenFile final : public FileHandle {
   OpenFile(FileContext& context, std::shared_ptr<FileWriter> writer, ReadAheadRegistry& streams)
       : writer_(std::move(writer)),
         unreported_losses_(context.unreported_losses),
-        initial_loss_count_(writer_->get_losses().get_count()),
+        exposure_(writer_->get_losses()),
         reader_(context, *writer_, streams) {}
   ~OpenFile() override {
     if (has_written_) writer_->start_write_back(true);
@@ -30,12 +30,10 @@ class OpenFile final : public FileHandle {
 
   Result<BufferList> read(uint64_t offset, size_t length, std::stop_token stop_token,
                           const ReadOptions& options) override {
-    const uint64_t loss_count = writer_->get_losses().get_count();
     BufferList bytes = TRY(reader_.read(offset, length, stop_token, options));
-    if (writer_->may_have_dirty_bytes()) start_exposure(loss_count);
     const FileRange range{offset, offset + length};
     // The kernel ignores the errors of read-ahead, so these end no exposure.
-    TRY(options.fills_pages() ? check_read(range) : deliver_status(check_read(range)));
+    TRY(options.fills_pages() ? check_read(range) : check_range(range));
     return bytes;
   }
   Status write(uint64_t offset, std::string_view bytes, std::stop_token stop_token) override {
@@ -46,7 +44,7 @@ class OpenFile final : public FileHandle {
   }
   Status write_mapped(uint64_t offset, std::string_view bytes,
                       std::stop_token stop_token) override {
-    record_write();
+    has_written_.store(true, std::memory_order_relaxed);
     return writer_->write(offset, bytes, stop_token);
   }
   Status flush(std::stop_token stop_token, const FlushOptions& options) override {
@@ -54,52 +52,42 @@ class OpenFile final : public FileHandle {
       TRY(writer_->check_waiter_limit());
     }
     TRY(writer_->drain_writes(stop_token));
-    Status status = writer_->get_losses().check_file(initial_loss_count_);
+    Status status = writer_->get_losses().check_file(exposure_.get_initial_count());
     if (options.cause == FlushCause::kImplicit) return status;
     Status earlier_status = take_unreported_loss(options);
     if (status) return earlier_status;
     return is_result_ignored(options) ? status : deliver_status(status);
   }
-  bool was_opened_after_loss() const override { return initial_loss_count_ > 0; }
+  bool was_opened_after_loss() const override { return exposure_.get_initial_count() > 0; }
+  Status check_range(FileRange range) override { return deliver_status(check_read(range)); }
   bool reveal_range(FileRange range) override {
-    return check_read(range) && writer_->get_losses().reveal_range(range);
+    return check_read(range) &&
+           writer_->get_losses().reveal_range(exposure_.get_initial_count(), range);
   }
   Result<uint64_t> seek(uint64_t offset, int whence, std::stop_token stop_token) override {
     Result<uint64_t> result = reader_.seek(offset, whence, stop_token);
-    TRY(deliver_status(check_read({offset, kEndOfOffsets})));
+    TRY(check_range({offset, kEndOfOffsets}));
     return result;
   }
 
  private:
   Status write_bytes(std::optional<uint64_t> offset, std::string_view bytes,
                      const std::stop_token& stop_token) {
-    TRY(deliver_status(writer_->get_losses().check_file(initial_loss_count_)));
+    TRY(deliver_status(writer_->get_losses().check_file(exposure_.get_initial_count())));
     TRY(writer_->check_waiter_limit());
-    record_write();
-    return writer_->write(offset, bytes, stop_token);
-  }
-
-  void record_write() {
     has_written_.store(true, std::memory_order_relaxed);
-    start_exposure(writer_->get_losses().get_count());
-  }
-
-  void start_exposure(uint64_t loss_count) {
-    const std::lock_guard lock(mutex_);
-    if (!exposure_) exposure_.emplace(writer_->get_losses(), loss_count);
+    return writer_->write(offset, bytes, stop_token);
   }
 
   /// Returns `status`, which the application is about to receive.
   Status deliver_status(Status status) {
-    if (status) return status;
-    const std::lock_guard lock(mutex_);
-    exposure_.reset();
+    if (!status) exposure_.record_error();
     return status;
   }
 
   /// Must follow the read, during which the bytes may have been lost.
   Status check_read(FileRange range) {
-    return writer_->get_losses().check_range(initial_loss_count_, range, has_written_);
+    return writer_->get_losses().check_range(exposure_.get_initial_count(), range, has_written_);
   }
 
   Status take_unreported_loss(const FlushOptions& options) {
@@ -116,10 +104,9 @@ class OpenFile final : public FileHandle {
 
   const std::shared_ptr<FileWriter> writer_;
   UnreportedLosses& unreported_losses_;
-  const uint64_t initial_loss_count_;
+  LossHistory::Exposure exposure_;
   std::atomic<bool> has_written_ = false;
   std::mutex mutex_;
-  std::optional<LossHistory::Exposure> exposure_;
   Status next_sync_status_;  ///< A loss that only a close has reported.
   FileReader reader_;
 };

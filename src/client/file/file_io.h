@@ -86,6 +86,8 @@ class FileHandle {
   Status flush(std::stop_token stop_token) { return flush(std::move(stop_token), {}); }
   /// Returns true if a handle that was open before this one may have cached bytes that were lost.
   virtual bool was_opened_after_loss() const = 0;
+  /// Fails as a read of `range` would because of a loss. The application must receive the error.
+  virtual Status check_range(FileRange range) = 0;
   /// Must precede a reply that gives the kernel the saved pages or end of file in `range` for this
   /// handle. Returns true if a pending loss overlaps `range` and does not fail this handle's reads;
   /// overlay_attributes then gives the readable size.

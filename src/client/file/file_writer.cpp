@@ -44,7 +44,7 @@ Status FileWriter::write(std::optional<uint64_t> offset, std::string_view bytes,
 
   Lock lock(mutex_);
   TRY(wait_for_memory(lock, stop_token));
-  if (!is_registered_.exchange(true)) context_.scheduler.add_file(shared_from_this());
+  if (!std::exchange(is_registered_, true)) context_.scheduler.add_file(shared_from_this());
   state_.add_write(offset, bytes, std::move(copy), get_time());
   update_charge();
   schedule_upload();
@@ -115,7 +115,7 @@ void FileWriter::start_write_back(bool is_urgent) {
   }
   update_charge();
   schedule_upload();
-  if (!state_.has_dirty_bytes() && is_registered_.exchange(false)) {
+  if (!state_.has_dirty_bytes() && std::exchange(is_registered_, false)) {
     context_.scheduler.remove_file(shared_from_this());
   }
 }
@@ -267,7 +267,7 @@ Result<pb::Inode> FileWriter::resize(const pb::ResizeRequest& request,
     lock.lock();
     if (reply.is_complete() && request.mode() == pb::ResizeRequest::MODE_TRUNCATE &&
         losses_.get_count() == loss_count) {
-      losses_.end_pending_size();
+      losses_.end_pending_size(loss_count);
       // This truncation would have removed whatever was lost before it.
       if (request.offset() == 0) context_.unreported_losses.remove_file(inode_);
     }

@@ -45,8 +45,6 @@ class FileWriter : public std::enable_shared_from_this<FileWriter> {
   DirtySnapshot take_snapshot(FileRange range);
   void merge_record(pb::Inode& inode);
   bool has_dirty_bytes();
-  /// Lock-free. Stays true for a moment after the last dirty byte has gone.
-  bool may_have_dirty_bytes() const { return is_registered_; }
 
   InodeId get_inode() const { return inode_; }
   SessionId get_session() const { return session_; }
@@ -83,7 +81,7 @@ class FileWriter : public std::enable_shared_from_this<FileWriter> {
   PollableCondition<std::condition_variable_any> changed_;
   WriteBack state_;
   FairShare::Charge memory_charge_;
-  std::atomic<bool> is_registered_ = false;   ///< With the scheduler.
+  bool is_registered_ = false;                ///< With the scheduler.
   std::optional<Account> scheduled_account_;  ///< Of the task that waits for a worker.
 };
 

@@ -2,18 +2,27 @@
 
 #include <algorithm>
 
+#include "exnode/extent_map.h"
+
 namespace exnode::client {
 
 constexpr size_t kMaxHistoryLength = 64;
 
-LossHistory::Exposure::Exposure(LossHistory& history, uint64_t known_count) : history_(history) {
+LossHistory::Exposure::Exposure(LossHistory& history) : history_(history) {
   const std::lock_guard lock(history_.mutex_);
-  entry_ = history_.exposed_counts_.insert(known_count);
+  initial_count_ = history_.count_;
+  entry_ = history_.exposed_counts_.insert(initial_count_);
 }
 
 LossHistory::Exposure::~Exposure() {
   const std::lock_guard lock(history_.mutex_);
   history_.exposed_counts_.erase(entry_);
+}
+
+void LossHistory::Exposure::record_error() {
+  const std::lock_guard lock(history_.mutex_);
+  history_.exposed_counts_.erase(entry_);
+  entry_ = history_.exposed_counts_.insert(history_.count_);
 }
 
 void LossHistory::add_loss(const LostWrite& loss) {
@@ -23,7 +32,7 @@ void LossHistory::add_loss(const LostWrite& loss) {
     LostWrite& merged = losses_[1];
     merged.range = {std::min(oldest.range.begin, merged.range.begin),
                     std::max(oldest.range.end, merged.range.end)};
-    merged.is_append &= oldest.is_append;
+    merged.is_append |= oldest.is_append;
     merged.unsaved_size = std::max(oldest.unsaved_size, merged.unsaved_size);
     losses_.erase(losses_.begin());
   }
@@ -37,25 +46,23 @@ Status LossHistory::check_file(uint64_t known_count) {
   return std::unexpected(losses_.back().cause);
 }
 
-Status LossHistory::check_range(uint64_t known_count, FileRange range, bool includes_appends) {
+Status LossHistory::check_range(uint64_t known_count, FileRange range, bool has_written) {
   if (count_ == known_count) return {};
   const std::lock_guard lock(mutex_);
   for (const LostWrite& loss : list_losses_after(known_count)) {
-    if ((includes_appends || !loss.is_append) && loss.range.begin < range.end &&
-        range.begin < loss.range.end) {
-      return std::unexpected(loss.cause);
-    }
+    const uint64_t end = has_written && loss.is_append ? kEndOfOffsets : loss.range.end;
+    if (loss.range.begin < range.end && range.begin < end) return std::unexpected(loss.cause);
   }
   return {};
 }
 
-bool LossHistory::reveal_range(FileRange range) {
+bool LossHistory::reveal_range(uint64_t known_count, FileRange range) {
   if (count_ == 0) return false;
   std::unique_lock lock(mutex_);
   const uint64_t settled_count = count_settled_losses();
   lock.unlock();
-  if (check_range(settled_count, range, /*includes_appends=*/true)) return false;
-  end_pending_size();
+  if (check_range(settled_count, range, /*has_written=*/false)) return false;
+  end_pending_size(known_count);
   return true;
 }
 
@@ -71,9 +78,9 @@ uint64_t LossHistory::get_pending_size(uint64_t size) {
   return pending_size;
 }
 
-void LossHistory::end_pending_size() {
+void LossHistory::end_pending_size(uint64_t known_count) {
   const std::lock_guard lock(mutex_);
-  size_settled_count_ = count_;
+  size_settled_count_ = std::max(size_settled_count_, known_count);
 }
 
 std::span<const LostWrite> LossHistory::list_losses_after(uint64_t known_count) const {

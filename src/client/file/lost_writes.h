@@ -19,27 +19,32 @@ struct LostWrite {
   Error cause;
   uint64_t byte_count = 0;
   FileRange range;  ///< Includes every offset at which a read's result changes with the loss.
-  bool is_append = false;     ///< No read has returned such bytes.
+  bool is_append = false;     ///< Its writer may expect the bytes at any offset after `range` too.
   uint64_t saved_size = 0;    ///< Of the file.
-  uint64_t unsaved_size = 0;  ///< Of the file, had the writes been saved.
+  uint64_t unsaved_size = 0;  ///< Of the file, had all accepted writes been saved.
 };
 
 /// The losses of one open file. A handle is concerned by those after the count at its opening,
 /// which it passes as `known_count`. Thread-safe.
 class LossHistory {
  public:
-  /// Held by a handle that has written or read unsaved bytes, until it receives an error. Later
-  /// losses stay pending while it exists: the kernel shares one size and one set of pages among
-  /// handles, and would otherwise give this one the older contents without asking.
+  /// Held by every handle, since fstat and cached pages show unsaved writes without naming one. A
+  /// loss stays pending until each handle that was open has received an error: the kernel shares
+  /// one size and one set of pages, and would otherwise serve the older contents without asking.
   class Exposure {
    public:
-    Exposure(LossHistory& history, uint64_t known_count);
+    explicit Exposure(LossHistory& history);
     ~Exposure();
     Exposure(const Exposure&) = delete;
     Exposure& operator=(const Exposure&) = delete;
 
+    uint64_t get_initial_count() const { return initial_count_; }
+    /// Stops keeping the losses so far pending.
+    void record_error();
+
    private:
     LossHistory& history_;
+    uint64_t initial_count_ = 0;
     std::multiset<uint64_t>::iterator entry_;
   };
 
@@ -49,14 +54,14 @@ class LossHistory {
   /// Fails with the cause of the last loss, unless it is known.
   Status check_file(uint64_t known_count);
   /// Fails if a loss that is not known overlaps `range`.
-  Status check_range(uint64_t known_count, FileRange range, bool includes_appends);
+  Status check_range(uint64_t known_count, FileRange range, bool has_written);
 
   /// If a pending loss overlaps `range`, calls end_pending_size and returns true.
-  bool reveal_range(FileRange range);
+  bool reveal_range(uint64_t known_count, FileRange range);
   /// Returns the size that a file of `size` would have without its pending losses.
   uint64_t get_pending_size(uint64_t size);
-  /// Makes get_pending_size ignore the losses so far.
-  void end_pending_size();
+  /// Makes get_pending_size ignore the first `known_count` losses.
+  void end_pending_size(uint64_t known_count);
 
  private:
   // These require `mutex_`.
@@ -68,7 +73,7 @@ class LossHistory {
   /// The last losses. The first element also covers all earlier ones.
   std::vector<LostWrite> losses_;
   std::multiset<uint64_t> exposed_counts_;
-  uint64_t size_settled_count_ = 0;  ///< The count at the last end_pending_size.
+  uint64_t size_settled_count_ = 0;  ///< The highest argument of end_pending_size.
 };
 
 /// The files of a mount that lost a write of which no application has been told. An entry outlives

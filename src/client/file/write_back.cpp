@@ -234,18 +234,29 @@ void WriteBack::handle_commit_failure(ClosedBatch& batch, const Error& error, Ef
   drop_batch(batch, error, effects);
 }
 
+uint64_t WriteBack::get_unsaved_size() const {
+  uint64_t size = record_.size();
+  for (const ClosedBatch& batch : closed_batches_) size = get_size_after(*batch.writes, size);
+  return open_batch_ ? get_size_after(*open_batch_, size) : size;
+}
+
 void WriteBack::drop_batch(ClosedBatch& batch, Error cause, Effects& effects) {
   if (cause.code == ErrorCode::kCancelled) cause.code = ErrorCode::kIo;
-  const WriteBatch& writes = *batch.writes;
-  const ByteMap& bytes = writes.get_bytes();
+  const ByteMap& bytes = batch.writes->get_bytes();
+  LostWrite loss{.cause = std::move(cause),
+                 .byte_count = bytes.get_byte_count(),
+                 .is_append = batch.writes->is_append(),
+                 .saved_size = record_.size(),
+                 .unsaved_size = get_unsaved_size()};
   // A write past the end of the file also made the hole before it readable.
-  const FileRange range =
-      writes.is_append()
-          ? FileRange{record_.size(), kEndOfOffsets}
-          : FileRange{std::min(record_.size(), bytes.get_pieces().begin()->first), bytes.get_end()};
-  effects.losses.push_back({std::move(cause), bytes.get_byte_count(), range, writes.is_append(),
-                            record_.size(), get_size_after(writes, record_.size())});
+  loss.range = loss.is_append
+                   ? FileRange{loss.saved_size, loss.unsaved_size}
+                   : FileRange{std::min(loss.saved_size, bytes.get_pieces().begin()->first),
+                               bytes.get_end()};
   closed_batches_.erase(std::ranges::find(closed_batches_, batch.writes, &ClosedBatch::writes));
+  // Later appends now land at lower offsets.
+  if (get_unsaved_size() < loss.unsaved_size) loss.range.end = loss.unsaved_size;
+  effects.losses.push_back(std::move(loss));
 }
 
 void WriteBack::finish_resize(const pb::Inode& record) {

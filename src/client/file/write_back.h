@@ -153,6 +153,8 @@ class WriteBack {
   void handle_upload_failure(ClosedBatch& batch, const Error& error, TimePoint now,
                              Effects& effects);
   void handle_commit_failure(ClosedBatch& batch, const Error& error, Effects& effects);
+  /// Returns the file's size once all batches have committed.
+  uint64_t get_unsaved_size() const;
   void drop_batch(ClosedBatch& batch, Error cause, Effects& effects);
 
   const InodeId inode_;

@@ -106,20 +106,40 @@ TEST_F(LostWriteTest, HoleBeforeALostWriteDoesNotBecomeTheEndOfTheFile) {
   EXPECT_FALSE(reader->read(50, 1, {}));
 }
 
-TEST_F(LostWriteTest, LostAppendFailsTheReadsOfWritersOnly) {
+TEST_F(LostWriteTest, LostAppendFailsReadsBeyondItsSizeOnlyForWriters) {
   const auto writer = open_file();
   const auto reader = open_file();
   ASSERT_TRUE(writer->append("lost", {}));
-  EXPECT_EQ(read_range(*reader, 0, 20), "0123456789");
-  EXPECT_FALSE(writer->read(0, 20, {}));
+  EXPECT_FALSE(reader->read(13, 1, {}));
+  EXPECT_EQ(read_range(*reader, 0, 10), "0123456789");
+  EXPECT_EQ(read_range(*reader, 14, 1), "");
+  EXPECT_FALSE(writer->read(14, 1, {}));
 }
 
-TEST_F(LostWriteTest, KernelGetsNoOlderSizeUntilEachExposedHandleHasFailed) {
-  const auto idle_handle = open_file();
+TEST_F(LostWriteTest, LostRangeIncludesTheAppendsThatFollow) {
+  const auto writer = open_file();
+  const auto reader = open_file();
+  ASSERT_TRUE(writer->write(100, "lost", {}) && writer->append("too", {}));
+  lose_writes();
+  EXPECT_EQ(get_visible_size(inode), 107);
+  EXPECT_FALSE(reader->read(106, 1, {}));
+}
+
+TEST_F(LostWriteTest, HandleThatHasFailedKeepsTheNextLossPending) {
+  const auto reader = open_file();
+  for (const uint64_t offset : {30, 20}) {
+    ASSERT_TRUE(open_file()->write(offset, "x", {}));
+    lose_writes();
+    EXPECT_EQ(get_visible_size(inode), offset + 1);
+    EXPECT_FALSE(reader->check_range({10, 11}));
+    EXPECT_EQ(get_visible_size(inode), 10);
+  }
+}
+
+TEST_F(LostWriteTest, KernelGetsNoOlderSizeUntilEachOpenHandleHasFailed) {
   const auto writer = open_file();
   const auto reader = open_file();
   ASSERT_TRUE(writer->write(8, "lost", {}));
-  std::ignore = reader->read(0, 20, {});
   ASSERT_FALSE(writer->flush({}));
   EXPECT_FALSE(reader->read(0, 4096, {}, {.observer = [] { return nullptr; }}));
   EXPECT_FALSE(reader->reveal_range({0, 4096}));
