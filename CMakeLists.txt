@@ -40,12 +40,13 @@ exnode_add_module(cli exnode_meta exnode_depot exnode_mount exnode_migrator CLI1
                   nlohmann_json::nlohmann_json absl::failure_signal_handler absl::symbolize
                   PkgConfig::systemd)
 target_compile_definitions(exnode_cli PRIVATE EXNODE_VERSION="${PROJECT_VERSION}")
+if(NOT EXNODE_SANITIZERS)
+  target_link_libraries(exnode_cli PUBLIC PkgConfig::jemalloc)
+  set_property(SOURCE src/cli/daemon_runner.cpp PROPERTY COMPILE_DEFINITIONS EXNODE_USES_JEMALLOC)
+endif()
 
 add_executable(exnode src/main.cpp)
 target_link_libraries(exnode PRIVATE exnode_cli)
-if(NOT EXNODE_SANITIZERS)
-  target_link_libraries(exnode PRIVATE PkgConfig::jemalloc)
-endif()
 
 enable_testing()
 add_subdirectory(tests)

@@ -17,6 +17,10 @@
 #include "common/metrics.h"
 #include "rpc/credentials.h"
 
+#ifdef EXNODE_USES_JEMALLOC
+#include <jemalloc/jemalloc.h>
+#endif
+
 namespace exnode::cli {
 namespace {
 
@@ -84,6 +88,25 @@ Result<std::unique_ptr<Daemon>> start_with_retries(const DaemonStarter& start,
   }
 }
 
+/// Returns the pages that have been free for 10 s to the system. jemalloc does that only for arenas
+/// in use, and its background threads would wait on the wall clock (journal/memory-growth.md).
+void release_unused_pages() {
+#ifdef EXNODE_USES_JEMALLOC
+  const std::string name = fmt::format("arena.{}.decay", MALLCTL_ARENAS_ALL);
+  CHECK(mallctl(name.c_str(), nullptr, nullptr, nullptr, 0) == 0);
+#endif
+}
+
+/// Returns the signal's number. Releases unused pages meanwhile.
+int wait_for_stop_signal(const sigset_t& stop_signals) {
+  constexpr timespec kReleaseInterval{.tv_sec = 1};
+  while (true) {
+    const int signal_number = sigtimedwait(&stop_signals, nullptr, &kReleaseInterval);
+    if (signal_number > 0) return signal_number;
+    release_unused_pages();
+  }
+}
+
 }  // namespace
 
 CLI::App& add_daemon_command(CLI::App& app, const std::string& name, const std::string& help,
@@ -125,8 +148,7 @@ Status run_daemon(const DaemonOptions& options, const DaemonConfig& config,
     std::ignore = write(options.ready_descriptor, "\n", 1);
     close(options.ready_descriptor);
   }
-  int signal_number = 0;
-  CHECK(sigwait(&stop_signals, &signal_number) == 0);
+  const int signal_number = wait_for_stop_signal(stop_signals);
   spdlog::info("stopping on signal={}", signal_number);
   daemon.reset();
   spdlog::info("stopped");
