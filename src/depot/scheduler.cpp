@@ -9,7 +9,6 @@ namespace {
 
 // Few background requests reach the device at once, so its queue stays short for the foreground.
 constexpr std::array<size_t, kPriorityCount> kMaxRunningCounts{16, 4, 2};
-constexpr Duration kIdleTimeout = 5s;
 
 }  // namespace
 
@@ -79,6 +78,7 @@ bool Scheduler::request_worker() {
   if (is_stopped_ || select_job(TimePoint()).start_time == TimePoint::max()) return false;
   if (has_poller_ && !is_poller_claimed_.exchange(true)) return false;
   if (idle_count_ > (has_poller_ ? 1 : 0)) return true;
+  saturation_time_ = Clock::now();
   ++idle_count_;
   const auto position = threads_.emplace(threads_.end());
   *position = std::thread(&Scheduler::run_worker, this, position);
@@ -89,13 +89,13 @@ void Scheduler::run_worker(ThreadList::iterator self) {
   pthread_setname_np(pthread_self(), "disk");
   enable_polling();
   std::unique_lock lock(mutex_);
-  TimePoint exit_time = Clock::now() + kIdleTimeout;
   while (!is_stopped_) {
     const TimePoint now = Clock::now();
     const Selection selection = select_job(now);
+    // Notifications rotate among the idle threads, so a timeout for each would never pass.
+    const TimePoint exit_time = saturation_time_ + idle_timeout_;
     if (selection.start_time <= now) {
       run_job(selection.priority, now, lock);
-      exit_time = now + kIdleTimeout;
     } else if (selection.start_time != TimePoint::max()) {
       wake_up_.wait_until(lock, selection.start_time);
     } else if (now < exit_time) {
@@ -135,7 +135,7 @@ void Scheduler::run_job(size_t priority, TimePoint now, std::unique_lock<std::mu
   queues_[priority].pop_front();
   const TimePoint transfer_end = throttle_.start_transfer(job.priority, job.size, now);
   if (running_counts_[priority]++ == 0) progress_times_[priority] = now;
-  --idle_count_;
+  if (--idle_count_ == 0) saturation_time_ = now;
   unlock_and_delegate();
   std::exchange(job.run, nullptr)(transfer_end);
 

@@ -34,9 +34,12 @@ class Scheduler {
     Duration stall{};        ///< How long jobs have been due or running while none has ended.
   };
 
-  /// `after_job` runs on a job's thread once the job no longer counts as running.
-  Scheduler(uint64_t bytes_per_second, std::function<void()> after_job)
-      : after_job_(std::move(after_job)), throttle_(bytes_per_second) {}
+  /// `after_job` runs on a job's thread once the job no longer counts as running. Threads that were
+  /// not needed for `idle_timeout` exit.
+  Scheduler(uint64_t bytes_per_second, std::function<void()> after_job, Duration idle_timeout = 5s)
+      : after_job_(std::move(after_job)),
+        idle_timeout_(idle_timeout),
+        throttle_(bytes_per_second) {}
   ~Scheduler() { stop(); }
 
   /// Thread-safe. The caller bounds the number of queued jobs.
@@ -67,6 +70,7 @@ class Scheduler {
   void finish_exclusive_job(AllocationId allocation);
 
   std::function<void()> after_job_;
+  const Duration idle_timeout_;
   std::mutex mutex_;
   std::condition_variable wake_up_;
   Throttle throttle_;
@@ -78,8 +82,9 @@ class Scheduler {
   absl::flat_hash_map<AllocationId, std::list<Job>> blocked_jobs_;
   ThreadList threads_;
   ThreadList exited_threads_;
-  size_t idle_count_ = 0;    // Includes threads that are starting.
-  bool has_poller_ = false;  // An idle worker polls is_poller_claimed_ instead of sleeping.
+  TimePoint saturation_time_;  // When a job last left no thread idle.
+  size_t idle_count_ = 0;      // Includes threads that are starting.
+  bool has_poller_ = false;    // An idle worker polls is_poller_claimed_ instead of sleeping.
   std::atomic<bool> is_poller_claimed_ = false;
   bool is_stopped_ = false;
 };

@@ -1,3 +1,4 @@
+#include <absl/cleanup/cleanup.h>
 #include <gtest/gtest.h>
 
 #include <latch>
@@ -61,6 +62,27 @@ TEST(SchedulerTest, BlockedBackgroundJobsDoNotDelayTheForeground) {
     foreground_done.count_down();
   }});
   background_done.wait();
+}
+
+TEST(SchedulerTest, ThreadsOfABurstExitUnderLightLoad) {
+  constexpr int kThreadCount = 16;
+  std::atomic<int> live_count = 0;
+  std::latch all_started(kThreadCount + 1);
+  Scheduler scheduler(0, [] {}, /*idle_timeout=*/200ms);
+  for (int index = 0; index < kThreadCount; ++index) {
+    scheduler.submit({.run = [&](TimePoint) {
+      ++live_count;
+      thread_local const absl::Cleanup count_exit = [&live_count] { --live_count; };
+      all_started.arrive_and_wait();
+    }});
+  }
+  all_started.arrive_and_wait();
+  const TimePoint deadline = Clock::now() + 20s;
+  while (live_count > 2 && Clock::now() < deadline) {
+    scheduler.submit({.priority = pb::PRIORITY_MIGRATION, .run = [](TimePoint) {}});
+    std::this_thread::sleep_for(1ms);
+  }
+  EXPECT_LE(live_count, 2);
 }
 
 }  // namespace
