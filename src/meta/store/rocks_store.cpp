@@ -1,7 +1,6 @@
 #include "meta/store/rocks_store.h"
 
 #include <pthread.h>
-#include <rocksdb/cache.h>
 #include <rocksdb/db.h>
 #include <rocksdb/filter_policy.h>
 #include <rocksdb/table.h>
@@ -19,18 +18,13 @@
 #include "meta/store/batch_reader.h"
 #include "meta/store/buffered_snapshot.h"
 #include "meta/store/rocks_environment.h"
+#include "meta/store/store_memory.h"
 #include "meta/store/system_keys.h"
 
 namespace exnode::meta {
 
-struct StoreMemory {
-  std::shared_ptr<rocksdb::Cache> block_cache;
-  size_t write_buffer_bytes;
-  std::atomic<size_t> store_count = 0;
-};
-
 std::shared_ptr<StoreMemory> create_store_memory(size_t total_bytes) {
-  return std::make_shared<StoreMemory>(rocksdb::NewLRUCache(total_bytes / 2), total_bytes / 2);
+  return std::make_shared<StoreMemory>(total_bytes);
 }
 
 /// An open RocksDB database, shared with its snapshots.
@@ -61,12 +55,6 @@ namespace {
 
 constexpr std::array<const char*, kFamilyCount> kFamilyNames{"default", "namespace", "layout",
                                                              "work"};
-
-/// Bounds the log that a restart replays.
-constexpr size_t kMaxBufferBytes = 32 * kMiB;
-constexpr size_t kMinBufferBytes = kMiB;
-/// A store holds two buffers and, during a flush, copies in a write batch and in a memtable.
-constexpr size_t kBuffersPerStore = 4;
 
 void check_status(const rocksdb::Status& status, const Database& database) {
   if (status.ok()) return;
@@ -186,7 +174,7 @@ rocksdb::DBOptions make_database_options() {
 rocksdb::ColumnFamilyOptions make_family_options(const StoreMemory& memory) {
   // Partitioned indexes and filters in the block cache keep memory independent of the inode count.
   rocksdb::BlockBasedTableOptions table;
-  table.block_cache = memory.block_cache;
+  table.block_cache = memory.get_block_cache();
   table.filter_policy.reset(rocksdb::NewBloomFilterPolicy(10));
   table.index_type = rocksdb::BlockBasedTableOptions::kTwoLevelIndexSearch;
   table.partition_filters = true;
@@ -240,6 +228,20 @@ void flush_buffer(const Database& database, const WriteBuffer& buffer, uint64_t 
   check_status(database.rocks->Flush({}, database.families), database);
 }
 
+/// Returns the uncompressed size of the live table files.
+size_t count_table_bytes(const Database& database) {
+  size_t byte_count = 0;
+  for (auto* family : database.families) {
+    rocksdb::TablePropertiesCollection tables;
+    check_status(database.rocks->GetPropertiesOfAllTables(family, &tables), database);
+    for (const auto& [name, table] : tables) {
+      byte_count +=
+          table->raw_key_size + table->raw_value_size + table->index_size + table->filter_size;
+    }
+  }
+  return byte_count;
+}
+
 /// Returns the newest generation in `directory`, or 1, and deletes the others.
 Result<uint64_t> select_generation(const std::filesystem::path& directory) {
   std::error_code error;
@@ -271,13 +273,14 @@ Result<std::unique_ptr<RocksStore>> RocksStore::open(std::filesystem::path direc
 
 RocksStore::RocksStore(std::filesystem::path directory, std::shared_ptr<StoreMemory> memory)
     : directory_(std::move(directory)), memory_(std::move(memory)) {
-  ++memory_->store_count;
+  memory_->add_store();
 }
 
 RocksStore::~RocksStore() {
   start_flush();
   wait_for_flush();
-  --memory_->store_count;
+  memory_->update_table_bytes(table_bytes_, 0);
+  memory_->remove_store();
 }
 
 Status RocksStore::open_generation(uint64_t generation) {
@@ -296,6 +299,7 @@ Status RocksStore::open_generation(uint64_t generation) {
   if (database_) database_->is_replaced = true;
   database_ = std::move(database);
   generation_ = generation;
+  update_table_bytes();
   const uint64_t index = read_number(*database_, system_keys::make_applied_index_key());
   std::shared_ptr<const Snapshot> old_snapshot;
   const std::lock_guard lock(snapshot_mutex_);
@@ -316,13 +320,13 @@ std::shared_ptr<const Snapshot> RocksStore::publish_snapshot() {
                                           : base_);
 }
 
-size_t RocksStore::get_buffer_limit() const {
-  return std::clamp(memory_->write_buffer_bytes / kBuffersPerStore / memory_->store_count,
-                    kMinBufferBytes, kMaxBufferBytes);
+void RocksStore::update_table_bytes() {
+  const size_t new_bytes = count_table_bytes(*database_);
+  memory_->update_table_bytes(std::exchange(table_bytes_, new_bytes), new_bytes);
 }
 
 void RocksStore::write_changes(const Overlay& overlay, uint64_t index) {
-  const size_t limit = get_buffer_limit();
+  const size_t limit = memory_->get_buffer_limit();
   const auto buffer = buffer_ ? buffer_ : std::make_shared<WriteBuffer>(limit);
   const uint64_t version = buffer->add_version(overlay);
   std::unique_lock lock(snapshot_mutex_);
@@ -349,6 +353,7 @@ void RocksStore::start_flush() {
   const auto flush = [this, index = applied_index_](std::shared_ptr<const WriteBuffer> buffer) {
     pthread_setname_np(pthread_self(), "store-flush");
     flush_buffer(*database_, *buffer, index);
+    update_table_bytes();
     std::shared_ptr<const Snapshot> base = std::make_shared<RocksSnapshot>(database_, index);
     std::shared_ptr<const Snapshot> old_snapshot;
     const std::lock_guard flush_lock(snapshot_mutex_);

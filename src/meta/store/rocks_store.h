@@ -9,8 +9,7 @@
 
 namespace exnode::meta {
 
-/// The block cache and write-buffer budget that all stores of a node share.
-struct StoreMemory;
+class StoreMemory;
 std::shared_ptr<StoreMemory> create_store_memory(size_t total_bytes);
 
 class Database;
@@ -55,7 +54,8 @@ class RocksStore {
   RocksStore(std::filesystem::path directory, std::shared_ptr<StoreMemory> memory);
 
   Status open_generation(uint64_t generation);
-  size_t get_buffer_limit() const;
+  /// Tells `memory_` the size of the table files. Must not run concurrently with a flush.
+  void update_table_bytes();
   /// Waits for the previous flush, and starts one of the active buffer unless that is empty.
   void start_flush();
   void wait_for_flush() const;
@@ -67,6 +67,7 @@ class RocksStore {
   uint64_t generation_ = 0;  // Names the database's subdirectory; each checkpoint starts a new one.
   std::shared_ptr<Database> database_;
   std::future<void> flush_;
+  size_t table_bytes_ = 0;
 
   mutable std::mutex snapshot_mutex_;     // For the members below.
   std::shared_ptr<const Snapshot> base_;  // The database, and the buffer that is being flushed.

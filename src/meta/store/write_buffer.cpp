@@ -7,6 +7,8 @@
 #include <bit>
 #include <cstring>
 
+#include "common/metrics.h"
+
 namespace exnode::meta {
 namespace {
 
@@ -36,6 +38,12 @@ size_t hash_key(std::string_view key) {
 }
 
 uint64_t get_filter_bit(size_t hash) { return uint64_t{1} << (kAddressBits + (hash >> 60)); }
+
+prometheus::Gauge& get_size_gauge() {
+  static auto& gauge =
+      get_gauge("exnode_meta_write_buffer_bytes", "Memory of the records that await a flush.");
+  return gauge;
+}
 
 }  // namespace
 
@@ -131,6 +139,8 @@ bool WriteBuffer::IndexEntry::operator<(const IndexEntry& other) const {
 WriteBuffer::WriteBuffer(size_t expected_bytes)
     : buckets_(std::bit_ceil(expected_bytes / kBytesPerBucket)) {}
 
+WriteBuffer::~WriteBuffer() { get_size_gauge().Decrement(static_cast<double>(memory_bytes_)); }
+
 WriteBuffer::Record* WriteBuffer::find_record(Family family, std::string_view key,
                                               size_t hash) const {
   const uint64_t bucket = get_bucket(hash).load(std::memory_order_acquire);
@@ -194,6 +204,7 @@ void WriteBuffer::index_records(std::span<const Record* const> records) {
 
 uint64_t WriteBuffer::add_version(const Overlay& overlay) {
   ++version_;
+  const size_t old_bytes = memory_bytes_;
   std::vector<const Record*> new_records;
   for (size_t index = 0; index < kFamilyCount; ++index) {
     const auto family = static_cast<Family>(index);
@@ -202,6 +213,7 @@ uint64_t WriteBuffer::add_version(const Overlay& overlay) {
     }
   }
   index_records(new_records);
+  get_size_gauge().Increment(static_cast<double>(memory_bytes_ - old_bytes));
   return version_;
 }
 

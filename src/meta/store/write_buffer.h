@@ -23,6 +23,7 @@ class WriteBuffer {
 
   /// `expected_bytes` sizes the hash table.
   explicit WriteBuffer(size_t expected_bytes);
+  ~WriteBuffer();
 
   /// Adds the changes of `overlay` as one version, and returns its number.
   uint64_t add_version(const Overlay& overlay);

@@ -10,6 +10,7 @@
 #include "meta/server/map_file.h"
 #include "meta/store/memory_store.h"
 #include "meta/store/rocks_store.h"
+#include "meta/store/store_memory.h"
 #include "meta/store/system_keys.h"
 #include "support/temporary_directory.h"
 
@@ -46,6 +47,28 @@ class StoreTest : public testing::Test {
   std::shared_ptr<StoreMemory> memory_ = create_store_memory(64 * kMiB);
   const Key key_ = make_key(Family::kLayout, "k");
 };
+
+TEST_F(StoreTest, BlockCacheHoldsAllLiveBlocksAndFewDeadOnes) {
+  constexpr size_t kRecordCount = 512;
+  const auto memory = create_store_memory(kGiB);
+  const auto store = RocksStore::open(directory_.get_path(), memory).value();
+  uint64_t index = 0;
+  const auto rewrite_and_read_records = [&](size_t value_size) {
+    for (size_t record = 0; record < kRecordCount; ++record) {
+      write_value(*store, make_key(Family::kLayout, std::to_string(record)),
+                  std::string(value_size, 'v'), ++index);
+    }
+    // Flushes the write buffer, so that the scan reads table files.
+    ASSERT_TRUE(store->create_checkpoint(directory_.get_path() / "checkpoint"));
+    std::filesystem::remove_all(directory_.get_path() / "checkpoint");
+    const Key prefix = make_key(Family::kLayout, "");
+    ASSERT_EQ(scan_records(*store->get_snapshot(), prefix, prefix, SIZE_MAX).size(), kRecordCount);
+  };
+  for (int round = 0; round < 64; ++round) rewrite_and_read_records(kKiB);
+  EXPECT_LT(memory->get_block_cache()->GetUsage(), 24 * kMiB);
+  rewrite_and_read_records(64 * kKiB);
+  EXPECT_GE(memory->get_block_cache()->GetUsage(), kRecordCount * 64 * kKiB);
+}
 
 TEST_F(StoreTest, OverlayOnRocksMatchesModelThroughRollbacks) {
   std::mt19937 random(1);

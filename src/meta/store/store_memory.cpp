@@ -1,0 +1,43 @@
+#include "meta/store/store_memory.h"
+
+#include <algorithm>
+
+#include "common/buffer.h"
+#include "common/metrics.h"
+
+namespace exnode::meta {
+namespace {
+
+/// Bounds the log that a restart replays.
+constexpr size_t kMaxBufferBytes = 32 * kMiB;
+constexpr size_t kMinBufferBytes = kMiB;
+/// A store holds two buffers and, during a flush, copies in a write batch and in a memtable.
+constexpr size_t kBuffersPerStore = 4;
+
+constexpr size_t kMinCacheBytes = 4 * kMiB;
+/// Every live block fits, although dead ones may fill the cache's high-priority half and the
+/// allocator rounds sizes up.
+constexpr size_t kCacheBytesPerTableByte = 3;
+
+}  // namespace
+
+StoreMemory::StoreMemory(size_t total_bytes)
+    : total_bytes_(total_bytes), block_cache_(rocksdb::NewLRUCache(total_bytes / 2)) {}
+
+size_t StoreMemory::get_buffer_limit() const {
+  return std::clamp(total_bytes_ / 2 / kBuffersPerStore / store_count_, kMinBufferBytes,
+                    kMaxBufferBytes);
+}
+
+void StoreMemory::update_table_bytes(size_t old_bytes, size_t new_bytes) {
+  static auto& capacity_gauge =
+      get_gauge("exnode_meta_block_cache_limit_bytes", "Current capacity of the block cache.");
+  const std::lock_guard lock(mutex_);
+  table_bytes_ = table_bytes_ - old_bytes + new_bytes;
+  const size_t capacity =
+      std::min(total_bytes_ / 2, kMinCacheBytes + kCacheBytesPerTableByte * table_bytes_);
+  block_cache_->SetCapacity(capacity);
+  capacity_gauge.Set(static_cast<double>(capacity));
+}
+
+}  // namespace exnode::meta

@@ -1,0 +1,35 @@
+#pragma once
+
+#include <rocksdb/cache.h>
+
+#include <atomic>
+#include <memory>
+#include <mutex>
+
+namespace exnode::meta {
+
+/// The block cache and write-buffer budget that all stores of a node share, each at most half of
+/// `total_bytes`. Thread-safe.
+class StoreMemory {
+ public:
+  explicit StoreMemory(size_t total_bytes);
+
+  void add_store() { ++store_count_; }
+  void remove_store() { --store_count_; }
+  /// Returns the size at which a store flushes its write buffer.
+  size_t get_buffer_limit() const;
+
+  const std::shared_ptr<rocksdb::Cache>& get_block_cache() const { return block_cache_; }
+  /// Records a change in the uncompressed size of one store's table files. RocksDB keeps the blocks
+  /// of deleted files until its cache is full, so the capacity follows the size of the live ones.
+  void update_table_bytes(size_t old_bytes, size_t new_bytes);
+
+ private:
+  const size_t total_bytes_;
+  const std::shared_ptr<rocksdb::Cache> block_cache_;
+  std::atomic<size_t> store_count_ = 0;
+  std::mutex mutex_;
+  size_t table_bytes_ = 0;
+};
+
+}  // namespace exnode::meta
