@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <utility>
 
+#include "common/hash_tables.h"
+
 namespace exnode::mount {
 namespace {
 
@@ -150,6 +152,9 @@ void DirectoryNodes::forget_node(NodeId node, uint64_t count) {
   nodes.erase(std::ranges::find(nodes, node));
   if (nodes.empty()) directories_.erase(known->second.inode);
   nodes_.erase(known);
+  shrink_sparse_table(nodes_);
+  shrink_sparse_table(directories_);
+  shrink_sparse_table(entries_);
   if (is_further_node(node)) --further_node_count_;
 }
 

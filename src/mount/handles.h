@@ -10,6 +10,7 @@
 
 #include "client/file/fair_share.h"
 #include "client/namespace/lock_client.h"
+#include "common/hash_tables.h"
 #include "mount/append_detector.h"
 #include "mount/page_cache.h"
 #include "mount/shared_inode_list.h"
@@ -99,6 +100,7 @@ class HandleTable {
   void destroy_handle(const fuse_file_info& info) {
     std::unique_lock lock(mutex_);
     const auto node = handles_.extract(info.fh);
+    shrink_sparse_table(handles_);
     lock.unlock();
   }
 

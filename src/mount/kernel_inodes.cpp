@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <utility>
 
+#include "common/hash_tables.h"
+
 namespace exnode::mount {
 namespace {
 
@@ -100,6 +102,8 @@ bool KernelInodes::forget_inode(InodeId inode, uint64_t count) {
   if (reference_count > 0) return false;
   stripe.inodes.erase(inode);
   stripe.special_statuses.erase(inode);
+  shrink_sparse_table(stripe.inodes);
+  shrink_sparse_table(stripe.special_statuses);
   return true;
 }
 

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "common/error.h"
+#include "common/hash_tables.h"
 
 namespace exnode::mount {
 
@@ -37,6 +38,7 @@ void PageCache::close_file(InodeId inode, Access access) {
   if (--state.open_count > 0) return;
   stripe.open_files.erase(inode);
   stripe.active_inodes.erase(inode);
+  shrink_sparse_table(stripe.open_files);
 }
 
 void PageCache::record_fill(InodeId inode) {

@@ -1,5 +1,7 @@
 #include "client/file/segment_cache.h"
 
+#include "common/metrics.h"
+
 namespace exnode::client {
 namespace {
 
@@ -45,11 +47,14 @@ void SegmentCache::add_transfer(SegmentId segment, CachedTransfer transfer) {
 }
 
 void SegmentCache::evict_idle_transfers(TimePoint now) {
+  static auto& size_gauge =
+      get_gauge("exnode_client_read_cache_bytes", "Memory of the bytes that were read recently.");
   EntryList evicted;
   const std::lock_guard lock(mutex_);
   while (!entries_.empty() && now - entries_.back().last_use_time > kMaxIdleTime) {
     evict_entry(std::prev(entries_.end()), evicted);
   }
+  size_gauge.Set(static_cast<double>(used_bytes_));
 }
 
 void SegmentCache::evict_entry(EntryList::iterator entry, EntryList& evicted) {

@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "client/operations/namespace.h"
+#include "common/hash_tables.h"
 
 namespace exnode::client {
 namespace {
@@ -46,6 +47,7 @@ void OpenInodes::release(InodeId inode) {
   if (--entry->second.count > 0) return;
   if (entry->second.is_held) closed_inodes_.push_back(inode);
   references_.erase(entry);
+  shrink_sparse_table(references_);
 }
 
 bool OpenInodes::is_released(InodeId inode) {
