@@ -4,6 +4,7 @@
 #include "meta/namespace/inode_table.h"
 #include "meta/rules/rule_engine.h"
 #include "meta/rules/rule_preview.h"
+#include "meta/work/policy_editor.h"
 
 namespace exnode::meta {
 namespace {
@@ -14,10 +15,11 @@ Result<pb::InodeBatch> unset_policy(CommandContext& context, const pb::InodeBatc
                       request.inodes_size(), op::kMaxUnsetCount);
   }
   pb::InodeBatch refused;
+  const PolicyEditor editor(context);
   for (const InodeId id : request.inodes()) {
     auto inode = find_inode(context.store, id);
     if (!inode || !inode->is_policy_explicit()) continue;
-    if (!context.caller.can_access(inode->uid())) {
+    if (!context.caller.can_access(inode->uid()) || !editor.check_caller_holds(*inode)) {
       refused.add_inodes(id);
       continue;
     }

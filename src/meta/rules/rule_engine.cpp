@@ -171,7 +171,8 @@ Result<pb::Empty> apply_moves(CommandContext& context, const pb::ApplyMovesReque
   PolicyEditor editor(context);
   for (const pb::ApplyMovesRequest::Move& move : request.moves()) {
     auto inode = find_inode(context.store, move.inode());
-    if (!inode || inode->is_policy_explicit() || inode->policy_epoch() != move.policy_epoch()) {
+    if (!inode || inode->is_policy_explicit() || inode->policy_epoch() != move.policy_epoch() ||
+        editor.has_held_stamp(*inode)) {
       continue;
     }
     inode->set_rule_time_ns(context.time_ns);

@@ -98,9 +98,9 @@ class JobVisitor {
     if (editor_.is_superseded(job_, inode)) {
       return editor_.fail_superseded_job(job_.id(), inode.id());
     }
-    const pb::JobSpec* holder = is_administrator_job(job_) ? nullptr : editor_.find_hold(inode);
-    if (holder != nullptr && job_.id() > holder->last_job_before_hold()) {
-      return queue_.set_failure(make_hold_error(holder->id(), inode.id()).error().message);
+    if (!is_administrator_job(job_)) {
+      const Status status = editor_.check_holds(inode, job_.user(), job_.id());
+      if (!status) return queue_.set_failure(status.error().message);
     }
     editor_.stamp_inode(job_, inode);
     if (S_ISREG(inode.mode())) {

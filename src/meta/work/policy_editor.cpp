@@ -34,15 +34,11 @@ pb::JobTable load_shard_jobs(const Reader& store) {
   return store.load<pb::JobTable>(make_work_key(WorkTable::kShardJobs)).value_or(pb::JobTable());
 }
 
-std::unexpected<Error> make_hold_error(JobId job, InodeId inode) {
-  return make_error(ErrorCode::kPermissionDenied,
-                    "permission denied: inode {} belongs to job {}, which an administrator has "
-                    "paused or limited",
-                    inode, job);
-}
-
 PolicyEditor::PolicyEditor(CommandContext& context)
-    : context_(context), jobs_(load_shard_jobs(context.store)), queues_(context) {}
+    : context_(context), jobs_(load_shard_jobs(context.store)), queues_(context) {
+  std::ranges::copy_if(jobs_.jobs(), std::back_inserter(held_jobs_), is_held);
+  std::ranges::copy_if(jobs_.ended_jobs(), std::back_inserter(held_jobs_), is_held);
+}
 
 bool PolicyEditor::is_stamped(const pb::JobSpec& job, const pb::Inode& inode) const {
   if (inode.policy() != job.policy()) return false;
@@ -50,13 +46,38 @@ bool PolicyEditor::is_stamped(const pb::JobSpec& job, const pb::Inode& inode) co
          context_.store.get(make_work_key(WorkTable::kStamps, {job.id(), inode.id()})).has_value();
 }
 
-const pb::JobSpec* PolicyEditor::find_hold(const pb::Inode& inode) const {
-  for (const auto* jobs : {&jobs_.jobs(), &jobs_.ended_jobs()}) {
-    for (const pb::JobSpec& job : *jobs) {
-      if (is_held(job) && can_change(job, inode) && is_stamped(job, inode)) return &job;
+bool PolicyEditor::has_held_stamp(const pb::Inode& inode) const {
+  return std::ranges::any_of(held_jobs_, [&](const pb::JobSpec& job) {
+    return can_change(job, inode) && is_stamped(job, inode);
+  });
+}
+
+Status PolicyEditor::check_holds(const pb::Inode& inode, uint32_t user,
+                                 std::optional<JobId> job) const {
+  const bool may_copy_bytes = job || inode.mapped_bytes() > 0;
+  for (const pb::JobSpec& holder : held_jobs_) {
+    if (!can_change(holder, inode) || (job && *job <= holder.last_job_before_hold())) continue;
+    if (is_stamped(holder, inode)) {
+      return make_error(ErrorCode::kPermissionDenied,
+                        "permission denied: inode {} belongs to job {}, which an administrator has "
+                        "paused or limited",
+                        inode.id(), holder.id());
+    }
+    if (holder.is_recursive() && !holder.is_discovered() && may_copy_bytes &&
+        (holder.user() == user || holder.user() == inode.uid())) {
+      return make_error(
+          ErrorCode::kPermissionDenied,
+          "permission denied: inode {} may belong to job {}, which an administrator has "
+          "paused or limited before the end of its scan",
+          inode.id(), holder.id());
     }
   }
-  return nullptr;
+  return {};
+}
+
+Status PolicyEditor::check_caller_holds(const pb::Inode& inode) const {
+  if (context_.caller.is_administrator()) return {};
+  return check_holds(inode, context_.caller.user.value_or(0), std::nullopt);
 }
 
 void PolicyEditor::preserve_stamp(JobId job, InodeId inode) {
@@ -129,10 +150,7 @@ Result<pb::Empty> set_policy(CommandContext& context, const pb::SetPolicyRequest
                       "inode {} is neither a regular file nor a directory", inode.id());
   }
   PolicyEditor editor(context);
-  if (const pb::JobSpec* holder = editor.find_hold(inode);
-      holder && !context.caller.is_administrator()) {
-    return make_hold_error(holder->id(), inode.id());
-  }
+  TRY(editor.check_caller_holds(inode));
   editor.set_policy(inode, request.policy(), /*is_explicit=*/true);
   editor.flush();
   return pb::Empty();

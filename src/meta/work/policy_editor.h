@@ -11,8 +11,6 @@ JobId get_stamp_job(const pb::Inode& inode);
 /// Returns the shard's copy of the job table, reduced to the jobs that run on the shard.
 pb::JobTable load_shard_jobs(const Reader& store);
 
-std::unexpected<Error> make_hold_error(JobId job, InodeId inode);
-
 /// Changes policies within one command, and keeps the stamps and tasks of jobs consistent with
 /// them. Every policy change goes through this class.
 class PolicyEditor {
@@ -23,8 +21,14 @@ class PolicyEditor {
   QueueEditor& get_queues() { return queues_; }
 
   bool is_stamped(const pb::JobSpec& job, const pb::Inode& inode) const;
-  /// Returns a held job, active or ended, that has stamped `inode`, or null.
-  const pb::JobSpec* find_hold(const pb::Inode& inode) const;
+  /// Returns true if a held job, active or ended, has stamped `inode`.
+  bool has_held_stamp(const pb::Inode& inode) const;
+  /// Fails if an administrator's hold forbids `user` to change the policy of `inode`, directly or
+  /// through `job`. While a held job's discovery is incomplete, any inode of its owner may be in
+  /// its tree, or have been moved out of it, so the hold covers them all.
+  Status check_holds(const pb::Inode& inode, uint32_t user, std::optional<JobId> job) const;
+  /// Applies check_holds to the command's caller, unless that is an administrator.
+  Status check_caller_holds(const pb::Inode& inode) const;
   /// Stores the stamp of `job` on `inode` in a record of its own.
   void preserve_stamp(JobId job, InodeId inode);
   /// Returns true if an active job that started after `job` has set another policy on `inode`.
@@ -46,6 +50,7 @@ class PolicyEditor {
 
   CommandContext& context_;
   const pb::JobTable jobs_;
+  std::vector<pb::JobSpec> held_jobs_;
   QueueEditor queues_;
   PolicyUsageEditor usage_;
 };

@@ -1,5 +1,6 @@
 // Job slots, fair shares, administrators' holds, the history, and the figures of jobs.
 
+#include "client/operations/rules.h"
 #include "work_fixture.h"
 
 namespace exnode::meta {
@@ -37,6 +38,12 @@ class JobControlTest : public WorkTest {
     pb::GetFileWorkRequest request;
     request.set_inode(file);
     return shards_.call(op::kGetFileWork, 1, request, {.user = kUser}).value().state();
+  }
+  bool unset_policy(InodeId inode) {
+    pb::InodeBatch request;
+    request.add_inodes(inode);
+    CHECK(shards_.call(op::kUnsetPolicy, get_shard(inode), request, {.user = kUser}));
+    return !get_inode(inode).is_policy_explicit();
   }
   bool has_record(uint64_t job) { return load_job(shards_.get_store(0), {}, job).has_value(); }
 
@@ -148,6 +155,7 @@ TEST_F(JobControlTest, NoRouteOfTheOwnerUndoesAdministratorsPause) {
   const auto expect_file_held = [&] {
     EXPECT_FALSE(request_state(job, pb::Job::STATE_RUNNING, {.user = kUser}));
     EXPECT_FALSE(set_policy(file, kCapacity, kUser));
+    EXPECT_FALSE(unset_policy(file));
     EXPECT_THAT(run_job(start_job(file, kCapacity, kUser)).reason(), HasSubstr("administrator"));
     run_migrator_for(1s);
     EXPECT_EQ(copied_bytes_, 0);
@@ -168,6 +176,54 @@ TEST_F(JobControlTest, NoRouteOfTheOwnerUndoesAdministratorsPause) {
   EXPECT_EQ(run_job(start_job(file, kCapacity, kUser)).swapped_bytes(), kMiB);
   run_migrator_for(1s);
   EXPECT_EQ(count_records(1, WorkTable::kQueues), 0);
+}
+
+TEST_F(JobControlTest, HoldCoversFilesThatTheScanHasNotReached) {
+  for (int count = 0; count < 11000; ++count) add_file(kKiB);
+  const InodeId file = add_file(kKiB);
+  ASSERT_TRUE(set_policy(file, kMirror, kUser));
+  pb::StartJobRequest request = make_job_request(home_, kCapacity);
+  request.set_bandwidth_limit(5000);  // Slows the scan.
+  const uint64_t job = shards_.call(op::kStartJob, 0, request, {.user = kUser})->id();
+  const auto expect_file_held = [&] {
+    EXPECT_FALSE(set_policy(file, kCapacity, kUser));
+    EXPECT_FALSE(unset_policy(file));
+    EXPECT_THAT(get_job(request_job(file, kUser)->id()).reason(), HasSubstr("administrator"));
+    EXPECT_EQ(get_inode(file).policy(), kMirror);
+  };
+
+  ASSERT_TRUE(request_limit(job, 5000, 0));
+  expect_file_held();
+  ASSERT_TRUE(request_state(job, pb::Job::STATE_PAUSED, {.user = 0}));
+  ASSERT_TRUE(request_limit(job, 0, 0));
+  expect_file_held();
+  ASSERT_TRUE(request_state(job, pb::Job::STATE_CANCELLED, {.user = kUser}));
+  run_migrator_for(1s);
+  expect_file_held();
+
+  EXPECT_TRUE(set_policy(create_directory(kRootInode, "new", 2, kUser), kCapacity, kUser));
+  EXPECT_TRUE(set_policy(add_file(kKiB, kUser + 1), kCapacity, kUser + 1));
+  ASSERT_TRUE(request_state(job, pb::Job::STATE_CANCELLED, {.user = 0}));
+  EXPECT_TRUE(set_policy(file, kCapacity, kUser));
+  EXPECT_TRUE(unset_policy(file));
+}
+
+TEST_F(JobControlTest, RuleSkipsHeldFileThatWasUnsetBeforeTheHold) {
+  const InodeId file = add_file(kKiB);
+  const uint64_t job = start_job(home_, kCapacity, kUser);
+  ASSERT_TRUE(unset_policy(file));
+  pb::ApplyMovesRequest request;
+  pb::ApplyMovesRequest::Move& move = *request.add_moves();
+  move.set_inode(file);
+  move.set_policy_epoch(get_inode(file).policy_epoch());
+  move.set_policy(kArchive);
+
+  for (const auto state : {pb::Job::STATE_PAUSED, pb::Job::STATE_RUNNING}) {
+    ASSERT_TRUE(request_state(job, state, {.user = 0}));
+    shards_.advance_time(1s);
+    call(op::kApplyMoves, 1, request);
+    EXPECT_EQ(get_inode(file).policy(), state == pb::Job::STATE_PAUSED ? kCapacity : kArchive);
+  }
 }
 
 TEST_F(JobControlTest, RootWithoutAdministrationRightCannotOverruleAdministrator) {
