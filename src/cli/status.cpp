@@ -204,26 +204,48 @@ bool fits_topology(const pb::Policy& policy, pb::ClusterMap map) {
   return status || status.error().code == ErrorCode::kNoSpace;
 }
 
-/// Returns false only if every shard confirms that no inode has `policy`.
-bool may_be_in_use(mount::ControlClient& client, const ClusterStatus& status, PolicyId policy) {
-  if (!status.metadata.unavailable_shards().empty()) return true;
-  return std::ranges::any_of(status.cluster->get_map().shards(), [&](const auto& shard) {
+struct UsedPolicies {
+  std::set<PolicyId> ids;   ///< Of at least one inode.
+  bool is_complete = true;  ///< Every shard has answered.
+};
+
+UsedPolicies fetch_used_policies(mount::ControlClient& client, const ClusterStatus& status) {
+  UsedPolicies used{.is_complete = status.metadata.unavailable_shards().empty()};
+  for (const auto& shard : status.cluster->get_map().shards()) {
+    if (std::ranges::binary_search(status.metadata.unavailable_shards(), shard.id())) continue;
     const auto usage = client.call(op::kListUsedPolicies, shard.id(), {}, 2s);
-    return !usage || std::ranges::count(usage->policies(), policy, &pb::PolicyUsage::policy) != 0;
-  });
+    if (!usage) {
+      used.is_complete = false;
+      break;
+    }
+    for (const pb::PolicyUsage& part : usage->policies()) used.ids.insert(part.policy());
+  }
+  return used;
+}
+
+bool is_rule_target(const pb::RuleSet& rules, PolicyId policy) {
+  return std::ranges::count(rules.rules(), policy, &pb::Rule::policy) != 0 ||
+         std::ranges::count(rules.watermarks(), policy, &pb::Watermark::policy) != 0;
 }
 
 void check_policies(mount::ControlClient& client, ClusterStatus& status) {
-  for (const auto& policy : status.cluster->get_map().policies()) {
+  const pb::ClusterMap& map = status.cluster->get_map();
+  std::optional<UsedPolicies> used;
+  for (const auto& policy : map.policies()) {
     const Status placeable = check_placeable(policy, *status.cluster);
-    if (placeable || !status.tiers.contains(policy.tier())) continue;
+    if (placeable) continue;
     // Policies cannot be deleted, so a small or retired tier keeps some that nothing uses.
-    if (!fits_topology(policy, status.cluster->get_map()) &&
-        !may_be_in_use(client, status, policy.id())) {
-      continue;
+    bool is_required = fits_topology(policy, map);
+    if (!is_required) {
+      if (!used) used = fetch_used_policies(client, status);
+      is_required = used->ids.contains(policy.id()) ||
+                    (!used->is_complete && status.tiers.contains(policy.tier()));
     }
-    status.problems.push_back({"writes fail: " + placeable.error().message,
-                               "Restore or add depots, or free space, in that tier.", true});
+    if (!is_required && !is_rule_target(map.rule_set(), policy.id())) continue;
+    status.problems.push_back(
+        {(is_required ? "writes fail: " : "rules cannot move files: ") + placeable.error().message,
+         "Restore or add depots, or free space, in that tier; or use another policy.",
+         is_required});
   }
 }
 
