@@ -23,7 +23,7 @@ struct JobOptions {
 
 std::string get_reason(const pb::Job& job) {
   std::vector<std::string> reasons{escape_text(job.reason()), describe_hold(job)};
-  if (job.is_settling() && job.state() == pb::Job::STATE_FAILED) {
+  if (job.is_settling() && job.state() == pb::Job::STATE_FAILED && job.remaining_bytes() != 0) {
     reasons.emplace_back("its other files are still queued");
   }
   if (job.skipped_files() != 0)
@@ -53,6 +53,8 @@ Status print_jobs(mount::ControlClient& client, const auto& jobs, bool is_json) 
                          {"files", job.finished_files()},
                          {"skipped_files", job.skipped_files()},
                          {"deleted_files", job.deleted_files()},
+                         {"unreadable_files", job.unreadable_files()},
+                         {"unreadable_inodes", job.unreadable_inodes()},
                          {"bytes", job.swapped_bytes()},
                          {"seconds", seconds},
                          {"eta_seconds", remaining_time ? Json(*remaining_time / 1s) : Json()},
@@ -85,7 +87,8 @@ Status list_jobs(const JobOptions& options) {
 Status watch_job(const JobOptions& options) {
   auto client = TRY(mount::ControlClient::connect(options.mount_path));
   const std::array jobs{TRY(wait_for_job(client, options.job_id, /*is_watching=*/true))};
-  TRY(check_job_outcome(jobs[0]));
+  // The description is the job's path if it has one short path, and was started on this mount.
+  TRY(check_job_outcome(client, jobs[0], {jobs[0].description(), client.get_mount_point()}));
   TRY(print_jobs(client, jobs, options.is_json));
   if (jobs[0].skipped_files() == 0) return {};
   return make_skip_error(jobs[0].skipped_files());

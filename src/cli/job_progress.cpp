@@ -3,7 +3,10 @@
 #include <absl/cleanup/cleanup.h>
 #include <unistd.h>
 
+#include <set>
+
 #include "cli/bottleneck.h"
+#include "cli/tree_walk.h"
 #include "client/operations/work.h"
 #include "common/text.h"
 #include "common/units.h"
@@ -15,6 +18,7 @@ constexpr const char* kClearLine = "\r\033[K";
 /// A job that ends sooner gets no line about its bottleneck.
 constexpr Duration kFirstBottleneckDelay = 2s;
 constexpr Duration kMinBottleneckInterval = 10s;
+constexpr Duration kPathSearchTimeout = 10s;
 
 uint64_t get_remaining_bytes(const pb::Job& job) {
   const uint64_t uncopied_bytes =
@@ -43,6 +47,29 @@ void print_progress_bar(const pb::Job& job) {
              job.found_files(), format_byte_count(job.swapped_bytes()),
              format_byte_count(job.swapped_bytes() / get_seconds(get_elapsed_time(job))),
              remaining_time ? format_duration(*remaining_time) : "unknown");
+}
+
+/// Returns a line for each unreadable file that a bounded search of `roots` finds. The cluster
+/// cannot supply the paths, because a file's inode does not name its directories.
+std::string describe_unreadable_files(const mount::ControlClient& client, const pb::Job& job,
+                                      const std::vector<std::string>& roots) {
+  std::set<InodeId> inodes(job.unreadable_inodes().begin(), job.unreadable_inodes().end());
+  const TimePoint deadline = Clock::now() + kPathSearchTimeout;
+  std::string lines;
+  const auto visit_inode = [&](InodeId inode, bool, const std::filesystem::path& path) -> Status {
+    if (inodes.erase(inode) != 0) {
+      lines += fmt::format("\n  inode {}: {}", inode, escape_text(path.native()));
+    }
+    if (!inodes.empty() && Clock::now() < deadline) return {};
+    return make_error(ErrorCode::kCancelled, "the search for paths has ended");
+  };
+  for (const std::string& root : roots) {
+    if (inodes.empty()) break;
+    const auto inode = client.resolve_inode(root);
+    // The walk fails at once if `root` is not a directory.
+    if (inode && visit_inode(*inode, false, root)) std::ignore = walk_tree(root, visit_inode);
+  }
+  return lines;
 }
 
 }  // namespace
@@ -116,12 +143,14 @@ Result<pb::Job> wait_for_job(mount::ControlClient& client, uint64_t job_id, bool
   }
 }
 
-Status check_job_outcome(const pb::Job& job) {
+Status check_job_outcome(const mount::ControlClient& client, const pb::Job& job,
+                         const std::vector<std::string>& roots) {
   if (job.state() == pb::Job::STATE_SUCCEEDED) return {};
   if (job.state() == pb::Job::STATE_CANCELLED) {
     return make_error(ErrorCode::kCancelled, "job {} was cancelled", job.id());
   }
-  return make_error(ErrorCode::kConflict, "job {} failed: {}", job.id(), escape_text(job.reason()));
+  return make_error(ErrorCode::kConflict, "job {} failed: {}{}", job.id(),
+                    escape_text(job.reason()), describe_unreadable_files(client, job, roots));
 }
 
 }  // namespace exnode::cli

@@ -2,6 +2,7 @@
 
 #include <optional>
 #include <string>
+#include <vector>
 
 #include "mount/control_client.h"
 #include "proto/work.pb.h"
@@ -21,8 +22,10 @@ std::optional<Duration> estimate_remaining_time(const pb::Job& job);
 /// Names the job's bottleneck on a terminal, or if `is_watching`.
 Result<pb::Job> wait_for_job(mount::ControlClient& client, uint64_t job_id,
                              bool is_watching = false);
-/// Fails unless the ended `job` succeeded.
-Status check_job_outcome(const pb::Job& job);
+/// Fails unless the ended `job` succeeded. The error names the job's unreadable files that are at
+/// or below one of `roots`.
+Status check_job_outcome(const mount::ControlClient& client, const pb::Job& job,
+                         const std::vector<std::string>& roots);
 
 /// The result of a job that left `skipped_count` files under their old policy.
 std::unexpected<Error> make_skip_error(uint64_t skipped_count);

@@ -100,7 +100,7 @@ Status migrate_paths(const MigrateOptions& options) {
   for (const uint64_t id : job_ids) {
     const pb::Job job = TRY(wait_for_job(client, id));
     acknowledge_job(client, id);
-    TRY(check_job_outcome(job));
+    TRY(check_job_outcome(client, job, options.paths));
     file_count += job.finished_files();
     byte_count += job.swapped_bytes();
     skipped_count += job.skipped_files();

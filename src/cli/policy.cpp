@@ -120,9 +120,10 @@ Status unset_policy(const PolicyOptions& options) {
   Status walk_status;
   if (options.is_recursive && std::filesystem::is_directory(options.path)) {
     // A directory goes first and alone, so that files created during its scan are not explicit.
-    walk_status = walk_tree(options.path, [&](InodeId inode, bool is_directory) {
-      return add_inode(inode, is_directory ? 1 : op::kMaxUnsetCount);
-    });
+    walk_status =
+        walk_tree(options.path, [&](InodeId inode, bool is_directory, const auto& /*path*/) {
+          return add_inode(inode, is_directory ? 1 : op::kMaxUnsetCount);
+        });
   }
   for (const auto& [shard, batch] : batches) {
     refused_count += TRY(client.call(op::kUnsetPolicy, shard, batch)).inodes_size();
@@ -130,7 +131,8 @@ Status unset_policy(const PolicyOptions& options) {
   if (!walk_status || refused_count == 0) return walk_status;
   return make_error(
       ErrorCode::kPermissionDenied,
-      "permission denied: {} files or directories of other users keep their explicit policy",
+      "permission denied: {} files or directories keep their explicit policy, because they belong "
+      "to other users, or an administrator has paused or limited their job",
       refused_count);
 }
 

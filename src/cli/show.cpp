@@ -116,7 +116,7 @@ std::pair<std::string, std::string> describe_migration(const Exnode& exnode) {
     case pb::FileWork::STATE_PAUSED:
       return {"paused", fmt::format("job {} is paused", job)};
     default:
-      return {"cancelled", "left by a cancelled job (`exnode migrate` finishes it)"};
+      return {"cancelled", "left by a cancelled or failed job (`exnode migrate` finishes it)"};
   }
 }
 

@@ -62,7 +62,8 @@ class TreeWalk {
     return {};
   }
 
-  Status visit_inode(InodeId inode, bool is_directory, uint32_t location) {
+  Status visit_inode(InodeId inode, bool is_directory, uint32_t location,
+                     const std::filesystem::path& path) {
     const auto [entry, is_new] =
         records_.try_emplace(inode, Record{.location = location, .is_unlisted = is_directory});
     Record& record = entry->second;
@@ -71,7 +72,7 @@ class TreeWalk {
       record.has_moved = true;
       max_pass_count_ = kMaxPassCountAfterMove;
     }
-    return is_new ? visitor_(inode, is_directory) : Status();
+    return is_new ? visitor_(inode, is_directory, path) : Status();
   }
 
   /// `path` is only for messages: an ancestor may have moved.
@@ -102,9 +103,9 @@ class TreeWalk {
         continue;
       const size_t hash = absl::HashOf(status.st_ino, entry->d_ino, entry_name);
       digest_ += hash;
-      TRY(visit_inode(entry->d_ino, is_directory, static_cast<uint32_t>(hash)));
-      if (is_directory)
-        TRY(walk_directory(descriptor, entry->d_name, path / entry_name, depth + 1));
+      const std::filesystem::path entry_path = path / entry_name;
+      TRY(visit_inode(entry->d_ino, is_directory, static_cast<uint32_t>(hash), entry_path));
+      if (is_directory) TRY(walk_directory(descriptor, entry->d_name, entry_path, depth + 1));
     }
   }
 

@@ -9,7 +9,8 @@
 
 namespace exnode::cli {
 
-using InodeVisitor = absl::FunctionRef<Status(InodeId inode, bool is_directory)>;
+using InodeVisitor =
+    absl::FunctionRef<Status(InodeId inode, bool is_directory, const std::filesystem::path& path)>;
 
 /// Visits each regular file and directory below the directory `root` once, a directory before its
 /// entries, without following symbolic links or entering other mounts.

@@ -23,6 +23,17 @@ void append_slices(const BufferList& buffers, uint64_t offset, uint64_t length,
   CHECK(length == 0);
 }
 
+/// `offset` is the position of `piece` in `bytes`.
+void add_piece(const ReadBatch::Piece& piece, const Result<BufferList>& bytes, uint64_t offset,
+               SourceStream::Chunk& chunk) {
+  if (bytes) {
+    append_slices(*bytes, offset, piece.length, chunk.bytes);
+    chunk.pieces.push_back({piece.range_index, piece.range_offset, piece.length});
+  } else {
+    chunk.unreadable_ranges.emplace_back(piece.range_index, bytes.error());
+  }
+}
+
 }  // namespace
 
 SourceStream::SourceStream(client::DepotPool& depots, const pb::CopyOrder& order,
@@ -73,12 +84,16 @@ Result<SourceStream::Chunk> SourceStream::read_chunk() {
   Chunk chunk;
   for (const ReadBatch::Piece& piece : batch.pieces) {
     const Result<BufferList>& result = results[piece.read_index];
-    if (result) {
-      append_slices(*result, piece.read_offset, piece.length, chunk.bytes);
-      chunk.pieces.push_back({piece.range_index, piece.range_offset, piece.length});
-    } else {
-      chunk.unreadable_ranges.emplace_back(piece.range_index, result.error());
+    const ReadBatch::Read& read = batch.reads[piece.read_index];
+    Source& source = sources_.at(read.segment);
+    if (result || source.outage || piece.length == read.length) {
+      add_piece(piece, result, piece.read_offset, chunk);
+      continue;
     }
+    // The merged read may have failed because of another file's bytes.
+    client::SegmentRead request(depots_, source.segment, read.offset + piece.read_offset,
+                                piece.length, claim_.priority);
+    add_piece(piece, wait_for_read(request, source), 0, chunk);
   }
   return chunk;
 }

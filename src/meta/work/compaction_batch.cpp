@@ -27,10 +27,10 @@ bool CompactionBatch::is_full() const {
   return sources_.size() >= kMaxSourceCount || remaining_inodes_.size() >= kMaxInodeCount;
 }
 
-bool CompactionBatch::collect_ranges(const Reader& store) {
+bool CompactionBatch::collect_ranges(const Reader& store, const MigrationPredicate& is_migrating) {
   for (int budget = kStepBudget; budget > 0; budget -= kFileCost) {
     if (remaining_inodes_.empty() || sources_.empty()) return true;
-    if (collect_file_ranges(store, *remaining_inodes_.begin(), budget)) {
+    if (collect_file_ranges(store, *remaining_inodes_.begin(), is_migrating, budget)) {
       remaining_inodes_.erase(remaining_inodes_.begin());
       offset_ = 0;
     }
@@ -45,20 +45,24 @@ bool CompactionBatch::collect_ranges(const Reader& store) {
   return false;
 }
 
-bool CompactionBatch::collect_file_ranges(const Reader& store, InodeId inode_id, int& budget) {
+bool CompactionBatch::collect_file_ranges(const Reader& store, InodeId inode_id,
+                                          const MigrationPredicate& is_migrating, int& budget) {
   const auto inode = find_inode(store, inode_id);
   if (!inode) return true;
+  const bool is_file_migrating = is_migrating(store, *inode);
   scan_extents(store, inode_id, offset_, kEndOfOffsets, [&](const Extent& extent) {
     offset_ = extent.get_end();
     const auto entry = sources_.find(extent.segment);
     if (entry == sources_.end()) return --budget > 0;
     const Source& source = entry->second;
-    if (source.allows_other_policy || source.segment.policy() == inode->policy()) {
+    if ((source.allows_other_policy && !is_file_migrating) ||
+        source.segment.policy() == inode->policy()) {
       pb::CopyRange& range = ranges_.emplace_back();
       range.set_inode(inode_id);
       *range.mutable_source() = to_proto(extent);
     } else {
-      other_policy_segments_.push_back(extent.segment);
+      (source.allows_other_policy ? migrating_segments_ : other_policy_segments_)
+          .push_back(extent.segment);
       drop_source(extent.segment);
     }
     return --budget > 0;

@@ -27,7 +27,7 @@ constexpr Duration kSettlingTime = 2s;
 /// Staged bytes are coded after 30 s at the latest.
 constexpr Duration kMigrationStallTime = 15s;
 constexpr Duration kCodingStallTime = 35s;
-/// While space is scarce, they get only this time in all.
+/// While space is scarce, they get only this time in all, unless a queue is making progress.
 constexpr Duration kScarceMigrationTime = 6s;
 
 LayoutSpace compute_space(const pb::Policy& policy, const ClusterView& cluster, bool is_staged) {
@@ -95,6 +95,7 @@ bool CompactionCandidates::is_due(const Candidate& candidate) {
     return age >= kSettlingTime ||
            (candidate.dead_fraction > kSparseDeadFraction && space.is_scarce());
   }
+  if (now < candidate.next_migration_check_time && !space.is_exhausted()) return false;
   const Duration stall_time = candidate.layout.is_staged ? kCodingStallTime : kMigrationStallTime;
   return now - candidate.change_time >= stall_time ||
          (space.is_scarce() && age >= kScarceMigrationTime);
@@ -150,6 +151,12 @@ void CompactionCandidates::note_other_policy(SegmentId id) {
   if (candidate->is_staged == candidate->layout.is_staged) return;
   candidate->layout.is_staged = true;
   candidate->dead_fraction = 0;  // Unknown until the next scan.
+}
+
+void CompactionCandidates::note_migration(SegmentId id) {
+  if (Candidate* candidate = find_candidate(id)) {
+    candidate->next_migration_check_time = context_.get_time() + kScarceMigrationTime;
+  }
 }
 
 bool CompactionCandidates::is_staged_on_own_full_tier(const pb::Segment& segment) {

@@ -29,6 +29,9 @@ struct LayoutSpace {
   double get_min_dead_fraction() const;
   /// Returns true if that includes segments that are at least half live.
   bool is_scarce() const;
+  /// Returns true if only the headroom for user writes is left, so that compaction must not wait
+  /// for a migration (I11).
+  bool is_exhausted() const { return free_fraction == 0; }
   /// Returns true if the compaction of a segment with `dead_fraction` must precede migration.
   bool is_urgent(double dead_fraction) const;
 };
@@ -48,6 +51,7 @@ class CompactionCandidates {
     TimePoint discovery_time;
     TimePoint change_time;  ///< Of `live_bytes`.
     TimePoint next_attempt_time;
+    TimePoint next_migration_check_time;
     int attempt_count = 0;
     bool has_other_policy = false;  ///< A file that uses the segment has another policy.
 
@@ -62,6 +66,8 @@ class CompactionCandidates {
 
   /// Records that a file with another policy uses the segment, so its copy must keep its layout.
   void note_other_policy(SegmentId id);
+  /// Postpones a segment that a running migration is about to empty.
+  void note_migration(SegmentId id);
 
   /// Returns the candidates, emptiest first. Only tick adds or removes any.
   const std::vector<SegmentId>& get_ranking() const { return ranking_; }

@@ -27,8 +27,17 @@ std::optional<Compactor::Plan> Compactor::plan_order() {
   const auto store = context_.get_snapshot();
   if (!batch_) start_batch(*store);
   if (!batch_) return std::nullopt;
-  if (batch_->collect_ranges(*store)) {
-    const CompactionBatch batch = *std::exchange(batch_, std::nullopt);
+  const bool may_wait = !candidates_.get_space(batch_layout_).is_exhausted();
+  const auto is_migrating = [&](const Reader& reader, const pb::Inode& inode) {
+    return may_wait && queues_.is_migrating(reader, inode);
+  };
+  if (batch_->collect_ranges(*store, is_migrating)) {
+    CompactionBatch batch = *std::exchange(batch_, std::nullopt);
+    // A task may have claimed a source between two steps.
+    for (const SegmentId id : batch.list_sources()) {
+      if (is_claimed(id)) batch.drop_source(id);
+    }
+    for (const SegmentId id : batch.get_migrating_segments()) candidates_.note_migration(id);
     for (const SegmentId id : batch.get_other_policy_segments()) {
       candidates_.note_other_policy(id);
     }
@@ -41,13 +50,18 @@ std::optional<Compactor::Plan> Compactor::plan_order() {
   return std::nullopt;
 }
 
+bool Compactor::is_claimed(SegmentId id) const {
+  const SourceSegments& sources = queues_.get_sources();
+  return sources.of_compaction.contains(id) || sources.of_tasks.contains(id);
+}
+
 void Compactor::start_batch(const Reader& store) {
   const bool can_move_unmigrated_bytes = get_format_version(store) >= 2;
   SegmentLayout layout;
   uint64_t byte_count = 0;
   for (const SegmentId id : candidates_.get_ranking()) {
     const auto& candidate = *candidates_.find_candidate(id);
-    if ((batch_ && candidate.layout != layout) || claimed_segments_.contains(id) ||
+    if ((batch_ && candidate.layout != layout) || is_claimed(id) ||
         (candidate.has_unmigrated_bytes() && !can_move_unmigrated_bytes) ||
         !candidates_.is_due(candidate)) {
       continue;
@@ -65,6 +79,7 @@ void Compactor::start_batch(const Reader& store) {
       continue;
     }
     if (!batch_) batch_.emplace(layout.is_staged);
+    batch_layout_ = layout;
     batch_->add_source(store, *record, candidate.has_other_policy);
     byte_count += record->live_bytes();
   }
@@ -91,7 +106,7 @@ Compactor::Plan Compactor::start_order(pb::CopyOrder order, bool is_truncated) {
     attach_capabilities(segment, CapabilityRight::kRead, *context_.get_cluster(),
                         context_.get_wall_time_ns());
     plan.sources.segments.push_back(segment.id());
-    claimed_segments_.insert(segment.id());
+    queues_.get_sources().of_compaction.insert(segment.id());
     const auto* candidate = candidates_.find_candidate(segment.id());
     if (candidate != nullptr && space.is_urgent(candidate->dead_fraction)) {
       plan.claim.set_priority(pb::PRIORITY_REPAIR);
@@ -109,7 +124,7 @@ void Compactor::finish_order(const Sources& sources, const pb::ClaimResult& resu
   LayoutState& state = layouts_[sources.layout];
   state.pending.finish_order(sources.byte_count, now + kReleaseDelay);
   for (const SegmentId id : sources.segments) {
-    claimed_segments_.erase(id);
+    queues_.get_sources().of_compaction.erase(id);
     // A source that survives an order which should have emptied it must not be copied in a loop.
     if (result.has_error() || !sources.is_truncated) back_off(id);
   }

@@ -1,16 +1,15 @@
 #pragma once
 
-#include <absl/container/flat_hash_set.h>
-
 #include "meta/work/compaction_batch.h"
 #include "meta/work/compaction_candidates.h"
 #include "meta/work/pending_bytes.h"
+#include "meta/work/queue_scheduler.h"
 
 namespace exnode::meta {
 
 /// Plans the orders that move the live bytes of partly dead segments, emptiest first, to new
 /// segments of the same layout. It uses no task or queue, so the state of a file or of its
-/// migration cannot keep dead bytes from being freed.
+/// migration cannot keep dead bytes from being freed. It yields only to a migration in progress.
 class Compactor {
  public:
   /// What finish_order needs to know of an order.
@@ -26,8 +25,11 @@ class Compactor {
   };
 
   /// `request_dispatch` asks for another call of plan_order, later.
-  Compactor(LeaderContext& context, std::function<void()> request_dispatch)
-      : context_(context), request_dispatch_(std::move(request_dispatch)), candidates_(context) {}
+  Compactor(LeaderContext& context, QueueScheduler& queues, std::function<void()> request_dispatch)
+      : context_(context),
+        queues_(queues),
+        request_dispatch_(std::move(request_dispatch)),
+        candidates_(context) {}
 
   void tick() { candidates_.tick(); }
   void note_sparse_segment() { candidates_.note_sparse_segment(); }
@@ -49,14 +51,16 @@ class Compactor {
   /// Returns true if `layout` may get an order of `byte_count` bytes now.
   bool is_within_budget(SegmentLayout layout, uint64_t byte_count);
   Plan start_order(pb::CopyOrder order, bool is_truncated);
+  bool is_claimed(SegmentId id) const;
   void back_off(SegmentId id);
 
   LeaderContext& context_;
+  QueueScheduler& queues_;
   std::function<void()> request_dispatch_;
   CompactionCandidates candidates_;
   std::optional<CompactionBatch> batch_;
+  SegmentLayout batch_layout_;
   std::map<SegmentLayout, LayoutState> layouts_;
-  absl::flat_hash_set<SegmentId> claimed_segments_;
   int failure_count_ = 0;  ///< Of consecutive orders.
   std::string last_error_;
 };

@@ -33,7 +33,7 @@ Dispatcher::Dispatcher(LeaderContext& context)
       repairs_(context),
       rebalancing_(context),
       rewriter_(context, queues_.get_unrepairable_segments()),
-      compactor_(context, [this] { request_dispatch(); }),
+      compactor_(context, queues_, [this] { request_dispatch(); }),
       gauges_(context.get_shard_id()),
       // Random, so that a claim from an earlier leader is unknown to this one.
       last_claim_id_(context.generate_random() >> 1) {}
@@ -43,6 +43,7 @@ void Dispatcher::withdraw_offers(Predicate should_withdraw) {
   offers_.remove_if([&](const Offer& offer) {
     const ActiveClaim& active = offer.active;
     if (!should_withdraw(active)) return false;
+    release_sources(active);
     if (active.compaction) {
       compactor_.finish_order(*active.compaction, {});
     } else if (active.segment == 0) {
@@ -62,6 +63,7 @@ void Dispatcher::tick() {
                 [&](const auto& entry) { return now - entry.second.contact_time > kClaimTimeout; });
   update_locality();
   slow_start_.tick(claims_.size());
+  queues_.tick();
   compactor_.tick();
   rewriter_.tick(queues_.count_tasks(QueueKind::kRewrite));
   rebalancing_.tick();
@@ -253,16 +255,24 @@ std::optional<pb::Claim> Dispatcher::plan_task_copy(ActiveClaim& active) {
   active.queue = plan->order.queue();
   active.ranges = std::move(plan->ranges);
   active.byte_count = plan->byte_count;
+  for (const pb::Segment& segment : plan->order.segments()) active.sources.push_back(segment.id());
+  queues_.get_sources().of_tasks.insert(active.sources.begin(), active.sources.end());
   pb::Claim claim;
   claim.set_priority(pb::PRIORITY_MIGRATION);
   *claim.mutable_copy() = std::move(plan->order);
   return claim;
 }
 
+void Dispatcher::release_sources(const ActiveClaim& active) {
+  auto& segments = queues_.get_sources().of_tasks;
+  for (const SegmentId id : active.sources) segments.erase(segments.find(id));
+}
+
 void Dispatcher::finish_claim(const pb::ClaimResult& result) {
   const auto node = claims_.extract(result.claim());
   if (node.empty()) return;
   const ActiveClaim& active = node.mapped();
+  release_sources(active);
   if (active.compaction) {
     compactor_.finish_order(*active.compaction, result);
   } else if (active.segment != 0) {

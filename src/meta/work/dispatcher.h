@@ -46,7 +46,8 @@ class Dispatcher : public LeaderService {
   };
   struct ActiveClaim {
     TimePoint deadline;
-    QueueId queue = 0;  ///< With `ranges` and `byte_count`, for a copy.
+    QueueId queue = 0;  ///< With `sources`, `ranges` and `byte_count`, for a copy.
+    std::vector<SegmentId> sources;
     std::vector<FileRange> ranges;
     uint64_t byte_count = 0;
     SegmentId segment = 0;  ///< For a repair.
@@ -89,6 +90,7 @@ class Dispatcher : public LeaderService {
   std::optional<pb::Claim> plan_task_copy(ActiveClaim& active);
   std::optional<pb::Claim> plan_compaction(ActiveClaim& active);
   void finish_claim(const pb::ClaimResult& result);
+  void release_sources(const ActiveClaim& active);
   void finish_repair(const ActiveClaim& active, const pb::ClaimResult& result);
   void expire_claims();
   bool is_wait_over(const JobWaiter& waiter) const;

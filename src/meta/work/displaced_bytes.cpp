@@ -129,6 +129,14 @@ void forget_abandoned_file(CommandContext& context, const pb::Inode& inode) {
 
 }  // namespace
 
+void abandon_file(CommandContext& context, InodeId inode) {
+  context.store.put(make_work_key(WorkTable::kHasAbandonedFiles), {});
+  pb::Task task;
+  task.set_end(kEndOfOffsets);
+  task.set_generation(context.index);
+  context.store.store(make_abandoned_key(inode), task);
+}
+
 void update_abandoned_files(CommandContext& context, const pb::WorkQueue& queue,
                             const std::vector<std::pair<InodeId, uint64_t>>& generations) {
   const QueueKind kind = get_queue_kind(queue.id());
@@ -137,12 +145,7 @@ void update_abandoned_files(CommandContext& context, const pb::WorkQueue& queue,
     return;
   }
   if (queue.state() == pb::WorkQueue::STATE_CANCELLED) {
-    context.store.put(make_work_key(WorkTable::kHasAbandonedFiles), {});
-    pb::Task task;
-    task.set_end(kEndOfOffsets);
-    task.set_generation(context.index);
-    for (const auto& [inode, generation] : generations)
-      context.store.store(make_abandoned_key(inode), task);
+    for (const auto& [inode, generation] : generations) abandon_file(context, inode);
     return;
   }
   if (!context.store.get(make_work_key(WorkTable::kHasAbandonedFiles))) return;

@@ -10,6 +10,10 @@
 /// *abandoned* files, whose task a cancelled job dropped.
 namespace exnode::meta {
 
+/// Records that `inode` may have displaced bytes although its task has ended. Requires format
+/// version 2.
+void abandon_file(CommandContext& context, InodeId inode);
+
 void register_displaced_bytes(Registry& registry);
 
 /// Maintains the index of abandoned files. `generations` are those of the tasks, by inode, that the

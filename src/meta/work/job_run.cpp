@@ -1,5 +1,7 @@
 #include "meta/work/job_run.h"
 
+#include <fmt/ranges.h>
+
 #include "exnode/wait_profile.h"
 #include "meta/work/job_table.h"
 
@@ -64,7 +66,7 @@ void JobRun::advance(bool is_tick) {
       is_done &= part.is_done;
     }
     if (!is_done) return;
-    if (phase_ == Phase::kDrain) return propose_end(pb::Job::STATE_SUCCEEDED, {});
+    if (phase_ == Phase::kDrain) return propose_outcome();
     if (phase_ == Phase::kSettle) return propose_settlement();
     finish_phase();
   }
@@ -268,7 +270,10 @@ void JobRun::fill_progress(pb::Job& job) const {
   pb::Job sum;
   for (const auto& [shard, part] : parts_) {
     const pb::WorkQueue& queue = part.queue;
-    unfinished_count += queue.task_count() + queue.dropped_files() + queue.deleted_files();
+    unfinished_count += queue.task_count() + queue.dropped_files() + queue.deleted_files() +
+                        queue.unreadable_files();
+    sum.set_unreadable_files(sum.unreadable_files() + queue.unreadable_files());
+    for (const InodeId inode : queue.unreadable_inodes()) list_unreadable_inode(sum, inode);
     const uint64_t uncopied_bytes =
         queue.found_bytes() - std::min(queue.found_bytes(), queue.swapped_bytes());
     sum.set_remaining_bytes(sum.remaining_bytes() + std::min(uncopied_bytes, queue.task_bytes()));
@@ -280,6 +285,7 @@ void JobRun::fill_progress(pb::Job& job) const {
     if (sum.reason().empty() && !has_ended(job)) sum.set_reason(part.delay_reason);
   }
   sum.set_finished_files(sum.found_files() - unfinished_count);
+  if (sum.unreadable_files() != 0) job.clear_unreadable_inodes();  // MergeFrom appends.
   job.MergeFrom(sum);
 }
 
@@ -291,6 +297,18 @@ void JobRun::fill_bottleneck(pb::Job& job) const {
       profile.add_wait(part.bottleneck);
   }
   if (auto bottleneck = profile.find_bottleneck()) *job.mutable_bottleneck() = *bottleneck;
+}
+
+void JobRun::propose_outcome() {
+  pb::Job job;
+  fill_progress(job);
+  if (job.unreadable_files() == 0) return propose_end(pb::Job::STATE_SUCCEEDED, {});
+  const bool is_list_complete =
+      std::cmp_equal(job.unreadable_files(), job.unreadable_inodes_size());
+  propose_end(pb::Job::STATE_FAILED,
+              fmt::format("{} files are unreadable and were not migrated: inode {}{}",
+                          job.unreadable_files(), fmt::join(job.unreadable_inodes(), ", "),
+                          is_list_complete ? "" : " and others, which `exnode fsck` lists"));
 }
 
 void JobRun::propose_settlement() {

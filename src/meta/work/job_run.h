@@ -71,6 +71,8 @@ class JobRun : public std::enable_shared_from_this<JobRun> {
   /// Replicates a change of the job's spec. The run continues once its shards have that spec.
   template <typename Request>
   void propose_change(const op::Operation<Request, pb::Empty>& operation, const Request& request);
+  /// Ends a job whose queues are empty.
+  void propose_outcome();
   void propose_settlement();
 
   template <typename Request, typename Reply, typename Handler>

@@ -56,6 +56,13 @@ void copy_counters(const pb::Job& source, pb::Job& job) {
   job.set_skipped_files(source.skipped_files());
 }
 
+/// Copies the counters that format version 1 lacks.
+void copy_unfinished_files(const pb::Job& source, pb::Job& job) {
+  job.set_deleted_files(source.deleted_files());
+  job.set_unreadable_files(source.unreadable_files());
+  *job.mutable_unreadable_inodes() = source.unreadable_inodes();
+}
+
 /// Refuses what only an administrator may change.
 Status check_user_update(const pb::JobSpec& spec, const pb::Job& job,
                          const pb::UpdateJobRequest& request) {
@@ -241,7 +248,7 @@ Result<pb::Empty> end_job(CommandContext& context, const pb::Job& result) {
   if (context.format_version >= 2) {
     // A late repetition must not replace the counters that settle_job stored.
     if (has_ended(job) && !job.is_settling() && job.found_files() != 0) return pb::Empty();
-    job.set_deleted_files(result.deleted_files());
+    copy_unfinished_files(result, job);
   }
   copy_counters(result, job);
   if (!has_ended(job)) {
@@ -265,7 +272,7 @@ Result<pb::Empty> settle_job(CommandContext& context, const pb::Job& result) {
   // The elapsed time must cover the bytes that a failed job's tasks copied afterwards.
   if (job.state() == pb::Job::STATE_FAILED) job.set_end_time_ns(context.time_ns);
   copy_counters(result, job);
-  job.set_deleted_files(result.deleted_files());
+  copy_unfinished_files(result, job);
   job.set_is_settling(false);
   archive_job(context, table, *spec, stored);
   context.store.store(make_job_key(job.id()), stored);

@@ -30,11 +30,13 @@ constexpr uint64_t kMinLocalOrderBytes = 8 * kMiB;
 }  // namespace
 
 OrderBuilder::OrderBuilder(const Reader& store, const pb::WorkQueue& queue, uint64_t max_bytes,
-                           const SegmentSet& unrepairable_segments)
+                           const SegmentSet& unrepairable_segments,
+                           const SegmentSet& compacting_segments)
     : store_(store),
       kind_(get_queue_kind(queue.id())),
       max_bytes_(max_bytes),
       unrepairable_segments_(unrepairable_segments),
+      compacting_segments_(compacting_segments),
       budget_(kReadBudget) {
   order_.set_queue(queue.id());
   order_.set_policy(queue.policy());
@@ -92,7 +94,7 @@ bool OrderBuilder::should_defer(const Extent& extent) {
 
 uint64_t OrderBuilder::add_extent(InodeId inode, const Extent& extent) {
   if (is_full_ || byte_count_ >= max_bytes_ || order_.ranges_size() >= kMaxRangeCount ||
-      order_.segments_size() >= kMaxSourceCount) {
+      order_.segments_size() >= kMaxSourceCount || compacting_segments_.contains(extent.segment)) {
     return 0;
   }
   const uint64_t free_bytes = max_bytes_ - byte_count_;

@@ -3,6 +3,8 @@
 #include <absl/container/flat_hash_set.h>
 #include <absl/container/node_hash_map.h>
 
+#include <set>
+
 #include "exnode/extent_map.h"
 #include "meta/layout/segment_table.h"
 #include "meta/work/locality.h"
@@ -11,6 +13,13 @@
 namespace exnode::meta {
 
 using SegmentSet = absl::flat_hash_set<SegmentId>;
+
+/// The sources of a shard's unfinished orders. Tasks and compaction never share one, because the
+/// later swap would discard its copy.
+struct SourceSegments {
+  std::multiset<SegmentId> of_tasks;
+  SegmentSet of_compaction;
+};
 
 struct FileRange {
   InodeId inode = 0;
@@ -24,9 +33,10 @@ struct FileRange {
 class OrderBuilder {
  public:
   /// With `max_bytes` = 0 it takes nothing, and so only passes over what needs no copy.
-  /// `unrepairable_segments` are those that a rewrite must leave.
+  /// `unrepairable_segments` are those that a rewrite must leave. The order ends before an
+  /// extent in one of `compacting_segments`.
   OrderBuilder(const Reader& store, const pb::WorkQueue& queue, uint64_t max_bytes,
-               const SegmentSet& unrepairable_segments);
+               const SegmentSet& unrepairable_segments, const SegmentSet& compacting_segments);
 
   struct Selection {
     std::vector<FileRange> added_ranges;
@@ -66,6 +76,7 @@ class OrderBuilder {
   const QueueKind kind_;
   const uint64_t max_bytes_;
   const SegmentSet& unrepairable_segments_;
+  const SegmentSet& compacting_segments_;
   absl::node_hash_map<SegmentId, Source> sources_;
   std::optional<CommonHosts> common_hosts_;
   int deferral_count_ = 0;

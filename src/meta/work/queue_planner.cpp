@@ -2,6 +2,7 @@
 
 #include "common/buffer.h"
 #include "meta/namespace/inode_table.h"
+#include "meta/work/data_loss.h"
 #include "meta/work/job_discovery.h"
 
 namespace exnode::meta {
@@ -11,6 +12,8 @@ constexpr size_t kTasksPerLoad = 512;
 constexpr size_t kMaxPassCount = 131072;
 constexpr size_t kMaxUnplannedCount = 4096;
 constexpr Duration kRetryDelay = 1s;
+/// A job waits this many lease periods for the return of depots that were declared lost.
+constexpr int kLostDepotTimeoutFactor = 6;
 
 /// Staged bytes are coded once their file has had no staged write for kCoolingTime, and at the
 /// latest after kMaxStagedTime.
@@ -108,7 +111,8 @@ QueuePlanner::Plan QueuePlanner::plan_order(uint64_t max_bytes) {
     return plan;
   }
   const auto snapshot = context_.get_snapshot();
-  OrderBuilder builder(*snapshot, queue_, max_bytes, shared_.unrepairable_segments);
+  OrderBuilder builder(*snapshot, queue_, max_bytes, shared_.unrepairable_segments,
+                       shared_.sources.of_compaction);
   const auto cluster = context_.get_cluster();
   const QueueKind kind = get_queue_kind(queue_.id());
   // Coding staged bytes and rewriting also serve to merge adjacent extents.
@@ -143,16 +147,31 @@ void QueuePlanner::plan_passes(const Reader& store, OrderBuilder& builder, Plan&
   }
 }
 
-void QueuePlanner::plan_file(const Reader& store, InodeId inode, Pass& pass, OrderBuilder& builder,
-                             Plan& plan) {
-  builder.spend_budget(1);
+void QueuePlanner::drop_pass_if_stale(const Reader& store, InodeId inode, Pass& pass) {
   const auto record = find_inode(store, inode);
   if (!record || record->policy() != queue_.policy() ||
       queue_.state() == pb::WorkQueue::STATE_CANCELLED) {
     pass.unplanned_ranges.clear();
     pass.has_unreadable_range = false;
+    pass.has_lost_range = false;
     pass.is_dropped = true;
   }
+}
+
+void QueuePlanner::drop_stale_task(InodeId inode, const pb::Task& task) {
+  if (!passes_.contains(inode) && passes_.size() < kMaxPassCount) start_pass(inode, task);
+  if (!unplanned_inodes_.contains(inode)) return;
+  Pass& pass = passes_.at(inode);
+  drop_pass_if_stale(*context_.get_snapshot(), inode, pass);
+  if (!pass.unplanned_ranges.empty()) return;
+  unplanned_inodes_.erase(inode);
+  end_pass_if_done(inode);
+}
+
+void QueuePlanner::plan_file(const Reader& store, InodeId inode, Pass& pass, OrderBuilder& builder,
+                             Plan& plan) {
+  builder.spend_budget(1);
+  drop_pass_if_stale(store, inode, pass);
   OrderBuilder::Selection selection;
   while (!pass.unplanned_ranges.empty() && builder.can_continue()) {
     auto& [begin, end] = pass.unplanned_ranges.back();
@@ -189,6 +208,18 @@ void QueuePlanner::erase_pass(InodeId inode) {
   planned_bytes_ -= passes_.extract(inode).mapped().planned_bytes;
 }
 
+bool QueuePlanner::is_range_lost(const FileRange& range) {
+  const auto store = context_.get_snapshot();
+  if (!queue_.has_spec() || get_format_version(*store) < 2) return false;
+  const DataLoss loss = assess_data_loss(*store, *context_.get_cluster(), range, queue_.policy());
+  if (loss != DataLoss::kLostDepots) return loss == DataLoss::kPermanent;
+  const TimePoint now = context_.get_time();
+  const Duration timeout = kLostDepotTimeoutFactor * context_.get_cluster()->get_lease_period();
+  if (!depot_loss_ || now - depot_loss_->last_time > timeout) depot_loss_ = {.first_time = now};
+  depot_loss_->last_time = now;
+  return now - depot_loss_->first_time >= timeout;
+}
+
 void QueuePlanner::release_ranges(const std::vector<FileRange>& ranges, bool is_swapped,
                                   const absl::flat_hash_set<InodeId>& unreadable_inodes) {
   claimed_range_count_ -= ranges.size();
@@ -199,7 +230,9 @@ void QueuePlanner::release_ranges(const std::vector<FileRange>& ranges, bool is_
     Pass& pass = passes_.at(range.inode);
     --pass.claimed_range_count;
     pass.claimed_bytes -= range.byte_count;
-    pass.has_unreadable_range |= unreadable_inodes.contains(range.inode);
+    if (unreadable_inodes.contains(range.inode)) {
+      (is_range_lost(range) ? pass.has_lost_range : pass.has_unreadable_range) = true;
+    }
     if (!is_swapped) {
       pass.planned_bytes -= range.byte_count;
       planned_bytes_ -= range.byte_count;
@@ -218,11 +251,19 @@ std::optional<pb::CompleteTasksRequest> QueuePlanner::take_completed_tasks() {
   request.set_queue(queue_.id());
   for (const InodeId inode : std::span(completed_inodes_).last(count)) {
     request.add_inodes(inode);
-    request.add_generations(passes_.at(inode).generation);
-    if (passes_.at(inode).is_dropped) request.add_dropped_inodes(inode);
+    const Pass& pass = passes_.at(inode);
+    request.add_generations(pass.generation);
+    if (pass.is_dropped || pass.has_lost_range) request.add_dropped_inodes(inode);
+    if (pass.has_lost_range) request.add_unreadable_inodes(inode);
   }
   completed_inodes_.resize(completed_inodes_.size() - count);
   return request;
+}
+
+InodeId QueuePlanner::get_first_inode() const {
+  InodeId first_inode = std::min({cursor_, restart_inode_, retry_inode_});
+  for (const auto& [inode, pass] : passes_) first_inode = std::min(first_inode, inode);
+  return first_inode;
 }
 
 void QueuePlanner::add_backlog(Backlog& backlog) const {

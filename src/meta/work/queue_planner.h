@@ -19,6 +19,7 @@ struct SharedPlanState {
   /// twice.
   absl::flat_hash_map<InodeId, Owner> claimed_files;
   SegmentSet unrepairable_segments;
+  SourceSegments sources;
   bool has_local_migrators = false;  ///< Some migrator runs beside depots.
 };
 
@@ -51,10 +52,12 @@ class QueuePlanner {
   /// copy.
   Plan plan_order(uint64_t max_bytes);
   /// Ends a claim. Unless `is_swapped`, its ranges are planned again at once. The files in
-  /// `unreadable_inodes` get another pass after a delay.
+  /// `unreadable_inodes` get another pass after a delay, unless a job's file has lost its bytes.
   void release_ranges(const std::vector<FileRange>& ranges, bool is_swapped,
                       const absl::flat_hash_set<InodeId>& unreadable_inodes);
 
+  /// Ends `task` without waiting for its turn, if its file is deleted or has another policy.
+  void drop_stale_task(InodeId inode, const pb::Task& task);
   /// Returns a batch of the tasks whose passes have ended, for op::kCompleteTasks.
   std::optional<pb::CompleteTasksRequest> take_completed_tasks();
   /// `remaining_inodes` are those of `request` whose tasks still exist.
@@ -65,6 +68,8 @@ class QueuePlanner {
   uint64_t get_unplanned_bytes() const {
     return queue_.task_bytes() - std::min(queue_.task_bytes(), planned_bytes_);
   }
+  /// Returns an inode below which the queue has no task.
+  InodeId get_first_inode() const;
   void add_backlog(Backlog& backlog) const;
   bool has_claims() const { return claimed_range_count_ > 0; }
   bool has_passes() const { return !passes_.empty(); }
@@ -75,10 +80,17 @@ class QueuePlanner {
     absl::InlinedVector<std::pair<uint64_t, uint64_t>, 1> unplanned_ranges;  ///< The last is next.
     uint64_t planned_bytes = 0;
     int claimed_range_count = 0;
-    bool has_unreadable_range = false;
+    bool has_unreadable_range = false;  ///< Another pass may read it.
+    bool has_lost_range = false;
     bool is_dropped = false;     ///< It ended with unexamined ranges.
     uint64_t counted_bytes = 0;  ///< Of its task.
     uint64_t claimed_bytes = 0;  ///< The part of `planned_bytes` that is not swapped yet.
+  };
+
+  /// A series of reads that failed because of lost depots.
+  struct DepotLoss {
+    TimePoint first_time;
+    TimePoint last_time;
   };
 
   /// Starts passes for the next tasks. Returns false if there are none for now.
@@ -89,6 +101,10 @@ class QueuePlanner {
   void schedule_retry(InodeId inode);
   void plan_passes(const Reader& store, OrderBuilder& builder, Plan& plan);
   void plan_file(const Reader& store, InodeId inode, Pass& pass, OrderBuilder& builder, Plan& plan);
+  /// Ends the planning of `pass`, if its task needs no further copy.
+  void drop_pass_if_stale(const Reader& store, InodeId inode, Pass& pass);
+  /// Returns true if a job must stop waiting for `range`, whose read has just failed.
+  bool is_range_lost(const FileRange& range);
   void end_pass_if_done(InodeId inode);
   void erase_pass(InodeId inode);
 
@@ -105,6 +121,7 @@ class QueuePlanner {
   InodeId restart_inode_ = kNoInode;  ///< Where the cursor goes next, for tasks added behind it.
   InodeId retry_inode_ = kNoInode;    ///< Likewise from `retry_time_` on, for deferred tasks.
   TimePoint retry_time_;
+  std::optional<DepotLoss> depot_loss_;
 };
 
 }  // namespace exnode::meta

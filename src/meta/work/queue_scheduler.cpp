@@ -26,6 +26,11 @@ constexpr int kMaxPacedOrderCount = 3;
 /// Keeps a wait under an extreme limit within the range of Duration.
 constexpr std::chrono::duration<double> kMaxLimitedWait(1e9);
 
+/// Compaction waits for a queue that has swapped an order within kProgressTimeout, unless its
+/// bandwidth limit makes its backlog last longer than kMaxAwaitedSeconds.
+constexpr Duration kProgressTimeout = 6s;
+constexpr double kMaxAwaitedSeconds = 30;
+
 constexpr int kMaxPendingCompletions = 8;
 constexpr Duration kBackoffStep = 100ms;
 constexpr int kMaxBackoffSteps = 10;
@@ -41,10 +46,61 @@ uint64_t get_owner(const pb::WorkQueue& queue) {
 }  // namespace
 
 QueueScheduler::QueueScheduler(LeaderContext& context, std::function<void()> request_dispatch)
-    : context_(context), request_dispatch_(std::move(request_dispatch)), space_budget_(context) {
+    : context_(context),
+      request_dispatch_(std::move(request_dispatch)),
+      space_budget_(context),
+      audit_(context) {
   for (pb::WorkQueue& queue : list_queues(*context.get_snapshot())) {
     update_queue({.queue = std::move(queue), .first_added_inode = 0});
   }
+}
+
+void QueueScheduler::tick() {
+  const auto drop_task = [&](QueueId id, InodeId inode, const pb::Task& task) {
+    if (const auto entry = queues_.find(id); entry != queues_.end()) {
+      entry->second.planner.drop_stale_task(inode, task);
+    }
+  };
+  audit_.tick([&] { return list_audited_planners(); }, drop_task);
+  progressing_queues_.clear();
+  for (auto& [id, queue] : queues_) {
+    propose_completions(queue);
+    if (is_progressing(queue))
+      progressing_queues_.emplace_back(id, queue.planner.get_queue().policy());
+  }
+}
+
+std::vector<const QueuePlanner*> QueueScheduler::list_audited_planners() const {
+  std::vector<const QueuePlanner*> planners;
+  for (const auto& [id, queue] : queues_) {
+    const pb::WorkQueue& record = queue.planner.get_queue();
+    if (record.task_count() == 0 || record.state() == pb::WorkQueue::STATE_CANCELLED) continue;
+    // A staged queue that can be placed ends its stale tasks within seconds.
+    if (get_queue_kind(id) == QueueKind::kStaged && check_policy(record.policy())) continue;
+    planners.push_back(&queue.planner);
+  }
+  return planners;
+}
+
+bool QueueScheduler::is_progressing(const Queue& queue) const {
+  const pb::WorkQueue& record = queue.planner.get_queue();
+  const QueueKind kind = get_queue_kind(record.id());
+  if ((kind != QueueKind::kJob && kind != QueueKind::kPolicy) || is_paused(record) ||
+      record.state() == pb::WorkQueue::STATE_CANCELLED ||
+      context_.get_time() >= queue.progress_deadline) {
+    return false;
+  }
+  const double limit = get_bandwidth_limit(queue);
+  return limit == 0 ||
+         static_cast<double>(queue.planner.get_unplanned_bytes()) <= limit * kMaxAwaitedSeconds;
+}
+
+bool QueueScheduler::is_migrating(const Reader& store, const pb::Inode& inode) const {
+  return std::ranges::any_of(progressing_queues_, [&](const auto& entry) {
+    const auto& [queue, policy] = entry;
+    return policy == inode.policy() &&
+           store.get(make_work_key(WorkTable::kTasks, {queue, inode.id()}));
+  });
 }
 
 void QueueScheduler::update_queue(const QueueChanged& change) {
@@ -65,6 +121,7 @@ void QueueScheduler::update_queue(const QueueChanged& change) {
     queue.next_claim_time =
         now + std::chrono::duration_cast<Duration>(std::min(wait * factor, kMaxLimitedWait));
   }
+  audit_.note_queue_change(queue.planner.get_queue(), change.queue);
   queue.planner.update_queue(change.queue, change.first_added_inode);
 }
 
@@ -222,6 +279,7 @@ void QueueScheduler::finish_copy(QueueId id, const std::vector<FileRange>& range
   queue.planner.release_ranges(ranges, is_swapped, unreadable_inodes);
   queue.failure_count =
       result.has_error() ? std::min(queue.failure_count + 1, kMaxBackoffSteps) : 0;
+  if (!result.has_error()) queue.progress_deadline = context_.get_time() + kProgressTimeout;
   queue.last_error = result.error().message();
   if (!is_swapped) {
     queue.next_claim_time = std::max(
@@ -329,8 +387,11 @@ void QueueScheduler::fill_status(pb::WorkStatus& status) const {
   if (auto bottleneck = bottlenecks.find_bottleneck()) *status.mutable_bottleneck() = *bottleneck;
   uint64_t byte_count = backlog.other_byte_count;
   for (const auto& [inode, remaining_bytes] : backlog.examined_files) byte_count += remaining_bytes;
-  status.set_pending_files(backlog.examined_files.size() + backlog.other_file_count);
-  status.set_pending_bytes(byte_count);
+  const BacklogAudit::Totals estimate{backlog.examined_files.size() + backlog.other_file_count,
+                                      byte_count};
+  const BacklogAudit::Totals bound = audit_.get_upper_bound().value_or(estimate);
+  status.set_pending_files(std::min(estimate.file_count, bound.file_count));
+  status.set_pending_bytes(std::min(estimate.byte_count, bound.byte_count));
 }
 
 }  // namespace exnode::meta

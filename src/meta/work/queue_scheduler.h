@@ -2,6 +2,7 @@
 
 #include <map>
 
+#include "meta/work/backlog_audit.h"
 #include "meta/work/bottleneck_tracker.h"
 #include "meta/work/queue_planner.h"
 #include "meta/work/space_budget.h"
@@ -16,6 +17,7 @@ class QueueScheduler {
   /// `request_dispatch` asks for another call of plan_copy or finish_idle_tasks, later.
   QueueScheduler(LeaderContext& context, std::function<void()> request_dispatch);
 
+  void tick();
   void update_queue(const QueueChanged& change);
   /// The order's segments have read capabilities.
   std::optional<QueuePlanner::Plan> plan_copy(size_t migrator_count);
@@ -43,11 +45,16 @@ class QueueScheduler {
   uint64_t count_tasks(QueueKind kind) const;
   void fill_status(pb::WorkStatus& status) const;
   SegmentSet& get_unrepairable_segments() { return shared_.unrepairable_segments; }
+  SourceSegments& get_sources() { return shared_.sources; }
+  /// Returns true if `inode` has a task in a queue that, as of the last tick, is copying bytes
+  /// without a limit that would delay it for long.
+  bool is_migrating(const Reader& store, const pb::Inode& inode) const;
 
  private:
   struct Queue {
     QueuePlanner planner;
     TimePoint next_claim_time;
+    TimePoint progress_deadline;  ///< Without another swap, it counts as stalled from then on.
     uint64_t last_turn = 0;
     uint32_t busy_shard_count = 0;
     int pending_completion_count = 0;
@@ -58,6 +65,8 @@ class QueueScheduler {
   };
 
   Status check_policy(PolicyId id) const;
+  std::vector<const QueuePlanner*> list_audited_planners() const;
+  bool is_progressing(const Queue& queue) const;
   bool can_claim(const Queue& queue) const;
   /// Returns the virtual time at which the next order of the queue's owner would start.
   uint64_t get_start_tag(const Queue& queue) const;
@@ -77,7 +86,9 @@ class QueueScheduler {
   std::function<void()> request_dispatch_;
   SharedPlanState shared_;
   SpaceBudget space_budget_;
+  BacklogAudit audit_;
   std::map<QueueId, Queue> queues_;
+  std::vector<std::pair<QueueId, PolicyId>> progressing_queues_;
   std::map<uint64_t, uint64_t> finish_tags_;  ///< By owner; those not ahead of the time are absent.
   uint64_t virtual_time_ = 0;                 ///< In bytes.
   uint64_t turn_count_ = 0;

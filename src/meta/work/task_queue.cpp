@@ -107,11 +107,19 @@ Result<pb::InodeBatch> complete_tasks(CommandContext& context,
     if (!task) continue;
     if (task->generation() == request.generations(index)) {
       context.store.erase(key);
-      erased_generations.emplace_back(request.inodes(index), task->generation());
       queue->set_task_count(queue->task_count() - 1);
       queue->set_task_bytes(queue->task_bytes() - task->counted_bytes());
+      const InodeId inode = request.inodes(index);
+      if (context.format_version >= 2 &&
+          std::ranges::count(request.unreadable_inodes(), inode) > 0 &&
+          find_inode(context.store, inode)) {
+        queue->set_unreadable_files(queue->unreadable_files() + 1);
+        list_unreadable_inode(*queue, inode);
+        abandon_file(context, inode);
+        continue;
+      }
+      erased_generations.emplace_back(inode, task->generation());
       if (context.format_version >= 2 && queue->has_spec()) {
-        const InodeId inode = request.inodes(index);
         count_unfinished_file(context.store, *queue, inode,
                               std::ranges::count(request.dropped_inodes(), inode) > 0);
       }

@@ -23,6 +23,13 @@ enum class QueueKind : uint32_t {
 
 inline constexpr InodeId kNoInode = std::numeric_limits<InodeId>::max();
 
+/// Adds `inode` to the unreadable inodes of a queue or job, unless that list is full.
+template <typename Record>
+void list_unreadable_inode(Record& record, InodeId inode) {
+  constexpr int kMaxListedInodes = 16;
+  if (record.unreadable_inodes_size() < kMaxListedInodes) record.add_unreadable_inodes(inode);
+}
+
 constexpr QueueId make_queue_id(QueueKind kind, uint32_t job_or_policy) {
   return uint64_t{static_cast<uint32_t>(kind)} << 32 | job_or_policy;
 }

@@ -40,6 +40,16 @@ class CompactionTest : public WorkTest {
     for (int count = 0; count < 100 && claim.id() == 0; ++count) claim = poll_claim(0);
     return claim;
   }
+  /// Executes one claim a second, and returns how many of them were compactions.
+  int count_compactions(uint64_t job) {
+    int compaction_count = 0;
+    for (; !has_ended(get_job(job)); shards_.advance_time(1s)) {
+      const pb::Claim claim = poll_claim(0);
+      if (claim.copy().is_compaction()) ++compaction_count;
+      execute_claim(0, claim);
+    }
+    return compaction_count;
+  }
 
  private:
   int file_count_ = 0;
@@ -130,6 +140,7 @@ TEST_F(CompactionTest, CodesStagedBytesThatFillTheirOwnTier) {
 TEST_F(CompactionTest, MigrationThatLosesRaceToCompactionIsIncomplete) {
   const InodeId file = create_shrunk_file(10);
   const pb::Claim compaction = wait_for_claim();
+  shards_.restart_leader(0);  // The new leader does not know the claim.
   ASSERT_TRUE(set_policy(file, kCapacity));
   const pb::Claim migration = wait_for_claim();
   ASSERT_EQ(migration.copy().policy(), kCapacity);
@@ -139,6 +150,53 @@ TEST_F(CompactionTest, MigrationThatLosesRaceToCompactionIsIncomplete) {
   EXPECT_TRUE(is_compacted(file));
   EXPECT_EQ(execute_copy(0, migration.copy()).files(0).outcome(),
             pb::FileSwapResult::OUTCOME_PARTIAL);
+}
+
+TEST_F(CompactionTest, WaitsForRunningMigrationUnlessTierIsExhausted) {
+  for (const int free_percent : {16, 3}) {
+    set_free_percent("ssd", free_percent);
+    // The job reaches the emptiest segments last.
+    for (int count = 0; count < 1000; ++count) create_shrunk_file(count < 990 ? 40 : 30);
+
+    const int compaction_count = count_compactions(start_job(kRootInode, kCapacity));
+
+    EXPECT_EQ(compaction_count > 0, free_percent == 3) << free_percent << "% free";
+    ASSERT_TRUE(set_policy(kRootInode, kMirror));
+  }
+}
+
+TEST_F(CompactionTest, DoesNotWaitForJobWithLowBandwidthLimit) {
+  set_free_percent("ssd", 16);
+  InodeId last_file = 0;
+  for (int count = 0; count < 200; ++count) last_file = create_shrunk_file(40);
+  pb::StartJobRequest request = make_job_request(kRootInode, kCapacity);
+  request.set_bandwidth_limit(400 * kKiB);
+  call(op::kStartJob, 0, request);
+
+  run_migrator_for(20s);
+
+  EXPECT_TRUE(is_compacted(last_file));
+  EXPECT_EQ(get_file_segment(last_file).policy(), kMirror);
+}
+
+TEST_F(CompactionTest, SegmentIsNeverTheSourceOfTaskAndCompactionAtOnce) {
+  for (const bool is_compaction_first : {true, false}) {
+    const InodeId file = create_shrunk_file(10);
+    pb::Claim claim = is_compaction_first ? wait_for_claim() : pb::Claim();
+    ASSERT_TRUE(set_policy(file, kCapacity));
+    if (!is_compaction_first) claim = wait_for_claim();
+    pb::ReportClaimsRequest heartbeat;
+    heartbeat.add_active(claim.id());
+
+    for (const TimePoint end = shards_.get_time() + 30s; shards_.get_time() < end;) {
+      ASSERT_EQ(poll_claim(0).id(), 0);
+      call(op::kReportClaims, 0, heartbeat);
+    }
+
+    execute_claim(0, claim);
+    if (is_compaction_first) execute_claim(0, wait_for_claim());
+    EXPECT_TRUE(is_migrated(file, kCapacity));
+  }
 }
 
 TEST_F(CompactionTest, SwapRefusesLayoutOfNeitherSourceNorPolicy) {
