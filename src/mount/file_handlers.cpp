@@ -108,7 +108,8 @@ Status handle_create(Request& request, fuse_ino_t directory, const char* name, m
   // The kernel then repeats the open, and follows the symbolic link or opens the special file.
   if (!record && record.error().posix_errno == EEXIST && (info->flags & O_EXCL) == 0)
     return make_posix_error(ESTALE);
-  const fuse_entry_param reply = make_entry(request, entry, TRY(std::move(record)));
+  fuse_entry_param reply = make_entry(request, entry, TRY(std::move(record)));
+  adjust_squashed_create_reply(request, reply);
   if (fuse_reply_create(request.prepare_reply(), &reply, info) != 0) {
     close_handle(request.mount, *info);
   }

@@ -39,6 +39,13 @@ Status check_squashed_open(Request& request, InodeId inode, int flags) {
   return check_squashed_access(request, inode, (flags & kExecuteFlag) != 0 ? X_OK : access);
 }
 
+void adjust_squashed_create_reply(const Request& request, fuse_entry_param& reply) {
+  if (!request.is_squashed || reply.attr.st_uid != kNobodyId) return;
+  reply.attr.st_uid = 0;
+  reply.attr.st_mode &= ~S_ISUID;  // The kernel must never hold it as a setuid file of root.
+  reply.attr_timeout = 0;
+}
+
 Status check_squashed_entry_change(Request& request, const LeaseKey& entry) {
   if (!request.is_squashed) return {};
   const pb::Inode directory = TRY(get_record(request, entry.inode));

@@ -17,6 +17,11 @@ Status check_squashed_access(Request& request, InodeId inode, int access);
 /// `flags` are those of open(2).
 Status check_squashed_open(Request& request, InodeId inode, int flags);
 
+/// Names root as the owner of nobody's file. Under fs.protected_regular, may_create_in_sticky
+/// (fs/namei.c) would otherwise fail the open that has created it. The reply gets no timeout, so
+/// that open's permission check, which comes next, fetches the true owner.
+void adjust_squashed_create_reply(const Request& request, fuse_entry_param& reply);
+
 /// Checks that `entry` may be added, replaced or removed.
 Status check_squashed_entry_change(Request& request, const LeaseKey& entry);
 

@@ -5,7 +5,6 @@ import fcntl
 import os
 import subprocess
 from concurrent.futures import ThreadPoolExecutor, wait
-from pathlib import Path
 
 import pytest
 from support import MIB, generate_bytes
@@ -184,12 +183,7 @@ def test_root_squash_applies_to_one_mount(cluster):
         assert subprocess.check_output(["cat", "private/file"], cwd=squashed, user=5001,
                                        timeout=60) == b"text"
         file, own_file = squashed / "readable/file", squashed / "sticky/own"
-        # With Debian's fs.protected_regular, the kernel refuses root the new file of `nobody`.
-        is_protected = int(Path("/proc/sys/fs/protected_regular").read_text()) > 0
-        expected_errno = errno.EACCES if is_protected else 0
-        assert get_errno(lambda: own_file.write_text("own")) == expected_errno
-        with own_file.open("r+") as writer:
-            writer.write("own")
+        own_file.write_text("own")  # Also under fs.protected_regular, which make kernel-test sets.
         assert (own_file.stat().st_uid, own_file.stat().st_gid) == (NOBODY, NOBODY)
         assert file.read_text() == "text"
         denied = [(squashed / "private/file").read_text, lambda: os.listdir(squashed / "private"),
