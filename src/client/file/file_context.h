@@ -6,6 +6,7 @@
 #include "client/file/layout_cache.h"
 #include "client/file/segment_cache.h"
 #include "client/file/segment_uploader.h"
+#include "client/file/unreported_losses.h"
 #include "client/file/write_back.h"
 #include "client/file/write_back_scheduler.h"
 

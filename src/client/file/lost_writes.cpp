@@ -91,27 +91,4 @@ uint64_t LossHistory::count_settled_losses() const {
   return exposed_counts_.empty() ? count_.load() : *exposed_counts_.begin();
 }
 
-void UnreportedLosses::add_file(InodeId inode, const Error& cause) {
-  const std::lock_guard lock(mutex_);
-  causes_[inode] = {cause.code, cause.posix_errno};
-  is_empty_ = false;
-}
-
-void UnreportedLosses::remove_file(InodeId inode) {
-  if (is_empty_) return;
-  const std::lock_guard lock(mutex_);
-  causes_.erase(inode);
-  is_empty_ = causes_.empty();
-}
-
-Status UnreportedLosses::check_file(InodeId inode) {
-  if (is_empty_) return {};
-  const std::lock_guard lock(mutex_);
-  const auto entry = causes_.find(inode);
-  if (entry == causes_.end()) return {};
-  return std::unexpected(Error{entry->second.code,
-                               fmt::format("an earlier write to inode {} was not saved", inode),
-                               entry->second.posix_errno});
-}
-
 }  // namespace exnode::client

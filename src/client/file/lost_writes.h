@@ -1,7 +1,5 @@
 #pragma once
 
-#include <absl/container/flat_hash_map.h>
-
 #include <atomic>
 #include <mutex>
 #include <set>
@@ -10,7 +8,6 @@
 
 #include "client/file/byte_map.h"
 #include "common/error.h"
-#include "common/ids.h"
 
 namespace exnode::client {
 
@@ -74,27 +71,6 @@ class LossHistory {
   std::vector<LostWrite> losses_;
   std::multiset<uint64_t> exposed_counts_;
   uint64_t size_settled_count_ = 0;  ///< The highest argument of end_pending_size.
-};
-
-/// The files of a mount that lost a write of which no application has been told. An entry outlives
-/// the file's handles and the session. Thread-safe.
-class UnreportedLosses {
- public:
-  void add_file(InodeId inode, const Error& cause);
-  void remove_file(InodeId inode);
-  /// Fails with the cause if `inode` has an entry.
-  Status check_file(InodeId inode);
-
- private:
-  /// An Error without its message, which was logged, so that an entry takes 16 bytes.
-  struct Cause {
-    ErrorCode code = ErrorCode::kIo;
-    int posix_errno = 0;
-  };
-
-  std::atomic<bool> is_empty_ = true;
-  std::mutex mutex_;
-  absl::flat_hash_map<InodeId, Cause> causes_;
 };
 
 }  // namespace exnode::client

@@ -1,0 +1,56 @@
+#pragma once
+
+#include <absl/container/btree_map.h>
+
+#include <atomic>
+#include <mutex>
+
+#include "common/error.h"
+#include "common/ids.h"
+
+namespace exnode::client {
+
+/// The files of a mount that lost a write of which no application has been told. An entry outlives
+/// the file's handles and the session.
+///
+/// It stores ranges of inode IDs. Past its capacity it joins the closest ones, so it never forgets
+/// a file, but may then include files that lost nothing. Thread-safe.
+class UnreportedLosses {
+ public:
+  /// Takes at most about 13 MiB.
+  static constexpr size_t kMaxRangeCount = size_t{1} << 18;
+
+  /// `max_range_count` must be at least 4.
+  explicit UnreportedLosses(size_t max_range_count = kMaxRangeCount)
+      : max_range_count_(max_range_count) {}
+
+  void add_file(InodeId inode, const Error& cause);
+  void remove_file(InodeId inode);
+  /// Fails with the cause if `inode` is included.
+  Status check_file(InodeId inode);
+
+ private:
+  /// An Error without its message, which was logged.
+  struct Cause {
+    ErrorCode code;
+    int posix_errno;
+
+    bool operator==(const Cause&) const = default;
+  };
+  struct Range {
+    InodeId first_inode;
+    Cause cause;
+  };
+
+  // These require `mutex_`.
+  void exclude_inode(InodeId inode);
+  /// Joins a quarter of the ranges if there are too many. Precedes a removal, which it could undo.
+  void limit_range_count();
+
+  const size_t max_range_count_;
+  std::atomic<bool> is_empty_ = true;
+  std::mutex mutex_;
+  absl::btree_map<InodeId, Range> ranges_;  ///< Disjoint, by their last ID.
+};
+
+}  // namespace exnode::client
