@@ -78,7 +78,8 @@ double grant_attribute_timeout(MountState& mount, NodeId node, const pb::Inode& 
   return get_seconds(mount.timeouts.grant_attributes(record));
 }
 
-/// A program that learns of a new size must not find the old last page in its mapping.
+/// A program that learns of a new size must not find the old last page in its mapping. Must follow
+/// make_attributes: if that reply set the size, its caller could zero the bytes of the next write.
 void synchronize_mappings(Request& request, const pb::Inode& record) {
   MountState& mount = request.mount;
   if (!S_ISREG(record.mode()) || request.is_internal()) return;
@@ -107,7 +108,6 @@ Status handle_getattr(Request& request, fuse_ino_t inode, fuse_file_info* info) 
   auto found_record = get_record(request, inode);
   if (!found_record) return reply_for_deleted_inode(request, inode, found_record.error());
   const pb::Inode& record = *found_record;
-  synchronize_mappings(request, record);
   // SEEK_END sends a handle. It uses the kernel's size, whether or not this reply is applied.
   if (info != nullptr) {
     client::FileHandle& contents = *get_handle<OpenFile>(info).contents;
@@ -116,10 +116,12 @@ Status handle_getattr(Request& request, fuse_ino_t inode, fuse_file_info* info) 
     contents.reveal_range(unsaved_range);
     mount.kernel_inodes.finish_forced_reply(inode);
     mount.kernel_inodes.finish_writes(inode);
+    synchronize_mappings(request, record);
     mount.synchronizer.synchronize_attributes(record, request.get_stop_token());
   }
   auto [attributes, readable_size] =
       make_attributes(mount, record, KernelInodes::Reply::kAttributes);
+  synchronize_mappings(request, record);
   if (S_ISREG(record.mode()) && !request.is_internal()) {
     Status status = mount.synchronizer.wait_for_valid_size(inode, request.get_stop_token());
     if (!status && get_errno(status.error()) != ESTALE) return status;  // Else it was deleted.
@@ -234,10 +236,10 @@ fuse_entry_param make_entry(Request& request, const LeaseKey& entry, const pb::I
     choice = mount.directory_nodes.acquire_node(record.id(), {request.node, entry.name},
                                                 DirectoryNodes::Lookup::kFinal, request.caller.pid);
   }
-  synchronize_mappings(request, record);
   fuse_entry_param reply{
       .ino = choice ? choice->node : record.id(),
       .attr = make_attributes(mount, record, KernelInodes::Reply::kEntry).status};
+  synchronize_mappings(request, record);
   // DirectoryMoves learns the result of a move from the requests that follow it.
   if (entry.inode == SelfClient::kIndexInode || (choice && choice->is_moving)) return reply;
   start_grants();

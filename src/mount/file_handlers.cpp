@@ -196,9 +196,19 @@ Status write_directly(Request& request, InodeId inode, std::string_view bytes, o
       {request.caller.pid, inode, static_cast<uint64_t>(offset), bytes.size(), has_append_flag},
       request.mount.kernel_inodes, *request.mount.file_io);
   TRY(prepare_write(request, inode));
+  // A mapping that is read up to the size of a concurrent stat must not find the old last page.
+  const bool has_readers =
+      request.mount.pages.find_open_file(inode).value_or(PageCache::OpenFile()).reader_count > 0;
+  if (has_readers) file.contents->hold_size();
+  absl::Cleanup release_size = [&] {
+    if (has_readers) file.contents->release_size();
+  };
   TRY(is_append ? file.contents->append(bytes, request.get_stop_token())
                 : file.contents->write(offset, bytes, request.get_stop_token()));
+  // Waits for a refresh that has set the previous size, and then zeroes the rest of its page.
+  if (has_readers) request.mount.kernel_inodes.record_write(inode, /*end_offset=*/0);
   request.mount.pages.drop_pages(inode, is_append ? 0 : offset, is_append ? 0 : bytes.size());
+  std::move(release_size).Invoke();
   if (info.flags & O_DSYNC) TRY(flush_file(request, file));
   request.mount.kernel_inodes.record_write(inode, offset + bytes.size());
   return {};

@@ -7,6 +7,7 @@ import os
 import subprocess
 import sys
 import tempfile
+import time
 from contextlib import ExitStack, contextmanager, suppress
 from pathlib import Path
 
@@ -237,6 +238,22 @@ def test_handles_that_can_have_seen_only_the_size_of_a_lost_write_fail(full_file
             with pytest.raises(OSError) as error:
                 read(reader, 4, len(SAVED_CONTENT))
             assert error.value.errno in (errno.EDQUOT, errno.EIO)
+
+
+@pytest.mark.parametrize("write_flags", [0, os.O_APPEND], ids=["extension", "append"])
+def test_size_of_a_write_in_progress_exposes_no_page_padding(directories, write_flags):
+    def write_record():
+        os.write(writer, b"record")
+
+    def read_last_byte():
+        assert mapping.read_range(os.fstat(reader).st_size - 1, 1) == b"d"
+
+    path = directories[0] / "log"
+    with open_descriptor(path, os.O_WRONLY | os.O_CREAT | write_flags) as writer, \
+            open_descriptor(path, os.O_RDONLY) as reader, map_file(reader, 64 * MIB) as mapping:
+        write_record()
+        with repeat_calls([write_record] + 4 * [read_last_byte]):
+            time.sleep(3)
 
 
 def test_writes_finish_while_writers_under_an_unplaceable_policy_wait(cluster):

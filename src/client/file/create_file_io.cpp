@@ -2,6 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
+#include <ranges>
+
 #include "client/file/file_context.h"
 #include "client/file/file_reader.h"
 #include "client/file/file_writer.h"
@@ -47,6 +49,8 @@ class OpenFile final : public FileHandle {
     has_written_.store(true, std::memory_order_relaxed);
     return writer_->write(offset, bytes, stop_token);
   }
+  void hold_size() override { writer_->hold_size(); }
+  void release_size() override { writer_->release_size(); }
   Status flush(std::stop_token stop_token, const FlushOptions& options) override {
     if (options.cause != FlushCause::kImplicit && writer_->has_dirty_bytes()) {
       TRY(writer_->check_waiter_limit());
@@ -58,11 +62,12 @@ class OpenFile final : public FileHandle {
     if (status) return earlier_status;
     return is_result_ignored(options) ? status : deliver_status(status);
   }
-  bool was_opened_after_loss() const override { return exposure_.get_initial_count() > 0; }
+  bool was_opened_after_loss() const override {
+    return exposure_.get_initial_count() > 0 || writer_->has_predecessors();
+  }
   Status check_range(FileRange range) override { return deliver_status(check_read(range)); }
   bool reveal_range(FileRange range) override {
-    return check_read(range) &&
-           writer_->get_losses().reveal_range(exposure_.get_initial_count(), range);
+    return check_read(range) && writer_->reveal_range(exposure_.get_initial_count(), range);
   }
   Result<uint64_t> seek(uint64_t offset, int whence, std::stop_token stop_token) override {
     Result<uint64_t> result = reader_.seek(offset, whence, stop_token);
@@ -165,10 +170,15 @@ class FileTable final : public FileIo {
   }
 
  private:
+  /// Returns the writer of the latest session that has one.
   std::shared_ptr<FileWriter> find_writer(InodeId inode) {
     const std::lock_guard lock(mutex_);
     const auto entry = writers_.find(inode);
-    return entry == writers_.end() ? nullptr : entry->second.lock();
+    if (entry == writers_.end()) return nullptr;
+    for (const auto& candidate : std::views::reverse(entry->second)) {
+      if (auto writer = candidate.lock()) return writer;
+    }
+    return nullptr;
   }
 
   /// A writer of an earlier session stays with its handles, and all its commits fail.
@@ -178,13 +188,13 @@ class FileTable final : public FileIo {
         TRY(context_.meta.get_session(get_shard(inode), {.stop_token = stop_token}));
     std::shared_ptr<FileWriter> existing;  // Its deleter takes the mutex, so it outlives the lock.
     const std::lock_guard lock(mutex_);
-    std::weak_ptr<FileWriter>& entry = writers_[inode];
-    existing = entry.lock();
+    auto& writers = writers_[inode];
+    if (!writers.empty()) existing = writers.back().lock();
     if (existing && existing->get_session() == session) return existing;
-    std::shared_ptr<FileWriter> writer(new FileWriter(context_, inode, session, existing),
+    std::shared_ptr<FileWriter> writer(new FileWriter(context_, inode, session, writers),
                                        [this](FileWriter* unused) { destroy_writer(unused); });
     ++writer_count_;
-    entry = writer;
+    writers.push_back(writer);
     return writer;
   }
 
@@ -193,7 +203,10 @@ class FileTable final : public FileIo {
     delete writer;
     const std::lock_guard lock(mutex_);
     const auto entry = writers_.find(inode);
-    if (entry != writers_.end() && entry->second.expired()) writers_.erase(entry);
+    if (entry != writers_.end()) {
+      std::erase_if(entry->second, [](const auto& candidate) { return candidate.expired(); });
+      if (entry->second.empty()) writers_.erase(entry);
+    }
     --writer_count_;
     writer_destroyed_.notify_all();
   }
@@ -212,7 +225,7 @@ class FileTable final : public FileIo {
   ReadAheadRegistry streams_;
   std::mutex mutex_;
   std::condition_variable writer_destroyed_;
-  absl::flat_hash_map<InodeId, std::weak_ptr<FileWriter>> writers_;
+  absl::flat_hash_map<InodeId, std::vector<std::weak_ptr<FileWriter>>> writers_;  ///< Oldest first.
   size_t writer_count_ = 0;
   rpc::Timer timer_;
 };

@@ -81,6 +81,9 @@ class FileHandle {
   /// tell of a refusal, so neither an earlier loss nor kMaxWriteWaiterCount refuses it.
   virtual Status write_mapped(uint64_t offset, std::string_view bytes,
                               std::stop_token stop_token) = 0;
+  /// Until the matching release_size, overlay_attributes omits what later writes add to the size.
+  virtual void hold_size() = 0;
+  virtual void release_size() = 0;
   /// Returns once this client's earlier writes to the file are saved (P1).
   virtual Status flush(std::stop_token stop_token, const FlushOptions& options) = 0;
   Status flush(std::stop_token stop_token) { return flush(std::move(stop_token), {}); }

@@ -149,6 +149,8 @@ Result<BufferList> FileReader::try_read(FileRange range, const TransferOptions& 
     TRY(writer_.drain_writes(options.stop_token));
     wait.reset();
     dirty = writer_.take_snapshot(range);
+    // These writes began during the read. One that follows an append would make it read as a hole.
+    if (dirty.has_appends) dirty = {};
     inode = TRY(get_current_inode(options.stop_token));
   }
   uint64_t size = inode.size();

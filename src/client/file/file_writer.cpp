@@ -24,16 +24,24 @@ std::unexpected<Error> make_cancellation() {
 }  // namespace
 
 FileWriter::FileWriter(FileContext& context, InodeId inode, SessionId session,
-                       std::weak_ptr<FileWriter> predecessor)
+                       std::vector<std::weak_ptr<FileWriter>> predecessors)
     : context_(context),
       inode_(inode),
       session_(session),
-      predecessor_(std::move(predecessor)),
+      predecessors_(std::move(predecessors)),
       state_(inode, context.write_back),
       memory_charge_(context.dirty_memory) {}
 
 FileWriter::~FileWriter() {
   if (state_.may_have_uploaded()) context_.uploader.close_file_segments(inode_);
+}
+
+std::vector<std::shared_ptr<FileWriter>> FileWriter::list_predecessors() const {
+  std::vector<std::shared_ptr<FileWriter>> writers;
+  for (const auto& predecessor : predecessors_) {
+    if (auto writer = predecessor.lock()) writers.push_back(std::move(writer));
+  }
+  return writers;
 }
 
 Status FileWriter::write(std::optional<uint64_t> offset, std::string_view bytes,
@@ -121,7 +129,7 @@ void FileWriter::start_write_back(bool is_urgent) {
 }
 
 Status FileWriter::drain_writes(const std::stop_token& stop_token) {
-  if (const auto predecessor = predecessor_.lock()) TRY(predecessor->drain_writes(stop_token));
+  for (const auto& predecessor : list_predecessors()) TRY(predecessor->drain_writes(stop_token));
   Lock lock(mutex_);
   if (!state_.has_dirty_bytes()) return {};
   const uint64_t end_sequence = state_.close_batch();
@@ -256,6 +264,7 @@ void FileWriter::send_commit(WriteBack::CommitTask task) {
 Result<pb::Inode> FileWriter::resize(const pb::ResizeRequest& request,
                                      const std::stop_token& stop_token) {
   TRY(drain_writes(stop_token));
+  const auto predecessors = list_predecessors();
   Lock lock(mutex_);
   if (!changed_.wait(lock, stop_token, [&] { return state_.try_start_resize(); })) {
     return make_cancellation();
@@ -268,6 +277,9 @@ Result<pb::Inode> FileWriter::resize(const pb::ResizeRequest& request,
     if (reply.is_complete() && request.mode() == pb::ResizeRequest::MODE_TRUNCATE &&
         losses_.get_count() == loss_count) {
       losses_.end_pending_size(loss_count);
+      for (const auto& predecessor : predecessors) {
+        predecessor->losses_.end_pending_size(predecessor->losses_.get_count());
+      }
       // This truncation would have removed whatever was lost before it.
       if (request.offset() == 0) context_.unreported_losses.remove_file(inode_);
     }
@@ -291,12 +303,34 @@ void FileWriter::merge_record(pb::Inode& inode) {
   state_.merge_record(inode);
 }
 
+bool FileWriter::reveal_range(uint64_t known_count, FileRange range) {
+  bool has_pending_loss = losses_.reveal_range(known_count, range);
+  for (const auto& predecessor : list_predecessors()) {
+    has_pending_loss |= predecessor->losses_.reveal_range(predecessor->losses_.get_count(), range);
+  }
+  return has_pending_loss;
+}
+
 uint64_t FileWriter::overlay_attributes(pb::Inode& inode) {
+  const auto predecessors = list_predecessors();
   const Lock lock(mutex_);
   state_.overlay_attributes(inode);
   const uint64_t readable_size = inode.size();
   inode.set_size(losses_.get_pending_size(readable_size));
+  for (const auto& predecessor : predecessors) {
+    inode.set_size(std::max(inode.size(), predecessor->losses_.get_pending_size(readable_size)));
+  }
   return readable_size;
+}
+
+void FileWriter::hold_size() {
+  const Lock lock(mutex_);
+  state_.hold_size();
+}
+
+void FileWriter::release_size() {
+  const Lock lock(mutex_);
+  state_.release_size();
 }
 
 bool FileWriter::has_dirty_bytes() {

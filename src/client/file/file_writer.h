@@ -4,6 +4,7 @@
 #include <memory>
 #include <mutex>
 #include <optional>
+#include <vector>
 
 #include "client/file/file_context.h"
 #include "client/file/write_back.h"
@@ -15,9 +16,9 @@ namespace exnode::client {
 /// callers, and charges the mount's resources to the file's Account. Thread-safe.
 class FileWriter : public std::enable_shared_from_this<FileWriter> {
  public:
-  /// `predecessor` is the inode's writer under an earlier session, if there is one.
+  /// `predecessors` are the inode's writers under earlier sessions.
   FileWriter(FileContext& context, InodeId inode, SessionId session,
-             std::weak_ptr<FileWriter> predecessor);
+             std::vector<std::weak_ptr<FileWriter>> predecessors);
   ~FileWriter();
 
   /// Appends if `offset` is absent. Blocks while this file or its account has too many dirty bytes.
@@ -38,6 +39,9 @@ class FileWriter : public std::enable_shared_from_this<FileWriter> {
   void reclaim_memory(PolicyId policy);
 
   LossHistory& get_losses() { return losses_; }
+  bool has_predecessors() const { return !predecessors_.empty(); }
+  /// See LossHistory. Includes the losses under earlier sessions.
+  bool reveal_range(uint64_t known_count, FileRange range);
   /// See FileIo.
   uint64_t overlay_attributes(pb::Inode& inode);
 
@@ -45,6 +49,8 @@ class FileWriter : public std::enable_shared_from_this<FileWriter> {
   DirtySnapshot take_snapshot(FileRange range);
   void merge_record(pb::Inode& inode);
   bool has_dirty_bytes();
+  void hold_size();
+  void release_size();
 
   InodeId get_inode() const { return inode_; }
   SessionId get_session() const { return session_; }
@@ -52,6 +58,8 @@ class FileWriter : public std::enable_shared_from_this<FileWriter> {
  private:
   using Lock = std::unique_lock<std::mutex>;
 
+  /// Must not be called under `mutex_`: the result may hold the last reference to a writer.
+  std::vector<std::shared_ptr<FileWriter>> list_predecessors() const;
   /// Reads the record from the shard, since the policy in a cached one is only a hint.
   Result<pb::Inode> fetch_record(const std::stop_token& stop_token);
   /// Keeps the hint if the shard does not answer.
@@ -74,7 +82,7 @@ class FileWriter : public std::enable_shared_from_this<FileWriter> {
   FileContext& context_;
   const InodeId inode_;
   const SessionId session_;
-  const std::weak_ptr<FileWriter> predecessor_;
+  const std::vector<std::weak_ptr<FileWriter>> predecessors_;
   LossHistory losses_;
 
   std::mutex mutex_;

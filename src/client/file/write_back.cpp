@@ -285,6 +285,7 @@ void WriteBack::merge_record(pb::Inode& record) {
 
 void WriteBack::overlay_attributes(pb::Inode& record) {
   merge_record(record);
+  const uint64_t saved_size = record.size();
   const auto add_batch = [&](const WriteBatch& batch, uint64_t new_size) {
     record.set_size(new_size);
     record.set_mapped_bytes(
@@ -304,6 +305,16 @@ void WriteBack::overlay_attributes(pb::Inode& record) {
     }
   }
   if (open_batch_) add_batch(*open_batch_, get_size_after(*open_batch_, record.size()));
+  if (size_hold_count_ > 0) record.set_size(std::clamp(held_size_, saved_size, record.size()));
+}
+
+void WriteBack::hold_size() {
+  if (size_hold_count_++ == 0) held_size_ = get_unsaved_size();
+}
+
+void WriteBack::release_size() {
+  // Another hold must not hide a write that has returned.
+  if (--size_hold_count_ > 0) held_size_ = get_unsaved_size();
 }
 
 DirtySnapshot WriteBack::take_snapshot(FileRange range) const {

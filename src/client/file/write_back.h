@@ -111,6 +111,9 @@ class WriteBack {
   void merge_record(pb::Inode& record);
   /// As merge_record, and then applies the uncommitted writes to `record`.
   void overlay_attributes(pb::Inode& record);
+  /// See FileHandle.
+  void hold_size();
+  void release_size();
   DirtySnapshot take_snapshot(FileRange range) const;
 
   PolicyId get_policy() const { return record_.policy(); }
@@ -166,6 +169,8 @@ class WriteBack {
   uint64_t next_sequence_ = 0;
   uint32_t busy_streams_ = 0;  ///< A bit for each stream index to which a batch is being sent.
   bool is_mutating_ = false;
+  uint32_t size_hold_count_ = 0;
+  uint64_t held_size_ = 0;
   // Of record_ when the commit in flight started.
   uint64_t base_size_ = 0;
   uint64_t base_data_version_ = 0;

@@ -192,6 +192,35 @@ TEST_F(FileTest, CancelledFlushKeepsBytesUntilThePolicyIsPlaceable) {
   EXPECT_EQ(read_saved(inode), "bytes");
 }
 
+TEST_F(FileTest, AppendDuringAReadDoesNotAppearAsAHole) {
+  const auto handle = client->open(cluster.create_file(kMirrorPolicy)).value();
+  ASSERT_TRUE(handle->append("one", {}));
+  const auto write_after_wait = [&] {
+    return std::shared_ptr<void>(nullptr, [&](void*) {
+      EXPECT_TRUE(handle->append("two", {}) && handle->write(6, "three", {}));
+    });
+  };
+  EXPECT_EQ(join_to_string(handle->read(0, 20, {}, {.observer = write_after_wait}).value()), "one");
+  EXPECT_EQ(read_range(*handle, 0, 20), "onetwothree");
+}
+
+TEST_F(FileTest, HeldSizeOmitsOnlyWritesInProgress) {
+  const pb::Inode inode = cluster.create_file(kUnplaceablePolicy);
+  const auto handle = client->open(inode).value();
+  ASSERT_TRUE(handle->append("one", {}));
+  handle->hold_size();
+  ASSERT_TRUE(handle->append("two", {}));
+  handle->hold_size();
+  EXPECT_EQ(get_visible_size(inode), 3);
+  handle->release_size();
+  ASSERT_TRUE(handle->write(6, "three", {}));
+  EXPECT_EQ(get_visible_size(inode), 6);
+  handle->release_size();
+  EXPECT_EQ(get_visible_size(inode), 11);
+  cluster.set_policy(inode.id(), kMirrorPolicy);
+  EXPECT_TRUE(handle->flush({}));
+}
+
 TEST_F(FileTest, HandleOfEvictedSessionIsStale) {
   const pb::Inode inode = cluster.create_file(kMirrorPolicy);
   const auto handle = client->open(inode).value();

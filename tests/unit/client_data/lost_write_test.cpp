@@ -169,6 +169,26 @@ TEST_F(LostWriteTest, NewHandleGetsSavedPagesAndSizeWhileTheLossIsPending) {
   EXPECT_FALSE(writer->read(8, 1, {}));
 }
 
+TEST_F(LostWriteTest, LossUnderAnEvictedSessionStaysPendingBesideNewHandles) {
+  const auto writer = open_file();
+  ASSERT_TRUE(writer->append("lost", {}));
+  cluster.evict_session();
+  lose_writes();
+  const auto reader = open_file();
+  EXPECT_TRUE(reader->was_opened_after_loss());
+  EXPECT_EQ(get_visible_size(inode), 14);
+  EXPECT_TRUE(reader->reveal_range({0, 4096}));
+  EXPECT_EQ(get_visible_size(inode), 10);
+}
+
+TEST_F(LostWriteTest, SyncWaitsForTheWritesOfAnEvictedSessionAfterAnotherHandleHasClosed) {
+  const auto writer = open_file();
+  ASSERT_TRUE(writer->append("lost", {}));
+  cluster.evict_session();
+  open_file().reset();
+  EXPECT_FALSE(open_file()->flush({}));
+}
+
 TEST_F(LostWriteTest, TruncationEndsAPendingSize) {
   const auto writer = open_file();
   ASSERT_TRUE(writer->append("lost", {}));
