@@ -72,7 +72,8 @@ simulate: configure
 	cmake --build $(BUILD) -j $(CORE_COUNT) --target meta_simulation_test
 	scripts/simulate $(BUILD)/bin/meta_simulation_test $(FIRST_SEED) $(SEED_COUNT) $(CORE_COUNT)
 
-FUZZ_TARGETS ?= rpc_frames raft_log depot_files configuration shard_operations
+FUZZ_TARGETS ?= rpc_frames paced_stream raft_log depot_files state_files configuration \
+  shard_operations
 FUZZ_SECONDS ?= 60
 fuzz:
 	@scripts/install-packages build fuzz

@@ -26,7 +26,8 @@ if(NOT EXNODE_SANITIZERS)
 endif()
 
 # The fuzz targets run with seeded inputs in every build, and under libFuzzer in the fuzz preset.
-add_library(fuzz_targets STATIC fuzz/input.cpp fuzz/parser_targets.cpp fuzz/shard_target.cpp)
+add_library(fuzz_targets STATIC fuzz/input.cpp fuzz/paced_stream_target.cpp fuzz/parser_targets.cpp
+                                fuzz/shard_target.cpp fuzz/state_file_target.cpp)
 target_include_directories(fuzz_targets PUBLIC ${CMAKE_CURRENT_SOURCE_DIR})
 target_link_libraries(fuzz_targets PUBLIC exnode_meta exnode_depot)
 target_link_libraries(meta_fuzz_test PRIVATE fuzz_targets)

@@ -62,7 +62,9 @@ Allocations fill_depot(Input& input, depot::DiskStore& store) {
     CHECK(store.append(id, contents.size(), Buffer::copy_from(bytes),
                        depot::compute_block_checksums(end, bytes), depot::CacheMode::kBuffered));
     contents += bytes;
-    store.sync(id, [](const Status& status) { CHECK(status); });
+    pb::LineagePosition writer_position;
+    MessageGenerator(input).fill_message(writer_position);
+    store.sync(id, [](const Status& status) { CHECK(status); }, writer_position);
     store.flush();
     if (input.draw_number(4) == 0) CHECK(store.checkpoint_all());
   }

@@ -28,8 +28,9 @@ std::vector<const Registry::Handler*> list_client_operations() {
   return handlers;
 }
 
-pb::ClusterMap make_small_map() {
+pb::ClusterMap make_small_map(uint32_t format_version) {
   pb::ClusterMap map = meta::make_test_map(kShardCount);
+  map.set_format_version(format_version);
   map.mutable_depots()->DeleteSubrange(18, 16);  // The archive policy cannot be placed.
   map.set_lease_period_ms(2000);
   map.set_replica_count(1);
@@ -43,7 +44,10 @@ pb::ClusterMap make_small_map() {
 class ShardFuzzer {
  public:
   explicit ShardFuzzer(Input& input)
-      : input_(input), generator_(input), shards_(meta::make_module_registry(), make_small_map()) {
+      : input_(input),
+        generator_(input),
+        shards_(meta::make_module_registry(),
+                make_small_map(op::kFormatVersion - input.draw_number(op::kFormatVersion))) {
     shards_.call_filter = [](const op::Descriptor&, ShardId, ShardId target) {
       using enum TestShards::Delivery;
       return target < kShardCount ? kDeliver : kDropRequest;
@@ -53,6 +57,7 @@ class ShardFuzzer {
     create_inode(directory, "directory", S_IFDIR);
     write_file(create_inode(kRootInode, "file", S_IFREG));
     write_file(create_inode(directory, "file", S_IFREG));
+    renew_leases();
   }
 
   void send_request() {
@@ -66,7 +71,10 @@ class ShardFuzzer {
     meta::Caller caller{.session = sessions_[shard], .name = "fuzzer"};
     const uint64_t choice = input_.draw_number(16);
     if (choice == 15 && handler.descriptor.kind != op::Kind::kCommand) caller.session = 0;
-    if (choice >= 12 && (handler.descriptor.callers & op::kUser) != 0) caller.user = 1000;
+    if (choice >= 12 && (handler.descriptor.callers & op::kUser) != 0) {
+      caller.user = input_.draw_number(2) == 0 ? 1000 : 0;
+      generator_.fill_message(caller.rights);
+    }
     spdlog::debug("{} on shard {}: {}", handler.descriptor.name, shard,
                   request->ShortDebugString());
     shards_.call_raw_async(handler.descriptor.id, shard, body, caller, [&](auto bytes) {
@@ -76,6 +84,7 @@ class ShardFuzzer {
     });
     shards_.advance_time(input_.draw_number(4) == 3 ? 500ms : 0ms);
     if (input_.draw_number(32) == 31) shards_.restart_leader(shard);
+    if (input_.draw_number(16) == 15) shards_.set_cluster(make_small_map(op::kFormatVersion));
   }
 
   /// Checks that no request has left a name locked or a shard unable to serve.
@@ -149,10 +158,15 @@ class ShardFuzzer {
     rename.set_target_directory(kRootInode);
     rename.set_target_name("new");
     generator_.learn_message(rename);
+  }
 
+  /// Gives the generator a valid position, near which others report a rollback.
+  void renew_leases() {
     pb::RenewLeasesRequest renewal;
     renewal.set_cluster_id(1);
     renewal.set_depot(1);
+    *renewal.mutable_seen_position() = call_shard(op::kRenewLeases, kRootInode, renewal).position();
+    *renewal.add_writer_positions() = renewal.seen_position();
     generator_.learn_message(renewal);
   }
 
