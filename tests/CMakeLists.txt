@@ -1,6 +1,9 @@
 find_package(GTest REQUIRED)
 find_library(rapidcheck_library rapidcheck REQUIRED)
 
+add_library(logger_initialization OBJECT support/logger_initialization.cpp)
+target_link_libraries(logger_initialization PRIVATE spdlog::spdlog)
+
 # Each directory under unit/ becomes the executable DIRECTORY_test.
 file(GLOB test_directories CONFIGURE_DEPENDS LIST_DIRECTORIES true unit/*)
 foreach(directory ${test_directories})
@@ -11,7 +14,7 @@ foreach(directory ${test_directories})
   add_executable(${name}_test ${sources})
   target_include_directories(${name}_test PRIVATE ${CMAKE_CURRENT_SOURCE_DIR})
   target_link_libraries(${name}_test PRIVATE exnode_${module} GTest::gmock_main
-                                             ${rapidcheck_library})
+                                             ${rapidcheck_library} logger_initialization)
   add_test(NAME ${name} COMMAND ${name}_test)
   set_tests_properties(${name} PROPERTIES TIMEOUT 600 ENVIRONMENT "RC_PARAMS=seed=1")
 endforeach()

@@ -4,6 +4,7 @@
 
 #include <thread>
 
+#include "client/operations/cluster.h"
 #include "client/operations/namespace.h"
 #include "client/operations/work.h"
 #include "exnode/segment_geometry.h"
@@ -257,6 +258,8 @@ Result<std::string> TestCluster::call_raw(const op::Descriptor& operation, Shard
   if (state_.on_request) state_.on_request(operation);
   if (operation.id == op::kCommitWrite.id) return commit_write(body);
   if (operation.id == op::kGetLayout.id) return get_layout(body);
+  // Tests set the depots' states themselves, so the shard lacks the cluster module.
+  if (operation.id == op::kReportUnreachableDepots.id) return std::string();
   return send_request(operation, body);
 }
 

@@ -21,8 +21,9 @@ TEST(BufferTest, OwnsWholePagesOfAKernelWithLargePages) {
 }  // namespace
 }  // namespace exnode
 
-/// Takes precedence over the definition in the C library.
-extern "C" int getpagesize() noexcept {
+/// Takes precedence over the definition in the C library. ThreadSanitizer calls it before its
+/// own state exists, so it must not be instrumented.
+extern "C" [[gnu::no_sanitize("thread")]] int getpagesize() noexcept {
   const size_t size = exnode::simulated_page_size;
   return size != 0 ? static_cast<int>(size) : static_cast<int>(sysconf(_SC_PAGESIZE));
 }
