@@ -15,6 +15,7 @@ Status look_up_in_index(Request& request, const LeaseKey& entry) {
   fuse_entry_param reply = make_index_entry();
   if (entry.inode == SelfClient::kIndexInode) {
     const InodeId inode = std::stoull(entry.name);
+    if (inode == 0) return make_posix_error(ENOENT);  // See SelfClient::pin_index.
     reply = make_entry(request, entry,
                        TRY(request.mount.names.get_inode(inode, request.get_stop_token())));
   }
@@ -30,8 +31,14 @@ std::optional<DirectoryNodes::Choice> acquire_directory_node(Request& request, c
     return request.mount.directory_nodes.acquire_node(
         record.id(), entry, DirectoryNodes::Lookup::kProbe, request.caller.pid);
   }
-  return request.mount.directory_moves.acquire_node(record.id(), entry, request.caller.pid,
-                                                    request.get_stop_token());
+  MountState& mount = request.mount;
+  const auto choice = mount.directory_moves.acquire_node(record.id(), entry, request.caller.pid,
+                                                         request.get_stop_token());
+  // Just after a change of node, update_other_nodes would wait for each entry timeout granted now.
+  if (mount.directory_nodes.get_activation_time(choice.node) > Clock::now() - kMaxKernelTimeout) {
+    mount.timeouts.mark_shared(record.id());
+  }
+  return choice;
 }
 
 Status handle_lookup(Request& request, fuse_ino_t directory, const char* name) {
