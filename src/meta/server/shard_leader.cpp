@@ -534,8 +534,9 @@ void ShardLeader::send_reply(CommandPointer command, CommandReply reply, uint64_
   message.set_index(index);
   if (request.sequence() != 0) {
     client::append_lease_keys(reply.invalidated, *message.mutable_invalidated());
-  } else if (reply.invalidated.empty()) {
-    // It may repeat an idempotent command whose revocations are still in progress.
+  } else if (reply.invalidated.empty() && request.operation() != op::kAdvanceTransaction.id) {
+    // It may repeat an idempotent command whose revocations are still in progress. The repeated hop
+    // of a transaction lists its keys itself.
     reply.invalidated = leases_.list_unsettled_keys(request.operation());
   }
   if (request.wants_leases()) grant_leases(request, offers, now, message);
