@@ -69,20 +69,21 @@ void CacheInvalidator::forget(const std::vector<LeaseKey>& keys) {
   }
 }
 
-void CacheInvalidator::revoke(std::vector<LeaseKey> keys, std::function<void()> done) {
+void CacheInvalidator::revoke(std::vector<LeaseKey> keys, std::function<void(size_t)> done) {
   for (const LeaseKey& key : keys) names_.get_cache().erase(key);
-  const auto all_keys = RevocationHold(nullptr, [done = std::move(done)](void*) { done(); });
   const TimePoint now = Clock::now();
-  // Each part has its own deadline, and holds the whole until it completes.
-  const auto hold_until = [&](TimePoint deadline) -> RevocationHold {
-    if (deadline <= now) return nullptr;
-    return start_revocation(
-        [whole = std::make_shared<RevocationHold>(all_keys)] { whole->reset(); }, deadline);
-  };
   std::vector<std::pair<InodeId, RevocationHold>> inodes;
   std::vector<std::pair<LeaseKey, RevocationHold>> entries;
   std::vector<InodeId> idle_inodes;
-  for (LeaseKey& key : keys) {
+  const auto idle_holds = std::make_shared<std::vector<RevocationHold>>();
+  for (size_t index = 0; index < keys.size(); ++index) {
+    LeaseKey& key = keys[index];
+    const RevocationHold key_hold(nullptr, [done, index](void*) { done(index); });
+    // Each part has its own deadline, and holds the key until it completes.
+    const auto hold_until = [&](TimePoint part_deadline) -> RevocationHold {
+      return start_revocation(
+          [whole = std::make_shared<RevocationHold>(key_hold)] { whole->reset(); }, part_deadline);
+    };
     const TimePoint deadline = timeouts_.get_deadline(key);
     const bool suggests_sharing = keys.size() < kMinEvictionBatchSize || deadline > now;
     if (suggests_sharing && !key.name.empty() && !timeouts_.is_being_mutated(key)) {
@@ -97,6 +98,7 @@ void CacheInvalidator::revoke(std::vector<LeaseKey> keys, std::function<void()> 
         refresh_files({key.inode}, hold_until(now + kPageRevocationTimeout));
       } else if (file) {
         idle_inodes.push_back(key.inode);
+        idle_holds->push_back(hold_until(now + kPageRevocationTimeout));
       }
     } else if (deadline > now && timeouts_.is_being_mutated(key)) {
       expire_entry(std::move(key));
@@ -104,9 +106,7 @@ void CacheInvalidator::revoke(std::vector<LeaseKey> keys, std::function<void()> 
       entries.emplace_back(std::move(key), hold_until(deadline));
     }
   }
-  if (!idle_inodes.empty()) {
-    idle_files_.revoke_files(std::move(idle_inodes), hold_until(now + kPageRevocationTimeout));
-  }
+  if (!idle_inodes.empty()) idle_files_.revoke_files(std::move(idle_inodes), idle_holds);
   if (inodes.empty() && entries.empty()) return;
   // Attributes go first: that does not block, and an entry's invalidation may evict its inode.
   tasks_.post([this, inodes = std::move(inodes), entries = std::move(entries)]() mutable {

@@ -31,7 +31,7 @@ class CacheInvalidator final : public client::LeaseListener {
   /// Waits for the invalidations and calls in progress, so requests must still be served.
   void stop();
 
-  void revoke(std::vector<LeaseKey> keys, std::function<void()> done) override;
+  void revoke(std::vector<LeaseKey> keys, std::function<void(size_t)> done) override;
   void forget(const std::vector<LeaseKey>& keys) override;
   void revoke_shard(ShardId shard, std::function<void()> done) override;
   void prepare_shard_revocation() override { timeouts_.suspend_grants(); }

@@ -59,9 +59,9 @@ class LeaseListener {
   virtual ~LeaseListener() = default;
 
   /// Another client changed `keys`; the process's own cache must drop them before this returns.
-  /// Call `done`, from any thread, once no cache (the kernel's included) can serve their old
-  /// values.
-  virtual void revoke(std::vector<LeaseKey> keys, std::function<void()> done) = 0;
+  /// Call `done` with the index of each key, from any thread and in any order, once no cache (the
+  /// kernel's included) can serve its old value.
+  virtual void revoke(std::vector<LeaseKey> keys, std::function<void(size_t index)> done) = 0;
   /// This client's own command changed `keys`. Runs before that call returns.
   virtual void forget(const std::vector<LeaseKey>& keys) = 0;
   /// Every lease of `shard` ended: it lapsed, the leader changed, or a command's outcome is

@@ -74,8 +74,8 @@ HeldLeases::Ticket HeldLeases::restart(uint64_t term) {
   term_ = term;
   has_dropped_earlier_terms_ = false;
   received_revocation_ = 0;
-  completed_revocation_ = 0;
-  is_batch_done_.clear();
+  pending_revocations_.clear();
+  pending_counts_.clear();
   return {++generation_, 0};
 }
 
@@ -109,6 +109,7 @@ std::vector<LeaseKey> HeldLeases::record_revocations(const pb::SessionUpdate& up
   for (const pb::LeaseKey& key : update.revoked()) {
     if (number > received_revocation_) {
       received_revocation_ = number;
+      pending_revocations_.insert(pending_revocations_.end(), number);
       keys.push_back({key.inode(), key.name()});
       buckets_[get_bucket_index(keys.back())].record_revocation(keys.back().get_stable_hash(),
                                                                 ++revocation_position_);
@@ -116,29 +117,42 @@ std::vector<LeaseKey> HeldLeases::record_revocations(const pb::SessionUpdate& up
     ++number;
   }
   if (!keys.empty()) {
-    is_batch_done_[received_revocation_] = false;
-    ticket = {generation_, received_revocation_};
+    pending_counts_[received_revocation_] = keys.size();
+    ticket = {generation_, received_revocation_ - keys.size() + 1};
   }
   return keys;
 }
 
-bool HeldLeases::complete_revocation(const Ticket& ticket) {
-  if (ticket.generation != generation_) return false;
-  if (ticket.last_revocation == 0) return !std::exchange(has_dropped_earlier_terms_, true);
-  const auto batch = is_batch_done_.find(ticket.last_revocation);
-  if (batch == is_batch_done_.end()) return false;
-  batch->second = true;
-  const uint64_t reported_revocation = completed_revocation_;
-  while (!is_batch_done_.empty() && is_batch_done_.begin()->second) {
-    completed_revocation_ = is_batch_done_.extract(is_batch_done_.begin()).key();
+HeldLeases::Completion HeldLeases::complete_revocation(const Ticket& ticket) {
+  if (ticket.generation != generation_) return Completion::kObsolete;
+  if (ticket.revocation == 0) {
+    return std::exchange(has_dropped_earlier_terms_, true) ? Completion::kObsolete
+                                                           : Completion::kFull;
   }
-  return completed_revocation_ != reported_revocation;
+  if (pending_revocations_.erase(ticket.revocation) == 0) return Completion::kObsolete;
+  const auto update = pending_counts_.lower_bound(ticket.revocation);
+  if (--update->second > 0) return Completion::kPartial;
+  pending_counts_.erase(update);
+  return Completion::kFull;
 }
 
 void HeldLeases::fill_heartbeat(pb::SessionHeartbeat& heartbeat) const {
   heartbeat.set_term(term_);
   heartbeat.set_received_revocation(received_revocation_);
-  heartbeat.set_completed_revocation(completed_revocation_);
+  const auto get_preceding_number = [&](auto pending) {
+    return pending == pending_revocations_.end() ? received_revocation_ : *pending - 1;
+  };
+  auto pending = pending_revocations_.begin();
+  heartbeat.set_completed_revocation(get_preceding_number(pending));
+  for (size_t count = 0; count < kMaxSkippedCount && pending != pending_revocations_.end();
+       ++count) {
+    const uint64_t first = *pending + 1;
+    const uint64_t last = get_preceding_number(++pending);
+    if (first > last) continue;
+    pb::RevocationRange& range = *heartbeat.add_completed_ranges();
+    range.set_first(first);
+    range.set_last(last);
+  }
   heartbeat.set_has_dropped_earlier_terms(has_dropped_earlier_terms_);
   heartbeat.set_is_lapsed(valid_until_.load() == TimePoint());
 }

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <absl/container/btree_set.h>
+
 #include <array>
 #include <atomic>
 #include <map>
@@ -24,7 +26,12 @@ class HeldLeases : public std::enable_shared_from_this<HeldLeases> {
   /// Names work of the listener; pass it to complete_revocation() once that is done.
   struct Ticket {
     uint64_t generation = 0;
-    uint64_t last_revocation = 0;  ///< 0 stands for all leases of earlier terms.
+    uint64_t revocation = 0;  ///< Its number; 0 stands for all leases of earlier terms.
+  };
+  enum class Completion {
+    kObsolete,  ///< The ticket was already completed, or precedes restart().
+    kPartial,   ///< Other revocations of the same update are pending.
+    kFull,
   };
 
   explicit HeldLeases(ShardId shard) : shard_(shard) {}
@@ -46,10 +53,10 @@ class HeldLeases : public std::enable_shared_from_this<HeldLeases> {
 
   /// Records that this client's command at log index `index` changed `keys`.
   void record_own_change(const std::vector<LeaseKey>& keys, uint64_t index);
-  /// Records and returns the revocations of `update` that are new. Sets `ticket` if there are any.
+  /// Records and returns the revocations of `update` that are new, which have consecutive numbers.
+  /// Sets `ticket` to that of the first.
   std::vector<LeaseKey> record_revocations(const pb::SessionUpdate& update, Ticket& ticket);
-  /// Returns true if the shard's leader should now be told.
-  bool complete_revocation(const Ticket& ticket);
+  Completion complete_revocation(const Ticket& ticket);
   void fill_heartbeat(pb::SessionHeartbeat& heartbeat) const;
 
  private:
@@ -66,6 +73,8 @@ class HeldLeases : public std::enable_shared_from_this<HeldLeases> {
   };
   /// Several times a shard's batch of evictions, which would otherwise void a concurrent listing.
   static constexpr size_t kBucketCount = 4096;
+  /// A heartbeat reports no completion that follows more pending revocations than this.
+  static constexpr size_t kMaxSkippedCount = 256;
   static size_t get_bucket_index(const LeaseKey& key);
 
   ShardId shard_;
@@ -78,8 +87,8 @@ class HeldLeases : public std::enable_shared_from_this<HeldLeases> {
   uint64_t generation_ = 0;
   bool has_dropped_earlier_terms_ = false;
   uint64_t received_revocation_ = 0;
-  uint64_t completed_revocation_ = 0;
-  std::map<uint64_t, bool> is_batch_done_;  // By the batch's last revocation.
+  absl::btree_set<uint64_t> pending_revocations_;
+  std::map<uint64_t, size_t> pending_counts_;  // By the last revocation of each update.
 };
 
 }  // namespace exnode::client

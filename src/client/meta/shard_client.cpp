@@ -16,10 +16,15 @@ namespace {
 
 constexpr size_t kMaxCallCount = 65536;
 constexpr Duration kMaxBackoff = 200ms;
+/// A handler's kBusy means a held lock, not overload. Doubling would wait up to twice as long as
+/// the lock is held.
+constexpr int kLockBackoffGrowthPercent = 25;
 /// Only a fallback: failover follows the new leader's announcement.
 constexpr Duration kAttemptTimeout = 60s;
 /// How long a call to a shard that the cached map lacks waits for a newer map.
 constexpr Duration kUnknownShardTimeout = 3s;
+/// How long a completed revocation waits for the others of its update, to share their heartbeat.
+constexpr Duration kPartialReportDelay = 5ms;
 
 bool is_retryable(ErrorCode code) {
   return code == ErrorCode::kBusy || code == ErrorCode::kNotLeader ||
@@ -177,7 +182,7 @@ void ShardClient::handle_reply(CallId id, uint64_t attempt, Result<pb::MetaReply
   } else if (error->code == ErrorCode::kBusy) {
     // A deferred command that aborted may have changed something on its way.
     if (reply->invalidated_size() > 0) forget_own_changes(*reply);
-    retry_call(id, call, *error);
+    retry_call(id, call, *error, kLockBackoffGrowthPercent);
   } else {
     finish_call(id, std::unexpected(std::move(*error)), *reply);
   }
@@ -191,10 +196,10 @@ void ShardClient::record_position(const pb::MetaRequest& request, const pb::Meta
   advance_position(position_, position);
 }
 
-void ShardClient::retry_call(CallId id, Call& call, const Error& cause) {
+void ShardClient::retry_call(CallId id, Call& call, const Error& cause, int growth_percent) {
   call.last_failure = cause.message;
   const Duration delay = call.backoff * static_cast<int>(50 + random_() % 100) / 100;
-  call.backoff = std::min(call.backoff * 2, kMaxBackoff);
+  call.backoff = std::min(call.backoff * (100 + growth_percent) / 100, kMaxBackoff);
   context_.runtime.post_after(delay, context_.make_locked([this, id, attempt = ++call.attempt] {
     const auto entry = calls_.find(id);
     if (entry != calls_.end() && entry->second->attempt == attempt) dispatch_call(id);
@@ -330,7 +335,7 @@ void ShardClient::restart_leases(uint64_t term) {
   if (session_ == 0) {
     leases_->complete_revocation(ticket);
   } else {
-    notify_shard_revoked(make_acknowledgement(ticket));
+    notify_shard_revoked(context_.make_locked([this, ticket] { acknowledge_revocation(ticket); }));
   }
 }
 
@@ -341,10 +346,21 @@ void ShardClient::notify_shard_revoked(std::function<void()> done) {
   });
 }
 
-std::function<void()> ShardClient::make_acknowledgement(const HeldLeases::Ticket& ticket) {
-  return context_.make_locked([this, ticket] {
-    if (leases_->complete_revocation(ticket) && route_.node) monitor_.send_heartbeat(route_.node);
-  });
+void ShardClient::acknowledge_revocation(const HeldLeases::Ticket& ticket) {
+  const HeldLeases::Completion completion = leases_->complete_revocation(ticket);
+  if (completion == HeldLeases::Completion::kObsolete) return;
+  has_unreported_completion_ = true;
+  const auto send_report = [this] {
+    if (std::exchange(has_unreported_completion_, false) && route_.node) {
+      monitor_.send_heartbeat(route_.node);
+    }
+  };
+  if (completion == HeldLeases::Completion::kFull) return send_report();
+  if (std::exchange(is_report_scheduled_, true)) return;
+  context_.runtime.post_after(kPartialReportDelay, context_.make_locked([this, send_report] {
+    is_report_scheduled_ = false;
+    send_report();
+  }));
 }
 
 void ShardClient::add_session(const NodeLink& node, pb::HeartbeatRequest& request) const {
@@ -359,11 +375,15 @@ void ShardClient::handle_session_update(const pb::SessionUpdate& update, TimePoi
   if (update.is_expired()) return expire_session(session_);
   HeldLeases::Ticket ticket;
   if (auto keys = leases_->record_revocations(update, ticket); !keys.empty()) {
-    context_.mutex.defer([&context = context_, keys = std::move(keys),
-                          done = make_acknowledgement(ticket)]() mutable {
+    auto done = context_.make_locked([this, ticket](size_t index) {
+      acknowledge_revocation({ticket.generation, ticket.revocation + index});
+    });
+    context_.mutex.defer([&context = context_, keys = std::move(keys), done]() mutable {
       const std::shared_lock lock(context.listener_mutex);
-      if (context.lease_listener == nullptr) return done();
-      context.lease_listener->revoke(std::move(keys), std::move(done));
+      if (context.lease_listener != nullptr) {
+        return context.lease_listener->revoke(std::move(keys), std::move(done));
+      }
+      for (size_t index = 0; index < keys.size(); ++index) done(index);
     });
   }
   if (update.is_renewed()) {

@@ -57,7 +57,7 @@ class ShardClient {
   void send_call(CallId id, Call& call);
   void handle_reply(CallId id, uint64_t attempt, Result<pb::MetaReply> reply);
   void record_position(const pb::MetaRequest& request, const pb::MetaReply& reply);
-  void retry_call(CallId id, Call& call, const Error& cause);
+  void retry_call(CallId id, Call& call, const Error& cause, int growth_percent = 100);
   void forget_own_changes(const pb::MetaReply& reply);
   void finish_call(CallId id, Result<std::string> result, const pb::MetaReply& reply);
   void fail_call(CallId id, std::unexpected<Error> error);
@@ -68,7 +68,7 @@ class ShardClient {
   void fence_commands();
   void restart_leases(uint64_t term);
   void notify_shard_revoked(std::function<void()> done);
-  std::function<void()> make_acknowledgement(const HeldLeases::Ticket& ticket);
+  void acknowledge_revocation(const HeldLeases::Ticket& ticket);
 
   ClientContext& context_;
   NodeMonitor& monitor_;
@@ -85,6 +85,8 @@ class ShardClient {
   pb::LineagePosition position_;
   bool is_opening_session_ = false;
   bool is_fencing_ = false;
+  bool has_unreported_completion_ = false;
+  bool is_report_scheduled_ = false;
   CommandWindow window_;
   const std::shared_ptr<HeldLeases> leases_;
 };

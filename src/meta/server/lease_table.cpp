@@ -25,6 +25,8 @@ constexpr Duration kGenerationPeriod = client::kMaxGrantAge * 21 / 20;
 
 /// Stands for all leases of earlier terms; no inode has ID 0.
 LeaseKey make_earlier_terms_key() { return {}; }
+/// Precedes every reply, so that replies also wait for later revocations of that key.
+constexpr uint64_t kEarlierTermsSequence = 0;
 
 }  // namespace
 
@@ -41,7 +43,7 @@ void LeaseTable::add_session(SessionId session, bool may_hold_earlier_leases) {
   holder.may_hold_earlier_leases = true;
   // Its kernel uses the sizes of open files even before this leader can renew its leases.
   holder.expiry = earlier_leases_expiry_;
-  ++unsettled_keys_[make_earlier_terms_key()].revocation_count;
+  unsettled_keys_[make_earlier_terms_key()].sequences.insert(kEarlierTermsSequence);
 }
 
 void LeaseTable::remove_session(SessionId session) {
@@ -94,7 +96,7 @@ bool LeaseTable::grant_watch(SessionId session, const pb::InodeWatch& request, T
   for (const InodeId inode : early_changes_) {
     if (watch.ranges.contains(inode)) revoke_lease(session, {inode}, kNoOperation, now);
   }
-  // Revocations settle in order, so the replies that wait for this session also wait for those.
+  // This key settles in order, so the replies that wait for this session also wait for those.
   if (holder->second.may_hold_earlier_leases) {
     revoke_lease(session, make_earlier_terms_key(), kNoOperation, now);
   }
@@ -163,9 +165,11 @@ void LeaseTable::revoke_lease(SessionId session, const LeaseKey& key, uint32_t o
   const auto entry = holders_.find(session);
   if (entry == holders_.end()) return;
   Holder& holder = entry->second;
-  holder.revocations.push_back({key, holder.expiry});
+  const uint64_t sequence =
+      key == make_earlier_terms_key() ? kEarlierTermsSequence : ++last_sequence_;
+  holder.revocations.push_back({key, holder.expiry, sequence});
   UnsettledKey& unsettled = unsettled_keys_[key];
-  ++unsettled.revocation_count;
+  unsettled.sequences.insert(sequence);
   if (operation != kNoOperation) {
     unsettled.operation = operation;
     get_bucket(key).contended_until = now + kContentionPeriod;
@@ -183,7 +187,7 @@ void LeaseTable::wait_for_revocations(std::span<const LeaseKey> keys, Task task)
     const auto unsettled = unsettled_keys_.find(key);
     if (unsettled == unsettled_keys_.end()) return;
     ++barrier->unsettled_key_count;
-    unsettled->second.barriers.push_back(barrier);
+    unsettled->second.barriers.emplace_back(last_sequence_, barrier);
   };
   add_key(make_earlier_terms_key());
   for (const LeaseKey& key : keys) {
@@ -201,21 +205,45 @@ std::vector<LeaseKey> LeaseTable::list_unsettled_keys(uint32_t operation) const 
   return keys;
 }
 
-void LeaseTable::settle_key(const LeaseKey& key) {
+void LeaseTable::settle_key(const LeaseKey& key, uint64_t sequence) {
   const auto unsettled = unsettled_keys_.find(key);
-  if (--unsettled->second.revocation_count > 0) return;
-  for (const auto& barrier : unsettled->second.barriers) {
-    if (--barrier->unsettled_key_count == 0) schedule_(std::move(barrier->task));
+  auto& sequences = unsettled->second.sequences;
+  auto& barriers = unsettled->second.barriers;
+  sequences.erase(sequences.find(sequence));
+  const uint64_t first_sequence = sequences.empty() ? UINT64_MAX : *sequences.begin();
+  auto entry = barriers.begin();
+  for (; entry != barriers.end() && entry->first < first_sequence; ++entry) {
+    Barrier& barrier = *entry->second;
+    if (--barrier.unsettled_key_count == 0) schedule_(std::move(barrier.task));
   }
-  unsettled_keys_.erase(unsettled);
+  barriers.erase(barriers.begin(), entry);
+  if (sequences.empty()) unsettled_keys_.erase(unsettled);
+}
+
+void LeaseTable::settle_revocation(Revocation& revocation) {
+  if (!std::exchange(revocation.is_settled, true)) settle_key(revocation.key, revocation.sequence);
 }
 
 void LeaseTable::settle_next_revocation(Holder& holder) {
-  settle_key(holder.revocations[holder.settled_count++].key);
+  settle_revocation(holder.revocations[holder.settled_count++]);
+}
+
+void LeaseTable::settle_completed_ranges(Holder& holder, const pb::SessionHeartbeat& heartbeat) {
+  const uint64_t end_number = holder.first_number + holder.revocations.size();
+  uint64_t number = holder.first_number + holder.settled_count;
+  for (const pb::RevocationRange& range : heartbeat.completed_ranges()) {
+    number = std::max(number, range.first());
+    for (; number <= range.last() && number < end_number; ++number) {
+      Revocation& revocation = holder.revocations[number - holder.first_number];
+      if (revocation.key != make_earlier_terms_key()) settle_revocation(revocation);
+    }
+  }
 }
 
 void LeaseTable::settle_earlier_leases(Holder& holder) {
-  if (std::exchange(holder.may_hold_earlier_leases, false)) settle_key(make_earlier_terms_key());
+  if (std::exchange(holder.may_hold_earlier_leases, false)) {
+    settle_key(make_earlier_terms_key(), kEarlierTermsSequence);
+  }
 }
 
 void LeaseTable::wake_holder(Holder& holder) {
@@ -234,6 +262,7 @@ void LeaseTable::record_heartbeat(const pb::SessionHeartbeat& heartbeat, bool ca
     --holder.settled_count;
     ++holder.first_number;
   }
+  settle_completed_ranges(holder, heartbeat);
   if (can_renew) holder.expiry = std::max(holder.expiry, now + kLeaderLeaseDuration);
 
   wake_holder(holder);  // Ends the heartbeat that this one replaces.

@@ -51,7 +51,8 @@ class LeaseTable {
   /// Records that `operation` changed `keys` at `index`, and revokes them from all but `caller`.
   void invalidate_keys(std::span<const LeaseKey> keys, SessionId caller, uint64_t index,
                        uint32_t operation, TimePoint now);
-  /// Schedules `task` once all revocations of `keys` and all earlier terms' leases are settled.
+  /// Schedules `task` once the revocations of `keys` so far and all earlier terms' leases are
+  /// settled. Later revocations concern newer values.
   void wait_for_revocations(std::span<const LeaseKey> keys, Task task);
   /// Returns the keys that `operation` changed and whose revocation is not yet settled.
   std::vector<LeaseKey> list_unsettled_keys(uint32_t operation) const;
@@ -70,12 +71,14 @@ class LeaseTable {
   struct Revocation {
     LeaseKey key;
     TimePoint deadline;
+    uint64_t sequence = 0;  // Among those of all holders.
+    bool is_settled = false;
   };
   struct Holder {
     TimePoint expiry;
     std::deque<Revocation> revocations;  // Not yet acknowledged; numbered from `first_number`.
     uint64_t first_number = 1;
-    size_t settled_count = 0;  // A prefix of `revocations`.
+    size_t settled_count = 0;  // A prefix of `revocations`; later ones may be settled too.
     bool may_hold_earlier_leases = false;
     uint32_t signals = 0;
     Task wake;
@@ -90,9 +93,10 @@ class LeaseTable {
     Task task;
   };
   struct UnsettledKey {
-    size_t revocation_count = 0;
+    absl::btree_multiset<uint64_t> sequences;  // Of its unsettled revocations.
     uint32_t operation = 0;
-    std::vector<std::shared_ptr<Barrier>> barriers;
+    /// Each follows the last sequence that it waits for, in ascending order.
+    std::vector<std::pair<uint64_t, std::shared_ptr<Barrier>>> barriers;
   };
   /// Changes are remembered by hash, in constant memory; a collision only forgoes a lease.
   struct Bucket {
@@ -113,8 +117,10 @@ class LeaseTable {
   void evict_old_grants(TimePoint now);
   /// Moves an old grant to the new generation if it may cover a directory's entry.
   bool retain_directory_grant(const Grants::value_type& grant, TimePoint now);
-  void settle_key(const LeaseKey& key);
+  void settle_key(const LeaseKey& key, uint64_t sequence);
+  void settle_revocation(Revocation& revocation);
   void settle_next_revocation(Holder& holder);
+  void settle_completed_ranges(Holder& holder, const pb::SessionHeartbeat& heartbeat);
   void settle_earlier_leases(Holder& holder);
   void wake_holder(Holder& holder);
 
@@ -135,6 +141,7 @@ class LeaseTable {
   TimePoint rotation_time_;
   TimePoint next_eviction_time_;
   absl::flat_hash_map<LeaseKey, UnsettledKey> unsettled_keys_;
+  uint64_t last_sequence_ = 0;
   std::vector<Bucket> buckets_;
 };
 

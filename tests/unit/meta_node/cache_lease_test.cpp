@@ -1,6 +1,7 @@
 #include <gtest/gtest.h>
 
 #include <random>
+#include <set>
 
 #include "client/meta/held_leases.h"
 #include "client/meta/lease_key_conversion.h"
@@ -61,6 +62,77 @@ TEST_F(LeaseTableTest, ChangeAndItsRetryWaitForHolder) {
   EXPECT_EQ(table_.list_unsettled_keys(kOperation), std::vector{key_});
   send_heartbeat(kReader, 1);
   EXPECT_TRUE(*first && *retry);
+}
+
+TEST_F(LeaseTableTest, EachChangeWaitsForExactlyItsOwnRevocation) {
+  constexpr size_t kKeyCount = 100;
+  client::HeldLeases leases(0);
+  const auto exchange_heartbeat = [&] {
+    pb::SessionHeartbeat heartbeat;
+    heartbeat.set_session(kReader);
+    leases.fill_heartbeat(heartbeat);
+    table_.record_heartbeat(heartbeat, true, now_, [] {});
+    pb::SessionUpdate update;
+    table_.fill_update(heartbeat, update);
+    return update;
+  };
+  std::mt19937_64 random(1);  // NOLINT(cert-msc*)
+  std::set<InodeId> acknowledged_inodes;
+  std::vector<std::pair<InodeId, client::HeldLeases::Ticket>> revocations;
+  for (InodeId inode = 1; inode <= kKeyCount; ++inode) {
+    const LeaseKey key{inode};
+    ASSERT_TRUE(table_.grant_lease(kReader, key, index_, now_, /*is_required=*/true));
+    table_.invalidate_keys({&key, 1}, kWriter, ++index_, kOperation, now_);
+    table_.wait_for_revocations({&key, 1}, [&, inode] { acknowledged_inodes.insert(inode); });
+    if (inode < kKeyCount && random() % 3 != 0) continue;
+    client::HeldLeases::Ticket ticket;
+    for (const LeaseKey& revoked : leases.record_revocations(exchange_heartbeat(), ticket)) {
+      revocations.emplace_back(revoked.inode, ticket);
+      ++ticket.revocation;
+    }
+  }
+  ASSERT_EQ(revocations.size(), kKeyCount);
+
+  std::ranges::shuffle(revocations, random);
+  std::set<InodeId> completed_inodes;
+  for (const auto& [inode, ticket] : revocations) {
+    leases.complete_revocation(ticket);
+    completed_inodes.insert(inode);
+    EXPECT_EQ(exchange_heartbeat().revoked_size(), 0);
+    ASSERT_EQ(acknowledged_inodes, completed_inodes);
+  }
+}
+
+TEST_F(LeaseTableTest, ChangeDoesNotWaitForRevocationOfNewerValue) {
+  ASSERT_TRUE(grant_lease(kReader));
+  ASSERT_TRUE(grant_lease(kWriter));
+  const auto first = change_key(kWriter);
+  const auto second = change_key(kReader);
+  send_heartbeat(kReader, 1);
+  EXPECT_TRUE(*first);
+  EXPECT_FALSE(*second);
+  send_heartbeat(kWriter, 1);
+  EXPECT_TRUE(*second);
+}
+
+TEST_F(LeaseTableTest, ChangeWaitsForRevocationOfOlderValue) {
+  ASSERT_TRUE(grant_lease(kReader));
+  ASSERT_TRUE(grant_lease(kWriter));
+  const auto first = change_key(kWriter);
+  const auto second = change_key(kReader);
+  send_heartbeat(kWriter, 1);
+  EXPECT_FALSE(*first || *second);
+  send_heartbeat(kReader, 1);
+  EXPECT_TRUE(*first && *second);
+}
+
+TEST_F(LeaseTableTest, RangeBeyondSentRevocationsDoesNotSettleLaterOnes) {
+  pb::SessionHeartbeat heartbeat;
+  heartbeat.set_session(kReader);
+  heartbeat.add_completed_ranges()->set_last(UINT64_MAX);
+  table_.record_heartbeat(heartbeat, true, now_, [] {});
+  ASSERT_TRUE(grant_lease(kReader));
+  EXPECT_FALSE(*change_key(kWriter));
 }
 
 TEST_F(LeaseTableTest, EntryChangeRevokesListingOfOtherSessionsOnly) {
@@ -287,8 +359,11 @@ class CoherenceSimulation {
   void apply_update(Client& client, const pb::SessionUpdate& update, TimePoint send_time) {
     client::HeldLeases::Ticket ticket;
     const std::vector<LeaseKey> keys = client.leases->record_revocations(update, ticket);
-    for (const LeaseKey& key : keys) client.cache.erase(key.inode);
-    if (!keys.empty()) client.leases->complete_revocation(ticket);
+    for (const LeaseKey& key : keys) {
+      client.cache.erase(key.inode);
+      client.leases->complete_revocation(ticket);
+      ++ticket.revocation;
+    }
     client.leases->detect_lapse(now_);
     client.leases->renew_leases(send_time);
   }

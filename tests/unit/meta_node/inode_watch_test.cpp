@@ -110,6 +110,13 @@ TEST_F(InodeWatchTest, ChangeBeforeAWatchResumesWaitsForItsRevocation) {
   ASSERT_TRUE(grant_watch({5}, 8, /*is_resumed=*/true));
   EXPECT_THAT(send_heartbeat(0), ElementsAre(LeaseKey{5}, LeaseKey{}));
   EXPECT_FALSE(*is_acknowledged);
+  pb::SessionHeartbeat heartbeat;
+  heartbeat.set_session(kWatcher);
+  pb::RevocationRange& second_only = *heartbeat.add_completed_ranges();
+  second_only.set_first(2);
+  second_only.set_last(2);
+  table_.record_heartbeat(heartbeat, true, now_, [] {});
+  EXPECT_FALSE(*is_acknowledged);
   send_heartbeat(2);
   EXPECT_TRUE(*is_acknowledged);
 }

@@ -41,15 +41,18 @@ class CounterCache final : public client::LeaseListener {
     return count_ = reply.value().size();
   }
 
-  void revoke(std::vector<LeaseKey> keys, std::function<void()> done) override {
+  void revoke(std::vector<LeaseKey> keys, std::function<void(size_t)> done) override {
     forget(keys);
-    done();
+    for (size_t index = 0; index < keys.size(); ++index) done(index);
   }
   void forget(const std::vector<LeaseKey>& /*keys*/) override {
     const std::lock_guard lock(mutex_);
     lease_.reset();
   }
-  void revoke_shard(ShardId /*shard*/, std::function<void()> done) override { revoke({}, done); }
+  void revoke_shard(ShardId /*shard*/, std::function<void()> done) override {
+    forget({});
+    done();
+  }
 
   std::atomic<int> hit_count = 0;
 

@@ -32,10 +32,12 @@ class ModelCache final : public client::LeaseListener {
     }
   }
 
-  void revoke(std::vector<client::LeaseKey> keys, std::function<void()> done) override {
+  void revoke(std::vector<client::LeaseKey> keys, std::function<void(size_t)> done) override {
     oracle_.count_event("revocations");
     forget(keys);
-    world_.schedule(process_, world_.draw_duration(5ms), std::move(done));
+    for (size_t index = 0; index < keys.size(); ++index) {
+      world_.schedule(process_, world_.draw_duration(10ms), std::bind_front(done, index));
+    }
   }
 
   void forget(const std::vector<client::LeaseKey>& keys) override {
