@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <cctype>
+#include <numeric>
 
 namespace exnode {
 namespace {
@@ -49,6 +50,10 @@ std::vector<uint32_t> list_room_maximums(const pb::Policy& policy, const Cluster
   std::vector<uint32_t> maximums;
   for (const auto& [room, hosts] : hosts_by_room) {
     maximums.push_back(std::min<uint32_t>(hosts.size(), get_room_limit(policy)));
+  }
+  // A tier that is too small must grow before it holds a segment, so only the room rule is known.
+  if (std::reduce(maximums.begin(), maximums.end()) < get_fragment_count(policy)) {
+    maximums.assign(std::max(policy.room_count(), 1U), get_room_limit(policy));
   }
   std::ranges::sort(maximums, std::greater{});
   return maximums;

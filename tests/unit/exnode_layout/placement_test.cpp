@@ -197,6 +197,13 @@ TEST_F(PlacementTest, ComputesWhatAPolicySurvives) {
   EXPECT_EQ(compute_fault_tolerance(archive_, ClusterView(map_)).room_count, 1);
 }
 
+TEST_F(PlacementTest, TierThatIsTooSmallImpliesNoRoomTolerance) {
+  add_depots("archive", 3);
+  const FaultTolerance tolerance = compute_fault_tolerance(archive_, ClusterView(map_));
+  EXPECT_EQ(tolerance.room_count, 0);
+  EXPECT_EQ(tolerance.max_fragments_per_room, 7);
+}
+
 TEST_F(PlacementTest, ValidatesPolicies) {
   for (const pb::Policy& policy : make_default_policies()) EXPECT_TRUE(validate_policy(policy));
   mirror_.set_name("two\nlines");
