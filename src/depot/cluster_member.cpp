@@ -228,6 +228,11 @@ void ClusterMember::withdraw_membership() {
 }
 
 void ClusterMember::check_renewal(TimePoint now) {
+  if (renewer_->is_release_blocked()) {
+    health_state_.record_fault({pb::DepotHealth::CONDITION_IMPAIRED,
+                                "it cannot write the file shard_positions, so it frees no space"},
+                               now);
+  }
   if (const uint64_t count = store_.get_release_count();
       std::exchange(release_count_, count) != count) {
     release_time_ = now;

@@ -74,6 +74,9 @@ class DiskStore final : public AllocationStore {
   /// Fails unless the store's paths still name its files, as after a removal or an unmount.
   Status check_paths() const;
   const std::filesystem::path& get_allocations_path() const { return directory_.get_path(); }
+  std::filesystem::path get_allocation_path(AllocationId id) const {
+    return directory_.get_path(id);
+  }
   /// Returns a count that rises whenever the device completes a write.
   uint64_t get_device_write_count() const { return device_write_count_; }
   /// Counts the attempted deletions of allocations.

@@ -5,6 +5,17 @@
 #include "depot/file_system_id.h"
 
 namespace exnode::depot {
+namespace {
+
+/// A full disk must block neither the start nor a checkpoint, on which compaction depends (I11).
+void save_writer_positions(const WriterPositions& positions,
+                           const std::filesystem::path& directory) {
+  if (const Status saved = positions.save_file(directory); !saved) {
+    spdlog::error("cannot store the positions of the writers: {}", saved.error());
+  }
+}
+
+}  // namespace
 
 Result<std::unique_ptr<DiskStore>> DiskStore::open(const std::filesystem::path& directory,
                                                    const StoreOptions& options) {
@@ -18,6 +29,7 @@ Result<std::unique_ptr<DiskStore>> DiskStore::open(const std::filesystem::path& 
       [&](const JournalRecord& record) { return store->replay_record(record, recreated_ids); }));
   TRY(sync_directory(directory));
   TRY(store->checkpoint_all());
+  save_writer_positions(WriterPositions(), directory);  // Only creates a missing file.
   for (const auto& [id, entry] : store->entries_) {
     store->used_bytes_ += get_stored_size(entry.length);
   }
@@ -109,10 +121,7 @@ Status DiskStore::write_checkpoint(const Journal::Summaries& summaries) {
   }
   TRY(directory_.sync());
   TRY(index_log_.append(records));
-  // A full disk must not block the checkpoint, on which compaction depends (I11).
-  if (const Status saved = writer_positions_.save_file(path_); !saved) {
-    spdlog::error("cannot store the positions of the writers: {}", saved.error());
-  }
+  save_writer_positions(writer_positions_, path_);
   std::unique_lock lock(mutex_);
   const size_t live_count = entries_.size();
   lock.unlock();

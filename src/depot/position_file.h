@@ -1,6 +1,7 @@
 #pragma once
 
 #include <array>
+#include <map>
 #include <vector>
 
 #include "common/file.h"
@@ -22,6 +23,11 @@ class PositionFile {
   /// The position survives a crash of the process, and after sync() also a power loss.
   Status write_position(ShardId shard, const pb::LineagePosition& position);
   Status sync();
+  /// Makes the position durable. If the disk has no space for its record, renames `released_file`,
+  /// an allocation that the shard has released at `position`, to a marker: an empty file whose name
+  /// holds the position. That needs neither a block nor an inode (I11).
+  Status commit_position(ShardId shard, const pb::LineagePosition& position,
+                         const std::filesystem::path& released_file);
 
  private:
   struct Record {
@@ -37,7 +43,15 @@ class PositionFile {
     bool operator==(const Record&) const = default;
   };
 
+  static Record make_record(const pb::LineagePosition& position);
+  Status write_record(ShardId shard, const Record& record);
+  Status load_markers();
+  std::filesystem::path make_marker_path(ShardId shard, const pb::LineagePosition& position) const;
+  Status write_marker(ShardId shard, const pb::LineagePosition& position,
+                      const std::filesystem::path& released_file);
+
   std::filesystem::path path_;
+  std::map<ShardId, pb::LineagePosition> markers_;
   FileDescriptor descriptor_;
   std::vector<Record> records_;  ///< By shard.
   bool has_unsynced_writes_ = false;

@@ -61,19 +61,21 @@ class Mailbox {
 /// Runs the shards' rounds independently, so that an unreachable shard delays no other.
 class RenewalLoop {
  public:
-  RenewalLoop(AllocationStore& store, client::MetaClient& meta, ShardClocks& clocks,
+  RenewalLoop(DiskStore& store, client::MetaClient& meta, ShardClocks& clocks,
               PositionFile positions, uint64_t cluster_id, DepotId depot,
               std::stop_token stop_token)
-      : meta_(meta),
+      : store_(store),
+        meta_(meta),
         clocks_(clocks),
         positions_(std::move(positions)),
         table_(store, cluster_id, depot),
         stop_token_(std::move(stop_token)) {}
 
-  void run(std::atomic<TimePoint>& due_time) {
+  void run(std::atomic<TimePoint>& due_time, std::atomic<bool>& is_release_blocked) {
     while (!stop_token_.stop_requested()) {
       due_time = start_due_rounds();
       for (auto& task : mailbox_->wait_for_tasks(stop_token_, due_time)) task();
+      is_release_blocked = std::ranges::any_of(schedules_, &Schedule::is_release_blocked);
     }
   }
 
@@ -82,6 +84,7 @@ class RenewalLoop {
     bool is_running = false;
     bool is_failing = false;
     bool is_rolled_back = false;
+    bool is_release_blocked = false;
   };
 
   /// Starts the rounds of all shards at once, so that the requests to one metadata node share a
@@ -129,8 +132,7 @@ class RenewalLoop {
     call_shard(op::kRenewLeases, shard, request,
                [this, shard](const auto& sent, pb::RenewLeasesReply reply) {
                  clocks_.record_time(shard, reply.time_ns());
-                 if (Clock::now() < first_release_time_) reply.mutable_statuses()->clear_released();
-                 if (!reply.statuses().released().empty()) store_release_position(shard, reply);
+                 filter_releases(shard, reply);
                  const auto next_request = table_.get_leases(shard).handle_reply(sent, reply);
                  has_new_data_ |= !sent.unconfirmed().empty();
                  record_position(shard);
@@ -142,11 +144,25 @@ class RenewalLoop {
 
   /// Older metadata still references what `reply` releases, such as the source of a migration, and
   /// takes the target for an orphan. So the evidence against it is durable before the deletion.
-  void store_release_position(ShardId shard, const pb::RenewLeasesReply& reply) {
-    pb::LineagePosition position = table_.get_leases(shard).get_position();
+  Status store_release_position(ShardId shard, const pb::RenewLeasesReply& reply) {
+    const auto& released = reply.statuses().released();
+    const auto stored = std::ranges::find_if(
+        released, [&](AllocationId id) { return store_.find_allocation(id).has_value(); });
+    const ShardLeases& leases = table_.get_leases(shard);
+    if (stored == released.end() || leases.indicates_rollback(reply)) return {};
+    pb::LineagePosition position = leases.get_position();
     advance_position(position, reply.position());
-    log_position_error(positions_.write_position(shard, position));
-    log_position_error(positions_.sync());
+    return positions_.commit_position(shard, position, store_.get_allocation_path(*stored));
+  }
+
+  /// Removes the releases that must wait. The digests make a later round find them again.
+  void filter_releases(ShardId shard, pb::RenewLeasesReply& reply) {
+    if (Clock::now() < first_release_time_) return reply.mutable_statuses()->clear_released();
+    if (reply.statuses().released().empty()) return;
+    const Status status = store_release_position(shard, reply);
+    schedules_[shard].is_release_blocked = !status;
+    log_position_error(status);
+    if (!status) reply.mutable_statuses()->clear_released();
   }
 
   void record_position(ShardId shard) {
@@ -165,7 +181,6 @@ class RenewalLoop {
     }
   }
 
-  /// Renewal continues, because it frees the space whose lack may be the cause (I11).
   void log_position_error(const Status& status) {
     if (status || status.error().message == last_position_error_) return;
     last_position_error_ = status.error().message;
@@ -206,6 +221,7 @@ class RenewalLoop {
                  error);
   }
 
+  DiskStore& store_;
   client::MetaClient& meta_;
   ShardClocks& clocks_;
   PositionFile positions_;
@@ -234,13 +250,13 @@ class RenewalLoop {
 
 }  // namespace
 
-LeaseRenewer::LeaseRenewer(AllocationStore& store, client::MetaClient& meta, ShardClocks& clocks,
+LeaseRenewer::LeaseRenewer(DiskStore& store, client::MetaClient& meta, ShardClocks& clocks,
                            PositionFile positions, uint64_t cluster_id, DepotId depot)
     : thread_([this, &store, &meta, &clocks, positions = std::move(positions), cluster_id,
                depot](const std::stop_token& stop_token) mutable {
         pthread_setname_np(pthread_self(), "renewal");
         RenewalLoop(store, meta, clocks, std::move(positions), cluster_id, depot, stop_token)
-            .run(due_time_);
+            .run(due_time_, is_release_blocked_);
       }) {}
 
 }  // namespace exnode::depot

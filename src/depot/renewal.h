@@ -4,7 +4,7 @@
 #include <thread>
 
 #include "client/meta/meta_client.h"
-#include "depot/allocation_store.h"
+#include "depot/disk_store.h"
 #include "depot/position_file.h"
 #include "depot/shard_clocks.h"
 
@@ -16,15 +16,18 @@ class LeaseRenewer {
  public:
   /// `cluster_id` and `depot` are the identity stored on the depot's disk. `store`, `meta` and
   /// `clocks` must outlive this object.
-  LeaseRenewer(AllocationStore& store, client::MetaClient& meta, ShardClocks& clocks,
+  LeaseRenewer(DiskStore& store, client::MetaClient& meta, ShardClocks& clocks,
                PositionFile positions, uint64_t cluster_id, DepotId depot);
 
   /// Returns when the thread should start its next rounds. It stays in the past if the thread
   /// hangs.
   TimePoint get_due_time() const { return due_time_; }
+  /// Returns whether it keeps released allocations because it cannot store their shard's position.
+  bool is_release_blocked() const { return is_release_blocked_; }
 
  private:
   std::atomic<TimePoint> due_time_ = Clock::now();
+  std::atomic<bool> is_release_blocked_ = false;
   std::jthread thread_;
 };
 

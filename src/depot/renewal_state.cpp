@@ -119,10 +119,13 @@ pb::RenewLeasesRequest ShardLeases::make_request() {
   return request;
 }
 
-void ShardLeases::update_position(const pb::RenewLeasesReply& reply) {
+bool ShardLeases::indicates_rollback(const pb::RenewLeasesReply& reply) const {
   // A program that sends no position cannot open metadata that has an epoch.
-  is_rolled_back_ =
-      reply.is_rolled_back() || (!reply.has_position() && position_.epoch_first_id() != 0);
+  return reply.is_rolled_back() || (!reply.has_position() && position_.epoch_first_id() != 0);
+}
+
+void ShardLeases::update_position(const pb::RenewLeasesReply& reply) {
+  is_rolled_back_ = indicates_rollback(reply);
   if (is_rolled_back_) return;
   advance_position(position_, reply.position());
   for (const AllocationId allocation : std::exchange(withheld_, {})) {

@@ -30,6 +30,8 @@ class ShardLeases {
   void set_position(const pb::LineagePosition& position) { position_ = position; }
   /// Returns whether the last reply came from metadata that was rolled back.
   bool is_rolled_back() const { return is_rolled_back_; }
+  /// Returns whether handle_reply would find that of `reply`, and so delete nothing.
+  bool indicates_rollback(const pb::RenewLeasesReply& reply) const;
 
   /// Abandons any round in progress and returns the first request of a new one.
   pb::RenewLeasesRequest start_round();

@@ -1,6 +1,7 @@
 """Metadata that is older than what depots have seen frees nothing and reuses no ID (I1, I6)."""
 
 import os
+import subprocess
 import tempfile
 import time
 from pathlib import Path
@@ -79,6 +80,14 @@ def resume_reclamation(cluster):
     run_exnode("meta", "resume-reclamation", "--accept-data-loss", "--mount", cluster.mounts[0])
 
 
+def exhaust_inodes(data_directory):
+    """Leave a stopped depot's tmpfs as an upgrade on a full disk does: without a position file."""
+    (data_directory / "shard_positions").unlink(missing_ok=True)
+    usage = os.statvfs(data_directory)
+    subprocess.run(["mount", "-o", f"remount,nr_inodes={usage.f_files - usage.f_ffree}",
+                    data_directory], check=True)
+
+
 def test_migrated_files_survive_a_run_on_an_old_copy(start_cluster, tmp_path):
     cluster = start_cluster(*CLUSTER_OPTIONS, *CODING_DEPOTS)
     nodes = cluster.list_processes(role="meta")
@@ -135,6 +144,75 @@ def test_stored_position_proves_a_rollback_after_the_log_has_grown(start_cluster
     cluster.start()  # The last depot has missed the whole incident.
     wait_until_deleted(fragment_paths)
     assert get_status(cluster)["rolled_back_shards"] == []
+
+
+def test_depot_frees_nothing_until_it_has_stored_the_position(start_cluster):
+    cluster = start_cluster(*CLUSTER_OPTIONS, *MIRROR_DEPOTS)
+    depot = cluster.list_processes(role="depot")[0]
+    paths = write_files(cluster, "directory")
+    fragment_paths = list_fragment_paths(cluster, paths)
+    kept_paths = {path for path in fragment_paths if path.is_relative_to(depot["data_dir"])}
+    position_path = Path(depot["data_dir"]) / "shard_positions"
+    with keep_killed(cluster, [depot]):
+        position_path.unlink(missing_ok=True)
+        position_path.symlink_to("absent/file")  # Reads find no file, and writes fail.
+    for path in paths:
+        path.unlink()
+
+    wait_until_deleted(fragment_paths - kept_paths)
+    wait_until(lambda: "frees no space" in str(get_status(cluster))
+               or not all(path.exists() for path in kept_paths), 30, "the depot has renewed")
+    assert kept_paths and all(path.exists() for path in kept_paths)
+    position_path.unlink()
+    wait_until_deleted(kept_paths)
+
+
+def test_full_depot_frees_space_and_then_proves_a_rollback(start_faulty_cluster, tmp_path):
+    cluster = start_faulty_cluster(*COMMON_OPTIONS, *MIRROR_DEPOTS, "--meta-shards", 1)
+    cluster.move_to_own_disk(cluster.list_processes(role="depot")[0], size="256M")
+    nodes = cluster.list_processes(role="meta")
+    depot = cluster.list_processes(role="depot")[0]
+    data_directory, mount = Path(depot["data_dir"]), find_process(cluster, "mount0")
+    [path] = write_files(cluster, "directory", 1)
+    [fragment_path] = [fragment for fragment in list_fragment_paths(cluster, [path])
+                       if fragment.is_relative_to(data_directory)]
+    cluster.stop()
+    copy_disks(nodes, tmp_path / "old")
+
+    exhaust_inodes(data_directory)
+    with open(fragment_path, "rb") as fragment:  # Its inode stays in use after the deletion.
+        cluster.start_processes([*nodes, depot, mount])
+        path.unlink()
+        wait_until_deleted([fragment_path])
+        wait_until(lambda: os.fstat(fragment.fileno()).st_blocks * 512 < 2 * MIB, 30,
+                   "the blocks are free")
+        cluster.kill_processes(cluster.list_processes(running=True))
+    assert not (data_directory / "shard_positions").exists()
+
+    restore_disks(nodes, tmp_path / "old")
+    cluster.start_processes([*nodes, depot, mount])
+    wait_until(lambda: get_status(cluster)["rolled_back_shards"] == [0], 30,
+               "the status shows the rollback")
+
+
+def test_writer_position_survives_checkpoints_on_a_full_disk(start_faulty_cluster, tmp_path):
+    cluster = start_faulty_cluster(*COMMON_OPTIONS, *MIRROR_DEPOTS, "--meta-shards", 1)
+    cluster.move_to_own_disk(cluster.list_processes(role="depot")[0], size="256M")
+    nodes, depot = cluster.list_processes(role="meta"), cluster.list_processes(role="depot")[0]
+    processes = cluster.list_processes()
+    save_file(cluster.mounts[0] / "first", b"in the copy")
+    with pause_processes(nodes):
+        copy_disks(nodes, tmp_path / "old")
+    save_file(cluster.mounts[0] / "second", b"after the copy")
+    cluster.kill_processes(processes)
+
+    exhaust_inodes(Path(depot["data_dir"]))
+    cluster.start_processes([depot])  # Its first checkpoint empties the journal.
+    restart_processes(cluster, name=depot["name"])
+    restore_disks(nodes, tmp_path / "old")
+    cluster.start_processes([*nodes, find_process(cluster, "mount0")])
+    wait_until(lambda: get_status(cluster)["rolled_back_shards"] == [0], 30,
+               "the status shows the rollback")
 
 
 def test_rollback_under_running_depots_and_mounts(start_cluster, tmp_path):
