@@ -81,6 +81,55 @@ What remains equals a power loss; `docs/internals/leases.md` has the proof. The 
 - An old map deleted moved replicas, could found an existing shard again, and gave the depots added since
   each other's IDs, after which they never registered.
 
+## A depot that cannot store its position
+
+It logged the error and deleted anyway, because freeing space must not need space (I11).
+
+| Option | Result |
+|---|---|
+| Never delete without the record | A depot that is full before the file exists, as at an upgrade, stays full |
+| Preallocate the records of all 4,096 shards | 256 KiB for each depot, and the same deadlock at an upgrade |
+| A journal record | The next checkpoint must move it to a file, which needs space |
+| Delete one allocation, then write | A crash between the two loses the evidence, and another program may take the space |
+| **Rename a released allocation to a name that holds the position** | Chosen. The deletion and the evidence are one atomic step |
+
+## The undetectable case, checked again
+
+The argument holds for all that the processes store and send. It omitted that one renewal of any
+depot after the commit ends the case, so everything must stop within one renewal interval of it.
+
+| Option | Why it was not built |
+|---|---|
+| Keep uncommitted bytes after a restart of everything, until an operator's command | Every power loss under load would raise the alert and keep its orphans |
+| Keep them for a bounded time | Orphans take up to 0.72 P, which leaves 0.28 P: 34 s at P = 2 min, too short for an operator |
+| Compare the `data_dir`'s inode number and birth time | Finds only file-level copies, and the consistent way to copy a running node is a block snapshot. A moved `data_dir` would raise a false alert |
+
+## An old majority without contact
+
+Clients chose the highest term among the leaders that they could reach at that moment, so they fell back
+to the old group whenever the recovered one was down. The old shard 0 also issues map versions by its
+clock, which could replace the recovered group's map.
+
+| Option | Result |
+|---|---|
+| Clients only ignore lower ranks | Depots would no longer present their positions to the old group, which would then free the data of depots that missed the recovery |
+| Clients fence it for good | One running depot would fence every replica of a restored backup, and nobody could return to the old disks |
+| **Clients fence it until its restart, and it logs a rollback mark** | Chosen |
+
+## Identifiers of shard 0
+
+| Identifier | After a lost history |
+|---|---|
+| Inode, session, allocation, transaction, rule version | Derived from the log index or the high-water mark, which jump |
+| Policy | Was the highest plus 1, so files got the next policy that was created. A jump would leave them without a policy for good; a hash lets the same command restore it |
+| Job | Was the last plus 1. A new job took the lost job's stamps for its own. Now jumps |
+| Depot | Restored from the disk. A new disk can still take a lost ID before shard 0 is marked; the original disk is then refused with an error |
+| Capability key | Can repeat with another secret, which only fails capabilities until they are issued again |
+
+A union of all processes' `revoked_serials` would undo every `--undo` that one of them had missed, and
+tombstones are themselves rolled back. A position tells the two cases apart. Depots would be more numerous
+witnesses than metadata nodes, but any depot could then revoke every certificate.
+
 ## Full disk
 
 The abort was an assertion in RocksDB's `WritableFileWriter`, which Debian's build keeps, on a

@@ -215,10 +215,13 @@ void print_shard_warnings(const ShardRoles& roles) {
   }
   for (const auto& [name, shards] : roles.fenced) {
     if (shards.empty()) continue;
+    const bool have_leaders = std::ranges::none_of(
+        shards, [&](ShardId shard) { return roles.leaders.at(shard).empty(); });
     fmt::print(stderr,
-               "WARNING: `exnode meta recover` has fenced the replicas of shards {} on {}; restart "
-               "it on an emptied data_dir\n",
-               fmt::join(shards, ","), name);
+               "WARNING: `exnode meta recover` has fenced the replicas of shards {} on {}; {}\n",
+               fmt::join(shards, ","), name,
+               have_leaders ? "restart it on an emptied data_dir"
+                            : "keep its data_dir until the recovered shards have leaders");
   }
 }
 

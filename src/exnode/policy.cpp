@@ -6,8 +6,13 @@
 #include <cctype>
 #include <numeric>
 
+#include "common/crc32c.h"
+
 namespace exnode {
 namespace {
+
+/// Derived IDs take 4 bytes in a record.
+constexpr PolicyId kFirstDerivedPolicyId = PolicyId{1} << 27;
 
 constexpr size_t kMaxNameLength = 64;
 constexpr uint32_t kCellAlignment = 4096;
@@ -71,6 +76,15 @@ bool does_metadata_survive_room_loss(const pb::ClusterMap& map) {
     });
   });
 }
+
+PolicyId derive_policy_id(const pb::Policy& policy) {
+  const std::string definition =
+      fmt::format("{}/{}/{}/{}/{}/{}/{}", policy.name(), policy.data_count(), policy.parity_count(),
+                  policy.cell_size(), policy.tier(), policy.staging_tier(), policy.room_count());
+  return kFirstDerivedPolicyId + compute_crc32c(definition) % kFirstDerivedPolicyId;
+}
+
+bool is_derived_policy_id(PolicyId id) { return id / kFirstDerivedPolicyId == 1; }
 
 std::vector<pb::Policy> make_default_policies() {
   return {make_policy(kDefaultPolicy, "mirror", 1, 2, "ssd", 0),

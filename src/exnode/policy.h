@@ -14,6 +14,12 @@ inline constexpr uint32_t kDefaultCellSize = 256 * 1024;
 /// Returns `mirror` (kDefaultPolicy), `capacity` and `archive`, with IDs 1 to 3.
 std::vector<pb::Policy> make_default_policies();
 
+/// Returns a hash of the name and definition. If a rollback loses a policy that files still name,
+/// another policy does not get its ID, and creating it again restores the ID.
+PolicyId derive_policy_id(const pb::Policy& policy);
+/// Returns whether `id` is in the range of derive_policy_id, which excludes sequential IDs.
+bool is_derived_policy_id(PolicyId id);
+
 /// Fails with kInvalidArgument, naming the field, if `policy` is malformed. Ignores `id`.
 Status validate_policy(const pb::Policy& policy);
 

@@ -2,9 +2,10 @@
 
 import re
 import time
+from concurrent.futures import ThreadPoolExecutor, wait
 from pathlib import Path
 
-from fault_support import find_process, save_file
+from fault_support import find_process, get_allocation_path, list_fragments, save_file
 
 from harness.cluster import run_exnode, run_exnode_json, wait_until
 from harness.faults import copy_disk, erase_disk, pause_processes, restore_disk
@@ -130,3 +131,57 @@ def test_recovery_behind_a_partition_shows_both_leaders_until_it_heals(start_fau
         assert "shard 0 has 2 leaders" in run_exnode("cluster", "status", cluster.directory).stderr
     wait_until(lambda: list_leaders() == ["meta2"], 30, "the old leader is fenced")
     wait_until(lambda: count_led_shards(cluster) == 1, 10, "the old leader has stopped serving")
+
+
+def test_clients_fence_an_old_majority_that_never_meets_the_recovered_replica(start_cluster):
+    cluster = start_cluster(*CLUSTER_OPTIONS, "--meta-shards", 2)
+    survivor, *old_nodes = cluster.list_processes(role="meta")
+    root = cluster.mounts[0]
+    cluster.stop()
+    assert recover_node(survivor).returncode == 0
+    cluster.start_processes([survivor, *cluster.list_processes(role="depot"),
+                             find_process(cluster, "mount0")])
+    save_file(root / "file", b"after the recovery")
+    cluster.kill_processes([find_process(cluster, survivor["name"])])
+
+    cluster.start_processes(old_nodes)
+    with ThreadPoolExecutor() as executor:
+        creation = executor.submit((root / "directory").mkdir)
+        try:
+            wait_until(lambda: creation.done() or any("not serving shard 0" in cluster.read_log(
+                node["name"]) for node in old_nodes), 30, "the old majority has elected a leader")
+            assert not wait([creation], timeout=1).done
+            assert count_led_shards(cluster) == 0
+            assert len(cluster.list_processes(fenced_shards=[0, 1])) == 2
+            assert "keep its data_dir" in run_exnode("cluster", "status", cluster.directory).stderr
+        finally:
+            cluster.start_processes([survivor])
+        creation.result(60)
+    assert (root / "file").read_bytes() == b"after the recovery"
+    assert run_exnode_json("status", "--mount", root, check=False)["rolled_back_shards"] == []
+
+
+def test_old_majority_frees_nothing_once_a_client_has_fenced_it(start_faulty_cluster):
+    cluster = start_faulty_cluster(*CLUSTER_OPTIONS, "--meta-shards", 1)
+    path = cluster.mounts[0] / "file"
+    save_file(path, bytes(4 << 20))
+    fragment_paths = [get_allocation_path(cluster, row) for row in list_fragments(path)]
+    survivor, witness = find_process(cluster, "meta0"), cluster.list_processes(role="depot")[0]
+    old_side = [row for row in cluster.list_processes()
+                if row["name"] not in (survivor["name"], witness["name"])]
+    cluster.stop()
+    assert recover_node(survivor).returncode == 0
+    with cluster.partition_network([survivor], old_side):
+        cluster.start_processes([*old_side, survivor])
+        wait_until(lambda: count_led_shards(cluster) == 2, 30, "both groups serve")
+        cluster.start_processes([witness])
+        wait_until(lambda: [row["name"] for row in cluster.list_processes(leader_of=[0])]
+                   == ["meta0"], 30, "the old leader has stopped serving")
+        cluster.stop()
+
+    cluster.start_processes(old_side)  # None of them has seen the recovered group.
+    path.unlink()
+    time.sleep(4)
+    assert all(fragment.exists() for fragment in fragment_paths)
+    status = run_exnode_json("status", "--mount", cluster.mounts[0], check=False)
+    assert status["rolled_back_shards"] == [0]

@@ -54,6 +54,7 @@ struct NodeLink {
 
   // As of the node's last heartbeat reply.
   uint64_t map_version = 0;
+  uint64_t map_recovery_rank = 0;
   uint64_t leadership_version = 0;
   std::map<ShardId, uint64_t> leader_terms;
 

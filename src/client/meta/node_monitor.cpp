@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "common/random.h"
+#include "common/recovery_rank.h"
 
 namespace exnode::client {
 namespace {
@@ -106,7 +107,19 @@ Route NodeMonitor::find_route(ShardId shard) const {
       route = {node, term->second, node->relay};
     }
   }
-  return route;
+  return raft::get_recovery_rank(route.term) < get_recovery_rank(shard) ? Route() : route;
+}
+
+void NodeMonitor::record_recovery_ranks(const NodeLink& node) {
+  for (const auto& [shard, term] : node.leader_terms) {
+    const uint64_t rank = raft::get_recovery_rank(term);
+    if (rank > get_recovery_rank(shard)) recovery_ranks_[shard] = rank;
+  }
+}
+
+uint64_t NodeMonitor::get_recovery_rank(ShardId shard) const {
+  const auto entry = recovery_ranks_.find(shard);
+  return entry == recovery_ranks_.end() ? 0 : entry->second;
 }
 
 void NodeMonitor::send_heartbeat(const std::shared_ptr<NodeLink>& node) {
@@ -114,6 +127,7 @@ void NodeMonitor::send_heartbeat(const std::shared_ptr<NodeLink>& node) {
   request.set_cluster_id(context_.maps->get_cluster_id());
   request.set_map_version(node->map_version);
   request.set_leadership_version(node->leadership_version);
+  request.mutable_recovery_ranks()->insert(recovery_ranks_.begin(), recovery_ranks_.end());
   observer_.add_sessions(*node, request);
   node->is_heartbeat_open = true;
   const TimePoint send_time = Clock::now();
@@ -156,9 +170,11 @@ void NodeMonitor::handle_heartbeat_reply(const std::shared_ptr<NodeLink>& node,
   // Only the latest request stated the leadership version that this link holds.
   if (!is_latest) return;
   node->map_version = reply->map_version();
+  node->map_recovery_rank = reply->map_recovery_rank();
   if (reply->leadership_version() != node->leadership_version) {
     node->leadership_version = reply->leadership_version();
     node->leader_terms = {reply->leader_terms().begin(), reply->leader_terms().end()};
+    record_recovery_ranks(*node);
     observer_.handle_route_change();
   }
   fetch_newer_map();
@@ -180,6 +196,7 @@ bool NodeMonitor::is_refused() const {
 void NodeMonitor::request_map(uint64_t version) {
   if (const auto leader = find_route(kRootShard).node) {
     leader->map_version = std::max(leader->map_version, version);
+    leader->map_recovery_rank = get_recovery_rank(kRootShard);
   }
   next_fetch_time_ = {};
   fetch_newer_map();
@@ -187,10 +204,20 @@ void NodeMonitor::request_map(uint64_t version) {
 
 void NodeMonitor::fetch_newer_map() {
   if (is_fetching_map_ || nodes_.empty() || Clock::now() < next_fetch_time_) return;
-  const auto node = std::ranges::max_element(nodes_, {}, [](const auto& entry) {
-                      return entry.second->map_version;
-                    })->second;
+  // A group that a forced recovery has replaced may still issue maps with higher versions.
+  const uint64_t leader_rank = get_recovery_rank(kRootShard);
+  const auto get_order = [&](const auto& entry) {
+    const NodeLink& link = *entry.second;
+    return std::pair(link.map_version != 0 && link.map_recovery_rank >= leader_rank,
+                     link.map_version);
+  };
+  const auto node = std::ranges::max_element(nodes_, {}, get_order)->second;
   if (node->map_version <= context_.maps->get_version()) return;
+  if (const auto cached = context_.maps->get_view();
+      cached &&
+      node->map_recovery_rank < std::min(leader_rank, cached->get_map().recovery_rank())) {
+    return;
+  }
   is_fetching_map_ = true;
   auto finish_fetch = context_.make_locked([this, node](const Result<pb::Empty>& reply) {
     is_fetching_map_ = false;

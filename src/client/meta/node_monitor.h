@@ -31,7 +31,8 @@ class NodeMonitor {
 
   /// Follows the map's nodes and revocations, reopens failed heartbeats and probes silent nodes.
   void tick();
-  /// Returns the node that announced the highest term.
+  /// Returns the node that announced the highest term, unless a forced recovery has replaced its
+  /// group.
   Route find_route(ShardId shard) const;
   /// Replaces the node's open heartbeat with one that has the current session state.
   void send_heartbeat(const std::shared_ptr<NodeLink>& node);
@@ -47,6 +48,8 @@ class NodeMonitor {
   void set_addresses(const std::vector<std::string>& addresses);
   void handle_heartbeat_reply(const std::shared_ptr<NodeLink>& node, uint64_t heartbeat_number,
                               TimePoint send_time, const Result<pb::HeartbeatReply>& reply);
+  void record_recovery_ranks(const NodeLink& node);
+  uint64_t get_recovery_rank(ShardId shard) const;
   void fetch_newer_map();
   void probe_paths(const std::shared_ptr<NodeLink>& node, TimePoint now);
   void send_probe(const std::shared_ptr<NodeLink>& node, const std::shared_ptr<rpc::Channel>& via);
@@ -54,6 +57,8 @@ class NodeMonitor {
   ClientContext& context_;
   Observer& observer_;
   std::map<std::string, std::shared_ptr<NodeLink>> nodes_;  // By address.
+  std::map<ShardId, uint64_t>
+      recovery_ranks_;  // The highest that a leader has announced, if not 0.
   uint64_t followed_map_version_ = 0;
   bool is_fetching_map_ = false;
   TimePoint next_fetch_time_;

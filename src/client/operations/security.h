@@ -15,5 +15,9 @@ inline constexpr Operation<pb::KeyRotation, pb::Empty> kStartKeyRotation{
     {34, "start_key_rotation", Kind::kCommand, kAdmin | kRootUser}};
 inline constexpr Operation<pb::AdvanceKeyRotationRequest, pb::Empty> kAdvanceKeyRotation{
     {35, "advance_key_rotation", Kind::kIdempotentCommand, kInternal}};
+/// Adds the request's policies, restrictions and revoked serials to the map if the shard has not
+/// passed through its `settings_position`, and replies whether that is so.
+inline constexpr Operation<pb::ClusterMap, pb::RollbackState> kRestoreSettings{
+    {36, "restore_settings", Kind::kIdempotentCommand, kMeta, 2}};
 
 }  // namespace exnode::op

@@ -1,6 +1,8 @@
 #include "meta/cluster/map_table.h"
 
+#include "common/recovery_rank.h"
 #include "meta/cluster/depot_monitor.h"
+#include "meta/layout/lineage.h"
 #include "meta/store/system_keys.h"
 
 namespace exnode::meta {
@@ -15,6 +17,8 @@ pb::Empty store_map(CommandContext& context, pb::ClusterMap map, DepotId registe
   // Following the clock keeps versions rising after a forced recovery has lost recent ones.
   map.set_version(
       std::max<uint64_t>(map.version() + 1, std::max<int64_t>(context.time_ns, 0) / 1'000'000));
+  // Format version 1 records no epoch, so its rank is 0.
+  map.set_recovery_rank(raft::get_recovery_rank(load_lineage(context.store).epoch().term()));
   context.store.store(system_keys::make_cluster_map_key(), map);
   context.events.emplace_back(
       MapChanged{std::make_shared<pb::ClusterMap>(std::move(map)), registered_depot});

@@ -7,6 +7,7 @@
 #include "exnode/policy.h"
 #include "meta/cluster/depot_monitor.h"
 #include "meta/cluster/depot_table.h"
+#include "meta/cluster/map_settings.h"
 #include "meta/cluster/map_table.h"
 #include "meta/cluster/meta_node_monitor.h"
 #include "meta/cluster/rule_table.h"
@@ -35,9 +36,15 @@ Result<pb::Policy> create_policy(CommandContext& context, const pb::CreatePolicy
     }
     last_id = std::max(last_id, existing.id());
   }
-  policy.set_id(last_id + 1);
+  policy.set_id(context.format_version >= 2 ? derive_policy_id(policy) : last_id + 1);
+  if (const auto other = std::ranges::find(map.policies(), policy.id(), &pb::Policy::id);
+      other != map.policies().end()) {
+    return make_error(ErrorCode::kConflict,
+                      "policy '{}' would get the ID of policy '{}'; choose another name",
+                      policy.name(), other->name());
+  }
   *map.add_policies() = policy;
-  store_map(context, std::move(map));
+  store_map_settings(context, std::move(map));
   return policy;
 }
 
@@ -185,6 +192,7 @@ Result<pb::ClusterMap> complete_initial_map(pb::ClusterMap map) {
 void register_cluster(Registry& registry) {
   register_rule_table(registry);
   register_security(registry);
+  register_map_settings(registry);
   register_depot_table(registry);
   registry.add_command(op::kCreatePolicy, create_policy);
   registry.add_command(op::kAddMetaNode, add_meta_node);

@@ -5,6 +5,7 @@
 #include "client/operations/security.h"
 #include "common/text.h"
 #include "exnode/capability.h"
+#include "meta/cluster/map_settings.h"
 #include "meta/cluster/map_table.h"
 #include "meta/store/system_keys.h"
 #include "proto/meta.pb.h"
@@ -64,7 +65,7 @@ Result<pb::Empty> restrict_client(CommandContext& context,
   TRY(check_list_size(restrictions.size()));
   std::sort(restrictions.pointer_begin(), restrictions.pointer_end(),
             [](const auto* left, const auto* right) { return left->name() < right->name(); });
-  return store_map(context, std::move(map));
+  return store_map_settings(context, std::move(map));
 }
 
 Result<pb::Empty> revoke_certificate(CommandContext& context,
@@ -75,7 +76,7 @@ Result<pb::Empty> revoke_certificate(CommandContext& context,
   if (request.is_revoked()) serials.Add(request.serial());
   TRY(check_list_size(serials.size()));
   std::sort(serials.begin(), serials.end());
-  return store_map(context, std::move(map));
+  return store_map_settings(context, std::move(map));
 }
 
 Result<pb::Empty> start_key_rotation(CommandContext& context, const pb::KeyRotation& request) {

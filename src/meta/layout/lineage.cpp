@@ -151,6 +151,14 @@ pb::LineagePosition make_lineage_position(const pb::Lineage& lineage, uint64_t a
   return position;
 }
 
+pb::LineagePosition get_command_position(const CommandContext& context) {
+  const pb::Lineage lineage = load_lineage(context.store);
+  // Removes what ShardReplica adds to the Raft index.
+  const uint64_t index =
+      (context.index - lineage.index_offset()) % (uint64_t{1} << kEpochIndexShift);
+  return make_lineage_position(lineage, index);
+}
+
 bool descends_from(const Reader& store, const pb::LineagePosition& current,
                    const pb::LineagePosition& seen) {
   if (seen.generation() != current.generation()) return seen.generation() < current.generation();

@@ -13,6 +13,8 @@ void register_lineage(Registry& registry);
 pb::Lineage load_lineage(const Reader& store);
 
 pb::LineagePosition make_lineage_position(const pb::Lineage& lineage, uint64_t applied_index);
+/// Returns the position of the log entry that is being applied.
+pb::LineagePosition get_command_position(const CommandContext& context);
 
 /// Returns whether the shard, now at `current`, has passed through `seen`, or an operator has
 /// accepted a rollback since.

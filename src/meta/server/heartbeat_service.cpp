@@ -27,6 +27,9 @@ HeartbeatService::HeartbeatService(const client::MapCache& maps, const ReplicaSe
 void HeartbeatService::handle_heartbeat(pb::HeartbeatRequest request,
                                         rpc::Responder<pb::HeartbeatReply> responder) {
   const auto poll = std::make_shared<Poll>(std::move(request), std::move(responder));
+  for (const auto& [shard, rank] : poll->request.recovery_ranks()) {
+    replicas_.report_recovery(shard, rank);
+  }
   Duration hold_time = meta_protocol::kIdleHoldTime;
   for (const pb::SessionHeartbeat& heartbeat : poll->request.sessions()) {
     const auto leader = replicas_.find_leader(get_shard(heartbeat.session()));
@@ -68,7 +71,10 @@ void HeartbeatService::release_poll(Poll& poll) {
     leader->fill_update(*session.heartbeat, update);
     if (update.revoked_size() > 0) revocation_count.Increment(update.revoked_size());
   }
-  reply.set_map_version(maps_.get_version());
+  if (const auto view = maps_.get_view()) {
+    reply.set_map_version(view->get_map().version());
+    reply.set_map_recovery_rank(view->get_map().recovery_rank());
+  }
   {
     const std::lock_guard lock(mutex_);
     reply.set_leadership_version(leadership_version_);

@@ -24,12 +24,14 @@ constexpr Duration kNewShardLeaderTimeout = 5s;
 }  // namespace
 
 MapFollower::MapFollower(NodeId node_id, std::filesystem::path data_directory, NodeContext& node,
-                         raft::Host& host, const ReplicaSet& replicas, rpc::Credentials credentials)
+                         raft::Host& host, const ReplicaSet& replicas, SettingsWitness& witness,
+                         rpc::Credentials credentials)
     : node_id_(node_id),
       data_directory_(std::move(data_directory)),
       node_(node),
       host_(host),
       replicas_(replicas),
+      witness_(witness),
       credentials_(std::move(credentials)),
       thread_([this](const std::stop_token& stop_token) { run(stop_token); }) {}
 
@@ -45,6 +47,7 @@ void MapFollower::run(const std::stop_token& stop_token) {
     if (!view) continue;
     const pb::ClusterMap& map = view->get_map();
     log_failure(save_map(map));
+    log_failure(witness_.follow_map(map, *node_.client));
     log_failure(found_new_shard(map));
     log_failure(check_new_shard_leader(map));
     log_failure(discard_new_replica(map));

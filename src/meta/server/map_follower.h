@@ -4,6 +4,7 @@
 
 #include "meta/server/node_context.h"
 #include "meta/server/replica_set.h"
+#include "meta/server/settings_witness.h"
 #include "proto/cluster.pb.h"
 #include "raft/host.h"
 
@@ -15,7 +16,8 @@ namespace exnode::meta {
 class MapFollower {
  public:
   MapFollower(NodeId node_id, std::filesystem::path data_directory, NodeContext& node,
-              raft::Host& host, const ReplicaSet& replicas, rpc::Credentials credentials);
+              raft::Host& host, const ReplicaSet& replicas, SettingsWitness& witness,
+              rpc::Credentials credentials);
 
  private:
   void run(const std::stop_token& stop_token);
@@ -41,6 +43,7 @@ class MapFollower {
   NodeContext& node_;
   raft::Host& host_;
   const ReplicaSet& replicas_;
+  SettingsWitness& witness_;
   rpc::Credentials credentials_;
   std::map<ShardId, std::string> logged_retention_causes_;
   uint64_t saved_version_ = 0;

@@ -3,7 +3,6 @@
 #include <spdlog/spdlog.h>
 
 #include "client/meta/connect.h"
-#include "client/restrictions.h"
 #include "common/data_directory.h"
 #include "meta/cluster/meta_node_monitor.h"
 #include "meta/cluster/module.h"
@@ -44,12 +43,13 @@ class MetaNode final : public Daemon {
         credentials_(std::move(credentials)),
         directory_lock_(std::move(directory_lock)),
         context_{std::move(registry), WorkerPool(get_thread_count())},
+        witness_(std::make_shared<SettingsWitness>(config.credentials_dir, config.node_id)),
         runtime_(get_thread_count(), "meta-io"),
         server_(runtime_, credentials_,
                 {.is_revoked =
-                     [maps = context_.maps](const rpc::Identity& peer) {
+                     [maps = context_.maps, witness = witness_](const rpc::Identity& peer) {
                        const auto cluster = maps->get_view();
-                       return cluster && client::is_revoked(cluster->get_map(), peer);
+                       return cluster && witness->is_revoked(cluster->get_map(), peer);
                      }}),
         replicas_(context_, config.data_dir / kShardsDirectory, config.cache_bytes),
         heartbeats_(*context_.maps, replicas_),
@@ -104,12 +104,13 @@ class MetaNode final : public Daemon {
       request.set_format_version(op::kFormatVersion);
       for (const ShardId shard : host_->list_groups()) {
         const auto group = host_->find_group(shard);
-        if (group && group->get_status().is_superseded) request.add_fenced_shards(shard);
+        if (group && replicas_.is_fenced(shard, group->get_status()))
+          request.add_fenced_shards(shard);
       }
       client_->call_async(op::kMetaNodeHeartbeat, kRootShard, request,
                           {.timeout = MetaNodeMonitor::kHeartbeatInterval}, [](auto) {});
     });
-    map_follower_.emplace(config_.node_id, config_.data_dir, context_, *host_, replicas_,
+    map_follower_.emplace(config_.node_id, config_.data_dir, context_, *host_, replicas_, *witness_,
                           credentials_);
     spdlog::info("metadata node {} listens on {}", config_.node_id, server_.get_address());
     return {};
@@ -130,6 +131,7 @@ class MetaNode final : public Daemon {
   const rpc::Credentials credentials_;
   const FileDescriptor directory_lock_;
   NodeContext context_;
+  const std::shared_ptr<SettingsWitness> witness_;
   rpc::Runtime runtime_;
   rpc::Server server_;
   ReplicaSet replicas_;

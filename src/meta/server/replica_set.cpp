@@ -42,6 +42,20 @@ std::shared_ptr<ShardLeader> ReplicaSet::find_leader(ShardId shard) const {
   return replica == replicas_.end() ? nullptr : replica->second->get_leader();
 }
 
+void ReplicaSet::report_recovery(ShardId shard, uint64_t rank) const {
+  const std::shared_lock lock(mutex_);
+  const auto replica = replicas_.find(shard);
+  if (replica != replicas_.end()) replica->second->report_recovery(rank);
+}
+
+bool ReplicaSet::is_fenced(ShardId shard, const raft::GroupStatus& status) const {
+  if (status.is_superseded) return true;
+  const std::shared_lock lock(mutex_);
+  const auto replica = replicas_.find(shard);
+  return status.last_index != 0 && replica != replicas_.end() &&
+         replica->second->is_term_superseded(status.term);
+}
+
 bool ReplicaSet::has_inodes(ShardId shard) const {
   std::shared_lock lock(mutex_);
   const auto entry = stores_.find(shard);

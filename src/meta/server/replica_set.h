@@ -18,6 +18,10 @@ class ReplicaSet final : public raft::StateMachineFactory {
   /// Closes all replicas, in parallel, as each flushes its store. The Raft host must have stopped.
   void close_replicas();
   std::shared_ptr<ShardLeader> find_leader(ShardId shard) const;
+  /// See ShardReplica::report_recovery. Ignores a shard that has no replica here.
+  void report_recovery(ShardId shard, uint64_t rank) const;
+  /// Returns whether a peer or a client has fenced the replica whose Raft status is `status`.
+  bool is_fenced(ShardId shard, const raft::GroupStatus& status) const;
   bool has_inodes(ShardId shard) const;
   void tick();
 

@@ -117,6 +117,7 @@ pb::NodeStatus RequestHandler::get_node_status() const {
     const raft::GroupStatus group_status = group->get_status();
     pb::NodeStatus::Replica& replica = *status.add_replicas();
     replica = describe_replica(node_id_, shard, group_status);
+    replica.set_is_superseded(replicas_.is_fenced(shard, group_status));
     replica.set_has_inodes(replicas_.has_inodes(shard));
     replica.set_is_leader(group_status.role == raft::Role::kLeader && replicas_.find_leader(shard));
   }

@@ -2,6 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
+#include "client/operations/security.h"
 #include "client/operations/session.h"
 #include "common/metrics.h"
 #include "common/random.h"
@@ -36,9 +37,26 @@ std::shared_ptr<ShardLeader> ShardReplica::get_leader() const {
 }
 
 void ShardReplica::tick() {
-  if (const auto leader = get_leader()) return leader->tick();
-  if (waiting_term_ == 0) return;
-  if (const std::unique_lock lock(apply_mutex_, std::try_to_lock); lock) start_leader_if_ready();
+  const auto leader = get_leader();
+  if (leader && !is_term_superseded(leader->get_term())) return leader->tick();
+  if (!leader && waiting_term_ == 0) return;
+  const std::unique_lock lock(apply_mutex_, std::try_to_lock);
+  if (!lock) return;
+  if (leader && leader == get_leader()) {
+    waiting_term_ = leader->get_term();
+    next_initialization_time_ = {};
+    stop_leader();
+  }
+  start_leader_if_ready();
+}
+
+void ShardReplica::report_recovery(uint64_t rank) {
+  const std::lock_guard lock(leader_mutex_);
+  reported_rank_ = std::max(reported_rank_.load(), rank);
+}
+
+bool ShardReplica::is_term_superseded(raft::Term term) const {
+  return raft::get_recovery_rank(term) < reported_rank_;
 }
 
 void ShardReplica::apply_entries(std::span<raft::CommittedEntry> entries) {
@@ -143,14 +161,32 @@ bool ShardReplica::needs_epoch(const Reader& snapshot, uint32_t format_version) 
          load_lineage(snapshot).epoch().term() < waiting_term_;
 }
 
+void ShardReplica::propose_entry(const op::Descriptor& operation, std::string body) {
+  pb::LogEntry entry;
+  entry.set_operation(operation.id);
+  entry.set_time_ns(get_wall_time_ns());
+  entry.set_body(std::move(body));
+  group_->propose(Buffer::copy_from(entry.SerializeAsString()), nullptr, waiting_term_);
+}
+
+void ShardReplica::propose_rollback_mark(const Snapshot& snapshot) {
+  if (std::exchange(logged_superseded_term_, waiting_term_) != waiting_term_) {
+    spdlog::error(
+        "not serving shard {}: a client has seen a forced recovery without this replica; to use "
+        "this replica instead of the recovered one, stop all daemons and start them again",
+        shard_);
+  }
+  if (get_format_version(snapshot) < op::kRecordRollback.format_version ||
+      !node_.registry.handlers.contains(op::kRecordRollback.id) ||
+      load_lineage(snapshot).is_rolled_back()) {
+    return;
+  }
+  pb::RecordRollbackRequest request;
+  request.set_nonce(generate_random_id());
+  propose_entry(op::kRecordRollback, request.SerializeAsString());
+}
+
 void ShardReplica::propose_first_entries(const Snapshot& snapshot, const pb::ClusterMap& map) {
-  const auto propose_entry = [&](const op::Descriptor& operation, std::string body) {
-    pb::LogEntry entry;
-    entry.set_operation(operation.id);
-    entry.set_time_ns(get_wall_time_ns());
-    entry.set_body(std::move(body));
-    group_->propose(Buffer::copy_from(entry.SerializeAsString()), nullptr, waiting_term_);
-  };
   pb::FormatVersion format;
   format.set_version(get_format_version(snapshot));
   if (!is_shard_initialized(snapshot)) {
@@ -168,6 +204,9 @@ void ShardReplica::propose_first_entries(const Snapshot& snapshot, const pb::Clu
       (waiting_term_ >> raft::kRecoveryEpochShift) >
       (load_lineage(snapshot).epoch().term() >> raft::kRecoveryEpochShift));
   propose_entry(op::kBeginEpoch, epoch.SerializeAsString());
+  if (shard_ == kRootShard && raft::get_recovery_rank(waiting_term_) != 0) {
+    propose_entry(op::kRestoreSettings, "");  // Gives the map the new rank.
+  }
 }
 
 void ShardReplica::start_leader_if_ready() {
@@ -175,9 +214,12 @@ void ShardReplica::start_leader_if_ready() {
   const auto cluster = node_.maps->get_view();
   if (!cluster) return;
   const auto snapshot = store_->get_snapshot();
-  if (!is_shard_initialized(*snapshot) || needs_epoch(*snapshot, get_format_version(*snapshot))) {
+  const bool is_superseded = is_term_superseded(waiting_term_);
+  if (is_superseded || !is_shard_initialized(*snapshot) ||
+      needs_epoch(*snapshot, get_format_version(*snapshot))) {
     if (Clock::now() < next_initialization_time_) return;
     next_initialization_time_ = Clock::now() + kInitializationRetryInterval;
+    if (is_superseded) return propose_rollback_mark(*snapshot);
     return propose_first_entries(*snapshot, cluster->get_map());
   }
   if (shard_ >= cluster->get_shard_count()) return;

@@ -15,6 +15,10 @@ class ShardReplica final : public raft::StateMachine {
   std::shared_ptr<ShardLeader> get_leader() const;
   /// Thread-safe, and does not block.
   void tick();
+  /// Records that a client has seen a leader with the recovery rank `rank`. Until the node
+  /// restarts, the replica serves in no term of a lower rank. Thread-safe.
+  void report_recovery(uint64_t rank);
+  bool is_term_superseded(raft::Term term) const;
 
   void apply_entries(std::span<raft::CommittedEntry> entries) override;
   raft::Index get_durable_index() override { return store_->get_durable_index(); }
@@ -32,6 +36,9 @@ class ShardReplica final : public raft::StateMachine {
   size_t apply_batch(std::span<raft::CommittedEntry> entries);
   void publish_map();
   bool needs_epoch(const Reader& snapshot, uint32_t format_version) const;
+  void propose_entry(const op::Descriptor& operation, std::string body);
+  /// Marks the shard as rolled back, so that this group frees nothing after a restart either.
+  void propose_rollback_mark(const Snapshot& snapshot);
   /// Proposes what must be applied before this leader serves.
   void propose_first_entries(const Snapshot& snapshot, const pb::ClusterMap& map);
   void start_leader_if_ready();
@@ -45,8 +52,10 @@ class ShardReplica final : public raft::StateMachine {
 
   std::mutex apply_mutex_;  // Orders the start of a leader with the application of entries.
   /// A term that this replica leads, while it waits for the shard's initialization, for the term's
-  /// epoch or for a map that lists the shard.
+  /// epoch or for a map that lists the shard, or because the term is superseded.
   std::atomic<raft::Term> waiting_term_ = 0;
+  std::atomic<uint64_t> reported_rank_ = 0;
+  raft::Term logged_superseded_term_ = 0;
   TimePoint next_initialization_time_;
   mutable std::mutex leader_mutex_;
   std::shared_ptr<ShardLeader> leader_;

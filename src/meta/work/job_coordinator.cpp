@@ -21,6 +21,7 @@ bool JobCoordinator::should_defer_call() const {
 void JobCoordinator::tick() {
   if (context_.get_shard_id() != kRootShard) return;
   if (!std::exchange(has_resumed_, true)) resume_jobs();
+  end_lost_jobs();
   for (const auto& [id, run] : runs_) run->advance(/*is_tick=*/true);
   std::erase_if(runs_, [](const auto& entry) { return entry.second->is_finished(); });
   answer_waiters(0);
@@ -45,6 +46,16 @@ void JobCoordinator::resume_jobs() {
   all_shards.set_is_recursive(true);
   runs_[0] = std::make_shared<JobRun>(context_, all_shards, std::vector<InodeId>());
   runs_[0]->announce_end();
+}
+
+void JobCoordinator::end_lost_jobs() {
+  if (is_skipping_jobs_ || !may_have_lost_jobs(*context_.get_snapshot())) return;
+  is_skipping_jobs_ = true;
+  context_.propose(op::kSkipLostJobs, {}, pb::PRIORITY_FOREGROUND,
+                   [this](const Result<pb::Empty>& reply) {
+                     is_skipping_jobs_ = false;
+                     if (reply) resume_jobs();
+                   });
 }
 
 void JobCoordinator::update_run(JobId id) {

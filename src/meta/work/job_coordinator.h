@@ -28,6 +28,8 @@ class JobCoordinator : public LeaderService {
   /// Returns true while a new leader collects the counters of its jobs from the shards.
   bool should_defer_call() const;
   void resume_jobs();
+  /// Ends the jobs that other shards still run although shard 0 has lost them.
+  void end_lost_jobs();
   void update_run(JobId id);
   Result<pb::Job> describe_job(const Caller& caller, uint64_t id) const;
   /// Answers the waiters whose deadline has passed, and those of `ended_job`.
@@ -38,6 +40,7 @@ class JobCoordinator : public LeaderService {
   bool has_counters_ = false;
   std::vector<std::move_only_function<void()>> deferred_calls_;
   bool has_resumed_ = false;
+  bool is_skipping_jobs_ = false;
   std::map<JobId, std::shared_ptr<JobRun>> runs_;
   std::list<Waiter> waiters_;
 };

@@ -2,8 +2,21 @@
 
 #include <set>
 
+#include "common/recovery_rank.h"
+#include "meta/layout/lineage.h"
+
 namespace exnode::meta {
 namespace {
+
+/// A jump has a random part, so that two restores of one copy differ.
+constexpr JobId kMinJobIdJump = JobId{1} << 20;
+constexpr JobId kMaxRandomJobIdJump = JobId{1} << 23;
+/// Leaves half of the IDs however many rollbacks there are.
+constexpr JobId kMaxJobIdJumpTarget = JobId{1} << 30;
+
+uint64_t count_rollbacks(const pb::Lineage& lineage) {
+  return lineage.generation() + (lineage.is_rolled_back() ? 1 : 0);
+}
 
 void store_job_table(CommandContext& context, pb::JobTable& table, JobId changed_job) {
   table.set_version(context.index);
@@ -139,8 +152,33 @@ Result<pb::StoredJob> load_job(const Reader& store, const Caller& caller, uint64
   return std::move(*stored);
 }
 
+bool may_have_lost_jobs(const Reader& store) {
+  const pb::Lineage lineage = load_lineage(store);
+  const uint64_t rank = raft::get_recovery_rank(lineage.epoch().term());
+  if (rank == 0 && count_rollbacks(lineage) == 0)
+    return false;  // Always so under format version 1.
+  const pb::JobTable table = load_job_table(store);
+  return table.recovery_rank() != rank || table.rollback_count() != count_rollbacks(lineage);
+}
+
+Result<pb::Empty> skip_lost_jobs(CommandContext& context, const pb::Empty& /*request*/) {
+  if (!may_have_lost_jobs(context.store)) return pb::Empty();
+  const pb::Lineage lineage = load_lineage(context.store);
+  pb::JobTable table = load_job_table(context.store);
+  table.set_recovery_rank(raft::get_recovery_rank(lineage.epoch().term()));
+  table.set_rollback_count(count_rollbacks(lineage));
+  if (table.last_job() < kMaxJobIdJumpTarget) {
+    table.set_last_job(table.last_job() + kMinJobIdJump +
+                       lineage.epoch().nonce() % kMaxRandomJobIdJump);
+  }
+  table.set_version(context.index);
+  context.store.store(make_work_key(WorkTable::kJobTable), table);
+  return pb::Empty();
+}
+
 Result<pb::Job> start_job(CommandContext& context, const pb::StartJobRequest& request) {
   TRY(validate_request(context, request));
+  TRY(skip_lost_jobs(context, {}));
   pb::JobTable table = load_job_table(context.store);
   const uint32_t user = context.caller.user.value_or(0);
   pb::JobSpec spec;

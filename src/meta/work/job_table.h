@@ -19,6 +19,12 @@ pb::JobTable load_job_table(const Reader& store);
 /// Fails with kNotFound, or with kPermissionDenied if the job is not the caller's.
 Result<pb::StoredJob> load_job(const Reader& store, const Caller& caller, uint64_t job);
 
+/// Returns whether shard 0 has had a forced recovery or a rollback since skip_lost_jobs last ran.
+bool may_have_lost_jobs(const Reader& store);
+/// Raises the next job ID above those of a lost history, whose stamps and queues remain on other
+/// shards, and gives the table a version that replaces that history's tables.
+Result<pb::Empty> skip_lost_jobs(CommandContext& context, const pb::Empty& request);
+
 Result<pb::Job> start_job(CommandContext& context, const pb::StartJobRequest& request);
 Result<pb::Job> update_job(CommandContext& context, const pb::UpdateJobRequest& request);
 Result<pb::Empty> mark_job_discovered(CommandContext& context, const pb::JobReference& request);

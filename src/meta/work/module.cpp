@@ -1,5 +1,6 @@
 #include "meta/work/module.h"
 
+#include "exnode/policy.h"
 #include "meta/layout/swap.h"
 #include "meta/work/dispatcher.h"
 #include "meta/work/displaced_bytes.h"
@@ -21,6 +22,7 @@ template <typename Request>
 Status check_policy_exists(const ClusterView& cluster, const Request& request) {
   if (request.policy() == 0 || cluster.find_policy(request.policy()) != nullptr) return {};
   const bool may_be_new =
+      is_derived_policy_id(request.policy()) ||
       request.policy() <= cluster.get_map().policies_size() + kMaxNewPolicyCount;
   return make_error(may_be_new ? ErrorCode::kBusy : ErrorCode::kInvalidArgument,
                     "no policy has ID {}", request.policy());
@@ -33,6 +35,7 @@ void register_jobs(Registry& registry) {
   registry.add_command(op::kEndJob, end_job);
   registry.add_command(op::kSetJobStage, set_job_stage);
   registry.add_command(op::kSettleJob, settle_job);
+  registry.add_command(op::kSkipLostJobs, skip_lost_jobs);
   registry.add_service<JobCoordinator, JobChanged>();
   registry.add_leader_call(op::kGetJob, &JobCoordinator::get_job);
   registry.add_leader_call(op::kListJobs, &JobCoordinator::list_jobs);

@@ -4,6 +4,7 @@
 #include <functional>
 
 #include "absl/container/inlined_vector.h"
+#include "common/recovery_rank.h"
 #include "proto/raft.pb.h"
 #include "raft/types.h"
 
@@ -13,15 +14,6 @@ using Configuration = pb::RaftConfiguration;
 
 /// The identity of every replica that Host::bootstrap() creates.
 inline constexpr uint64_t kInitialIncarnation = 1;
-
-/// The bits of a term above this count the group's forced recoveries from a lost majority.
-inline constexpr int kRecoveryEpochShift = 48;
-
-/// The 16 bits between this and kRecoveryEpochShift name the node of the last forced recovery.
-inline constexpr int kRecoveryNodeShift = 32;
-
-/// Replicas of one group exchange entries only if their terms have the same rank.
-constexpr uint64_t get_recovery_rank(Term term) { return term >> kRecoveryNodeShift; }
 
 inline bool is_voter(const pb::RaftMember& member) {
   return member.state() == pb::RaftMember::VOTER;

@@ -1,5 +1,6 @@
 #include <gtest/gtest.h>
 
+#include "exnode/policy.h"
 #include "meta/cluster/depot_monitor.h"
 #include "meta/cluster/module.h"
 #include "meta/cluster/shard_placement.h"
@@ -150,7 +151,7 @@ TEST_F(ClusterMapTest, CreatesOnlyValidPoliciesWithNewNames) {
   *request.mutable_policy() = get_map().policies(1);
   EXPECT_EQ(shards_.call(op::kCreatePolicy, 0, request).error().code, ErrorCode::kConflict);
   request.mutable_policy()->set_name("other");
-  EXPECT_EQ(shards_.call(op::kCreatePolicy, 0, request)->id(), 4);
+  EXPECT_EQ(shards_.call(op::kCreatePolicy, 0, request)->id(), derive_policy_id(request.policy()));
   request.mutable_policy()->set_data_count(0);
   EXPECT_EQ(shards_.call(op::kCreatePolicy, 0, request).error().code, ErrorCode::kInvalidArgument);
 }
