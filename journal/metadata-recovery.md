@@ -130,6 +130,15 @@ A union of all processes' `revoked_serials` would undo every `--undo` that one o
 tombstones are themselves rolled back. A position tells the two cases apart. Depots would be more numerous
 witnesses than metadata nodes, but any depot could then revoke every certificate.
 
+## The procedure in wrong orders
+
+| Nodes | Order | Result |
+|---|---|---|
+| 3, 5, 6 | Emptied nodes start before the recovery, and mounts keep running | No loss. Nodes that had received entries from the last leader are fenced, and must be emptied again |
+| 5, 6 | `meta recover` on every node for all its shards | No loss; the unneeded recoveries are cancelled |
+| 3 | A second recovery, on a fenced node that starts alone | It fenced the current replica and lost its changes, with an alert. Now refused without `--revive-fenced` |
+| 3 | A backup restored on two nodes, which start before the third | The third proves their disks old, and the shards have no leader |
+
 ## Full disk
 
 The abort was an assertion in RocksDB's `WritableFileWriter`, which Debian's build keeps, on a

@@ -72,6 +72,7 @@ void add_recover_command(CLI::App& command) {
   struct Options {
     std::string config_path;
     std::vector<ShardId> shards;
+    bool may_revive_fenced = false;
   };
   auto options = std::make_shared<Options>();
   auto& recover = *command.add_subcommand(
@@ -81,6 +82,8 @@ void add_recover_command(CLI::App& command) {
       .add_option("--shards", options->shards,
                   "Default: all of the node's, if they have the same voters")
       ->delimiter(',');
+  recover.add_flag("--revive-fenced", options->may_revive_fenced,
+                   "Use replicas that an earlier recovery has fenced, and lose all changes since");
   recover.add_flag("--accept-data-loss")
       ->description("Changes that only the lost nodes held are lost")
       ->required();
@@ -93,7 +96,8 @@ void add_recover_command(CLI::App& command) {
       "Example:\n  exnode meta recover /etc/exnode/meta.toml --shards 0,3 --accept-data-loss");
   set_action(recover, [options]() -> Status {
     const MetaConfig config = TRY(load_meta_config(options->config_path));
-    const auto shards = TRY(meta::request_forced_recovery(config, options->shards));
+    const auto shards =
+        TRY(meta::request_forced_recovery(config, options->shards, options->may_revive_fenced));
     fmt::print(
         "{} becomes the only voter of shards {} when it starts, unless the nodes that run then "
         "have "

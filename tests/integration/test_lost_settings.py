@@ -1,5 +1,6 @@
 """A shard 0 that has lost changes keeps its revocations, and reissues no policy or job ID."""
 
+import shutil
 import tempfile
 import time
 from pathlib import Path
@@ -7,7 +8,7 @@ from pathlib import Path
 from fault_support import find_process, keep_killed, save_file
 
 from harness.cluster import get_exnode, migrate_paths, run_exnode, run_exnode_json, wait_until
-from harness.faults import copy_disk, restore_disk
+from harness.faults import copy_disk, erase_disk, restore_disk
 
 CLUSTER_OPTIONS = ("--lease-period", "5s", "--no-throttle", "--migrators", 1, "--meta-shards", 2,
                    "--depots", "ssd=3,capacity=0,archive=0")
@@ -39,7 +40,7 @@ def create_directory_on_shard_1(root):
 
 def recover_shard_0(cluster, node):
     run_exnode("meta", "recover", node["config"], "--shards", 0, "--accept-data-loss")
-    cluster.start_processes([node])
+    cluster.start_processes([node])  # Alone, so that no newer replica cancels the recovery.
     cluster.start()
 
 
@@ -70,19 +71,27 @@ def test_restored_backup_regains_settings_but_not_those_undone(start_cluster, tm
     assert list_settings(root)[0] == {"clients": [], "revoked_serials": []}
 
 
-def test_file_never_gets_another_policy_in_place_of_a_lost_one(start_cluster):
-    cluster = start_cluster(*CLUSTER_OPTIONS)
-    root, stale_node = cluster.mounts[0], find_process(cluster, "meta0")
+def test_file_never_gets_another_policy_in_place_of_a_lost_one(start_cluster, tmp_path):
+    cluster = start_cluster(*CLUSTER_OPTIONS, "--meta-nodes", 4)
+    [stale_node], [current_node], lost_nodes = (
+        cluster.list_processes(voter_of=shards) for shards in ([0], [1], [0, 1]))
+    root, map_path = cluster.mounts[0], Path(current_node["data_dir"]) / "cluster_map"
     directory = create_directory_on_shard_1(root)
     time.sleep(0.5)  # Each node receives the directory.
+    shutil.copy(map_path, tmp_path / "map")
     cluster.kill_processes([stale_node])
     create_policy(root, "two-copies", 2)
     run_exnode("policy", "set", directory, "two-copies")
     save_file(directory / "file", b"first")
     cluster.stop()
-    for path in list_settings_files(cluster):  # As if the hosts that knew the policy were gone.
+    # No copy of the policy remains, so no node can restore it.
+    for path in list_settings_files(cluster):
         path.unlink()
+    for node in lost_nodes:
+        erase_disk(node)
+    shutil.copy(tmp_path / "map", map_path)
 
+    run_exnode("meta", "recover", current_node["config"], "--accept-data-loss")
     recover_shard_0(cluster, stale_node)
     create_policy(root, "one-copy", 1)
     assert "one-copy" not in str(get_exnode(directory / "file"))
@@ -97,17 +106,18 @@ def test_job_does_not_skip_the_files_that_a_lost_job_has_stamped(start_cluster):
     cluster = start_cluster(*CLUSTER_OPTIONS)
     root, stale_node = cluster.mounts[0], find_process(cluster, "meta0")
     directory = create_directory_on_shard_1(root)
-    create_policy(root, "one-copy", 1)
     create_policy(root, "two-copies", 2)
     paths = [directory / f"file{index}" for index in range(3)]
     for path in paths:
         save_file(path, path.name.encode())
-    time.sleep(0.5)  # Each node receives the directory and the policies.
+    time.sleep(0.5)  # Each node receives the directory and the policy.
     cluster.kill_processes([stale_node])
+    create_policy(root, "one-copy", 1)
     migrate_paths("one-copy", directory)
     cluster.stop()
 
     recover_shard_0(cluster, stale_node)
+    wait_until(lambda: "one-copy" in list_settings(root)[1], 30, "a node has restored the policy")
     migrate_paths("two-copies", directory, timeout=60)
     for path in paths:
         assert [len(row["fragments"]) for row in get_exnode(path)["segments"]] == [2]

@@ -109,6 +109,8 @@ def test_old_majority_stays_fenced_until_it_is_emptied(start_cluster):
     check_old_nodes_never_lead()
 
     cluster.kill_processes(cluster.list_processes(role="meta", running=True))
+    check_refusal(old_nodes[0], "already recovered without this replica")
+    assert recover_node(old_nodes[0], "--revive-fenced").returncode == 0
     for node in old_nodes:
         erase_disk(node)
     cluster.start()

@@ -173,7 +173,8 @@ def test_full_depot_frees_space_and_then_proves_a_rollback(start_faulty_cluster,
     nodes = cluster.list_processes(role="meta")
     depot = cluster.list_processes(role="depot")[0]
     data_directory, mount = Path(depot["data_dir"]), find_process(cluster, "mount0")
-    [path] = write_files(cluster, "directory", 1)
+    path = cluster.mounts[0] / "file"
+    save_file(path, generate_bytes(50000, "file"))
     [fragment_path] = [fragment for fragment in list_fragment_paths(cluster, [path])
                        if fragment.is_relative_to(data_directory)]
     cluster.stop()
@@ -184,8 +185,7 @@ def test_full_depot_frees_space_and_then_proves_a_rollback(start_faulty_cluster,
         cluster.start_processes([*nodes, depot, mount])
         path.unlink()
         wait_until_deleted([fragment_path])
-        wait_until(lambda: os.fstat(fragment.fileno()).st_blocks * 512 < 2 * MIB, 30,
-                   "the blocks are free")
+        wait_until(lambda: os.fstat(fragment.fileno()).st_blocks == 0, 30, "the blocks are free")
         cluster.kill_processes(cluster.list_processes(running=True))
     assert not (data_directory / "shard_positions").exists()
 

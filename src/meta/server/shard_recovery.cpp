@@ -90,14 +90,23 @@ Result<std::vector<ShardId>> load_request(const std::filesystem::path& path) {
 }  // namespace
 
 Result<std::vector<ShardId>> request_forced_recovery(const MetaConfig& config,
-                                                     std::vector<ShardId> shards) {
+                                                     std::vector<ShardId> shards,
+                                                     bool may_revive_fenced) {
   const FileDescriptor directory_lock = TRY(lock_data_directory(config.data_dir));
   RecoverySurvey survey = TRY(load_survey(config));
   if (shards.empty()) shards = TRY(select_default_shards(survey));
   const rpc::Credentials credentials = TRY(rpc::Credentials::load(config.credentials_dir));
   rpc::Runtime runtime;
   poll_peers(config, runtime, credentials, survey);
-  for (const ShardId shard : shards) TRY(check_recovery(survey, shard));
+  for (const ShardId shard : shards) {
+    TRY(check_recovery(survey, shard));
+    if (may_revive_fenced || !survey.replicas.at(shard).is_superseded) continue;
+    return make_error(
+        ErrorCode::kConflict,
+        "shard {} was already recovered without this replica, which lacks all changes since; start "
+        "the recovered nodes, or pass --revive-fenced if they are all lost",
+        shard);
+  }
 
   const std::filesystem::path path = config.data_dir / kRequestFileName;
   std::set<ShardId> requested_shards(shards.begin(), shards.end());

@@ -9,9 +9,11 @@
 namespace exnode::meta {
 
 /// Requests the recovery of `shards`, or of select_default_shards() if that is empty, and returns
-/// them. Changes nothing if check_recovery() fails for any of them.
+/// them. Changes nothing if check_recovery() fails for any of them, or if one is fenced and
+/// `may_revive_fenced` is false.
 Result<std::vector<ShardId>> request_forced_recovery(const MetaConfig& config,
-                                                     std::vector<ShardId> shards);
+                                                     std::vector<ShardId> shards,
+                                                     bool may_revive_fenced);
 
 /// Makes this node the only voter of each requested shard that still passes check_recovery(), and
 /// logs an error for each other one. Call it with `config.data_dir` locked, before the node
