@@ -1,28 +1,41 @@
 """Decides which calls on one file or tree may fail, and which reads the kernel may serve late."""
 
 import math
+import mmap
 from collections import defaultdict
 from dataclasses import dataclass
 
 from harness.history.check_cluster import ClusterHistory
-from harness.history.check_files import BUFFERED_KINDS, SYNC_KINDS
+from harness.history.check_files import (BUFFERED_KINDS, MAX_OFFSET, SYNC_KINDS, get_minimum_size,
+                                         get_range)
 from harness.history.check_quota import may_exceed_quota
 from harness.history.log import Operation
 
 # The calls that store bytes, or that save them first and report their loss.
 WRITE_KINDS = (*BUFFERED_KINDS, *SYNC_KINDS, "invalid append", "truncate", "create", "grow")
 KERNEL_READ_METHODS = ("sendfile", "mmap", "aio", "copy_file_range")
+PAGE_CACHE_METHODS = ("sendfile", "mmap", "copy_file_range")
 CACHE_LEASE_SECONDS = 1.2
+MIN_EVICTION_SECONDS = 20
 
 
 @dataclass(frozen=True)
 class Loss:
-    """An unsaved write that a fault or a quota can have discarded between `start` and `end`.
-    Handles that were opened until `report_time` may report it."""
+    """An unsaved `write` that a fault or a quota can have discarded before `end`. Handles that were
+    opened until `report_time` may report it."""
 
-    start: float
+    write: Operation
     end: float
     report_time: float
+
+
+def get_failed_range(read: Operation) -> tuple[int, int]:
+    """Return the bytes whose loss can have failed `read`, or ended it at a page fault."""
+    begin, length = read.values.get("offset", 0), read.values.get("length") or MAX_OFFSET
+    if "eof" in read.values:
+        begin, length = read.values["eof"], 1
+    alignment = mmap.PAGESIZE if read.values.get("method") in PAGE_CACHE_METHODS else 1
+    return begin - begin % alignment, begin + length + -(begin + length) % alignment
 
 
 class ErrorModel:
@@ -33,6 +46,8 @@ class ErrorModel:
         self.open_times = {call.id: call.start for call in operations if call.kind == "open"}
         self.closes = {call.values["handle"]: call for call in operations if call.kind == "close"}
         self.fsyncs = [call for call in operations if call.kind == "fsync"]
+        self.size_changes = [call for call in operations if call.kind in ("write", "truncate")]
+        self.appends = [call for call in operations if call.kind == "append"]
         self.quota_refusals = [call for call in operations if call.error == "EDQUOT"]
         self.losses: dict[str, list[Loss]] = defaultdict(list)  # by mount
         for write in operations:
@@ -57,7 +72,7 @@ class ErrorModel:
                 may_exceed_quota(self.cluster, write.subject, self.get_open_time(write), end)
                 and any(call.mount == write.mount and call.overlaps_interval(write.start, end)
                         for call in self.quota_refusals)):
-            return Loss(write.start, end, report_time)
+            return Loss(write, end, report_time)
         return None
 
     def get_open_time(self, operation: Operation) -> float:
@@ -68,6 +83,38 @@ class ErrorModel:
         return any(operation.mount in fault.values["mounts"] or fault.values["errors"] != "none"
                    for fault in self.cluster.find_faults(self.get_open_time(operation), end))
 
+    def may_have_lost_handle(self, operation: Operation) -> bool:
+        """Return whether the mount was killed, or can have been evicted, since the open."""
+        interval = self.get_open_time(operation), operation.end
+        return any(kill.subject == operation.mount and kill.overlaps_interval(*interval)
+                   for kill in self.cluster.by_kind["kill"]) or any(
+            operation.mount in fault.values["mounts"] and fault.duration >= MIN_EVICTION_SECONDS
+            for fault in self.cluster.find_faults(*interval))
+
+    def compute_minimum_size(self, start: float, end: float) -> int:
+        """Return a lower bound of the saved size from `start` to `end`."""
+        truncates = [call for call in self.size_changes
+                     if call.kind == "truncate" and call.start < end]
+        return max((min(get_minimum_size(call) for call in (change, *truncates)
+                        if call.saved >= change.start)
+                    for change in self.size_changes if change.saved < start), default=0)
+
+    def overlaps_lost_range(self, read: Operation, loss: Loss) -> bool:
+        """A write past the end of the file also loses the hole before it. The offset of a lost
+        append is unknown, but the other appends bound it. SEEK_END depends on all bytes past the
+        saved size."""
+        begin, end = get_failed_range(read)
+        if loss.write.kind == "append":
+            return begin < sum(int(append.values["length"]) for append in self.appends
+                               if append.start < min(loss.end, read.end))
+        lost_begin, lost_end = get_range(loss.write)
+        saved_size = self.compute_minimum_size(loss.write.start, read.end)
+        if read.kind == "seek":
+            begin = saved_size
+        if loss.write.kind == "write":
+            lost_begin = min(lost_begin, saved_size)
+        return begin < lost_end and lost_begin < end
+
     def is_error_allowed(self, operation: Operation) -> bool:
         open_time = self.get_open_time(operation)
         is_write = (operation.kind in WRITE_KINDS
@@ -76,12 +123,16 @@ class ErrorModel:
             if is_write and may_exceed_quota(self.cluster, operation.subject, open_time,
                                              operation.end):
                 return True
-        elif self.cluster.is_mount_affected(operation.mount, open_time, operation.end) or (
-                is_write and self.may_refuse_write(operation, operation.end)):
+        elif (self.cluster.is_mount_affected(operation.mount, operation.start, operation.end)
+              or self.may_have_lost_handle(operation)
+              or (is_write and self.may_refuse_write(operation, operation.end))):
             return True
         is_sync = operation.kind in ("fsync", "close") or operation.values.get("synchronous")
-        return (is_write or operation.kind == "read") and any(
-            loss.start < operation.end and open_time < (loss.report_time if is_sync else loss.end)
+        is_read = operation.kind in ("read", "seek")
+        return (is_write or is_read) and any(
+            loss.write.start < operation.end
+            and open_time < (loss.report_time if is_sync else loss.end)
+            and (not is_read or self.overlaps_lost_range(operation, loss))
             for loss in self.losses[operation.mount])
 
     def apply_kernel_read_limits(self, read: Operation) -> None:

@@ -12,9 +12,10 @@ from bisect import bisect_left, bisect_right
 from collections import defaultdict
 from collections.abc import Iterator
 from dataclasses import dataclass
+from itertools import chain, takewhile
 
 from harness.history.client import is_append_file
-from harness.history.content import HOLE_ID, WORD_SIZE
+from harness.history.content import HOLE_ID
 from harness.history.log import Operation, Violation
 
 BUFFERED_KINDS = ("write", "append", "punch")
@@ -91,6 +92,12 @@ def get_range(mutation: Operation) -> tuple[int, int]:
     return mutation.values["offset"], mutation.values["offset"] + mutation.values["length"]
 
 
+def get_minimum_size(mutation: Operation) -> int:
+    """Return the size that a write or truncate leaves, if the file was no larger."""
+    begin, end = get_range(mutation)
+    return begin if mutation.kind == "truncate" else end
+
+
 def get_visibility_promise(observation: Operation) -> str:
     return "P1" if observation.values.get("final") else "P2"
 
@@ -154,6 +161,10 @@ class BlockFileChecker:
         self.writes = {write.id: write for write in operations if write.kind == "write"}
         self.erasures = [operation for operation in operations
                          if operation.kind in ("truncate", "punch")]
+        self.mutations_by_size: dict[int, list[Operation]] = defaultdict(list)
+        for mutation in (*self.writes.values(), *self.erasures):
+            self.mutations_by_size[get_minimum_size(mutation)].append(mutation)
+        self.saved_mutations: list[Operation] = []  # those replayed so far, in that order
         self.shared_map = BarrierMap()
         self.local_maps: dict[str, BarrierMap] = defaultdict(BarrierMap)
         # The writes that a handle wrote or read and that were never saved.
@@ -187,9 +198,12 @@ class BlockFileChecker:
                         self.add_unsaved_barrier(operation, begin, end, write)
             elif action == "unsaved":
                 self.add_unsaved_barrier(operation, *get_range(operation), operation)
+            elif action == "saved":
+                self.saved_mutations.append(operation)
+                self.shared_map.add_barrier(*get_range(operation), Barrier(operation, operation))
             else:
-                target = self.shared_map if action == "saved" else self.local_maps[operation.mount]
-                target.add_barrier(*get_range(operation), Barrier(operation, operation))
+                self.local_maps[operation.mount].add_barrier(*get_range(operation),
+                                                             Barrier(operation, operation))
 
     def check_observation(self, observation: Operation) -> Iterator[Violation]:
         runs = observation.values.get("runs", ())
@@ -232,19 +246,22 @@ class BlockFileChecker:
         return None
 
     def is_size_possible(self, stat: Operation) -> bool:
-        """Return whether a mutation that is not superseded reaches the size that `stat` saw."""
+        """Return whether a mutation can have set the size that `stat` saw, and no saved mutation
+        has certainly changed it since. An unsaved write may be applied in part."""
         size = stat.values["size"]
-        if size == 0:
+        if size == 0 and not self.saved_mutations:
             return True
-        barriers = [barrier for _, barrier in self.shared_map.find_barriers(size - WORD_SIZE, size)]
-        if any(barrier.mutation.kind == "write" for barrier in barriers):
-            return True
-        candidates = [erasure for erasure in self.erasures if erasure.values["size"] == size]
-        candidates += [write for write in self.writes.values()
-                       if get_range(write)[0] < size <= get_range(write)[1]]
-        return any(candidate.start < stat.end
-                   and not any(barrier.supersedes_mutation(candidate) for barrier in barriers)
-                   for candidate in candidates)
+        partial_writes = (write for write in self.writes.values() if write.saved >= stat.start
+                          and get_range(write)[0] < size < get_range(write)[1])
+        return any(candidate.start < stat.end and not self.is_size_superseded(candidate, size)
+                   for candidate in chain(self.mutations_by_size[size], partial_writes))
+
+    def is_size_superseded(self, candidate: Operation, size: int) -> bool:
+        later_mutations = takewhile(lambda mutation: mutation.saved > candidate.end,
+                                    reversed(self.saved_mutations))
+        return any(is_ordered_before(candidate, mutation)
+                   and (mutation.kind == "truncate" or get_minimum_size(mutation) > size)
+                   for mutation in later_mutations)
 
 
 def check_appends(operations: list[Operation]) -> Iterator[Violation]:

@@ -133,3 +133,15 @@ def check_tree(operations: list[Operation]) -> Iterator[Violation]:
         if walk.kind == "walk" and sorted(
                 path.rsplit("/", 1)[1] for path in walk.values["paths"]) != list(TREE_DIRECTORIES):
             yield Violation("namespace", f"expected each of {TREE_DIRECTORIES} once in {walk}")
+
+
+def check_working_directories(operations: list[Operation]) -> Iterator[Violation]:
+    """A getcwd that fails is judged like any other failed call."""
+    for call in operations:
+        if call.kind == "open" and call.error == "ENOENT":
+            yield Violation("namespace", f"the directory exists, but {call}")
+        elif call.kind == "remove" and call.has_succeeded() and "is_refused" not in call.values:
+            yield Violation("namespace", f"the directory is not empty, but {call}")
+        elif call.kind == "getcwd" and call.has_succeeded() and not call.values[
+                "absolute_path"].endswith(call.values["path"]):
+            yield Violation("namespace", f"the directory never moves, but {call}")

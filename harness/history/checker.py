@@ -20,7 +20,7 @@ from harness.history.check_cluster import CLUSTER_KINDS, REACTION_PROMISES, Clus
 from harness.history.check_errors import ErrorModel
 from harness.history.check_files import assign_saved_times, check_file
 from harness.history.check_locks import check_locked_file
-from harness.history.check_names import check_names, check_tree
+from harness.history.check_names import check_names, check_tree, check_working_directories
 from harness.history.check_policy import check_policy
 from harness.history.check_quota import check_quota
 from harness.history.client import LOCK_RECORD_SIZES, NAME_TREES
@@ -103,6 +103,8 @@ def check_subject(operations: list[Operation], cluster: ClusterHistory,
         yield from check_names(operations)
     elif subject == "tree":
         yield from check_tree(operations)
+    elif subject == "working":
+        yield from check_working_directories(operations)
     elif subject in LOCK_RECORD_SIZES:
         yield from check_locked_file(operations, cluster)
     elif subject.startswith("access"):

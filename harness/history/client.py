@@ -8,6 +8,7 @@ locks/FILE         records that are read and written only under locks
 access/            files and directories whose ACLs change
 quota/             files of QUOTA_USER that no epoch holds
 tree/              directories that all clients move into each other
+workingINDEX/      parents of working directories, which are never empty and so cannot be removed
 """
 
 import math
@@ -37,6 +38,8 @@ LOCK_RECORD_COUNT = 3
 LOCK_RECORD_SIZES = {f"locks/{family}{index}": size for family in ("fcntl", "ofd", "flock")
                      for index, size in enumerate((8192, 1000))}
 TREE_DIRECTORIES = ("a", "b", "c", "d", "e")
+WORKING_PARENTS = tuple(f"working{index}" for index in range(8))
+WORKING_NAMES = ("a", "b", "c")  # near the root, so that some are not on their parent's shard
 XATTR_NAME = "user.history"
 MAPPING_SIZE = 1 << 36  # above the size of any append file
 POLICY_XATTR_NAME = "user.exnode.policy"
@@ -200,7 +203,8 @@ class Client:
     def read_file(self, handle: Handle, offset: int, length: float = math.inf,
                   method: str = "pread") -> None:
         decode = content.decode_records if is_append_file(handle.path) else content.decode_blocks
-        with self.record_on_handle("read", handle, offset=offset, method=method) as result:
+        with self.record_on_handle("read", handle, offset=offset, method=method,
+                                   length=None if length == math.inf else length) as result:
             if method == "mmap":
                 data = handle.get_mapping().read_range(offset, int(length))
             else:

@@ -1,16 +1,19 @@
 """The clients that change and read directories."""
 
 import errno
+import math
 import os
+import time
 from collections.abc import Callable
 from contextlib import suppress
 
 from harness.history import content
-from harness.history.client import (DIRECTORY_GROUP_SUFFIX, NAME_DIRECTORY_COUNT, Client, Handle,
-                                    Options)
+from harness.history.client import (DIRECTORY_GROUP_SUFFIX, NAME_DIRECTORY_COUNT, WORKING_NAMES,
+                                    WORKING_PARENTS, Client, Handle, Options)
 from harness.history.system_calls import exchange_names, write_fully
 
 GROUP_MUTATION_COUNT = 25
+IDLE_SECONDS = (0.1, 0.3, 0.5, 0.5, 4)  # the last outlasts a cache lease
 
 
 class NameClient(Client):
@@ -168,3 +171,42 @@ class TreeClient(Client):
                 if error.errno != errno.EINVAL:
                     raise
                 result["is_cycle"] = True
+
+
+class WorkingDirectoryClient(Client):
+    """Uses working directories that other mounts fail to remove or replace. All clients change to
+    the next parent every wall-clock second, so that each is idle long enough to be cached."""
+
+    def run_step(self) -> None:
+        second = math.ceil(time.time())
+        time.sleep(max(0, second - time.time()))
+        self.reopen_root()
+        parent = WORKING_PARENTS[second % len(WORKING_PARENTS)]
+        source, target = (f"{parent}/{WORKING_NAMES[index % len(WORKING_NAMES)]}"
+                          for index in (second, second + 1))
+        path = self.random.choice((source, target, target, f"{target}/child"))
+        with self.log.record_operation("open", "working", path=path) as change:
+            os.chdir(self.get_absolute_path(path))
+        try:
+            if self.random.random() < 0.4:
+                time.sleep(self.random.uniform(0, 0.2))
+                self.attempt_removal(source, target)
+            time.sleep(self.random.choice(IDLE_SECONDS))
+            with self.log.record_operation("getcwd", "working", handle=change["id"],
+                                           path=path) as result:
+                result["absolute_path"] = os.getcwd()
+        finally:
+            os.chdir("/")
+
+    def attempt_removal(self, source: str, target: str) -> None:
+        method = self.random.choice(("rmdir", "rename"))
+        with self.log.record_operation("remove", "working", path=target, method=method) as result:
+            try:
+                if method == "rmdir":
+                    os.rmdir(target, dir_fd=self.root)
+                else:
+                    os.rename(source, target, src_dir_fd=self.root, dst_dir_fd=self.root)
+            except OSError as error:
+                if error.errno != errno.ENOTEMPTY:
+                    raise
+                result["is_refused"] = True

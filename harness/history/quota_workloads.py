@@ -94,9 +94,11 @@ class QuotaFileClient(FileClient):
         self.write_block(handle, *self.draw_pages(), "mmap" if is_mapped else "pwrite")
         self.read_file(handle, 0)
         time.sleep(self.random.choice(UNSAVED_SECONDS))
-        if self.random.random() < 0.5:
-            self.read_file(handle, 0, FILE_SIZE,
-                           self.random.choice(("pread", "pread", "sendfile", "mmap", "aio")))
+        # The first range often misses the write, whose loss must then not fail the read.
+        for offset, length in self.draw_pages(), (0, FILE_SIZE):
+            if self.random.random() < 0.5:
+                self.read_file(handle, offset, length,
+                               self.random.choice(("pread", "pread", "sendfile", "mmap", "aio")))
 
     def sync_through_new_handle(self, path: str) -> None:
         handle = self.open_file(path, self.random.choice((os.O_RDONLY, os.O_RDWR)))

@@ -6,6 +6,7 @@ the log directories for harness.history.checker.
 """
 
 import argparse
+import itertools
 import multiprocessing
 import os
 import signal
@@ -20,11 +21,14 @@ from pathlib import Path
 from harness.history.access_workload import AccessClient
 from harness.history.client import (LOCK_RECORD_COUNT, LOCK_RECORD_SIZES, NAME_DIRECTORY_COUNT,
                                     NAME_TREES, QUOTA_PERMANENT_FILE_SIZE, QUOTA_USER,
-                                    TREE_DIRECTORIES, Client, Options)
+                                    TREE_DIRECTORIES, WORKING_NAMES, WORKING_PARENTS, Client,
+                                    Options)
 from harness.history.control import AuditClient, FsckClient, MigrationClient
 from harness.history.lock_workload import LockClient
-from harness.history.name_workloads import NameClient, QuietNameClient, TreeClient
+from harness.history.name_workloads import (NameClient, QuietNameClient, TreeClient,
+                                            WorkingDirectoryClient)
 from harness.history.quota_workloads import QuotaClient, QuotaFileClient
+from harness.history.size_workload import SizeClient
 from harness.history.workloads import FileClient, StreamClient
 
 
@@ -37,6 +41,8 @@ def create_tree(root: Path) -> None:
     for name in ("data", "staging", "locks", "access", "quota", *(
             f"{tree}/{index}" for tree in NAME_TREES for index in range(NAME_DIRECTORY_COUNT))):
         (root / name).mkdir(parents=True, exist_ok=True)
+    for parent, name in itertools.product(WORKING_PARENTS, WORKING_NAMES):
+        (root / parent / name / "child").mkdir(parents=True, exist_ok=True)
     for path, record_size in LOCK_RECORD_SIZES.items():
         with open(root / path, "ab") as file:
             os.posix_fallocate(file.fileno(), 0, LOCK_RECORD_COUNT * record_size)
@@ -60,7 +66,8 @@ def record_history(options: Options, client_count: int, migrate: bool) -> bool:
     plan: list[tuple[type[Client], float]] = [(FileClient, rate)] * client_count
     plan += [(NameClient, rate), *([(MigrationClient, 3), (FsckClient, 0.5)] if migrate else []),
              (QuietNameClient, rate), (TreeClient, rate / 4), (StreamClient, rate / 50),
-             *[(LockClient, rate / 8)] * 2, (AccessClient, rate), (QuotaFileClient, rate / 4)]
+             *[(LockClient, rate / 8)] * 2, (AccessClient, rate), (QuotaFileClient, rate / 4),
+             (SizeClient, rate), (WorkingDirectoryClient, rate / 4)]
     if migrate:
         create_permanent_quota_file(options.root)
         plan.append((QuotaClient, rate))

@@ -583,6 +583,76 @@ def test_lost_write_explains_only_its_own_reports(history, sync, kinds, expected
     assert history.find_broken_promises(allow_errors=False) == expected
 
 
+@pytest.mark.parametrize("lost_offset, call, is_allowed", [
+    (5000, {"offset": 5008, "length": 8}, True), (5000, {"offset": 0, "length": None}, True),
+    (5000, {"offset": 0, "length": 5000}, False), (5000, {"offset": 5016, "length": None}, False),
+    (5000, {"offset": 0, "length": 4104, "method": "sendfile"}, True),
+    (5000, {"offset": 0, "length": 4096, "method": "sendfile"}, False),
+    (20000, {"offset": 16384, "length": 8}, True), (20000, {"offset": 0, "length": 16384}, False),
+    (16376, {"kind": "seek"}, True), (16368, {"kind": "seek"}, False)])
+def test_lost_write_fails_only_reads_of_its_range(history, lost_offset, call, is_allowed):
+    history.add_write(0, 16384)
+    handle = history.add_operation("open", BLOCK_FILE)
+    history.add_write(lost_offset, sync=None)
+    history.add_fault(at=(20, 30), errors="all")
+    history.add_operation(**{"kind": "read", **call}, subject=BLOCK_FILE, error="EIO",
+                          handle=handle)
+    assert history.find_broken_promises(allow_errors=False) == (
+        set() if is_allowed else {"availability"})
+
+
+@pytest.mark.parametrize("fault_offset, expected", [(4096, {"P2"}), (8192, set())])
+def test_lost_write_fails_only_its_own_pages_of_a_mapping(history, fault_offset, expected):
+    saved = history.add_write(0, 16384, mount="c")
+    handle = history.add_operation("open", BLOCK_FILE)
+    history.add_write(9000, sync=None)
+    history.add_fault(at=(20, 30), errors="writes")
+    history.add_read((0, fault_offset, saved), mount="a", handle=handle, method="mmap",
+                     length=16384, eof=fault_offset)
+    assert history.find_broken_promises() == expected
+
+
+@pytest.mark.parametrize("offset, expected", [(59, set()), (60, {"availability"})])
+def test_lost_append_fails_no_read_of_later_records(history, offset, expected):
+    history.add_append()
+    handle = history.add_operation("open", APPEND_FILE)
+    history.add_append(sync="close", sync_error="EIO")
+    history.add_fault(at=(0, 30), errors="writes")
+    history.add_append(mount="c")
+    history.add_operation("read", APPEND_FILE, error="EIO", handle=handle, offset=offset)
+    assert history.find_broken_promises(allow_errors=False) == expected
+
+
+@pytest.mark.parametrize("fault_end, killed_mount, expected", [
+    (15, "b", {"availability"}), (15, "a", set()), (30, "b", set())])
+def test_handle_outlives_a_fault_unless_its_mount_was_killed_or_evicted(
+        history, fault_end, killed_mount, expected):
+    handle = history.add_operation("open", BLOCK_FILE)
+    history.add_operation("kill", killed_mount, at=(10, 11))
+    history.add_fault(at=(10, fault_end), mounts=["a", "b"])
+    history.add_read(mount="a", handle=handle, error="ESTALE")
+    assert history.find_broken_promises(allow_errors=False) == expected
+
+
+@pytest.mark.parametrize("size, expected", [(8, {"P2"}), (24, set()), (40, {"P2"}), (48, set())])
+def test_truncate_in_progress_explains_only_its_own_size(history, size, expected):
+    history.add_mutation("truncate", size=8, mount="b", sync=None)
+    history.add_write(32, 16)
+    history.add_stat(size=size)
+    history.add_mutation("truncate", size=24, mount="b", sync=None, at=(5, 100))
+    assert history.find_broken_promises() == expected
+
+
+@pytest.mark.parametrize("kind, values, expected", [
+    ("getcwd", {"absolute_path": "/mnt/history/working0"}, set()),
+    ("getcwd", {"absolute_path": "/mnt/history/working1"}, {"namespace"}),
+    ("getcwd", {"error": "ENOENT"}, {"availability"}), ("open", {"error": "ENOENT"}, {"namespace"}),
+    ("remove", {"is_refused": True}, set()), ("remove", {}, {"namespace"})])
+def test_nonempty_working_directory_keeps_its_path(history, kind, values, expected):
+    history.add_operation(kind, "working", path="working0", **values)
+    assert history.find_broken_promises(allow_errors=False) == expected
+
+
 @pytest.mark.parametrize("kind, subject, seen, expected", [
     ("policy set", BLOCK_FILE, "capacity", set()),
     ("policy set", BLOCK_FILE, "archive", {"policy"}),
