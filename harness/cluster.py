@@ -60,9 +60,9 @@ def migrate_paths(policy: str, *paths: Path, timeout: float = 240) -> Json:
                            timeout=timeout)
 
 
-def fetch_metrics(address: str) -> str:
+def fetch_metrics(address: str, timeout: float = 10) -> str:
     opener = urllib.request.build_opener(urllib.request.ProxyHandler({}))
-    with opener.open(f"http://{address}/metrics", timeout=10) as reply:
+    with opener.open(f"http://{address}/metrics", timeout=timeout) as reply:
         return str(reply.read().decode())
 
 

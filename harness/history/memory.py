@@ -1,6 +1,7 @@
 """Samples the resources of a local cluster's processes, and checks and tabulates their trends.
 
 A `memory` event has `bytes` of anonymous memory, `threads` and `descriptors` for each "NAME/PID".
+For a process that reports the size of its buffers, `buffer_bytes` and `other_bytes` divide `bytes`.
 """
 
 import os
@@ -10,9 +11,10 @@ import threading
 from collections import defaultdict
 from collections.abc import Iterator
 from contextlib import contextmanager, suppress
+from http.client import HTTPException
 from pathlib import Path
 
-from harness.cluster import Cluster
+from harness.cluster import Cluster, fetch_metrics, sum_samples
 from harness.history.log import Json, Log, Operation, Violation
 
 SAMPLE_INTERVAL_SECONDS = 10
@@ -20,7 +22,12 @@ MIN_TREND_SECONDS = 1200
 GROWTH_FACTOR = 1.25
 GROWTH_BYTES = 16 << 20
 PERIOD_COUNT = 6
-MEASURES = {"bytes": ("MiB", 1 << 20), "threads": ("threads", 1), "descriptors": ("descriptors", 1)}
+MEASURES = {"bytes": ("MiB", 1 << 20), "buffer_bytes": ("MiB buffers", 1 << 20),
+            "other_bytes": ("MiB other", 1 << 20), "threads": ("threads", 1),
+            "descriptors": ("descriptors", 1)}
+BUFFER_METRICS = {"mount": ("exnode_client_read_cache_bytes", "exnode_client_dirty_bytes"),
+                  "meta": ("exnode_meta_write_buffer_bytes",)}
+METRICS_TIMEOUT = 0.3  # a paused process does not answer
 
 Series = list[tuple[float, int]]  # time, value
 
@@ -34,12 +41,17 @@ def sample_memory(cluster: Cluster, log: Log) -> Iterator[None]:
             sample: Json = {measure: {} for measure in MEASURES}
             for process in cluster.list_processes(running=True):
                 key, path = f"{process['name']}/{process['pid']}", Path(f"/proc/{process['pid']}")
-                with suppress(FileNotFoundError, ProcessLookupError):
+                with suppress(OSError, HTTPException):
                     status = dict(re.findall(r"(\w+):\s+(\d+)", (path / "status").read_text()))
                     if "RssAnon" in status:  # absent from a zombie
                         sample["bytes"][key] = int(status["RssAnon"]) << 10
                         sample["threads"][key] = int(status["Threads"])
                         sample["descriptors"][key] = len(os.listdir(path / "fd"))
+                        if names := BUFFER_METRICS.get(process["role"]):
+                            metrics = fetch_metrics(process["metrics_address"], METRICS_TIMEOUT)
+                            size = int(sum(sum_samples(metrics, name) for name in names))
+                            sample["buffer_bytes"][key] = size
+                            sample["other_bytes"][key] = sample["bytes"][key] - size
             log.record_event("memory", **sample)
 
     thread = threading.Thread(target=record_samples)
