@@ -1,9 +1,11 @@
 #include "mount/kernel_inodes.h"
 
 #include <algorithm>
+#include <bit>
 #include <utility>
 
 #include "common/hash_tables.h"
+#include "common/metrics.h"
 
 namespace exnode::mount {
 namespace {
@@ -18,6 +20,7 @@ constexpr Duration kMaxProbeDelay = 250ms;
 constexpr size_t kMaxFormerSizeCount = 256;
 /// The kernel may cache either of two versions.
 constexpr uint64_t kMixedAclVersion = UINT64_MAX;
+constexpr size_t kMinSweptStripeSize = 64;
 
 }  // namespace
 
@@ -49,6 +52,7 @@ void KernelInodes::record_reply(const struct stat& status, uint64_t version, Rep
   const std::lock_guard lock(stripe.mutex);
   State& state = stripe.inodes.try_emplace(inode, State{attributes}).first->second;
   state.set_attributes(attributes, version);
+  state.sweep_count = 0;
   if (!S_ISREG(status.st_mode)) stripe.special_statuses[inode] = status;
   if (reply == Reply::kEntry) ++state.reference_count;
   if (reply != Reply::kForced) return;
@@ -104,7 +108,21 @@ bool KernelInodes::forget_inode(InodeId inode, uint64_t count) {
   stripe.special_statuses.erase(inode);
   shrink_sparse_table(stripe.inodes);
   shrink_sparse_table(stripe.special_statuses);
+  static auto& eviction_counter =
+      get_counter("exnode_mount_evicted_inodes_total", "Inodes that the kernel has evicted.");
+  eviction_counter.Increment();
   return true;
+}
+
+std::vector<InodeId> KernelInodes::sweep_stripe(size_t stripe_number) {
+  Stripe& stripe = stripes_[stripe_number % stripes_.size()];
+  const std::lock_guard lock(stripe.mutex);
+  std::vector<InodeId> idle_inodes;
+  if (stripe.inodes.size() < kMinSweptStripeSize) return idle_inodes;
+  for (auto& [inode, state] : stripe.inodes) {
+    if (std::has_single_bit(state.sweep_count++)) idle_inodes.push_back(inode);
+  }
+  return idle_inodes;
 }
 
 std::optional<struct stat> KernelInodes::find_special_status(InodeId inode) {

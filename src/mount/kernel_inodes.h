@@ -66,6 +66,10 @@ class KernelInodes {
   void finish_writes(InodeId inode);
   /// Drops `count` references, and returns whether none remains.
   bool forget_inode(InodeId inode, uint64_t count);
+  /// Ages stripe `stripe_number` modulo 61, and returns the inodes that have had no reply since its
+  /// previous sweep. One that the kernel keeps is returned at doubling intervals. Returns none
+  /// while the kernel holds under about 4,000 inodes.
+  std::vector<InodeId> sweep_stripe(size_t stripe_number);
   /// Returns the last reply for an inode that is not a regular file.
   std::optional<struct stat> find_special_status(InodeId inode);
 
@@ -105,7 +109,8 @@ class KernelInodes {
     TimePoint forced_reply_time;
     Sizes former_sizes;  ///< Those that a write in progress may have read.
     std::optional<uint64_t> acl_version;
-    uint64_t acl_count = 0;  ///< The calls of record_acl.
+    uint64_t acl_count = 0;   ///< The calls of record_acl.
+    uint8_t sweep_count = 0;  ///< Since the last reply; wraps around.
     bool is_certain = true;
     bool has_unapplied_resize = false;  ///< The last forced reply may not have been applied.
     CopyStage copy_stage = CopyStage::kNone;

@@ -12,6 +12,7 @@
 #include "common/process.h"
 #include "mount/abort_watchdog.h"
 #include "mount/fuse_channel.h"
+#include "mount/inode_pruner.h"
 #include "mount/request.h"
 #include "mount/worker_pool.h"
 
@@ -91,6 +92,7 @@ class Mount final : public Daemon {
       : config_(std::move(config)), credentials_(std::move(credentials)) {}
 
   ~Mount() override {
+    inode_pruner_ = {};
     if (workers_) write_back_mappings();
     if (state_) {
       state_->shutdown.request_stop();
@@ -143,6 +145,8 @@ class Mount final : public Daemon {
     } else {
       spdlog::info("if this process is killed, the mount may need umount -f: {}", watchdog.error());
     }
+    inode_pruner_ = start_inode_pruner(fuse_session_fd(session_.get()), state_->kernel_inodes,
+                                       state_->directory_nodes, state_->self_client);
     return {};
   }
 
@@ -175,6 +179,7 @@ class Mount final : public Daemon {
   std::unique_ptr<MountState> state_;  ///< Its address is the session's user data.
   std::unique_ptr<WorkerPool> workers_;
   std::unique_ptr<AbortWatchdog> watchdog_;
+  std::jthread inode_pruner_;
 };
 
 }  // namespace

@@ -40,6 +40,11 @@ class SelfClient {
   /// Walks `path`, and returns the attributes that the kernel then holds, without fetching them.
   std::optional<struct stat> walk_path(Path path, std::stop_token stop_token,
                                        Duration timeout = kWalkTimeout);
+  /// Caches the index's entry, which takes the lock of the root directory if it is not cached. An
+  /// absent entry below it keeps it from being pruned with its last file.
+  void pin_index(std::stop_token stop_token) {
+    walk_path(get_index_path(0), std::move(stop_token));
+  }
   /// Calls `done` in the background once the calls that hold the lock of `file` have returned.
   void wait_for_file_lock(InodeId file, TaskPool::Task done);
 

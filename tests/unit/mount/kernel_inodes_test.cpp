@@ -32,6 +32,27 @@ class KernelInodesTest : public testing::Test {
   KernelInodes inodes_;
 };
 
+TEST_F(KernelInodesTest, SweepsReturnIdleInodesAtDoublingIntervals) {
+  constexpr size_t kStripeCount = 61;
+  constexpr size_t kIdleCount = 10000;
+  const auto count_idle_inodes = [&] {
+    size_t count = 0;
+    for (size_t stripe = 0; stripe < kStripeCount; ++stripe) {
+      count += inodes_.sweep_stripe(stripe).size();
+    }
+    return count;
+  };
+  EXPECT_EQ(count_idle_inodes(), 0);
+  EXPECT_EQ(count_idle_inodes(), 0);
+  for (InodeId inode = kInode + 1; inode <= kInode + kIdleCount; ++inode) {
+    inodes_.record_reply({.st_ino = inode}, kVersion, KernelInodes::Reply::kEntry);
+  }
+  for (const bool is_due : {false, true, true, false, true, false, false, false, true}) {
+    record_reply(100);
+    EXPECT_EQ(count_idle_inodes(), is_due ? kIdleCount : 0);
+  }
+}
+
 TEST_F(KernelInodesTest, FirstReplyAndFinishedWritesAreCertain) {
   EXPECT_TRUE(is_current(100));
   inodes_.record_write(kInode, 200);
