@@ -122,7 +122,7 @@ clock, which could replace the recovered group's map.
 |---|---|
 | Inode, session, allocation, transaction, rule version | Derived from the log index or the high-water mark, which jump |
 | Policy | Was the highest plus 1, so files got the next policy that was created. A jump would leave them without a policy for good; a hash lets the same command restore it |
-| Job | Was the last plus 1. A new job took the lost job's stamps for its own. Now jumps |
+| Job | Was the last plus 1. A new job with the same policy took the lost job's stamps for its own, and succeeded without visiting the files. Now jumps |
 | Depot | Restored from the disk. A new disk can still take a lost ID before shard 0 is marked; the original disk is then refused with an error |
 | Capability key | Can repeat with another secret, which only fails capabilities until they are issued again |
 

@@ -102,7 +102,7 @@ def test_file_never_gets_another_policy_in_place_of_a_lost_one(start_cluster, tm
     assert [len(row["fragments"]) for row in get_exnode(directory / "file")["segments"]] == [2]
 
 
-def test_job_does_not_skip_the_files_that_a_lost_job_has_stamped(start_cluster):
+def test_job_does_not_skip_a_directory_that_a_lost_job_has_stamped(start_cluster):
     cluster = start_cluster(*CLUSTER_OPTIONS)
     root, stale_node = cluster.mounts[0], find_process(cluster, "meta0")
     directory = create_directory_on_shard_1(root)
@@ -113,7 +113,8 @@ def test_job_does_not_skip_the_files_that_a_lost_job_has_stamped(start_cluster):
     time.sleep(0.5)  # Each node receives the directory and the policy.
     cluster.kill_processes([stale_node])
     create_policy(root, "one-copy", 1)
-    migrate_paths("one-copy", directory)
+    migrate_paths("two-copies", directory)
+    migrate_paths("one-copy", *paths)  # The directory keeps the first job's stamp and policy.
     cluster.stop()
 
     recover_shard_0(cluster, stale_node)
