@@ -26,8 +26,8 @@ therefore fails even after its `close` of a duplicate has.
 
 Failing all reads of an open handle would let one user's quota end every reader of a large file. Failing
 one read is not enough, because the kernel ignores errors of read-ahead. So reads fail for good, but only
-in the lost range. No read returns an uncommitted append, so its loss fails only handles that have
-written, and `tail -f` continues.
+in the lost range. No read returns an uncommitted append, so at first its loss failed only handles that had
+written, and `tail -f` continued. That was [wrong](#who-has-seen-an-unsaved-write).
 
 A mapped page was also refused if the handle that the kernel picked for it had an earlier loss, which
 lost that page too. Pages now bypass the check.
@@ -42,3 +42,48 @@ and failing page faults until the exposed handles have failed fixes that. But th
 | A new kernel inode for later handles, by a new generation | Reasoned: the kernel marks the old inode as bad, which ends every reader and running program |
 | A second node ID for the file | Reasoned: exact, but sizes, pages and invalidations would have to be tracked for each node |
 | **Hide the kernel's size from `stat`, and give it up when a later handle needs pages or `SEEK_END`** | Chosen. After an invalidation during GETATTR, `stat` gave the reply's 100 bytes while the kernel kept 9,000 |
+
+## Who has seen an unsaved write
+
+The history check's bug 11: `fstat` counted an append, and a mapping then read zero padding in its place.
+A quota reproduces that in every run. The mount had tracked which handles wrote or read unsaved bytes,
+but `fstat` names no handle, and a cached page needs no request.
+
+| Option | Outcome |
+|---|---|
+| `stat` saves the writes first | Reasoned: `ls -l` would wait for every outage |
+| `stat` omits unsaved bytes | Reasoned: a writer would not see its own size |
+| Fail a reader only if some `stat` reported the size | Reasoned: a mapping uses the kernel's size without any `stat` |
+| **Every open handle counts as having seen them** | Chosen. A follower of a log now gets the error too |
+
+The same review found that `SEEK_END` never failed, that the second of two lost appends was missing from
+the pending size, and that a new session's handle ended the pending size of an evicted one.
+
+An old mapping can still find a page that a later handle has filled. Only a second kernel inode would
+prevent that. It was rejected again by reasoning: two inodes of one file share neither the stores of their
+mappings nor the lock that orders appends.
+
+## Zeros below the size, with no fault
+
+One thread wrote 6-byte records while six read the last byte of `fstat`'s size through a mapping on the
+same mount. The machine was shared and heavily loaded.
+
+| Version | Zeros | Reads |
+|---|--:|--:|
+| Before | 2,089 | 1.0 million |
+| `stat` omits a write until it has dropped the old page | 0, which looked like a fix | 0.5 million |
+| The same, on 3 cores or beside `fsync` | 813 | 3.4 million |
+| Also: the write waits for size probes before that drop, and only a probe sets a new size | 0 | 2.4 million |
+
+The second cause is `truncate_pagecache`, which `fuse_change_attributes` calls after it has set a size. It
+zeroes the rest of the last page, which can hold the next write by then. The last two changes were not
+measured apart.
+
+## Bounding unreported losses
+
+| Option | Outcome |
+|---|---|
+| Forget the oldest | An `fsync` would succeed after a loss |
+| One overflow flag, or a Bloom filter | Reasoned: new files would fail too, and no report could clear an entry |
+| Write through while the table is full | Reasoned: a mapped page has no caller to tell, and one user would slow everybody |
+| **Join the closest inode IDs into ranges** | Chosen: exact up to 262,144 files, and a report splits its range. Another user's file between two lost ones can get a needless error |

@@ -63,7 +63,8 @@ The other findings came from a freshly booted Debian, not from its kernel's vers
 - For two minutes after a boot, the device model took its zero `quota_time_` for a recent one, and two unit
   tests of the pacer failed. A time namespace reproduced that on Linux 7.3.
 - Debian sets `fs.protected_regular`, under which `do_open` refuses a squashed root the file that it has just
-  created in a sticky directory. The test failed on 7.3 too with that setting. It now expects the refusal.
+  created in a sticky directory. The test failed on 7.3 too with that setting. The reply to CREATE
+  now names root as the owner. The same open then fetches the true one, so only that setting tests it.
 - The guest lacked systemd's hard limit of 524,288 descriptors, which `test_open_files.py` needs.
 
 Wrong guess: that the fixes for truncation, dead mounts and appends, written against 7.3, would fail. They passed.

@@ -183,7 +183,7 @@ def test_root_squash_applies_to_one_mount(cluster):
         assert subprocess.check_output(["cat", "private/file"], cwd=squashed, user=5001,
                                        timeout=60) == b"text"
         file, own_file = squashed / "readable/file", squashed / "sticky/own"
-        own_file.write_text("own")  # Also under fs.protected_regular, which make kernel-test sets.
+        own_file.write_text("own")  # Also under Debian's fs.protected_regular.
         assert (own_file.stat().st_uid, own_file.stat().st_gid) == (NOBODY, NOBODY)
         assert file.read_text() == "text"
         denied = [(squashed / "private/file").read_text, lambda: os.listdir(squashed / "private"),
