@@ -59,6 +59,10 @@ but `fstat` names no handle, and a cached page needs no request.
 The same review found that `SEEK_END` never failed, that the second of two lost appends was missing from
 the pending size, and that a new session's handle ended the pending size of an evicted one.
 
+Another run then saw `fstat` on the writing handle fall below its own write. The mount now reads the
+caller's descriptor from `/proc`, and keeps the unsaved size if all handles of that process await an error.
+Keeping it if any does was rejected by reasoning: a later handle would map that size and read zeros.
+
 An old mapping can still find a page that a later handle has filled. Only a second kernel inode would
 prevent that. It was rejected again by reasoning: two inodes of one file share neither the stores of their
 mappings nor the lock that orders appends.

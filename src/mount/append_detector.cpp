@@ -4,7 +4,6 @@
 #include <sys/uio.h>
 
 #include <algorithm>
-#include <fstream>
 
 #include "mount/system_call.h"
 
@@ -18,15 +17,6 @@ constexpr size_t kFlagsArgument = 5;
 constexpr Duration kStreamCheckInterval = 100ms;
 
 /// After an asynchronous write, its thread may be in a call on another file.
-bool is_descriptor_of(pid_t thread, int descriptor, InodeId inode) {
-  std::ifstream file(fmt::format("/proc/{}/fdinfo/{}", thread, descriptor));
-  const std::string expected_line = fmt::format("ino:\t{}", inode);
-  for (std::string line; std::getline(file, line);) {
-    if (line == expected_line) return true;
-  }
-  return false;
-}
-
 bool overrides_flag(const AppendDetector::Write& write) {
   const auto call = find_system_call(write.thread);
   const uint64_t flag = write.has_append_flag ? kNoAppendFlag : RWF_APPEND;

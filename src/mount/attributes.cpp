@@ -6,6 +6,7 @@
 #include "mount/permissions.h"
 #include "mount/root_squash.h"
 #include "mount/statfs.h"
+#include "mount/system_call.h"
 
 namespace exnode::mount {
 namespace {
@@ -97,6 +98,20 @@ Status reply_for_deleted_inode(Request& request, InodeId inode, const Error& err
   return {};
 }
 
+/// Returns whether this is an fstat on a handle that has yet to be told of a loss. The request
+/// names no handle, so that must hold for all those that the caller's process has opened.
+bool is_fstat_with_pending_loss(const Request& request, InodeId inode) {
+  const auto call = find_system_call(request.caller.pid);
+  if (!call || !is_descriptor_of(request.caller.pid, static_cast<int>(call->arguments[0]), inode)) {
+    return false;
+  }
+  auto openings = request.mount.handles.list_openings(inode);
+  std::erase_if(openings,
+                [&](const auto& opening) { return !request.shares_process_with(opening.thread); });
+  return !openings.empty() &&
+         std::ranges::all_of(openings, &HandleTable::Opening::has_pending_loss);
+}
+
 Status handle_getattr(Request& request, fuse_ino_t inode, fuse_file_info* info) {
   if (inode == SelfClient::kIndexInode) {
     const fuse_entry_param index = make_index_entry();
@@ -131,7 +146,8 @@ Status handle_getattr(Request& request, fuse_ino_t inode, fuse_file_info* info) 
       mount.synchronizer.validate_acls(record)
           ? grant_attribute_timeout(mount, request.node, record, attributes.st_size)
           : 0;
-  if (std::cmp_less(readable_size, attributes.st_size)) {
+  if (std::cmp_less(readable_size, attributes.st_size) &&
+      !is_fstat_with_pending_loss(request, inode)) {
     // After an invalidation, the kernel passes the reply to stat and keeps its own size.
     mount.pages.invalidate_attributes(inode);
     attributes.st_size = static_cast<off_t>(readable_size);

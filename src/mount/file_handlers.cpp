@@ -48,6 +48,7 @@ Result<pb::Inode> open_handle(Request& request, InodeId inode, fuse_file_info& i
   file.opening_thread = request.caller.pid;
   file.updates_atime = (info.flags & O_NOATIME) == 0;
   file.is_synchronous = (info.flags & O_DSYNC) != 0;
+  mount.handles.add_opening(file);
   info.direct_io = 1;
   info.keep_cache = 1;
   mount.synchronizer.synchronize_inode(record, stop_token);
@@ -58,6 +59,7 @@ void close_handle(MountState& mount, const fuse_file_info& info) {
   const auto& file = get_handle<OpenFile>(&info);
   const InodeId inode = file.identity.inode;
   mount.pages.close_file(inode, file.access);
+  mount.handles.remove_opening(file);
   mount.handles.destroy_handle(info);
   mount.open_inodes.release(inode);
 }

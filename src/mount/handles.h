@@ -1,5 +1,6 @@
 #pragma once
 
+#include <absl/container/btree_set.h>
 #include <absl/container/flat_hash_map.h>
 #include <fuse_lowlevel.h>
 
@@ -7,6 +8,7 @@
 #include <memory>
 #include <mutex>
 #include <string>
+#include <vector>
 
 #include "client/file/fair_share.h"
 #include "client/namespace/lock_client.h"
@@ -104,10 +106,35 @@ class HandleTable {
     lock.unlock();
   }
 
+  struct Opening {
+    pid_t thread = 0;
+    bool has_pending_loss = false;
+  };
+  /// Includes the initialized `file` in list_openings until remove_opening.
+  void add_opening(const OpenFile& file) {
+    const std::lock_guard lock(mutex_);
+    files_.emplace(file.identity.inode, &file);
+  }
+  void remove_opening(const OpenFile& file) {
+    const std::lock_guard lock(mutex_);
+    files_.erase({file.identity.inode, &file});
+  }
+  std::vector<Opening> list_openings(InodeId inode) {
+    std::vector<Opening> openings;
+    const std::lock_guard lock(mutex_);
+    for (auto entry = files_.lower_bound({inode, nullptr});
+         entry != files_.end() && entry->first == inode; ++entry) {
+      const OpenFile& file = *entry->second;
+      openings.push_back({file.opening_thread, file.contents->has_pending_loss()});
+    }
+    return openings;
+  }
+
  private:
   client::FairShare share_;
   std::mutex mutex_;
   absl::flat_hash_map<uint64_t, std::unique_ptr<Handle>> handles_;
+  absl::btree_set<std::pair<InodeId, const OpenFile*>> files_;
 };
 
 template <typename Type>

@@ -23,4 +23,13 @@ std::optional<SystemCall> find_system_call(pid_t thread, Duration timeout) {
   }
 }
 
+bool is_descriptor_of(pid_t thread, int descriptor, InodeId inode) {
+  std::ifstream file(fmt::format("/proc/{}/fdinfo/{}", thread, descriptor));
+  const std::string expected_line = fmt::format("ino:\t{}", inode);
+  for (std::string line; std::getline(file, line);) {
+    if (line == expected_line) return true;
+  }
+  return false;
+}
+
 }  // namespace exnode::mount

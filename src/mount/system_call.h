@@ -7,6 +7,7 @@
 #include <optional>
 
 #include "common/clock.h"
+#include "common/ids.h"
 
 namespace exnode::mount {
 
@@ -21,5 +22,8 @@ struct SystemCall {
 
 /// Waits up to `timeout` for `thread` to sleep. Returns nullopt if this process may not trace it.
 std::optional<SystemCall> find_system_call(pid_t thread, Duration timeout = 1s);
+
+/// Returns false also if `thread` cannot be traced.
+bool is_descriptor_of(pid_t thread, int descriptor, InodeId inode);
 
 }  // namespace exnode::mount

@@ -215,6 +215,18 @@ def map_file(descriptor, length):
 
 
 @needs_root
+def test_fstat_shows_a_loss_only_after_its_handle_has_failed(shared_cluster, full_file):
+    with open_descriptor(full_file, os.O_WRONLY) as writer:
+        with wait_for_loss(shared_cluster):
+            os.pwrite(writer, b"lost", 9000)
+        assert full_file.stat().st_size == len(SAVED_CONTENT)
+        assert os.fstat(writer).st_size == 9004
+        with expect_errno(errno.EDQUOT):
+            os.fsync(writer)
+        assert os.fstat(writer).st_size == len(SAVED_CONTENT)
+
+
+@needs_root
 def test_page_fault_that_waits_for_a_lost_append_fails(full_file):
     with open_descriptor(full_file, os.O_WRONLY | os.O_APPEND) as writer, \
             open_descriptor(full_file, os.O_RDONLY) as reader, map_file(reader, MIB) as mapping:
@@ -232,7 +244,7 @@ def test_handles_that_can_have_seen_only_the_size_of_a_lost_write_fail(full_file
         with open_descriptor(full_file, os.O_WRONLY | write_flags) as writer:
             os.pwrite(writer, b"lost", len(SAVED_CONTENT))
         for read, reader in zip(reads, readers):
-            assert os.fstat(reader).st_size == len(SAVED_CONTENT)
+            assert full_file.stat().st_size == len(SAVED_CONTENT)
             with map_file(reader, MIB) as mapping:
                 assert mapping.read_range(len(SAVED_CONTENT), 4) == b""
             with pytest.raises(OSError) as error:

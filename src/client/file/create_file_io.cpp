@@ -65,6 +65,7 @@ class OpenFile final : public FileHandle {
   bool was_opened_after_loss() const override {
     return exposure_.get_initial_count() > 0 || writer_->has_predecessors();
   }
+  bool has_pending_loss() const override { return exposure_.has_pending_loss(); }
   Status check_range(FileRange range) override { return deliver_status(check_read(range)); }
   bool reveal_range(FileRange range) override {
     return check_read(range) && writer_->reveal_range(exposure_.get_initial_count(), range);

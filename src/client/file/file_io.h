@@ -89,6 +89,8 @@ class FileHandle {
   Status flush(std::stop_token stop_token) { return flush(std::move(stop_token), {}); }
   /// Returns true if a handle that was open before this one may have cached bytes that were lost.
   virtual bool was_opened_after_loss() const = 0;
+  /// Returns true if this handle was open at a loss, and has received no error since.
+  virtual bool has_pending_loss() const = 0;
   /// Fails as a read of `range` would because of a loss. The application must receive the error.
   virtual Status check_range(FileRange range) = 0;
   /// Must precede a reply that gives the kernel the saved pages or end of file in `range` for this

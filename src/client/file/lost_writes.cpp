@@ -25,6 +25,11 @@ void LossHistory::Exposure::record_error() {
   entry_ = history_.exposed_counts_.insert(history_.count_);
 }
 
+bool LossHistory::Exposure::has_pending_loss() const {
+  const std::lock_guard lock(history_.mutex_);
+  return *entry_ < history_.count_;
+}
+
 void LossHistory::add_loss(const LostWrite& loss) {
   const std::lock_guard lock(mutex_);
   if (losses_.size() == kMaxHistoryLength) {

@@ -38,6 +38,7 @@ class LossHistory {
     uint64_t get_initial_count() const { return initial_count_; }
     /// Stops keeping the losses so far pending.
     void record_error();
+    bool has_pending_loss() const;
 
    private:
     LossHistory& history_;
