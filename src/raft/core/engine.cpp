@@ -85,6 +85,10 @@ void Engine::handle_envelope(const pb::RaftEnvelope& envelope) {
       slot.is_verified = true;
     }
   }
+  // A stopping node does not campaign, so a transfer to it would end in an election timeout.
+  if (envelope.is_stopping()) {
+    for (auto& [group, slot] : slots_) slot.driver->cancel_transfer_to(envelope.sender());
+  }
   // This precedes the verification, so a replica that returns after a recovery never campaigns.
   for (const auto& [group, term] : envelope.recovered_terms()) {
     ReplicaDriver* driver = find_driver(group);

@@ -103,6 +103,18 @@ void ReplicaDriver::start_prepared_transfer(uint64_t transfer_id) {
   replica_.start_transfer(transfer_->target);
 }
 
+void ReplicaDriver::cancel_transfer_to(NodeId target) {
+  if (!transfer_ || transfer_->target != target) return;
+  abort_transfer(
+      make_error(ErrorCode::kBusy, "node {} can no longer take over group {}", target, group_));
+}
+
+void ReplicaDriver::abort_transfer(Status status) {
+  replica_.cancel_transfer();
+  next_task_.aborts_transfer |= transfer_->phase != Transfer::Phase::kRequested;
+  end_transfer(std::move(status));
+}
+
 TimePoint ReplicaDriver::get_lease_expiry() const {
   return has_gain_finished_ ? replica_.get_lease_expiry() : TimePoint{};
 }
@@ -114,10 +126,8 @@ void ReplicaDriver::update() {
     led_term_ = term;
   }
   if (transfer_ && context_.now > transfer_->deadline) {
-    replica_.cancel_transfer();
-    next_task_.aborts_transfer |= transfer_->phase != Transfer::Phase::kRequested;
-    end_transfer(make_error(ErrorCode::kTimeout, "node {} was not ready to lead group {} in time",
-                            transfer_->target, group_));
+    abort_transfer(make_error(ErrorCode::kTimeout, "node {} was not ready to lead group {} in time",
+                              transfer_->target, group_));
   }
 }
 

@@ -47,6 +47,8 @@ class ReplicaDriver {
   /// `done` may be empty.
   Status transfer_leadership(NodeId target, Completion& done);
   void start_prepared_transfer(uint64_t transfer_id);
+  /// Has no effect unless a transfer to `target` is in progress.
+  void cancel_transfer_to(NodeId target);
   bool is_transferring() const { return transfer_.has_value(); }
   TimePoint get_lease_expiry() const;
 
@@ -87,6 +89,7 @@ class ReplicaDriver {
 
   Status check_leader() const;
   void end_leadership();
+  void abort_transfer(Status status);
   void end_transfer(Status status);
   bool is_gain_due() const;
   Index count_applicable_entries() const;

@@ -98,6 +98,19 @@ TEST_P(BehaviorTest, HandoverAvoidsAReplicaWithAnApplyBacklog) {
   EXPECT_EQ(simulator.find_lease_holder(0), 3U);
 }
 
+TEST_P(BehaviorTest, LeaderKeepsItsLeaseIfTheTargetStopsWhileATransferIsPrepared) {
+  start_cluster();
+  simulator.conditions.additional_apply_delays[1] = 300ms;
+  simulator.call_engine(1, [](Engine& engine) {
+    Completion none;
+    ASSERT_TRUE(engine.transfer_leadership(0, 2, none));
+  });
+  simulator.run_for(100ms);
+  simulator.call_engine(2, [](Engine& engine) { engine.start_stopping(); });
+  EXPECT_FALSE(simulator.run_until([&] { return simulator.find_lease_holder(0) != 1; }, 1s));
+  EXPECT_TRUE(commit_command());
+}
+
 TEST_P(BehaviorTest, RebalancingAvoidsAReplicaWithAnApplyBacklog) {
   start_cluster(4);
   simulator.crash_node(2);
