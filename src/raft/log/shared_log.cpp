@@ -101,6 +101,9 @@ Status SharedLog::recover_file(uint64_t file, LogReplayer& replayer) {
     if (end_.file != 0 && header->frame_number != last_frame_number_ + 1) {
       return make_corruption_error(end_);
     }
+    if (end_.file == 0 && file == 1 && header->frame_number != 1) {
+      return make_corruption_error({file, offset});
+    }
     if (parse_body(*header, rest.substr(sizeof(FrameHeader)), batch)) {
       replayer.replay_batch(batch, {file, offset});
       log_id_ = header->log_id;

@@ -96,6 +96,14 @@ TEST_F(SharedLogTest, ErasedOnlyFileIsNotAnEmptyLog) {
   EXPECT_EQ(reopen_log().error().code, ErrorCode::kCorrupt);
 }
 
+TEST_F(SharedLogTest, LaterFrameAtTheStartOfTheLogIsCorruption) {
+  fill_log();
+  device.files.at(1).erase(0, kBlockSize);
+  const auto stored = reopen_log();
+  ASSERT_FALSE(stored);
+  EXPECT_EQ(stored.error().code, ErrorCode::kCorrupt);
+}
+
 TEST_F(SharedLogTest, IgnoresAFrameOfAnotherLog) {
   fill_log();
   const std::string foreign_contents = device.files.at(1);
