@@ -221,6 +221,14 @@ def test_malformed_messages_get_an_answer(shared_cluster, server):
                     assert str(error)
 
 
+def test_recovery_rank_without_the_cluster_id_fences_no_replica(shared_cluster):
+    heartbeat = encode_message({5: encode_message({1: 0, 2: 2**16 + 1})})
+    for node in shared_cluster.list_processes(role="meta"):
+        with connect_as(shared_cluster, "mount", node["address"]) as connection:
+            connection.call_method(HEARTBEAT, heartbeat)
+    assert not any(node["fenced_shards"] for node in shared_cluster.list_processes(role="meta"))
+
+
 def send_control_chunk(descriptor, step, data, version=1, length=None):
     chunk = bytearray(CONTROL_CHUNK.pack(version, step, length or len(data), 0, data))
     fcntl.ioctl(descriptor, CONTROL_IOCTL, chunk)
@@ -241,7 +249,8 @@ def send_invalid_control_requests(descriptor):
     assert error.value.errno == errno.EMSGSIZE
 
     generator = random.Random(1)
-    user_operations = [13, 31, 150, 152, 155, 156, 204, 300, 301, 302, 303, 304, 305, 314, 360, 364]
+    user_operations = [13, 31, 150, 152, 155, 156, 204, 300, 301, 302, 303, 304, 305, 314, 315, 360,
+                       364]
     for operation in list(range(400)) + user_operations * 60:
         forward = encode_message({1: operation, 2: generator.choice([0, 0, 0, 1, 2**32 - 1]),
                                   3: generate_message(generator), 4: 200})

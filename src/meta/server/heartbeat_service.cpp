@@ -27,8 +27,11 @@ HeartbeatService::HeartbeatService(const client::MapCache& maps, const ReplicaSe
 void HeartbeatService::handle_heartbeat(pb::HeartbeatRequest request,
                                         rpc::Responder<pb::HeartbeatReply> responder) {
   const auto poll = std::make_shared<Poll>(std::move(request), std::move(responder));
-  for (const auto& [shard, rank] : poll->request.recovery_ranks()) {
-    replicas_.report_recovery(shard, rank);
+  // A rank stops a shard, so it counts only from a client that has this cluster's map.
+  if (poll->request.cluster_id() != 0 && poll->request.cluster_id() == maps_.get_cluster_id()) {
+    for (const auto& [shard, rank] : poll->request.recovery_ranks()) {
+      replicas_.report_recovery(shard, rank);
+    }
   }
   Duration hold_time = meta_protocol::kIdleHoldTime;
   for (const pb::SessionHeartbeat& heartbeat : poll->request.sessions()) {
