@@ -152,3 +152,21 @@ The control ioctl needs an open directory, and with `default_permissions` openin
 attributes from the shard. A timeout alone gives no diagnosis, and stale root attributes would be a wrong
 answer. A socket beside the mount needs its own discovery and authentication. Linux checks no permission
 for a `system.` attribute, so the mount answers one on its mount point, and asks all shards at once.
+
+## A backup on two of three nodes
+
+The restored nodes lose their votes when they meet the survivor, so the shard has no leader.
+`meta recover` accepted a restored replica while the survivor was stopped. If the restored pair had
+elected leaders first, its term could also exceed the survivor's, so that its log compared as newer.
+
+Ignoring every replica without a vote would be wrong: a single restored node may be ahead of a lagging
+voter. Only a restored majority can have written its own history, so only that is ignored. In the
+ambiguous case the command refuses both sides by default.
+
+## A malformed heartbeat stopped a shard
+
+Parallel test runs hung with one test left. The first guesses, the test scheduler and `seteuid` in a
+threaded process, were wrong: a worker was blocked in `open`. One of the random heartbeats of
+`test_invalid_input.py` parsed as a recovery rank for shard 0, which stopped the shard whenever the
+receiving node led it. A rank now counts only together with the cluster's ID. It is still not
+authenticated beyond the sender's certificate.

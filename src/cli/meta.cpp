@@ -72,7 +72,7 @@ void add_recover_command(CLI::App& command) {
   struct Options {
     std::string config_path;
     std::vector<ShardId> shards;
-    bool may_revive_fenced = false;
+    meta::RecoveryOverrides overrides;
   };
   auto options = std::make_shared<Options>();
   auto& recover = *command.add_subcommand(
@@ -82,8 +82,10 @@ void add_recover_command(CLI::App& command) {
       .add_option("--shards", options->shards,
                   "Default: all of the node's, if they have the same voters")
       ->delimiter(',');
-  recover.add_flag("--revive-fenced", options->may_revive_fenced,
+  recover.add_flag("--revive-fenced", options->overrides.may_revive_fenced,
                    "Use replicas that an earlier recovery has fenced, and lose all changes since");
+  recover.add_flag("--use-outdated", options->overrides.may_use_outdated,
+                   "Use replicas from an old copy, and lose all changes that they lack");
   recover.add_flag("--accept-data-loss")
       ->description("Changes that only the lost nodes held are lost")
       ->required();
@@ -97,7 +99,7 @@ void add_recover_command(CLI::App& command) {
   set_action(recover, [options]() -> Status {
     const MetaConfig config = TRY(load_meta_config(options->config_path));
     const auto shards =
-        TRY(meta::request_forced_recovery(config, options->shards, options->may_revive_fenced));
+        TRY(meta::request_forced_recovery(config, options->shards, options->overrides));
     fmt::print(
         "{} becomes the only voter of shards {} when it starts, unless the nodes that run then "
         "have "

@@ -27,7 +27,9 @@ Diagnosis diagnose_unavailable_shards(const pb::MetadataHealth& health) {
       "recover --help`.";
   if (health.unreachable_nodes().empty()) {
     return {summary + "; the nodes are reachable, but no leader serves this mount",
-            fmt::format("Read the logs of the metadata nodes. {}", last_resort)};
+            fmt::format("Read the logs of the metadata nodes. A node that was restored from an old "
+                        "copy counts as lost. {}",
+                        last_resort)};
   }
   return {fmt::format("{}; unreachable nodes: {}", summary,
                       fmt::join(health.unreachable_nodes(), ", ")),

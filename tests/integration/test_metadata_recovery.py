@@ -5,6 +5,7 @@ import time
 from concurrent.futures import ThreadPoolExecutor, wait
 from pathlib import Path
 
+import pytest
 from fault_support import find_process, get_allocation_path, list_fragments, save_file
 
 from harness.cluster import run_exnode, run_exnode_json, wait_until
@@ -73,14 +74,55 @@ def test_only_the_newest_survivor_recovers(start_cluster, tmp_path):
                "the old disk has lost its vote")
     cluster.stop()
     cluster.start_processes([newer])
-    check_refusal(older, f"{newer['name']} has a newer replica")
+    check_refusal(older, f"{newer['name']} has a newer replica", "--use-outdated")
     cluster.stop()
+    check_refusal(older, "restored from an old copy")
 
-    assert [recover_node(node).returncode for node in (older, newer)] == [0, 0]
+    assert [recover_node(node, "--use-outdated").returncode for node in (older, newer)] == [0, 0]
     cluster.start()
     assert (cluster.mounts[0] / "file").read_bytes() == b"not in the copy"
     wait_until(lambda: find_process(cluster, older["name"])["fenced_shards"] == [0], 10,
                "the older replica is fenced")
+
+
+@pytest.mark.parametrize("has_restored_leader", [False, True])
+def test_survivor_recovers_after_a_backup_is_restored_on_the_majority(start_cluster, tmp_path,
+                                                                      has_restored_leader):
+    cluster = start_cluster(*CLUSTER_OPTIONS, "--meta-shards", 1)
+    survivor, *restored_nodes = cluster.list_processes(role="meta")
+    with pause_processes(restored_nodes):
+        for node in restored_nodes:
+            copy_disk(node, tmp_path / node["name"])
+    paths = [cluster.mounts[0] / f"file{index}" for index in range(100)]
+    for path in paths:
+        if path == paths[-1]:  # The last commit needs the survivor, which then has all of them.
+            cluster.kill_processes(restored_nodes[:1])
+        save_file(path, path.name.encode())
+    cluster.stop()
+    for node in restored_nodes:
+        restore_disk(node, tmp_path / node["name"])
+    # Each election raises the term of the restored log, in the end above the survivor's.
+    for _ in range(6 if has_restored_leader else 0):
+        cluster.start_processes(restored_nodes)
+        wait_until(lambda: cluster.list_processes(leader_of=[0]), 30, "a restored node leads")
+        cluster.stop()
+    cluster.start_processes([survivor, *restored_nodes])
+    wait_until(lambda: [row["name"] for row in cluster.list_processes(voter_of=[0])]
+               == [survivor["name"]], 30, "the restored nodes have lost their votes")
+    cluster.stop()
+
+    for node in restored_nodes:
+        check_refusal(node, "recover the shard on a node that kept its disk")
+    cluster.start_processes(restored_nodes)
+    result = recover_node(survivor)
+    assert result.returncode == 0, result.stderr
+    cluster.start()
+    assert [path.read_bytes() for path in paths] == [path.name.encode() for path in paths]
+    for node in restored_nodes:
+        cluster.kill_processes([find_process(cluster, node["name"])])
+        erase_disk(node)
+    cluster.start()
+    wait_until(lambda: len(cluster.list_processes(voter_of=[0])) == 3, 30, "all nodes vote")
 
 
 def test_old_majority_stays_fenced_until_it_is_emptied(start_cluster):

@@ -29,8 +29,25 @@ std::set<NodeId> list_voters(const raft::GroupStatus& status) {
   return voters;
 }
 
+/// Returns the peers among `voters` that have a log of `shard` but no vote, as after a start on an
+/// old copy, if they are a majority. They may have elected a leader before the rollback was
+/// detected, so their terms and indexes do not show that they have this node's entries.
+std::set<NodeId> find_restored_majority(const RecoverySurvey& survey, ShardId shard,
+                                        const std::set<NodeId>& voters) {
+  std::set<NodeId> nodes;
+  for (const auto& [id, peer] : survey.peers) {
+    const auto replica = std::ranges::find(peer.replicas(), shard, &Replica::shard);
+    if (replica != peer.replicas().end() && voters.contains(id) && !replica->is_voter() &&
+        !replica->is_superseded() && replica->last_index() > 0) {
+      nodes.insert(id);
+    }
+  }
+  if (2 * nodes.size() <= voters.size()) nodes.clear();
+  return nodes;
+}
+
 Status check_peer_replica(const RecoverySurvey& survey, const Replica& own, NodeId peer_id,
-                          const Replica& peer) {
+                          const Replica& peer, bool is_peer_outdated) {
   const std::string name = get_node_name(survey, peer_id);
   if (raft::get_recovery_rank(peer.term()) > raft::get_recovery_rank(own.term())) {
     return make_error(ErrorCode::kConflict,
@@ -42,10 +59,19 @@ Status check_peer_replica(const RecoverySurvey& survey, const Replica& own, Node
     return make_error(ErrorCode::kConflict, "shard {} has not lost its majority: node {} leads it",
                       own.shard(), name);
   }
+  if (is_peer_outdated && !peer.is_recovery_pending()) return {};
   const auto order = std::pair(peer.last_term(), peer.last_index()) <=>
                      std::pair(own.last_term(), own.last_index());
   // An older program reports only applied_index.
   if (std::is_gt(order) || peer.applied_index() > own.last_index()) {
+    if (!peer.is_voter()) {
+      return make_error(
+          ErrorCode::kConflict,
+          "node {} has a later log of shard {} but no vote, so it may run on an old copy, and "
+          "each replica may have changes that the other lacks; to discard its changes, stop it "
+          "first",
+          name, own.shard());
+    }
     return make_error(ErrorCode::kConflict,
                       "node {} has a newer replica of shard {} (index {}, against {} here); "
                       "recover the shard there",
@@ -91,6 +117,19 @@ Result<std::vector<ShardId>> select_default_shards(const RecoverySurvey& survey)
                     listing);
 }
 
+Status check_own_vote(const RecoverySurvey& survey, ShardId shard) {
+  const auto status = survey.replicas.find(shard);
+  if (status == survey.replicas.end() || status->second.last_index == 0) return {};
+  const Replica own = describe_replica(survey.node, shard, status->second);
+  if (own.is_voter() || own.is_superseded()) return {};
+  return make_error(
+      ErrorCode::kConflict,
+      "this replica of shard {} has no vote: it was restored from an old copy or has not "
+      "caught up; recover the shard on a node that kept its disk, or pass --use-outdated if all "
+      "those are lost",
+      shard);
+}
+
 Status check_recovery(const RecoverySurvey& survey, ShardId shard) {
   const auto status = survey.replicas.find(shard);
   if (status == survey.replicas.end() || status->second.last_index == 0) {
@@ -101,11 +140,13 @@ Status check_recovery(const RecoverySurvey& survey, ShardId shard) {
   const std::set<NodeId> voters = list_voters(status->second);
   std::set<NodeId> living_voters;
   if (own.is_voter()) living_voters.insert(survey.node);
+  const std::set<NodeId> restored_nodes = find_restored_majority(survey, shard, voters);
   Status result;
   for (const auto& [id, peer] : survey.peers) {
     const auto replica = std::ranges::find(peer.replicas(), shard, &Replica::shard);
     if (replica == peer.replicas().end() || replica->is_superseded()) continue;
-    if (result) result = check_peer_replica(survey, own, id, *replica);
+    const bool is_outdated = own.is_voter() && restored_nodes.contains(id);
+    if (result) result = check_peer_replica(survey, own, id, *replica, is_outdated);
     if (replica->is_voter() && voters.contains(id) &&
         raft::get_recovery_rank(replica->term()) == raft::get_recovery_rank(own.term())) {
       living_voters.insert(id);

@@ -25,6 +25,10 @@ pb::NodeStatus::Replica describe_replica(NodeId node, ShardId shard,
 /// together. Otherwise fails with kConflict, because a stopped node looks like a lost one.
 Result<std::vector<ShardId>> select_default_shards(const RecoverySurvey& survey);
 
+/// Fails with kConflict if this node's replica of `shard` is not fenced but has no vote, so that it
+/// may lack confirmed changes however long its log is.
+Status check_own_vote(const RecoverySurvey& survey, ShardId shard);
+
 /// Fails with kConflict if the survey shows that `shard` has a leader or a majority, or that
 /// another node has a newer replica of it or takes precedence in recovering it.
 Status check_recovery(const RecoverySurvey& survey, ShardId shard);

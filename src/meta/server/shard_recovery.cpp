@@ -91,7 +91,7 @@ Result<std::vector<ShardId>> load_request(const std::filesystem::path& path) {
 
 Result<std::vector<ShardId>> request_forced_recovery(const MetaConfig& config,
                                                      std::vector<ShardId> shards,
-                                                     bool may_revive_fenced) {
+                                                     RecoveryOverrides overrides) {
   const FileDescriptor directory_lock = TRY(lock_data_directory(config.data_dir));
   RecoverySurvey survey = TRY(load_survey(config));
   if (shards.empty()) shards = TRY(select_default_shards(survey));
@@ -99,8 +99,9 @@ Result<std::vector<ShardId>> request_forced_recovery(const MetaConfig& config,
   rpc::Runtime runtime;
   poll_peers(config, runtime, credentials, survey);
   for (const ShardId shard : shards) {
+    if (!overrides.may_use_outdated) TRY(check_own_vote(survey, shard));
     TRY(check_recovery(survey, shard));
-    if (may_revive_fenced || !survey.replicas.at(shard).is_superseded) continue;
+    if (overrides.may_revive_fenced || !survey.replicas.at(shard).is_superseded) continue;
     return make_error(
         ErrorCode::kConflict,
         "shard {} was already recovered without this replica, which lacks all changes since; start "

@@ -8,12 +8,17 @@
 // after a second check against the nodes that run then.
 namespace exnode::meta {
 
+struct RecoveryOverrides {
+  bool may_revive_fenced = false;
+  bool may_use_outdated = false;  ///< Skips check_own_vote().
+};
+
 /// Requests the recovery of `shards`, or of select_default_shards() if that is empty, and returns
-/// them. Changes nothing if check_recovery() fails for any of them, or if one is fenced and
-/// `may_revive_fenced` is false.
+/// them. Changes nothing if check_recovery() fails for any of them, or if one is fenced or
+/// outdated and `overrides` does not allow that.
 Result<std::vector<ShardId>> request_forced_recovery(const MetaConfig& config,
                                                      std::vector<ShardId> shards,
-                                                     bool may_revive_fenced);
+                                                     RecoveryOverrides overrides);
 
 /// Makes this node the only voter of each requested shard that still passes check_recovery(), and
 /// logs an error for each other one. Call it with `config.data_dir` locked, before the node

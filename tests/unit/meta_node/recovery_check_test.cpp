@@ -58,6 +58,20 @@ TEST_F(RecoveryCheckTest, ComparesLogsByTermAndThenByIndex) {
   EXPECT_EQ(get_refusal(), "");
 }
 
+TEST_F(RecoveryCheckTest, NeverAdvisesARestoredReplicaAndIgnoresARestoredMajority) {
+  for (const NodeId node : {3, 4, 5}) {
+    auto& replica = add_peer(node);
+    replica.set_is_voter(false);
+    replica.set_last_term(5);
+    if (node == 5) break;
+    EXPECT_THAT(get_refusal(), HasSubstr("may run on an old copy"));
+  }
+  EXPECT_EQ(get_refusal(), "");
+  EXPECT_TRUE(check_own_vote(survey, 0));
+  survey.replicas[0].members[1].is_voter = false;
+  EXPECT_FALSE(check_own_vote(survey, 0));
+}
+
 TEST_F(RecoveryCheckTest, LowerNodeIdWinsAmongEqualPendingRecoveries) {
   add_peer(3).set_is_recovery_pending(true);
   EXPECT_EQ(get_refusal(), "");
