@@ -11,18 +11,12 @@ namespace {
 /// Most commands end before the first probe.
 constexpr Duration kFirstProbeDelay = 1s;
 constexpr Duration kProbeInterval = 5s;
-constexpr Duration kQueryTimeout = 4s;
+constexpr Duration kStatusTimeout = 8s;
 
-/// These are cheap to repeat. Any other command would lose its progress or leave a change
-/// incomplete, so only the timeouts of its own requests end it.
-constexpr auto kQueryCommands =
-    std::to_array<std::string_view>({"client list", "job list", "policy explain", "policy list",
-                                     "quota list", "rules show", "rules status", "show", "usage"});
-
+/// `status` reports unavailable shards itself, unless they fail after its own probe. Scripts rely
+/// on the other commands to outlast an outage, so only the timeouts of their own requests end them.
 Duration get_outage_timeout(std::string_view command) {
-  if (std::ranges::count(kQueryCommands, command) > 0) return kQueryTimeout;
-  // `status` reports unavailable shards itself, unless they fail after its own probe.
-  return command == "status" ? 2 * kQueryTimeout : Duration::max();
+  return command == "status" ? kStatusTimeout : Duration::max();
 }
 
 /// Returns once every shard answers.

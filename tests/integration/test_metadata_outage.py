@@ -13,6 +13,7 @@ CLUSTER_OPTIONS = ("--no-throttle", "--migrators", 1, "--depots", "ssd=3,capacit
 # A request to a mount waits 300 s for its shard.
 COMMAND_TIMEOUT = 30
 CACHE_LEASE_EXPIRY_SECONDS = 2
+OUTAGE_SECONDS = 12  # Exceeds the timeout of `status`.
 
 
 def prepare_command(directory, *arguments):
@@ -36,8 +37,7 @@ def test_commands_diagnose_a_lost_majority(start_cluster, tmp_path):
     (tmp_path / "link").symlink_to(directory)
     commands = [prepare_command(directory, *arguments) for arguments in [
         ["status", "--json"], ["status"], ["status", "--mount", tmp_path / "link"],
-        ["status", "--mount", cluster.mounts[0]], ["usage"], ["job", "list"], ["show", "file"],
-        ["policy", "list"]]]
+        ["status", "--mount", cluster.mounts[0]]]]
     migration = prepare_command(directory, "migrate", "file", "--policy", "mirror", "--wait")
     _, dead_node, paused_node = cluster.list_processes(role="meta")
     cluster.kill_processes([dead_node])
@@ -46,41 +46,44 @@ def test_commands_diagnose_a_lost_majority(start_cluster, tmp_path):
             time.sleep(CACHE_LEASE_EXPIRY_SECONDS)
             start_commands([*commands, migration])
             outputs = [command.communicate(timeout=COMMAND_TIMEOUT) for command in commands]
+            assert "nodes: meta1, meta2" in migration.stderr.readline()
         for command, (_, errors) in zip(commands, outputs):
             assert command.returncode == 1 and "nodes: meta1, meta2" in errors, command.args
         report = json.loads(outputs[0][0])
         assert (report["health"], report["unavailable_shards"]) == ("critical", list(range(24)))
-        assert "nodes: meta1, meta2" in migration.communicate(timeout=60)[1]
+        migration.communicate(timeout=60)
         assert migration.returncode == 0
     finally:
         for command in [*commands, migration]:
             command.kill()
 
 
-def test_long_commands_outlast_a_restart_of_all_metadata_nodes(start_cluster):
+def test_commands_outlast_a_restart_of_all_metadata_nodes(start_cluster):
     cluster = start_cluster(*CLUSTER_OPTIONS)
     directory = cluster.mounts[0] / "directory"
     directory.mkdir()
     (directory / "file").write_bytes(b"data")
     run_exnode("migrate", directory / "file", "--policy", "mirror", "--wait")
     commands = [prepare_command(directory, *arguments) for arguments in [
-        ["fsck", "--json"], ["job", "watch", "1"], ["policy", "unset", "--recursive", "."]]]
-    query = prepare_command(directory, "usage")
+        ["fsck", "--json"], ["job", "watch", "1"], ["policy", "unset", "--recursive", "."],
+        ["usage"], ["show", "file"], ["job", "list"], ["policy", "list"], ["quota", "list"],
+        ["client", "list"], ["policy", "explain", "mirror"], ["rules", "show"],
+        ["rules", "status"]]]
     nodes = cluster.list_processes(role="meta")
     cluster.kill_processes(nodes)
     try:
-        start_commands(commands)
+        start_commands(commands[:3])  # These start while the mount's cache is valid.
         time.sleep(CACHE_LEASE_EXPIRY_SECONDS)
-        start_commands([query])
-        query.communicate(timeout=COMMAND_TIMEOUT)
-        assert [command.poll() for command in [query, *commands]] == [1, None, None, None]
+        start_commands(commands[3:])
+        time.sleep(OUTAGE_SECONDS)
+        assert [command.args for command in commands if command.poll() is not None] == []
         cluster.start_processes(nodes)
         outputs = [command.communicate(timeout=COMMAND_TIMEOUT) for command in commands]
         for command, (_, errors) in zip(commands, outputs):
             assert command.returncode == 0 and "waiting, because" in errors, (command.args, errors)
         assert json.loads(outputs[0][0])["checked_inodes"] == 3
     finally:
-        for command in [query, *commands]:
+        for command in commands:
             command.kill()
 
 
