@@ -7,6 +7,7 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from threading import Event
 
+from fault_support import keep_killed, save_file
 from harness.cluster import get_exnode, migrate_paths, wait_until
 from support import MIB, generate_bytes, list_allocations
 
@@ -132,31 +133,30 @@ def test_load_causes_no_false_damage(cluster):
 
 
 def test_fsck_counts_released_allocations_until_they_are_deleted(start_cluster):
-    # With 16 shards, a depot renews with each only every 4 s.
-    cluster = start_cluster("--no-throttle", "--meta-shards", 16)
+    cluster = start_cluster("--no-throttle", "--meta-shards", 16,
+                            "--depots", "ssd=3,capacity=0,archive=0")
     path = cluster.mounts[0] / "file"
-    deleted_files = []  # The allocations of each.
+    save_file(path, generate_bytes(20 * MIB, seed=1))
+    allocations = sorted(fragment["allocation"] for fragment in list_fragments(path))
+    # A depot deletes nothing while it cannot write shard_positions, so no deletion races with fsck.
+    position_directory = cluster.directory / "positions"
+    depots = cluster.list_processes(role="depot")
+    with keep_killed(cluster, depots):
+        for depot in depots:
+            position_path = Path(depot["data_dir"], "shard_positions")
+            position_path.unlink(missing_ok=True)
+            position_path.symlink_to(position_directory / depot["name"])
 
-    def find_orphans():
-        stored = list_allocations(cluster, "ssd")
-        unreclaimed_count = sum(bool(allocations & stored) for allocations in deleted_files)
-        report = cluster.run_fsck()
-        assert report["orphan_bytes"] <= 3 * unreclaimed_count * 20 * MIB
-        return report["orphan_allocations"] and report
+    path.unlink()
+    wait_until(lambda: sorted(cluster.run_fsck()["orphans"]) == allocations, 60,
+               "fsck lists the file's allocations as orphans")
+    report = cluster.run_fsck()
+    assert (report["orphan_allocations"], report["orphan_bytes"]) == (len(allocations), 60 * MIB)
 
-    # A slow fsck may miss the seconds for which one file's orphans exist, so files keep coming.
-    def delete_file_and_find_orphans():
-        path.write_bytes(generate_bytes(20 * MIB, seed=1))
-        deleted_files.append({fragment["allocation"] for fragment in list_fragments(path)})
-        path.unlink()
-        return find_orphans()
-
-    report = wait_until(delete_file_and_find_orphans, 60, "fsck sees orphans", interval=1)
-    assert report["orphan_bytes"] > 0
-    assert len(report["orphans"]) == report["orphan_allocations"]
-    assert set(report["orphans"]) <= set().union(*deleted_files)
+    position_directory.mkdir()
     wait_until(lambda: not list_allocations(cluster, "ssd"), 20, "the depots are empty")
-    assert not find_orphans()
+    report = cluster.run_fsck()
+    assert (report["orphan_allocations"], report["orphan_bytes"], report["orphans"]) == (0, 0, [])
 
 
 def test_fsck_notices_a_file_that_vanished_under_a_running_depot(cluster):
