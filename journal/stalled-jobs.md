@@ -31,3 +31,21 @@ An owner could migrate the unscanned files of a job that an administrator had pa
 during the pause would leave a window, keep the metadata load, and miss files that the owner moves out
 first. So the hold covers all the owner's files until discovery ends, at the cost of refusing unrelated
 migrations of that user meanwhile.
+
+Rules still moved those files, because they checked only stamps. Skipping the move when it is applied is
+not enough: a watermark would select the same cold files in every pass and free nothing. So a pass
+treats them as not evictable.
+
+## Figures after a pause or a cancellation
+
+The rate included pauses, so one ETA was 45 s where 11 s was right. Shard 0 now stores the paused time.
+
+After a cancellation, `status` showed an empty backlog and nothing else. A warning would let any user
+hold up an upgrade script that waits for `ok`, so the files are a separate figure. The size of the index
+of abandoned files would be wrong, as it includes compliant files and those of a later job; the query
+examines each file instead.
+
+## Queries during an outage
+
+`show`, `usage` and the lists first exited after 5 s, which broke scripts that had outlasted a restart
+of the metadata nodes. They now print the cause and wait; only `status` exits early.

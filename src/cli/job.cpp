@@ -41,7 +41,7 @@ Status print_jobs(mount::ControlClient& client, const auto& jobs, bool is_json) 
     const std::string state =
         CLI::detail::to_lower(pb::Job::State_Name(job.state()).substr(std::strlen("STATE_")));
     const std::string policy = get_policy_name(*cluster, job.policy());
-    const double seconds = get_seconds(get_elapsed_time(job));
+    const double running_seconds = get_seconds(get_running_time(job));
     const auto remaining_time = estimate_remaining_time(job);
     documents.push_back({{"id", job.id()},
                          {"state", state},
@@ -56,7 +56,8 @@ Status print_jobs(mount::ControlClient& client, const auto& jobs, bool is_json) 
                          {"unreadable_files", job.unreadable_files()},
                          {"unreadable_inodes", job.unreadable_inodes()},
                          {"bytes", job.swapped_bytes()},
-                         {"seconds", seconds},
+                         {"seconds", get_seconds(get_elapsed_time(job))},
+                         {"running_seconds", running_seconds},
                          {"eta_seconds", remaining_time ? Json(*remaining_time / 1s) : Json()},
                          {"bandwidth_limit", job.bandwidth_limit()},
                          {"held", !describe_hold(job).empty()},
@@ -70,7 +71,7 @@ Status print_jobs(mount::ControlClient& client, const auto& jobs, bool is_json) 
     rows.push_back({std::to_string(job.id()), state, policy, std::to_string(job.user()),
                     fmt::format("{}/{}", job.finished_files(), job.found_files()),
                     format_byte_count(job.swapped_bytes()),
-                    format_byte_count(job.swapped_bytes() / seconds) + "/s",
+                    format_byte_count(job.swapped_bytes() / running_seconds) + "/s",
                     remaining_time ? format_duration(*remaining_time) : "-",
                     escape_text(job.description()), reason});
   }

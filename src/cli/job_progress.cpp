@@ -26,6 +26,13 @@ uint64_t get_remaining_bytes(const pb::Job& job) {
   return job.has_remaining_bytes() ? job.remaining_bytes() : uncopied_bytes;
 }
 
+/// Returns the current time while the job may still copy bytes.
+int64_t get_end_time_ns(const pb::Job& job) {
+  const bool is_copying =
+      job.end_time_ns() == 0 || (job.is_settling() && job.state() == pb::Job::STATE_FAILED);
+  return is_copying ? get_wall_time_ns() : job.end_time_ns();
+}
+
 bool is_outage(ErrorCode code) {
   return code == ErrorCode::kTimeout || code == ErrorCode::kUnavailable ||
          code == ErrorCode::kNotLeader || code == ErrorCode::kBusy;
@@ -45,7 +52,7 @@ void print_progress_bar(const pb::Job& job) {
   fmt::print(stderr, "{}[{:{}}] {}/{} files, {}, {}/s, ETA {}", kClearLine,
              std::string(static_cast<size_t>(fraction * kWidth), '#'), kWidth, job.finished_files(),
              job.found_files(), format_byte_count(job.swapped_bytes()),
-             format_byte_count(job.swapped_bytes() / get_seconds(get_elapsed_time(job))),
+             format_byte_count(job.swapped_bytes() / get_seconds(get_running_time(job))),
              remaining_time ? format_duration(*remaining_time) : "unknown");
 }
 
@@ -82,16 +89,20 @@ std::string describe_hold(const pb::Job& job) {
 }
 
 Duration get_elapsed_time(const pb::Job& job) {
-  const bool is_copying =
-      job.end_time_ns() == 0 || (job.is_settling() && job.state() == pb::Job::STATE_FAILED);
-  const int64_t end_time_ns = is_copying ? get_wall_time_ns() : job.end_time_ns();
-  return std::max<Duration>(1ms, std::chrono::nanoseconds(end_time_ns - job.start_time_ns()));
+  return std::max<Duration>(1ms,
+                            std::chrono::nanoseconds(get_end_time_ns(job) - job.start_time_ns()));
+}
+
+Duration get_running_time(const pb::Job& job) {
+  const int64_t end_time_ns = job.has_pause_time_ns() ? job.pause_time_ns() : get_end_time_ns(job);
+  return std::max<Duration>(
+      1ms, std::chrono::nanoseconds(end_time_ns - job.start_time_ns() - job.paused_ns()));
 }
 
 std::optional<Duration> estimate_remaining_time(const pb::Job& job) {
   if (job.state() != pb::Job::STATE_RUNNING || job.swapped_bytes() == 0) return std::nullopt;
   const double ratio = 1.0 * get_remaining_bytes(job) / job.swapped_bytes();
-  const double seconds = std::min(1e9, get_seconds(get_elapsed_time(job)) * ratio);
+  const double seconds = std::min(1e9, get_seconds(get_running_time(job)) * ratio);
   return std::chrono::seconds(std::llround(seconds));
 }
 

@@ -13,6 +13,8 @@ namespace exnode::cli {
 std::string describe_hold(const pb::Job& job);
 
 Duration get_elapsed_time(const pb::Job& job);
+/// Returns the elapsed time without pauses.
+Duration get_running_time(const pb::Job& job);
 
 /// Extrapolates from the bytes found so far; empty while there is no rate.
 std::optional<Duration> estimate_remaining_time(const pb::Job& job);

@@ -23,6 +23,7 @@ namespace exnode::cli {
 namespace {
 
 constexpr double kNearlyFullFraction = 0.9;
+constexpr Duration kUnfinishedCountTimeout = 1s;
 
 struct StatusOptions {
   std::string mount_path;
@@ -47,6 +48,8 @@ struct ClusterStatus {
   std::vector<pb::DepotInfo> depots;  ///< Without replaced disks.
   std::map<std::string, TierUsage> tiers;
   pb::WorkStatus work;  ///< Summed over the shards that answered.
+  uint64_t unfinished_file_count = 0;
+  bool is_unfinished_count_exact = false;  ///< Otherwise the count is a lower bound.
   std::set<std::string> migrators;
   std::map<NodeId, std::vector<ShardId>> lagging_shards;
   std::map<NodeId, std::vector<ShardId>> fenced_shards;
@@ -146,6 +149,33 @@ void check_shards(mount::ControlClient& client, ClusterStatus& status) {
     status.problems.push_back(
         {"background work is delayed: " + reason, "It resumes once the cause is removed."});
   }
+}
+
+/// These files are no problem of the cluster's health, which any user could otherwise lower by
+/// cancelling a job.
+void count_unfinished_files(mount::ControlClient& client, ClusterStatus& status) {
+  const TimePoint deadline = Clock::now() + kUnfinishedCountTimeout;
+  bool is_exact = status.metadata.unavailable_shards().empty();
+  for (const auto& shard : status.cluster->get_map().shards()) {
+    if (std::ranges::binary_search(status.metadata.unavailable_shards(), shard.id())) continue;
+    pb::UnfinishedFileCount page;
+    do {
+      const auto reply = client.call(op::kCountUnfinishedFiles, shard.id(), page.next(), 2s);
+      if (!reply) return;  // An older mount or shard lacks the operation.
+      page = *reply;
+      status.unfinished_file_count += page.file_count();
+    } while (page.has_next() && Clock::now() < deadline);
+    is_exact &= !page.has_next();
+  }
+  status.is_unfinished_count_exact = is_exact;
+}
+
+std::string describe_unfinished_files(const ClusterStatus& status) {
+  if (status.unfinished_file_count == 0)
+    return status.is_unfinished_count_exact ? "0 files" : "unknown";
+  return fmt::format(
+      "{}{} files of cancelled or failed jobs are not compliant; run `exnode migrate` again",
+      status.is_unfinished_count_exact ? "" : "at least ", status.unfinished_file_count);
 }
 
 void check_meta_nodes(ClusterStatus& status) {
@@ -273,6 +303,8 @@ Json convert_status(const ClusterStatus& status) {
                 {"pending_files", status.work.pending_files()},
                 {"pending_bytes", status.work.pending_bytes()},
                 {"staged_files", status.work.staged_files()},
+                {"unfinished_files", status.unfinished_file_count},
+                {"unfinished_files_exact", status.is_unfinished_count_exact},
                 {"bottleneck", convert_bottleneck(status.work.bottleneck())},
                 {"degraded_segments", status.work.degraded_segments()},
                 {"unavailable_segments", status.work.unavailable_segments()},
@@ -326,6 +358,7 @@ void print_summary(const ClusterStatus& status) {
        {"backlog", fmt::format("{} files ({}), {} staged files, {} segments to drain",
                                work.pending_files(), format_byte_count(work.pending_bytes()),
                                work.staged_files(), work.draining_segments())},
+       {"unfinished", describe_unfinished_files(status)},
        {"limited by", work.has_bottleneck() ? describe_bottleneck(work.bottleneck()) : "-"},
        {"degraded", fmt::format("{} segments", work.degraded_segments())}});
   std::vector<Row> rows{{}, {"TIER", "DEPOTS UP", "CAPACITY", "USED", "FREE", "AVAILABLE"}};
@@ -387,6 +420,7 @@ Status print_status(const StatusOptions& options) {
   check_depots(status);
   check_policies(client, status);
   check_shards(client, status);
+  count_unfinished_files(client, status);
   check_meta_nodes(status);
   if (options.is_json) {
     print_json(convert_status(status));

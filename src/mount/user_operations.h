@@ -33,7 +33,7 @@ inline constexpr auto kUserOperations = std::to_array<const op::Descriptor*>({
     &op::kPreviewRules,     &op::kUnsetPolicy,
     &op::kRestrictClient,   &op::kRevokeCertificate,
     &op::kStartKeyRotation, &op::kListLaggingReplicas,
-    &op::kAcceptRollback,
+    &op::kAcceptRollback,   &op::kCountUnfinishedFiles,
 });
 
 static_assert(std::ranges::all_of(kUserOperations, [](const op::Descriptor* operation) {

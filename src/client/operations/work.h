@@ -27,6 +27,8 @@ inline constexpr Operation<pb::Empty, pb::WorkStatus> kGetWorkStatus{
     {305, "get_work_status", Kind::kLeaderCall, kUser | kAdmin}};
 inline constexpr Operation<pb::GetFileWorkRequest, pb::FileWork> kGetFileWork{
     {314, "get_file_work", Kind::kQuery, kOwner}};
+inline constexpr Operation<pb::FileCursor, pb::UnfinishedFileCount> kCountUnfinishedFiles{
+    {315, "count_unfinished_files", Kind::kQuery, kUser | kAdmin}};
 
 /// Does not wait. A migrator calls it once for each idle worker, so that no claim queues behind a
 /// slow migrator while others are idle.

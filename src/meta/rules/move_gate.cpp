@@ -34,6 +34,11 @@ MoveGate::Destination& MoveGate::load_destination(PolicyId id) {
 
 bool MoveGate::accept_move(const RulePass::Move& move, const pb::RuleSet& rules,
                            const std::vector<bool>& is_evicting) {
+  if (move.held_job != 0) {
+    if (!delay_reason_.empty()) return false;
+    delay_reason_ = fmt::format("an administrator has paused or limited job {}", move.held_job);
+    return false;
+  }
   Destination& destination = load_destination(move.policy);
   if (!destination.refusal.empty()) {
     delay_reason_ = destination.refusal;

@@ -172,7 +172,7 @@ Result<pb::Empty> apply_moves(CommandContext& context, const pb::ApplyMovesReque
   for (const pb::ApplyMovesRequest::Move& move : request.moves()) {
     auto inode = find_inode(context.store, move.inode());
     if (!inode || inode->is_policy_explicit() || inode->policy_epoch() != move.policy_epoch() ||
-        editor.has_held_stamp(*inode)) {
+        editor.is_inode_held(*inode)) {
       continue;
     }
     inode->set_rule_time_ns(context.time_ns);

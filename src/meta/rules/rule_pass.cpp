@@ -55,6 +55,7 @@ RulePass::RulePass(LeaderContext& context, pb::RuleSet rules, Options options)
 
 void RulePass::run_step(int inode_limit, std::move_only_function<void(Status)> done) {
   now_ns_ = context_.get_wall_time_ns();
+  held_jobs_ = list_held_jobs(load_shard_jobs(*context_.get_snapshot()));
   if (unresolved_files_.empty()) scan_inodes(std::min(inode_limit, kMaxStepInodeCount));
   std::vector<InodeId> directories;
   for (const pb::Inode& file : unresolved_files_) {
@@ -102,8 +103,9 @@ bool RulePass::evaluate_file(const pb::Inode& file) {
     if ((directory->mask >> index & 1) != 0) break;
   }
   PolicyId policy = index < rules_.rules_size() ? rules_.rules(index).policy() : file.policy();
-  const bool is_evictable = policy != 0;
-  if (is_evictable && is_move_due(file, policy)) {
+  // A watermark evicts other files instead of held ones.
+  const bool is_evictable = policy != 0 && find_held_job(file) == 0;
+  if (policy != 0 && is_move_due(file, policy)) {
     if (options_.resolves_paths && find_directory(file) == nullptr) return false;
     if (offer_move(file, policy, index)) {
       count_file(file, policy, is_evictable);
@@ -127,6 +129,13 @@ bool RulePass::evaluate_file(const pb::Inode& file) {
 
 const DirectoryPaths::Directory* RulePass::find_directory(const pb::Inode& file) {
   return paths_.find_directory(file.link_directory());
+}
+
+JobId RulePass::find_held_job(const pb::Inode& file) const {
+  for (const pb::JobSpec& job : held_jobs_) {
+    if (may_await_scan(job, file)) return job.id();
+  }
+  return 0;
 }
 
 RulePass::PolicyFacts RulePass::get_facts(PolicyId policy) const {
@@ -159,7 +168,8 @@ bool RulePass::is_eviction_due(const pb::Inode& file) const {
 
 bool RulePass::offer_move(const pb::Inode& file, PolicyId policy, int action) {
   const std::string* directory = options_.resolves_paths ? &find_directory(file)->path : nullptr;
-  const bool is_accepted = options_.accept_move({file, policy, action, directory});
+  const bool is_accepted =
+      options_.accept_move({file, policy, action, directory, find_held_job(file)});
   auto* counts = is_accepted ? result_.mutable_selected() : result_.mutable_deferred();
   add_count(edit_element(counts, action), 1, file.mapped_bytes());
   return is_accepted;

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "meta/rules/directory_paths.h"
+#include "meta/work/policy_editor.h"
 
 namespace exnode::meta {
 
@@ -16,6 +17,7 @@ class RulePass {
     PolicyId policy;
     int action;  ///< The index of the rule, or the rule count plus that of the watermark.
     const std::string* directory;  ///< Set if Options::resolves_paths is.
+    JobId held_job = 0;            ///< A held job whose unscanned tree may contain the file.
   };
   struct Options {
     InodeId cursor = 0;
@@ -55,6 +57,7 @@ class RulePass {
   /// Returns false, with no effect, if it needs a directory that is not cached.
   bool evaluate_file(const pb::Inode& file);
   const DirectoryPaths::Directory* find_directory(const pb::Inode& file);
+  JobId find_held_job(const pb::Inode& file) const;
   PolicyFacts get_facts(PolicyId policy) const;
   uint64_t get_stored_bytes(const pb::Inode& file, PolicyId policy) const;
   bool is_move_due(const pb::Inode& file, PolicyId policy) const;
@@ -69,6 +72,7 @@ class RulePass {
   std::vector<PolicyFacts> facts_;     ///< By policy ID.
   std::vector<Histogram> histograms_;  ///< For each watermark.
   std::vector<pb::Inode> unresolved_files_;
+  std::vector<pb::JobSpec> held_jobs_;
   pb::RulePassResult result_;
   int64_t now_ns_ = 0;
   bool has_reached_end_ = false;

@@ -4,12 +4,14 @@
 #include "meta/layout/segment_table.h"
 #include "meta/namespace/inode_table.h"
 #include "meta/namespace/usage.h"
+#include "meta/work/file_work.h"
 
 namespace exnode::meta {
 namespace {
 
 constexpr size_t kFilesPerPage = 256;
 constexpr int kExtentsPerPage = 1024;
+constexpr ptrdiff_t kReadsPerCountPage = 4096;
 
 /// The part of a file that may hold displaced bytes.
 struct OffsetRange {
@@ -122,6 +124,41 @@ Result<pb::GetDisplacedBytesReply> get_displaced_bytes(
   return reply;
 }
 
+Result<pb::UnfinishedFileCount> count_unfinished_files(QueryContext& context,
+                                                       const pb::FileCursor& start) {
+  pb::UnfinishedFileCount reply;
+  const Reader& store = context.store;
+  const std::vector<pb::WorkQueue> queues = list_queues(store);
+  ptrdiff_t read_count = 0;
+  const auto end_full_page = [&](InodeId inode, uint64_t offset) {
+    if (++read_count <= kReadsPerCountPage) return false;
+    reply.mutable_next()->set_inode(inode);
+    reply.mutable_next()->set_offset(offset);
+    return true;
+  };
+  const auto count_file = [&](std::string_view key, std::string_view) {
+    const InodeId id = get_key_number(key, 0);
+    if (end_full_page(id, 0)) return false;
+    const auto inode = find_inode(store, id);
+    if (!inode || inode->link_count() == 0) return true;
+    const uint64_t offset = id == start.inode() ? start.offset() : 0;
+    scan_extents(store, id, offset, kEndOfOffsets, [&](const Extent& extent) {
+      if (end_full_page(id, extent.offset)) return false;
+      const pb::SegmentRecord record = find_segment(store, extent.segment).value();
+      if (is_in_policy_layout(record.segment(), inode->policy())) return true;
+      read_count += std::ssize(queues);
+      if (find_file_work(store, queues, *inode).state() == pb::FileWork::STATE_NONE) {
+        reply.set_file_count(reply.file_count() + 1);
+      }
+      return false;
+    });
+    return !reply.has_next();
+  };
+  store.scan(make_work_key(WorkTable::kAbandonedFiles), make_abandoned_key(start.inode()),
+             count_file);
+  return reply;
+}
+
 void forget_abandoned_file(CommandContext& context, const pb::Inode& inode) {
   const Key key = make_abandoned_key(inode.id());
   if (inode.policy_epoch() != 0 && context.store.get(key)) context.store.erase(key);
@@ -159,6 +196,7 @@ void update_abandoned_files(CommandContext& context, const pb::WorkQueue& queue,
 
 void register_displaced_bytes(Registry& registry) {
   registry.add_query(op::kGetDisplacedBytes, get_displaced_bytes);
+  registry.add_query(op::kCountUnfinishedFiles, count_unfinished_files);
   registry.hooks.on_inode_deleted.emplace_back(forget_abandoned_file);
 }
 

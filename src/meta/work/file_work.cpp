@@ -5,20 +5,25 @@
 
 namespace exnode::meta {
 
-Result<pb::FileWork> get_file_work(QueryContext& context, const pb::GetFileWorkRequest& request) {
-  const pb::Inode inode = TRY(load_inode(context.store, request.inode()));
+pb::FileWork find_file_work(const Reader& store, const std::vector<pb::WorkQueue>& queues,
+                            const pb::Inode& inode) {
   pb::FileWork work;
-  for (const pb::WorkQueue& queue : list_queues(context.store)) {
+  for (const pb::WorkQueue& queue : queues) {
     const QueueKind kind = get_queue_kind(queue.id());
     const auto state = is_paused(queue) ? pb::FileWork::STATE_PAUSED : pb::FileWork::STATE_QUEUED;
     if ((kind == QueueKind::kJob || kind == QueueKind::kPolicy) && state > work.state() &&
         queue.policy() == inode.policy() && queue.state() != pb::WorkQueue::STATE_CANCELLED &&
-        context.store.get(make_work_key(WorkTable::kTasks, {queue.id(), inode.id()}))) {
+        store.get(make_work_key(WorkTable::kTasks, {queue.id(), inode.id()}))) {
       work.set_state(state);
       work.set_job(queue.spec().id());
     }
   }
   return work;
+}
+
+Result<pb::FileWork> get_file_work(QueryContext& context, const pb::GetFileWorkRequest& request) {
+  const pb::Inode inode = TRY(load_inode(context.store, request.inode()));
+  return find_file_work(context.store, list_queues(context.store), inode);
 }
 
 }  // namespace exnode::meta

@@ -35,11 +35,21 @@ void erase_spec(JobSpecs& specs, uint64_t job) {
   specs.erase(std::ranges::find(specs, job, &pb::JobSpec::id));
 }
 
+/// Maintains the time that the job's rate excludes.
+void record_pause(const CommandContext& context, pb::Job& job, bool is_paused) {
+  if (context.format_version < 2 || is_paused == job.has_pause_time_ns()) return;
+  if (is_paused) return job.set_pause_time_ns(context.time_ns);
+  job.set_paused_ns(job.paused_ns() + std::max<int64_t>(0, context.time_ns - job.pause_time_ns()));
+  job.clear_pause_time_ns();
+}
+
 /// Ends an active job. One that may have tasks stays in the table until it is settled.
 void retire_job(CommandContext& context, pb::JobTable& table, pb::StoredJob& stored) {
   pb::Job& job = *stored.mutable_job();
   stored.clear_roots();
   job.set_end_time_ns(context.time_ns);
+  record_pause(context, job,
+               job.state() == pb::Job::STATE_FAILED && job.is_paused_by_administrator());
   if (context.format_version >= 2 && job.state() != pb::Job::STATE_SUCCEEDED) {
     pb::JobSpec& spec = *table.add_ended_jobs() = *find_spec(*table.mutable_jobs(), job.id());
     spec.set_is_cancelled(job.state() == pb::Job::STATE_CANCELLED);
@@ -250,6 +260,9 @@ Result<pb::Job> update_job(CommandContext& context, const pb::UpdateJobRequest& 
   if (request.has_bandwidth_limit()) job.set_bandwidth_limit(request.bandwidth_limit());
   spec->set_bandwidth_limit(job.bandwidth_limit());
   if (request.has_state()) spec->set_is_paused(state == pb::Job::STATE_PAUSED);
+  if (is_active || (job.state() == pb::Job::STATE_FAILED && job.is_settling())) {
+    record_pause(context, job, spec->is_paused());
+  }
   if (is_active) {
     if (request.has_state()) job.set_state(state);
     if (has_ended(job)) retire_job(context, table, stored);
@@ -312,6 +325,7 @@ Result<pb::Empty> settle_job(CommandContext& context, const pb::Job& result) {
   copy_counters(result, job);
   copy_unfinished_files(result, job);
   job.set_is_settling(false);
+  record_pause(context, job, /*is_paused=*/false);
   archive_job(context, table, *spec, stored);
   context.store.store(make_job_key(job.id()), stored);
   store_job_table(context, table, static_cast<JobId>(job.id()));

@@ -23,6 +23,10 @@ void advance_epoch(pb::Inode& inode, JobId stamp_job, uint32_t format_version) {
   inode.clear_stamp_job();  // A directory may have inherited one from a shard at version 2.
 }
 
+bool has_unscanned_tree(const pb::JobSpec& job) {
+  return job.is_recursive() && !job.is_discovered();
+}
+
 }  // namespace
 
 JobId get_stamp_job(const pb::Inode& inode) {
@@ -34,11 +38,22 @@ pb::JobTable load_shard_jobs(const Reader& store) {
   return store.load<pb::JobTable>(make_work_key(WorkTable::kShardJobs)).value_or(pb::JobTable());
 }
 
-PolicyEditor::PolicyEditor(CommandContext& context)
-    : context_(context), jobs_(load_shard_jobs(context.store)), queues_(context) {
-  std::ranges::copy_if(jobs_.jobs(), std::back_inserter(held_jobs_), is_held);
-  std::ranges::copy_if(jobs_.ended_jobs(), std::back_inserter(held_jobs_), is_held);
+std::vector<pb::JobSpec> list_held_jobs(const pb::JobTable& table) {
+  std::vector<pb::JobSpec> held_jobs;
+  std::ranges::copy_if(table.jobs(), std::back_inserter(held_jobs), is_held);
+  std::ranges::copy_if(table.ended_jobs(), std::back_inserter(held_jobs), is_held);
+  return held_jobs;
 }
+
+bool may_await_scan(const pb::JobSpec& job, const pb::Inode& inode) {
+  return has_unscanned_tree(job) && can_change(job, inode) && inode.mapped_bytes() > 0;
+}
+
+PolicyEditor::PolicyEditor(CommandContext& context)
+    : context_(context),
+      jobs_(load_shard_jobs(context.store)),
+      held_jobs_(list_held_jobs(jobs_)),
+      queues_(context) {}
 
 bool PolicyEditor::is_stamped(const pb::JobSpec& job, const pb::Inode& inode) const {
   if (inode.policy() != job.policy()) return false;
@@ -46,9 +61,9 @@ bool PolicyEditor::is_stamped(const pb::JobSpec& job, const pb::Inode& inode) co
          context_.store.get(make_work_key(WorkTable::kStamps, {job.id(), inode.id()})).has_value();
 }
 
-bool PolicyEditor::has_held_stamp(const pb::Inode& inode) const {
+bool PolicyEditor::is_inode_held(const pb::Inode& inode) const {
   return std::ranges::any_of(held_jobs_, [&](const pb::JobSpec& job) {
-    return can_change(job, inode) && is_stamped(job, inode);
+    return may_await_scan(job, inode) || (can_change(job, inode) && is_stamped(job, inode));
   });
 }
 
@@ -63,7 +78,7 @@ Status PolicyEditor::check_holds(const pb::Inode& inode, uint32_t user,
                         "paused or limited",
                         inode.id(), holder.id());
     }
-    if (holder.is_recursive() && !holder.is_discovered() && may_copy_bytes &&
+    if (has_unscanned_tree(holder) && may_copy_bytes &&
         (holder.user() == user || holder.user() == inode.uid())) {
       return make_error(
           ErrorCode::kPermissionDenied,

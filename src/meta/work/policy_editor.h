@@ -11,6 +11,12 @@ JobId get_stamp_job(const pb::Inode& inode);
 /// Returns the shard's copy of the job table, reduced to the jobs that run on the shard.
 pb::JobTable load_shard_jobs(const Reader& store);
 
+/// Returns the jobs of `table`, active or ended, that an administrator has paused or limited.
+std::vector<pb::JobSpec> list_held_jobs(const pb::JobTable& table);
+
+/// Returns true if `job` has not scanned its whole tree, and may have to migrate bytes of `inode`.
+bool may_await_scan(const pb::JobSpec& job, const pb::Inode& inode);
+
 /// Changes policies within one command, and keeps the stamps and tasks of jobs consistent with
 /// them. Every policy change goes through this class.
 class PolicyEditor {
@@ -21,8 +27,8 @@ class PolicyEditor {
   QueueEditor& get_queues() { return queues_; }
 
   bool is_stamped(const pb::JobSpec& job, const pb::Inode& inode) const;
-  /// Returns true if a held job, active or ended, has stamped `inode`.
-  bool has_held_stamp(const pb::Inode& inode) const;
+  /// Returns true if a held job, active or ended, has stamped `inode` or may still find it.
+  bool is_inode_held(const pb::Inode& inode) const;
   /// Fails if an administrator's hold forbids `user` to change the policy of `inode`, directly or
   /// through `job`. While a held job's discovery is incomplete, any inode of its owner may be in
   /// its tree, or have been moved out of it, so the hold covers them all.

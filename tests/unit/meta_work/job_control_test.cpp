@@ -281,6 +281,41 @@ TEST_F(JobControlTest, FailedJobCountsLaterCopiesButNoSupersededOrDeletedFile) {
   EXPECT_EQ(result.swapped_bytes(), 3 * kKiB);
 }
 
+TEST_F(JobControlTest, PausesAddUpAcrossAFailoverAndEndWithTheJob) {
+  const uint64_t job = start_job(add_file(kMiB), kCapacity);
+  for (const auto next_state : {pb::Job::STATE_RUNNING, pb::Job::STATE_CANCELLED}) {
+    set_job_state(job, pb::Job::STATE_PAUSED);
+    shards_.advance_time(5s);
+    set_job_state(job, next_state);
+    shards_.restart_leader(0);
+    shards_.advance_time(3s);
+  }
+
+  EXPECT_NEAR(get_job(job).paused_ns() / 1e9, 10, 0.5);
+  EXPECT_FALSE(get_job(job).has_pause_time_ns());
+}
+
+TEST_F(JobControlTest, UnfinishedFilesExcludeCompliantDeletedAndQueuedOnes) {
+  run_job(start_job(add_file(kKiB), kCapacity));
+  for (int count = 0; count < 3000; ++count) add_file(kKiB);  // Exceeds one page.
+  const InodeId queued_file = add_file(kKiB);
+  const uint64_t job = start_job(home_, kCapacity);
+  shards_.advance_time(5s);
+  ASSERT_EQ(get_job(job).found_files(), 3002);
+  set_job_state(job, pb::Job::STATE_CANCELLED);
+  run_migrator_for(5s);
+  remove_file(home_, "3000");
+  start_job(queued_file, kCapacity);
+
+  uint64_t file_count = 0;
+  pb::UnfinishedFileCount page;
+  do {
+    page = call(op::kCountUnfinishedFiles, 1, page.next());
+    file_count += page.file_count();
+  } while (page.has_next());
+  EXPECT_EQ(file_count, 3000 - copied_bytes_ / kKiB);
+}
+
 TEST_F(JobControlTest, FileInSeveralJobsCountsOnceInTheBacklog) {
   add_file(3 * kMiB);
   for (int count = 0; count < 3; ++count) start_job(home_, kCapacity);

@@ -92,6 +92,35 @@ TEST_F(RulesTest, OnlyTheOwnerUnsetsAnExplicitChoice) {
   EXPECT_TRUE(is_migrated(file, kCapacity));
 }
 
+TEST_F(RulesTest, HoldDefersTheMovesOfFilesThatTheScanHasNotReached) {
+  constexpr uint32_t kUser = 7;
+  const InodeId home = create_directory(kRootInode, "home", kRootShard, kUser);
+  InodeId file = 0;
+  for (int index = 0; index < 11000; ++index)
+    file = create_file(home, std::to_string(index), kKiB, kUser);
+  const InodeId other_file = create_file(kRootInode, "other", kKiB, kUser + 1);
+  pb::StartJobRequest start = make_job_request(home, kCapacity);
+  start.set_bandwidth_limit(5000);  // Slows the scan.
+  const uint64_t job = shards_.call(op::kStartJob, kRootShard, start, {.user = kUser})->id();
+  set_job_state(job, pb::Job::STATE_PAUSED);
+
+  pb::ApplyMovesRequest request;  // Proposed before the hold.
+  pb::ApplyMovesRequest::Move& move = *request.add_moves();
+  move.set_inode(file);
+  move.set_policy(kArchive);
+  move.set_policy_epoch(get_inode(file).policy_epoch());
+  call(op::kApplyMoves, kRootShard, request);
+  apply_rules({make_rule(kArchive)});
+  shards_.advance_time(3s);
+  EXPECT_EQ(get_inode(file).policy(), kMirror);
+  EXPECT_EQ(get_inode(other_file).policy(), kArchive);
+  EXPECT_THAT(get_rule_status().last_pass().delay_reason(), testing::HasSubstr("administrator"));
+
+  set_job_state(job, pb::Job::STATE_CANCELLED);
+  shards_.advance_time(3s);
+  EXPECT_EQ(get_inode(file).policy(), kArchive);
+}
+
 TEST_F(RulesTest, MinResidenceLimitsContradictoryRules) {
   create_file(kRootInode, "file", 100);
   std::vector rules{make_rule(kCapacity), make_rule(kMirror)};
