@@ -132,7 +132,10 @@ def test_directory_handles_share_bounded_memory(cluster, stack):
         first_names = [next(iterator).name for _ in range(140)]
         if index % 500 == 0:
             listings.append((first_names, iterator))
-    assert read_mount_status(cluster, "VmRSS") - initial_kib < 300 << 10
+    with open(f"/proc/{cluster.list_processes(role='mount')[0]['pid']}/maps") as maps:
+        # ThreadSanitizer keeps four bytes of shadow memory for each byte.
+        max_growth_kib = (300 << 10) * (5 if "libtsan.so" in maps.read() else 1)
+    assert read_mount_status(cluster, "VmRSS") - initial_kib < max_growth_kib
     for first_names, iterator in listings:
         assert sorted(first_names + [entry.name for entry in iterator]) == names
 
