@@ -41,6 +41,11 @@ expired timeouts, but the demo's directory moved from the overlay to ext4 at the
 `no_timer_check` to boot like this. The demo then copies `/usr/include` in about 9 minutes, so an earlier
 13 minutes without output, on a host with a load average above 100, are no sign of a hang.
 
+A later run of the demo at the host's clock, on ext4 and 8 cores, kept its logs. The idle cluster took half of
+the emulated processors, and while it started, Raft leaders lost their majorities and calls passed their 2 s
+timeout. The copy then ran for six and a half minutes without a warning, and was stopped unfinished. So
+timeouts do expire there, but the EIO was not reproduced and its cause is still unproven.
+
 ## What the guest found
 
 **A cached entry outlived the error that contradicted it.** The history check's three recorders create the same
