@@ -7,6 +7,7 @@
 #include "client/file/file_context.h"
 #include "client/file/file_reader.h"
 #include "client/file/file_writer.h"
+#include "client/file/layout_refresher.h"
 #include "common/metrics.h"
 
 namespace exnode::client {
@@ -123,9 +124,12 @@ class FileTable final : public FileIo {
   FileTable(MetaClient& meta, InodeSource& inodes, const MountConfig& config, rpc::Runtime& runtime,
             const rpc::Credentials& credentials)
       : context_(meta, inodes, config, runtime, credentials),
-        timer_(runtime.start_periodic_timer(kMaintenanceInterval, [this] { run_maintenance(); })) {}
+        timer_(runtime.start_periodic_timer(kMaintenanceInterval, [this] { run_maintenance(); })) {
+    meta.set_layout_handler([this](const LayoutChange& change) { handle_change(change); });
+  }
 
   ~FileTable() override {
+    context_.meta.set_layout_handler({});
     context_.scheduler.start_write_back(true);
     if (!context_.dirty_memory.wait_until_unused(context_.outage_timeout)) {
       spdlog::error("discarding {} bytes of dirty memory at shutdown",
@@ -212,6 +216,15 @@ class FileTable final : public FileIo {
     writer_destroyed_.notify_all();
   }
 
+  void handle_change(const LayoutChange& change) {
+    const auto writer = find_writer(change.inode);
+    if (change.policy == 0) {
+      refresher_.refresh_range(change.inode, writer, {change.begin, change.end});
+    } else if (writer) {
+      writer->offer_policy(change.policy);
+    }
+  }
+
   void run_maintenance() {
     static auto& dirty_gauge =
         get_gauge("exnode_client_dirty_bytes", "Memory that uncommitted writes occupy.");
@@ -223,6 +236,7 @@ class FileTable final : public FileIo {
   }
 
   FileContext context_;
+  LayoutRefresher refresher_{context_};
   ReadAheadRegistry streams_;
   std::mutex mutex_;
   std::condition_variable writer_destroyed_;

@@ -37,32 +37,33 @@ Result<LayoutUpdate> parse_layout(uint64_t offset, pb::GetLayoutReply reply) {
   return update;
 }
 
-pb::GetLayoutRequest make_layout_request(InodeId inode, FileRange range) {
+pb::GetLayoutRequest make_layout_request(InodeId inode, FileRange range, uint64_t min_length) {
   pb::GetLayoutRequest request;
   request.set_inode(inode);
   request.set_offset(range.begin);
-  request.set_length(std::max(range.end - range.begin, kMinLayoutFetchLength));
+  request.set_length(std::max(range.end - range.begin, min_length));
   return request;
 }
 
-/// Fetches the layout of `range` into the cache, one page after another. A failure only ends that.
-/// `writer` keeps `context` alive, and is held until the end.
-void fetch_layout_pages(FileContext& context, std::shared_ptr<FileWriter> writer, FileRange range) {
+}  // namespace
+
+void fetch_layout_pages(FileContext& context, std::shared_ptr<FileWriter> writer, FileRange range,
+                        uint64_t min_length) {
   const InodeId inode = writer->get_inode();
   const CallOptions options{.stop_token = context.scheduler.get_stop_token(),
                             .required_session = writer->get_session()};
-  context.meta.call_async(
-      op::kGetLayout, get_shard(inode), make_layout_request(inode, range), options,
-      [&context, writer = std::move(writer), range](Result<pb::GetLayoutReply> reply) mutable {
-        if (!reply) return;
-        const FileRange remainder{reply->end_offset(), range.end};
-        if (remainder.begin < remainder.end) fetch_layout_pages(context, writer, remainder);
-        if (const auto update = parse_layout(range.begin, std::move(*reply)))
-          context.layouts.apply_update(*update);
-      });
+  context.meta.call_async(op::kGetLayout, get_shard(inode),
+                          make_layout_request(inode, range, min_length), options,
+                          [&context, writer = std::move(writer), range,
+                           min_length](Result<pb::GetLayoutReply> reply) mutable {
+                            if (!reply) return;
+                            const FileRange remainder{reply->end_offset(), range.end};
+                            if (remainder.begin < remainder.end)
+                              fetch_layout_pages(context, writer, remainder, min_length);
+                            if (const auto update = parse_layout(range.begin, std::move(*reply)))
+                              context.layouts.apply_update(*update);
+                          });
 }
-
-}  // namespace
 
 void FileReader::prefetch_layout(FileRange range) {
   if (range.begin >= range.end) return;
@@ -72,7 +73,7 @@ void FileReader::prefetch_layout(FileRange range) {
       &writer_, [owner = writer_.shared_from_this()](FileWriter*) mutable { owner.reset(); });
   layout_prefetch_ = writer;
   lock.unlock();
-  fetch_layout_pages(context_, writer, range);
+  fetch_layout_pages(context_, writer, range, kMinLayoutFetchLength);
 }
 
 Result<pb::Inode> FileReader::get_current_inode(const std::stop_token& stop_token) {
@@ -89,7 +90,8 @@ Result<pb::Inode> FileReader::get_current_inode(const std::stop_token& stop_toke
 Result<LayoutSlice> FileReader::get_slice(const pb::Inode& inode, FileRange range,
                                           const std::stop_token& stop_token) {
   if (auto slice = context_.layouts.find_slice(inode, range)) return std::move(*slice);
-  const pb::GetLayoutRequest request = make_layout_request(inode.id(), range);
+  const pb::GetLayoutRequest request =
+      make_layout_request(inode.id(), range, kMinLayoutFetchLength);
   auto reply = TRY(context_.call_shard(op::kGetLayout, request, writer_.get_session(), stop_token));
   const LayoutUpdate update = TRY(parse_layout(range.begin, std::move(reply)));
   context_.layouts.apply_update(update);

@@ -6,6 +6,12 @@
 
 namespace exnode::client {
 
+/// Fetches the layout of `range` into the cache, one page after another. A failure only ends that.
+/// `writer` keeps `context` alive, and is held until the end.
+/// Each request asks for at least `min_length` bytes.
+void fetch_layout_pages(FileContext& context, std::shared_ptr<FileWriter> writer, FileRange range,
+                        uint64_t min_length);
+
 /// The reads of one handle: committed bytes, overlaid with those of `writer`. Thread-safe.
 class FileReader {
  public:

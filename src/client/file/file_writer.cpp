@@ -200,6 +200,11 @@ Result<pb::Inode> FileWriter::fetch_record(const std::stop_token& stop_token) {
       .inode();
 }
 
+void FileWriter::offer_policy(PolicyId policy) {
+  const Lock lock(mutex_);
+  state_.offer_policy(policy);
+}
+
 void FileWriter::refresh_policy(const std::stop_token& stop_token) {
   const Result<pb::Inode> record = fetch_record(stop_token);
   const Lock lock(mutex_);

@@ -48,6 +48,7 @@ class FileWriter : public std::enable_shared_from_this<FileWriter> {
   // See WriteBack.
   DirtySnapshot take_snapshot(FileRange range);
   void merge_record(pb::Inode& inode);
+  void offer_policy(PolicyId policy);
   bool has_dirty_bytes();
   void hold_size();
   void release_size();

@@ -46,8 +46,9 @@ void LayoutCache::update_cost(Entry& entry) {
 
 std::optional<LayoutSlice> LayoutCache::find_slice(const pb::Inode& inode, FileRange range) {
   const std::lock_guard lock(mutex_);
-  const Entry* entry = find_entry(inode.id());
+  Entry* entry = find_entry(inode.id());
   if (entry == nullptr || entry->inode.data_version() < inode.data_version()) return std::nullopt;
+  entry->was_read = true;
   const Extent* known_range = entry->known_ranges.find_next(range.begin);
   if (known_range == nullptr || known_range->offset > range.begin) return std::nullopt;
 
@@ -72,6 +73,21 @@ uint64_t LayoutCache::find_known_end(const pb::Inode& inode, uint64_t offset) {
   return known_range != nullptr && known_range->offset <= offset ? known_range->get_end() : offset;
 }
 
+std::vector<FileRange> LayoutCache::list_read_ranges(InodeId inode, FileRange range) {
+  std::vector<FileRange> ranges;
+  const std::lock_guard lock(mutex_);
+  const auto position = entries_by_inode_.find(inode);
+  if (position == entries_by_inode_.end() || !position->second->was_read) return ranges;
+  while (range.begin < range.end) {
+    const Extent* known_range = position->second->known_ranges.find_next(range.begin);
+    if (known_range == nullptr || known_range->offset >= range.end) break;
+    ranges.push_back(
+        {std::max(range.begin, known_range->offset), std::min(range.end, known_range->get_end())});
+    range.begin = known_range->get_end();
+  }
+  return ranges;
+}
+
 void LayoutCache::apply_update(const LayoutUpdate& update) {
   const std::lock_guard lock(mutex_);
   Entry* entry = find_entry(update.inode.id());
@@ -79,6 +95,7 @@ void LayoutCache::apply_update(const LayoutUpdate& update) {
     entry = &entries_.emplace_front(Entry{update.inode});
     entries_by_inode_[update.inode.id()] = entries_.begin();
   }
+  entry->was_read |= !update.is_commit;
   const uint64_t cached_version = entry->inode.data_version();
   if (update.inode.data_version() < cached_version) return;
   if (update.inode.data_version() > cached_version + (update.is_commit ? 1 : 0) ||

@@ -51,6 +51,8 @@ class LayoutCache {
   std::optional<LayoutSlice> find_slice(const pb::Inode& inode, FileRange range);
   /// Returns the end of the range from `offset` for which find_slice has an answer.
   uint64_t find_known_end(const pb::Inode& inode, uint64_t offset);
+  /// Returns the known parts of `range`, if the file has been read.
+  std::vector<FileRange> list_read_ranges(InodeId inode, FileRange range);
   void apply_update(const LayoutUpdate& update);
   /// Forgets the extents of `inode` but not its record.
   void discard_extents(InodeId inode);
@@ -64,6 +66,7 @@ class LayoutCache {
     ExtentMap extents;
     SegmentTable segments;
     size_t cost_bytes = 0;
+    bool was_read = false;
     TimePoint use_time = Clock::now();
 
     void clear_extents();

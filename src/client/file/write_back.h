@@ -105,6 +105,8 @@ class WriteBack {
 
   /// Takes a committed record of any age. Its policy is only a hint.
   void offer_record(const pb::Inode& record);
+  /// Replaces that hint.
+  void offer_policy(PolicyId policy) { record_.set_policy(policy); }
   /// Takes a record that the shard has just returned, whose policy replaces the hint.
   void set_current_record(const pb::Inode& record);
   /// Exchanges records: both `record` and this object end up with the newer one.

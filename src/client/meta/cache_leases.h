@@ -53,6 +53,14 @@ class LeaseReceipt {
   virtual std::optional<Lease> accept(const LeaseKey& key) const = 0;
 };
 
+/// A change that leaves cached values correct but slow to use, and so revokes nothing.
+struct LayoutChange {
+  InodeId inode = 0;
+  PolicyId policy = 0;  ///< The file's new policy, or 0 if a swap has moved bytes [begin, end).
+  uint64_t begin = 0;
+  uint64_t end = 0;
+};
+
 /// Called on I/O threads, so it must not block.
 class LeaseListener {
  public:

@@ -33,9 +33,10 @@ struct ClientContext {
   bool is_closing = false;  ///< Only the calls that close sessions still run.
   bool is_closed = false;
 
-  std::shared_mutex listener_mutex;  ///< Held shared during calls to the two below.
+  std::shared_mutex listener_mutex;  ///< Held shared during calls to the three below.
   LeaseListener* lease_listener = nullptr;
   std::function<void(ShardId, op::Signal)> signal_handler;
+  std::function<void(const LayoutChange&)> layout_handler;
 };
 
 }  // namespace exnode::client

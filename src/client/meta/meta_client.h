@@ -78,6 +78,8 @@ class MetaClient {
   virtual void set_lease_listener(LeaseListener* listener) = 0;
   /// The handler runs on an I/O thread. An empty one detaches, as above.
   virtual void set_signal_handler(std::function<void(ShardId, op::Signal)> handler) = 0;
+  /// Likewise for the changes of files whose records this client leases. Some may be lost.
+  virtual void set_layout_handler(const std::function<void(const LayoutChange&)>& /*handler*/) {}
 
  private:
   template <typename Reply>

@@ -394,6 +394,15 @@ void ShardClient::handle_session_update(const pb::SessionUpdate& update, TimePoi
           leases_->renew_leases(send_time);
         }));
   }
+  if (!update.layout_hints().empty()) {
+    context_.mutex.defer([&context = context_, hints = update.layout_hints()] {
+      const std::shared_lock lock(context.listener_mutex);
+      if (!context.layout_handler) return;
+      for (const pb::LayoutHint& hint : hints) {
+        context.layout_handler({hint.inode(), hint.policy(), hint.begin(), hint.end()});
+      }
+    });
+  }
   for (uint32_t signals = update.signals(); signals != 0; signals &= signals - 1) {
     context_.mutex.defer([&context = context_, shard = shard_,
                           signal = static_cast<op::Signal>(std::countr_zero(signals))] {

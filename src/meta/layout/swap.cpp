@@ -5,6 +5,7 @@
 #include "meta/layout/file_operations.h"
 #include "meta/layout/segment_editor.h"
 #include "meta/layout/segment_table.h"
+#include "meta/layout_changes.h"
 #include "meta/namespace/inode_table.h"
 
 namespace exnode::meta {
@@ -42,9 +43,13 @@ class Swapper {
     }
     result.set_policy_epoch(inode->policy_epoch());
     ExnodeEditor exnode(context_.store, inode->id());
+    client::LayoutChange change{.inode = inode->id(), .begin = UINT64_MAX};
     for (const pb::SwapRange& range : file.ranges()) {
       TRY(swap_range(*inode, range, exnode, result));
+      change.begin = std::min(change.begin, range.source().offset());
+      change.end = std::max(change.end, range.source().offset() + range.source().length());
     }
+    if (result.swapped_bytes() > 0) add_layout_change(context_, change);
     exnode.flush();
     return {};
   }

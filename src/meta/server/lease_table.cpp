@@ -20,6 +20,7 @@ constexpr size_t kMaxRetainedCount = LeaseTable::kMaxGrantCount / 8;
 constexpr Duration kEvictionInterval = 40ms;
 /// Marks the revocation of a value that has not changed; no operation has this ID.
 constexpr uint32_t kNoOperation = 0;
+constexpr size_t kMaxLayoutChangesPerUpdate = 1024;
 constexpr size_t kMaxEarlyChangeCount = 65536;
 constexpr Duration kGenerationPeriod = client::kMaxGrantAge * 21 / 20;
 
@@ -269,7 +270,9 @@ void LeaseTable::record_heartbeat(const pb::SessionHeartbeat& heartbeat, bool ca
   holder.wake = std::move(wake);
   const uint64_t last_number = holder.first_number + holder.revocations.size() - 1;
   if ((!holder.revocations.empty() && last_number > heartbeat.received_revocation()) ||
-      holder.signals != 0 || (can_renew && heartbeat.is_lapsed())) {
+      holder.signals != 0 ||
+      std::ranges::any_of(holder.layout_changes, &client::LayoutChange::policy) ||
+      (can_renew && heartbeat.is_lapsed())) {
     wake_holder(holder);
   }
 }
@@ -282,6 +285,13 @@ void LeaseTable::fill_update(const pb::SessionHeartbeat& heartbeat, pb::SessionU
   }
   Holder& holder = entry->second;
   update.set_signals(std::exchange(holder.signals, 0));
+  for (const client::LayoutChange& change : std::exchange(holder.layout_changes, {})) {
+    pb::LayoutHint& hint = *update.add_layout_hints();
+    hint.set_inode(change.inode);
+    hint.set_policy(change.policy);
+    hint.set_begin(change.begin);
+    hint.set_end(change.end);
+  }
   update.set_first_revocation(std::max(holder.first_number, heartbeat.received_revocation() + 1));
   for (uint64_t index = update.first_revocation() - holder.first_number;
        index < holder.revocations.size(); ++index) {
@@ -295,6 +305,22 @@ void LeaseTable::signal_session(SessionId session, op::Signal signal) {
   if (holder == holders_.end()) return;
   holder->second.signals |= 1U << static_cast<int>(signal);
   wake_holder(holder->second);
+}
+
+void LeaseTable::announce_change(const client::LayoutChange& change) {
+  for (const Grants& grants : grants_) {
+    const auto grant = grants.find({change.inode});
+    if (grant == grants.end()) continue;
+    for (const SessionId session : grant->second) {
+      const auto holder = holders_.find(session);
+      if (holder == holders_.end() ||
+          holder->second.layout_changes.size() >= kMaxLayoutChangesPerUpdate)
+        continue;
+      holder->second.layout_changes.push_back(change);
+      // The old policy is refused at once, whereas old copies stay for seconds.
+      if (change.policy != 0) wake_holder(holder->second);
+    }
+  }
 }
 
 void LeaseTable::rotate_generations(TimePoint now) {

@@ -63,6 +63,8 @@ class LeaseTable {
   /// Adds the updates for the reply to `heartbeat`; may clear `is_renewed`.
   void fill_update(const pb::SessionHeartbeat& heartbeat, pb::SessionUpdate& update);
   void signal_session(SessionId session, op::Signal signal);
+  /// Tells the holders of the file's record, without waiting for them.
+  void announce_change(const client::LayoutChange& change);
   /// Settles the revocations whose leases have run out, forgets old grants, and revokes some while
   /// the table is nearly full.
   void tick(TimePoint now);
@@ -81,6 +83,7 @@ class LeaseTable {
     size_t settled_count = 0;  // A prefix of `revocations`; later ones may be settled too.
     bool may_hold_earlier_leases = false;
     uint32_t signals = 0;
+    std::vector<client::LayoutChange> layout_changes;
     Task wake;
   };
   struct Watch {

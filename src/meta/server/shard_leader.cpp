@@ -10,6 +10,7 @@
 #include "common/metrics.h"
 #include "common/random.h"
 #include "meta/layout/lineage.h"
+#include "meta/layout_changes.h"
 #include "meta/store/system_keys.h"
 
 namespace exnode::meta {
@@ -478,6 +479,8 @@ void ShardLeader::track_sessions(const std::vector<std::any>& events) {
     if (const auto* opened = std::any_cast<SessionOpened>(&event)) {
       leases_.add_session(opened->session, false);
       sessions_[opened->session] = {node_.active_clock.get_time(), opened->is_mount};
+    } else if (const auto* changes = std::any_cast<LayoutChanges>(&event)) {
+      for (const client::LayoutChange& change : *changes) leases_.announce_change(change);
     } else if (const auto* closed = std::any_cast<SessionClosed>(&event)) {
       leases_.remove_session(closed->session);
       sessions_.erase(closed->session);

@@ -2,6 +2,7 @@
 
 #include <sys/stat.h>
 
+#include "meta/layout_changes.h"
 #include "meta/namespace/inode_table.h"
 #include "meta/work/job_admission.h"
 
@@ -140,6 +141,7 @@ void PolicyEditor::change_policy(pb::Inode& inode, PolicyId policy, JobId stamp_
       fail_superseded_job(job.id(), inode.id());
     }
   }
+  if (policy != inode.policy()) add_layout_change(context_, {inode.id(), policy});
   usage_.set_policy(inode, policy);
   advance_epoch(inode, stamp_job, context_.format_version);
   store_inode_policy(context_, inode);

@@ -64,6 +64,18 @@ TEST_F(LeaseTableTest, ChangeAndItsRetryWaitForHolder) {
   EXPECT_TRUE(*first && *retry);
 }
 
+TEST_F(LeaseTableTest, OnlyHoldersHearOfALayoutChangeAndNobodyWaits) {
+  constexpr InodeId kInode = 7;
+  ASSERT_TRUE(table_.grant_lease(kReader, {kInode}, index_, now_));
+  for (int count = 0; count < 5000; ++count) table_.announce_change({kInode, 0, 10, 20});
+  const pb::SessionUpdate update = send_heartbeat(kReader);
+  ASSERT_EQ(update.layout_hints_size(), 1024);
+  EXPECT_EQ(update.layout_hints(0).ShortDebugString(), "inode: 7 begin: 10 end: 20");
+  EXPECT_EQ(update.revoked_size(), 0);
+  EXPECT_EQ(send_heartbeat(kReader).layout_hints_size(), 0);
+  EXPECT_EQ(send_heartbeat(kWriter).layout_hints_size(), 0);
+}
+
 TEST_F(LeaseTableTest, EachChangeWaitsForExactlyItsOwnRevocation) {
   constexpr size_t kKeyCount = 100;
   client::HeldLeases leases(0);
