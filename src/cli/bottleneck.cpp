@@ -24,6 +24,8 @@ std::string describe_bottleneck(const pb::ResourceWait& bottleneck) {
       return fmt::format("metadata (worst: shard {})", subject);
     case pb::ResourceWait::RESOURCE_SPACE:
       return fmt::format("free space in tier '{}'", tier);
+    case pb::ResourceWait::RESOURCE_JOB_LATENCY:
+      return "the latency of users' requests";
     default:
       return {};
   }

@@ -76,7 +76,8 @@ void read_role_keys(TomlReader& reader, DepotConfig& config) {
   reader.read_byte_rate("bandwidth_limit", config.bandwidth_bytes_per_second);
   reader.read_duration("added_latency", config.added_latency);
   reader.read_path("pacing_state_file", config.pacing.state_file);
-  reader.read_count("foreground_slowdown_percent", config.pacing.slowdown_percent, 0, 100000);
+  reader.read_count("foreground_slowdown_percent", config.pacing.slowdown_percent, 0,
+                    PacingConfig::kUnlimitedSlowdownPercent);
   reader.read_byte_count("background_window", config.pacing.fixed_window);
   reader.read_byte_rate("background_bandwidth", config.pacing.fixed_bandwidth);
   reader.read_bool("direct_io", config.pacing.uses_direct_io);

@@ -20,7 +20,7 @@ struct DaemonConfig {
   std::vector<std::string> meta_addresses;
   std::string metrics_address;      ///< Empty disables the metrics endpoint.
   std::filesystem::path log_file;   ///< Empty logs to standard error.
-  bool encrypt_remote_data = true;  ///< Data on loopback is authenticated but never encrypted.
+  bool encrypt_remote_data = true;  ///< Data within a host is authenticated but never encrypted.
 };
 
 /// Keys of daemons that accept connections and store data.
@@ -41,6 +41,8 @@ struct MetaConfig : ServerConfig {
 
 /// How a depot limits repair, migration, scrub and deletion; journal/pacing.md has the comparisons.
 struct PacingConfig {
+  static constexpr uint32_t kUnlimitedSlowdownPercent = 100000;
+
   /// Depots on one device must name the same file. Empty if the device has no other depot.
   std::filesystem::path state_file;
   /// How much background work may add to the latency of foreground requests.

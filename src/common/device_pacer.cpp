@@ -11,6 +11,7 @@
 #include <span>
 #include <thread>
 
+#include "common/background_thread.h"
 #include "common/device_model.h"
 #include "common/file.h"
 #include "common/metrics.h"
@@ -316,6 +317,7 @@ Status DevicePacer::run_transfer(size_t size, PieceFunction function, Background
   const TimePoint deadline = Clock::now() + kMaxTransferDelay;
   Slot slot(state_->background_slots);
   for (size_t offset = 0;;) {
+    yield_to_foreground();
     const TimePoint now = Clock::now();
     const size_t window = get_window();
     const size_t slot_count = get_slot_count(window, state_->model.get_request_cost(now));

@@ -53,6 +53,11 @@ class DevicePacer {
 
   /// Returns the bytes that may be in flight now, or 0 if they are not limited.
   size_t get_window() const;
+  /// Returns how much migration as a whole may slow jobs. A fixed window or bandwidth replaces that
+  /// feedback too.
+  uint32_t get_slowdown_percent() const {
+    return is_adaptive() ? config_.slowdown_percent : PacingConfig::kUnlimitedSlowdownPercent;
+  }
   const PacingConfig& get_config() const { return config_; }
 
  private:

@@ -6,18 +6,21 @@
 #include <atomic>
 #include <ranges>
 
+#include "common/background_thread.h"
 #include "common/error.h"
 
 namespace exnode {
 namespace {
 
 constexpr size_t kHugePageSize = 2 * kMiB;
+constexpr size_t kMinBusyAllocationCount = 4;
+constexpr ptrdiff_t kBusyTrimDivisor = 8;
 
 std::atomic<HugePagePool*> enabled_pool = nullptr;
 
 constexpr size_t round_up(size_t size, size_t unit) { return (size + unit - 1) / unit * unit; }
 
-char* map_huge_pages(size_t size) {
+char* map_chunk(size_t size, bool uses_huge_pages) {
   void* mapping = mmap(nullptr, size + kHugePageSize, PROT_READ | PROT_WRITE,
                        MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
   CHECK(mapping != MAP_FAILED);
@@ -26,14 +29,16 @@ char* map_huge_pages(size_t size) {
   char* data = static_cast<char*>(mapping) + padding;
   if (padding > 0) munmap(mapping, padding);
   munmap(data + size, kHugePageSize - padding);
-  madvise(data, size, MADV_HUGEPAGE);  // Only faster; a kernel without huge pages refuses it.
+  // Only faster; a kernel without huge pages refuses it.
+  madvise(data, size, uses_huge_pages ? MADV_HUGEPAGE : MADV_NOHUGEPAGE);
   return data;
 }
 
 }  // namespace
 
-HugePagePool& HugePagePool::enable() {
+HugePagePool& HugePagePool::enable(bool needs_huge_pages) {
   static auto* const pool = new HugePagePool();  // Never destroyed, because buffers refer to it.
+  pool->needs_huge_pages_ = needs_huge_pages;
   enabled_pool = pool;
   return *pool;
 }
@@ -56,6 +61,7 @@ Buffer HugePagePool::allocate_chunk(size_t size) {
   char* data = nullptr;
   {
     const std::lock_guard lock(chunk_mutex_);
+    ++allocation_count_;
     const auto chunk =
         std::ranges::find(free_chunks_.rbegin(), free_chunks_.rend(), size, &Chunk::size);
     if (chunk != free_chunks_.rend()) {
@@ -68,7 +74,15 @@ Buffer HugePagePool::allocate_chunk(size_t size) {
     const std::lock_guard lock(pool.chunk_mutex_);
     pool.free_chunks_.push_back({chunk_data, chunk_size, false});
   };
-  return Buffer::adopt_pages(data != nullptr ? data : map_huge_pages(size), size, recycle_chunk);
+  if (data == nullptr) {
+    const bool uses_huge_pages = needs_huge_pages_ || !has_foreground_activity();
+    data = map_chunk(size, uses_huge_pages);
+    for (size_t offset = 0; !uses_huge_pages && offset < size; offset += get_page_size()) {
+      data[offset] = 0;
+      yield_to_foreground();
+    }
+  }
+  return Buffer::adopt_pages(data, size, recycle_chunk);
 }
 
 void HugePagePool::trim() {
@@ -79,7 +93,11 @@ void HugePagePool::trim() {
   std::vector<Chunk> stale_chunks;
   {
     const std::lock_guard lock(chunk_mutex_);
-    const auto stale_end = std::ranges::find(free_chunks_, false, &Chunk::is_stale);
+    auto stale_end = std::ranges::find(free_chunks_, false, &Chunk::is_stale);
+    // A pool that is in use will soon need most of them again.
+    if (std::exchange(allocation_count_, 0) >= kMinBusyAllocationCount) {
+      stale_end = free_chunks_.begin() + (stale_end - free_chunks_.begin()) / kBusyTrimDivisor;
+    }
     stale_chunks.assign(free_chunks_.begin(), stale_end);
     free_chunks_.erase(free_chunks_.begin(), stale_end);
     for (Chunk& chunk : free_chunks_) chunk.is_stale = true;

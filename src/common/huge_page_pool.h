@@ -1,5 +1,6 @@
 #pragma once
 
+#include <atomic>
 #include <mutex>
 #include <vector>
 
@@ -17,8 +18,9 @@ class HugePagePool {
   static constexpr Duration kTrimInterval = 2s;
 
   /// Makes Buffer::allocate use the process's pool from now on. The caller must call trim() every
-  /// kTrimInterval.
-  static HugePagePool& enable();
+  /// kTrimInterval. Unless it `needs_huge_pages` for direct I/O, the pool grows by small pages
+  /// beside jobs: the first access to a huge page can occupy a virtual CPU for 20 ms.
+  static HugePagePool& enable(bool needs_huge_pages = true);
   /// Returns null before enable().
   static HugePagePool* find_enabled();
 
@@ -36,10 +38,12 @@ class HugePagePool {
   HugePagePool() = default;
   Buffer allocate_chunk(size_t size);
 
+  std::atomic<bool> needs_huge_pages_ = true;
   std::mutex remainder_mutex_;
   Buffer remainder_;  // The unused end of the latest chunk.
   std::mutex chunk_mutex_;
   std::vector<Chunk> free_chunks_;  // The most recently used is last.
+  size_t allocation_count_ = 0;     // Since the last trim().
 };
 
 }  // namespace exnode

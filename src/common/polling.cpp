@@ -42,12 +42,6 @@ Duration choose_poll_duration(TimePoint now) {
   return now - last_time < kApplicationWindow ? kApplicationPollDuration : kBackgroundPollDuration;
 }
 
-int get_core_count() {
-  cpu_set_t cores;
-  CHECK(sched_getaffinity(0, sizeof cores, &cores) == 0);
-  return CPU_COUNT(&cores);
-}
-
 /// Returns the number of threads that are running or runnable on the machine, pollers included.
 int read_runnable_count() {
   static const int descriptor = open("/proc/loadavg", O_RDONLY | O_CLOEXEC);
@@ -60,6 +54,12 @@ int read_runnable_count() {
 }
 
 }  // namespace
+
+int get_core_count() {
+  cpu_set_t cores;
+  CHECK(sched_getaffinity(0, sizeof cores, &cores) == 0);
+  return CPU_COUNT(&cores);
+}
 
 void enable_polling() { is_polling_enabled = true; }
 

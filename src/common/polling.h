@@ -8,6 +8,9 @@
 
 namespace exnode {
 
+/// Returns the number of cores on which the calling thread may run.
+int get_core_count();
+
 /// Lets the calling thread poll in an AdaptiveWait. For threads that serve foreground requests.
 void enable_polling();
 

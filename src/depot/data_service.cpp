@@ -4,6 +4,7 @@
 
 #include "client/depot_protocol.h"
 #include "client/restrictions.h"
+#include "common/background_thread.h"
 #include "common/huge_page_pool.h"
 
 namespace exnode::depot {
@@ -47,6 +48,7 @@ class DataService::Completion {
     const Duration delay = std::max(transfer_end - now, {}) + service_.added_latency_;
     const Duration latency = now + delay - arrival_time_;
     const bool is_foreground = priority_ == pb::PRIORITY_FOREGROUND;
+    if (is_foreground) record_foreground_activity();
     metrics_.latency->Observe(get_seconds(latency));
     if (reply) {
       reply->set_service_us(latency / 1us);
@@ -89,6 +91,7 @@ DataService::DataService(const DepotConfig& config, DiskStore& store, rpc::Crede
                .max_connection_requests = 1024,
                .max_total_bytes = 256 * kMiB}) {
   foreground_runtime_.enable_polling();
+  background_runtime_.lower_priority();
   server_.add_handler(client::kDepotAppend, std::bind_front(&DataService::handle_append, this));
   server_.add_handler(client::kDepotRead, std::bind_front(&DataService::handle_read, this));
   server_.add_handler(client::kDepotListAllocations,
@@ -218,9 +221,11 @@ void DataService::handle_append(const rpc::Identity& /*peer*/, pb::AppendRequest
     }
     auto complete = [this, sample, transfer_end,
                      completion = std::move(completion)](Status status) mutable {
+      pb::AppendReply reply;
+      reply.set_slowdown_percent(pacer_.get_slowdown_percent());
       std::move(completion)
           .complete(transfer_end,
-                    status ? Result<pb::AppendReply>() : std::unexpected(status.error()));
+                    status ? Result<pb::AppendReply>(reply) : std::unexpected(status.error()));
       if (sample) pacer_.finish_request(*sample);
     };
     const Status status = reserve_.admit_append(request, payload.size(), [&] {

@@ -2,6 +2,7 @@
 
 #include <pthread.h>
 
+#include "common/background_thread.h"
 #include "common/polling.h"
 
 namespace exnode::depot {
@@ -137,7 +138,9 @@ void Scheduler::run_job(size_t priority, TimePoint now, std::unique_lock<std::mu
   if (running_counts_[priority]++ == 0) progress_times_[priority] = now;
   if (--idle_count_ == 0) saturation_time_ = now;
   unlock_and_delegate();
+  set_background_thread(job.priority != pb::PRIORITY_FOREGROUND);
   std::exchange(job.run, nullptr)(transfer_end);
+  set_background_thread(false);
 
   lock.lock();
   --running_counts_[priority];

@@ -4,6 +4,7 @@
 #include <bit>
 #include <utility>
 
+#include "common/background_thread.h"
 #include "common/crc32c.h"
 
 namespace exnode {
@@ -20,6 +21,9 @@ uint32_t extend_fragment_checksum(std::span<const uint32_t> checksums, uint32_t 
 
 uint32_t compute_block_checksum(std::string_view bytes, size_t size, uint32_t previous_crc) {
   constexpr size_t kCacheLineSize = 64;
+  constexpr uint32_t kBlocksPerYield = 32;
+  thread_local uint32_t block_count = 0;
+  if (++block_count % kBlocksPerYield == 0) yield_to_foreground();
   const size_t prefetch_end = std::min<size_t>(bytes.size(), size + kChecksumBlockSize);
   for (size_t offset = size; offset < prefetch_end; offset += kCacheLineSize) {
     __builtin_prefetch(&bytes[offset]);

@@ -191,8 +191,19 @@ Result<UnreadableFiles> execute_copy(const Services& services, const ClaimContex
   const auto step_bytes = get_step_bytes(order, *services.meta.get_cluster());
   const auto time_per_byte =
       order.duration_ms() * 1.0ms / std::max<uint64_t>(get_order_length(order), 1);
+  const bool is_paced = claim.priority == pb::PRIORITY_MIGRATION;
+  const bool is_limited = is_paced && services.pace.is_limited(claim.stop_token);
+  const auto wait_for_turn = [&, deadline =
+                                     Pace::get_deadline(get_order_length(order))](uint64_t cost) {
+    if (!is_paced) return;
+    const TimePoint wait_time = Clock::now();
+    if (services.pace.wait_for_turn(cost, deadline, claim.stop_token)) {
+      meter.record_limit_wait(pb::ResourceWait::RESOURCE_JOB_LATENCY, wait_time);
+    }
+  };
   // The first reads overlap the reservation.
-  SourceStream source(services.depots, order, claim, step_bytes);
+  SourceStream source(services.depots, order, claim,
+                      is_limited ? step_bytes.value_or(kBatchBytes) : step_bytes, wait_for_turn);
   const TimePoint start_time = Clock::now();
   const auto reservation = TRY(reserve_target(services.reservations, claim, order));
   meter.record_shard_wait(start_time);
@@ -205,7 +216,7 @@ Result<UnreadableFiles> execute_copy(const Services& services, const ClaimContex
       const TimePoint sleep_time = Clock::now();
       sleep_until(start_time + duration_cast<Duration>(time_per_byte * writer.get_length()),
                   claim.stop_token);
-      meter.record_limit_wait(sleep_time);
+      meter.record_limit_wait(pb::ResourceWait::RESOURCE_BANDWIDTH_LIMIT, sleep_time);
     }
     const SourceStream::Chunk chunk = TRY(source.read_chunk());
     record_unreadable_ranges(order, chunk, unreadable);

@@ -7,7 +7,9 @@
 #include <future>
 
 #include "client/meta/connect.h"
+#include "common/background_thread.h"
 #include "common/huge_page_pool.h"
+#include "common/polling.h"
 #include "migrator/claim_pool.h"
 #include "migrator/copy.h"
 #include "migrator/repair.h"
@@ -27,7 +29,7 @@ std::string get_host_name(const MigratorConfig& config) {
 uint32_t get_worker_count(const MigratorConfig& config) {
   if (config.worker_count != 0) return config.worker_count;
   // A worker also waits for depots and shards, so even a small machine needs several.
-  return std::clamp(std::thread::hardware_concurrency() / 4, 4U, 8U);
+  return std::clamp(get_core_count() / 4, 4, 8);
 }
 
 bool is_reservation_stale(ErrorCode code) {
@@ -46,6 +48,7 @@ class Migrator : public Daemon {
         host_(get_host_name(config)),
         claims_(*meta_, waits_, config.host) {
     register_copy_metrics();
+    runtime_->lower_priority();
     for (uint32_t count = get_worker_count(config); count > 0; --count) {
       workers_.emplace_back([this] { run_worker(); });
     }
@@ -77,6 +80,7 @@ class Migrator : public Daemon {
   }
 
   void run_claim(const ClaimPool::Assignment& assignment) {
+    set_background_thread(true);
     const ClaimContext& context = assignment.context;
     pb::ClaimResult result;
     result.set_claim(assignment.claim.id());
@@ -92,7 +96,7 @@ class Migrator : public Daemon {
   }
 
   Status execute_claim(const ClaimPool::Assignment& assignment, pb::ClaimResult& result) {
-    const Services services{*meta_, depots_, reservations_, waits_, host_};
+    const Services services{*meta_, depots_, reservations_, pace_, waits_, host_};
     const auto& [context, claim] = assignment;
     if (claim.has_repair()) return execute_repair(services, context, claim.repair());
     if (!claim.has_copy()) {
@@ -109,10 +113,12 @@ class Migrator : public Daemon {
   client::DepotPool depots_;
   client::ReservationPool reservations_;
   const std::string host_;
+  Pace pace_{*meta_, *runtime_};
   WaitLog waits_;
   ClaimPool claims_;
   rpc::Timer trim_timer_ = runtime_->start_periodic_timer(
-      HugePagePool::kTrimInterval, [&pool = HugePagePool::enable()] { pool.trim(); });
+      HugePagePool::kTrimInterval,
+      [&pool = HugePagePool::enable(/*needs_huge_pages=*/false)] { pool.trim(); });
   std::mutex paced_mutex_;
   std::vector<std::future<void>> paced_claims_;
   std::vector<std::jthread> workers_;

@@ -3,6 +3,7 @@
 #include "client/data/depot_pool.h"
 #include "client/data/reservation_pool.h"
 #include "client/meta/meta_client.h"
+#include "migrator/pace.h"
 #include "migrator/wait_meter.h"
 
 namespace exnode::migrator {
@@ -12,6 +13,7 @@ struct Services {
   client::MetaClient& meta;
   client::DepotPool& depots;
   client::ReservationPool& reservations;
+  Pace& pace;
   WaitLog& waits;
   std::string host;  ///< Names the migrator's machine in `waits`.
 };

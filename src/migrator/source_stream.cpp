@@ -1,11 +1,16 @@
 #include "migrator/source_stream.h"
 
+#include "common/background_thread.h"
+
 namespace exnode::migrator {
 namespace {
 
 constexpr size_t kMaxPendingBatchCount = 3;
 /// Short, because the shard plans an unreadable file again and the worker has other files to copy.
 constexpr Duration kReadRetryTimeout = 2s;
+// What a request, and the metadata of a range, count against the pace.
+constexpr uint64_t kReadCostBytes = 16 * kKiB;
+constexpr uint64_t kPieceCostBytes = 2 * kKiB;
 
 /// Appends bytes [offset, offset + length) of `buffers` to `output`.
 void append_slices(const BufferList& buffers, uint64_t offset, uint64_t length,
@@ -37,11 +42,13 @@ void add_piece(const ReadBatch::Piece& piece, const Result<BufferList>& bytes, u
 }  // namespace
 
 SourceStream::SourceStream(client::DepotPool& depots, const pb::CopyOrder& order,
-                           const ClaimContext& claim, std::optional<uint64_t> step_bytes)
+                           const ClaimContext& claim, std::optional<uint64_t> step_bytes,
+                           std::function<void(uint64_t)> wait_for_turn)
     : depots_(depots),
       claim_(claim),
       batches_(plan_reads(order, step_bytes.value_or(kBatchBytes))),
-      max_pending_count_(step_bytes ? 1 : kMaxPendingBatchCount) {
+      max_pending_count_(step_bytes ? 1 : kMaxPendingBatchCount),
+      wait_for_turn_(std::move(wait_for_turn)) {
   for (const pb::Segment& segment : order.segments()) {
     sources_[segment.id()].segment = std::make_shared<const pb::Segment>(segment);
   }
@@ -52,9 +59,13 @@ void SourceStream::send_requests() {
   for (size_t index = finished_batch_count_ + pending_batches_.size();
        index < batches_.size() && pending_batches_.size() < max_pending_count_; ++index) {
     std::vector<client::SegmentRead>& requests = pending_batches_.emplace_back();
-    for (const ReadBatch::Read& read : batches_[index].reads) {
+    const ReadBatch& batch = batches_[index];
+    for (const ReadBatch::Read& read : batch.reads) {
+      wait_for_turn_(read.length + kReadCostBytes +
+                     kPieceCostBytes * batch.pieces.size() / batch.reads.size());
       requests.emplace_back(depots_, sources_.at(read.segment).segment, read.offset, read.length,
                             claim_.priority);
+      yield_to_foreground();
     }
   }
 }

@@ -62,9 +62,9 @@ void WaitMeter::record_shard_wait(TimePoint start_time) {
                  {make_wait(Wait::RESOURCE_METADATA, std::to_string(shard_), {}, seconds)});
 }
 
-void WaitMeter::record_limit_wait(TimePoint start_time) {
+void WaitMeter::record_limit_wait(Resource resource, TimePoint start_time) {
   const double seconds = finish_wait(start_time);
-  log_.add_waits(shard_, queue_, {make_wait(Wait::RESOURCE_BANDWIDTH_LIMIT, {}, {}, seconds)});
+  log_.add_waits(shard_, queue_, {make_wait(resource, {}, {}, seconds)});
 }
 
 }  // namespace exnode::migrator

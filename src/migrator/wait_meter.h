@@ -35,7 +35,7 @@ class WaitMeter final : public client::WaitObserver {
   void record_depot_wait(client::Transfer transfer, std::span<const DepotId> depots,
                          TimePoint start_time) override;
   void record_shard_wait(TimePoint start_time);
-  void record_limit_wait(TimePoint start_time);
+  void record_limit_wait(Resource resource, TimePoint start_time);
 
  private:
   /// Logs the time before `start_time` as that of the cores, and returns the seconds since then.

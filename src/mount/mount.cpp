@@ -8,6 +8,7 @@
 #include <fstream>
 
 #include "client/file/create_file_io.h"
+#include "client/latency_reporter.h"
 #include "client/meta/connect.h"
 #include "common/process.h"
 #include "mount/abort_watchdog.h"
@@ -113,6 +114,7 @@ class Mount final : public Daemon {
     meta_ = TRY(
         client::connect_meta_client(config_, runtime_, credentials_, client::kStartAttemptTimeout));
     TRY(meta_->refresh_cluster(client::kStartAttemptTimeout));  // Requires a majority.
+    latency_reporter_.emplace(*meta_, runtime_);
     TRY(create_session());
     state_ = std::make_unique<MountState>(config_, runtime_, credentials_, *meta_, session_.get());
     meta_->set_lease_listener(&state_->invalidator);
@@ -175,6 +177,7 @@ class Mount final : public Daemon {
   const rpc::Credentials credentials_;
   rpc::Runtime runtime_{std::clamp(std::thread::hardware_concurrency() / 4, 4U, 8U)};
   std::unique_ptr<client::MetaClient> meta_;
+  std::optional<client::LatencyReporter> latency_reporter_;
   std::unique_ptr<fuse_session, void (*)(fuse_session*)> session_{nullptr, fuse_session_destroy};
   std::unique_ptr<MountState> state_;  ///< Its address is the session's user data.
   std::unique_ptr<WorkerPool> workers_;

@@ -54,19 +54,20 @@ void ClientConnection::connect_to(std::vector<tcp::endpoint> endpoints) {
   }
   select_congestion_control(socket, endpoint.address());
   connecting_socket_ = tcp::socket(get_loop().get_context(), endpoint.protocol(), socket);
-  connecting_socket_.async_connect(endpoint, [self = share(this), endpoint,
-                                              endpoints](std::error_code error) {
-    if (self->is_closed()) return;
-    if (error && !endpoints.empty()) return self->connect_to(endpoints);
-    if (error) return self->close({ErrorCode::kUnavailable, error.message()});
-    const ChannelOptions& options = self->target_->options;
-    const bool is_remote =
-        self->connecting_socket_.local_endpoint(error).address() != endpoint.address();
-    self->start_handshake(
-        FileDescriptor(self->connecting_socket_.release()), self->target_->credentials, false,
-        allows_plaintext(options.is_data_channel, options.encrypt_remote_data, endpoint.address()),
-        options.is_background && is_remote);
-  });
+  connecting_socket_.async_connect(
+      endpoint, [self = share(this), endpoint, endpoints](std::error_code error) {
+        if (self->is_closed()) return;
+        if (error && !endpoints.empty()) return self->connect_to(endpoints);
+        if (error) return self->close({ErrorCode::kUnavailable, error.message()});
+        const ChannelOptions& options = self->target_->options;
+        const bool is_remote =
+            self->connecting_socket_.local_endpoint(error).address() != endpoint.address();
+        self->start_handshake(FileDescriptor(self->connecting_socket_.release()),
+                              self->target_->credentials, false,
+                              allows_plaintext(options.is_data_channel, options.encrypt_remote_data,
+                                               endpoint.address(), !is_remote),
+                              options.is_background && is_remote);
+      });
 }
 
 bool ClientConnection::send_request(uint64_t call_id, OutgoingFrame& frame, PendingCall* call) {

@@ -8,6 +8,7 @@
 #include <asio/ip/tcp.hpp>
 #include <ranges>
 
+#include "common/background_thread.h"
 #include "common/metrics.h"
 
 namespace exnode::rpc {
@@ -82,7 +83,8 @@ void export_rates(const Link& link) {
   incoming->Set(link.incoming.get_rate());
 }
 
-/// `get_name` is getsockname or getpeername. Returns the unspecified address if it fails.
+}  // namespace
+
 asio::ip::address get_socket_address(int socket, decltype(getsockname) get_name) {
   asio::ip::tcp::endpoint endpoint;
   socklen_t size = endpoint.capacity();
@@ -90,14 +92,13 @@ asio::ip::address get_socket_address(int socket, decltype(getsockname) get_name)
   return endpoint.address();
 }
 
-}  // namespace
-
-bool allows_plaintext(bool is_data_channel, bool encrypt_remote_data,
-                      const asio::ip::address& peer) {
+bool allows_plaintext(bool is_data_channel, bool encrypt_remote_data, const asio::ip::address& peer,
+                      bool is_own_address) {
   const bool is_mapped_loopback =
       peer.is_v6() && peer.to_v6().is_v4_mapped() &&
       asio::ip::make_address_v4(asio::ip::v4_mapped, peer.to_v6()).is_loopback();
-  return is_data_channel && (peer.is_loopback() || is_mapped_loopback || !encrypt_remote_data);
+  return is_data_channel &&
+         (is_own_address || peer.is_loopback() || is_mapped_loopback || !encrypt_remote_data);
 }
 
 void select_congestion_control(int socket, const asio::ip::address& address) {
@@ -300,6 +301,7 @@ void Connection::read_frames() {
       return wait_until_readable(&Connection::read_frames);
     }
     total_size += result->size;
+    yield_to_foreground();
     if (Clock::now() >= yield_time) break;
   }
   loop_->post([self = shared_from_this()] { self->resume_reading(); });
@@ -424,6 +426,7 @@ Result<bool> Connection::write_active_frames(Transport& transport) {
     const size_t size = TRY(collector.write_parts(transport));
     if (size == 0) return false;
     remove_written_bytes(size);
+    yield_to_foreground();
   }
   return transport.flush();
 }

@@ -18,8 +18,11 @@
 namespace exnode::rpc {
 
 /// Returns whether this end agrees to send frames to `peer` without encryption.
-bool allows_plaintext(bool is_data_channel, bool encrypt_remote_data,
-                      const asio::ip::address& peer);
+bool allows_plaintext(bool is_data_channel, bool encrypt_remote_data, const asio::ip::address& peer,
+                      bool is_own_address = false);
+
+/// `get_name` is getsockname or getpeername. Returns the unspecified address if it fails.
+asio::ip::address get_socket_address(int socket, decltype(getsockname) get_name);
 
 /// Call before `socket` connects to or listens on `address`. Loopback has no congestion, and a
 /// pacing algorithm such as BBR would cost it a timer for each packet.

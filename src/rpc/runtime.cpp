@@ -2,6 +2,7 @@
 
 #include <asio/basic_waitable_timer.hpp>
 
+#include "common/background_thread.h"
 #include "common/error.h"
 #include "common/polling.h"
 #include "rpc/event_loop.h"
@@ -90,6 +91,10 @@ void Runtime::stop() {
 
 void Runtime::enable_polling() {
   for (const auto& loop : loops_) loop->post(exnode::enable_polling);
+}
+
+void Runtime::lower_priority() {
+  for (const auto& loop : loops_) loop->post([] { set_background_thread(true); });
 }
 
 void Runtime::post(Task task) { select_loop()->post(std::move(task)); }

@@ -46,6 +46,8 @@ class Runtime {
 
   /// Lets the threads poll before they sleep; see AdaptiveWait.
   void enable_polling();
+  /// Makes the threads give way to others; see set_background_thread().
+  void lower_priority();
 
   /// Runs `task` on some I/O thread. Tasks keep their order only if there is one thread.
   void post(Task task);

@@ -140,10 +140,11 @@ class ServerCore final : public LoopResource, public std::enable_shared_from_thi
     std::unique_lock lock(state_->mutex);
     if (state_->connections.size() >= options.max_connections) return;
     lock.unlock();
+    const bool is_own_address = get_socket_address(socket.get(), getsockname) == peer.address();
     std::make_shared<ServerConnection>(runtime_.select_loop(), state_, format_endpoint(peer))
-        ->start(
-            std::move(socket), handshake_token_,
-            allows_plaintext(options.is_data_channel, options.encrypt_remote_data, peer.address()));
+        ->start(std::move(socket), handshake_token_,
+                allows_plaintext(options.is_data_channel, options.encrypt_remote_data,
+                                 peer.address(), is_own_address));
   }
 
   Runtime& runtime_;

@@ -79,7 +79,7 @@ Status AppendWindow::wait_until(std::unique_lock<std::mutex>& lock,
     if (stop_token.stop_requested()) return make_error(ErrorCode::kCancelled, "write cancelled");
     const uint64_t pending_fragments = batches_.empty() ? 0 : batches_.front().pending_fragments;
     const TimePoint start_time = Clock::now();
-    if (changed_.wait_for(lock, kStallCheckInterval) == std::cv_status::timeout) {
+    if (changed_.wait_for(lock, get_stall_check_interval(priority_)) == std::cv_status::timeout) {
       check_for_stall(lock);
     }
     report_wait(segment_, pending_fragments, start_time);
@@ -109,6 +109,10 @@ Result<pb::SegmentProgress> AppendWindow::wait_for_progress(uint64_t length,
                                                             const std::stop_token& stop_token) {
   std::unique_lock lock(mutex_);
   TRY(wait_until(lock, stop_token, [&] { return durable_progress_.length() >= length; }));
+  if (const auto sync = std::exchange(last_sync_, {});
+      sync && priority_ == pb::PRIORITY_FOREGROUND) {
+    depots_.record_latency(RequestKind::kWrite, segment_, sync->first, sync->second);
+  }
   return durable_progress_;
 }
 
@@ -177,7 +181,10 @@ void AppendWindow::handle_reply(Batch& batch, uint32_t index, const Status& stat
     if (batches_.front().pending_fragments != 0) return;
     for (; !batches_.empty() && batches_.front().pending_fragments == 0; batches_.pop_front()) {
       pending_size_ -= batches_.front().size;
-      if (batches_.front().progress) durable_progress_ = std::move(*batches_.front().progress);
+      if (!batches_.front().progress) continue;
+      const uint64_t size = batches_.front().progress->length() - durable_progress_.length();
+      last_sync_.emplace(size, Clock::now() - batches_.front().start_time);
+      durable_progress_ = std::move(*batches_.front().progress);
     }
   }
   lock.unlock();

@@ -39,6 +39,7 @@ class AppendWindow : public std::enable_shared_from_this<AppendWindow> {
     std::optional<pb::SegmentProgress> progress;
     size_t size = 0;
     std::optional<TimePoint> last_reply_time;
+    TimePoint start_time = Clock::now();
   };
 
   template <typename Predicate>
@@ -62,6 +63,8 @@ class AppendWindow : public std::enable_shared_from_this<AppendWindow> {
   size_t pending_size_ = 0;  ///< Of all `batches_`.
   StragglerDetector stragglers_;
   pb::SegmentProgress durable_progress_;
+  std::optional<std::pair<uint64_t, Duration>>
+      last_sync_;  ///< Its size and latency, until reported.
   std::optional<Error> error_;
 };
 

@@ -18,6 +18,8 @@ constexpr Duration kProbeInterval = 500ms;
 constexpr Duration kObservationLifetime = 3s;
 constexpr Duration kIntervalPerCostUnit = 10ms;
 
+std::atomic<std::optional<uint32_t>> last_slowdown_percent;
+
 Duration get_request_timeout(pb::Priority priority) {
   return priority == pb::PRIORITY_FOREGROUND ? kForegroundRequestTimeout
                                              : kBackgroundRequestTimeout;
@@ -107,8 +109,14 @@ void DepotConnection::start_append(Transfer transfer, const pb::AppendRequest& r
                            [self = shared_from_this(), &lane, size, start_time = Clock::now(),
                             callback = std::move(callback)](Result<pb::AppendReply> reply) mutable {
                              self->record_reply(lane, reply, start_time, size);
+                             if (reply && reply->has_slowdown_percent())
+                               last_slowdown_percent = reply->slowdown_percent();
                              callback(reply ? Status() : std::unexpected(std::move(reply.error())));
                            });
+}
+
+std::optional<uint32_t> DepotConnection::get_last_slowdown_percent() {
+  return last_slowdown_percent;
 }
 
 void DepotConnection::close() {

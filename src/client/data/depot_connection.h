@@ -17,6 +17,10 @@ namespace exnode::client {
 
 /// How often a thread that waits for depots checks for stalls and for a stop request.
 inline constexpr Duration kStallCheckInterval = 20ms;
+/// Background stalls take seconds to establish, and each wake-up costs jobs some CPU time.
+constexpr Duration get_stall_check_interval(pb::Priority priority) {
+  return priority == pb::PRIORITY_FOREGROUND ? kStallCheckInterval : 5 * kStallCheckInterval;
+}
 
 /// kSmallAppend is for foreground segments that small uploads share.
 enum class Transfer : uint8_t { kRead, kAppend, kSmallAppend };
@@ -61,6 +65,8 @@ class DepotConnection : public std::enable_shared_from_this<DepotConnection> {
   /// Returns the share of recent requests' latency that passed outside the depot, from 0 to 1. It
   /// is 0 for a depot that does not report its own time.
   double get_transit_share(Transfer transfer, pb::Priority priority);
+  /// Returns the `foreground_slowdown_percent` of the depot that last acknowledged an append.
+  static std::optional<uint32_t> get_last_slowdown_percent();
   const std::string& get_address() const { return address_; }
 
  private:

@@ -48,6 +48,14 @@ std::shared_ptr<DepotConnection> DepotPool::get_connection(DepotId depot) {
   return connection;
 }
 
+void DepotPool::record_latency(RequestKind kind, const pb::Segment& segment, size_t size,
+                               Duration latency) const {
+  if (size > kMaxReportedTransferSize) return;
+  const auto cluster = get_cluster();
+  const pb::DepotInfo* info = cluster->find_depot(segment.fragments(0).depot());
+  if (info != nullptr) record_job_latency(kind, info->tier(), latency);
+}
+
 bool DepotPool::is_up(DepotId depot) const {
   const auto cluster = get_cluster();
   const pb::DepotInfo* info = cluster->find_depot(depot);

@@ -9,6 +9,7 @@
 
 #include "client/data/depot_connection.h"
 #include "client/data/reachability_reporter.h"
+#include "client/latency_reporter.h"
 #include "client/meta/meta_client.h"
 #include "exnode/placement.h"
 
@@ -40,6 +41,10 @@ class DepotPool {
 
   /// Asks the owning shard, without waiting, to repair a fragment that failed verification.
   void report_damage(const pb::Fragment& fragment);
+
+  /// Reports a job's transfer of `size` bytes of `segment`, which has just ended.
+  void record_latency(RequestKind kind, const pb::Segment& segment, size_t size,
+                      Duration latency) const;
 
   bool is_up(DepotId depot) const;
   std::shared_ptr<const ClusterView> get_cluster() const { return meta_.get_cluster(); }

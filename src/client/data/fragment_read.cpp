@@ -83,6 +83,7 @@ FragmentRead::FragmentRead(DepotPool& depots, std::shared_ptr<const pb::Segment>
       begin_(std::ranges::min(ranges_, {}, &FragmentRange::begin).begin),
       end_(std::ranges::max(ranges_, {}, &FragmentRange::end).end),
       inbox_(std::make_shared<Inbox>()) {
+  const TimePoint start_time = Clock::now();
   const bool is_direct =
       !geometry_.is_mirror() && std::ranges::none_of(ranges_, [&](const FragmentRange& range) {
         return depots.is_unresponsive(segment_->fragments(range.index).depot());
@@ -92,6 +93,7 @@ FragmentRead::FragmentRead(DepotPool& depots, std::shared_ptr<const pb::Segment>
   } else {
     start_decoding_attempts();
   }
+  send_duration_ = Clock::now() - start_time;
 }
 
 bool FragmentRead::is_requested(uint32_t index) const {
@@ -277,8 +279,12 @@ std::optional<Error> FragmentRead::find_final_error(Duration elapsed,
 
 Result<BufferList> FragmentRead::wait_for_buffers(const TransferOptions& options) {
   const TimePoint start_time = Clock::now();
-  for (receive_replies(0s);; receive_replies(kStallCheckInterval)) {
+  for (receive_replies(0s);; receive_replies(get_stall_check_interval(priority_))) {
     if (has_direct_attempts(false) || find_decoding_sources(false).size() >= geometry_.data_count) {
+      if (priority_ == pb::PRIORITY_FOREGROUND) {
+        depots_->record_latency(RequestKind::kRead, *segment_, (end_ - begin_) * ranges_.size(),
+                                send_duration_ + Clock::now() - start_time);
+      }
       return assemble_buffers();
     }
     if (options.stop_token.stop_requested()) {

@@ -62,6 +62,7 @@ class FragmentRead {
   uint64_t begin_;  ///< With end_, the smallest range that contains all of ranges_.
   uint64_t end_;
   std::vector<std::shared_ptr<Attempt>> attempts_;
+  Duration send_duration_{};
   std::shared_ptr<Inbox> inbox_;
 };
 

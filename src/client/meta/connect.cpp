@@ -4,6 +4,7 @@
 
 #include <future>
 
+#include "client/latency_reporter.h"
 #include "client/meta/protocol.h"
 #include "client/meta/shard_client.h"
 #include "client/operations/cluster.h"
@@ -87,6 +88,7 @@ class RemoteMetaClient final : public MetaClient {
   Result<std::string> call_raw(const op::Descriptor& operation, ShardId shard, std::string body,
                                const CallOptions& options) override {
     CHECK(!rpc::Runtime::is_io_thread());
+    const TimePoint start_time = Clock::now();
     std::promise<Result<std::string>> promise;
     auto future = promise.get_future();
     call_raw_async(operation, shard, std::move(body), options,
@@ -95,7 +97,14 @@ class RemoteMetaClient final : public MetaClient {
                    });
     const AdaptiveWait wait;
     wait.poll_until([&] { return future.wait_for(0s) == std::future_status::ready; });
-    return future.get();
+    Result<std::string> reply = future.get();
+    // Only blocking calls count, as no job waits for the others.
+    const bool is_command = operation.kind == op::Kind::kCommand;
+    if (!options.user && (is_command || operation.kind == op::Kind::kQuery)) {
+      record_job_latency(is_command ? RequestKind::kCommand : RequestKind::kQuery, {},
+                         Clock::now() - start_time);
+    }
+    return reply;
   }
 
   void call_raw_async(const op::Descriptor& operation, ShardId shard, std::string body,
@@ -163,6 +172,11 @@ class RemoteMetaClient final : public MetaClient {
   void set_signal_handler(std::function<void(ShardId, op::Signal)> handler) override {
     const std::lock_guard lock(context_.listener_mutex);
     context_.signal_handler = std::move(handler);
+  }
+
+  void set_layout_handler(const std::function<void(const LayoutChange&)>& handler) override {
+    const std::lock_guard lock(context_.listener_mutex);
+    context_.layout_handler = handler;
   }
 
   Error get_last_error() {

@@ -2,6 +2,7 @@
 
 #include "meta/layout/module.h"
 #include "meta/namespace/module.h"
+#include "meta/pace/module.h"
 #include "meta/rules/module.h"
 #include "meta/work/module.h"
 
@@ -12,6 +13,7 @@ Registry make_file_system_modules() {
   register_namespace(registry);
   register_layout(registry);
   register_work(registry);
+  register_pace(registry);
   register_rules(registry);
   return registry;
 }

@@ -181,6 +181,8 @@ TEST_F(SecurityTest, AllowsPlaintextOnlyForDataOnLoopbackOrByOptOut) {
   EXPECT_TRUE(allows_plaintext(true, true, loopback));
   EXPECT_FALSE(allows_plaintext(true, true, remote));
   EXPECT_TRUE(allows_plaintext(true, false, remote));
+  EXPECT_TRUE(allows_plaintext(true, true, remote, /*is_own_address=*/true));
+  EXPECT_FALSE(allows_plaintext(false, true, remote, /*is_own_address=*/true));
   EXPECT_FALSE(allows_plaintext(false, false, loopback));
   start_server();
   EXPECT_EQ(exchange_hellos({.allows_plaintext = 1}).allows_plaintext, 0);
