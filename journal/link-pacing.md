@@ -12,10 +12,10 @@ the destinations needs 1.5x + y ≤ 382 and 1.5x + 2.37y ≤ 574, so x + y ≤ 3
 | Option | Outcome |
 |---|---|
 | `SO_MAX_PACING_RATE` on each socket | Not built. Both hosts would have to divide their rates anew whenever a stream starts or stops |
-| Sender pacing alone | Not built. Nothing bounds the sum at a receiver; nine senders at 75% overload it sixfold |
-| Receiver credits alone | Not built. The sources' outgoing links are the first to fill |
+| Sender pacing alone | See below. Nothing bounds the sum at a receiver; nine senders at 75% overload it sixfold |
+| Receiver credits alone | See below. The sources' outgoing links are the first to fill |
 | A delay target, as in LEDBAT | Rejected on paper. A shaped link shows no delay below 100%, so it settles on a standing queue, and an idle append's whole p99 is 3 ms |
-| The mounts' p99 as the signal | Not built. At 100 samples a second, one slow sample a second needs about 30 s to tell 1.25x from 1.5x |
+| The mounts' p99 as the signal | [Added later](job-latency-feedback.md), pooled. At 100 samples a second, one slow sample a second needs about 30 s to tell 1.25x from 1.5x |
 | Pieces as RPCs | Rejected: depots would reassemble appends and keep read state. Pieces below the frames change no handler |
 | **Credits and turns at a share of a measured capacity** | Chosen |
 
@@ -73,6 +73,22 @@ A second series at 80%, on a host with up to 100 s of steal in a run, settled no
 
 The slower start did remove the first seconds from the tail, and cost about a sixth of the rate.
 
+## Senders' turns against receivers' credits
+
+Built later as variants, without [the loop over mounts' reports](job-latency-feedback.md). 27 namespaces on
+32 cores, 3 to 5 GB, one run each; an idle read's p99 was 0.9 to 1.5 ms.
+
+| Variant | MB/s | Reads' p99, ms | Longest call, ms |
+|---|--:|--:|--:|
+| **Both, pieces of 1 ms** | 175 | 4.0 | 15 |
+| Both, 2 ms, and small pages in depots | 174 | 4.1 | 67 |
+| Credits alone, 0.5 ms (2% steal) | 125 | 4.6 | 34 |
+| Turns alone, 0.5 ms | 156 | 4.1 | 44 |
+
+Turns alone do better than I had reasoned, because here the sources' links fill first; nothing would protect
+a smaller destination tier. Both with 0.5 ms met a host with 15 to 40% steal in all three runs. In the
+simulation those pieces lost 29% of a fast link, so they were not kept.
+
 ## Result
 
 Three alternating runs against the first release; `docs/performance.md` has each. On separate machines the
@@ -81,7 +97,6 @@ worst ratio fell from 40-101 to 0.97-1.87 at 155-200 MB/s, and in namespaces fro
 
 ## Open
 
-- No slow loop sets the share from what mounts feel, so `foreground_slowdown_percent` does not reach the links.
 - The simulation has 600 hosts and their jobs' bytes, but no mounts, devices or shards.
 - On uncapped links, hosts with CPU steal still held rates of 51 to 86 MB/s for a whole run, against their
   peers' 200 to 400.
