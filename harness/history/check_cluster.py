@@ -4,7 +4,7 @@ Whoever injects faults logs these operations:
     fault    from injection until the cluster has healed, with `label`; `mounts`, the names of the
              mounts that may fail; `errors`, what may fail elsewhere: "none", "writes" or "all";
              `destroys_fragments`; and `delays_metadata`, which is true if absent
-    kill     from before SIGKILL until the process has exited
+    kill     from before SIGKILL, or a mount's power loss, until the process has exited
     outage   strictly within a time in which no erasure-coded policy can be met
     exit     a process ended by itself
 """

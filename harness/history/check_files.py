@@ -30,7 +30,7 @@ ATTRIBUTES: dict[str, tuple[str, object]] = {
 MAX_OFFSET = 1 << 63
 
 
-def assign_saved_times(operations: list[Operation]) -> None:
+def assign_saved_times(operations: list[Operation], kills: list[Operation]) -> None:
     """Set `saved` on each mutation. A handle belongs to one client, whose IDs ascend."""
     pending: dict[int, list[Operation]] = defaultdict(list)
     for operation in sorted(operations, key=lambda operation: operation.id):
@@ -47,17 +47,22 @@ def assign_saved_times(operations: list[Operation]) -> None:
                 mutation.saved = operation.end
         elif operation.kind in ("open", "truncate", "invalid append", "unlink", *ATTRIBUTES):
             operation.saved = operation.end
-    apply_syncs_of_other_handles(operations)
+    apply_syncs_of_other_handles(operations, kills)
 
 
-def apply_syncs_of_other_handles(operations: list[Operation]) -> None:
+def apply_syncs_of_other_handles(operations: list[Operation], kills: list[Operation]) -> None:
     """A successful fsync saves each earlier write of its mount process, unless a call that can have
-    reported the loss of that write failed in between."""
-    mount_ids = {call.id: call.values.get("mount_id") for call in operations if call.kind == "open"}
-    groups: dict[tuple[str, int | None], list[Operation]] = defaultdict(list)
+    reported the loss of that write failed in between.
+
+    A successor can reuse the mount ID if the clients died too, so `kills` also separate processes.
+    """
+    processes = {call.id: (call.mount, call.values.get("mount_id"), sum(
+        kill.subject == call.mount and kill.end < call.start for kill in kills))
+        for call in operations if call.kind == "open"}
+    groups: dict[tuple[str, int | None, int], list[Operation]] = defaultdict(list)
     for call in sorted(operations, key=lambda call: call.start):
-        if call.values.get("handle") in mount_ids:
-            groups[call.mount, mount_ids[call.values["handle"]]].append(call)
+        if call.values.get("handle") in processes:
+            groups[processes[call.values["handle"]]].append(call)
     for calls in groups.values():
         fsyncs = [call for call in calls if call.kind == "fsync" and call.has_succeeded()]
         failures = [call for call in calls if not call.has_succeeded()]

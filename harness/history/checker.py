@@ -123,7 +123,7 @@ def check_partition(path: Path, cluster: ClusterHistory, allow_errors: bool,
             subjects[operation.subject].append(operation)
     report = Report()
     for operations in subjects.values():
-        assign_saved_times(operations)
+        assign_saved_times(operations, cluster.by_kind["kill"])
         errors = ErrorModel(operations, cluster)
         count_operations(operations, errors, allow_errors, report)
         for operation in operations:

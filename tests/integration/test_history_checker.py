@@ -546,6 +546,19 @@ def test_fsync_on_a_new_handle_saves_a_write_whose_loss_was_not_reported(
     assert history.find_broken_promises() == expected
 
 
+@pytest.mark.parametrize("killed_mount, kill_interval, expected", [
+    ("a", (12, 13), set()), ("c", (12, 13), {"P2"}), ("a", (1, 2), {"P2"}),
+    ("a", (12, 30), {"P2"})])
+def test_fsync_saves_no_write_of_a_dead_mount_with_the_same_id(
+        history, killed_mount, kill_interval, expected):
+    history.add_write(at=(10, 11), sync=None)
+    handle = history.add_operation("open", BLOCK_FILE, at=(20, 21))
+    history.add_operation("fsync", BLOCK_FILE, handle=handle)
+    history.add_operation("kill", killed_mount, at=kill_interval)
+    history.add_read(eof=0)
+    assert history.find_broken_promises() == expected
+
+
 @pytest.mark.parametrize("is_writer", [False, True])
 @pytest.mark.parametrize("error, expected", [(None, {"lost-write"}), ("EIO", set())])
 def test_handle_gets_an_error_before_older_bytes(history, is_writer, error, expected):
