@@ -319,7 +319,7 @@ A model that had written none of these changes read them. Its corrections are in
 | The fault shim ignores unlinked files, and tests existence with `access` | As strict: no unlinked file survives a power loss |
 | A rebuild need not move an empty fragment | As strict: it holds no byte, and the failed depot is chosen among the others |
 | A depot on a loop device runs without the shim | As strict: no other fault runs meanwhile, and it restarts with the shim |
-| Handles that were open at a loss may fail | Follows from P1, and needs a fault or quota that explains the loss. Wider than P1 in one respect, which remains: it does not require that a failed read overlaps the lost range |
+| Handles that were open at a loss may fail | Follows from P1, and needs a fault or quota that explains the loss. Wider than P1 in one respect, since corrected: it did not require that a failed read overlaps the lost range |
 
 ## Runs of the extended check
 
@@ -362,10 +362,56 @@ These runs also showed that pacing slows small jobs on files in use. The median 
 0.68 s at 049326d, 1.36 s at 3ee8d1d and 0.95 s at d64db44, in one run each. At 3ee8d1d, a link's rate
 did not grow beside heavy foreground traffic.
 
-**Bug 11, not fixed: a mapping returned bytes that nobody wrote, in place of a lost append.** While a room
+**Bug 11: a mapping returned bytes that nobody wrote, in place of a lost append.** While a room
 was down, `fstat` counted an unsaved append of 76 bytes. A mapped read through another handle of that mount
 waited 20 s, until `write_timeout` discarded the append. It then succeeded with other bytes in that range,
 probably the last page's zero padding, and the next `fstat` gave the older size. P1 requires an error.
+Fixed in fff4dbe; see [lost writes](lost-writes.md).
 
 Memory passed its check in both hours. From the first to the last 10 minutes, the median of a metadata node
 rose from 58 to 76 and from 54 to 74 MiB, and that of a mount from 400 to 456 and from 363 to 421 MiB.
+
+## Three faults of 6163211 that the check had missed
+
+The workload already changed ACLs, truncated files and failed to remove directories. Each fault needs more:
+
+| Fault | First attempt | What found it |
+|---|---|---|
+| `stat` during the mount's own `ftruncate` | Such races were rare, and the checker accepted any earlier truncation's size while another truncation was in progress | Bursts at the same wall-clock time on all mounts. A size must come from a mutation that no saved one has changed since |
+| A failed `rmdir` breaks paths | Six busy directories of one parent: no report, since a contended parent's entries are not cached | Eight parents, each used for one second in turn |
+| A revoked ACL grants access | A new hard link after each change, found by a listing: no report, since listing a known name drops the ACL | The newest link's name is in an extended attribute, and the last reader is tested first, since a refusal refreshes the ACL |
+
+With `--duration 3m --seed 2 --faults kill,pause`, 6163211 then gave 11, 37 and 9 reports of them, beside
+those of its other faults. Commit fff4dbe gave none.
+
+Two excuses were narrowed at the same time:
+
+- A loss excuses a failed read only if the read overlaps the lost range, by pages if the kernel serves it.
+  That range includes the hole before a write past the end. A lost append's offset is unknown, so the
+  sum of all earlier appends bounds it.
+- A fault that has ended excuses a handle's errors only if it lost a write, killed the mount or lasted long
+  enough to evict it. Calls that write may still fail after any fault that refuses writes.
+
+One was added with the fix of bug 11: `SEEK_END` may fail if the lost range reaches past the saved size.
+
+The four planted bugs, as patches to 74d7282 by another author, ran for 30 s each. Without a patch the
+check reported nothing.
+
+| Bug | Violations |
+|---|---|
+| Skipped sync | 32 P5, 11 availability |
+| Unconditional swap | 2 P1, 6 P2, 12 local-order, 2 lock |
+| Early release | 41 P1, 219 P2, 41 P5, 88 local-order, 5 lost-write, 305 lock, 3,565 availability |
+| Missed revocation | 28 P2, 2 P3, 15 namespace, 5 lock, 2 availability |
+
+## Second reading of changed tests
+
+A model that had written none of these changes read them, without the product's source.
+
+| Change | Verdict |
+|---|---|
+| ceb570a: `fail_data_syncs` | Stricter than its parent. The first failure must be of an allocation or the journal, and every later sync fails as before. Metadata nodes are unaffected |
+| ceb570a: the simulation's I3 and P4 checks | Stricter than its parent. I3 still has one excuse that 6163211 lacked: a compaction may keep a range's old layout, which lowers no protection |
+| `fsck` left `test_commands_diagnose_a_lost_majority` | It waits again, as released. A new test requires that it says so and then succeeds; only `migrate` must still name the nodes |
+| `MigrationThatLosesRaceToCompactionIsIncomplete` restarts the leader | As strict: the assertions are the same, and a new test forbids that race under one leader |
+| `test_old_majority_stays_fenced_until_it_is_emptied` | Only adds assertions |
