@@ -170,3 +170,10 @@ threaded process, were wrong: a worker was blocked in `open`. One of the random 
 `test_invalid_input.py` parsed as a recovery rank for shard 0, which stopped the shard whenever the
 receiving node led it. A rank now counts only together with the cluster's ID. It is still not
 authenticated beyond the sender's certificate.
+
+## A follower of another history
+
+A restored pair that ran past the sync counts that the survivor had observed, and then restarted, kept
+its votes. The survivor followed it without an error, because a follower did not compare terms at or
+below its commit index. It now does, and stays idle after a conflict. Two histories that used the same
+term at the same index still look equal, and a snapshot replaces the survivor's data unchecked.

@@ -125,6 +125,35 @@ def test_survivor_recovers_after_a_backup_is_restored_on_the_majority(start_clus
     wait_until(lambda: len(cluster.list_processes(voter_of=[0])) == 3, 30, "all nodes vote")
 
 
+def test_survivor_does_not_follow_a_majority_whose_restore_is_undetected(start_cluster, tmp_path):
+    cluster = start_cluster(*CLUSTER_OPTIONS, "--meta-shards", 1)
+    survivor, *restored_nodes = cluster.list_processes(role="meta")
+    root = cluster.mounts[0]
+    with pause_processes(restored_nodes):
+        for node in restored_nodes:
+            copy_disk(node, tmp_path / node["name"])
+    cluster.kill_processes(restored_nodes[:1])
+    save_file(root / "file", b"not in the copy")
+    cluster.stop()
+    for node in restored_nodes:
+        restore_disk(node, tmp_path / node["name"])
+    cluster.start_processes(row for row in cluster.list_processes()
+                            if row["name"] != survivor["name"])
+    for index in range(200):  # The sync counts pass those that the survivor has observed.
+        (root / str(index)).mkdir()
+    cluster.stop()
+
+    cluster.start()
+    wait_until(lambda: "lacks entries that are committed" in cluster.read_log(survivor["name"]),
+               30, "the survivor detects the other history")
+    cluster.stop()
+    for node in restored_nodes:
+        erase_disk(node)
+    assert recover_node(survivor).returncode == 0
+    cluster.start()
+    assert [path.read_bytes() for path in root.iterdir()] == [b"not in the copy"]
+
+
 def test_old_majority_stays_fenced_until_it_is_emptied(start_cluster):
     cluster = start_cluster(*CLUSTER_OPTIONS, "--meta-shards", 2)
     survivor, *old_nodes = cluster.list_processes(role="meta")

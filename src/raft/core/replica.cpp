@@ -50,7 +50,7 @@ pb::RaftMessage& Replica::send_message(NodeId recipient, Message::Type type, siz
 
 void Replica::handle_message(NodeId sender, const Message& message) {
   check_recovery(sender, message.term());
-  if (superseding_term_ != 0 || !update_term(sender, message)) return;
+  if (superseding_term_ != 0 || has_diverged_ || !update_term(sender, message)) return;
   switch (message.type()) {
     case Message::APPEND:
       return handle_append(sender, message);
@@ -142,7 +142,29 @@ void Replica::follow_leader(NodeId sender) {
   verified_index_ = std::max(verified_index_, commit_index_);
 }
 
+bool Replica::contradicts_committed_entry(const Message& message) const {
+  const auto contradicts_log = [&](Index index, Term term) {
+    return index >= log_.get_base_index() && index <= commit_index_ && !log_.contains(index, term);
+  };
+  Index index = message.index();
+  if (contradicts_log(index, message.log_term())) return true;
+  for (const pb::RaftEntry& entry : message.entries()) {
+    if (++index > commit_index_) break;
+    if (contradicts_log(index, entry.term())) return true;
+  }
+  return false;
+}
+
 void Replica::handle_append(NodeId sender, const Message& message) {
+  if (contradicts_committed_entry(message)) {
+    spdlog::error(
+        "raft group {}: leader {} lacks entries that are committed here, so a majority runs on an "
+        "old copy; this replica keeps its data and takes no part in the group",
+        group_, sender);
+    become_follower(term_, 0);
+    has_diverged_ = true;
+    return;
+  }
   follow_leader(sender);
   leader_sent_time_ = std::max(leader_sent_time_, message.sent_time());
   leader_read_round_ = std::max(leader_read_round_, message.read_round());

@@ -126,6 +126,7 @@ class Replica {
   void become_follower(Term term, NodeId leader);
   void follow_leader(NodeId sender);
   void handle_append(NodeId sender, const Message& message);
+  bool contradicts_committed_entry(const Message& message) const;
   void append_entries(const Message& message);
   void handle_snapshot(NodeId sender, const pb::RaftSnapshot& snapshot);
   Message& send_append_response(Message::Type type);
@@ -177,6 +178,8 @@ class Replica {
   bool has_voted_;  ///< A vote is granted once and never repeated, so its recipient is not stored.
   std::optional<pb::RaftSnapshot> pending_snapshot_;
   Term superseding_term_;
+  /// A leader lacks a committed entry. The replica keeps its data and is idle until it restarts.
+  bool has_diverged_ = false;
   bool is_state_dirty_ = false;
   bool is_state_writing_ = false;
   Term writing_term_;

@@ -29,7 +29,8 @@ void Replica::postpone_election() {
 }
 
 bool Replica::can_campaign() const {
-  if (context_.is_stopping || pending_snapshot_ || is_leader() || superseding_term_ != 0)
+  if (context_.is_stopping || pending_snapshot_ || is_leader() || superseding_term_ != 0 ||
+      has_diverged_)
     return false;
   // While its removal is uncommitted, a replica may be the only one with an electable log.
   const Index index = log_.get_configuration_index();
