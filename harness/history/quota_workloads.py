@@ -5,7 +5,7 @@ import mmap
 import os
 import time
 from collections.abc import Iterator
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
 
 from harness.history.client import (QUOTA_DELAY_SECONDS, QUOTA_FILE, QUOTA_PERMANENT_FILE_SIZE,
                                     QUOTA_USER, Handle)
@@ -17,6 +17,7 @@ from harness.kernel import HAS_SHARED_MAPPINGS
 PAGE_COUNT = 8
 FILE_SIZE = PAGE_COUNT * mmap.PAGESIZE
 PWRITE_PROBABILITY = 0.65
+READ_METHODS = ("pread", "pread", "sendfile", "mmap", "aio")
 UNSAVED_SECONDS = (0, 0, 0.05, 0.3, 2.5)  # the last outlasts the delay of background write-back
 
 
@@ -57,7 +58,10 @@ class QuotaFileClient(FileClient):
         path = shared_path if choice < 0.3 else private_path
         with self.open_owned_file(path) as handle:
             if choice < 0.8:
-                self.write_without_sync(handle, is_mapped=choice > PWRITE_PROBABILITY)
+                if self.random.random() < 0.1:
+                    self.read_between_writes(handle)
+                else:
+                    self.write_without_sync(handle, is_mapped=choice > PWRITE_PROBABILITY)
                 self.sync_through_new_handle(path)
                 self.read_file(handle, 0)
                 return
@@ -97,8 +101,17 @@ class QuotaFileClient(FileClient):
         # The first range often misses the write, whose loss must then not fail the read.
         for offset, length in self.draw_pages(), (0, FILE_SIZE):
             if self.random.random() < 0.5:
-                self.read_file(handle, offset, length,
-                               self.random.choice(("pread", "pread", "sendfile", "mmap", "aio")))
+                self.read_file(handle, offset, length, self.random.choice(READ_METHODS))
+
+    def read_between_writes(self, handle: Handle) -> None:
+        """The loss of both writes must not fail this read."""
+        self.truncate_file(handle, FILE_SIZE)
+        first, middle, last = sorted(self.random.sample(range(0, FILE_SIZE, mmap.PAGESIZE), 3))
+        for offset in first, last:
+            self.write_block(handle, offset, mmap.PAGESIZE)
+        with suppress(OSError):
+            self.sync_file(handle, 1)
+        self.read_file(handle, middle, mmap.PAGESIZE, self.random.choice(READ_METHODS))
 
     def sync_through_new_handle(self, path: str) -> None:
         handle = self.open_file(path, self.random.choice((os.O_RDONLY, os.O_RDWR)))
