@@ -5,8 +5,23 @@
 #include "exnode/extent_map.h"
 
 namespace exnode::client {
+namespace {
 
 constexpr size_t kMaxHistoryLength = 64;
+/// Bounds the memory of a file's oldest losses, which beyond this count also cover their gaps.
+constexpr size_t kMaxMergedRangeCount = 65536;
+
+std::vector<FileRange> join_ranges(std::vector<FileRange> ranges) {
+  std::ranges::sort(ranges, {}, &FileRange::begin);
+  std::vector<FileRange> result;
+  for (const FileRange& range : ranges) {
+    if (result.empty() || range.begin > result.back().end) result.push_back(range);
+    result.back().end = std::max(result.back().end, range.end);
+  }
+  return result;
+}
+
+}  // namespace
 
 LossHistory::Exposure::Exposure(LossHistory& history) : history_(history) {
   const std::lock_guard lock(history_.mutex_);
@@ -35,13 +50,16 @@ void LossHistory::add_loss(const LostWrite& loss) {
   if (losses_.size() == kMaxHistoryLength) {
     const LostWrite& oldest = losses_[0];
     LostWrite& merged = losses_[1];
-    merged.range = {std::min(oldest.range.begin, merged.range.begin),
-                    std::max(oldest.range.end, merged.range.end)};
+    merged.ranges.insert(merged.ranges.end(), oldest.ranges.begin(), oldest.ranges.end());
+    merged.ranges = join_ranges(std::move(merged.ranges));
+    if (merged.ranges.size() > kMaxMergedRangeCount) {
+      merged.ranges = {{merged.ranges.front().begin, merged.ranges.back().end}};
+    }
     merged.is_append |= oldest.is_append;
     merged.unsaved_size = std::max(oldest.unsaved_size, merged.unsaved_size);
     losses_.erase(losses_.begin());
   }
-  losses_.push_back(loss);
+  losses_.emplace_back(loss).ranges = join_ranges(loss.ranges);
   ++count_;
 }
 
@@ -55,8 +73,10 @@ Status LossHistory::check_range(uint64_t known_count, FileRange range, bool has_
   if (count_ == known_count) return {};
   const std::lock_guard lock(mutex_);
   for (const LostWrite& loss : list_losses_after(known_count)) {
-    const uint64_t end = has_written && loss.is_append ? kEndOfOffsets : loss.range.end;
-    if (loss.range.begin < range.end && range.begin < end) return std::unexpected(loss.cause);
+    const auto next = std::ranges::upper_bound(loss.ranges, range.begin, {}, &FileRange::end);
+    if (next == loss.ranges.end() ? has_written && loss.is_append : next->begin < range.end) {
+      return std::unexpected(loss.cause);
+    }
   }
   return {};
 }

@@ -15,7 +15,8 @@ namespace exnode::client {
 struct LostWrite {
   Error cause;
   uint64_t byte_count = 0;
-  FileRange range;  ///< Includes every offset at which a read's result changes with the loss.
+  /// The offsets at which a read's result changes with the loss, in any order.
+  std::vector<FileRange> ranges;
   bool is_append = false;     ///< Its writer may expect the bytes at any offset after `range` too.
   uint64_t saved_size = 0;    ///< Of the file.
   uint64_t unsaved_size = 0;  ///< Of the file, had all accepted writes been saved.
@@ -68,7 +69,8 @@ class LossHistory {
 
   std::atomic<uint64_t> count_ = 0;
   std::mutex mutex_;
-  /// The last losses. The first element also covers all earlier ones.
+  /// The last losses, with sorted and disjoint ranges. The first element also covers all earlier
+  /// ones.
   std::vector<LostWrite> losses_;
   std::multiset<uint64_t> exposed_counts_;
   uint64_t size_settled_count_ = 0;  ///< The highest argument of end_pending_size.

@@ -248,14 +248,19 @@ void WriteBack::drop_batch(ClosedBatch& batch, Error cause, Effects& effects) {
                  .is_append = batch.writes->is_append(),
                  .saved_size = record_.size(),
                  .unsaved_size = get_unsaved_size()};
-  // A write past the end of the file also made the hole before it readable.
-  loss.range = loss.is_append
-                   ? FileRange{loss.saved_size, loss.unsaved_size}
-                   : FileRange{std::min(loss.saved_size, bytes.get_pieces().begin()->first),
-                               bytes.get_end()};
+  if (!loss.is_append) {
+    for (const auto& [offset, piece] : bytes.get_pieces()) {
+      loss.ranges.push_back({offset, offset + piece.size()});
+    }
+    // A write past the end of the file also made the hole before it readable.
+    if (bytes.get_end() > loss.saved_size)
+      loss.ranges.push_back({loss.saved_size, bytes.get_end()});
+  }
   closed_batches_.erase(std::ranges::find(closed_batches_, batch.writes, &ClosedBatch::writes));
   // Later appends now land at lower offsets.
-  if (get_unsaved_size() < loss.unsaved_size) loss.range.end = loss.unsaved_size;
+  if (loss.is_append || get_unsaved_size() < loss.unsaved_size) {
+    loss.ranges.push_back({loss.saved_size, loss.unsaved_size});
+  }
   effects.losses.push_back(std::move(loss));
 }
 

@@ -99,6 +99,26 @@ TEST_F(LostWriteTest, ReadsOfTheLostRangeFailOnEveryHandleThatWasOpen) {
   EXPECT_EQ(read_range(*open_file(), 0, 20), "0123456789");
 }
 
+TEST_F(LostWriteTest, SavedBytesBetweenLostWritesStayReadable) {
+  const auto reader = open_file();
+  const auto writer = open_file();
+  ASSERT_TRUE(writer->write(20, "z", {}) && writer->write(1, "a", {}) && writer->write(6, "b", {}));
+  lose_writes();
+  EXPECT_EQ(read_range(*reader, 2, 4), "2345");
+  EXPECT_EQ(read_range(*reader, 7, 3), "789");
+  for (const uint64_t offset : {1, 6, 10, 20}) EXPECT_FALSE(reader->read(offset, 1, {})) << offset;
+}
+
+TEST(LossHistoryTest, MergedLossesKeepTheirGaps) {
+  LossHistory history;
+  for (uint64_t offset = 0; offset < 400; offset += 2) {
+    history.add_loss({.cause = {ErrorCode::kIo, "lost"}, .ranges = {{offset, offset + 1}}});
+  }
+  for (uint64_t offset = 0; offset < 400; ++offset) {
+    EXPECT_EQ(history.check_range(0, {offset, offset + 1}, true).has_value(), offset % 2 == 1);
+  }
+}
+
 TEST_F(LostWriteTest, HoleBeforeALostWriteDoesNotBecomeTheEndOfTheFile) {
   const auto reader = open_file();
   ASSERT_TRUE(open_file()->write(100, "lost", {}));
