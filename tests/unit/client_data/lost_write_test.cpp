@@ -2,6 +2,7 @@
 
 #include <thread>
 
+#include "client/file/lost_writes.h"
 #include "file_fixture.h"
 
 namespace exnode::client {
