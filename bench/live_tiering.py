@@ -24,7 +24,8 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("--throttle", action="store_true",
                         help="throttle the tiers in `live`, `failure` and `curve`")
     parser.add_argument("--mebibytes", type=int, default=4096,
-                        help="size of a data set; twice that on tmpfs, a quarter in `hot`")
+                        help="size of a data set; twice that on tmpfs, a quarter in `hot`, "
+                             "an eighth in `limit`")
     parser.add_argument("--transitions", type=int, choices=[1, 2, 3], default=3,
                         help="how far to go from mirror through 6+3 and 10+4 back to mirror")
     parser.add_argument("--small-files", type=int, default=100000, help="16 KiB files in `small`")

@@ -15,6 +15,12 @@ def get_cpu_seconds(processes: list[Json]) -> float:
     return sum(int(row[11]) + int(row[12]) for row in fields) / os.sysconf("SC_CLK_TCK")
 
 
+def get_received_bytes(pid: int, interface_prefix: str) -> int:
+    """Sum the matching interfaces in the network namespace of process `pid`."""
+    counters = Path(f"/proc/{pid}/net/dev").read_text()
+    return sum(map(int, re.findall(rf"^ *{interface_prefix}\d*: *(\d+)", counters, re.M)))
+
+
 def measure_idle_cores(cluster: Cluster, seconds: float = 1) -> float:
     """Return the cores that heartbeats and renewals use. CPU figures include them."""
     processes = cluster.list_processes(running=True)

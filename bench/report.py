@@ -30,6 +30,12 @@ ROWS = [
     ("Depot killed, worst p99 against idle", "failure.worst_p99_ratio", "2"),
     ("  longest stall, ms", "failure.longest_stall_ms", ""),
     ("  MB/s", "failure.mb_per_s", ""),
+    ("512 concurrent `archive` writers, MB/s", "writers.512.mb_per_s", ""),
+    ("  percent of the bytes staged", "writers.512.staged_percent", ""),
+    ("  8 writers, MB/s", "writers.8.mb_per_s", ""),
+    ("One file under a limit of 60 MB/s, MB/s", "limit.mb_per_s", "60"),
+    ("  standard deviation of the traffic in 50 ms, percent", "limit.deviation_percent", ""),
+    ("  its peak against its mean", "limit.peak_ratio", ""),
 ]
 SERIES = [("foreground_slowdown_percent", "adaptive", "#1565c0"),
           ("background_bandwidth", "fixed bandwidth", "#c62828"),

@@ -17,6 +17,7 @@ from bench.jobs import DEFAULT_RATES, Workload
 from bench.measurement import (compare_latencies, evict_depot_files, get_memory_by_role,
                                measure_idle_cores, prepare_measurement, summarize_rates,
                                time_migration)
+from bench.streams import sample_limited_migration, time_writers
 from harness.cluster import Cluster, Json, migrate_paths, run_exnode, wait_until
 
 Arguments = argparse.Namespace
@@ -75,22 +76,29 @@ def measure_transitions(arguments: Arguments, directory: Path, file_count: int, 
         return {**result, "peak_memory_mb": get_memory_by_role(cluster, "VmHWM")}
 
 
-def measure_disk_limit(directory: Path) -> float:
-    """Return the logical MB/s of cold direct I/O that reads 2 bytes for each 3 that it writes."""
+def measure_disk_limit(directory: Path, total_bytes: int) -> float:
+    """Return the logical MB/s of the direct I/O that moves `total_bytes` from mirror to 6+3.
+
+    Many disks are faster in a burst, so it writes the three copies first, as a scenario does.
+    """
     with tempfile.TemporaryDirectory(prefix="exnode-bench-", dir=directory) as path:
-        def run_fio(mode: str) -> float:
+        def time_fio(name: str, mode: str, factor: float) -> float:
+            request_count = max(round(factor * total_bytes / 8 / (4 << 20)), 1)
             output = subprocess.check_output(
-                ["fio", "--name=limit", f"--directory={path}", f"--rw={mode}", "--bs=4M",
-                 "--size=256M", "--numjobs=8", "--direct=1", "--fallocate=none", "--end_fsync=1",
-                 "--create_on_open=1", "--group_reporting", "--output-format=json",
-                 "--iomem_align=2M"],
+                ["fio", f"--name={name}", f"--directory={path}", f"--rw={mode}", "--bs=4M",
+                 f"--size={4 * request_count}M", "--numjobs=8", "--direct=1", "--fallocate=none",
+                 "--end_fsync=1", "--create_on_open=1", "--group_reporting",
+                 "--output-format=json", "--iomem_align=2M"],
                 env={**os.environ, "GLIBC_TUNABLES": "glibc.malloc.hugetlb=1"})  # As in a depot.
-            return float(json.loads(output)["jobs"][0][mode]["bw_bytes"]) / 1e6
-        return round(1 / (1.5 / run_fio("write") + 1 / run_fio("read")), 1)
+            return factor * total_bytes / float(json.loads(output)["jobs"][0][mode]["bw_bytes"])
+        time_fio("source", "write", 3)
+        time.sleep(3)  # As prepare_measurement and measure_idle_cores do.
+        seconds = time_fio("target", "write", 1.5) + time_fio("source", "read", 1)
+        return round(total_bytes / seconds / 1e6, 1)
 
 
 def measure_on_disk(arguments: Arguments, file_count: int, total_bytes: int) -> Json:
-    limit = measure_disk_limit(arguments.directory)
+    limit = measure_disk_limit(arguments.directory, total_bytes)
     result = measure_transitions(arguments, arguments.directory, file_count, total_bytes)
     return {**result, "disk_limit_mb_per_s": limit,
             "percent_of_disk": round(100 * result["mirror_to_capacity"]["mb_per_s"] / limit)}
@@ -115,6 +123,19 @@ def measure_throttled_tiers(arguments: Arguments) -> Json:
 
 def measure_small_files(arguments: Arguments) -> Json:
     return measure_on_disk(arguments, arguments.small_files, arguments.small_files << 14)
+
+
+def measure_archive_writers(arguments: Arguments) -> Json:
+    with start_cluster(arguments, arguments.tmpfs, True) as cluster:
+        return {str(count): time_writers(cluster, "archive", count, arguments.mebibytes << 20)
+                for count in [8, 512]}
+
+
+def measure_bandwidth_limit(arguments: Arguments) -> Json:
+    with (start_cluster(arguments, arguments.tmpfs) as cluster,
+          write_data_set(cluster, 1, arguments.mebibytes << 17) as workload):
+        prepare_measurement(cluster)
+        return sample_limited_migration(cluster, workload.roots[0], "capacity", "60MB/s")
 
 
 def record_idle_latencies(cluster: Cluster, workload: Workload, label: str, seconds: float) -> None:
@@ -278,4 +299,5 @@ def measure_swaps(arguments: Arguments) -> Json:
 SCENARIOS = {"large": measure_large_files, "tmpfs": measure_tmpfs,
              "throttled": measure_throttled_tiers, "live": measure_live_tiering,
              "hot": measure_hot_file, "small": measure_small_files, "swaps": measure_swaps,
-             "failure": measure_depot_failure, "curve": measure_curve}
+             "failure": measure_depot_failure, "curve": measure_curve,
+             "writers": measure_archive_writers, "limit": measure_bandwidth_limit}

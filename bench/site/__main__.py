@@ -28,6 +28,7 @@ PROFILES = {
 
 def run_clients(site: Site, link_mbit: int, options: list[str]) -> None:
     clients = site.select_hosts("client")
+    options = [*options, "--site-directory", str(site.directory)]
     if link_mbit:
         options = [*options, "--before", site.format_link_command(link_mbit),
                    "--after", site.format_link_command(0)]

@@ -7,10 +7,12 @@ import argparse
 import json
 import subprocess
 import time
+from functools import partial
 from pathlib import Path
 
 from bench.jobs import DEFAULT_RATES, Workload
 from bench.multi_host import Group, migrate_tree
+from bench.site.costs import format_costs, measure_costs
 from bench.site.report import format_result, summarize_run
 from harness.cluster import Json
 
@@ -58,8 +60,10 @@ def run_phases(group: Group, workload: Workload, arguments: argparse.Namespace) 
     run_idle_reference(0)
     for index, policy in enumerate(arguments.policies.split(",")):
         run_phase(f"migration{index}", 0)
-        migrations.append(group.exchange_values(
-            migrate_tree(policy, group.root, *options) if group.rank == 0 else None)[0])
+        migrate = partial(migrate_tree, policy, group.root, *options)
+        if arguments.site_directory:
+            migrate = partial(measure_costs, arguments.site_directory, migrate)
+        migrations.append(group.exchange_values(migrate() if group.rank == 0 else None)[0])
         time.sleep(arguments.free_seconds)
         run_idle_reference(index + 1)
     return migrations
@@ -73,6 +77,7 @@ def main() -> None:
     parser.add_argument("--ranks", type=int, required=True)
     parser.add_argument("--before", help="a command that rank 0 runs once the files are written")
     parser.add_argument("--after", help="one that it runs before they are verified")
+    parser.add_argument("--site-directory", type=Path, help="of bench.site; adds the costs")
     parser.set_defaults(interface="", migrator_metrics=None)
     add_options(parser)
     arguments = parser.parse_args()
@@ -95,6 +100,9 @@ def main() -> None:
         result = {"policy": policy, "verified_bytes": verified_bytes,
                   **summarize_run(migrations[index], latencies, index)}
         print(format_result(result), flush=True)
+        if costs := migrations[index].get("costs"):
+            result.update(costs)
+            print(format_costs(costs), flush=True)
         if arguments.output:
             with open(arguments.output, "a") as output:
                 print(json.dumps(result), file=output)
