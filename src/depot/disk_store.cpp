@@ -102,6 +102,7 @@ Status DiskStore::finish_append(AllocationId id, const Result<AllocationEnd>& en
   }
   if (!end) return std::unexpected(end.error());
   Entry& entry = position->second;
+  if (entry.length == 0) created_ids_.push_back(id);
   entry.unsynced_size =
       std::min<uint64_t>(entry.unsynced_size + end->length - entry.length, UINT32_MAX);
   entry.length = end->length;
@@ -154,7 +155,7 @@ Result<Buffer> DiskStore::prepare_sync(AllocationId id, const Entry& entry,
   Buffer bytes;
   if (!uses_journal) {
     TRY(file.sync());
-    if (!entry.is_name_durable) TRY(directory_.sync());
+    if (!entry.is_name_durable) TRY(sync_names());
   } else if (size > 0) {
     const Buffer blocks = TRY(file.read_blocks(entry.length - size, size, entry.get_end())).bytes;
     bytes = blocks.get_slice(blocks.size() - size, size);
@@ -165,6 +166,21 @@ Result<Buffer> DiskStore::prepare_sync(AllocationId id, const Entry& entry,
     if (!uses_journal) position->second.is_name_durable = true;
   }
   return bytes;
+}
+
+/// Syncs the directory, on behalf of all allocations whose files exist by now.
+Status DiskStore::sync_names() {
+  std::unique_lock lock(mutex_);
+  const std::vector<AllocationId> ids = std::exchange(created_ids_, {});
+  lock.unlock();
+  TRY(directory_.sync());
+  lock.lock();
+  for (const AllocationId id : ids) {
+    if (const auto position = entries_.find(id); position != entries_.end()) {
+      position->second.is_name_durable = true;
+    }
+  }
+  return {};
 }
 
 Result<BlockRange> DiskStore::read(AllocationId id, uint64_t offset, uint64_t length,

@@ -129,6 +129,7 @@ class DiskStore final : public AllocationStore {
   Status begin_append(AllocationId id, uint64_t offset, uint64_t reserved_size);
   Status finish_append(AllocationId id, const Result<AllocationEnd>& end, uint64_t reserved_size);
   Result<std::shared_ptr<AllocationFile>> open_existing_file(AllocationId id);
+  Status sync_names();
   Result<Buffer> prepare_sync(AllocationId id, const Entry& entry, const AllocationFile& file);
   void record_disk_error(const Error& error);
   void seal_allocation(AllocationId id);
@@ -146,7 +147,8 @@ class DiskStore final : public AllocationStore {
   mutable std::mutex mutex_;
   absl::btree_map<AllocationId, Entry> entries_;
   absl::btree_set<AllocationId> changed_ids_;
-  uint64_t used_bytes_ = 0;  // Includes appends in progress.
+  std::vector<AllocationId> created_ids_;  // Since the last sync_names().
+  uint64_t used_bytes_ = 0;                // Includes appends in progress.
   std::optional<Error> disk_error_;
   std::atomic<uint64_t> device_write_count_ = 0;
   std::atomic<uint64_t> release_count_ = 0;

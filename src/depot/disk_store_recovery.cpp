@@ -119,7 +119,7 @@ Status DiskStore::write_checkpoint(const Journal::Summaries& summaries) {
       records.back().is_damaged = current->is_damaged;
     }
   }
-  TRY(directory_.sync());
+  TRY(sync_names());
   TRY(index_log_.append(records));
   save_writer_positions(writer_positions_, path_);
   std::unique_lock lock(mutex_);

@@ -140,6 +140,17 @@ TEST_F(DiskStoreTest, KeepsSyncedBytesThroughRandomCrashesAndCheckpoints) {
   }
 }
 
+TEST_F(DiskStoreTest, DirectorySyncCoversOnlyTheFilesCreatedBeforeIt) {
+  ASSERT_TRUE(append(1, 0, kMiB));
+  ASSERT_TRUE(append_and_sync(2, 0, kMiB));
+  ASSERT_TRUE(append(3, 0, kMiB));
+  // The files stay open, but any further sync of the directory fails.
+  fs::rename(get_directory() / "allocations", get_directory() / "renamed");
+
+  EXPECT_TRUE(sync(1));
+  EXPECT_FALSE(sync(3));
+}
+
 TEST_F(DiskStoreTest, FailedSyncPoisonsTheAllocationPermanently) {
   fs::create_symlink("/dev/null", get_file_path(1));  // Accepts writes, but fails fdatasync.
   ASSERT_TRUE(append(1, 0, kMiB));
