@@ -209,7 +209,16 @@ void Connection::record_job_traffic(LinkController Link::* direction, size_t siz
 
 TimePoint Connection::get_progress_time() {
   const std::lock_guard lock(mutex_);
-  return paced_stream_ ? paced_stream_->get_progress_time() : TimePoint();
+  if (!paced_stream_) return {};
+  const TimePoint piece_time = paced_stream_->get_progress_time();
+  // On a saturated link a piece can take seconds, and SO_RCVLOWAT hides its arrival until its end.
+  tcp_info info{};
+  socklen_t size = sizeof info;
+  if (!transport_ || paced_stream_->get_expected_size() == 0 ||
+      getsockopt(transport_->get_descriptor(), IPPROTO_TCP, TCP_INFO, &info, &size) != 0) {
+    return piece_time;
+  }
+  return std::max<TimePoint>(piece_time, Clock::now() - info.tcpi_last_data_recv * 1ms);
 }
 
 void Connection::set_pacing_timer() {

@@ -279,6 +279,7 @@ std::optional<Error> FragmentRead::find_final_error(Duration elapsed,
 
 Result<BufferList> FragmentRead::wait_for_buffers(const TransferOptions& options) {
   const TimePoint start_time = Clock::now();
+  TimePoint progress_time = start_time;
   for (receive_replies(0s);; receive_replies(get_stall_check_interval(priority_))) {
     if (has_direct_attempts(false) || find_decoding_sources(false).size() >= geometry_.data_count) {
       if (priority_ == pb::PRIORITY_FOREGROUND) {
@@ -294,7 +295,15 @@ Result<BufferList> FragmentRead::wait_for_buffers(const TransferOptions& options
     if (has_direct_attempts(true) || start_decoding_attempts()) continue;
 
     const TimePoint now = Clock::now();
-    if (std::optional<Error> error = find_final_error(now - start_time, options)) {
+    // On a saturated link, a late attempt often resumes after a retransmission timeout.
+    const auto is_advancing = [&](const auto& attempt) {
+      return !attempt->result &&
+             !attempt->connection->is_stalled(Transfer::kRead, priority_, attempt->start_time);
+    };
+    if (priority_ != pb::PRIORITY_FOREGROUND && std::ranges::any_of(attempts_, is_advancing)) {
+      progress_time = now;
+    }
+    if (std::optional<Error> error = find_final_error(now - progress_time, options)) {
       const bool has_corrupt_block = std::ranges::any_of(attempts_, [](const auto& attempt) {
         return attempt->has_failed() && attempt->result->error().code == ErrorCode::kCorrupt;
       });
