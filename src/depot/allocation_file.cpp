@@ -10,18 +10,17 @@ namespace exnode::depot {
 namespace {
 
 constexpr size_t kChecksumSize = sizeof(uint32_t);
-constexpr uint64_t kGroupDataSize = kBlockSize / kChecksumSize * kBlockSize;
 
 uint64_t get_group_position(uint64_t offset) {
-  return offset / kGroupDataSize * (kBlockSize + kGroupDataSize);
+  return offset / kChecksumGroupSize * (kBlockSize + kChecksumGroupSize);
 }
 
 uint64_t get_data_position(uint64_t offset) {
-  return get_group_position(offset) + kBlockSize + offset % kGroupDataSize;
+  return get_group_position(offset) + kBlockSize + offset % kChecksumGroupSize;
 }
 
 uint64_t get_checksum_position(uint64_t offset) {
-  return get_group_position(offset) + offset % kGroupDataSize / kBlockSize * kChecksumSize;
+  return get_group_position(offset) + offset % kChecksumGroupSize / kBlockSize * kChecksumSize;
 }
 
 /// The part of a byte range that lies in one group.
@@ -32,7 +31,7 @@ struct GroupSlice {
 };
 
 GroupSlice get_group_slice(uint64_t offset, size_t remaining_size) {
-  const size_t size = std::min(remaining_size, kGroupDataSize - offset % kGroupDataSize);
+  const size_t size = std::min(remaining_size, kChecksumGroupSize - offset % kChecksumGroupSize);
   return {offset, size, (offset + size) / kBlockSize - offset / kBlockSize};
 }
 

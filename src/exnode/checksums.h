@@ -10,6 +10,10 @@ namespace exnode {
 
 /// Each block of an allocation has one CRC32C.
 inline constexpr uint64_t kChecksumBlockSize = 4096;
+/// A depot stores this many bytes of an allocation contiguously, after one block of their
+/// checksums.
+inline constexpr uint64_t kChecksumGroupSize =
+    kChecksumBlockSize / sizeof(uint32_t) * kChecksumBlockSize;
 
 constexpr uint64_t get_block_count(uint64_t length) {
   return (length + kChecksumBlockSize - 1) / kChecksumBlockSize;

@@ -42,6 +42,9 @@ DepotConnection::DepotConnection(rpc::Runtime& runtime, const rpc::Credentials& 
     rpc::ChannelOptions options = make_depot_channel_options(encrypt_remote_data);
     options.is_background = index >= kFirstBackgroundLane;
     lanes_[index].channel.emplace(runtime, credentials, address, options);
+    if (options.is_background) {
+      lanes_[index].append_sizer = AppendSizer(AppendSizer::kMaxBackgroundReplyInterval);
+    }
     lanes_[index].min_stall_timeout = kMinStallTimeouts[index];
   }
   get_lane(Transfer::kAppend, pb::PRIORITY_FOREGROUND).congestion = &congestion_->front();

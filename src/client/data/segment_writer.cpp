@@ -21,7 +21,10 @@ bool SegmentWriter::has_failed() const { return !window_->get_status(); }
 uint64_t SegmentWriter::get_batch_length() const {
   const size_t append_size = window_->get_append_size();
   if (geometry_.is_mirror()) return append_size;
-  return std::max<uint64_t>(1, append_size / geometry_.cell_size) * geometry_.get_stripe_size();
+  // An append that spans two groups would cost its depot two device requests.
+  const uint64_t offset = (length_ - encoder_->get_pending_length()) / geometry_.data_count;
+  const uint64_t size = std::min(append_size, kChecksumGroupSize - offset % kChecksumGroupSize);
+  return std::max<uint64_t>(1, size / geometry_.cell_size) * geometry_.get_stripe_size();
 }
 
 Result<uint64_t> SegmentWriter::append(const BufferList& bytes, const std::stop_token& stop_token) {
@@ -31,8 +34,8 @@ Result<uint64_t> SegmentWriter::append(const BufferList& bytes, const std::stop_
   encoder_->add_bytes(bytes);
   const uint64_t offset = length_.fetch_add(get_total_size(bytes));
   // The last batch is held back, so that a sync can travel with it.
-  const uint64_t batch_length = get_batch_length();
-  while (encoder_->get_pending_length() > batch_length) {
+  for (uint64_t batch_length = get_batch_length(); encoder_->get_pending_length() > batch_length;
+       batch_length = get_batch_length()) {
     TRY(send_pending(batch_length, false, stop_token));
   }
   return offset;

@@ -18,6 +18,11 @@ constexpr uint64_t kLargeOrdersPerBacklog = 256;
 /// Orders shrink so that the rest of a job, and the space budget, each make this many for each
 /// migrator. Otherwise a few workers would hold large orders while the others are idle.
 constexpr uint64_t kMinOrdersPerMigrator = 8;
+/// While the destination's depots are the bottleneck, idle workers cost nothing, but each
+/// fragment's sync costs several device requests. So fragments have this length, if the backlog
+/// then still makes kMinOrdersPerBacklog orders.
+constexpr uint64_t kSlowDepotFragmentBytes = 16 * kMiB;
+constexpr uint64_t kMinOrdersPerBacklog = 16;
 /// Under a bandwidth limit, an order holds the bytes of this long. It is paced for at most twice
 /// that, which bounds the time for which it outlasts a pause or a new limit.
 constexpr double kLimitedOrderSeconds = 0.5;
@@ -174,8 +179,13 @@ uint64_t QueueScheduler::get_order_size(const Queue& queue, const pb::Policy& po
       std::min(queue.planner.get_unplanned_bytes(), space_budget_.get_total_limit(policy));
   const uint64_t fair_size = available_bytes * get_busy_shard_count(queue) /
                              (kMinOrdersPerMigrator * std::max<size_t>(migrator_count, 1));
-  size = std::min({size, std::max(fair_size, kMinOrderBytes),
-                   get_max_segment_length(policy, *context_.get_cluster()), space_limit});
+  size = std::min(size, std::max(fair_size, kMinOrderBytes));
+  if (const auto bottleneck = queue.bottleneck.find_bottleneck(context_.get_time());
+      bottleneck && bottleneck->resource() == pb::ResourceWait::RESOURCE_DESTINATION_DEPOTS) {
+    size = std::max(size, std::min(policy.data_count() * kSlowDepotFragmentBytes,
+                                   record.task_bytes() / kMinOrdersPerBacklog));
+  }
+  size = std::min({size, get_max_segment_length(policy, *context_.get_cluster()), space_limit});
   if (const double limit = get_bandwidth_limit(queue); limit > 0) {
     size = static_cast<uint64_t>(std::min(static_cast<double>(size), limit * kLimitedOrderSeconds));
   }

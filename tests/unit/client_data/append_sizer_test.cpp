@@ -29,6 +29,12 @@ TEST_F(AppendSizerTest, FollowsTheRateOfTheDepot) {
   EXPECT_EQ(run_appends(2, 100ms), kMiB);
 }
 
+TEST_F(AppendSizerTest, BackgroundAppendsStayLargeOnASharedSlowDepot) {
+  sizer_ = AppendSizer(AppendSizer::kMaxBackgroundReplyInterval);
+  EXPECT_EQ(run_appends(20, 100ms), 4 * kMiB);
+  EXPECT_EQ(run_appends(2, 1s), kMiB);
+}
+
 TEST_F(AppendSizerTest, IgnoresSmallAppendsAndForgetsOldOnes) {
   ASSERT_EQ(run_appends(20, 1ms), 4 * kMiB);
   for (int count = 0; count < 10; ++count) sizer_.record_reply(4 * kKiB, 5ms, now_);

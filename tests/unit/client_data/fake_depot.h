@@ -21,6 +21,7 @@ class FakeDepot {
     std::string bytes;
     std::vector<uint32_t> checksums;
     uint64_t synced_length = 0;
+    std::vector<uint64_t> append_offsets;
   };
   struct State {
     std::map<AllocationId, Allocation> allocations;
@@ -84,6 +85,7 @@ class FakeDepot {
     if (request.offset() != allocation.bytes.size()) {
       return make_error(ErrorCode::kConflict, "wrong offset");
     }
+    allocation.append_offsets.push_back(request.offset());
     allocation.bytes += payload.get_view();
     if (!payload.empty()) allocation.checksums.resize(request.offset() / kChecksumBlockSize);
     for (const uint32_t checksum : request.checksums()) {

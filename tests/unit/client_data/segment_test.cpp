@@ -65,6 +65,22 @@ class SegmentTest : public testing::Test {
   std::mt19937_64 random{7};
 };
 
+TEST_F(SegmentTest, CodedAppendsDoNotSpanChecksumGroups) {
+  pb::Segment segment = reserve_segment(kCodedPolicy);
+  segment.clear_policy();
+  SegmentWriter writer(depots, segment);
+  for (const uint64_t length : {kTestStripeSize, segment.data_count() * kChecksumGroupSize}) {
+    ASSERT_TRUE(writer.append({Buffer::copy_from(generate_bytes(length, length))}));
+    ASSERT_TRUE(writer.sync());
+  }
+
+  const pb::Fragment& fragment = segment.fragments(0);
+  cluster.get_depot(fragment.depot()).access_state([&](const FakeDepot::State& state) {
+    const auto& offsets = state.allocations.at(fragment.allocation()).append_offsets;
+    EXPECT_EQ(std::ranges::count(offsets, kChecksumGroupSize), 1);
+  });
+}
+
 class PolicyTest : public SegmentTest, public testing::WithParamInterface<PolicyId> {};
 INSTANTIATE_TEST_SUITE_P(AllPolicies, PolicyTest, testing::Values(kMirrorPolicy, kCodedPolicy));
 

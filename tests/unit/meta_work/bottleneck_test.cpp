@@ -33,6 +33,27 @@ TEST_F(BottleneckTest, ResourceWithTheMostTimeIsNamedUntilReportsEnd) {
   EXPECT_FALSE(get_job(job).has_bottleneck());
 }
 
+TEST_F(BottleneckTest, OrdersGrowOnlyWhileTheDestinationIsTheBottleneck) {
+  const InodeId file = create_file(kRootInode, "file", 0);
+  for (uint64_t index = 0; index < 32; ++index) write_range(file, index * 64 * kMiB, 64 * kMiB);
+  start_job(file, kCapacity);
+  const uint64_t queue = poll_claim(0).copy().queue();
+  const auto measure_order = [&](Resource resource, double wait_seconds) {
+    pb::ReportClaimsRequest request;
+    pb::QueueWaits& report = *request.add_queue_waits();
+    report.set_queue(queue);
+    *report.add_waits() = make_wait(resource, "subject", {}, wait_seconds);
+    call(op::kReportClaims, 0, request);
+    const pb::Claim claim = poll_claim(0);
+    uint64_t length = 0;
+    for (const pb::CopyRange& range : claim.copy().ranges()) length += range.source().length();
+    return length;
+  };
+
+  EXPECT_EQ(measure_order(Wait::RESOURCE_DESTINATION_DEPOTS, 1), 96 * kMiB);
+  EXPECT_LE(measure_order(Wait::RESOURCE_NETWORK, 10), 64 * kMiB);
+}
+
 TEST_F(BottleneckTest, LimitedJobPacesItsOrdersAndNamesItsLimit) {
   pb::StartJobRequest request =
       make_job_request(create_file(kRootInode, "file", 100 * kMiB), kCapacity);
