@@ -123,8 +123,10 @@ void ClaimPool::prepare_wait(ShardId id, Shard& shard, Calls& calls) {
   }
   shard.is_poll_pending = true;
   calls.emplace_back([this, id] {
+    pb::WaitForWorkRequest request;
+    request.set_host(host_);
     meta_.call_async(
-        op::kWaitForWork, id, pb::Empty(), {.timeout = op::kMaxWorkWait + kCallOptions.timeout},
+        op::kWaitForWork, id, request, {.timeout = op::kMaxWorkWait + kCallOptions.timeout},
         [state = state_, id](const Result<pb::WaitForWorkReply>& reply) {
           exit_if_diverged(reply);
           const std::lock_guard lock(state->mutex);

@@ -35,7 +35,7 @@ class ClaimPool {
  private:
   struct Shard {
     bool has_declined = false;  ///< Since the last claim from any shard.
-    /// According to the last reply. The first request for a claim tells the shard `host_`.
+    /// According to the last reply.
     bool has_work = true;
     bool is_poll_pending = false;  ///< A call of kWaitForWork or kTakeClaim.
     bool is_report_pending = false;

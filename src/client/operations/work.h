@@ -35,7 +35,7 @@ inline constexpr Operation<pb::FileCursor, pb::UnfinishedFileCount> kCountUnfini
 inline constexpr Operation<pb::TakeClaimRequest, pb::Claim> kTakeClaim{
     {310, "take_claim", Kind::kLeaderCall, kMigrator}};
 /// A long poll: returns as soon as the caller should try kTakeClaim, and within kMaxWorkWait.
-inline constexpr Operation<pb::Empty, pb::WaitForWorkReply> kWaitForWork{
+inline constexpr Operation<pb::WaitForWorkRequest, pb::WaitForWorkReply> kWaitForWork{
     {313, "wait_for_work", Kind::kLeaderCall, kMigrator}};
 inline constexpr Operation<pb::ReportClaimsRequest, pb::ReportClaimsReply> kReportClaims{
     {311, "report_claims", Kind::kLeaderCall, kMigrator}};

@@ -39,7 +39,7 @@ class BottleneckTracker {
   bool is_host_bound() const { return host_bound_count_ >= kMinHostBoundCount; }
 
  private:
-  static constexpr uint64_t kMinHostBoundCount = 2;
+  static constexpr uint64_t kMinHostBoundCount = 5;
   static constexpr Duration kHalfLife = 1s;
   static constexpr Duration kProfileLifetime = 3s;
   static constexpr Duration kRefusalLifetime = 1s;

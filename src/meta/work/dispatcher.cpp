@@ -311,7 +311,15 @@ void Dispatcher::expire_claims() {
   }
 }
 
-void Dispatcher::wait_for_work(const Caller& caller, pb::Empty /*request*/,
+void Dispatcher::record_host(Migrator& migrator, const std::string& host) {
+  if (!host.empty()) {
+    migrator.host = host;
+    queues_.enable_locality();
+  }
+  migrator_hosts_[migrator.host] = context_.get_time();
+}
+
+void Dispatcher::wait_for_work(const Caller& caller, pb::WaitForWorkRequest request,
                                ReplyCallback<pb::WaitForWorkReply> callback) {
   if (polls_.size() >= kMaxPollCount) {
     return callback(make_error(ErrorCode::kBusy, "{} polls are already waiting", polls_.size()));
@@ -321,7 +329,7 @@ void Dispatcher::wait_for_work(const Caller& caller, pb::Empty /*request*/,
   polls_.push_back({context_.get_time() + timeout, caller.name, std::move(callback)});
   Migrator& migrator = migrators_[caller.name];
   migrator.contact_time = context_.get_time() + timeout - kMinPollTimeout;
-  migrator_hosts_[migrator.host] = context_.get_time();
+  record_host(migrator, request.host());
   request_dispatch();
 }
 
@@ -329,11 +337,7 @@ void Dispatcher::take_claim(const Caller& caller, pb::TakeClaimRequest request,
                             ReplyCallback<pb::Claim> callback) {
   Migrator& migrator = migrators_[caller.name];
   migrator.contact_time = context_.get_time();
-  migrator.host = request.host();
-  if (!request.host().empty()) {
-    migrator_hosts_[request.host()] = context_.get_time();
-    queues_.enable_locality();
-  }
+  record_host(migrator, request.host());
   auto position = find_offer(request.host());
   const auto open_position = std::ranges::find_if(offers_, [&](const Offer& offer) {
     return allows_remote_reads(offer, request.has_busy_cores());

@@ -23,7 +23,7 @@ class Dispatcher : public LeaderService {
   void tick() override;
   void handle_event(const std::any& event) override;
 
-  void wait_for_work(const Caller& caller, pb::Empty request,
+  void wait_for_work(const Caller& caller, pb::WaitForWorkRequest request,
                      ReplyCallback<pb::WaitForWorkReply> callback);
   void take_claim(const Caller& caller, pb::TakeClaimRequest request,
                   ReplyCallback<pb::Claim> callback);
@@ -93,6 +93,8 @@ class Dispatcher : public LeaderService {
   void release_sources(const ActiveClaim& active);
   void finish_repair(const ActiveClaim& active, const pb::ClaimResult& result);
   void expire_claims();
+  /// An empty `host` keeps the migrator's last known one.
+  void record_host(Migrator& migrator, const std::string& host);
   bool is_wait_over(const JobWaiter& waiter) const;
   void answer_job_waiters();
   pb::WorkStatus collect_status() const;

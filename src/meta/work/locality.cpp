@@ -9,6 +9,8 @@ namespace exnode::meta {
 constexpr size_t kMinWorkersPerMigrator = 4;
 /// The concurrent streams of appends that keep a depot busy although placement is random.
 constexpr size_t kStreamsPerDepot = 4;
+/// A source host may lack one part in this many of the bytes that the best one holds.
+constexpr uint64_t kToleranceDivisor = 32;
 
 std::vector<std::string> find_source_hosts(const pb::CopyOrder& order, const ClusterView& cluster) {
   uint64_t total_bytes = 0;
@@ -30,7 +32,7 @@ std::vector<std::string> find_source_hosts(const pb::CopyOrder& order, const Clu
   uint64_t max_bytes = 0;
   for (const auto& [host, byte_count] : host_bytes) max_bytes = std::max(max_bytes, byte_count);
   // A mount interleaves a file over three segments, so a majority would be rare.
-  const uint64_t min_bytes = std::max(total_bytes / 4, max_bytes / 4 * 3);
+  const uint64_t min_bytes = std::max(total_bytes / 4, max_bytes - max_bytes / kToleranceDivisor);
   std::vector<std::string> hosts;
   for (const auto& [host, byte_count] : host_bytes) {
     if (byte_count >= min_bytes) hosts.emplace_back(host);

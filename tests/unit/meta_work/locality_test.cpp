@@ -44,11 +44,14 @@ class LocalityTest : public WorkTest {
     pb::QueueWaits& report = *request.add_queue_waits();
     report.set_queue(claims.front().copy().queue());
     *report.add_waits() = make_wait(resource, "subject", {}, seconds);
-    for (int count = 0; count < 3; ++count) {
+    for (int count = 0; count < 6; ++count) {
       shards_.advance_time(1s);
       call(op::kReportClaims, 0, request);
       send_heartbeats();
     }
+    // An idle migrator's poll replaces the offers that have expired meanwhile.
+    shards_.call_async(op::kWaitForWork, 0, {}, get_caller(0),
+                       [](const Result<pb::WaitForWorkReply>&) {});
     shards_.advance_time(2 * kTickInterval);
   }
 };
@@ -106,6 +109,22 @@ TEST_F(LocalityTest, RemoteMigratorGetsOrdersOnlyIfItAddsAScarceResource) {
   for (const pb::Claim& claim : claims) execute_claim(0, claim);
   shards_.advance_time(1s);
   EXPECT_NE(take_claim(kRemoteHost).id(), 0);
+}
+
+TEST_F(LocalityTest, PollsAloneReserveTheFirstOrderForItsSourceHosts) {
+  for (const pb::DepotInfo& depot : shards_.get_cluster().get_map().depots()) {
+    pb::WaitForWorkRequest request;
+    request.set_host(depot.host());
+    Caller caller = get_caller(0);
+    caller.name = depot.host();
+    shards_.call_async(op::kWaitForWork, 0, request, caller,
+                       [](const Result<pb::WaitForWorkReply>&) {});
+  }
+  const pb::Segment source = get_segment(list_extents(queue_file(1, 16 * kMiB)).front().segment);
+
+  EXPECT_EQ(take_claim(kRemoteHost).id(), 0);
+  EXPECT_NE(take_claim(shards_.get_cluster().find_depot(source.fragments(0).depot())->host()).id(),
+            0);
 }
 
 TEST_F(LocalityTest, SourceHostsOfACodeHoldItsDataFragments) {

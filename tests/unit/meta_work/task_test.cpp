@@ -125,17 +125,17 @@ TEST_F(TaskTest, WaitingMigratorReceivesNoClaim) {
   const InodeId file = create_file(kRootInode, "file", kMiB);
   ASSERT_TRUE(set_policy(file, kCapacity));
 
-  EXPECT_TRUE(call(op::kWaitForWork, 0, pb::Empty()).has_work());
+  EXPECT_TRUE(call(op::kWaitForWork, 0, pb::WaitForWorkRequest()).has_work());
 
   EXPECT_EQ(get_status(0).active_claims(), 0);
   EXPECT_NE(call(op::kTakeClaim, 0, pb::TakeClaimRequest()).id(), 0);
-  EXPECT_FALSE(call(op::kWaitForWork, 0, pb::Empty()).has_work());
+  EXPECT_FALSE(call(op::kWaitForWork, 0, pb::WaitForWorkRequest()).has_work());
 }
 
 TEST_F(TaskTest, PauseWithdrawsAnnouncedWork) {
   const InodeId file = create_file(kRootInode, "file", kMiB);
   const uint64_t job = start_job(kRootInode, kCapacity);
-  ASSERT_TRUE(call(op::kWaitForWork, 0, pb::Empty()).has_work());
+  ASSERT_TRUE(call(op::kWaitForWork, 0, pb::WaitForWorkRequest()).has_work());
 
   set_job_state(job, pb::Job::STATE_PAUSED);
   shards_.advance_time(300ms);

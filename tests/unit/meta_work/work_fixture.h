@@ -160,7 +160,7 @@ class WorkTest : public testing::Test {
 
   /// Returns a claim with ID 0 if the poll times out.
   pb::Claim poll_claim(ShardId shard) {
-    call(op::kWaitForWork, shard, pb::Empty());
+    call(op::kWaitForWork, shard, pb::WaitForWorkRequest());
     return call(op::kTakeClaim, shard, pb::TakeClaimRequest());
   }
   /// Takes a claim as soon as the shard announces work; `claim` has ID 0 if the poll times out.
