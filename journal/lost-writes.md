@@ -91,3 +91,11 @@ measured apart.
 | One overflow flag, or a Bloom filter | Reasoned: new files would fail too, and no report could clear an entry |
 | Write through while the table is full | Reasoned: a mapped page has no caller to tell, and one user would slow everybody |
 | **Join the closest inode IDs into ranges** | Chosen: exact up to 262,144 files, and a report splits its range. Another user's file between two lost ones can get a needless error |
+
+## Two faults found by longer runs
+
+- A loss was stored as one range from its first byte to its last, so saved bytes between two lost writes
+  were unreadable on the open handles. The history check found it once it required an overlap. A loss now
+  keeps its exact ranges. Only a file's losses before its last 64 merge, and cover their gaps beyond 65,536 ranges.
+- Time in which an upload met an overload, which may last 300 s, also counted towards the 20 s of any other
+  error. Under ThreadSanitizer, one error after 24 s of overload lost a write. The two are now counted apart.

@@ -162,14 +162,18 @@ void WriteBack::handle_upload_failure(ClosedBatch& batch, const Error& error, Ti
                                       Effects& effects) {
   Failures& failures = batch.failures;
   if (failures.count++ == 0) {
-    failures.first_time = now;
+    failures.first_time = failures.last_time = now;
     effects.is_first_failure = true;
   }
+  const bool is_busy = error.code == ErrorCode::kBusy;
+  if (is_busy) failures.busy_duration += now - failures.last_time;
+  failures.last_time = now;
+  const TimePoint start_time = failures.first_time + (is_busy ? 0s : failures.busy_duration);
   if (failures.count <= kImmediateRetryCount) return;
   if (failures.final_error || error.code == ErrorCode::kSessionExpired ||
       error.code == ErrorCode::kPosix) {
     drop_batch(batch, error, effects);
-  } else if (environment_.timeouts.should_retry(*batch.policy, error, failures.first_time, now)) {
+  } else if (environment_.timeouts.should_retry(*batch.policy, error, start_time, now)) {
     failures.retry_time = now + kRetryDelay;
   } else {
     failures.final_error = error;

@@ -135,6 +135,9 @@ class WriteBack {
   struct Failures {
     uint32_t count = 0;
     TimePoint first_time;
+    TimePoint last_time;
+    /// Of the attempts that met an overload. It counts only towards the longer timeout of that.
+    Duration busy_duration{};
     TimePoint retry_time;
     /// Set once the timeout has passed. The batch is lost unless the policy has changed by then.
     std::optional<Error> final_error;

@@ -27,13 +27,13 @@ class WriteBackTest : public testing::Test {
   }
 
   /// Fails the next upload after `duration`, while the shard has `policy`. Returns the losses.
-  size_t fail_upload(PolicyId policy, Duration duration = 0s) {
+  size_t fail_upload(PolicyId policy, Duration duration = 0s, ErrorCode code = ErrorCode::kIo) {
     now = std::max(now, state.get_next_upload_time());
     const WriteBack::UploadTask task = state.start_upload(now).value();
     if (!task.policy) std::ignore = state.resolve_policy(task, make_record(policy));
     state.finish_sending(task);
     now += duration;
-    return state.finish_upload(task, make_error(ErrorCode::kIo, "disk error"), now).losses.size();
+    return state.finish_upload(task, make_error(code, "disk error"), now).losses.size();
   }
 
   void use_up_timeout() {
@@ -61,6 +61,14 @@ TEST_F(WriteBackTest, BatchIsLostOnlyAfterTheShardHasConfirmedItsPolicy) {
   use_up_timeout();
   EXPECT_EQ(fail_upload(1), 1);
   EXPECT_FALSE(state.has_dirty_bytes());
+}
+
+TEST_F(WriteBackTest, OverloadDoesNotUseUpTheTimeoutOfAnotherError) {
+  for (int attempt = 0; attempt < 5; ++attempt)
+    ASSERT_EQ(fail_upload(1, kTimeout, ErrorCode::kBusy), 0);
+  const TimePoint error_time = now;
+  while (state.has_dirty_bytes()) fail_upload(1);
+  EXPECT_EQ(now - error_time, kTimeout);
 }
 
 TEST_F(WriteBackTest, PolicyChangeDuringTheLastAttemptRestartsTheTimeout) {
