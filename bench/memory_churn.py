@@ -86,10 +86,10 @@ def measure_median_megabytes(processes: list[Json], sample_count: int) -> dict[s
 
 def main() -> None:
     parser = create_parser(__doc__)
-    parser.add_argument("--periods", type=int, default=6)
-    parser.add_argument("--period-seconds", type=int, default=300)
+    parser.add_argument("--periods", type=int, default=8)
+    parser.add_argument("--period-seconds", type=int, default=240)
     parser.add_argument("--idle-seconds", type=int, default=150, help="after the last period")
-    parser.add_argument("--restart-seconds", type=float, default=3, help="between two kills")
+    parser.add_argument("--restart-seconds", type=float, default=10, help="between two kills")
     parser.add_argument("--workers", type=int, default=8)
     arguments = parser.parse_args()
     with (run_temporary_cluster(arguments.directory, "--mounts", 3, "--lease-period", "5s",
