@@ -49,5 +49,6 @@ two-core machines with nothing capped, no pacing at all gave 590 MB/s at 2.66, p
 - In namespaces an idle read's p99 is 1.1 ms, so 1.25x allows 0.3 ms: half of one piece's time on the link. The
   tail has peaks at the links' two probes and at the job's first connections, and the least limit keeps the
   loop from going lower.
+- A drain, or the repair of single fragments, waits for a worker that a limited copy holds.
 - Streams' throughput is not a signal.
 - The simulation has 2,000 mounts, but one kind of request and no depots.

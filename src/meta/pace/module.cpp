@@ -13,6 +13,8 @@ constexpr Duration kIntervalPerCaller = 500us;
 constexpr Duration kMountTimeout = 10s;
 /// A tier with less free space needs migration more than jobs need their latency.
 constexpr double kMinFreeShare = 0.1;
+/// After a depot is lost, copies are unlimited for this long, which frees their workers for repair.
+constexpr Duration kRepairStartTime = 30s;
 
 Duration get_call_interval(size_t caller_count) {
   return std::max(op::kMinPaceInterval, kIntervalPerCaller * static_cast<int64_t>(caller_count));
@@ -54,8 +56,7 @@ class PaceService final : public LeaderService {
     double used_rate = 0;
     for (const auto& [name, usage] : migrators_) used_rate = std::max(used_rate, usage.rate);
     controller_.finish_interval(used_rate, slowdown_percent_ / 100.0);
-    is_space_urgent_ =
-        controller_.has_foreground() && has_nearly_full_tier(*context_.get_cluster());
+    is_urgent_ = controller_.has_foreground() && detect_urgency(now);
     get_limit_gauge().Set(get_rate());
   }
 
@@ -86,8 +87,17 @@ class PaceService final : public LeaderService {
     double rate = 0;
   };
 
+  bool detect_urgency(TimePoint now) {
+    const auto cluster = context_.get_cluster();
+    const auto count = std::ranges::count_if(cluster->get_map().depots(), [](const auto& depot) {
+      return depot.state() == pb::DEPOT_STATE_LOST || depot.state() == pb::DEPOT_STATE_REPLACED;
+    });
+    if (std::exchange(lost_depot_count_, count) < count) repair_start_end_ = now + kRepairStartTime;
+    return now < repair_start_end_ || has_nearly_full_tier(*cluster);
+  }
+
   double get_rate() const {
-    if (is_space_urgent_ || slowdown_percent_ >= PacingConfig::kUnlimitedSlowdownPercent) return 0;
+    if (is_urgent_ || slowdown_percent_ >= PacingConfig::kUnlimitedSlowdownPercent) return 0;
     return controller_.get_rate().value_or(0);
   }
 
@@ -98,7 +108,9 @@ class PaceService final : public LeaderService {
   absl::flat_hash_map<std::string, Usage> migrators_;
   uint32_t slowdown_percent_ = PacingConfig().slowdown_percent;
   int64_t tick_count_ = 0;
-  bool is_space_urgent_ = false;
+  ptrdiff_t lost_depot_count_ = 0;
+  TimePoint repair_start_end_;
+  bool is_urgent_ = false;
 };
 
 }  // namespace

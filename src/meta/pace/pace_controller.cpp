@@ -49,7 +49,10 @@ void PaceController::add_samples(const pb::LatencySamples& samples) {
   auto& signals = kinds_[samples.kind()].signals;
   if (signals.size() >= kMaxTierCount && !signals.contains(samples.tier())) return;
   LatencySignal& signal = signals[samples.tier()];
-  for (const auto& [index, count] : samples.counts()) signal.add_samples(index, count);
+  for (const auto& [index, count] : samples.counts()) {
+    signal.add_samples(index, count);
+    reported_count_ += count;
+  }
   idle_interval_count_ = 0;
 }
 
@@ -105,7 +108,12 @@ void PaceController::finish_interval(double used_rate, double slowdown) {
         std::max(0, loaded_interval_count_ - kProbePeriodIntervalCount / kProbeIntervalCount);
   } else if (++loaded_interval_count_ >= kProbePeriodIntervalCount) {
     loaded_interval_count_ = 0;
-    probe_interval_count_ = kProbeIntervalCount;
+    if (std::exchange(reported_count_, 0) >= kMinMeanSampleCount * kProbePeriodIntervalCount &&
+        has_foreground()) {
+      // A first baseline, as after a change of leader, takes longer than an update.
+      probe_interval_count_ =
+          kProbeIntervalCount * (mean_sample_count_ < kMinMeanSampleCount ? 2 : 1);
+    }
   }
   adapt_rate(verdict, sample_count);
 }
@@ -157,7 +165,7 @@ bool PaceController::has_foreground() const {
 }
 
 std::optional<double> PaceController::get_rate() const {
-  if (mean_sample_count_ < kMinMeanSampleCount) return std::nullopt;
+  if (mean_sample_count_ < kMinMeanSampleCount && probe_interval_count_ == 0) return std::nullopt;
   return rate_;
 }
 

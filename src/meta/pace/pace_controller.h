@@ -49,6 +49,7 @@ class PaceController {
   std::array<Kind, pb::LatencySamples::Kind_ARRAYSIZE> kinds_;
   int idle_interval_count_ = std::numeric_limits<int>::max() / 2;
   double mean_sample_count_ = 0;  // Of an interval's samples that have a baseline.
+  double reported_count_ = 0;     // Of all samples since the last probe.
   double used_rate_ = 0;          // Smoothed.
   double rate_ = kMinLimit;
   /// What jobs tolerate outside bursts. `rate_` approaches it quickly.

@@ -124,6 +124,12 @@ TEST(PaceControllerTest, JudgesATierWithoutBaselineByTheTailOfAnother) {
   }
 }
 
+TEST(PaceControllerTest, FindsABaselineIfTheMigrationCameFirst) {
+  Site site{.max_rate = 200e6, .harmful_rate = 50e6, .next_rate = 200e6};
+  site.run_for(150s);
+  EXPECT_LT(site.run_for(60s).mean_rate, site.harmful_rate);
+}
+
 TEST(PaceControllerTest, HasNoLimitSoonAfterTheJobsEnd) {
   Site site{.harmful_rate = 20e6};
   site.run_for(30s);
