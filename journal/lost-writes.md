@@ -92,10 +92,13 @@ measured apart.
 | Write through while the table is full | Reasoned: a mapped page has no caller to tell, and one user would slow everybody |
 | **Join the closest inode IDs into ranges** | Chosen: exact up to 262,144 files, and a report splits its range. Another user's file between two lost ones can get a needless error |
 
-## Two faults found by longer runs
+## Three faults found by longer runs
 
 - A loss was stored as one range from its first byte to its last, so saved bytes between two lost writes
   were unreadable on the open handles. The history check found it once it required an overlap. A loss now
   keeps its exact ranges. Only a file's losses before its last 64 merge, and cover their gaps beyond 65,536 ranges.
 - Time in which an upload met an overload, which may last 300 s, also counted towards the 20 s of any other
   error. Under ThreadSanitizer, one error after 24 s of overload lost a write. The two are now counted apart.
+- A later handle's `SEEK_END` lowers the kernel's size, after which `fstat` on the writer's handle gave the saved
+  size without an error. The kernel passes a reply to `stat` without applying it if an invalidation came first,
+  so that `fstat` now gets the unsaved size in the same way in which `stat` gets the saved one.

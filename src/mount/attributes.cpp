@@ -142,15 +142,20 @@ Status handle_getattr(Request& request, fuse_ino_t inode, fuse_file_info* info) 
     if (!status && get_errno(status.error()) != ESTALE) return status;  // Else it was deleted.
   }
   start_grants();
+  const uint64_t unsaved_size = mount.file_io->get_unsaved_size(inode, readable_size);
+  const bool has_lost_size = unsaved_size > readable_size;
   const double timeout =
-      mount.synchronizer.validate_acls(record)
+      mount.synchronizer.validate_acls(record) && !has_lost_size
           ? grant_attribute_timeout(mount, request.node, record, attributes.st_size)
           : 0;
-  if (std::cmp_less(readable_size, attributes.st_size) &&
-      !is_fstat_with_pending_loss(request, inode)) {
+  const uint64_t size =
+      has_lost_size && info == nullptr && is_fstat_with_pending_loss(request, inode)
+          ? unsaved_size
+          : readable_size;
+  if (std::cmp_not_equal(size, attributes.st_size)) {
     // After an invalidation, the kernel passes the reply to stat and keeps its own size.
     mount.pages.invalidate_attributes(inode);
-    attributes.st_size = static_cast<off_t>(readable_size);
+    attributes.st_size = static_cast<off_t>(size);
   }
   fuse_reply_attr(request.prepare_reply(), &attributes, timeout);
   return {};

@@ -227,6 +227,23 @@ def test_fstat_shows_a_loss_only_after_its_handle_has_failed(shared_cluster, ful
 
 
 @needs_root
+def test_fstat_keeps_its_size_after_another_process_has_found_the_saved_end(
+        shared_cluster, full_file):
+    seek = "import os, sys; print(os.lseek(os.open(sys.argv[1], os.O_RDONLY), 0, os.SEEK_END))"
+    with open_descriptor(full_file, os.O_WRONLY) as writer:
+        with wait_for_loss(shared_cluster):
+            os.pwrite(writer, b"lost", 9000)
+        for _ in range(3):
+            output = subprocess.check_output([sys.executable, "-c", seek, full_file])
+            assert int(output) == len(SAVED_CONTENT)
+            assert full_file.stat().st_size == len(SAVED_CONTENT)
+            assert os.fstat(writer).st_size == 9004
+        with expect_errno(errno.EDQUOT):
+            os.fsync(writer)
+        assert os.fstat(writer).st_size == len(SAVED_CONTENT)
+
+
+@needs_root
 def test_page_fault_that_waits_for_a_lost_append_fails(full_file):
     with open_descriptor(full_file, os.O_WRONLY | os.O_APPEND) as writer, \
             open_descriptor(full_file, os.O_RDONLY) as reader, map_file(reader, MIB) as mapping:

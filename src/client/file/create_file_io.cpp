@@ -169,6 +169,11 @@ class FileTable final : public FileIo {
     return writer ? writer->overlay_attributes(inode) : inode.size();
   }
 
+  uint64_t get_unsaved_size(InodeId inode, uint64_t readable_size) override {
+    const auto writer = find_writer(inode);
+    return writer ? writer->get_unsaved_size(readable_size) : readable_size;
+  }
+
   bool has_dirty_bytes(InodeId inode) override {
     const auto writer = find_writer(inode);
     return writer && writer->has_dirty_bytes();

@@ -123,6 +123,8 @@ class FileIo {
   virtual uint64_t overlay_attributes(pb::Inode& inode) = 0;
   /// Returns true if `inode` has uncommitted bytes, which keep an unlinked inode in use.
   virtual bool has_dirty_bytes(InodeId inode) = 0;
+  /// Returns the size that handles with a pending loss can have seen, at least `readable_size`.
+  virtual uint64_t get_unsaved_size(InodeId inode, uint64_t readable_size) = 0;
 };
 
 }  // namespace exnode::client

@@ -328,6 +328,15 @@ uint64_t FileWriter::overlay_attributes(pb::Inode& inode) {
   return readable_size;
 }
 
+uint64_t FileWriter::get_unsaved_size(uint64_t readable_size) {
+  const auto predecessors = list_predecessors();
+  uint64_t size = losses_.get_unsaved_size(readable_size);
+  for (const auto& predecessor : predecessors) {
+    size = std::max(size, predecessor->losses_.get_unsaved_size(readable_size));
+  }
+  return size;
+}
+
 void FileWriter::hold_size() {
   const Lock lock(mutex_);
   state_.hold_size();

@@ -45,6 +45,9 @@ class FileWriter : public std::enable_shared_from_this<FileWriter> {
   /// See FileIo.
   uint64_t overlay_attributes(pb::Inode& inode);
 
+  /// See FileIo.
+  uint64_t get_unsaved_size(uint64_t readable_size);
+
   // See WriteBack.
   DirtySnapshot take_snapshot(FileRange range);
   void merge_record(pb::Inode& inode);

@@ -87,15 +87,26 @@ bool LossHistory::reveal_range(uint64_t known_count, FileRange range) {
   const uint64_t settled_count = count_settled_losses();
   lock.unlock();
   if (check_range(settled_count, range, /*has_written=*/false)) return false;
-  end_pending_size(known_count);
+  lock.lock();
+  revealed_count_ = std::max(revealed_count_, known_count);
   return true;
 }
 
 uint64_t LossHistory::get_pending_size(uint64_t size) {
   if (count_ == 0) return size;
   const std::lock_guard lock(mutex_);
+  return add_lost_size(size, std::max(size_settled_count_, revealed_count_));
+}
+
+uint64_t LossHistory::get_unsaved_size(uint64_t size) {
+  if (count_ == 0) return size;
+  const std::lock_guard lock(mutex_);
+  return add_lost_size(size, size_settled_count_);
+}
+
+uint64_t LossHistory::add_lost_size(uint64_t size, uint64_t ignored_count) const {
   uint64_t pending_size = size;
-  const uint64_t settled_count = std::max(count_settled_losses(), size_settled_count_);
+  const uint64_t settled_count = std::max(count_settled_losses(), ignored_count);
   for (const LostWrite& loss : list_losses_after(settled_count)) {
     // Otherwise another mount has truncated the file.
     if (size >= loss.saved_size) pending_size = std::max(pending_size, loss.unsaved_size);

@@ -55,17 +55,21 @@ class LossHistory {
   /// Fails if a loss that is not known overlaps `range`.
   Status check_range(uint64_t known_count, FileRange range, bool has_written);
 
-  /// If a pending loss overlaps `range`, calls end_pending_size and returns true.
+  /// If a pending loss overlaps `range`, makes get_pending_size ignore the first `known_count`
+  /// losses, and returns true.
   bool reveal_range(uint64_t known_count, FileRange range);
   /// Returns the size that a file of `size` would have without its pending losses.
   uint64_t get_pending_size(uint64_t size);
-  /// Makes get_pending_size ignore the first `known_count` losses.
+  /// The same, but including the losses that reveal_range has shown to the kernel.
+  uint64_t get_unsaved_size(uint64_t size);
+  /// Makes both ignore the first `known_count` losses, which a truncation has superseded.
   void end_pending_size(uint64_t known_count);
 
  private:
   // These require `mutex_`.
   std::span<const LostWrite> list_losses_after(uint64_t known_count) const;
   uint64_t count_settled_losses() const;
+  uint64_t add_lost_size(uint64_t size, uint64_t ignored_count) const;
 
   std::atomic<uint64_t> count_ = 0;
   std::mutex mutex_;
@@ -73,6 +77,7 @@ class LossHistory {
   /// ones.
   std::vector<LostWrite> losses_;
   std::multiset<uint64_t> exposed_counts_;
+  uint64_t revealed_count_ = 0;
   uint64_t size_settled_count_ = 0;  ///< The highest argument of end_pending_size.
 };
 
