@@ -44,6 +44,23 @@ Reports alone cannot replace the links' pacing, as an order at line rate fills a
 two-core machines with nothing capped, no pacing at all gave 590 MB/s at 2.66, paced links 266 at 1.56, and
 20 MB/s a migrator 151 at 1.13.
 
+## Result
+
+With the [hints](layout-hints.md) and [yields](cpu-pacing.md), at e5581f5; MB/s at the worst ratio. Two of the three
+runs on capped machines used an earlier build of the same change.
+
+| Row | Before | After |
+|---|---|---|
+| Links, namespaces | 184-188 at 1.9-2.2 | 164-174 at 1.27-1.62 |
+| One shared disk, 32 cores | 146-238 at 1.6-2.1 | 137-190 at 1.11-1.18 |
+| Links, machines (four cores before, two after) | 155-200 at 1.7-1.9 | 183-185 at 1.24-1.47 |
+| 200 IOPS, the same | 277-337 at 1.4-1.9 | 216 at 1.23 |
+| Nothing capped, the same | 421-495 at 1.4-2.05 | 213 at 1.48 |
+| Throttled tiers on tmpfs, 32 cores | | 93-264 at 1.37-1.58 |
+
+The single run of 131 at 1.21 on tmpfs did not repeat, so the doubled allowance is too generous there. Commits are
+asynchronous and therefore not reported; timing whole operations in the mount would need no such factor.
+
 ## Open
 
 - In namespaces an idle read's p99 is 1.1 ms, so 1.25x allows 0.3 ms: half of one piece's time on the link. The
