@@ -105,3 +105,28 @@ bytes verified. The drift between the first and last rows exceeds every differen
 | Also 16 swap commands instead of 4 | 124,535; 124,715 | 91; 94 |
 | No compaction on deletion markers | 143,916; 124,418 | 78; 91 |
 | Default | 118,852; 128,182 | 95; 91 |
+
+## Together
+
+Mirror → 6+3 with default settings on a 32-core AMD EPYC virtual machine with one ext4 disk. Versions
+alternate, the source is cold, and every byte is verified. The host took away a fifth of the CPU time in the
+first round, a twentieth in the second and none in the third, which ran out of time before 481a1f2.
+
+| Measure | 2a12591 | 6163211 | 481a1f2 | Target |
+|---|---|---|---|---|
+| 2 GiB on one disk, MB/s | 593; 646; 815 | 1,183; 979; 1,269 | 1,253; 1,203 | 1,380: 4 × CephFS's 345, or 85% of `fio`'s 1,623 |
+| Its CPU s/GB | 8.3; 8.1; 5.5 | 3.0; 3.2; 2.1 | 3.2; 2.7 | 2 |
+| 30,000 files of 16 KiB, a second | | 30,051; 53,340 | 23,464; 49,269 | 50,000 |
+| 4 GiB on tmpfs, MB/s | | 1,404; 4,849 | 2,084; 3,830 | 6,600 |
+| Links of 400 Mbit/s, 6 GiB, MB/s | | 195 | 222 | 270 |
+| Its network bytes for each byte; failed claims | | 2.57; 63 | 1.78; 0 | |
+| Disks with seeks, 8 GiB, MB/s | | 391 | 584 | 953 |
+| Its network bytes for each byte | | 2.20 | 1.58 | 1.55 |
+| Its CPU s/GB, with TLS, tmpfs and a software switch | | 19.2 | 13.1 | |
+| 512 and 8 `archive` writers, MB/s | | | 1,173 and 1,240; 0% staged | |
+| Limit of 60 MB/s: rate; deviation in 50 ms; peak | | | 58; 38%; 2.2x | |
+
+CephFS, `fio` and the last seven rows ran once. The two versions' sites ran at the same time, on 16 cores
+each. Migrations of the first four rows last 0.6 to 3 s; 4 GiB on disk gave only 300 to 650 MB/s in earlier
+runs. Small files were slower than 6163211 in both pairs, with 35 to 50% more CPU time in the migrators; the
+cause was not found.
