@@ -313,6 +313,7 @@ void DevicePacer::charge_piece(BackgroundWork work, size_t size, TimePoint start
 }
 
 Status DevicePacer::run_transfer(size_t size, PieceFunction function, BackgroundWork work) {
+  if (is_bypassed_) return function(0, size);
   if (config_.fixed_bandwidth != 0) return run_at_fixed_bandwidth(size, function);
   const TimePoint deadline = Clock::now() + kMaxTransferDelay;
   Slot slot(state_->background_slots);

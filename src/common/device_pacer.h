@@ -41,7 +41,10 @@ class DevicePacer {
   /// after 700 ms, so that background work never starves.
   Status run_transfer(size_t size, PieceFunction function,
                       BackgroundWork work = BackgroundWork::kTransfer);
-  /// The same for a large foreground write, which yields only to small requests.
+  /// While set, run_transfer neither waits nor divides. For work on which the depot's start
+  /// depends.
+  void set_bypassed(bool is_bypassed) { is_bypassed_ = is_bypassed; }
+  /// As run_transfer, for a large foreground write, which yields only to small requests.
   Status run_stream_transfer(size_t size, PieceFunction function);
 
   /// Call these around each foreground request that uses the device; background pieces wait for
@@ -78,6 +81,7 @@ class DevicePacer {
 
   PacingConfig config_;
   SharedState* state_;
+  std::atomic<bool> is_bypassed_ = false;
 };
 
 }  // namespace exnode

@@ -21,6 +21,7 @@ Result<std::unique_ptr<DiskStore>> DiskStore::open(const std::filesystem::path& 
                                                    const StoreOptions& options) {
   auto pacer = TRY(DevicePacer::open(options.pacing));
   std::unique_ptr<DiskStore> store(new DiskStore(directory, options, std::move(pacer)));
+  store->pacer_->set_bypassed(true);
   TRY(store->load_index());
   TRY(store->writer_positions_.load_file(directory));
   store->file_system_id_ = TRY(get_file_system_id(directory));
@@ -34,6 +35,7 @@ Result<std::unique_ptr<DiskStore>> DiskStore::open(const std::filesystem::path& 
     store->used_bytes_ += get_stored_size(entry.length);
   }
   store->changed_ids_.clear();
+  store->pacer_->set_bypassed(false);
   return store;
 }
 

@@ -91,6 +91,14 @@ TEST(DevicePacerTest, FixedBandwidthSpacesTransfers) {
   EXPECT_GE(Clock::now() - start_time, 50ms);
 }
 
+TEST(DevicePacerTest, DividesNoTransferWhileBypassed) {
+  const auto pacer = DevicePacer::open({.fixed_window = 256 * kKiB}).value();
+  pacer->set_bypassed(true);
+  EXPECT_EQ(list_piece_sizes(*pacer, kMiB).size(), 1);
+  pacer->set_bypassed(false);
+  EXPECT_EQ(list_piece_sizes(*pacer, kMiB).size(), 4);
+}
+
 TEST(DevicePacerTest, SpreadsPiecesAtTheAdaptiveRate) {
   const auto pacer = DevicePacer::open({}).value();
   const TimePoint start_time = Clock::now();
