@@ -415,3 +415,46 @@ A model that had written none of these changes read them, without the product's 
 | `fsck` left `test_commands_diagnose_a_lost_majority` | It waits again, as released. A new test requires that it says so and then succeeds; only `migrate` must still name the nodes |
 | `MigrationThatLosesRaceToCompactionIsIncomplete` restarts the leader | As strict: the assertions are the same, and a new test forbids that race under one leader |
 | `test_old_majority_stays_fenced_until_it_is_emptied` | Only adds assertions |
+
+## Runs of the stricter check
+
+One machine has 8 cores. "1149338+" is that commit with the change of f0a7748.
+
+| Commit | Run | Operations | Faults | Violations |
+|---|---|--:|--:|---|
+| aac469c | Seed 61, 35 minutes; the earlier workload, under both checkers | 2.2 million | 149 | None |
+| aac469c | Seed 1, 30 minutes, on a shared machine at a load average of 170; the earlier check | | | 2, bug 13 |
+| 1149338+ | Seed 1, 1 hour | 4.2 million | 259 | 2, bug 12 |
+| 1149338+ | Seed 62, 1 hour | 4.1 million | 245 | 2, bug 13 |
+| 1149338+ | 22 machines, 18 minutes of load | 862,000 | 20 | 36, an error of the checker; none once it was corrected |
+
+**Bug 12: reads of saved bytes between two lost writes failed** with `ENOSPC`, on the handles that were
+open. The earlier checker excused that. The quota client now reads between two such writes, which gave 8
+reports in 50 s, and none after the fix in f204ca3.
+
+**Bug 13, fixed in part: `fstat` on the writing handle fell to the saved size before any error.** f0a7748
+fixes the common case. In the hour with seed 62, a mount was evicted, and a later handle's `SEEK_END` then
+lowered the kernel's size; the writer's `close` failed as it should. `docs/posix.md` lists that case among the
+limits of FUSE. The check does not excuse it, so any long run can fail on it.
+
+The error of the checker: after a power loss of all processes, a mount got its predecessor's mount ID, so
+its `fsync` was credited with writes that the predecessor had never synced. A logged `kill` now separates
+the two. A second model accepted that change.
+
+The 22 machines had 1 core each, and the three with mounts 2. Five faults were power losses of all
+machines, three of them under load. The 58 calls that were in progress when their machine lost power were not
+counted as violations. The first such power loss did not complete on one mount's machine, presumably because
+its watchdog died with it. That mount then failed to start, as its port was in use, and was absent for 6
+minutes of the load. Its recorder ran on the local directory meanwhile, and those logs were left out.
+
+| Longest call on the other mounts, s | Seed 1 | Seed 62 | 22 machines |
+|---|--:|--:|--:|
+| A depot is killed, or its host loses power | 1.25 | 0.34 | 1.24 |
+| A depot is paused, or its host is cut off | 0.38 | 0.32 | 0.79 |
+| A metadata node is killed or loses power | 1.23 | 1.25 | 1.03 |
+| A metadata node is paused or cut off | 1.18 | 1.32 | 1.62 |
+| A mount is paused or cut off (a lock) | 5.6 | 5.8 | 5.4 |
+
+Memory passed its check in both hours, but did not level off in two roles. Outside its buffers, the median of
+a metadata node rose from 39 to 58 and from 38 to 60 MiB, and that of a mount from 93 to 117 and from 90 to
+114 MiB.
