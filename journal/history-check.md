@@ -427,6 +427,8 @@ One machine has 8 cores. "1149338+" is that commit with the change of f0a7748.
 | 1149338+ | Seed 1, 1 hour | 4.2 million | 259 | 2, bug 12 |
 | 1149338+ | Seed 62, 1 hour | 4.1 million | 245 | 2, bug 13 |
 | 1149338+ | 22 machines, 18 minutes of load | 862,000 | 20 | 36, an error of the checker; none once it was corrected |
+| f0e2ed7 | Seed 1, ended after 20 minutes of an hour | 1.3 million | 71 | 2, bug 14 |
+| f0e2ed7 | Seed 63, stopped after 11 minutes to reproduce bug 14 | 730,000 | 50 | None |
 
 **Bug 12: reads of saved bytes between two lost writes failed** with `ENOSPC`, on the handles that were
 open. The earlier checker excused that. The quota client now reads between two such writes, which gave 8
@@ -434,8 +436,13 @@ reports in 50 s, and none after the fix in f204ca3.
 
 **Bug 13, fixed in part: `fstat` on the writing handle fell to the saved size before any error.** f0a7748
 fixes the common case. In the hour with seed 62, a mount was evicted, and a later handle's `SEEK_END` then
-lowered the kernel's size; the writer's `close` failed as it should. `docs/posix.md` lists that case among the
-limits of FUSE. The check does not excuse it, so any long run can fail on it.
+lowered the kernel's size; 0af1e68 fixes that. The size still falls if the calling process also has a later
+or failed handle of the file. The check does not excuse that case, so a long run can fail on it.
+
+**Bug 14: three depots took 58 to 61 s to start after a power loss.** A loop of room losses under load
+reproduced it in 6 of 19 restarts, which took 4 to 9 s instead of 1 or 2. The first guesses were the
+preloaded library and the new yields. `strace` showed the main thread in timed waits, between one to three
+deletions a second.
 
 The error of the checker: after a power loss of all processes, a mount got its predecessor's mount ID, so
 its `fsync` was credited with writes that the predecessor had never synced. A logged `kill` now separates
