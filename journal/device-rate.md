@@ -94,6 +94,11 @@ design gave 129 MB/s with reads at 2.53, against the window's 233 at 4.21. Those
 cores but no pacing state, so writes were at 17 and 41; the quota profile gave 150 at 19 against 282
 at 20. The emulation needs a core for each host.
 
+## Recovery
+
+A depot's start-up deletes and writes back through the pacer. Beside busy depots on the same device, that made
+three depots take 60 s to start after a power loss, at 1 to 3 files a second. Recovery now bypasses the pacer.
+
 ## Open
 
 No row meets both its rate and 1.25x. The controller sees only the depot's part of an operation; mounts'
