@@ -429,6 +429,8 @@ One machine has 8 cores. "1149338+" is that commit with the change of f0a7748.
 | 1149338+ | 22 machines, 18 minutes of load | 862,000 | 20 | 36, an error of the checker; none once it was corrected |
 | f0e2ed7 | Seed 1, ended after 20 minutes of an hour | 1.3 million | 71 | 2, bug 14 |
 | f0e2ed7 | Seed 63, stopped after 11 minutes to reproduce bug 14 | 730,000 | 50 | None |
+| 0af1e68 | Seed 62, stopped after 11 minutes to test the fix of bug 14 | 800,000 | 45 | None |
+| 3e0aeca | Seed 1, 15 minutes | 1.0 million | 66 | None |
 
 **Bug 12: reads of saved bytes between two lost writes failed** with `ENOSPC`, on the handles that were
 open. The earlier checker excused that. The quota client now reads between two such writes, which gave 8
@@ -442,7 +444,7 @@ or failed handle of the file. The check does not excuse that case, so a long run
 **Bug 14: three depots took 58 to 61 s to start after a power loss.** A loop of room losses under load
 reproduced it in 6 of 19 restarts, which took 4 to 9 s instead of 1 or 2. The first guesses were the
 preloaded library and the new yields. `strace` showed the main thread in timed waits, between one to three
-deletions a second.
+deletions a second: recovery was paced. With 3e0aeca, each of 22 restarts took at most 0.8 s.
 
 The error of the checker: after a power loss of all processes, a mount got its predecessor's mount ID, so
 its `fsync` was credited with writes that the predecessor had never synced. A logged `kill` now separates
