@@ -66,7 +66,7 @@ def test_released_cluster_upgrades_under_load(roles):
                     if role != "depot":
                         wait_for_migration(load)
                 wait_for_migration(load)
-            wait_until(lambda: cluster.get_format_versions() == {2}, 30, "the format is raised")
+            wait_until(lambda: cluster.get_format_versions() == {3}, 30, "the format is raised")
         for name in "mount0", "mount2":
             cluster.upgrade_process(*cluster.list_processes(name=name))
 
@@ -77,7 +77,7 @@ def test_released_cluster_upgrades_under_load(roles):
             report = cluster.run_fsck()
             assert (report["missing_allocations"], report["namespace_errors"]) == (0, 0)
             refusal = run_released("meta", "--config", node["config"], check=False)
-            assert refusal.returncode == 1 and "format version 2" in refusal.stderr
+            assert refusal.returncode == 1 and "format version 3" in refusal.stderr
             cluster.start_processes([node])
             cluster.wait_until_healthy()
 

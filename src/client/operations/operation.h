@@ -5,7 +5,7 @@
 namespace exnode::op {
 
 /// The newest version of the shards' records and of their commands' effects (docs/formats.md).
-inline constexpr uint32_t kFormatVersion = 2;
+inline constexpr uint32_t kFormatVersion = 3;
 
 enum class Kind : uint8_t {
   kCommand,            ///< Replicated, and applied once per (session, sequence).
