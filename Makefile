@@ -24,7 +24,7 @@ demo: configure
 	cmake --build $(BUILD) -j $(CORE_COUNT) --target exnode workload
 	$(PYTHON) -m bench.demo
 
-test: unit-test integration-test
+test: unit-test integration-test regression-test
 
 unit-test: configure
 	cmake --build $(BUILD) -j $(CORE_COUNT)
@@ -35,18 +35,26 @@ integration-test: configure
 	cmake --build $(BUILD) -j $(CORE_COUNT)
 	$(ROOT_PYTHON) -m pytest -n $(TEST_WORKER_COUNT) $(PYTEST_ARGUMENTS)
 
-# Builds the last release from the git history, and upgrades its cluster under load.
-RELEASED_COMMIT := 6163211
-RELEASED_TREE := build/released-$(RELEASED_COMMIT)
-.PHONY: upgrade-test
-upgrade-test: configure
+# One test or more for each bug. Most of their time is spent waiting, so more run at once.
+REGRESSION_WORKER_COUNT ?= $(shell echo $$(( ($(CORE_COUNT) + 2) / 3 )))
+.PHONY: regression-test releases upgrade-test
+regression-test: configure releases
+	@scripts/install-packages test
+	cmake --build $(BUILD) -j $(CORE_COUNT) --target exnode fault_shim workload
+	$(ROOT_PYTHON) -m pytest -n $(REGRESSION_WORKER_COUNT) tests/regressions $(PYTEST_ARGUMENTS)
+
+# Builds the released programs from the git history.
+RELEASED_COMMITS := 6163211 17f7a9b
+releases: $(RELEASED_COMMITS:%=build/releases/%/build/release/bin/exnode)
+build/releases/%/build/release/bin/exnode:
+	git archive --prefix=build/releases/$*/ $* | tar -x
+	$(MAKE) -C build/releases/$* PRESET=release
+
+# Upgrades a cluster of each release under load.
+upgrade-test: configure releases
 	@scripts/install-packages test
 	cmake --build $(BUILD) -j $(CORE_COUNT) --target exnode workload
-	test -d $(RELEASED_TREE) || git archive --prefix=$(RELEASED_TREE)/ $(RELEASED_COMMIT) | tar -x
-	$(MAKE) -C $(RELEASED_TREE) PRESET=release
-	$(SUDO) env EXNODE_BIN_DIR=$(EXNODE_BIN_DIR) \
-	  EXNODE_RELEASED_PROGRAM=$(abspath $(RELEASED_TREE))/build/release/bin/exnode \
-	  $(PYTHON) -B -m pytest -n $(TEST_WORKER_COUNT) -m upgrade
+	$(ROOT_PYTHON) -m pytest -n $(TEST_WORKER_COUNT) -m upgrade
 
 # The mount's tests and the demo under Debian's own kernel, in a QEMU guest.
 KERNEL_TESTS ?= kernel_features kernel_state coherence posix posix_model directory_moves users \

@@ -16,6 +16,15 @@ Value = TypeVar("Value")
 
 BIN_DIRECTORY = Path(
     os.environ.get("EXNODE_BIN_DIR", Path(__file__).resolve().parents[1] / "build/release/bin"))
+RELEASES_DIRECTORY = Path(
+    os.environ.get("EXNODE_RELEASES_DIR", Path(__file__).resolve().parents[1] / "build/releases"))
+# The released commit of each earlier metadata format version.
+RELEASED_COMMITS = {1: "6163211", 2: "17f7a9b"}
+
+
+def get_released_program(format_version: int) -> Path:
+    """Return the `exnode` of the release with `format_version`, which `make releases` builds."""
+    return RELEASES_DIRECTORY / RELEASED_COMMITS[format_version] / "build/release/bin/exnode"
 
 
 def wait_until(predicate: Callable[[], Value], timeout: float, description: str,

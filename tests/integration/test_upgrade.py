@@ -10,14 +10,14 @@ from conftest import run_cluster
 from support import needs_root
 
 from bench.checked_load import run_checked_load
-from harness.cluster import Cluster, run_exnode_json, wait_until
+from harness.cluster import Cluster, get_released_program, run_exnode_json, wait_until
 from harness.format_fixture import describe_files, populate_tree
 
 pytestmark = [needs_root, pytest.mark.upgrade]
 
 
 def run_released(*arguments, check=True):
-    return subprocess.run([os.environ["EXNODE_RELEASED_PROGRAM"], *map(str, arguments)],
+    return subprocess.run([get_released_program(1), *map(str, arguments)],
                           check=check, capture_output=True, text=True, timeout=120)
 
 
