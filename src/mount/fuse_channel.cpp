@@ -162,7 +162,9 @@ ssize_t read_request(int descriptor, void* buffer, size_t size, void* /*user_dat
 }
 
 ssize_t write_message(int descriptor, iovec* parts, int count, void* /*user_data*/) {
-  const bool is_reply = static_cast<const fuse_out_header*>(parts[0].iov_base)->unique != 0;
+  // libfuse may first answer an earlier INTERRUPT on this thread. A notification has ID 0.
+  const uint64_t request_id = static_cast<const fuse_out_header*>(parts[0].iov_base)->unique;
+  const bool is_reply = request_id != 0 && request_id == request_position.second;
   const auto deadline = is_reply ? std::exchange(reply_deadline, std::nullopt) : std::nullopt;
   if (is_reply && request_append)
     append_sequencer.finish_request(*std::exchange(request_append, {}));

@@ -28,14 +28,14 @@ class FuseChannelTest : public testing::Test {
   }
 
   void receive_request(uint32_t opcode) {
-    fuse_in_header header{.opcode = opcode};
+    fuse_in_header header{.opcode = opcode, .unique = 1};
     ASSERT_EQ(write(write_end_.get(), &header, sizeof header), sizeof header);
     ASSERT_EQ(read_request(read_end_.get(), &header, sizeof header, nullptr), sizeof header);
   }
 
   template <typename Body>
-  void send_reply(Body body) {
-    fuse_out_header header{.unique = 1};
+  void send_reply(Body body, uint64_t request_id = 1) {
+    fuse_out_header header{.unique = request_id};
     std::array<iovec, 2> parts{{{&header, sizeof header}, {&body, sizeof body}}};
     EXPECT_EQ(write_message(write_end_.get(), parts.data(), parts.size(), nullptr),
               sizeof header + sizeof body);
@@ -65,6 +65,15 @@ TEST_F(FuseChannelTest, LateReplyLosesItsTimeouts) {
   receive_request(FUSE_GETATTR);
   set_reply_deadline(Clock::now());
   set_reply_deadline(Clock::now() + 1h);
+  send_reply(fuse_attr_out{.attr_valid_nsec = 250});
+  EXPECT_EQ(read_reply<fuse_attr_out>().attr_valid_nsec, 0);
+}
+
+TEST_F(FuseChannelTest, ReplyToAnotherRequestLeavesTheDeadline) {
+  receive_request(FUSE_GETATTR);
+  set_reply_deadline(Clock::now());
+  send_reply(fuse_attr_out{.attr_valid_nsec = 250}, /*request_id=*/3);
+  EXPECT_EQ(read_reply<fuse_attr_out>().attr_valid_nsec, 250);
   send_reply(fuse_attr_out{.attr_valid_nsec = 250});
   EXPECT_EQ(read_reply<fuse_attr_out>().attr_valid_nsec, 0);
 }
