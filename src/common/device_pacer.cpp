@@ -313,11 +313,14 @@ void DevicePacer::charge_piece(BackgroundWork work, size_t size, TimePoint start
 }
 
 Status DevicePacer::run_transfer(size_t size, PieceFunction function, BackgroundWork work) {
-  if (is_bypassed_) return function(0, size);
-  if (config_.fixed_bandwidth != 0) return run_at_fixed_bandwidth(size, function);
+  if (config_.fixed_bandwidth != 0) {
+    const bool is_exempt = is_bypassed_ || work == BackgroundWork::kMaintenance;
+    return is_exempt ? function(0, size) : run_at_fixed_bandwidth(size, function);
+  }
   const TimePoint deadline = Clock::now() + kMaxTransferDelay;
   Slot slot(state_->background_slots);
   for (size_t offset = 0;;) {
+    if (is_bypassed_) return function(offset, size - offset);
     yield_to_foreground();
     const TimePoint now = Clock::now();
     const size_t window = get_window();
@@ -378,7 +381,9 @@ Status DevicePacer::run_at_fixed_bandwidth(size_t size, PieceFunction function) 
   };
   while (!state_->next_start_time.compare_exchange_weak(next_time, get_start_time() + duration)) {
   }
-  std::this_thread::sleep_until(get_start_time());
+  while (!is_bypassed_ && Clock::now() < get_start_time()) {
+    std::this_thread::sleep_until(std::min(get_start_time(), Clock::now() + kSlotLease));
+  }
   return function(0, size);
 }
 

@@ -41,8 +41,8 @@ class DevicePacer {
   /// after 700 ms, so that background work never starves.
   Status run_transfer(size_t size, PieceFunction function,
                       BackgroundWork work = BackgroundWork::kTransfer);
-  /// While set, run_transfer neither waits nor divides. For work on which the depot's start
-  /// depends.
+  /// While set, run_transfer neither waits nor divides, also in calls that are in progress. For
+  /// work on which the depot's start or stop depends.
   void set_bypassed(bool is_bypassed) { is_bypassed_ = is_bypassed; }
   /// As run_transfer, for a large foreground write, which yields only to small requests.
   Status run_stream_transfer(size_t size, PieceFunction function);

@@ -2,6 +2,7 @@
 
 #include <dirent.h>
 #include <fcntl.h>
+#include <sys/resource.h>
 #include <unistd.h>
 
 #include <algorithm>
@@ -12,6 +13,13 @@ namespace {
 
 constexpr size_t kMaxOpenFileCount = 128;
 constexpr size_t kFileNameSize = 16;
+
+/// Each open file has two descriptors, so the cache takes at most a quarter of RLIMIT_NOFILE.
+size_t get_open_file_limit() {
+  rlimit limit{};
+  CHECK(getrlimit(RLIMIT_NOFILE, &limit) == 0);
+  return std::min<size_t>(kMaxOpenFileCount, limit.rlim_cur / 8);
+}
 
 Result<FileDescriptor> open_descriptor(const std::filesystem::path& path, bool should_create) {
   int descriptor = open(path.c_str(), O_RDWR | O_CLOEXEC | (should_create ? O_CREAT : 0), 0600);
@@ -78,14 +86,14 @@ Result<std::shared_ptr<AllocationFile>> AllocationDirectory::open_allocation(All
   // A cached descriptor of a file that was just removed would keep its space allocated.
   if (removal_count != removal_count_ || positions_.contains(id)) return file;
   positions_[id] = open_files_.emplace(open_files_.begin(), id, file);
-  if (open_files_.size() > kMaxOpenFileCount) {
+  if (open_files_.size() > get_open_file_limit()) {
     positions_.erase(open_files_.back().first);
     evicted.splice(evicted.end(), open_files_, std::prev(open_files_.end()));
   }
   return file;
 }
 
-Status AllocationDirectory::remove_allocation(AllocationId id) {
+Status AllocationDirectory::remove_allocation(AllocationId id, TimePoint pacing_deadline) {
   const std::filesystem::path path = get_path(id);
   const auto file = open_allocation(id, false);
   if (unlink(path.c_str()) != 0 && errno != ENOENT)
@@ -99,7 +107,7 @@ Status AllocationDirectory::remove_allocation(AllocationId id) {
     }
   }
   // Closing the file frees whatever this leaves.
-  if (file) std::ignore = (*file)->free_blocks();
+  if (file) std::ignore = (*file)->free_blocks(pacing_deadline);
   return {};
 }
 

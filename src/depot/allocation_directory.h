@@ -26,8 +26,8 @@ class AllocationDirectory {
   Result<std::shared_ptr<AllocationFile>> open_allocation(AllocationId id, bool should_create);
   /// Returns null unless the file is already open.
   std::shared_ptr<AllocationFile> find_open_allocation(AllocationId id);
-  /// Ignores an absent file. Is paced, and makes reads in progress fail.
-  Status remove_allocation(AllocationId id);
+  /// Ignores an absent file. Is paced until `pacing_deadline`, and can fail reads in progress.
+  Status remove_allocation(AllocationId id, TimePoint pacing_deadline = {});
   /// Makes the creation of all files durable.
   Status sync() const { return sync_directory(path_); }
 

@@ -180,11 +180,11 @@ Result<BlockRange> AllocationFile::read_blocks(uint64_t offset, uint64_t length,
   return range;
 }
 
-Status AllocationFile::free_blocks() const {
+Status AllocationFile::free_blocks(TimePoint deadline) const {
   constexpr uint64_t kMaxTransferSize = 4 * kMiB;
   constexpr off_t kNegligibleSize = 256 * kKiB;
   off_t remaining = lseek(file_.get(), 0, SEEK_END);
-  while (remaining > kNegligibleSize) {
+  while (remaining > kNegligibleSize && Clock::now() < deadline) {
     const size_t size = std::min<uint64_t>(remaining, kMaxTransferSize);
     const auto truncate = [&](size_t /*offset*/, size_t piece_size) -> Status {
       remaining -= std::min<off_t>(remaining, piece_size);

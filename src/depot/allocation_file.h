@@ -85,8 +85,9 @@ class AllocationFile {
 
   Status sync() const;
   /// Frees the blocks of an unlinked file in paced steps. A file system that discards freed blocks
-  /// would otherwise occupy the device for about as long as writing them took.
-  Status free_blocks() const;
+  /// would otherwise occupy the device for about as long as writing them took. Starts no step
+  /// after `deadline`.
+  Status free_blocks(TimePoint deadline) const;
 
  private:
   Status write_data(std::string_view bytes, uint64_t file_offset, CacheMode mode);

@@ -324,11 +324,12 @@ void DataService::finish_job() {
 }
 
 void DataService::schedule_scrub(Duration delay) {
-  auto scrub = [this](TimePoint) {
+  auto scrub = [this, due_time = Clock::now() + delay](TimePoint) {
     if (!scrubber_.scrub_bytes(kScrubStepSize)) return schedule_scrub(kScrubPassInterval);
-    const uint64_t used_bytes = store_.get_usage().value_or(StoreUsage()).used_bytes;
-    const auto step_count = static_cast<int64_t>(used_bytes / kScrubStepSize + 1);
-    schedule_scrub(std::min(kMaxScrubStepInterval, kScrubPassDuration / step_count));
+    const auto step_count =
+        static_cast<int64_t>(scrubber_.estimate_pass_cost() / kScrubStepSize + 1);
+    const Duration remaining = due_time + kScrubPassDuration / step_count - Clock::now();
+    schedule_scrub(std::clamp(remaining, {}, kMaxScrubStepInterval));
   };
   background_runtime_.post_after(delay, [this, scrub] {
     scheduler_.submit({.priority = pb::PRIORITY_MIGRATION, .size = kScrubStepSize, .run = scrub});

@@ -11,9 +11,10 @@ namespace {
 class Depot final : public Daemon {
  public:
   ~Depot() override {
+    if (!store_) return;
+    store_->get_pacer().set_bypassed(true);
     member_.reset();
     service_.reset();
-    if (!store_) return;
     if (const Status status = store_->checkpoint_all(); !status) {
       spdlog::error("the final checkpoint failed: {}", status.error());
     }

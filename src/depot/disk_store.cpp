@@ -8,6 +8,14 @@
 #include "common/metrics.h"
 
 namespace exnode::depot {
+namespace {
+
+/// Lease renewal waits for deletions, so a burst of them is paced only for this long.
+constexpr Duration kMaxReleasePacingDuration = 500ms;
+/// A pause of this length ends a burst.
+constexpr Duration kReleaseBurstTimeout = 200ms;
+
+}  // namespace
 
 DiskStore::DiskStore(const std::filesystem::path& directory, const StoreOptions& options,
                      std::unique_ptr<DevicePacer> pacer)
@@ -267,7 +275,12 @@ Status DiskStore::release_allocations(std::span<const AllocationId> ids) {
     used_bytes_ -= stored_size;
     changed_ids_.erase(id);
     lock.unlock();
-    const Status status = directory_.remove_allocation(id);
+    if (const TimePoint now = Clock::now();
+        now - last_release_time_.load() > kReleaseBurstTimeout) {
+      release_pacing_deadline_ = now + kMaxReleasePacingDuration;
+    }
+    const Status status = directory_.remove_allocation(id, release_pacing_deadline_);
+    last_release_time_ = Clock::now();
     ++release_count_;
     if (status) continue;
     lock.lock();  // It stays listed, so that the release is repeated.
@@ -302,6 +315,12 @@ std::optional<AllocationInfo> DiskStore::find_next_allocation(AllocationId start
   const auto entry = entries_.lower_bound(start);
   if (entry == entries_.end()) return std::nullopt;
   return entry->second.get_info(entry->first);
+}
+
+AllocationId DiskStore::get_highest_id(ShardId shard) const {
+  const std::lock_guard lock(mutex_);
+  const auto end = entries_.upper_bound(get_position_record_id(shard));
+  return end == entries_.begin() ? 0 : std::prev(end)->first;
 }
 
 std::optional<AllocationInfo> DiskStore::find_allocation(AllocationId id) const {

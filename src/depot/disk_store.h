@@ -89,6 +89,8 @@ class DiskStore final : public AllocationStore {
   Result<StoreUsage> get_usage() const;
   /// Returns the allocation with the lowest ID that is at least `start`.
   std::optional<AllocationInfo> find_next_allocation(AllocationId start) const;
+  /// Returns the highest ID of an allocation of `shard` or a lower one, or 0.
+  AllocationId get_highest_id(ShardId shard) const;
 
   std::vector<ShardId> list_shards() const override;
   std::vector<AllocationInfo> list_allocations(ShardId shard, AllocationId start,
@@ -152,6 +154,8 @@ class DiskStore final : public AllocationStore {
   std::optional<Error> disk_error_;
   std::atomic<uint64_t> device_write_count_ = 0;
   std::atomic<uint64_t> release_count_ = 0;
+  std::atomic<TimePoint> last_release_time_;
+  std::atomic<TimePoint> release_pacing_deadline_;
 };
 
 }  // namespace exnode::depot

@@ -22,6 +22,11 @@ Scrubber::Scrubber(DiskStore& store, const std::filesystem::path& directory) : s
       read_at(position_file_.get(), {reinterpret_cast<char*>(&position_), sizeof position_}, 0);
 }
 
+uint64_t Scrubber::estimate_pass_cost() const {
+  const StoreUsage usage = store_.get_usage().value_or(StoreUsage());
+  return usage.used_bytes + usage.allocation_count * kMinReadCost;
+}
+
 bool Scrubber::scrub_bytes(uint64_t size) {
   static auto& scrubbed_bytes =
       get_counter("exnode_depot_scrubbed_bytes_total", "Bytes verified by the scrub");
@@ -30,8 +35,15 @@ bool Scrubber::scrub_bytes(uint64_t size) {
     const std::optional<AllocationInfo> allocation = store_.find_next_allocation(position_.id);
     if (!allocation) {
       position_ = {};
+      last_id_.reset();
       has_more = false;
       break;
+    }
+    const ShardId shard = get_shard(allocation->id);
+    if (!last_id_ || get_shard(*last_id_) != shard) last_id_ = store_.get_highest_id(shard);
+    if (allocation->id > *last_id_) {
+      position_ = {make_id(shard + 1, 0), 0};
+      continue;
     }
     if (allocation->id != position_.id) position_ = {allocation->id, 0};
     const uint64_t remaining = allocation->length - std::min(position_.offset, allocation->length);

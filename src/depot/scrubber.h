@@ -12,6 +12,8 @@ class Scrubber {
 
   /// Verifies about `size` bytes. Returns false if that ended a pass; the next call starts another.
   bool scrub_bytes(uint64_t size);
+  /// Returns an upper bound of the sum of `size` over the calls of one pass.
+  uint64_t estimate_pass_cost() const;
 
  private:
   struct Position {
@@ -22,6 +24,8 @@ class Scrubber {
   DiskStore& store_;
   FileDescriptor position_file_;
   Position position_;
+  /// The current shard's highest ID when the pass reached it. Later ones await the next pass.
+  std::optional<AllocationId> last_id_;
 };
 
 }  // namespace exnode::depot

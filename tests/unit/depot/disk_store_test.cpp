@@ -252,5 +252,19 @@ TEST_F(DiskStoreTest, IdentityBelongsToTheDirectory) {
   EXPECT_NE(load_or_create_identity(directory)->disk_id, disk_id);
 }
 
+TEST_F(DiskStoreTest, ScrubPassEndsWhileALowerShardGainsAllocations) {
+  const AllocationId cold_id = make_id(1, 1);
+  ASSERT_TRUE(append_and_sync(cold_id, 0, kBlockSize));
+  overwrite_file(get_file_path(cold_id), kBlockSize, "corrupt");
+  Scrubber scrubber(*store_, get_directory());
+  bool has_more = true;
+  for (AllocationId id = 1; id < 10 && has_more; ++id) {
+    ASSERT_TRUE(append_and_sync(id, 0, kBlockSize));
+    has_more = scrubber.scrub_bytes(1);
+  }
+  EXPECT_FALSE(has_more);
+  EXPECT_TRUE(store_->find_allocation(cold_id)->is_damaged);
+}
+
 }  // namespace
 }  // namespace exnode::depot

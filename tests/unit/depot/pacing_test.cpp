@@ -129,5 +129,16 @@ TEST(DevicePacerTest, RefusesANewerStateFile) {
   EXPECT_EQ(DevicePacer::open({.state_file = path}).error().code, ErrorCode::kUnsupportedVersion);
 }
 
+TEST(DevicePacerTest, BypassAppliesToATransferInProgress) {
+  const auto pacer = DevicePacer::open({.fixed_window = 256 * kKiB}).value();
+  std::vector<size_t> sizes;
+  EXPECT_TRUE(pacer->run_transfer(kMiB, [&](size_t /*offset*/, size_t size) {
+    sizes.push_back(size);
+    pacer->set_bypassed(true);
+    return Status();
+  }));
+  EXPECT_EQ(sizes, (std::vector<size_t>{256 * kKiB, 768 * kKiB}));
+}
+
 }  // namespace
 }  // namespace exnode::depot
