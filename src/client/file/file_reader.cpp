@@ -188,18 +188,23 @@ Result<uint64_t> FileReader::seek(uint64_t offset, int whence, const std::stop_t
   TRY(writer_.drain_writes(stop_token));
   const pb::Inode inode = TRY(get_current_inode(stop_token));
   if (offset >= inode.size()) return make_posix_error(ENXIO);
-  while (offset < inode.size()) {
-    const LayoutSlice slice = TRY(get_slice(inode, {offset, inode.size()}, stop_token));
+  // Holes consist of whole blocks. Archivers disagree on the format of unaligned sparse regions.
+  constexpr uint64_t kBlockSize = 4096;
+  const auto round_down = [](uint64_t value) { return value - value % kBlockSize; };
+  uint64_t hole_start = round_down(offset);
+  for (uint64_t position = hole_start; position < inode.size();) {
+    const LayoutSlice slice = TRY(get_slice(inode, {position, inode.size()}, stop_token));
     for (const MappedExtent& source : slice.extents) {
-      if (whence == SEEK_DATA) return source.extent.offset;
-      if (source.extent.offset > offset) return offset;
-      offset = source.extent.get_end();
+      const uint64_t data_start = round_down(source.extent.offset);
+      if (whence == SEEK_DATA) return std::max(offset, data_start);
+      if (data_start > hole_start) return std::max(offset, hole_start);
+      hole_start = round_down(source.extent.get_end() + kBlockSize - 1);
     }
-    if (whence == SEEK_HOLE && offset < slice.range.end) return offset;
-    offset = slice.range.end;
+    position = slice.range.end;
+    if (whence == SEEK_HOLE && hole_start + kBlockSize <= position) break;
   }
   if (whence == SEEK_DATA) return make_posix_error(ENXIO);
-  return inode.size();
+  return std::clamp<uint64_t>(hole_start, offset, inode.size());
 }
 
 }  // namespace exnode::client
