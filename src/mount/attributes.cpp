@@ -46,6 +46,8 @@ Attributes make_attributes(MountState& mount, pb::Inode record, KernelInodes::Re
   const uint64_t readable_size =
       S_ISREG(record.mode()) ? mount.file_io->overlay_attributes(record) : record.size();
   mount.access_times.overlay_attributes(record);
+  // Archivers skip a file without blocks, and a dirty page may cover any hole.
+  if (mount.pages.may_have_dirty_pages(record.id())) record.set_mapped_bytes(record.size());
   struct stat attributes{};
   attributes.st_ino = record.id();
   attributes.st_mode = record.mode();

@@ -286,11 +286,23 @@ Status handle_fallocate(Request& request, fuse_ino_t inode, int mode, off_t offs
   return {};
 }
 
+/// Reports the whole file as data while a dirty page may cover a hole.
+Result<uint64_t> seek_file(Request& request, const OpenFile& file, uint64_t offset, int whence) {
+  MountState& mount = request.mount;
+  const InodeId inode = file.identity.inode;
+  const bool may_have_dirty_pages = mount.pages.may_have_dirty_pages(inode);
+  Result<uint64_t> result = file.contents->seek(offset, whence, request.get_stop_token());
+  if (!may_have_dirty_pages || (!result && result.error().posix_errno != ENXIO)) return result;
+  pb::Inode record = TRY(mount.names.get_inode(inode, request.get_stop_token()));
+  const uint64_t size = mount.file_io->overlay_attributes(record);
+  if (offset >= size) return make_posix_error(ENXIO);
+  return whence == SEEK_DATA ? offset : size;
+}
+
 Status handle_lseek(Request& request, fuse_ino_t /*inode*/, off_t offset, int whence,
                     fuse_file_info* info) {
   if (offset < 0) return make_posix_error(ENXIO);
-  const auto& file = get_handle<OpenFile>(info);
-  const uint64_t result = TRY(file.contents->seek(offset, whence, request.get_stop_token()));
+  const uint64_t result = TRY(seek_file(request, get_handle<OpenFile>(info), offset, whence));
   fuse_reply_lseek(request.prepare_reply(), static_cast<off_t>(result));
   return {};
 }

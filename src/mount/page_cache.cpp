@@ -21,6 +21,7 @@ void PageCache::open_file(InodeId inode, Access access) {
   ++state.open_count;
   if (access.can_read) ++state.reader_count;
   if (access.can_write) ++state.writer_count;
+  if (access.can_read && access.can_write) ++state.read_write_count;
 }
 
 void PageCache::close_file(InodeId inode, Access access) {
@@ -35,6 +36,7 @@ void PageCache::close_file(InodeId inode, Access access) {
   OpenFile& state = get_state();
   if (access.can_read) --state.reader_count;
   if (access.can_write) --state.writer_count;
+  if (access.can_read && access.can_write) --state.read_write_count;
   if (--state.open_count > 0) return;
   stripe.open_files.erase(inode);
   stripe.active_inodes.erase(inode);

@@ -28,6 +28,7 @@ class PageCache {
     uint32_t open_count = 0;
     uint32_t reader_count = 0;
     uint32_t writer_count = 0;
+    uint32_t read_write_count = 0;         ///< Only these handles allow a writable shared mapping.
     std::optional<uint64_t> data_version;  ///< Of the pages.
     uint64_t last_fill = 0;                ///< A sequence number from Stripe::fill_count.
     uint64_t last_dropped_fill = 0;        ///< The last fill that a completed drop has covered.
@@ -35,6 +36,8 @@ class PageCache {
 
     bool is_idle() const { return activation_time == TimePoint(); }
     bool has_pages() const { return last_fill > last_dropped_fill; }
+    /// Returns whether the kernel may hold stores that no WRITE has delivered yet.
+    bool may_have_dirty_pages() const { return read_write_count > 0 && last_fill > 0; }
   };
   /// To the contents of a regular file; a directory handle has none.
   struct Access {
@@ -61,6 +64,9 @@ class PageCache {
   bool invalidate_attributes(InodeId inode);
 
   std::optional<OpenFile> find_open_file(InodeId inode);
+  bool may_have_dirty_pages(InodeId inode) {
+    return find_open_file(inode).value_or(OpenFile()).may_have_dirty_pages();
+  }
   std::vector<OpenFile> list_open_files(std::optional<ShardId> shard = std::nullopt);
 
   /// See IdleFiles. open_file, record_fill and mark_outdated also activate. Ignores a closed file.
