@@ -19,12 +19,14 @@
 #include "common/buffer.h"
 #include "common/clock.h"
 #include "common/file.h"
+#include "mount/thread_status.h"
 
 namespace exnode::mount {
 namespace {
 
 constexpr int kDeathSignal = SIGUSR1;
 constexpr int kStopSignal = SIGUSR2;
+constexpr timespec kStatusCheckInterval{.tv_nsec = 100'000'000};
 /// A drop blocks on the pages of a READ that the dead process had taken. After this long without
 /// progress, a further process takes over the remaining files.
 constexpr Duration kStallTimeout = 10ms;
@@ -104,15 +106,23 @@ void drop_files(int channel, SharedInodeList& files, const Buffer& buffer) {
   }
 }
 
-[[noreturn]] void watch_parent(pid_t parent, int abort_file, int channel, SharedInodeList& files,
-                               const Buffer& buffer) {
+/// The forking thread cannot exit while it waits for its own mount, nor in a core dump while any
+/// other thread does.
+bool is_parent_being_killed(int status_file, const Buffer& buffer) {
+  const ssize_t size = pread(status_file, buffer.data(), buffer.size(), 0);
+  return size > 0 && is_being_killed(buffer.get_view().substr(0, size));
+}
+
+[[noreturn]] void watch_parent(pid_t parent, int status_file, int abort_file, int channel,
+                               SharedInodeList& files, const Buffer& buffer) {
   sigset_t signals;
   sigfillset(&signals);
   sigprocmask(SIG_SETMASK, &signals, nullptr);
   setsid();
   abort_file = dup2(abort_file, 0);
   channel = dup2(channel, 1);
-  closefrom(2);
+  status_file = dup2(status_file, 2);
+  closefrom(3);
   prctl(PR_SET_NAME, "abort-watchdog");
   // Sent when the forking thread exits, even if other threads of the parent cannot.
   prctl(PR_SET_PDEATHSIG, kDeathSignal);
@@ -120,7 +130,9 @@ void drop_files(int channel, SharedInodeList& files, const Buffer& buffer) {
   sigaddset(&signals, kDeathSignal);
   sigaddset(&signals, kStopSignal);
   int signal = getppid() == parent ? -1 : kDeathSignal;
-  while (signal < 0) signal = sigwaitinfo(&signals, nullptr);
+  while (signal < 0 && !is_parent_being_killed(status_file, buffer)) {
+    signal = sigtimedwait(&signals, nullptr, &kStatusCheckInterval);
+  }
   drop_files(channel, files, buffer);
   // libfuse does not unmount an aborted connection.
   _exit(signal == kStopSignal || write(abort_file, "1", 1) == 1 ? 0 : 1);
@@ -131,11 +143,13 @@ void drop_files(int channel, SharedInodeList& files, const Buffer& buffer) {
 Result<std::unique_ptr<AbortWatchdog>> AbortWatchdog::start(dev_t device, int channel,
                                                             SharedInodeList& readable_files) {
   const FileDescriptor abort_file = TRY(open_abort_file(device));
+  const FileDescriptor status_file = TRY(open_file("/proc/self/status", O_RDONLY));
   const Buffer buffer = Buffer::allocate(kRequestPageCount * get_page_size());
   const pid_t parent = getpid();
   const pid_t child = fork();
   if (child < 0) return make_system_error("fork", "the abort watchdog");
-  if (child == 0) watch_parent(parent, abort_file.get(), channel, readable_files, buffer);
+  if (child == 0)
+    watch_parent(parent, status_file.get(), abort_file.get(), channel, readable_files, buffer);
   // Exempts it from the OOM killer, even under memory.oom.group. A container may forbid that.
   std::ofstream(fmt::format("/proc/{}/oom_score_adj", child)) << OOM_SCORE_ADJ_MIN;
   return std::unique_ptr<AbortWatchdog>(new AbortWatchdog(child));

@@ -9,12 +9,12 @@
 
 namespace exnode::mount {
 
-/// A child process that makes the mount's users fail once this process is killed or stops serving.
+/// A child process that makes the mount's users fail once this process dies or stops serving.
 ///
 /// It drops the kernel's pages and sizes of the open files, which no lease covers any more. After a
-/// kill it then aborts the FUSE connection. Otherwise a thread inside a kernel invalidation can
-/// wait for ever on a lock that an unanswered request holds; it keeps /dev/fuse open, so neither
-/// this process nor the mount's users ever return.
+/// kill or crash it then aborts the FUSE connection. Otherwise a thread inside a kernel
+/// invalidation can wait for ever on a lock that an unanswered request holds; it keeps /dev/fuse
+/// open, so neither this process nor the mount's users ever return.
 class AbortWatchdog {
  public:
   /// `device` is the mount's st_dev, and `channel` its non-blocking descriptor of /dev/fuse. The
