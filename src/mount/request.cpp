@@ -3,49 +3,40 @@
 #include <spdlog/spdlog.h>
 #include <sys/syscall.h>
 
-#include <csignal>
 #include <fstream>
 
 #include "client/restrictions.h"
 #include "common/text.h"
 #include "mount/root_squash.h"
 #include "mount/system_call.h"
+#include "mount/thread_status.h"
 
 namespace exnode::mount {
 namespace {
 
 constexpr Duration kSignalCheckInterval = 200ms;
-/// Longer than a failover, which a timer or child signal must not turn into an error.
-constexpr Duration kOtherSignalDelay = 10s;
 constexpr std::array kImplicitCloseCalls{
 #ifdef SYS_dup2
     SYS_dup2,
 #endif
     SYS_dup3, SYS_close_range, SYS_execve, SYS_execveat};
 
-/// Returns whether a signal that asks `thread` to exit is pending.
-bool has_termination_signal(pid_t thread) {
-  uint64_t termination_mask = 0;
-  for (const int signal : {SIGHUP, SIGINT, SIGQUIT, SIGKILL, SIGTERM}) {
-    termination_mask |= uint64_t{1} << (signal - 1);
-  }
-  std::ifstream status(fmt::format("/proc/{}/status", thread));
-  for (std::string line; std::getline(status, line);) {
-    if (!line.starts_with("SigPnd:") && !line.starts_with("ShdPnd:")) continue;
-    if ((std::strtoull(line.c_str() + 7, nullptr, 16) & termination_mask) != 0) return true;
-  }
-  return false;
+/// Returns false also if the status of `thread` cannot be read.
+bool is_terminating(pid_t thread) {
+  std::ifstream file(fmt::format("/proc/{}/status", thread));
+  std::string status;
+  std::getline(file, status, '\0');
+  return has_fatal_signal(status);
 }
 
 /// The kernel reports only a request's first signal, so later ones are found by polling.
-void watch_signals(rpc::Runtime& timers, pid_t thread, std::stop_source stop_source,
-                   TimePoint deadline) {
-  timers.post_after(kSignalCheckInterval, [&timers, thread, stop_source, deadline]() mutable {
+void watch_signals(rpc::Runtime& timers, pid_t thread, std::stop_source stop_source) {
+  timers.post_after(kSignalCheckInterval, [&timers, thread, stop_source]() mutable {
     if (stop_source.stop_requested()) return;
-    if (Clock::now() >= deadline || has_termination_signal(thread)) {
+    if (is_terminating(thread)) {
       stop_source.request_stop();
     } else {
-      watch_signals(timers, thread, stop_source, deadline);
+      watch_signals(timers, thread, stop_source);
     }
   });
 }
@@ -76,8 +67,7 @@ void Request::handle_interrupt(fuse_req_t /*fuse_request*/, void* argument) {
   auto& request = *static_cast<Request*>(argument);
   request.signal_source_.request_stop();
   if (std::exchange(request.is_interrupted_, true)) return;
-  watch_signals(request.mount.timers, request.caller.pid, request.stop_source_,
-                Clock::now() + kOtherSignalDelay);
+  watch_signals(request.mount.timers, request.caller.pid, request.stop_source_);
 }
 
 std::stop_token Request::create_signal_token() {
@@ -100,6 +90,8 @@ std::vector<gid_t> Request::get_supplementary_groups() const {
 bool Request::is_in_group(gid_t group) const {
   return group == caller.gid || std::ranges::count(get_supplementary_groups(), group) > 0;
 }
+
+bool Request::is_caller_terminating() const { return is_terminating(caller.pid); }
 
 bool Request::is_implicit_close() const {
   // A thread has no code in exit, and none yet in execve. Its `stat` and `syscall` files would
@@ -131,7 +123,10 @@ void Request::finish(const Status& status) {
     spdlog::warn("a request of process {} failed: {}", caller.pid,
                  escape_text(status.error().message));
   }
-  fuse_reply_err(prepare_reply(), status ? 0 : get_errno(status.error()));
+  const int error_number = status ? 0 : get_errno(status.error());
+  // EINTR would tell a surviving caller that its call has had no effect.
+  const bool is_ended_by_shutdown = error_number == EINTR && mount.shutdown.stop_requested();
+  fuse_reply_err(prepare_reply(), is_ended_by_shutdown ? ENOTCONN : error_number);
 }
 
 }  // namespace exnode::mount

@@ -15,8 +15,8 @@ class Request {
   Request(const Request&) = delete;
   Request& operator=(const Request&) = delete;
 
-  /// Stops when the mount does, or when the request is stuck and its caller has a signal. Programs
-  /// expect no EINTR from a file system, so a signal does not stop a request that is merely slow.
+  /// Stops when the mount does, or when a signal ends the caller. A cancelled request may have had
+  /// an effect, so no program may receive its EINTR.
   std::stop_token get_stop_token() const { return stop_source_.get_token(); }
   /// Stops at any signal, for a wait that POSIX makes interruptible. Call it at most once.
   std::stop_token create_signal_token();
@@ -26,6 +26,8 @@ class Request {
   bool is_in_group(gid_t group) const;
   /// Returns whether the caller is this mount's SelfClient.
   bool is_internal() const { return mount.self_client.is_own_thread(caller.pid); }
+  /// Returns whether a signal will end the caller before it can see the reply. Reads /proc.
+  bool is_caller_terminating() const;
   /// Returns whether a FLUSH comes from exit, execve, dup2 or close_range, which discard its
   /// result. Reads /proc.
   bool is_implicit_close() const;
