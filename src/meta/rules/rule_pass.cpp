@@ -43,7 +43,6 @@ RulePass::RulePass(LeaderContext& context, pb::RuleSet rules, Options options)
   options_.plans.resize(rules_.watermarks_size());
   const auto cluster = context.get_cluster();
   for (const pb::Policy& policy : cluster->get_map().policies()) {
-    facts_.resize(std::max<size_t>(facts_.size(), policy.id() + 1));
     PolicyFacts& facts = facts_[policy.id()];
     facts.space_factor = 1.0 * get_fragment_count(policy) / policy.data_count();
     for (int index = 0; index < rules_.watermarks_size(); ++index) {
@@ -139,7 +138,8 @@ JobId RulePass::find_held_job(const pb::Inode& file) const {
 }
 
 RulePass::PolicyFacts RulePass::get_facts(PolicyId policy) const {
-  return policy < facts_.size() ? facts_[policy] : PolicyFacts();
+  const auto entry = facts_.find(policy);
+  return entry == facts_.end() ? PolicyFacts() : entry->second;
 }
 
 uint64_t RulePass::get_stored_bytes(const pb::Inode& file, PolicyId policy) const {

@@ -69,7 +69,7 @@ class RulePass {
   const pb::RuleSet rules_;
   Options options_;
   DirectoryPaths paths_;
-  std::vector<PolicyFacts> facts_;     ///< By policy ID.
+  absl::flat_hash_map<PolicyId, PolicyFacts> facts_;
   std::vector<Histogram> histograms_;  ///< For each watermark.
   std::vector<pb::Inode> unresolved_files_;
   std::vector<pb::JobSpec> held_jobs_;
