@@ -4,6 +4,7 @@
 #include "client/access.h"
 #include "client/fsck.h"
 #include "mount/control_protocol.h"
+#include "mount/policy_change.h"
 #include "mount/request.h"
 #include "mount/user_operations.h"
 #include "mount/user_rights.h"
@@ -41,6 +42,10 @@ Result<std::string> forward_operation(Request& request, const pb::ControlRequest
     return make_error(ErrorCode::kInvalidArgument, "shard {} does not exist", call.shard());
   }
   options.timeout = std::chrono::milliseconds(std::min(call.timeout_ms(), kMaxForwardTimeoutMs));
+  if (pb::SetPolicyRequest change;
+      operation.id == op::kSetPolicy.id && change.ParseFromString(call.body())) {
+    return TRY(set_explicit_policy(meta, call.shard(), change, options)).SerializeAsString();
+  }
   return meta.call_raw(operation, call.shard(), call.body(), options);
 }
 

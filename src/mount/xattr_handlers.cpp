@@ -4,6 +4,7 @@
 #include "mount/control_protocol.h"
 #include "mount/metadata_probe.h"
 #include "mount/permissions.h"
+#include "mount/policy_change.h"
 #include "mount/root_squash.h"
 #include "mount/user_rights.h"
 
@@ -48,8 +49,8 @@ Status set_policy(Request& request, InodeId inode, std::string_view name) {
   pb::SetPolicyRequest change;
   change.set_inode(inode);
   change.set_policy(TRY(find_policy(request.mount.meta, name)).id());
-  const auto reply = request.mount.meta.call(op::kSetPolicy, get_shard(inode), change,
-                                             make_user_call_options(request, op::kSetPolicy));
+  const auto reply = set_explicit_policy(request.mount.meta, get_shard(inode), change,
+                                         make_user_call_options(request, op::kSetPolicy));
   if (reply) return {};
   if (reply.error().code == ErrorCode::kPermissionDenied) return make_posix_error(EPERM);
   return std::unexpected(reply.error());

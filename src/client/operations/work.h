@@ -22,6 +22,9 @@ inline constexpr Operation<pb::Empty, pb::ListJobsReply> kListJobs{
     {303, "list_jobs", Kind::kLeaderCall, kUser}};
 inline constexpr Operation<pb::UpdateJobRequest, pb::Job> kUpdateJob{
     {304, "update_job", Kind::kCommand, kUser}};
+/// Returns the ID of the job that started last, or 0.
+inline constexpr Operation<pb::Empty, pb::LastJobReply> kGetLastJob{
+    {316, "get_last_job", Kind::kQuery, kUser}};
 /// Answered by each shard for itself.
 inline constexpr Operation<pb::Empty, pb::WorkStatus> kGetWorkStatus{
     {305, "get_work_status", Kind::kLeaderCall, kUser | kAdmin}};

@@ -207,6 +207,7 @@ class StageRunner {
     pb::Inode& inode = *record_.mutable_inode();
     inode.set_policy(directory.policy());
     inode.set_is_policy_explicit(directory.is_policy_explicit());
+    inode.set_last_job_before_policy(directory.last_job_before_policy());
     // The stamp of a recursive job covers new subdirectories. Either field may hold it.
     if (S_ISDIR(inode.mode())) {
       inode.set_policy_epoch(directory.policy_epoch());

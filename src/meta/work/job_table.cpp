@@ -48,12 +48,15 @@ void retire_job(CommandContext& context, pb::JobTable& table, pb::StoredJob& sto
   pb::Job& job = *stored.mutable_job();
   stored.clear_roots();
   job.set_end_time_ns(context.time_ns);
-  record_pause(context, job,
-               job.state() == pb::Job::STATE_FAILED && job.is_paused_by_administrator());
+  const bool has_failed = job.state() == pb::Job::STATE_FAILED;
+  const bool is_paused =
+      job.is_paused_by_administrator() || (context.format_version >= 3 && has_failed &&
+                                           find_spec(*table.mutable_jobs(), job.id())->is_paused());
+  record_pause(context, job, has_failed && is_paused);
   if (context.format_version >= 2 && job.state() != pb::Job::STATE_SUCCEEDED) {
     pb::JobSpec& spec = *table.add_ended_jobs() = *find_spec(*table.mutable_jobs(), job.id());
     spec.set_is_cancelled(job.state() == pb::Job::STATE_CANCELLED);
-    spec.set_is_paused(job.is_paused_by_administrator());
+    spec.set_is_paused(is_paused);
     job.set_is_settling(true);
   } else {
     job.clear_is_paused_by_administrator();
@@ -184,6 +187,12 @@ Result<pb::Empty> skip_lost_jobs(CommandContext& context, const pb::Empty& /*req
   table.set_version(context.index);
   context.store.store(make_work_key(WorkTable::kJobTable), table);
   return pb::Empty();
+}
+
+Result<pb::LastJobReply> get_last_job(QueryContext& context, const pb::Empty& /*request*/) {
+  pb::LastJobReply reply;
+  reply.set_job(load_job_table(context.store).last_job());
+  return reply;
 }
 
 Result<pb::Job> start_job(CommandContext& context, const pb::StartJobRequest& request) {

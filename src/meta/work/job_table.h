@@ -25,6 +25,7 @@ bool may_have_lost_jobs(const Reader& store);
 /// shards, and gives the table a version that replaces that history's tables.
 Result<pb::Empty> skip_lost_jobs(CommandContext& context, const pb::Empty& request);
 
+Result<pb::LastJobReply> get_last_job(QueryContext& context, const pb::Empty& request);
 Result<pb::Job> start_job(CommandContext& context, const pb::StartJobRequest& request);
 Result<pb::Job> update_job(CommandContext& context, const pb::UpdateJobRequest& request);
 Result<pb::Empty> mark_job_discovered(CommandContext& context, const pb::JobReference& request);

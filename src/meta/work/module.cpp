@@ -30,6 +30,7 @@ Status check_policy_exists(const ClusterView& cluster, const Request& request) {
 
 void register_jobs(Registry& registry) {
   registry.add_command(op::kStartJob, start_job, check_policy_exists<pb::StartJobRequest>);
+  registry.add_query(op::kGetLastJob, get_last_job);
   registry.add_command(op::kUpdateJob, update_job);
   registry.add_command(op::kMarkJobDiscovered, mark_job_discovered);
   registry.add_command(op::kEndJob, end_job);

@@ -24,6 +24,12 @@ void advance_epoch(pb::Inode& inode, JobId stamp_job, uint32_t format_version) {
   inode.clear_stamp_job();  // A directory may have inherited one from a shard at version 2.
 }
 
+/// Returns the last job that must not replace the policy of `inode`, or 0.
+JobId get_last_job_before_policy(const pb::Inode& inode) {
+  if (!inode.is_policy_explicit()) return 0;
+  return std::max(inode.last_job_before_policy(), get_stamp_job(inode));
+}
+
 bool has_unscanned_tree(const pb::JobSpec& job) {
   return job.is_recursive() && !job.is_discovered();
 }
@@ -101,10 +107,11 @@ void PolicyEditor::preserve_stamp(JobId job, InodeId inode) {
 }
 
 bool PolicyEditor::is_superseded(const pb::JobSpec& job, const pb::Inode& inode) const {
-  return inode.policy() != job.policy() &&
-         std::ranges::any_of(jobs_.jobs(), [&](const pb::JobSpec& other) {
-           return other.id() > job.id() && is_stamped(other, inode);
-         });
+  if (inode.policy() == job.policy()) return false;
+  if (context_.format_version >= 3 && get_last_job_before_policy(inode) >= job.id()) return true;
+  return std::ranges::any_of(jobs_.jobs(), [&](const pb::JobSpec& other) {
+    return other.id() > job.id() && is_stamped(other, inode);
+  });
 }
 
 void PolicyEditor::fail_superseded_job(JobId job, InodeId inode) {
@@ -115,11 +122,15 @@ void PolicyEditor::fail_superseded_job(JobId job, InodeId inode) {
 }
 
 void PolicyEditor::stamp_inode(const pb::JobSpec& job, pb::Inode& inode) {
+  if (context_.format_version >= 3) {
+    inode.set_last_job_before_policy(std::max(get_last_job_before_policy(inode), job.id()));
+  }
   // Joining an active job of the same policy costs the same however many have joined before.
   if (context_.format_version >= 2 && inode.policy() == job.policy() &&
       inode.is_policy_explicit() &&
       std::ranges::binary_search(jobs_.jobs(), get_stamp_job(inode), {}, &pb::JobSpec::id)) {
     preserve_stamp(job.id(), inode.id());
+    if (context_.format_version >= 3) store_inode_policy(context_, inode);
     return add_file_task(make_job_queue_id(job.id()), inode);
   }
   inode.set_is_policy_explicit(true);
@@ -168,6 +179,9 @@ Result<pb::Empty> set_policy(CommandContext& context, const pb::SetPolicyRequest
   }
   PolicyEditor editor(context);
   TRY(editor.check_caller_holds(inode));
+  if (context.format_version >= 3) {
+    inode.set_last_job_before_policy(std::max(request.last_job(), editor.get_jobs().last_job()));
+  }
   editor.set_policy(inode, request.policy(), /*is_explicit=*/true);
   editor.flush();
   return pb::Empty();

@@ -37,7 +37,7 @@ class PolicyEditor {
   Status check_caller_holds(const pb::Inode& inode) const;
   /// Stores the stamp of `job` on `inode` in a record of its own.
   void preserve_stamp(JobId job, InodeId inode);
-  /// Returns true if an active job that started after `job` has set another policy on `inode`.
+  /// Returns true if another policy was chosen for `inode` after the start of `job`.
   bool is_superseded(const pb::JobSpec& job, const pb::Inode& inode) const;
   /// Records that `job` cannot succeed because `inode` has another policy.
   void fail_superseded_job(JobId job, InodeId inode);
