@@ -40,6 +40,7 @@ Json convert_policy(const pb::Policy& policy, const ClusterView& cluster) {
           {"room_count", policy.room_count()},
           {"survives_depots", tolerance.depot_count},
           {"survives_rooms", tolerance.room_count},
+          {"survives_rooms_with_current_hosts", tolerance.current_room_count},
           {"max_fragments_per_room", tolerance.max_fragments_per_room},
           {"metadata_survives_room_loss", tolerance.does_metadata_survive_room_loss},
           {"placeable", placeable.has_value()},
@@ -64,6 +65,12 @@ void print_explanation(const pb::Policy& policy, const ClusterView& cluster, boo
   } else {
     fmt::print("Its data survives the loss of any {} room(s), each with at most {} fragments.\n",
                tolerance.room_count, tolerance.max_fragments_per_room);
+  }
+  if (tolerance.current_room_count > tolerance.room_count) {
+    fmt::print(
+        "Its data survives {} room(s) at present, only because the rooms have few hosts. Another "
+        "depot can end that.\n",
+        tolerance.current_room_count);
   }
   if (!tolerance.does_metadata_survive_room_loss) {
     fmt::print("The metadata does not survive the loss of a room: one room holds a majority.\n");
@@ -155,6 +162,11 @@ Result<pb::Policy> build_policy(const PolicyOptions& options) {
     return make_error(ErrorCode::kInvalidArgument,
                       "expected --coding DATA+PARITY, such as 8+3, or --copies N");
   }
+  policy.set_must_survive_room_loss(options.must_survive_room_loss);
+  if (options.must_survive_room_loss && options.room_count == 0 && policy.parity_count() > 0) {
+    // The fewest rooms of which none holds more fragments than may be lost.
+    policy.set_room_count((get_fragment_count(policy) - 1) / policy.parity_count() + 1);
+  }
   TRY(validate_policy(policy));
   return policy;
 }
@@ -165,6 +177,12 @@ Status create_policy(const PolicyOptions& options) {
   auto client = TRY(mount::ControlClient::connect(options.mount_path));
   const auto cluster = TRY(client.fetch_cluster());
   TRY(check_placeable(policy, *cluster));
+  if (!policy.staging_tier().empty() &&
+      std::ranges::count(cluster->get_map().depots(), policy.staging_tier(),
+                         &pb::DepotInfo::tier) == 0) {
+    return make_error(ErrorCode::kNotFound, "--staging-tier: no depot is in tier '{}'",
+                      policy.staging_tier());
+  }
   const FaultTolerance tolerance = compute_fault_tolerance(policy, *cluster);
   if (options.must_survive_room_loss &&
       (tolerance.room_count == 0 || !tolerance.does_metadata_survive_room_loss)) {
@@ -192,7 +210,8 @@ void add_create_options(CLI::App& create, PolicyOptions& options) {
                     "The tier for writes shorter than a stripe; default: --tier");
   create.add_option("--rooms", options.room_count, "Balance fragments over this many rooms");
   create.add_flag("--survive-room-loss", options.must_survive_room_loss,
-                  "Refuse the policy unless data and metadata survive the loss of any room");
+                  "Refuse the policy unless data and metadata survive the loss of any room; "
+                  "without --rooms, use the fewest rooms that suffice");
 }
 
 }  // namespace

@@ -15,6 +15,7 @@
 #include "common/units.h"
 #include "exnode/capacity.h"
 #include "exnode/placement.h"
+#include "exnode/policy.h"
 #include "exnode/segment_health.h"
 #include "exnode/wait_profile.h"
 #include "mount/control_client.h"
@@ -262,6 +263,13 @@ void check_policies(mount::ControlClient& client, ClusterStatus& status) {
   const pb::ClusterMap& map = status.cluster->get_map();
   std::optional<UsedPolicies> used;
   for (const auto& policy : map.policies()) {
+    if (policy.must_survive_room_loss() && !does_metadata_survive_room_loss(map)) {
+      status.problems.push_back(
+          {fmt::format("policy '{}' must survive the loss of a room, but one room holds half or "
+                       "more of a metadata shard's replicas",
+                       policy.name()),
+           "Run metadata nodes in at least three rooms, with `exnode meta add`."});
+    }
     const Status placeable = check_placeable(policy, *status.cluster);
     if (placeable) continue;
     // Policies cannot be deleted, so a small or retired tier keeps some that nothing uses.

@@ -121,7 +121,19 @@ uint32_t get_fragment_count(const pb::Policy& policy, bool is_staged) {
 
 uint32_t get_room_limit(const pb::Policy& policy, bool is_staged) {
   const uint32_t room_count = std::max(policy.room_count(), 1U);
-  return (get_fragment_count(policy, is_staged) + room_count - 1) / room_count;
+  const uint32_t fragment_count = get_fragment_count(policy, is_staged);
+  uint32_t limit = (fragment_count + room_count - 1) / room_count;
+  if (!is_staged) return limit;
+  // Staged copies must fit wherever the policy's own layout does, which in the worst case fills
+  // some rooms and leaves a remainder in one more. The result never exceeds that layout's limit.
+  const uint32_t full_room_count = get_fragment_count(policy) / get_room_limit(policy);
+  const uint32_t remainder = get_fragment_count(policy) % get_room_limit(policy);
+  while (full_room_count * limit + std::min(remainder, limit) < fragment_count) ++limit;
+  return limit;
+}
+
+uint32_t count_tolerated_rooms(const pb::Policy& policy) {
+  return policy.parity_count() / get_room_limit(policy);
 }
 
 std::string describe_coding(const pb::Policy& policy) {
@@ -136,7 +148,8 @@ FaultTolerance compute_fault_tolerance(const pb::Policy& policy, const ClusterVi
   const std::vector<uint32_t> maximums = list_room_maximums(policy, cluster);
   FaultTolerance tolerance{
       .depot_count = policy.parity_count(),
-      .max_fragments_per_room = maximums.empty() ? get_room_limit(policy) : maximums.front(),
+      .room_count = count_tolerated_rooms(policy),
+      .max_fragments_per_room = get_room_limit(policy),
       .does_metadata_survive_room_loss = does_metadata_survive_room_loss(cluster.get_map())};
   // Staged copies may be on another tier, so only the room rule bounds their number in a room.
   const uint32_t staged_room_count = policy.data_count() > 1
@@ -145,11 +158,11 @@ FaultTolerance compute_fault_tolerance(const pb::Policy& policy, const ClusterVi
   uint32_t lost_count = 0;
   for (const uint32_t maximum : maximums) {
     lost_count += maximum;
-    if (lost_count > policy.parity_count() || tolerance.room_count == staged_room_count ||
-        tolerance.room_count + 1 == maximums.size()) {
+    if (lost_count > policy.parity_count() || tolerance.current_room_count == staged_room_count ||
+        tolerance.current_room_count + 1 == maximums.size()) {
       break;
     }
-    ++tolerance.room_count;
+    ++tolerance.current_room_count;
   }
   return tolerance;
 }

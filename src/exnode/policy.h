@@ -35,15 +35,20 @@ std::string describe_coding(const pb::Policy& policy);
 /// Returns whether every shard keeps a majority after the loss of any one room.
 bool does_metadata_survive_room_loss(const pb::ClusterMap& map);
 
-/// The simultaneous losses that every segment of a policy survives, whatever its placement.
+/// The simultaneous losses that every segment of a policy survives, whatever its placement and
+/// however its tier grows.
 struct FaultTolerance {
   uint32_t depot_count = 0;  ///< Also a number of hosts, as fragments are on distinct hosts.
   uint32_t room_count = 0;
   uint32_t max_fragments_per_room = 0;
+  /// At least `room_count`. It holds only while the rooms have no more hosts than now.
+  uint32_t current_room_count = 0;
   bool does_metadata_survive_room_loss = false;
 };
 
-/// Computes the worst case that the room rule and the topology of `cluster` permit.
+/// Returns how many rooms every segment of `policy` survives by the room rule alone.
+uint32_t count_tolerated_rooms(const pb::Policy& policy);
+
 FaultTolerance compute_fault_tolerance(const pb::Policy& policy, const ClusterView& cluster);
 
 }  // namespace exnode

@@ -204,6 +204,30 @@ TEST_F(PlacementTest, TierThatIsTooSmallImpliesNoRoomTolerance) {
   EXPECT_EQ(tolerance.max_fragments_per_room, 7);
 }
 
+TEST_F(PlacementTest, RoomToleranceDoesNotRestOnSmallRooms) {
+  add_depots("ssd", 4);
+  const FaultTolerance tolerance = compute_fault_tolerance(mirror_, ClusterView(map_));
+  EXPECT_EQ(tolerance.room_count, 0);
+  EXPECT_EQ(tolerance.current_room_count, 1);
+}
+
+TEST_F(PlacementTest, StagedCopiesFitWhereverTheirPolicyDoes) {
+  add_depots("archive", 16);
+  for (int round = 0; round < 2000; ++round) {
+    const uint64_t room_count = 1 + random_() % 6;
+    for (pb::DepotInfo& depot : *map_.mutable_depots()) {
+      depot.set_room(std::to_string(std::min(random_() % room_count, random_() % room_count)));
+    }
+    archive_.set_data_count(2 + random_() % 6);
+    archive_.set_parity_count(random_() % 8);
+    archive_.set_room_count(random_() % (get_fragment_count(archive_) + 1));
+    ASSERT_LE(get_room_limit(archive_, /*is_staged=*/true), get_room_limit(archive_));
+    ASSERT_EQ(make_placer().place_segment(archive_, {.is_staged = true}, random_).has_value(),
+              check_placeable(archive_, ClusterView(map_)).has_value())
+        << archive_.ShortDebugString();
+  }
+}
+
 TEST_F(PlacementTest, ValidatesPolicies) {
   for (const pb::Policy& policy : make_default_policies()) EXPECT_TRUE(validate_policy(policy));
   mirror_.set_name("two\nlines");
