@@ -149,6 +149,27 @@ std::vector<DepotId> list_misplaced_depots(const pb::Segment& segment, const Clu
   return depots;
 }
 
+bool is_placement_outdated(const pb::Segment& segment, const ClusterView& cluster) {
+  SegmentHealth health;
+  health.fragments.resize(segment.fragments_size(), FragmentState::kHealthy);
+  mark_misplaced_fragments(segment, cluster, health);
+  return std::ranges::count(health.fragments, FragmentState::kMisplaced) != 0;
+}
+
+std::vector<DepotId> list_relabeled_depots(const ClusterView& previous,
+                                           const ClusterView& current) {
+  std::vector<DepotId> depots;
+  for (const pb::DepotInfo& depot : current.get_map().depots()) {
+    const pb::DepotInfo* old_depot = previous.find_depot(depot.id());
+    if (old_depot != nullptr &&
+        (old_depot->host() != depot.host() || old_depot->room() != depot.room() ||
+         old_depot->tier() != depot.tier())) {
+      depots.push_back(depot.id());
+    }
+  }
+  return depots;
+}
+
 LossTolerance compute_loss_tolerance(const pb::Segment& segment, const SegmentHealth& health,
                                      const ClusterView& cluster) {
   Labels hosts;

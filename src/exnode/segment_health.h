@@ -54,6 +54,12 @@ SegmentHealth assess_segment(const pb::Segment& segment, const ClusterView& clus
 /// Returns the depots of the fragments that would be misplaced if all depots were in service.
 std::vector<DepotId> list_misplaced_depots(const pb::Segment& segment, const ClusterView& cluster);
 
+/// Returns whether bytes that are added to the open `segment` could be misplaced.
+bool is_placement_outdated(const pb::Segment& segment, const ClusterView& cluster);
+
+/// Returns the depots whose tier, host or room differs between two versions of the cluster map.
+std::vector<DepotId> list_relabeled_depots(const ClusterView& previous, const ClusterView& current);
+
 /// The further simultaneous losses that a segment survives where its fragments are now.
 struct LossTolerance {
   uint32_t depot_count = 0;

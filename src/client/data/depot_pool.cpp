@@ -7,6 +7,7 @@
 
 #include "client/operations/layout.h"
 #include "common/metrics.h"
+#include "exnode/segment_health.h"
 
 namespace exnode::client {
 namespace {
@@ -105,6 +106,7 @@ bool DepotPool::has_alternative(const pb::Segment& segment, DepotId depot) {
 
 bool DepotPool::should_avoid(const pb::Segment& segment) {
   const auto cluster = get_cluster();
+  if (is_placement_outdated(segment, *cluster)) return true;
   return std::ranges::any_of(segment.fragments(), [&](const pb::Fragment& fragment) {
     const pb::DepotInfo* info = cluster->find_depot(fragment.depot());
     if (info == nullptr || info->state() != pb::DEPOT_STATE_UP || info->is_draining() ||

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "exnode/segment_geometry.h"
+#include "exnode/segment_health.h"
 #include "meta/layout/capabilities.h"
 #include "meta/layout/internal_operations.h"
 #include "meta/layout/keys.h"
@@ -81,6 +82,7 @@ ReservationService::ReservationService(LeaderContext& context)
 }
 
 void ReservationService::tick() {
+  check_depot_labels();
   if (open_reservations_.empty()) return;
   const TimePoint now = context_.get_time();
   if (now >= next_expiry_check_time_) {
@@ -91,6 +93,21 @@ void ReservationService::tick() {
     }
   }
   propose_closing();
+}
+
+void ReservationService::check_depot_labels() {
+  const auto previous = std::exchange(checked_cluster_, context_.get_cluster());
+  if (previous == checked_cluster_ ||
+      (previous && list_relabeled_depots(*previous, *checked_cluster_).empty())) {
+    return;
+  }
+  const auto snapshot = context_.get_snapshot();
+  for (const auto& [id, reservation] : open_reservations_) {
+    const auto record = find_segment(*snapshot, id);
+    if (record && is_placement_outdated(record->segment(), *checked_cluster_)) {
+      closing_queue_.insert(id);
+    }
+  }
 }
 
 void ReservationService::handle_event(const std::any& event) {
@@ -116,6 +133,12 @@ void ReservationService::reserve_segments(const Caller& caller, pb::ReserveReque
                     callback = std::move(callback)](Result<pb::ReserveReply> reply) mutable {
                      if (!reply) return callback(std::move(reply));
                      for (pb::Segment& segment : *reply->mutable_segments()) {
+                       // Labels may have changed since the plan. A compaction may use other tiers.
+                       if (reserve_access != pb::RESERVE_ACCESS_COMPACTION &&
+                           open_reservations_.contains(segment.id()) &&
+                           is_placement_outdated(segment, *context_.get_cluster())) {
+                         closing_queue_.insert(segment.id());
+                       }
                        segment.set_reserve_access(reserve_access);
                        attach_capabilities(segment, CapabilityRight::kWrite,
                                            *context_.get_cluster(), context_.get_wall_time_ns());

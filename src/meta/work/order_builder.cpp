@@ -1,6 +1,7 @@
 #include "meta/work/order_builder.h"
 
 #include "common/buffer.h"
+#include "exnode/segment_health.h"
 #include "meta/layout/exnode_table.h"
 
 namespace exnode::meta {
@@ -29,10 +30,12 @@ constexpr uint64_t kMinLocalOrderBytes = 8 * kMiB;
 
 }  // namespace
 
-OrderBuilder::OrderBuilder(const Reader& store, const pb::WorkQueue& queue, uint64_t max_bytes,
+OrderBuilder::OrderBuilder(const Reader& store, const ClusterView& cluster,
+                           const pb::WorkQueue& queue, uint64_t max_bytes,
                            const SegmentSet& unrepairable_segments,
                            const SegmentSet& compacting_segments)
     : store_(store),
+      cluster_(cluster),
       kind_(get_queue_kind(queue.id())),
       max_bytes_(max_bytes),
       unrepairable_segments_(unrepairable_segments),
@@ -46,7 +49,9 @@ OrderBuilder::Source& OrderBuilder::load_source(SegmentId id) {
   const auto [entry, is_new] = sources_.try_emplace(id);
   if (is_new) {
     spend_budget(1);
-    entry->second.record = find_segment(store_, id).value();
+    const pb::SegmentRecord& record = entry->second.record = find_segment(store_, id).value();
+    entry->second.is_misplaced = kind_ == QueueKind::kJob && !needs_copy(record) &&
+                                 !list_misplaced_depots(record.segment(), cluster_).empty();
   }
   return entry->second;
 }
@@ -136,7 +141,10 @@ uint64_t OrderBuilder::add_file_range(InodeId inode, uint64_t begin, uint64_t en
   uint64_t min_deciding_length = kMinFirstRunLength;
   for (size_t index = 0; index < extents.size() && !is_full_; ++index) {
     const Extent& extent = extents[index];
-    if (!is_selected[index]) continue;
+    if (!is_selected[index]) {
+      selection.has_misplaced_extent |= load_source(extent.segment).is_misplaced;
+      continue;
+    }
     if (extent.length >= min_deciding_length) {
       min_deciding_length = kMinLaterRunLength;
       if (should_defer(extent) != is_deferred) {

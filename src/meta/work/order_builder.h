@@ -35,17 +35,19 @@ class OrderBuilder {
   /// With `max_bytes` = 0 it takes nothing, and so only passes over what needs no copy.
   /// `unrepairable_segments` are those that a rewrite must leave. The order ends before an
   /// extent in one of `compacting_segments`.
-  OrderBuilder(const Reader& store, const pb::WorkQueue& queue, uint64_t max_bytes,
-               const SegmentSet& unrepairable_segments, const SegmentSet& compacting_segments);
+  OrderBuilder(const Reader& store, const ClusterView& cluster, const pb::WorkQueue& queue,
+               uint64_t max_bytes, const SegmentSet& unrepairable_segments,
+               const SegmentSet& compacting_segments);
 
   struct Selection {
     std::vector<FileRange> added_ranges;
     std::vector<std::pair<uint64_t, uint64_t>> deferred_ranges;  ///< Left for other orders.
+    bool has_misplaced_extent = false;  ///< A job must wait until repair has moved a fragment.
   };
 
   /// Defers extents whose copies are on other hosts than the order's, so that one migrator can read
-  /// all of it locally. `cluster` must outlive the builder.
-  void require_common_hosts(const ClusterView& cluster) { common_hosts_.emplace(cluster); }
+  /// all of it locally.
+  void require_common_hosts() { common_hosts_.emplace(cluster_); }
   /// Adds or defers selected extents of [begin, end), and appends their ranges to `selection`.
   /// Returns the offset below which none is left.
   uint64_t add_file_range(InodeId inode, uint64_t begin, uint64_t end, Selection& selection);
@@ -63,6 +65,7 @@ class OrderBuilder {
   struct Source {
     pb::SegmentRecord record;
     bool is_in_order = false;
+    bool is_misplaced = false;  ///< Set only for a job, and if the segment needs no copy.
   };
 
   Source& load_source(SegmentId id);
@@ -73,6 +76,7 @@ class OrderBuilder {
   uint64_t add_extent(InodeId inode, const Extent& extent);
 
   const Reader& store_;
+  const ClusterView& cluster_;
   const QueueKind kind_;
   const uint64_t max_bytes_;
   const SegmentSet& unrepairable_segments_;

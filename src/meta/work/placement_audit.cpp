@@ -21,18 +21,9 @@ bool PlacementAudit::find_suspects() {
 bool PlacementAudit::compare_labels() {
   const auto previous = std::exchange(cluster_, context_.get_cluster());
   if (previous == cluster_) return false;
-  bool has_new_labels = false;
-  for (const pb::DepotInfo& depot : cluster_->get_map().depots()) {
-    const pb::DepotInfo* old_depot = previous->find_depot(depot.id());
-    if (old_depot == nullptr ||
-        (old_depot->host() == depot.host() && old_depot->room() == depot.room() &&
-         old_depot->tier() == depot.tier())) {
-      continue;
-    }
-    suspicion_times_[depot.id()] = context_.get_time();
-    has_new_labels = true;
-  }
-  return has_new_labels;
+  const std::vector<DepotId> depots = list_relabeled_depots(*previous, *cluster_);
+  for (const DepotId depot : depots) suspicion_times_[depot] = context_.get_time();
+  return !depots.empty();
 }
 
 bool PlacementAudit::continue_scan() {

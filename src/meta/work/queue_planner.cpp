@@ -111,14 +111,14 @@ QueuePlanner::Plan QueuePlanner::plan_order(uint64_t max_bytes) {
     return plan;
   }
   const auto snapshot = context_.get_snapshot();
-  OrderBuilder builder(*snapshot, queue_, max_bytes, shared_.unrepairable_segments,
-                       shared_.sources.of_compaction);
   const auto cluster = context_.get_cluster();
+  OrderBuilder builder(*snapshot, *cluster, queue_, max_bytes, shared_.unrepairable_segments,
+                       shared_.sources.of_compaction);
   const QueueKind kind = get_queue_kind(queue_.id());
   // Coding staged bytes and rewriting also serve to merge adjacent extents.
   if (shared_.has_local_migrators && kind != QueueKind::kStaged && kind != QueueKind::kRewrite &&
       get_unplanned_bytes() >= kMinOrdersForLocality * max_bytes) {
-    builder.require_common_hosts(*cluster);
+    builder.require_common_hosts();
   }
   do {
     plan_passes(*snapshot, builder, plan);
@@ -154,6 +154,7 @@ void QueuePlanner::drop_pass_if_stale(const Reader& store, InodeId inode, Pass& 
     pass.unplanned_ranges.clear();
     pass.has_unreadable_range = false;
     pass.has_lost_range = false;
+    pass.has_misplaced_extent = false;
     pass.is_dropped = true;
   }
 }
@@ -180,6 +181,7 @@ void QueuePlanner::plan_file(const Reader& store, InodeId inode, Pass& pass, Ord
   }
   pass.unplanned_ranges.insert(pass.unplanned_ranges.end(), selection.deferred_ranges.rbegin(),
                                selection.deferred_ranges.rend());
+  pass.has_misplaced_extent |= selection.has_misplaced_extent;
   for (const FileRange& range : selection.added_ranges) {
     plan.ranges.push_back(range);
     pass.planned_bytes += range.byte_count;
@@ -196,7 +198,8 @@ void QueuePlanner::plan_file(const Reader& store, InodeId inode, Pass& pass, Ord
 void QueuePlanner::end_pass_if_done(InodeId inode) {
   const Pass& pass = passes_.at(inode);
   if (pass.claimed_range_count > 0 || !pass.unplanned_ranges.empty()) return;
-  if (pass.has_unreadable_range) {
+  if (pass.has_misplaced_extent) repair_wait_deadline_ = context_.get_time() + 2 * kRetryDelay;
+  if (pass.has_unreadable_range || pass.has_misplaced_extent) {
     erase_pass(inode);
     schedule_retry(inode);
   } else {

@@ -72,6 +72,8 @@ class QueuePlanner {
   InodeId get_first_inode() const;
   void add_backlog(Backlog& backlog) const;
   bool has_claims() const { return claimed_range_count_ > 0; }
+  /// Returns true if a recent pass ended with fragments that repair has yet to move.
+  bool is_waiting_for_repair() const { return context_.get_time() < repair_wait_deadline_; }
   bool has_passes() const { return !passes_.empty(); }
 
  private:
@@ -82,9 +84,10 @@ class QueuePlanner {
     int claimed_range_count = 0;
     bool has_unreadable_range = false;  ///< Another pass may read it.
     bool has_lost_range = false;
-    bool is_dropped = false;     ///< It ended with unexamined ranges.
-    uint64_t counted_bytes = 0;  ///< Of its task.
-    uint64_t claimed_bytes = 0;  ///< The part of `planned_bytes` that is not swapped yet.
+    bool has_misplaced_extent = false;  ///< Another pass must confirm its repair.
+    bool is_dropped = false;            ///< It ended with unexamined ranges.
+    uint64_t counted_bytes = 0;         ///< Of its task.
+    uint64_t claimed_bytes = 0;         ///< The part of `planned_bytes` that is not swapped yet.
   };
 
   /// A series of reads that failed because of lost depots.
@@ -121,6 +124,7 @@ class QueuePlanner {
   InodeId restart_inode_ = kNoInode;  ///< Where the cursor goes next, for tasks added behind it.
   InodeId retry_inode_ = kNoInode;    ///< Likewise from `retry_time_` on, for deferred tasks.
   TimePoint retry_time_;
+  TimePoint repair_wait_deadline_;
   std::optional<DepotLoss> depot_loss_;
 };
 

@@ -334,6 +334,9 @@ std::string QueueScheduler::get_delay_reason(QueueId id) const {
   const pb::WorkQueue& record = queue.planner.get_queue();
   if (record.task_count() == 0 || is_paused(record)) return {};
   if (const Status status = check_policy(record.policy()); !status) return status.error().message;
+  if (queue.planner.is_waiting_for_repair()) {
+    return "fragments break their policy's tier, host or room rule, and have not been moved yet";
+  }
   // One failure is routine, such as a source that was overwritten and freed during the copy.
   return queue.failure_count > 1 ? queue.last_error : std::string();
 }

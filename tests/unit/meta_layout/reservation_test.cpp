@@ -61,6 +61,19 @@ TEST_F(ReservationTest, ClosesWhenTheSessionEnds) {
   EXPECT_FALSE(find_segment(get_store(), segment.id()));
 }
 
+TEST_F(ReservationTest, ClosesOnlySegmentsThatNewLabelsMisplace) {
+  const pb::Segment segment = reserve_segment();
+  pb::ClusterMap map = shards.get_cluster().get_map();
+  for (const int index : {0, 1}) {
+    EXPECT_TRUE(send_heartbeat(segment.id()));
+    std::ranges::find(*map.mutable_depots(), segment.fragments(index).depot(), &pb::DepotInfo::id)
+        ->set_host("new");
+    shards.set_cluster(map);
+    shards.advance_time(2 * kTickInterval);
+  }
+  EXPECT_FALSE(send_heartbeat(segment.id()));
+}
+
 TEST_F(ReservationTest, LeavesHeadroomForUsersAndLetsAFullTierRecover) {
   pb::ClusterMap map = shards.get_cluster().get_map();
   const auto set_free_bytes = [&](SpaceClass exhausted_class) {
