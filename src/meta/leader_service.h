@@ -39,6 +39,12 @@ class LeaderContext {
   virtual void signal_session(SessionId session, op::Signal signal) = 0;
   /// Runs `function` on the strand after the work that is already queued.
   virtual void post(std::move_only_function<void()> function) = 0;
+  /// Runs `function` once no client can serve a value of `key` that an applied command has changed.
+  /// The default is for a context without cache leases.
+  virtual void wait_for_revocations(const LeaseKey& /*key*/,
+                                    std::move_only_function<void()> function) {
+    post(std::move(function));
+  }
 
   /// Replicates a command on this shard. `callback` runs after it is applied and the leases that it
   /// invalidated are revoked. Background priorities pass through admission control.

@@ -86,7 +86,10 @@ void CacheInvalidator::revoke(std::vector<LeaseKey> keys, std::function<void(siz
     };
     const TimePoint deadline = timeouts_.get_deadline(key);
     const bool suggests_sharing = keys.size() < kMinEvictionBatchSize || deadline > now;
-    if (suggests_sharing && !key.name.empty() && !timeouts_.is_being_mutated(key)) {
+    // The reply to this mount's own transaction waits for the revocation, and the kernel's
+    // invalidation for that reply.
+    const bool is_own_change = key.origin_session != 0 && timeouts_.is_being_mutated(key);
+    if (suggests_sharing && !key.name.empty() && !is_own_change) {
       timeouts_.mark_shared(key.inode);
     }
     if (key.name.empty()) {
@@ -100,7 +103,7 @@ void CacheInvalidator::revoke(std::vector<LeaseKey> keys, std::function<void(siz
         idle_inodes.push_back(key.inode);
         idle_holds->push_back(hold_until(now + kPageRevocationTimeout));
       }
-    } else if (deadline > now && timeouts_.is_being_mutated(key)) {
+    } else if (deadline > now && is_own_change) {
       expire_entry(std::move(key));
     } else if (deadline > now) {
       entries.emplace_back(std::move(key), hold_until(deadline));

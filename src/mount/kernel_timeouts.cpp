@@ -6,6 +6,8 @@ namespace {
 constexpr Duration kSharedDirectoryPeriod = 3s;
 constexpr Duration kSuspensionPeriod = 2 * client::kTransferNotice;
 static_assert(kMaxKernelTimeout + kKernelTimeoutSlack < client::kTransferNotice);
+static_assert(client::kMaxOwnChangeDelay + kMaxKernelTimeout + kKernelTimeoutSlack <
+              client::kMaxOwnKernelChangeDelay);
 
 }  // namespace
 

@@ -17,12 +17,20 @@ inline constexpr Duration kCacheLeaseDuration = 1200ms;
 inline constexpr Duration kMaxGrantAge = 60s;
 /// How long a leader keeps serving after it has announced a planned transfer.
 inline constexpr Duration kTransferNotice = 300ms;
+/// How long after the start of its own command a client may serve the old values of its entries.
+inline constexpr Duration kMaxOwnChangeDelay = 100ms;
+/// The same for the client's kernel, whose timeouts start from those values.
+inline constexpr Duration kMaxOwnKernelChangeDelay = 400ms;
 
 /// An inode's record if `name` is empty, else one directory entry, present or absent.
 struct LeaseKey {
   InodeId inode = 0;
   std::string name;
-  bool names_directory = false;  ///< A hint in a shard's offers; not a part of the key.
+  // The other members are hints, and no part of the key.
+  bool names_directory = false;  ///< In a shard's offers.
+  bool is_renamed = false;       ///< In a shard's invalidations: the source or target of a rename.
+  /// See pb::LeaseKey. For a LeaseListener, nonzero only if the session is this client's.
+  SessionId origin_session = 0;
 
   bool operator==(const LeaseKey& other) const {
     return inode == other.inode && name == other.name;

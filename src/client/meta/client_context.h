@@ -1,6 +1,9 @@
 #pragma once
 
+#include <absl/container/flat_hash_set.h>
+
 #include <shared_mutex>
+#include <stop_token>
 
 #include "client/meta/cache_leases.h"
 #include "client/meta/deferring_mutex.h"
@@ -32,6 +35,9 @@ struct ClientContext {
   DeferringMutex mutex;     ///< Guards all the parts.
   bool is_closing = false;  ///< Only the calls that close sessions still run.
   bool is_closed = false;
+  absl::flat_hash_set<SessionId> sessions;  ///< The current one of each shard.
+  std::stop_token abandonment_token;        ///< See MetaClient::set_abandonment_token.
+  TimePoint last_removal_time;              ///< Of a command that may lower an owner's usage.
 
   std::shared_mutex listener_mutex;  ///< Held shared during calls to the three below.
   LeaseListener* lease_listener = nullptr;

@@ -153,6 +153,17 @@ class RemoteMetaClient final : public MetaClient {
     }
   }
 
+  void set_abandonment_token(const std::stop_token& token) override {
+    const std::lock_guard lock(context_.mutex);
+    context_.abandonment_token = token;
+  }
+
+  bool has_leader(ShardId shard) override {
+    const std::lock_guard lock(context_.mutex);
+    const Route route = core_->monitor.find_route(shard);
+    return route.node && Clock::now() < route.node->reply_deadline;
+  }
+
   pb::LineagePosition get_seen_position(ShardId shard) override {
     const std::lock_guard lock(context_.mutex);
     const auto client = core_->shards.find(shard);

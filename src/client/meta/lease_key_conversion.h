@@ -23,7 +23,10 @@ inline void append_lease_keys(std::span<const LeaseKey> keys, EncodedLeaseKeys& 
 inline std::vector<LeaseKey> decode_lease_keys(const EncodedLeaseKeys& encoded) {
   std::vector<LeaseKey> keys;
   keys.reserve(encoded.size());
-  for (const pb::LeaseKey& key : encoded) keys.push_back({key.inode(), key.name()});
+  for (const pb::LeaseKey& key : encoded) {
+    keys.push_back(
+        {.inode = key.inode(), .name = key.name(), .origin_session = key.origin_session()});
+  }
   return keys;
 }
 

@@ -69,6 +69,13 @@ class MetaClient {
   /// Returns the current session on `shard`, opening one if there is none.
   virtual Result<SessionId> get_session(ShardId shard, const CallOptions& options = {}) = 0;
 
+  /// Until `token` stops, no timeout or stop_token ends a command that removes or replaces names,
+  /// bytes or attributes while the shard may have received it. Such a command could otherwise undo
+  /// what another client saves after the call has returned.
+  virtual void set_abandonment_token(const std::stop_token& /*token*/) {}
+  /// Returns whether a node that answers this client has announced that it leads `shard`.
+  virtual bool has_leader(ShardId /*shard*/) { return true; }
+
   /// Returns the latest state of `shard` that a reply to a mount or migrator has reflected.
   virtual pb::LineagePosition get_seen_position(ShardId /*shard*/) { return {}; }
 

@@ -10,6 +10,10 @@ namespace exnode::client {
 /// replies list only the entry.
 inline LeaseKey make_listing_key(InodeId directory) { return {directory, "/"}; }
 
+/// Never leased. A shard counts it as unsettled while a client may serve a name in `directory` as
+/// it was before a rename.
+inline LeaseKey make_renames_key(InodeId directory) { return {directory, "/renames"}; }
+
 /// Its revocation asks the holder of the lock delegation on `inode` to return it.
 inline LeaseKey make_delegation_key(InodeId inode) { return {inode, "/locks"}; }
 

@@ -7,6 +7,8 @@
 #include "client/meta/lease_key_conversion.h"
 #include "client/meta/protocol.h"
 #include "client/operations/cluster.h"
+#include "client/operations/layout.h"
+#include "client/operations/namespace.h"
 #include "common/random.h"
 #include "exnode/lineage_position.h"
 #include "rpc/error_conversion.h"
@@ -25,6 +27,23 @@ constexpr Duration kAttemptTimeout = 60s;
 constexpr Duration kUnknownShardTimeout = 3s;
 /// How long a completed revocation waits for the others of its update, to share their heartbeat.
 constexpr Duration kPartialReportDelay = 5ms;
+/// Covers the deletion of an unlinked inode, and the next refresh of the other shards' allowances.
+constexpr Duration kQuotaReleaseDelay = 2s;
+
+bool can_lower_usage(const op::Descriptor& operation) {
+  return operation.id == op::kRemove.id || operation.id == op::kRename.id ||
+         operation.id == op::kResize.id;
+}
+
+bool is_destructive(const op::Descriptor& operation) {
+  return can_lower_usage(operation) || operation.id == op::kSetAttributes.id ||
+         operation.id == op::kSetXattr.id;
+}
+
+/// Returns whether `error` may be due to usage that a removal at `removal_time` has yet to release.
+bool is_premature_quota_error(const Error& error, TimePoint removal_time) {
+  return error.posix_errno == EDQUOT && Clock::now() < removal_time + kQuotaReleaseDelay;
+}
 
 bool is_retryable(ErrorCode code) {
   return code == ErrorCode::kBusy || code == ErrorCode::kNotLeader ||
@@ -178,8 +197,11 @@ void ShardClient::handle_reply(CallId id, uint64_t attempt, Result<pb::MetaReply
     release_sequence(call);
   }
   if (!error) {
+    if (can_lower_usage(call.operation)) context_.last_removal_time = Clock::now();
     finish_call(id, std::move(*reply->mutable_body()), *reply);
-  } else if (error->code == ErrorCode::kBusy) {
+  } else if (error->code == ErrorCode::kBusy ||
+             is_premature_quota_error(*error,
+                                      std::min(call.start_time, context_.last_removal_time))) {
     // A deferred command that aborted may have changed something on its way.
     if (reply->invalidated_size() > 0) forget_own_changes(*reply);
     retry_call(id, call, *error, kLockBackoffGrowthPercent);
@@ -253,6 +275,10 @@ void ShardClient::tick(TimePoint now) {
   for (const auto& [id, call] : calls_) {
     const Duration age = now - call->start_time;
     const char* name = call->operation.name;
+    const bool needs_outcome =
+        call->unresolved_attempt_count > 0 && is_destructive(call->operation) &&
+        context_.abandonment_token.stop_possible() && !context_.abandonment_token.stop_requested();
+    if (needs_outcome && !is_refused) continue;
     if (call->options.stop_token.stop_requested()) {
       failures.emplace_back(id, make_error(ErrorCode::kCancelled, "{} was cancelled", name));
     } else if (is_refused) {
@@ -304,6 +330,7 @@ void ShardClient::open_session() {
     pb::OpenSessionReply reply;
     if (body && reply.ParseFromString(*body)) {
       session_ = reply.session();
+      context_.sessions.insert(session_);
       if (route_.node) monitor_.send_heartbeat(route_.node);
       return dispatch_calls(false);
     }
@@ -319,6 +346,7 @@ void ShardClient::expire_session(SessionId session) {
   if (session != session_) return;
   if (!context_.is_closing) spdlog::warn("shard {} evicted session {:#x}", shard_, session);
   restart_leases(leases_->get_term());
+  context_.sessions.erase(session_);
   session_ = 0;
   window_ = {};
   dispatch_calls(false);
@@ -375,6 +403,9 @@ void ShardClient::handle_session_update(const pb::SessionUpdate& update, TimePoi
   if (update.is_expired()) return expire_session(session_);
   HeldLeases::Ticket ticket;
   if (auto keys = leases_->record_revocations(update, ticket); !keys.empty()) {
+    for (LeaseKey& key : keys) {
+      if (!context_.sessions.contains(key.origin_session)) key.origin_session = 0;
+    }
     auto done = context_.make_locked([this, ticket](size_t index) {
       acknowledge_revocation({ticket.generation, ticket.revocation + index});
     });

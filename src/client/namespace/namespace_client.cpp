@@ -13,6 +13,7 @@ namespace exnode::client {
 namespace {
 
 constexpr int kMaxLookupAttempts = 16;
+constexpr Duration kAncestorTimeout = 1s;
 
 Status check_name(std::string_view name) {
   if (name.size() > NamespaceClient::kMaxNameLength) return make_posix_error(ENAMETOOLONG);
@@ -21,6 +22,16 @@ Status check_name(std::string_view name) {
 
 bool is_stale(const Error& error) {
   return error.code == ErrorCode::kPosix && error.posix_errno == ESTALE;
+}
+
+/// A command may have been applied before its session ended, and after ESTALE the kernel would
+/// repeat the system call.
+template <typename T>
+Result<T> convert_session_error(Result<T> outcome) {
+  if (!outcome && outcome.error().code == ErrorCode::kSessionExpired) {
+    outcome.error().code = ErrorCode::kIo;
+  }
+  return outcome;
 }
 
 /// A lease does not cover a directory's times.
@@ -130,6 +141,8 @@ void NamespaceClient::fetch_entry(const LeaseKey& entry,
 Result<std::optional<pb::Inode>> NamespaceClient::look_up(const LeaseKey& entry,
                                                           std::stop_token stop_token) {
   TRY(check_name(entry.name));
+  TRY(pending_entries_.wait_for_abandoned_command(entry, stop_token));
+  if (pending_entries_.has_overdue_command(entry)) cache_.erase(entry);
   if (const auto cached = cache_.find_entry(entry)) {
     if (cached->inode == 0) return std::nullopt;
     auto record = get_inode(cached->inode, stop_token);
@@ -164,10 +177,9 @@ Result<std::optional<pb::Inode>> NamespaceClient::look_up(const LeaseKey& entry,
 
 Result<pb::ReadDirectoryReply> NamespaceClient::read_directory(
     const pb::ReadDirectoryRequest& request, std::stop_token stop_token) {
-  Receipt receipt;
-  auto page = TRY(meta_.call(
-      op::kReadDirectory, get_shard(request.directory()), request,
-      {.stop_token = stop_token, .receipt = request.include_records() ? &receipt : nullptr}));
+  Receipt receipt;  // Also without records, it makes the reply wait for the revocations of renames.
+  auto page = TRY(meta_.call(op::kReadDirectory, get_shard(request.directory()), request,
+                             {.stop_token = stop_token, .receipt = &receipt}));
   if (!request.include_records()) return page;
   for (const auto& entry : page.entries()) {
     cache_.store_entry({request.directory(), entry.name()}, entry.inode(), *receipt);
@@ -221,15 +233,25 @@ template <typename Request>
 Result<pb::MutationReply> NamespaceClient::mutate(
     const op::Operation<Request, pb::MutationReply>& operation, InodeId subject,
     const Request& request, std::stop_token stop_token, Receipt& receipt) {
-  auto outcome = meta_.call(operation, get_shard(subject), request,
-                            {.stop_token = std::move(stop_token), .receipt = &receipt});
-  // The command may have been applied, and after ESTALE the kernel would repeat the system call.
-  if (!outcome && outcome.error().code == ErrorCode::kSessionExpired) {
-    outcome.error().code = ErrorCode::kIo;
-  }
-  auto reply = TRY(std::move(outcome));
+  auto reply = TRY(convert_session_error(
+      meta_.call(operation, get_shard(subject), request,
+                 {.stop_token = std::move(stop_token), .receipt = &receipt})));
   if (reply.has_inode()) update_changed_inode(reply.inode(), *receipt);
   for (const auto& record : reply.changed_inodes()) cache_.store_inode(record, *receipt);
+  return reply;
+}
+
+template <typename Request>
+Result<pb::MutationReply> NamespaceClient::mutate_entries(
+    const op::Operation<Request, pb::MutationReply>& operation, std::vector<LeaseKey> entries,
+    const Request& request, std::stop_token stop_token, Receipt& receipt) {
+  for (const LeaseKey& entry : entries) {
+    TRY(convert_session_error(pending_entries_.wait_for_abandoned_command(entry, stop_token)));
+  }
+  const InodeId directory = entries.front().inode;
+  const auto command = pending_entries_.start_command(std::move(entries));
+  auto reply = mutate(operation, directory, request, std::move(stop_token), receipt);
+  pending_entries_.finish_command(command, reply || reply.error().code == ErrorCode::kPosix);
   return reply;
 }
 
@@ -256,11 +278,17 @@ Result<ShardId> NamespaceClient::choose_directory_shard(InodeId parent,
   uint32_t depth = 1;
   InodeId ancestor = parent;
   while (ancestor != kRootInode && ++depth <= DirectoryPlacement::kSpreadDepth) {
-    const auto record = get_inode(ancestor, stop_token);
+    const auto cached = cache_.find_inode(ancestor);
+    if (!cached && !meta_.has_leader(get_shard(ancestor))) break;
+    const auto record =
+        cached ? Result<pb::Inode>(*cached->record)
+               : fetch_record(ancestor, {.timeout = kAncestorTimeout, .stop_token = stop_token});
     ancestor = record ? record->parent() : kRootInode;
   }
   refresh_inode_counts();
-  return placement_->choose_shard(parent_record, depth, meta_.get_cluster()->get_shard_count());
+  const ShardId shard =
+      placement_->choose_shard(parent_record, depth, meta_.get_cluster()->get_shard_count());
+  return meta_.has_leader(shard) ? shard : get_shard(parent);
 }
 
 Result<pb::Inode> NamespaceClient::create(pb::CreateRequest request, std::stop_token stop_token) {
@@ -274,7 +302,7 @@ Result<pb::Inode> NamespaceClient::create(pb::CreateRequest request, std::stop_t
   request.set_target_shard(shard);
   const LeaseKey entry{request.directory(), request.name()};
   Receipt receipt;
-  auto reply = mutate(op::kCreate, entry.inode, request, std::move(stop_token), receipt);
+  auto reply = mutate_entries(op::kCreate, {entry}, request, std::move(stop_token), receipt);
   if (!reply) {
     // After EEXIST, the revocation of a cached absence may still be on its way.
     cache_.erase(entry);
@@ -292,7 +320,8 @@ Result<pb::Inode> NamespaceClient::link(const pb::LinkRequest& request,
                                         std::stop_token stop_token) {
   TRY(check_name(request.name()));
   Receipt receipt;
-  auto reply = TRY(mutate(op::kLink, request.directory(), request, stop_token, receipt));
+  auto reply = TRY(mutate_entries(op::kLink, {{request.directory(), request.name()}}, request,
+                                  stop_token, receipt));
   cache_.store_entry({request.directory(), request.name()}, request.inode(), *receipt);
   cache_.get_listings().record_addition(request.directory());
   erase_unless_reported(request.directory(), reply);
@@ -302,7 +331,8 @@ Result<pb::Inode> NamespaceClient::link(const pb::LinkRequest& request,
 Result<pb::MutationReply> NamespaceClient::remove(const pb::RemoveRequest& request,
                                                   std::stop_token stop_token) {
   Receipt receipt;
-  auto reply = TRY(mutate(op::kRemove, request.directory(), request, stop_token, receipt));
+  auto reply = TRY(mutate_entries(op::kRemove, {{request.directory(), request.name()}}, request,
+                                  stop_token, receipt));
   cache_.store_entry({request.directory(), request.name()}, 0, *receipt);
   erase_unless_reported(request.directory(), reply);
   return reply;
@@ -312,7 +342,10 @@ Result<pb::MutationReply> NamespaceClient::rename(const pb::RenameRequest& reque
                                                   std::stop_token stop_token) {
   TRY(check_name(request.target_name()));
   Receipt receipt;
-  auto reply = TRY(mutate(op::kRename, request.source_directory(), request, stop_token, receipt));
+  auto reply = TRY(mutate_entries(op::kRename,
+                                  {{request.source_directory(), request.source_name()},
+                                   {request.target_directory(), request.target_name()}},
+                                  request, stop_token, receipt));
   if (reply.has_inode()) {
     cache_.store_entry({request.target_directory(), request.target_name()}, reply.inode().id(),
                        *receipt);

@@ -9,6 +9,7 @@
 #include "client/meta/meta_client.h"
 #include "client/namespace/directory_placement.h"
 #include "client/namespace/metadata_cache.h"
+#include "client/namespace/pending_entries.h"
 
 namespace exnode::client {
 
@@ -73,6 +74,11 @@ class NamespaceClient final : public InodeSource {
   Result<pb::MutationReply> mutate(const op::Operation<Request, pb::MutationReply>& operation,
                                    InodeId subject, const Request& request,
                                    std::stop_token stop_token, Receipt& receipt);
+  /// As mutate, for a command that changes `entries` and goes to the shard of the first.
+  template <typename Request>
+  Result<pb::MutationReply> mutate_entries(
+      const op::Operation<Request, pb::MutationReply>& operation, std::vector<LeaseKey> entries,
+      const Request& request, std::stop_token stop_token, Receipt& receipt);
   /// An entry change revokes no lease on its directory, yet this client must see its own change.
   void erase_unless_reported(InodeId directory, const pb::MutationReply& reply);
   Result<pb::Inode> fetch_record(InodeId inode, CallOptions options);
@@ -83,6 +89,7 @@ class NamespaceClient final : public InodeSource {
 
   MetaClient& meta_;
   MetadataCache cache_;
+  PendingEntries pending_entries_{meta_};
   std::shared_ptr<DirectoryPlacement> placement_;  // Shared with calls in progress.
 };
 

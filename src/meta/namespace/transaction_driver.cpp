@@ -57,7 +57,13 @@ class TransactionDriver : public LeaderService {
   void start(Record record) {
     const uint64_t id = record.id();
     const auto [position, is_new] = transactions_.try_emplace(id, Progress{std::move(record)});
-    if (is_new) advance(position->second);
+    if (!is_new) return;
+    Progress& progress = position->second;
+    if (progress.record.kind() != Record::KIND_RENAME) return advance(progress);
+    // No client may still serve the source when another shard shows the target.
+    const pb::TransactionEntry& source = progress.record.source();
+    context_.wait_for_revocations({source.directory(), source.name()},
+                                  [this, &progress] { advance(progress); });
   }
 
   void advance(Progress& progress) {

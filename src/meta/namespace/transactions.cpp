@@ -66,6 +66,15 @@ Status set_entry(pb::TransactionEntry& entry, InodeId directory, const std::stri
   return {};
 }
 
+/// Sets the hints of the entries that `record` has invalidated in this command.
+void annotate_invalidations(CommandContext& context, const Record& record) {
+  for (LeaseKey& key : context.invalidated) {
+    if (key.name.empty()) continue;
+    key.is_renamed = record.kind() == Record::KIND_RENAME;
+    key.origin_session = record.session();
+  }
+}
+
 /// Runs `record` to its end if it needs only this shard. Otherwise hands it to the driver.
 Result<pb::MutationReply> begin_transaction(CommandContext& context, Record& record) {
   const InodeId directory = (record.has_source() ? record.source() : record.target()).directory();
@@ -76,6 +85,7 @@ Result<pb::MutationReply> begin_transaction(CommandContext& context, Record& rec
   record.set_id(make_id(context.shard, context.index));
   record.set_start_time_ns(context.time_ns);
   auto changed_inodes = TRY(run_stages(context, record, std::nullopt));
+  annotate_invalidations(context, record);
   if (record.stage() == Record::STAGE_DONE) return make_reply(record, std::move(changed_inodes));
 
   record.set_slot(TRY(allocate_slot(context.store)));
@@ -216,6 +226,7 @@ Result<Record> advance_transaction(CommandContext& context,
   std::optional<int> cycle_errno;
   if (request.has_cycle_errno()) cycle_errno = request.cycle_errno();
   auto changed_inodes = TRY(run_stages(context, record, cycle_errno));
+  annotate_invalidations(context, record);
   record.set_hop(record.hop() + 1);
   context.store.store(key, record);
   if (record.stage() != Record::STAGE_DONE) return record;

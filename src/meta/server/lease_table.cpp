@@ -66,7 +66,9 @@ bool LeaseTable::grant_lease(SessionId session, const LeaseKey& key, uint64_t in
   if (const auto watch = client::parse_watch_key(key)) return grant_watch(session, *watch, now);
   const Bucket& bucket = get_bucket(key);
   const auto holder = holders_.find(session);
-  const bool is_contended = now < bucket.contended_until || unsettled_keys_.contains(key);
+  const bool is_contended = now < bucket.contended_until || unsettled_keys_.contains(key) ||
+                            (key == client::make_listing_key(key.inode) &&
+                             unsettled_keys_.contains(client::make_renames_key(key.inode)));
   if (holder == holders_.end() || bucket.changed_index > index || (is_contended && !is_required) ||
       holder->second.revocations.size() >= kMaxRevocationsPerUpdate ||
       grant_counts_[0] + grant_counts_[1] >= (is_required ? 2 : 1) * kMaxGrantCount) {
@@ -131,15 +133,50 @@ void LeaseTable::erase_old_grant(SessionId session, const LeaseKey& key) {
 
 void LeaseTable::invalidate_keys(std::span<const LeaseKey> keys, SessionId caller, uint64_t index,
                                  uint32_t operation, TimePoint now) {
+  const RenamePointer rename = record_rename(keys, caller, now);
   for (const LeaseKey& key : keys) {
-    invalidate_key(key, caller, index, operation, now);
+    invalidate_key(key, caller, index, operation, now, key.is_renamed ? rename : nullptr);
     if (key.name.empty()) continue;
-    invalidate_key(client::make_listing_key(key.inode), caller, index, operation, now);
+    invalidate_key(client::make_listing_key(key.inode), caller, index, operation, now, rename);
   }
 }
 
+LeaseTable::RenamePointer LeaseTable::record_rename(std::span<const LeaseKey> keys,
+                                                    SessionId caller, TimePoint now) {
+  if (std::ranges::none_of(keys, &LeaseKey::is_renamed)) return nullptr;
+  auto rename = std::make_shared<Rename>(Rename{.time = now});
+  for (const LeaseKey& key : keys) {
+    if (!key.is_renamed) continue;
+    rename->keys.insert(rename->keys.end(), {key, client::make_renames_key(key.inode)});
+    recent_renames_.find_or_insert(key) = rename;
+    for (const Grants& grants : grants_) {
+      const auto grant = grants.find(key);
+      if (grant == grants.end()) continue;
+      for (const SessionId session : grant->second) {
+        // Only the coordinator of a transaction knows its caller's session.
+        if (caller == 0 || session == caller) {
+          rename->caller_grants.emplace_back(session, LeaseKey{key.inode, key.name});
+        }
+      }
+    }
+  }
+  return rename;
+}
+
+void LeaseTable::revoke_from_renamer(const LeaseKey& key, SessionId reader, TimePoint now) {
+  const RenamePointer* recent = recent_renames_.find(key);
+  if (recent == nullptr) return;
+  const RenamePointer& rename = *recent;
+  if (now - rename->time > client::kMaxOwnKernelChangeDelay) return recent_renames_.erase(key);
+  std::erase_if(rename->caller_grants, [&](const auto& grant) {
+    if (grant.first == reader) return false;
+    revoke_lease(grant.first, grant.second, kNoOperation, now, rename);
+    return true;
+  });
+}
+
 void LeaseTable::invalidate_key(const LeaseKey& key, SessionId caller, uint64_t index,
-                                uint32_t operation, TimePoint now) {
+                                uint32_t operation, TimePoint now, const RenamePointer& rename) {
   get_bucket(key).changed_index = index;
   if (key.name.empty()) notify_watchers(key.inode, caller, now);
   if (const auto unsettled = unsettled_keys_.find(key);
@@ -153,7 +190,8 @@ void LeaseTable::invalidate_key(const LeaseKey& key, SessionId caller, uint64_t 
     // client's change must still revoke it.
     absl::InlinedVector<SessionId, 1> remaining;
     for (const SessionId session : grant->second) {
-      session == caller ? remaining.push_back(session) : revoke_lease(session, key, operation, now);
+      session == caller ? remaining.push_back(session)
+                        : revoke_lease(session, key, operation, now, rename);
     }
     grant_counts_[generation] -= grant->second.size() - remaining.size();
     grant->second = std::move(remaining);
@@ -162,13 +200,16 @@ void LeaseTable::invalidate_key(const LeaseKey& key, SessionId caller, uint64_t 
 }
 
 void LeaseTable::revoke_lease(SessionId session, const LeaseKey& key, uint32_t operation,
-                              TimePoint now) {
+                              TimePoint now, const RenamePointer& rename) {
   const auto entry = holders_.find(session);
   if (entry == holders_.end()) return;
   Holder& holder = entry->second;
   const uint64_t sequence =
       key == make_earlier_terms_key() ? kEarlierTermsSequence : ++last_sequence_;
-  holder.revocations.push_back({key, holder.expiry, sequence});
+  holder.revocations.push_back({key, holder.expiry, sequence, rename});
+  if (rename) {
+    for (const LeaseKey& linked : rename->keys) unsettled_keys_[linked].sequences.insert(sequence);
+  }
   UnsettledKey& unsettled = unsettled_keys_[key];
   unsettled.sequences.insert(sequence);
   if (operation != kNoOperation) {
@@ -222,7 +263,11 @@ void LeaseTable::settle_key(const LeaseKey& key, uint64_t sequence) {
 }
 
 void LeaseTable::settle_revocation(Revocation& revocation) {
-  if (!std::exchange(revocation.is_settled, true)) settle_key(revocation.key, revocation.sequence);
+  if (std::exchange(revocation.is_settled, true)) return;
+  settle_key(revocation.key, revocation.sequence);
+  if (const RenamePointer rename = std::move(revocation.rename)) {
+    for (const LeaseKey& linked : rename->keys) settle_key(linked, revocation.sequence);
+  }
 }
 
 void LeaseTable::settle_next_revocation(Holder& holder) {
@@ -296,7 +341,9 @@ void LeaseTable::fill_update(const pb::SessionHeartbeat& heartbeat, pb::SessionU
   for (uint64_t index = update.first_revocation() - holder.first_number;
        index < holder.revocations.size(); ++index) {
     if (update.revoked_size() == kMaxRevocationsPerUpdate) return update.set_is_renewed(false);
-    client::append_lease_key(holder.revocations[index].key, *update.mutable_revoked());
+    const LeaseKey& key = holder.revocations[index].key;
+    client::append_lease_key(key, *update.mutable_revoked());
+    update.mutable_revoked()->rbegin()->set_origin_session(key.origin_session);
   }
 }
 
@@ -364,6 +411,10 @@ void LeaseTable::evict_old_grants(TimePoint now) {
 
 void LeaseTable::tick(TimePoint now) {
   if (now >= rotation_time_) rotate_generations(now);
+  if (now >= rename_rotation_time_) {
+    rename_rotation_time_ = now + client::kMaxOwnKernelChangeDelay;
+    recent_renames_.start_generation();
+  }
   if (now >= early_changes_expiry_) early_changes_.clear();
   std::erase_if(watches_, [&](const auto& entry) { return entry.second.expiry <= now; });
   if (grant_counts_[0] + grant_counts_[1] > kEvictionThreshold) evict_old_grants(now);

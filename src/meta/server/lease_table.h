@@ -12,6 +12,7 @@
 
 #include "client/meta/cache_leases.h"
 #include "client/meta/inode_watch.h"
+#include "client/namespace/generational_map.h"
 #include "client/operations/operation.h"
 #include "proto/cache_lease.pb.h"
 
@@ -49,8 +50,12 @@ class LeaseTable {
   bool grant_lease(SessionId session, const LeaseKey& key, uint64_t index, TimePoint now,
                    bool is_required = false);
   /// Records that `operation` changed `keys` at `index`, and revokes them from all but `caller`.
+  /// Those with `is_renamed` settle together.
   void invalidate_keys(std::span<const LeaseKey> keys, SessionId caller, uint64_t index,
                        uint32_t operation, TimePoint now);
+  /// If a rename has just changed `key`, revokes its names from its caller, which serves their old
+  /// values until its reply arrives. `reader` is about to learn the new value.
+  void revoke_from_renamer(const LeaseKey& key, SessionId reader, TimePoint now);
   /// Schedules `task` once the revocations of `keys` so far and all earlier terms' leases are
   /// settled. Later revocations concern newer values.
   void wait_for_revocations(std::span<const LeaseKey> keys, Task task);
@@ -70,10 +75,17 @@ class LeaseTable {
   void tick(TimePoint now);
 
  private:
+  struct Rename {
+    std::vector<LeaseKey> keys;  ///< Each is unsettled while any revocation of this rename is.
+    std::vector<std::pair<SessionId, LeaseKey>> caller_grants;  ///< Those that may be the caller's.
+    TimePoint time;
+  };
+  using RenamePointer = std::shared_ptr<Rename>;
   struct Revocation {
     LeaseKey key;
     TimePoint deadline;
     uint64_t sequence = 0;  // Among those of all holders.
+    RenamePointer rename;
     bool is_settled = false;
   };
   struct Holder {
@@ -112,8 +124,11 @@ class LeaseTable {
   bool grant_watch(SessionId session, const pb::InodeWatch& request, TimePoint now);
   void notify_watchers(InodeId inode, SessionId caller, TimePoint now);
   void invalidate_key(const LeaseKey& key, SessionId caller, uint64_t index, uint32_t operation,
-                      TimePoint now);
-  void revoke_lease(SessionId session, const LeaseKey& key, uint32_t operation, TimePoint now);
+                      TimePoint now, const RenamePointer& rename);
+  void revoke_lease(SessionId session, const LeaseKey& key, uint32_t operation, TimePoint now,
+                    const RenamePointer& rename = nullptr);
+  /// Returns null unless one of `keys` has `is_renamed`.
+  RenamePointer record_rename(std::span<const LeaseKey> keys, SessionId caller, TimePoint now);
   /// Drops a grant that a new one outlasts, as its eviction would revoke both.
   void erase_old_grant(SessionId session, const LeaseKey& key);
   void rotate_generations(TimePoint now);
@@ -144,6 +159,9 @@ class LeaseTable {
   TimePoint rotation_time_;
   TimePoint next_eviction_time_;
   absl::flat_hash_map<LeaseKey, UnsettledKey> unsettled_keys_;
+  /// The last rename of each entry, for at least kMaxOwnKernelChangeDelay.
+  client::GenerationalMap<LeaseKey, RenamePointer> recent_renames_;
+  TimePoint rename_rotation_time_;
   uint64_t last_sequence_ = 0;
   std::vector<Bucket> buckets_;
 };

@@ -121,6 +121,16 @@ void ServiceRunner::signal_session(SessionId session, op::Signal signal) {
   if (const auto leader = leader_.lock()) leader->signal_session(session, signal);
 }
 
+void ServiceRunner::wait_for_revocations(const LeaseKey& key,
+                                         std::move_only_function<void()> function) {
+  const auto leader = leader_.lock();
+  if (!leader) return;
+  leader->wait_for_revocations(key,
+                               [weak = weak_from_this(), function = std::move(function)]() mutable {
+                                 if (const auto self = weak.lock()) self->post(std::move(function));
+                               });
+}
+
 ReplyCallback<std::string> ServiceRunner::bind_to_strand(ReplyCallback<std::string> callback) {
   return
       [weak = weak_from_this(), callback = std::move(callback)](Result<std::string> body) mutable {

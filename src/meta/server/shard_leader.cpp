@@ -336,22 +336,24 @@ void ShardLeader::run_query(const Registry::Handler& handler, const pb::MetaRequ
   QueryContext context{*snapshot, *cluster, shard_, get_wall_time_ns(), std::move(caller)};
   pb::MetaReply reply = make_reply(handler.query(context, request.body()));
   reply.set_index(snapshot->get_index());
-  if (request.wants_leases() && !reply.has_error() && !context.lease_offers.empty()) {
+  if (request.wants_leases() && !reply.has_error() &&
+      (!context.lease_offers.empty() || context.settled_key)) {
     const std::lock_guard lock(mutex_);
     const TimePoint now = Clock::now();
-    if (!request.has_user()) {
+    if (!request.has_user() && !context.lease_offers.empty()) {
       node_.share_controller.record_request(ShareController::RequestKind::kQuery, start_time, now);
     }
     grant_leases(request, context.lease_offers, now, reply);
     if (context.settled_key) {
-      return send_settled_reply(std::move(*context.settled_key), std::move(reply),
-                                std::move(callback));
+      return send_settled_reply(std::move(*context.settled_key), request.session(),
+                                std::move(reply), std::move(callback));
     }
   }
   callback(std::move(reply));
 }
 
-void ShardLeader::send_settled_reply(LeaseKey key, pb::MetaReply reply, MetaCallback callback) {
+void ShardLeader::send_settled_reply(LeaseKey key, SessionId reader, pb::MetaReply reply,
+                                     MetaCallback callback) {
   auto query = std::make_unique<PendingCommand>();  // Answers kNotLeader if the term ends first.
   query->request.set_shard(shard_);
   query->callback = std::move(callback);
@@ -360,10 +362,24 @@ void ShardLeader::send_settled_reply(LeaseKey key, pb::MetaReply reply, MetaCall
     query->respond(std::move(reply));
   };
   if (is_stopped_) return mutex_.defer([unanswered = std::move(respond)] {});
-  if (!is_early) return leases_.wait_for_revocations({&key, 1}, std::move(respond));
-  early_replies_.emplace_back([this, key = std::move(key), respond = std::move(respond)]() mutable {
-    leases_.wait_for_revocations({&key, 1}, std::move(respond));
-  });
+  run_after_batch(is_early,
+                  [this, key = std::move(key), reader, respond = std::move(respond)]() mutable {
+                    leases_.revoke_from_renamer(key, reader, Clock::now());
+                    leases_.wait_for_revocations({&key, 1}, std::move(respond));
+                  });
+}
+
+void ShardLeader::run_after_batch(bool is_early, LeaseTable::Task task) {
+  is_early ? early_replies_.push_back(std::move(task)) : task();
+}
+
+void ShardLeader::wait_for_revocations(LeaseKey key, LeaseTable::Task task) {
+  const std::lock_guard lock(mutex_);
+  if (is_stopped_) return;
+  run_after_batch(publishing_index_ != kNoIndex,
+                  [this, key = std::move(key), task = std::move(task)]() mutable {
+                    leases_.wait_for_revocations({&key, 1}, std::move(task));
+                  });
 }
 
 void ShardLeader::grant_leases(const pb::MetaRequest& request, std::span<const LeaseKey> offers,

@@ -50,6 +50,8 @@ class ShardLeader : public std::enable_shared_from_this<ShardLeader> {
   bool record_heartbeat(const pb::SessionHeartbeat& heartbeat, LeaseTable::Task wake);
   void fill_update(const pb::SessionHeartbeat& heartbeat, pb::SessionUpdate& update);
   void signal_session(SessionId session, op::Signal signal);
+  /// Runs `task` once no client can serve a value of `key` that an applied command has changed.
+  void wait_for_revocations(LeaseKey key, LeaseTable::Task task);
   /// Gives the mounts notice of a planned transfer, and calls `proceed` when that has run out.
   void announce_transfer(std::function<void()> proceed);
 
@@ -90,7 +92,10 @@ class ShardLeader : public std::enable_shared_from_this<ShardLeader> {
   void grant_leases(const pb::MetaRequest& request, std::span<const LeaseKey> offers, TimePoint now,
                     pb::MetaReply& reply);
   /// Sends a query's `reply` once no client can serve an older value of `key`.
-  void send_settled_reply(LeaseKey key, pb::MetaReply reply, MetaCallback callback);
+  void send_settled_reply(LeaseKey key, SessionId reader, pb::MetaReply reply,
+                          MetaCallback callback);
+  /// Runs `task` under the mutex, after handle_applied() if `is_early`.
+  void run_after_batch(bool is_early, LeaseTable::Task task);
   void send_transfer_notice(TimePoint now);
   void finish_transfer_notice(TimePoint now);
   bool is_client_revoked(SessionId session) const;
