@@ -16,6 +16,7 @@
 namespace exnode::meta {
 namespace {
 
+/// Applies before format version 3, where the client repeats an incomplete request.
 constexpr size_t kResizePageLimit = 16;
 
 struct ReplyLimits {
@@ -108,16 +109,16 @@ void announce_staged_bytes(CommandContext& context, const pb::Inode& inode,
   for (const auto& hook : context.hooks.on_bytes_staged) hook(context, inode, begin, end - begin);
 }
 
-/// Unmaps a bounded suffix of [begin, end) and returns its start.
+/// Unmaps [begin, end), or a suffix of it before format version 3. Returns the unmapped start.
 uint64_t unmap_range(CommandContext& context, pb::Inode& inode, uint64_t begin, uint64_t end) {
   if (begin >= end) return begin;
   SegmentEditor segments(context);
   ExnodeEditor exnode(context.store, inode.id());
-  const uint64_t start =
-      exnode.unmap_backward(begin, end, kResizePageLimit, [&](const Extent& removed) {
-        segments.remove_reference(removed);
-        inode.set_mapped_bytes(inode.mapped_bytes() - removed.length);
-      });
+  const size_t page_limit = context.format_version >= 3 ? SIZE_MAX : kResizePageLimit;
+  const uint64_t start = exnode.unmap_backward(begin, end, page_limit, [&](const Extent& removed) {
+    segments.remove_reference(removed);
+    inode.set_mapped_bytes(inode.mapped_bytes() - removed.length);
+  });
   exnode.flush();
   segments.flush();
   return start;

@@ -140,7 +140,7 @@ TEST_F(FileOperationsTest, GivesCapabilitiesToMountsButNotToUsers) {
             ErrorCode::kPermissionDenied);
 }
 
-TEST_F(FileOperationsTest, HandlesAMillionExtentsInBoundedSteps) {
+TEST_F(FileOperationsTest, ResizesAMillionExtentsAtOnceAndDeletesThemInBoundedSteps) {
   constexpr uint64_t kExtentCount = 1'000'000;
   const InodeId inode = create_file();
   const SegmentId id = write_fragmented_file(inode, kExtentCount);
@@ -153,8 +153,8 @@ TEST_F(FileOperationsTest, HandlesAMillionExtentsInBoundedSteps) {
                                           {{0, 2 * kExtentCount, segment.id(), 0}})),
             ErrorCode::kConflict);
 
-  EXPECT_GT(resize_file(inode, pb::ResizeRequest::MODE_TRUNCATE, kExtentCount), 100);
-  EXPECT_GT(resize_file(inode, pb::ResizeRequest::MODE_PUNCH_HOLE, 1, kExtentCount / 2), 50);
+  EXPECT_EQ(resize_file(inode, pb::ResizeRequest::MODE_TRUNCATE, kExtentCount), 1);
+  EXPECT_EQ(resize_file(inode, pb::ResizeRequest::MODE_PUNCH_HOLE, 1, kExtentCount / 2), 1);
   EXPECT_EQ(get_inode(inode).size(), kExtentCount);
   EXPECT_EQ(find_segment(get_store(), id)->live_bytes(), kExtentCount / 4);
 
