@@ -79,7 +79,7 @@ Result<std::shared_ptr<AllocationFile>> AllocationDirectory::open_allocation(All
   const std::filesystem::path path = get_path(id);
   FileDescriptor descriptor = TRY(open_descriptor(path, should_create));
   FileDescriptor background_descriptor = TRY(open_descriptor(path, false));
-  auto file = std::make_shared<AllocationFile>(path, std::move(descriptor),
+  auto file = std::make_shared<AllocationFile>(id, path, std::move(descriptor),
                                                std::move(background_descriptor), pacer_);
   LruList evicted;  // Closed after the lock is released.
   const std::lock_guard lock(mutex_);

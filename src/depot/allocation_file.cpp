@@ -6,6 +6,8 @@
 
 #include <algorithm>
 
+#include "common/hash.h"
+
 namespace exnode::depot {
 namespace {
 
@@ -62,9 +64,10 @@ uint64_t get_stored_size(uint64_t length) {
   return length == 0 ? 0 : round_up_to_block(get_data_position(length - 1) + 1);
 }
 
-AllocationFile::AllocationFile(std::filesystem::path path, FileDescriptor file,
+AllocationFile::AllocationFile(AllocationId id, std::filesystem::path path, FileDescriptor file,
                                FileDescriptor background_file, DevicePacer& pacer)
-    : path_(std::move(path)),
+    : id_(id),
+      path_(std::move(path)),
       file_(std::move(file)),
       background_file_(std::move(background_file)),
       pacer_(pacer) {
@@ -72,14 +75,20 @@ AllocationFile::AllocationFile(std::filesystem::path path, FileDescriptor file,
   if (pacer.get_config().uses_direct_io) fcntl(background_file_.get(), F_SETFL, O_DIRECT);
 }
 
+void AllocationFile::mask_checksums(std::span<uint32_t> checksums, uint64_t offset) const {
+  uint64_t key = mix_bits(id_) + offset / kBlockSize;
+  for (uint32_t& checksum : checksums) checksum ^= static_cast<uint32_t>(mix_bits(key++));
+}
+
 Result<AllocationEnd> AllocationFile::append(AllocationEnd end, std::string_view bytes,
                                              std::span<const uint32_t> checksums, CacheMode mode) {
   while (!bytes.empty()) {
     const GroupSlice slice = get_group_slice(end.length, bytes.size());
     TRY(write_data(bytes.substr(0, slice.size), get_data_position(slice.offset), mode));
-    TRY(write_at(file_.get(),
-                 {reinterpret_cast<const char*>(checksums.data()),
-                  slice.complete_block_count * kChecksumSize},
+    const auto complete = checksums.first(slice.complete_block_count);
+    std::vector<uint32_t> stored(complete.begin(), complete.end());
+    if (end.is_bound) mask_checksums(stored, slice.offset);
+    TRY(write_at(file_.get(), {reinterpret_cast<const char*>(stored.data()), complete.size_bytes()},
                  get_checksum_position(slice.offset)));
     bytes.remove_prefix(slice.size);
     checksums = checksums.subspan(slice.complete_block_count);
@@ -156,6 +165,30 @@ Status AllocationFile::read_exactly(std::span<char> output, uint64_t file_offset
   return make_error(ErrorCode::kCorrupt, "{} is truncated", path_.native());
 }
 
+Status AllocationFile::read_checksums(std::span<uint32_t> checksums, uint64_t offset, bool is_bound,
+                                      ReadMode mode) const {
+  TRY(read_exactly({reinterpret_cast<char*>(checksums.data()), checksums.size_bytes()},
+                   get_checksum_position(offset), mode));
+  if (is_bound) mask_checksums(checksums, offset);
+  return {};
+}
+
+Result<uint32_t> AllocationFile::read_fragment_checksum(uint64_t length, AllocationEnd end,
+                                                        ReadMode mode) const {
+  std::vector checksums(get_block_count(length), end.tail_checksum);
+  for (uint64_t offset = 0; offset < length; offset += kChecksumGroupSize) {
+    const size_t count = get_group_slice(offset, length - offset).complete_block_count;
+    TRY(read_checksums({&checksums[offset / kBlockSize], count}, offset, end.is_bound, mode));
+  }
+  // No stored checksum covers a partial block that later appends have extended.
+  if (length % kBlockSize != 0 && length != end.length) {
+    std::string tail(length % kBlockSize, 0);
+    TRY(read_exactly(tail, get_data_position(round_down_to_block(length)), mode));
+    checksums.back() = compute_block_checksum(tail, tail.size());
+  }
+  return compute_fragment_checksum(checksums);
+}
+
 Result<BlockRange> AllocationFile::read_blocks(uint64_t offset, uint64_t length, AllocationEnd end,
                                                ReadMode mode) const {
   const uint64_t start = round_down_to_block(offset);
@@ -165,9 +198,8 @@ Result<BlockRange> AllocationFile::read_blocks(uint64_t offset, uint64_t length,
                    std::vector(round_up_to_block(size) / kBlockSize, end.tail_checksum)};
   for (size_t position = 0; position < size;) {
     const GroupSlice slice = get_group_slice(start + position, size - position);
-    TRY(read_exactly({reinterpret_cast<char*>(&range.checksums[position / kBlockSize]),
-                      slice.complete_block_count * kChecksumSize},
-                     get_checksum_position(slice.offset), mode));
+    TRY(read_checksums({&range.checksums[position / kBlockSize], slice.complete_block_count},
+                       slice.offset, end.is_bound, mode));
     TRY(read_data(range.bytes.get_span().subspan(position, slice.size),
                   get_data_position(slice.offset), mode));
     position += slice.size;

@@ -7,6 +7,7 @@
 #include "common/buffer.h"
 #include "common/device_pacer.h"
 #include "common/file.h"
+#include "common/ids.h"
 #include "exnode/checksums.h"
 
 namespace exnode::depot {
@@ -24,6 +25,8 @@ constexpr uint64_t round_up_to_block(uint64_t size) {
 struct AllocationEnd {
   uint64_t length = 0;
   uint32_t tail_checksum = 0;  ///< 0 if `length` is a multiple of kBlockSize.
+  /// The checksums in the file are masked with a hash of the allocation's ID and the block's index.
+  bool is_bound = false;
 
   bool contains(uint64_t offset, uint64_t size) const {
     return offset <= length && size <= length - offset;
@@ -38,6 +41,12 @@ uint64_t get_stored_size(uint64_t length);
 
 /// Returns the least size of the file of an allocation of `length` bytes.
 uint64_t get_min_file_size(uint64_t length);
+
+/// The committed prefix of an allocation, as its segment describes it. Length 0 means unknown.
+struct ExpectedFragment {
+  uint64_t length = 0;
+  uint32_t checksum = 0;
+};
 
 struct BlockRange {
   Buffer bytes;
@@ -67,8 +76,8 @@ enum class ReadMode : uint8_t {
 class AllocationFile {
  public:
   /// `background_file` is a second descriptor of the same file.
-  AllocationFile(std::filesystem::path path, FileDescriptor file, FileDescriptor background_file,
-                 DevicePacer& pacer);
+  AllocationFile(AllocationId id, std::filesystem::path path, FileDescriptor file,
+                 FileDescriptor background_file, DevicePacer& pacer);
 
   /// Writes `bytes` at `end` and returns the new end. `checksums` is the result of
   /// compute_block_checksums().
@@ -80,6 +89,9 @@ class AllocationFile {
   Result<BlockRange> read_blocks(uint64_t offset, uint64_t length, AllocationEnd end,
                                  ReadMode mode = ReadMode::kBlocking) const;
 
+  /// Returns Fragment.checksum of the first `length` bytes, from the stored block checksums.
+  Result<uint32_t> read_fragment_checksum(uint64_t length, AllocationEnd end, ReadMode mode) const;
+
   /// Writes a cached range to the device in paced pieces, so that a following sync() is short.
   Status write_back(uint64_t offset, uint64_t size) const;
 
@@ -90,12 +102,18 @@ class AllocationFile {
   Status free_blocks(TimePoint deadline) const;
 
  private:
+  /// Converts `checksums` of the blocks from `offset` on to their bound form, or back.
+  void mask_checksums(std::span<uint32_t> checksums, uint64_t offset) const;
+  /// Reads the checksums of complete blocks of one group, starting with the block at `offset`.
+  Status read_checksums(std::span<uint32_t> checksums, uint64_t offset, bool is_bound,
+                        ReadMode mode) const;
   Status write_data(std::string_view bytes, uint64_t file_offset, CacheMode mode);
   Status write_piece(std::string_view bytes, uint64_t file_offset);
   Status write_back_piece(uint64_t file_offset, size_t size) const;
   Status read_data(std::span<char> output, uint64_t file_offset, ReadMode mode) const;
   Status read_exactly(std::span<char> output, uint64_t file_offset, ReadMode mode) const;
 
+  AllocationId id_;
   std::filesystem::path path_;
   FileDescriptor file_;
   FileDescriptor background_file_;

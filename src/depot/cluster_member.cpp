@@ -83,6 +83,7 @@ ClusterMember::ClusterMember(DepotConfig config, rpc::Credentials credentials,
 void ClusterMember::run(const std::stop_token& stop_token) {
   const auto take_step = [&]() -> Status {
     if (!meta_) TRY(connect());
+    raise_format_version();
     publish_membership();  // A known disk serves even while shard 0 has no leader.
     if (Status status = is_registered_ ? Status() : register_depot(stop_token); !status) {
       if (status.error().code == ErrorCode::kConflict) report_refusal(status.error(), stop_token);
@@ -176,7 +177,8 @@ Status ClusterMember::register_depot(const std::stop_token& stop_token) {
                                            {.timeout = kCallTimeout, .stop_token = stop_token}))
                                .depot();
   if (identity_.depot_id == 0) {
-    TRY(save_identity(config_.data_dir, {identity_.disk_id, identity_.cluster_id, depot_id}));
+    TRY(save_identity(config_.data_dir, {identity_.disk_id, identity_.cluster_id, depot_id,
+                                         identity_.format_version}));
     identity_.depot_id = depot_id;
   } else if (identity_.depot_id != depot_id) {
     return make_error(ErrorCode::kConflict, "{} is depot {}, but the cluster map lists it as {}",
@@ -206,6 +208,18 @@ void ClusterMember::report_refusal(const Error& cause, const std::stop_token& st
     std::ignore = meta_->call(op::kDepotHeartbeat, kRootShard, request,
                               {.timeout = kCallTimeout, .stop_token = stop_token});
   }
+}
+
+void ClusterMember::raise_format_version() {
+  if (identity_.format_version < kDirectoryFormatVersion) {
+    if (meta_->get_cluster()->get_map().format_version() < 3) return;
+    DiskIdentity raised = identity_;
+    raised.format_version = kDirectoryFormatVersion;
+    // A new disk saves it when it registers. A full disk stays at its version until it has space.
+    if (identity_.depot_id != 0 && !save_identity(config_.data_dir, raised)) return;
+    identity_ = raised;
+  }
+  store_.enable_bound_checksums();
 }
 
 void ClusterMember::publish_membership() {

@@ -30,6 +30,8 @@ class ClusterMember {
   void check_renewal(TimePoint now);
   pb::DepotHealth assess_health();
   Status send_heartbeat(const std::stop_token& stop_token);
+  /// Raises the directory's format version once the cluster cannot return to an older program.
+  void raise_format_version();
   void publish_membership();
   /// Stops serving, because another process has registered as this depot.
   void withdraw_membership();

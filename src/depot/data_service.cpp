@@ -26,6 +26,10 @@ constexpr Duration kScrubPassDuration = 14 * 24h;
 constexpr Duration kFirstScrubDelay = 1min;
 constexpr Duration kScrubPassInterval = 1h;
 
+ExpectedFragment get_expected_fragment(const pb::ReadRequest& request) {
+  return {request.fragment_length(), request.fragment_checksum()};
+}
+
 }  // namespace
 
 /// Sends one request's reply when the throttle allows, and records its metrics.
@@ -261,7 +265,8 @@ void DataService::handle_read(const rpc::Identity& /*peer*/, pb::ReadRequest req
     std::move(completion).complete(transfer_end, std::move(reply), std::move(range->bytes));
   };
   if (job.priority == pb::PRIORITY_FOREGROUND && size <= kMaxInlineReadSize) {
-    if (auto range = store_.read_cached(request.allocation(), request.offset(), size)) {
+    if (auto range = store_.read_cached(request.allocation(), request.offset(), size,
+                                        get_expected_fragment(request))) {
       return send_range(completion, scheduler_.charge_foreground_transfer(size), std::move(*range));
     }
   }
@@ -275,19 +280,22 @@ void DataService::handle_read(const rpc::Identity& /*peer*/, pb::ReadRequest req
 
 Result<BlockRange> DataService::read_range(const pb::ReadRequest& request, Duration queue_delay) {
   const AllocationId id = request.allocation();
+  const ExpectedFragment expected = get_expected_fragment(request);
   const bool is_small = request.length() <= kMaxInlineReadSize;
   if (request.priority() != pb::PRIORITY_FOREGROUND) {
     // Staged bytes are small and mostly still cached.
-    auto range =
-        is_small ? store_.read_cached(id, request.offset(), request.length()) : std::nullopt;
+    auto range = is_small ? store_.read_cached(id, request.offset(), request.length(), expected)
+                          : std::nullopt;
     if (range) return std::move(*range);
     return store_.read(id, request.offset(), request.length(),
                        request.priority() == pb::PRIORITY_REPAIR ? ReadMode::kRepairUnverified
-                                                                 : ReadMode::kBackgroundUnverified);
+                                                                 : ReadMode::kBackgroundUnverified,
+                       expected);
   }
   const DevicePacer::Sample sample = pacer_.start_request(
       is_small ? RequestClass::kSmallRead : RequestClass::kLargeRead, queue_delay);
-  Result<BlockRange> range = store_.read(id, request.offset(), request.length());
+  Result<BlockRange> range =
+      store_.read(id, request.offset(), request.length(), ReadMode::kBlocking, expected);
   pacer_.finish_request(sample);
   return range;
 }

@@ -82,8 +82,10 @@ Fault DiskProbe::probe_disk() {
     return {pb::DepotHealth::CONDITION_FAILED, status.error().message};
   }
   sample_allocations();
+  begin_step("the journal's replay", pb::DepotHealth::CONDITION_IMPAIRED);
+  Status status = store_.finish_recovery();
   begin_step("a write to the disk", pb::DepotHealth::CONDITION_UNWRITABLE);
-  const Status status = check_writing();
+  if (status) status = check_writing();
   if (status) return {};
   const bool is_full = status.error().code == ErrorCode::kNoSpace;
   return {is_full ? pb::DepotHealth::CONDITION_FULL : pb::DepotHealth::CONDITION_UNWRITABLE,

@@ -15,6 +15,20 @@ constexpr Duration kMaxReleasePacingDuration = 500ms;
 /// A pause of this length ends a burst.
 constexpr Duration kReleaseBurstTimeout = 200ms;
 
+/// Blocks of another allocation or offset match their checksums unless those are bound. The
+/// segment's record then is the only evidence of which checksums belong here.
+Status verify_fragment(const AllocationFile& file, AllocationEnd end, ExpectedFragment expected,
+                       ReadMode mode) {
+  if (end.is_bound || expected.length == 0) return {};
+  if (expected.length <= end.length &&
+      TRY(file.read_fragment_checksum(expected.length, end, mode)) == expected.checksum) {
+    return {};
+  }
+  return make_error(ErrorCode::kCorrupt,
+                    "the allocation does not hold the fragment of length {} with checksum {:08x}",
+                    expected.length, expected.checksum);
+}
+
 }  // namespace
 
 DiskStore::DiskStore(const std::filesystem::path& directory, const StoreOptions& options,
@@ -40,6 +54,7 @@ Result<DiskStore::Entry> DiskStore::get_entry(AllocationId id) const {
 }
 
 Result<DiskStore::Entry> DiskStore::get_writable_entry(AllocationId id) const {
+  TRY(check_recovered());
   const Entry entry = TRY(get_entry(id));
   TRY(entry.check_writable(id));
   return entry;
@@ -59,8 +74,10 @@ Result<std::shared_ptr<AllocationFile>> DiskStore::open_existing_file(Allocation
 
 Status DiskStore::append(AllocationId id, uint64_t offset, const Buffer& bytes,
                          std::span<const uint32_t> checksums, CacheMode mode) {
-  const Entry entry = get_entry(id).value_or(Entry());
+  TRY(check_recovered());
+  Entry entry = get_entry(id).value_or(Entry());
   TRY(entry.check_writable(id));
+  if (entry.length == 0) entry.is_bound = binds_checksums_;
   if (entry.length != offset) {
     return make_error(ErrorCode::kConflict, "append at offset {} to allocation {:#x} of length {}",
                       offset, id, entry.get_end().length);
@@ -114,6 +131,7 @@ Status DiskStore::finish_append(AllocationId id, const Result<AllocationEnd>& en
   entry.unsynced_size =
       std::min<uint64_t>(entry.unsynced_size + end->length - entry.length, UINT32_MAX);
   entry.length = end->length;
+  entry.is_bound = end->is_bound;
   entry.tail_checksum = end->tail_checksum;
   changed_ids_.insert(id);
   return {};
@@ -140,7 +158,10 @@ void DiskStore::sync(AllocationId id, SyncCallback callback,
     return callback(std::unexpected(bytes.error()));
   }
   if (writer_position.index() != 0) add_position_record(get_shard(id), writer_position);
-  const IndexRecord state{.id = id, .length = entry->length, .tail_checksum = entry->tail_checksum};
+  const IndexRecord state{.id = id,
+                          .length = entry->length,
+                          .is_bound = entry->is_bound,
+                          .tail_checksum = entry->tail_checksum};
   journal_.add_record({state, std::move(*bytes)},
                       [this, id, callback = std::move(callback)](const Status& status) mutable {
                         if (status) {
@@ -191,9 +212,13 @@ Status DiskStore::sync_names() {
   return {};
 }
 
-Result<BlockRange> DiskStore::read(AllocationId id, uint64_t offset, uint64_t length,
-                                   ReadMode mode) {
-  const AllocationEnd end = TRY(get_entry(id)).get_end();
+Result<BlockRange> DiskStore::read(AllocationId id, uint64_t offset, uint64_t length, ReadMode mode,
+                                   ExpectedFragment expected) {
+  const Entry entry = TRY(get_entry(id));
+  if (entry.awaits_replay) {
+    return make_error(ErrorCode::kBusy, "the disk has no space to recover allocation {:#x}", id);
+  }
+  const AllocationEnd end = entry.get_end();
   if (!end.contains(offset, length)) {
     return make_error(ErrorCode::kNotFound,
                       "read of {} bytes at offset {} from allocation {:#x} of length {}", length,
@@ -202,25 +227,30 @@ Result<BlockRange> DiskStore::read(AllocationId id, uint64_t offset, uint64_t le
   if (length == 0) return BlockRange();
   const auto file = TRY(open_existing_file(id));
   Result<BlockRange> range = file->read_blocks(offset, length, end, mode);
+  const Status verification = range ? verify_fragment(*file, end, expected, mode) : Status();
   TRY(get_entry(id));  // A release truncates the file.
+  TRY(verification);   // It rests on the reader's word, so the reader reports the damage.
   if (range) return range;
   if (range.error().code == ErrorCode::kIo) record_disk_error(range.error());
   mark_damaged(id, range.error());
   return range;
 }
 
-std::optional<BlockRange> DiskStore::read_cached(AllocationId id, uint64_t offset,
-                                                 uint64_t length) {
-  const AllocationEnd end = get_entry(id).value_or(Entry()).get_end();
+std::optional<BlockRange> DiskStore::read_cached(AllocationId id, uint64_t offset, uint64_t length,
+                                                 ExpectedFragment expected) {
+  const Entry entry = get_entry(id).value_or(Entry());
+  const AllocationEnd end = entry.get_end();
   const auto file = directory_.find_open_allocation(id);
-  if (!file || length == 0 || !end.contains(offset, length)) return std::nullopt;
+  if (!file || entry.awaits_replay || length == 0 || !end.contains(offset, length))
+    return std::nullopt;
   Result<BlockRange> range = file->read_blocks(offset, length, end, ReadMode::kCachedOnly);
-  if (!range) return std::nullopt;
+  if (!range || !verify_fragment(*file, end, expected, ReadMode::kCachedOnly)) return std::nullopt;
   return std::move(*range);
 }
 
 bool DiskStore::detect_damage(const AllocationInfo& allocation) {
   if (allocation.is_damaged || allocation.length == 0) return allocation.is_damaged;
+  if (get_entry(allocation.id).value_or(Entry()).awaits_replay) return false;
   std::error_code error;
   const uint64_t size = std::filesystem::file_size(directory_.get_path(allocation.id), error);
   const bool is_damaged = error ? error == std::errc::no_such_file_or_directory && check_paths()
@@ -263,7 +293,7 @@ void DiskStore::mark_damaged(AllocationId id, const Error& cause) {
   get_counter("exnode_depot_damaged_allocations_total", "Allocations found to be damaged")
       .Increment();
   // If this record is lost, the next read or scrub finds the damage again.
-  journal_.add_record({{.id = id, .is_damaged = true}}, [](const Status&) {});
+  if (is_recovered_) journal_.add_record({{.id = id, .is_damaged = true}}, [](const Status&) {});
 }
 
 Status DiskStore::release_allocations(std::span<const AllocationId> ids) {

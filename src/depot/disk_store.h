@@ -36,9 +36,16 @@ class DiskStore final : public AllocationStore {
  public:
   using SyncCallback = std::move_only_function<void(Status)>;
 
-  /// Recovers the synced bytes of all allocations.
+  /// Recovers the synced bytes of all allocations. On a full disk it leaves a part of that to
+  /// finish_recovery().
   static Result<std::unique_ptr<DiskStore>> open(const std::filesystem::path& directory,
                                                  const StoreOptions& options);
+
+  /// Moves the journal's bytes to their files. Until that has succeeded, the store refuses appends,
+  /// and reads of the affected allocations. One thread at a time.
+  Status finish_recovery();
+  /// Binds the checksums of the allocations that are created from now on; see AllocationEnd.
+  void enable_bound_checksums() { binds_checksums_ = true; }
 
   /// Offset 0 creates the allocation. `checksums` is as in pb::AppendRequest. After a failure the
   /// allocation is unchanged.
@@ -54,18 +61,20 @@ class DiskStore final : public AllocationStore {
   void flush() { journal_.flush(); }
 
   /// Returns the verified blocks that cover the range. Marks the allocation as damaged on a read
-  /// error or checksum mismatch; a following flush() makes that durable.
+  /// error or checksum mismatch; a following flush() makes that durable. Also fails with kCorrupt
+  /// if the allocation's checksums are not bound and differ from `expected`.
   Result<BlockRange> read(AllocationId id, uint64_t offset, uint64_t length,
-                          ReadMode mode = ReadMode::kBlocking);
+                          ReadMode mode = ReadMode::kBlocking, ExpectedFragment expected = {});
 
   /// Like read(), but returns nothing if that would block or fail.
-  std::optional<BlockRange> read_cached(AllocationId id, uint64_t offset, uint64_t length);
+  std::optional<BlockRange> read_cached(AllocationId id, uint64_t offset, uint64_t length,
+                                        ExpectedFragment expected = {});
 
   /// Marks a listed allocation as damaged if its file is absent or too short, and returns whether
   /// it is damaged. Blocks on the disk.
   bool detect_damage(const AllocationInfo& allocation);
 
-  bool needs_checkpoint() const { return journal_.needs_checkpoint(); }
+  bool needs_checkpoint() const { return is_recovered_ && journal_.needs_checkpoint(); }
   /// Frees journal space. One thread at a time.
   Status checkpoint();
   /// Empties the journal, which shortens the next start. No other thread may be using the store.
@@ -102,7 +111,9 @@ class DiskStore final : public AllocationStore {
 
  private:
   struct Entry {
-    uint64_t length : 61 = 0;
+    uint64_t length : 59 = 0;
+    uint64_t is_bound : 1 = 0;
+    uint64_t awaits_replay : 1 = 0;  // Its file may lack bytes that are in the journal.
     uint64_t is_damaged : 1 = 0;
     uint64_t is_sealed : 1 = 0;        // A write or journal record was lost, so none may follow.
     uint64_t is_name_durable : 1 = 0;  // The directory was synced after the file's creation.
@@ -110,7 +121,7 @@ class DiskStore final : public AllocationStore {
     uint32_t unsynced_size = 0;  // Saturates.
 
     Status check_writable(AllocationId id) const;
-    AllocationEnd get_end() const { return {length, tail_checksum}; }
+    AllocationEnd get_end() const { return {length, tail_checksum, is_bound != 0}; }
     AllocationInfo get_info(AllocationId id) const { return {id, length, is_damaged != 0}; }
   };
 
@@ -123,6 +134,8 @@ class DiskStore final : public AllocationStore {
 
   Status load_index();
   Status replay_record(const JournalRecord& record, absl::btree_set<AllocationId>& recreated_ids);
+  Status replay_appends(AllocationId id);
+  Status check_recovered() const;
   Status sync_journaled_bytes(const AllocationFile& file, const Journal::Summary& summary);
   Status write_checkpoint(const Journal::Summaries& summaries);
 
@@ -145,6 +158,10 @@ class DiskStore final : public AllocationStore {
   IndexLog index_log_;
   Journal journal_;
   WriterPositions writer_positions_;
+  /// The journaled appends that finish_recovery() has yet to repeat, each with the end before it.
+  absl::btree_map<AllocationId, std::vector<std::pair<AllocationEnd, Buffer>>> unreplayed_appends_;
+  std::atomic<bool> is_recovered_ = false;
+  std::atomic<bool> binds_checksums_ = false;
 
   mutable std::mutex mutex_;
   absl::btree_map<AllocationId, Entry> entries_;

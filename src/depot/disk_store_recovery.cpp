@@ -29,8 +29,10 @@ Result<std::unique_ptr<DiskStore>> DiskStore::open(const std::filesystem::path& 
   TRY(store->journal_.replay(
       [&](const JournalRecord& record) { return store->replay_record(record, recreated_ids); }));
   TRY(sync_directory(directory));
-  TRY(store->checkpoint_all());
-  save_writer_positions(WriterPositions(), directory);  // Only creates a missing file.
+  if (const Status status = store->finish_recovery(); !status) {
+    if (status.error().code != ErrorCode::kNoSpace) return std::unexpected(status.error());
+    spdlog::warn("refusing appends until the journal can be replayed: {}", status.error());
+  }
   for (const auto& [id, entry] : store->entries_) {
     store->used_bytes_ += get_stored_size(entry.length);
   }
@@ -50,6 +52,7 @@ Status DiskStore::load_index() {
     Entry entry;
     if (record != records.end() && record->id == id) {
       entry = {.length = record->length,
+               .is_bound = record->is_bound,
                .is_damaged = record->is_damaged,
                .tail_checksum = record->tail_checksum};
     }
@@ -76,15 +79,15 @@ Status DiskStore::replay_record(const JournalRecord& record,
   if (record.bytes.empty() && state.length > entry.length && recreated_ids.contains(state.id)) {
     // Bytes bypass the journal only once the file's name is durable, so it was released since.
     entries_.erase(state.id);
+    unreplayed_appends_.erase(state.id);
     return directory_.remove_allocation(state.id);
   }
   entry.is_damaged |= state.is_damaged;
   if (state.length <= entry.length && !is_creation) return {};
+  if (state.length > entry.length) entry.is_bound = state.is_bound;
   if (offset == entry.length) {
-    const std::string_view bytes = record.bytes.get_view();
-    const auto file = TRY(directory_.open_allocation(state.id, true));
-    TRY(file->append(entry.get_end(), bytes, compute_block_checksums(entry.get_end(), bytes),
-                     CacheMode::kBuffered));
+    unreplayed_appends_[state.id].emplace_back(entry.get_end(), record.bytes);
+    entry.awaits_replay = true;
   } else if (!record.bytes.empty() && state.length > entry.length) {
     entry.is_damaged = true;  // The record that this one continues is lost.
   }
@@ -95,10 +98,48 @@ Status DiskStore::replay_record(const JournalRecord& record,
   return {};
 }
 
+Status DiskStore::replay_appends(AllocationId id) {
+  if (find_allocation(id)) {
+    const auto file = TRY(directory_.open_allocation(id, true));
+    for (const auto& [end, buffer] : unreplayed_appends_.at(id)) {
+      const std::string_view bytes = buffer.get_view();
+      TRY(file->append(end, bytes, compute_block_checksums(end, bytes), CacheMode::kBuffered));
+    }
+  }
+  std::unique_lock lock(mutex_);
+  if (const auto position = entries_.find(id); position != entries_.end()) {
+    position->second.awaits_replay = false;
+    return {};
+  }
+  lock.unlock();
+  return directory_.remove_allocation(id);  // A replay during its release may have created it.
+}
+
+Status DiskStore::finish_recovery() {
+  if (is_recovered_) return {};
+  Status result;
+  for (auto entry = unreplayed_appends_.begin(); entry != unreplayed_appends_.end();) {
+    Status status = replay_appends(entry->first);
+    if (!status && status.error().code != ErrorCode::kNoSpace) return status;
+    entry = status ? unreplayed_appends_.erase(entry) : std::next(entry);
+    if (!status) result = std::move(status);
+  }
+  TRY(result);
+  TRY(checkpoint_all());
+  save_writer_positions(WriterPositions(), path_);  // Only creates a missing file.
+  is_recovered_ = true;
+  return {};
+}
+
+Status DiskStore::check_recovered() const {
+  if (is_recovered_) return {};
+  return make_error(ErrorCode::kNoSpace, "the disk has no space to replay the journal");
+}
+
 /// A checkpoint is background work, until commits start to depend on it.
 Status DiskStore::sync_journaled_bytes(const AllocationFile& file,
                                        const Journal::Summary& summary) {
-  if (!journal_.is_full()) {
+  if (is_recovered_ && !journal_.is_full()) {
     const uint64_t size = std::min(summary.byte_count, summary.state.length);
     TRY(file.write_back(summary.state.length - size, size));
   }
@@ -140,6 +181,7 @@ Status DiskStore::checkpoint() {
 }
 
 Status DiskStore::checkpoint_all() {
+  if (!unreplayed_appends_.empty()) return check_recovered();
   return journal_.checkpoint_all(std::bind_front(&DiskStore::write_checkpoint, this));
 }
 

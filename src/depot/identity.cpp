@@ -9,8 +9,6 @@ namespace exnode::depot {
 namespace {
 
 constexpr uint32_t kMagic = 0x54504458;  // "XDPT"
-// The version of every file in the depot's directory.
-constexpr uint32_t kFormatVersion = 1;
 
 struct StoredIdentity {
   uint32_t magic = 0;
@@ -43,20 +41,20 @@ Result<DiskIdentity> load_or_create_identity(const std::filesystem::path& direct
   }
   StoredIdentity stored;
   contents->copy(reinterpret_cast<char*>(&stored), sizeof stored);
-  if (stored.magic == kMagic && stored.version > kFormatVersion) {
+  if (stored.magic == kMagic && stored.version > kDirectoryFormatVersion) {
     return make_error(ErrorCode::kUnsupportedVersion,
                       "{} has format version {}; this program supports {}", directory.native(),
-                      stored.version, kFormatVersion);
+                      stored.version, kDirectoryFormatVersion);
   }
   if (stored.magic != kMagic || stored.checksum != stored.compute_checksum()) {
     return make_error(ErrorCode::kCorrupt,
                       "{} is corrupt; empty the directory to start as a new depot", path.native());
   }
-  return DiskIdentity{stored.disk_id, stored.cluster_id, stored.depot_id};
+  return DiskIdentity{stored.disk_id, stored.cluster_id, stored.depot_id, stored.version};
 }
 
 Status save_identity(const std::filesystem::path& directory, const DiskIdentity& identity) {
-  StoredIdentity stored{kMagic, kFormatVersion, identity.disk_id, identity.cluster_id,
+  StoredIdentity stored{kMagic, identity.format_version, identity.disk_id, identity.cluster_id,
                         identity.depot_id};
   stored.checksum = stored.compute_checksum();
   return replace_file(directory / kIdentityFileName,

@@ -37,6 +37,7 @@ void IndexRecord::merge(const IndexRecord& other) {
   is_damaged |= other.is_damaged;
   if (other.length <= length) return;
   length = other.length;
+  is_bound = other.is_bound;
   tail_checksum = other.tail_checksum;
 }
 

@@ -14,12 +14,13 @@ namespace exnode::depot {
 /// one ID the maximum is current, whatever their order.
 struct IndexRecord {
   AllocationId id = 0;
-  uint64_t length : 63 = 0;
+  uint64_t length : 62 = 0;
+  uint64_t is_bound : 1 = 0;  ///< See AllocationEnd. Never set in format version 1.
   uint64_t is_damaged : 1 = 0;
   uint32_t tail_checksum = 0;
   uint32_t record_checksum = 0;  ///< Covers the preceding fields; set by IndexLog.
 
-  AllocationEnd get_end() const { return {length, tail_checksum}; }
+  AllocationEnd get_end() const { return {length, tail_checksum, is_bound != 0}; }
   void merge(const IndexRecord& other);
 };
 static_assert(sizeof(IndexRecord) == 24);

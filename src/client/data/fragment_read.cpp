@@ -146,6 +146,8 @@ void FragmentRead::start_attempt(const FragmentRange& range) {
   request.set_priority(priority_);
   request.set_offset(range.begin);
   request.set_length(range.end - range.begin);
+  request.set_fragment_length(get_fragment_length(*segment_, range.index));
+  request.set_fragment_checksum(fragment.checksum());
   // The I/O thread verifies the bytes while they are in its cache.
   attempt->connection->start_read(
       request, [inbox = inbox_, attempt, range](Result<pb::ReadReply> reply, Buffer payload) {

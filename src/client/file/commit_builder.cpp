@@ -64,6 +64,9 @@ LayoutUpdate CommitBuilder::make_layout_update(const pb::Inode& inode) const {
   for (const auto& [id, part] : longest_parts_) {
     auto segment = std::make_shared<pb::Segment>(part.segment->writer.get_segment());
     segment->set_length(part.progress.length());
+    for (int index = 0; index < part.progress.checksums_size(); ++index) {
+      segment->mutable_fragments(index)->set_checksum(part.progress.checksums(index));
+    }
     update.segments[id] = std::move(segment);
   }
   return update;

@@ -246,7 +246,7 @@ TEST_F(DiskStoreTest, IdentityBelongsToTheDirectory) {
   EXPECT_EQ(load_or_create_identity(directory)->disk_id, disk_id);
   overwrite_file(directory / "identity", 16, "x");
   EXPECT_EQ(load_or_create_identity(directory).error().code, ErrorCode::kCorrupt);
-  overwrite_file(directory / "identity", 4, "\x02");
+  overwrite_file(directory / "identity", 4, "\x03");
   EXPECT_EQ(load_or_create_identity(directory).error().code, ErrorCode::kUnsupportedVersion);
   fs::remove(directory / "identity");
   EXPECT_NE(load_or_create_identity(directory)->disk_id, disk_id);
@@ -264,6 +264,76 @@ TEST_F(DiskStoreTest, ScrubPassEndsWhileALowerShardGainsAllocations) {
   }
   EXPECT_FALSE(has_more);
   EXPECT_TRUE(store_->find_allocation(cold_id)->is_damaged);
+}
+
+TEST_F(DiskStoreTest, BoundAndUnboundAllocationsGrowAcrossRestarts) {
+  ASSERT_TRUE(append_and_sync(1, 0, 5000));
+  store_->enable_bound_checksums();
+  ASSERT_TRUE(append_and_sync(2, 0, 5000));
+  fs::remove(get_file_path(2));
+  size_t length = 5000;
+  for (const size_t size : {size_t{9000}, 5 * kMiB, size_t{9000}}) {
+    reopen_store();
+    if (size != 5 * kMiB) store_->enable_bound_checksums();
+    for (const AllocationId id : {1, 2}) {
+      ASSERT_TRUE(append_and_sync(id, length, size));
+      expect_contents(id, length + size);
+    }
+    length += size;
+  }
+}
+
+TEST_F(DiskStoreTest, BoundChecksumsDetectBlocksOfAnotherAllocationOrOffset) {
+  store_->enable_bound_checksums();
+  for (const AllocationId id : {1, 2}) ASSERT_TRUE(append_and_sync(id, 0, 2 * kChecksumGroupSize));
+  const std::string group = read_file(get_file_path(1))->substr(0, kBlockSize + kChecksumGroupSize);
+  overwrite_file(get_file_path(1), group.size(), group);
+  overwrite_file(get_file_path(2), 0, group);
+  EXPECT_TRUE(store_->read(1, 0, 1));
+  EXPECT_EQ(store_->read(1, kChecksumGroupSize, 1).error().code, ErrorCode::kCorrupt);
+  EXPECT_EQ(store_->read(2, 0, 1).error().code, ErrorCode::kCorrupt);
+}
+
+TEST_F(DiskStoreTest, UnboundAllocationIsComparedWithAnyCommittedPrefix) {
+  constexpr size_t kLength = 9 * kMiB + 100;
+  ASSERT_TRUE(append_and_sync(1, 0, kLength));
+  const auto is_readable = [&](size_t length) {
+    const uint32_t checksum = compute_fragment_checksum(get_append_checksums(contents_, 0, length));
+    return store_->read(1, 0, 1, ReadMode::kBackgroundUnverified, {length, checksum}).has_value();
+  };
+  for (const size_t length :
+       {size_t{1}, kBlockSize, 4 * kMiB, 4 * kMiB + 1, kLength - 1, kLength}) {
+    EXPECT_TRUE(is_readable(length)) << length;
+  }
+  EXPECT_FALSE(is_readable(kLength + 1));
+  overwrite_file(get_file_path(1), 0,
+                 read_file(get_file_path(1))->substr(kBlockSize + kChecksumGroupSize));
+  EXPECT_FALSE(is_readable(kLength));
+}
+
+TEST_F(DiskStoreTest, StartsOnAFullDiskAndKeepsJournaledBytesUntilThereIsSpace) {
+  for (const AllocationId id : {1, 2, 3}) ASSERT_TRUE(append_and_sync(id, 0, 5000));
+  for (const AllocationId id : {1, 2}) {
+    fs::remove(get_file_path(id));
+    fs::create_symlink("/dev/full", get_file_path(id));
+  }
+  reopen_store();
+  EXPECT_FALSE(store_->checkpoint_all());
+  reopen_store();
+  expect_contents(3, 5000);
+  EXPECT_EQ(store_->read(1, 0, 1).error().code, ErrorCode::kBusy);
+  EXPECT_FALSE(store_->detect_damage(*store_->find_allocation(1)));
+  EXPECT_EQ(append(4, 0, 1).error().code, ErrorCode::kNoSpace);
+
+  fs::remove(get_file_path(1));
+  reopen_store();
+  EXPECT_EQ(store_->finish_recovery().error().code, ErrorCode::kNoSpace);
+  ASSERT_TRUE(store_->release_allocations(std::vector<AllocationId>{2}));
+  ASSERT_TRUE(store_->finish_recovery());
+  ASSERT_TRUE(append_and_sync(1, 5000, 5000));
+  reopen_store();
+  expect_contents(1, 10000);
+  EXPECT_FALSE(store_->find_allocation(2));
 }
 
 }  // namespace
