@@ -182,7 +182,7 @@ pb::SetAttributesRequest make_change(InodeId inode, const struct stat& values, i
 }
 
 Result<pb::Inode> change_attributes(Request& request, InodeId inode, const struct stat& values,
-                                    int fields) {
+                                    int fields, const fuse_file_info* info) {
   MountState& mount = request.mount;
   const std::stop_token stop_token = request.get_stop_token();
   const bool changes_size = fields & FUSE_SET_ATTR_SIZE;
@@ -198,7 +198,9 @@ Result<pb::Inode> change_attributes(Request& request, InodeId inode, const struc
     resize.set_inode(inode);
     resize.set_mode(pb::ResizeRequest::MODE_TRUNCATE);
     resize.set_offset(values.st_size);
-    pb::Inode record = TRY(mount.file_io->resize(resize, stop_token));
+    pb::Inode record =
+        TRY(info != nullptr ? get_handle<OpenFile>(info).contents->resize(resize, stop_token)
+                            : mount.file_io->resize(resize, stop_token));
     TRY(clear_privileges(request, record));
     if (record.mode() & (S_ISUID | S_ISGID)) record = TRY(mount.names.get_inode(inode, stop_token));
     constexpr int kOtherFields = FUSE_SET_ATTR_MODE | FUSE_SET_ATTR_UID | FUSE_SET_ATTR_GID |
@@ -218,7 +220,7 @@ Status handle_setattr(Request& request, fuse_ino_t inode, struct stat* values, i
   if (mount.truncations.is_rollback(request.caller.pid, inode, truncates_handle)) {
     return make_posix_error(ECANCELED);  // The kernel reports the write's own error.
   }
-  const pb::Inode record = TRY(change_attributes(request, inode, *values, fields));
+  const pb::Inode record = TRY(change_attributes(request, inode, *values, fields, info));
   mount.invalidator.update_other_nodes(request.node);
   // The kernel applies this reply even over a later one. So it gets no timeout, and a reader's size
   // is not updated until then.

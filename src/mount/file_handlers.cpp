@@ -41,7 +41,7 @@ Result<pb::Inode> open_handle(Request& request, InodeId inode, fuse_file_info& i
   std::move(close_file).Cancel();
 
   auto& file = mount.handles.create_handle<OpenFile>(info, request.caller.uid);
-  file.identity = {inode, info.fh, session, access.can_write ? contents.get() : nullptr};
+  file.identity = {inode, info.fh, session, contents.get(), access.can_write};
   file.contents = std::move(contents);
   file.access = access;
   if (access.can_read) file.watchdog_entry = mount.readable_files.add_inode(inode);
@@ -168,7 +168,9 @@ Status handle_read(Request& request, fuse_ino_t inode, size_t size, off_t offset
 }
 
 /// Clears what a write must clear. On a direct handle, the kernel does not even try.
-Status prepare_write(Request& request, InodeId inode) {
+Status prepare_write(Request& request, const OpenFile& file) {
+  const InodeId inode = file.identity.inode;
+  TRY(file.contents->check_session(request.get_stop_token()));
   request.mount.pages.activate_file(inode);
   request.mount.kernel_inodes.finish_forced_reply(inode);
   client::NamespaceClient& names = request.mount.names;
@@ -181,7 +183,9 @@ Status flush_file(Request& request, const OpenFile& file, FlushCause cause = Flu
   request.mount.kernel_inodes.finish_writes(file.identity.inode);
   // A child process closes the descriptors that it inherited without checking the result.
   const auto is_result_ignored = [&] {
-    return request.is_implicit_close() || !request.shares_process_with(file.opening_thread);
+    return (cause == FlushCause::kClose &&
+            (request.is_implicit_close() || !request.shares_process_with(file.opening_thread))) ||
+           request.is_caller_terminating();
   };
   Status status = file.contents->flush(request.get_stop_token(), {cause, is_result_ignored});
   // The pages may hold bytes that were lost.
@@ -197,7 +201,7 @@ Status write_directly(Request& request, InodeId inode, std::string_view bytes, o
   const bool is_append = file.appends.is_append(
       {request.caller.pid, inode, static_cast<uint64_t>(offset), bytes.size(), has_append_flag},
       request.mount.kernel_inodes, *request.mount.file_io);
-  TRY(prepare_write(request, inode));
+  TRY(prepare_write(request, file));
   // A mapping that is read up to the size of a concurrent stat must not find the old last page.
   const bool has_readers =
       request.mount.pages.find_open_file(inode).value_or(PageCache::OpenFile()).reader_count > 0;
@@ -211,7 +215,7 @@ Status write_directly(Request& request, InodeId inode, std::string_view bytes, o
   if (has_readers) request.mount.kernel_inodes.record_write(inode, /*end_offset=*/0);
   request.mount.pages.drop_pages(inode, is_append ? 0 : offset, is_append ? 0 : bytes.size());
   std::move(release_size).Invoke();
-  if (info.flags & O_DSYNC) TRY(flush_file(request, file));
+  if (info.flags & O_DSYNC) TRY(flush_file(request, file, FlushCause::kWrite));
   request.mount.kernel_inodes.record_write(inode, offset + bytes.size());
   return {};
 }
@@ -242,9 +246,10 @@ Status handle_fsync(Request& request, fuse_ino_t inode, int /*is_data_only*/,
 Status handle_flush(Request& request, fuse_ino_t /*inode*/, fuse_file_info* info) {
   const auto& file = get_handle<OpenFile>(info);
   Status status = file.access.can_write ? flush_file(request, file, FlushCause::kClose) : Status();
-  TRY(request.mount.locks.release_owner(file.identity, info->lock_owner, request.get_stop_token()));
+  Status released =
+      request.mount.locks.release_owner(file.identity, info->lock_owner, request.get_stop_token());
   request.mount.mapped_writes.remove_unlocked_pages(file.identity.inode);
-  return status;
+  return status ? released : status;
 }
 
 Status handle_release(Request& request, fuse_ino_t inode, fuse_file_info* info) {
@@ -263,24 +268,25 @@ Status handle_release(Request& request, fuse_ino_t inode, fuse_file_info* info) 
 
 /// Reserves no space: an overwrite takes new space anyway, since stored bytes are immutable (I1).
 Status handle_fallocate(Request& request, fuse_ino_t inode, int mode, off_t offset, off_t length,
-                        fuse_file_info* /*info*/) {
+                        fuse_file_info* info) {
   request.mount.truncations.take_privilege_check(request.caller.pid, inode);
   constexpr int kZeroingModes = FALLOC_FL_PUNCH_HOLE | FALLOC_FL_ZERO_RANGE;
   if ((mode & ~(kZeroingModes | FALLOC_FL_KEEP_SIZE)) != 0) return make_posix_error(EOPNOTSUPP);
-  TRY(prepare_write(request, inode));
+  const auto& file = get_handle<OpenFile>(info);
+  TRY(prepare_write(request, file));
   pb::ResizeRequest resize;
   resize.set_inode(inode);
   if (mode & kZeroingModes) {
     resize.set_mode(pb::ResizeRequest::MODE_PUNCH_HOLE);
     resize.set_offset(offset);
     resize.set_length(length);
-    TRY(request.mount.file_io->resize(resize, request.get_stop_token()));
+    TRY(file.contents->resize(resize, request.get_stop_token()));
   }
   if ((mode & FALLOC_FL_KEEP_SIZE) == 0) {
     resize.set_mode(pb::ResizeRequest::MODE_EXTEND);
     resize.set_offset(offset + length);
     resize.clear_length();
-    TRY(request.mount.file_io->resize(resize, request.get_stop_token()));
+    TRY(file.contents->resize(resize, request.get_stop_token()));
     request.mount.kernel_inodes.record_write(inode, offset + length);
   }
   return {};
@@ -318,7 +324,7 @@ Status handle_copy_file_range(Request& request, fuse_ino_t /*source_inode*/, off
   MountState& mount = request.mount;
   const InodeId inode = target.identity.inode;
   mount.truncations.take_privilege_check(request.caller.pid, inode);
-  TRY(prepare_write(request, inode));
+  TRY(prepare_write(request, target));
   const absl::Cleanup end_copy = [&] { mount.kernel_inodes.finish_copy(inode); };
   mount.synchronizer.start_copy(inode, stop_token);
   length = std::min(length, kMaxCopySize);
@@ -332,7 +338,7 @@ Status handle_copy_file_range(Request& request, fuse_ino_t /*source_inode*/, off
     }
     if (get_total_size(chunk) < chunk_size) break;
   }
-  if (target.is_synchronous) TRY(flush_file(request, target));
+  if (target.is_synchronous) TRY(flush_file(request, target, FlushCause::kWrite));
   if (copied_size > 0) {
     mount.kernel_inodes.record_write(inode, target_offset + copied_size);
   }

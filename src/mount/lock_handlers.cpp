@@ -55,7 +55,7 @@ void drop_divided_pages(MountState& mount, InodeId inode, const pb::FileLock& lo
 Status apply_lock(Request& request, const OpenFile& file, const pb::FileLock& lock, bool waits) {
   client::LockClient& locks = request.mount.locks;
   const InodeId inode = file.identity.inode;
-  if (locks.is_release(inode, lock)) write_back_mappings(request.mount, inode);
+  if (locks.is_release(file.identity, lock)) write_back_mappings(request.mount, inode);
   Status status = waits
                       ? locks.wait_for_lock(file.identity, lock, request.caller.uid,
                                             request.get_stop_token(), request.create_signal_token())

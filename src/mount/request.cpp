@@ -15,11 +15,6 @@ namespace exnode::mount {
 namespace {
 
 constexpr Duration kSignalCheckInterval = 200ms;
-constexpr std::array kImplicitCloseCalls{
-#ifdef SYS_dup2
-    SYS_dup2,
-#endif
-    SYS_dup3, SYS_close_range, SYS_execve, SYS_execveat};
 
 /// Returns false also if the status of `thread` cannot be read.
 bool is_terminating(pid_t thread) {
@@ -99,10 +94,10 @@ bool Request::is_implicit_close() const {
   std::ifstream memory(fmt::format("/proc/{}/statm", caller.pid));
   uint64_t unused = 0;
   uint64_t code_page_count = 0;
-  if (!(memory >> unused >> unused >> unused >> code_page_count)) return false;
-  if (code_page_count == 0) return true;
+  if (!(memory >> unused >> unused >> unused >> code_page_count) || code_page_count == 0)
+    return true;
   const auto call = find_system_call(caller.pid);
-  return call && std::ranges::count(kImplicitCloseCalls, call->number) > 0;
+  return !call || call->number != SYS_close;
 }
 
 bool Request::shares_process_with(pid_t thread) const {

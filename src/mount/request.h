@@ -28,8 +28,8 @@ class Request {
   bool is_internal() const { return mount.self_client.is_own_thread(caller.pid); }
   /// Returns whether a signal will end the caller before it can see the reply. Reads /proc.
   bool is_caller_terminating() const;
-  /// Returns whether a FLUSH comes from exit, execve, dup2 or close_range, which discard its
-  /// result. Reads /proc.
+  /// Returns true unless /proc shows that a FLUSH comes from close. Its other sources, such as
+  /// exit, execve, dup2 and close_range, discard the result.
   bool is_implicit_close() const;
   /// Returns whether `thread` belongs to the caller's process. May read /proc.
   bool shares_process_with(pid_t thread) const;

@@ -16,14 +16,14 @@ namespace {
 constexpr Duration kMaintenanceInterval = 200ms;
 
 bool is_result_ignored(const FlushOptions& options) {
-  return options.cause == FlushCause::kClose && options.is_result_ignored &&
-         options.is_result_ignored();
+  return options.is_result_ignored && options.is_result_ignored();
 }
 
 class OpenFile final : public FileHandle {
  public:
   OpenFile(FileContext& context, std::shared_ptr<FileWriter> writer, ReadAheadRegistry& streams)
       : writer_(std::move(writer)),
+        meta_(context.meta),
         unreported_losses_(context.unreported_losses),
         exposure_(writer_->get_losses()),
         reader_(context, *writer_, streams) {}
@@ -50,15 +50,34 @@ class OpenFile final : public FileHandle {
     has_written_.store(true, std::memory_order_relaxed);
     return writer_->write(offset, bytes, stop_token);
   }
+  Result<pb::Inode> resize(const pb::ResizeRequest& request, std::stop_token stop_token) override {
+    return writer_->resize(request, stop_token);
+  }
+  Status check_session(std::stop_token stop_token) override {
+    const InodeId inode = writer_->get_inode();
+    const SessionId session = TRY(meta_.get_session(get_shard(inode), {.stop_token = stop_token}));
+    if (session == writer_->get_session()) return {};
+    return deliver_status(make_error(ErrorCode::kSessionExpired,
+                                     "the session that opened inode {} has ended", inode));
+  }
+  uint64_t get_loss_count() const override { return writer_->get_losses().get_count(); }
+  Status check_losses(uint64_t known_count) override {
+    return writer_->get_losses().check_file(known_count);
+  }
   void hold_size() override { writer_->hold_size(); }
   void release_size() override { writer_->release_size(); }
   Status flush(std::stop_token stop_token, const FlushOptions& options) override {
-    if (options.cause != FlushCause::kImplicit && writer_->has_dirty_bytes()) {
+    const bool can_refuse =
+        options.cause == FlushCause::kSync || options.cause == FlushCause::kClose;
+    if (can_refuse && writer_->has_dirty_bytes()) {
       TRY(writer_->check_waiter_limit());
     }
     TRY(writer_->drain_writes(stop_token));
     Status status = writer_->get_losses().check_file(exposure_.get_initial_count());
     if (options.cause == FlushCause::kImplicit) return status;
+    if (options.cause == FlushCause::kWrite && !status) return deliver_status(status);
+    // The bytes that a later session's handles wrote were not drained.
+    if (status) TRY(check_session(stop_token));
     Status earlier_status = take_unreported_loss(options);
     if (status) return earlier_status;
     return is_result_ignored(options) ? status : deliver_status(status);
@@ -100,16 +119,19 @@ class OpenFile final : public FileHandle {
   Status take_unreported_loss(const FlushOptions& options) {
     const InodeId inode = writer_->get_inode();
     const std::lock_guard lock(mutex_);
-    if (Status status = unreported_losses_.check_file(inode); !status) {
-      if (is_result_ignored(options)) return status;
-      unreported_losses_.remove_file(inode);
+    const bool is_close = options.cause == FlushCause::kClose;
+    if (Status status = unreported_losses_.check_file(inode, is_close); !status) {
+      // A shell closes a redirection's first descriptor before it writes, and ignores the result.
+      if ((is_close && !has_written_) || is_result_ignored(options)) return status;
+      is_close ? unreported_losses_.record_close_report(inode)
+               : unreported_losses_.remove_file(inode);
       next_sync_status_ = std::move(status);
     }
-    return options.cause == FlushCause::kSync ? std::exchange(next_sync_status_, {})
-                                              : next_sync_status_;
+    return is_close ? next_sync_status_ : std::exchange(next_sync_status_, {});
   }
 
   const std::shared_ptr<FileWriter> writer_;
+  MetaClient& meta_;
   UnreportedLosses& unreported_losses_;
   LossHistory::Exposure exposure_;
   std::atomic<bool> has_written_ = false;
@@ -160,6 +182,15 @@ class FileTable final : public FileIo {
     if (mtime_ns) writer->close_with_mtime(*mtime_ns);
     TRY(writer->drain_writes(stop_token));
     return writer->get_losses().check_file(loss_count);
+  }
+
+  Status flush_all(std::stop_token stop_token, const FlushOptions& options) override {
+    const uint64_t known_count = context_.unreported_losses.get_syncfs_report_count();
+    const auto writers = context_.scheduler.list_files();
+    for (const auto& writer : writers) writer->start_write_back(true);
+    for (const auto& writer : writers) TRY(writer->drain_writes(stop_token));
+    return context_.unreported_losses.check_all_files(known_count,
+                                                      [&] { return is_result_ignored(options); });
   }
 
   uint64_t overlay_attributes(pb::Inode& inode) override {

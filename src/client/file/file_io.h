@@ -48,20 +48,24 @@ inline constexpr size_t kMaxWriteWaiterCount = 6144;
 
 /// Decides whether a failed flush counts as having told an application of a lost write.
 enum class FlushCause : uint8_t {
-  kSync,      ///< fsync, or a synchronous write.
-  kClose,     ///< Counts, but the handle's next kSync fails too: dup2 and exec ignore the result.
+  kSync,  ///< fsync.
+  /// A synchronous write. Never gives EAGAIN, since its bytes are queued. Counts only for a loss
+  /// older than the handle: the kernel can turn a later error into a short count.
+  kWrite,
+  kClose,     ///< Counts only for later closes, and only if the handle has written.
   kImplicit,  ///< Does not count, ignores losses older than the handle, and never gives EAGAIN.
 };
 
 struct FlushOptions {
   FlushCause cause = FlushCause::kSync;
-  /// If this returns true, a kClose does not count. Called only if there is a loss to report.
+  /// If this returns true, the flush does not count. Called only if there is a loss to report.
   std::function<bool()> is_result_ignored;
 };
 
-/// One open file description. It is bound to the session that was current when it was opened. If
-/// the file loses a write while the handle is open, every later write and flush fails, as does a
-/// read of the lost range. An earlier loss of which no application was told fails one flush.
+/// One open file description. It is bound to the session that was current when it was opened, and
+/// changes nothing after its end. If the file loses a write while the handle is open, every
+/// later write and flush fails, as does a read of the lost range. An earlier loss fails flushes
+/// until one counts as its report.
 class FileHandle {
  public:
   virtual ~FileHandle() = default;
@@ -81,6 +85,15 @@ class FileHandle {
   /// tell of a refusal, so neither an earlier loss nor kMaxWriteWaiterCount refuses it.
   virtual Status write_mapped(uint64_t offset, std::string_view bytes,
                               std::stop_token stop_token) = 0;
+  /// As FileIo::resize.
+  virtual Result<pb::Inode> resize(const pb::ResizeRequest& request,
+                                   std::stop_token stop_token) = 0;
+  /// Fails with kSessionExpired if the handle's session is known to have ended.
+  virtual Status check_session(std::stop_token stop_token) = 0;
+  /// Counts the file's losses. All open handles of one session agree on the result.
+  virtual uint64_t get_loss_count() const = 0;
+  /// Fails with the cause if the file has lost a write since get_loss_count gave `known_count`.
+  virtual Status check_losses(uint64_t known_count) = 0;
   /// Until the matching release_size, overlay_attributes omits what later writes add to the size.
   virtual void hold_size() = 0;
   virtual void release_size() = 0;
@@ -117,6 +130,9 @@ class FileIo {
   /// during the call, which the next fsync or close reports again.
   virtual Status flush_inode(InodeId inode, std::optional<int64_t> mtime_ns,
                              std::stop_token stop_token) = 0;
+  /// Saves the dirty bytes of all files. Fails if any file has lost a write since the last call
+  /// that counted as a report, and leaves the reports to each file's own flushes pending.
+  virtual Status flush_all(std::stop_token stop_token, const FlushOptions& options) = 0;
   /// Updates `inode` with this client's uncommitted writes (size, times, mapped_bytes) and with any
   /// commit of its own that is newer than the record. That size is for the kernel, and includes
   /// pending losses (see LossHistory). Returns the size without them, at which reads end.

@@ -13,6 +13,8 @@ void UnreportedLosses::add_file(InodeId inode, const Error& cause) {
   ranges_[inode] = {inode, {cause.code, cause.posix_errno}};
   limit_range_count();
   is_empty_ = false;
+  ++loss_count_;
+  last_cause_ = cause;
 }
 
 void UnreportedLosses::remove_file(InodeId inode) {
@@ -23,15 +25,37 @@ void UnreportedLosses::remove_file(InodeId inode) {
   is_empty_ = ranges_.empty();
 }
 
-Status UnreportedLosses::check_file(InodeId inode) {
+Status UnreportedLosses::check_file(InodeId inode, bool is_close) {
   if (is_empty_) return {};
   const std::lock_guard lock(mutex_);
   const auto entry = ranges_.lower_bound(inode);
   if (entry == ranges_.end() || entry->second.first_inode > inode) return {};
+  if (is_close && entry->second.has_close_report) return {};
   const Cause& cause = entry->second.cause;
   return std::unexpected(Error{cause.code,
                                fmt::format("an earlier write to inode {} was not saved", inode),
                                cause.posix_errno});
+}
+
+void UnreportedLosses::record_close_report(InodeId inode) {
+  const std::lock_guard lock(mutex_);
+  limit_range_count();
+  const auto entry = ranges_.lower_bound(inode);
+  if (entry == ranges_.end() || entry->second.first_inode > inode) return;
+  const Cause cause = entry->second.cause;
+  exclude_inode(inode);
+  ranges_[inode] = {inode, cause, /*has_close_report=*/true};
+}
+
+Status UnreportedLosses::check_all_files(uint64_t known_count,
+                                         absl::FunctionRef<bool()> is_result_ignored) {
+  std::unique_lock lock(mutex_);
+  if (loss_count_ == known_count) return {};
+  lock.unlock();
+  const bool is_report = !is_result_ignored();
+  lock.lock();
+  if (is_report) syncfs_report_count_ = loss_count_;
+  return std::unexpected(last_cause_);
 }
 
 void UnreportedLosses::exclude_inode(InodeId inode) {

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <absl/container/btree_map.h>
+#include <absl/functional/function_ref.h>
 
 #include <atomic>
 #include <mutex>
@@ -10,14 +11,14 @@
 
 namespace exnode::client {
 
-/// The files of a mount that lost a write of which no application has been told. An entry outlives
+/// The files of a mount that lost a write that no fsync has reported. An entry outlives
 /// the file's handles and the session.
 ///
 /// It stores ranges of inode IDs. Past its capacity it joins the closest ones, so it never forgets
 /// a file, but may then include files that lost nothing. Thread-safe.
 class UnreportedLosses {
  public:
-  /// Takes at most about 13 MiB.
+  /// Takes at most about 17 MiB.
   static constexpr size_t kMaxRangeCount = size_t{1} << 18;
 
   /// `max_range_count` must be at least 4.
@@ -26,8 +27,15 @@ class UnreportedLosses {
 
   void add_file(InodeId inode, const Error& cause);
   void remove_file(InodeId inode);
-  /// Fails with the cause if `inode` is included.
-  Status check_file(InodeId inode);
+  /// Fails with the cause if `inode` is included, unless `is_close` and a close has reported it.
+  Status check_file(InodeId inode, bool is_close = false);
+  void record_close_report(InodeId inode);
+
+  // syncfs reports each call of add_file once, independently of the files' own reports.
+  uint64_t get_syncfs_report_count() const { return syncfs_report_count_; }
+  /// Fails with the last cause if add_file was called over `known_count` times. Then raises the
+  /// count of reports, unless `is_result_ignored` returns true.
+  Status check_all_files(uint64_t known_count, absl::FunctionRef<bool()> is_result_ignored);
 
  private:
   /// An Error without its message, which was logged.
@@ -40,6 +48,7 @@ class UnreportedLosses {
   struct Range {
     InodeId first_inode;
     Cause cause;
+    bool has_close_report = false;
   };
 
   // These require `mutex_`.
@@ -49,7 +58,10 @@ class UnreportedLosses {
 
   const size_t max_range_count_;
   std::atomic<bool> is_empty_ = true;
+  std::atomic<uint64_t> syncfs_report_count_ = 0;
   std::mutex mutex_;
+  uint64_t loss_count_ = 0;
+  Error last_cause_;
   absl::btree_map<InodeId, Range> ranges_;  ///< Disjoint, by their last ID.
 };
 

@@ -28,6 +28,7 @@ class WriteBackScheduler {
   void add_file(std::shared_ptr<FileWriter> file);
   /// The caller must hold another reference to `file`.
   void remove_file(const std::shared_ptr<FileWriter>& file);
+  std::vector<std::shared_ptr<FileWriter>> list_files();
   /// Starts uploading the dirty bytes of every file, or only those that are due. Does not block.
   void start_write_back(bool is_urgent);
   /// Makes every dirty file under `policy` upload. Streams under other policies keep their open
@@ -57,7 +58,6 @@ class WriteBackScheduler {
     std::unique_ptr<FairShare::Charge> charge;
   };
 
-  std::vector<std::shared_ptr<FileWriter>> list_files();
   /// Moves tasks to `admitted_tasks_`, and provides a thread for each. Requires `mutex_`.
   void admit_tasks();
   void run_worker();

@@ -1,6 +1,5 @@
 #include "client/namespace/lock_client.h"
 
-#include <absl/cleanup/cleanup.h>
 #include <fcntl.h>
 
 namespace exnode::client {
@@ -9,6 +8,7 @@ namespace {
 /// The thread that has received the release of a description may run after that of a later request.
 constexpr Duration kMaxReleaseDelay = 250ms;
 constexpr int kMaxReleaseWaits = 16;
+constexpr Duration kReleaseRetryInterval = 100ms;
 
 pb::LockRequest make_request(InodeId inode, const pb::FileLock& lock) {
   pb::LockRequest request;
@@ -21,76 +21,133 @@ CallOptions make_options(const LockClient::File& file, std::stop_token stop_toke
   return {.stop_token = std::move(stop_token), .required_session = file.session};
 }
 
+std::unexpected<Error> make_cancellation() {
+  return make_error(ErrorCode::kCancelled, "lock request cancelled");
+}
+
 }  // namespace
 
 Result<std::optional<pb::FileLock>> LockClient::test_lock(const File& file,
                                                           const pb::FileLock& lock,
                                                           std::stop_token stop_token) {
-  return find_conflict(&LockRouter::test_lock, file, lock, stop_token);
+  const auto send = [&] {
+    return router_.test_lock(make_request(file.inode, lock), make_options(file, stop_token));
+  };
+  return find_conflict(send, file, stop_token);
 }
 
 Result<std::optional<pb::FileLock>> LockClient::find_conflict(
-    decltype(&LockRouter::set_lock) operation, const File& file, const pb::FileLock& lock,
+    absl::FunctionRef<Result<pb::LockReply>()> send, const File& file,
     const std::stop_token& stop_token) {
   for (int wait_count = 0;; ++wait_count) {
-    const auto reply =
-        TRY((router_.*operation)(make_request(file.inode, lock), make_options(file, stop_token)));
+    const auto reply = TRY(send());
     if (!reply.has_conflict()) return std::nullopt;
     if (reply.conflict().session() != file.session || wait_count == kMaxReleaseWaits ||
-        !wait_for_release(file.inode, reply.conflict(), stop_token)) {
+        !wait_for_release(file, reply.conflict(), stop_token)) {
       return reply.conflict();
     }
   }
 }
 
-bool LockClient::wait_for_release(InodeId inode, const pb::FileLock& lock,
+bool LockClient::wait_for_release(const File& file, const pb::FileLock& lock,
                                   const std::stop_token& stop_token) {
   std::unique_lock guard(mutex_);
-  const Holder* holder = find_holder(inode, lock);
-  if (holder == nullptr) return true;
+  const HolderPointer holder = find_holder(file, lock);
+  if (!holder) return true;
+  const auto is_released = [&] { return find_holder(file, lock) != holder; };
   const TimePoint deadline = holder->close_time + kMaxReleaseDelay;
-  release_finished_.wait_until(guard, stop_token, deadline,
-                               [&] { return find_holder(inode, lock) == nullptr; });
-  release_finished_.wait(guard, stop_token, [&] {
-    holder = find_holder(inode, lock);
-    return holder == nullptr || !holder->is_releasing;
-  });
-  return holder == nullptr;
+  holder_changed_.wait_until(guard, stop_token, deadline, is_released);
+  holder_changed_.wait(guard, stop_token,
+                       [&] { return is_released() || holder->state != Holder::State::kReleasing; });
+  return is_released();
 }
 
-LockClient::Holder* LockClient::find_holder(InodeId inode, const pb::FileLock& lock) {
+std::span<const LockClient::HolderPointer> LockClient::list_holders(InodeId inode) const {
   const auto entry = holders_.find(inode);
-  if (entry == holders_.end()) return nullptr;
-  const auto holder = std::ranges::find_if(entry->second, [&](const Holder& candidate) {
-    return candidate.owner == lock.owner() && candidate.is_flock == lock.is_flock();
-  });
-  return holder == entry->second.end() ? nullptr : &*holder;
+  if (entry == holders_.end()) return {};
+  return entry->second;
+}
+
+LockClient::HolderPointer LockClient::find_holder(const File& file,
+                                                  const pb::FileLock& lock) const {
+  for (const HolderPointer& holder : list_holders(file.inode)) {
+    if (holder->owner == lock.owner() && holder->is_flock == lock.is_flock() &&
+        holder->session == file.session) {
+      return holder;
+    }
+  }
+  return nullptr;
 }
 
 Status LockClient::set_lock(const File& file, const pb::FileLock& lock,
                             std::stop_token stop_token) {
-  if (lock.type() == F_UNLCK && !has_holders(file.inode)) return {};
+  const bool is_unlock = lock.type() == F_UNLCK;
   wait_for_former_owner(file, lock, stop_token);
-  const bool must_save = is_release(file.inode, lock);
-  add_holder(file, lock, stop_token);
+  std::unique_lock guard(mutex_);
+  const HolderPointer holder = find_holder(file, lock);
+  guard.unlock();
+  if (is_unlock && !holder) return file.contents->check_session(stop_token);
   Status saved;
-  if (must_save) {
-    saved = file.writable_contents != nullptr
-                ? file.writable_contents->flush(stop_token, {FlushCause::kImplicit})
-                : file_io_.flush_inode(file.inode, std::nullopt, stop_token);
+  if (holder && is_release(file, lock)) {
+    saved = file.is_writable ? file.contents->flush(stop_token, {FlushCause::kImplicit})
+                             : file_io_.flush_inode(file.inode, std::nullopt, stop_token);
+    if (saved) saved = check_locked_bytes(file, *holder);
   }
-  if (!saved && (saved.error().code == ErrorCode::kCancelled || lock.type() != F_UNLCK))
-    return saved;
-  const auto conflict = TRY(find_conflict(&LockRouter::set_lock, file, lock, stop_token));
-  record_outcome(file, lock, !conflict);
-  if (conflict) return make_posix_error(EAGAIN);
+  if (!saved && (saved.error().code == ErrorCode::kCancelled || !is_unlock)) return saved;
+  const auto send = [&] {
+    Result<pb::LockReply> reply = execute_request(file, lock, stop_token);
+    // Programs do not repeat an unlock.
+    while (is_unlock && !reply && reply.error().code == ErrorCode::kTimeout) {
+      reply = execute_request(file, lock, stop_token);
+    }
+    return reply;
+  };
+  if (TRY(find_conflict(send, file, stop_token))) return make_posix_error(EAGAIN);
   return saved;
 }
 
-bool LockClient::is_release(InodeId inode, const pb::FileLock& lock) {
+Result<pb::LockReply> LockClient::execute_request(const File& file, pb::FileLock lock,
+                                                  const std::stop_token& stop_token) {
+  std::unique_lock guard(mutex_);
+  HolderPointer holder;
+  const auto is_idle = [&] {
+    holder = find_holder(file, lock);
+    return !holder || (holder->state == Holder::State::kActive && !holder->has_request);
+  };
+  if (!holder_changed_.wait(guard, stop_token, is_idle)) return make_cancellation();
+  if (!holder) {
+    holder = holders_[file.inode].emplace_back(
+        std::make_shared<Holder>(Holder{file.inode, file.session, lock.owner(), lock.is_flock()}));
+  }
+  if (holder->locks.empty()) holder->loss_count = file.contents->get_loss_count();
+  holder->handle_id = file.handle_id;
+  holder->close_time = {};
+  holder->has_request = true;
+  guard.unlock();
+  auto reply = router_.set_lock(make_request(file.inode, lock), make_options(file, stop_token));
+  guard.lock();
+  holder->has_request = false;
+  holder_changed_.notify_all();
+  if (!reply || (reply->has_conflict() && !lock.is_flock())) return reply;
+  if (reply->has_conflict()) lock.set_type(F_UNLCK);
+  // The locks of one owner do not conflict, and are within the limit of the file.
+  std::ignore = request_lock(holder->locks, std::move(lock));
+  return reply;
+}
+
+Status LockClient::check_locked_bytes(const File& file, const Holder& holder) {
   const std::lock_guard guard(mutex_);
-  const Holder* holder = find_holder(inode, lock);
-  if (holder == nullptr) return false;
+  // In kReleasing, `loss_count` may come from handles that have all been closed.
+  if (holder.locks.empty() || holder.session != file.session ||
+      holder.state == Holder::State::kReleasing)
+    return {};
+  return file.contents->check_losses(holder.loss_count);
+}
+
+bool LockClient::is_release(const File& file, const pb::FileLock& lock) {
+  const std::lock_guard guard(mutex_);
+  const HolderPointer holder = find_holder(file, lock);
+  if (!holder) return false;
   return lock.type() == F_UNLCK || std::ranges::any_of(holder->locks, [&](const auto& held) {
            // flock releases the old lock before it waits for the new one, also in an upgrade.
            if (lock.is_flock()) return held.type() != lock.type();
@@ -101,26 +158,15 @@ bool LockClient::is_release(InodeId inode, const pb::FileLock& lock) {
 
 std::vector<uint64_t> LockClient::list_write_boundaries(InodeId inode) {
   const std::lock_guard guard(mutex_);
-  const auto entry = holders_.find(inode);
-  if (entry == holders_.end()) return {};
   std::vector<uint64_t> boundaries;
-  for (const Holder& holder : entry->second) {
-    for (const pb::FileLock& lock : holder.locks) {
+  for (const HolderPointer& holder : list_holders(inode)) {
+    for (const pb::FileLock& lock : holder->locks) {
       if (lock.type() == F_WRLCK)
         boundaries.insert(boundaries.end(), {lock.start(), lock.end() + 1});
     }
   }
   std::ranges::sort(boundaries);
   return boundaries;
-}
-
-void LockClient::record_outcome(const File& file, pb::FileLock lock, bool is_granted) {
-  if (!is_granted && !lock.is_flock()) return;
-  if (!is_granted) lock.set_type(F_UNLCK);
-  const std::lock_guard guard(mutex_);
-  // The locks of one owner do not conflict, and are within the limit of the file.
-  if (Holder* holder = find_holder(file.inode, lock))
-    std::ignore = request_lock(holder->locks, std::move(lock));
 }
 
 Status LockClient::wait_for_lock(const File& file, const pb::FileLock& lock, uint32_t user,
@@ -136,98 +182,110 @@ Status LockClient::wait_for_lock(const File& file, const pb::FileLock& lock, uin
 }
 
 Status LockClient::release_owner(const File& file, uint64_t owner, std::stop_token stop_token) {
-  update_holders(file, [](Holder& holder) { holder.close_time = Clock::now(); });
-  return release_holders(
-      file.inode, [&](const Holder& holder) { return holder.owner == owner && !holder.is_flock; },
-      std::move(stop_token));
+  const auto is_owner = [&](const HolderPointer& holder) {
+    return holder->owner == owner && !holder->is_flock;
+  };
+  std::vector<HolderPointer> selected_holders;
+  std::vector<HolderPointer> closing_holders;
+  bool has_description_locks = false;
+  std::unique_lock guard(mutex_);
+  for (const HolderPointer& holder : list_holders(file.inode)) {
+    if (holder->handle_id == file.handle_id) holder->close_time = Clock::now();
+    const bool is_active = holder->state == Holder::State::kActive;
+    if (is_owner(holder)) {
+      selected_holders.push_back(holder);
+      if (is_active) closing_holders.emplace_back(holder)->state = Holder::State::kClosing;
+    } else if (is_active && holder->handle_id == file.handle_id && !holder->locks.empty()) {
+      selected_holders.push_back(holder);
+      has_description_locks = true;
+    }
+  }
+  if (selected_holders.empty()) return {};
+  guard.unlock();
+  Status status;
+  for (const HolderPointer& holder : closing_holders) {
+    if (Status released = release_holder(holder, stop_token); !released) status = released;
+  }
+  TRY(status);
+  // This may be the last close, and no caller receives the result of the RELEASE that follows it.
+  if (has_description_locks && !file.is_writable) {
+    TRY(file_io_.flush_inode(file.inode, std::nullopt, stop_token));
+  }
+  for (const HolderPointer& holder : selected_holders) {
+    // Another thread's close may be performing the release.
+    const auto is_settled = [&] {
+      return !is_owner(holder) || std::ranges::count(list_holders(file.inode), holder) == 0;
+    };
+    guard.lock();
+    if (!holder_changed_.wait(guard, stop_token, is_settled)) return make_cancellation();
+    guard.unlock();
+    if (status) status = check_locked_bytes(file, *holder);
+  }
+  return status;
 }
 
 Status LockClient::release_handle(const File& file, std::stop_token stop_token) {
-  if (!has_holders(file.inode)) return {};
-  update_holders(file, [](Holder& holder) { holder.is_releasing = true; });
-  const absl::Cleanup finish = [&] {
-    update_holders(file, [](Holder& holder) { holder.is_releasing = false; });
-    release_finished_.notify_all();
-  };
-  return release_holders(
-      file.inode, [&](const Holder& holder) { return holder.file.handle_id == file.handle_id; },
-      std::move(stop_token));
-}
-
-void LockClient::update_holders(const File& file, const std::function<void(Holder&)>& change) {
-  const std::lock_guard guard(mutex_);
-  const auto entry = holders_.find(file.inode);
-  if (entry == holders_.end()) return;
-  for (Holder& holder : entry->second) {
-    if (holder.file.handle_id == file.handle_id) change(holder);
+  std::vector<HolderPointer> selected_holders;
+  std::unique_lock guard(mutex_);
+  for (const HolderPointer& holder : list_holders(file.inode)) {
+    if (holder->handle_id != file.handle_id || holder->state != Holder::State::kActive) continue;
+    selected_holders.emplace_back(holder)->state = Holder::State::kReleasing;
   }
-}
-
-bool LockClient::has_holders(InodeId inode) {
-  const std::lock_guard guard(mutex_);
-  return holders_.contains(inode);
+  guard.unlock();
+  Status status;
+  for (const HolderPointer& holder : selected_holders) {
+    if (Status released = release_holder(holder, stop_token); !released) status = released;
+  }
+  return status;
 }
 
 void LockClient::wait_for_former_owner(const File& file, const pb::FileLock& lock,
                                        const std::stop_token& stop_token) {
   std::unique_lock guard(mutex_);
-  const Holder* holder = find_holder(file.inode, lock);
-  if (holder == nullptr || holder->file.handle_id == file.handle_id || holder->locks.empty())
-    return;
+  const HolderPointer holder = find_holder(file, lock);
+  if (!holder || holder->handle_id == file.handle_id || holder->locks.empty()) return;
   guard.unlock();
-  wait_for_release(file.inode, lock, stop_token);
+  wait_for_release(file, lock, stop_token);
 }
 
-void LockClient::add_holder(const File& file, const pb::FileLock& lock,
-                            const std::stop_token& stop_token) {
-  std::unique_lock guard(mutex_);
-  Holder* holder = nullptr;
-  release_finished_.wait(guard, stop_token, [&] {
-    holder = find_holder(file.inode, lock);
-    return holder == nullptr || !holder->is_releasing;
-  });
-  if (holder == nullptr) holder = &holders_[file.inode].emplace_back();
-  LockList locks = holder->file.session == file.session ? std::move(holder->locks) : LockList();
-  *holder = {.owner = lock.owner(),
-             .is_flock = lock.is_flock(),
-             .file = file,
-             .sequence = ++last_sequence_,
-             .locks = std::move(locks)};
-}
-
-template <typename Predicate>
-Status LockClient::release_holders(InodeId inode, Predicate is_selected,
-                                   std::stop_token stop_token) {
-  while (true) {
-    std::unique_lock guard(mutex_);
-    const auto entry = holders_.find(inode);
-    if (entry == holders_.end()) return {};
-    const auto selected = std::ranges::find_if(entry->second, is_selected);
-    if (selected == entry->second.end()) return {};
-    // NOLINTNEXTLINE(performance-unnecessary-copy-initialization): used without the mutex.
-    const Holder holder = *selected;
-    guard.unlock();
-
-    Status flush_status = file_io_.flush_inode(inode, std::nullopt, stop_token);
-    if (!flush_status && flush_status.error().code == ErrorCode::kCancelled) return flush_status;
-    pb::FileLock lock;
-    lock.set_owner(holder.owner);
-    lock.set_is_flock(holder.is_flock);
-    lock.set_type(F_UNLCK);
-    lock.set_end(INT64_MAX);
-    auto reply = router_.set_lock(make_request(inode, lock), make_options(holder.file, stop_token));
-    // The locks of an ended session or a deleted inode are gone already.
-    if (!reply && get_errno(reply.error()) != ESTALE) return std::unexpected(reply.error());
-
-    guard.lock();
-    auto& holders = holders_[inode];
-    const size_t erased_count = std::erase_if(
-        holders, [&](const Holder& candidate) { return candidate.sequence == holder.sequence; });
-    if (holders.empty()) holders_.erase(inode);
-    release_finished_.notify_all();
-    // Another thread of the owner made a request meanwhile, whose lock must stay.
-    if (erased_count == 0) return {};
+Status LockClient::release_holder(const HolderPointer& holder, const std::stop_token& stop_token) {
+  Status status = send_release(*holder, stop_token);
+  const std::lock_guard guard(mutex_);
+  holder_changed_.notify_all();
+  if (status) {
+    auto& holders = holders_.at(holder->inode);
+    std::erase(holders, holder);
+    if (holders.empty()) holders_.erase(holder->inode);
+    return {};
   }
+  holder->state = Holder::State::kReleasing;
+  background_releases_.post([this, holder] {
+    if (shutdown_.stop_requested()) return;
+    std::this_thread::sleep_for(kReleaseRetryInterval);
+    std::ignore = release_holder(holder, shutdown_.get_token());
+  });
+  return status;
+}
+
+Status LockClient::send_release(const Holder& holder, const std::stop_token& stop_token) {
+  std::unique_lock guard(mutex_);
+  if (!holder_changed_.wait(guard, stop_token, [&] { return !holder.has_request; })) {
+    return make_cancellation();
+  }
+  guard.unlock();
+  Status saved = file_io_.flush_inode(holder.inode, std::nullopt, stop_token);
+  if (!saved && saved.error().code == ErrorCode::kCancelled) return saved;
+  pb::FileLock lock;
+  lock.set_owner(holder.owner);
+  lock.set_is_flock(holder.is_flock);
+  lock.set_type(F_UNLCK);
+  lock.set_end(INT64_MAX);
+  const auto reply =
+      router_.set_lock(make_request(holder.inode, lock),
+                       {.stop_token = stop_token, .required_session = holder.session});
+  // The locks of an ended session or a deleted inode are gone already.
+  if (!reply && get_errno(reply.error()) != ESTALE) return std::unexpected(reply.error());
+  return {};
 }
 
 }  // namespace exnode::client

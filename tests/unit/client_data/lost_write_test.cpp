@@ -52,19 +52,31 @@ TEST_F(LostWriteTest, NewHandleReportsTheLossOnceAfterTheLastHandleHasGone) {
   EXPECT_EQ(read_saved(inode), "01234567new");
 }
 
-TEST_F(LostWriteTest, OnlySyncAndCloseCountAsReports) {
-  for (const FlushCause cause : {FlushCause::kSync, FlushCause::kClose, FlushCause::kImplicit}) {
+TEST_F(LostWriteTest, SyncCountsAsAReportAndCloseOnlyForLaterCloses) {
+  using enum FlushCause;
+  for (const FlushCause cause : {kSync, kWrite, kClose, kImplicit}) {
     const auto handle = open_file();
     ASSERT_TRUE(handle->write(0, "lost", {}));
     EXPECT_FALSE(handle->flush({}, {cause}));
-    EXPECT_EQ(open_file()->flush({}).has_value(), cause != FlushCause::kImplicit);
+    EXPECT_EQ(open_file()->flush({}, {kClose}).has_value(), cause == kSync || cause == kClose);
+    EXPECT_EQ(open_file()->flush({}).has_value(), cause == kSync);
+    EXPECT_TRUE(open_file()->flush({}));
   }
+}
+
+TEST_F(LostWriteTest, FlushOfAllFilesReportsALossOnceAndLeavesTheFileItsOwnReport) {
+  ASSERT_TRUE(open_file()->write(0, "lost", {}));
+  EXPECT_FALSE(client->flush_all({}, {.is_result_ignored = [] { return true; }}));
+  EXPECT_FALSE(client->flush_all({}, {}));
+  EXPECT_TRUE(client->flush_all({}, {}));
+  EXPECT_FALSE(open_file()->flush({}));
 }
 
 TEST_F(LostWriteTest, CloseWhoseResultIsIgnoredIsNoReport) {
   const auto handle = open_file();
   ASSERT_TRUE(handle->write(0, "lost", {}));
   EXPECT_FALSE(handle->flush({}, {FlushCause::kClose, [] { return true; }}));
+  EXPECT_FALSE(open_file()->flush({}, {FlushCause::kClose}));
   EXPECT_FALSE(open_file()->flush({}));
 }
 
