@@ -80,6 +80,7 @@ uint64_t sum_spaces(const std::vector<DepotSpace>& spaces, uint64_t max_depot_by
 
 TierCapacity get_tier_capacity(const ClusterView& cluster, std::string_view tier) {
   FileSystemSum capacity;
+  FileSystemSum unused;
   uint64_t used_bytes = 0;
   for (const pb::DepotInfo& depot : cluster.get_map().depots()) {
     if (depot.tier() != tier || depot.state() == pb::DEPOT_STATE_LOST ||
@@ -89,11 +90,15 @@ TierCapacity get_tier_capacity(const ClusterView& cluster, std::string_view tier
     const auto& file_system = get_file_system(cluster, depot);
     capacity.add_depot(file_system.id(), depot.capacity_bytes(), file_system.capacity_bytes());
     used_bytes += depot.used_bytes();
+    if (!depot.is_draining()) {
+      unused.add_depot(file_system.id(), depot.free_bytes(), file_system.free_bytes());
+    }
   }
   return {.capacity_bytes = capacity.get_total(),
           .used_bytes = used_bytes,
           .free_bytes = sum_spaces(list_spaces(cluster, tier, std::nullopt)),
-          .available_bytes = sum_spaces(list_spaces(cluster, tier, SpaceClass::kUser))};
+          .available_bytes = sum_spaces(list_spaces(cluster, tier, SpaceClass::kUser)),
+          .unused_bytes = unused.get_total()};
 }
 
 uint64_t get_placeable_bytes(const pb::Policy& policy, const ClusterView& cluster,

@@ -14,6 +14,8 @@ struct TierCapacity {
   uint64_t used_bytes = 0;
   uint64_t free_bytes = 0;       ///< On the depots that accept fragments.
   uint64_t available_bytes = 0;  ///< The part of `free_bytes` that is not reserved from users.
+  /// `free_bytes`, plus what depots that are down last had free.
+  uint64_t unused_bytes = 0;
 };
 
 TierCapacity get_tier_capacity(const ClusterView& cluster, std::string_view tier);

@@ -105,7 +105,7 @@ DirectoryMask match_directory(const pb::RuleSet& rules, const std::string& path)
 TierSpace get_tier_space(const ClusterView& cluster, std::string_view tier) {
   const TierCapacity capacity = get_tier_capacity(cluster, tier);
   return {.used_bytes = capacity.used_bytes,
-          .total_bytes = capacity.used_bytes + capacity.free_bytes};
+          .total_bytes = capacity.used_bytes + capacity.unused_bytes};
 }
 
 EvictionPlan plan_eviction(std::span<const pb::TierHistogram> histograms, size_t own_index,

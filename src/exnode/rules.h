@@ -52,7 +52,7 @@ struct TierSpace {
   }
 };
 
-/// Sums the depots of `tier` that are up and not draining.
+/// Sums the depots of `tier` that are not lost, without the free space of draining ones.
 TierSpace get_tier_space(const ClusterView& cluster, std::string_view tier);
 
 /// One shard's part in taking a tier down to its low watermark, coldest files first.

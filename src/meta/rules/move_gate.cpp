@@ -2,12 +2,35 @@
 
 #include "exnode/placement.h"
 #include "exnode/policy.h"
+#include "meta/work/job_admission.h"
 #include "meta/work/task_queue.h"
 
 namespace exnode::meta {
 
 void MoveGate::refresh_state() {
   for (auto& [policy, destination] : destinations_) destination.is_loaded = false;
+  incoming_bytes_.clear();
+}
+
+void MoveGate::start_pass() {
+  for (auto& [policy, destination] : destinations_) destination.has_eviction = false;
+}
+
+double& MoveGate::load_incoming_bytes(const std::string& tier) {
+  const auto [entry, is_new] = incoming_bytes_.try_emplace(tier);
+  if (!is_new) return entry->second;
+  const auto cluster = context_.get_cluster();
+  for (const pb::WorkQueue& queue : list_queues(*context_.get_snapshot())) {
+    const QueueKind kind = get_queue_kind(queue.id());
+    const pb::Policy* policy = cluster->find_policy(queue.policy());
+    if ((kind == QueueKind::kPolicy || kind == QueueKind::kJob) && policy != nullptr &&
+        policy->tier() == tier && queue.state() != pb::WorkQueue::STATE_CANCELLED &&
+        !is_paused(queue)) {
+      entry->second += static_cast<double>(queue.task_bytes()) * get_fragment_count(*policy) /
+                       policy->data_count();
+    }
+  }
+  return entry->second;
 }
 
 MoveGate::Destination& MoveGate::load_destination(PolicyId id) {
@@ -44,32 +67,40 @@ bool MoveGate::accept_move(const RulePass::Move& move, const pb::RuleSet& rules,
     delay_reason_ = destination.refusal;
     return false;
   }
-  if (destination.is_full() && context_.get_time() >= destination.progress_time + kStallTimeout) {
+  const bool is_eviction = move.action >= rules.rules_size();
+  const bool yields_to_evictions = !is_eviction && std::ranges::count(is_evicting, true) != 0;
+  if ((yields_to_evictions && destination.is_half_full()) ||
+      (destination.is_full() && context_.get_time() >= destination.progress_time + kStallTimeout)) {
     if (!delay_reason_.empty()) return false;
     delay_reason_ = fmt::format("the backlog of policy '{}' is full", destination.name);
     return false;
   }
-  const uint64_t backlog_bytes = destination.backlog_bytes + move.file.mapped_bytes();
-  for (int index = 0; move.action < rules.rules_size() && index < rules.watermarks_size();
-       ++index) {
+  double& incoming_bytes = load_incoming_bytes(destination.tier);
+  const double file_bytes =
+      static_cast<double>(move.file.mapped_bytes()) * destination.space_factor;
+  for (int index = 0; !is_eviction && index < rules.watermarks_size(); ++index) {
     const pb::Watermark& watermark = rules.watermarks(index);
     if (watermark.tier() != destination.tier) continue;
     TierSpace space = destination.space;
-    space.used_bytes +=
-        static_cast<uint64_t>(static_cast<double>(backlog_bytes) * destination.space_factor);
+    // Every other shard may queue as much at the same time.
+    space.used_bytes += static_cast<uint64_t>((incoming_bytes + file_bytes) *
+                                              context_.get_cluster()->get_shard_count());
     if (!is_evicting[index] && !space.has_reached(watermark.high())) continue;
     if (!delay_reason_.empty()) return false;
     delay_reason_ = fmt::format("tier '{}' has no room below its high watermark", destination.tier);
     return false;
   }
   destination.backlog_files += move.file.mapped_bytes() > 0 ? 1 : 0;
-  destination.backlog_bytes = backlog_bytes;
+  destination.backlog_bytes += move.file.mapped_bytes();
+  destination.has_eviction |= is_eviction;
+  incoming_bytes += file_bytes;
   return true;
 }
 
-bool MoveGate::must_wait() {
+bool MoveGate::must_wait(bool is_evicting) {
   return std::ranges::any_of(destinations_, [&](const auto& entry) {
-    return entry.second.is_full() && load_destination(entry.first).is_full() &&
+    return (!is_evicting || entry.second.has_eviction) && entry.second.is_full() &&
+           load_destination(entry.first).is_full() &&
            context_.get_time() < entry.second.progress_time + kStallTimeout;
   });
 }

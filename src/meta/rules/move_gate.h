@@ -22,8 +22,10 @@ class MoveGate {
   /// `is_evicting` has one element for each watermark of `rules`.
   bool accept_move(const RulePass::Move& move, const pb::RuleSet& rules,
                    const std::vector<bool>& is_evicting);
-  /// Returns true while the pass should wait for migrators to shorten a full backlog.
-  bool must_wait();
+  /// Returns true while the pass should wait for migrators to shorten a full backlog. While a tier
+  /// `is_evicting`, only a backlog to which this pass has added an eviction holds it up.
+  bool must_wait(bool is_evicting);
+  void start_pass();
   std::string take_delay_reason() { return std::exchange(delay_reason_, {}); }
 
  private:
@@ -32,6 +34,7 @@ class MoveGate {
     std::string refusal;  ///< Why no file may move here.
     uint64_t backlog_files = 0;
     uint64_t backlog_bytes = 0;
+    bool has_eviction = false;  ///< In this pass.
     TimePoint progress_time;
     std::string name;
     std::string tier;
@@ -41,12 +44,18 @@ class MoveGate {
     bool is_full() const {
       return backlog_files >= kMaxBacklogFiles || backlog_bytes >= kMaxBacklogBytes;
     }
+    bool is_half_full() const {
+      return backlog_files >= kMaxBacklogFiles / 2 || backlog_bytes >= kMaxBacklogBytes / 2;
+    }
   };
 
   Destination& load_destination(PolicyId policy);
+  /// Returns the raw bytes that this shard's queued migrations will add to `tier`.
+  double& load_incoming_bytes(const std::string& tier);
 
   LeaderContext& context_;
   std::map<PolicyId, Destination> destinations_;
+  std::map<std::string, double> incoming_bytes_;  ///< By tier.
   std::string delay_reason_;
 };
 

@@ -28,8 +28,9 @@ void RuleEngine::tick() {
   if (rules.version() != rules_.version()) return adopt_rules(rules);
   if (!has_rules(rules_)) return;
   gate_.refresh_state();
+  has_new_eviction_ |= planner_.check_watermarks(rules_, *cluster);
   if (pass_) return continue_pass();
-  if (!planner_.check_watermarks(rules_, *cluster) && context_.get_time() < next_pass_time_) return;
+  if (!std::exchange(has_new_eviction_, false) && context_.get_time() < next_pass_time_) return;
   is_busy_ = true;
   planner_.plan_evictions(rules_, std::bind_front(&RuleEngine::start_pass, this));
 }
@@ -49,6 +50,7 @@ void RuleEngine::adopt_rules(const pb::RuleSet& rules) {
 
 void RuleEngine::start_pass(std::vector<EvictionPlan> plans) {
   is_resumed_ = stored_cursor_ != 0;
+  gate_.start_pass();
   checkpoint_time_ = context_.get_time();
   pass_.emplace(context_, rules_,
                 RulePass::Options{.cursor = stored_cursor_,
@@ -76,7 +78,8 @@ void RuleEngine::continue_pass() {
                                     ? stored_cursor_ != 0
                                     : context_.get_time() >= checkpoint_time_ + kCheckpointInterval;
   if (!moves_.empty() || needs_checkpoint) return propose_moves();
-  if (!is_finished && inode_budget_ > 0 && !gate_.must_wait()) return run_step();
+  if (!is_finished && inode_budget_ > 0 && !gate_.must_wait(planner_.is_evicting()))
+    return run_step();
   if (is_finished) finish_pass();
   is_busy_ = false;
 }

@@ -30,8 +30,9 @@ class RuleEngine : public LeaderService {
   EvictionPlanner planner_;
   std::optional<RulePass> pass_;
   std::vector<pb::ApplyMovesRequest::Move> moves_;  ///< Accepted, and not yet applied.
-  bool is_busy_ = false;                            ///< A callback is outstanding.
-  bool is_resumed_ = false;                         ///< This pass began at a stored cursor.
+  bool has_new_eviction_ = false;  ///< A tier has reached `high` since the last pass began.
+  bool is_busy_ = false;           ///< A callback is outstanding.
+  bool is_resumed_ = false;        ///< This pass began at a stored cursor.
   int pending_command_count_ = 0;
   bool has_failed_command_ = false;
   InodeId stored_cursor_ = 0;
