@@ -18,6 +18,25 @@ std::string get_command_name(const CLI::App& app) {
   return command.get_name() + " " + get_command_name(command);
 }
 
+/// CLI11 would read a leading zero as octal.
+void require_decimal_integers(CLI::App& command) {
+  const auto remove_leading_zeros = [](std::string& text) -> std::string {
+    if (text.empty() || text.find_first_not_of("0123456789") != std::string::npos) {
+      return fmt::format("'{}' is not a whole number in decimal digits", escape_text(text));
+    }
+    text.erase(0, std::min(text.find_first_not_of('0'), text.size() - 1));
+    return {};
+  };
+  for (CLI::Option* option : command.get_options()) {
+    if (option->get_type_name().starts_with("UINT") || option->get_type_name().starts_with("INT")) {
+      option->transform(CLI::Validator(remove_leading_zeros, ""));
+    }
+  }
+  for (CLI::App* subcommand : command.get_subcommands(std::function<bool(CLI::App*)>())) {
+    require_decimal_integers(*subcommand);
+  }
+}
+
 }  // namespace
 
 int run_command_line(int argument_count, char** arguments) {
@@ -53,6 +72,7 @@ int run_command_line(int argument_count, char** arguments) {
   add_migrator_command(app);
   add_mount_command(app);
   add_manual_commands(app);
+  require_decimal_integers(app);
   mount::ControlClient::set_connect_observer([&app](const std::filesystem::path& path) {
     start_outage_watchdog(get_command_name(app), path);
   });
@@ -76,7 +96,9 @@ int run_command_line(int argument_count, char** arguments) {
     std::fprintf(stderr, "exnode: %s\n", error.what());
     return 1;
   }
-  return 0;
+  if (std::fflush(stdout) == 0 && std::ferror(stdout) == 0) return 0;
+  std::perror("exnode: cannot write to standard output");
+  return 1;
 }
 
 }  // namespace exnode::cli

@@ -1,6 +1,5 @@
 #include "cli/mount_access.h"
 
-#include <absl/strings/match.h>
 #include <fmt/ranges.h>
 
 #include "common/text.h"
@@ -10,10 +9,7 @@ namespace exnode::cli {
 Result<pb::Policy> resolve_policy(const ClusterView& cluster, const std::string& name) {
   if (const pb::Policy* policy = cluster.find_policy(name)) return *policy;
   std::vector<std::string> names;
-  for (const pb::Policy& policy : cluster.get_map().policies()) {
-    if (absl::EqualsIgnoreCase(policy.name(), name)) return policy;
-    names.push_back(policy.name());
-  }
+  for (const pb::Policy& policy : cluster.get_map().policies()) names.push_back(policy.name());
   return make_error(ErrorCode::kNotFound, "no policy is named '{}'; the policies are {}",
                     escape_text(name), fmt::join(names, ", "));
 }

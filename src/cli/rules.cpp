@@ -169,6 +169,24 @@ Status run_dry_run(const RulesOptions& options, const pb::RuleSet& rules,
   return {};
 }
 
+constexpr const char* kPatternCharacters = "*?[\\";
+
+/// Rules match a file's real path, so a `directory` whose literal part has a link matches nothing.
+Status check_symbolic_links(const pb::Rule& rule, const std::string& directory,
+                            std::filesystem::path path) {
+  for (const auto& name : std::filesystem::path(directory).relative_path()) {
+    if (name.native().find_first_of(kPatternCharacters) != std::string::npos) break;
+    std::error_code error;
+    const std::filesystem::path target = std::filesystem::read_symlink(path /= name, error);
+    if (error) continue;
+    return make_error(
+        ErrorCode::kInvalidArgument,
+        "rule '{}': key 'directory': {} is a symbolic link to {}; name the real directory",
+        escape_text(rule.name()), escape_text(path.native()), escape_text(target.native()));
+  }
+  return {};
+}
+
 /// Refuses a path through the mount point, and warns of a literal directory that does not exist
 /// yet.
 Status check_directories(const pb::RuleSet& rules, const std::filesystem::path& root) {
@@ -182,7 +200,8 @@ Status check_directories(const pb::RuleSet& rules, const std::filesystem::path& 
                           "rule '{}': key 'directory': '{}' must not start with the mount point {}",
                           escape_text(rule.name()), escape_text(directory), root.native());
       }
-      if (directory.find_first_of("*?[\\") != std::string::npos) continue;
+      TRY(check_symbolic_links(rule, directory, root));
+      if (directory.find_first_of(kPatternCharacters) != std::string::npos) continue;
       if (std::filesystem::symlink_status(root.native() + directory, error).type() ==
           std::filesystem::file_type::directory) {
         continue;

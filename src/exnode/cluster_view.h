@@ -1,6 +1,7 @@
 #pragma once
 
 #include <absl/container/flat_hash_map.h>
+#include <absl/strings/match.h>
 
 #include <string_view>
 
@@ -33,11 +34,15 @@ class ClusterView {
     }
     return nullptr;
   }
+  /// Ignores letter case, unless a policy has exactly this `name`.
   const pb::Policy* find_policy(std::string_view name) const {
+    const pb::Policy* match = nullptr;
     for (const auto& policy : map_.policies()) {
       if (policy.name() == name) return &policy;
+      if (match == nullptr && absl::EqualsIgnoreCase(policy.name(), {name.data(), name.size()}))
+        match = &policy;
     }
-    return nullptr;
+    return match;
   }
 
  private:

@@ -1,0 +1,42 @@
+"""The `directory` key of a rule."""
+
+import time
+
+import pytest
+
+from support import check_precondition, make_depot_option, wait_until
+
+RULES = """
+[[rule]]
+name = "keep"
+directory = "{directory}"
+exclude = true
+
+[[rule]]
+name = "rest"
+policy = "capacity"
+"""
+
+
+@pytest.mark.parametrize("directory", ["/home/alice", "/users/alice"], ids=["symlink", "control"])
+def test_exclusion_applies_or_is_reported(cluster, directory):
+    """An exclusion whose path has a symbolic link works, or `rules apply` warns or refuses."""
+    cluster.create("--no-throttle", make_depot_option(ssd=4, capacity=9))
+    root = cluster.mounts[0]
+    (root / "users/alice").mkdir(parents=True)
+    (root / "home").symlink_to("users")
+    (root / "home/alice/file").write_bytes(b"content")
+    (root / "other").write_bytes(b"content")
+    rules_path = cluster.directory / "rules.toml"
+    rules_path.write_text(RULES.format(directory=directory))
+
+    result = cluster.run_exnode("rules", "apply", rules_path, check=False)
+    if directory == "/home/alice":
+        assert result.returncode == 2 and "symbolic link" in result.stderr
+        return
+    check_precondition(
+        wait_until(lambda: cluster.query_json("show", "other")["policy"] == "capacity", 20),
+        "the rules moved no file within 20 s")
+    time.sleep(2)
+    policy = cluster.query_json("show", "home/alice/file")["policy"]
+    assert policy == "mirror", f"a file below the excluded {directory} moved to {policy!r}"
