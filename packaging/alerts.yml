@@ -1,5 +1,6 @@
 # Example Prometheus rules. They expect one scrape job for each role: exnode-meta, exnode-depot,
-# exnode-migrator and exnode-mount.
+# exnode-migrator and exnode-mount. increase() misses events before a process's first scrape, so
+# the rules on counters also test the value of a young process.
 groups:
   - name: exnode
     rules:
@@ -48,7 +49,9 @@ groups:
         labels: {severity: warning}
         annotations: {summary: "{{ $labels.instance }} is over 90% full"}
       - alert: ExnodeDiskDamage
-        expr: increase(exnode_depot_damaged_allocations_total[1h]) > 0
+        expr: >-
+          increase(exnode_depot_damaged_allocations_total[1h]) > 0
+          or (exnode_depot_damaged_allocations_total > 0 and time() - exnode_start_time_seconds < 3600)
         labels: {severity: warning}
         annotations: {summary: "{{ $labels.instance }} found damaged data; check its disk"}
       - alert: ExnodeMetadataRolledBack
@@ -61,7 +64,9 @@ groups:
         labels: {severity: critical}
         annotations: {summary: "{{ $labels.instance }} holds data that no shard has issued"}
       - alert: ExnodeWritesFailing
-        expr: increase(exnode_client_failed_write_bytes_total[10m]) > 0
+        expr: >-
+          increase(exnode_client_failed_write_bytes_total[10m]) > 0
+          or (exnode_client_failed_write_bytes_total > 0 and time() - exnode_start_time_seconds < 600)
         labels: {severity: critical}
         annotations: {summary: "{{ $labels.instance }} refused writes; its log names the cause"}
       - alert: ExnodeSlowMetadataDisk

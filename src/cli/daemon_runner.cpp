@@ -137,6 +137,7 @@ Status run_daemon(const DaemonOptions& options, const DaemonConfig& config,
   TRY(check_certificate_name(config));
   expand_descriptor_table();
   TRY(configure_logging(config.name, config.log_file));
+  get_gauge("exnode_start_time_seconds", "When the process started").SetToCurrentTime();
   const auto metrics_server = TRY(start_metrics_server(config.metrics_address));
 
   std::unique_ptr<Daemon> daemon =

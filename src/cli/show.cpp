@@ -89,6 +89,11 @@ std::pair<std::string, std::string> describe_health(const Exnode& exnode) {
   if (exnode.has_segment(&SegmentHealth::is_misplaced)) {
     return {"misplaced", ": a fragment breaks the policy's tier, host or room rule"};
   }
+  if (std::ranges::any_of(exnode.segments, [&](const auto& entry) {
+        return is_underprotected(entry.second, exnode.inode.policy(), *exnode.cluster);
+      })) {
+    return {"underprotected", ": some bytes have an earlier policy's weaker protection"};
+  }
   return {"ok", ""};
 }
 

@@ -156,6 +156,14 @@ bool is_placement_outdated(const pb::Segment& segment, const ClusterView& cluste
   return std::ranges::count(health.fragments, FragmentState::kMisplaced) != 0;
 }
 
+bool is_underprotected(const pb::Segment& segment, PolicyId policy, const ClusterView& cluster) {
+  const pb::Policy* expected = cluster.find_policy(policy);
+  const pb::Policy* actual = cluster.find_policy(segment.policy());
+  return expected != nullptr && (segment.parity_count() < expected->parity_count() ||
+                                 (actual == nullptr ? 0 : count_tolerated_rooms(*actual)) <
+                                     count_tolerated_rooms(*expected));
+}
+
 std::vector<DepotId> list_relabeled_depots(const ClusterView& previous,
                                            const ClusterView& current) {
   std::vector<DepotId> depots;

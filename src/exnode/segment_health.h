@@ -57,6 +57,9 @@ std::vector<DepotId> list_misplaced_depots(const pb::Segment& segment, const Clu
 /// Returns whether bytes that are added to the open `segment` could be misplaced.
 bool is_placement_outdated(const pb::Segment& segment, const ClusterView& cluster);
 
+/// Returns whether the layout of `segment` survives fewer depots or rooms than `policy` promises.
+bool is_underprotected(const pb::Segment& segment, PolicyId policy, const ClusterView& cluster);
+
 /// Returns the depots whose tier, host or room differs between two versions of the cluster map.
 std::vector<DepotId> list_relabeled_depots(const ClusterView& previous, const ClusterView& current);
 
@@ -71,6 +74,12 @@ LossTolerance compute_loss_tolerance(const pb::Segment& segment, const SegmentHe
                                      const ClusterView& cluster);
 
 std::string_view get_condition_name(const pb::DepotHealth& health);
+
+/// Returns whether an operator has given `depot` up, by replacing it or by draining it while lost.
+inline bool is_retired(const pb::DepotInfo& depot) {
+  return depot.state() == pb::DEPOT_STATE_REPLACED ||
+         (depot.state() == pb::DEPOT_STATE_LOST && depot.is_draining());
+}
 
 /// Returns whether a depot in this health is down, although it sends heartbeats.
 inline bool is_out_of_service(const pb::DepotHealth& health) {

@@ -143,6 +143,10 @@ void record_unreadable_ranges(const pb::CopyOrder& order, const SourceStream::Ch
       unreadable.first_error = {error.code, fmt::format("cannot read inode {}: {}", inode, error)};
     }
     unreadable.inodes.insert(inode);
+    if (error.code != ErrorCode::kCorrupt && error.code != ErrorCode::kNotFound &&
+        error.code != ErrorCode::kConflict) {
+      unreadable.unavailable_inodes.insert(inode);
+    }
   }
 }
 

@@ -10,6 +10,8 @@ namespace exnode::migrator {
 /// The files of an order that could not be read in full. Their readable parts were swapped.
 struct UnreadableFiles {
   std::set<InodeId> inodes;
+  std::set<InodeId>
+      unavailable_inodes;  ///< Those with a read that failed for another cause than damage.
   Error first_error;
 };
 

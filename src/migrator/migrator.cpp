@@ -105,6 +105,9 @@ class Migrator : public Daemon {
     const UnreadableFiles unreadable = TRY(execute_copy(services, context, claim.copy()));
     if (unreadable.inodes.empty()) return {};
     result.mutable_unreadable_inodes()->Add(unreadable.inodes.begin(), unreadable.inodes.end());
+    for (const InodeId inode : unreadable.inodes) {
+      if (!unreadable.unavailable_inodes.contains(inode)) result.add_damaged_inodes(inode);
+    }
     return std::unexpected(unreadable.first_error);
   }
 

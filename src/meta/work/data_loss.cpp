@@ -6,41 +6,46 @@
 namespace exnode::meta {
 namespace {
 
-DataLoss assess_segment_loss(const pb::SegmentRecord& record, const ClusterView& cluster) {
+bool is_segment_destroyed(const pb::SegmentRecord& record, const ClusterView& cluster,
+                          bool has_met_damage) {
   const pb::Segment& segment = record.segment();
   const SegmentHealth health =
       assess_segment(segment, cluster, {.damaged_mask = record.damaged_fragments()});
-  if (health.is_readable) return DataLoss::kNone;
-  uint32_t destroyed_count = 0;
+  uint32_t retired_count = 0;
+  uint32_t damaged_count = 0;
+  bool has_unavailable_depot = false;
   for (int index = 0; index < segment.fragments_size(); ++index) {
     const pb::DepotInfo* depot = cluster.find_depot(segment.fragments(index).depot());
     if (depot == nullptr || health.fragments[index] == FragmentState::kEmpty) continue;
-    if (depot->state() == pb::DEPOT_STATE_DOWN) return DataLoss::kNone;
-    if (depot->state() == pb::DEPOT_STATE_REPLACED ||
-        (depot->state() == pb::DEPOT_STATE_LOST && depot->is_draining()) ||
-        health.fragments[index] == FragmentState::kDamaged) {
-      ++destroyed_count;
+    if (is_retired(*depot)) {
+      ++retired_count;
+    } else if (depot->state() != pb::DEPOT_STATE_UP) {
+      has_unavailable_depot = true;
+    } else if (health.fragments[index] == FragmentState::kDamaged) {
+      ++damaged_count;
     }
   }
-  return destroyed_count > segment.parity_count() ? DataLoss::kPermanent : DataLoss::kLostDepots;
+  if (!has_met_damage || has_unavailable_depot) damaged_count = 0;
+  return retired_count + damaged_count > segment.parity_count();
 }
 
 }  // namespace
 
-DataLoss assess_data_loss(const Reader& store, const ClusterView& cluster, const FileRange& range,
-                          PolicyId policy) {
+bool is_range_destroyed(const Reader& store, const ClusterView& cluster, const FileRange& range,
+                        PolicyId policy, bool has_met_damage) {
   SegmentSet segments;
   scan_extents(store, range.inode, range.begin, range.end, [&](const Extent& extent) {
     segments.insert(extent.segment);
     return true;
   });
-  std::optional<DataLoss> loss;
+  bool has_destroyed_segment = false;
   for (const SegmentId id : segments) {
     const pb::SegmentRecord record = find_segment(store, id).value();
     if (is_in_policy_layout(record.segment(), policy)) continue;
-    loss = std::min(loss.value_or(DataLoss::kPermanent), assess_segment_loss(record, cluster));
+    if (!is_segment_destroyed(record, cluster, has_met_damage)) return false;
+    has_destroyed_segment = true;
   }
-  return loss.value_or(DataLoss::kNone);
+  return has_destroyed_segment;
 }
 
 }  // namespace exnode::meta

@@ -4,17 +4,10 @@
 
 namespace exnode::meta {
 
-/// Why bytes cannot be read, from the least permanent cause to the most.
-enum class DataLoss : uint8_t {
-  kNone,        ///< Another attempt may succeed.
-  kLostDepots,  ///< They are readable again if depots that were declared lost return.
-  kPermanent,
-};
-
-/// Returns the least permanent cause among the extents of `range` that are not in the layout of
-/// `policy`, or kNone if there is no such extent. Requires that a read of `range` has just failed,
-/// because a damaged fragment may still have intact blocks.
-DataLoss assess_data_loss(const Reader& store, const ClusterView& cluster, const FileRange& range,
-                          PolicyId policy);
+/// Returns whether `range` has extents outside the layout of `policy`, and all of them are
+/// destroyed. Depots that may return, even lost ones, destroy nothing. A damaged fragment may still
+/// have intact blocks, so it counts only if a read of `range` `has_met_damage` just now.
+bool is_range_destroyed(const Reader& store, const ClusterView& cluster, const FileRange& range,
+                        PolicyId policy, bool has_met_damage);
 
 }  // namespace exnode::meta

@@ -1,5 +1,6 @@
 #include "meta/work/displaced_bytes.h"
 
+#include "exnode/segment_health.h"
 #include "meta/layout/exnode_table.h"
 #include "meta/layout/segment_table.h"
 #include "meta/namespace/inode_table.h"
@@ -142,14 +143,21 @@ Result<pb::UnfinishedFileCount> count_unfinished_files(QueryContext& context,
     const auto inode = find_inode(store, id);
     if (!inode || inode->link_count() == 0) return true;
     const uint64_t offset = id == start.inode() ? start.offset() : 0;
+    bool is_counted = id == start.inode() && start.is_counted();
     scan_extents(store, id, offset, kEndOfOffsets, [&](const Extent& extent) {
-      if (end_full_page(id, extent.offset)) return false;
+      if (end_full_page(id, extent.offset)) {
+        reply.mutable_next()->set_is_counted(is_counted);
+        return false;
+      }
       const pb::SegmentRecord record = find_segment(store, extent.segment).value();
       if (is_in_policy_layout(record.segment(), inode->policy())) return true;
-      read_count += std::ssize(queues);
-      if (find_file_work(store, queues, *inode).state() == pb::FileWork::STATE_NONE) {
+      if (!std::exchange(is_counted, true)) {
+        read_count += std::ssize(queues);
+        if (find_file_work(store, queues, *inode).state() != pb::FileWork::STATE_NONE) return false;
         reply.set_file_count(reply.file_count() + 1);
       }
+      if (!is_underprotected(record.segment(), inode->policy(), context.cluster)) return true;
+      reply.set_underprotected_count(reply.underprotected_count() + 1);
       return false;
     });
     return !reply.has_next();

@@ -12,8 +12,6 @@ constexpr size_t kTasksPerLoad = 512;
 constexpr size_t kMaxPassCount = 131072;
 constexpr size_t kMaxUnplannedCount = 4096;
 constexpr Duration kRetryDelay = 1s;
-/// A job waits this many lease periods for the return of depots that were declared lost.
-constexpr int kLostDepotTimeoutFactor = 6;
 
 /// Staged bytes are coded once their file has had no staged write for kCoolingTime, and at the
 /// latest after kMaxStagedTime.
@@ -211,20 +209,19 @@ void QueuePlanner::erase_pass(InodeId inode) {
   planned_bytes_ -= passes_.extract(inode).mapped().planned_bytes;
 }
 
-bool QueuePlanner::is_range_lost(const FileRange& range) {
+bool QueuePlanner::is_range_lost(const FileRange& range, bool has_met_damage) const {
   const auto store = context_.get_snapshot();
   if (!queue_.has_spec() || get_format_version(*store) < 2) return false;
-  const DataLoss loss = assess_data_loss(*store, *context_.get_cluster(), range, queue_.policy());
-  if (loss != DataLoss::kLostDepots) return loss == DataLoss::kPermanent;
-  const TimePoint now = context_.get_time();
-  const Duration timeout = kLostDepotTimeoutFactor * context_.get_cluster()->get_lease_period();
-  if (!depot_loss_ || now - depot_loss_->last_time > timeout) depot_loss_ = {.first_time = now};
-  depot_loss_->last_time = now;
-  return now - depot_loss_->first_time >= timeout;
+  return is_range_destroyed(*store, *context_.get_cluster(), range, queue_.policy(),
+                            has_met_damage);
 }
 
 void QueuePlanner::release_ranges(const std::vector<FileRange>& ranges, bool is_swapped,
-                                  const absl::flat_hash_set<InodeId>& unreadable_inodes) {
+                                  const pb::ClaimResult& result) {
+  const absl::flat_hash_set<InodeId> unreadable_inodes(result.unreadable_inodes().begin(),
+                                                       result.unreadable_inodes().end());
+  const absl::flat_hash_set<InodeId> damaged_inodes(result.damaged_inodes().begin(),
+                                                    result.damaged_inodes().end());
   claimed_range_count_ -= ranges.size();
   for (const FileRange& range : ranges) {
     if (--shared_.claimed_files.at(range.inode).range_count == 0) {
@@ -234,7 +231,8 @@ void QueuePlanner::release_ranges(const std::vector<FileRange>& ranges, bool is_
     --pass.claimed_range_count;
     pass.claimed_bytes -= range.byte_count;
     if (unreadable_inodes.contains(range.inode)) {
-      (is_range_lost(range) ? pass.has_lost_range : pass.has_unreadable_range) = true;
+      const bool is_lost = is_range_lost(range, damaged_inodes.contains(range.inode));
+      (is_lost ? pass.has_lost_range : pass.has_unreadable_range) = true;
     }
     if (!is_swapped) {
       pass.planned_bytes -= range.byte_count;

@@ -51,10 +51,10 @@ class QueuePlanner {
   /// Claims about `max_bytes` of the next ranges. With 0, only finishes the tasks that need no
   /// copy.
   Plan plan_order(uint64_t max_bytes);
-  /// Ends a claim. Unless `is_swapped`, its ranges are planned again at once. The files in
-  /// `unreadable_inodes` get another pass after a delay, unless a job's file has lost its bytes.
+  /// Ends a claim. Unless `is_swapped`, its ranges are planned again at once. The unreadable
+  /// files of `result` get another pass after a delay, unless a job's file has lost its bytes.
   void release_ranges(const std::vector<FileRange>& ranges, bool is_swapped,
-                      const absl::flat_hash_set<InodeId>& unreadable_inodes);
+                      const pb::ClaimResult& result);
 
   /// Ends `task` without waiting for its turn, if its file is deleted or has another policy.
   void drop_stale_task(InodeId inode, const pb::Task& task);
@@ -90,12 +90,6 @@ class QueuePlanner {
     uint64_t claimed_bytes = 0;         ///< The part of `planned_bytes` that is not swapped yet.
   };
 
-  /// A series of reads that failed because of lost depots.
-  struct DepotLoss {
-    TimePoint first_time;
-    TimePoint last_time;
-  };
-
   /// Starts passes for the next tasks. Returns false if there are none for now.
   bool load_tasks(const Reader& store, OrderBuilder& builder);
   void start_pass(InodeId inode, const pb::Task& task);
@@ -107,7 +101,7 @@ class QueuePlanner {
   /// Ends the planning of `pass`, if its task needs no further copy.
   void drop_pass_if_stale(const Reader& store, InodeId inode, Pass& pass);
   /// Returns true if a job must stop waiting for `range`, whose read has just failed.
-  bool is_range_lost(const FileRange& range);
+  bool is_range_lost(const FileRange& range, bool has_met_damage) const;
   void end_pass_if_done(InodeId inode);
   void erase_pass(InodeId inode);
 
@@ -125,7 +119,6 @@ class QueuePlanner {
   InodeId retry_inode_ = kNoInode;    ///< Likewise from `retry_time_` on, for deferred tasks.
   TimePoint retry_time_;
   TimePoint repair_wait_deadline_;
-  std::optional<DepotLoss> depot_loss_;
 };
 
 }  // namespace exnode::meta

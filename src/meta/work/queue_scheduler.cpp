@@ -283,10 +283,8 @@ void QueueScheduler::finish_copy(QueueId id, const std::vector<FileRange>& range
   --queue.order_count;
   space_budget_.finish_order(
       *context_.get_cluster()->find_policy(queue.planner.get_queue().policy()), byte_count);
-  const absl::flat_hash_set<InodeId> unreadable_inodes(result.unreadable_inodes().begin(),
-                                                       result.unreadable_inodes().end());
-  const bool is_swapped = !result.has_error() || !unreadable_inodes.empty();
-  queue.planner.release_ranges(ranges, is_swapped, unreadable_inodes);
+  const bool is_swapped = !result.has_error() || !result.unreadable_inodes().empty();
+  queue.planner.release_ranges(ranges, is_swapped, result);
   queue.failure_count =
       result.has_error() ? std::min(queue.failure_count + 1, kMaxBackoffSteps) : 0;
   if (!result.has_error()) queue.progress_deadline = context_.get_time() + kProgressTimeout;

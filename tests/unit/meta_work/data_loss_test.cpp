@@ -48,10 +48,12 @@ TEST_F(DataLossTest, JobOutlastsDownDepotsAndRepeatedShortLosses) {
   EXPECT_EQ(run_job(job_).state(), pb::Job::STATE_SUCCEEDED);
 }
 
-TEST_F(DataLossTest, JobFailsIfLostDepotsDoNotReturn) {
+TEST_F(DataLossTest, JobWaitsForLostDepotsUntilTheyAreDrained) {
   set_source_state(pb::DEPOT_STATE_LOST);
+  EXPECT_EQ(fail_claims(20), pb::Job::STATE_RUNNING);
 
-  EXPECT_EQ(fail_claims(7), pb::Job::STATE_FAILED);
+  set_source_state(pb::DEPOT_STATE_LOST, /*is_draining=*/true);
+  EXPECT_EQ(fail_claims(1), pb::Job::STATE_FAILED);
 
   const pb::Job job = get_job(job_);
   EXPECT_THAT(job.unreadable_inodes(), testing::ElementsAre(file_));
