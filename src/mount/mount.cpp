@@ -118,6 +118,7 @@ class Mount final : public Daemon {
     TRY(create_session());
     state_ = std::make_unique<MountState>(config_, runtime_, credentials_, *meta_, session_.get());
     meta_->set_lease_listener(&state_->invalidator);
+    meta_->set_abandonment_token(state_->shutdown.get_token());
     TRY(state_->names.get_inode(kRootInode, {}));
     if (fuse_session_mount(session_.get(), config_.mount_point.c_str()) != 0) {
       return make_error(ErrorCode::kIo,

@@ -38,6 +38,7 @@ void AccessTimes::record_access(const pb::Inode& inode) {
   if (updates_.size() >= kMaxPendingUpdates) return;
   const auto [entry, is_new] = updates_.try_emplace(inode.id(), Update{now_ns});
   if (!is_new && entry->second.atime_ns <= change_time_ns) entry->second.atime_ns = now_ns;
+  entry->second.seen_version = std::max(entry->second.seen_version, inode.version());
   has_updates_ = true;
 }
 
@@ -45,7 +46,7 @@ void AccessTimes::overlay_attributes(pb::Inode& inode) {
   if (!has_updates_) return;
   const std::lock_guard lock(mutex_);
   const auto entry = updates_.find(inode.id());
-  if (entry != updates_.end())
+  if (entry != updates_.end() && entry->second.seen_version >= inode.explicit_atime_version())
     inode.set_atime_ns(std::max(inode.atime_ns(), entry->second.atime_ns));
 }
 
@@ -84,6 +85,7 @@ void AccessTimes::save_updates(std::unique_lock<std::mutex>& lock, std::stop_tok
       entry->second.is_in_flight = true;
       request.add_inodes(*next);
       request.add_atime_ns(entry->second.atime_ns);
+      request.add_seen_versions(entry->second.seen_version);
     }
     if (request.inodes().empty()) continue;
 

@@ -30,6 +30,7 @@ class AccessTimes {
  private:
   struct Update {
     int64_t atime_ns = 0;
+    uint64_t seen_version = 0;  ///< Of the inode, at the last access.
     bool is_in_flight = false;
   };
 

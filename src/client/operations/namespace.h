@@ -1,5 +1,7 @@
 #pragma once
 
+#include <cerrno>
+
 #include "client/operations/operation.h"
 #include "proto/exnode.pb.h"
 #include "proto/namespace.pb.h"
@@ -11,6 +13,8 @@ inline constexpr size_t kMaxSymlinkLength = 4095;
 inline constexpr uint32_t kMaxLinkCount = 65000;  ///< Directories have no limit.
 /// Bounds GetInodesRequest and UpdateAccessTimesRequest.
 inline constexpr int kMaxInodeBatch = 4096;
+/// The error of a command whose pb::Preconditions do not hold. No application receives it.
+inline constexpr int kPreconditionErrno = ERESTART;
 
 inline constexpr Operation<pb::LookupRequest, pb::LookupReply> kLookup{
     {100, "lookup", Kind::kQuery, kMount}};

@@ -4,7 +4,9 @@
 
 #include "client/meta/reserved_lease_keys.h"
 #include "client/operations/namespace.h"
+#include "exnode/privilege_bits.h"
 #include "meta/namespace/inode_table.h"
+#include "meta/namespace/preconditions.h"
 #include "meta/namespace/usage.h"
 #include "meta/namespace/xattrs.h"
 
@@ -15,6 +17,16 @@ Result<pb::MutationReply> set_attributes(CommandContext& context,
                                          const pb::SetAttributesRequest& request) {
   pb::MutationReply reply;
   pb::Inode& inode = *reply.mutable_inode() = TRY(load_inode(context.store, request.inode()));
+  bool sets_mode = request.has_mode();
+  if (context.format_version >= 3) {
+    TRY(check_inode_preconditions(context, request.preconditions()));
+    uint32_t cleared_bits = request.cleared_mode_bits() & (S_ISUID | S_ISGID);
+    if (request.has_uid() || request.has_gid()) cleared_bits |= get_privilege_bits(inode.mode());
+    inode.set_mode(inode.mode() & ~cleared_bits);
+    sets_mode &= !request.has_cleared_mode_bits();
+    if (request.has_atime_ns()) inode.set_explicit_atime_version(inode.version() + 1);
+    if (request.has_mtime_ns()) inode.set_explicit_mtime_version(inode.version() + 1);
+  }
   if (request.has_uid() && request.uid() != inode.uid()) {
     TRY(check_subject_quota(context.store, make_user_subject(request.uid()), inode.mapped_bytes(),
                             1));
@@ -25,7 +37,7 @@ Result<pb::MutationReply> set_attributes(CommandContext& context,
                             1));
     inode.set_gid(request.gid());
   }
-  if (request.has_mode()) {
+  if (sets_mode) {
     inode.set_mode((inode.mode() & S_IFMT) | (request.mode() & ALLPERMS));
     update_access_acl(context.store, inode);
   }
@@ -52,6 +64,10 @@ Result<pb::MutationReply> update_access_times(CommandContext& context,
   for (int index = 0; index < request.inodes_size(); ++index) {
     auto inode = find_inode(context.store, request.inodes(index));
     if (!inode || inode->atime_ns() >= request.atime_ns(index)) continue;
+    if (index < request.seen_versions_size() &&
+        request.seen_versions(index) < inode->explicit_atime_version()) {
+      continue;
+    }
     inode->set_atime_ns(request.atime_ns(index));
     store_inode_links(context, *inode, false);
     *reply.add_changed_inodes() = std::move(*inode);

@@ -17,6 +17,15 @@ void update_stored_usage(Transaction& store, const pb::Inode& inode) {
 
 }  // namespace
 
+InodeId make_inode_id(const CommandContext& context) {
+  // Archive formats identify hard links by the low 32 bits of the ID. Multiples of 2^32 divided by
+  // the golden ratio keep the sequences of any number of shards far apart in those bits.
+  constexpr uint32_t kShardStride = 0x9e3779b9;
+  const uint32_t offset = context.format_version >= 3 ? (context.shard + 1) * kShardStride : 0;
+  // A command creates at most one inode, and the root has the ID of index 0.
+  return make_id(context.shard, context.index + kRootInode + offset);
+}
+
 std::optional<pb::Inode> find_inode(const Reader& store, InodeId id) {
   return store.load<pb::Inode>(make_inode_key(id));
 }

@@ -7,6 +7,9 @@ namespace exnode::meta {
 
 inline constexpr uint64_t kDirectorySize = 4096;
 
+/// Returns the ID for an inode that this command creates. It exceeds the shard's earlier ones.
+InodeId make_inode_id(const CommandContext& context);
+
 std::optional<pb::Inode> find_inode(const Reader& store, InodeId id);
 
 /// As find_inode, with ESTALE for an inode that does not exist.

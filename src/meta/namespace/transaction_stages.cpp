@@ -10,6 +10,7 @@
 #include "meta/namespace/inode_table.h"
 #include "meta/namespace/keys.h"
 #include "meta/namespace/namespace_editor.h"
+#include "meta/namespace/preconditions.h"
 #include "meta/namespace/unlinked_inodes.h"
 #include "meta/namespace/usage.h"
 #include "meta/namespace/xattrs.h"
@@ -111,6 +112,9 @@ class StageRunner {
   Status run_stage() {
     const auto stage = record_.stage();
     const Key rename_lock_key = make_key(NamespaceTable::kRenameLock);
+    if (stage <= Record::STAGE_DECIDE && !std::exchange(has_checked_inodes_, true)) {
+      TRY(check_inode_preconditions(context_, record_.preconditions()));
+    }
     switch (stage) {
       case Record::STAGE_RESOLVE_SOURCE:
         if (record_.has_source()) TRY(resolve_source());
@@ -162,6 +166,8 @@ class StageRunner {
     } else if (&entry == &record_.target() && bucket.is_full()) {
       return make_posix_error(ENOSPC, "too many names in the directory have the same hash");
     }
+    TRY(check_entry_precondition({entry.directory(), entry.name()}, entry.inode(),
+                                 record_.preconditions()));
     entry.set_is_resolved(true);
     return {};
   }
@@ -233,8 +239,7 @@ class StageRunner {
   Status create_inode() {
     pb::Inode& inode = *record_.mutable_inode();
     TRY(check_quota(context_.store, inode, 0, 1));
-    // A command creates at most one inode, and the root has the ID of index 0.
-    inode.set_id(make_id(context_.shard, context_.index + kRootInode));
+    inode.set_id(make_inode_id(context_));
     inode.set_link_directory(record_.target().directory());
     inode.set_link_name(record_.target().name());
     inode.set_atime_ns(context_.time_ns);
@@ -411,6 +416,7 @@ class StageRunner {
   Record& record_;
   std::optional<int> cycle_errno_;
   NamespaceEditor editor_;
+  bool has_checked_inodes_ = false;
   std::vector<ChangedEntry> added_entries_;
   std::vector<ChangedEntry> removed_entries_;
 };

@@ -76,7 +76,8 @@ void annotate_invalidations(CommandContext& context, const Record& record) {
 }
 
 /// Runs `record` to its end if it needs only this shard. Otherwise hands it to the driver.
-Result<pb::MutationReply> begin_transaction(CommandContext& context, Record& record) {
+Result<pb::MutationReply> begin_transaction(CommandContext& context, Record& record,
+                                            const pb::Preconditions& preconditions) {
   const InodeId directory = (record.has_source() ? record.source() : record.target()).directory();
   if (get_shard(directory) != context.shard) {
     return make_error(ErrorCode::kInvalidArgument, "directory {} is not on shard {}", directory,
@@ -84,6 +85,7 @@ Result<pb::MutationReply> begin_transaction(CommandContext& context, Record& rec
   }
   record.set_id(make_id(context.shard, context.index));
   record.set_start_time_ns(context.time_ns);
+  if (context.format_version >= 3) *record.mutable_preconditions() = preconditions;
   auto changed_inodes = TRY(run_stages(context, record, std::nullopt));
   annotate_invalidations(context, record);
   if (record.stage() == Record::STAGE_DONE) return make_reply(record, std::move(changed_inodes));
@@ -143,7 +145,7 @@ Result<pb::MutationReply> create_file(CommandContext& context, const pb::CreateR
   } else if (S_ISCHR(mode) || S_ISBLK(mode)) {
     inode.set_device(request.device());
   }
-  return begin_transaction(context, record);
+  return begin_transaction(context, record, request.preconditions());
 }
 
 Result<pb::MutationReply> link_file(CommandContext& context, const pb::LinkRequest& request) {
@@ -151,14 +153,14 @@ Result<pb::MutationReply> link_file(CommandContext& context, const pb::LinkReque
   record.set_kind(Record::KIND_LINK);
   TRY(set_entry(*record.mutable_target(), request.directory(), request.name()));
   record.mutable_inode()->set_id(request.inode());
-  return begin_transaction(context, record);
+  return begin_transaction(context, record, request.preconditions());
 }
 
 Result<pb::MutationReply> remove_file(CommandContext& context, const pb::RemoveRequest& request) {
   Record record;
   record.set_kind(request.is_directory() ? Record::KIND_REMOVE_DIRECTORY : Record::KIND_UNLINK);
   TRY(set_entry(*record.mutable_source(), request.directory(), request.name()));
-  return begin_transaction(context, record);
+  return begin_transaction(context, record, request.preconditions());
 }
 
 Result<pb::MutationReply> rename_file(CommandContext& context, const pb::RenameRequest& request) {
@@ -171,7 +173,7 @@ Result<pb::MutationReply> rename_file(CommandContext& context, const pb::RenameR
   record.set_rename_flags(flags);
   TRY(set_entry(*record.mutable_source(), request.source_directory(), request.source_name()));
   TRY(set_entry(*record.mutable_target(), request.target_directory(), request.target_name()));
-  return begin_transaction(context, record);
+  return begin_transaction(context, record, request.preconditions());
 }
 
 /// A transaction that needs a shard which does not exist would keep its names locked for good.

@@ -12,6 +12,7 @@
 #include "exnode/posix_acl.h"
 #include "meta/namespace/inode_table.h"
 #include "meta/namespace/keys.h"
+#include "meta/namespace/preconditions.h"
 
 namespace exnode::meta {
 namespace {
@@ -104,6 +105,7 @@ Result<pb::MutationReply> set_xattr(CommandContext& context, const pb::SetXattrR
   if (request.value().size() > XATTR_SIZE_MAX) return make_posix_error(E2BIG);
   pb::MutationReply reply;
   pb::Inode& inode = *reply.mutable_inode() = TRY(load_inode(context.store, request.inode()));
+  if (context.format_version >= 3) TRY(check_inode_preconditions(context, request.preconditions()));
   XattrList xattrs = load_xattrs(context.store, inode);
   const bool is_acl = request.name() == kAccessAclName || request.name() == kDefaultAclName;
   TRY(is_acl ? change_acl(xattrs, inode, request) : change_xattr(xattrs, inode, request));
@@ -151,6 +153,12 @@ XattrList inherit_acls(const Reader& store, const pb::Inode& directory, uint32_t
   acl.set_permissions(acl.get_permissions() & inode.mode());
   assign_access_acl(inherited, inode, acl);
   return inherited;
+}
+
+std::string load_access_acl(const Reader& store, const pb::Inode& inode) {
+  XattrList xattrs = load_xattrs(store, inode);
+  const auto access_acl = find_xattr(xattrs, kAccessAclName);
+  return access_acl == xattrs.end() ? std::string() : access_acl->value();
 }
 
 void update_access_acl(Transaction& store, pb::Inode& inode) {

@@ -8,6 +8,9 @@ namespace exnode::meta {
 using XattrList = google::protobuf::RepeatedPtrField<pb::Xattr>;
 
 /// Adds the operations on extended attributes and POSIX ACLs.
+/// Returns an empty string if `inode` has no access ACL.
+std::string load_access_acl(const Reader& store, const pb::Inode& inode);
+
 void register_xattrs(Registry& registry);
 
 /// Replaces the attributes of `inode` and sets has_xattrs. The caller stores `inode`.
