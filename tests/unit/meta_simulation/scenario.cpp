@@ -36,8 +36,10 @@ raft::Options make_raft_options(uint64_t seed) {
   return options;
 }
 
-pb::ClusterMap make_cluster_map(uint32_t shard_count) {
+pb::ClusterMap make_cluster_map(uint32_t shard_count, std::optional<uint32_t> format_version) {
   pb::ClusterMap map;
+  // Otherwise the shards start at version 1, and rise at some time during the run.
+  if (format_version) map.set_format_version(*format_version);
   map.set_version(1);
   map.set_cluster_id(1);
   map.set_lease_period_ms(kLeasePeriod / 1ms);
@@ -78,7 +80,8 @@ class Scenario final : public raft::SimulatedStores {
       : oracle_(2 + seed % 3 / 2),
         world_(seed, make_raft_options(seed), *this),
         simulator_(world_.get_simulator()),
-        environment_{world_, oracle_, make_cluster_map(oracle_.get_shard_count())},
+        environment_{world_, oracle_,
+                     make_cluster_map(oracle_.get_shard_count(), options.format_version)},
         fault_period_(get_fault_period(seed)),
         format_version_(options.format_version.value_or(seed % 7 == 3 ? 1 : op::kFormatVersion)) {
     environment_.orders_records_by_epoch = options.orders_records_by_epoch;
