@@ -14,20 +14,27 @@ struct KeyOptions {
   Duration grace_period = 30s;
 };
 
+/// Returns the ID of the newest key that was generated, which may not sign yet.
+uint32_t get_newest_key_id(const pb::ClusterMap& map) {
+  const bool has_pending_key = map.key_rotation().phase() == pb::KeyRotation::PHASE_DISTRIBUTING;
+  return std::max(map.signing_key_id(), 1U) + (has_pending_key ? 1 : 0);
+}
+
 Status rotate_key(const KeyOptions& options) {
   auto client = TRY(mount::ControlClient::connect(options.mount_path));
   auto cluster = TRY(client.fetch_cluster());
-  const uint32_t old_key_id = cluster->get_map().signing_key_id();
-  const bool is_replaced =
-      cluster->get_map().key_rotation().phase() == pb::KeyRotation::PHASE_RETIRING;
+  const uint32_t old_key_id = get_newest_key_id(cluster->get_map());
   pb::KeyRotation request;
   request.set_grace_period_ms(options.grace_period / 1ms);
-  TRY(client.call(op::kStartKeyRotation, kRootShard, request));
-  do {
-    std::this_thread::sleep_for(kPollInterval);
-    cluster = TRY(client.fetch_cluster());
-  } while (cluster->get_map().has_key_rotation() ||
-           (!is_replaced && cluster->get_map().signing_key_id() == old_key_id));
+  // The request only shortens a rotation in progress, whose key predates this command.
+  while (cluster->get_map().signing_key_id() <= old_key_id) {
+    const uint64_t old_version = cluster->get_map().version();
+    TRY(client.call(op::kStartKeyRotation, kRootShard, request));
+    do {
+      std::this_thread::sleep_for(kPollInterval);
+      cluster = TRY(client.fetch_cluster());
+    } while (cluster->get_map().has_key_rotation() || cluster->get_map().version() == old_version);
+  }
   fmt::print("Key {} signs all capabilities, and earlier keys are no longer accepted.\n",
              cluster->get_map().signing_key_id());
   return {};
