@@ -26,6 +26,19 @@ std::vector<NodeId> interleave_rooms(std::span<const MetaConfig> nodes) {
   return node_ids;
 }
 
+/// Takes the nodes from `first_index` of `node_ids` on, but a room's second only after all rooms.
+std::vector<NodeId> select_shard_nodes(std::span<const MetaConfig> nodes,
+                                       const std::vector<NodeId>& node_ids, size_t first_index) {
+  std::vector<MetaConfig> rotated_nodes;
+  for (size_t index = 0; index < node_ids.size(); ++index) {
+    const NodeId node_id = node_ids[(first_index + index) % node_ids.size()];
+    rotated_nodes.push_back(*std::ranges::find(nodes, node_id, &MetaConfig::node_id));
+  }
+  std::vector<NodeId> selected_ids = interleave_rooms(rotated_nodes);
+  selected_ids.resize(std::min(kReplicaCount, nodes.size()));
+  return selected_ids;
+}
+
 }  // namespace
 
 void add_founding_options(CLI::App& command, FoundingOptions& options) {
@@ -71,9 +84,8 @@ Result<pb::ClusterMap> create_founding_map(const FoundingOptions& options,
   for (ShardId shard_id = 0; shard_id < options.shard_count; ++shard_id) {
     auto& shard = *map.add_shards();
     shard.set_id(shard_id);
-    for (size_t index = 0; index < std::min(kReplicaCount, nodes.size()); ++index) {
-      shard.add_nodes(node_ids[(shard_id + index) % nodes.size()]);
-    }
+    for (const NodeId node_id : select_shard_nodes(nodes, node_ids, shard_id))
+      shard.add_nodes(node_id);
   }
   return map;
 }

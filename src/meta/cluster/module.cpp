@@ -114,6 +114,7 @@ Result<pb::Empty> raise_cluster_format(CommandContext& context, const pb::Format
   pb::ClusterMap map = TRY(load_map(context.store));
   if (request.version() <= map.format_version()) return pb::Empty();
   map.set_format_version(request.version());
+  if (request.version() >= 3) plan_shard_placement(map);
   return store_map(context, std::move(map));
 }
 

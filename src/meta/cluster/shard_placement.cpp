@@ -27,7 +27,7 @@ class Planner {
   }
 
   void plan_moves() {
-    // Draining and missing replicas go before balance.
+    // Draining, missing replicas and rooms go before balance.
     for (const bool is_balancing : {false, true}) {
       for (pb::ShardInfo& shard : *map_.mutable_shards()) {
         if (shard.joining_node() != 0 || shard.leaving_node() != 0) continue;
@@ -99,8 +99,24 @@ class Planner {
     const auto draining =
         std::ranges::find_if(shard.nodes(), [&](NodeId node) { return is_draining(map_, node); });
     const NodeId leaving = draining == shard.nodes().end() ? 0 : *draining;
-    if (leaving == 0 && uint32_t(shard.nodes_size()) >= map_.replica_count()) return;
+    if (leaving == 0 && uint32_t(shard.nodes_size()) >= map_.replica_count()) {
+      return plan_room_move(shard);
+    }
     if (const auto joining = select_node(shard, leaving)) start_move(shard, *joining, leaving);
+  }
+
+  /// Moves a replica out of the room that has the most, if another room would then have fewer.
+  void plan_room_move(pb::ShardInfo& shard) {
+    if (map_.format_version() < 3 || shard.nodes().empty()) return;
+    const NodeId leaving = std::ranges::max(shard.nodes(), {}, [&](NodeId node) {
+      return std::tuple(count_room_replicas(shard, node, node), down_nodes_.contains(node),
+                        replica_counts_.contains(node) ? replica_counts_.at(node) : 0);
+    });
+    const auto joining = select_node(shard, leaving);
+    if (joining && count_room_replicas(shard, *joining, leaving) <
+                       count_room_replicas(shard, leaving, leaving)) {
+      start_move(shard, *joining, leaving);
+    }
   }
 
   void plan_balancing_move(pb::ShardInfo& shard) {
