@@ -162,8 +162,9 @@ Status assign_root_directory(const Manifest& manifest) {
 
 Status start_all_processes(const Manifest& manifest) {
   TRY(start_processes(manifest, manifest.select_processes({"meta"})));
-  TRY(LeaderProbe(manifest, TRY(load_admin_credentials(manifest))).wait_for_leaders());
+  // An election without one of the voters waits for the depots.
   TRY(start_processes(manifest, manifest.select_processes({"depot"})));
+  TRY(LeaderProbe(manifest, TRY(load_admin_credentials(manifest))).wait_for_leaders());
   TRY(assign_root_directory(manifest));
   return start_processes(manifest, manifest.select_processes({"migrator", "mount"}));
 }

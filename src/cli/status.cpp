@@ -54,6 +54,8 @@ struct ClusterStatus {
   std::set<std::string> migrators;
   std::map<NodeId, std::vector<ShardId>> lagging_shards;
   std::map<NodeId, std::vector<ShardId>> fenced_shards;
+  std::map<NodeId, std::vector<ShardId>> corrupt_shards;
+  bool is_repairing_namespace = false;
   std::vector<Problem> problems;
 };
 
@@ -125,6 +127,11 @@ void check_shards(mount::ControlClient& client, ClusterStatus& status) {
       continue;
     }
     for (const NodeId node : lagging->nodes()) status.lagging_shards[node].push_back(shard.id());
+    status.is_repairing_namespace |= lagging->is_repairing_namespace();
+    for (const auto& corrupt : lagging->corrupt_nodes()) {
+      status.corrupt_shards[corrupt.node()].assign(corrupt.shards().begin(),
+                                                   corrupt.shards().end());
+    }
     for (const auto& fenced : lagging->fenced_nodes()) {
       status.fenced_shards[fenced.node()].assign(fenced.shards().begin(), fenced.shards().end());
     }
@@ -179,8 +186,35 @@ std::string describe_unfinished_files(const ClusterStatus& status) {
       status.is_unfinished_count_exact ? "" : "at least ", status.unfinished_file_count);
 }
 
+void check_meta_rooms(ClusterStatus& status) {
+  const pb::ClusterMap& map = status.cluster->get_map();
+  std::set<std::string> rooms;
+  for (const auto& node : map.meta_nodes()) {
+    if (!node.is_draining()) rooms.insert(node.room());
+  }
+  // Earlier versions move no replica for this, and an upgrade waits for the health `ok`.
+  if (map.format_version() < 3 || rooms.size() < 3 || does_metadata_survive_room_loss(map)) return;
+  status.problems.push_back(
+      {"a metadata shard has a majority of its replicas in one room",
+       "Replicas move by themselves once a metadata node runs in each room."});
+}
+
 void check_meta_nodes(ClusterStatus& status) {
+  check_meta_rooms(status);
+  if (status.is_repairing_namespace) {
+    status.problems.push_back(
+        {"the namespace is being repaired after a recovery or rollback, so link, unlink and rename "
+         "wait",
+         "Wait. The repair needs every shard, and shard 0's leader logs it."});
+  }
   for (const auto& node : status.cluster->get_map().meta_nodes()) {
+    if (status.corrupt_shards.contains(node.id())) {
+      status.problems.push_back(
+          {fmt::format("metadata node {} has a corrupt store of shards {}", node.name(),
+                       fmt::join(status.corrupt_shards.at(node.id()), ", ")),
+           "While the other metadata nodes are up, stop it, move its data_dir away and start it on "
+           "an empty one."});
+    }
     if (node.is_down()) {
       status.problems.push_back(
           {fmt::format("metadata node {} is down", node.name()),

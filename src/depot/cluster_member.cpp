@@ -6,6 +6,7 @@
 
 #include "client/depot_protocol.h"
 #include "client/meta/connect.h"
+#include "client/meta/protocol.h"
 #include "client/operations/cluster.h"
 #include "exnode/segment_health.h"
 
@@ -91,8 +92,8 @@ void ClusterMember::run(const std::stop_token& stop_token) {
     }
     if (!renewer_) {
       renewer_.emplace(store_, *meta_, service_.get_shard_clocks(),
-                       TRY(PositionFile::open(config_.data_dir)), identity_.cluster_id,
-                       identity_.depot_id);
+                       TRY(PositionFile::open(config_.data_dir)), *seen_positions_,
+                       identity_.cluster_id, identity_.depot_id);
     }
     Status status = send_heartbeat(stop_token);
     if (!status && must_register_again(status.error(), *meta_->get_cluster(), identity_.depot_id)) {
@@ -118,8 +119,21 @@ void ClusterMember::report_status(const Status& status) {
   }
 }
 
+Status ClusterMember::load_seen_positions() {
+  const PositionFile file = TRY(PositionFile::open(config_.data_dir));
+  for (ShardId shard = 0; shard < meta_protocol::kMaxShardCount; ++shard) {
+    seen_positions_->add_position(identity_.cluster_id, shard, file.get_position(shard));
+    for (const auto& position : store_.get_writer_positions().list_positions(shard)) {
+      seen_positions_->add_position(identity_.cluster_id, shard, position);
+    }
+  }
+  return {};
+}
+
 Status ClusterMember::connect() {
-  auto meta = TRY(client::connect_meta_client(config_, runtime_, credentials_, kCallTimeout));
+  TRY(load_seen_positions());
+  auto meta = TRY(
+      client::connect_meta_client(config_, runtime_, credentials_, kCallTimeout, seen_positions_));
   const uint64_t cluster_id = meta->get_cluster()->get_map().cluster_id();
   if (identity_.cluster_id != 0 && identity_.cluster_id != cluster_id) {
     return make_error(ErrorCode::kConflict, "{} belongs to cluster {:016x}, not to cluster {:016x}",

@@ -21,6 +21,7 @@ class ClusterMember {
 
  private:
   void run(const std::stop_token& stop_token);
+  Status load_seen_positions();
   Status connect();
   /// Fails with kConflict while another process, on a copy of this disk, has a better claim.
   Status check_sole_instance();
@@ -45,6 +46,8 @@ class ClusterMember {
   DataService& service_;
   const std::string address_;
   rpc::Runtime runtime_{1, "meta-io"};
+  const std::shared_ptr<client::SeenPositions> seen_positions_ =
+      std::make_shared<client::SeenPositions>();
   std::unique_ptr<client::MetaClient> meta_;
   std::shared_ptr<const ClusterView> published_cluster_;
   TimePoint connection_time_;

@@ -71,6 +71,7 @@ pb::LineagePosition PositionFile::get_position(ShardId shard) const {
   position.set_epoch_first_id(record.epoch_first_id);
   position.set_epoch_nonce(record.epoch_nonce);
   position.set_index(record.index);
+  position.set_term(record.term);
   if (const auto marker = markers_.find(shard); marker != markers_.end()) {
     advance_position(position, marker->second);
   }
@@ -82,7 +83,8 @@ PositionFile::Record PositionFile::make_record(const pb::LineagePosition& positi
                 .generation = position.generation(),
                 .epoch_first_id = position.epoch_first_id(),
                 .epoch_nonce = position.epoch_nonce(),
-                .index = position.index()};
+                .index = position.index(),
+                .term = position.term()};
   record.checksum = record.compute_checksum();
   return record;
 }

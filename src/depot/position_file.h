@@ -37,7 +37,8 @@ class PositionFile {
     uint64_t epoch_first_id = 0;
     uint64_t epoch_nonce = 0;
     uint64_t index = 0;
-    std::array<uint64_t, 3> padding{};
+    uint64_t term = 0;
+    std::array<uint64_t, 2> padding{};
 
     uint32_t compute_checksum() const;
     bool operator==(const Record&) const = default;

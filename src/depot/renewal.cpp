@@ -62,12 +62,14 @@ class Mailbox {
 class RenewalLoop {
  public:
   RenewalLoop(DiskStore& store, client::MetaClient& meta, ShardClocks& clocks,
-              PositionFile positions, uint64_t cluster_id, DepotId depot,
-              std::stop_token stop_token)
+              PositionFile positions, client::SeenPositions& seen_positions, uint64_t cluster_id,
+              DepotId depot, std::stop_token stop_token)
       : store_(store),
         meta_(meta),
         clocks_(clocks),
         positions_(std::move(positions)),
+        seen_positions_(seen_positions),
+        cluster_id_(cluster_id),
         table_(store, cluster_id, depot),
         stop_token_(std::move(stop_token)) {}
 
@@ -168,6 +170,7 @@ class RenewalLoop {
   void record_position(ShardId shard) {
     const ShardLeases& leases = table_.get_leases(shard);
     log_position_error(positions_.write_position(shard, leases.get_position()));
+    seen_positions_.add_position(cluster_id_, shard, leases.get_position());
     const bool is_rolled_back = leases.is_rolled_back();
     if (std::exchange(schedules_[shard].is_rolled_back, is_rolled_back) == is_rolled_back) return;
     rolled_back_shard_count_.Set(std::ranges::count_if(schedules_, &Schedule::is_rolled_back));
@@ -225,6 +228,8 @@ class RenewalLoop {
   client::MetaClient& meta_;
   ShardClocks& clocks_;
   PositionFile positions_;
+  client::SeenPositions& seen_positions_;
+  const uint64_t cluster_id_;
   /// A position since the last sync may be the first to cover a commit to one of the allocations.
   bool has_new_data_ = false;
   std::string last_position_error_;
@@ -251,11 +256,13 @@ class RenewalLoop {
 }  // namespace
 
 LeaseRenewer::LeaseRenewer(DiskStore& store, client::MetaClient& meta, ShardClocks& clocks,
-                           PositionFile positions, uint64_t cluster_id, DepotId depot)
-    : thread_([this, &store, &meta, &clocks, positions = std::move(positions), cluster_id,
-               depot](const std::stop_token& stop_token) mutable {
+                           PositionFile positions, client::SeenPositions& seen_positions,
+                           uint64_t cluster_id, DepotId depot)
+    : thread_([this, &store, &meta, &clocks, positions = std::move(positions), &seen_positions,
+               cluster_id, depot](const std::stop_token& stop_token) mutable {
         pthread_setname_np(pthread_self(), "renewal");
-        RenewalLoop(store, meta, clocks, std::move(positions), cluster_id, depot, stop_token)
+        RenewalLoop(store, meta, clocks, std::move(positions), seen_positions, cluster_id, depot,
+                    stop_token)
             .run(due_time_, is_release_blocked_);
       }) {}
 

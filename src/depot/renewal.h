@@ -4,6 +4,7 @@
 #include <thread>
 
 #include "client/meta/meta_client.h"
+#include "client/meta/seen_positions.h"
 #include "depot/disk_store.h"
 #include "depot/position_file.h"
 #include "depot/shard_clocks.h"
@@ -14,10 +15,11 @@ namespace exnode::depot {
 /// release, and reports missing, shortened and damaged ones. Destruction stops it.
 class LeaseRenewer {
  public:
-  /// `cluster_id` and `depot` are the identity stored on the depot's disk. `store`, `meta` and
-  /// `clocks` must outlive this object.
+  /// `cluster_id` and `depot` are the identity stored on the depot's disk. `store`, `meta`,
+  /// `clocks` and `seen_positions` must outlive this object.
   LeaseRenewer(DiskStore& store, client::MetaClient& meta, ShardClocks& clocks,
-               PositionFile positions, uint64_t cluster_id, DepotId depot);
+               PositionFile positions, client::SeenPositions& seen_positions, uint64_t cluster_id,
+               DepotId depot);
 
   /// Returns when the thread should start its next rounds. It stays in the past if the thread
   /// hangs.

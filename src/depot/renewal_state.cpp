@@ -121,12 +121,19 @@ pb::RenewLeasesRequest ShardLeases::make_request() {
 
 bool ShardLeases::indicates_rollback(const pb::RenewLeasesReply& reply) const {
   // A program that sends no position cannot open metadata that has an epoch.
-  return reply.is_rolled_back() || (!reply.has_position() && position_.epoch_first_id() != 0);
+  return reply.is_rolled_back() ||
+         (!reply.has_position() &&
+          (position_.epoch_first_id() != 0 || position_.epoch_nonce() == kUnloggedRollbackNonce));
 }
 
 void ShardLeases::update_position(const pb::RenewLeasesReply& reply) {
   is_rolled_back_ = indicates_rollback(reply);
-  if (is_rolled_back_) return;
+  if (is_rolled_back_) {
+    if (reply.position().epoch_first_id() == 0 && position_.epoch_first_id() == 0) {
+      position_.set_epoch_nonce(kUnloggedRollbackNonce);
+    }
+    return;
+  }
   advance_position(position_, reply.position());
   for (const AllocationId allocation : std::exchange(withheld_, {})) {
     mark_changed(allocation);

@@ -105,6 +105,7 @@ struct QueryContext {
   std::vector<LeaseKey> lease_offers;
   /// A reply with lease offers waits until no client can serve an older value of this key.
   std::optional<LeaseKey> settled_key;
+  bool has_unlogged_rollback = false;  ///< See ShardLeader.
 };
 
 /// Returns the version that the shard's next command is applied under.

@@ -35,6 +35,8 @@ class LeaderContext {
   virtual std::vector<NodeId> list_lagging_replicas() const = 0;
   /// Returns whether users' commands have reached this node lately.
   virtual bool has_foreground() const { return false; }
+  /// Returns whether a rollback is proven, although the shard's format cannot log the mark yet.
+  virtual bool has_unlogged_rollback() const { return false; }
   /// Sends `signal` to `session` with its next heartbeat reply; may be lost.
   virtual void signal_session(SessionId session, op::Signal signal) = 0;
   /// Runs `function` on the strand after the work that is already queued.

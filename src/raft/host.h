@@ -9,6 +9,7 @@
 #include <vector>
 
 #include "common/clock.h"
+#include "proto/raft.pb.h"
 #include "raft/options.h"
 #include "raft/state_machine.h"
 #include "rpc/channel.h"
@@ -53,6 +54,9 @@ class Group {
   /// Hands leadership to the voter `target`, or to the most up-to-date one if `target` is 0.
   /// Succeeds once this replica has stepped down in its favor; kTimeout if it does not catch up.
   virtual void transfer_leadership(NodeId target, Completion done) = 0;
+
+  /// Causes an election if this replica leads `term`: by a transfer, if another voter is ready.
+  virtual void end_term(Term term) = 0;
 };
 
 /// Creates and deletes the stores of a Host's replicas. Calls are serialized, and come from inside
@@ -78,6 +82,12 @@ struct HostOptions {
   Options tuning;
   rpc::ChannelOptions channel_options;      ///< For connections to peers.
   std::filesystem::path pacing_state_file;  ///< See MetaConfig.
+  /// May change an outgoing envelope.
+  std::function<void(pb::RaftEnvelope&)> prepare_envelope = [](pb::RaftEnvelope&) {};
+  /// May change an incoming envelope, or return false to drop it.
+  std::function<bool(const rpc::Identity&, pb::RaftEnvelope&)> admit_envelope =
+      [](const rpc::Identity&, pb::RaftEnvelope&) { return true; };
+  WitnessLookup find_witnessed_entry;  ///< Runs under the Host's lock. May be empty.
 };
 
 /// Runs all Raft groups of one metadata node over one transport and one log. Thread-safe.

@@ -49,6 +49,13 @@ class StateMachine {
   /// subdirectories. The directory is below the Host's own, so hard links work.
   virtual Status create_checkpoint(const std::filesystem::path& directory) = 0;
 
+  /// Reads all of a checkpoint from create_checkpoint(); kCorrupt if it is damaged. Runs on another
+  /// thread.
+  virtual Status verify_checkpoint(const std::filesystem::path& /*directory*/) { return {}; }
+
+  /// Fails if a peer's checkpoint lacks changes that are applied here. Runs on another thread.
+  virtual Status check_checkpoint_lineage(const std::filesystem::path& /*directory*/) { return {}; }
+
   /// Replaces all state, atomically and durably, with a peer's checkpoint taken at `index`. The
   /// files are already synced; the directory may be renamed. An error stops the process.
   virtual Status install_checkpoint(const std::filesystem::path& directory, Index index) = 0;

@@ -3,6 +3,7 @@
 #include <cstdint>
 #include <functional>
 #include <map>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -14,6 +15,17 @@ namespace exnode::raft {
 using GroupId = ShardId;
 using Term = uint64_t;
 using Index = uint64_t;  ///< A position in a group's log; the first entry has index 1.
+
+/// Orders logs by their last entries, as an election does.
+struct EntryId {
+  Term term = 0;
+  Index index = 0;
+  auto operator<=>(const EntryId&) const = default;
+};
+
+/// Returns the latest committed entry of a group that its clients have reported, with term 0 if
+/// they know only its index. Returns nothing while too few of them have reported.
+using WitnessLookup = std::function<std::optional<EntryId>(GroupId)>;
 
 /// Maps each metadata node to its "HOST:PORT".
 using AddressBook = std::map<NodeId, std::string>;
@@ -54,6 +66,7 @@ struct GroupStatus {
   Term last_term = 0;                 ///< Of the entry at `last_index`.
   /// A forced recovery has fenced this replica, which keeps its data and handles no message.
   bool is_superseded = false;
+  uint64_t founding_id = 0;  ///< See pb::RaftConfiguration.
 };
 
 }  // namespace exnode::raft

@@ -1,5 +1,6 @@
 """`exnode meta recover` refuses what is unsafe, and fences the replicas that it leaves out."""
 
+import contextlib
 import re
 import time
 from concurrent.futures import ThreadPoolExecutor, wait
@@ -30,6 +31,15 @@ def check_refusal(node, expected_pattern, *options):
     result = recover_node(node, *options)
     assert result.returncode == 1 and re.search(expected_pattern, result.stderr), result.stderr
     assert read_disk(node) == disk
+
+
+@contextlib.contextmanager
+def unmount_disk(node, saved_path):
+    """Give the stopped `node` an empty disk, so that it answers its peers but knows nothing."""
+    copy_disk(node, saved_path)
+    erase_disk(node)
+    yield
+    restore_disk(node, saved_path)
 
 
 def count_led_shards(cluster, **expected):
@@ -102,10 +112,11 @@ def test_survivor_recovers_after_a_backup_is_restored_on_the_majority(start_clus
     for node in restored_nodes:
         restore_disk(node, tmp_path / node["name"])
     # Each election raises the term of the restored log, in the end above the survivor's.
-    for _ in range(6 if has_restored_leader else 0):
-        cluster.start_processes(restored_nodes)
-        wait_until(lambda: cluster.list_processes(leader_of=[0]), 30, "a restored node leads")
-        cluster.stop()
+    with unmount_disk(survivor, tmp_path / "survivor"):
+        for _ in range(6 if has_restored_leader else 0):
+            cluster.start_processes([survivor, *restored_nodes])
+            wait_until(lambda: cluster.list_processes(leader_of=[0]), 30, "the old copy serves")
+            cluster.stop()
     cluster.start_processes([survivor, *restored_nodes])
     wait_until(lambda: [row["name"] for row in cluster.list_processes(voter_of=[0])]
                == [survivor["name"]], 30, "the restored nodes have lost their votes")
@@ -137,11 +148,11 @@ def test_survivor_does_not_follow_a_majority_whose_restore_is_undetected(start_c
     cluster.stop()
     for node in restored_nodes:
         restore_disk(node, tmp_path / node["name"])
-    cluster.start_processes(row for row in cluster.list_processes()
-                            if row["name"] != survivor["name"])
-    for index in range(200):  # The sync counts pass those that the survivor has observed.
-        (root / str(index)).mkdir()
-    cluster.stop()
+    with unmount_disk(survivor, tmp_path / "survivor"):
+        cluster.start()
+        for index in range(200):  # The sync counts pass those that the survivor has observed.
+            (root / str(index)).mkdir()
+        cluster.stop()
 
     cluster.start()
     wait_until(lambda: "lacks entries that are committed" in cluster.read_log(survivor["name"]),
@@ -221,8 +232,8 @@ def test_clients_fence_an_old_majority_that_never_meets_the_recovered_replica(st
     with ThreadPoolExecutor() as executor:
         creation = executor.submit((root / "directory").mkdir)
         try:
-            wait_until(lambda: creation.done() or any("not serving shard 0" in cluster.read_log(
-                node["name"]) for node in old_nodes), 30, "the old majority has elected a leader")
+            wait_until(lambda: creation.done() or any("a client has seen" in cluster.read_log(
+                node["name"]) for node in old_nodes), 30, "the old majority has tried to lead")
             assert not wait([creation], timeout=1).done
             assert count_led_shards(cluster) == 0
             assert len(cluster.list_processes(fenced_shards=[0, 1])) == 2

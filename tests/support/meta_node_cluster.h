@@ -14,8 +14,6 @@ class MetaNodeCluster {
   MetaNodeCluster(Registry registry, uint32_t shard_count,
                   const std::filesystem::path& parent = std::filesystem::temp_directory_path())
       : registry_(std::move(registry)), directory_(parent) {
-    CHECK(rpc::save_credentials(directory_.get_path() / "credentials", authority_,
-                                *rpc::issue_certificate(authority_, {"meta", rpc::Role::kMeta})));
     pb::ClusterMap map = make_test_map(shard_count);
     map.clear_depots();
     for (const NodeId node : {1, 2, 3}) {
@@ -35,13 +33,16 @@ class MetaNodeCluster {
     node.set_id(id);
     node.set_name(fmt::format("meta{}", id));
     node.set_address(addresses_[id] = server.get_address());
+    CHECK(rpc::save_credentials(
+        make_config(id).credentials_dir, authority_,
+        *rpc::issue_certificate(authority_, {node.name(), rpc::Role::kMeta})));
     return node;
   }
 
   MetaConfig make_config(NodeId node) const {
     MetaConfig config;
     config.node_id = node;
-    config.credentials_dir = directory_.get_path() / "credentials";
+    config.credentials_dir = directory_.get_path() / fmt::format("credentials{}", node);
     config.data_dir = directory_.get_path() / std::to_string(node);
     config.listen_address = addresses_.at(node);
     config.meta_addresses = seeds_.meta_addresses;

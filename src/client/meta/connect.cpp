@@ -6,6 +6,7 @@
 
 #include "client/latency_reporter.h"
 #include "client/meta/protocol.h"
+#include "client/meta/seen_positions.h"
 #include "client/meta/shard_client.h"
 #include "client/operations/cluster.h"
 #include "common/polling.h"
@@ -46,6 +47,9 @@ struct ClientCore final : NodeMonitor::Observer {
   }
   void add_sessions(const NodeLink& node, pb::HeartbeatRequest& request) override {
     for (const auto& [id, shard] : shards) shard->add_session(node, request);
+    if (node.leadership_version == 0 && stored_positions) {
+      *request.mutable_seen_positions() = stored_positions->get_positions();
+    }
   }
   void handle_session_update(const pb::SessionUpdate& update, TimePoint send_time) override {
     const auto shard = shards.find(get_shard(update.session()));
@@ -54,6 +58,7 @@ struct ClientCore final : NodeMonitor::Observer {
 
   ClientContext context;
   NodeMonitor monitor;
+  std::shared_ptr<const SeenPositions> stored_positions;  ///< Only a depot has them.
   std::map<ShardId, std::unique_ptr<ShardClient>> shards;
   std::array<std::atomic<const HeldLeases*>, meta_protocol::kMaxShardCount> leases{};
 };
@@ -230,16 +235,16 @@ std::unique_ptr<MetaClient> create_meta_client(const std::vector<std::string>& s
       std::make_shared<ClientCore>(seed_addresses, runtime, credentials, std::move(maps)));
 }
 
-Result<std::unique_ptr<MetaClient>> connect_meta_client(const DaemonConfig& config,
-                                                        rpc::Runtime& runtime,
-                                                        const rpc::Credentials& credentials,
-                                                        Duration timeout) {
+Result<std::unique_ptr<MetaClient>> connect_meta_client(
+    const DaemonConfig& config, rpc::Runtime& runtime, const rpc::Credentials& credentials,
+    Duration timeout, std::shared_ptr<const SeenPositions> stored_positions) {
   if (config.meta_addresses.empty()) {
     return make_error(ErrorCode::kInvalidArgument, "meta_addresses lists no metadata node");
   }
   const auto maps = std::make_shared<MapCache>();
-  auto client = std::make_unique<RemoteMetaClient>(
-      std::make_shared<ClientCore>(config.meta_addresses, runtime, credentials, maps));
+  auto core = std::make_shared<ClientCore>(config.meta_addresses, runtime, credentials, maps);
+  core->stored_positions = std::move(stored_positions);
+  auto client = std::make_unique<RemoteMetaClient>(std::move(core));
   if (!maps->wait_for_version(1, Clock::now() + timeout)) {
     const Error cause = client->get_last_error();
     return make_error(cause.code == ErrorCode::kPermissionDenied ? cause.code : ErrorCode::kTimeout,

@@ -11,6 +11,7 @@
 namespace exnode::client {
 
 class MapCache;
+class SeenPositions;
 
 /// Bounds one attempt of a starting daemon, and so the time that it takes to notice SIGTERM.
 inline constexpr Duration kStartAttemptTimeout = 5s;
@@ -18,11 +19,11 @@ inline constexpr Duration kStartAttemptTimeout = 5s;
 /// Creates a client of the cluster at `config.meta_addresses`, and waits up to `timeout` for the
 /// first cluster map; fails with kTimeout, or kPermissionDenied if it was refused. `runtime` must
 /// run until the client is destroyed. Destruction, which must not happen on an I/O thread, fails
-/// pending calls with kCancelled and closes the client's sessions.
-Result<std::unique_ptr<MetaClient>> connect_meta_client(const DaemonConfig& config,
-                                                        rpc::Runtime& runtime,
-                                                        const rpc::Credentials& credentials,
-                                                        Duration timeout = 30s);
+/// pending calls with kCancelled and closes the client's sessions. The client reports
+/// `stored_positions` to each node that it connects to.
+Result<std::unique_ptr<MetaClient>> connect_meta_client(
+    const DaemonConfig& config, rpc::Runtime& runtime, const rpc::Credentials& credentials,
+    Duration timeout = 30s, std::shared_ptr<const SeenPositions> stored_positions = nullptr);
 
 /// Like connect_meta_client, but shares `maps` and does not wait, so get_cluster() may return null.
 std::unique_ptr<MetaClient> create_meta_client(const std::vector<std::string>& seed_addresses,

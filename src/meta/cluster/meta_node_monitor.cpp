@@ -5,14 +5,31 @@
 #include "client/operations/session.h"
 
 namespace exnode::meta {
+namespace {
 
-void MetaNodeMonitor::handle_heartbeat(const Caller& /*caller*/,
-                                       pb::MetaNodeHeartbeatRequest request,
+void add_node_shards(NodeId node, const std::vector<ShardId>& shards,
+                     google::protobuf::RepeatedPtrField<pb::LaggingReplicas::FencedNode>& output) {
+  if (shards.empty()) return;
+  auto& entry = *output.Add();
+  entry.set_node(node);
+  entry.mutable_shards()->Add(shards.begin(), shards.end());
+}
+
+}  // namespace
+
+void MetaNodeMonitor::handle_heartbeat(const Caller& caller, pb::MetaNodeHeartbeatRequest request,
                                        ReplyCallback<pb::Empty> callback) {
+  const auto cluster = context_.get_cluster();
+  for (const pb::MetaNodeInfo& node : cluster->get_map().meta_nodes()) {
+    if (node.id() != request.node() || caller.name.empty() || caller.name == node.name()) continue;
+    return callback(make_error(ErrorCode::kConflict, "node_id={} belongs to node '{}'", node.id(),
+                               node.name()));
+  }
   nodes_[request.node()] = {context_.get_time(),
                             true,
                             request.format_version(),
-                            {request.fenced_shards().begin(), request.fenced_shards().end()}};
+                            {request.fenced_shards().begin(), request.fenced_shards().end()},
+                            {request.corrupt_shards().begin(), request.corrupt_shards().end()}};
   callback(pb::Empty());
 }
 
@@ -21,11 +38,8 @@ void MetaNodeMonitor::list_lagging_replicas(const Caller& /*caller*/, pb::Empty 
   pb::LaggingReplicas reply;
   for (const NodeId node : context_.list_lagging_replicas()) reply.add_nodes(node);
   for (const auto& [node, observation] : nodes_) {
-    if (observation.fenced_shards.empty()) continue;
-    pb::LaggingReplicas::FencedNode& fenced = *reply.add_fenced_nodes();
-    fenced.set_node(node);
-    fenced.mutable_shards()->Add(observation.fenced_shards.begin(),
-                                 observation.fenced_shards.end());
+    add_node_shards(node, observation.fenced_shards, *reply.mutable_fenced_nodes());
+    add_node_shards(node, observation.corrupt_shards, *reply.mutable_corrupt_nodes());
   }
   callback(std::move(reply));
 }

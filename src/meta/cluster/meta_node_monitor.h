@@ -28,6 +28,7 @@ class MetaNodeMonitor final : public LeaderService {
     bool has_heartbeat = false;
     uint32_t format_version = 0;
     std::vector<ShardId> fenced_shards;
+    std::vector<ShardId> corrupt_shards;
   };
 
   void update_down_nodes(const pb::ClusterMap& map);

@@ -2,6 +2,7 @@
 
 #include <google/protobuf/wrappers.pb.h>
 
+#include "exnode/lineage_position.h"
 #include "meta/layout/allocation_table.h"
 #include "meta/layout/keys.h"
 
@@ -126,7 +127,9 @@ Result<pb::RollbackState> accept_rollback(CommandContext& context, const pb::Emp
 }
 
 Result<pb::RollbackState> get_rollback_state(QueryContext& context, const pb::Empty& /*request*/) {
-  return make_rollback_state(load_lineage(context.store));
+  pb::RollbackState state = make_rollback_state(load_lineage(context.store));
+  if (context.has_unlogged_rollback) state.set_is_rolled_back(true);
+  return state;
 }
 
 }  // namespace
@@ -168,6 +171,8 @@ bool descends_from(const Reader& store, const pb::LineagePosition& current,
   if (seen.epoch_first_id() != 0) {
     const auto epoch = store.load<pb::LineageEpoch>(make_epoch_key(seen.epoch_first_id()));
     if (!epoch || epoch->nonce() != seen.epoch_nonce()) return false;
+  } else if (seen.epoch_nonce() == kUnloggedRollbackNonce) {
+    return false;
   }
   const auto next_epoch = find_next_epoch(store, seen.epoch_first_id());
   return next_epoch && seen.index() <= next_epoch->previous_last_index();

@@ -75,6 +75,7 @@ void RenewalService::renew_leases(const Caller& /*caller*/, pb::RenewLeasesReque
   }
   // Read first, so that it cannot belong to a later epoch than the snapshot's.
   const uint64_t applied_index = context_.get_applied_index();
+  const bool has_unlogged_rollback = context_.has_unlogged_rollback();
   const auto snapshot = context_.get_snapshot();
   const ShardId shard = context_.get_shard_id();
   pb::RenewLeasesReply reply;
@@ -84,12 +85,14 @@ void RenewalService::renew_leases(const Caller& /*caller*/, pb::RenewLeasesReque
   const pb::Lineage lineage = load_lineage(*snapshot);
   add_recent_releases(*snapshot, lineage, request.depot(), reply);
   *reply.mutable_position() = make_lineage_position(lineage, applied_index);
+  reply.mutable_position()->set_term(lineage.epoch().term());
+  const bool is_rolled_back = has_unlogged_rollback || lineage.is_rolled_back();
   const auto evidence = find_rollback_evidence(*snapshot, shard, lineage, request, reply);
-  if (evidence && (!lineage.is_rolled_back() ||
-                   request.seen_position().generation() > lineage.reported_generation())) {
+  if (evidence &&
+      (!is_rolled_back || request.seen_position().generation() > lineage.reported_generation())) {
     record_rollback(request, *evidence);
   }
-  if (lineage.is_rolled_back() || is_recording_rollback_) {
+  if (is_rolled_back || is_recording_rollback_) {
     reply.set_is_rolled_back(true);
     reply.mutable_statuses()->mutable_withheld()->Swap(
         reply.mutable_statuses()->mutable_released());

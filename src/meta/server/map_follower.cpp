@@ -91,13 +91,12 @@ Status MapFollower::found_new_shard(const pb::ClusterMap& map) {
 }
 
 Result<bool> MapFollower::is_shard_in_use(const pb::ClusterMap& map, ShardId shard) const {
-  bool have_all_answered = true;
   for (const pb::MetaNodeInfo& node : map.meta_nodes()) {
     const auto replica = fetch_replica(node, shard);
     if (replica && replica->has_inodes()) return true;
-    have_all_answered &= replica.has_value();
   }
-  if (!have_all_answered) TRY(check_not_rolled_back(kRootShard));
+  // A map that was rolled back may lack every node of the shard.
+  TRY(check_not_rolled_back(kRootShard));
   return false;
 }
 
@@ -207,6 +206,11 @@ Status MapFollower::check_replica_is_obsolete(const pb::ClusterMap& map, const p
     if (!replica || !replica->is_leader()) continue;
     if (std::ranges::count(replica->members(), node_id_) != 0) {
       return make_error(ErrorCode::kBusy, "this node is still a member of its group");
+    }
+    if (replica->has_founding_id() && replica->founding_id() != own_status.founding_id &&
+        replicas_.has_inodes(shard.id())) {
+      return make_error(ErrorCode::kConflict, "the group of its leader {} was founded separately",
+                        node.name());
     }
     if (replica->applied_index() < own_status.commit_index) {
       return make_error(ErrorCode::kConflict, "its leader {} has not reached index {}", node.name(),

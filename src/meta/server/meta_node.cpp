@@ -10,8 +10,10 @@
 #include "meta/server/file_system_modules.h"
 #include "meta/server/map_file.h"
 #include "meta/server/map_follower.h"
+#include "meta/server/peer_filter.h"
 #include "meta/server/request_handler.h"
 #include "meta/server/shard_recovery.h"
+#include "meta/server/store_scrubber.h"
 
 namespace exnode::meta {
 namespace {
@@ -52,6 +54,9 @@ class MetaNode final : public Daemon {
                        return cluster && witness->is_revoked(cluster->get_map(), peer);
                      }}),
         replicas_(context_, config.data_dir / kShardsDirectory, config.cache_bytes),
+        scrubber_(std::in_place, replicas_),
+        peer_filter_(config.node_id, credentials_.get_identity().name, *context_.maps),
+        witness_table_(*context_.maps, replicas_),
         heartbeats_(*context_.maps, replicas_),
         relay_(*context_.maps, server_, runtime_, credentials_) {
     register_sessions(context_.registry);
@@ -68,6 +73,7 @@ class MetaNode final : public Daemon {
     timer_.cancel();
     replica_timer_.cancel();
     heartbeat_timer_.cancel();
+    scrubber_.reset();
     context_.workers.join();
     client_.reset();
     host_.reset();
@@ -84,13 +90,18 @@ class MetaNode final : public Daemon {
     context_.runtime = &runtime_;
     const std::string& advertised_address =
         config_.advertised_address.empty() ? config_.listen_address : config_.advertised_address;
-    host_ = TRY(raft::Host::open({.node_id = config_.node_id,
-                                  .advertised_address = advertised_address,
-                                  .directory = config_.data_dir / kRaftDirectory,
-                                  .pacing_state_file = config_.pacing_state_file},
-                                 replicas_, server_, runtime_, credentials_));
+    raft::HostOptions options{
+        .node_id = config_.node_id,
+        .advertised_address = advertised_address,
+        .directory = config_.data_dir / kRaftDirectory,
+        .pacing_state_file = config_.pacing_state_file,
+        .prepare_envelope = std::bind_front(&PeerFilter::prepare_envelope, &peer_filter_),
+        .admit_envelope = std::bind_front(&PeerFilter::admit_envelope, &peer_filter_),
+        .find_witnessed_entry =
+            std::bind_front(&WitnessTable::find_witnessed_entry, &witness_table_)};
+    host_ = TRY(raft::Host::open(std::move(options), replicas_, server_, runtime_, credentials_));
     request_handler_.emplace(config_.node_id, context_, replicas_, heartbeats_, *host_, server_,
-                             relay_);
+                             relay_, witness_table_);
     timer_ = runtime_.start_periodic_timer(kNodeTickInterval, [this] {
       context_.active_clock.get_time();
       heartbeats_.tick();
@@ -107,6 +118,8 @@ class MetaNode final : public Daemon {
         if (group && replicas_.is_fenced(shard, group->get_status()))
           request.add_fenced_shards(shard);
       }
+      for (const ShardId shard : scrubber_->list_corrupt_shards())
+        request.add_corrupt_shards(shard);
       client_->call_async(op::kMetaNodeHeartbeat, kRootShard, request,
                           {.timeout = MetaNodeMonitor::kHeartbeatInterval}, [](auto) {});
     });
@@ -135,6 +148,9 @@ class MetaNode final : public Daemon {
   rpc::Runtime runtime_;
   rpc::Server server_;
   ReplicaSet replicas_;
+  std::optional<StoreScrubber> scrubber_;
+  PeerFilter peer_filter_;
+  WitnessTable witness_table_;
   HeartbeatService heartbeats_;
   RelayService relay_;
   std::unique_ptr<client::MetaClient> client_;

@@ -96,6 +96,7 @@ Replica describe_replica(NodeId node, ShardId shard, const raft::GroupStatus& st
   replica.set_applied_index(status.applied_index);
   replica.set_last_index(status.last_index);
   replica.set_last_term(status.last_term);
+  replica.set_founding_id(status.founding_id);
   for (const raft::MemberStatus& member : status.members) replica.add_members(member.node);
   return replica;
 }

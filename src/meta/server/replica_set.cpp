@@ -56,12 +56,24 @@ bool ReplicaSet::is_fenced(ShardId shard, const raft::GroupStatus& status) const
          replica->second->is_term_superseded(status.term);
 }
 
-bool ReplicaSet::has_inodes(ShardId shard) const {
-  std::shared_lock lock(mutex_);
+std::shared_ptr<const Snapshot> ReplicaSet::find_snapshot(ShardId shard) const {
+  const std::shared_lock lock(mutex_);
   const auto entry = stores_.find(shard);
-  if (entry == stores_.end() || !entry->second) return false;
-  const auto snapshot = entry->second->get_snapshot();
-  lock.unlock();
+  return entry == stores_.end() || !entry->second ? nullptr : entry->second->get_snapshot();
+}
+
+std::map<ShardId, std::vector<std::filesystem::path>> ReplicaSet::list_table_files() const {
+  std::map<ShardId, std::vector<std::filesystem::path>> paths;
+  const std::shared_lock lock(mutex_);
+  for (const auto& [shard, store] : stores_) {
+    if (store) paths[shard] = store->list_table_files();
+  }
+  return paths;
+}
+
+bool ReplicaSet::has_inodes(ShardId shard) const {
+  const auto snapshot = find_snapshot(shard);
+  if (!snapshot) return false;
   bool has_found_inode = false;
   scan_inodes(*snapshot, 0, [&](const pb::Inode&) {
     has_found_inode = true;

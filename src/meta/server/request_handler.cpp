@@ -11,7 +11,7 @@ namespace exnode::meta {
 
 RequestHandler::RequestHandler(NodeId node_id, NodeContext& node, const ReplicaSet& replicas,
                                HeartbeatService& heartbeats, const raft::Host& host,
-                               rpc::Server& server, RelayService& relay)
+                               rpc::Server& server, RelayService& relay, WitnessTable& witnesses)
     : node_id_(node_id), node_(node), replicas_(replicas), host_(host) {
   for (const auto& [id, handler] : node_.registry.handlers) {
     if (handler.descriptor.callers == op::kInternal) continue;
@@ -24,9 +24,12 @@ RequestHandler::RequestHandler(NodeId node_id, NodeContext& node, const ReplicaS
                       execute_request(peer, std::move(request), std::move(responder));
                     });
   relay.add_handler(meta_protocol::kHeartbeat,
-                    [this, &heartbeats](const auto&, auto request, auto, auto responder) {
+                    [this, &heartbeats, &witnesses](const rpc::Identity& peer, auto request, auto,
+                                                    auto responder) {
                       const Status status = check_cluster_id(request.cluster_id());
                       if (!status) return responder.respond(std::unexpected(status.error()));
+                      if (request.leadership_version() == 0)
+                        witnesses.add_report(peer, request.seen_positions());
                       heartbeats.handle_heartbeat(std::move(request), std::move(responder));
                     });
   relay.add_handler(meta_protocol::kGetMap,

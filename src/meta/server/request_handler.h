@@ -4,6 +4,7 @@
 
 #include "meta/server/heartbeat_service.h"
 #include "meta/server/relay_service.h"
+#include "meta/server/witness_table.h"
 #include "proto/cluster.pb.h"
 
 namespace exnode::meta {
@@ -13,7 +14,7 @@ class RequestHandler {
  public:
   RequestHandler(NodeId node_id, NodeContext& node, const ReplicaSet& replicas,
                  HeartbeatService& heartbeats, const raft::Host& host, rpc::Server& server,
-                 RelayService& relay);
+                 RelayService& relay, WitnessTable& witnesses);
 
  private:
   Status check_cluster_id(uint64_t cluster_id) const;

@@ -11,20 +11,26 @@ namespace {
 constexpr size_t kMaxQueuedCallCount = 8192;
 constexpr Duration kShardCallTimeout = 3s;
 
-/// Answers kNotLeader if it is destroyed without a reply.
+/// Answers kNotLeader if it is destroyed without a reply, or if the term has ended, because the
+/// reply may then reflect entries of a later term.
 class OpenCall {
  public:
-  OpenCall(ShardId shard, uint64_t index, MetaCallback callback)
-      : shard_(shard), index_(index), callback_(std::move(callback)) {}
+  OpenCall(ShardId shard, uint64_t index, std::stop_token stop_token, MetaCallback callback)
+      : shard_(shard),
+        index_(index),
+        stop_token_(std::move(stop_token)),
+        callback_(std::move(callback)) {}
   OpenCall(OpenCall&& other) noexcept
       : shard_(other.shard_),
         index_(other.index_),
+        stop_token_(std::move(other.stop_token_)),
         callback_(std::exchange(other.callback_, nullptr)) {}
   ~OpenCall() {
     if (callback_) callback_(make_reply(make_not_leader_error(shard_)));
   }
 
   void operator()(Result<std::string> body) {
+    if (stop_token_.stop_requested()) body = make_not_leader_error(shard_);
     pb::MetaReply reply = make_reply(std::move(body));
     if (!reply.has_error()) reply.set_index(index_);
     std::exchange(callback_, nullptr)(std::move(reply));
@@ -33,6 +39,7 @@ class OpenCall {
  private:
   ShardId shard_;
   uint64_t index_;
+  std::stop_token stop_token_;
   MetaCallback callback_;
 };
 
@@ -92,7 +99,8 @@ void ServiceRunner::post_call(const Registry::Handler& handler, Caller caller, s
         make_error(ErrorCode::kBusy, "shard {} has {} queued calls", shard_, kMaxQueuedCallCount)));
   }
   ++queued_call_count_;
-  OpenCall call(shard_, store_->get_snapshot()->get_index(), std::move(callback));
+  OpenCall call(shard_, store_->get_snapshot()->get_index(), stop_source_.get_token(),
+                std::move(callback));
   post([this, &handler, caller = std::move(caller), body = std::move(body),
         call = std::move(call)]() mutable {
     --queued_call_count_;
@@ -115,6 +123,11 @@ std::vector<NodeId> ServiceRunner::list_lagging_replicas() const {
 bool ServiceRunner::has_foreground() const {
   constexpr Duration kForegroundTimeout = 250ms;
   return Clock::now() < node_.foreground_time.load() + kForegroundTimeout;
+}
+
+bool ServiceRunner::has_unlogged_rollback() const {
+  const auto leader = leader_.lock();
+  return leader && leader->has_unlogged_rollback();
 }
 
 void ServiceRunner::signal_session(SessionId session, op::Signal signal) {

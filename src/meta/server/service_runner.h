@@ -39,6 +39,7 @@ class ServiceRunner final : public LeaderContext,
   uint64_t get_applied_index() const override { return store_->get_snapshot()->get_index(); }
   std::vector<NodeId> list_lagging_replicas() const override;
   bool has_foreground() const override;
+  bool has_unlogged_rollback() const override;
   void signal_session(SessionId session, op::Signal signal) override;
   void post(std::move_only_function<void()> function) override;
   void wait_for_revocations(const LeaseKey& key, std::move_only_function<void()> function) override;

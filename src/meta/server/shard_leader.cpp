@@ -146,11 +146,24 @@ void ShardLeader::tick() {
     const Duration phase = (now.time_since_epoch() + shard_ * kTickPhaseStep) % kTickInterval;
     next_service_tick_time_ = now - phase + kTickInterval;
     for (const auto& service : services_) service->post_tick();
+    leave_term_without_epoch();
   }
   if (now >= next_eviction_check_time_) {
     next_eviction_check_time_ = now + kEvictionCheckInterval;
     check_silent_sessions();
   }
+}
+
+void ShardLeader::leave_term_without_epoch() {
+  if (epoch_.term() != 0 || !node_.registry.handlers.contains(op::kBeginEpoch.id)) return;
+  const auto snapshot = store_->get_snapshot();
+  if (get_format_version(*snapshot) < op::kBeginEpoch.format_version) return;
+  if (has_unlogged_rollback_ && !load_lineage(*snapshot).is_rolled_back()) {
+    return mutex_.defer(
+        [this, request = unlogged_rollback_] { submit_command(request, [](auto) {}); });
+  }
+  has_unlogged_rollback_ = false;
+  mutex_.defer([this] { group_->end_term(term_); });
 }
 
 bool ShardLeader::is_client_revoked(SessionId session) const {
@@ -221,6 +234,7 @@ void ShardLeader::execute_request(const Registry::Handler& handler, pb::MetaRequ
   current.set_generation(seen.generation());  // Accepting a rollback does not repair a cache.
   current.set_epoch_first_id(epoch_.first_id());
   current.set_epoch_nonce(epoch_.nonce());
+  current.set_term(epoch_.term());
   current.set_index(snapshot->get_index());
   const bool has_diverged = !descends_from(*snapshot, current, seen);
   if (has_diverged && uses_client_state(request))
@@ -244,6 +258,8 @@ void ShardLeader::refuse_diverged_client(const pb::LineagePosition& seen, MetaCa
   group_->confirm_leadership(
       [self = shared_from_this(), seen, callback = std::move(callback)](Status status) mutable {
         if (!status) return callback(make_reply(std::unexpected(std::move(status.error()))));
+        // The node may lead again, in a term whose positions this object does not know.
+        if (self->is_stopped_) return callback(make_reply(make_not_leader_error(self->shard_)));
         self->record_rollback(seen);
         callback(make_reply(make_error(ErrorCode::kCorrupt,
                                        "the metadata of shard {} is older than what this client "
@@ -255,7 +271,9 @@ void ShardLeader::refuse_diverged_client(const pb::LineagePosition& seen, MetaCa
 /// A client knows of its own last commits, which no depot may have seen yet.
 void ShardLeader::record_rollback(const pb::LineagePosition& seen) {
   const pb::Lineage lineage = load_lineage(*store_->get_snapshot());
-  if (lineage.is_rolled_back() || seen.generation() < lineage.generation()) return;
+  if (lineage.is_rolled_back() || has_unlogged_rollback_ ||
+      seen.generation() < lineage.generation())
+    return;
   spdlog::error(
       "the metadata of shard {} was rolled back, so no space is reclaimed: a client has seen "
       "position [{}]",
@@ -331,9 +349,12 @@ void ShardLeader::run_query(const Registry::Handler& handler, const pb::MetaRequ
                             Caller caller, MetaCallback callback) {
   const TimePoint start_time = Clock::now();
   auto snapshot = store_->get_snapshot();
+  // The client would attribute the index of a later term to this term's epoch.
+  if (is_stopped_) return callback(make_reply(make_not_leader_error(shard_)));
   if (handler.is_long_query) snapshot = snapshot->create_batch_reader();
   const auto cluster = node_.maps->get_view();
   QueryContext context{*snapshot, *cluster, shard_, get_wall_time_ns(), std::move(caller)};
+  context.has_unlogged_rollback = has_unlogged_rollback_;
   pb::MetaReply reply = make_reply(handler.query(context, request.body()));
   reply.set_index(snapshot->get_index());
   if (request.wants_leases() && !reply.has_error() &&
@@ -397,6 +418,11 @@ void ShardLeader::submit_command(pb::MetaRequest request, MetaCallback callback)
   const op::Descriptor& operation = node_.registry.handlers.at(request.operation()).descriptor;
   if (operation.format_version > 1 &&
       operation.format_version > get_format_version(*store_->get_snapshot())) {
+    if (operation.id == op::kRecordRollback.id) {
+      const std::lock_guard lock(mutex_);
+      unlogged_rollback_ = std::move(request);
+      has_unlogged_rollback_ = true;
+    }
     return callback(make_reply(make_error(ErrorCode::kUnsupportedVersion,
                                           "{} needs format version {}; upgrade every metadata node",
                                           operation.name, operation.format_version)));

@@ -34,6 +34,8 @@ class ShardLeader : public std::enable_shared_from_this<ShardLeader> {
   void tick();
   uint64_t get_term() const { return term_; }
   const raft::Group& get_group() const { return *group_; }
+  /// Returns whether a rollback is proven, although the shard's format cannot log the mark yet.
+  bool has_unlogged_rollback() const { return has_unlogged_rollback_; }
 
   /// Executes an authorized request. A short query runs on the calling thread.
   void execute_request(const Registry::Handler& handler, pb::MetaRequest request,
@@ -83,6 +85,9 @@ class ShardLeader : public std::enable_shared_from_this<ShardLeader> {
   void release_cost(Duration cost);
 
   // These require the mutex.
+  /// Once a term that began under format version 1 can, logs its rollback mark and then ends, so
+  /// that the next term begins an epoch.
+  void leave_term_without_epoch();
   void admit_commands(TimePoint now);
   void schedule_round(TimePoint now);
   void track_sessions(const std::vector<std::any>& events);
@@ -115,7 +120,10 @@ class ShardLeader : public std::enable_shared_from_this<ShardLeader> {
   std::atomic<size_t> queued_query_count_ = 0;
 
   client::DeferringMutex mutex_;
-  bool is_stopped_ = false;
+  /// Set before the store applies an entry of a later term. May be read without the mutex.
+  std::atomic<bool> is_stopped_ = false;
+  std::atomic<bool> has_unlogged_rollback_ = false;
+  pb::MetaRequest unlogged_rollback_;
   LeaseTable leases_;
   /// The index of a snapshot whose changes have not yet been revoked, and the replies that saw it.
   std::atomic<uint64_t> publishing_index_ = kNoIndex;

@@ -125,6 +125,21 @@ void ShardReplica::publish_map() {
   if (map) node_.maps->offer_map(std::move(*map));
 }
 
+Status ShardReplica::check_checkpoint_lineage(const std::filesystem::path& directory) {
+  const auto checkpoint = TRY(store_->open_checkpoint(directory));
+  const auto offered = make_lineage_position(load_lineage(*checkpoint), checkpoint->get_index());
+  const auto snapshot = store_->get_snapshot();
+  const pb::Lineage lineage = load_lineage(*snapshot);
+  // The entries between the start of a term and its epoch belong to no epoch.
+  const bool is_index_in_epoch = group_->get_status().last_term == lineage.epoch().term();
+  auto own = make_lineage_position(lineage, is_index_in_epoch ? snapshot->get_index() : 0);
+  own.set_generation(offered.generation());  // Accepting a rollback does not discard a replica.
+  if (snapshot->get_index() >= offered.index() || descends_from(*checkpoint, offered, own))
+    return {};
+  return make_error(ErrorCode::kConflict, "its position [{}] does not descend from [{}]",
+                    offered.ShortDebugString(), own.ShortDebugString());
+}
+
 Status ShardReplica::install_checkpoint(const std::filesystem::path& directory, raft::Index index) {
   TRY(store_->install_checkpoint(directory));
   const uint64_t stored_index = store_->get_snapshot()->get_index();
@@ -204,8 +219,11 @@ void ShardReplica::propose_first_entries(const Snapshot& snapshot, const pb::Clu
       (waiting_term_ >> raft::kRecoveryEpochShift) >
       (load_lineage(snapshot).epoch().term() >> raft::kRecoveryEpochShift));
   propose_entry(op::kBeginEpoch, epoch.SerializeAsString());
-  if (shard_ == kRootShard && raft::get_recovery_rank(waiting_term_) != 0) {
-    propose_entry(op::kRestoreSettings, "");  // Gives the map the new rank.
+  const bool follows_upgrade =
+      is_shard_initialized(snapshot) && load_lineage(snapshot).epoch().term() == 0;
+  if (shard_ == kRootShard && (raft::get_recovery_rank(waiting_term_) != 0 || follows_upgrade)) {
+    propose_entry(op::kRestoreSettings,
+                  "");  // Gives the map the new rank, and a settings_position.
   }
 }
 

@@ -26,6 +26,10 @@ class ShardReplica final : public raft::StateMachine {
   Status create_checkpoint(const std::filesystem::path& directory) override {
     return store_->create_checkpoint(directory);
   }
+  Status verify_checkpoint(const std::filesystem::path& directory) override {
+    return store_->verify_checkpoint(directory);
+  }
+  Status check_checkpoint_lineage(const std::filesystem::path& directory) override;
   Status install_checkpoint(const std::filesystem::path& directory, raft::Index index) override;
   void handle_leadership_gain(raft::Term term) override;
   void handle_leadership_loss() override;

@@ -1,6 +1,7 @@
 #include "meta/store/rocks_store.h"
 
 #include <pthread.h>
+#include <rocksdb/convenience.h>
 #include <rocksdb/db.h>
 #include <rocksdb/filter_policy.h>
 #include <rocksdb/table.h>
@@ -192,20 +193,36 @@ rocksdb::ColumnFamilyOptions make_family_options(const StoreMemory& memory) {
   return options;
 }
 
-/// Opens only the first column family, read-only, so that a newer store is refused unmodified.
-Status check_format_version(const std::filesystem::path& directory, const StoreMemory& memory) {
-  if (access((directory / "CURRENT").c_str(), F_OK) != 0) return {};
-  Database database;
-  database.directory = directory;
+std::vector<rocksdb::ColumnFamilyDescriptor> describe_families(const StoreMemory& memory,
+                                                               size_t family_count) {
+  std::vector<rocksdb::ColumnFamilyDescriptor> families;
+  families.reserve(family_count);
+  for (const char* name : std::span(kFamilyNames).first(family_count)) {
+    families.emplace_back(name, make_family_options(memory));
+  }
+  return families;
+}
+
+Result<std::shared_ptr<Database>> open_read_only(const std::filesystem::path& directory,
+                                                 const StoreMemory& memory, size_t family_count) {
+  auto database = std::make_shared<Database>();
+  database->directory = directory;
   rocksdb::DBOptions options;
   options.max_file_opening_threads = 1;
   rocksdb::DB* rocks = nullptr;
-  TRY(convert_status(rocksdb::DB::OpenForReadOnly(options, directory,
-                                                  {{kFamilyNames[0], make_family_options(memory)}},
-                                                  &database.families, &rocks),
-                     "open store", directory));
-  database.rocks.reset(rocks);
-  const uint64_t version = read_number(database, system_keys::make_format_version_key());
+  TRY(convert_status(
+      rocksdb::DB::OpenForReadOnly(options, directory, describe_families(memory, family_count),
+                                   &database->families, &rocks),
+      "open store", directory));
+  database->rocks.reset(rocks);
+  return database;
+}
+
+/// Opens only the first column family, read-only, so that a newer store is refused unmodified.
+Status check_format_version(const std::filesystem::path& directory, const StoreMemory& memory) {
+  if (access((directory / "CURRENT").c_str(), F_OK) != 0) return {};
+  const auto database = TRY(open_read_only(directory, memory, 1));
+  const uint64_t version = read_number(*database, system_keys::make_format_version_key());
   if (version <= op::kFormatVersion) return {};
   return make_error(ErrorCode::kUnsupportedVersion,
                     "store {} has format version {}; this program supports {}", directory.string(),
@@ -287,9 +304,7 @@ Status RocksStore::open_generation(uint64_t generation) {
   auto database = std::make_shared<Database>();
   database->directory = directory_ / std::to_string(generation);
   TRY(check_format_version(database->directory, *memory_));
-  std::vector<rocksdb::ColumnFamilyDescriptor> families;
-  families.reserve(kFamilyCount);
-  for (const char* name : kFamilyNames) families.emplace_back(name, make_family_options(*memory_));
+  const auto families = describe_families(*memory_, kFamilyCount);
   rocksdb::DB* rocks = nullptr;
   TRY(convert_status(rocksdb::DB::Open(make_database_options(), database->directory, families,
                                        &database->families, &rocks),
@@ -297,7 +312,10 @@ Status RocksStore::open_generation(uint64_t generation) {
   database->rocks.reset(rocks);
 
   if (database_) database_->is_replaced = true;
-  database_ = std::move(database);
+  {
+    const std::lock_guard lock(snapshot_mutex_);  // For list_table_files().
+    database_.swap(database);
+  }
   generation_ = generation;
   update_table_bytes();
   const uint64_t index = read_number(*database_, system_keys::make_applied_index_key());
@@ -383,6 +401,37 @@ Status RocksStore::create_checkpoint(const std::filesystem::path& directory) {
   check_status(rocksdb::Checkpoint::Create(database_->rocks.get(), &created), *database_);
   const std::unique_ptr<rocksdb::Checkpoint> checkpoint(created);
   return convert_status(checkpoint->CreateCheckpoint(directory), "create checkpoint", directory);
+}
+
+Status RocksStore::verify_checkpoint(const std::filesystem::path& directory) const {
+  const auto database = TRY(open_read_only(directory, *memory_, kFamilyCount));
+  return convert_status(database->rocks->VerifyChecksum(), "verify a checkpoint of store",
+                        directory_);
+}
+
+Result<std::shared_ptr<const Snapshot>> RocksStore::open_checkpoint(
+    const std::filesystem::path& directory) const {
+  const auto database = TRY(open_read_only(directory, *memory_, kFamilyCount));
+  return std::make_shared<RocksSnapshot>(
+      database, read_number(*database, system_keys::make_applied_index_key()));
+}
+
+std::vector<std::filesystem::path> RocksStore::list_table_files() const {
+  std::unique_lock lock(snapshot_mutex_);
+  const std::shared_ptr<Database> database = database_;
+  lock.unlock();
+  std::vector<rocksdb::LiveFileMetaData> files;
+  database->rocks->GetLiveFilesMetaData(&files);
+  std::vector<std::filesystem::path> paths;
+  paths.reserve(files.size());
+  for (const auto& file : files) paths.push_back(database->directory / file.relative_filename);
+  return paths;
+}
+
+Status RocksStore::verify_table_file(const std::filesystem::path& path) {
+  const rocksdb::Status status = rocksdb::VerifySstFileChecksum({}, {}, path);
+  if (!status.ok() && access(path.c_str(), F_OK) != 0 && errno == ENOENT) return {};
+  return convert_status(status, "verify", path);
 }
 
 Status RocksStore::install_checkpoint(const std::filesystem::path& directory) {

@@ -27,7 +27,7 @@ class Snapshot : public Reader {
 
 /// One shard's state in RocksDB, below a write buffer that another thread flushes. There is no
 /// write-ahead log: the Raft log is replayed from the applied index, which is flushed atomically
-/// with the data. Only get_snapshot() is thread-safe.
+/// with the data. Unless noted, only get_snapshot() is thread-safe.
 class RocksStore {
  public:
   /// Creates an empty store if `directory` has none.
@@ -45,6 +45,15 @@ class RocksStore {
   /// Starts to make all writes durable, unless a flush is in progress, and returns at once.
   void request_flush();
   Status create_checkpoint(const std::filesystem::path& directory);
+  /// Checks every block of a checkpoint; kCorrupt if one is damaged. Thread-safe.
+  Status verify_checkpoint(const std::filesystem::path& directory) const;
+  /// Returns the state in a verified checkpoint, and changes no file. Thread-safe.
+  Result<std::shared_ptr<const Snapshot>> open_checkpoint(
+      const std::filesystem::path& directory) const;
+  /// Returns the paths of the live table files. Thread-safe.
+  std::vector<std::filesystem::path> list_table_files() const;
+  /// Checks every block of a table file, unless a compaction has deleted it.
+  static Status verify_table_file(const std::filesystem::path& path);
   /// Replaces all state by renaming `directory`, a synced checkpoint.
   Status install_checkpoint(const std::filesystem::path& directory);
   /// Expires once the store and all its snapshots are destroyed and the database has closed.

@@ -12,7 +12,14 @@ constexpr size_t kCatchUpRetentionFactor = 8;
 
 Engine::Engine(Context context, const StoredNode& stored, const std::string& address,
                uint64_t last_file)
-    : context_(std::move(context)), peers_(context_, stored, address), last_file_(last_file) {}
+    : context_(std::move(context)), peers_(context_, stored, address), last_file_(last_file) {
+  context_.is_electable = [this](GroupId group, EntryId last_entry) {
+    return election_guard_.is_electable(group, find_driver(group)->get_replica(), last_entry);
+  };
+  context_.has_silent_voter = [this](GroupId group) {
+    return election_guard_.has_silent_voter(find_driver(group)->get_replica());
+  };
+}
 
 void Engine::start() {
   start_time_ = last_tick_time_ = context_.now;
@@ -77,6 +84,7 @@ void Engine::update_verification() {
 
 void Engine::handle_envelope(const pb::RaftEnvelope& envelope) {
   if (envelope.recipient() != context_.node || envelope.sender() == context_.node) return;
+  const bool had_answered = peers_.has_answered(envelope.sender());
   if (peers_.handle_envelope(envelope)) {
     is_renewal_unwritten_ = true;
     for (auto& [group, slot] : slots_) {
@@ -85,6 +93,8 @@ void Engine::handle_envelope(const pb::RaftEnvelope& envelope) {
       slot.is_verified = true;
     }
   }
+  if (!had_answered && peers_.has_answered(envelope.sender()))
+    election_guard_.record_answer(envelope);
   // A stopping node does not campaign, so a transfer to it would end in an election timeout.
   if (envelope.is_stopping()) {
     for (auto& [group, slot] : slots_) slot.driver->cancel_transfer_to(envelope.sender());
@@ -155,6 +165,7 @@ std::vector<pb::RaftEnvelope> Engine::flush() {
   for (pb::RaftEnvelope& envelope : envelopes) {
     if (envelope.answered_nonce() != 0 || envelope.probe_nonce() != 0)
       add_recovered_terms(envelope);
+    if (envelope.answered_nonce() != 0) add_last_entries(envelope);
   }
   return envelopes;
 }
@@ -163,6 +174,16 @@ void Engine::add_recovered_terms(pb::RaftEnvelope& envelope) const {
   for (const auto& [group, slot] : slots_) {
     const Term term = slot.driver->get_replica().get_latest_term();
     if (get_recovery_rank(term) != 0) (*envelope.mutable_recovered_terms())[group] = term;
+  }
+}
+
+void Engine::add_last_entries(pb::RaftEnvelope& envelope) const {
+  for (const auto& [group, slot] : slots_) {
+    const Replica& replica = slot.driver->get_replica();
+    if (!replica.is_own_voter() || replica.is_excluded()) continue;
+    pb::RaftEntryId& entry = (*envelope.mutable_last_entries())[group];
+    entry.set_term(replica.get_log().get_last_term());
+    entry.set_index(replica.get_log().get_last_index());
   }
 }
 
@@ -223,6 +244,19 @@ Status Engine::change_membership(GroupId group, MembershipChange change, NodeId 
   TRY(transfer_leadership(group, 0, none));
   return make_error(ErrorCode::kNotLeader, "node {} hands over group {} before its removal", node,
                     group);
+}
+
+void Engine::end_term(GroupId group, Term term) {
+  ReplicaDriver& driver = *slots_.at(group).driver;
+  Replica& replica = driver.get_replica();
+  if (!replica.is_leader() || replica.get_term() != term) return;
+  if (select_successor(replica) != 0) {
+    Completion none;
+    std::ignore = transfer_leadership(group, 0, none);  // Fails only during another transfer.
+    return;
+  }
+  replica.step_down();
+  driver.update();
 }
 
 void Engine::start_stopping() {

@@ -2,6 +2,7 @@
 
 #include <set>
 
+#include "raft/core/election_guard.h"
 #include "raft/core/peer_table.h"
 #include "raft/core/replica_driver.h"
 
@@ -21,6 +22,9 @@ class Engine {
   /// Replicas are then added one by one. `last_file` is the log's newest file.
   Engine(Context context, const StoredNode& stored, const std::string& address, uint64_t last_file);
 
+  void set_witness_lookup(WitnessLookup lookup) {
+    election_guard_.set_witness_lookup(std::move(lookup));
+  }
   /// Begins the verification of the disk. Call it once all replicas are restored.
   void start();
   void set_time(TimePoint now) { context_.now = now; }
@@ -51,6 +55,7 @@ class Engine {
   // Like the ReplicaDriver's methods, with choices that need to know the other nodes.
   Status transfer_leadership(GroupId group, NodeId target, Completion& done);
   Status change_membership(GroupId group, MembershipChange change, NodeId node, Completion& done);
+  void end_term(GroupId group, Term term);
   /// Stops campaigning and hands over every leadership that another voter can take.
   void start_stopping();
   bool has_handover_in_progress() const;
@@ -77,6 +82,7 @@ class Engine {
   bool has_majority_of_answers(const Replica& replica) const;
   void handle_message(NodeId sender, const pb::RaftMessage& message);
   void add_recovered_terms(pb::RaftEnvelope& envelope) const;
+  void add_last_entries(pb::RaftEnvelope& envelope) const;
   uint32_t count_leaders() const;
   NodeId select_successor(const Replica& replica) const;
   void leave_stalled_leaderships();
@@ -87,6 +93,7 @@ class Engine {
 
   Context context_;
   PeerTable peers_;
+  ElectionGuard election_guard_{context_, peers_};
   std::map<GroupId, Slot> slots_;
   std::set<GroupId> missing_groups_;
   std::vector<GroupId> removed_groups_;

@@ -8,6 +8,8 @@ namespace {
 /// After a rollback the count resumes above any that an unreachable peer may have observed.
 constexpr uint64_t kSyncCountJump = uint64_t{1} << 40;
 
+constexpr int kMaxDiskCount = 16;
+
 bool has_entries(const pb::RaftEnvelope& envelope) {
   return std::ranges::any_of(envelope.messages(), [](const pb::RaftMessage& message) {
     return !message.entries().empty();
@@ -20,10 +22,15 @@ PeerTable::PeerTable(Context& context, const StoredNode& stored, const std::stri
     : context_(context),
       own_address_(own_address),
       probe_nonce_(context.draw_identity()),
-      start_count_(stored.sync_count),
-      sync_count_(stored.sync_count),
-      writing_count_(stored.sync_count),
-      durable_count_(stored.sync_count) {
+      start_count_(stored.disk ? stored.disk->sync_count() : stored.sync_count),
+      sync_count_(start_count_),
+      writing_count_(start_count_),
+      durable_count_(start_count_),
+      count_offset_(stored.sync_count - start_count_) {
+  if (stored.disk) disk_id_ = stored.disk->disk_id();
+  // All bootstrapped logs have the same incarnations, so they must count as one disk.
+  if (stored.node == 0) disk_id_ = probe_nonce_;
+  for (const auto& [node, disks] : stored.observed_disks) peers_[node].observed_disks = disks;
   update_addresses(stored.addresses);
   for (const auto& [node, count] : stored.observed_counts) peers_[node].observed_count = count;
   are_addresses_dirty_ = false;
@@ -48,6 +55,38 @@ size_t PeerTable::count_answers() const {
   return std::ranges::count_if(peers_, [](const auto& item) { return item.second.has_answered; });
 }
 
+void PeerTable::record_counts(Peer& peer, const pb::RaftEnvelope& envelope) {
+  auto& disks = *peer.observed_disks.mutable_disks();
+  if (envelope.has_disk() && disks.empty()) disks.Add()->set_sync_count(peer.observed_count);
+  if (const pb::RaftDiskCount& announced = envelope.disk(); announced.sync_count() != 0) {
+    const auto disk = std::ranges::find(disks, announced.disk_id(), &pb::RaftDiskCount::disk_id);
+    if (disk == disks.end() || disk->sync_count() < announced.sync_count()) {
+      if (disk != disks.end()) disks.erase(disk);
+      *disks.Add() = announced;
+      if (disks.size() > kMaxDiskCount) disks.erase(disks.begin());
+      are_counts_dirty_ = true;
+    }
+  }
+  if (envelope.sync_count() <= peer.observed_count) return;
+  if (!envelope.has_disk()) disks.Clear();
+  peer.observed_count = envelope.sync_count();
+  are_counts_dirty_ = true;
+}
+
+uint64_t PeerTable::get_observed_count(const pb::RaftEnvelope& envelope) const {
+  const auto& disks = envelope.observed_disks().disks();
+  if (disks.empty()) return std::max(envelope.observed_count(), count_offset_) - count_offset_;
+  const auto disk = std::ranges::find(disks, disk_id_, &pb::RaftDiskCount::disk_id);
+  return disk == disks.end() ? 0 : disk->sync_count();
+}
+
+pb::RaftDiskCount PeerTable::make_disk_count(uint64_t sync_count) const {
+  pb::RaftDiskCount disk;
+  disk.set_disk_id(disk_id_);
+  disk.set_sync_count(sync_count);
+  return disk;
+}
+
 bool PeerTable::handle_envelope(const pb::RaftEnvelope& envelope) {
   set_address(envelope.sender(), envelope.sender_address());
   for (const auto& [node, address] : envelope.addresses()) {
@@ -56,10 +95,7 @@ bool PeerTable::handle_envelope(const pb::RaftEnvelope& envelope) {
   Peer& peer = peers_[envelope.sender()];
   peer.leader_count = envelope.leader_count();
   peer.is_stopping = envelope.is_stopping();
-  if (envelope.sync_count() > peer.observed_count) {
-    peer.observed_count = envelope.sync_count();
-    are_counts_dirty_ = true;
-  }
+  record_counts(peer, envelope);
   if (envelope.probe_nonce() != 0) {
     peer.unanswered_nonce = envelope.probe_nonce();
     peer.announced_count = 0;
@@ -67,12 +103,19 @@ bool PeerTable::handle_envelope(const pb::RaftEnvelope& envelope) {
   }
   const uint64_t own_count = peer.has_answered ? sync_count_ : start_count_;
   peer.has_answered |= envelope.answered_nonce() == probe_nonce_;
-  if (envelope.observed_count() <= own_count) return false;
+  const uint64_t observed_count = get_observed_count(envelope);
+  if (observed_count <= own_count) {
+    if (envelope.observed_count() > own_count + count_offset_) {
+      count_offset_ = envelope.observed_count() + kSyncCountJump;
+      are_counts_dirty_ = true;
+    }
+    return false;
+  }
   spdlog::warn(
       "raft: node {} has observed sync count {} of node {}, whose disk has only {}; rejoining "
       "every group as a learner",
-      envelope.sender(), envelope.observed_count(), context_.node, own_count);
-  start_count_ = sync_count_ = std::max(sync_count_, envelope.observed_count()) + kSyncCountJump;
+      envelope.sender(), observed_count, context_.node, own_count);
+  start_count_ = sync_count_ = std::max(sync_count_, observed_count) + kSyncCountJump;
   return true;
 }
 
@@ -107,9 +150,11 @@ void PeerTable::fill_header(NodeId node, Peer& peer, pb::RaftEnvelope& envelope)
   envelope.set_sender_address(own_address_);
   envelope.set_recipient(node);
   envelope.set_observed_count(peer.observed_count);
+  *envelope.mutable_observed_disks() = peer.observed_disks;
   envelope.set_is_stopping(context_.is_stopping);
   if (peer.has_answered) {
-    envelope.set_sync_count(peer.announced_count = durable_count_);
+    *envelope.mutable_disk() = make_disk_count(peer.announced_count = durable_count_);
+    envelope.set_sync_count(get_durable_count());
     peer.was_sent_entries |= has_entries(envelope);
   } else {
     envelope.set_probe_nonce(probe_nonce_);
@@ -127,9 +172,11 @@ void PeerTable::copy_addresses(google::protobuf::Map<NodeId, std::string>& outpu
 void PeerTable::start_write(pb::RaftLogBatch& batch, bool is_counted, bool include_addresses) {
   if (is_counted) ++sync_count_;
   batch.set_node(context_.node);
-  batch.set_sync_count(writing_count_ = sync_count_);
+  *batch.mutable_disk() = make_disk_count(writing_count_ = sync_count_);
+  batch.set_sync_count(sync_count_ + count_offset_);
   for (const auto& [node, peer] : peers_) {
     (*batch.mutable_observed_counts())[node] = peer.observed_count;
+    (*batch.mutable_observed_disks())[node] = peer.observed_disks;
   }
   if (include_addresses || are_addresses_dirty_) copy_addresses(*batch.mutable_addresses());
   are_addresses_dirty_ = are_counts_dirty_ = false;

@@ -9,11 +9,16 @@ namespace exnode::raft {
 /// A node counts the syncs of its log and announces each count once it is durable; peers record the
 /// highest. After a start, a node exchanges nothing but probes with a peer until that peer has told
 /// it the recorded count. A count above its own proves that its disk has lost writes.
+///
+/// Peers record a count for each disk of a node, so that a start on an empty directory does not
+/// make the node's own disk look old. Older programs know one count for each node, which an offset
+/// keeps above all that they have recorded.
 class PeerTable {
  public:
   struct Peer {
     std::string address;
     uint64_t observed_count = 0;
+    pb::RaftDiskCounts observed_disks;  ///< Empty if the peer runs an older program.
     bool has_answered = false;
     uint32_t leader_count = 0;
     bool is_stopping = false;
@@ -30,9 +35,9 @@ class PeerTable {
   void count_transferred_leader(NodeId peer) { ++peers_.at(peer).leader_count; }
   bool has_answered(NodeId node) const;
   size_t count_answers() const;
-  uint64_t get_durable_count() const { return durable_count_; }
+  uint64_t get_durable_count() const { return durable_count_ + count_offset_; }
 
-  /// Returns whether the envelope proves that the local disk was emptied or rolled back. The
+  /// Returns whether the envelope proves that the local disk was rolled back. The
   /// caller must then renew every replica's incarnation before the next write.
   bool handle_envelope(const pb::RaftEnvelope& envelope);
   /// Schedules probes, and announcements of the current count.
@@ -51,6 +56,10 @@ class PeerTable {
 
  private:
   void set_address(NodeId node, const std::string& address);
+  void record_counts(Peer& peer, const pb::RaftEnvelope& envelope);
+  /// Returns the count of the local disk that the sender of `envelope` has recorded.
+  uint64_t get_observed_count(const pb::RaftEnvelope& envelope) const;
+  pb::RaftDiskCount make_disk_count(uint64_t sync_count) const;
   void fill_header(NodeId node, Peer& peer, pb::RaftEnvelope& envelope);
   void copy_addresses(google::protobuf::Map<NodeId, std::string>& output) const;
 
@@ -58,10 +67,12 @@ class PeerTable {
   std::string own_address_;
   std::map<NodeId, Peer> peers_;
   uint64_t probe_nonce_;
+  uint64_t disk_id_ = 0;
   uint64_t start_count_;  ///< No peer that has not answered can rightly have seen more.
   uint64_t sync_count_;
   uint64_t writing_count_;
   uint64_t durable_count_;
+  uint64_t count_offset_;
   bool are_addresses_dirty_ = false;
   bool are_counts_dirty_ = false;
 };

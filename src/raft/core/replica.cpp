@@ -45,12 +45,29 @@ pb::RaftMessage& Replica::send_message(NodeId recipient, Message::Type type, siz
   message.set_type(type);
   message.set_term(term_);
   message.set_incarnation(incarnation_);
+  if (log_.get_last_index() != 0) message.set_founding_id(log_.get_configuration().founding_id());
   return message;
 }
 
+/// The terms and indexes of two groups that were founded separately say nothing about each other.
+bool Replica::is_other_founding(NodeId sender, const Message& message) {
+  if (!message.has_founding_id() || log_.get_last_index() == 0 ||
+      message.founding_id() == log_.get_configuration().founding_id()) {
+    return false;
+  }
+  if (!std::exchange(has_logged_other_founding_, true)) {
+    spdlog::error(
+        "raft group {}: ignoring node {}, whose group was founded separately; this replica keeps "
+        "its data",
+        group_, sender);
+  }
+  return true;
+}
+
 void Replica::handle_message(NodeId sender, const Message& message) {
+  if (is_other_founding(sender, message)) return;
   check_recovery(sender, message.term());
-  if (superseding_term_ != 0 || has_diverged_ || !update_term(sender, message)) return;
+  if (is_excluded() || !update_term(sender, message)) return;
   switch (message.type()) {
     case Message::APPEND:
       return handle_append(sender, message);
@@ -134,6 +151,7 @@ void Replica::become_follower(Term term, NodeId leader) {
 void Replica::follow_leader(NodeId sender) {
   CHECK(!is_leader());
   become_follower(term_, sender);
+  has_known_leader_ = true;
   election_count_ = pre_vote_count_ = 0;
   is_awaiting_successor_ = false;
   vote_block_expiry_ = context_.now + context_.options.election_timeout;
@@ -155,16 +173,17 @@ bool Replica::contradicts_committed_entry(const Message& message) const {
   return false;
 }
 
+void Replica::mark_diverged() {
+  spdlog::error(
+      "raft group {}: the leader lacks entries that are committed here, so a majority runs on an "
+      "old copy; this replica keeps its data and takes no part in the group",
+      group_);
+  become_follower(term_, 0);
+  has_diverged_ = true;
+}
+
 void Replica::handle_append(NodeId sender, const Message& message) {
-  if (contradicts_committed_entry(message)) {
-    spdlog::error(
-        "raft group {}: leader {} lacks entries that are committed here, so a majority runs on an "
-        "old copy; this replica keeps its data and takes no part in the group",
-        group_, sender);
-    become_follower(term_, 0);
-    has_diverged_ = true;
-    return;
-  }
+  if (contradicts_committed_entry(message)) return mark_diverged();
   follow_leader(sender);
   leader_sent_time_ = std::max(leader_sent_time_, message.sent_time());
   leader_read_round_ = std::max(leader_read_round_, message.read_round());
@@ -266,6 +285,7 @@ void Replica::renew_incarnation() {
 void Replica::start_new_group() {
   CHECK(log_.get_last_index() == 0);
   Configuration configuration;
+  configuration.set_founding_id(context_.draw_identity());
   set_member(configuration, context_.node, pb::RaftMember::VOTER, incarnation_);
   become_follower(1, 0);
   log_.append_configuration(term_, configuration);
@@ -316,6 +336,7 @@ GroupStatus Replica::get_status() const {
       commit_index_, applied_index_};
   status.last_term = log_.get_last_term();
   status.is_superseded = superseding_term_ != 0;
+  status.founding_id = log_.get_configuration().founding_id();
   for (const pb::RaftMember& member : log_.get_configuration().members()) {
     MemberStatus entry{member.node(), is_voter(member), member.state() == pb::RaftMember::JOINING};
     uint64_t incarnation = 0;

@@ -30,6 +30,9 @@ class Replica {
   void renew_incarnation();
   /// Fences this replica for good if `term` of `sender` follows a forced recovery without it.
   void check_recovery(NodeId sender, Term term);
+  /// Idles this replica until it restarts, because the leader lacks entries that are committed
+  /// here.
+  void mark_diverged();
   /// Makes an empty replica the only voter of a new group.
   void start_new_group();
 
@@ -84,6 +87,8 @@ class Replica {
   Role get_role() const { return role_; }
   bool is_leader() const { return role_ == Role::kLeader; }
   bool is_own_voter() const;
+  /// Returns whether this replica is fenced or has diverged, and so handles no message.
+  bool is_excluded() const { return superseding_term_ != 0 || has_diverged_; }
   /// Returns whether this replica has transferred leadership and not yet heard from the successor.
   bool is_awaiting_successor() const { return is_awaiting_successor_; }
   Term get_term() const { return term_; }
@@ -122,6 +127,7 @@ class Replica {
     return commit_index_ > applied_index + context_.options.max_successor_backlog;
   }
   bool is_term_durable() const { return durable_term_ == term_; }
+  bool is_other_founding(NodeId sender, const Message& message);
   bool update_term(NodeId sender, const Message& message);
   void become_follower(Term term, NodeId leader);
   void follow_leader(NodeId sender);
@@ -164,6 +170,7 @@ class Replica {
   // replica_membership.cpp
   void update_progress_members();
   bool can_change_configuration() const;
+  bool has_reachable_majority(const Configuration& configuration) const;
   Index append_configuration(const Configuration& configuration);
   void repair_membership();
   void complete_transfer();
@@ -180,6 +187,7 @@ class Replica {
   Term superseding_term_;
   /// A leader lacks a committed entry. The replica keeps its data and is idle until it restarts.
   bool has_diverged_ = false;
+  bool has_logged_other_founding_ = false;
   bool is_state_dirty_ = false;
   bool is_state_writing_ = false;
   Term writing_term_;
@@ -203,6 +211,7 @@ class Replica {
   uint32_t pre_vote_count_ = 0;
   NodeId unsent_vote_ = 0;  ///< Voted for in this term, but not told before the vote is durable.
   bool is_transfer_election_ = false;
+  bool has_known_leader_ = false;  ///< Since the node started.
   bool is_awaiting_successor_ = false;
   std::set<NodeId> votes_;
 

@@ -29,20 +29,21 @@ void Replica::postpone_election() {
 }
 
 bool Replica::can_campaign() const {
-  if (context_.is_stopping || pending_snapshot_ || is_leader() || superseding_term_ != 0 ||
-      has_diverged_)
-    return false;
+  if (context_.is_stopping || pending_snapshot_ || is_leader() || is_excluded()) return false;
   // While its removal is uncommitted, a replica may be the only one with an electable log.
   const Index index = log_.get_configuration_index();
-  return is_own_voter() || (index > commit_index_ && has_voter(log_.get_configuration_at(index - 1),
-                                                               context_.node, incarnation_));
+  const bool has_vote =
+      is_own_voter() || (index > commit_index_ && has_voter(log_.get_configuration_at(index - 1),
+                                                            context_.node, incarnation_));
+  return has_vote && context_.is_electable(group_, {log_.get_last_term(), log_.get_last_index()});
 }
 
 bool Replica::is_vote_blocked() const { return is_leader() || context_.now < vote_block_expiry_; }
 
 bool Replica::is_log_current(const Message& request) const {
-  return std::pair(request.log_term(), request.index()) >=
-         std::pair(log_.get_last_term(), log_.get_last_index());
+  const EntryId last_entry{request.log_term(), request.index()};
+  return last_entry >= EntryId{log_.get_last_term(), log_.get_last_index()} &&
+         context_.is_electable(group_, last_entry);
 }
 
 void Replica::start_pre_vote() {
@@ -55,7 +56,11 @@ void Replica::start_pre_vote() {
 }
 
 void Replica::start_election(bool is_transfer) {
-  become_follower(term_ + 1, 0);
+  // A disk that was rolled back may have led the next term with the absent voter. Entries of two
+  // histories with equal terms would be taken for the same.
+  constexpr Term kMaxTermJump = 4096;
+  const bool may_repeat_term = term_ > 1 && !has_known_leader_ && context_.has_silent_voter(group_);
+  become_follower(term_ + 1 + (may_repeat_term ? context_.random() % kMaxTermJump : 0), 0);
   role_ = Role::kCandidate;
   has_voted_ = true;
   is_transfer_election_ = is_transfer;

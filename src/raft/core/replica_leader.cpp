@@ -20,6 +20,7 @@ void Replica::become_leader() {
   spdlog::info("raft group {}: node {} leads term {}", group_, context_.node, term_);
   role_ = Role::kLeader;
   leader_ = context_.node;
+  has_known_leader_ = true;
   election_count_ = pre_vote_count_ = 0;
   term_start_time_ = context_.now;
   update_progress_members();
@@ -200,6 +201,7 @@ pb::RaftMessage Replica::make_snapshot_message() const {
   message.set_type(Message::SNAPSHOT);
   message.set_term(term_);
   message.set_incarnation(incarnation_);
+  message.set_founding_id(log_.get_configuration().founding_id());
   *message.mutable_snapshot() = log_.describe_prefix(applied_index_);
   return message;
 }

@@ -22,6 +22,14 @@ bool Replica::can_change_configuration() const {
          transfer_target_ == 0 && is_own_voter();
 }
 
+bool Replica::has_reachable_majority(const Configuration& configuration) const {
+  return get_quorum_value(configuration, [&](const pb::RaftMember& voter) {
+    if (voter.node() == context_.node) return true;
+    const Progress& progress = progress_.at(voter.node());
+    return is_reachable(progress) && progress.incarnation == voter.incarnation();
+  });
+}
+
 Index Replica::append_configuration(const Configuration& configuration) {
   log_.append_configuration(term_, configuration);
   update_progress_members();
@@ -43,12 +51,7 @@ Result<Index> Replica::change_membership(MembershipChange change, NodeId node) {
     CHECK(node != context_.node);
     auto& members = *configuration.mutable_members();
     members.erase(std::ranges::find(members, node, &pb::RaftMember::node));
-    const bool keeps_majority = get_quorum_value(configuration, [&](const pb::RaftMember& voter) {
-      if (voter.node() == context_.node) return true;
-      const Progress& progress = progress_.at(voter.node());
-      return is_reachable(progress) && progress.incarnation == voter.incarnation();
-    });
-    if (!keeps_majority) {
+    if (!has_reachable_majority(configuration)) {
       return make_error(ErrorCode::kBusy,
                         "without node {}, raft group {} would have no reachable majority", node,
                         group_);
@@ -74,14 +77,17 @@ void Replica::repair_membership() {
         progress.match_index >= log_.get_configuration_index() &&
         log_.count_bytes(progress.match_index, commit_index_) <= context_.options.max_append_bytes;
     if (!is_replaced && !has_caught_up) continue;
-    spdlog::info("raft group {}: node {} {}", group_, member.node(),
-                 is_replaced ? "has a new identity and becomes a learner" : "becomes a voter");
     Configuration configuration = log_.get_configuration();
     if (is_replaced) {
       set_member(configuration, member.node(), pb::RaftMember::JOINING);
     } else {
       set_member(configuration, member.node(), pb::RaftMember::VOTER, progress.incarnation);
     }
+    // A demotion that cannot commit would only take the vote of the node's own disk, should it
+    // return.
+    if (is_replaced && !has_reachable_majority(configuration)) continue;
+    spdlog::info("raft group {}: node {} {}", group_, member.node(),
+                 is_replaced ? "has a new identity and becomes a learner" : "becomes a voter");
     append_configuration(configuration);
     return;
   }

@@ -5,6 +5,8 @@ namespace exnode::raft {
 void LogReplayer::replay_batch(const pb::RaftLogBatch& batch, LogPosition position) {
   stored_.node = batch.node();
   stored_.sync_count = batch.sync_count();
+  stored_.disk = batch.has_disk() ? std::optional(batch.disk()) : std::nullopt;
+  stored_.observed_disks = {batch.observed_disks().begin(), batch.observed_disks().end()};
   for (const auto& [node, count] : batch.observed_counts()) stored_.observed_counts[node] = count;
   for (const auto& [node, address] : batch.addresses()) stored_.addresses[node] = address;
   for (const pb::RaftReplicaUpdate& update : batch.updates()) replay_update(update, position);
@@ -59,6 +61,7 @@ GroupStatus get_stored_status(NodeId node, const StoredReplica& replica) {
   GroupStatus status{.term = state.term(), .is_superseded = state.superseding_term() != 0};
   if (state.has_pending_snapshot()) return status;  // The store may not match the log.
   status.last_index = replica.get_last_index();
+  status.founding_id = replica.get_configuration().founding_id();
   status.last_term = replica.entries.empty() ? state.base().term() : replica.entries.back().term;
   for (const pb::RaftMember& member : replica.get_configuration().members()) {
     const bool is_replaced = member.node() == node && member.incarnation() != state.incarnation();
@@ -132,6 +135,12 @@ Result<pb::RaftLogBatch> make_recovery_batch(const StoredNode& stored,
   pb::RaftLogBatch batch;
   batch.set_node(stored.node);
   batch.set_sync_count(stored.sync_count + 1);
+  if (stored.disk) {
+    *batch.mutable_disk() = *stored.disk;
+    batch.mutable_disk()->set_sync_count(stored.disk->sync_count() + 1);
+  }
+  batch.mutable_observed_disks()->insert(stored.observed_disks.begin(),
+                                         stored.observed_disks.end());
   batch.mutable_addresses()->insert(stored.addresses.begin(), stored.addresses.end());
   batch.mutable_observed_counts()->insert(stored.observed_counts.begin(),
                                           stored.observed_counts.end());

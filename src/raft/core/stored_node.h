@@ -11,6 +11,8 @@ struct StoredNode {
   std::map<NodeId, uint64_t> observed_counts;
   AddressBook addresses;
   std::map<GroupId, StoredReplica> replicas;
+  std::optional<pb::RaftDiskCount> disk;  ///< Absent until this program has run on the log.
+  std::map<NodeId, pb::RaftDiskCounts> observed_disks;
 };
 
 /// Rebuilds a StoredNode from the frames that remain in the log, oldest first.

@@ -53,6 +53,7 @@ Result<StoredNode> EngineRunner::recover() {
   engine_ = std::make_unique<Engine>(Context{options_.node_id, options_.tuning, load_batch,
                                              std::mt19937_64(generate_random_id()), Clock::now()},
                                      stored, options_.advertised_address, log_->get_last_file());
+  engine_->set_witness_lookup(options_.find_witnessed_entry);
   return stored;
 }
 
@@ -141,6 +142,7 @@ void EngineRunner::send_envelopes(Lock& lock) {
     lock.unlock();
     for (size_t index = 0; index < envelopes.size(); ++index) {
       envelopes[index].set_has_application_requests(has_application_requests());
+      options_.prepare_envelope(envelopes[index]);
       if (channels[index] != nullptr) channels[index]->send(kEnvelopeMethod, envelopes[index]);
     }
     envelopes.clear();

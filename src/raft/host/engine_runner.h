@@ -23,6 +23,7 @@ struct GroupSignals {
   PollableCondition<> task_ready;
   // Guarded by the EngineRunner's lock.
   ReplicaDriver* driver = nullptr;  ///< Null unless the replica is open.
+  std::weak_ptr<StateMachine> machine;
   std::filesystem::path install_directory;
   TimePoint next_follower_wake_time;
 };

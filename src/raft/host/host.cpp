@@ -27,10 +27,12 @@ class NodeHost final : public Host {
     const StoredNode stored = TRY(runner_->recover());
     TRY(snapshots_->prepare_directory());
     for (const auto& [id, replica] : stored.replicas) TRY(restore_group(id, replica));
-    server.add_handler(
-        kEnvelopeMethod,
-        [runner = runner_](const rpc::Identity&, const pb::RaftEnvelope& envelope, const Buffer&,
-                           rpc::Responder<pb::RaftEmpty>) { runner->handle_envelope(envelope); });
+    server.add_handler(kEnvelopeMethod,
+                       [runner = runner_](const rpc::Identity& peer, pb::RaftEnvelope envelope,
+                                          const Buffer&, rpc::Responder<pb::RaftEmpty>) {
+                         if (runner->get_options().admit_envelope(peer, envelope))
+                           runner->handle_envelope(envelope);
+                       });
     server.add_handler(
         kSnapshotChunkMethod,
         [snapshots = snapshots_](const rpc::Identity&, pb::RaftSnapshotChunk chunk, Buffer payload,

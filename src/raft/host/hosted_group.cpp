@@ -7,6 +7,7 @@ namespace exnode::raft {
 
 void HostedGroup::open(std::shared_ptr<StateMachine> machine, SnapshotTransfer& snapshots) {
   machine_ = std::move(machine);
+  signals_.machine = machine_;
   runner_->attach_group(id_, signals_);
   apply_thread_ = std::thread([this, &snapshots] { run_apply_thread(snapshots); });
   pthread_setname_np(apply_thread_.native_handle(), fmt::format("apply-{}", id_).c_str());
@@ -71,6 +72,13 @@ void HostedGroup::transfer_leadership(NodeId target, Completion done) {
                  [&] { return runner_->get_engine().transfer_leadership(id_, target, done); });
 }
 
+void HostedGroup::end_term(Term term) {
+  EngineRunner::Lock lock = runner_->lock_engine();
+  if (!check_open()) return;
+  runner_->get_engine().end_term(id_, term);
+  runner_->dispatch(lock);
+}
+
 void HostedGroup::start_prepared_transfer(uint64_t transfer_id) {
   EngineRunner::Lock lock = runner_->lock_engine();
   if (!check_open()) return;
@@ -101,7 +109,7 @@ void HostedGroup::run_apply_thread(SnapshotTransfer& snapshots) {
     if (task.install_index) std::swap(install_directory, signals_.install_directory);
     lock.unlock();
     if (task.install_index) install_snapshot(install_directory, *task.install_index);
-    if (task.snapshot_send) snapshots.start_send(*machine_, std::move(*task.snapshot_send));
+    if (task.snapshot_send) snapshots.start_send(machine_, std::move(*task.snapshot_send));
     task.run(*machine_, start_transfer);
     lock = runner_->lock_engine();
     driver.finish_task(task);

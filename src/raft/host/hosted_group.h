@@ -22,6 +22,7 @@ class HostedGroup final : public Group, public std::enable_shared_from_this<Host
   GroupStatus get_status() const override;
   void change_membership(MembershipChange change, NodeId node, Completion done) override;
   void transfer_leadership(NodeId target, Completion done) override;
+  void end_term(Term term) override;
 
  private:
   Status check_open() const;

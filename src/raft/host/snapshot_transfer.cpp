@@ -99,6 +99,16 @@ Status write_chunk(const fs::path& directory, const pb::RaftSnapshotChunk& chunk
   return {};
 }
 
+/// Stops the process if the store is corrupt, so that an intact replica leads.
+Status verify_own_checkpoint(const std::shared_ptr<StateMachine>& machine,
+                             const fs::path& directory) {
+  if (!machine) return make_error(ErrorCode::kCancelled, "the replica is closed");
+  Status status = machine->verify_checkpoint(directory);
+  if (!status && status.error().code == ErrorCode::kCorrupt)
+    exit_on_error(status, "send a snapshot");
+  return status;
+}
+
 }  // namespace
 
 void remove_directory(const fs::path& directory) {
@@ -132,11 +142,14 @@ bool SnapshotTransfer::is_leading(const pb::RaftMessage& message) {
          signals->driver->get_replica().get_term() == message.term();
 }
 
-void SnapshotTransfer::start_send(StateMachine& machine, SnapshotSend request) {
+void SnapshotTransfer::start_send(const std::shared_ptr<StateMachine>& machine,
+                                  SnapshotSend request) {
   const fs::path directory = make_directory_name();
-  Status created = machine.create_checkpoint(directory);
-  sender_.post([this, directory, request = std::move(request), created = std::move(created)] {
-    const Status status = created ? send_checkpoint(directory, request) : created;
+  Status created = machine->create_checkpoint(directory);
+  sender_.post([this, directory, weak_machine = std::weak_ptr(machine),
+                request = std::move(request), created = std::move(created)] {
+    Status status = created ? verify_own_checkpoint(weak_machine.lock(), directory) : created;
+    if (status) status = send_checkpoint(directory, request);
     remove_directory(directory);
     finish_send(request, status);
   });
@@ -206,9 +219,35 @@ Status SnapshotTransfer::start_reception(const pb::RaftSnapshotChunk& chunk) {
   return {};
 }
 
+Status SnapshotTransfer::verify_reception(GroupId group, Index index) {
+  EngineRunner::Lock lock = runner_->lock_engine();
+  const GroupSignals* signals = runner_->find_signals(group);
+  if (signals == nullptr)
+    return make_error(ErrorCode::kNotFound, "group {} has no replica here", group);
+  // A repeated or delayed snapshot is not installed.
+  if (index <= signals->driver->get_replica().get_commit_index()) return {};
+  const std::shared_ptr<StateMachine> machine = signals->machine.lock();
+  lock.unlock();
+  const fs::path& directory = receptions_.at(group).directory;
+  Status status = machine->verify_checkpoint(directory);
+  if (status) status = machine->check_checkpoint_lineage(directory);
+  if (status) return {};
+  spdlog::error("raft group {}: refusing a snapshot: {}", group, status.error());
+  if (status.error().code == ErrorCode::kConflict) {
+    const EngineRunner::Lock engine_lock = runner_->lock_engine();
+    signals = runner_->find_signals(group);
+    if (signals != nullptr) {
+      signals->driver->get_replica().mark_diverged();
+      signals->driver->update();
+    }
+  }
+  return status;
+}
+
 Status SnapshotTransfer::finish_reception(const pb::RaftSnapshotChunk& chunk) {
   const pb::RaftMessage& message = chunk.message();
   TRY(sync_directory(receptions_.at(chunk.group()).directory));
+  TRY(verify_reception(chunk.group(), message.snapshot().index()));
   EngineRunner::Lock lock = runner_->lock_engine();
   GroupSignals* signals = runner_->find_signals(chunk.group());
   if (signals == nullptr || message.group() != chunk.group() ||

@@ -17,7 +17,7 @@ class SnapshotTransfer {
   void stop();
 
   /// Checkpoints `machine`, which is at the index of `request`, and sends that in the background.
-  void start_send(StateMachine& machine, SnapshotSend request);
+  void start_send(const std::shared_ptr<StateMachine>& machine, SnapshotSend request);
   void handle_chunk(pb::RaftSnapshotChunk chunk, Buffer payload,
                     rpc::Responder<pb::RaftEmpty> responder);
   /// Deletes the files of transfers whose sender has gone silent.
@@ -37,6 +37,8 @@ class SnapshotTransfer {
   void finish_send(const SnapshotSend& request, const Status& status);
   Status receive_chunk(const pb::RaftSnapshotChunk& chunk, const Buffer& payload);
   Status start_reception(const pb::RaftSnapshotChunk& chunk);
+  /// Fails unless the received checkpoint may replace the store of `group`.
+  Status verify_reception(GroupId group, Index index);
   Status finish_reception(const pb::RaftSnapshotChunk& chunk);
   void discard_reception(GroupId group);
 

@@ -51,6 +51,14 @@ bool parse_body(const FrameHeader& header, std::string_view bytes, pb::RaftLogBa
          batch.ParseFromArray(body.data(), static_cast<int>(body.size()));
 }
 
+/// Removes the frame's offset from `batch`. Returns false if the frame was meant for another
+/// `offset`.
+bool take_frame_offset(pb::RaftLogBatch& batch, uint64_t offset) {
+  const bool is_expected = !batch.has_frame_offset() || batch.frame_offset() == offset;
+  batch.clear_frame_offset();
+  return is_expected;
+}
+
 std::unexpected<Error> make_corruption_error(LogPosition position) {
   return make_error(ErrorCode::kCorrupt,
                     "Raft log file {} is corrupt at offset {}; empty this node's data directory to "
@@ -105,6 +113,7 @@ Status SharedLog::recover_file(uint64_t file, LogReplayer& replayer) {
       return make_corruption_error({file, offset});
     }
     if (parse_body(*header, rest.substr(sizeof(FrameHeader)), batch)) {
+      if (!take_frame_offset(batch, offset)) return make_corruption_error({file, offset});
       replayer.replay_batch(batch, {file, offset});
       log_id_ = header->log_id;
       last_frame_number_ = header->frame_number;
@@ -121,13 +130,16 @@ Result<LogPosition> SharedLog::append_batch(const pb::RaftLogBatch& batch) {
     TRY(device_.add_file(end_.file + 1));
     end_ = {end_.file + 1, 0};
   }
+  pb::RaftLogBatch suffix;  // A parser merges concatenated messages.
+  suffix.set_frame_offset(end_.offset);
   FrameHeader header{.log_id = log_id_,
                      .file = end_.file,
                      .frame_number = ++last_frame_number_,
-                     .body_size = batch.ByteSizeLong()};
+                     .body_size = batch.ByteSizeLong() + suffix.ByteSizeLong()};
   frame_.assign(header.get_frame_size(), '\0');
   char* body = frame_.data() + sizeof header;
-  batch.SerializeWithCachedSizesToArray(reinterpret_cast<uint8_t*>(body));
+  suffix.SerializeWithCachedSizesToArray(
+      batch.SerializeWithCachedSizesToArray(reinterpret_cast<uint8_t*>(body)));
   header.body_crc = compute_crc32c({body, header.body_size});
   header.header_crc = header.compute_crc();
   std::memcpy(frame_.data(), &header, sizeof header);
@@ -156,7 +168,9 @@ Result<std::shared_ptr<const pb::RaftLogBatch>> SharedLog::load_batch(LogPositio
   bytes.resize(header->body_size);
   bytes.resize(TRY(device_.read_file(position.file, position.offset + sizeof(FrameHeader), bytes)));
   auto batch = std::make_shared<pb::RaftLogBatch>();
-  if (!parse_body(*header, bytes, *batch)) return make_corruption_error(position);
+  if (!parse_body(*header, bytes, *batch) || !take_frame_offset(*batch, position.offset)) {
+    return make_corruption_error(position);
+  }
   if (cache_.size() == kCachedBatchCount) cache_.pop_front();
   cache_.emplace_back(position, batch);
   return batch;

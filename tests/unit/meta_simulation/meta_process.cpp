@@ -44,6 +44,11 @@ class SimulatedGroup final : public raft::Group {
     done(make_unsupported_error());
   }
   void transfer_leadership(NodeId, Completion done) override { done(make_unsupported_error()); }
+  void end_term(raft::Term term) override {
+    if (!process_.is_alive) return;
+    world_.get_simulator().call_engine(
+        process_.host, [&](raft::Engine& engine) { engine.end_term(shard_, term); });
+  }
 
  private:
   raft::ReplicaDriver& get_driver() const {
@@ -143,7 +148,8 @@ MetaProcess::MetaProcess(World& world, Oracle& oracle, NodeId node, const pb::Cl
       heartbeats_(*context_.maps, replicas_),
       host_(std::make_unique<EmptyHost>()),
       relay_(*context_.maps, server_, runtime_, process_.credentials),
-      request_handler_(node, context_, replicas_, heartbeats_, *host_, server_, relay_) {
+      request_handler_(node, context_, replicas_, heartbeats_, *host_, server_, relay_,
+                       witnesses_) {
   context_.maps->offer_map(map);
   context_.announce_leadership = [this](ShardId shard, uint64_t term) {
     heartbeats_.announce_leadership(shard, term);

@@ -28,6 +28,7 @@ class MetaProcess {
   meta::HeartbeatService heartbeats_;
   std::unique_ptr<raft::Host> host_;
   meta::RelayService relay_;
+  meta::WitnessTable witnesses_{*context_.maps, replicas_};
   meta::RequestHandler request_handler_;
   std::unique_ptr<client::MetaClient> client_;
   rpc::Timer timer_;

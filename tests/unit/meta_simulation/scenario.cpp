@@ -85,6 +85,9 @@ class Scenario final : public raft::SimulatedStores {
         fault_period_(get_fault_period(seed)),
         format_version_(options.format_version.value_or(seed % 7 == 3 ? 1 : op::kFormatVersion)) {
     environment_.orders_records_by_epoch = options.orders_records_by_epoch;
+    // Otherwise the run starts at version 1 and upgrades.
+    if (options.format_version)
+      environment_.initial_map.set_format_version(*options.format_version);
   }
 
   ~Scenario() override {

@@ -119,6 +119,17 @@ Status RocksStore::create_checkpoint(const std::filesystem::path& directory) {
   return {};
 }
 
+Status RocksStore::verify_checkpoint(const std::filesystem::path& /*directory*/) const {
+  return {};
+}
+
+Result<std::shared_ptr<const Snapshot>> RocksStore::open_checkpoint(
+    const std::filesystem::path& directory) const {
+  return std::make_shared<VersionedSnapshot>(directories.at(directory).durable);
+}
+
+std::vector<std::filesystem::path> RocksStore::list_table_files() const { return {}; }
+
 Status RocksStore::install_checkpoint(const std::filesystem::path& directory) {
   const VersionedSnapshot state = directories[directory].durable.clone_database();
   directories[directory_] = {state, state};

@@ -104,6 +104,15 @@ TEST_F(SharedLogTest, LaterFrameAtTheStartOfTheLogIsCorruption) {
   EXPECT_EQ(stored.error().code, ErrorCode::kCorrupt);
 }
 
+TEST_F(SharedLogTest, LaterFrameAtTheStartOfTheOldestFileIsCorruption) {
+  fill_log();
+  ASSERT_TRUE(log->release_files_before(2));
+  device.files.at(2).erase(0, kBlockSize);
+  const auto stored = reopen_log();
+  ASSERT_FALSE(stored);
+  EXPECT_EQ(stored.error().code, ErrorCode::kCorrupt);
+}
+
 TEST_F(SharedLogTest, IgnoresAFrameOfAnotherLog) {
   fill_log();
   const std::string foreign_contents = device.files.at(1);

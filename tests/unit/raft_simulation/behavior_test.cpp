@@ -231,6 +231,75 @@ TEST_P(BehaviorTest, RolledBackDiskWaitsForItsObserver) {
   }
 }
 
+/// Nodes 1 and 2 commit an entry, and node 1 returns without it.
+class RolledBackLeaderTest : public BehaviorTest {
+ protected:
+  void lose_committed_entry() {
+    start_cluster();
+    simulator.run_for(1s);
+    const MemoryLogDevice old_disk = get_disk(1);
+    const CheckedCluster::Stores old_stores = cluster.durable_stores[1];
+    simulator.crash_node(3);
+    cluster.propose_command(1, 0);
+    simulator.conditions.cut_links = {
+        {1, 2}};  // Node 2 gets the entry, but not the new sync count.
+    simulator.run_for(70ms);
+    ASSERT_EQ(cluster.histories[0].acknowledged_index, kLostEntry.index);
+    for (const NodeId node : {1, 2}) simulator.crash_node(node);
+    simulator.conditions = {};
+    get_disk(1) = old_disk;
+    cluster.durable_stores[1] = old_stores;
+  }
+
+  void expect_entry_survives() {
+    ASSERT_TRUE(wait_for_leader(10s));
+    EXPECT_TRUE(get_replica(simulator.find_lease_holder(0))
+                    .get_log()
+                    .contains(kLostEntry.index, kLostEntry.term));
+  }
+
+  static constexpr EntryId kLostEntry{.term = 2, .index = 3};
+};
+
+TEST_P(RolledBackLeaderTest, UnannouncedSyncIsNotVotedAway) {
+  lose_committed_entry();
+  for (NodeId node = 1; node <= 3; ++node) simulator.start_node(node);
+  expect_entry_survives();
+}
+
+TEST_P(RolledBackLeaderTest, WitnessStandsInForAnAbsentVoter) {
+  lose_committed_entry();
+  std::optional<EntryId> witnessed_entry;
+  for (const NodeId node : {1, 3}) {
+    simulator.start_node(node);
+    simulator.get_nodes().at(node).engine->set_witness_lookup(
+        [&](GroupId) { return witnessed_entry; });
+  }
+  EXPECT_FALSE(wait_for_leader(10s));
+  witnessed_entry = kLostEntry;
+  EXPECT_FALSE(wait_for_leader(10s));
+  simulator.start_node(2);
+  expect_entry_survives();
+}
+
+INSTANTIATE_TEST_SUITE_P(Seed, RolledBackLeaderTest, testing::Range<uint64_t>(1, 6));
+
+TEST_P(BehaviorTest, IntactDisksVoteAfterAStartWithoutThem) {
+  start_cluster();
+  ASSERT_TRUE(commit_command());
+  std::map<NodeId, std::pair<MemoryLogDevice, CheckedCluster::Stores>> other_disks;
+  for (int start_count = 0; start_count < 2; ++start_count) {
+    for (const NodeId node : {2, 3}) {
+      simulator.crash_node(node);
+      std::swap(get_disk(node), other_disks[node].first);
+      std::swap(cluster.durable_stores[node], other_disks[node].second);
+      simulator.start_node(node);
+    }
+    simulator.run_for(5s);
+  }
+  EXPECT_TRUE(commit_command());
+}
+
 TEST_P(BehaviorTest, UncommittedEntriesOfALeaderlessGroupDoNotPinTheLog) {
   spdlog::set_level(spdlog::level::off);
   simulator.bootstrap(3, {{0, {1}}, {1, {2, 3}}, {2, {1, 3}}});

@@ -1,0 +1,58 @@
+#include "meta/server/witness_table.h"
+
+#include "client/meta/protocol.h"
+#include "common/recovery_rank.h"
+#include "meta/layout/lineage.h"
+
+namespace exnode::meta {
+namespace {
+
+/// How long the other depots have to report after the first witness. Some may be gone for good.
+constexpr Duration kReportTimeout = 3s;
+
+auto get_order(const pb::LineagePosition& position) {
+  return std::tuple(position.generation(), position.term(), position.index());
+}
+
+}  // namespace
+
+void WitnessTable::add_report(const rpc::Identity& client, const pb::SeenPositions& positions) {
+  const bool is_depot = client.role == rpc::Role::kDepot;
+  if (positions.shards().empty() ? !is_depot : positions.cluster_id() != maps_.get_cluster_id())
+    return;
+  const std::lock_guard lock(mutex_);
+  if (is_depot) depot_names_.insert(client.name);
+  if (!first_report_time_) first_report_time_ = Clock::now();
+  for (const auto& [shard, position] : positions.shards()) {
+    if (shard < meta_protocol::kMaxShardCount &&
+        get_order(position) > get_order(positions_[shard])) {
+      positions_[shard] = position;
+    }
+  }
+}
+
+bool WitnessTable::has_enough_reports() const {
+  if (first_report_time_ && Clock::now() >= *first_report_time_ + kReportTimeout) return true;
+  const auto view = maps_.get_view();
+  return view && std::ranges::all_of(view->get_map().depots(), [&](const pb::DepotInfo& depot) {
+           return depot_names_.contains(depot.name()) ||
+                  (first_report_time_ && depot.state() > pb::DEPOT_STATE_DOWN);
+         });
+}
+
+std::optional<raft::EntryId> WitnessTable::find_witnessed_entry(ShardId shard) {
+  std::unique_lock lock(mutex_);
+  if (!has_enough_reports()) return std::nullopt;
+  const pb::LineagePosition seen = positions_[shard];
+  lock.unlock();
+  const auto snapshot = replicas_.find_snapshot(shard);
+  const pb::Lineage lineage = snapshot ? load_lineage(*snapshot) : pb::Lineage();
+  // Clients keep the positions of a lost history after the shard has marked or accepted its loss.
+  const bool is_marked =
+      lineage.is_rolled_back() &&
+      raft::get_recovery_rank(seen.term()) <= raft::get_recovery_rank(lineage.epoch().term());
+  if (is_marked || seen.generation() < lineage.generation()) return raft::EntryId();
+  return raft::EntryId{seen.term(), seen.index()};
+}
+
+}  // namespace exnode::meta

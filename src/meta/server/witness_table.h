@@ -1,0 +1,32 @@
+#pragma once
+
+#include <set>
+
+#include "meta/server/replica_set.h"
+
+namespace exnode::meta {
+
+/// The positions that depots, mounts and migrators had seen when they connected to this node. They
+/// stand in for an absent voter in an election; see raft::ElectionGuard. Thread-safe.
+class WitnessTable {
+ public:
+  WitnessTable(const client::MapCache& maps, const ReplicaSet& replicas)
+      : maps_(maps), replicas_(replicas) {}
+
+  /// `positions` is empty if `client` runs an older program.
+  void add_report(const rpc::Identity& client, const pb::SeenPositions& positions);
+  /// A raft::WitnessLookup.
+  std::optional<raft::EntryId> find_witnessed_entry(ShardId shard);
+
+ private:
+  bool has_enough_reports() const;
+
+  const client::MapCache& maps_;
+  const ReplicaSet& replicas_;
+  std::mutex mutex_;
+  std::set<std::string> depot_names_;
+  std::optional<TimePoint> first_report_time_;
+  std::map<ShardId, pb::LineagePosition> positions_;
+};
+
+}  // namespace exnode::meta
