@@ -25,7 +25,10 @@ struct FileContext {
         uploader(meta, depots, runtime),
         segments(config.read_cache_bytes),
         write_back{UploadTimeouts(config.write_timeout), [this] { return meta.get_cluster(); }},
-        dirty_memory(config.dirty_limit_bytes) {}
+        dirty_memory(config.dirty_limit_bytes) {
+    if (config.mount_point.empty()) return;
+    unreported_losses.attach_log(config.mount_point, meta.get_cluster()->get_map().cluster_id());
+  }
 
   /// Calls an operation whose reply has an inode record, and offers that record to `inodes`.
   template <typename Request, typename Reply>

@@ -7,44 +7,48 @@
 
 namespace exnode::client {
 
+using Event = LossLog::Event;
+
+void UnreportedLosses::attach_log(const std::filesystem::path& directory, uint64_t cluster_id) {
+  const std::lock_guard lock(mutex_);
+  const auto load_log = [&]() -> Status {
+    log_ = TRY(LossLog::open(directory, cluster_id));
+    const std::vector<LossLog::Record> records = TRY(log_->read_records());
+    for (const LossLog::Record& record : records) apply_record(record);
+    return {};
+  };
+  if (const Status status = load_log(); !status) {
+    spdlog::warn("cannot read the lost writes of an earlier mount in {}: {}", directory.native(),
+                 status.error());
+  }
+}
+
 void UnreportedLosses::add_file(InodeId inode, const Error& cause) {
   const std::lock_guard lock(mutex_);
-  exclude_inode(inode);
-  ranges_[inode] = {inode, {cause.code, cause.posix_errno}};
-  limit_range_count();
-  is_empty_ = false;
-  ++loss_count_;
-  last_cause_ = cause;
+  commit_record(make_record(Event::kLoss, {cause.code, cause.posix_errno}, inode, inode));
 }
 
 void UnreportedLosses::remove_file(InodeId inode) {
   if (is_empty_) return;
   const std::lock_guard lock(mutex_);
-  limit_range_count();
-  exclude_inode(inode);
-  is_empty_ = ranges_.empty();
+  if (find_range(inode) != nullptr) commit_record(make_record(Event::kRemoval, {}, inode, inode));
 }
 
 Status UnreportedLosses::check_file(InodeId inode, bool is_close) {
   if (is_empty_) return {};
   const std::lock_guard lock(mutex_);
-  const auto entry = ranges_.lower_bound(inode);
-  if (entry == ranges_.end() || entry->second.first_inode > inode) return {};
-  if (is_close && entry->second.has_close_report) return {};
-  const Cause& cause = entry->second.cause;
-  return std::unexpected(Error{cause.code,
+  const Range* range = find_range(inode);
+  if (range == nullptr || (is_close && range->has_close_report)) return {};
+  return std::unexpected(Error{range->cause.code,
                                fmt::format("an earlier write to inode {} was not saved", inode),
-                               cause.posix_errno});
+                               range->cause.posix_errno});
 }
 
 void UnreportedLosses::record_close_report(InodeId inode) {
   const std::lock_guard lock(mutex_);
-  limit_range_count();
-  const auto entry = ranges_.lower_bound(inode);
-  if (entry == ranges_.end() || entry->second.first_inode > inode) return;
-  const Cause cause = entry->second.cause;
-  exclude_inode(inode);
-  ranges_[inode] = {inode, cause, /*has_close_report=*/true};
+  if (const Range* range = find_range(inode)) {
+    commit_record(make_record(Event::kCloseReport, range->cause, inode, inode));
+  }
 }
 
 Status UnreportedLosses::check_all_files(uint64_t known_count,
@@ -54,8 +58,63 @@ Status UnreportedLosses::check_all_files(uint64_t known_count,
   lock.unlock();
   const bool is_report = !is_result_ignored();
   lock.lock();
-  if (is_report) syncfs_report_count_ = loss_count_;
-  return std::unexpected(last_cause_);
+  if (is_report) commit_record({Event::kSyncfsReport});
+  return std::unexpected(
+      Error{last_cause_.code, "an earlier write was not saved", last_cause_.posix_errno});
+}
+
+LossLog::Record UnreportedLosses::make_record(Event event, const Cause& cause, InodeId first_inode,
+                                              InodeId last_inode) {
+  return {event, std::to_underlying(cause.code), cause.posix_errno, first_inode, last_inode};
+}
+
+void UnreportedLosses::apply_record(const LossLog::Record& record) {
+  if (record.event == Event::kSyncfsReport) {
+    syncfs_report_count_ = loss_count_;
+    return;
+  }
+  const Cause cause{static_cast<ErrorCode>(record.error_code), record.posix_errno};
+  if (record.event != Event::kLoss) limit_range_count();
+  exclude_inode(record.last_inode);  // Only a snapshot has longer ranges, which are disjoint.
+  if (record.event == Event::kLoss || record.event == Event::kCloseReport) {
+    ranges_[record.last_inode] = {record.first_inode, cause, record.event == Event::kCloseReport};
+  }
+  if (record.event == Event::kLoss) {
+    limit_range_count();
+    ++loss_count_;
+    last_cause_ = cause;
+  }
+  is_empty_ = ranges_.empty();
+}
+
+void UnreportedLosses::commit_record(const LossLog::Record& record) {
+  apply_record(record);
+  if (!log_ || Clock::now() < log_retry_time_) return;
+  const size_t record_count = log_->get_record_count();
+  const bool can_append =
+      !ranges_.empty() && record_count > 0 && record_count < 2 * max_range_count_;
+  const Status status =
+      can_append ? log_->append_record(record) : log_->replace_records(make_snapshot());
+  if (status) return;
+  log_retry_time_ = Clock::now() + 1s;  // Each attempt takes a snapshot.
+  spdlog::warn("cannot record lost writes below mount_point, so a restart forgets them: {}",
+               status.error());
+}
+
+std::vector<LossLog::Record> UnreportedLosses::make_snapshot() const {
+  std::vector<LossLog::Record> records;
+  for (const auto& [last_inode, range] : ranges_) {
+    records.push_back(make_record(range.has_close_report ? Event::kCloseReport : Event::kLoss,
+                                  range.cause, range.first_inode, last_inode));
+  }
+  if (!records.empty() && syncfs_report_count_ == loss_count_)
+    records.push_back({Event::kSyncfsReport});
+  return records;
+}
+
+const UnreportedLosses::Range* UnreportedLosses::find_range(InodeId inode) const {
+  const auto entry = ranges_.lower_bound(inode);
+  return entry == ranges_.end() || entry->second.first_inode > inode ? nullptr : &entry->second;
 }
 
 void UnreportedLosses::exclude_inode(InodeId inode) {

@@ -5,14 +5,17 @@
 
 #include <atomic>
 #include <mutex>
+#include <optional>
 
+#include "client/file/loss_log.h"
+#include "common/clock.h"
 #include "common/error.h"
 #include "common/ids.h"
 
 namespace exnode::client {
 
 /// The files of a mount that lost a write that no fsync has reported. An entry outlives
-/// the file's handles and the session.
+/// the file's handles, the session and, with a log, the process.
 ///
 /// It stores ranges of inode IDs. Past its capacity it joins the closest ones, so it never forgets
 /// a file, but may then include files that lost nothing. Thread-safe.
@@ -24,6 +27,10 @@ class UnreportedLosses {
   /// `max_range_count` must be at least 4.
   explicit UnreportedLosses(size_t max_range_count = kMaxRangeCount)
       : max_range_count_(max_range_count) {}
+
+  /// Continues from the LossLog in `directory`, and records all later changes there. Failures are
+  /// logged, and affect only the successor.
+  void attach_log(const std::filesystem::path& directory, uint64_t cluster_id);
 
   void add_file(InodeId inode, const Error& cause);
   void remove_file(InodeId inode);
@@ -51,7 +58,15 @@ class UnreportedLosses {
     bool has_close_report = false;
   };
 
+  static LossLog::Record make_record(LossLog::Event event, const Cause& cause, InodeId first_inode,
+                                     InodeId last_inode);
+
   // These require `mutex_`.
+  void apply_record(const LossLog::Record& record);
+  /// Applies `record`, and adds it to the log.
+  void commit_record(const LossLog::Record& record);
+  std::vector<LossLog::Record> make_snapshot() const;
+  const Range* find_range(InodeId inode) const;
   void exclude_inode(InodeId inode);
   /// Joins a quarter of the ranges if there are too many. Precedes a removal, which it could undo.
   void limit_range_count();
@@ -61,7 +76,9 @@ class UnreportedLosses {
   std::atomic<uint64_t> syncfs_report_count_ = 0;
   std::mutex mutex_;
   uint64_t loss_count_ = 0;
-  Error last_cause_;
+  Cause last_cause_{};
+  std::optional<LossLog> log_;
+  TimePoint log_retry_time_;
   absl::btree_map<InodeId, Range> ranges_;  ///< Disjoint, by their last ID.
 };
 

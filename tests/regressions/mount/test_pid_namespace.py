@@ -1,0 +1,101 @@
+"""Callers outside the mount's PID namespace, and lost writes across a restart of the mount."""
+
+import concurrent.futures
+import ctypes
+import multiprocessing
+import os
+import struct
+import subprocess
+import time
+from pathlib import Path
+
+import pytest
+
+from support import (USER_ID, check_precondition, create_file, libc, make_depot_option,
+                     run_command, start_workers)
+
+SYS_IO_SETUP, SYS_IO_GETEVENTS, SYS_IO_SUBMIT = 206, 208, 209
+IOCB_CMD_PWRITE = 1
+UNMAPPED_ADDRESS = 4096
+RECORD, RECORD_COUNT = b"record\n", 300
+
+
+def create_cluster(cluster, has_pid_namespace):
+    """Starts two mounts, and returns their paths. The first may run as in a container."""
+    cluster.create("--no-throttle", make_depot_option(ssd=4), mount_count=2)
+    if not has_pid_namespace:
+        return cluster.mounts
+    cluster.stop_processes("mount0")
+    process = subprocess.Popen(
+        ["unshare", "--pid", "--kill-child", "--mount-proc", cluster.binary, "mount", "--config",
+         cluster.get_config_path("mount0"), "--ready-fd", "1"], stdout=subprocess.PIPE)
+    check_precondition(process.stdout.read(1), "the mount did not start in a PID namespace")
+    return [Path(f"/proc/{process.pid}/root{cluster.mounts[0]}"), cluster.mounts[1]]
+
+
+def submit_failing_appends(path, is_finished):
+    """Submits AIO appends that fail with EFAULT until `is_finished` is set."""
+    descriptor = os.open(path, os.O_WRONLY | os.O_APPEND | os.O_DIRECT)
+    context = ctypes.c_ulong()
+    check_precondition(libc.syscall(SYS_IO_SETUP, 1, ctypes.byref(context)) == 0, "io_setup failed")
+    control_block = ctypes.create_string_buffer(struct.pack(
+        "16xH2xIQQ24x", IOCB_CMD_PWRITE, descriptor, UNMAPPED_ADDRESS, 100))
+    pointer = ctypes.c_void_p(ctypes.addressof(control_block))
+    event, count = ctypes.create_string_buffer(32), ctypes.c_long(1)
+    while not is_finished.is_set():
+        if libc.syscall(SYS_IO_SUBMIT, context, count, ctypes.byref(pointer)) == 1:
+            libc.syscall(SYS_IO_GETEVENTS, context, count, count, event, None)
+
+
+@pytest.mark.xfail(reason="K3: the rollback is taken for an ftruncate", strict=False)
+def test_failed_aio_write_keeps_synced_appends(cluster):
+    """A failed AIO write removes no record that another mount has appended and synced."""
+    paths = [mount / "log" for mount in create_cluster(cluster, has_pid_namespace=True)]
+    paths[1].touch()
+    is_finished = multiprocessing.Event()
+    collect_results = start_workers(lambda _: submit_failing_appends(paths[0], is_finished), 1)
+    time.sleep(0.5)
+    with open(paths[1], "ab", buffering=0) as file:
+        for _ in range(RECORD_COUNT):
+            file.write(RECORD)
+            os.fsync(file.fileno())
+    is_finished.set()
+    collect_results()
+    saved_count = paths[1].read_bytes().count(RECORD)
+    assert saved_count == RECORD_COUNT
+
+
+def test_truncations_succeed_beside_other_mounts_appends(cluster):
+    """No ftruncate from outside the namespace is taken for the rollback of a failed write."""
+    paths = [mount / "log" for mount in create_cluster(cluster, has_pid_namespace=True)]
+    appender = os.open(paths[1], os.O_WRONLY | os.O_CREAT | os.O_APPEND | os.O_SYNC)
+    descriptor = os.open(paths[0], os.O_WRONLY)
+    with concurrent.futures.ThreadPoolExecutor(4) as executor:
+        for _ in range(50):
+            os.write(appender, RECORD)
+            list(executor.map(lambda _: os.ftruncate(descriptor, 0), range(4)))
+            assert paths[1].stat().st_size == 0
+            append = executor.submit(os.write, appender, RECORD)
+            list(executor.map(lambda _: os.ftruncate(descriptor, 0), range(3)))
+            append.result()
+
+
+@pytest.mark.parametrize("trigger", ["pid_namespace", "mount_restart", "mount_kill"])
+def test_sync_reports_lost_shell_redirection(cluster, trigger):
+    """If `echo text >> file` and then `sync file` succeed, the text is saved."""
+    paths = [mount / "file" for mount in create_cluster(cluster, trigger == "pid_namespace")]
+    create_file(paths[1], b"old\n", USER_ID)
+    run_command(cluster.binary, "quota", "set", "--user", USER_ID, "--bytes", 4,
+                "--mount", cluster.mounts[1])
+    time.sleep(2)
+    exit_codes = [run_command("bash", "-c", 'echo new >> "$0"', paths[0], check=False).returncode]
+    if trigger != "pid_namespace":
+        (cluster.kill_processes if trigger == "mount_kill" else cluster.stop_processes)("mount0")
+        cluster.start_process("mount0")
+    exit_codes.append(run_command("sync", paths[0], check=False).returncode)
+    content = paths[1].read_bytes()
+    assert any(exit_codes) or content == b"old\nnew\n", f"both succeeded, but content={content}"
+    assert run_command("sync", paths[0], check=False).returncode == 0
+    if trigger != "pid_namespace":
+        cluster.stop_processes("mount0")
+        assert os.listdir(cluster.mounts[0]) == []
