@@ -4,7 +4,6 @@
 #include <linux/fuse.h>
 #include <linux/oom.h>
 #include <poll.h>
-#include <sys/mount.h>
 #include <sys/prctl.h>
 #include <sys/sysmacros.h>
 #include <sys/uio.h>
@@ -19,6 +18,7 @@
 #include "common/buffer.h"
 #include "common/clock.h"
 #include "common/file.h"
+#include "mount/detached_mount.h"
 #include "mount/thread_status.h"
 
 namespace exnode::mount {
@@ -38,16 +38,13 @@ constexpr uint64_t kUnreachableSize = uint64_t{1} << 62;
 /// Root uses a detached instance, since a container may lack the usual one. Others cannot make one.
 Result<FileDescriptor> open_control_directory() {
   if (geteuid() != 0) return open_file("/sys/fs/fuse/connections", O_PATH);
-  const FileDescriptor context(fsopen("fusectl", FSOPEN_CLOEXEC));
-  if (context.get() < 0 || fsconfig(context.get(), FSCONFIG_CMD_CREATE, nullptr, nullptr, 0) != 0) {
-    return make_system_error("open", "the fusectl file system");
-  }
-  return FileDescriptor(fsmount(context.get(), FSMOUNT_CLOEXEC, 0));
+  return create_detached_mount("fusectl");
 }
 
 Result<FileDescriptor> open_abort_file(dev_t device) {
   const FileDescriptor root = TRY(open_control_directory());
-  const std::string path = fmt::format("{}/abort", minor(device));
+  constexpr int kMinorBitCount = 20;  // Of the kernel's internal dev_t, which names a connection.
+  const std::string path = fmt::format("{}/abort", major(device) << kMinorBitCount | minor(device));
   FileDescriptor file(openat(root.get(), path.c_str(), O_WRONLY | O_CLOEXEC));
   if (file.get() < 0) return make_system_error("open the fusectl file", path);
   return file;

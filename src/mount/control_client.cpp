@@ -37,7 +37,8 @@ Result<std::filesystem::path> find_mount_point(const std::filesystem::path& path
         candidate.end();
     if (!is_ancestor || candidate.native().size() < mount_point.size()) continue;
     mount_point = candidate;
-    is_exnode = std::string_view(entry.mnt_type) == "fuse.exnode";
+    const std::string_view type = entry.mnt_type;
+    is_exnode = type == "fuse.exnode" || type == "fuseblk.exnode";
   }
   if (is_exnode) return std::filesystem::path(mount_point);
   return make_error(ErrorCode::kNotFound, "{} is not on an exnode mount", path.native());

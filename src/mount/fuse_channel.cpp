@@ -156,6 +156,10 @@ ssize_t read_request(int descriptor, void* buffer, size_t size, void* /*user_dat
     is_page_write = page_write_sequencer.receive_request(receive_page_write).has_value();
     return result > 0 ? parse_append(header) : std::nullopt;
   });
+  if (result > 0 && header.opcode == FUSE_SYNCFS) {
+    static_assert(sizeof(fuse_syncfs_in) == sizeof(fuse_access_in));
+    static_cast<fuse_in_header*>(buffer)->opcode = FUSE_ACCESS;
+  }
   if (result > 0) request_opcode = header.opcode;
   if (result > 0 && header.opcode == FUSE_INIT) kernel_features = parse_init(header);
   return result;

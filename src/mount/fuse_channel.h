@@ -29,7 +29,8 @@ void wait_for_earlier_appends();
 /// it. Some kernels count a page as clean once its WRITE is queued, so that munmap does not wait.
 void wait_for_earlier_page_writes();
 
-/// Receives one request, as read(2) does.
+/// Receives one request, as read(2) does. SYNCFS, which libfuse lacks, becomes ACCESS, which the
+/// kernel never sends under default_permissions.
 ssize_t read_request(int descriptor, void* buffer, size_t size, void* user_data);
 /// Sends a notification, or the reply to this thread's last request, as writev(2) does.
 ssize_t write_message(int descriptor, iovec* parts, int count, void* user_data);

@@ -12,6 +12,7 @@
 #include "client/meta/connect.h"
 #include "common/process.h"
 #include "mount/abort_watchdog.h"
+#include "mount/block_device_mount.h"
 #include "mount/fuse_channel.h"
 #include "mount/inode_pruner.h"
 #include "mount/request.h"
@@ -48,6 +49,7 @@ fuse_lowlevel_ops make_operations() {
   add_entry_handlers(operations);
   add_file_handlers(operations);
   add_lock_handlers(operations);
+  add_syncfs_handler(operations);
   add_xattr_handlers(operations);
   return operations;
 }
@@ -61,9 +63,10 @@ void log_fuse_message(fuse_log_level level, const char* format, va_list argument
               message);
 }
 
-std::string make_mount_options(const MountConfig& config) {
+std::string make_mount_options(const MountConfig& config, bool has_block_device) {
   std::string options = "-odefault_permissions,subtype=exnode,fsname=exnode";
   if (geteuid() == 0) options += ",allow_other";
+  if (has_block_device) options += fmt::format(",blkdev,blksize={}", get_page_size());
   if (config.allow_suid) options += ",suid";
   if (config.allow_devices) options += ",dev";
   return options;
@@ -82,8 +85,9 @@ Status prepare_mount_point(const std::filesystem::path& path) {
 }
 
 /// The INIT reply can only lower the kernel's 128 KiB; sysfs, writable by root, can raise it.
-void raise_read_ahead(dev_t device) {
-  std::ofstream(fmt::format("/sys/class/bdi/{}:{}/read_ahead_kb", major(device), minor(device)))
+void raise_read_ahead(dev_t device, bool has_block_device) {
+  std::ofstream(fmt::format("/sys/class/bdi/{}:{}{}/read_ahead_kb", major(device), minor(device),
+                            has_block_device ? "-fuseblk" : ""))
       << kReadAheadKib;
 }
 
@@ -115,12 +119,17 @@ class Mount final : public Daemon {
         client::connect_meta_client(config_, runtime_, credentials_, client::kStartAttemptTimeout));
     TRY(meta_->refresh_cluster(client::kStartAttemptTimeout));  // Requires a majority.
     latency_reporter_.emplace(*meta_, runtime_);
-    TRY(create_session());
+    const Result<BlockDeviceMount> block_device = BlockDeviceMount::prepare();
+    if (!block_device) spdlog::info("syncfs saves nothing on this mount: {}", block_device.error());
+    TRY(create_session(block_device.has_value()));
     state_ = std::make_unique<MountState>(config_, runtime_, credentials_, *meta_, session_.get());
     meta_->set_lease_listener(&state_->invalidator);
     meta_->set_abandonment_token(state_->shutdown.get_token());
     TRY(state_->names.get_inode(kRootInode, {}));
-    if (fuse_session_mount(session_.get(), config_.mount_point.c_str()) != 0) {
+    const int mount_result = block_device
+                                 ? block_device->mount_session(session_.get(), config_.mount_point)
+                                 : fuse_session_mount(session_.get(), config_.mount_point.c_str());
+    if (mount_result != 0) {
       return make_error(ErrorCode::kIo,
                         "cannot mount {}; this needs /dev/fuse, and root or fusermount3",
                         config_.mount_point.native());
@@ -141,7 +150,7 @@ class Mount final : public Daemon {
     }
     // This first lookup takes the lock of the root directory, which no request holds yet.
     state_->self_client.walk_path({state_->self_client.get_index_name()}, {});
-    raise_read_ahead(root.st_dev);
+    raise_read_ahead(root.st_dev, block_device.has_value());
     if (auto watchdog = AbortWatchdog::start(root.st_dev, fuse_session_fd(session_.get()),
                                              state_->readable_files)) {
       watchdog_ = std::move(*watchdog);
@@ -154,10 +163,10 @@ class Mount final : public Daemon {
   }
 
  private:
-  Status create_session() {
+  Status create_session(bool has_block_device) {
     fuse_set_log_func(log_fuse_message);
     std::string program = "exnode";
-    std::string options = make_mount_options(config_);
+    std::string options = make_mount_options(config_, has_block_device);
     std::array values{program.data(), options.data()};
     fuse_args arguments = FUSE_ARGS_INIT(values.size(), values.data());
     const fuse_lowlevel_ops operations = make_operations();

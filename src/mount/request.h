@@ -82,6 +82,7 @@ void add_directory_handlers(fuse_lowlevel_ops& operations);
 void add_entry_handlers(fuse_lowlevel_ops& operations);
 void add_file_handlers(fuse_lowlevel_ops& operations);
 void add_lock_handlers(fuse_lowlevel_ops& operations);
+void add_syncfs_handler(fuse_lowlevel_ops& operations);
 void add_xattr_handlers(fuse_lowlevel_ops& operations);
 
 }  // namespace exnode::mount

@@ -1,0 +1,26 @@
+// syncfs, sync and the start of an unmount. The kernel has written the mappings' pages before.
+#include <sys/syscall.h>
+
+#include "mount/request.h"
+#include "mount/system_call.h"
+
+namespace exnode::mount {
+namespace {
+
+Status handle_syncfs(Request& request, fuse_ino_t /*root*/, int /*padding*/) {
+  // sync and umount discard the result.
+  const auto is_result_ignored = [&] {
+    const auto call = find_system_call(request.caller.pid);
+    return !call || call->number != SYS_syncfs || request.is_caller_terminating();
+  };
+  return request.mount.file_io->flush_all(request.get_stop_token(),
+                                          {.is_result_ignored = is_result_ignored});
+}
+
+}  // namespace
+
+void add_syncfs_handler(fuse_lowlevel_ops& operations) {
+  operations.access = serve<handle_syncfs>;  // See read_request.
+}
+
+}  // namespace exnode::mount

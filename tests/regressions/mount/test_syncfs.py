@@ -1,0 +1,80 @@
+"""syncfs, and the loop device that a mount needs for it."""
+
+import ctypes
+import errno
+import mmap
+import os
+import signal
+import subprocess
+import time
+from pathlib import Path
+
+import pytest
+
+from harness.kernel import RELEASE
+from support import (USER_ID, capture_error, check_precondition, create_file, libc,
+                     make_depot_option, run_command, wait_until)
+
+CLONE_NEWNS = 0x20000
+
+needs_syncfs_request = pytest.mark.xfail(
+    RELEASE < (6, 18), reason="K8: the kernel sends no SYNCFS request", strict=False)
+
+
+def call_syncfs(descriptor):
+    return None if libc.syncfs(descriptor) == 0 else errno.errorcode[ctypes.get_errno()]
+
+
+@needs_syncfs_request
+def test_syncfs_saves_writes_and_stores(cluster):
+    cluster.create("--no-throttle", make_depot_option(ssd=4), mount_count=2)
+    pid = cluster.list_processes()["mount0"]["pid"]
+    (cluster.mounts[0] / "mapped").write_bytes(bytes(6))
+    mapping = mmap.mmap(os.open(cluster.mounts[0] / "mapped", os.O_RDWR), 6)
+    mapping[:] = b"record"
+    for index in range(20):
+        os.write(os.open(cluster.mounts[0] / str(index), os.O_WRONLY | os.O_CREAT), b"record")
+    assert call_syncfs(os.open(cluster.mounts[0], os.O_RDONLY)) is None
+    os.kill(pid, signal.SIGKILL)
+    assert [path.read_bytes() for path in cluster.mounts[1].iterdir()] == [b"record"] * 21
+
+
+@needs_syncfs_request
+def test_syncfs_reports_lost_write_once(cluster):
+    cluster.create("--no-throttle", make_depot_option(ssd=4))
+    path = create_file(cluster.mounts[0] / "file", b"old\n", USER_ID)
+    cluster.run_exnode("quota", "set", "--user", USER_ID, "--bytes", 4)
+    time.sleep(2)
+    run_command("bash", "-c", 'echo new >> "$0"', path)
+    descriptor = os.open(path, os.O_RDONLY)
+    assert [call_syncfs(descriptor), call_syncfs(descriptor)] == ["EDQUOT", None]
+    assert capture_error(os.fsync, descriptor) == "EDQUOT"
+
+
+def test_unmount_ends_process_and_source_is_exnode(cluster):
+    # Another test's new mount namespace would keep a copy of the mount.
+    check_precondition(libc.unshare(CLONE_NEWNS) == 0, "unshare failed")
+    run_command("mount", "--make-rprivate", "/")
+    cluster.create("--no-throttle", make_depot_option(ssd=4))
+    source = run_command("findmnt", "--noheadings", "--output", "SOURCE", cluster.mounts[0]).stdout
+    assert source == "exnode\n"
+    device = cluster.mounts[0].stat().st_dev
+    name = f"{os.major(device)}:{os.minor(device)}{'-fuseblk' if os.major(device) else ''}"
+    assert Path("/sys/class/bdi", name, "read_ahead_kb").read_text() == "2048\n"
+    run_command("umount", cluster.mounts[0])
+    assert wait_until(lambda: not cluster.list_processes()["mount0"]["running"], 20)
+
+
+@pytest.mark.xfail(reason="K8: a mount without a loop device gets no SYNCFS request", strict=False)
+def test_syncfs_saves_writes_without_block_device(cluster):
+    cluster.create("--no-throttle", make_depot_option(ssd=4), mount_count=2)
+    cluster.stop_processes("mount0")
+    process = subprocess.Popen(
+        ["setpriv", "--bounding-set=-mknod", "--inh-caps=-mknod", cluster.binary, "mount",
+         "--config", cluster.get_config_path("mount0"), "--ready-fd", "1"], stdout=subprocess.PIPE)
+    check_precondition(process.stdout.read(1), "the mount did not start without CAP_MKNOD")
+    descriptor = os.open(cluster.mounts[0] / "file", os.O_WRONLY | os.O_CREAT)
+    os.write(descriptor, b"record")
+    error = call_syncfs(descriptor)
+    process.kill()
+    assert error or (cluster.mounts[1] / "file").read_bytes() == b"record"
