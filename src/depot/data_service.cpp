@@ -256,7 +256,7 @@ void DataService::handle_read(const rpc::Identity& /*peer*/, pb::ReadRequest req
     return responder.respond(std::unexpected(status.error()));
   }
   responder.reserve_reply_size(size);
-  Job job{request.priority(), size};
+  Job job{.priority = request.priority(), .size = size, .is_urgent = request.is_urgent()};
   Completion completion(*this, read_metrics_, job.priority, size, std::move(responder));
   const auto send_range = [](auto& completion, TimePoint transfer_end, Result<BlockRange> range) {
     if (!range) return std::move(completion).complete(transfer_end, std::unexpected(range.error()));
@@ -264,7 +264,8 @@ void DataService::handle_read(const rpc::Identity& /*peer*/, pb::ReadRequest req
     reply.mutable_checksums()->Add(range->checksums.begin(), range->checksums.end());
     std::move(completion).complete(transfer_end, std::move(reply), std::move(range->bytes));
   };
-  if (job.priority == pb::PRIORITY_FOREGROUND && size <= kMaxInlineReadSize) {
+  if (job.priority == pb::PRIORITY_FOREGROUND && size <= kMaxInlineReadSize &&
+      !scheduler_.has_throttled_foreground_job()) {
     if (auto range = store_.read_cached(request.allocation(), request.offset(), size,
                                         get_expected_fragment(request))) {
       return send_range(completion, scheduler_.charge_foreground_transfer(size), std::move(*range));

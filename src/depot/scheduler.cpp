@@ -2,6 +2,8 @@
 
 #include <pthread.h>
 
+#include <algorithm>
+
 #include "common/background_thread.h"
 #include "common/polling.h"
 
@@ -22,7 +24,9 @@ void Scheduler::submit(Job job) {
     if (!is_first) return blocked->second.push_back(std::move(job));
   }
   auto& queue = queues_[job.priority];
-  queue.push_back({std::move(job), Clock::now()});
+  const auto is_urgent = [](const QueuedJob& queued) { return queued.job.is_urgent; };
+  const auto position = job.is_urgent ? std::ranges::find_if_not(queue, is_urgent) : queue.end();
+  queue.insert(position, {std::move(job), Clock::now()});
   const bool should_notify = request_worker();
   lock.unlock();
   if (should_notify) wake_up_.notify_one();
@@ -33,6 +37,13 @@ TimePoint Scheduler::charge_foreground_transfer(size_t size) {
   const TimePoint now = Clock::now();
   const TimePoint start_time = throttle_.get_start_time(pb::PRIORITY_FOREGROUND, size, now);
   return std::max(start_time, throttle_.start_transfer(pb::PRIORITY_FOREGROUND, size, now));
+}
+
+bool Scheduler::has_throttled_foreground_job() {
+  const std::lock_guard lock(mutex_);
+  const TimePoint now = Clock::now();
+  return !queues_[pb::PRIORITY_FOREGROUND].empty() &&
+         throttle_.get_start_time(pb::PRIORITY_FOREGROUND, 0, now) > now;
 }
 
 Scheduler::Delay Scheduler::measure_delay(pb::Priority priority) {

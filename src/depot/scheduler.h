@@ -23,6 +23,7 @@ struct Job {
   std::optional<AllocationId> exclusive_allocation;
   /// Receives the time at which the throttled transfer would end.
   std::move_only_function<void(TimePoint)> run;
+  bool is_urgent = false;  ///< It precedes the other queued jobs of its priority.
 };
 
 /// Runs blocking disk work by priority, under the throttle. Each class has its own concurrency
@@ -47,6 +48,8 @@ class Scheduler {
   /// Charges the throttle for foreground work that the caller did itself. Returns when the transfer
   /// would end.
   TimePoint charge_foreground_transfer(size_t size);
+  /// Returns whether charge_foreground_transfer() would take bandwidth ahead of a queued job.
+  bool has_throttled_foreground_job();
   Delay measure_delay(pb::Priority priority);
   /// Waits for the running jobs. Queued and later ones never run.
   void stop();

@@ -51,6 +51,11 @@ class ChannelCore {
     return connection_ ? connection_->get_progress_time() : TimePoint();
   }
 
+  Activity sample_activity() {
+    const std::lock_guard lock(mutex_);
+    return connection_ ? connection_->sample_activity() : Activity();
+  }
+
   EventLoop& get_loop() const { return *loop_; }
   const std::string& get_address() const { return target_->address; }
 
@@ -94,6 +99,8 @@ const std::string& Channel::get_address() const { return core_->get_address(); }
 size_t Channel::get_queued_bytes() const { return core_->get_queued_bytes(); }
 
 TimePoint Channel::get_progress_time() const { return core_->get_progress_time(); }
+
+Activity Channel::sample_activity() const { return core_->sample_activity(); }
 
 void Channel::call_raw(const MethodInfo& method, const google::protobuf::MessageLite& request,
                        BufferList payload, Duration timeout, RawCallback callback) {

@@ -10,6 +10,7 @@
 
 #include "common/buffer.h"
 #include "common/error.h"
+#include "rpc/activity.h"
 #include "rpc/credentials.h"
 #include "rpc/method.h"
 #include "rpc/runtime.h"
@@ -104,6 +105,8 @@ class Channel {
   size_t get_queued_bytes() const;
   /// Returns when a paced payload last advanced in either direction, or the epoch.
   TimePoint get_progress_time() const;
+  /// Covers any payload, paced or not, that is incomplete at the time of some call.
+  Activity sample_activity() const;
 
   /// The message view is valid only during the callback.
   using RawCallback = std::move_only_function<void(Result<std::string_view>, Buffer)>;

@@ -179,6 +179,8 @@ Status ClientConnection::check_liveness(TimePoint now) {
   TRY(check_peer(get_peer()));
   if (std::exchange(has_received_since_sweep_, false)) return {};
   if (ping_time_) {
+    // The ping, or its answer, may be queued behind a payload on a slow link.
+    ping_time_ = std::max(*ping_time_, sample_activity().payload_time);
     if (now - *ping_time_ < timeout - timeout / kLivenessChecksPerTimeout) return {};
     return make_error(ErrorCode::kUnavailable, "no response for {} s", get_seconds(timeout));
   }

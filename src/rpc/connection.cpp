@@ -1,7 +1,9 @@
 #include "rpc/connection.h"
 
 #include <absl/container/inlined_vector.h>
+#include <linux/sockios.h>
 #include <netinet/tcp.h>
+#include <sys/ioctl.h>
 
 #include <algorithm>
 #include <array>
@@ -23,6 +25,8 @@ constexpr size_t kMaxBytesPerReadTurn = 512 * kKiB;
 constexpr Duration kMaxDispatchTime = 200us;
 constexpr int kMaxWriteRounds = 8;
 constexpr size_t kMaxWriteParts = 256;
+/// A socket with fewer unacknowledged bytes may hold only requests and pings.
+constexpr int kMinOutgoingPayloadSize = 16 * kKiB;
 /// Any other peer could acknowledge a payload before reading it, and so read the pages' next bytes.
 constexpr RoleSet kZeroCopyPeerRoles{Role::kDepot, Role::kMigrator};
 
@@ -221,6 +225,29 @@ TimePoint Connection::get_progress_time() {
   return std::max<TimePoint>(piece_time, Clock::now() - info.tcpi_last_data_recv * 1ms);
 }
 
+Activity Connection::sample_activity() {
+  const TimePoint paced_time = get_progress_time();
+  const std::lock_guard lock(mutex_);
+  tcp_info info{};
+  socklen_t size = sizeof info;
+  int outgoing_size = 0;
+  if (!transport_ ||
+      getsockopt(transport_->get_descriptor(), IPPROTO_TCP, TCP_INFO, &info, &size) != 0 ||
+      ioctl(transport_->get_descriptor(), SIOCOUTQ, &outgoing_size) != 0) {
+    return activity_;
+  }
+  const TimePoint now = Clock::now();
+  auto& [contact_time, payload_time] = activity_;
+  payload_time = std::max(payload_time, paced_time);
+  if (has_received_bytes_) contact_time = now - info.tcpi_last_data_recv * 1ms;
+  if (has_incomplete_frame_) payload_time = std::max(payload_time, contact_time);
+  // With nothing in flight, an acknowledgment only answers a probe of a closed window.
+  if (outgoing_size >= kMinOutgoingPayloadSize && info.tcpi_unacked > 0) {
+    payload_time = std::max<TimePoint>(payload_time, now - info.tcpi_last_ack_recv * 1ms);
+  }
+  return activity_;
+}
+
 void Connection::set_pacing_timer() {
   const TimePoint wake_time = paced_stream_->get_wake_time();
   if (is_closed_ || wake_time == TimePoint::max()) return;
@@ -293,6 +320,7 @@ void Connection::read_frames() {
     if (result->size > 0) {
       const size_t direct_size = std::min(result->size, missing.size());
       decoder_.advance(direct_size);
+      has_received_bytes_.store(true, std::memory_order_relaxed);
       handle_bytes_received(result->size);
       record_job_traffic(&Link::incoming, result->size);
       std::span input(buffer.data(), result->size - direct_size);
@@ -306,6 +334,7 @@ void Connection::read_frames() {
       if (!*should_continue) return;
     }
     if (!result->may_have_more) {
+      has_incomplete_frame_.store(!decoder_.get_missing_bytes().empty(), std::memory_order_relaxed);
       transport_->expect_bytes(get_missing_bytes().size());
       return wait_until_readable(&Connection::read_frames);
     }

@@ -8,6 +8,7 @@
 #include <memory>
 #include <mutex>
 
+#include "rpc/activity.h"
 #include "rpc/event_loop.h"
 #include "rpc/frame.h"
 #include "rpc/paced_stream.h"
@@ -45,6 +46,8 @@ class Connection : public LoopResource, public std::enable_shared_from_this<Conn
   size_t get_queued_bytes() const { return queued_bytes_; }
   EventLoop& get_loop() const { return *loop_; }
   TimePoint get_progress_time();
+  /// Samples the socket, so it misses a payload that starts and ends between two calls.
+  Activity sample_activity();
 
  protected:
   /// Starts the handshake on `socket`, which is connected.
@@ -127,6 +130,9 @@ class Connection : public LoopResource, public std::enable_shared_from_this<Conn
   std::vector<OutgoingFrame> queued_frames_;
   bool is_writing_ = true;  // The handshake is the first writer.
   bool has_write_request_ = false;
+  Activity activity_;
+  std::atomic<bool> has_received_bytes_ = false;  // Since the handshake.
+  std::atomic<bool> has_incomplete_frame_ = false;
   std::atomic<bool> is_closed_ = false;
   std::atomic<size_t> queued_bytes_ = 0;
 

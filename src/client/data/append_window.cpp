@@ -14,6 +14,8 @@ constexpr size_t kMaxBatchSize = 36 * kMiB;
 constexpr size_t kMaxPendingSize = 32 * kMiB;
 /// Added to the stall timeout of a batch that no depot has acknowledged.
 constexpr Duration kFirstReplyAllowance = 2s;
+/// A depot that answers probes is given up only after this multiple of its peers' latency.
+constexpr int kStragglerFactor = 4;
 constexpr Duration kStallExclusion = 1s;
 constexpr Duration kFailureExclusion = 5s;
 /// A migrator returns to a depot less often in a larger tier, so the exclusion grows with the tier.
@@ -100,8 +102,13 @@ Status AppendWindow::wait_for_capacity(const std::stop_token& stop_token) {
   std::unique_lock lock(mutex_);
   const size_t limit =
       priority_ == pb::PRIORITY_FOREGROUND ? kMaxBatchCount : kMaxBackgroundBatchCount;
+  const auto has_backlog = [&](const auto& connection) {
+    return connection->has_send_backlog(transfer_, priority_);
+  };
+  // An empty window never waits, because only a pending batch reveals a stall.
   return wait_until(lock, stop_token, [&] {
-    return !error_ && batches_.size() < limit && pending_size_ < kMaxPendingSize;
+    return !error_ && batches_.size() < limit && pending_size_ < kMaxPendingSize &&
+           (batches_.empty() || std::ranges::none_of(connections_, has_backlog));
   });
 }
 
@@ -177,6 +184,8 @@ void AppendWindow::handle_reply(Batch& batch, uint32_t index, const Status& stat
   } else {
     batch.pending_fragments &= ~get_bit(index);
     exclude_straggler(batch, index);
+    batch.last_reply_time = Clock::now();
+    ++batch.reply_count;
     batch.due_time = std::min(batch.due_time, Clock::now());
     if (batches_.front().pending_fragments != 0) return;
     for (; !batches_.empty() && batches_.front().pending_fragments == 0; batches_.pop_front()) {
@@ -191,36 +200,45 @@ void AppendWindow::handle_reply(Batch& batch, uint32_t index, const Status& stat
   changed_.notify_all();
 }
 
-void AppendWindow::exclude_straggler(Batch& batch, uint32_t index) {
+void AppendWindow::exclude_straggler(const Batch& batch, uint32_t index) {
   if (straggler_exclusion_ == 0s) return;
   const TimePoint now = Clock::now();
-  const auto peer_time = std::exchange(batch.last_reply_time, now);
+  const auto peer_time = batch.last_reply_time;
   if (batch.pending_fragments == 0 && peer_time &&
       stragglers_.record_batch(index, *peer_time, now)) {
     connections_[index]->exclude_for(straggler_exclusion_);
   }
 }
 
+bool AppendWindow::Batch::has_stragglers(TimePoint now) const {
+  return last_reply_time && reply_count >= std::popcount(pending_fragments) &&
+         now - start_time > kStragglerFactor * (*last_reply_time - start_time);
+}
+
 void AppendWindow::check_for_stall(std::unique_lock<std::mutex>& lock) {
   if (batches_.empty() || error_) return;
   const uint64_t pending_fragments = batches_.front().pending_fragments;
   const TimePoint due_time = batches_.front().due_time;
+  const bool has_stragglers = batches_.front().has_stragglers(Clock::now());
+  const bool is_overdue = Clock::now() - batches_.front().start_time > kOverdueRequestAge;
   lock.unlock();
   std::optional<Error> error;
   for (uint32_t index = 0; index < connections_.size(); ++index) {
     DepotConnection& connection = *connections_[index];
     const DepotId depot = segment_.fragments(index).depot();
-    if ((pending_fragments & get_bit(index)) == 0 ||
-        !connection.is_stalled(transfer_, priority_, due_time)) {
-      continue;
-    }
-    // A repair onto a hung disk would otherwise hold its segment until the request's timeout.
-    const bool is_target_down = priority_ != pb::PRIORITY_FOREGROUND && !depots_.is_up(depot);
+    if ((pending_fragments & get_bit(index)) == 0) continue;
+    const Stall stall = connection.detect_stall(transfer_, priority_, due_time);
+    if (stall == Stall::kNone && !is_overdue) continue;
+    const bool is_up = depots_.is_up(depot);
+    // While its peers are as slow, another upload would only add to their queues.
+    if (is_up && stall != Stall::kSilent && !has_stragglers) continue;
+    // A repair onto a hung disk would otherwise hold its segment until it is overdue.
+    const bool is_target_down = !is_up && (is_overdue || priority_ != pb::PRIORITY_FOREGROUND);
     if (!is_target_down && !depots_.has_alternative(segment_, depot)) continue;
     static auto& stall_counter = get_counter("exnode_client_append_stalls_total",
                                              "Segments abandoned because a depot stalled.");
     stall_counter.Increment();
-    connection.mark_unresponsive();
+    if (stall == Stall::kSilent) connection.mark_unresponsive();
     connection.exclude_for(kStallExclusion);
     error = Error{ErrorCode::kBusy, fmt::format("depot {} at {} stalled an append to segment {}",
                                                 depot, connection.get_address(), segment_.id())};

@@ -40,13 +40,17 @@ class AppendWindow : public std::enable_shared_from_this<AppendWindow> {
     size_t size = 0;
     std::optional<TimePoint> last_reply_time;
     TimePoint start_time = Clock::now();
+    int reply_count = 0;
+
+    /// Returns whether most depots have replied, and much sooner than the pending ones can.
+    bool has_stragglers(TimePoint now) const;
   };
 
   template <typename Predicate>
   Status wait_until(std::unique_lock<std::mutex>& lock, const std::stop_token& stop_token,
                     Predicate is_satisfied);
   void handle_reply(Batch& batch, uint32_t index, const Status& status);
-  void exclude_straggler(Batch& batch, uint32_t index);
+  void exclude_straggler(const Batch& batch, uint32_t index);
   void check_for_stall(std::unique_lock<std::mutex>& lock);
 
   DepotPool& depots_;

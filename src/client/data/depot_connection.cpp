@@ -7,11 +7,12 @@
 namespace exnode::client {
 namespace {
 
-constexpr Duration kForegroundRequestTimeout = 30s;
-constexpr Duration kBackgroundRequestTimeout = 120s;
-/// By lane: foreground read, append and small append; background read and append.
-constexpr std::array<Duration, 5> kMinStallTimeouts{200ms, 250ms, 250ms, 1s, 2s};
-constexpr size_t kFirstBackgroundLane = 3;
+/// A request's age says nothing about its depot, as it includes all queues. A silent connection
+/// fails within seconds, and the cluster map shows a hung disk.
+constexpr Duration kRequestTimeout = 1h;
+/// By lane: foreground read, append, small append and urgent read; background read and append.
+constexpr std::array<Duration, 6> kMinStallTimeouts{200ms, 250ms, 250ms, 200ms, 1s, 2s};
+constexpr size_t kFirstBackgroundLane = 4;
 constexpr Duration kMaxStallTimeout = 4s;
 constexpr Duration kProbeInterval = 500ms;
 /// Reply intervals older than this no longer influence decisions.
@@ -20,12 +21,19 @@ constexpr Duration kIntervalPerCostUnit = 10ms;
 
 std::atomic<std::optional<uint32_t>> last_slowdown_percent;
 
-Duration get_request_timeout(pb::Priority priority) {
-  return priority == pb::PRIORITY_FOREGROUND ? kForegroundRequestTimeout
-                                             : kBackgroundRequestTimeout;
+template <typename Reply>
+bool is_connection_failure(const Result<Reply>& reply) {
+  return !reply && (reply.error().code == ErrorCode::kUnavailable ||
+                    reply.error().code == ErrorCode::kTimeout);
 }
 
 }  // namespace
+
+pb::ReadRequest make_probe_request(DepotId depot) {
+  pb::ReadRequest request;
+  request.set_depot(depot);
+  return request;
+}
 
 Duration DepotConnection::Lane::get_stall_timeout() const {
   const Duration congested = congestion ? congestion->get_min_stall_timeout(Clock::now()) : 0s;
@@ -67,6 +75,7 @@ void DepotConnection::record_reply(Lane& lane, const Result<Reply>& reply, TimeP
   const TimePoint now = Clock::now();
   const std::lock_guard lock(mutex_);
   --lane.pending_count;
+  lane.is_disconnected = is_connection_failure(reply);
   if (reply) {
     const Duration silence = now - lane.last_activity_time;
     const Duration stall_timeout = lane.get_stall_timeout();
@@ -79,8 +88,8 @@ void DepotConnection::record_reply(Lane& lane, const Result<Reply>& reply, TimeP
     const Duration service_time = reply->has_service_us() ? reply->service_us() * 1us : latency;
     lane.mean_latency += (latency - lane.mean_latency) / 8;
     lane.mean_transit_time += (std::max(latency - service_time, {}) - lane.mean_transit_time) / 8;
-  } else if (reply.error().code == ErrorCode::kUnavailable ||
-             reply.error().code == ErrorCode::kTimeout) {
+  } else if (lane.is_disconnected) {
+    unresponsive_time_ = now;
     if (!std::exchange(is_unresponsive_, true)) {
       spdlog::warn("depot {} at {} is unreachable: {}", id_, address_, reply.error());
     }
@@ -91,10 +100,11 @@ void DepotConnection::record_reply(Lane& lane, const Result<Reply>& reply, TimeP
 }
 
 void DepotConnection::start_read(const pb::ReadRequest& request, ReadCallback callback) {
-  Lane& lane = get_lane(Transfer::kRead, request.priority());
+  Lane& lane =
+      get_lane(request.is_urgent() ? Transfer::kUrgentRead : Transfer::kRead, request.priority());
   record_request(lane);
   lane.channel->call_async(
-      kDepotRead, request, get_request_timeout(request.priority()),
+      kDepotRead, request, kRequestTimeout,
       [self = shared_from_this(), &lane, start_time = Clock::now(), callback = std::move(callback)](
           Result<pb::ReadReply> reply, Buffer payload) mutable {
         self->record_reply(lane, reply, start_time);
@@ -107,8 +117,7 @@ void DepotConnection::start_append(Transfer transfer, const pb::AppendRequest& r
   Lane& lane = get_lane(transfer, request.priority());
   record_request(lane);
   const size_t size = get_total_size(payload);
-  lane.channel->call_async(kDepotAppend, request, std::move(payload),
-                           get_request_timeout(request.priority()),
+  lane.channel->call_async(kDepotAppend, request, std::move(payload), kRequestTimeout,
                            [self = shared_from_this(), &lane, size, start_time = Clock::now(),
                             callback = std::move(callback)](Result<pb::AppendReply> reply) mutable {
                              self->record_reply(lane, reply, start_time, size);
@@ -126,32 +135,65 @@ void DepotConnection::close() {
   for (Lane& lane : lanes_) lane.channel->close();
 }
 
-bool DepotConnection::is_stalled(Transfer transfer, pb::Priority priority, TimePoint due_time) {
-  const Lane& lane = get_lane(transfer, priority);
-  // A paced payload can take longer than any interval between replies.
-  const TimePoint progress_time = lane.channel->get_progress_time();
+void DepotConnection::probe_lane(Lane& lane) {
+  lane.channel->call_async(kDepotRead, make_probe_request(id_), kRequestTimeout,
+                           [self = shared_from_this(), &lane](const Result<pb::ReadReply>& reply) {
+                             const std::lock_guard lock(self->mutex_);
+                             lane.probe_time.reset();
+                             lane.is_disconnected = is_connection_failure(reply);
+                             self->is_unresponsive_ &= lane.is_disconnected;
+                           });
+}
+
+Stall DepotConnection::detect_stall(Transfer transfer, pb::Priority priority, TimePoint due_time) {
+  const TimePoint now = Clock::now();
+  if (now - due_time <= kStallCheckInterval) return Stall::kNone;
+  Lane& lane = get_lane(transfer, priority);
+  const rpc::Activity activity = lane.channel->sample_activity();
+  std::unique_lock lock(mutex_);
+  const Duration timeout = is_unresponsive_ ? kStallCheckInterval : lane.get_stall_timeout();
+  const Duration idle_duration =
+      now - std::max({due_time, lane.last_activity_time, activity.payload_time});
+  const Duration silence = std::min(idle_duration, now - activity.contact_time);
+  if (lane.probe_time) {
+    if (silence > timeout && now - *lane.probe_time > timeout / 2) return Stall::kSilent;
+  } else if (silence > lane.min_stall_timeout / 3) {
+    lane.probe_time = now;
+    lock.unlock();
+    probe_lane(lane);
+  }
+  return idle_duration > timeout && silence < idle_duration ? Stall::kQueued : Stall::kNone;
+}
+
+bool DepotConnection::is_disconnected(Transfer transfer, pb::Priority priority) {
   const std::lock_guard lock(mutex_);
-  const Duration silence =
-      Clock::now() - std::max({due_time, lane.last_activity_time, progress_time});
-  return silence > (is_unresponsive_ ? kStallCheckInterval : lane.get_stall_timeout());
+  return get_lane(transfer, priority).is_disconnected;
+}
+
+bool DepotConnection::has_send_backlog(Transfer transfer, pb::Priority priority) {
+  return get_lane(transfer, priority).channel->get_queued_bytes() >
+         rpc::ChannelOptions().max_queued_bytes / 4;
 }
 
 void DepotConnection::mark_unresponsive() {
   const std::lock_guard lock(mutex_);
   is_unresponsive_ = true;
+  unresponsive_time_ = Clock::now();
 }
 
 bool DepotConnection::is_unresponsive() {
-  {
-    const std::lock_guard lock(mutex_);
-    if (!is_unresponsive_) return false;
-    if (is_probing_ || Clock::now() < next_probe_time_) return true;
-    is_probing_ = true;
-  }
-  // The depot refuses this request; any reply clears is_unresponsive_.
-  pb::ReadRequest probe;
-  probe.set_depot(id_);
-  start_read(probe, [this](Result<pb::ReadReply>, Buffer) {
+  std::unique_lock lock(mutex_);
+  if (!is_unresponsive_) return false;
+  lock.unlock();
+  const rpc::Activity activity =
+      get_lane(Transfer::kRead, pb::PRIORITY_FOREGROUND).channel->sample_activity();
+  lock.lock();
+  if (activity.payload_time > unresponsive_time_) return is_unresponsive_ = false;
+  if (is_probing_ || Clock::now() < next_probe_time_) return true;
+  is_probing_ = true;
+  lock.unlock();
+  // Any reply clears is_unresponsive_.
+  start_read(make_probe_request(id_), [this](Result<pb::ReadReply>, Buffer) {
     const std::lock_guard lock(mutex_);
     is_probing_ = false;
     next_probe_time_ = Clock::now() + kProbeInterval;

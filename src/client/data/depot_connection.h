@@ -17,16 +17,29 @@ namespace exnode::client {
 
 /// How often a thread that waits for depots checks for stalls and for a stop request.
 inline constexpr Duration kStallCheckInterval = 20ms;
+/// A request of this age may be stuck by itself, on a channel whose other requests advance.
+inline constexpr Duration kOverdueRequestAge = 30s;
 /// Background stalls take seconds to establish, and each wake-up costs jobs some CPU time.
 constexpr Duration get_stall_check_interval(pb::Priority priority) {
   return priority == pb::PRIORITY_FOREGROUND ? kStallCheckInterval : 5 * kStallCheckInterval;
 }
 
-/// kSmallAppend is for foreground segments that small uploads share.
-enum class Transfer : uint8_t { kRead, kAppend, kSmallAppend };
+/// kSmallAppend is for foreground segments that small uploads share. kUrgentRead is a foreground
+/// read with ReadRequest.is_urgent.
+enum class Transfer : uint8_t { kRead, kAppend, kSmallAppend, kUrgentRead };
+
+/// Why a channel has had no reply, and no payload in transit, for several times the usual interval.
+enum class Stall : uint8_t {
+  kNone,
+  kQueued,  ///< The depot answers probes, so its disk is busy or hung.
+  kSilent,  ///< Its process or the network has stopped.
+};
 
 /// Shared by a process's connections: one for foreground and one for background Transfer::kAppend.
 using AppendCongestion = std::array<CongestionEstimator, 2>;
+
+/// Returns a request that the depot counts and refuses at once, ahead of its disk's queue.
+pb::ReadRequest make_probe_request(DepotId depot);
 
 /// The channels to one depot and its observed health. Each kind of transfer, foreground and
 /// background, has its own channel, so that one class's payloads do not delay another. Thread-safe.
@@ -46,11 +59,14 @@ class DepotConnection : public std::enable_shared_from_this<DepotConnection> {
   /// Cancels all requests and waits for their callbacks.
   void close();
 
-  /// Returns true if a request that has been due since `due_time` should be given up: its channel
-  /// has been silent for several times the usual interval between replies. A loaded or throttled
-  /// depot keeps replying, and so does not count as stalled.
-  bool is_stalled(Transfer transfer, pb::Priority priority, TimePoint due_time);
-  /// Makes is_unresponsive true until the depot's next reply.
+  /// Judges a request that has been due since `due_time`. Probes the depot, so call it
+  /// periodically.
+  Stall detect_stall(Transfer transfer, pb::Priority priority, TimePoint due_time);
+  /// Returns true if the channel's connection has failed, and no reply has arrived since.
+  bool is_disconnected(Transfer transfer, pb::Priority priority);
+  /// Returns true if so many bytes await transmission that further appends may soon be refused.
+  bool has_send_backlog(Transfer transfer, pb::Priority priority);
+  /// Makes is_unresponsive true until the depot's next reply, or a part of one.
   void mark_unresponsive();
   /// While it returns true, calling it probes the depot periodically.
   bool is_unresponsive();
@@ -80,12 +96,15 @@ class DepotConnection : public std::enable_shared_from_this<DepotConnection> {
     AppendSizer append_sizer;
     Duration mean_latency{};
     Duration mean_transit_time{};
+    std::optional<TimePoint> probe_time;  ///< When detect_stall sent the pending probe.
+    bool is_disconnected = false;
 
     Duration get_stall_timeout() const;
   };
 
   Lane& get_lane(Transfer transfer, pb::Priority priority);
   void record_request(Lane& lane);
+  void probe_lane(Lane& lane);
   template <typename Reply>
   void record_reply(Lane& lane, const Result<Reply>& reply, TimePoint start_time,
                     size_t appended_size = 0);
@@ -94,8 +113,9 @@ class DepotConnection : public std::enable_shared_from_this<DepotConnection> {
   const std::string address_;
   const std::shared_ptr<AppendCongestion> congestion_;
   std::mutex mutex_;
-  std::array<Lane, 5> lanes_;
+  std::array<Lane, 6> lanes_;
   bool is_unresponsive_ = false;
+  TimePoint unresponsive_time_;  ///< When is_unresponsive_ was last set.
   bool is_probing_ = false;
   TimePoint next_probe_time_;
   TimePoint exclusion_end_time_;

@@ -8,6 +8,7 @@
 #include <vector>
 
 #include "client/data/depot_connection.h"
+#include "client/data/hedge_limiter.h"
 #include "client/data/reachability_reporter.h"
 #include "client/latency_reporter.h"
 #include "client/meta/meta_client.h"
@@ -46,6 +47,7 @@ class DepotPool {
   void record_latency(RequestKind kind, const pb::Segment& segment, size_t size,
                       Duration latency) const;
 
+  HedgeLimiter& get_hedge_limiter() { return hedge_limiter_; }
   bool is_up(DepotId depot) const;
   std::shared_ptr<const ClusterView> get_cluster() const { return meta_.get_cluster(); }
   pb::LineagePosition get_seen_position(ShardId shard) { return meta_.get_seen_position(shard); }
@@ -59,6 +61,7 @@ class DepotPool {
   bool encrypt_remote_data_;
   std::string host_;
   const std::shared_ptr<AppendCongestion> congestion_ = std::make_shared<AppendCongestion>();
+  HedgeLimiter hedge_limiter_;
   std::shared_mutex mutex_;
   absl::flat_hash_map<DepotId, std::shared_ptr<DepotConnection>> connections_;
   std::shared_ptr<const Placer> placer_;

@@ -74,12 +74,14 @@ struct FragmentRead::Inbox {
 };
 
 FragmentRead::FragmentRead(DepotPool& depots, std::shared_ptr<const pb::Segment> segment,
-                           std::vector<FragmentRange> ranges, pb::Priority priority)
+                           std::vector<FragmentRange> ranges, pb::Priority priority,
+                           Transfer transfer)
     : depots_(&depots),
       segment_(std::move(segment)),
       geometry_(get_geometry(*segment_)),
       ranges_(std::move(ranges)),
       priority_(priority),
+      transfer_(transfer),
       begin_(std::ranges::min(ranges_, {}, &FragmentRange::begin).begin),
       end_(std::ranges::max(ranges_, {}, &FragmentRange::end).end),
       inbox_(std::make_shared<Inbox>()) {
@@ -144,6 +146,7 @@ void FragmentRead::start_attempt(const FragmentRange& range) {
   request.set_allocation(fragment.allocation());
   request.set_capability(fragment.capability());
   request.set_priority(priority_);
+  request.set_is_urgent(transfer_ == Transfer::kUrgentRead);
   request.set_offset(range.begin);
   request.set_length(range.end - range.begin);
   request.set_fragment_length(get_fragment_length(*segment_, range.index));
@@ -218,7 +221,16 @@ void FragmentRead::receive_replies(Duration timeout) {
   }
 }
 
-void FragmentRead::mark_late_attempts() {
+bool FragmentRead::expects_reply(const Attempt& attempt) const {
+  if (attempt.result || attempt.connection->is_disconnected(transfer_, priority_)) return false;
+  const auto cluster = depots_->get_cluster();
+  const pb::DepotInfo* depot =
+      cluster->find_depot(segment_->fragments(attempt.range.index).depot());
+  return depot != nullptr && (depot->state() == pb::DEPOT_STATE_UP ||
+                              depot->health().condition() == pb::DepotHealth::CONDITION_UNWRITABLE);
+}
+
+void FragmentRead::mark_late_attempts(std::shared_ptr<void>& hedge_permit) {
   size_t pending_count = 0;
   std::optional<Duration> peer_latency;
   for (const auto& attempt : attempts_) {
@@ -231,12 +243,17 @@ void FragmentRead::mark_late_attempts() {
       pending_count == 1 && peer_latency && priority_ == pb::PRIORITY_FOREGROUND;
   for (const auto& attempt : attempts_) {
     if (attempt->result || attempt->is_late) continue;
-    if (attempt->connection->is_stalled(Transfer::kRead, priority_, attempt->start_time)) {
+    const Stall stall =
+        attempt->connection->detect_stall(transfer_, priority_, attempt->start_time);
+    const Duration age = Clock::now() - attempt->start_time;
+    const bool is_straggler =
+        has_straggler && age >= std::max(kMinStragglerLatency, kStragglerFactor * *peer_latency);
+    if (stall == Stall::kNone && !is_straggler && age < kOverdueRequestAge) continue;
+    if (stall == Stall::kSilent) {
       attempt->connection->mark_unresponsive();
-    } else if (!has_straggler ||
-               Clock::now() - attempt->start_time <
-                   std::max(kMinStragglerLatency, kStragglerFactor * *peer_latency)) {
-      continue;
+    } else if (!hedge_permit && expects_reply(*attempt)) {
+      hedge_permit = depots_->get_hedge_limiter().try_acquire_permit();
+      if (!hedge_permit) continue;
     }
     attempt->is_late = true;
     static auto& hedge_counter =
@@ -282,6 +299,7 @@ std::optional<Error> FragmentRead::find_final_error(Duration elapsed,
 Result<BufferList> FragmentRead::wait_for_buffers(const TransferOptions& options) {
   const TimePoint start_time = Clock::now();
   TimePoint progress_time = start_time;
+  std::shared_ptr<void> hedge_permit;
   for (receive_replies(0s);; receive_replies(get_stall_check_interval(priority_))) {
     if (has_direct_attempts(false) || find_decoding_sources(false).size() >= geometry_.data_count) {
       if (priority_ == pb::PRIORITY_FOREGROUND) {
@@ -293,16 +311,11 @@ Result<BufferList> FragmentRead::wait_for_buffers(const TransferOptions& options
     if (options.stop_token.stop_requested()) {
       return make_error(ErrorCode::kCancelled, "read cancelled");
     }
-    mark_late_attempts();
+    mark_late_attempts(hedge_permit);
     if (has_direct_attempts(true) || start_decoding_attempts()) continue;
 
     const TimePoint now = Clock::now();
-    // On a saturated link, a late attempt often resumes after a retransmission timeout.
-    const auto is_advancing = [&](const auto& attempt) {
-      return !attempt->result &&
-             !attempt->connection->is_stalled(Transfer::kRead, priority_, attempt->start_time);
-    };
-    if (priority_ != pb::PRIORITY_FOREGROUND && std::ranges::any_of(attempts_, is_advancing)) {
+    if (std::ranges::any_of(attempts_, [&](const auto& entry) { return expects_reply(*entry); })) {
       progress_time = now;
     }
     if (std::optional<Error> error = find_final_error(now - progress_time, options)) {
@@ -374,7 +387,8 @@ Result<BufferList> FragmentRead::read_halves(const TransferOptions& options) con
       positions.push_back(position);
     }
     const BufferList buffers =
-        TRY(FragmentRead(*depots_, segment_, half_ranges, priority_).wait_for_buffers(options));
+        TRY(FragmentRead(*depots_, segment_, half_ranges, priority_, transfer_)
+                .wait_for_buffers(options));
     for (size_t index = 0; index < buffers.size(); ++index) {
       pieces[positions[index]].push_back(buffers[index]);
     }

@@ -24,7 +24,8 @@ class FragmentRead {
  public:
   /// The ranges span at most kMaxDepotTransferSize. A mirror takes one, whose index is ignored.
   FragmentRead(DepotPool& depots, std::shared_ptr<const pb::Segment> segment,
-               std::vector<FragmentRange> ranges, pb::Priority priority);
+               std::vector<FragmentRange> ranges, pb::Priority priority,
+               Transfer transfer = Transfer::kRead);
 
   /// Returns one buffer for each range. Errors: see SegmentRead::wait_for_bytes.
   Result<BufferList> wait_for_buffers(const TransferOptions& options);
@@ -47,7 +48,10 @@ class FragmentRead {
   void receive_replies(Duration timeout);
   /// Tells the thread's WaitObserver, if any, about the pending attempts.
   void report_wait(TimePoint start_time) const;
-  void mark_late_attempts();
+  /// Sets `hedge_permit` if a hedge needs it; see HedgeLimiter.
+  void mark_late_attempts(std::shared_ptr<void>& hedge_permit);
+  /// Returns whether `attempt` is pending on a depot that works, however slowly.
+  bool expects_reply(const Attempt& attempt) const;
   /// Returns the error that ends the read while too few fragments are usable, if any.
   std::optional<Error> find_final_error(Duration elapsed, const TransferOptions& options) const;
 
@@ -59,6 +63,7 @@ class FragmentRead {
   SegmentGeometry geometry_;
   std::vector<FragmentRange> ranges_;
   pb::Priority priority_;
+  Transfer transfer_;
   uint64_t begin_;  ///< With end_, the smallest range that contains all of ranges_.
   uint64_t end_;
   std::vector<std::shared_ptr<Attempt>> attempts_;

@@ -20,13 +20,6 @@ constexpr int kMaxProbeCount = 64;
 /// A client with a bad link reports every depot, which must not connect all clients to all depots.
 constexpr int kMaxReportedContactCount = 16;
 
-/// The depot counts this request, and then refuses it.
-pb::ReadRequest make_probe_request(DepotId depot) {
-  pb::ReadRequest request;
-  request.set_depot(depot);
-  return request;
-}
-
 }  // namespace
 
 ReachabilityReporter::ReachabilityReporter(DepotPool& depots, MetaClient& meta,
@@ -118,8 +111,9 @@ void ReachabilityReporter::contact_depot(DepotId depot) {
   if (!contact.expired()) return;
   auto token = std::make_shared<char>();
   contact = token;
-  depots_.get_connection(depot)->start_read(make_probe_request(depot),
-                                            [token = std::move(token)](auto, auto) {});
+  pb::ReadRequest request = make_probe_request(depot);
+  request.set_is_urgent(true);  // A wait behind this client's reads would pass for silence.
+  depots_.get_connection(depot)->start_read(request, [token = std::move(token)](auto, auto) {});
 }
 
 }  // namespace exnode::client

@@ -53,7 +53,8 @@ bool is_stale_layout(const Error& error) {
 }
 
 SegmentRead::SegmentRead(DepotPool& depots, std::shared_ptr<const pb::Segment> segment,
-                         uint64_t offset, uint64_t length, pb::Priority priority) {
+                         uint64_t offset, uint64_t length, pb::Priority priority,
+                         Transfer transfer) {
   const SegmentGeometry geometry = get_geometry(*segment);
   CHECK(static_cast<uint32_t>(segment->fragments_size()) == geometry.get_fragment_count());
   CHECK(offset <= segment->length() && length <= segment->length() - offset);
@@ -62,9 +63,9 @@ SegmentRead::SegmentRead(DepotPool& depots, std::shared_ptr<const pb::Segment> s
       std::max<uint64_t>(1, kMaxRequestLength * geometry.data_count / alignment) * alignment;
   for (uint64_t begin = offset; begin < offset + length;) {
     const uint64_t end = std::min(offset + length, begin - begin % alignment + part_length);
-    parts_.push_back(
-        {geometry, begin, end,
-         FragmentRead(depots, segment, get_fragment_ranges(geometry, begin, end), priority)});
+    parts_.push_back({geometry, begin, end,
+                      FragmentRead(depots, segment, get_fragment_ranges(geometry, begin, end),
+                                   priority, transfer)});
     begin = end;
   }
 }

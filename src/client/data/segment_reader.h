@@ -22,7 +22,8 @@ class SegmentRead {
  public:
   /// The range must lie within `segment->length()`; all of it is held in memory.
   SegmentRead(DepotPool& depots, std::shared_ptr<const pb::Segment> segment, uint64_t offset,
-              uint64_t length, pb::Priority priority = pb::PRIORITY_FOREGROUND);
+              uint64_t length, pb::Priority priority = pb::PRIORITY_FOREGROUND,
+              Transfer transfer = Transfer::kRead);
   SegmentRead(SegmentRead&&) noexcept;
   SegmentRead& operator=(SegmentRead&&) noexcept;
   ~SegmentRead();

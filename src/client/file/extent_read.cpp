@@ -38,10 +38,11 @@ void take_cached_reads(SegmentCache& cache, std::vector<MappedExtent>& sources,
 class SharedTransfer : public std::enable_shared_from_this<SharedTransfer> {
  public:
   SharedTransfer(DepotPool& depots, SegmentCache* cache, std::shared_ptr<const pb::Segment> segment,
-                 uint64_t begin, uint64_t end)
+                 uint64_t begin, uint64_t end, Transfer kind)
       : cache_(cache),
         begin_(begin),
-        read_(std::in_place, depots, std::move(segment), begin, end - begin) {}
+        read_(std::in_place, depots, std::move(segment), begin, end - begin,
+              pb::PRIORITY_FOREGROUND, kind) {}
 
   Result<BufferList> wait_for_bytes(const Extent& extent, const TransferOptions& options) {
     std::unique_lock lock(mutex_, std::try_to_lock);
@@ -74,7 +75,7 @@ Status ExtentRead::wait_for_bytes(const TransferOptions& options, ByteMap& outpu
 }
 
 std::vector<ExtentRead> start_extent_reads(DepotPool& depots, SegmentCache* cache,
-                                           std::vector<MappedExtent> sources) {
+                                           std::vector<MappedExtent> sources, Transfer kind) {
   std::vector<ExtentRead> reads;
   reads.reserve(sources.size());
   if (cache != nullptr) take_cached_reads(*cache, sources, reads);
@@ -92,7 +93,7 @@ std::vector<ExtentRead> start_extent_reads(DepotPool& depots, SegmentCache* cach
       end = std::max(end, get_segment_end(last->extent));
     }
     const auto transfer =
-        std::make_shared<SharedTransfer>(depots, cache, first->segment, begin, end);
+        std::make_shared<SharedTransfer>(depots, cache, first->segment, begin, end, kind);
     for (; first != last; ++first) reads.push_back({first->extent, transfer});
   }
   return reads;

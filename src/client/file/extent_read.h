@@ -25,6 +25,7 @@ struct ExtentRead {
 /// a transfer, because the small writes of one batch are stored side by side. Unless `cache` is
 /// null, reads use its transfers, and add theirs when they succeed.
 std::vector<ExtentRead> start_extent_reads(DepotPool& depots, SegmentCache* cache,
-                                           std::vector<MappedExtent> sources);
+                                           std::vector<MappedExtent> sources,
+                                           Transfer kind = Transfer::kRead);
 
 }  // namespace exnode::client

@@ -15,6 +15,8 @@ namespace {
 constexpr uint64_t kMinLayoutFetchLength = 256 * kMiB;
 /// How long a read waits for unreachable depots before it checks whether the layout has changed.
 constexpr Duration kFirstAttemptTimeout = 1s;
+/// A read that has waited this long for bytes that had moved is repeated ahead of the queues.
+constexpr Duration kMinUrgentDelay = 250ms;
 constexpr Duration kRetryDelay = 50ms;
 /// Attempts with a fresh layout after which missing or corrupt fragments count as lost.
 constexpr uint32_t kMaxLossCount = 4;
@@ -111,12 +113,15 @@ Result<BufferList> FileReader::read(uint64_t offset, size_t length,
                                     const ReadOptions& read_options) {
   if (offset >= kMaxFileSize || length == 0) return BufferList();
   const FileRange range{offset, offset + std::min<uint64_t>(length, kMaxFileSize - offset)};
-  TransferOptions options{.retry_timeout = std::min(kFirstAttemptTimeout, context_.outage_timeout),
-                          .stop_token = stop_token,
-                          .is_layout_cached = true};
-  std::optional<TimePoint> deadline;
+  Attempt attempt{{.retry_timeout = std::min(kFirstAttemptTimeout, context_.outage_timeout),
+                   .stop_token = stop_token,
+                   .is_layout_cached = true}};
+  TransferOptions& options = attempt.options;
+  Duration remaining_timeout = context_.outage_timeout;
   for (uint32_t loss_count = 0;;) {
-    Result<BufferList> bytes = try_read(range, options, read_options);
+    const TimePoint start_time = Clock::now();
+    const size_t failed_segment_count = attempt.failed_segments.size();
+    Result<BufferList> bytes = try_read(range, attempt, read_options);
     if (bytes) return bytes;
     const Error& error = bytes.error();
     const bool is_loss = error.code == ErrorCode::kNotFound || error.code == ErrorCode::kCorrupt;
@@ -125,22 +130,26 @@ Result<BufferList> FileReader::read(uint64_t offset, size_t length,
     // A swap or a repair may have moved the bytes.
     context_.layouts.discard_extents(writer_.get_inode());
     read_ahead_.discard_prefetched();
-    options.is_layout_cached = false;
-    if (!deadline) {
-      deadline = Clock::now() + context_.outage_timeout;
-      continue;
-    }
-    if ((is_loss && ++loss_count == kMaxLossCount) || Clock::now() >= *deadline) {
+    const Duration duration = Clock::now() - start_time;
+    // The bytes of another attempt in the same queue could be released before their turn too.
+    if (is_stale_layout(error) && duration > kMinUrgentDelay) attempt.kind = Transfer::kUrgentRead;
+    if (std::exchange(options.is_layout_cached, false)) continue;
+    // Bytes are lost only if a later layout still names their segment.
+    if (is_stale_layout(error) && attempt.failed_segments.size() > failed_segment_count) continue;
+    // Time beyond retry_timeout passed in the queues of depots that work.
+    remaining_timeout -= std::min(duration, options.retry_timeout) + kRetryDelay;
+    if ((is_loss && ++loss_count == kMaxLossCount) || remaining_timeout <= 0s) {
       spdlog::error("cannot read inode {} at offset {}: {}", writer_.get_inode(), offset, error);
       return bytes;
     }
-    options.retry_timeout = std::min(2 * options.retry_timeout, *deadline - Clock::now());
+    options.retry_timeout = std::min(2 * options.retry_timeout, remaining_timeout);
     std::this_thread::sleep_for(kRetryDelay);
   }
 }
 
-Result<BufferList> FileReader::try_read(FileRange range, const TransferOptions& options,
+Result<BufferList> FileReader::try_read(FileRange range, Attempt& attempt,
                                         const ReadOptions& read_options) {
+  const TransferOptions& options = attempt.options;
   // In this order, bytes that commit meanwhile are in the snapshot, the record or both.
   DirtySnapshot dirty = writer_.take_snapshot(range);
   pb::Inode inode = TRY(get_current_inode(options.stop_token));
@@ -158,7 +167,7 @@ Result<BufferList> FileReader::try_read(FileRange range, const TransferOptions& 
   uint64_t size = inode.size();
   if (range.begin < size) {
     SegmentCache* cache = read_options.bypasses_cache ? nullptr : &context_.segments;
-    size = TRY(read_committed(inode, {range.begin, std::min(range.end, size)}, options, cache,
+    size = TRY(read_committed(inode, {range.begin, std::min(range.end, size)}, attempt, cache,
                               dirty.bytes));
   }
   return dirty.bytes.read_range(
@@ -166,20 +175,24 @@ Result<BufferList> FileReader::try_read(FileRange range, const TransferOptions& 
 }
 
 Result<uint64_t> FileReader::read_committed(const pb::Inode& inode, FileRange range,
-                                            const TransferOptions& options, SegmentCache* cache,
-                                            ByteMap& bytes) {
+                                            Attempt& attempt, SegmentCache* cache, ByteMap& bytes) {
   uint64_t size = inode.size();
   std::vector<ExtentRead> reads;
   for (FileRange gap : bytes.find_gaps(range)) {
     while (gap.begin < gap.end) {
-      const LayoutSlice slice = TRY(get_slice(inode, gap, options.stop_token));
+      const LayoutSlice slice = TRY(get_slice(inode, gap, attempt.options.stop_token));
       size = std::min(size, slice.file_size);
       gap.begin = slice.range.end;
-      std::ranges::move(read_ahead_.get_reads(slice.extents, cache), std::back_inserter(reads));
+      std::ranges::move(read_ahead_.get_reads(slice.extents, cache, attempt.kind),
+                        std::back_inserter(reads));
     }
   }
   prefetch_layout(read_ahead_.record_read(inode, range, cache));
-  for (const ExtentRead& read : reads) TRY(read.wait_for_bytes(options, bytes));
+  for (const ExtentRead& read : reads) {
+    const Status status = read.wait_for_bytes(attempt.options, bytes);
+    if (!status) attempt.failed_segments.insert(read.extent.segment);
+    TRY(status);
+  }
   return size;
 }
 

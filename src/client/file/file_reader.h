@@ -1,5 +1,7 @@
 #pragma once
 
+#include <set>
+
 #include "client/file/file_context.h"
 #include "client/file/file_writer.h"
 #include "client/file/read_ahead.h"
@@ -24,19 +26,23 @@ class FileReader {
   Result<uint64_t> seek(uint64_t offset, int whence, const std::stop_token& stop_token);
 
  private:
+  struct Attempt {
+    TransferOptions options;
+    Transfer kind = Transfer::kRead;
+    std::set<SegmentId> failed_segments;  ///< Those whose transfers have ended an attempt.
+  };
+
   Result<pb::Inode> get_current_inode(const std::stop_token& stop_token);
   /// Returns the layout of a nonempty prefix of `range`, at least as new as `inode`.
   Result<LayoutSlice> get_slice(const pb::Inode& inode, FileRange range,
                                 const std::stop_token& stop_token);
   /// Starts to fetch the layout of `range` into the cache, unless an earlier call still does.
   void prefetch_layout(FileRange range);
-  Result<BufferList> try_read(FileRange range, const TransferOptions& options,
-                              const ReadOptions& read_options);
+  Result<BufferList> try_read(FileRange range, Attempt& attempt, const ReadOptions& read_options);
   /// Fills the gaps of `bytes` within `range`. Returns the committed size, which is lower than that
   /// of `inode` if a truncation has intervened.
-  Result<uint64_t> read_committed(const pb::Inode& inode, FileRange range,
-                                  const TransferOptions& options, SegmentCache* cache,
-                                  ByteMap& bytes);
+  Result<uint64_t> read_committed(const pb::Inode& inode, FileRange range, Attempt& attempt,
+                                  SegmentCache* cache, ByteMap& bytes);
 
   FileContext& context_;
   FileWriter& writer_;

@@ -62,7 +62,10 @@ uint64_t ReadAhead::find_prefetched(const Extent& extent, std::vector<ExtentRead
 }
 
 std::vector<ExtentRead> ReadAhead::get_reads(std::span<const MappedExtent> sources,
-                                             SegmentCache* cache) {
+                                             SegmentCache* cache, Transfer kind) {
+  if (kind == Transfer::kUrgentRead) {
+    return start_extent_reads(depots_, cache, {sources.begin(), sources.end()}, kind);
+  }
   std::vector<ExtentRead> reads;
   std::vector<MappedExtent> missing_sources;
   std::unique_lock lock(mutex_);

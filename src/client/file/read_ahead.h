@@ -40,7 +40,8 @@ class ReadAhead {
 
   /// Returns reads that cover `sources`: prefetched ones, and new ones for the rest.
   /// `cache` may be null.
-  std::vector<ExtentRead> get_reads(std::span<const MappedExtent> sources, SegmentCache* cache);
+  std::vector<ExtentRead> get_reads(std::span<const MappedExtent> sources, SegmentCache* cache,
+                                    Transfer kind);
   /// Records a read of `range` and prefetches from the cached layout. Does not block. Returns
   /// the range whose layout the prefetch needs next and lacks, which is usually empty.
   FileRange record_read(const pb::Inode& inode, FileRange range, SegmentCache* cache);

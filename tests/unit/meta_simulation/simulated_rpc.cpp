@@ -112,6 +112,7 @@ Channel::Channel(Runtime& /*runtime*/, Credentials /*credentials*/, std::string 
 Channel::~Channel() = default;
 void Channel::close() {}
 TimePoint Channel::get_progress_time() const { return {}; }
+Activity Channel::sample_activity() const { return {}; }
 const std::string& Channel::get_address() const { return core_->address; }
 
 void Channel::call_raw(const MethodInfo& method, const google::protobuf::MessageLite& request,
