@@ -1,5 +1,7 @@
 #include <fmt/ranges.h>
 
+#include <thread>
+
 #include "cli/daemon_runner.h"
 #include "cli/founding.h"
 #include "client/operations/cluster.h"
@@ -109,14 +111,46 @@ void add_recover_command(CLI::App& command) {
   });
 }
 
-Status resume_reclamation(const std::string& mount_path) {
-  auto client = TRY(mount::ControlClient::connect(mount_path));
+struct ResumeOptions {
+  std::string mount_path;
+  bool abandons_missing_shards = false;
+};
+
+/// Returns the number of shards that the repaired namespace references, or less.
+Result<uint32_t> wait_for_namespace_repair(mount::ControlClient& client, uint32_t shard_count) {
+  constexpr Duration kPollInterval = 200ms;
+  bool has_printed_notice = false;
+  uint32_t referenced_count = 0;
+  for (ShardId shard = 0; shard < shard_count;) {
+    const pb::LaggingReplicas state = TRY(client.call(op::kListLaggingReplicas, shard, {}));
+    if (!state.is_repairing_namespace()) {
+      if (shard++ == kRootShard) referenced_count = state.referenced_shard_count();
+      continue;
+    }
+    if (!std::exchange(has_printed_notice, true))
+      fmt::print(stderr, "Waiting for the repair of the namespace.\n");
+    std::this_thread::sleep_for(kPollInterval);
+  }
+  return referenced_count;
+}
+
+Status resume_reclamation(const ResumeOptions& options) {
+  auto client = TRY(mount::ControlClient::connect(options.mount_path));
   const uint32_t shard_count = TRY(client.fetch_cluster())->get_shard_count();
+  const uint32_t referenced_count = TRY(wait_for_namespace_repair(client, shard_count));
+  if (referenced_count > shard_count && !options.abandons_missing_shards) {
+    return make_error(ErrorCode::kConflict,
+                      "the namespace references {0} shards, but the cluster map has {1}; repeat "
+                      "the lost `exnode meta add` commands and `exnode meta shards {0}`, or pass "
+                      "--abandon-missing-shards if their replicas are lost",
+                      referenced_count, shard_count);
+  }
   std::vector<ShardId> resumed_shards;
   for (ShardId shard = 0; shard < shard_count; ++shard) {
     const pb::RollbackState earlier_state = TRY(client.call(op::kAcceptRollback, shard, {}));
     if (earlier_state.is_rolled_back()) resumed_shards.push_back(shard);
   }
+  TRY(wait_for_namespace_repair(client, shard_count));
   if (resumed_shards.empty()) {
     fmt::print("No shard was rolled back; nothing has changed.\n");
   } else {
@@ -126,17 +160,19 @@ Status resume_reclamation(const std::string& mount_path) {
 }
 
 void add_resume_command(CLI::App& command) {
-  auto mount_path = std::make_shared<std::string>();
+  auto options = std::make_shared<ResumeOptions>();
   auto& resume = *command.add_subcommand(
       "resume-reclamation", "Accept a metadata rollback, so that depots free space (root only)");
-  add_mount_option(resume, *mount_path);
+  add_mount_option(resume, options->mount_path);
+  resume.add_flag("--abandon-missing-shards", options->abandons_missing_shards,
+                  "Give up the files of shards that the cluster map has lost");
   resume.add_flag("--accept-data-loss")
       ->description("Depots delete the data that only the lost metadata references")
       ->required();
   resume.footer(
       "Run it only if the newer metadata cannot be restored.\n\n"
       "Example:\n  exnode meta resume-reclamation --accept-data-loss");
-  set_action(resume, [mount_path] { return resume_reclamation(*mount_path); });
+  set_action(resume, [options] { return resume_reclamation(*options); });
 }
 
 }  // namespace

@@ -106,11 +106,14 @@ bool is_unchanged(InodeId id, const InodeMap& before, const InodeMap& after) {
 
 class NamespaceChecker {
  public:
-  NamespaceChecker(MetaClient& meta, const CallOptions& options) : scanner_(meta, options) {}
+  NamespaceChecker(MetaClient& meta, const CallOptions& options,
+                   const SuspectVisitor* visitor = nullptr)
+      : scanner_(meta, options), visitor_(visitor) {}
 
   Result<NamespaceReport> run() {
-    TRY(scanner_.scan_inodes([&](const pb::Inode& inode) {
+    TRY(scanner_.scan_inodes([&](const pb::Inode& inode) -> Status {
       ++report_.inode_count;
+      if (visitor_) TRY(visitor_->handle_inode(inode));
       sketch_.add_inode(inode);
       return S_ISDIR(inode.mode()) && inode.link_count() != 0 ? check_ancestors(inode) : Status();
     }));
@@ -120,7 +123,7 @@ class NamespaceChecker {
     }));
     for (InodeId start = 0; sketch_.has_suspects();) {
       const std::vector<InodeId> suspects = TRY(collect_suspects(start));
-      TRY(verify_suspects(suspects));
+      TRY(visitor_ ? visitor_->handle_suspects(suspects) : verify_suspects(suspects));
       if (suspects.size() < kMaxSuspectCount) break;
       start = suspects.back() + 1;
     }
@@ -218,11 +221,13 @@ class NamespaceChecker {
         return {};
       }
     }
+    if (visitor_) visitor_->handle_cycle(cycle[0]);
     add_error(cycle[0], fmt::format("is unreachable, in a cycle of {} directories", cycle.size()));
     return {};
   }
 
   NamespaceScanner scanner_;
+  const SuspectVisitor* visitor_;
   Sketch sketch_;
   absl::flat_hash_set<InodeId> checked_directories_ = {kRootInode};
   NamespaceReport report_;
@@ -273,6 +278,12 @@ std::string build_path(const LinkMap& links, InodeId id) {
 
 Result<NamespaceReport> check_namespace(MetaClient& meta, const CallOptions& options) {
   return NamespaceChecker(meta, options).run();
+}
+
+Status visit_namespace_suspects(MetaClient& meta, const CallOptions& options,
+                                const SuspectVisitor& visitor) {
+  TRY(NamespaceChecker(meta, options, &visitor).run());
+  return {};
 }
 
 Result<std::vector<std::string>> resolve_paths(MetaClient& meta, std::span<const InodeId> inodes,

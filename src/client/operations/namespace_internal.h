@@ -15,10 +15,10 @@ inline constexpr Operation<pb::GetAncestorsRequest, pb::GetAncestorsReply> kGetA
 inline constexpr Operation<pb::DeleteUnlinkedRequest, pb::Empty> kDeleteUnlinked{
     {132, "delete_unlinked", Kind::kIdempotentCommand, kInternal}};
 inline constexpr Operation<pb::ScanInodesRequest, pb::ScanInodesReply> kScanInodes{
-    {133, "scan_inodes", Kind::kQuery, kMount | kAdmin | kRootUser}};
+    {133, "scan_inodes", Kind::kQuery, kMeta | kMount | kAdmin | kRootUser}};
 inline constexpr Operation<pb::ScanEntriesRequest, pb::ScanEntriesReply> kScanEntries{
-    {134, "scan_entries", Kind::kQuery, kMount | kAdmin | kRootUser}};
+    {134, "scan_entries", Kind::kQuery, kMeta | kMount | kAdmin | kRootUser}};
 inline constexpr Operation<pb::Empty, pb::ListTransactionsReply> kListTransactions{
-    {135, "list_transactions", Kind::kQuery, kMount | kAdmin | kRootUser}};
+    {135, "list_transactions", Kind::kQuery, kMeta | kMount | kAdmin | kRootUser}};
 
 }  // namespace exnode::op

@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "client/operations/session.h"
+#include "meta/namespace/repair_steps.h"
 
 namespace exnode::meta {
 namespace {
@@ -36,6 +37,9 @@ void MetaNodeMonitor::handle_heartbeat(const Caller& caller, pb::MetaNodeHeartbe
 void MetaNodeMonitor::list_lagging_replicas(const Caller& /*caller*/, pb::Empty /*request*/,
                                             ReplyCallback<pb::LaggingReplicas> callback) {
   pb::LaggingReplicas reply;
+  const pb::NamespaceRepairState repair = load_repair_state(*context_.get_snapshot());
+  reply.set_is_repairing_namespace(repair.is_frozen());
+  reply.set_referenced_shard_count(repair.referenced_shard_count());
   for (const NodeId node : context_.list_lagging_replicas()) reply.add_nodes(node);
   for (const auto& [node, observation] : nodes_) {
     add_node_shards(node, observation.fenced_shards, *reply.mutable_fenced_nodes());

@@ -5,6 +5,7 @@
 #include "exnode/lineage_position.h"
 #include "meta/layout/allocation_table.h"
 #include "meta/layout/keys.h"
+#include "meta/namespace/repair_steps.h"
 
 namespace exnode::meta {
 namespace {
@@ -84,7 +85,10 @@ Result<pb::Empty> begin_epoch(CommandContext& context, const pb::BeginEpochReque
   append_epoch(context, lineage, request, select_jump_target(context, lineage, request.nonce()));
   // Following a clock backward would let two nodes' clocks repeat a long jump at each failover.
   lineage.set_time_ns(std::max(context.time_ns, lineage.time_ns()));
-  if (request.follows_forced_recovery()) lineage.set_recovery_first_id(lineage.epoch().first_id());
+  if (request.follows_forced_recovery()) {
+    lineage.set_recovery_first_id(lineage.epoch().first_id());
+    request_namespace_repair(context);
+  }
   store_lineage(context.store, lineage);
   return pb::Empty();
 }
@@ -100,6 +104,7 @@ Result<pb::Empty> record_rollback(CommandContext& context,
     epoch.set_previous_last_index(UINT64_MAX);
     append_epoch(context, lineage, epoch,
                  std::max(get_sequence(request.highest_id()), context.index) + kRollbackIdMargin);
+    request_namespace_repair(context);
   }
   lineage.set_is_rolled_back(true);
   lineage.set_reported_generation(std::max(lineage.reported_generation(), request.generation()));
@@ -119,6 +124,7 @@ Result<pb::RollbackState> accept_rollback(CommandContext& context, const pb::Emp
   if (!lineage.is_rolled_back()) return earlier_state;
   lineage.set_is_rolled_back(false);
   lineage.clear_recovery_first_id();
+  request_namespace_repair(context);  // Shards may have returned to the map since the mark.
   lineage.set_generation(std::max(lineage.generation(), lineage.reported_generation()) + 1);
   lineage.set_accepted_high_water_mark(
       get_sequence(get_high_water_mark(context.store, context.shard)));

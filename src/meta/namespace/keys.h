@@ -17,6 +17,7 @@ enum class NamespaceTable : char {
   kRenameLock = 'r',           ///< ()
   kUsage = 'a',                ///< (subject)
   kInodeCount = 'n',           ///< ()
+  kRepairState = 'R',          ///< ()
   kQuotas = 'q',               ///< (subject)
 };
 

@@ -7,6 +7,7 @@
 #include "meta/namespace/inode_table.h"
 #include "meta/namespace/queries.h"
 #include "meta/namespace/quotas.h"
+#include "meta/namespace/repair_steps.h"
 #include "meta/namespace/transaction_driver.h"
 #include "meta/namespace/transactions.h"
 #include "meta/namespace/unlinked_inodes.h"
@@ -44,6 +45,7 @@ void register_namespace(Registry& registry) {
   register_unlinked_inodes(registry);
   register_usage(registry);
   register_quotas(registry);
+  register_repair_steps(registry);
 }
 
 }  // namespace exnode::meta

@@ -137,6 +137,13 @@ class QuotaService : public LeaderService {
 
 }  // namespace
 
+void add_quota_record(Transaction& store, uint64_t subject) {
+  if (store.get(make_quota_key(subject))) return;
+  pb::Quota quota;
+  quota.set_subject(subject);
+  store.store(make_quota_key(subject), quota);
+}
+
 void register_quotas(Registry& registry) {
   registry.add_command(op::kSetQuota, set_quota);
   registry.add_query(op::kListQuotas, list_quotas);

@@ -11,6 +11,7 @@
 #include "meta/namespace/keys.h"
 #include "meta/namespace/namespace_editor.h"
 #include "meta/namespace/preconditions.h"
+#include "meta/namespace/repair_steps.h"
 #include "meta/namespace/unlinked_inodes.h"
 #include "meta/namespace/usage.h"
 #include "meta/namespace/xattrs.h"
@@ -154,6 +155,9 @@ class StageRunner {
   }
 
   Status resolve_entry(pb::TransactionEntry& entry) {
+    if (record_.kind() != Record::KIND_CREATE && load_repair_state(context_.store).is_frozen()) {
+      return make_error(ErrorCode::kConflict, "shard {} awaits a namespace repair", context_.shard);
+    }
     const pb::Inode* directory = editor_.find_inode(entry.directory());
     if (!directory) return make_posix_error(ENOENT);
     if (!S_ISDIR(directory->mode())) return make_posix_error(ENOTDIR);

@@ -7,9 +7,11 @@
 #include <cstdio>
 
 #include "client/operations/namespace_internal.h"
+#include "meta/namespace/directory_table.h"
 #include "meta/namespace/inode_table.h"
 #include "meta/namespace/keys.h"
 #include "meta/namespace/names.h"
+#include "meta/namespace/repair_steps.h"
 #include "meta/namespace/transaction_stages.h"
 #include "rpc/error_conversion.h"
 
@@ -129,7 +131,8 @@ Result<pb::MutationReply> create_file(CommandContext& context, const pb::CreateR
   record.set_umask(request.umask());
   const uint32_t mode = request.mode() & (S_IFMT | ALLPERMS);
   pb::Inode& inode = *record.mutable_inode();
-  inode.set_id(make_id(S_ISDIR(mode) ? request.target_shard() : context.shard, 0));
+  const bool may_use_other_shard = S_ISDIR(mode) && !load_repair_state(context.store).is_frozen();
+  inode.set_id(make_id(may_use_other_shard ? request.target_shard() : context.shard, 0));
   inode.set_mode(mode);
   inode.set_uid(request.uid());
   inode.set_gid(request.gid());
@@ -209,6 +212,29 @@ void repeat_invalidations(CommandContext& context, const Record& record) {
   invalidate({record.inode().id()});
 }
 
+/// Returns true if this shard should hold a lock of `record` but does not, as after a rollback.
+bool has_lost_lock(const CommandContext& context, const Record& record) {
+  if (record.stage() >= Record::STAGE_FINISH &&
+      std::ranges::count(record.unfinished_shards(), context.shard) == 0) {
+    return false;
+  }
+  return std::ranges::any_of(
+      std::array{&record.source(), &record.target()}, [&](const auto* entry) {
+        const InodeId directory = entry->directory();
+        if (!entry->is_locked() || get_shard(directory) != context.shard) return false;
+        const EntryBucket bucket(context.store, directory,
+                                 EntryBucket::hash_name(directory, entry->name()));
+        const pb::StoredEntry* stored = bucket.find_entry(entry->name());
+        return !stored || stored->lock().transaction() != record.id();
+      });
+}
+
+bool is_aborted(const pb::NamespaceRepairState& repair, const Record& record) {
+  const auto coordinator = static_cast<int>(get_shard(record.id()));
+  return coordinator < repair.first_transaction_ids_size() &&
+         record.id() < repair.first_transaction_ids(coordinator);
+}
+
 /// Executes each hop of a transaction at most once. A repeated request gets the stored result. A
 /// coordinator reuses a slot only after the transaction in it ended, so a lower ID is a late
 /// request.
@@ -216,6 +242,10 @@ Result<Record> advance_transaction(CommandContext& context,
                                    const pb::AdvanceTransactionRequest& request) {
   Record record = request.transaction();
   const Key key = make_record_key(context, record);
+  const pb::NamespaceRepairState repair = load_repair_state(context.store);
+  if (is_aborted(repair, record)) {
+    return make_error(ErrorCode::kConflict, "a repair has aborted transaction {:#x}", record.id());
+  }
   if (auto stored = context.store.load<Record>(key)) {
     if (stored->id() > record.id()) {
       return make_error(ErrorCode::kConflict, "transaction {:#x} has ended", record.id());
@@ -224,6 +254,12 @@ Result<Record> advance_transaction(CommandContext& context,
       repeat_invalidations(context, *stored);
       return std::move(*stored);
     }
+  }
+  if (context.format_version >= 3 && has_lost_lock(context, record)) {
+    if (repair.is_frozen())
+      return make_error(ErrorCode::kBusy, "transaction {:#x} has lost a lock", record.id());
+    request_namespace_repair(context);
+    return record;
   }
   std::optional<int> cycle_errno;
   if (request.has_cycle_errno()) cycle_errno = request.cycle_errno();
@@ -265,6 +301,24 @@ std::vector<uint64_t> list_pending_transactions(const Reader& store) {
   std::vector<uint64_t> ids;
   for (const Record& record : list_transactions(store)) ids.push_back(record.id());
   return ids;
+}
+
+void abort_transactions(CommandContext& context) {
+  for (const Record& record : list_transactions(context.store)) {
+    context.complete_reply({record.session(), record.sequence()},
+                           make_posix_error(EIO, "a namespace repair has aborted the operation"));
+  }
+  for (const NamespaceTable table :
+       {NamespaceTable::kOwnTransactions, NamespaceTable::kForeignTransactions,
+        NamespaceTable::kTransactionSlots, NamespaceTable::kRenameLock}) {
+    std::vector<Key> keys;
+    context.store.scan(make_key(table), make_key(table),
+                       [&](std::string_view key, std::string_view) {
+                         keys.push_back(make_key(table).add_bytes(key.substr(1)));
+                         return true;
+                       });
+    for (const Key& key : keys) context.store.erase(key);
+  }
 }
 
 void register_transactions(Registry& registry) {

@@ -13,6 +13,10 @@ struct TransactionStarted {
 /// Adds create, link, remove and rename, and the command by which shards advance them.
 void register_transactions(Registry& registry);
 
+/// Forgets all transactions and frees the rename lock. The locks on names remain, and the callers
+/// of this shard's own transactions get EIO.
+void abort_transactions(CommandContext& context);
+
 /// Returns the last stored state of each unfinished transaction that this shard coordinates.
 std::vector<pb::NamespaceTransaction> list_transactions(const Reader& store);
 

@@ -10,6 +10,7 @@
 #include "meta/namespace/file_locks.h"
 #include "meta/namespace/inode_table.h"
 #include "meta/namespace/keys.h"
+#include "meta/namespace/repair_steps.h"
 #include "meta/namespace/xattrs.h"
 
 namespace exnode::meta {
@@ -30,6 +31,10 @@ Key make_unlinked_key(uint64_t index) { return make_key(NamespaceTable::kUnlinke
 
 Result<pb::Empty> delete_unlinked(CommandContext& context,
                                   const pb::DeleteUnlinkedRequest& request) {
+  if (load_repair_state(context.store).is_frozen()) {
+    return make_error(ErrorCode::kBusy,
+                      "a link count may be too low until the namespace is repaired");
+  }
   for (const uint64_t index : request.indexes()) {
     const Key key = make_unlinked_key(index);
     const auto unlinked = context.store.load<pb::UnlinkedInode>(key);
@@ -156,6 +161,16 @@ void add_unlinked_inode(CommandContext& context, InodeId inode) {
   unlinked.set_inode(inode);
   context.store.store(make_unlinked_key(context.index), unlinked);
   context.events.emplace_back(InodeUnlinked{});
+}
+
+void remove_unlinked_inode(Transaction& store, InodeId inode) {
+  std::optional<uint64_t> index;
+  const Key prefix = make_key(NamespaceTable::kUnlinkedInodes);
+  store.scan(prefix, prefix, [&](std::string_view key, std::string_view value) {
+    if (parse_record<pb::UnlinkedInode>(value).inode() == inode) index = get_key_number(key, 0);
+    return !index;
+  });
+  if (index) store.erase(make_unlinked_key(*index));
 }
 
 void register_unlinked_inodes(Registry& registry) {

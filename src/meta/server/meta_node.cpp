@@ -10,6 +10,7 @@
 #include "meta/server/file_system_modules.h"
 #include "meta/server/map_file.h"
 #include "meta/server/map_follower.h"
+#include "meta/server/namespace_repairer.h"
 #include "meta/server/peer_filter.h"
 #include "meta/server/request_handler.h"
 #include "meta/server/shard_recovery.h"
@@ -67,6 +68,7 @@ class MetaNode final : public Daemon {
   }
 
   ~MetaNode() override {
+    repairer_.reset();
     map_follower_.reset();
     if (host_) host_->stop();  // Transfers leadership, so the server must still run.
     server_.stop();
@@ -125,6 +127,7 @@ class MetaNode final : public Daemon {
     });
     map_follower_.emplace(config_.node_id, config_.data_dir, context_, *host_, replicas_, *witness_,
                           credentials_);
+    repairer_.emplace(*client_, replicas_);
     spdlog::info("metadata node {} listens on {}", config_.node_id, server_.get_address());
     return {};
   }
@@ -160,6 +163,7 @@ class MetaNode final : public Daemon {
   rpc::Timer replica_timer_;
   rpc::Timer heartbeat_timer_;
   std::optional<MapFollower> map_follower_;
+  std::optional<NamespaceRepairer> repairer_;
 };
 
 }  // namespace

@@ -1,0 +1,18 @@
+#pragma once
+
+#include "client/operations/namespace_repair.h"
+#include "meta/registry.h"
+
+// A shard that has lost changes disagrees with the others about the transactions that spanned them.
+// It freezes its links until NamespaceRepairer has made all shards consistent with these steps.
+namespace exnode::meta {
+
+void register_repair_steps(Registry& registry);
+
+pb::NamespaceRepairState load_repair_state(const Reader& store);
+
+/// Freezes the shard until a repair that begins after this command has ended. Has no effect before
+/// format version 3.
+void request_namespace_repair(CommandContext& context);
+
+}  // namespace exnode::meta

@@ -1,0 +1,255 @@
+#include "meta/server/namespace_repairer.h"
+
+#include <spdlog/spdlog.h>
+#include <sys/stat.h>
+
+#include <climits>
+#include <set>
+
+#include "client/namespace_check.h"
+#include "client/namespace_scanner.h"
+#include "client/operations/namespace_repair.h"
+#include "client/operations/quota.h"
+#include "common/random.h"
+#include "common/sleep.h"
+#include "meta/layout/lineage.h"
+
+namespace exnode::meta {
+namespace {
+
+using Request = pb::RepairNamespaceRequest;
+
+constexpr Duration kPollInterval = 1s;
+constexpr Duration kCallTimeout = 30s;
+/// Transactions that the lost changes did not affect finish within this time.
+constexpr Duration kTransactionTimeout = 3s;
+
+struct Link {
+  InodeId directory = 0;
+  std::string name;
+  uint32_t type = 0;
+};
+
+class RepairRun {
+ public:
+  /// If `may_shards_return`, the cluster map may have lost shards that still hold names.
+  RepairRun(client::MetaClient& client, const std::stop_token& stop_token, bool may_shards_return)
+      : client_(client),
+        options_{.timeout = kCallTimeout, .stop_token = stop_token},
+        scanner_(client, options_),
+        shard_count_(client.get_cluster()->get_shard_count()),
+        may_shards_return_(may_shards_return) {}
+
+  Status run() {
+    TRY(end_transactions());
+    // A restored name can close a cycle, which the next pass finds.
+    for (uint64_t earlier_count = UINT64_MAX;
+         std::exchange(earlier_count, change_count_) != change_count_;) {
+      TRY(run_pass());
+    }
+    TRY(add_quota_records());
+    Request finish;
+    finish.set_referenced_shard_count(referenced_shard_count_);
+    TRY(run_step_on_all_shards(Request::STEP_FINISH, finish));
+    spdlog::info("repaired the namespace with {} changes", change_count_);
+    return {};
+  }
+
+ private:
+  Result<uint64_t> run_step(ShardId shard, Request::Step step, Request request) {
+    request.set_run_id(run_id_);
+    request.set_step(step);
+    return TRY(client_.call(op::kRepairNamespace, shard, request, options_)).id();
+  }
+
+  Status run_step_on_all_shards(Request::Step step, const Request& request) {
+    for (ShardId shard = 0; shard < shard_count_; ++shard) TRY(run_step(shard, step, request));
+    return {};
+  }
+
+  Status change_link(Request::Step step, InodeId inode, const Link& link, size_t name_count = 0) {
+    Request request;
+    request.set_inode(inode);
+    request.set_directory(link.directory);
+    request.set_name(link.name);
+    request.set_type(link.type);
+    request.set_name_count(name_count);
+    TRY(run_step(get_shard(step == Request::STEP_SET_LINKS ? inode : link.directory), step,
+                 request));
+    spdlog::warn("namespace repair: {} {}", Request::Step_Name(step), request.ShortDebugString());
+    ++change_count_;
+    return {};
+  }
+
+  Status end_transactions() {
+    Request abort;
+    for (ShardId shard = 0; shard < shard_count_; ++shard) {
+      abort.add_first_transaction_ids(TRY(run_step(shard, Request::STEP_FREEZE, {})));
+    }
+    client::NamespaceScanner scanner(
+        client_, {.timeout = kTransactionTimeout, .stop_token = options_.stop_token});
+    if (const Status status = scanner.wait_for_transactions(); !status) {
+      spdlog::warn("namespace repair: aborting transactions: {}", status.error());
+    }
+    return run_step_on_all_shards(Request::STEP_ABORT_TRANSACTIONS, abort);
+  }
+
+  Status run_pass() {
+    const uint64_t earlier_count = change_count_;
+    std::vector<InodeId> cycle_members;
+    TRY(client::visit_namespace_suspects(
+        client_, options_,
+        {.handle_inode = [&](const pb::Inode& inode) -> Status {
+           if (inode.locked_entry_count() == 0) return {};
+           return change_link(Request::STEP_UNLOCK_DIRECTORY, 0, {inode.id()});
+         },
+         .handle_suspects = [&](const std::vector<InodeId>& ids) { return repair_inodes(ids); },
+         .handle_cycle = [&](InodeId id) { cycle_members.push_back(id); }}));
+    if (change_count_ != earlier_count || cycle_members.empty()) return {};
+    for (const auto& [id, links] : TRY(find_links(cycle_members))) {
+      TRY(remove_links(id, links));
+      const Link link =
+          TRY(link_in_lost_and_found(id, links.empty() ? Link{.type = S_IFDIR} : links.front()));
+      TRY(change_link(Request::STEP_SET_LINKS, id, link, 1));
+    }
+    return {};
+  }
+
+  Result<std::map<InodeId, std::vector<Link>>> find_links(const std::vector<InodeId>& ids) {
+    std::map<InodeId, std::vector<Link>> links;
+    for (const InodeId id : ids) links[id] = {};
+    TRY(scanner_.scan_entries([&](InodeId directory, const pb::DirectoryEntry& entry) {
+      const auto found = links.find(entry.inode());
+      if (found != links.end()) found->second.push_back({directory, entry.name(), entry.type()});
+    }));
+    return links;
+  }
+
+  Status repair_inodes(const std::vector<InodeId>& ids) {
+    const client::InodeMap inodes = TRY(scanner_.get_inodes(ids));
+    auto links_by_inode = TRY(find_links(ids));
+    for (auto& [id, links] : links_by_inode) {
+      if (id == kRootInode || record_missing_shard(id)) continue;
+      const auto inode = inodes.find(id);
+      TRY(inode == inodes.end() ? remove_links(id, links)
+                                : repair_inode(inode->second, std::move(links)));
+    }
+    return {};
+  }
+
+  /// Returns whether the cluster map lacks the shard of `id`.
+  bool record_missing_shard(InodeId id) {
+    referenced_shard_count_ = std::max(referenced_shard_count_, get_shard(id) + 1);
+    return get_shard(id) >= shard_count_;
+  }
+
+  Status remove_links(InodeId id, std::span<const Link> links) {
+    for (const Link& link : links) TRY(change_link(Request::STEP_REMOVE_ENTRY, id, link));
+    return {};
+  }
+
+  Status repair_inode(const pb::Inode& inode, std::vector<Link> links) {
+    if (links.empty()) return inode.link_count() == 0 ? Status() : restore_name(inode);
+    if (!S_ISDIR(inode.mode())) {
+      if (links.size() == inode.link_count() ||
+          (may_shards_return_ && links.size() < inode.link_count()))
+        return {};
+      return change_link(Request::STEP_SET_LINKS, inode.id(), links.front(), links.size());
+    }
+    if (inode.link_count() == 0) return remove_links(inode.id(), links);  // It is empty.
+    std::ranges::stable_sort(links, std::greater{}, [&](const Link& link) {
+      const bool is_in_lost_and_found = link.name.starts_with(fmt::format("{}.", inode.id()));
+      return std::tuple(!is_in_lost_and_found, link.directory == inode.parent(),
+                        link.name == inode.link_name());
+    });
+    TRY(remove_links(inode.id(), std::span(links).subspan(1)));
+    if (links.front().directory == inode.parent()) return {};
+    return change_link(Request::STEP_SET_LINKS, inode.id(), links.front(), 1);
+  }
+
+  /// Links `inode` under the last name that it received, or else in lost+found.
+  Status restore_name(const pb::Inode& inode) {
+    Link link{inode.link_directory(), inode.link_name(), inode.mode() & S_IFMT};
+    const bool is_shard_missing = record_missing_shard(link.directory);
+    if (is_shard_missing && may_shards_return_) return {};
+    Status status = is_shard_missing ? make_posix_error(ENOENT)
+                                     : change_link(Request::STEP_ADD_ENTRY, inode.id(), link);
+    if (!status && status.error().code != ErrorCode::kPosix) return status;
+    if (!status) link = TRY(link_in_lost_and_found(inode.id(), link));
+    return change_link(Request::STEP_SET_LINKS, inode.id(), link,
+                       may_shards_return_ ? inode.link_count() : 1);
+  }
+
+  Result<Link> link_in_lost_and_found(InodeId id, const Link& old_link) {
+    Link link{
+        TRY(run_step(kRootShard, Request::STEP_CREATE_LOST_AND_FOUND, {})), {}, old_link.type};
+    for (int attempt = 0;; ++attempt) {
+      link.name = fmt::format("{}.{}.{}", id, attempt, old_link.name).substr(0, NAME_MAX);
+      const Status status = change_link(Request::STEP_ADD_ENTRY, id, link);
+      if (status) return link;
+      if (status.error().posix_errno != EEXIST) return std::unexpected(status.error());
+    }
+  }
+
+  /// Shard 0 withdraws only the allowances of subjects that it has a record of.
+  Status add_quota_records() {
+    std::set<QuotaSubject> subjects;
+    for (ShardId shard = 0; shard < shard_count_; ++shard) {
+      pb::GetUsageReply page;
+      do {
+        pb::GetUsageRequest request;
+        request.set_start(page.next_start());
+        page = TRY(client_.call(op::kGetUsage, shard, request, options_));
+        for (const pb::Usage& usage : page.usages()) {
+          if (usage.allowance().ByteSizeLong() != 0) subjects.insert(usage.subject());
+        }
+      } while (page.has_next_start());
+    }
+    for (const QuotaSubject subject : subjects) {
+      Request request;
+      request.set_subject(subject);
+      TRY(run_step(kRootShard, Request::STEP_ADD_QUOTA_RECORD, request));
+    }
+    return {};
+  }
+
+  client::MetaClient& client_;
+  const client::CallOptions options_;
+  client::NamespaceScanner scanner_;
+  const uint32_t shard_count_;
+  const bool may_shards_return_;
+  const uint64_t run_id_ = generate_random_id();
+  uint64_t change_count_ = 0;
+  uint32_t referenced_shard_count_ = 0;
+};
+
+}  // namespace
+
+NamespaceRepairer::NamespaceRepairer(client::MetaClient& client, const ReplicaSet& replicas)
+    : client_(client), replicas_(replicas), thread_([this](const std::stop_token& stop_token) {
+        while (sleep_unless_stopped(kPollInterval, stop_token)) {
+          if (const Status status = repair_if_requested(stop_token); !status) {
+            spdlog::warn("the namespace repair will start again: {}", status.error());
+          }
+        }
+      }) {}
+
+Status NamespaceRepairer::repair_if_requested(const std::stop_token& stop_token) {
+  if (!replicas_.find_leader(kRootShard)) return {};
+  const auto cluster = client_.get_cluster();
+  if (cluster->get_map().format_version() < op::kRepairNamespace.format_version) return {};
+  bool is_requested = false;
+  for (ShardId shard = 0; shard < cluster->get_shard_count(); ++shard) {
+    const auto state = client_.call(op::kGetRepairState, shard, {},
+                                    {.timeout = kPollInterval, .stop_token = stop_token});
+    if (!state) return {};  // No other shard is frozen for a repair that cannot finish.
+    is_requested |= state->is_frozen();
+  }
+  auto snapshot = is_requested ? replicas_.find_snapshot(kRootShard) : nullptr;
+  if (!snapshot) return {};
+  spdlog::warn("repairing the namespace, because a shard may have lost changes");
+  const bool may_shards_return = load_lineage(*std::exchange(snapshot, nullptr)).is_rolled_back();
+  return RepairRun(client_, stop_token, may_shards_return).run();
+}
+
+}  // namespace exnode::meta

@@ -1,0 +1,148 @@
+"""A majority of a shard's nodes runs on old state, without the node that has the newest."""
+
+import os
+import shutil
+import time
+
+import pytest
+
+from support import (KIB, check_precondition, format_result, make_depot_option, run_command,
+                     wait_until)
+
+CLUSTER_OPTIONS = ("--no-throttle", "--migrators", 0, "--meta-shards", 1, "--depot-capacity",
+                   "200MiB", make_depot_option(ssd=3))
+CLIENT_NAMES = ("ssd-0", "ssd-1", "ssd-2", "mount0")
+MAJORITY_NAMES = ("meta0", "meta1")
+# 4,600 values of 60 KiB exceed the 256 MiB of Raft log that a node retains.
+LOG_ENTRY_COUNT = 4600
+
+
+def start_processes(cluster, *names):
+    """Starts `names`. A daemon may refuse to start, or wait for a leader."""
+    for name in names:
+        cluster.run_exnode("cluster", "start", cluster.directory, name, timeout=10, check=False)
+
+
+def back_up_nodes(cluster, *names):
+    cluster.stop_all()
+    for directory in map(cluster.get_data_directory, names):
+        run_command("cp", "-a", directory, directory.with_suffix(".backup"))
+
+
+def restore_nodes(cluster, *names):
+    for directory in map(cluster.get_data_directory, names):
+        shutil.rmtree(directory)
+        directory.with_suffix(".backup").rename(directory)
+
+
+def recover_node(cluster, name):
+    cluster.run_exnode("meta", "recover", cluster.get_config_path(name), "--accept-data-loss")
+
+
+def read_file(cluster):
+    return run_command("cat", cluster.mounts[0] / "file", timeout=15, check=False)
+
+
+def test_restored_majority_does_not_overwrite_survivor(cluster):
+    """The node that kept its disk can be recovered after it met two restored nodes."""
+    cluster.create(*CLUSTER_OPTIONS)
+    (cluster.mounts[0] / "file").write_text("old")
+    back_up_nodes(cluster, *MAJORITY_NAMES)
+    cluster.start_all()
+    (cluster.mounts[0] / "file").write_text("new")
+    time.sleep(1)
+    cluster.stop_all()
+    restore_nodes(cluster, *MAJORITY_NAMES)
+    # The restored nodes elect a leader only if meta2 runs without its disk.
+    survivor_directory = cluster.get_data_directory("meta2")
+    survivor_directory.rename(survivor_directory.with_suffix(".backup"))
+    cluster.start_all()
+    for _ in range(LOG_ENTRY_COUNT):
+        os.setxattr(cluster.mounts[0], "user.padding", os.urandom(60 * KIB))
+    cluster.stop_all()
+    restore_nodes(cluster, "meta2")
+    start_processes(cluster, *MAJORITY_NAMES)
+    time.sleep(4)
+    start_processes(cluster, "meta2")
+    time.sleep(8)
+
+    cluster.stop_all()
+    for directory in map(cluster.get_data_directory, MAJORITY_NAMES):
+        shutil.rmtree(directory)
+        directory.mkdir(0o700)
+    recover_node(cluster, "meta2")
+    cluster.start_all(check=False)
+    result = read_file(cluster)
+    assert result.stdout == "new", (
+        f"after the recovery of meta2, a read gave {result.stdout!r}, {format_result(result)}")
+
+
+@pytest.mark.parametrize("contact", ["none", "clients"])
+def test_old_majority_does_not_serve_after_recovery(cluster, contact):
+    """After a restart of all daemons, nodes that a recovery left out serve no old content.
+
+    The depots have seen the recovered shard. `contact` names what the old nodes met earlier.
+    """
+    cluster.create(*CLUSTER_OPTIONS)
+    path = cluster.mounts[0] / "file"
+    path.write_text("old")
+    time.sleep(1)
+    cluster.stop_all()
+    recover_node(cluster, "meta2")
+    start_processes(cluster, "meta2", *CLIENT_NAMES)
+    check_precondition(cluster.mounts[0].is_mount(), "mount0 did not start")
+    with open(path, "a") as file:
+        file.write(" new")
+    time.sleep(3)  # Every depot renews its leases with the recovered shard.
+    cluster.stop_processes("meta2")
+    if contact != "none":
+        start_processes(cluster, *MAJORITY_NAMES)
+        check_precondition(
+            wait_until(lambda: all(cluster.list_processes()[name]["fenced_shards"]
+                                   for name in MAJORITY_NAMES), 20),
+            f"{MAJORITY_NAMES} are not fenced")
+        time.sleep(3)
+    cluster.stop_all()
+
+    start_processes(cluster, *MAJORITY_NAMES, *CLIENT_NAMES)
+    time.sleep(3)
+    early_read = read_file(cluster)
+    script = 'test -f "$0" && printf " later" | dd of="$0" oflag=append conv=notrunc,fsync'
+    is_saved = run_command("sh", "-c", script, path, timeout=5, check=False).returncode == 0
+    start_processes(cluster, "meta2")
+    time.sleep(3)
+    cluster.stop_all()
+    start_processes(cluster, "meta2", *CLIENT_NAMES)
+    final_content = read_file(cluster).stdout
+    summary = f"early_content={early_read.stdout!r}, {is_saved=}, {final_content=}"
+    assert early_read.returncode != 0 or early_read.stdout == "old new", summary
+    assert final_content.startswith("old new later" if is_saved else "old new"), summary
+
+
+def test_one_restored_node_loses_no_saved_write(cluster):
+    """A write that two nodes stored survives the restore of one, if the other starts late."""
+    cluster.create(*CLUSTER_OPTIONS)
+    path = cluster.mounts[0] / "file"
+    path.write_text("old")
+    back_up_nodes(cluster, "meta0")
+    start_processes(cluster, *MAJORITY_NAMES, *CLIENT_NAMES)
+    check_precondition(cluster.mounts[0].is_mount(), "mount0 did not start")
+    with open(path, "a") as file:
+        file.write(" new")
+    time.sleep(1)
+    cluster.stop_all()
+    restore_nodes(cluster, "meta0")
+    start_processes(cluster, "meta0", "meta2", *CLIENT_NAMES)
+    early_read = read_file(cluster)
+    script = 'test -f "$0" && for index in $(seq 50); do touch "$0$index"; done'
+    run_command("sh", "-c", script, path, timeout=10, check=False)
+    start_processes(cluster, "meta1")
+    time.sleep(5)
+
+    cluster.stop_all()
+    cluster.start_all(check=False)
+    final_read = read_file(cluster)
+    summary = (f"early_content={early_read.stdout!r}; with all nodes running, a read gave "
+               f"{final_read.stdout!r}, {format_result(final_read)}")
+    assert final_read.stdout == "old new", summary
+    assert early_read.returncode != 0 or early_read.stdout == "old new", summary

@@ -1,0 +1,170 @@
+"""`meta recover` of one shard whose survivor has missed changes that span shards."""
+
+import multiprocessing
+import os
+import shutil
+import time
+
+from support import (KIB, LEASE_SECONDS, USER_ID, capture_error, check_precondition,
+                     create_directory, find_read_error, format_result, make_content,
+                     make_depot_option, run_command, start_workers)
+
+SHARD_COUNT, SHARD_SHIFT = 3, 48
+# The kernel runs one rename between directories at a time on each mount.
+RENAMING_MOUNT_COUNT = 6
+# With 5 nodes, these are the replicas of shard 0. Shards 1 and 2 keep their majorities.
+LOST_NAMES, SURVIVOR_NAME = ("meta0", "meta1"), "meta2"
+CONTENT = make_content("saved", 256 * KIB)
+
+
+def create_cluster(cluster, mount_count=1):
+    """Starts the cluster, and returns one new directory on each shard, indexed by shard."""
+    cluster.create("--no-throttle", "--meta-nodes", 5, "--meta-shards", SHARD_COUNT,
+                   "--migrators", 1, make_depot_option(ssd=3), mount_count=mount_count)
+    directories = {}
+    for index in range(100):
+        directory = create_directory(cluster.mounts[0] / f"directory{index}")
+        directories.setdefault(directory.stat().st_ino >> SHARD_SHIFT, directory)
+        if len(directories) == SHARD_COUNT:
+            break
+    check_precondition(len(directories) == SHARD_COUNT, f"only shards {list(directories)} in use")
+    return directories
+
+
+def lose_and_recover_shard(cluster):
+    """Destroys LOST_NAMES, then follows "A metadata majority is lost" in docs/operations.md."""
+    cluster.stop_processes("migrator0", *(f"mount{index}" for index in range(len(cluster.mounts))))
+    cluster.kill_processes(*LOST_NAMES)
+    cluster.run_exnode("meta", "recover", cluster.get_config_path(SURVIVOR_NAME), "--shards", 0,
+                       "--accept-data-loss")
+    cluster.start_process(SURVIVOR_NAME)
+    for name in LOST_NAMES:
+        shutil.rmtree(cluster.get_data_directory(name))
+        cluster.get_data_directory(name).mkdir(0o700)
+        cluster.start_process(name)
+        time.sleep(2)
+    cluster.start_all()
+    time.sleep(LEASE_SECONDS)
+    cluster.run_exnode("meta", "resume-reclamation", "--accept-data-loss", "--mount",
+                       cluster.mounts[0])
+    report = cluster.query_json("fsck")
+    assert report["namespace_errors"] == 0, f"fsck problems={report['problems']}"
+
+
+def test_recovery_leaves_no_name_locked(cluster):
+    """After a recovery, every directory can be listed, and an unrelated directory can be moved."""
+    directories = create_cluster(cluster, RENAMING_MOUNT_COUNT)
+    source = create_directory(cluster.mounts[0] / "source")
+    target = create_directory(cluster.mounts[0] / "target")
+    (create_directory(source / "unrelated") / "file").write_bytes(CONTENT)
+    stop_event = multiprocessing.Event()
+
+    def move_directory_repeatedly(index):
+        parents = [directories[(index + step) % SHARD_COUNT].name for step in (0, 1)]
+        paths = [cluster.mounts[index] / parent / f"moving{index}" for parent in parents]
+        paths[0].mkdir()
+        while not stop_event.is_set():
+            os.rename(*paths)
+            paths.reverse()
+
+    collect_results = start_workers(move_directory_repeatedly, RENAMING_MOUNT_COUNT)
+    time.sleep(3)
+    cluster.kill_processes(SURVIVOR_NAME)
+    time.sleep(3)
+    stop_event.set()
+    collect_results()
+    time.sleep(1)
+    (directories[0] / "lost_change").touch()
+    lose_and_recover_shard(cluster)
+
+    commands = [("ls", directory) for directory in directories.values()]
+    commands += [("mv", source / "unrelated", target), ("ls", "-R", source, target)]
+    results = [run_command(*command, timeout=10, check=False) for command in commands]
+    failures = [f"{command[0]} {command[-1].name}: {format_result(result)}"
+                for command, result in zip(commands, results) if result.returncode != 0]
+    assert not failures, f"health={cluster.get_health()}, failures={failures}"
+
+
+def move_file_and_recover_shard(cluster, source_shard, target_shard):
+    """Returns the old and new path of a file that all replicas stored before it was renamed."""
+    directories = create_cluster(cluster)
+    old_path, new_path = directories[source_shard] / "file", directories[target_shard] / "file"
+    old_path.write_bytes(CONTENT)
+    time.sleep(LEASE_SECONDS)
+    cluster.stop_processes(SURVIVOR_NAME)
+    old_path.rename(new_path)
+    time.sleep(1)
+    (directories[0] / "lost_change").touch()
+    lose_and_recover_shard(cluster)
+    return old_path, new_path
+
+
+def test_lost_rename_leaves_file_reachable(cluster):
+    """A file of an intact shard keeps some path if a recovery loses its rename."""
+    move_file_and_recover_shard(cluster, 2, 0)
+    paths = [path for path in cluster.mounts[0].rglob("*") if path.is_file()]
+    assert any(find_read_error(path, CONTENT) is None for path in paths), (
+        f"no path leads to the file; health={cluster.get_health()}, "
+        f"fsck problems={cluster.query_json('fsck')['problems']}")
+
+
+def test_unlink_of_restored_name_keeps_renamed_file(cluster):
+    """If a recovery restores a file's old name, unlinking it does not destroy the new one."""
+    old_path, new_path = move_file_and_recover_shard(cluster, 0, 2)
+    remaining_path = new_path if new_path.exists() else old_path
+    if remaining_path == new_path:
+        capture_error(old_path.unlink)
+    time.sleep(LEASE_SECONDS)
+    error = find_read_error(remaining_path, CONTENT)
+    assert error is None, (f"reading the name that was not unlinked gave error={error}; "
+                           f"fsck problems={cluster.query_json('fsck')['problems']}")
+
+
+def test_quota_is_enforced_only_if_listed(cluster):
+    """After a recovery, no shard enforces a quota that `quota list` does not show."""
+    directories = create_cluster(cluster)
+    os.chown(directories[2], USER_ID, USER_ID)
+    cluster.stop_processes(SURVIVOR_NAME)
+    cluster.run_exnode("quota", "set", "--user", USER_ID, "--bytes", "1MB")
+    time.sleep(3)
+    lose_and_recover_shard(cluster)
+    time.sleep(2)  # Shard 0 corrects the allowances every 0.5 s.
+    quotas = cluster.run_exnode("quota", "list", "--json").stdout
+    result = run_command("dd", "if=/dev/zero", f"of={directories[2]}/file", "bs=1M", "count=2",
+                         "conv=fsync", user=USER_ID, check=False)
+    assert (str(USER_ID) in quotas) == (result.returncode != 0), (
+        f"quota list={quotas!r}, but a write of 2 MiB gave {format_result(result)}")
+
+
+def create_directory_on_shard(parent, name, shard):
+    for _ in range(100):
+        directory = create_directory(parent / name)
+        if directory.stat().st_ino >> SHARD_SHIFT == shard:
+            return directory
+        directory.rmdir()
+    check_precondition(False, f"no new directory is on {shard=}")
+
+
+def test_lost_directory_changes_leave_files_reachable(cluster):
+    """Files of an intact shard survive a lost mkdir, link and move, and a resulting cycle."""
+    directories = create_cluster(cluster)
+    root = cluster.mounts[0]
+    outer = create_directory_on_shard(root, "outer", 0)
+    inner = create_directory_on_shard(root, "inner", 2).rename(outer / "inner")
+    (inner / "in_cycle").write_bytes(CONTENT)
+    (directories[2] / "linked").write_bytes(CONTENT)
+    time.sleep(1)
+    cluster.stop_processes(SURVIVOR_NAME)
+    outer.rename(inner.rename(root / "inner") / "outer")
+    os.link(directories[2] / "linked", root / "lost_link")
+    lost_parent = create_directory_on_shard(root, "lost_parent", 0)
+    orphan = create_directory_on_shard(root, "orphan", 2).rename(lost_parent / "orphan")
+    (orphan / "in_orphan").write_bytes(CONTENT)
+    lose_and_recover_shard(cluster)
+
+    paths = {path.name: path for path in root.rglob("*") if path.is_file()}
+    assert set(paths) == {"in_cycle", "linked", "in_orphan"}, f"{paths=}"
+    assert all(path.read_bytes() == CONTENT and path.stat().st_nlink == 1
+               for path in paths.values())
+    assert paths["in_orphan"].is_relative_to(root / "lost+found")
+    assert (root / "lost+found").stat().st_mode & 0o777 == 0o700
