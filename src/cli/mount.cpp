@@ -7,6 +7,7 @@ namespace {
 
 struct MountOptions : DaemonOptions {
   std::string mount_point;
+  std::vector<std::string> restrictions;
 };
 
 Status run_mount(const MountOptions& options) {
@@ -19,6 +20,7 @@ Status run_mount(const MountOptions& options) {
                       "{}: key 'mount_point' is required without --mount-point",
                       options.config_path);
   }
+  config.restrictions = options.restrictions;
   return run_daemon(options, config, [&] { return mount::start_mount(config); });
 }
 
@@ -29,6 +31,8 @@ void add_mount_command(CLI::App& app) {
   auto& command = add_daemon_command(app, "mount", "Mount the file system with FUSE", *options);
   command.get_option("--config")->required();
   command.add_option("--mount-point", options->mount_point, "Overrides the file's mount_point");
+  command.add_option("--restriction", options->restrictions, "A mount option; may be repeated")
+      ->check(CLI::IsMember({"ro", "noexec", "nosuid", "nodev"}));
   set_action(command, [options] { return run_mount(*options); });
 }
 

@@ -78,6 +78,8 @@ struct MountConfig : DaemonConfig {
   /// Off by default, because root on any other mount can create such files. Each needs root.
   bool allow_suid = false;     ///< Honors setuid and setgid bits and file capabilities.
   bool allow_devices = false;  ///< Lets device nodes be opened.
+  /// Mount options among ro, noexec, nosuid and nodev, from the command line.
+  std::vector<std::string> restrictions;
 };
 
 /// Returns true if `address` has the form HOST:PORT.

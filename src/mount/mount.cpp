@@ -69,6 +69,7 @@ std::string make_mount_options(const MountConfig& config, bool has_block_device)
   if (has_block_device) options += fmt::format(",blkdev,blksize={}", get_page_size());
   if (config.allow_suid) options += ",suid";
   if (config.allow_devices) options += ",dev";
+  for (const std::string& restriction : config.restrictions) options += "," + restriction;
   return options;
 }
 
