@@ -23,6 +23,8 @@ constexpr size_t kMaxCauseSize = 400;
 constexpr int kMinFlappingOutageCount = 3;
 /// Outages are forgotten after this multiple of the repair delay in service.
 constexpr int kOutageMemoryFactor = 4;
+/// An outage's duration is stored this many times in one repair delay.
+constexpr int kOutageUpdateCount = 12;
 
 const pb::DepotHealth& get_flapping_health() {
   static const pb::DepotHealth kHealth = [] {
@@ -32,6 +34,10 @@ const pb::DepotHealth& get_flapping_health() {
     return health;
   }();
   return kHealth;
+}
+
+Duration get_published_outage(const pb::DepotInfo& depot) {
+  return std::chrono::milliseconds(depot.state() == pb::DEPOT_STATE_DOWN ? depot.outage_ms() : 0);
 }
 
 bool has_space_changed(const pb::DepotInfo& published, const pb::DepotHeartbeatRequest& current) {
@@ -51,9 +57,10 @@ DepotMonitor::DepotMonitor(LeaderContext& context)
 
 void DepotMonitor::set_map(std::shared_ptr<const pb::ClusterMap> map) {
   map_ = std::move(map);
-  const Observation initial{.silent_since = context_.get_time(),
-                            .out_of_service_since = context_.get_time()};
+  const TimePoint now = context_.get_time();
   for (const pb::DepotInfo& depot : map_->depots()) {
+    const Observation initial{.silent_since = now,
+                              .out_of_service_since = now - get_published_outage(depot)};
     depots_.try_emplace(depot.id(), initial).first->second.published = &depot;
   }
 }
@@ -186,7 +193,11 @@ void DepotMonitor::tick() {
     const pb::DepotHealth& health = infer_health(depot, now);
     const bool has_new_health = health.condition() != published.health().condition() ||
                                 health.cause() != published.health().cause();
-    if (state == published.state() && !(is_space_due && has_new_space) &&
+    const Duration outage = state == pb::DEPOT_STATE_DOWN ? now - depot.out_of_service_since : 0s;
+    const bool is_outage_due =
+        map_->format_version() >= 3 &&
+        outage - get_published_outage(published) >= get_repair_delay() / kOutageUpdateCount;
+    if (state == published.state() && !is_outage_due && !(is_space_due && has_new_space) &&
         !(is_health_due && has_new_health)) {
       continue;
     }
@@ -197,6 +208,7 @@ void DepotMonitor::tick() {
     pb::DepotInfo& update = *request.add_depots();
     update.set_id(id);
     update.set_state(state);
+    update.set_outage_ms(outage / 1ms);
     if (health.condition() != pb::DepotHealth::CONDITION_OK) *update.mutable_health() = health;
     has_new_space ? copy_space(*depot.heartbeat, update) : copy_space(published, update);
     *update.mutable_file_system() =

@@ -129,6 +129,7 @@ Result<pb::Empty> update_depots(CommandContext& context, const pb::UpdateDepotsR
     *depot.mutable_file_system() = update.file_system();
     depot.clear_health();
     if (update.has_health()) *depot.mutable_health() = update.health();
+    if (context.format_version >= 3) depot.set_outage_ms(update.outage_ms());
   }
   return store_map(context, std::move(map));
 }
