@@ -37,7 +37,7 @@ constexpr double kMaxGapShare = 0.3;
 /// A probe ends in a queue that lasts some 50 ms, so probes become rare while they agree. A wrong
 /// capacity slows every stripe that includes this host, so one that disagrees is repeated soon.
 constexpr Duration kMinProbeInterval = 1s;
-constexpr Duration kFirstProbeInterval = 8s;
+constexpr Duration kFirstProbeInterval = 4s;
 constexpr Duration kMaxProbeInterval = 64s;
 constexpr int kProbeIntervalFactor = 8;
 

@@ -216,7 +216,7 @@ TEST(LinkSimulationTest, FollowsAChangingCapacity) {
   EXPECT_LT(network.run_for(500ms), 2ms);
   expect_paced_share(wire, 500ms);
   wire.capacity = 100e6;
-  network.run_for(10s);
+  network.run_for(5s);
   network.run_for(1s);
   expect_paced_share(wire, 1s);
 }
