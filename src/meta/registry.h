@@ -20,8 +20,9 @@ struct Registry {
     std::function<void(LeaderService&, const Caller&, std::string_view, ReplyCallback<std::string>)>
         call;
     std::type_index service_type = typeid(void);
-    std::function<Status(const ClusterView&, std::string_view)> admit;  ///< May be empty.
-    std::function<bool(std::string_view)> is_long_query;                ///< May be empty.
+    std::function<Status(const Reader&, const ClusterView&, std::string_view)>
+        admit;                                            ///< May be empty.
+    std::function<bool(std::string_view)> is_long_query;  ///< May be empty.
   };
   struct Service {
     std::type_index type;
@@ -37,12 +38,19 @@ struct Registry {
 
   /// The leader runs `admit` before it proposes a client's command, to check what a handler cannot
   /// see: the cluster map. That map may lag behind the client's, so a refusal should be kBusy.
-  template <typename Request, typename Reply>
+  /// `admit` takes the store if it needs it, then the map and the request.
+  template <typename Request, typename Reply, typename... Arguments>
   void add_command(const op::Operation<Request, Reply>& operation,
                    Result<Reply> (*handler)(CommandContext&, const Request&),
-                   Status (*admit)(const ClusterView&, const Request&)) {
-    auto parse_and_admit = [admit](const ClusterView& cluster, std::string_view body) -> Status {
-      return admit(cluster, TRY(parse_request<Request>(body)));
+                   Status (*admit)(Arguments...)) {
+    auto parse_and_admit = [admit](const Reader& store, const ClusterView& cluster,
+                                   std::string_view body) -> Status {
+      const Request request = TRY(parse_request<Request>(body));
+      if constexpr (sizeof...(Arguments) == 3) {
+        return admit(store, cluster, request);
+      } else {
+        return admit(cluster, request);
+      }
     };
     add_handler(operation, {.apply = wrap(operation, handler), .admit = parse_and_admit});
   }

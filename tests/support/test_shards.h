@@ -328,7 +328,9 @@ class TestShards {
       return done(std::move(reply));
     }
     if (handler.call) return call_service(handler, shard, body, caller, std::move(done));
-    if (const Status status = handler.admit ? handler.admit(*cluster_, body) : Status(); !status) {
+    if (const Status status =
+            handler.admit ? handler.admit(get_store(shard), *cluster_, body) : Status();
+        !status) {
       return done(std::unexpected(status.error()));
     }
     pb::LogEntry entry = make_entry(handler.descriptor, body);

@@ -9,16 +9,17 @@
 #include "meta/layout/reservation_service.h"
 #include "meta/layout/segment_editor.h"
 #include "meta/layout/swap.h"
+#include "meta/layout/target_checks.h"
 
 namespace exnode::meta {
 
 void register_layout(Registry& registry) {
-  registry.add_command(op::kCommitWrite, commit_write);
+  registry.add_command(op::kCommitWrite, commit_write, check_commit_targets);
   registry.add_command(op::kResize, resize_file);
   registry.add_query(op::kGetLayout, get_layout);
-  registry.add_command(op::kSwap, apply_swap);
+  registry.add_command(op::kSwap, apply_swap, check_swap_targets);
   registry.add_command(op::kOpenReplacement, open_replacement);
-  registry.add_command(op::kReplaceFragment, replace_fragment);
+  registry.add_command(op::kReplaceFragment, replace_fragment, check_replacement_target);
   registry.add_command(op::kReportDamage, report_damage);
 
   registry

@@ -10,6 +10,7 @@
 #include "meta/layout/repair.h"
 #include "meta/layout/segment_editor.h"
 #include "meta/layout/segment_table.h"
+#include "meta/layout/target_checks.h"
 
 namespace exnode::meta {
 namespace {
@@ -44,6 +45,17 @@ Result<std::span<const DepotId>> get_excluded_depots(
                       depots.size(), kMaxExcludedDepots);
   }
   return std::span(depots.data(), size_t(depots.size()));
+}
+
+/// Returns whether a depot has new labels, or has left service.
+bool has_depot_changes(const ClusterView& previous, const ClusterView& current) {
+  const auto has_left_service = [&](const pb::DepotInfo& depot) {
+    const pb::DepotInfo* old_depot = previous.find_depot(depot.id());
+    return depot.state() != pb::DEPOT_STATE_UP &&
+           (old_depot == nullptr || old_depot->state() == pb::DEPOT_STATE_UP);
+  };
+  return std::ranges::any_of(current.get_map().depots(), has_left_service) ||
+         !list_relabeled_depots(previous, current).empty();
 }
 
 }  // namespace
@@ -82,7 +94,7 @@ ReservationService::ReservationService(LeaderContext& context)
 }
 
 void ReservationService::tick() {
-  check_depot_labels();
+  check_depot_changes();
   if (open_reservations_.empty()) return;
   const TimePoint now = context_.get_time();
   if (now >= next_expiry_check_time_) {
@@ -95,16 +107,17 @@ void ReservationService::tick() {
   propose_closing();
 }
 
-void ReservationService::check_depot_labels() {
+void ReservationService::check_depot_changes() {
   const auto previous = std::exchange(checked_cluster_, context_.get_cluster());
   if (previous == checked_cluster_ ||
-      (previous && list_relabeled_depots(*previous, *checked_cluster_).empty())) {
+      (previous && !has_depot_changes(*previous, *checked_cluster_))) {
     return;
   }
   const auto snapshot = context_.get_snapshot();
   for (const auto& [id, reservation] : open_reservations_) {
     const auto record = find_segment(*snapshot, id);
-    if (record && is_placement_outdated(record->segment(), *checked_cluster_)) {
+    if (record && (has_depot_out_of_service(record->segment(), *checked_cluster_) ||
+                   is_placement_outdated(record->segment(), *checked_cluster_))) {
       closing_queue_.insert(id);
     }
   }
@@ -125,6 +138,7 @@ void ReservationService::handle_event(const std::any& event) {
 
 void ReservationService::reserve_segments(const Caller& caller, pb::ReserveRequest request,
                                           ReplyCallback<pb::ReserveReply> callback) {
+  check_depot_changes();  // A map that lasts less than a tick may place this segment.
   auto plan = plan_segments(caller.session, request);
   if (!plan) return callback(std::unexpected(plan.error()));
   plan->command.set_session(caller.session);
@@ -133,10 +147,12 @@ void ReservationService::reserve_segments(const Caller& caller, pb::ReserveReque
                     callback = std::move(callback)](Result<pb::ReserveReply> reply) mutable {
                      if (!reply) return callback(std::move(reply));
                      for (pb::Segment& segment : *reply->mutable_segments()) {
-                       // Labels may have changed since the plan. A compaction may use other tiers.
-                       if (reserve_access != pb::RESERVE_ACCESS_COMPACTION &&
-                           open_reservations_.contains(segment.id()) &&
-                           is_placement_outdated(segment, *context_.get_cluster())) {
+                       // The map may have changed since the plan. A compaction may use other tiers.
+                       const auto cluster = context_.get_cluster();
+                       if (open_reservations_.contains(segment.id()) &&
+                           (has_depot_out_of_service(segment, *cluster) ||
+                            (reserve_access != pb::RESERVE_ACCESS_COMPACTION &&
+                             is_placement_outdated(segment, *cluster)))) {
                          closing_queue_.insert(segment.id());
                        }
                        segment.set_reserve_access(reserve_access);

@@ -69,15 +69,15 @@ class ReservationService : public LeaderService {
   void seal_segment(SegmentId segment, std::move_only_function<void(Status)> callback);
   void track_reservation(ReservationId reservation, SessionId session);
   void forget_reservation(ReservationId reservation);
-  /// Closes the open segments that a depot's new labels make misplaced, so that their writers'
-  /// commits fail and are repeated elsewhere.
-  void check_depot_labels();
+  /// Closes the open segments that a depot's failure or new labels leave unprotected, so that their
+  /// writers' commits fail and are repeated elsewhere.
+  void check_depot_changes();
   void propose_closing();
 
   LeaderContext& context_;
   std::mt19937_64 random_;
   std::unique_ptr<Placer> placer_;
-  std::shared_ptr<const ClusterView> checked_cluster_;  ///< By check_depot_labels.
+  std::shared_ptr<const ClusterView> checked_cluster_;  ///< By check_depot_changes.
   absl::btree_map<ReservationId, Reservation> open_reservations_;
   absl::flat_hash_map<SessionId, uint32_t> session_reservation_counts_;
   absl::btree_set<ReservationId> closing_queue_;

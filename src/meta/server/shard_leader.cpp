@@ -291,7 +291,7 @@ void ShardLeader::record_rollback(const pb::LineagePosition& seen) {
 void ShardLeader::dispatch_request(const Registry::Handler& handler, pb::MetaRequest request,
                                    const std::string& caller_name, MetaCallback callback) {
   if (handler.admit) {
-    Status status = handler.admit(*node_.maps->get_view(), request.body());
+    Status status = handler.admit(*store_->get_snapshot(), *node_.maps->get_view(), request.body());
     if (!status) return callback(make_reply(std::unexpected(std::move(status.error()))));
   }
   if (handler.apply) return submit_command(std::move(request), std::move(callback));

@@ -292,7 +292,11 @@ void Dispatcher::finish_repair(const ActiveClaim& active, const pb::ClaimResult&
   last_repair_error_ = fmt::format("cannot repair segment {}: {}", active.segment, error);
   // The live bytes may be intact although the fragment is not, and a new segment has a free choice
   // of depots.
-  if (error.code == ErrorCode::kCorrupt || error.code == ErrorCode::kPolicyUnsatisfiable) {
+  const auto record = find_segment(*context_.get_snapshot(), active.segment);
+  const bool lacks_source =
+      error.code == ErrorCode::kNotFound && record && record->damaged_fragments() != 0;
+  if (error.code == ErrorCode::kCorrupt || error.code == ErrorCode::kPolicyUnsatisfiable ||
+      lacks_source) {
     rewriter_.note_unrepairable_segment(active.segment);
   }
 }

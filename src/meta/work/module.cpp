@@ -2,6 +2,7 @@
 
 #include "exnode/policy.h"
 #include "meta/layout/swap.h"
+#include "meta/layout/target_checks.h"
 #include "meta/work/dispatcher.h"
 #include "meta/work/displaced_bytes.h"
 #include "meta/work/file_work.h"
@@ -26,6 +27,11 @@ Status check_policy_exists(const ClusterView& cluster, const Request& request) {
       request.policy() <= cluster.get_map().policies_size() + kMaxNewPolicyCount;
   return make_error(may_be_new ? ErrorCode::kBusy : ErrorCode::kInvalidArgument,
                     "no policy has ID {}", request.policy());
+}
+
+Status check_claim_targets(const Reader& store, const ClusterView& cluster,
+                           const pb::SwapClaimRequest& request) {
+  return check_swap_targets(store, cluster, request.swap());
 }
 
 void register_jobs(Registry& registry) {
@@ -55,7 +61,7 @@ void register_jobs(Registry& registry) {
 
 void register_tasks(Registry& registry) {
   registry.add_command(op::kSetPolicy, set_policy, check_policy_exists<pb::SetPolicyRequest>);
-  registry.add_command(op::kSwapClaim, swap_claim);
+  registry.add_command(op::kSwapClaim, swap_claim, check_claim_targets);
   registry.add_command(op::kCompleteTasks, complete_tasks);
   registry.add_command(op::kAddRewriteTasks, add_rewrite_tasks);
   registry.add_query(op::kGetFileWork, get_file_work);
