@@ -1,5 +1,6 @@
 """Ways in which comparable systems have lost data."""
 
+import itertools
 import os
 import subprocess
 import time
@@ -195,6 +196,25 @@ def test_source_depot_down_during_a_swap_returns_and_its_leftovers_go(start_faul
     wait_until_healed(cluster)
 
 
+def mix_bits(value):
+    """The SplitMix64 finalizer, as in src/common/hash.h."""
+    for shift, factor in (30, 0xbf58476d1ce4e5b9), (27, 0x94d049bb133111eb), (31, 1):
+        value = (value ^ value >> shift) * factor % 2**64
+    return value
+
+
+def read_fragment(cluster, fragment):
+    """Return the unmasked checksums and the data of each group in the file of `fragment`."""
+    groups = []
+    keys = itertools.count(mix_bits(fragment["allocation"]))
+    with get_allocation_path(cluster, fragment).open("rb") as file:
+        while checksum_block := file.read(4096):
+            data = file.read(1024 * 4096)
+            checksums = memoryview(checksum_block).cast("I")[:len(data) // 4096]
+            groups.append(([value ^ mix_bits(next(keys)) % 2**32 for value in checksums], data))
+    return groups
+
+
 def test_repair_meets_timeouts_and_a_corrupt_survivor_and_stores_no_wrong_fragment(
         start_faulty_cluster):
     cluster = start_faulty_cluster(*SMALL_CLUSTER)
@@ -202,7 +222,7 @@ def test_repair_meets_timeouts_and_a_corrupt_survivor_and_stores_no_wrong_fragme
     save_file(path, DATA)
     migrate_paths("capacity", path)
     fragments = list_fragments(path)
-    expected = [get_allocation_path(cluster, fragment).read_bytes() for fragment in fragments]
+    expected = [read_fragment(cluster, fragment) for fragment in fragments]
     lost, _, *silent = [find_process(cluster, fragment["depot"]) for fragment in fragments[:4]]
 
     # Five intact fragments answer, one too few. The cluster regards the silent depots as up.
@@ -218,8 +238,7 @@ def test_repair_meets_timeouts_and_a_corrupt_survivor_and_stores_no_wrong_fragme
     wait_until(lambda: not {row["allocation"] for row in fragments[:2]}
                & {row["allocation"] for row in list_fragments(path)}, 90, "both are replaced")
     wait_until_healed(cluster)
-    assert [get_allocation_path(cluster, fragment).read_bytes()
-            for fragment in list_fragments(path)] == expected
+    assert [read_fragment(cluster, fragment) for fragment in list_fragments(path)] == expected
 
 
 @pytest.mark.parametrize("is_mount_killed", [False, True])
