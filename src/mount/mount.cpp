@@ -108,7 +108,7 @@ class Mount final : public Daemon {
     }
     workers_.reset();
     watchdog_.reset();
-    if (session_) fuse_session_unmount(session_.get());
+    if (session_ && !has_lost_mount_point()) fuse_session_unmount(session_.get());
     if (state_) state_->timers.stop();
     state_.reset();  // FileIo saves the remaining dirty bytes.
   }
@@ -144,6 +144,7 @@ class Mount final : public Daemon {
     if (stat(config_.mount_point.c_str(), &root) != 0) {
       return make_system_error("stat", config_.mount_point.native());
     }
+    device_ = root.st_dev;
     const KernelFeatures features = state_->kernel_features.get_future().get();
     TRY(features.check_requirements());
     if (!features.has_shared_mappings) {
@@ -164,6 +165,14 @@ class Mount final : public Daemon {
   }
 
  private:
+  /// A bind mount keeps the session alive after an unmount, and a successor may have the path.
+  bool has_lost_mount_point() const {
+    struct stat root{};
+    return device_ &&
+           fstatat(AT_FDCWD, config_.mount_point.c_str(), &root, AT_STATX_DONT_SYNC) == 0 &&
+           root.st_dev != device_;
+  }
+
   Status create_session(bool has_block_device) {
     fuse_set_log_func(log_fuse_message);
     std::string program = "exnode";
@@ -193,6 +202,7 @@ class Mount final : public Daemon {
   std::unique_ptr<MountState> state_;  ///< Its address is the session's user data.
   std::unique_ptr<WorkerPool> workers_;
   std::unique_ptr<AbortWatchdog> watchdog_;
+  std::optional<dev_t> device_;
   std::jthread inode_pruner_;
 };
 

@@ -76,3 +76,16 @@ def test_repeated_mount_command_stacks_no_mount(cluster):
     exit_codes = [helper.poll() for helper in helpers]
     mount_count = len(list_mount_options("self", cluster.mounts[0]))
     assert mount_count == 1 and exit_codes == [0, 0], f"{mount_count=}, {exit_codes=}"
+
+
+def test_old_mount_process_leaves_successor_mounted(cluster):
+    """A process that serves only a bind mount any more does not unmount its former path."""
+    command = prepare_helper_command(cluster, "rw")
+    run_command("mount", "--make-rprivate", "/")
+    run_command("sed", "-i", "/^metrics_address/d", cluster.get_config_path("mount0"))
+    cluster.start_process("mount0")
+    run_command("mount", "--bind", "--mkdir", cluster.mounts[0], cluster.directory / "volume")
+    run_command("umount", cluster.mounts[0])
+    run_command(*command)
+    cluster.stop_processes("mount0")
+    assert (cluster.mounts[0] / "file").read_text() == "content"
