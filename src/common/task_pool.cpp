@@ -7,23 +7,38 @@
 
 namespace exnode {
 
+TaskPool::TaskPool(size_t max_thread_count, const char* thread_name, Duration idle_timeout)
+    : max_thread_count_(max_thread_count), thread_name_(thread_name), idle_timeout_(idle_timeout) {
+  const std::lock_guard lock(mutex_);
+  CHECK(add_thread());
+}
+
 void TaskPool::post(Task task) {
   const std::lock_guard lock(mutex_);
   if (is_stopped_) return;
+  add_thread();
   tasks_.push_back(std::move(task));
-  if (tasks_.size() > idle_count_ && threads_.size() < max_thread_count_) add_thread();
   task_posted_.notify_one();
 }
 
-void TaskPool::add_thread() {
+bool TaskPool::try_post(Task task) {
+  const std::lock_guard lock(mutex_);
+  if (is_stopped_ || !add_thread()) return false;
+  tasks_.push_back(std::move(task));
+  task_posted_.notify_one();
+  return true;
+}
+
+bool TaskPool::add_thread() {
+  if (tasks_.size() < idle_count_ || threads_.size() >= max_thread_count_) return true;
   const auto thread = threads_.emplace(threads_.end());
   try {
     *thread = std::jthread([this, thread] { run_tasks(thread); });
   } catch (const std::system_error&) {
-    // At the process's thread limit, the task waits for an existing thread.
     threads_.erase(thread);
-    CHECK(!threads_.empty());
+    return false;
   }
+  return true;
 }
 
 void TaskPool::stop() {

@@ -18,21 +18,22 @@ class TaskPool {
  public:
   using Task = std::move_only_function<void()>;
 
-  TaskPool(size_t max_thread_count, const char* thread_name, Duration idle_timeout = 10s)
-      : max_thread_count_(max_thread_count),
-        thread_name_(thread_name),
-        idle_timeout_(idle_timeout) {}
+  /// Starts the first thread, so that tasks run even if the process reaches its thread limit.
+  TaskPool(size_t max_thread_count, const char* thread_name, Duration idle_timeout = 10s);
   ~TaskPool() { stop(); }
 
+  /// At the process's thread limit, `task` waits for an existing thread.
   void post(Task task);
+  /// At the process's thread limit, drops `task` and returns false.
+  bool try_post(Task task);
   /// Runs the queued tasks and joins the threads. Later tasks are dropped.
   void stop();
 
  private:
   using Threads = std::list<std::jthread>;
 
-  /// Requires `mutex_`.
-  void add_thread();
+  /// Provides a thread for one more task; returns false at the process's limit. Requires `mutex_`.
+  bool add_thread();
   void run_tasks(Threads::iterator own_thread);
 
   const size_t max_thread_count_;

@@ -19,6 +19,14 @@ constexpr int kMaxSpinningReceivers = 2;
 constexpr int kIdleMachineSpinFactor = 2;
 /// A worker that stays parked this long ends, and frees its request buffer of over 1 MiB.
 constexpr Duration kParkTimeout = 10s;
+/// Lock waits leave this many workers, since the process may be unable to start another thread.
+constexpr size_t kReservedWorkerCount = 4;
+constexpr size_t kMinWorkerCount = 2 * kReservedWorkerCount;
+
+bool may_wait_for_lock(const fuse_in_header& header) {
+  return header.opcode == FUSE_SETLKW &&
+         reinterpret_cast<const fuse_lk_in*>(&header + 1)->lk.type != F_UNLCK;
+}
 
 }  // namespace
 
@@ -30,7 +38,8 @@ WorkerPool::WorkerPool(fuse_session* session, std::function<void()> on_disconnec
   const int device = fuse_session_fd(session_);
   CHECK(stop_event_.get() >= 0);
   CHECK(fcntl(device, F_SETFL, fcntl(device, F_GETFL) | O_NONBLOCK) == 0);
-  add_receiver();
+  const std::lock_guard lock(mutex_);
+  CHECK(start_workers(kMinWorkerCount));
 }
 
 WorkerPool::~WorkerPool() {
@@ -57,14 +66,25 @@ void WorkerPool::run() {
 
 void WorkerPool::handle_request(const fuse_buf& buffer) {
   const auto header = *static_cast<const fuse_in_header*>(buffer.mem);
-  if (admission_.start_request(header)) {
+  const bool is_lock_wait = may_wait_for_lock(*static_cast<const fuse_in_header*>(buffer.mem));
+  int error_number = admission_.start_request(header) ? 0 : EAGAIN;
+  if (is_lock_wait && !admit_lock_wait()) error_number = ENOLCK;
+  if (error_number == 0) {
     fuse_session_process_buf(session_, &buffer);
   } else {
-    fuse_out_header reply{.len = sizeof reply, .error = -EAGAIN, .unique = header.unique};
+    fuse_out_header reply{.len = sizeof reply, .error = -error_number, .unique = header.unique};
     iovec part{&reply, sizeof reply};
     write_message(fuse_session_fd(session_), &part, 1, nullptr);
   }
+  if (is_lock_wait) --lock_wait_count_;
   admission_.finish_request(header);
+}
+
+bool WorkerPool::admit_lock_wait() {
+  const size_t required_count = ++lock_wait_count_ + kReservedWorkerCount;
+  if (required_count <= kMinWorkerCount) return true;
+  const std::lock_guard lock(mutex_);
+  return start_workers(required_count);
 }
 
 bool WorkerPool::receive_request(fuse_buf& buffer) {
@@ -103,7 +123,9 @@ WorkerPool::ParkResult WorkerPool::park_worker() {
   if (!receiver_count_.compare_exchange_strong(count, count - 1)) return ParkResult::kResumed;
   const auto worker = parked_workers_.emplace_back(std::make_shared<ParkedWorker>());
   const auto should_resume = [&] { return worker->is_resumed || is_stopping_; };
-  if (worker->resumed.wait_for(lock, kParkTimeout, should_resume)) return ParkResult::kResumed;
+  do {
+    if (worker->resumed.wait_for(lock, kParkTimeout, should_resume)) return ParkResult::kResumed;
+  } while (worker_count_ <= std::max(kMinWorkerCount, lock_wait_count_ + kReservedWorkerCount));
   std::erase(parked_workers_, worker);
   --worker_count_;
   return ParkResult::kTimedOut;
@@ -119,11 +141,20 @@ void WorkerPool::add_receiver() {
     worker->is_resumed = true;
     lock.unlock();  // Waking an idle core is slow, and every request may need the mutex.
     worker->resumed.notify_one();
-  } else if (worker_count_ < kMaxThreadCount) {
-    ++receiver_count_;
-    ++worker_count_;
-    threads_.post([this] { run(); });
+  } else {
+    start_workers(worker_count_ + 1);
   }
+}
+
+bool WorkerPool::start_workers(size_t worker_count) {
+  for (; worker_count_ < worker_count; ++worker_count_) {
+    ++receiver_count_;
+    if (worker_count_ == kMaxThreadCount || !threads_.try_post([this] { run(); })) {
+      --receiver_count_;
+      return false;
+    }
+  }
+  return true;
 }
 
 }  // namespace exnode::mount

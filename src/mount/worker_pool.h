@@ -47,6 +47,11 @@ class WorkerPool {
   /// Sleeps until add_receiver selects this worker, unless it is the only receiver.
   ParkResult park_worker();
   void add_receiver();
+  /// Starts workers until there are `worker_count`. Returns false at the process's thread limit.
+  /// Requires `mutex_`.
+  bool start_workers(size_t worker_count);
+  /// Returns false if a further lock wait would take a worker that the lock's release may need.
+  bool admit_lock_wait();
 
   fuse_session* const session_;
   const std::function<void()> on_disconnect_;
@@ -54,6 +59,7 @@ class WorkerPool {
   FileDescriptor stop_event_;
   RequestAdmission admission_{kMaxThreadCount, geteuid()};
   std::atomic<int> receiver_count_ = 0;
+  std::atomic<size_t> lock_wait_count_ = 0;
   std::atomic<bool> is_stopping_ = false;
   std::once_flag disconnect_flag_;
   std::mutex mutex_;

@@ -26,6 +26,7 @@ struct FileContext {
         segments(config.read_cache_bytes),
         write_back{UploadTimeouts(config.write_timeout), [this] { return meta.get_cluster(); }},
         dirty_memory(config.dirty_limit_bytes) {
+    scheduler.post_task({}, [] {});  // Starts a worker while the process can still start threads.
     if (config.mount_point.empty()) return;
     unreported_losses.attach_log(config.mount_point, meta.get_cluster()->get_map().cluster_id());
   }

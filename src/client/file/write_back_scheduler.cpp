@@ -1,5 +1,7 @@
 #include "client/file/write_back_scheduler.h"
 
+#include <spdlog/spdlog.h>
+
 #include "client/file/file_writer.h"
 
 namespace exnode::client {
@@ -66,8 +68,10 @@ void WriteBackScheduler::admit_tasks() {
       turns_.push_back(account);
     }
     turn = turns_.erase(turn);
-    if (workers_.size() < ++unfinished_count_) {
-      workers_.emplace_back([this] { run_worker(); });
+    try {
+      if (workers_.size() < ++unfinished_count_) workers_.emplace_back([this] { run_worker(); });
+    } catch (const std::system_error& error) {
+      spdlog::debug("an upload waits for an existing thread: {}", error.what());
     }
     task_admitted_.notify_one();
   }
