@@ -21,6 +21,7 @@ constexpr Duration kMaxBackoff = 200ms;
 /// A handler's kBusy means a held lock, not overload. Doubling would wait up to twice as long as
 /// the lock is held.
 constexpr int kLockBackoffGrowthPercent = 25;
+constexpr Duration kSlowRenameDuration = 2500ms;
 /// Only a fallback: failover follows the new leader's announcement.
 constexpr Duration kAttemptTimeout = 60s;
 /// How long a call to a shard that the cached map lacks waits for a newer map.
@@ -204,6 +205,11 @@ void ShardClient::handle_reply(CallId id, uint64_t attempt, Result<pb::MetaReply
                                       std::min(call.start_time, context_.last_removal_time))) {
     // A deferred command that aborted may have changed something on its way.
     if (reply->invalidated_size() > 0) forget_own_changes(*reply);
+    // A slow rename may have held the rename lock, which others then get for as long.
+    if (const Duration duration = Clock::now() - call.mark.send_time;
+        call.operation.id == op::kRename.id && duration > kSlowRenameDuration) {
+      call.backoff = kSlowRenameDuration;
+    }
     retry_call(id, call, *error, kLockBackoffGrowthPercent);
   } else {
     finish_call(id, std::unexpected(std::move(*error)), *reply);

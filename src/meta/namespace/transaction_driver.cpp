@@ -93,6 +93,9 @@ class TransactionDriver : public LeaderService {
                         [this, &progress, searches](Result<pb::GetAncestorsReply> reply) mutable {
                           if (!reply && reply.error().code == ErrorCode::kPosix)
                             return send(progress, ENOENT);
+                          // Waiting under the rename lock would block all directory moves.
+                          if (!reply && get_format_version(*context_.get_snapshot()) >= 3)
+                            return send(progress, kIncompleteCycleCheck);
                           if (!reply) return delayed_.push_back(&progress);
                           for (const InodeId ancestor : reply->ancestors()) {
                             searches.back().position = ancestor;

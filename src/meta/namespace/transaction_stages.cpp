@@ -235,6 +235,9 @@ class StageRunner {
   Status decide() {
     if (record_.kind() == Record::KIND_CREATE) return create_inode();
     if (record_.kind() == Record::KIND_LINK) return add_link();
+    if (record_.holds_rename_lock() && *cycle_errno_ == kIncompleteCycleCheck) {
+      return make_error(ErrorCode::kConflict, "the shard of an ancestor is unavailable");
+    }
     if (record_.holds_rename_lock() && *cycle_errno_ != 0) return make_posix_error(*cycle_errno_);
     const auto* removed = find_removed_entry(record_);
     return removed && S_ISDIR(removed->type()) ? check_empty(removed->inode()) : Status();

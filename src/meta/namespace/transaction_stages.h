@@ -1,9 +1,15 @@
 #pragma once
 
+#include <cerrno>
+
 #include "meta/context.h"
 #include "proto/namespace_store.pb.h"
 
 namespace exnode::meta {
+
+/// The result of a cycle check that could not reach a shard. Only a coordinator at format version 3
+/// sends it.
+inline constexpr int kIncompleteCycleCheck = EAGAIN;
 
 /// Returns the shard that must run the current stage of an unfinished transaction.
 ShardId get_next_shard(const pb::NamespaceTransaction& transaction);

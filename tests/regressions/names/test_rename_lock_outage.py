@@ -1,0 +1,43 @@
+"""Directory moves on healthy shards while another shard, not shard 0, has no majority."""
+
+import os
+import time
+
+from support import check_precondition, create_directory, make_depot_option, run_command
+
+SHARD_SHIFT = 48
+
+
+def create_directory_on_shard(parent, shard):
+    for _ in range(20):
+        path = create_directory(parent / os.urandom(4).hex())
+        if path.stat().st_ino >> SHARD_SHIFT == shard:
+            return path
+    check_precondition(False, f"no directory of {parent} is on {shard=}")
+
+
+def move_directory(parent_descriptor, timeout):
+    return run_command("mv", "source", "target/", timeout=timeout, check=False,
+                       cwd=f"/proc/{os.getpid()}/fd/{parent_descriptor}").returncode
+
+
+def test_move_on_healthy_shard(cluster):
+    """A move whose directories and ancestors are all on shard 0 does not wait for shard 1."""
+    cluster.create("--no-throttle", "--meta-nodes=6", "--meta-shards=2", make_depot_option(ssd=3),
+                   mount_count=2)
+    affected = create_directory_on_shard(create_directory_on_shard(cluster.mounts[0], 1), 0)
+    unrelated = create_directory_on_shard(cluster.mounts[1], 0)
+    descriptors = []
+    for mount, parent in zip(cluster.mounts, (affected, unrelated)):
+        for name in ("source", "target"):
+            create_directory_on_shard(mount, 0).rename(parent / name)
+        descriptors.append(os.open(parent, os.O_RDONLY))
+    voters = sorted((process for process in cluster.list_processes().values()
+                     if 1 in process["voter_of"]), key=lambda process: len(process["voter_of"]))
+    check_precondition(voters[0]["voter_of"] == [1], "both shards have the same voters")
+    cluster.kill_processes(*(process["name"] for process in voters[:2]))
+    time.sleep(3)
+
+    move_directory(descriptors[0], timeout=2)  # Its cycle check needs shard 1.
+    exit_code = move_directory(descriptors[1], timeout=10)
+    assert exit_code == 0, f"{exit_code=}; 124 is a timeout after 10 s"

@@ -1,0 +1,79 @@
+"""Answers that the kernel gives from its own state after another mount's change."""
+
+import os
+import time
+
+import pytest
+
+from support import (MNT_DETACH, capture_error, check_precondition, create_directory, libc,
+                     make_depot_option, run_command)
+
+ACL_NAME = "system.posix_acl_access"
+
+
+def start_cluster(cluster):
+    cluster.create("--no-throttle", make_depot_option(ssd=4), mount_count=2)
+    return cluster.mounts
+
+
+@pytest.mark.xfail(reason="K22: the kernel caches an ACL beyond its lease", strict=False)
+def test_acl_of_path_descriptor_is_current_after_failover(cluster):
+    paths = [mount / "file" for mount in start_cluster(cluster)]
+    paths[0].touch()
+    run_command("setfacl", "-m", "u:1:r", paths[0])
+    descriptor_path = f"/proc/self/fd/{os.open(paths[1], os.O_PATH)}"
+    os.getxattr(descriptor_path, ACL_NAME)
+    cluster.kill_processes(*(name for name, process in cluster.list_processes().items()
+                             if 0 in process["leader_of"]))
+    run_command("setfacl", "-m", "u:2:r", paths[0])
+    assert os.getxattr(descriptor_path, ACL_NAME) == os.getxattr(paths[0], ACL_NAME)
+
+
+@pytest.mark.xfail(reason="K23: the kernel answers getcwd from its dentries", strict=False)
+def test_getcwd_follows_remote_rename(cluster):
+    mover, observer = start_cluster(cluster)
+    os.chdir(create_directory(observer / "old"))
+    os.rename(mover / "old", mover / "new")
+    assert os.getcwd() == f"{observer}/new"
+
+
+def is_submount_kept(directory, action):
+    """Returns whether a mount in `directory` is still attached after `action()`."""
+    os.chdir(directory)
+    os.mkdir("volume")
+    check_precondition(libc.mount(b"none", b"volume", b"tmpfs", 0, None) == 0, "mount failed")
+    action()
+    return libc.umount2(b"volume", MNT_DETACH) == 0
+
+
+@pytest.mark.xfail(reason="N8: the kernel detaches the mounts below an invalid dentry",
+                   strict=False)
+def test_remote_rename_keeps_submount(cluster):
+    mover, observer = start_cluster(cluster)
+
+    def rename_directory():
+        os.rename(mover / "old", mover / "new")
+        capture_error(os.stat, observer / "old")
+
+    assert is_submount_kept(create_directory(observer / "old"), rename_directory)
+
+
+@pytest.mark.xfail(reason="K25: the kernel computes the offset from its own size", strict=False)
+def test_offset_after_append_is_end_of_record(cluster):
+    first, second = (os.open(mount / "log", os.O_WRONLY | os.O_CREAT | os.O_APPEND)
+                     for mount in start_cluster(cluster))
+    os.write(first, b"first")
+    offset = os.lseek(first, 0, os.SEEK_CUR)
+    os.write(second, b"second")
+    os.close(second)
+    os.close(first)
+    assert (cluster.mounts[0] / "log").read_bytes()[:offset].endswith(b"first")
+
+
+@pytest.mark.xfail(reason="K25: an entry's change revokes no lease on its directory", strict=False)
+def test_directory_mtime_follows_remote_creation(cluster):
+    creator, observer = start_cluster(cluster)
+    time.sleep(1.5)  # The observer's next record of the directory is a new one.
+    observer.stat()
+    (creator / "file").touch()
+    assert observer.stat().st_mtime_ns == creator.stat().st_mtime_ns
