@@ -6,6 +6,7 @@
 #include "depot/renewal_state.h"
 #include "exnode/extent_map.h"
 #include "exnode/segment_geometry.h"
+#include "meta/layout/keys.h"
 #include "meta/layout/module.h"
 #include "meta/layout/segment_table.h"
 #include "meta/namespace/inode_table.h"
@@ -201,7 +202,12 @@ class LayoutCluster {
   }
 
   /// Returns true if only the reservation counter remains.
-  bool is_layout_empty() const { return get_store().get_records(Family::kLayout).size() <= 1; }
+  bool is_layout_empty() const {
+    // The ring of data changes has a fixed size, and belongs to no file.
+    return std::ranges::count_if(get_store().get_records(Family::kLayout), [](const auto& record) {
+             return record.first[0] != static_cast<char>(LayoutTable::kDataChanges);
+           }) <= 1;
+  }
 
   TestShards shards;
   SessionId session;

@@ -59,6 +59,8 @@ class LeaseReceipt {
   /// recorded before the listener runs, so a cache is race-free if it calls this and stores the
   /// value under a lock that its listener also takes.
   virtual std::optional<Lease> accept(const LeaseKey& key) const = 0;
+  /// See MetaReply.is_early.
+  virtual bool is_early() const { return false; }
 };
 
 /// A change that leaves cached values correct but slow to use, and so revokes nothing.

@@ -24,7 +24,10 @@ class HeldLeases::Receipt final : public LeaseReceipt {
  public:
   Receipt(std::shared_ptr<const HeldLeases> leases, const RequestMark& mark,
           const pb::MetaReply& reply)
-      : leases_(std::move(leases)), mark_(mark), index_(reply.index()) {
+      : leases_(std::move(leases)),
+        mark_(mark),
+        index_(reply.index()),
+        is_early_(reply.is_early()) {
     if (reply.term() != mark.term) return;
     granted_.reserve(reply.granted_size());
     for (const pb::LeaseKey& key : reply.granted()) granted_.insert({key.inode(), key.name()});
@@ -40,11 +43,13 @@ class HeldLeases::Receipt final : public LeaseReceipt {
     }
     return Lease{leases_->shard_, mark_.epoch, mark_.send_time + kMaxGrantAge};
   }
+  bool is_early() const override { return is_early_; }
 
  private:
   std::shared_ptr<const HeldLeases> leases_;
   RequestMark mark_;
   uint64_t index_;
+  bool is_early_;
   absl::flat_hash_set<LeaseKey> granted_;
 };
 
@@ -138,6 +143,7 @@ HeldLeases::Completion HeldLeases::complete_revocation(const Ticket& ticket) {
 
 void HeldLeases::fill_heartbeat(pb::SessionHeartbeat& heartbeat) const {
   heartbeat.set_term(term_);
+  heartbeat.set_confirms_inode_revocations(true);
   heartbeat.set_received_revocation(received_revocation_);
   const auto get_preceding_number = [&](auto pending) {
     return pending == pending_revocations_.end() ? received_revocation_ : *pending - 1;

@@ -27,7 +27,8 @@ struct CallOptions {
   pb::UserRights user_rights;
   /// If set, requests cache leases; receives a non-null receipt before the call completes.
   std::unique_ptr<LeaseReceipt>* receipt = nullptr;
-  bool requires_leases = false;  ///< With `receipt`: grants even contended keys.
+  bool requires_leases = false;     ///< With `receipt`: grants even contended keys.
+  bool allows_early_reply = false;  ///< With `receipt`: see LeaseReceipt::is_early.
 };
 
 /// Sends operations to shard leaders, retrying through failover and kBusy, with each kCommand

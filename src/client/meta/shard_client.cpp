@@ -70,6 +70,7 @@ void ShardClient::start_call(const op::Descriptor& operation, std::string body,
   request.set_priority(options.priority);
   request.set_wants_leases(options.receipt != nullptr);
   request.set_requires_leases(options.requires_leases);
+  request.set_allows_early_reply(options.allows_early_reply);
   if (options.user) {
     request.set_user(*options.user);
     *request.mutable_user_rights() = options.user_rights;

@@ -7,6 +7,7 @@
 
 #include "client/operations/layout.h"
 #include "meta/layout/capabilities.h"
+#include "meta/layout/data_changes.h"
 #include "meta/layout/exnode_table.h"
 #include "meta/layout/segment_editor.h"
 #include "meta/layout/segment_table.h"
@@ -141,6 +142,7 @@ Result<pb::CommitWriteReply> commit_write(CommandContext& context,
   pb::Inode& inode = *reply.mutable_inode() =
       TRY(load_regular_file(context.store, request.inode()));
   const std::vector<Extent> extents = TRY(resolve_extents(request, inode.size()));
+  TRY(check_commit_conditions(context, inode, request, extents));
 
   SegmentEditor segments(context);
   for (const pb::SegmentProgress& progress : request.progress()) {
@@ -165,6 +167,7 @@ Result<pb::CommitWriteReply> commit_write(CommandContext& context,
   }
   for (const ExnodeFragmented& event : exnode.flush()) context.events.emplace_back(event);
   segments.flush();
+  record_commit(context, inode, extents);
   store_data_change(context, inode, request.mtime_ns() != 0 ? request.mtime_ns() : context.time_ns);
   announce_staged_bytes(context, inode, extents, segments);
   return reply;
@@ -176,6 +179,7 @@ Result<pb::ResizeReply> resize_file(CommandContext& context, const pb::ResizeReq
       TRY(load_regular_file(context.store, request.inode()));
   const uint64_t offset = request.offset();
   TRY(check_file_range(offset, request.length()));
+  const uint64_t old_size = inode.size();
   switch (request.mode()) {
     case pb::ResizeRequest::MODE_TRUNCATE:
       inode.set_size(unmap_range(context, inode, offset, inode.size()));
@@ -191,6 +195,11 @@ Result<pb::ResizeReply> resize_file(CommandContext& context, const pb::ResizeReq
       break;
     default:
       return make_error(ErrorCode::kInvalidArgument, "unknown resize mode {}", int(request.mode()));
+  }
+  if (request.mode() == pb::ResizeRequest::MODE_PUNCH_HOLE) {
+    record_removal(context, inode, offset, offset + request.length());
+  } else {
+    record_removal(context, inode, inode.size(), old_size);
   }
   store_data_change(context, inode, context.time_ns);
   return reply;

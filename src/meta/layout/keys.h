@@ -6,6 +6,7 @@ namespace exnode::meta {
 
 /// The tables of Family::kLayout, each with its key fields and value.
 enum class LayoutTable : char {
+  kDataChanges = 'C',       ///< (slot): DataChange.
   kEpochs = 'E',            ///< (first ID): LineageEpoch.
   kLineage = 'L',           ///< (): Lineage.
   kRecoveredLengths = 'R',  ///< (generation, allocation): its committed length, as a number.

@@ -1,5 +1,6 @@
 #include "meta/layout/module.h"
 
+#include "meta/layout/data_changes.h"
 #include "meta/layout/file_operations.h"
 #include "meta/layout/fsck_queries.h"
 #include "meta/layout/garbage_collection.h"
@@ -41,6 +42,7 @@ void register_layout(Registry& registry) {
   registry.add_service<RenewalService, AllocationsReleased>();
   registry.add_leader_call(op::kRenewLeases, &RenewalService::renew_leases);
 
+  register_data_changes(registry);
   register_lineage(registry);
   register_fsck_queries(registry);
 }

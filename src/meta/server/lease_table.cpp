@@ -51,6 +51,7 @@ void LeaseTable::remove_session(SessionId session) {
   auto entry = holders_.extract(session);
   if (!entry) return;
   watches_.erase(session);
+  late_sessions_.erase(session);
   Holder& holder = entry.mapped();
   while (holder.settled_count < holder.revocations.size()) settle_next_revocation(holder);
   settle_earlier_leases(holder);
@@ -239,6 +240,30 @@ void LeaseTable::wait_for_revocations(std::span<const LeaseKey> keys, Task task)
   if (barrier->unsettled_key_count == 0) schedule_(std::move(barrier->task));
 }
 
+bool LeaseTable::is_settled(const LeaseKey& key) const {
+  return !unsettled_keys_.contains(key) && !has_earlier_leases() && late_sessions_.empty();
+}
+
+bool LeaseTable::has_earlier_leases() const {
+  return unsettled_keys_.contains(make_earlier_terms_key());
+}
+
+void LeaseTable::wait_for_other_holders(InodeId inode, SessionId caller, TimePoint now, Task task) {
+  const LeaseKey key{inode};
+  for (const SessionId session : late_sessions_) {
+    if (session != caller) revoke_lease(session, key, kNoOperation, now);
+  }
+  const auto unsettled = unsettled_keys_.find(key);
+  if (unsettled == unsettled_keys_.end()) return schedule_(std::move(task));
+  auto sequences = unsettled->second.sequences;
+  if (const auto holder = holders_.find(caller); holder != holders_.end()) {
+    for (const Revocation& own : holder->second.revocations) sequences.erase(own.sequence);
+  }
+  if (sequences.empty()) return schedule_(std::move(task));
+  unsettled->second.selective_barriers.push_back(
+      std::make_shared<SelectiveBarrier>(std::move(sequences), std::move(task)));
+}
+
 std::vector<LeaseKey> LeaseTable::list_unsettled_keys(uint32_t operation) const {
   std::vector<LeaseKey> keys;
   for (const auto& [key, unsettled] : unsettled_keys_) {
@@ -259,6 +284,11 @@ void LeaseTable::settle_key(const LeaseKey& key, uint64_t sequence) {
     if (--barrier.unsettled_key_count == 0) schedule_(std::move(barrier.task));
   }
   barriers.erase(barriers.begin(), entry);
+  std::erase_if(unsettled->second.selective_barriers, [&](const auto& barrier) {
+    barrier->sequences.erase(sequence);
+    if (barrier->sequences.empty()) schedule_(std::move(barrier->task));
+    return barrier->sequences.empty();
+  });
   if (sequences.empty()) unsettled_keys_.erase(unsettled);
 }
 
@@ -286,6 +316,17 @@ void LeaseTable::settle_completed_ranges(Holder& holder, const pb::SessionHeartb
   }
 }
 
+void LeaseTable::settle_expired_revocations(Holder& holder, TimePoint now) {
+  const bool awaits_confirmation = holder.confirms_inode_revocations && now < holder.expiry;
+  for (size_t index = holder.settled_count;
+       index < holder.revocations.size() && holder.revocations[index].deadline <= now; ++index) {
+    Revocation& revocation = holder.revocations[index];
+    const bool is_record = revocation.key.inode != 0 && revocation.key.name.empty();
+    if (!is_record || !awaits_confirmation) settle_revocation(revocation);
+    if (revocation.is_settled && index == holder.settled_count) ++holder.settled_count;
+  }
+}
+
 void LeaseTable::settle_earlier_leases(Holder& holder) {
   if (std::exchange(holder.may_hold_earlier_leases, false)) {
     settle_key(make_earlier_terms_key(), kEarlierTermsSequence);
@@ -301,7 +342,11 @@ void LeaseTable::record_heartbeat(const pb::SessionHeartbeat& heartbeat, bool ca
   const auto entry = holders_.find(heartbeat.session());
   if (entry == holders_.end()) return schedule_(std::move(wake));
   Holder& holder = entry->second;
-  if (heartbeat.has_dropped_earlier_terms()) settle_earlier_leases(holder);
+  holder.confirms_inode_revocations = heartbeat.confirms_inode_revocations();
+  if (heartbeat.has_dropped_earlier_terms()) {
+    settle_earlier_leases(holder);
+    late_sessions_.erase(heartbeat.session());
+  }
   while (!holder.revocations.empty() && holder.first_number <= heartbeat.completed_revocation()) {
     if (holder.settled_count == 0) settle_next_revocation(holder);
     holder.revocations.pop_front();
@@ -418,13 +463,15 @@ void LeaseTable::tick(TimePoint now) {
   if (now >= early_changes_expiry_) early_changes_.clear();
   std::erase_if(watches_, [&](const auto& entry) { return entry.second.expiry <= now; });
   if (grant_counts_[0] + grant_counts_[1] > kEvictionThreshold) evict_old_grants(now);
+  absl::erase_if(late_sessions_,
+                 [&](SessionId session) { return holders_.at(session).expiry <= now; });
   if (unsettled_keys_.empty()) return;
   for (auto& [session, holder] : holders_) {
-    if (now >= earlier_leases_expiry_) settle_earlier_leases(holder);
-    while (holder.settled_count < holder.revocations.size() &&
-           holder.revocations[holder.settled_count].deadline <= now) {
-      settle_next_revocation(holder);
+    if (holder.may_hold_earlier_leases && now >= earlier_leases_expiry_) {
+      if (holder.confirms_inode_revocations) late_sessions_.insert(session);
+      settle_earlier_leases(holder);
     }
+    settle_expired_revocations(holder, now);
   }
 }
 

@@ -30,6 +30,7 @@ inline constexpr Duration kContentionPeriod = 1s;
 ///
 /// A renewal always reaches a client together with its outstanding revocations. So a revocation is
 /// settled once the client acknowledges it, or once the renewals that preceded it have run out.
+/// Pages and sizes in a kernel have no timeout, so for an inode's record later renewals count too.
 class LeaseTable {
  public:
   using Task = std::move_only_function<void()>;
@@ -59,6 +60,13 @@ class LeaseTable {
   /// Schedules `task` once the revocations of `keys` so far and all earlier terms' leases are
   /// settled. Later revocations concern newer values.
   void wait_for_revocations(std::span<const LeaseKey> keys, Task task);
+  /// Returns whether no client can serve a value of `key` that has been changed.
+  bool is_settled(const LeaseKey& key) const;
+  bool has_earlier_leases() const;
+  /// As wait_for_revocations for the record of `inode`, but ignores the revocations of `caller`,
+  /// and includes the live clients that are late in dropping the leases of earlier terms. Requires
+  /// that has_earlier_leases is false.
+  void wait_for_other_holders(InodeId inode, SessionId caller, TimePoint now, Task task);
   /// Returns the keys that `operation` changed and whose revocation is not yet settled.
   std::vector<LeaseKey> list_unsettled_keys(uint32_t operation) const;
 
@@ -94,6 +102,7 @@ class LeaseTable {
     uint64_t first_number = 1;
     size_t settled_count = 0;  // A prefix of `revocations`; later ones may be settled too.
     bool may_hold_earlier_leases = false;
+    bool confirms_inode_revocations = false;
     uint32_t signals = 0;
     std::vector<client::LayoutChange> layout_changes;
     Task wake;
@@ -107,11 +116,16 @@ class LeaseTable {
     size_t unsettled_key_count = 0;
     Task task;
   };
+  struct SelectiveBarrier {
+    absl::btree_multiset<uint64_t> sequences;  // Of the unsettled revocations that it waits for.
+    Task task;
+  };
   struct UnsettledKey {
     absl::btree_multiset<uint64_t> sequences;  // Of its unsettled revocations.
     uint32_t operation = 0;
     /// Each follows the last sequence that it waits for, in ascending order.
     std::vector<std::pair<uint64_t, std::shared_ptr<Barrier>>> barriers;
+    std::vector<std::shared_ptr<SelectiveBarrier>> selective_barriers;
   };
   /// Changes are remembered by hash, in constant memory; a collision only forgoes a lease.
   struct Bucket {
@@ -139,6 +153,7 @@ class LeaseTable {
   void settle_revocation(Revocation& revocation);
   void settle_next_revocation(Holder& holder);
   void settle_completed_ranges(Holder& holder, const pb::SessionHeartbeat& heartbeat);
+  void settle_expired_revocations(Holder& holder, TimePoint now);
   void settle_earlier_leases(Holder& holder);
   void wake_holder(Holder& holder);
 
@@ -146,6 +161,8 @@ class LeaseTable {
   TimePoint earlier_leases_expiry_;
   std::map<SessionId, Holder> holders_;  // Ordered, so that tick() is deterministic.
   std::map<SessionId, Watch> watches_;
+  /// These renew, but had not dropped the leases of earlier terms when those ran out.
+  absl::btree_set<SessionId> late_sessions_;
   /// The first inodes that changed in this term, for the watches that resume an earlier leader's.
   absl::btree_set<InodeId> early_changes_;
   TimePoint early_changes_expiry_;

@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "client/meta/lease_key_conversion.h"
+#include "client/operations/data_changes.h"
 #include "client/operations/namespace_internal.h"
 #include "client/operations/session.h"
 #include "client/operations/work.h"
@@ -357,6 +358,10 @@ void ShardLeader::run_query(const Registry::Handler& handler, const pb::MetaRequ
   context.has_unlogged_rollback = has_unlogged_rollback_;
   pb::MetaReply reply = make_reply(handler.query(context, request.body()));
   reply.set_index(snapshot->get_index());
+  if (request.operation() == op::kWaitForRevocations.id && context.settled_key) {
+    return wait_for_other_holders(context.settled_key->inode, request.session(), std::move(reply),
+                                  std::move(callback));
+  }
   if (request.wants_leases() && !reply.has_error() &&
       (!context.lease_offers.empty() || context.settled_key)) {
     const std::lock_guard lock(mutex_);
@@ -401,6 +406,25 @@ void ShardLeader::wait_for_revocations(LeaseKey key, LeaseTable::Task task) {
                   [this, key = std::move(key), task = std::move(task)]() mutable {
                     leases_.wait_for_revocations({&key, 1}, std::move(task));
                   });
+}
+
+void ShardLeader::wait_for_other_holders(InodeId inode, SessionId caller, pb::MetaReply reply,
+                                         MetaCallback callback) {
+  auto query = std::make_unique<PendingCommand>();  // Answers kNotLeader if the term ends first.
+  query->request.set_shard(shard_);
+  query->callback = std::move(callback);
+  const std::lock_guard lock(mutex_);
+  if (is_stopped_) return;
+  const bool must_retry = leases_.has_earlier_leases();
+  if (must_retry) {
+    reply =
+        make_reply(make_error(ErrorCode::kBusy, "shard {} has leases of earlier terms", shard_));
+  }
+  LeaseTable::Task respond = [query = std::move(query), reply = std::move(reply)]() mutable {
+    query->respond(std::move(reply));
+  };
+  if (must_retry) return mutex_.defer(std::move(respond));
+  leases_.wait_for_other_holders(inode, caller, Clock::now(), std::move(respond));
 }
 
 void ShardLeader::grant_leases(const pb::MetaRequest& request, std::span<const LeaseKey> offers,
@@ -586,11 +610,16 @@ void ShardLeader::send_reply(CommandPointer command, CommandReply reply, uint64_
   }
   if (request.wants_leases()) grant_leases(request, offers, now, message);
   const bool is_cache_neutral = request.operation() < kFirstModuleOperation;
+  const bool allows_early_reply = request.allows_early_reply();
+  message.set_is_early(allows_early_reply &&
+                       !std::ranges::all_of(reply.invalidated, [&](const LeaseKey& key) {
+                         return leases_.is_settled(key);
+                       }));
   LeaseTable::Task respond = [command = std::move(command),
                               message = std::move(message)]() mutable {
     command->respond(std::move(message));
   };
-  if (is_cache_neutral) return mutex_.defer(std::move(respond));
+  if (is_cache_neutral || allows_early_reply) return mutex_.defer(std::move(respond));
   leases_.wait_for_revocations(reply.invalidated, std::move(respond));
 }
 

@@ -101,6 +101,9 @@ class ShardLeader : public std::enable_shared_from_this<ShardLeader> {
                           MetaCallback callback);
   /// Runs `task` under the mutex, after handle_applied() if `is_early`.
   void run_after_batch(bool is_early, LeaseTable::Task task);
+  /// Sends `reply` after LeaseTable::wait_for_other_holders. Takes the mutex.
+  void wait_for_other_holders(InodeId inode, SessionId caller, pb::MetaReply reply,
+                              MetaCallback callback);
   void send_transfer_notice(TimePoint now);
   void finish_transfer_notice(TimePoint now);
   bool is_client_revoked(SessionId session) const;
