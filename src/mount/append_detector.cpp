@@ -14,43 +14,41 @@ namespace {
 constexpr uint64_t kNoAppendFlag = 0x20;
 constexpr size_t kDescriptorArgument = 0;
 constexpr size_t kFlagsArgument = 5;
-constexpr Duration kStreamCheckInterval = 100ms;
+/// The kernel makes an append wait, so a thread in one of these has no other append in progress.
+constexpr std::array kSynchronousCalls{SYS_write,    SYS_pwrite64, SYS_writev, SYS_pwritev,
+                                       SYS_pwritev2, SYS_sendfile, SYS_splice, SYS_copy_file_range};
 
 /// After an asynchronous write, its thread may be in a call on another file.
-bool overrides_flag(const AppendDetector::Write& write) {
-  const auto call = find_system_call(write.thread);
+bool overrides_flag(const AppendDetector::Write& write, const SystemCall& call) {
   const uint64_t flag = write.has_append_flag ? kNoAppendFlag : RWF_APPEND;
-  return call && call->number == SYS_pwritev2 && (call->arguments[kFlagsArgument] & flag) != 0 &&
-         is_descriptor_of(write.thread, static_cast<int>(call->arguments[kDescriptorArgument]),
+  return call.number == SYS_pwritev2 && (call.arguments[kFlagsArgument] & flag) != 0 &&
+         is_descriptor_of(write.thread, static_cast<int>(call.arguments[kDescriptorArgument]),
                           write.inode);
 }
 
 }  // namespace
 
-bool AppendDetector::is_append(const Write& write, KernelInodes& kernel_inodes,
-                               client::FileIo& file_io) {
-  if (!may_override_flag(write, kernel_inodes, file_io)) return write.has_append_flag;
-  check_time_ = Clock::now();
-  if (!overrides_flag(write)) return write.has_append_flag;
-  overridden_end_ = write.offset + write.length;
-  return !write.has_append_flag;
+AppendDetector::Placement AppendDetector::find_placement(const Write& write,
+                                                         KernelInodes& kernel_inodes) {
+  const Placement placement = write.has_append_flag ? Placement::kAppend : Placement::kAtOffset;
+  if (!may_override_flag(write, kernel_inodes)) return placement;
+  const auto call = find_system_call(write.thread);
+  if (!call || call->is_kernel_worker || std::ranges::count(kSynchronousCalls, call->number) == 0) {
+    const bool may_append =
+        !write.has_append_flag && kernel_inodes.is_recent_size(write.inode, write.offset);
+    return may_append ? Placement::kUndetermined : placement;
+  }
+  if (!overrides_flag(write, *call)) return placement;
+  has_overridden_flag_ = true;
+  return write.has_append_flag ? Placement::kAtOffset : Placement::kAppend;
 }
 
-bool AppendDetector::may_override_flag(const Write& write, KernelInodes& kernel_inodes,
-                                       client::FileIo& file_io) {
-  const uint64_t overridden_end = overridden_end_;
-  if (overridden_end != 0 && write.offset == overridden_end) return true;
+bool AppendDetector::may_override_flag(const Write& write, KernelInodes& kernel_inodes) const {
+  if (has_overridden_flag_) return true;
   // The kernel sends its size as the offset of an append.
   const KernelInodes::Sizes sizes = kernel_inodes.list_possible_sizes(write.inode);
   const auto match_count = std::ranges::count(sizes, write.offset);
-  if (write.has_append_flag) return match_count != std::ssize(sizes);
-  if (match_count == 0) return false;
-  // Spares a sequential writer a check for each request. Its unsaved bytes at the end of the file
-  // would overwrite another mount's append in any case.
-  const bool continues_stream = overridden_end == 0 &&
-                                Clock::now() - check_time_.load() < kStreamCheckInterval &&
-                                sizes.size() == 1 && file_io.has_dirty_bytes(write.inode);
-  return !continues_stream;
+  return write.has_append_flag ? match_count != std::ssize(sizes) : match_count > 0;
 }
 
 }  // namespace exnode::mount

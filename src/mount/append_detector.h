@@ -2,7 +2,6 @@
 
 #include <atomic>
 
-#include "client/file/file_io.h"
 #include "mount/kernel_inodes.h"
 
 namespace exnode::mount {
@@ -20,14 +19,20 @@ class AppendDetector {
     bool has_append_flag = false;  ///< The handle's O_APPEND.
   };
 
-  bool is_append(const Write& write, KernelInodes& kernel_inodes, client::FileIo& file_io);
+  enum class Placement : uint8_t {
+    kAtOffset,
+    kAppend,
+    /// The offset is the end of the file, and the flags are unknown. Both meanings have the same
+    /// result unless the write replaces bytes.
+    kUndetermined,
+  };
+
+  Placement find_placement(const Write& write, KernelInodes& kernel_inodes);
 
  private:
-  bool may_override_flag(const Write& write, KernelInodes& kernel_inodes, client::FileIo& file_io);
+  bool may_override_flag(const Write& write, KernelInodes& kernel_inodes) const;
 
-  /// The end of the last request whose call overrode O_APPEND, where that call may continue; or 0.
-  std::atomic<uint64_t> overridden_end_ = 0;
-  std::atomic<TimePoint> check_time_;
+  std::atomic<bool> has_overridden_flag_ = false;
 };
 
 }  // namespace exnode::mount

@@ -1,8 +1,10 @@
 #include "mount/attributes.h"
 
+#include <thread>
 #include <utility>
 
 #include "mount/fuse_channel.h"
+#include "mount/page_transfers.h"
 #include "mount/permissions.h"
 #include "mount/root_squash.h"
 #include "mount/statfs.h"
@@ -15,6 +17,7 @@ constexpr int64_t kNanosecondsPerSecond = 1'000'000'000;
 constexpr uint64_t kBlockSize = 4096;
 /// Programs size their buffers by st_blksize, and a request costs far more than a copy.
 constexpr blksize_t kPreferredIoSize = 128 * kKiB;
+constexpr Duration kWakeUpDelay = 1ms;
 
 timespec make_timespec(int64_t time_ns) {
   const int64_t remainder = time_ns % kNanosecondsPerSecond;
@@ -42,12 +45,21 @@ struct Attributes {
 };
 
 /// Returns the attributes of `record` with this mount's unsaved changes, for `reply`.
-Attributes make_attributes(MountState& mount, pb::Inode record, KernelInodes::Reply reply) {
+Attributes make_attributes(Request& request, pb::Inode record, KernelInodes::Reply reply,
+                           bool is_truncation = false) {
+  MountState& mount = request.mount;
   const uint64_t readable_size =
       S_ISREG(record.mode()) ? mount.file_io->overlay_attributes(record) : record.size();
   mount.access_times.overlay_attributes(record);
+  const auto file = mount.pages.find_open_file(record.id()).value_or(PageCache::OpenFile());
+  if (file.last_fill > 0 && !is_truncation) {
+    mount.synchronizer.extend_size(record, request.get_stop_token());
+  } else if (file.may_have_dirty_pages()) {
+    const uint64_t old_size = mount.kernel_inodes.get_min_size(record.id());
+    if (old_size < record.size()) mount.mapped_writes.clear_tail(record.id(), old_size);
+  }
   // Archivers skip a file without blocks, and a dirty page may cover any hole.
-  if (mount.pages.may_have_dirty_pages(record.id())) record.set_mapped_bytes(record.size());
+  if (file.may_have_dirty_pages()) record.set_mapped_bytes(record.size());
   struct stat attributes{};
   attributes.st_ino = record.id();
   attributes.st_mode = record.mode();
@@ -87,7 +99,7 @@ void synchronize_mappings(Request& request, const pb::Inode& record) {
   MountState& mount = request.mount;
   if (!S_ISREG(record.mode()) || request.is_internal()) return;
   const auto file = mount.pages.find_open_file(record.id());
-  if (file && file->last_fill > 0)
+  if (file && file->last_fill > 0 && !mount.kernel_inodes.is_preparing_forced_reply(record.id()))
     mount.synchronizer.synchronize_inode(record, request.get_stop_token());
 }
 
@@ -137,7 +149,7 @@ Status handle_getattr(Request& request, fuse_ino_t inode, fuse_file_info* info) 
     mount.synchronizer.synchronize_attributes(record, request.get_stop_token());
   }
   auto [attributes, readable_size] =
-      make_attributes(mount, record, KernelInodes::Reply::kAttributes);
+      make_attributes(request, record, KernelInodes::Reply::kAttributes);
   synchronize_mappings(request, record);
   if (S_ISREG(record.mode()) && !request.is_internal()) {
     Status status = mount.synchronizer.wait_for_valid_size(inode, request.get_stop_token());
@@ -198,9 +210,10 @@ Result<pb::Inode> change_attributes(Request& request, InodeId inode, const struc
     resize.set_inode(inode);
     resize.set_mode(pb::ResizeRequest::MODE_TRUNCATE);
     resize.set_offset(values.st_size);
-    pb::Inode record =
-        TRY(info != nullptr ? get_handle<OpenFile>(info).contents->resize(resize, stop_token)
-                            : mount.file_io->resize(resize, stop_token));
+    pb::Inode record = TRY(finish_resize(
+        request, inode,
+        info != nullptr ? get_handle<OpenFile>(info).contents->resize(resize, stop_token)
+                        : mount.file_io->resize(resize, stop_token)));
     TRY(clear_privileges(request, record));
     if (record.mode() & (S_ISUID | S_ISGID)) record = TRY(mount.names.get_inode(inode, stop_token));
     constexpr int kOtherFields = FUSE_SET_ATTR_MODE | FUSE_SET_ATTR_UID | FUSE_SET_ATTR_GID |
@@ -220,19 +233,19 @@ Status handle_setattr(Request& request, fuse_ino_t inode, struct stat* values, i
   if (mount.truncations.is_rollback(request.caller.pid, inode, truncates_handle)) {
     return make_posix_error(ECANCELED);  // The kernel reports the write's own error.
   }
+  const bool changes_size = fields & FUSE_SET_ATTR_SIZE;
+  PageCache::Hold resize = changes_size ? mount.pages.start_resize(inode) : nullptr;
   const pb::Inode record = TRY(change_attributes(request, inode, *values, fields, info));
   mount.invalidator.update_other_nodes(request.node);
-  // The kernel applies this reply even over a later one. So it gets no timeout, and a reader's size
-  // is not updated until then.
-  const auto file = mount.pages.find_open_file(inode);
-  const uint64_t number =
-      file && file->reader_count > 0 ? mount.kernel_inodes.start_forced_reply(inode) : 0;
+  std::optional<ForcedReplyScope> forced_reply(std::in_place, request, inode);
   const struct stat attributes =
-      make_attributes(mount, record, KernelInodes::Reply::kForced).status;
+      make_attributes(request, record, KernelInodes::Reply::kForced, changes_size).status;
   fuse_reply_attr(request.prepare_reply(), &attributes, 0);
-  if (number == 0) return {};
-  mount.self_client.wait_for_file_lock(
-      inode, [&mount, inode, number] { mount.kernel_inodes.finish_forced_reply(inode, number); });
+  forced_reply.reset();
+  resize.reset();
+  // Another mount has extended the file again, so the kernel may have kept the truncated pages.
+  if (changes_size && attributes.st_size > values->st_size)
+    mount.pages.drop_pages(inode, values->st_size);
   return {};
 }
 
@@ -243,6 +256,30 @@ Status handle_readlink(Request& request, fuse_ino_t inode) {
 }
 
 }  // namespace
+
+ForcedReplyScope::ForcedReplyScope(Request& request, InodeId inode, bool holds_lock)
+    : request_(request), inode_(inode), holds_lock_(holds_lock) {
+  const auto file = request.mount.pages.find_open_file(inode);
+  if (file && file->reader_count > 0)
+    number_ = request.mount.kernel_inodes.start_forced_reply(inode);
+}
+
+ForcedReplyScope::~ForcedReplyScope() {
+  if (number_ == 0) return;
+  MountState& mount = request_.mount;
+  mount.kernel_inodes.mark_forced_reply_sent(inode_, number_, request_.caller.pid);
+  const auto finish = [&mount, inode = inode_, number = number_] {
+    mount.kernel_inodes.finish_forced_reply(inode, number);
+  };
+  if (holds_lock_) {
+    mount.self_client.wait_for_file_lock(inode_, finish);
+  } else {
+    // The caller applies the reply before it sleeps again.
+    std::this_thread::sleep_for(kWakeUpDelay);
+    find_system_call(request_.caller.pid, kMaxKernelTimeout);
+    finish();
+  }
+}
 
 fuse_entry_param make_index_entry() {
   constexpr double kTimeout = 1e9;
@@ -263,7 +300,7 @@ fuse_entry_param make_entry(Request& request, const LeaseKey& entry, const pb::I
   }
   fuse_entry_param reply{
       .ino = choice ? choice->node : record.id(),
-      .attr = make_attributes(mount, record, KernelInodes::Reply::kEntry).status};
+      .attr = make_attributes(request, record, KernelInodes::Reply::kEntry).status};
   synchronize_mappings(request, record);
   // DirectoryMoves learns the result of a move from the requests that follow it.
   if (entry.inode == SelfClient::kIndexInode || (choice && choice->is_moving)) return reply;

@@ -6,6 +6,23 @@
 
 namespace exnode::mount {
 
+/// Spans the computation and the sending of a reply whose attributes the kernel applies even over
+/// those of a later one: to SETATTR, LINK or CREATE. A reader's size is not updated until then.
+class ForcedReplyScope {
+ public:
+  /// `holds_lock` says whether the caller holds the lock of `inode`.
+  ForcedReplyScope(Request& request, InodeId inode, bool holds_lock = true);
+  ForcedReplyScope(const ForcedReplyScope&) = delete;
+  ForcedReplyScope& operator=(const ForcedReplyScope&) = delete;
+  ~ForcedReplyScope();
+
+ private:
+  Request& request_;
+  const InodeId inode_;
+  const bool holds_lock_;
+  uint64_t number_ = 0;
+};
+
 /// Returns the attributes of SelfClient::kIndexInode, which never change.
 fuse_entry_param make_index_entry();
 

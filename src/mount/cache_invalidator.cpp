@@ -12,8 +12,13 @@ constexpr Duration kCheckInterval = 100ms;
 constexpr Duration kLapseMargin = 2 * kCheckInterval;
 /// An open file's lease is renewed once less than this remains.
 constexpr Duration kRenewalMargin = 400ms;
-/// Pages have no timeout; the shard stops waiting for a holder after about this long anyway.
-constexpr Duration kPageRevocationTimeout = client::kCacheLeaseDuration;
+/// Bounds the revocation of an inode that is not an open file, whose walk may wait for a lock.
+constexpr Duration kWalkRevocationTimeout = client::kCacheLeaseDuration;
+/// For the revocation of one file. Without a new lease, the next change would not wait for this
+/// mount.
+constexpr int kMaxRevocationAttempts = 64;
+/// For one file. A drop blocks if a READ locks one of its pages first.
+constexpr int kMaxExpiryDropCount = 4;
 /// So many revocations at once come from a shard that evicts old leases, not from changes.
 constexpr size_t kMinEvictionBatchSize = 64;
 constexpr size_t kMaxRefreshBatchSize = 256;
@@ -35,8 +40,9 @@ CacheInvalidator::CacheInvalidator(fuse_session* session, client::MetaClient& me
       synchronizer_(synchronizer),
       timers_(timers),
       stop_token_(std::move(stop_token)),
-      page_revocations_(tasks_, std::bind_front(&PageCache::drop_pages, &pages),
-                        std::bind_front(&CacheInvalidator::synchronize_attributes, this)),
+      page_revocations_(
+          tasks_,
+          [this](const pb::Inode& record) { synchronizer_.confirm_inode(record, stop_token_); }),
       tasks_(kMaxInvalidationThreads, "invalidate"),
       idle_files_(meta, names.get_cache(), pages, synchronizer, kLapseMargin,
                   {[this](std::vector<InodeId> inodes, RevocationHold hold) {
@@ -96,12 +102,16 @@ void CacheInvalidator::revoke(std::vector<LeaseKey> keys, std::function<void(siz
       // The kernel caches ACLs with no timeout, so attributes are invalidated even after theirs.
       inodes.emplace_back(key.inode, hold_until(std::max(deadline, now + kMaxKernelTimeout)));
       const auto file = pages_.find_open_file(key.inode);
+      const auto hold_inode = [&] {
+        const bool is_open_file = file && file->reader_count + file->writer_count > 0;
+        return is_open_file ? key_hold : hold_until(now + kWalkRevocationTimeout);
+      };
       if (timeouts_.revoke_inode(key.inode) || (file && !file->is_idle())) {
         pages_.activate_file(key.inode);
-        refresh_files({key.inode}, hold_until(now + kPageRevocationTimeout));
+        refresh_files({key.inode}, hold_inode());
       } else if (file) {
         idle_inodes.push_back(key.inode);
-        idle_holds->push_back(hold_until(now + kPageRevocationTimeout));
+        idle_holds->push_back(hold_inode());
       }
     } else if (deadline > now && is_own_change) {
       expire_entry(std::move(key));
@@ -150,20 +160,43 @@ void CacheInvalidator::finish_call() {
 
 void CacheInvalidator::drop_pages(InodeId inode, RevocationHold hold) {
   if (const auto file = pages_.find_open_file(inode); !file || !file->has_pages()) return;
-  page_revocations_.post_task(inode, std::move(hold), [this, inode] { pages_.drop_pages(inode); });
+  tasks_.post([this, inode, hold = std::move(hold)] {
+    pages_.drop_unlocked_pages(inode);
+    pages_.drop_pages(inode);
+  });
+}
+
+void CacheInvalidator::drop_expiring_pages(const PageCache::OpenFile& file) {
+  const InodeId inode = file.inode;
+  post_check_task(inode, [this, inode] { pages_.drop_pages(inode); });
+  std::unique_lock lock(mutex_);
+  int& count = expiry_drop_counts_[inode];
+  // A drop that waits for a dirty page would block a further one too.
+  const bool has_fill = pages_.find_activity_age(inode, PageCache::Activity::kFill).has_value();
+  if (count >= (has_fill ? kMaxExpiryDropCount : 1)) return;
+  ++count;
+  lock.unlock();
+  tasks_.post([this, inode] {
+    pages_.drop_unlocked_pages(inode);
+    const std::lock_guard guard(mutex_);
+    if (--expiry_drop_counts_[inode] == 0) expiry_drop_counts_.erase(inode);
+  });
 }
 
 void CacheInvalidator::revoke_shard(ShardId shard, std::function<void()> done) {
   // The shard's leases report no remaining time now, so the mount's cache serves nothing of it.
-  const RevocationHold hold =
-      start_revocation(std::move(done), Clock::now() + kPageRevocationTimeout);
+  const RevocationHold hold(nullptr, [done = std::move(done)](void*) { done(); });
   timers_.post_after(timeouts_.get_latest_deadline() - Clock::now(), [hold] {});
   // A new leader knows of no lease, and acknowledges changes once this revocation is complete.
   idle_files_.revoke_shard(shard, hold);
   std::vector<InodeId> batch;
   for (const auto& file : pages_.list_active_files()) {
     if (get_shard(file.inode) != shard) continue;
-    if (file.has_pages()) drop_pages(file.inode, hold);
+    // Pages that may be pinned stay until the refresh finds a change, or their lease runs out.
+    if (file.has_pages() &&
+        (!file.may_have_dirty_pages() || file.lease_expiry < Clock::now() + kLapseMargin)) {
+      drop_pages(file.inode, hold);
+    }
     batch.push_back(file.inode);
     if (batch.size() == kMaxRefreshBatchSize) refresh_files(std::exchange(batch, {}), hold);
   }
@@ -201,25 +234,36 @@ void CacheInvalidator::invalidate_attributes(InodeId inode, RevocationHold hold)
 void CacheInvalidator::refresh_files(std::vector<InodeId> inodes, RevocationHold hold,
                                      int attempt) {
   start_call();
-  names_.lease_inodes(
-      inodes, [this, inodes, hold, attempt](const pb::GetInodesReply& reply) mutable {
-        std::vector<InodeId> unleased_inodes;
-        for (const pb::Inode& record : reply.inodes()) {
-          if (!names_.get_cache().find_inode(record.id())) unleased_inodes.push_back(record.id());
-        }
-        if (!unleased_inodes.empty() && attempt < client::NamespaceClient::kMaxLeaseAttempts) {
-          refresh_files(std::move(unleased_inodes), hold, attempt + 1);
-        }
-        // A thread wake-up for each file of a batch would delay this I/O thread's heartbeats.
-        if (inodes.size() == 1) {
-          synchronize_files(inodes, reply, hold);
-        } else {
-          tasks_.post([this, inodes, reply, hold] { synchronize_files(inodes, reply, hold); });
-        }
-        hold.reset();
-        const std::lock_guard lock(mutex_);
-        finish_call();
-      });
+  names_.lease_inodes(inodes, [this, inodes, hold,
+                               attempt](const Result<pb::GetInodesReply>& result) mutable {
+    const pb::GetInodesReply& reply = result ? *result : pb::GetInodesReply::default_instance();
+    const bool revokes_file =
+        inodes.size() == 1 && hold.use_count() > 0 && pages_.find_open_file(inodes[0]);
+    std::vector<InodeId> unleased_inodes;
+    if (revokes_file && !result && result.error().code == ErrorCode::kTimeout)
+      unleased_inodes = inodes;
+    for (const pb::Inode& record : reply.inodes()) {
+      if (const auto cached = names_.get_cache().find_inode(record.id())) {
+        pages_.extend_lease(record.id(), cached->remaining);
+      } else {
+        unleased_inodes.push_back(record.id());
+      }
+    }
+    const int max_attempt_count =
+        revokes_file ? kMaxRevocationAttempts : client::NamespaceClient::kMaxLeaseAttempts;
+    if (!unleased_inodes.empty() && attempt < max_attempt_count && !stop_token_.stop_requested()) {
+      refresh_files(std::move(unleased_inodes), hold, attempt + 1);
+    }
+    // A thread wake-up for each file of a batch would delay this I/O thread's heartbeats.
+    if (inodes.size() == 1) {
+      synchronize_files(inodes, reply, hold);
+    } else {
+      tasks_.post([this, inodes, reply, hold] { synchronize_files(inodes, reply, hold); });
+    }
+    hold.reset();
+    const std::lock_guard lock(mutex_);
+    finish_call();
+  });
 }
 
 void CacheInvalidator::synchronize_files(const std::vector<InodeId>& inodes,
@@ -229,19 +273,11 @@ void CacheInvalidator::synchronize_files(const std::vector<InodeId>& inodes,
   for (const pb::Inode& record : reply.inodes()) {
     missing_inodes.erase(record.id());
     if (inodes.size() > 1 && synchronizer_.is_synchronized(record)) continue;
-    page_revocations_.post_task(record.id(), hold, [this, record] {
-      synchronizer_.synchronize_inode(record, stop_token_);
-    });
+    page_revocations_.post_record(record, hold);
   }
   for (const InodeId inode : missing_inodes) drop_pages(inode, hold);
   const std::lock_guard lock(mutex_);
   for (const InodeId inode : inodes) refreshing_inodes_.erase(inode);
-}
-
-void CacheInvalidator::synchronize_attributes(InodeId inode) {
-  if (const auto record = names_.get_inode(inode, stop_token_)) {
-    synchronizer_.synchronize_attributes(*record, stop_token_);
-  }
 }
 
 void CacheInvalidator::check_open_files() {
@@ -250,12 +286,16 @@ void CacheInvalidator::check_open_files() {
   for (const auto& file : pages_.list_active_files()) {
     const auto cached = names_.get_cache().find_inode(file.inode);
     const Duration remaining = cached ? cached->remaining : 0s;
-    if (cached && !synchronizer_.is_synchronized(*cached->record)) {
+    if (cached && file.has_pages()) pages_.extend_lease(file.inode, remaining);
+    // The record is also absent during a revocation, and just after this mount's own change.
+    if (file.has_pages() &&
+        (cached ? remaining : file.lease_expiry - Clock::now()) < kLapseMargin) {
+      drop_expiring_pages(file);
+    } else if (cached && !pages_.find_activity_age(file.inode, PageCache::Activity::kResize) &&
+               !synchronizer_.is_synchronized(*cached->record)) {
       post_check_task(file.inode, [this, record = cached->record] {
         synchronizer_.synchronize_inode(*record, stop_token_);
       });
-    } else if (file.has_pages() && remaining < kLapseMargin) {
-      post_check_task(file.inode, [this, inode = file.inode] { pages_.drop_pages(inode); });
     }
     if (remaining >= kRenewalMargin) continue;
     std::unique_lock lock(mutex_);

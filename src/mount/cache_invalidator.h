@@ -20,7 +20,7 @@ namespace exnode::mount {
 /// that the kernel can use without a request: those that are open or have a timeout running.
 /// IdleFiles bounds their number. Kernel invalidations can block on locks that requests hold, so
 /// they run on their own threads, and a revocation also completes once the kernel's timeout has
-/// passed.
+/// passed. The pages and size of an open file have no timeout.
 class CacheInvalidator final : public client::LeaseListener {
  public:
   CacheInvalidator(fuse_session* session, client::MetaClient& meta, client::NamespaceClient& names,
@@ -41,10 +41,6 @@ class CacheInvalidator final : public client::LeaseListener {
   /// Follows a change of `name` in the directory `node`, or of its attributes if `name` is empty.
   /// The kernel updates only that node, so this waits for the timeouts of the directory's others.
   void update_other_nodes(NodeId node, const std::string& name = {});
-  /// See PageRevocations.
-  std::shared_ptr<void> mark_waiting_read(InodeId inode, uint64_t offset, uint64_t length) {
-    return page_revocations_.mark_waiting_read(inode, offset, length);
-  }
 
  private:
   /// The revocation completes when its last copy is destroyed, or at its deadline.
@@ -66,8 +62,8 @@ class CacheInvalidator final : public client::LeaseListener {
   /// `inodes`.
   void synchronize_files(const std::vector<InodeId>& inodes, const pb::GetInodesReply& reply,
                          const RevocationHold& hold);
-  /// What remains of a revocation once all pages but those of waiting READs have been dropped.
-  void synchronize_attributes(InodeId inode);
+  /// For a file whose lease is about to end.
+  void drop_expiring_pages(const PageCache::OpenFile& file);
   void check_open_files();
   /// Runs `task` unless an earlier one of check_open_files for `inode` is unfinished.
   void post_check_task(InodeId inode, TaskPool::Task task);
@@ -85,7 +81,8 @@ class CacheInvalidator final : public client::LeaseListener {
   size_t call_count_ = 0;
   absl::flat_hash_set<InodeId> checked_inodes_;
   absl::flat_hash_set<InodeId> refreshing_inodes_;
-  PageRevocations page_revocations_;  // Outlives the tasks that use it.
+  absl::flat_hash_map<InodeId, int> expiry_drop_counts_;  ///< Of the tasks in progress.
+  PageRevocations page_revocations_;                      // Outlives the tasks that use it.
   TaskPool tasks_;
   IdleFiles idle_files_;
   rpc::Timer check_timer_;

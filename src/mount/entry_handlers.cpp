@@ -120,6 +120,7 @@ Status handle_link(Request& request, fuse_ino_t inode, NodeId parent, const char
   link.set_inode(inode);
   const pb::Inode record = TRY(request.mount.names.link(link, request.get_stop_token()));
   request.mount.invalidator.update_other_nodes(parent, name);
+  const ForcedReplyScope forced_reply(request, inode);
   fuse_entry_param reply = make_entry(request, entry, record);
   reply.attr_timeout = 0;  // The kernel applies these attributes even over a later invalidation.
   fuse_reply_entry(request.prepare_reply(), &reply);

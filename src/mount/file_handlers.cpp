@@ -8,6 +8,7 @@
 #include "mount/attributes.h"
 #include "mount/entry_handlers.h"
 #include "mount/fuse_channel.h"
+#include "mount/page_transfers.h"
 #include "mount/permissions.h"
 #include "mount/root_squash.h"
 
@@ -59,6 +60,9 @@ void close_handle(MountState& mount, const fuse_file_info& info) {
   const auto& file = get_handle<OpenFile>(&info);
   const InodeId inode = file.identity.inode;
   mount.pages.close_file(inode, file.access);
+  if (file.access.can_read && file.access.can_write && !mount.pages.may_have_dirty_pages(inode)) {
+    mount.mapped_writes.remove_copies(inode, {0, UINT64_MAX});
+  }
   mount.handles.remove_opening(file);
   mount.handles.destroy_handle(info);
   mount.open_inodes.release(inode);
@@ -76,8 +80,9 @@ Status truncate_on_open(Request& request, InodeId inode) {
   pb::ResizeRequest resize;
   resize.set_inode(inode);
   resize.set_mode(pb::ResizeRequest::MODE_TRUNCATE);
-  return clear_privileges(request,
-                          TRY(request.mount.file_io->resize(resize, request.get_stop_token())));
+  auto record = request.mount.file_io->resize(resize, request.get_stop_token());
+  request.mount.pages.mark_outdated(inode);
+  return clear_privileges(request, TRY(finish_resize(request, inode, std::move(record))));
 }
 
 /// Without O_EXCL, opens a file that another mount created since the kernel's lookup. Fails with
@@ -110,6 +115,9 @@ Status handle_create(Request& request, fuse_ino_t directory, const char* name, m
   // The kernel then repeats the open, and follows the symbolic link or opens the special file.
   if (!record && record.error().posix_errno == EEXIST && (info->flags & O_EXCL) == 0)
     return make_posix_error(ESTALE);
+  std::optional<ForcedReplyScope> forced_reply;
+  if (record && record->data_version() > 0)
+    forced_reply.emplace(request, record->id(), /*holds_lock=*/false);
   fuse_entry_param reply = make_entry(request, entry, TRY(std::move(record)));
   adjust_squashed_create_reply(request, reply);
   if (fuse_reply_create(request.prepare_reply(), &reply, info) != 0) {
@@ -130,39 +138,23 @@ void reply_with_buffers(Request& request, const BufferList& buffers) {
   fuse_reply_iov(request.prepare_reply(), parts.data(), static_cast<int>(parts.size()));
 }
 
-/// Prepares the kernel for pages that lack a lost write. A handle that has yet to be told of the
-/// loss would find them without a request, so they last only until the next validation.
-void reveal_saved_pages(Request& request, const OpenFile& file, client::FileRange range,
-                        uint64_t read_end) {
-  const InodeId inode = file.identity.inode;
-  const bool has_pending_loss = file.contents->reveal_range(range);
-  if (read_end < range.end && (has_pending_loss || file.contents->was_opened_after_loss())) {
-    request.mount.synchronizer.lower_size(inode, read_end, request.get_stop_token());
-  }
-  if (has_pending_loss) request.mount.pages.mark_outdated(inode);
-}
-
 Status handle_read(Request& request, fuse_ino_t inode, size_t size, off_t offset,
                    fuse_file_info* info) {
   MountState& mount = request.mount;
   const auto& file = get_handle<OpenFile>(info);
   const std::stop_token stop_token = request.get_stop_token();
-  client::ReadOptions options{.bypasses_cache = (info->flags & O_DIRECT) != 0};
+  const client::ReadOptions options{.bypasses_cache = (info->flags & O_DIRECT) != 0};
   // Only a read into the page cache has no lock owner.
-  if (info->lock_owner == 0) {
-    mount.pages.record_fill(inode);
-    options.observer = [&] { return mount.invalidator.mark_waiting_read(inode, offset, size); };
-  }
+  const bool fills_pages = info->lock_owner == 0;
+  const client::FileRange range{static_cast<uint64_t>(offset), offset + size};
+  const PageCache::Hold fill = fills_pages ? start_fill(mount, inode, range) : nullptr;
   const pb::Inode record = TRY(mount.names.lease_inode(inode, stop_token));
   if (file.updates_atime && (!options.bypasses_cache || mount.access_times.is_used_by_rules())) {
     mount.access_times.record_access(record);
   }
-  const BufferList bytes = TRY(file.contents->read(offset, size, stop_token, options));
-  if (options.fills_pages()) {
-    const client::FileRange range{static_cast<uint64_t>(offset), offset + size};
-    reveal_saved_pages(request, file, range, offset + get_total_size(bytes));
-    mount.mapped_writes.record_fill(inode, range, bytes);
-  }
+  const BufferList bytes =
+      TRY(fills_pages ? read_pages(request, file, range, options)
+                      : file.contents->read(offset, size, stop_token, options));
   reply_with_buffers(request, bytes);
   return {};
 }
@@ -198,38 +190,29 @@ Status write_directly(Request& request, InodeId inode, std::string_view bytes, o
   auto& file = get_handle<OpenFile>(&info);
   const bool has_append_flag = info.flags & O_APPEND;
   if (has_append_flag) wait_for_earlier_appends();
-  const bool is_append = file.appends.is_append(
+  using enum AppendDetector::Placement;
+  const auto placement = file.appends.find_placement(
       {request.caller.pid, inode, static_cast<uint64_t>(offset), bytes.size(), has_append_flag},
-      request.mount.kernel_inodes, *request.mount.file_io);
+      request.mount.kernel_inodes);
   TRY(prepare_write(request, file));
-  // A mapping that is read up to the size of a concurrent stat must not find the old last page.
-  const bool has_readers =
-      request.mount.pages.find_open_file(inode).value_or(PageCache::OpenFile()).reader_count > 0;
-  if (has_readers) file.contents->hold_size();
-  absl::Cleanup release_size = [&] {
-    if (has_readers) file.contents->release_size();
-  };
-  TRY(is_append ? file.contents->append(bytes, request.get_stop_token())
-                : file.contents->write(offset, bytes, request.get_stop_token()));
-  // Waits for a refresh that has set the previous size, and then zeroes the rest of its page.
-  if (has_readers) request.mount.kernel_inodes.record_write(inode, /*end_offset=*/0);
-  request.mount.pages.drop_pages(inode, is_append ? 0 : offset, is_append ? 0 : bytes.size());
-  std::move(release_size).Invoke();
+  const std::stop_token stop_token = request.get_stop_token();
+  const client::FileRange range{static_cast<uint64_t>(offset),
+                                placement == kAppend ? INT64_MAX : offset + bytes.size()};
+  TRY(change_bytes(request.mount, file, range, [&] {
+    if (placement == kAppend) return file.contents->append(bytes, stop_token);
+    return placement == kAtOffset ? file.contents->write(offset, bytes, stop_token)
+                                  : file.contents->write_exclusive(offset, bytes, stop_token);
+  }));
   if (info.flags & O_DSYNC) TRY(flush_file(request, file, FlushCause::kWrite));
   request.mount.kernel_inodes.record_write(inode, offset + bytes.size());
+  if (info.flags & O_DSYNC) show_saved_size(request, inode);
   return {};
 }
 
 Status handle_write(Request& request, fuse_ino_t inode, const char* data, size_t size, off_t offset,
                     fuse_file_info* info) {
-  const std::stop_token stop_token = request.get_stop_token();
   if (info->writepage) {
-    client::FileHandle& contents = *get_handle<OpenFile>(info).contents;
-    const std::string_view pages(data, size);
-    for (const auto& [begin, end] :
-         request.mount.mapped_writes.take_changed_ranges(inode, offset, pages)) {
-      TRY(contents.write_mapped(begin, pages.substr(begin - offset, end - begin), stop_token));
-    }
+    TRY(write_pages(request, get_handle<OpenFile>(info), offset, {data, size}));
   } else {
     TRY(write_directly(request, inode, {data, size}, offset, *info));
   }
@@ -240,7 +223,9 @@ Status handle_write(Request& request, fuse_ino_t inode, const char* data, size_t
 Status handle_fsync(Request& request, fuse_ino_t inode, int /*is_data_only*/,
                     fuse_file_info* info) {
   request.mount.kernel_inodes.finish_forced_reply(inode);
-  return flush_file(request, get_handle<OpenFile>(info));
+  TRY(flush_file(request, get_handle<OpenFile>(info)));
+  show_saved_size(request, inode);
+  return {};
 }
 
 Status handle_flush(Request& request, fuse_ino_t /*inode*/, fuse_file_info* info) {
@@ -248,14 +233,13 @@ Status handle_flush(Request& request, fuse_ino_t /*inode*/, fuse_file_info* info
   Status status = file.access.can_write ? flush_file(request, file, FlushCause::kClose) : Status();
   Status released =
       request.mount.locks.release_owner(file.identity, info->lock_owner, request.get_stop_token());
-  request.mount.mapped_writes.remove_unlocked_pages(file.identity.inode);
+  if (file.access.can_write) show_saved_size(request, file.identity.inode);
   return status ? released : status;
 }
 
 Status handle_release(Request& request, fuse_ino_t inode, fuse_file_info* info) {
   const auto& file = get_handle<OpenFile>(info);
   Status status = request.mount.locks.release_handle(file.identity, request.get_stop_token());
-  request.mount.mapped_writes.remove_unlocked_pages(file.identity.inode);
   // A mapping outlives close, so its pages arrive after the last FLUSH. No caller sees an error.
   if (const Status saved =
           file.access.can_write ? flush_file(request, file, FlushCause::kImplicit) : Status();
@@ -274,19 +258,31 @@ Status handle_fallocate(Request& request, fuse_ino_t inode, int mode, off_t offs
   if ((mode & ~(kZeroingModes | FALLOC_FL_KEEP_SIZE)) != 0) return make_posix_error(EOPNOTSUPP);
   const auto& file = get_handle<OpenFile>(info);
   TRY(prepare_write(request, file));
+  MountState& mount = request.mount;
   pb::ResizeRequest resize;
   resize.set_inode(inode);
+  const PageCache::Hold extension =
+      mode & FALLOC_FL_KEEP_SIZE ? nullptr : mount.pages.start_resize(inode);
   if (mode & kZeroingModes) {
     resize.set_mode(pb::ResizeRequest::MODE_PUNCH_HOLE);
     resize.set_offset(offset);
     resize.set_length(length);
-    TRY(file.contents->resize(resize, request.get_stop_token()));
+    // After the reply, the kernel zeroes partial pages without telling MappedWriteFilter.
+    const auto change =
+        mount.mapped_writes.start_change(inode, {resize.offset(), resize.offset() + length});
+    mount.pages.drop_pages(inode, offset, length);
+    auto record = file.contents->resize(resize, request.get_stop_token());
+    mount.pages.drop_pages(inode, offset, length);
+    TRY(finish_resize(request, inode, std::move(record)));
   }
   if ((mode & FALLOC_FL_KEEP_SIZE) == 0) {
     resize.set_mode(pb::ResizeRequest::MODE_EXTEND);
     resize.set_offset(offset + length);
     resize.clear_length();
-    TRY(file.contents->resize(resize, request.get_stop_token()));
+    mount.synchronizer.drop_padding(inode, offset + length);
+    TRY(finish_resize(request, inode, file.contents->resize(resize, request.get_stop_token())));
+    // The kernel would zero the pages that it adds, which may hold another mount's bytes.
+    show_saved_size(request, inode);
     request.mount.kernel_inodes.record_write(inode, offset + length);
   }
   return {};
@@ -324,7 +320,10 @@ Status handle_copy_file_range(Request& request, fuse_ino_t /*source_inode*/, off
   MountState& mount = request.mount;
   const InodeId inode = target.identity.inode;
   mount.truncations.take_privilege_check(request.caller.pid, inode);
+  // After a copy, the kernel discards whole pages with their stores. After EOPNOTSUPP, it copies.
+  if (mount.pages.may_have_dirty_pages(inode)) return make_posix_error(EOPNOTSUPP);
   TRY(prepare_write(request, target));
+  const PageCache::Hold resize = mount.pages.start_resize(inode);
   const absl::Cleanup end_copy = [&] { mount.kernel_inodes.finish_copy(inode); };
   mount.synchronizer.start_copy(inode, stop_token);
   length = std::min(length, kMaxCopySize);
@@ -332,13 +331,18 @@ Status handle_copy_file_range(Request& request, fuse_ino_t /*source_inode*/, off
   while (copied_size < length) {
     const size_t chunk_size = std::min(kCopyChunkSize, length - copied_size);
     const BufferList chunk = TRY(source.read(source_offset + copied_size, chunk_size, stop_token));
-    for (const Buffer& buffer : chunk) {
-      TRY(target.contents->write(target_offset + copied_size, buffer.get_view(), stop_token));
-      copied_size += buffer.size();
-    }
+    const uint64_t chunk_offset = target_offset + copied_size;
+    TRY(change_bytes(mount, target, {chunk_offset, chunk_offset + chunk_size}, [&]() -> Status {
+      for (const Buffer& buffer : chunk) {
+        TRY(target.contents->write(target_offset + copied_size, buffer.get_view(), stop_token));
+        copied_size += buffer.size();
+      }
+      return {};
+    }));
     if (get_total_size(chunk) < chunk_size) break;
   }
   if (target.is_synchronous) TRY(flush_file(request, target, FlushCause::kWrite));
+  if (mount.pages.may_have_dirty_pages(inode)) return make_posix_error(EOPNOTSUPP);
   if (copied_size > 0) {
     mount.kernel_inodes.record_write(inode, target_offset + copied_size);
   }

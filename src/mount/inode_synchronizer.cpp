@@ -1,6 +1,7 @@
 #include "mount/inode_synchronizer.h"
 
 #include <algorithm>
+#include <future>
 #include <thread>
 
 namespace exnode::mount {
@@ -13,25 +14,41 @@ constexpr size_t kMaxPathDepth = 4096;
 /// The walk may wait for the very lookup that waits for it, which then takes a new node instead.
 constexpr Duration kMoveTimeout = 100ms;
 constexpr Duration kMaxResizePollInterval = 100ms;
-/// The walk sets the size, and then waits for the pages of the READ that waits for it.
-constexpr Duration kLowerSizeTimeout = 250ms;
+/// This mount's resize keeps the kernel from lowering its size, and may wait for another mount that
+/// is in the same state. After this long a revocation relies on lower_size instead.
+constexpr Duration kMaxResizeDelay = 100ms;
+/// The holder of the inode's lock may be waiting for the caller.
+constexpr Duration kMaxLockDelay = 20ms;
 
 uint64_t get_xattr_version(const pb::Inode& record) {
   return record.has_xattrs() ? record.version() : 0;
 }
 
-}  // namespace
-
-KernelAttributes InodeSynchronizer::get_attributes(pb::Inode record) {
+KernelAttributes make_kernel_attributes(const pb::Inode& record) {
   KernelAttributes attributes;
-  if (S_ISREG(record.mode())) {
-    file_io_.overlay_attributes(record);
-    attributes.size = record.size();
-  }
+  if (S_ISREG(record.mode())) attributes.size = record.size();
   attributes.mode = record.mode();
   attributes.uid = record.uid();
   attributes.gid = record.gid();
   return attributes;
+}
+
+}  // namespace
+
+pb::Inode InodeSynchronizer::overlay_record(pb::Inode record) {
+  if (S_ISREG(record.mode())) file_io_.overlay_attributes(record);
+  return record;
+}
+
+pb::Inode InodeSynchronizer::get_known_record(InodeId inode) {
+  pb::Inode record;
+  record.set_id(inode);
+  file_io_.overlay_attributes(record);
+  return record;
+}
+
+KernelAttributes InodeSynchronizer::get_attributes(pb::Inode record) {
+  return make_kernel_attributes(overlay_record(std::move(record)));
 }
 
 bool InodeSynchronizer::has_current_attributes(const pb::Inode& record) {
@@ -47,29 +64,105 @@ bool InodeSynchronizer::is_synchronized(const pb::Inode& record) {
          !kernel_inodes_.has_outdated_acl(record.id(), get_xattr_version(record));
 }
 
-void InodeSynchronizer::synchronize_inode(const pb::Inode& record,
-                                          const std::stop_token& stop_token) {
-  pages_.validate_pages(record);
-  if (!has_current_attributes(record)) synchronize_attributes(record, stop_token);
-  validate_acls(record);
+void InodeSynchronizer::validate_pages(const pb::Inode& record, const std::stop_token& stop_token) {
+  const InodeId inode = record.id();
+  const auto file = pages_.find_open_file(inode);
+  if (!file) return;
+  if (file->has_pages()) {
+    // A drop loses what the kernel later writes into a page that it has pinned, as for a direct
+    // read. So a page that may be dirty is dropped only if it has changed.
+    const Duration timeout = file->may_have_dirty_pages() ? client::kCacheLeaseDuration : 0s;
+    const auto changes =
+        file->validated_count < file->outdated_count
+            ? std::nullopt
+            : file_io_.list_data_changes(record, file->data_version, stop_token, timeout);
+    uint64_t dropped_end = 0;
+    for (auto [begin, end] : changes.value_or(std::vector<client::FileRange>{{0, INT64_MAX}})) {
+      begin = std::max(begin, dropped_end);
+      if (begin >= end) continue;
+      const auto change = mapped_writes_.start_change(inode, {begin, end});
+      pages_.drop_pages(inode, begin, changes ? end - begin : 0);
+      dropped_end = (end + get_page_size() - 1) / get_page_size() * get_page_size();
+    }
+  }
+  pages_.record_validation(*file, record.data_version());
 }
 
-bool InodeSynchronizer::synchronize_attributes(const pb::Inode& record,
+bool InodeSynchronizer::synchronize_inode(const pb::Inode& record,
+                                          const std::stop_token& stop_token) {
+  validate_pages(overlay_record(record), stop_token);
+  const bool is_applied =
+      has_current_attributes(record) || synchronize_attributes(record, stop_token);
+  validate_acls(record);
+  return is_applied;
+}
+
+void InodeSynchronizer::confirm_inode(const pb::Inode& record, const std::stop_token& stop_token) {
+  const InodeId inode = record.id();
+  for (Duration delay = 100us;
+       !synchronize_inode(record, stop_token) && !stop_token.stop_requested();
+       delay = std::min(2 * delay, kMaxResizePollInterval)) {
+    const auto file = pages_.find_open_file(inode);
+    if (!file || file->reader_count == 0) return;
+    // A larger size matters only for pages.
+    if (overlay_record(record).size() <= kernel_inodes_.get_min_size(inode) &&
+        (file->last_fill == 0 ||
+         pages_.find_activity_age(inode, PageCache::Activity::kResize) > kMaxResizeDelay)) {
+      return;
+    }
+    std::this_thread::sleep_for(delay);
+  }
+}
+
+void InodeSynchronizer::extend_size(const pb::Inode& record, const std::stop_token& stop_token) {
+  const InodeId inode = record.id();
+  if (!S_ISREG(record.mode()) || !pages_.find_open_file(inode) ||
+      !kernel_inodes_.may_be_shorter(inode, record.size()))
+    return;
+  validate_pages(record, stop_token);
+  // During a truncation, this drop would block on a dirty page.
+  if (!pages_.find_activity_age(inode, PageCache::Activity::kResize))
+    drop_padding(inode, record.size());
+  kernel_inodes_.raise_size(inode, record.size(), record.version(),
+                            [&](uint64_t size) { pages_.raise_size(inode, size); });
+}
+
+void InodeSynchronizer::drop_padding(InodeId inode, uint64_t size) {
+  if (!pages_.may_have_dirty_pages(inode)) return;
+  const uint64_t old_size = kernel_inodes_.get_min_size(inode);
+  if (old_size < size && old_size % get_page_size() != 0) pages_.drop_pages(inode, old_size, 1);
+}
+
+void InodeSynchronizer::expire_recent_sizes(InodeId inode) {
+  const auto change_count = kernel_inodes_.find_recent_change(inode);
+  if (!change_count) return;
+  std::packaged_task<void()> expire(
+      [this, inode, count = *change_count] { kernel_inodes_.expire_recent_sizes(inode, count); });
+  const auto completion = expire.get_future();
+  self_client_.wait_for_file_lock(inode, std::move(expire));
+  completion.wait_for(kMaxLockDelay);
+}
+
+bool InodeSynchronizer::synchronize_attributes(const pb::Inode& saved_record,
                                                const std::stop_token& stop_token,
                                                bool waits_for_forced_reply) {
-  const KernelAttributes attributes = get_attributes(record);
+  const pb::Inode record = overlay_record(saved_record);
+  const KernelAttributes attributes = make_kernel_attributes(record);
   if (kernel_inodes_.is_current(record.id(), attributes, SizeCheck::kExact)) return true;
   // A second name would make the kernel move a directory.
   const auto path = S_ISDIR(record.mode()) ? find_directory_path(record.id(), stop_token)
                                            : self_client_.get_index_path(record.id());
   if (!path) return true;
   const auto probe = [&] {
+    extend_size(record, stop_token);
     return self_client_.walk_path(*path, stop_token).transform([](const struct stat& status) {
       return KernelAttributes(status);
     });
   };
-  return kernel_inodes_.refresh_attributes(record.id(), attributes, record.version(), probe,
-                                           waits_for_forced_reply);
+  const bool is_applied = kernel_inodes_.refresh_attributes(
+      record.id(), attributes, record.version(), probe, waits_for_forced_reply);
+  if (is_applied) expire_recent_sizes(record.id());
+  return is_applied;
 }
 
 Status InodeSynchronizer::wait_for_valid_size(InodeId inode, const std::stop_token& stop_token) {
@@ -85,10 +178,15 @@ Status InodeSynchronizer::wait_for_valid_size(InodeId inode, const std::stop_tok
   return {};
 }
 
-void InodeSynchronizer::lower_size(InodeId inode, uint64_t end_offset,
-                                   const std::stop_token& stop_token) {
-  if (kernel_inodes_.list_possible_sizes(inode).back() <= end_offset) return;
-  self_client_.walk_path(self_client_.get_index_path(inode), stop_token, kLowerSizeTimeout);
+bool InodeSynchronizer::lower_size(InodeId inode, uint64_t end_offset,
+                                   const std::stop_token& stop_token, Duration timeout) {
+  if (!kernel_inodes_.may_be_longer(inode, end_offset)) return true;
+  if (get_known_record(inode).size() > end_offset) return false;
+  // The walk that sets the size then waits for the pages of this READ, so only the next one
+  // returns.
+  const auto status =
+      self_client_.walk_path(self_client_.get_index_path(inode), stop_token, timeout);
+  return status && std::cmp_less_equal(status->st_size, end_offset);
 }
 
 void InodeSynchronizer::start_copy(InodeId inode, const std::stop_token& stop_token) {

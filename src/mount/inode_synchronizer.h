@@ -2,6 +2,7 @@
 
 #include "client/namespace/namespace_client.h"
 #include "mount/kernel_inodes.h"
+#include "mount/mapped_write_filter.h"
 #include "mount/page_cache.h"
 #include "mount/self_client.h"
 
@@ -13,27 +14,44 @@ namespace exnode::mount {
 class InodeSynchronizer {
  public:
   InodeSynchronizer(client::NamespaceClient& names, client::FileIo& file_io, PageCache& pages,
-                    KernelInodes& kernel_inodes, SelfClient& self_client)
+                    MappedWriteFilter& mapped_writes, KernelInodes& kernel_inodes,
+                    SelfClient& self_client)
       : names_(names),
         file_io_(file_io),
         pages_(pages),
+        mapped_writes_(mapped_writes),
         kernel_inodes_(kernel_inodes),
         self_client_(self_client) {}
 
   /// Returns whether synchronize_inode would have nothing to do. Does not block.
   bool is_synchronized(const pb::Inode& record);
   /// Drops outdated pages, then updates the attributes: the size only if the file is open.
-  /// In this order, the padding of the old last page never becomes readable.
-  void synchronize_inode(const pb::Inode& record, const std::stop_token& stop_token);
+  /// In this order, the padding of the old last page never becomes readable. Returns false if the
+  /// kernel kept an old size.
+  bool synchronize_inode(const pb::Inode& record, const std::stop_token& stop_token);
+  /// Repeats synchronize_inode until a revocation may complete.
+  void confirm_inode(const pb::Inode& record, const std::stop_token& stop_token);
+  /// Drops outdated pages and raises the kernel's size of an open file, if that may be below the
+  /// size of `record`, which is from FileIo::overlay_attributes. For a file with pages, this must
+  /// precede each reply with that size, which would otherwise zero the rest of the last page at any
+  /// later time.
+  void extend_size(const pb::Inode& record, const std::stop_token& stop_token);
+  /// Must precede an extension to `size`, which would expose the stores past the end of the file.
+  void drop_padding(InodeId inode, uint64_t size);
+  /// Returns the newest record of the open file `inode` that this mount has seen, with its own
+  /// writes.
+  pb::Inode get_known_record(InodeId inode);
   /// Updates the attributes, with the size. Returns false if the kernel ignored the update.
-  bool synchronize_attributes(const pb::Inode& record, const std::stop_token& stop_token,
+  bool synchronize_attributes(const pb::Inode& saved_record, const std::stop_token& stop_token,
                               bool waits_for_forced_reply = true);
   /// Must precede a reply to stat. While this mount resizes the regular file `inode`, the kernel
   /// ignores replies and may report its own size instead, so this waits until that size is valid.
   Status wait_for_valid_size(InodeId inode, const std::stop_token& stop_token);
   /// Must precede the reply to a READ of pages that has found the end of the file at `end_offset`.
-  /// Lowers a larger size in the kernel, which would otherwise pad the file with zeros.
-  void lower_size(InodeId inode, uint64_t end_offset, const std::stop_token& stop_token);
+  /// Lowers a larger size in the kernel, which would otherwise pad the file with zeros. Returns
+  /// false if that is not confirmed within `timeout`, or if the file has grown.
+  bool lower_size(InodeId inode, uint64_t end_offset, const std::stop_token& stop_token,
+                  Duration timeout);
   /// Spares stat that wait during a long copy to `inode`, until KernelInodes::finish_copy.
   void start_copy(InodeId inode, const std::stop_token& stop_token);
 
@@ -52,6 +70,10 @@ class InodeSynchronizer {
   bool walk_to_directory(InodeId directory, const std::stop_token& stop_token);
 
  private:
+  void validate_pages(const pb::Inode& record, const std::stop_token& stop_token);
+  /// See KernelInodes.
+  void expire_recent_sizes(InodeId inode);
+  pb::Inode overlay_record(pb::Inode record);
   KernelAttributes get_attributes(pb::Inode record);
   bool has_current_attributes(const pb::Inode& record);
   Result<SelfClient::Path> find_directory_path(InodeId directory,
@@ -60,6 +82,7 @@ class InodeSynchronizer {
   client::NamespaceClient& names_;
   client::FileIo& file_io_;
   PageCache& pages_;
+  MappedWriteFilter& mapped_writes_;
   KernelInodes& kernel_inodes_;
   SelfClient& self_client_;
 };

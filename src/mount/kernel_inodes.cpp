@@ -2,10 +2,12 @@
 
 #include <algorithm>
 #include <bit>
+#include <span>
 #include <utility>
 
 #include "common/hash_tables.h"
 #include "common/metrics.h"
+#include "mount/system_call.h"
 
 namespace exnode::mount {
 namespace {
@@ -15,8 +17,11 @@ constexpr int kMaxProbeCount = 16;
 /// The caller of a SETATTR applies its reply when it runs next. A later one is corrected by the
 /// periodic check.
 constexpr Duration kMaxForcedReplyDelay = 250ms;
-/// Another probe may wait for the page of a READ that waits for the present revocation.
-constexpr Duration kMaxProbeDelay = 250ms;
+/// The same before a size is raised, for a caller that is not seen to sleep.
+constexpr Duration kMaxForcedSizeDelay = 2s;
+constexpr Duration kCallerPollInterval = 5ms;
+/// A notification sets the size at once, but may then wait for a page that the waiter has locked.
+constexpr Duration kMaxRaiseDelay = 250ms;
 constexpr size_t kMaxFormerSizeCount = 256;
 /// The kernel may cache either of two versions.
 constexpr uint64_t kMixedAclVersion = UINT64_MAX;
@@ -39,6 +44,13 @@ void KernelInodes::State::set_attributes(const KernelAttributes& new_attributes,
   if (attributes.size != new_attributes.size) {
     if (former_sizes.size() == kMaxFormerSizeCount) former_sizes.erase(former_sizes.begin());
     former_sizes.push_back(attributes.size);
+    if (recent_size_count)
+      recent_size_count = std::min<size_t>(*recent_size_count + 1, former_sizes.size());
+  }
+  min_size = std::min(min_size, new_attributes.size);
+  if (version >= newest_version) {
+    newest_version = version;
+    newest_size = new_attributes.size;
   }
   if (std::exchange(attributes, new_attributes) == new_attributes) return;
   ++change_count;
@@ -49,8 +61,13 @@ void KernelInodes::record_reply(const struct stat& status, uint64_t version, Rep
   const InodeId inode = status.st_ino;
   const KernelAttributes attributes(status);
   Stripe& stripe = get_stripe(inode);
-  const std::lock_guard lock(stripe.mutex);
-  State& state = stripe.inodes.try_emplace(inode, State{attributes}).first->second;
+  std::unique_lock lock(stripe.mutex);
+  const auto [entry, is_new] = stripe.inodes.try_emplace(inode);
+  State& state = entry->second;
+  if (is_new) {
+    state.attributes = attributes;
+    state.min_size = attributes.size;
+  }
   state.set_attributes(attributes, version);
   state.sweep_count = 0;
   if (!S_ISREG(status.st_mode)) stripe.special_statuses[inode] = status;
@@ -59,12 +76,121 @@ void KernelInodes::record_reply(const struct stat& status, uint64_t version, Rep
   state.has_unapplied_resize = !std::exchange(state.is_certain, true);
   state.former_sizes.clear();
   state.forced_reply_time = Clock::now();
+  state.min_size = attributes.size;
+  wait_for_raises(stripe, lock, inode, attributes.size);
+}
+
+void KernelInodes::wait_for_raises(Stripe& stripe, std::unique_lock<std::mutex>& lock,
+                                   InodeId inode, uint64_t size) {
+  stripe.changed.wait_for(lock, kMaxRaiseDelay, [&] {
+    return std::ranges::none_of(stripe.running_raises, [&](const auto& raise) {
+      return raise.first == inode && raise.second > size;
+    });
+  });
+}
+
+void KernelInodes::wait_for_forced_reply(Stripe& stripe, std::unique_lock<std::mutex>& lock,
+                                         InodeId inode) {
+  // Later replies are computed from a record at least as new as the caller's.
+  const uint64_t last_number = stripe.forced_reply_count;
+  const auto is_applied = [&] {
+    const auto reply = stripe.unapplied_replies.find(inode);
+    return reply == stripe.unapplied_replies.end() || reply->second.number > last_number ||
+           reply->second.handler == std::this_thread::get_id();
+  };
+  while (!stripe.changed.wait_for(lock, kCallerPollInterval, is_applied)) {
+    // The next holder of the inode's lock may be waiting for this thread.
+    const ForcedReply reply = stripe.unapplied_replies.at(inode);
+    const Duration age = Clock::now() - reply.send_time;
+    if (reply.handler != std::thread::id() || age < kCallerPollInterval) continue;
+    lock.unlock();
+    const auto call = find_system_call(reply.caller, 0s);
+    lock.lock();
+    if ((call && call->number != SystemCall::kRunning) ||
+        age > (call ? kMaxForcedSizeDelay : kMaxForcedReplyDelay))
+      return;
+  }
+}
+
+uint64_t KernelInodes::get_min_size(InodeId inode) {
+  return access_state(inode, [](const State& state) { return state.min_size; });
+}
+
+bool KernelInodes::may_be_shorter(InodeId inode, uint64_t size) {
+  return size > 0 && access_state(inode, [&](const State& state) {
+           return size > state.min_size || (size == state.min_size && state.has_unapplied_write);
+         });
+}
+
+bool KernelInodes::may_be_longer(InodeId inode, uint64_t size) {
+  return access_state(inode, [&](const State& state) {
+    return state.attributes.size > size || state.has_unapplied_resize ||
+           (!state.is_certain && std::ranges::any_of(state.former_sizes, [&](uint64_t former) {
+             return former > size;
+           }));
+  });
+}
+
+void KernelInodes::raise_size(InodeId inode, uint64_t size, uint64_t version,
+                              const std::function<void(uint64_t)>& notify) {
+  Stripe& stripe = get_stripe(inode);
+  std::unique_lock lock(stripe.mutex);
+  wait_for_forced_reply(stripe, lock, inode);
+  auto entry = stripe.inodes.find(inode);
+  if (entry == stripe.inodes.end()) return;
+  if (version < entry->second.newest_version) size = std::min(size, entry->second.newest_size);
+  if (size == 0) return;
+  KernelAttributes attributes = entry->second.attributes;
+  attributes.size = std::max(attributes.size, size);
+  entry->second.set_attributes(attributes, entry->second.version);
+  stripe.running_raises.emplace_back(inode, size);
+  lock.unlock();
+  notify(size);
+  lock.lock();
+  stripe.running_raises.erase(std::ranges::find(stripe.running_raises, std::pair(inode, size)));
+  stripe.changed.notify_all();
+  entry = stripe.inodes.find(inode);
+  if (entry == stripe.inodes.end()) return;
+  State& state = entry->second;
+  if (state.attributes.size >= size) {
+    state.min_size = std::max(state.min_size, size);
+  } else {
+    ++state.change_count;
+    state.is_certain = false;
+  }
+}
+
+void KernelInodes::record_short_fill(InodeId inode, uint64_t end_offset) {
+  access_state(inode, [&](State& state) {
+    if (end_offset >= state.min_size) return;
+    state.min_size = end_offset;
+    ++state.change_count;
+    state.is_certain = false;
+  });
 }
 
 uint64_t KernelInodes::start_forced_reply(InodeId inode) {
   Stripe& stripe = get_stripe(inode);
   const std::lock_guard lock(stripe.mutex);
-  return stripe.unapplied_replies[inode] = ++stripe.forced_reply_count;
+  stripe.unapplied_replies[inode] = {++stripe.forced_reply_count, std::this_thread::get_id()};
+  stripe.changed.notify_all();
+  return stripe.forced_reply_count;
+}
+
+void KernelInodes::mark_forced_reply_sent(InodeId inode, uint64_t number, pid_t thread) {
+  Stripe& stripe = get_stripe(inode);
+  const std::lock_guard lock(stripe.mutex);
+  const auto entry = stripe.unapplied_replies.find(inode);
+  if (entry == stripe.unapplied_replies.end() || entry->second.number != number) return;
+  entry->second = {number, {}, thread, Clock::now()};
+}
+
+bool KernelInodes::is_preparing_forced_reply(InodeId inode) {
+  Stripe& stripe = get_stripe(inode);
+  const std::lock_guard lock(stripe.mutex);
+  const auto entry = stripe.unapplied_replies.find(inode);
+  return entry != stripe.unapplied_replies.end() &&
+         entry->second.handler == std::this_thread::get_id();
 }
 
 void KernelInodes::finish_forced_reply(InodeId inode, std::optional<uint64_t> number) {
@@ -72,7 +198,7 @@ void KernelInodes::finish_forced_reply(InodeId inode, std::optional<uint64_t> nu
   const std::lock_guard lock(stripe.mutex);
   const auto entry = stripe.unapplied_replies.find(inode);
   const bool is_awaited = entry != stripe.unapplied_replies.end();
-  if (number && (!is_awaited || entry->second != *number)) return;
+  if (number && (!is_awaited || entry->second.number != *number)) return;
   if (const auto state = stripe.inodes.find(inode); state != stripe.inodes.end()) {
     state->second.has_unapplied_resize = false;
   }
@@ -87,7 +213,9 @@ void KernelInodes::record_write(InodeId inode, uint64_t end_offset) {
   stripe.changed.wait(lock,
                       [&] { return std::ranges::count(stripe.refreshing_inodes, inode) == 0; });
   State& state = stripe.inodes[inode];
-  if (state.is_certain) state.former_sizes.clear();
+  // Only an extending write is certain to hold the inode's lock, and so to follow all appends.
+  if (state.is_certain && end_offset > state.attributes.size) state.former_sizes.clear();
+  state.min_size = std::max(state.min_size, end_offset);
   for (uint64_t& size : state.former_sizes) size = std::max(size, end_offset);
   if (end_offset <= state.attributes.size) return;
   state.attributes.size = end_offset;
@@ -145,27 +273,6 @@ bool KernelInodes::is_current(InodeId inode, KernelAttributes attributes, SizeCh
   return state.is_certain && state.attributes == attributes;
 }
 
-std::optional<KernelAttributes> KernelInodes::run_probe(Stripe& stripe,
-                                                        std::unique_lock<std::mutex>& lock,
-                                                        InodeId inode, const Probe& probe) {
-  const std::pair own_probe(inode, ++stripe.probe_count);
-  stripe.running_probes.push_back(own_probe);
-  lock.unlock();
-  const std::optional<KernelAttributes> held_attributes = probe();
-  lock.lock();
-  std::erase(stripe.running_probes, own_probe);
-  stripe.changed.notify_all();
-  // The thread that has set a new size then zeroes the rest of the last page. If the revocation
-  // completed first, that page could by then hold the bytes of the next append.
-  const uint64_t last_number = stripe.probe_count;
-  stripe.changed.wait_for(lock, kMaxProbeDelay, [&] {
-    return std::ranges::none_of(stripe.running_probes, [&](const auto& other) {
-      return other.first == inode && other.second <= last_number;
-    });
-  });
-  return held_attributes;
-}
-
 bool KernelInodes::refresh_attributes(InodeId inode, const KernelAttributes& attributes,
                                       uint64_t version, const Probe& probe,
                                       bool waits_for_forced_reply) {
@@ -176,7 +283,12 @@ bool KernelInodes::refresh_attributes(InodeId inode, const KernelAttributes& att
   stripe.changed.wait_for(lock, kMaxForcedReplyDelay, [&] {
     const auto reply = stripe.unapplied_replies.find(inode);
     return !waits_for_forced_reply || reply == stripe.unapplied_replies.end() ||
-           reply->second > last_number;
+           reply->second.number > last_number;
+  });
+  // The probe that lowers the size then zeroes the rest of the last page, which must not hold the
+  // bytes of a later change by then.
+  stripe.changed.wait(lock, [&] {
+    return !S_ISREG(attributes.mode) || std::ranges::count(stripe.refreshing_inodes, inode) == 0;
   });
   auto entry = stripe.inodes.find(inode);
   if (entry == stripe.inodes.end()) return true;
@@ -187,12 +299,16 @@ bool KernelInodes::refresh_attributes(InodeId inode, const KernelAttributes& att
     const uint64_t change_count = entry->second.change_count;
     const TimePoint start_time = Clock::now();
     // Whether or not the kernel applies the probe's reply, it ignores all older ones from then on.
-    const std::optional<KernelAttributes> held_attributes = run_probe(stripe, lock, inode, probe);
+    wait_for_raises(stripe, lock, inode, entry->second.attributes.size);
+    lock.unlock();
+    const std::optional<KernelAttributes> held_attributes = probe();
+    lock.lock();
     entry = stripe.inodes.find(inode);
     has_old_size = false;
     if (!held_attributes || entry == stripe.inodes.end()) break;
     State& state = entry->second;
     state.is_certain = false;
+    state.min_size = std::min(held_attributes->size, state.attributes.size);
     has_old_size = held_attributes->size != state.attributes.size || state.version < version;
     // The last reply can come from a request that read its record before the change.
     if (*held_attributes != state.attributes || state.version < version) continue;
@@ -230,6 +346,28 @@ KernelInodes::Sizes KernelInodes::list_possible_sizes(InodeId inode) {
     Sizes sizes = state.former_sizes;
     sizes.push_back(state.attributes.size);
     return sizes;
+  });
+}
+
+bool KernelInodes::is_recent_size(InodeId inode, uint64_t offset) {
+  return access_state(inode, [&](State& state) {
+    const size_t count =
+        std::min<size_t>(state.recent_size_count.value_or(0), state.former_sizes.size());
+    state.recent_size_count = count;
+    return offset == state.attributes.size ||
+           std::ranges::count(std::span(state.former_sizes).last(count), offset) > 0;
+  });
+}
+
+std::optional<uint64_t> KernelInodes::find_recent_change(InodeId inode) {
+  return access_state(inode, [](const State& state) {
+    return state.recent_size_count > 0 ? std::optional(state.change_count) : std::nullopt;
+  });
+}
+
+void KernelInodes::expire_recent_sizes(InodeId inode, uint64_t change_count) {
+  access_state(inode, [&](State& state) {
+    if (state.change_count == change_count) state.recent_size_count = 0;
   });
 }
 

@@ -9,6 +9,7 @@
 #include <functional>
 #include <mutex>
 #include <optional>
+#include <thread>
 
 #include "common/clock.h"
 #include "common/ids.h"
@@ -57,11 +58,25 @@ class KernelInodes {
   /// Makes refresh_attributes wait until a forced reply has been applied. Call it before the reply
   /// is computed, and pass the result to finish_forced_reply.
   uint64_t start_forced_reply(InodeId inode);
+  /// Follows the reply, which wakes `thread`.
+  void mark_forced_reply_sent(InodeId inode, uint64_t number, pid_t thread);
+  /// Returns whether the calling thread has started a forced reply, and not sent it yet.
+  bool is_preparing_forced_reply(InodeId inode);
   /// `number` is absent for a request that holds the inode's lock, which any SETATTR has released.
   void finish_forced_reply(InodeId inode, std::optional<uint64_t> number = std::nullopt);
   /// Must precede each reply upon which the kernel raises its size to `end_offset` by itself. Waits
   /// for refresh_attributes, which a stream of writes would otherwise starve.
   void record_write(InodeId inode, uint64_t end_offset);
+  /// Returns a lower bound of the kernel's size once its last write has returned.
+  uint64_t get_min_size(InodeId inode);
+  bool may_be_shorter(InodeId inode, uint64_t size);
+  bool may_be_longer(InodeId inode, uint64_t size);
+  /// Calls `notify`, which raises the kernel's size to its argument: `size`, unless a record after
+  /// `version` has a smaller one. First waits for the forced reply that would undo this.
+  void raise_size(InodeId inode, uint64_t size, uint64_t version,
+                  const std::function<void(uint64_t)>& notify);
+  /// Must precede a READ reply for pages that ends early, upon which the kernel may lower its size.
+  void record_short_fill(InodeId inode, uint64_t end_offset);
   /// For a request that the kernel sends only after the earlier writes have returned.
   void finish_writes(InodeId inode);
   /// Drops `count` references, and returns whether none remains.
@@ -91,6 +106,14 @@ class KernelInodes {
 
   /// Returns the sizes that the kernel may have held since the last write; the last is the latest.
   Sizes list_possible_sizes(InodeId inode);
+  /// For a write whose flags are unknown. Returns whether `offset` is the kernel's size, or has
+  /// been since both the first such call and the last expire_recent_sizes.
+  bool is_recent_size(InodeId inode, uint64_t offset);
+  /// Returns the argument for expire_recent_sizes, unless there is nothing to expire.
+  std::optional<uint64_t> find_recent_change(InodeId inode);
+  /// Call it once the kernel holds the size of that change, and the inode's lock has been free
+  /// since.
+  void expire_recent_sizes(InodeId inode, uint64_t change_count);
 
   /// Records that the kernel may cache an ACL of the extended attributes `xattr_version`.
   void record_acl(InodeId inode, uint64_t xattr_version);
@@ -106,10 +129,15 @@ class KernelInodes {
     uint64_t version = 0;         ///< Of the record behind `attributes`.
     uint64_t reference_count = 0;
     uint64_t change_count = 0;  ///< Of `attributes`.
+    uint64_t min_size = 0;
+    uint64_t newest_version = 0;  ///< Unlike `version`, a late reply does not lower it.
+    uint64_t newest_size = 0;     ///< At `newest_version`.
     TimePoint forced_reply_time;
     Sizes former_sizes;  ///< Those that a write in progress may have read.
     std::optional<uint64_t> acl_version;
-    uint64_t acl_count = 0;   ///< The calls of record_acl.
+    uint64_t acl_count = 0;  ///< The calls of record_acl.
+    std::optional<uint16_t>
+        recent_size_count;    ///< The suffix of `former_sizes` for is_recent_size.
     uint8_t sweep_count = 0;  ///< Since the last reply; wraps around.
     bool is_certain = true;
     bool has_unapplied_resize = false;  ///< The last forced reply may not have been applied.
@@ -118,22 +146,29 @@ class KernelInodes {
 
     void set_attributes(const KernelAttributes& new_attributes, uint64_t new_version);
   };
+  struct ForcedReply {
+    uint64_t number = 0;
+    std::thread::id handler;  ///< Until it is sent.
+    pid_t caller = 0;
+    TimePoint send_time;
+  };
   struct alignas(64) Stripe {
     std::mutex mutex;
     std::condition_variable changed;
     uint64_t forced_reply_count = 0;
-    absl::flat_hash_map<InodeId, uint64_t> unapplied_replies;  ///< The number of each.
+    absl::flat_hash_map<InodeId, ForcedReply> unapplied_replies;
     std::vector<InodeId> refreshing_inodes;
-    uint64_t probe_count = 0;
-    std::vector<std::pair<InodeId, uint64_t>> running_probes;  ///< With the number of each.
+    std::vector<std::pair<InodeId, uint64_t>> running_raises;  ///< With the size of each.
     absl::flat_hash_map<InodeId, State> inodes;
     absl::flat_hash_map<InodeId, struct stat> special_statuses;
   };
 
-  /// Returns after `probe` and all probes of `inode` that overlapped it.
-  static std::optional<KernelAttributes> run_probe(Stripe& stripe,
-                                                   std::unique_lock<std::mutex>& lock,
-                                                   InodeId inode, const Probe& probe);
+  /// Waits for the calls of raise_size that could undo a change to `size`.
+  static void wait_for_raises(Stripe& stripe, std::unique_lock<std::mutex>& lock, InodeId inode,
+                              uint64_t size);
+  /// Waits until the kernel has applied the present forced reply of another thread.
+  static void wait_for_forced_reply(Stripe& stripe, std::unique_lock<std::mutex>& lock,
+                                    InodeId inode);
   /// Returns the result of `function` for the locked state of `inode`, or for a default one.
   template <typename Function>
   auto access_state(InodeId inode, Function function);

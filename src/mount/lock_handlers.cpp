@@ -3,8 +3,7 @@
 
 #include <thread>
 
-#include "mount/fuse_channel.h"
-#include "mount/request.h"
+#include "mount/page_transfers.h"
 
 namespace exnode::mount {
 namespace {
@@ -22,14 +21,6 @@ pb::FileLock make_lock(const fuse_file_info& info, const struct flock& range) {
   return lock;
 }
 
-/// Makes the kernel write the dirty pages of shared mappings, which it does not for a lock request.
-void write_back_mappings(MountState& mount, InodeId inode) {
-  const auto file = mount.pages.find_open_file(inode);
-  if (!file || file->last_fill == 0 || file->writer_count == 0) return;
-  mount.pages.drop_pages(inode);
-  wait_for_earlier_page_writes();
-}
-
 /// The previous holder's commit has revoked the pages and size, unless this mount's lease lapsed.
 void validate_mappings(Request& request, InodeId inode) {
   MountState& mount = request.mount;
@@ -40,31 +31,20 @@ void validate_mappings(Request& request, InodeId inode) {
   }
 }
 
-/// Makes the kernel fill the pages that `lock` has divided again; see MappedWriteFilter.
-void drop_divided_pages(MountState& mount, InodeId inode, const pb::FileLock& lock) {
-  const auto file = mount.pages.find_open_file(inode);
-  if (!file || !file->has_pages()) return;
-  const std::vector<uint64_t> boundaries = mount.locks.list_write_boundaries(inode);
-  for (const uint64_t offset : {lock.start(), lock.end() + 1}) {
-    if (offset % get_page_size() != 0 && std::ranges::binary_search(boundaries, offset)) {
-      mount.pages.drop_pages(inode, offset, 1);
-    }
-  }
-}
-
 Status apply_lock(Request& request, const OpenFile& file, const pb::FileLock& lock, bool waits) {
   client::LockClient& locks = request.mount.locks;
   const InodeId inode = file.identity.inode;
-  if (locks.is_release(file.identity, lock)) write_back_mappings(request.mount, inode);
+  const bool is_release = locks.is_release(file.identity, lock);
+  Status saved = is_release ? prepare_unlock(request, inode) : Status();
+  if (!saved && lock.type() != F_UNLCK) return saved;
   Status status = waits
                       ? locks.wait_for_lock(file.identity, lock, request.caller.uid,
                                             request.get_stop_token(), request.create_signal_token())
                       : locks.set_lock(file.identity, lock, request.get_stop_token());
-  request.mount.mapped_writes.remove_unlocked_pages(inode);
   if (!status) return status;
-  drop_divided_pages(request.mount, inode, lock);
+  if (is_release) show_saved_size(request, inode);
   if (lock.type() != F_UNLCK) validate_mappings(request, inode);
-  return {};
+  return saved;
 }
 
 Status handle_getlk(Request& request, fuse_ino_t /*inode*/, fuse_file_info* info,

@@ -1,84 +1,117 @@
 #include "mount/mapped_write_filter.h"
 
-#include <openssl/sha.h>
-
 #include <algorithm>
 
 namespace exnode::mount {
 namespace {
 
+using client::FileRange;
+
 uint64_t get_page_offset(uint64_t offset) { return offset - offset % get_page_size(); }
 
-/// Returns the first of the sorted `boundaries` after `offset`, or UINT64_MAX.
-uint64_t find_next_boundary(const std::vector<uint64_t>& boundaries, uint64_t offset) {
-  const auto boundary = std::ranges::upper_bound(boundaries, offset);
-  return boundary == boundaries.end() ? UINT64_MAX : *boundary;
+bool has_overlap(const std::multimap<InodeId, FileRange>& ranges, InodeId inode, FileRange range) {
+  const auto [first, last] = ranges.equal_range(inode);
+  return std::any_of(first, last, [&](const auto& entry) {
+    return entry.second.begin < range.end && range.begin < entry.second.end;
+  });
 }
 
-bool is_in_divided_page(const std::vector<uint64_t>& boundaries, uint64_t offset) {
-  const uint64_t page_offset = get_page_offset(offset);
-  return find_next_boundary(boundaries, page_offset) < page_offset + get_page_size();
+/// Returns a new page that starts with `bytes` and is padded with zeros.
+Buffer make_page(std::string_view bytes) {
+  Buffer page = Buffer::allocate(get_page_size());
+  std::fill(page.data() + bytes.copy(page.data(), page.size()), page.data() + page.size(), 0);
+  return page;
+}
+
+std::vector<Buffer> split_pages(std::string_view bytes, uint64_t length) {
+  std::vector<Buffer> pages;
+  for (uint64_t position = 0; position < length; position += get_page_size()) {
+    pages.push_back(make_page(bytes.substr(std::min(position, bytes.size()))));
+  }
+  return pages;
 }
 
 }  // namespace
 
-MappedWriteFilter::Digest MappedWriteFilter::compute_digest(std::string_view bytes) {
-  Digest digest{};
-  SHA256(reinterpret_cast<const unsigned char*>(bytes.data()), bytes.size(), digest.data());
-  return digest;
+MappedWriteFilter::Copy* MappedWriteFilter::find_copy(InodeId inode, uint64_t page_offset) {
+  for (Copies& copies : generations_) {
+    if (const auto entry = copies.find({inode, page_offset}); entry != copies.end())
+      return &entry->second;
+  }
+  return nullptr;
 }
 
-void MappedWriteFilter::record_fill(InodeId inode, client::FileRange range,
-                                    const BufferList& bytes) {
-  const std::lock_guard lock(mutex_);
-  parts_.erase(parts_.lower_bound({inode, range.begin}), parts_.lower_bound({inode, range.end}));
-  if (const std::vector<uint64_t> boundaries = list_boundaries_(inode); !boundaries.empty()) {
-    client::ByteMap pages;
-    pages.insert(range.begin, bytes);
-    for (uint64_t begin = range.begin, end = 0; begin < pages.get_end(); begin = end) {
-      end = std::min({find_next_boundary(boundaries, begin),
-                      get_page_offset(begin) + get_page_size(), pages.get_end()});
-      if (!is_in_divided_page(boundaries, begin)) continue;
-      std::string part_bytes;
-      for (const Buffer& buffer : pages.read_range({begin, end})) part_bytes += buffer.get_view();
-      parts_[{inode, begin}] = {end, compute_digest(part_bytes)};
-    }
-  }
-  is_empty_ = parts_.empty();
+void MappedWriteFilter::store_copy(InodeId inode, uint64_t page_offset, Copy copy) {
+  if (generations_[0].size() >= generation_size_)
+    generations_[1] = std::exchange(generations_[0], {});
+  copy.is_current &= !has_overlap(changes_, inode, {page_offset, page_offset + get_page_size()});
+  generations_[1].erase({inode, page_offset});
+  generations_[0][{inode, page_offset}] = std::move(copy);
 }
 
-std::vector<client::FileRange> MappedWriteFilter::take_changed_ranges(InodeId inode,
-                                                                      uint64_t offset,
-                                                                      std::string_view bytes) {
-  const uint64_t end = offset + bytes.size();
-  std::vector<client::FileRange> ranges{{offset, end}};
-  if (is_empty_) return ranges;
+void MappedWriteFilter::record_fill(InodeId inode, FileRange range, const BufferList& bytes) {
+  std::vector<Buffer> pages = split_pages(client::join_to_string(bytes), range.end - range.begin);
   const std::lock_guard lock(mutex_);
-  for (auto entry = parts_.lower_bound({inode, offset}), last = parts_.lower_bound({inode, end});
-       entry != last; ++entry) {
-    const uint64_t begin = entry->first.second;
-    Part& part = entry->second;
-    // A part that the end of the file has shortened gets another digest, and so is written.
-    const Digest digest = compute_digest(bytes.substr(begin - offset, part.end - begin));
-    part.end = std::min(part.end, end);
-    if (std::exchange(part.digest, digest) != digest) continue;
-    ranges.back().end = begin;
-    ranges.push_back({part.end, end});
+  for (size_t index = 0; index < pages.size(); ++index) {
+    store_copy(inode, range.begin + index * get_page_size(), {std::move(pages[index]), true});
   }
-  std::erase_if(ranges, [](const client::FileRange& range) { return range.begin == range.end; });
-  return ranges;
 }
 
-void MappedWriteFilter::remove_unlocked_pages(InodeId inode) {
-  if (is_empty_) return;
+void MappedWriteFilter::remove_copies(InodeId inode, FileRange range) {
   const std::lock_guard lock(mutex_);
-  const std::vector<uint64_t> boundaries = list_boundaries_(inode);
-  for (auto entry = parts_.lower_bound({inode, 0});
-       entry != parts_.end() && entry->first.first == inode;) {
-    entry = is_in_divided_page(boundaries, entry->first.second) ? std::next(entry)
-                                                                : parts_.erase(entry);
+  for (Copies& copies : generations_) {
+    copies.erase(copies.lower_bound({inode, range.begin}), copies.lower_bound({inode, range.end}));
   }
-  is_empty_ = parts_.empty();
+}
+
+void MappedWriteFilter::clear_tail(InodeId inode, uint64_t offset) {
+  const std::lock_guard lock(mutex_);
+  Copy* copy = offset % get_page_size() == 0 ? nullptr : find_copy(inode, get_page_offset(offset));
+  if (copy != nullptr)
+    copy->bytes = make_page(copy->bytes.get_view().substr(0, offset % get_page_size()));
+}
+
+MappedWriteFilter::Hold MappedWriteFilter::start_change(InodeId inode, FileRange range) {
+  std::unique_lock lock(mutex_);
+  const auto change = changes_.emplace(inode, range);
+  for (Copies& copies : generations_) {
+    std::for_each(copies.lower_bound({inode, get_page_offset(range.begin)}),
+                  copies.lower_bound({inode, range.end}),
+                  [](auto& entry) { entry.second.is_current = false; });
+  }
+  write_finished_.wait(lock, [&] { return !has_overlap(writes_, inode, range); });
+  return {nullptr, [this, change](void*) {
+            const std::lock_guard guard(mutex_);
+            changes_.erase(change);
+          }};
+}
+
+Status MappedWriteFilter::write_pages(InodeId inode, uint64_t offset, std::string_view bytes,
+                                      absl::FunctionRef<Status(std::span<Copy>)> write) {
+  std::vector<Buffer> pages = split_pages(bytes, bytes.size());
+  const uint64_t page_size = get_page_size();
+  const FileRange range{offset, offset + pages.size() * page_size};
+  std::vector<Copy> copies;
+  std::unique_lock lock(mutex_);
+  for (uint64_t begin = range.begin; begin < range.end; begin += page_size) {
+    const Copy* copy = find_copy(inode, begin);
+    copies.push_back(copy != nullptr
+                         ? *copy
+                         : Copy{{}, !has_overlap(changes_, inode, {begin, begin + page_size})});
+  }
+  // Only a current page is written whole, and so delays a change.
+  const bool has_current_page = std::ranges::any_of(copies, &Copy::is_current);
+  const auto entry = writes_.emplace(inode, has_current_page ? range : FileRange());
+  lock.unlock();
+  Status status = write(copies);
+  lock.lock();
+  for (size_t index = 0; status && index < pages.size(); ++index) {
+    store_copy(inode, offset + index * page_size,
+               {std::move(pages[index]), copies[index].is_current});
+  }
+  writes_.erase(entry);
+  write_finished_.notify_all();
+  return status;
 }
 
 }  // namespace exnode::mount

@@ -1,51 +1,61 @@
 #pragma once
 
 #include <absl/container/btree_map.h>
+#include <absl/functional/function_ref.h>
 
 #include <array>
-#include <atomic>
-#include <functional>
+#include <condition_variable>
+#include <map>
 #include <mutex>
-#include <vector>
 
 #include "client/file/byte_map.h"
+#include "common/error.h"
 #include "common/ids.h"
 
 namespace exnode::mount {
 
-/// The kernel writes a mapped page back whole, which would undo what another mount has saved in the
-/// rest of it. This divides a page at the boundaries of the mount's write locks, and omits the
-/// parts that no store has changed. Its memory is proportional to the number of locks. Thread-safe.
+/// The kernel writes a mapped page back whole, which would undo other writes to the rest of it.
+/// This keeps a copy of what each page held when it was filled or last written, from which its
+/// stores follow. Beyond its capacity it forgets the oldest copies. Thread-safe.
 class MappedWriteFilter {
  public:
-  /// Returns the sorted offsets at which a write lock on the file begins or ends.
-  using BoundarySource = std::function<std::vector<uint64_t>(InodeId)>;
+  struct Copy {
+    Buffer bytes;             ///< One page, or empty if there is no copy.
+    bool is_current = false;  ///< No change has overlapped the page since its fill.
+  };
+  using Hold = std::shared_ptr<void>;
 
-  explicit MappedWriteFilter(BoundarySource list_boundaries)
-      : list_boundaries_(std::move(list_boundaries)) {}
+  explicit MappedWriteFilter(uint64_t capacity_bytes)
+      : generation_size_(capacity_bytes / get_page_size() / 2) {}
 
-  /// Must precede each reply that fills the pages of `range` with `bytes`. A page with a new
-  /// boundary must be dropped, so that it is filled again.
+  /// Must precede each reply that fills the pages of `range` with `bytes`, unless remove_copies
+  /// does.
   void record_fill(InodeId inode, client::FileRange range, const BufferList& bytes);
-  /// Returns the ranges to write for the pages `bytes` at `offset`, and counts them as written.
-  std::vector<client::FileRange> take_changed_ranges(InodeId inode, uint64_t offset,
-                                                     std::string_view bytes);
-  /// Forgets the pages that no longer have a boundary.
-  void remove_unlocked_pages(InodeId inode);
+  void remove_copies(InodeId inode, client::FileRange range);
+  /// For a reply upon which the kernel zeroes its page from `offset` on.
+  void clear_tail(InodeId inode, uint64_t offset);
+  /// Must be held from before the file's bytes in `range` change until their pages have been
+  /// dropped. Waits for the writes of those pages that are in progress.
+  [[nodiscard]] Hold start_change(InodeId inode, client::FileRange range);
+  /// Calls `write` with the copy of each of the pages `bytes`. If it succeeds, those become the
+  /// copies, with the `is_current` that it has left.
+  Status write_pages(InodeId inode, uint64_t offset, std::string_view bytes,
+                     absl::FunctionRef<Status(std::span<Copy>)> write);
 
  private:
-  using Digest = std::array<unsigned char, 32>;
-  struct Part {
-    uint64_t end = 0;
-    Digest digest{};
-  };
+  using Copies = absl::btree_map<std::pair<InodeId, uint64_t>, Copy>;  ///< By page offset.
+  using Ranges = std::multimap<InodeId, client::FileRange>;
 
-  static Digest compute_digest(std::string_view bytes);
+  // These require `mutex_`.
+  Copy* find_copy(InodeId inode, uint64_t page_offset);
+  void store_copy(InodeId inode, uint64_t page_offset, Copy copy);
 
-  const BoundarySource list_boundaries_;
-  std::atomic<bool> is_empty_ = true;
+  const size_t generation_size_;
   std::mutex mutex_;
-  absl::btree_map<std::pair<InodeId, uint64_t>, Part> parts_;  ///< By first offset.
+  std::condition_variable write_finished_;
+  std::array<Copies, 2> generations_;  ///< The newer one first.
+  Ranges changes_;
+  Ranges writes_;
 };
 
 }  // namespace exnode::mount

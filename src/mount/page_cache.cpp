@@ -1,5 +1,7 @@
 #include "mount/page_cache.h"
 
+#include <sys/mman.h>
+
 #include <algorithm>
 
 #include "common/error.h"
@@ -43,34 +45,98 @@ void PageCache::close_file(InodeId inode, Access access) {
   shrink_sparse_table(stripe.open_files);
 }
 
-void PageCache::record_fill(InodeId inode) {
+PageCache::Hold PageCache::start_activity(InodeId inode, Activity activity,
+                                          client::FileRange range) {
   Stripe& stripe = get_stripe(inode);
   const std::lock_guard lock(stripe.mutex);
-  stripe.activate_file(stripe.open_files.at(inode)).last_fill = ++stripe.fill_count;
+  const auto entry =
+      stripe.activities.emplace(inode, RunningActivity{activity, range, Clock::now()});
+  return {nullptr, [&stripe, entry](void*) {
+            const std::lock_guard guard(stripe.mutex);
+            stripe.activities.erase(entry);
+          }};
+}
+
+PageCache::Hold PageCache::start_fill(InodeId inode, client::FileRange range,
+                                      uint64_t data_version) {
+  Hold hold = start_activity(inode, Activity::kFill, range);
+  Stripe& stripe = get_stripe(inode);
+  const std::lock_guard lock(stripe.mutex);
+  OpenFile& file = stripe.activate_file(stripe.open_files.at(inode));
+  if (!file.has_pages()) file.data_version = std::max(file.data_version, data_version);
+  file.last_fill = ++stripe.fill_count;
+  return hold;
+}
+
+std::optional<Duration> PageCache::find_activity_age(InodeId inode, Activity activity) {
+  Stripe& stripe = get_stripe(inode);
+  const std::lock_guard lock(stripe.mutex);
+  for (auto [entry, last] = stripe.activities.equal_range(inode); entry != last; ++entry) {
+    if (entry->second.activity == activity) return Clock::now() - entry->second.start_time;
+  }
+  return std::nullopt;
+}
+
+void PageCache::extend_lease(InodeId inode, Duration remaining) {
+  const TimePoint expiry = Clock::now() + remaining;
+  Stripe& stripe = get_stripe(inode);
+  const std::lock_guard lock(stripe.mutex);
+  const auto entry = stripe.open_files.find(inode);
+  if (entry != stripe.open_files.end()) entry->second.lease_expiry = expiry;
 }
 
 void PageCache::mark_outdated(InodeId inode) {
   Stripe& stripe = get_stripe(inode);
   const std::lock_guard lock(stripe.mutex);
-  stripe.activate_file(stripe.open_files.at(inode)).data_version.reset();
+  const auto entry = stripe.open_files.find(inode);
+  if (entry != stripe.open_files.end()) ++stripe.activate_file(entry->second).outdated_count;
 }
 
 bool PageCache::has_outdated_pages(const pb::Inode& record) {
   const auto file = find_open_file(record.id());
-  return file && file->has_pages() && file->data_version < record.data_version();
+  return file && file->has_pages() &&
+         (file->data_version < record.data_version() ||
+          file->validated_count < file->outdated_count);
 }
 
-void PageCache::validate_pages(const pb::Inode& record) {
-  const auto file = find_open_file(record.id());
-  if (!file || file->data_version >= record.data_version()) return;
-  drop_pages(record.id());
-  Stripe& stripe = get_stripe(record.id());
+void PageCache::record_validation(const OpenFile& file, uint64_t data_version) {
+  Stripe& stripe = get_stripe(file.inode);
   const std::lock_guard lock(stripe.mutex);
-  const auto entry = stripe.open_files.find(record.id());
-  if (entry == stripe.open_files.end() || entry->second.data_version >= record.data_version()) {
-    return;
+  const auto entry = stripe.open_files.find(file.inode);
+  if (entry == stripe.open_files.end()) return;
+  OpenFile& state = entry->second;
+  state.data_version = std::max(state.data_version, data_version);
+  state.validated_count =
+      std::clamp(file.outdated_count, state.validated_count, state.outdated_count);
+}
+
+void PageCache::drop_unlocked_pages(InodeId inode) {
+  std::vector<client::FileRange> fills;
+  Stripe& stripe = get_stripe(inode);
+  std::unique_lock lock(stripe.mutex);
+  for (auto [entry, last] = stripe.activities.equal_range(inode); entry != last; ++entry) {
+    if (entry->second.activity == Activity::kFill) fills.push_back(entry->second.range);
   }
-  entry->second.data_version = record.data_version();
+  lock.unlock();
+  std::ranges::sort(fills, {}, &client::FileRange::begin);
+  uint64_t offset = 0;
+  for (const auto& [begin, end] : fills) {
+    if (offset < begin) drop_pages(inode, offset, begin - offset);
+    offset = std::max(offset, end);
+  }
+  drop_pages(inode, offset, 0);
+}
+
+void PageCache::raise_size(InodeId inode, uint64_t size) {
+  // fuse_notify_store (fs/fuse/dev.c) raises the size before it copies the bytes. That copy fails
+  // with EFAULT here, so no page changes.
+  static void* const unreadable_page =
+      mmap(nullptr, 1, PROT_NONE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
+  CHECK(unreadable_page != MAP_FAILED);
+  const Hold hold = start_activity(inode, Activity::kNotification);
+  fuse_bufvec last_byte{.count = 1, .buf = {{.size = 1, .mem = unreadable_page}}};
+  fuse_lowlevel_notify_store(session_, inode, static_cast<off_t>(size - 1), &last_byte,
+                             FUSE_BUF_NO_SPLICE);
 }
 
 void PageCache::drop_pages(InodeId inode, uint64_t offset, uint64_t length) {
@@ -80,8 +146,10 @@ void PageCache::drop_pages(InodeId inode, uint64_t offset, uint64_t length) {
   if (entry == stripe.open_files.end() || !entry->second.has_pages()) return;
   const uint64_t last_fill = entry->second.last_fill;
   lock.unlock();
+  Hold hold = start_activity(inode, Activity::kNotification);
   fuse_lowlevel_notify_inval_inode(session_, inode, static_cast<off_t>(offset),
                                    static_cast<off_t>(length));
+  hold.reset();
   if (offset != 0 || length != 0) return;
   lock.lock();
   entry = stripe.open_files.find(inode);

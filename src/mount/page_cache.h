@@ -5,10 +5,13 @@
 #include <fuse_lowlevel.h>
 
 #include <array>
+#include <map>
+#include <memory>
 #include <mutex>
 #include <optional>
 #include <vector>
 
+#include "client/file/byte_map.h"
 #include "common/clock.h"
 #include "common/ids.h"
 #include "mount/directory_nodes.h"
@@ -20,7 +23,7 @@ namespace exnode::mount {
 /// belong to. Only mappings, and sendfile on older kernels, use pages. Thread-safe.
 ///
 /// Dropping pages waits for the READs that lock them and writes dirty ones back, so it must not run
-/// on an I/O thread or inside a READ, a SETATTR or the WRITE of a page.
+/// on an I/O thread or inside a READ, a truncation or the WRITE of a page.
 class PageCache {
  public:
   struct OpenFile {
@@ -28,11 +31,14 @@ class PageCache {
     uint32_t open_count = 0;
     uint32_t reader_count = 0;
     uint32_t writer_count = 0;
-    uint32_t read_write_count = 0;         ///< Only these handles allow a writable shared mapping.
-    std::optional<uint64_t> data_version;  ///< Of the pages.
-    uint64_t last_fill = 0;                ///< A sequence number from Stripe::fill_count.
-    uint64_t last_dropped_fill = 0;        ///< The last fill that a completed drop has covered.
-    TimePoint activation_time;             ///< The clock's epoch while the file is idle.
+    uint32_t read_write_count = 0;   ///< Only these handles allow a writable shared mapping.
+    uint64_t data_version = 0;       ///< The pages include every change up to this one.
+    uint32_t outdated_count = 0;     ///< The calls of mark_outdated.
+    uint32_t validated_count = 0;    ///< Those that a validation has covered.
+    TimePoint lease_expiry;          ///< Until then, other mounts' changes wait for this mount.
+    uint64_t last_fill = 0;          ///< A sequence number from Stripe::fill_count.
+    uint64_t last_dropped_fill = 0;  ///< The last fill that a completed drop has covered.
+    TimePoint activation_time;       ///< The clock's epoch while the file is idle.
 
     bool is_idle() const { return activation_time == TimePoint(); }
     bool has_pages() const { return last_fill > last_dropped_fill; }
@@ -45,21 +51,42 @@ class PageCache {
     bool can_write = false;
   };
 
+  /// Ends an Activity.
+  using Hold = std::shared_ptr<void>;
+  enum class Activity : uint8_t {
+    kFill,          ///< A READ that locks pages.
+    kNotification,  ///< One that waits for the locks of pages.
+    kResize,        ///< A request during which the kernel ignores sizes in other replies.
+  };
+
   PageCache(fuse_session* session, DirectoryNodes& nodes) : session_(session), nodes_(nodes) {}
 
   void open_file(InodeId inode, Access access);
   /// Drops the pages with the last handle, since no lease covers them any more.
   void close_file(InodeId inode, Access access);
 
-  /// Must precede the reply to a request that puts bytes into pages.
-  void record_fill(InodeId inode);
-  /// Makes the next validation drop the pages.
+  /// Must be held until the reply to a request that fills the pages of `range`. Their bytes must be
+  /// at least as new as `data_version`.
+  [[nodiscard]] Hold start_fill(InodeId inode, client::FileRange range, uint64_t data_version);
+  [[nodiscard]] Hold start_resize(InodeId inode) {
+    return start_activity(inode, Activity::kResize);
+  }
+  /// Returns for how long the oldest such activity has run, if there is one.
+  std::optional<Duration> find_activity_age(InodeId inode, Activity activity);
+  void extend_lease(InodeId inode, Duration remaining);
+
+  /// Makes the next validation drop all pages. Ignores a closed file.
   void mark_outdated(InodeId inode);
   bool has_outdated_pages(const pb::Inode& record);
-  /// Drops the pages unless they belong to `record`.
-  void validate_pages(const pb::Inode& record);
+  /// Follows the drops that have brought the pages from the state `file` to `data_version`.
+  void record_validation(const OpenFile& file, uint64_t data_version);
   /// Drops the pages that overlap the range; `length` 0 extends it to the end of the file.
   void drop_pages(InodeId inode, uint64_t offset = 0, uint64_t length = 0);
+  /// Drops the pages that no READ in progress has locked.
+  void drop_unlocked_pages(InodeId inode);
+  /// Makes the kernel's size at least `size`. Unlike a reply, this works during a resize, needs no
+  /// path, and zeroes no page. Waits for the lock of the last page.
+  void raise_size(InodeId inode, uint64_t size);
   /// Ends the kernel's attribute timeout. Does not block. Returns false for an unknown inode.
   bool invalidate_attributes(InodeId inode);
 
@@ -69,22 +96,29 @@ class PageCache {
   }
   std::vector<OpenFile> list_open_files(std::optional<ShardId> shard = std::nullopt);
 
-  /// See IdleFiles. open_file, record_fill and mark_outdated also activate. Ignores a closed file.
+  /// See IdleFiles. open_file, start_fill and mark_outdated also activate. Ignores a closed file.
   void activate_file(InodeId inode);
   /// Makes `inode` idle and returns true, unless it is closed or was activated after `limit`.
   bool deactivate_file(InodeId inode, TimePoint limit);
   std::vector<OpenFile> list_active_files();
 
  private:
+  struct RunningActivity {
+    Activity activity;
+    client::FileRange range;
+    TimePoint start_time;
+  };
   struct alignas(64) Stripe {
     std::mutex mutex;
     uint64_t fill_count = 0;
     absl::flat_hash_map<InodeId, OpenFile> open_files;
     absl::flat_hash_set<InodeId> active_inodes;
+    std::multimap<InodeId, RunningActivity> activities;  ///< The oldest of each file first.
 
     OpenFile& activate_file(OpenFile& file);
   };
 
+  Hold start_activity(InodeId inode, Activity activity, client::FileRange range = {});
   Stripe& get_stripe(InodeId inode) { return stripes_[inode % stripes_.size()]; }
 
   fuse_session* const session_;

@@ -1,61 +1,30 @@
 #include "mount/page_revocations.h"
 
-#include <algorithm>
 #include <utility>
 
 namespace exnode::mount {
 
-void PageRevocations::post_task(InodeId inode, Hold revocation, TaskPool::Task task) {
-  auto slot = std::make_shared<Hold>(std::move(revocation));
-  update_file(inode, /*may_block=*/true, [&](File& file) { file.revocations.push_back(slot); });
-  tasks_.post([this, inode, slot = std::move(slot), task = std::move(task)]() mutable {
-    task();
-    Hold finished;  // Destroyed outside the lock.
-    update_file(inode, /*may_block=*/false, [&](File& file) {
-      finished = std::move(*slot);
-      std::erase(file.revocations, slot);
-    });
-  });
-}
-
-PageRevocations::Hold PageRevocations::mark_waiting_read(InodeId inode, uint64_t offset,
-                                                         uint64_t length) {
-  const Range range{offset, offset + length};
-  update_file(inode, /*may_block=*/true, [&](File& file) { file.waiting_ranges.push_back(range); });
-  return {nullptr, [this, inode, range](void*) {
-            update_file(inode, /*may_block=*/false, [&](File& file) {
-              file.waiting_ranges.erase(std::ranges::find(file.waiting_ranges, range));
-            });
-          }};
-}
-
-void PageRevocations::update_file(InodeId inode, bool may_block,
-                                  const std::function<void(File&)>& change) {
+void PageRevocations::post_record(const pb::Inode& record, Hold revocation) {
   std::unique_lock lock(mutex_);
-  File& file = files_[inode];
-  change(file);
-  if (file.revocations.empty() && file.waiting_ranges.empty()) {
-    files_.erase(inode);
-  } else if (may_block && !file.revocations.empty() && !file.waiting_ranges.empty()) {
-    auto task = [this, inode, file]() mutable { drop_other_pages(inode, std::move(file)); };
-    lock.unlock();
-    tasks_.post(std::move(task));
-  }
+  const auto [entry, needs_task] = next_batches_.try_emplace(record.id());
+  Batch& batch = entry->second;
+  if (record.version() >= batch.record.version()) batch.record = record;
+  batch.revocations.push_back(std::move(revocation));
+  lock.unlock();
+  if (needs_task) tasks_.post([this, inode = record.id()] { run_batches(inode); });
 }
 
-void PageRevocations::drop_other_pages(InodeId inode, File file) {
-  std::ranges::sort(file.waiting_ranges);
-  uint64_t offset = 0;
-  for (const auto& [begin, end] : file.waiting_ranges) {
-    if (offset < begin) drop_pages_(inode, offset, begin - offset);
-    offset = std::max(offset, end);
+void PageRevocations::run_batches(InodeId inode) {
+  while (true) {
+    std::unique_lock lock(mutex_);
+    const Batch batch = std::exchange(next_batches_.at(inode), {});
+    if (batch.revocations.empty()) {
+      next_batches_.erase(inode);
+      return;
+    }
+    lock.unlock();
+    synchronize_(batch.record);
   }
-  drop_pages_(inode, offset, 0);
-  finish_revocation_(inode);
-  std::vector<Hold> finished;  // Destroyed outside the lock.
-  finished.reserve(file.revocations.size());
-  const std::lock_guard lock(mutex_);
-  for (const auto& slot : file.revocations) finished.push_back(std::move(*slot));
 }
 
 }  // namespace exnode::mount

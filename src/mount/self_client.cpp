@@ -8,6 +8,7 @@
 #include <unistd.h>
 
 #include <climits>
+#include <future>
 #include <utility>
 
 #include "common/error.h"
@@ -31,7 +32,9 @@ struct Completion {
 SelfClient::SelfClient(const std::filesystem::path& mount_point)
     : mount_point_(std::filesystem::absolute(mount_point)),
       index_name_(fmt::format(".exnode-index-{:x}", generate_random_id())),
-      threads_(kMaxThreadCount, "self-client") {}
+      threads_(kMaxThreadCount, "self-client"),
+      lock_threads_(kMaxThreadCount, "self-lock"),
+      write_back_threads_(kMaxThreadCount, "self-flush") {}
 
 bool SelfClient::is_own_thread(pid_t thread) {
   const std::shared_lock lock(mutex_);
@@ -60,7 +63,7 @@ std::optional<struct stat> SelfClient::walk_path(Path path, std::stop_token stop
 }
 
 void SelfClient::wait_for_file_lock(InodeId file, TaskPool::Task done) {
-  threads_.post([this, file, done = std::move(done)]() mutable {
+  lock_threads_.post([this, file, done = std::move(done)]() mutable {
     prepare_thread();
     // The kernel takes the lock, then refuses a regular file's default ACL without a request.
     struct {
@@ -71,6 +74,22 @@ void SelfClient::wait_for_file_lock(InodeId file, TaskPool::Task done) {
     lsetxattr(path.c_str(), kDefaultAclName.data(), &acl, sizeof acl, 0);  // NOLINT(*-data-usage)
     done();
   });
+}
+
+std::optional<Status> SelfClient::write_back_pages(InodeId file) {
+  std::optional<Status> status;
+  std::packaged_task<void()> task([&] {
+    prepare_thread();
+    const auto path = mount_point_ / index_name_ / std::to_string(file);
+    const int descriptor = open(path.c_str(), O_RDONLY | O_NONBLOCK | O_CLOEXEC);
+    if (descriptor < 0) return;
+    // fuse_flush (fs/fuse/file.c) writes the pages back.
+    status = close(descriptor) == 0 ? Status() : make_posix_error(errno);
+  });
+  const auto completion = task.get_future();
+  write_back_threads_.post(std::move(task));
+  completion.wait();
+  return status;
 }
 
 void SelfClient::prepare_thread() {

@@ -11,6 +11,7 @@
 #include <vector>
 
 #include "common/clock.h"
+#include "common/error.h"
 #include "common/ids.h"
 #include "common/task_pool.h"
 
@@ -31,7 +32,11 @@ class SelfClient {
   explicit SelfClient(const std::filesystem::path& mount_point);
 
   /// Waits for the calls in progress, so requests must still be served. Later calls fail.
-  void stop() { threads_.stop(); }
+  void stop() {
+    threads_.stop();
+    lock_threads_.stop();
+    write_back_threads_.stop();
+  }
 
   /// The name of kIndexInode in the root directory.
   const std::string& get_index_name() const { return index_name_; }
@@ -47,6 +52,9 @@ class SelfClient {
   }
   /// Calls `done` in the background once the calls that hold the lock of `file` have returned.
   void wait_for_file_lock(InodeId file, TaskPool::Task done);
+  /// Makes the kernel write the dirty pages of `file` back, and keep them. Takes the file's lock.
+  /// Returns nullopt if this process cannot open the file, and else the result of the write-back.
+  std::optional<Status> write_back_pages(InodeId file);
 
  private:
   void prepare_thread();
@@ -57,6 +65,9 @@ class SelfClient {
   std::shared_mutex mutex_;
   absl::flat_hash_set<pid_t> thread_ids_;
   TaskPool threads_;
+  // These wait for locks whose holders may wait for a walk.
+  TaskPool lock_threads_;
+  TaskPool write_back_threads_;
 };
 
 }  // namespace exnode::mount

@@ -17,6 +17,8 @@ std::optional<SystemCall> find_system_call(pid_t thread, Duration timeout) {
     if (number != "running") {
       call.number = std::stoll(number);
       for (uint64_t& argument : call.arguments) file >> std::hex >> argument;
+      uint64_t stack_pointer = 0;
+      call.is_kernel_worker = file >> stack_pointer && stack_pointer == 0;
       return call;
     }
     if (is_last_attempt) return call;

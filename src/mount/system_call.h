@@ -18,6 +18,8 @@ struct SystemCall {
 
   int64_t number = kRunning;
   std::array<uint64_t, 6> arguments{};
+  /// A thread of io_uring, whose registers are those of an earlier call by another thread.
+  bool is_kernel_worker = false;
 };
 
 /// Waits up to `timeout` for `thread` to sleep. Returns nullopt if this process may not trace it.

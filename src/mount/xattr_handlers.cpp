@@ -3,6 +3,7 @@
 #include "exnode/posix_acl.h"
 #include "mount/control_protocol.h"
 #include "mount/metadata_probe.h"
+#include "mount/page_transfers.h"
 #include "mount/permissions.h"
 #include "mount/policy_change.h"
 #include "mount/root_squash.h"
@@ -64,6 +65,7 @@ Status handle_getxattr(Request& request, fuse_ino_t inode, const char* name, siz
   }
   if (name == kCapabilityXattr && capacity == 0) {
     request.mount.truncations.record_privilege_check(request.caller.pid, inode);
+    prepare_resize(request, inode);
   }
   TRY(check_squashed_xattr(request, inode, name, R_OK));
   TRY(check_name(name));

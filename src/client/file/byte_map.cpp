@@ -16,6 +16,12 @@ void add_zeros(uint64_t length, BufferList& output) {
 
 }  // namespace
 
+std::string join_to_string(const BufferList& buffers) {
+  std::string bytes;
+  for (const Buffer& buffer : buffers) bytes += buffer.get_view();
+  return bytes;
+}
+
 template <typename Visitor>
 void ByteMap::visit_range(FileRange range, Visitor visitor) const {
   auto piece = pieces_.upper_bound(range.begin);

@@ -16,6 +16,8 @@ struct FileRange {
   uint64_t end = 0;
 };
 
+std::string join_to_string(const BufferList& buffers);
+
 /// Disjoint pieces of a file's contents, which share the storage of immutable buffers.
 class ByteMap {
  public:

@@ -17,6 +17,17 @@ bool CommitBuilder::try_add_batch(const WriteBatch& batch, const Upload& upload)
        byte_count_ + bytes.get_byte_count() > op::kMaxReplacedExtents)) {
     return false;
   }
+  const CommitConditions& conditions = batch.get_conditions();
+  // A conflict must identify its batch.
+  if (!extents_.empty() && (conditions.keeps_size || conditions_.keeps_size())) return false;
+  conditions_.set_keeps_size(conditions.keeps_size);
+  if (conditions.base_data_version)
+    conditions_.set_base_data_version(*conditions.base_data_version);
+  if (const auto [begin, end] = conditions.exclusive_range; begin < end) {
+    pb::ByteRange& range = *conditions_.add_exclusive_ranges();
+    range.set_begin(begin);
+    range.set_end(end);
+  }
   is_append_ = batch.is_append();
   mtime_ns_ = batch.get_mtime_ns();
 

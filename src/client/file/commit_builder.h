@@ -16,6 +16,7 @@ class CommitBuilder {
   bool try_add_batch(const WriteBatch& batch, const Upload& upload);
 
   pb::CommitWriteRequest make_request(InodeId inode) const;
+  void add_conditions(pb::CommitWriteRequest& request) const { request.MergeFrom(conditions_); }
   /// Describes the effect of the commit, given the record in its reply.
   LayoutUpdate make_layout_update(const pb::Inode& inode) const;
 
@@ -24,6 +25,7 @@ class CommitBuilder {
   int64_t mtime_ns_ = 0;
   uint64_t byte_count_ = 0;
   ExtentMap extents_;
+  pb::CommitWriteRequest conditions_;
   absl::btree_map<SegmentId, UploadPart> longest_parts_;
 };
 

@@ -8,6 +8,7 @@
 #include "client/file/file_reader.h"
 #include "client/file/file_writer.h"
 #include "client/file/layout_refresher.h"
+#include "client/operations/data_changes.h"
 #include "common/metrics.h"
 
 namespace exnode::client {
@@ -36,7 +37,7 @@ class OpenFile final : public FileHandle {
     BufferList bytes = TRY(reader_.read(offset, length, stop_token, options));
     const FileRange range{offset, offset + length};
     // The kernel ignores the errors of read-ahead, so these end no exposure.
-    TRY(options.fills_pages() ? check_read(range) : check_range(range));
+    TRY(options.fills_pages ? check_read(range) : check_range(range));
     return bytes;
   }
   Status write(uint64_t offset, std::string_view bytes, std::stop_token stop_token) override {
@@ -45,10 +46,14 @@ class OpenFile final : public FileHandle {
   Status append(std::string_view bytes, std::stop_token stop_token) override {
     return write_bytes(std::nullopt, bytes, stop_token);
   }
-  Status write_mapped(uint64_t offset, std::string_view bytes,
-                      std::stop_token stop_token) override {
+  Status write_mapped(uint64_t offset, std::string_view bytes, std::stop_token stop_token,
+                      const PageBase& base) override {
     has_written_.store(true, std::memory_order_relaxed);
-    return writer_->write(offset, bytes, stop_token);
+    return writer_->write_page(offset, bytes, base, stop_token);
+  }
+  Status write_exclusive(uint64_t offset, std::string_view bytes,
+                         std::stop_token stop_token) override {
+    return write_bytes(offset, bytes, stop_token, /*is_exclusive=*/true);
   }
   Result<pb::Inode> resize(const pb::ResizeRequest& request, std::stop_token stop_token) override {
     return writer_->resize(request, stop_token);
@@ -73,6 +78,7 @@ class OpenFile final : public FileHandle {
       TRY(writer_->check_waiter_limit());
     }
     TRY(writer_->drain_writes(stop_token));
+    TRY(writer_->wait_for_visibility(stop_token));
     Status status = writer_->get_losses().check_file(exposure_.get_initial_count());
     if (options.cause == FlushCause::kImplicit) return status;
     if (options.cause == FlushCause::kWrite && !status) return deliver_status(status);
@@ -98,11 +104,11 @@ class OpenFile final : public FileHandle {
 
  private:
   Status write_bytes(std::optional<uint64_t> offset, std::string_view bytes,
-                     const std::stop_token& stop_token) {
+                     const std::stop_token& stop_token, bool is_exclusive = false) {
     TRY(deliver_status(writer_->get_losses().check_file(exposure_.get_initial_count())));
     TRY(writer_->check_waiter_limit());
     has_written_.store(true, std::memory_order_relaxed);
-    return writer_->write(offset, bytes, stop_token);
+    return writer_->write(offset, bytes, stop_token, is_exclusive);
   }
 
   /// Returns `status`, which the application is about to receive.
@@ -181,6 +187,7 @@ class FileTable final : public FileIo {
     const uint64_t loss_count = writer->get_losses().get_count();
     if (mtime_ns) writer->close_with_mtime(*mtime_ns);
     TRY(writer->drain_writes(stop_token));
+    TRY(writer->wait_for_visibility(stop_token));
     return writer->get_losses().check_file(loss_count);
   }
 
@@ -189,8 +196,48 @@ class FileTable final : public FileIo {
     const auto writers = context_.scheduler.list_files();
     for (const auto& writer : writers) writer->start_write_back(true);
     for (const auto& writer : writers) TRY(writer->drain_writes(stop_token));
+    for (const auto& writer : writers) TRY(writer->wait_for_visibility(stop_token));
     return context_.unreported_losses.check_all_files(known_count,
                                                       [&] { return is_result_ignored(options); });
+  }
+
+  Status wait_for_visibility(InodeId inode, std::stop_token stop_token, Duration timeout) override {
+    const auto writer = find_writer(inode);
+    return writer ? writer->wait_for_visibility(stop_token, Clock::now() + timeout) : Status();
+  }
+
+  std::optional<std::vector<FileRange>> list_data_changes(const pb::Inode& record,
+                                                          uint64_t data_version,
+                                                          std::stop_token stop_token,
+                                                          Duration timeout) override {
+    std::vector<FileRange> ranges;
+    if (data_version >= record.data_version()) return ranges;
+    const auto writer = find_writer(record.id());
+    if (writer) data_version = writer->skip_own_changes(data_version);
+    if (data_version >= record.data_version()) return ranges;
+    if (timeout == 0s) return std::nullopt;
+    pb::ListDataChangesRequest request;
+    request.set_inode(record.id());
+    request.set_data_version(data_version);
+    const auto reply = context_.meta.call(op::kListDataChanges, get_shard(record.id()), request,
+                                          {.timeout = timeout, .stop_token = stop_token});
+    if (!reply || !reply->is_complete()) {
+      // A shard before format version 3 records nothing, and `record` can precede a commit's reply.
+      if (!writer ||
+          writer->skip_own_changes(data_version, kCacheLeaseDuration) < record.data_version())
+        return std::nullopt;
+      return ranges;
+    }
+    for (const pb::ByteRange& range : reply->ranges())
+      ranges.push_back({range.begin(), range.end()});
+    return ranges;
+  }
+
+  std::vector<InodeId> list_dirty_inodes() override {
+    std::vector<InodeId> inodes;
+    for (const auto& writer : context_.scheduler.list_files())
+      inodes.push_back(writer->get_inode());
+    return inodes;
   }
 
   uint64_t overlay_attributes(pb::Inode& inode) override {

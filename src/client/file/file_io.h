@@ -6,7 +6,7 @@
 #include <stop_token>
 #include <string_view>
 
-#include "client/file/byte_map.h"
+#include "client/file/write_batch.h"
 #include "client/meta/meta_client.h"
 #include "common/buffer.h"
 #include "proto/inode.pb.h"
@@ -36,10 +36,9 @@ using CommitWaitObserver = std::function<std::shared_ptr<void>()>;
 struct ReadOptions {
   /// Reads from the depots, and keeps nothing in the SegmentCache.
   bool bypasses_cache = false;
-  /// Set for exactly the reads that fill the kernel's pages.
+  /// The kernel ignores the errors of its read-ahead, so these reads report no loss.
+  bool fills_pages = false;
   CommitWaitObserver observer;
-
-  bool fills_pages() const { return observer != nullptr; }
 };
 
 /// The threads that may wait for write-back in FileHandle's write, append and flush. Past its share
@@ -83,8 +82,12 @@ class FileHandle {
   virtual Status append(std::string_view bytes, std::stop_token stop_token) = 0;
   /// As write, for a page of a mapping. The kernel sends it through any handle and has no caller to
   /// tell of a refusal, so neither an earlier loss nor kMaxWriteWaiterCount refuses it.
-  virtual Status write_mapped(uint64_t offset, std::string_view bytes,
-                              std::stop_token stop_token) = 0;
+  /// Only the bytes that differ from `base` take effect, and they never extend the file.
+  virtual Status write_mapped(uint64_t offset, std::string_view bytes, std::stop_token stop_token,
+                              const PageBase& base) = 0;
+  /// As write, but the bytes are lost, with EIO, if the file has others there at their commit.
+  virtual Status write_exclusive(uint64_t offset, std::string_view bytes,
+                                 std::stop_token stop_token) = 0;
   /// As FileIo::resize.
   virtual Result<pb::Inode> resize(const pb::ResizeRequest& request,
                                    std::stop_token stop_token) = 0;
@@ -97,7 +100,7 @@ class FileHandle {
   /// Until the matching release_size, overlay_attributes omits what later writes add to the size.
   virtual void hold_size() = 0;
   virtual void release_size() = 0;
-  /// Returns once this client's earlier writes to the file are saved (P1).
+  /// Returns once this client's earlier writes to the file are saved (P1) and visible (P2).
   virtual Status flush(std::stop_token stop_token, const FlushOptions& options) = 0;
   Status flush(std::stop_token stop_token) { return flush(std::move(stop_token), {}); }
   /// Returns true if a handle that was open before this one may have cached bytes that were lost.
@@ -125,6 +128,19 @@ class FileIo {
   /// Truncates, extends or punches a hole, ordered after earlier writes. Returns the new record.
   virtual Result<pb::Inode> resize(const pb::ResizeRequest& request,
                                    std::stop_token stop_token) = 0;
+  /// Waits until every other client sees this client's commits and resizes so far. A flush includes
+  /// this. Fails with kTimeout after `timeout`.
+  virtual Status wait_for_visibility(InodeId inode, std::stop_token stop_token,
+                                     Duration timeout) = 0;
+  /// Returns the sorted ranges in which the open file `record` may differ from `data_version`,
+  /// other than by this client's calls. Returns nullopt if they are not known within `timeout`,
+  /// which is 0 to ask no shard.
+  virtual std::optional<std::vector<FileRange>> list_data_changes(const pb::Inode& record,
+                                                                  uint64_t data_version,
+                                                                  std::stop_token stop_token,
+                                                                  Duration timeout) = 0;
+  /// Includes every file with writes that other clients may not see yet.
+  virtual std::vector<InodeId> list_dirty_inodes() = 0;
   /// Saves the dirty bytes of `inode`, such as before its times are set or a lock is released. If
   /// the caller is about to set `mtime_ns`, their commit may already do so. Fails for losses
   /// during the call, which the next fsync or close reports again.

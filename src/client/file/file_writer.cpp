@@ -3,6 +3,9 @@
 #include <absl/cleanup/cleanup.h>
 #include <spdlog/spdlog.h>
 
+#include <thread>
+
+#include "client/operations/data_changes.h"
 #include "client/operations/layout.h"
 #include "common/metrics.h"
 
@@ -45,7 +48,7 @@ std::vector<std::shared_ptr<FileWriter>> FileWriter::list_predecessors() const {
 }
 
 Status FileWriter::write(std::optional<uint64_t> offset, std::string_view bytes,
-                         const std::stop_token& stop_token) {
+                         const std::stop_token& stop_token, bool is_exclusive) {
   if (offset.value_or(0) > kMaxFileSize - bytes.size()) return make_posix_error(EFBIG);
   if (bytes.empty()) return {};
   Buffer copy = bytes.size() >= WriteBatch::kMinSeparateSize ? Buffer::copy_from(bytes) : Buffer();
@@ -53,7 +56,18 @@ Status FileWriter::write(std::optional<uint64_t> offset, std::string_view bytes,
   Lock lock(mutex_);
   TRY(wait_for_memory(lock, stop_token));
   if (!std::exchange(is_registered_, true)) context_.scheduler.add_file(shared_from_this());
-  state_.add_write(offset, bytes, std::move(copy), get_time());
+  state_.add_write(offset, bytes, std::move(copy), get_time(), is_exclusive);
+  update_charge();
+  schedule_upload();
+  return {};
+}
+
+Status FileWriter::write_page(uint64_t offset, std::string_view bytes, const PageBase& base,
+                              const std::stop_token& stop_token) {
+  Lock lock(mutex_);
+  TRY(wait_for_memory(lock, stop_token));
+  if (!std::exchange(is_registered_, true)) context_.scheduler.add_file(shared_from_this());
+  state_.add_page(offset, bytes, base, get_time());
   update_charge();
   schedule_upload();
   return {};
@@ -123,7 +137,8 @@ void FileWriter::start_write_back(bool is_urgent) {
   }
   update_charge();
   schedule_upload();
-  if (!state_.has_dirty_bytes() && std::exchange(is_registered_, false)) {
+  if (!state_.has_dirty_bytes() && visible_reply_count_ == early_reply_count_ &&
+      std::exchange(is_registered_, false)) {
     context_.scheduler.remove_file(shared_from_this());
   }
 }
@@ -251,12 +266,14 @@ void FileWriter::send_commit(WriteBack::CommitTask task) {
   auto call = std::make_unique<Call>(Call{std::move(task.builder)});
   const CallOptions options{.stop_token = context_.scheduler.get_stop_token(),
                             .required_session = session_,
-                            .receipt = &call->receipt};
+                            .receipt = &call->receipt,
+                            .allows_early_reply = true};
   auto handle_reply = [this, self = shared_from_this(),
                        call = std::move(call)](const Result<pb::CommitWriteReply>& reply) mutable {
     if (reply) {
       context_.inodes.update_changed_inode(reply->inode(), *call->receipt);
       context_.layouts.apply_update(call->builder.make_layout_update(reply->inode()));
+      track_visibility(*call->receipt);
     }
     Lock lock(mutex_);
     advance_pipeline(lock, state_.finish_commit(reply));
@@ -264,6 +281,59 @@ void FileWriter::send_commit(WriteBack::CommitTask task) {
   };
   context_.meta.call_async(op::kCommitWrite, get_shard(inode_), task.request, options,
                            std::move(handle_reply));
+}
+
+void FileWriter::track_visibility(const LeaseReceipt& receipt) {
+  if (!receipt.is_early()) return;
+  Lock lock(mutex_);
+  const uint64_t count = ++early_reply_count_;
+  if (count > visible_reply_count_ + 1) return;
+  lock.unlock();
+  request_visibility(count);
+}
+
+void FileWriter::request_visibility(uint64_t count) {
+  auto handle_reply = [this, self = shared_from_this(), count](const Result<pb::Empty>& reply) {
+    Lock lock(mutex_);
+    if (reply || reply.error().code != ErrorCode::kTimeout) {
+      visible_reply_count_ = count;
+      visibility_status_ = {};
+      if (!reply && reply.error().code == ErrorCode::kUnsupportedVersion) {
+        visibility_time_ = Clock::now() + kCacheLeaseDuration * 11 / 10;
+      } else if (!reply) {
+        visibility_status_ = std::unexpected(reply.error());
+      }
+    }
+    const uint64_t next_count = early_reply_count_;
+    const bool is_complete = visible_reply_count_ == next_count;
+    lock.unlock();
+    changed_.notify_all();
+    if (!is_complete) request_visibility(next_count);
+  };
+  pb::WaitForRevocationsRequest request;
+  request.set_inode(inode_);
+  context_.meta.call_async(
+      op::kWaitForRevocations, get_shard(inode_), request,
+      {.stop_token = context_.scheduler.get_stop_token(), .required_session = session_},
+      std::move(handle_reply));
+}
+
+Status FileWriter::wait_for_visibility(const std::stop_token& stop_token,
+                                       std::optional<TimePoint> deadline) {
+  Lock lock(mutex_);
+  const auto is_visible = [this, count = early_reply_count_] {
+    return visible_reply_count_ >= count;
+  };
+  if (!(deadline ? changed_.wait_until(lock, stop_token, *deadline, is_visible)
+                 : changed_.wait(lock, stop_token, is_visible))) {
+    if (stop_token.stop_requested()) return make_cancellation();
+    return make_error(ErrorCode::kTimeout, "another mount still caches inode {}", inode_);
+  }
+  TRY(Status(visibility_status_));
+  const Duration delay = visibility_time_ - Clock::now();
+  lock.unlock();
+  std::this_thread::sleep_for(delay);
+  return {};
 }
 
 Result<pb::Inode> FileWriter::resize(const pb::ResizeRequest& request,
@@ -292,7 +362,14 @@ Result<pb::Inode> FileWriter::resize(const pb::ResizeRequest& request,
     advance_pipeline(lock, {});
   };
   while (!reply.is_complete()) {
-    reply = TRY(context_.call_shard(op::kResize, request, session_, stop_token));
+    std::unique_ptr<LeaseReceipt> receipt;
+    reply = TRY(context_.meta.call(op::kResize, get_shard(inode_), request,
+                                   {.stop_token = stop_token,
+                                    .required_session = session_,
+                                    .receipt = &receipt,
+                                    .allows_early_reply = true}));
+    context_.inodes.update_inode(reply.inode(), *receipt);
+    track_visibility(*receipt);
     context_.layouts.apply_update({reply.inode()});
   }
   return reply.inode();
@@ -301,6 +378,16 @@ Result<pb::Inode> FileWriter::resize(const pb::ResizeRequest& request,
 DirtySnapshot FileWriter::take_snapshot(FileRange range) {
   const Lock lock(mutex_);
   return state_.take_snapshot(range);
+}
+
+uint64_t FileWriter::skip_own_changes(uint64_t data_version, Duration timeout) {
+  Lock lock(mutex_);
+  const uint64_t known_version = state_.skip_own_changes(data_version);
+  if (timeout == 0s) return known_version;
+  changed_.wait_for(lock, timeout, [&] {
+    return !state_.is_committing() || state_.skip_own_changes(data_version) != known_version;
+  });
+  return state_.skip_own_changes(data_version);
 }
 
 void FileWriter::merge_record(pb::Inode& inode) {

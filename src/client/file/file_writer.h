@@ -23,7 +23,13 @@ class FileWriter : public std::enable_shared_from_this<FileWriter> {
 
   /// Appends if `offset` is absent. Blocks while this file or its account has too many dirty bytes.
   Status write(std::optional<uint64_t> offset, std::string_view bytes,
-               const std::stop_token& stop_token);
+               const std::stop_token& stop_token, bool is_exclusive = false);
+  /// As write, for WriteBack::add_page.
+  Status write_page(uint64_t offset, std::string_view bytes, const PageBase& base,
+                    const std::stop_token& stop_token);
+  /// See FileIo. No commit waits for this, because another client's revocation may wait for one.
+  Status wait_for_visibility(const std::stop_token& stop_token,
+                             std::optional<TimePoint> deadline = std::nullopt);
   /// Waits until all earlier writes are committed or lost, uploading in the calling thread where it
   /// can. Fails only with kCancelled.
   Status drain_writes(const std::stop_token& stop_token);
@@ -51,6 +57,8 @@ class FileWriter : public std::enable_shared_from_this<FileWriter> {
   // See WriteBack.
   DirtySnapshot take_snapshot(FileRange range);
   void merge_record(pb::Inode& inode);
+  /// First waits up to `timeout` for the commit in flight.
+  uint64_t skip_own_changes(uint64_t data_version, Duration timeout = 0s);
   void offer_policy(PolicyId policy);
   bool has_dirty_bytes();
   void hold_size();
@@ -70,6 +78,10 @@ class FileWriter : public std::enable_shared_from_this<FileWriter> {
   void refresh_policy(const std::stop_token& stop_token);
   Result<Upload> send_batch(const WriteBack::UploadTask& task, const std::stop_token& stop_token);
   void send_commit(WriteBack::CommitTask task);
+  /// For the reply to each commit and resize.
+  void track_visibility(const LeaseReceipt& receipt);
+  /// Asks the shard when the first `count` early replies have become visible.
+  void request_visibility(uint64_t count);
 
   // These require `mutex_`.
   Account get_account() const { return {state_.get_policy(), state_.get_owner()}; }
@@ -93,6 +105,12 @@ class FileWriter : public std::enable_shared_from_this<FileWriter> {
   PollableCondition<std::condition_variable_any> changed_;
   WriteBack state_;
   FairShare::Charge memory_charge_;
+  // A call of request_visibility is in progress while these two differ.
+  uint64_t early_reply_count_ = 0;
+  uint64_t visible_reply_count_ = 0;
+  /// By then, a leader of an older release has ended the leases of its predecessor.
+  TimePoint visibility_time_;
+  Status visibility_status_;                  ///< Fails once the session has ended.
   bool is_registered_ = false;                ///< With the scheduler.
   std::optional<Account> scheduled_account_;  ///< Of the task that waits for a worker.
 };

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <bit>
 
+#include "client/operations/data_changes.h"
 #include "client/operations/layout.h"
 
 namespace exnode::client {
@@ -22,8 +23,11 @@ constexpr uint32_t kMaxStreamCount = 3;
 constexpr uint32_t kImmediateRetryCount = 2;
 constexpr Duration kRetryDelay = 100ms;
 constexpr uint32_t kMaxClosedReservationCount = 100;
+/// After a conflict, a larger batch of pages is halved, so that most of its pages stay whole.
+constexpr uint64_t kMaxConflictBytes = 16 * kKiB;
 
 uint64_t get_size_after(const WriteBatch& batch, uint64_t size) {
+  if (batch.get_conditions().keeps_size) return size;
   const ByteMap& bytes = batch.get_bytes();
   return batch.is_append() ? size + bytes.get_byte_count() : std::max(size, bytes.get_end());
 }
@@ -38,16 +42,61 @@ pb::GetLayoutRequest make_record_request(InodeId inode) {
   return request;
 }
 
-void WriteBack::add_write(std::optional<uint64_t> offset, std::string_view bytes, Buffer copy,
-                          Time now) {
-  if (open_batch_ && open_batch_->is_append() == offset.has_value()) close_batch();
+bool WriteBack::supports_conditions() const {
+  return environment_.get_cluster()->get_map().format_version() >= op::kDataChangesFormatVersion;
+}
+
+WriteBatch& WriteBack::prepare_batch(bool is_append, const CommitConditions& conditions,
+                                     TimePoint now) {
+  if (open_batch_) {
+    const CommitConditions& current = open_batch_->get_conditions();
+    if (open_batch_->is_append() != is_append || current.keeps_size != conditions.keeps_size ||
+        current.base_data_version.has_value() != conditions.base_data_version.has_value()) {
+      close_batch();
+    }
+  }
   if (!open_batch_) {
     // The copies of a mirror share one buffer.
     const auto policy = find_coded_policy();
     const double parity_ratio =
         policy ? static_cast<double>(policy->parity_count()) / policy->data_count() : 0;
-    open_batch_ = std::make_unique<WriteBatch>(!offset.has_value(), parity_ratio);
-    open_batch_time_ = now.monotonic;
+    open_batch_ = std::make_unique<WriteBatch>(is_append, parity_ratio);
+    open_batch_->get_conditions() = conditions;
+    open_batch_time_ = now;
+  }
+  return *open_batch_;
+}
+
+void WriteBack::add_page(uint64_t offset, std::string_view bytes, const PageBase& base, Time now) {
+  bytes = bytes.substr(0, std::max(get_unsaved_size(), offset) - offset);
+  if (base.bytes.get_view().starts_with(bytes)) return;
+  if (base.data_version && supports_conditions()) {
+    const std::optional version = skip_own_changes(*base.data_version);
+    WriteBatch& batch = prepare_batch(false, {true, version}, now.monotonic);
+    auto& batch_version = batch.get_conditions().base_data_version;
+    batch_version = std::min(batch_version, version);
+    batch.add_base(offset, base.bytes);
+    batch.add_bytes(offset, bytes, now.wall_ns);
+    return close_full_batch(now.monotonic);
+  }
+  for (const auto& [begin, end] : find_differences(bytes, base.bytes.get_view())) {
+    prepare_batch(false, {.keeps_size = true}, now.monotonic)
+        .add_bytes(offset + begin, bytes.substr(begin, end - begin), now.wall_ns);
+    close_full_batch(now.monotonic);
+  }
+}
+
+void WriteBack::add_write(std::optional<uint64_t> offset, std::string_view bytes, Buffer copy,
+                          Time now, bool is_exclusive) {
+  if (is_exclusive && open_batch_) {
+    const auto [begin, end] = open_batch_->get_conditions().exclusive_range;
+    if (begin < end && end != offset) close_batch();
+  }
+  FileRange& exclusive_range =
+      prepare_batch(!offset, {}, now.monotonic).get_conditions().exclusive_range;
+  if (is_exclusive && offset) {
+    if (exclusive_range.begin == exclusive_range.end) exclusive_range.begin = *offset;
+    exclusive_range.end = *offset + bytes.size();
   }
   const uint64_t position = offset.value_or(open_batch_->get_bytes().get_byte_count());
   if (copy.empty()) {
@@ -55,10 +104,14 @@ void WriteBack::add_write(std::optional<uint64_t> offset, std::string_view bytes
   } else {
     open_batch_->add_buffer(position, std::move(copy), now.wall_ns);
   }
+  close_full_batch(now.monotonic);
+}
+
+void WriteBack::close_full_batch(TimePoint now) {
   if (open_batch_->get_bytes().get_pieces().size() >= kMaxBatchPieces) {
     close_batch();
   } else if (open_batch_->get_memory_bytes() >= kMaxBatchBytes) {
-    close_whole_stripes(now.monotonic);
+    close_whole_stripes(now);
   }
 }
 
@@ -200,6 +253,7 @@ std::optional<WriteBack::CommitTask> WriteBack::start_commit() {
   base_size_ = record_.size();
   base_data_version_ = record_.data_version();
   task.request = task.builder.make_request(inode_);
+  if (supports_conditions()) task.builder.add_conditions(task.request);
   if (mtime_ns) task.request.set_mtime_ns(*mtime_ns);
   return task;
 }
@@ -207,7 +261,7 @@ std::optional<WriteBack::CommitTask> WriteBack::start_commit() {
 WriteBack::Effects WriteBack::finish_commit(const Result<pb::CommitWriteReply>& reply) {
   Effects effects;
   is_mutating_ = false;
-  if (reply) offer_record(reply->inode());
+  if (reply) record_own_change(reply->inode());
   for (auto next = closed_batches_.begin();
        next != closed_batches_.end() && next->stage == Stage::kCommitting;) {
     const auto batch = next++;
@@ -229,13 +283,62 @@ void WriteBack::handle_commit_failure(ClosedBatch& batch, const Error& error, Ef
   if (error.code == ErrorCode::kReservationClosed) {
     effects.refused_uploads.push_back(std::move(upload));
     if (++batch.closed_reservation_count <= kMaxClosedReservationCount) return;
+  } else if (error.code == ErrorCode::kConflict && batch.writes->get_conditions().keeps_size) {
+    return handle_page_conflict(batch);
   } else if (error.code == ErrorCode::kConflict && !batch.writes->is_append() && byte_count > 1) {
-    const auto position = std::ranges::find(closed_batches_, batch.writes, &ClosedBatch::writes);
-    closed_batches_.insert(std::next(position), {batch.writes->split_after(byte_count / 2),
-                                                 batch.sequence, batch.explicit_mtime_ns});
+    split_batch(batch, byte_count / 2);
     return;
   }
   drop_batch(batch, error, effects);
+}
+
+WriteBack::ClosedBatch& WriteBack::split_batch(ClosedBatch& batch, uint64_t length) {
+  const auto position = std::ranges::find(closed_batches_, batch.writes, &ClosedBatch::writes);
+  return *closed_batches_.insert(std::next(position), {batch.writes->split_after(length),
+                                                       batch.sequence, batch.explicit_mtime_ns});
+}
+
+void WriteBack::handle_page_conflict(ClosedBatch& batch) {
+  WriteBatch& writes = *batch.writes;
+  // The next upload fetches the record, so a second conflict finds the size of a truncation.
+  ByteMap remainder;
+  remainder.copy_range(writes.get_bytes(), {0, record_.size()});
+  const uint64_t byte_count = remainder.get_byte_count();
+  writes.split_after(byte_count);
+  if (byte_count > kMaxConflictBytes) {
+    split_batch(batch, byte_count / 2);
+    return;
+  }
+  if (writes.get_conditions().base_data_version) writes.remove_unchanged_bytes();
+  if (writes.get_bytes().get_byte_count() == 0) {
+    closed_batches_.erase(std::ranges::find(closed_batches_, batch.writes, &ClosedBatch::writes));
+    return;
+  }
+  for (ClosedBatch* part = &batch;
+       part->writes->get_bytes().get_pieces().size() > kMaxBatchPieces;) {
+    uint64_t length = 0;
+    std::for_each_n(part->writes->get_bytes().get_pieces().begin(), kMaxBatchPieces,
+                    [&](const auto& piece) { length += piece.second.size(); });
+    part = &split_batch(*part, length);
+  }
+}
+
+void WriteBack::record_own_change(const pb::Inode& record) {
+  if (record.id() != inode_) return;
+  offer_record(record);
+  if (record.data_version() != own_end_version_ + 1) own_start_version_ = record.data_version() - 1;
+  own_end_version_ = record.data_version();
+  const auto advance_base = [&](WriteBatch& batch) {
+    if (auto& version = batch.get_conditions().base_data_version)
+      version = skip_own_changes(*version);
+  };
+  for (const ClosedBatch& batch : closed_batches_) advance_base(*batch.writes);
+  if (open_batch_) advance_base(*open_batch_);
+}
+
+uint64_t WriteBack::skip_own_changes(uint64_t data_version) const {
+  return data_version < own_start_version_ ? data_version
+                                           : std::max(data_version, own_end_version_);
 }
 
 uint64_t WriteBack::get_unsaved_size() const {
@@ -270,7 +373,7 @@ void WriteBack::drop_batch(ClosedBatch& batch, Error cause, Effects& effects) {
 
 void WriteBack::finish_resize(const pb::Inode& record) {
   is_mutating_ = false;
-  offer_record(record);
+  record_own_change(record);
 }
 
 void WriteBack::offer_record(const pb::Inode& record) {
@@ -328,17 +431,22 @@ void WriteBack::release_size() {
 
 DirtySnapshot WriteBack::take_snapshot(FileRange range) const {
   DirtySnapshot snapshot;
+  const auto limit_version = [&](uint64_t version) {
+    if (snapshot.bytes.get_byte_count() == 0) return;
+    snapshot.pending_data_version =
+        std::min(snapshot.pending_data_version.value_or(version), version);
+  };
   const auto add_batch = [&](const WriteBatch& batch) {
     snapshot.has_appends |= batch.is_append();
     if (batch.is_append()) return;
     snapshot.bytes.copy_range(batch.get_bytes(), range);
+    if (const auto version = batch.get_conditions().base_data_version) limit_version(*version);
+    if (batch.get_conditions().keeps_size) return;
     snapshot.end_offset = std::max(snapshot.end_offset, batch.get_bytes().get_end());
   };
   for (const ClosedBatch& batch : closed_batches_) {
     add_batch(*batch.writes);
-    if (batch.stage == Stage::kCommitting && snapshot.bytes.get_byte_count() > 0) {
-      snapshot.pending_data_version = base_data_version_ + 1;
-    }
+    if (batch.stage == Stage::kCommitting) limit_version(base_data_version_ + 1);
   }
   if (open_batch_) add_batch(*open_batch_);
   return snapshot;

@@ -21,6 +21,7 @@ struct DirtySnapshot {
   uint64_t end_offset = 0;   ///< Of all positioned writes, also outside the range.
   bool has_appends = false;  ///< Their offsets are unknown, so `bytes` omits them.
   /// If `bytes` includes a commit in flight: the data version that it yields without other writers.
+  /// If it includes whole pages: at most the data version of their unchanged bytes.
   std::optional<uint64_t> pending_data_version;
 };
 
@@ -72,7 +73,12 @@ class WriteBack {
   WriteBack(InodeId inode, Environment& environment) : inode_(inode), environment_(environment) {}
 
   /// Appends if `offset` is absent. `copy` is empty, or holds `bytes` and is used in their place.
-  void add_write(std::optional<uint64_t> offset, std::string_view bytes, Buffer copy, Time now);
+  /// The commit of an `is_exclusive` write fails if the file has bytes there by then.
+  void add_write(std::optional<uint64_t> offset, std::string_view bytes, Buffer copy, Time now,
+                 bool is_exclusive = false);
+  /// Adds the stores in a page of a mapping, up to the file's size. With a data version in `base`,
+  /// it commits the whole page, which needs fewer extents, unless another client has changed it.
+  void add_page(uint64_t offset, std::string_view bytes, const PageBase& base, Time now);
   /// Closes the open batch, if there is one, so that its commit sets `mtime_ns`. Returns the
   /// argument for has_drained.
   uint64_t close_batch(std::optional<int64_t> mtime_ns = std::nullopt);
@@ -117,11 +123,17 @@ class WriteBack {
   void hold_size();
   void release_size();
   DirtySnapshot take_snapshot(FileRange range) const;
+  /// Returns the last data version up to which all changes after `data_version` are known to be
+  /// this object's.
+  uint64_t skip_own_changes(uint64_t data_version) const;
 
   PolicyId get_policy() const { return record_.policy(); }
   uint32_t get_owner() const { return record_.uid(); }
   bool has_dirty_bytes() const { return open_batch_ || !closed_batches_.empty(); }
   bool has_closed_batches() const { return !closed_batches_.empty(); }
+  bool is_committing() const {
+    return has_closed_batches() && closed_batches_.front().stage == Stage::kCommitting;
+  }
   bool may_have_uploaded() const { return next_sequence_ > 0; }
   /// Returns true while the caller must add no write.
   bool is_full() const;
@@ -161,6 +173,15 @@ class WriteBack {
   void handle_upload_failure(ClosedBatch& batch, const Error& error, TimePoint now,
                              Effects& effects);
   void handle_commit_failure(ClosedBatch& batch, const Error& error, Effects& effects);
+  /// Reduces a batch of pages whose conditions have failed.
+  void handle_page_conflict(ClosedBatch& batch);
+  /// Moves the bytes after the first `length` to a new batch, which follows `batch`. Returns that.
+  ClosedBatch& split_batch(ClosedBatch& batch, uint64_t length);
+  /// Returns the open batch, after replacing it if it is of another kind.
+  WriteBatch& prepare_batch(bool is_append, const CommitConditions& conditions, TimePoint now);
+  void close_full_batch(TimePoint now);
+  bool supports_conditions() const;
+  void record_own_change(const pb::Inode& record);
   /// Returns the file's size once all batches have committed.
   uint64_t get_unsaved_size() const;
   void drop_batch(ClosedBatch& batch, Error cause, Effects& effects);
@@ -179,6 +200,9 @@ class WriteBack {
   // Of record_ when the commit in flight started.
   uint64_t base_size_ = 0;
   uint64_t base_data_version_ = 0;
+  // The last consecutive changes of this object led from the first data version to the second.
+  uint64_t own_start_version_ = 0;
+  uint64_t own_end_version_ = 0;
 };
 
 }  // namespace exnode::client

@@ -47,8 +47,44 @@ std::unique_ptr<WriteBatch> WriteBatch::split_after(uint64_t length) {
   tail->charge_memory(tail->bytes_.get_byte_count());
   tail->last_write_end_ = last_write_end_;
   tail->mtime_ns_ = mtime_ns_;
+  const uint64_t split_offset = bytes_.get_end();
+  tail->base_.copy_range(base_, {split_offset, tail->bytes_.get_end()});
+  tail->conditions_ = conditions_;
+  FileRange& exclusive_range = conditions_.exclusive_range;
+  exclusive_range.end = tail->conditions_.exclusive_range.begin =
+      std::clamp(split_offset, exclusive_range.begin, exclusive_range.end);
   run_length_ = 0;
   return tail;
+}
+
+void WriteBatch::add_base(uint64_t offset, const Buffer& bytes) {
+  for (const auto& [begin, end] : base_.find_gaps({offset, offset + bytes.size()})) {
+    base_.insert(begin, bytes.get_slice(begin - offset, end - begin));
+    charged_bytes_ += end - begin;
+  }
+}
+
+void WriteBatch::remove_unchanged_bytes() {
+  ByteMap stores;
+  for (const auto& [offset, piece] : bytes_.get_pieces()) {
+    const std::string base = join_to_string(base_.read_range({offset, offset + piece.size()}));
+    for (const auto& [begin, end] : find_differences(piece.get_view(), base)) {
+      stores.insert(offset + begin, piece.get_slice(begin, end - begin));
+    }
+  }
+  bytes_ = std::move(stores);
+  base_ = {};
+  conditions_.base_data_version.reset();
+}
+
+std::vector<FileRange> find_differences(std::string_view bytes, std::string_view base) {
+  std::vector<FileRange> ranges;
+  for (size_t index = 0; index < bytes.size(); ++index) {
+    if (index < base.size() && bytes[index] == base[index]) continue;
+    if (ranges.empty() || ranges.back().end != index) ranges.push_back({index, index});
+    ++ranges.back().end;
+  }
+  return ranges;
 }
 
 }  // namespace exnode::client

@@ -1,11 +1,26 @@
 #pragma once
 
 #include <memory>
+#include <optional>
 #include <string_view>
 
 #include "client/file/byte_map.h"
 
 namespace exnode::client {
+
+/// What the shard checks before it commits a batch; see CommitWriteRequest.
+struct CommitConditions {
+  bool keeps_size = false;
+  std::optional<uint64_t> base_data_version;
+  FileRange exclusive_range;
+};
+
+/// What a page of a mapping held before its stores.
+struct PageBase {
+  Buffer bytes;  ///< If empty, every byte of the page counts as stored.
+  /// Set if the file had those bytes at this data version, with this client's earlier writes.
+  std::optional<uint64_t> data_version;
+};
 
 /// Writes to one file that commit together. Bytes are never overwritten in memory, so readers and
 /// depots may share them. Not thread-safe.
@@ -25,7 +40,13 @@ class WriteBatch {
   void add_buffer(uint64_t offset, Buffer bytes, int64_t mtime_ns);
   /// Keeps the first `length` bytes in offset order and returns a batch with the others.
   std::unique_ptr<WriteBatch> split_after(uint64_t length);
+  /// Records what a page held before its first store in this batch.
+  void add_base(uint64_t offset, const Buffer& bytes);
+  /// Keeps only the bytes that differ from their base, and so needs no `base_data_version`.
+  void remove_unchanged_bytes();
 
+  CommitConditions& get_conditions() { return conditions_; }
+  const CommitConditions& get_conditions() const { return conditions_; }
   const ByteMap& get_bytes() const { return bytes_; }
   bool is_append() const { return is_append_; }
   /// Returns true if the last write ended at the highest offset.
@@ -42,6 +63,8 @@ class WriteBatch {
   const bool is_append_;
   const double parity_ratio_;
   ByteMap bytes_;
+  ByteMap base_;
+  CommitConditions conditions_;
   Buffer arena_;
   size_t arena_used_ = 0;
   size_t run_length_ = 0;  ///< Of the consecutive writes that end at arena_used_.
@@ -50,5 +73,8 @@ class WriteBatch {
   uint64_t charged_bytes_ = 0;
   int64_t mtime_ns_ = 0;
 };
+
+/// Returns the ranges of indexes at which `bytes` differs from `base`, or is longer.
+std::vector<FileRange> find_differences(std::string_view bytes, std::string_view base);
 
 }  // namespace exnode::client

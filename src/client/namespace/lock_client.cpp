@@ -156,19 +156,6 @@ bool LockClient::is_release(const File& file, const pb::FileLock& lock) {
          });
 }
 
-std::vector<uint64_t> LockClient::list_write_boundaries(InodeId inode) {
-  const std::lock_guard guard(mutex_);
-  std::vector<uint64_t> boundaries;
-  for (const HolderPointer& holder : list_holders(inode)) {
-    for (const pb::FileLock& lock : holder->locks) {
-      if (lock.type() == F_WRLCK)
-        boundaries.insert(boundaries.end(), {lock.start(), lock.end() + 1});
-    }
-  }
-  std::ranges::sort(boundaries);
-  return boundaries;
-}
-
 Status LockClient::wait_for_lock(const File& file, const pb::FileLock& lock, uint32_t user,
                                  std::stop_token stop_token, std::stop_token wait_stop_token) {
   const bool can_wait = waiters_.has_capacity({.owner = user});

@@ -44,8 +44,6 @@ class LockClient {
                                                 std::stop_token stop_token);
   /// Returns whether `lock` may release or downgrade a lock, so that set_lock saves the file.
   bool is_release(const File& file, const pb::FileLock& lock);
-  /// Returns the sorted offsets at which this mount's write locks on `inode` begin and end.
-  std::vector<uint64_t> list_write_boundaries(InodeId inode);
   /// Fails with EAGAIN on a conflict. If bytes were lost, an unlock takes effect and then reports
   /// that, and a conversion fails.
   Status set_lock(const File& file, const pb::FileLock& lock, std::stop_token stop_token);

@@ -110,8 +110,9 @@ Result<pb::Inode> NamespaceClient::fetch_record(InodeId inode, CallOptions optio
   return std::move(*reply.mutable_inodes(0));
 }
 
-void NamespaceClient::lease_inodes(std::span<const InodeId> inodes,
-                                   std::move_only_function<void(const pb::GetInodesReply&)> done) {
+void NamespaceClient::lease_inodes(
+    std::span<const InodeId> inodes,
+    std::move_only_function<void(const Result<pb::GetInodesReply>&)> done) {
   pb::GetInodesRequest request;
   request.mutable_inodes()->Add(inodes.begin(), inodes.end());
   auto receipt = std::make_unique<Receipt>();
@@ -120,9 +121,9 @@ void NamespaceClient::lease_inodes(std::span<const InodeId> inodes,
   meta_.call_async(op::kGetInodes, get_shard(inodes.front()), request, options,
                    [this, receipt = std::move(receipt),
                     done = std::move(done)](Result<pb::GetInodesReply> reply) mutable {
-                     if (!reply) return done({});
+                     if (!reply) return done(reply);
                      for (const auto& record : reply->inodes()) update_inode(record, **receipt);
-                     done(*reply);
+                     done(reply);
                    });
 }
 

@@ -36,9 +36,9 @@ class NamespaceClient final : public InodeSource {
   /// Bypasses the cache, whose policy fields are only hints.
   Result<pb::Inode> fetch_inode(InodeId inode, std::stop_token stop_token);
   /// Fetches `inodes` into the cache with leases, even if they are contended. They must be on one
-  /// shard. `done` runs on an I/O thread with the records, which are none after a failure.
+  /// shard. `done` runs on an I/O thread with the records.
   void lease_inodes(std::span<const InodeId> inodes,
-                    std::move_only_function<void(const pb::GetInodesReply&)> done);
+                    std::move_only_function<void(const Result<pb::GetInodesReply>&)> done);
   /// Like get_inode, but obtains a lease even if `inode` is contended.
   Result<pb::Inode> lease_inode(InodeId inode, std::stop_token stop_token);
 

@@ -174,7 +174,7 @@ TEST_F(LostWriteTest, KernelGetsNoOlderSizeUntilEachOpenHandleHasFailed) {
   const auto reader = open_file();
   ASSERT_TRUE(writer->write(8, "lost", {}));
   ASSERT_FALSE(writer->flush({}));
-  EXPECT_FALSE(reader->read(0, 4096, {}, {.observer = [] { return nullptr; }}));
+  EXPECT_FALSE(reader->read(0, 4096, {}, {.fills_pages = true}));
   EXPECT_FALSE(reader->reveal_range({0, 4096}));
   EXPECT_EQ(get_visible_size(inode), 12);
 
@@ -194,7 +194,7 @@ TEST_F(LostWriteTest, NewHandleGetsSavedPagesAndSizeWhileTheLossIsPending) {
   EXPECT_EQ(client->overlay_attributes(record), 10);
   EXPECT_EQ(record.size(), 12);
 
-  const auto pages = reader->read(0, 4096, {}, {.observer = [] { return nullptr; }});
+  const auto pages = reader->read(0, 4096, {}, {.fills_pages = true});
 
   EXPECT_EQ(get_total_size(pages.value()), 10);
   EXPECT_TRUE(reader->reveal_range({0, 4096}));
@@ -244,7 +244,7 @@ TEST_F(LostWriteTest, PageIsSavedThroughAHandleThatHasFailed) {
   ASSERT_TRUE(handle->write(0, "lost", {}));
   ASSERT_FALSE(handle->flush({}));
   restore_policy();
-  ASSERT_TRUE(handle->write_mapped(0, "page", {}));
+  ASSERT_TRUE(handle->write_mapped(0, "page", {}, {}));
   EXPECT_TRUE(open_file()->flush({}));
   EXPECT_EQ(read_saved(inode), "page456789");
 }

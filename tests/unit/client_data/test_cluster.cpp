@@ -52,12 +52,6 @@ std::string generate_bytes(size_t length, uint64_t seed) {
   return {reinterpret_cast<const char*>(words.data()), length};
 }
 
-std::string join_to_string(const BufferList& buffers) {
-  std::string bytes;
-  for (const Buffer& buffer : buffers) bytes += buffer.get_view();
-  return bytes;
-}
-
 bool wait_until(const std::function<bool()>& is_satisfied) {
   for (const TimePoint deadline = Clock::now() + 20s; !is_satisfied();) {
     if (Clock::now() > deadline) return false;

@@ -5,6 +5,7 @@
 #include <random>
 #include <set>
 
+#include "client/file/byte_map.h"
 #include "client/file/file_io.h"
 #include "client/operations/layout.h"
 #include "exnode/extent_map.h"
@@ -22,7 +23,6 @@ inline constexpr uint64_t kTestStripeSize = 4 * kTestCellSize;
 inline constexpr DepotId kTestDepotCount = 8;
 
 std::string generate_bytes(size_t length, uint64_t seed);
-std::string join_to_string(const BufferList& buffers);
 /// Polls `is_satisfied` for up to 20 seconds.
 bool wait_until(const std::function<bool()>& is_satisfied);
 

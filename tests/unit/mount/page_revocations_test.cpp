@@ -8,59 +8,48 @@
 namespace exnode::mount {
 namespace {
 
-using Ranges = std::vector<std::pair<uint64_t, uint64_t>>;
-constexpr InodeId kInode = 7;
+constexpr InodeId kBlockedInode = 7;
 constexpr std::chrono::seconds kTimeout{60};
 
 class PageRevocationsTest : public testing::Test {
  protected:
   void TearDown() override { tasks.stop(); }
 
-  /// Starts a revocation whose own drop is blocked until `page_lock` is released.
-  std::future<void> start_blocked_revocation() {
+  std::future<void> start_revocation(InodeId inode, uint64_t version) {
     auto completion = std::make_shared<std::promise<void>>();
     auto completed = completion->get_future();
-    revocations.post_task(kInode, {nullptr, [completion](void*) { completion->set_value(); }},
-                          [this] { page_lock.wait(); });
+    pb::Inode record;
+    record.set_id(inode);
+    record.set_version(version);
+    revocations.post_record(record, {nullptr, [completion](void*) { completion->set_value(); }});
     return completed;
   }
 
+  std::latch first_call{1};
   std::latch page_lock{1};
-  Ranges dropped_ranges;
-  std::vector<InodeId> finished_inodes;
-  TaskPool tasks{8, "test"};
-  PageRevocations revocations{tasks,
-                              [this](InodeId, uint64_t offset, uint64_t length) {
-                                dropped_ranges.emplace_back(offset, length);
-                              },
-                              [this](InodeId inode) { finished_inodes.push_back(inode); }};
+  std::vector<uint64_t> versions;
+  TaskPool tasks{2, "test"};
+  PageRevocations revocations{tasks, [this](const pb::Inode& record) {
+                                if (record.id() != kBlockedInode) return;
+                                versions.push_back(record.version());
+                                if (versions.size() == 1) first_call.count_down();
+                                page_lock.wait();
+                              }};
 };
 
-TEST_F(PageRevocationsTest, SkipsThePagesOfReadsThatAlreadyWait) {
-  const auto high_read = revocations.mark_waiting_read(kInode, 16384, 4096);
-  const auto low_read = revocations.mark_waiting_read(kInode, 0, 8192);
-  EXPECT_EQ(start_blocked_revocation().wait_for(kTimeout), std::future_status::ready);
-  EXPECT_EQ(dropped_ranges, (Ranges{{8192, 8192}, {20480, 0}}));
-  EXPECT_EQ(finished_inodes, std::vector{kInode});
+TEST_F(PageRevocationsTest, BlockedFileKeepsItsRevocationsAndOneThread) {
+  std::vector<std::future<void>> completions;
+  completions.push_back(start_revocation(kBlockedInode, 1));
+  first_call.wait();
+  for (const uint64_t version : {2, 4, 3})
+    completions.push_back(start_revocation(kBlockedInode, version));
+  EXPECT_EQ(start_revocation(kBlockedInode + 1, 1).wait_for(kTimeout), std::future_status::ready);
+  for (const auto& completion : completions)
+    EXPECT_EQ(completion.wait_for(0s), std::future_status::timeout);
   page_lock.count_down();
-}
-
-TEST_F(PageRevocationsTest, CompletesWhenTheBlockingReadStartsToWait) {
-  const auto completed = start_blocked_revocation();
-  const auto read = revocations.mark_waiting_read(kInode, 4096, 4096);
-  EXPECT_EQ(completed.wait_for(kTimeout), std::future_status::ready);
-  EXPECT_EQ(dropped_ranges, (Ranges{{0, 4096}, {8192, 0}}));
-  page_lock.count_down();
-}
-
-TEST_F(PageRevocationsTest, WaitsForItsOwnDropIfNoReadOfTheFileWaits) {
-  revocations.mark_waiting_read(kInode, 0, 4096).reset();
-  const auto other_read = revocations.mark_waiting_read(kInode + 1, 0, 4096);
-  const auto completed = start_blocked_revocation();
-  EXPECT_EQ(completed.wait_for(std::chrono::milliseconds(20)), std::future_status::timeout);
-  page_lock.count_down();
-  EXPECT_EQ(completed.wait_for(kTimeout), std::future_status::ready);
-  EXPECT_TRUE(dropped_ranges.empty());
+  for (const auto& completion : completions)
+    EXPECT_EQ(completion.wait_for(kTimeout), std::future_status::ready);
+  EXPECT_EQ(versions, (std::vector<uint64_t>{1, 4}));
 }
 
 }  // namespace

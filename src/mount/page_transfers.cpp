@@ -1,0 +1,226 @@
+#include "mount/page_transfers.h"
+
+#include <absl/cleanup/cleanup.h>
+
+#include <thread>
+
+#include "mount/fuse_channel.h"
+
+namespace exnode::mount {
+namespace {
+
+using client::FileRange;
+using Activity = PageCache::Activity;
+
+/// Bounds the copies that a WRITE holds while it waits for dirty memory.
+constexpr size_t kPageChunkSize = 128 * kKiB;
+constexpr Duration kFirstPollInterval = 1ms;
+constexpr Duration kMaxPollInterval = 32ms;
+/// For a mount that no walk reaches. The short reply itself then lowers the size.
+constexpr Duration kLowerSizeTimeout = 1s;
+/// Longer than a resize waits for a paused mount, so that only a deadlock lasts this long.
+constexpr Duration kFillDeadlockTimeout = client::kCacheLeaseDuration + 300ms;
+constexpr Duration kResizeDeadlockTimeout = 2 * kFillDeadlockTimeout;
+
+/// Replaces the forgotten ones of `copies` by the file's bytes. Where another mount has changed
+/// those since `data_version`, its call has not returned yet, so its change can count as the later
+/// one.
+Status restore_copies(Request& request, const OpenFile& file, uint64_t offset,
+                      std::string_view bytes, uint64_t data_version,
+                      std::span<MappedWriteFilter::Copy> copies) {
+  MountState& mount = request.mount;
+  const InodeId inode = file.identity.inode;
+  const std::stop_token stop_token = request.get_stop_token();
+  // Unlike `file`, a new handle can read the range of an earlier loss.
+  const auto reader = TRY(mount.file_io->open(TRY(mount.names.get_inode(inode, stop_token))));
+  std::string base = client::join_to_string(TRY(reader->read(offset, bytes.size(), stop_token)));
+  base.resize(bytes.size());
+  const auto changes =
+      mount.file_io->list_data_changes(mount.synchronizer.get_known_record(inode), data_version,
+                                       stop_token, client::CallOptions().timeout);
+  if (!changes) {
+    return make_error(ErrorCode::kIo,
+                      "cannot find the stores at offset {} of inode {}: the changes after data "
+                      "version {} are unknown",
+                      offset, inode, data_version);
+  }
+  const uint64_t page_size = get_page_size();
+  for (const FileRange& change : *changes) {
+    const uint64_t end = std::min(change.end, offset + bytes.size());
+    for (uint64_t position = std::max(change.begin, offset); position < end; ++position) {
+      base[position - offset] = bytes[position - offset];
+      copies[(position - offset) / page_size].is_current = false;
+    }
+  }
+  for (size_t index = 0; index < copies.size(); ++index) {
+    if (!copies[index].bytes.empty()) continue;
+    copies[index].bytes =
+        Buffer::copy_from(std::string_view(base).substr(index * page_size, page_size));
+  }
+  return {};
+}
+
+Status write_page_chunk(Request& request, const OpenFile& file, uint64_t offset,
+                        std::string_view bytes) {
+  MountState& mount = request.mount;
+  const InodeId inode = file.identity.inode;
+  // A validation marks the copies before it raises this version.
+  const uint64_t data_version =
+      mount.pages.find_open_file(inode).value_or(PageCache::OpenFile()).data_version;
+  const auto write = [&](std::span<MappedWriteFilter::Copy> copies) -> Status {
+    if (std::ranges::any_of(copies, [](const auto& copy) { return copy.bytes.empty(); })) {
+      TRY(restore_copies(request, file, offset, bytes, data_version, copies));
+    }
+    for (size_t index = 0; index < copies.size(); ++index) {
+      const uint64_t position = index * get_page_size();
+      client::PageBase base{copies[index].bytes};
+      if (copies[index].is_current) base.data_version = data_version;
+      TRY(file.contents->write_mapped(offset + position, bytes.substr(position, get_page_size()),
+                                      request.get_stop_token(), base));
+    }
+    return {};
+  };
+  return mount.mapped_writes.write_pages(inode, offset, bytes, write);
+}
+
+/// Saves the other files that the caller's process has open, to which its stores may refer. SQLite
+/// locks its mapped index, and not the database or its log.
+void save_related_files(Request& request, InodeId inode) {
+  MountState& mount = request.mount;
+  for (const InodeId other : mount.file_io->list_dirty_inodes()) {
+    const bool is_related =
+        other != inode &&
+        std::ranges::any_of(mount.handles.list_openings(other), [&](const auto& opening) {
+          return request.shares_process_with(opening.thread);
+        });
+    // That file's own handles report a loss.
+    if (is_related)
+      std::ignore = mount.file_io->flush_inode(other, std::nullopt, request.get_stop_token());
+  }
+}
+
+}  // namespace
+
+PageCache::Hold start_fill(MountState& mount, InodeId inode, FileRange range) {
+  if (const auto cached = mount.names.get_cache().find_inode(inode))
+    mount.pages.extend_lease(inode, cached->remaining);
+  return mount.pages.start_fill(inode, range,
+                                mount.synchronizer.get_known_record(inode).data_version());
+}
+
+Result<BufferList> read_pages(Request& request, const OpenFile& file, FileRange range,
+                              client::ReadOptions options) {
+  MountState& mount = request.mount;
+  const InodeId inode = file.identity.inode;
+  const std::stop_token stop_token = request.get_stop_token();
+  options.fills_pages = true;
+  BufferList bytes;
+  uint64_t end = 0;
+  TimePoint deadline = Clock::now() + kLowerSizeTimeout;
+  for (Duration delay = kFirstPollInterval;; delay = std::min(2 * delay, kMaxPollInterval)) {
+    bytes = TRY(file.contents->read(range.begin, range.end - range.begin, stop_token, options));
+    end = range.begin + get_total_size(bytes);
+    // A handle that has yet to be told of a loss would find these pages without a request, so they
+    // last only until the next validation.
+    if (file.contents->reveal_range(range)) mount.pages.mark_outdated(inode);
+    const TimePoint retry_time = Clock::now() + delay;
+    if (end == range.end || mount.synchronizer.lower_size(inode, end, stop_token, delay)) break;
+    if (stop_token.stop_requested()) return make_error(ErrorCode::kCancelled, "read cancelled");
+    if (mount.pages.find_activity_age(inode, Activity::kResize)) {
+      // That resize may wait for another mount's, which waits for the drop of these pages.
+      if (mount.pages.find_activity_age(inode, Activity::kNotification) > kFillDeadlockTimeout) {
+        return make_error(ErrorCode::kIo, "a resize keeps the kernel's size of inode {} above {}",
+                          inode, end);
+      }
+      deadline = Clock::now() + kLowerSizeTimeout;
+    } else if (delay == kMaxPollInterval && Clock::now() > deadline) {
+      break;
+    }
+    if (delay > kFirstPollInterval) std::this_thread::sleep_for(retry_time - Clock::now());
+  }
+  if (end < range.end) mount.kernel_inodes.record_short_fill(inode, end);
+  if (mount.pages.may_have_dirty_pages(inode)) {
+    mount.mapped_writes.record_fill(inode, range, bytes);
+  } else {
+    mount.mapped_writes.remove_copies(inode, range);
+  }
+  return bytes;
+}
+
+Status write_pages(Request& request, const OpenFile& file, uint64_t offset,
+                   std::string_view bytes) {
+  for (size_t position = 0; position < bytes.size(); position += kPageChunkSize) {
+    TRY(write_page_chunk(request, file, offset + position, bytes.substr(position, kPageChunkSize)));
+  }
+  return {};
+}
+
+Status change_bytes(MountState& mount, const OpenFile& file, FileRange range,
+                    absl::FunctionRef<Status()> write) {
+  const InodeId inode = file.identity.inode;
+  mount.synchronizer.drop_padding(inode, range.begin);
+  const auto change = mount.mapped_writes.start_change(inode, range);
+  // A mapping that is read up to the size of a concurrent stat must not find the old last page.
+  const bool has_readers =
+      mount.pages.find_open_file(inode).value_or(PageCache::OpenFile()).reader_count > 0;
+  if (has_readers) file.contents->hold_size();
+  const absl::Cleanup release_size = [&] {
+    if (has_readers) file.contents->release_size();
+  };
+  Status status = write();
+  // Waits for a refresh that has set the previous size, and then zeroes the rest of its page.
+  if (has_readers) mount.kernel_inodes.record_write(inode, /*end_offset=*/0);
+  mount.pages.drop_pages(inode, range.begin, range.end - range.begin);
+  return status;
+}
+
+void show_saved_size(Request& request, InodeId inode) {
+  MountState& mount = request.mount;
+  if (mount.pages.find_open_file(inode).value_or(PageCache::OpenFile()).reader_count == 0) return;
+  const pb::Inode record = mount.synchronizer.get_known_record(inode);
+  if (record.size() > mount.kernel_inodes.get_min_size(inode)) {
+    mount.synchronizer.extend_size(record, request.get_stop_token());
+  }
+}
+
+void prepare_resize(Request& request, InodeId inode) {
+  MountState& mount = request.mount;
+  if (mount.pages.find_open_file(inode).value_or(PageCache::OpenFile()).last_fill == 0) return;
+  const auto record = mount.names.get_inode(inode, request.get_stop_token());
+  if (record && mount.kernel_inodes.may_be_longer(inode, record->size())) {
+    mount.synchronizer.synchronize_attributes(*record, request.get_stop_token(),
+                                              /*waits_for_forced_reply=*/false);
+  }
+}
+
+Result<pb::Inode> finish_resize(Request& request, InodeId inode, Result<pb::Inode> record) {
+  MountState& mount = request.mount;
+  while (record) {
+    const Status status =
+        mount.file_io->wait_for_visibility(inode, request.get_stop_token(), kResizeDeadlockTimeout);
+    if (status) return record;
+    if (status.error().code != ErrorCode::kTimeout) {
+      record = std::unexpected(status.error());
+    } else if (mount.pages.may_have_dirty_pages(inode) &&
+               mount.pages.find_activity_age(inode, Activity::kNotification) >
+                   kFillDeadlockTimeout) {
+      // The kernel writes no page back during a truncation, so two mounts can wait for each other.
+      record = make_posix_error(EINTR);
+    }
+  }
+  mount.pages.mark_outdated(inode);  // The resize may have been applied.
+  return record;
+}
+
+Status prepare_unlock(Request& request, InodeId inode) {
+  MountState& mount = request.mount;
+  if (!mount.pages.may_have_dirty_pages(inode)) return {};
+  save_related_files(request, inode);
+  const std::optional<Status> status = mount.self_client.write_back_pages(inode);
+  if (!status) mount.pages.drop_pages(inode);
+  wait_for_earlier_page_writes();
+  if (status) return *status;
+  return {};
+}
+
+}  // namespace exnode::mount

@@ -1,0 +1,31 @@
+// The steps by which requests keep the kernel's pages equal to a file's bytes.
+#pragma once
+
+#include "mount/request.h"
+
+namespace exnode::mount {
+
+/// See PageCache::start_fill.
+[[nodiscard]] PageCache::Hold start_fill(MountState& mount, InodeId inode, client::FileRange range);
+/// Returns the reply to a READ that fills the pages of `range`.
+Result<BufferList> read_pages(Request& request, const OpenFile& file, client::FileRange range,
+                              client::ReadOptions options);
+/// Writes the stores in the pages `bytes` of a shared mapping.
+Status write_pages(Request& request, const OpenFile& file, uint64_t offset, std::string_view bytes);
+
+/// Calls `write`, which changes bytes within `range`, and drops their pages.
+Status change_bytes(MountState& mount, const OpenFile& file, client::FileRange range,
+                    absl::FunctionRef<Status()> write);
+/// Follows a save, whose appends may have landed beyond the kernel's size.
+void show_saved_size(Request& request, InodeId inode);
+
+/// For the request that precedes each resize. A loop of resizes would otherwise keep the kernel
+/// from ever accepting a smaller size.
+void prepare_resize(Request& request, InodeId inode);
+/// Takes the result of a resize, and returns it once the other mounts see the change.
+Result<pb::Inode> finish_resize(Request& request, InodeId inode, Result<pb::Inode> record);
+
+/// Makes the kernel write the dirty pages of `inode` back, which it does not for a lock request.
+Status prepare_unlock(Request& request, InodeId inode);
+
+}  // namespace exnode::mount

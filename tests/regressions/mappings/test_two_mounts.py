@@ -1,0 +1,145 @@
+"""Stores, appends and copies whose requests omit something, beside another mount's writes."""
+
+import ctypes
+import mmap
+import os
+import signal
+import struct
+import time
+
+import pytest
+
+from support import (KIB, capture_error, check_precondition, libc, make_depot_option, run_command,
+                     run_workers)
+
+SYS_IO_SETUP, SYS_IO_GETEVENTS, SYS_IO_SUBMIT = 206, 208, 209
+IOCB_CMD_PWRITE = 1
+
+
+def create_shared_file(cluster, content):
+    """Starts a cluster with two mounts, and returns one file's path on each."""
+    cluster.create(make_depot_option(ssd=4), mount_count=2)
+    paths = [mount / "file" for mount in cluster.mounts]
+    paths[0].write_bytes(content)
+    return paths
+
+
+def append_with_aio(descriptor, content):
+    """Writes `content` with io_submit and RWF_APPEND; returns the byte count or -errno."""
+    context = ctypes.c_ulong()
+    check_precondition(libc.syscall(SYS_IO_SETUP, 1, ctypes.byref(context)) == 0, "io_setup failed")
+    buffer = ctypes.create_string_buffer(content)
+    control_block = ctypes.create_string_buffer(struct.pack(
+        "QIIHhIQQqQII", 0, 0, os.RWF_APPEND, IOCB_CMD_PWRITE, 0, descriptor,
+        ctypes.addressof(buffer), len(content), 0, 0, 0, 0))
+    pointer = ctypes.c_void_p(ctypes.addressof(control_block))
+    if libc.syscall(SYS_IO_SUBMIT, context, ctypes.c_long(1), ctypes.byref(pointer)) != 1:
+        return -ctypes.get_errno()
+    event = ctypes.create_string_buffer(32)
+    libc.syscall(SYS_IO_GETEVENTS, context, ctypes.c_long(1), ctypes.c_long(1), event, None)
+    return struct.unpack("QQqq", event)[2]
+
+
+def read_mapped_byte(mapping, timeout=3):
+    """Returns the first byte of `mapping`, or b"" if the load gives SIGBUS or blocks."""
+    read_end, write_end = os.pipe2(os.O_NONBLOCK)
+    if os.fork() == 0:
+        os.write(write_end, mapping[:1])
+        os._exit(0)
+    time.sleep(timeout)
+    try:
+        return os.read(read_end, 1)
+    except BlockingIOError:
+        return b""
+
+
+def test_mapped_store_keeps_other_bytes_of_page(cluster):
+    """A store through a mapping does not undo another mount's synced bytes in the same page."""
+    paths = create_shared_file(cluster, b"." * 8 * KIB)
+    offset = 100
+    mapping = mmap.mmap(os.open(paths[0], os.O_RDWR), 8 * KIB)
+    mapping[:4] = b"AAAA"
+    writer = os.open(paths[1], os.O_RDWR)
+    os.pwrite(writer, b"BBBB", offset)
+    mapping[4:8] = b"aaaa"
+    os.fsync(writer)
+    mapping.flush()
+    content = paths[1].read_bytes()
+    assert (content[:8], content[offset:offset + 4]) == (b"AAAAaaaa", b"BBBB")
+
+
+def test_asynchronous_append_keeps_synced_record(cluster):
+    """RWF_APPEND through AIO appends or fails; it never replaces another mount's synced record."""
+    paths = create_shared_file(cluster, b"header\n")
+    first = os.open(paths[0], os.O_WRONLY)
+    is_accepted = append_with_aio(first, b"AAAA\n") > 0
+    second = os.open(paths[1], os.O_WRONLY | os.O_APPEND)
+    os.write(second, b"BBBB\n")
+    os.fsync(second)
+    is_saved = capture_error(os.fsync, first) is None and is_accepted
+    content = paths[1].read_bytes()
+    assert b"BBBB\n" in content and (b"AAAA\n" in content or not is_saved), f"content={content}"
+
+
+def test_append_flag_after_plain_write_keeps_synced_record(cluster):
+    """pwritev2 with RWF_APPEND appends, also right after a plain write at the end of the file."""
+    paths = create_shared_file(cluster, b"header\n")
+    first = os.open(paths[0], os.O_WRONLY)
+    second = os.open(paths[1], os.O_WRONLY | os.O_APPEND)
+    os.pwrite(first, b"-", 7)
+    os.pwritev(first, [b"AAAA\n"], 0, os.RWF_APPEND)
+    # The first byte may legally be replaced by the concurrent plain write.
+    os.write(second, b"-BBBB\n")
+    os.fsync(second)
+    is_saved = capture_error(os.fsync, first) is None
+    content = paths[1].read_bytes()
+    assert b"BBBB\n" in content and (b"AAAA\n" in content or not is_saved), f"content={content}"
+
+
+@pytest.mark.xfail(reason="K18: a paused mount drops no pages", strict=True)
+def test_mapping_on_paused_mount_is_not_stale(cluster):
+    """A load after another mount's fsync gives the new byte, waits or fails (P2)."""
+    paths = create_shared_file(cluster, b"A" * 4 * KIB)
+    pid = cluster.list_processes()["mount0"]["pid"]
+    mapping = mmap.mmap(os.open(paths[0], os.O_RDONLY), 4 * KIB, prot=mmap.PROT_READ)
+    check_precondition(mapping[:1] == b"A", "the first load gave a wrong byte")
+    os.kill(pid, signal.SIGSTOP)
+    try:
+        writer = os.open(paths[1], os.O_WRONLY)
+        os.pwrite(writer, b"B", 0)
+        os.fsync(writer)
+        assert read_mapped_byte(mapping) != b"A"
+    finally:
+        os.kill(pid, signal.SIGCONT)
+
+
+@pytest.mark.xfail(reason="K15: the kernel splits the append into unmarked requests", strict=True)
+def test_gathered_append_is_atomic(cluster):
+    """A writev of 300 short segments with O_APPEND is not torn by another mount's append."""
+    paths = create_shared_file(cluster, b"")
+    segment_count = 300
+
+    def append_records(index):
+        descriptor = os.open(paths[index], os.O_WRONLY | os.O_APPEND | os.O_SYNC)
+        segments = [bytearray(b"AB"[index:index + 1] * 8) for _ in range(segment_count)]
+        for _ in range(200):
+            os.writev(descriptor, [*segments, b"\n"])
+
+    run_workers(append_records, 2)
+    records = paths[0].read_bytes().splitlines()
+    expected = (b"A" * 8 * segment_count, b"B" * 8 * segment_count)
+    torn_count = sum(record not in expected for record in records)
+    assert (len(records), torn_count) == (400, 0)
+
+
+def test_copy_after_lazy_unmount_is_complete(cluster):
+    """copy_file_range on an open handle copies synced bytes or fails, also after `umount -l`."""
+    paths = create_shared_file(cluster, b"old")
+    source = os.open(paths[0], os.O_RDONLY)
+    destination = os.open(cluster.mounts[0] / "copy", os.O_RDWR | os.O_CREAT)
+    run_command("umount", "-l", cluster.mounts[0])
+    writer = os.open(paths[1], os.O_WRONLY | os.O_APPEND)
+    os.write(writer, b"new")
+    os.fsync(writer)
+    if capture_error(os.copy_file_range, source, destination, 100) is None:
+        assert os.pread(destination, 100, 0) == b"oldnew"
