@@ -159,7 +159,12 @@ class RenewalLoop {
 
   /// Removes the releases that must wait. The digests make a later round find them again.
   void filter_releases(ShardId shard, pb::RenewLeasesReply& reply) {
-    if (Clock::now() < first_release_time_) return reply.mutable_statuses()->clear_released();
+    // A backup covers all shards of a node, so a return to the newer metadata also undoes what the
+    // shards without evidence of the rollback do meanwhile.
+    if (Clock::now() < first_release_time_ ||
+        std::ranges::any_of(schedules_, &Schedule::is_rolled_back)) {
+      return reply.mutable_statuses()->clear_released();
+    }
     if (reply.statuses().released().empty()) return;
     const Status status = store_release_position(shard, reply);
     schedules_[shard].is_release_blocked = !status;
@@ -176,7 +181,7 @@ class RenewalLoop {
     rolled_back_shard_count_.Set(std::ranges::count_if(schedules_, &Schedule::is_rolled_back));
     if (is_rolled_back) {
       spdlog::error(
-          "the metadata of shard {} was rolled back, so all its allocations are kept; "
+          "the metadata of shard {} was rolled back, so all allocations are kept; "
           "run `exnode status`",
           shard);
     } else {

@@ -244,7 +244,7 @@ def test_rollback_under_running_depots_and_mounts(start_cluster, tmp_path):
     assert path.read_bytes() == new_data
 
 
-def test_only_the_shard_with_a_lossy_recovery_stops_reclamation(start_cluster, tmp_path):
+def test_only_the_shard_with_a_lossy_recovery_is_marked(start_cluster, tmp_path):
     cluster = start_cluster(*CLUSTER_OPTIONS, *MIRROR_DEPOTS, "--meta-nodes", 4)
     [current_node], [restored_node], lost_nodes = (
         cluster.list_processes(voter_of=shards) for shards in ([0], [1], [0, 1]))
@@ -265,10 +265,9 @@ def test_only_the_shard_with_a_lossy_recovery_stops_reclamation(start_cluster, t
 
     for path in cluster.mounts[0].glob("*/file"):
         path.unlink()
-    assert check_rollback_is_reported(cluster, fragment_paths[1]) == [1]
-    wait_until_deleted(fragment_paths[0])
+    assert check_rollback_is_reported(cluster, fragment_paths[0] | fragment_paths[1]) == [1]
     resume_reclamation(cluster)
-    wait_until_deleted(fragment_paths[1])
+    wait_until_deleted(fragment_paths[0] | fragment_paths[1])
     wait_until(lambda: get_status(cluster)["health"] == "ok", 30, "the status is ok")
 
 
