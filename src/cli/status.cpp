@@ -199,7 +199,31 @@ void check_meta_rooms(ClusterStatus& status) {
        "Replicas move by themselves once a metadata node runs in each room."});
 }
 
+void check_shard_changes(ClusterStatus& status) {
+  const pb::ClusterMap& map = status.cluster->get_map();
+  for (const auto& node : map.meta_nodes()) {
+    if (!node.is_draining()) continue;
+    status.problems.push_back(
+        {fmt::format("the removed metadata node {} still holds replicas", node.name()),
+         "Keep it running, if it can run, until it is no longer listed."});
+  }
+  const bool has_moves = std::ranges::any_of(map.shards(), [](const pb::ShardInfo& shard) {
+    return shard.joining_node() != 0 || shard.leaving_node() != 0;
+  });
+  if (has_moves) {
+    status.problems.push_back(
+        {"metadata replicas are moving", "Wait, and stop no metadata node meanwhile."});
+  }
+  if (map.target_shard_count() > status.cluster->get_shard_count()) {
+    status.problems.push_back(
+        {fmt::format("only {} of {} metadata shards exist", map.shards_size(),
+                     map.target_shard_count()),
+         "Wait. After a rollback of shard 0, add and start the nodes that hold the others."});
+  }
+}
+
 void check_meta_nodes(ClusterStatus& status) {
+  check_shard_changes(status);
   check_meta_rooms(status);
   if (status.is_repairing_namespace) {
     status.problems.push_back(
