@@ -5,17 +5,6 @@
 #include "depot/file_system_id.h"
 
 namespace exnode::depot {
-namespace {
-
-/// A full disk must block neither the start nor a checkpoint, on which compaction depends (I11).
-void save_writer_positions(const WriterPositions& positions,
-                           const std::filesystem::path& directory) {
-  if (const Status saved = positions.save_file(directory); !saved) {
-    spdlog::error("cannot store the positions of the writers: {}", saved.error());
-  }
-}
-
-}  // namespace
 
 Result<std::unique_ptr<DiskStore>> DiskStore::open(const std::filesystem::path& directory,
                                                    const StoreOptions& options) {
@@ -126,7 +115,6 @@ Status DiskStore::finish_recovery() {
   }
   TRY(result);
   TRY(checkpoint_all());
-  save_writer_positions(WriterPositions(), path_);  // Only creates a missing file.
   is_recovered_ = true;
   return {};
 }
@@ -164,7 +152,8 @@ Status DiskStore::write_checkpoint(const Journal::Summaries& summaries) {
   }
   TRY(sync_names());
   TRY(index_log_.append(records));
-  save_writer_positions(writer_positions_, path_);
+  // On a full disk the journal keeps the positions until a renewal has confirmed them.
+  TRY(writer_positions_.save_file(path_));
   std::unique_lock lock(mutex_);
   const size_t live_count = entries_.size();
   lock.unlock();

@@ -1,8 +1,6 @@
 #include "depot/writer_positions.h"
 
-#include <fcntl.h>
 #include <spdlog/spdlog.h>
-#include <unistd.h>
 
 #include "common/crc32c.h"
 #include "common/file.h"
@@ -16,17 +14,6 @@ constexpr size_t kMaxEpochCount = 64;
 
 std::string make_header(std::string_view body) {
   return fmt::format("exnode-writer-positions 1 {:08x}\n", compute_crc32c(body));
-}
-
-/// Reuses the blocks of `path`. A crash may leave it corrupt.
-Status overwrite_file(const std::filesystem::path& path, std::string_view contents) {
-  const FileDescriptor file = TRY(open_file(path, O_WRONLY));
-  const auto size = static_cast<off_t>(contents.size());
-  errno = posix_fallocate(file.get(), 0, size);  // A lack of space must leave the old contents.
-  if (errno != 0) return make_system_error("extend", path.native());
-  TRY(write_at(file.get(), contents, 0));
-  if (ftruncate(file.get(), size) == 0 && fdatasync(file.get()) == 0) return {};
-  return make_system_error("overwrite", path.native());
 }
 
 }  // namespace
@@ -85,13 +72,9 @@ Status WriterPositions::save_file(const std::filesystem::path& data_directory) c
   }
   // The confirmed positions of an earlier file remain true statements about what the depot has
   // seen.
-  const std::filesystem::path path = data_directory / kFileName;
-  if (list.entries().empty() && access(path.c_str(), F_OK) == 0) return {};
+  if (list.entries().empty()) return {};
   const std::string body = list.SerializeAsString();
-  const std::string contents = make_header(body) + body;
-  Status status = replace_file(path, contents);
-  if (status || status.error().code != ErrorCode::kNoSpace) return status;
-  return overwrite_file(path, contents);
+  return replace_file(data_directory / kFileName, make_header(body) + body);
 }
 
 }  // namespace exnode::depot

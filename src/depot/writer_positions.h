@@ -24,8 +24,7 @@ class WriterPositions {
 
   /// Adds the positions stored in `data_directory`. A corrupt file is logged and ignored.
   Status load_file(const std::filesystem::path& data_directory);
-  /// Creates the file even without positions, so that a later call on a full disk can use its
-  /// block. One thread at a time.
+  /// Writes nothing if there is no position. One thread at a time.
   Status save_file(const std::filesystem::path& data_directory) const;
 
  private:

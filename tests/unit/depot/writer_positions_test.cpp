@@ -46,6 +46,18 @@ TEST_F(WriterPositionsTest, HighestOfEachEpochSurvivesCrashesAndCheckpoints) {
   }
 }
 
+TEST_F(WriterPositionsTest, JournalKeepsThemIfTheirFileCannotBeWritten) {
+  ASSERT_TRUE(append(kAllocation, 0, 100));
+  sync_at(make_position(64, 9));
+  const std::filesystem::path path = get_directory() / "writer_positions";
+  std::filesystem::remove(path);
+  std::filesystem::create_directory(path);
+  EXPECT_FALSE(store_->checkpoint_all());
+  std::filesystem::remove(path);
+  reopen_store();
+  EXPECT_THAT(list_indexes(), ElementsAre(9));
+}
+
 TEST_F(WriterPositionsTest, ConfirmationDoesNotCoverALaterAppend) {
   ASSERT_TRUE(append(kAllocation, 0, 100));
   sync_at(make_position(64, 9));
