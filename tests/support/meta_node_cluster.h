@@ -2,6 +2,7 @@
 
 #include "client/meta/connect.h"
 #include "meta/server/meta_node.h"
+#include "rpc/channel.h"
 #include "rpc/server.h"
 #include "support/temporary_directory.h"
 #include "support/test_shards.h"
@@ -66,6 +67,12 @@ class MetaNodeCluster {
                                                   addresses_.at(node), 5s);
     if (!status) return -1;
     return std::ranges::count(status->replicas(), true, &pb::NodeStatus::Replica::is_voter);
+  }
+
+  /// Unlike a MetaClient, a channel repeats no request.
+  std::unique_ptr<rpc::Channel> open_channel(NodeId node) {
+    return std::make_unique<rpc::Channel>(runtime_, issue_credentials(rpc::Role::kMount),
+                                          addresses_.at(node));
   }
 
  private:

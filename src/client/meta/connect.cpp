@@ -47,9 +47,17 @@ struct ClientCore final : NodeMonitor::Observer {
   }
   void add_sessions(const NodeLink& node, pb::HeartbeatRequest& request) override {
     for (const auto& [id, shard] : shards) shard->add_session(node, request);
-    if (node.leadership_version == 0 && stored_positions) {
-      *request.mutable_seen_positions() = stored_positions->get_positions();
+    if (node.leadership_version != 0) return;
+    pb::SeenPositions& positions = *request.mutable_seen_positions() = collect_positions();
+    positions.set_map_version(context.maps->get_version());
+  }
+  pb::SeenPositions collect_positions() const {
+    if (stored_positions) return stored_positions->get_positions();
+    SeenPositions positions;
+    for (const auto& [id, shard] : shards) {
+      positions.add_position(context.maps->get_cluster_id(), id, shard->get_position());
     }
+    return positions.get_positions();
   }
   void handle_session_update(const pb::SessionUpdate& update, TimePoint send_time) override {
     const auto shard = shards.find(get_shard(update.session()));

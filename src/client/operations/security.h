@@ -16,7 +16,8 @@ inline constexpr Operation<pb::KeyRotation, pb::Empty> kStartKeyRotation{
 inline constexpr Operation<pb::AdvanceKeyRotationRequest, pb::Empty> kAdvanceKeyRotation{
     {35, "advance_key_rotation", Kind::kIdempotentCommand, kInternal}};
 /// Adds the request's policies, restrictions and revoked serials to the map if the shard has not
-/// passed through its `settings_position`, and replies whether that is so.
+/// passed through its `settings_position`, and replies whether that is so. From format version 3
+/// on, also raises the map's version above the request's.
 inline constexpr Operation<pb::ClusterMap, pb::RollbackState> kRestoreSettings{
     {36, "restore_settings", Kind::kIdempotentCommand, kMeta, 2}};
 

@@ -53,12 +53,15 @@ Result<pb::RollbackState> restore_settings(CommandContext& context,
   current.set_generation(settings.settings_position().generation());
   pb::RollbackState reply;
   reply.set_is_rolled_back(!descends_from(context.store, current, settings.settings_position()));
+  const bool needs_version = context.format_version >= 3 && settings.version() > map.version();
+  if (needs_version) map.set_version(settings.version());
   // Nodes save only settings that have a position, which those of format version 1 lack.
   const bool needs_position = context.format_version >= 3 && !map.has_settings_position();
   if ((reply.is_rolled_back() && merge_settings(settings, map)) || needs_position) {
     store_map_settings(context, std::move(map));
-  } else if (map.recovery_rank() !=
-             raft::get_recovery_rank(load_lineage(context.store).epoch().term())) {
+  } else if (needs_version ||
+             map.recovery_rank() !=
+                 raft::get_recovery_rank(load_lineage(context.store).epoch().term())) {
     store_map(context, std::move(map));
   }
   return reply;

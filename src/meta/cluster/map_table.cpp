@@ -18,7 +18,12 @@ pb::Empty store_map(CommandContext& context, pb::ClusterMap map, DepotId registe
   map.set_version(
       std::max<uint64_t>(map.version() + 1, std::max<int64_t>(context.time_ns, 0) / 1'000'000));
   // Format version 1 records no epoch, so its rank is 0.
-  map.set_recovery_rank(raft::get_recovery_rank(load_lineage(context.store).epoch().term()));
+  const uint64_t rank = raft::get_recovery_rank(load_lineage(context.store).epoch().term());
+  // While versions are ahead of the clock, the next few would equal those of lost maps.
+  constexpr uint64_t kRecoveryVersionJump = 1000;
+  if (context.format_version >= 3 && rank != map.recovery_rank())
+    map.set_version(map.version() + kRecoveryVersionJump);
+  map.set_recovery_rank(rank);
   context.store.store(system_keys::make_cluster_map_key(), map);
   context.events.emplace_back(
       MapChanged{std::make_shared<pb::ClusterMap>(std::move(map)), registered_depot});

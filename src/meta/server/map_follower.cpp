@@ -8,6 +8,8 @@
 #include "client/meta/connect.h"
 #include "client/operations/cluster.h"
 #include "client/operations/lineage.h"
+#include "client/operations/security.h"
+#include "meta/cluster/map_table.h"
 #include "meta/cluster/shard_placement.h"
 #include "meta/server/map_file.h"
 
@@ -25,13 +27,14 @@ constexpr Duration kNewShardLeaderTimeout = 5s;
 
 MapFollower::MapFollower(NodeId node_id, std::filesystem::path data_directory, NodeContext& node,
                          raft::Host& host, const ReplicaSet& replicas, SettingsWitness& witness,
-                         rpc::Credentials credentials)
+                         const WitnessTable& witness_table, rpc::Credentials credentials)
     : node_id_(node_id),
       data_directory_(std::move(data_directory)),
       node_(node),
       host_(host),
       replicas_(replicas),
       witness_(witness),
+      witness_table_(witness_table),
       credentials_(std::move(credentials)),
       thread_([this](const std::stop_token& stop_token) { run(stop_token); }) {}
 
@@ -48,6 +51,7 @@ void MapFollower::run(const std::stop_token& stop_token) {
     const pb::ClusterMap& map = view->get_map();
     log_failure(save_map(map));
     log_failure(witness_.follow_map(map, *node_.client));
+    log_failure(raise_map_version());
     log_failure(found_new_shard(map));
     log_failure(check_new_shard_leader(map));
     log_failure(discard_new_replica(map));
@@ -72,6 +76,21 @@ Status MapFollower::save_map(const pb::ClusterMap& map) {
   next_save_time_ = Clock::now() + kSaveInterval;
   TRY(save_map_file(data_directory_ / kMapFileName, node_id_, map));
   saved_version_ = map.version();
+  return {};
+}
+
+Status MapFollower::raise_map_version() {
+  const auto snapshot =
+      replicas_.find_leader(kRootShard) ? replicas_.find_snapshot(kRootShard) : nullptr;
+  const uint64_t version = witness_table_.get_highest_map_version();
+  if (!snapshot || version == reached_version_ || get_format_version(*snapshot) < 3) return {};
+  if (TRY(load_map(*snapshot)).version() < version) {
+    pb::ClusterMap request;
+    request.set_version(version);
+    TRY(node_.client->call(op::kRestoreSettings, kRootShard, request,
+                           {.timeout = kRootShardTimeout}));
+  }
+  reached_version_ = version;
   return {};
 }
 

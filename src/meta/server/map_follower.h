@@ -5,6 +5,7 @@
 #include "meta/server/node_context.h"
 #include "meta/server/replica_set.h"
 #include "meta/server/settings_witness.h"
+#include "meta/server/witness_table.h"
 #include "proto/cluster.pb.h"
 #include "raft/host.h"
 
@@ -17,11 +18,13 @@ class MapFollower {
  public:
   MapFollower(NodeId node_id, std::filesystem::path data_directory, NodeContext& node,
               raft::Host& host, const ReplicaSet& replicas, SettingsWitness& witness,
-              rpc::Credentials credentials);
+              const WitnessTable& witness_table, rpc::Credentials credentials);
 
  private:
   void run(const std::stop_token& stop_token);
   Status save_map(const pb::ClusterMap& map);
+  /// Processes ignore a map whose version is below that of one from a lost history.
+  Status raise_map_version();
   Status found_new_shard(const pb::ClusterMap& map);
   Status check_new_shard_leader(const pb::ClusterMap& map);
   Status discard_new_replica(const pb::ClusterMap& map);
@@ -44,9 +47,11 @@ class MapFollower {
   raft::Host& host_;
   const ReplicaSet& replicas_;
   SettingsWitness& witness_;
+  const WitnessTable& witness_table_;
   rpc::Credentials credentials_;
   std::map<ShardId, std::string> logged_retention_causes_;
   uint64_t saved_version_ = 0;
+  uint64_t reached_version_ = 0;  ///< By shard 0; see raise_map_version().
   TimePoint next_save_time_;
   raft::AddressBook addresses_;
   std::optional<TimePoint> new_shard_deadline_;

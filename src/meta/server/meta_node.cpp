@@ -126,7 +126,7 @@ class MetaNode final : public Daemon {
                           {.timeout = MetaNodeMonitor::kHeartbeatInterval}, [](auto) {});
     });
     map_follower_.emplace(config_.node_id, config_.data_dir, context_, *host_, replicas_, *witness_,
-                          credentials_);
+                          witness_table_, credentials_);
     repairer_.emplace(*client_, replicas_);
     spdlog::info("metadata node {} listens on {}", config_.node_id, server_.get_address());
     return {};

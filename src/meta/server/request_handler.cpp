@@ -2,6 +2,8 @@
 
 #include "client/access.h"
 #include "client/meta/protocol.h"
+#include "client/operations/cluster.h"
+#include "client/operations/layout.h"
 #include "client/restrictions.h"
 #include "common/metrics.h"
 #include "common/polling.h"
@@ -13,6 +15,8 @@ RequestHandler::RequestHandler(NodeId node_id, NodeContext& node, const ReplicaS
                                HeartbeatService& heartbeats, const raft::Host& host,
                                rpc::Server& server, RelayService& relay, WitnessTable& witnesses)
     : node_id_(node_id), node_(node), replicas_(replicas), host_(host) {
+  const auto cluster = node_.maps->get_view();
+  is_map_unconfirmed_ = cluster && !cluster->get_map().depots().empty();
   for (const auto& [id, handler] : node_.registry.handlers) {
     if (handler.descriptor.callers == op::kInternal) continue;
     latency_histograms_[id] =
@@ -23,15 +27,17 @@ RequestHandler::RequestHandler(NodeId node_id, NodeContext& node, const ReplicaS
                     [this](const rpc::Identity& peer, auto request, auto, auto responder) {
                       execute_request(peer, std::move(request), std::move(responder));
                     });
-  relay.add_handler(meta_protocol::kHeartbeat,
-                    [this, &heartbeats, &witnesses](const rpc::Identity& peer, auto request, auto,
-                                                    auto responder) {
-                      const Status status = check_cluster_id(request.cluster_id());
-                      if (!status) return responder.respond(std::unexpected(status.error()));
-                      if (request.leadership_version() == 0)
-                        witnesses.add_report(peer, request.seen_positions());
-                      heartbeats.handle_heartbeat(std::move(request), std::move(responder));
-                    });
+  relay.add_handler(meta_protocol::kHeartbeat, [this, &heartbeats, &witnesses](
+                                                   const rpc::Identity& peer, auto request, auto,
+                                                   auto responder) {
+    const Status status = check_cluster_id(request.cluster_id());
+    if (!status) return responder.respond(std::unexpected(status.error()));
+    if (request.leadership_version() == 0) witnesses.add_report(peer, request.seen_positions());
+    if (request.has_seen_positions() && request.cluster_id() == node_.maps->get_cluster_id()) {
+      witnesses.add_map_version(request.seen_positions().map_version());
+    }
+    heartbeats.handle_heartbeat(std::move(request), std::move(responder));
+  });
   relay.add_handler(meta_protocol::kGetMap,
                     [this](const rpc::Identity& peer, auto, auto, auto responder) {
                       const Result<Buffer> map = get_encoded_map(peer.role);
@@ -72,6 +78,22 @@ Result<const Registry::Handler*> RequestHandler::check_request(
   return &handler->second;
 }
 
+Status RequestHandler::check_new_disk(const pb::MetaRequest& request) const {
+  if (request.operation() != op::kRegisterDepot.id || !is_map_unconfirmed_) return {};
+  pb::RegisterDepotRequest registration;
+  if (!registration.ParseFromString(request.body()) || registration.stored_depot_id() != 0)
+    return {};
+  const auto cluster = node_.maps->get_view();
+  const bool has_witness =
+      std::ranges::any_of(cluster->get_map().depots(), [&](const pb::DepotInfo& depot) {
+        return depot.state() <= pb::DEPOT_STATE_DOWN && depot.name() != registration.depot().name();
+      });
+  if (!has_witness) return {};
+  return make_error(
+      ErrorCode::kBusy,
+      "a new disk gets its depot ID once an existing depot has confirmed the cluster map");
+}
+
 void RequestHandler::execute_request(const rpc::Identity& peer, pb::MetaRequest request,
                                      rpc::Responder<pb::MetaReply> responder) {
   if (request.has_user() && request.user() == 0) {
@@ -85,11 +107,17 @@ void RequestHandler::execute_request(const rpc::Identity& peer, pb::MetaRequest 
   if (!handler) return responder.respond(make_reply(std::unexpected(handler.error())));
   const auto leader = replicas_.find_leader(request.shard());
   if (!leader) return responder.respond(make_reply(make_not_leader_error(request.shard())));
+  if (const Status status = check_new_disk(request); !status) {
+    return responder.respond(make_reply(std::unexpected(status.error())));
+  }
+  const bool confirms_map =
+      request.operation() == op::kRenewLeases.id && request.shard() == kRootShard;
   prometheus::Histogram* latency = latency_histograms_.at(request.operation());
   leader->execute_request(**handler, std::move(request), peer.name,
-                          [responder = std::move(responder), latency,
+                          [this, confirms_map, responder = std::move(responder), latency,
                            start_time = Clock::now()](const pb::MetaReply& reply) mutable {
                             const Duration elapsed = Clock::now() - start_time;
+                            if (confirms_map && !reply.has_error()) is_map_unconfirmed_ = false;
                             responder.respond(reply);
                             latency->Observe(get_seconds(elapsed));
                           });

@@ -22,6 +22,8 @@ class RequestHandler {
                                                  const pb::MetaRequest& request) const;
   void execute_request(const rpc::Identity& peer, pb::MetaRequest request,
                        rpc::Responder<pb::MetaReply> responder);
+  /// Fails with kBusy if `request` registers a new disk while the map may have lost a depot.
+  Status check_new_disk(const pb::MetaRequest& request) const;
   Result<Buffer> get_encoded_map(rpc::Role role);
   pb::NodeStatus get_node_status() const;
 
@@ -30,6 +32,9 @@ class RequestHandler {
   const ReplicaSet& replicas_;
   const raft::Host& host_;
   absl::flat_hash_map<uint32_t, prometheus::Histogram*> latency_histograms_;  // By operation.
+  /// The node started with depots in its map, and none has renewed with shard 0 here since. Such a
+  /// renewal would reveal a rollback.
+  std::atomic<bool> is_map_unconfirmed_ = false;
 
   std::mutex map_mutex_;
   uint64_t encoded_map_version_ = 0;

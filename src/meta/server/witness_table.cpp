@@ -9,6 +9,8 @@ namespace {
 
 /// How long the other depots have to report after the first witness. Some may be gone for good.
 constexpr Duration kReportTimeout = 3s;
+/// Leaves room for later versions, whatever a client reports.
+constexpr uint64_t kMaxMapVersion = uint64_t{1} << 62;
 
 auto get_order(const pb::LineagePosition& position) {
   return std::tuple(position.generation(), position.term(), position.index());
@@ -29,6 +31,12 @@ void WitnessTable::add_report(const rpc::Identity& client, const pb::SeenPositio
       positions_[shard] = position;
     }
   }
+}
+
+void WitnessTable::add_map_version(uint64_t version) {
+  const std::lock_guard lock(mutex_);
+  if (version < kMaxMapVersion)
+    highest_map_version_ = std::max(highest_map_version_.load(), version);
 }
 
 bool WitnessTable::has_enough_reports() const {

@@ -15,6 +15,9 @@ class WitnessTable {
 
   /// `positions` is empty if `client` runs an older program.
   void add_report(const rpc::Identity& client, const pb::SeenPositions& positions);
+  /// Records the version of a client's map of this cluster.
+  void add_map_version(uint64_t version);
+  uint64_t get_highest_map_version() const { return highest_map_version_; }
   /// A raft::WitnessLookup.
   std::optional<raft::EntryId> find_witnessed_entry(ShardId shard);
 
@@ -23,6 +26,7 @@ class WitnessTable {
 
   const client::MapCache& maps_;
   const ReplicaSet& replicas_;
+  std::atomic<uint64_t> highest_map_version_ = 0;
   std::mutex mutex_;
   std::set<std::string> depot_names_;
   std::optional<TimePoint> first_report_time_;
