@@ -8,6 +8,7 @@
 
 #include <atomic>
 #include <csignal>
+#include <cstring>
 #include <ctime>
 #include <optional>
 #include <utility>
@@ -22,7 +23,10 @@ constexpr int kFlags2Shift = 32;
 RequestSequencer append_sequencer;      // By offset.
 RequestSequencer page_write_sequencer;  // By request ID.
 
+std::atomic<bool> has_extended_setxattr = false;
+
 thread_local uint32_t request_opcode = 0;
+thread_local uint32_t setxattr_flags = 0;
 thread_local KernelFeatures kernel_features;
 thread_local std::optional<RequestSequencer::Position> request_append;
 thread_local RequestSequencer::Position request_position;
@@ -103,9 +107,20 @@ ssize_t write_before(TimePoint deadline, int descriptor, const iovec* parts, int
 KernelFeatures parse_init(const fuse_in_header& header) {
   const auto& init = *reinterpret_cast<const fuse_init_in*>(&header + 1);
   const uint64_t flags2 = init.flags & FUSE_INIT_EXT ? init.flags2 : 0;
+  has_extended_setxattr = (init.flags & FUSE_SETXATTR_EXT) != 0;
   utsname system{};
   CHECK(uname(&system) == 0);
   return KernelFeatures::detect(init.flags | flags2 << kFlags2Shift, system.release);
+}
+
+/// Removes the fields that libfuse does not know from a SETXATTR request, and returns its new size.
+ssize_t extract_setxattr_flags(fuse_in_header& header) {
+  constexpr size_t kExtensionSize = sizeof(fuse_setxattr_in) - FUSE_COMPAT_SETXATTR_IN_SIZE;
+  auto* arguments = reinterpret_cast<fuse_setxattr_in*>(&header + 1);
+  setxattr_flags = arguments->setxattr_flags;
+  char* name = reinterpret_cast<char*>(arguments + 1);
+  std::memmove(name - kExtensionSize, name, header.len - sizeof(header) - sizeof(*arguments));
+  return header.len -= kExtensionSize;
 }
 
 const fuse_write_in& get_write(const fuse_in_header& header) {
@@ -132,6 +147,8 @@ Status install_channel(fuse_session* session) {
 }
 
 KernelFeatures get_kernel_features() { return kernel_features; }
+
+bool must_clear_setgid() { return (setxattr_flags & FUSE_SETXATTR_ACL_KILL_SGID) != 0; }
 
 void set_reply_deadline(TimePoint deadline) {
   if (!reply_deadline) reply_deadline = deadline;
@@ -162,6 +179,9 @@ ssize_t read_request(int descriptor, void* buffer, size_t size, void* /*user_dat
   }
   if (result > 0) request_opcode = header.opcode;
   if (result > 0 && header.opcode == FUSE_INIT) kernel_features = parse_init(header);
+  if (result > 0 && header.opcode == FUSE_SETXATTR && has_extended_setxattr) {
+    result = extract_setxattr_flags(*static_cast<fuse_in_header*>(buffer));
+  }
   return result;
 }
 
@@ -175,6 +195,9 @@ ssize_t write_message(int descriptor, iovec* parts, int count, void* /*user_data
   if (is_reply && std::exchange(is_page_write, false))
     page_write_sequencer.finish_request(request_position);
   if (!is_reply || count < 2) return writev(descriptor, parts, count);
+  if (request_opcode == FUSE_INIT && has_extended_setxattr) {
+    static_cast<fuse_init_out*>(parts[1].iov_base)->flags |= FUSE_SETXATTR_EXT;
+  }
   if (request_opcode == FUSE_INIT && kernel_features.has_shared_mappings) {
     static_cast<fuse_init_out*>(parts[1].iov_base)->flags2 |= kDirectIoAllowMmap >> kFlags2Shift;
   }

@@ -17,6 +17,10 @@ Status install_channel(fuse_session* session);
 /// Requires that this thread's request is INIT.
 KernelFeatures get_kernel_features();
 
+/// Requires that this thread's request is SETXATTR. Returns whether the kernel has found that the
+/// caller may not keep the setgid bit with a new access ACL.
+bool must_clear_setgid();
+
 /// The kernel starts a timeout when it gets the reply, which a paused process may send long after
 /// its lease has ended. So this thread's next reply loses its timeouts unless its write starts by
 /// `deadline`. Of several calls before one reply, the first counts.
