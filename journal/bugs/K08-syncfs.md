@@ -1,0 +1,21 @@
+# K8: `syncfs` saved nothing (partly fixed)
+
+**Found by.** An independent model-run test of the documented limits.
+
+**Symptom.** Bytes written before a successful `syncfs` were lost when the mount was killed.
+
+**Cause.** The kernel sends no SYNCFS to a `fuse` mount. The manual wrongly said that only virtiofs gets it:
+since Linux 6.18 (commit d3906d8f3cee), `fuseblk` mounts do.
+
+**Fix.** There, a root mount takes that type, on an empty loop device whose node is in a detached tmpfs, so
+that the source is still `exnode`. libfuse 3.14 lacks SYNCFS, so the channel passes it on as ACCESS. The
+handler saves all files, and reports each loss to one `syncfs`, as Linux does. Failing until every file's
+own report was rejected by reasoning: one user's abandoned file would fail everybody's `syncfs` for ever.
+
+**Still open.** Older kernels, users' mounts, and mounts without a loop device get no request. Only saving
+every write before it returns would help them, which was not built.
+
+**Test.** `tests/regressions/mount/test_syncfs.py`, with an expected failure for the open case.
+
+**Cost.** `sync` and `umount` wait for a paused mount, and for unsaved bytes in an outage. The `exnode`
+command of an earlier release does not recognize the new type. Speed was not measured.

@@ -1,0 +1,11 @@
+# K40: one user can delay others (no broken promise)
+
+**Found by.** It was already a documented limit.
+
+**Symptom.** 4,608 blocked background requests fill the kernel's queue for all users of a mount. One
+client's flood of commands raises others' write p99 from 8 to 66 ms.
+
+**Assessment.** Both are delays, with no loss or wrong answer. The kernel has one queue for a connection,
+which the documented isolation excepts. No latency bound is promised beside another client's load.
+
+**Attempts.** None.

@@ -1,0 +1,15 @@
+# K50: gaps in POSIX behavior (partly fixed)
+
+**Found by.** It was already a documented limit.
+
+**Fixed.** A call that gives `EINTR` has had no effect: a surviving caller gets it only from a wait for a
+lock (R7).
+
+**Still open.** `fallocate` reserves neither space nor quota; stored bytes are immutable, so every overwrite
+needs new space. Quotas can be exceeded across shards. `MAP_SHARED` gives `ENODEV` on Linux 6.1, whose
+kernel refuses it for direct handles. Each refused write or mapping is reported.
+
+**Attempts.** None for the open parts; see [older kernels](../older-kernels.md).
+
+**Test.** `tests/regressions/mount/test_interrupted_calls.py`; an expected failure for `fallocate` in
+`test_open_limits.py`.

@@ -1,0 +1,69 @@
+"""Differences from a local file system that are still open."""
+
+import fcntl
+import multiprocessing
+import os
+import signal
+import time
+
+import pytest
+
+from support import (KIB, USER_ID, capture_error, check_precondition, create_file,
+                     make_depot_option)
+
+
+@pytest.mark.xfail(reason="K16: the kernel sends no lock request for a directory", strict=True)
+def test_directory_lock_excludes_other_mount(cluster):
+    cluster.create("--no-throttle", make_depot_option(ssd=4), mount_count=2)
+    errors = [capture_error(fcntl.flock, os.open(mount, os.O_RDONLY), fcntl.LOCK_EX | fcntl.LOCK_NB)
+              for mount in cluster.mounts]
+    assert errors != [None, None]
+
+
+@pytest.mark.xfail(reason="K32: the kernel discards signals to an exiting process", strict=False)
+def test_sigkill_ends_exit_that_waits_for_outage(cluster):
+    cluster.create("--no-throttle", make_depot_option(ssd=4))
+    meta_pids = [process["pid"] for process in cluster.list_processes().values()
+                 if process["role"] == "meta"]
+
+    def write_and_exit():
+        os.write(os.open(cluster.mounts[0] / "file", os.O_WRONLY | os.O_CREAT), b"record")
+        for pid in meta_pids:
+            os.kill(pid, signal.SIGSTOP)
+
+    process = multiprocessing.Process(target=write_and_exit)
+    process.start()
+    time.sleep(2)
+    process.kill()
+    time.sleep(3)
+    has_exited = not process.is_alive()
+    for pid in meta_pids:
+        os.kill(pid, signal.SIGCONT)
+    assert has_exited
+
+
+@pytest.mark.xfail(reason="K35: a lock call waits 5 s for a delegation's recall", strict=False)
+def test_nonblocking_lock_does_not_wait_for_paused_mount(cluster):
+    cluster.create("--no-throttle", make_depot_option(ssd=4), mount_count=2)
+    pid = cluster.list_processes()["mount0"]["pid"]
+    descriptors = [os.open(mount / "file", os.O_RDWR | os.O_CREAT) for mount in cluster.mounts]
+    for operation in [fcntl.LOCK_EX, fcntl.LOCK_UN] * 20:
+        fcntl.flock(descriptors[0], operation)
+    os.kill(pid, signal.SIGSTOP)
+    start_time = time.monotonic()
+    capture_error(fcntl.flock, descriptors[1], fcntl.LOCK_EX | fcntl.LOCK_NB)
+    elapsed_seconds = time.monotonic() - start_time
+    os.kill(pid, signal.SIGCONT)
+    assert elapsed_seconds < 4, f"elapsed_seconds={elapsed_seconds:.1f}"
+
+
+@pytest.mark.xfail(reason="K50: fallocate reserves nothing", strict=False)
+def test_write_into_allocated_range_succeeds(cluster):
+    cluster.create("--no-throttle", make_depot_option(ssd=4))
+    path = create_file(cluster.mounts[0] / "file", b"", USER_ID)
+    cluster.run_exnode("quota", "set", "--user", USER_ID, "--bytes", KIB)
+    time.sleep(2)
+    descriptor = os.open(path, os.O_WRONLY)
+    is_allocated = capture_error(os.posix_fallocate, descriptor, 0, 64 * KIB) is None
+    check_precondition(os.write(descriptor, bytes(64 * KIB)) == 64 * KIB, "the write was short")
+    assert not is_allocated or capture_error(os.fsync, descriptor) is None
