@@ -11,8 +11,8 @@ namespace exnode::client {
 inline LeaseKey make_listing_key(InodeId directory) { return {directory, "/"}; }
 
 /// Never leased. A shard counts it as unsettled while a client may serve a name in `directory` as
-/// it was before a rename.
-inline LeaseKey make_renames_key(InodeId directory) { return {directory, "/renames"}; }
+/// it was before a change.
+inline LeaseKey make_all_entries_key(InodeId directory) { return {directory, "/entries"}; }
 
 /// Its revocation asks the holder of the lock delegation on `inode` to return it.
 inline LeaseKey make_delegation_key(InodeId inode) { return {inode, "/locks"}; }

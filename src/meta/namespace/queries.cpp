@@ -119,7 +119,7 @@ Result<pb::ReadDirectoryReply> read_directory(QueryContext& context,
                         return true;
                       });
   TRY(status);
-  context.settled_key = client::make_renames_key(request.directory());
+  context.settled_key = client::make_all_entries_key(request.directory());
   if (reply.entries().empty()) TRY(check_directory(context.store, request.directory()));
   if (request.include_records()) {
     // Neighboring records are cheapest to read in ascending order.

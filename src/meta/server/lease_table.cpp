@@ -69,7 +69,7 @@ bool LeaseTable::grant_lease(SessionId session, const LeaseKey& key, uint64_t in
   const auto holder = holders_.find(session);
   const bool is_contended = now < bucket.contended_until || unsettled_keys_.contains(key) ||
                             (key == client::make_listing_key(key.inode) &&
-                             unsettled_keys_.contains(client::make_renames_key(key.inode)));
+                             unsettled_keys_.contains(client::make_all_entries_key(key.inode)));
   if (holder == holders_.end() || bucket.changed_index > index || (is_contended && !is_required) ||
       holder->second.revocations.size() >= kMaxRevocationsPerUpdate ||
       grant_counts_[0] + grant_counts_[1] >= (is_required ? 2 : 1) * kMaxGrantCount) {
@@ -148,7 +148,7 @@ LeaseTable::RenamePointer LeaseTable::record_rename(std::span<const LeaseKey> ke
   auto rename = std::make_shared<Rename>(Rename{.time = now});
   for (const LeaseKey& key : keys) {
     if (!key.is_renamed) continue;
-    rename->keys.insert(rename->keys.end(), {key, client::make_renames_key(key.inode)});
+    rename->keys.push_back(key);
     recent_renames_.find_or_insert(key) = rename;
     for (const Grants& grants : grants_) {
       const auto grant = grants.find(key);
@@ -207,10 +207,15 @@ void LeaseTable::revoke_lease(SessionId session, const LeaseKey& key, uint32_t o
   Holder& holder = entry->second;
   const uint64_t sequence =
       key == make_earlier_terms_key() ? kEarlierTermsSequence : ++last_sequence_;
-  holder.revocations.push_back({key, holder.expiry, sequence, rename});
+  std::vector<LeaseKey> linked_keys = rename ? rename->keys : std::vector<LeaseKey>();
   if (rename) {
-    for (const LeaseKey& linked : rename->keys) unsettled_keys_[linked].sequences.insert(sequence);
+    for (const LeaseKey& entry : rename->keys)
+      linked_keys.push_back(client::make_all_entries_key(entry.inode));
+  } else if (operation != kNoOperation && !key.name.empty()) {
+    linked_keys.push_back(client::make_all_entries_key(key.inode));
   }
+  for (const LeaseKey& linked : linked_keys) unsettled_keys_[linked].sequences.insert(sequence);
+  holder.revocations.push_back({key, holder.expiry, sequence, std::move(linked_keys)});
   UnsettledKey& unsettled = unsettled_keys_[key];
   unsettled.sequences.insert(sequence);
   if (operation != kNoOperation) {
@@ -295,9 +300,7 @@ void LeaseTable::settle_key(const LeaseKey& key, uint64_t sequence) {
 void LeaseTable::settle_revocation(Revocation& revocation) {
   if (std::exchange(revocation.is_settled, true)) return;
   settle_key(revocation.key, revocation.sequence);
-  if (const RenamePointer rename = std::move(revocation.rename)) {
-    for (const LeaseKey& linked : rename->keys) settle_key(linked, revocation.sequence);
-  }
+  for (const LeaseKey& linked : revocation.linked_keys) settle_key(linked, revocation.sequence);
 }
 
 void LeaseTable::settle_next_revocation(Holder& holder) {

@@ -92,8 +92,8 @@ class LeaseTable {
   struct Revocation {
     LeaseKey key;
     TimePoint deadline;
-    uint64_t sequence = 0;  // Among those of all holders.
-    RenamePointer rename;
+    uint64_t sequence = 0;              // Among those of all holders.
+    std::vector<LeaseKey> linked_keys;  ///< Unsettled for as long as `key` is.
     bool is_settled = false;
   };
   struct Holder {
