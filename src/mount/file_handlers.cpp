@@ -326,6 +326,9 @@ Status handle_copy_file_range(Request& request, fuse_ino_t /*source_inode*/, off
   const PageCache::Hold resize = mount.pages.start_resize(inode);
   const absl::Cleanup end_copy = [&] { mount.kernel_inodes.finish_copy(inode); };
   mount.synchronizer.start_copy(inode, stop_token);
+  if (const auto& file = get_handle<OpenFile>(source_info); file.updates_atime) {
+    mount.access_times.record_access(TRY(mount.names.get_inode(file.identity.inode, stop_token)));
+  }
   length = std::min(length, kMaxCopySize);
   size_t copied_size = 0;
   while (copied_size < length) {

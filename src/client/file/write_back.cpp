@@ -5,6 +5,7 @@
 
 #include "client/operations/data_changes.h"
 #include "client/operations/layout.h"
+#include "exnode/write_times.h"
 
 namespace exnode::client {
 namespace {
@@ -64,6 +65,7 @@ WriteBatch& WriteBack::prepare_batch(bool is_append, const CommitConditions& con
     open_batch_->get_conditions() = conditions;
     open_batch_time_ = now;
   }
+  seen_version_ = record_.version();
   return *open_batch_;
 }
 
@@ -123,7 +125,8 @@ std::shared_ptr<const pb::Policy> WriteBack::find_coded_policy() const {
 }
 
 uint64_t WriteBack::close_batch(std::optional<int64_t> mtime_ns) {
-  if (open_batch_) closed_batches_.push_back({std::move(open_batch_), next_sequence_++, mtime_ns});
+  if (open_batch_)
+    closed_batches_.push_back({std::move(open_batch_), next_sequence_++, mtime_ns, seen_version_});
   return next_sequence_;
 }
 
@@ -240,6 +243,7 @@ std::optional<WriteBack::CommitTask> WriteBack::start_commit() {
   }
   CommitTask task;
   std::optional<int64_t> mtime_ns;
+  uint64_t seen_version = 0;
   for (ClosedBatch& batch : closed_batches_) {
     // The shard would refuse a commit with two policies, whichever is current.
     if (batch.stage != Stage::kUploaded || batch.policy != closed_batches_.front().policy ||
@@ -248,13 +252,19 @@ std::optional<WriteBack::CommitTask> WriteBack::start_commit() {
     }
     batch.stage = Stage::kCommitting;
     mtime_ns = batch.explicit_mtime_ns;
+    seen_version = batch.seen_version;
   }
   is_mutating_ = true;
   base_size_ = record_.size();
   base_data_version_ = record_.data_version();
   task.request = task.builder.make_request(inode_);
   if (supports_conditions()) task.builder.add_conditions(task.request);
-  if (mtime_ns) task.request.set_mtime_ns(*mtime_ns);
+  if (mtime_ns) {
+    task.request.set_mtime_ns(*mtime_ns);
+    task.request.set_is_mtime_explicit(true);
+  } else {
+    task.request.set_seen_version(seen_version);
+  }
   return task;
 }
 
@@ -294,8 +304,9 @@ void WriteBack::handle_commit_failure(ClosedBatch& batch, const Error& error, Ef
 
 WriteBack::ClosedBatch& WriteBack::split_batch(ClosedBatch& batch, uint64_t length) {
   const auto position = std::ranges::find(closed_batches_, batch.writes, &ClosedBatch::writes);
-  return *closed_batches_.insert(std::next(position), {batch.writes->split_after(length),
-                                                       batch.sequence, batch.explicit_mtime_ns});
+  return *closed_batches_.insert(std::next(position),
+                                 {batch.writes->split_after(length), batch.sequence,
+                                  batch.explicit_mtime_ns, batch.seen_version});
 }
 
 void WriteBack::handle_page_conflict(ClosedBatch& batch) {
@@ -398,12 +409,11 @@ void WriteBack::merge_record(pb::Inode& record) {
 void WriteBack::overlay_attributes(pb::Inode& record) {
   merge_record(record);
   const uint64_t saved_size = record.size();
-  const auto add_batch = [&](const WriteBatch& batch, uint64_t new_size) {
+  const auto add_batch = [&](const WriteBatch& batch, uint64_t seen_version, uint64_t new_size) {
     record.set_size(new_size);
     record.set_mapped_bytes(
         std::min(new_size, record.mapped_bytes() + batch.get_bytes().get_byte_count()));
-    record.set_mtime_ns(batch.get_mtime_ns());
-    record.set_ctime_ns(std::max(record.ctime_ns(), batch.get_mtime_ns()));
+    apply_write_time(record, batch.get_mtime_ns(), seen_version);
   };
   // The record may already include the commit in flight, whose appends must not count twice.
   // base_size_ may predate another client's truncation.
@@ -411,12 +421,13 @@ void WriteBack::overlay_attributes(pb::Inode& record) {
   for (const ClosedBatch& batch : closed_batches_) {
     if (batch.stage == Stage::kCommitting) {
       committing_size = get_size_after(*batch.writes, committing_size);
-      add_batch(*batch.writes, std::max(record.size(), committing_size));
+      add_batch(*batch.writes, batch.seen_version, std::max(record.size(), committing_size));
     } else {
-      add_batch(*batch.writes, get_size_after(*batch.writes, record.size()));
+      add_batch(*batch.writes, batch.seen_version, get_size_after(*batch.writes, record.size()));
     }
   }
-  if (open_batch_) add_batch(*open_batch_, get_size_after(*open_batch_, record.size()));
+  if (open_batch_)
+    add_batch(*open_batch_, seen_version_, get_size_after(*open_batch_, record.size()));
   if (size_hold_count_ > 0) record.set_size(std::clamp(held_size_, saved_size, record.size()));
 }
 

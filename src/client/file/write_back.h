@@ -159,6 +159,7 @@ class WriteBack {
     std::unique_ptr<WriteBatch> writes;
     uint64_t sequence = 0;
     std::optional<int64_t> explicit_mtime_ns;
+    uint64_t seen_version = 0;
     Stage stage = Stage::kQueued;
     std::optional<PolicyId> policy;  ///< Of the last attempt.
     Upload upload;
@@ -191,6 +192,7 @@ class WriteBack {
   pb::Inode record_;  ///< The newest committed record seen.
   std::unique_ptr<WriteBatch> open_batch_;
   TimePoint open_batch_time_;
+  uint64_t seen_version_ = 0;  ///< Of record_, at the last write.
   std::list<ClosedBatch> closed_batches_;
   uint64_t next_sequence_ = 0;
   uint32_t busy_streams_ = 0;  ///< A bit for each stream index to which a batch is being sent.

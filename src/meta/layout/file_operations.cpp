@@ -6,6 +6,7 @@
 #include <cerrno>
 
 #include "client/operations/layout.h"
+#include "exnode/write_times.h"
 #include "meta/layout/capabilities.h"
 #include "meta/layout/data_changes.h"
 #include "meta/layout/exnode_table.h"
@@ -19,6 +20,9 @@ namespace {
 
 /// Applies before format version 3, where the client repeats an incomplete request.
 constexpr size_t kResizePageLimit = 16;
+
+/// A ctime that is further from the leader's clock comes from a mount with a wrong one.
+constexpr int64_t kMaxCtimeErrorNs = std::chrono::nanoseconds(1min).count();
 
 struct ReplyLimits {
   int extent_count;
@@ -37,10 +41,29 @@ Result<pb::Inode> load_regular_file(const Reader& store, InodeId id) {
   return inode;
 }
 
-void store_data_change(CommandContext& context, pb::Inode& inode, int64_t mtime_ns) {
+void set_commit_times(const CommandContext& context, const pb::CommitWriteRequest& request,
+                      pb::Inode& inode) {
+  if (context.format_version < 3 || !request.has_seen_version()) {
+    inode.set_mtime_ns(request.mtime_ns() != 0 ? request.mtime_ns() : context.time_ns);
+    inode.set_ctime_ns(context.time_ns);
+    if (context.format_version >= 3 && request.is_mtime_explicit()) {
+      inode.set_explicit_mtime_version(inode.version() + 1);
+    }
+    return;
+  }
+  const int64_t old_ctime_ns = inode.ctime_ns();
+  // The contents never change without one of the two times.
+  if (!apply_write_time(inode, request.mtime_ns(), request.seen_version())) {
+    inode.set_ctime_ns(old_ctime_ns + 1);
+  }
+  if (inode.ctime_ns() < context.time_ns - kMaxCtimeErrorNs ||
+      inode.ctime_ns() > context.time_ns + kMaxCtimeErrorNs) {
+    inode.set_ctime_ns(context.time_ns);
+  }
+}
+
+void store_data_change(CommandContext& context, pb::Inode& inode) {
   inode.set_data_version(inode.data_version() + 1);
-  inode.set_mtime_ns(mtime_ns);
-  inode.set_ctime_ns(context.time_ns);
   store_inode(context, inode);
 }
 
@@ -168,7 +191,8 @@ Result<pb::CommitWriteReply> commit_write(CommandContext& context,
   for (const ExnodeFragmented& event : exnode.flush()) context.events.emplace_back(event);
   segments.flush();
   record_commit(context, inode, extents);
-  store_data_change(context, inode, request.mtime_ns() != 0 ? request.mtime_ns() : context.time_ns);
+  set_commit_times(context, request, inode);
+  store_data_change(context, inode);
   announce_staged_bytes(context, inode, extents, segments);
   return reply;
 }
@@ -201,7 +225,9 @@ Result<pb::ResizeReply> resize_file(CommandContext& context, const pb::ResizeReq
   } else {
     record_removal(context, inode, inode.size(), old_size);
   }
-  store_data_change(context, inode, context.time_ns);
+  inode.set_mtime_ns(context.time_ns);
+  inode.set_ctime_ns(context.time_ns);
+  store_data_change(context, inode);
   return reply;
 }
 
