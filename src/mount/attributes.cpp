@@ -63,7 +63,10 @@ Attributes make_attributes(Request& request, pb::Inode record, KernelInodes::Rep
   struct stat attributes{};
   attributes.st_ino = record.id();
   attributes.st_mode = record.mode();
-  attributes.st_nlink = record.link_count();
+  if (reply == KernelInodes::Reply::kForced)
+    mount.kernel_inodes.get_link_removals().finish_removal(record.id());
+  attributes.st_nlink =
+      mount.kernel_inodes.get_link_removals().get_link_count(record, !request.is_internal());
   attributes.st_uid = record.uid();
   attributes.st_gid = record.gid();
   attributes.st_rdev = record.device();
@@ -82,9 +85,10 @@ void start_grants() { set_reply_deadline(Clock::now() + kKernelTimeoutSlack); }
 
 /// Returns 0 for a file that this mount is writing, since a commit changes times and block count.
 double grant_attribute_timeout(MountState& mount, NodeId node, const pb::Inode& record,
-                               uint64_t reported_size) {
+                               const struct stat& reported) {
+  if (reported.st_nlink != record.link_count()) return 0;
   if (S_ISREG(record.mode())) {
-    if (reported_size != record.size()) return 0;
+    if (std::cmp_not_equal(reported.st_size, record.size())) return 0;
     const auto file = mount.pages.find_open_file(record.id());
     if ((file && file->writer_count > 0) || mount.file_io->has_dirty_bytes(record.id())) return 0;
   } else if (mount.directory_moves.has_recent_move() || !mount.directory_nodes.is_current(node)) {
@@ -158,10 +162,9 @@ Status handle_getattr(Request& request, fuse_ino_t inode, fuse_file_info* info) 
   start_grants();
   const uint64_t unsaved_size = mount.file_io->get_unsaved_size(inode, readable_size);
   const bool has_lost_size = unsaved_size > readable_size;
-  const double timeout =
-      mount.synchronizer.validate_acls(record) && !has_lost_size
-          ? grant_attribute_timeout(mount, request.node, record, attributes.st_size)
-          : 0;
+  const double timeout = mount.synchronizer.validate_acls(record) && !has_lost_size
+                             ? grant_attribute_timeout(mount, request.node, record, attributes)
+                             : 0;
   const uint64_t size =
       has_lost_size && info == nullptr && is_fstat_with_pending_loss(request, inode)
           ? unsaved_size
@@ -200,11 +203,9 @@ Result<pb::Inode> change_attributes(Request& request, InodeId inode, const struc
   const bool changes_size = fields & FUSE_SET_ATTR_SIZE;
   // The kernel clears setuid bits by sending a whole mode, which may predate another mount's chmod.
   if (changes_size) fields &= ~FUSE_SET_ATTR_MODE;
-  TRY(check_attribute_change(request, inode, values, fields));
+  if (changes_size && info == nullptr) TRY(check_squashed_access(request, inode, W_OK));
   // A truncation sets mtime by itself.
   if (changes_size && (fields & FUSE_SET_ATTR_MTIME_NOW)) fields &= ~FUSE_SET_ATTR_MTIME;
-  auto change = make_change(inode, values, fields);
-  if (change.has_uid() || change.has_gid()) TRY(clear_privileges_on_chown(request, change));
   if (changes_size) {
     pb::ResizeRequest resize;
     resize.set_inode(inode);
@@ -220,9 +221,18 @@ Result<pb::Inode> change_attributes(Request& request, InodeId inode, const struc
                                  FUSE_SET_ATTR_ATIME | FUSE_SET_ATTR_MTIME;
     if ((fields & kOtherFields) == 0) return record;
   }
-  if (change.has_mtime_ns()) TRY(mount.file_io->flush_inode(inode, change.mtime_ns(), stop_token));
-  if (change.has_atime_ns()) TRY(mount.access_times.cancel_update(inode, stop_token));
-  return mount.names.set_attributes(change, stop_token);
+  return run_checked_change(request, [&](PermissionCheck& check) -> Result<pb::Inode> {
+    const auto change =
+        TRY(check_attribute_change(request, check, make_change(inode, values, fields), fields));
+    if (change.has_mtime_ns()) {
+      // A later write-back of earlier stores would replace the time. A truncation blocks
+      // write-back.
+      if (!changes_size && mount.pages.may_have_dirty_pages(inode)) mount.pages.drop_pages(inode);
+      TRY(mount.file_io->flush_inode(inode, change.mtime_ns(), stop_token));
+    }
+    if (change.has_atime_ns()) TRY(mount.access_times.cancel_update(inode, stop_token));
+    return mount.names.set_attributes(change, stop_token);
+  });
 }
 
 Status handle_setattr(Request& request, fuse_ino_t inode, struct stat* values, int fields,
@@ -306,7 +316,7 @@ fuse_entry_param make_entry(Request& request, const LeaseKey& entry, const pb::I
   if (entry.inode == SelfClient::kIndexInode || (choice && choice->is_moving)) return reply;
   start_grants();
   if (!mount.synchronizer.validate_acls(record)) return reply;
-  reply.attr_timeout = grant_attribute_timeout(mount, reply.ino, record, reply.attr.st_size);
+  reply.attr_timeout = grant_attribute_timeout(mount, reply.ino, record, reply.attr);
   // With root squash, every path walk must reach check_squashed_access.
   if (squashes_root(mount) || !mount.directory_nodes.is_current(request.node)) return reply;
   const Duration timeout = mount.timeouts.grant_entry(entry, record.id());

@@ -4,6 +4,7 @@
 #include <cstdio>
 
 #include "mount/attributes.h"
+#include "mount/entry_commands.h"
 #include "mount/root_squash.h"
 
 namespace exnode::mount {
@@ -111,14 +112,14 @@ Status handle_symlink(Request& request, const char* target, NodeId parent, const
 
 Status handle_link(Request& request, fuse_ino_t inode, NodeId parent, const char* name) {
   const InodeId directory = request.resolve_node(parent);
-  TRY(check_squashed_access(request, directory, W_OK | X_OK));
+  request.mount.kernel_inodes.get_link_removals().finish_removal(inode);
   const LeaseKey entry{directory, name};
   const KernelTimeouts::Mutation mutation(request.mount.timeouts, entry);
   pb::LinkRequest link;
   link.set_directory(directory);
   link.set_name(name);
   link.set_inode(inode);
-  const pb::Inode record = TRY(request.mount.names.link(link, request.get_stop_token()));
+  const pb::Inode record = TRY(send_link(request, std::move(link)));
   request.mount.invalidator.update_other_nodes(parent, name);
   const ForcedReplyScope forced_reply(request, inode);
   fuse_entry_param reply = make_entry(request, entry, record);
@@ -127,16 +128,27 @@ Status handle_link(Request& request, fuse_ino_t inode, NodeId parent, const char
   return {};
 }
 
+/// See LinkRemovals::start_removal.
+Result<std::shared_ptr<void>> start_link_removal(Request& request, const LeaseKey& entry) {
+  MountState& mount = request.mount;
+  const auto record = mount.names.look_up(entry, request.get_stop_token());
+  // A dangling entry stays removable.
+  if (!record && record.error().code != ErrorCode::kPosix) return std::unexpected(record.error());
+  if (!record || !*record) return nullptr;
+  return mount.kernel_inodes.get_link_removals().start_removal(**record, mount.self_client);
+}
+
 template <bool kIsDirectory>
 Status handle_remove(Request& request, fuse_ino_t directory, const char* name) {
-  TRY(check_squashed_entry_change(request, {directory, name}));
   const KernelTimeouts::Mutation mutation(request.mount.timeouts, {directory, name});
+  const auto link_removal =
+      kIsDirectory ? nullptr : TRY(start_link_removal(request, {directory, name}));
   pb::RemoveRequest remove;
   remove.set_directory(directory);
   remove.set_name(name);
   remove.set_is_directory(kIsDirectory);
   const TimePoint start_time = Clock::now();
-  const auto reply = TRY(request.mount.names.remove(remove, request.get_stop_token()));
+  const auto reply = TRY(send_removal(request, std::move(remove)));
   if (kIsDirectory) request.mount.directory_nodes.record_removal({request.node, name}, start_time);
   request.mount.removed_inodes.add_records(reply);
   request.mount.inode_count.invalidate_count();
@@ -154,14 +166,13 @@ Status handle_rename(Request& request, fuse_ino_t source_directory, const char* 
                      NodeId target_node, const char* target_name, unsigned flags) {
   MountState& mount = request.mount;
   const InodeId target_directory = mount.directory_nodes.get_inode(target_node);
-  TRY(check_squashed_entry_change(request, {source_directory, source_name}));
-  TRY(check_squashed_entry_change(request, {target_directory, target_name}));
   if ((flags & ~(RENAME_NOREPLACE | RENAME_EXCHANGE)) != 0) return make_posix_error(EINVAL);
   const LeaseKey source{source_directory, source_name};
   const LeaseKey target{target_directory, target_name};
   const KernelTimeouts::Mutation source_mutation(mount.timeouts, source);
   const KernelTimeouts::Mutation target_mutation(mount.timeouts, target);
   const auto cached_source = mount.names.get_cache().find_entry(source);
+  const auto link_removal = flags == 0 ? TRY(start_link_removal(request, target)) : nullptr;
 
   pb::RenameRequest rename;
   rename.set_source_directory(source_directory);
@@ -170,7 +181,7 @@ Status handle_rename(Request& request, fuse_ino_t source_directory, const char* 
   rename.set_target_name(target_name);
   rename.set_flags(flags);
   const TimePoint start_time = Clock::now();
-  const auto reply = TRY(mount.names.rename(rename, request.get_stop_token()));
+  const auto reply = TRY(send_rename(request, std::move(rename)));
   if (flags == 0) mount.directory_nodes.record_removal({target_node, target_name}, start_time);
   mount.removed_inodes.add_records(reply);
   mount.inode_count.invalidate_count();
@@ -196,14 +207,13 @@ Status handle_rename(Request& request, fuse_ino_t source_directory, const char* 
 }  // namespace
 
 Result<pb::Inode> create_inode(Request& request, const LeaseKey& entry, pb::CreateRequest details) {
-  TRY(check_squashed_access(request, entry.inode, W_OK | X_OK));
   const KernelTimeouts::Mutation mutation(request.mount.timeouts, entry);
   details.set_directory(entry.inode);
   details.set_name(entry.name);
   details.set_umask(S_ISLNK(details.mode()) ? 0 : request.caller.umask);
   details.set_uid(request.caller.uid);
   details.set_gid(request.caller.gid);
-  pb::Inode record = TRY(request.mount.names.create(std::move(details), request.get_stop_token()));
+  pb::Inode record = TRY(send_creation(request, std::move(details)));
   request.mount.inode_count.invalidate_count();
   request.mount.invalidator.update_other_nodes(request.node, entry.name);
   return record;

@@ -13,6 +13,7 @@
 
 #include "common/clock.h"
 #include "common/ids.h"
+#include "mount/link_removals.h"
 
 namespace exnode::mount {
 
@@ -122,6 +123,8 @@ class KernelInodes {
   /// Calls `invalidate`, which makes the kernel forget the attributes and ACLs of `inode`.
   void invalidate_attributes(InodeId inode, const std::function<void()>& invalidate);
 
+  LinkRemovals& get_link_removals() { return link_removals_; }
+
  private:
   enum class CopyStage : uint8_t { kNone, kStarting, kSizeValid };
   struct State {
@@ -175,6 +178,7 @@ class KernelInodes {
   Stripe& get_stripe(InodeId inode) { return stripes_[inode % stripes_.size()]; }
 
   std::array<Stripe, 61> stripes_;
+  LinkRemovals link_removals_;
 };
 
 }  // namespace exnode::mount

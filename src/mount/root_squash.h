@@ -11,7 +11,7 @@ namespace exnode::mount {
 
 bool squashes_root(const MountState& mount);
 
-/// Fails with EACCES unless the mode bits grant `access`, a combination of R_OK, W_OK and X_OK.
+/// Fails with EACCES unless nobody has `access`, a combination of R_OK, W_OK and X_OK.
 Status check_squashed_access(Request& request, InodeId inode, int access);
 
 /// `flags` are those of open(2).
@@ -21,13 +21,6 @@ Status check_squashed_open(Request& request, InodeId inode, int flags);
 /// (fs/namei.c) would otherwise fail the open that has created it. The reply gets no timeout, so
 /// that open's permission check, which comes next, fetches the true owner.
 void adjust_squashed_create_reply(const Request& request, fuse_entry_param& reply);
-
-/// Checks that `entry` may be added, replaced or removed.
-Status check_squashed_entry_change(Request& request, const LeaseKey& entry);
-
-/// Checks what check_attribute_change leaves to the kernel.
-Status check_squashed_attribute_change(Request& request, InodeId inode, const struct stat& values,
-                                       int fields);
 
 /// `access` is R_OK or W_OK.
 Status check_squashed_xattr(Request& request, InodeId inode, std::string_view name, int access);

@@ -2,6 +2,7 @@
 #include "client/operations/work.h"
 #include "exnode/posix_acl.h"
 #include "mount/control_protocol.h"
+#include "mount/fuse_channel.h"
 #include "mount/metadata_probe.h"
 #include "mount/page_transfers.h"
 #include "mount/permissions.h"
@@ -99,18 +100,23 @@ Status handle_listxattr(Request& request, fuse_ino_t inode, size_t capacity) {
   return reply_with_value(request, list, capacity);
 }
 
-/// Setting an access ACL clears the setgid bit unless the caller is root or in the file's group.
-Result<bool> must_clear_setgid(Request& request, InodeId inode) {
-  if (request.caller.uid == 0) return false;
-  const pb::Inode record = TRY(request.mount.names.get_inode(inode, request.get_stop_token()));
-  return (record.mode() & S_ISGID) != 0 && !request.is_in_group(record.gid());
-}
-
-Status change_xattr(Request& request, const pb::SetXattrRequest& change) {
-  TRY(request.mount.names.set_xattr(change, request.get_stop_token()));
-  if (change.name() == kAccessAclName || change.name() == kDefaultAclName) {
-    request.mount.invalidator.update_other_nodes(request.node);
-  }
+Status change_xattr(Request& request, pb::SetXattrRequest change) {
+  const InodeId inode = change.inode();
+  const bool is_acl = change.name() == kAccessAclName || change.name() == kDefaultAclName;
+  const auto send_change = [&](PermissionCheck& check) -> Status {
+    if (is_acl) TRY(check.check_ownership(inode));
+    if (change.name().starts_with("user.")) {
+      TRY(check.check_sticky_bit(inode));
+      TRY(check.check_access(inode, W_OK));
+    }
+    if (change.name() == kAccessAclName && !TRY(check.can_set_setgid(inode))) {
+      change.set_clears_setgid(true);
+    }
+    *change.mutable_preconditions() = check.get_preconditions();
+    return request.mount.names.set_xattr(change, request.get_stop_token());
+  };
+  TRY(run_checked_change(request, send_change));
+  if (is_acl) request.mount.invalidator.update_other_nodes(request.node);
   return {};
 }
 
@@ -119,25 +125,23 @@ Status handle_setxattr(Request& request, fuse_ino_t inode, const char* name, con
   TRY(check_squashed_xattr(request, inode, name, W_OK));
   TRY(check_name(name));
   if (name == kPolicyXattr) return set_policy(request, inode, {value, size});
-  if (name == kAccessAclName || name == kDefaultAclName) TRY(check_ownership(request, inode));
   pb::SetXattrRequest change;
   change.set_inode(inode);
   change.set_name(name);
   change.set_value(value, size);
   change.set_flags(flags);
-  if (name == kAccessAclName) change.set_clears_setgid(TRY(must_clear_setgid(request, inode)));
-  return change_xattr(request, change);
+  change.set_clears_setgid(must_clear_setgid());
+  return change_xattr(request, std::move(change));
 }
 
 Status handle_removexattr(Request& request, fuse_ino_t inode, const char* name) {
   TRY(check_squashed_xattr(request, inode, name, W_OK));
   TRY(check_name(name));
   if (name == kPolicyXattr) return make_posix_error(EPERM);
-  if (name == kAccessAclName || name == kDefaultAclName) TRY(check_ownership(request, inode));
   pb::SetXattrRequest change;
   change.set_inode(inode);
   change.set_name(name);
-  return change_xattr(request, change);
+  return change_xattr(request, std::move(change));
 }
 
 }  // namespace

@@ -11,12 +11,13 @@ from pathlib import Path
 
 import pytest
 
-from support import (USER_ID, check_precondition, create_file, libc, make_depot_option,
-                     run_command, start_workers)
+from support import (USER_ID, capture_error, check_precondition, create_directory, create_file,
+                     libc, make_depot_option, run_command, run_workers, start_workers)
 
 SYS_IO_SETUP, SYS_IO_GETEVENTS, SYS_IO_SUBMIT = 206, 208, 209
 IOCB_CMD_PWRITE = 1
 UNMAPPED_ADDRESS = 4096
+GROUP_ID = 2000
 RECORD, RECORD_COUNT = b"record\n", 300
 
 
@@ -99,3 +100,29 @@ def test_sync_reports_lost_shell_redirection(cluster, trigger):
     if trigger != "pid_namespace":
         cluster.stop_processes("mount0")
         assert os.listdir(cluster.mounts[0]) == []
+
+
+def test_supplementary_groups_count_outside_pid_namespace(cluster):
+    """setfacl keeps a directory's setgid bit, and two members can create one file at once."""
+    mounts = create_cluster(cluster, has_pid_namespace=True)
+    project = create_directory(mounts[1] / "project")
+    os.chown(project, USER_ID, GROUP_ID)
+    project.chmod(0o2770)
+    barrier = multiprocessing.Barrier(2)
+
+    def open_logs(index):
+        os.chdir(mounts[index] / "project")
+        os.setgroups([GROUP_ID])
+        os.setgid(USER_ID + index)
+        os.setuid(USER_ID + index)
+        os.umask(0o007)
+        if index == 0:
+            subprocess.run(["setfacl", "-m", "u:1:rx", "."], check=True, timeout=60)
+        errors = set()
+        for number in range(100):
+            barrier.wait()
+            errors.add(capture_error(lambda: open(str(number), "a").close()))
+        return errors
+
+    errors = run_workers(open_logs, 2)
+    assert (oct(project.stat().st_mode), errors) == ("0o42770", [{None}, {None}])

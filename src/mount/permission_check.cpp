@@ -1,0 +1,179 @@
+#include "mount/permission_check.h"
+
+#include <linux/capability.h>
+#include <unistd.h>
+
+#include <fstream>
+
+#include "exnode/posix_acl.h"
+#include "exnode/privilege_bits.h"
+#include "mount/user_rights.h"
+
+namespace exnode::mount {
+
+Result<std::optional<std::string>> find_xattr(Request& request, const pb::Inode& record,
+                                              std::string_view name) {
+  if (!record.has_xattrs()) return std::nullopt;
+  const auto xattrs = TRY(request.mount.names.get_xattrs(record.id(), request.get_stop_token()));
+  const auto xattr = std::ranges::find(xattrs->xattrs(), name, &pb::Xattr::name);
+  return xattr == xattrs->xattrs().end() ? std::nullopt : std::optional(xattr->value());
+}
+
+Result<const pb::Inode*> PermissionCheck::get_record(InodeId inode) {
+  if (const auto entry = records_.find(inode); entry != records_.end()) return &entry->second;
+  pb::Inode record = TRY(request_.mount.names.get_inode(inode, request_.get_stop_token()));
+  return &records_.emplace(inode, std::move(record)).first->second;
+}
+
+Result<const pb::Inode*> PermissionCheck::find_child(const LeaseKey& entry) {
+  const auto child = TRY(request_.mount.names.look_up(entry, request_.get_stop_token()));
+  pb::EntryPrecondition& precondition = *preconditions_.add_entries();
+  precondition.set_directory(entry.inode);
+  precondition.set_name(entry.name);
+  if (!child) return nullptr;
+  precondition.set_inode(child->id());
+  return &records_.try_emplace(child->id(), *child).first->second;
+}
+
+pb::InodePrecondition& PermissionCheck::get_precondition(const pb::Inode& record) {
+  for (pb::InodePrecondition& precondition : *preconditions_.mutable_inodes()) {
+    if (precondition.inode() == record.id()) return precondition;
+  }
+  pb::InodePrecondition& precondition = *preconditions_.add_inodes();
+  precondition.set_inode(record.id());
+  return precondition;
+}
+
+void PermissionCheck::erase_cached_state() {
+  client::MetadataCache& cache = request_.mount.names.get_cache();
+  for (const auto& inode : preconditions_.inodes()) cache.erase({inode.inode()});
+  for (const auto& entry : preconditions_.entries()) cache.erase({entry.directory(), entry.name()});
+}
+
+uint32_t PermissionCheck::get_mode_bits(const pb::Inode& record, uint32_t mask) {
+  pb::InodePrecondition& precondition = get_precondition(record);
+  precondition.set_mode_mask(precondition.mode_mask() | mask);
+  precondition.set_mode(record.mode() & precondition.mode_mask());
+  return record.mode() & mask;
+}
+
+bool PermissionCheck::is_owner(const pb::Inode& record) {
+  get_precondition(record).set_uid(record.uid());
+  return record.uid() == request_.caller.uid;
+}
+
+bool PermissionCheck::is_in_file_group(const pb::Inode& record) {
+  get_precondition(record).set_gid(record.gid());
+  return request_.is_in_group(record.gid());
+}
+
+bool PermissionCheck::has_capability(const pb::Inode& record, int capability) {
+  if (is_root()) return true;
+  if (!has_inode_capability(request_, record, capability)) return false;
+  get_precondition(record).set_uid(record.uid());
+  get_precondition(record).set_gid(record.gid());
+  return true;
+}
+
+bool PermissionCheck::relies_on_kernel() const {
+  return !is_repeated_ && !can_read_credentials(request_);
+}
+
+Result<bool> PermissionCheck::is_access_granted(const pb::Inode& record, uint32_t access) {
+  const auto grants = [&](int shift) {
+    return get_mode_bits(record, access << shift) == access << shift;
+  };
+  if (is_owner(record)) return grants(6);
+  const auto acl = TRY(find_xattr(request_, record, kAccessAclName));
+  get_precondition(record).set_access_acl(acl.value_or(""));
+  // With an ACL, the group bits are its mask.
+  if (!acl || get_mode_bits(record, S_IRWXG) == 0) {
+    return grants(grants(3) != grants(0) && is_in_file_group(record) ? 3 : 0);
+  }
+  get_precondition(record).set_gid(record.gid());
+  return TRY(PosixAcl::parse(*acl))
+      .grants_access(access, request_.caller.uid, record.gid(),
+                     std::bind_front(&Request::is_in_group, &request_));
+}
+
+Status PermissionCheck::check_access(InodeId inode, uint32_t access) {
+  if (is_root()) return {};
+  const pb::Inode& record = *TRY(get_record(inode));
+  if (TRY(is_access_granted(record, access)) || has_capability(record, CAP_DAC_OVERRIDE) ||
+      (access == R_OK && has_capability(record, CAP_DAC_READ_SEARCH)) || relies_on_kernel()) {
+    return {};
+  }
+  return make_posix_error(EACCES);
+}
+
+Status PermissionCheck::check_ownership(InodeId inode) {
+  if (is_root()) return {};
+  const pb::Inode& record = *TRY(get_record(inode));
+  return is_owner(record) || has_capability(record, CAP_FOWNER) ? Status()
+                                                                : make_posix_error(EPERM);
+}
+
+Status PermissionCheck::check_sticky_bit(InodeId directory) {
+  if (is_root()) return {};
+  const pb::Inode& record = *TRY(get_record(directory));
+  if (!S_ISDIR(record.mode()) || get_mode_bits(record, S_ISVTX) == 0) return {};
+  return check_ownership(directory);
+}
+
+Status PermissionCheck::check_owner_change(InodeId inode, std::optional<uid_t> user,
+                                           std::optional<gid_t> group) {
+  if (is_root()) return {};
+  const pb::Inode& record = *TRY(get_record(inode));
+  get_precondition(record).set_gid(record.gid());
+  const bool is_permitted =
+      is_owner(record) && user.value_or(record.uid()) == record.uid() &&
+      (!group || *group == record.gid() || request_.is_in_group(*group) || relies_on_kernel());
+  return is_permitted || has_capability(record, CAP_CHOWN) ? Status() : make_posix_error(EPERM);
+}
+
+Result<bool> PermissionCheck::can_set_setgid(InodeId inode) {
+  if (is_root()) return true;
+  const pb::Inode& record = *TRY(get_record(inode));
+  return is_in_file_group(record) || has_capability(record, CAP_FSETID) || relies_on_kernel();
+}
+
+Result<bool> PermissionCheck::can_create_setgid_file(InodeId directory) {
+  if (is_root() || get_mode_bits(*TRY(get_record(directory)), S_ISGID) == 0) return true;
+  return can_set_setgid(directory);
+}
+
+Status PermissionCheck::check_addition(InodeId directory) {
+  Status status = check_access(directory, W_OK | X_OK);
+  if (!status && status.error().posix_errno == ESTALE) return make_posix_error(ENOENT);
+  return status;
+}
+
+Status PermissionCheck::check_removal(const LeaseKey& entry) {
+  if (is_root()) return {};
+  TRY(check_addition(entry.inode));
+  const pb::Inode& directory = *TRY(get_record(entry.inode));
+  if (is_owner(directory) || get_mode_bits(directory, S_ISVTX) == 0) return {};
+  const pb::Inode* child = TRY(find_child(entry));
+  return child != nullptr ? check_ownership(child->id()) : Status();
+}
+
+Status PermissionCheck::check_parent_change(const LeaseKey& entry) {
+  if (is_root()) return {};
+  const pb::Inode* child = TRY(find_child(entry));
+  return child != nullptr && S_ISDIR(child->mode()) ? check_access(child->id(), W_OK) : Status();
+}
+
+Status PermissionCheck::check_link_source(InodeId inode) {
+  Status ownership = check_ownership(inode);
+  if (ownership || ownership.error().posix_errno != EPERM) return ownership;
+  int level = 1;
+  std::ifstream("/proc/sys/fs/protected_hardlinks") >> level;
+  if (level == 0 || relies_on_kernel()) return {};
+  const uint32_t mode =
+      get_mode_bits(*TRY(get_record(inode)), S_IFMT | S_ISUID | S_ISGID | S_IXGRP);
+  if (!S_ISREG(mode) || get_privilege_bits(mode) != 0) return ownership;
+  Status access = check_access(inode, R_OK | W_OK);
+  return !access && access.error().posix_errno == EACCES ? ownership : access;
+}
+
+}  // namespace exnode::mount

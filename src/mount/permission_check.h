@@ -1,0 +1,87 @@
+// The kernel checks a call against attributes that another mount may change before the call's
+// command is applied. So the mount repeats the check, and the shard verifies what that has read.
+#pragma once
+
+#include <map>
+
+#include "client/operations/namespace.h"
+#include "mount/request.h"
+
+namespace exnode::mount {
+
+/// Linux's permission rules for one request's caller. Each records the state that it depends on as
+/// a precondition. Root passes them without a read, unless it is squashed.
+class PermissionCheck {
+ public:
+  /// `is_repeated` says that the state has changed since the kernel's check.
+  explicit PermissionCheck(Request& request, bool is_repeated = false)
+      : request_(request), is_repeated_(is_repeated) {}
+
+  /// Returns the same record for the lifetime of this object.
+  Result<const pb::Inode*> get_record(InodeId inode);
+  bool is_owner(const pb::Inode& record);
+  bool has_capability(const pb::Inode& record, int capability);
+  /// Returns true if the caller's groups and capabilities cannot be read, and nothing shows that
+  /// the kernel's check is outdated. A rule that depends on them then passes.
+  bool relies_on_kernel() const;
+
+  /// Fails with EACCES unless the caller has `access`, a combination of R_OK, W_OK and X_OK.
+  Status check_access(InodeId inode, uint32_t access);
+  /// Fails with EPERM unless the caller owns `inode` or has CAP_FOWNER.
+  Status check_ownership(InodeId inode);
+  /// Fails with EPERM if `directory` is sticky and check_ownership fails.
+  Status check_sticky_bit(InodeId directory);
+  Status check_owner_change(InodeId inode, std::optional<uid_t> user, std::optional<gid_t> group);
+  /// Returns whether the caller may give a file in the group of `inode` the setgid bit.
+  Result<bool> can_set_setgid(InodeId inode);
+  Result<bool> can_create_setgid_file(InodeId directory);
+
+  /// Checks that an entry may be added to `directory`.
+  Status check_addition(InodeId directory);
+  /// Checks that `entry`, which may be absent, may be removed or replaced.
+  Status check_removal(const LeaseKey& entry);
+  /// Checks that the inode of `entry` may get another parent directory.
+  Status check_parent_change(const LeaseKey& entry);
+  /// Applies fs.protected_hardlinks.
+  Status check_link_source(InodeId inode);
+
+  const pb::Preconditions& get_preconditions() const { return preconditions_; }
+  /// Drops the state behind the preconditions from the cache, as its revocation may be on its way.
+  void erase_cached_state();
+
+ private:
+  bool is_root() const { return request_.caller.uid == 0; }
+  pb::InodePrecondition& get_precondition(const pb::Inode& record);
+  uint32_t get_mode_bits(const pb::Inode& record, uint32_t mask);
+  bool is_in_file_group(const pb::Inode& record);
+  Result<bool> is_access_granted(const pb::Inode& record, uint32_t access);
+  /// Returns null if `entry` is absent.
+  Result<const pb::Inode*> find_child(const LeaseKey& entry);
+
+  Request& request_;
+  const bool is_repeated_;
+  std::map<InodeId, pb::Inode> records_;
+  pb::Preconditions preconditions_;
+};
+
+/// Returns the result of `change(PermissionCheck&)`, which checks a command and sends it with the
+/// check's preconditions. Repeats it while the shard finds another state.
+template <typename Change>
+auto run_checked_change(Request& request, const Change& change) {
+  for (bool is_repeated = false;; is_repeated = true) {
+    PermissionCheck check(request, is_repeated);
+    auto result = change(check);
+    if (result || result.error().posix_errno != op::kPreconditionErrno) return result;
+    if (request.get_stop_token().stop_requested()) {
+      result = make_error(ErrorCode::kCancelled, "the request was cancelled");
+      return result;
+    }
+    check.erase_cached_state();
+  }
+}
+
+/// Returns the value of the extended attribute `name` of `record`.
+Result<std::optional<std::string>> find_xattr(Request& request, const pb::Inode& record,
+                                              std::string_view name);
+
+}  // namespace exnode::mount
