@@ -1,5 +1,6 @@
 #pragma once
 
+#include <map>
 #include <mutex>
 
 #include "common/ids.h"
@@ -7,24 +8,32 @@
 
 namespace exnode::client {
 
-/// The latest position of each shard that a depot has stored. Thread-safe.
+/// The latest position of each shard that a client has seen. Thread-safe.
 class SeenPositions {
  public:
   void add_position(uint64_t cluster_id, ShardId shard, const pb::LineagePosition& position) {
     if (position.index() == 0) return;
     const std::lock_guard lock(mutex_);
-    positions_.set_cluster_id(cluster_id);
-    advance_position((*positions_.mutable_shards())[shard], position);
+    cluster_id_ = cluster_id;
+    advance_position(positions_[shard], position);
   }
 
   pb::SeenPositions get_positions() const {
     const std::lock_guard lock(mutex_);
-    return positions_;
+    pb::SeenPositions message;
+    message.set_cluster_id(cluster_id_);
+    for (const auto& [shard, position] : positions_) {
+      auto& entry = *message.add_shards();
+      entry.set_shard(shard);
+      *entry.mutable_position() = position;
+    }
+    return message;
   }
 
  private:
   mutable std::mutex mutex_;
-  pb::SeenPositions positions_;
+  uint64_t cluster_id_ = 0;
+  std::map<ShardId, pb::LineagePosition> positions_;
 };
 
 }  // namespace exnode::client

@@ -25,7 +25,9 @@ void WitnessTable::add_report(const rpc::Identity& client, const pb::SeenPositio
   const std::lock_guard lock(mutex_);
   if (is_depot) depot_names_.insert(client.name);
   if (!first_report_time_) first_report_time_ = Clock::now();
-  for (const auto& [shard, position] : positions.shards()) {
+  for (const auto& entry : positions.shards()) {
+    const ShardId shard = entry.shard();
+    const pb::LineagePosition& position = entry.position();
     if (shard < meta_protocol::kMaxShardCount &&
         get_order(position) > get_order(positions_[shard])) {
       positions_[shard] = position;

@@ -1,27 +1,12 @@
 // Replaces the threads and sockets of src/rpc. Messages are also reordered and duplicated, which
 // real connections do only through a reconnection and a retry.
 
-#include <google/protobuf/io/coded_stream.h>
-#include <google/protobuf/io/zero_copy_stream_impl_lite.h>
-
 #include "meta/server/worker_pool.h"
 #include "rpc/channel.h"
 #include "unit/meta_simulation/world.h"
 
 namespace exnode {
 namespace {
-
-/// By default, the order of a map field's entries depends on addresses.
-std::string serialize_deterministically(const google::protobuf::MessageLite& message) {
-  std::string bytes;
-  {
-    google::protobuf::io::StringOutputStream stream(&bytes);
-    google::protobuf::io::CodedOutputStream output(&stream);
-    output.SetSerializationDeterministic(true);
-    CHECK(message.SerializeToCodedStream(&output));
-  }
-  return bytes;
-}
 
 using simulation::Process;
 using simulation::World;
@@ -139,7 +124,7 @@ void Channel::call_raw(const MethodInfo& method, const google::protobuf::Message
   for (const Duration delay : call->draw_deliveries(client, server)) {
     get_world().schedule(
         server, delay,
-        [&client, &server, call, id = method.id, body = serialize_deterministically(request)] {
+        [&client, &server, call, id = method.id, body = request.SerializeAsString()] {
           get_world().add_to_trace(body);
           Identity identity = client.credentials.get_identity();
           identity.can_administer = true;  // Model mounts set rules.
