@@ -93,7 +93,7 @@ Result<InodeId> create_lost_and_found(CommandContext& context) {
     if (existing && existing->mode() == kMode && existing->uid() == 0) return existing->id();
   }
   pb::Inode directory;
-  directory.set_id(make_id(context.shard, context.index + kRootInode));
+  directory.set_id(make_inode_id(context));
   directory.set_mode(kMode);
   directory.set_link_count(2);
   directory.set_size(kDirectorySize);
