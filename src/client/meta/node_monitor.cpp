@@ -19,15 +19,15 @@ constexpr Duration kMaxRetryDelay = 400ms;
 constexpr Duration kProbeInterval = 1s;
 /// How long the direct probe may be unanswered before one goes through a peer.
 constexpr Duration kRelayProbeDelay = 150ms;
+/// After this long without a leader of shard 0, the nodes of the map may have been replaced.
+constexpr Duration kSeedDelay = 2s;
 
 }  // namespace
 
 NodeMonitor::NodeMonitor(ClientContext& context, Observer& observer,
                          const std::vector<std::string>& seed_addresses)
-    : context_(context), observer_(observer) {
-  for (const std::string& address : seed_addresses) {
-    nodes_.emplace(address, std::make_shared<NodeLink>(context_, address));
-  }
+    : context_(context), observer_(observer), seed_addresses_(seed_addresses) {
+  add_addresses(seed_addresses);
 }
 
 void NodeMonitor::tick() {
@@ -43,6 +43,8 @@ void NodeMonitor::tick() {
     if (!status) spdlog::warn("a restart will forget the revoked certificates: {}", status.error());
   }
   const TimePoint now = Clock::now();
+  if (find_route(kRootShard).node) root_route_time_ = now;
+  if (now > root_route_time_ + kSeedDelay) add_addresses(seed_addresses_);
   for (const auto& [address, node] : nodes_) {
     if (!node->is_heartbeat_open && now >= node->retry_time) send_heartbeat(node);
     probe_paths(node, now);
@@ -88,14 +90,18 @@ void NodeMonitor::send_probe(const std::shared_ptr<NodeLink>& node,
                    [callback](Result<pb::Empty> reply) mutable { callback(reply); });
 }
 
+void NodeMonitor::add_addresses(const std::vector<std::string>& addresses) {
+  for (const std::string& address : addresses) {
+    if (!nodes_.contains(address)) nodes_[address] = std::make_shared<NodeLink>(context_, address);
+  }
+}
+
 void NodeMonitor::set_addresses(const std::vector<std::string>& addresses) {
   const size_t removed_count = std::erase_if(nodes_, [&](const auto& entry) {
     entry.second->is_removed = std::ranges::count(addresses, entry.first) == 0;
     return entry.second->is_removed;
   });
-  for (const std::string& address : addresses) {
-    if (!nodes_.contains(address)) nodes_[address] = std::make_shared<NodeLink>(context_, address);
-  }
+  add_addresses(addresses);
   if (removed_count > 0) observer_.handle_route_change();
 }
 

@@ -25,7 +25,7 @@ class NodeMonitor {
     virtual void handle_session_update(const pb::SessionUpdate& update, TimePoint send_time) = 0;
   };
 
-  /// `seed_addresses` are used until there is a map.
+  /// `seed_addresses` are used until there is a map, and again if its nodes do not lead shard 0.
   NodeMonitor(ClientContext& context, Observer& observer,
               const std::vector<std::string>& seed_addresses);
 
@@ -45,6 +45,7 @@ class NodeMonitor {
   bool is_refused() const;
 
  private:
+  void add_addresses(const std::vector<std::string>& addresses);
   void set_addresses(const std::vector<std::string>& addresses);
   void handle_heartbeat_reply(const std::shared_ptr<NodeLink>& node, uint64_t heartbeat_number,
                               TimePoint send_time, const Result<pb::HeartbeatReply>& reply);
@@ -59,6 +60,8 @@ class NodeMonitor {
   std::map<std::string, std::shared_ptr<NodeLink>> nodes_;  // By address.
   std::map<ShardId, uint64_t>
       recovery_ranks_;  // The highest that a leader has announced, if not 0.
+  const std::vector<std::string> seed_addresses_;
+  TimePoint root_route_time_ = Clock::now();  // When shard 0 last had a route.
   uint64_t followed_map_version_ = 0;
   bool is_fetching_map_ = false;
   TimePoint next_fetch_time_;

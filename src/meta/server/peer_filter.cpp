@@ -2,6 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
+#include "client/meta/protocol.h"
+
 namespace exnode::meta {
 namespace {
 
@@ -39,8 +41,13 @@ bool PeerFilter::admit_envelope(const rpc::Identity& peer, pb::RaftEnvelope& env
   if (envelope.map_version() > map.version()) return true;  // The sender has checked itself.
   if (!check_name(map, node_id_, name_) || !check_name(map, envelope.sender(), peer.name))
     return false;
-  if (const auto* sender = find_node(map, envelope.sender()))
+  if (const auto* sender = find_node(map, envelope.sender())) {
     envelope.set_sender_address(sender->address());
+    // A node that does not reach shard 0 may have an old map, and so must be the last choice to
+    // lead.
+    if (sender->is_down())
+      envelope.set_leader_count(envelope.leader_count() + meta_protocol::kMaxShardCount);
+  }
   return true;
 }
 
