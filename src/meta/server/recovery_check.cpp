@@ -137,6 +137,13 @@ Status check_recovery(const RecoverySurvey& survey, ShardId shard) {
     return make_error(ErrorCode::kNotFound, "node {} holds no replica of shard {}",
                       get_node_name(survey, survey.node), shard);
   }
+  if (!survey.refusals.empty()) {
+    const auto& [address, error] = *survey.refusals.begin();
+    return make_error(ErrorCode::kConflict,
+                      "the process at {} runs and may serve shard {}, but gives no status: {}; "
+                      "correct this node's credentials, or stop that process",
+                      address, shard, error);
+  }
   const Replica own = describe_replica(survey.node, shard, status->second);
   const std::set<NodeId> voters = list_voters(status->second);
   std::set<NodeId> living_voters;

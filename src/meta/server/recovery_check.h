@@ -15,6 +15,7 @@ struct RecoverySurvey {
   pb::ClusterMap map;
   std::map<ShardId, raft::GroupStatus> replicas;  ///< From the node's log.
   std::map<NodeId, pb::NodeStatus> peers;         ///< The other nodes that answered.
+  std::map<std::string, Error> refusals;  ///< By address, from nodes that run but gave no status.
 };
 
 /// Describes a replica of `node`, except for `is_leader` and `is_recovery_pending`.

@@ -49,8 +49,13 @@ void poll_peers(const MetaConfig& config, rpc::Runtime& runtime,
       return client::fetch_node_status(runtime, credentials, address, kPeerStatusTimeout);
     }));
   }
-  for (auto& reply : replies) {
-    const auto status = reply.get();
+  auto reply = replies.begin();
+  for (const std::string& address : addresses) {
+    const auto status = (reply++)->get();
+    if (!status && status.error().code != ErrorCode::kUnavailable &&
+        status.error().code != ErrorCode::kTimeout) {
+      survey.refusals[address] = status.error();
+    }
     if (status && status->node() != survey.node) survey.peers[status->node()] = *status;
   }
 }
