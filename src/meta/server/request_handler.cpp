@@ -78,12 +78,20 @@ Result<const Registry::Handler*> RequestHandler::check_request(
   return &handler->second;
 }
 
-Status RequestHandler::check_new_disk(const pb::MetaRequest& request) const {
-  if (request.operation() != op::kRegisterDepot.id || !is_map_unconfirmed_) return {};
+Status RequestHandler::check_registration(const pb::MetaRequest& request) const {
+  if (request.operation() != op::kRegisterDepot.id) return {};
   pb::RegisterDepotRequest registration;
-  if (!registration.ParseFromString(request.body()) || registration.stored_depot_id() != 0)
-    return {};
+  const auto snapshot = replicas_.find_snapshot(kRootShard);
+  if (!snapshot || !registration.ParseFromString(request.body())) return {};
   const auto cluster = node_.maps->get_view();
+  if (const DepotId id = registration.stored_depot_id(); id != 0) {
+    if (cluster->find_depot(id) != nullptr || get_format_version(*snapshot) >= 2) return {};
+    return make_error(ErrorCode::kBusy,
+                      "the cluster map has lost depot {}, and only format version 2 can restore "
+                      "it; upgrade and start every metadata node",
+                      id);
+  }
+  if (!is_map_unconfirmed_) return {};
   const bool has_witness =
       std::ranges::any_of(cluster->get_map().depots(), [&](const pb::DepotInfo& depot) {
         return depot.state() <= pb::DEPOT_STATE_DOWN && depot.name() != registration.depot().name();
@@ -107,7 +115,7 @@ void RequestHandler::execute_request(const rpc::Identity& peer, pb::MetaRequest 
   if (!handler) return responder.respond(make_reply(std::unexpected(handler.error())));
   const auto leader = replicas_.find_leader(request.shard());
   if (!leader) return responder.respond(make_reply(make_not_leader_error(request.shard())));
-  if (const Status status = check_new_disk(request); !status) {
+  if (const Status status = check_registration(request); !status) {
     return responder.respond(make_reply(std::unexpected(status.error())));
   }
   const bool confirms_map =

@@ -22,8 +22,8 @@ class RequestHandler {
                                                  const pb::MetaRequest& request) const;
   void execute_request(const rpc::Identity& peer, pb::MetaRequest request,
                        rpc::Responder<pb::MetaReply> responder);
-  /// Fails with kBusy if `request` registers a new disk while the map may have lost a depot.
-  Status check_new_disk(const pb::MetaRequest& request) const;
+  /// Fails with kBusy if `request` would give a disk a new ID while the map may have lost a depot.
+  Status check_registration(const pb::MetaRequest& request) const;
   Result<Buffer> get_encoded_map(rpc::Role role);
   pb::NodeStatus get_node_status() const;
 
