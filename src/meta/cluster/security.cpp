@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "client/operations/cluster.h"
 #include "client/operations/security.h"
 #include "common/text.h"
 #include "exnode/capability.h"
@@ -115,11 +116,15 @@ class KeyRotator : public LeaderService {
   explicit KeyRotator(LeaderContext& context) : context_(context) {}
 
   void tick() override {
-    if (context_.get_shard_id() != kRootShard || is_proposing_) return;
+    if (context_.get_shard_id() != kRootShard || is_proposing_ || is_confirming_) return;
     const auto cluster = context_.get_cluster();
     const pb::ClusterMap& map = cluster->get_map();
     if (!map.has_key_rotation()) return;
     const pb::KeyRotation& rotation = map.key_rotation();
+    if (rotation.phase() == pb::KeyRotation::PHASE_RETIRING &&
+        confirmed_shard_count_ < cluster->get_shard_count()) {
+      return confirm_next_shard(map.version());
+    }
     if (!phase_start_time_) phase_start_time_ = context_.get_time();
     const Duration elapsed = context_.get_time() - *phase_start_time_;
     pb::AdvanceKeyRotationRequest request;
@@ -136,11 +141,29 @@ class KeyRotator : public LeaderService {
                      [this](const Result<pb::Empty>& /*reply*/) {
                        is_proposing_ = false;
                        phase_start_time_.reset();
+                       confirmed_shard_count_ = 0;
+                       signing_map_version_ = 0;
                      });
   }
 
  private:
+  /// The grace period starts once every shard's leader has a map in which the new key signs.
+  void confirm_next_shard(uint64_t map_version) {
+    if (signing_map_version_ == 0) signing_map_version_ = map_version;
+    is_confirming_ = true;
+    context_.call_shard(op::kGetMapVersion, confirmed_shard_count_, {},
+                        [this](const Result<pb::MapVersion>& reply) {
+                          is_confirming_ = false;
+                          if (!reply || reply->version() < signing_map_version_) return;
+                          ++confirmed_shard_count_;
+                          tick();
+                        });
+  }
+
   LeaderContext& context_;
+  uint64_t signing_map_version_ = 0;
+  uint32_t confirmed_shard_count_ = 0;
+  bool is_confirming_ = false;
   std::optional<TimePoint> phase_start_time_;
   bool is_proposing_ = false;
 };
