@@ -63,6 +63,13 @@ bool DepotPool::is_up(DepotId depot) const {
   return info != nullptr && info->state() == pb::DEPOT_STATE_UP;
 }
 
+bool DepotPool::is_lost(DepotId depot) const {
+  const auto cluster = get_cluster();
+  const pb::DepotInfo* info = cluster->find_depot(depot);
+  return info != nullptr &&
+         (info->state() == pb::DEPOT_STATE_LOST || info->state() == pb::DEPOT_STATE_REPLACED);
+}
+
 bool DepotPool::is_unresponsive(DepotId depot) {
   return !is_up(depot) || get_connection(depot)->is_unresponsive();
 }

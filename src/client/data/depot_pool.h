@@ -49,6 +49,8 @@ class DepotPool {
 
   HedgeLimiter& get_hedge_limiter() { return hedge_limiter_; }
   bool is_up(DepotId depot) const;
+  /// Returns whether the cluster map lists `depot` as lost or replaced.
+  bool is_lost(DepotId depot) const;
   std::shared_ptr<const ClusterView> get_cluster() const { return meta_.get_cluster(); }
   pb::LineagePosition get_seen_position(ShardId shard) { return meta_.get_seen_position(shard); }
 

@@ -262,6 +262,12 @@ void FragmentRead::mark_late_attempts(std::shared_ptr<void>& hedge_permit) {
   }
 }
 
+bool FragmentRead::has_corrupt_block() const {
+  return std::ranges::any_of(attempts_, [](const auto& attempt) {
+    return attempt->has_failed() && attempt->result->error().code == ErrorCode::kCorrupt;
+  });
+}
+
 std::optional<Error> FragmentRead::find_final_error(Duration elapsed,
                                                     const TransferOptions& options) const {
   std::vector<uint32_t> lost_indexes;
@@ -270,7 +276,10 @@ std::optional<Error> FragmentRead::find_final_error(Duration elapsed,
   for (const auto& attempt : attempts_) {
     if (!attempt->has_failed()) continue;
     last_error = &attempt->result->error();
-    if (is_transient(*last_error)) continue;
+    // Repair and migration must go on to the intact blocks, and not wait for a lost depot.
+    const bool is_abandoned = priority_ != pb::PRIORITY_FOREGROUND && has_corrupt_block() &&
+                              depots_->is_lost(segment_->fragments(attempt->range.index).depot());
+    if (is_transient(*last_error) && !is_abandoned) continue;
     if (is_stale_layout(*last_error)) stale_error = last_error;
     if (std::ranges::count(lost_indexes, attempt->range.index) == 0) {
       lost_indexes.push_back(attempt->range.index);
@@ -318,14 +327,12 @@ Result<BufferList> FragmentRead::wait_for_buffers(const TransferOptions& options
     if (std::ranges::any_of(attempts_, [&](const auto& entry) { return expects_reply(*entry); })) {
       progress_time = now;
     }
-    if (std::optional<Error> error = find_final_error(now - progress_time, options)) {
-      const bool has_corrupt_block = std::ranges::any_of(attempts_, [](const auto& attempt) {
-        return attempt->has_failed() && attempt->result->error().code == ErrorCode::kCorrupt;
-      });
-      const bool is_divisible = begin_ / kChecksumBlockSize + 1 < get_block_count(end_);
-      if (has_corrupt_block && is_divisible) return read_halves(options);
-      return std::unexpected(std::move(*error));
-    }
+    std::optional<Error> error = find_final_error(now - progress_time, options);
+    // Only the corrupt block needs to wait for depots that have failed.
+    const bool is_divisible = begin_ / kChecksumBlockSize + 1 < get_block_count(end_);
+    if ((error || progress_time != now) && is_divisible && has_corrupt_block())
+      return read_halves(options);
+    if (error) return std::unexpected(std::move(*error));
     std::erase_if(attempts_, [&](const auto& attempt) {
       return attempt->has_failed() && is_transient(attempt->result->error()) &&
              now - attempt->end_time > kRetryInterval;

@@ -55,6 +55,7 @@ class FragmentRead {
   /// Returns the error that ends the read while too few fragments are usable, if any.
   std::optional<Error> find_final_error(Duration elapsed, const TransferOptions& options) const;
 
+  bool has_corrupt_block() const;
   BufferList assemble_buffers() const;
   Result<BufferList> read_halves(const TransferOptions& options) const;
 

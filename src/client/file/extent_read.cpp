@@ -38,8 +38,10 @@ void take_cached_reads(SegmentCache& cache, std::vector<MappedExtent>& sources,
 class SharedTransfer : public std::enable_shared_from_this<SharedTransfer> {
  public:
   SharedTransfer(DepotPool& depots, SegmentCache* cache, std::shared_ptr<const pb::Segment> segment,
-                 uint64_t begin, uint64_t end, Transfer kind)
-      : cache_(cache),
+                 uint64_t begin, uint64_t end, bool has_gaps, Transfer kind)
+      : depots_(depots),
+        cache_(cache),
+        segment_with_gaps_(has_gaps ? segment : nullptr),
         begin_(begin),
         read_(std::in_place, depots, std::move(segment), begin, end - begin,
               pb::PRIORITY_FOREGROUND, kind) {}
@@ -53,8 +55,15 @@ class SharedTransfer : public std::enable_shared_from_this<SharedTransfer> {
       }
     }
     if (read_) {
-      bytes_.insert(begin_, TRY(read_->wait_for_bytes(options)));
+      Result<BufferList> bytes = read_->wait_for_bytes(options);
+      if (!bytes && segment_with_gaps_ && bytes.error().code != ErrorCode::kCancelled) {
+        // The unreadable bytes may be in a gap.
+        return read_segment(depots_, segment_with_gaps_, extent.segment_offset, extent.length,
+                            options);
+      }
+      bytes_.insert(begin_, TRY(std::move(bytes)));
       read_.reset();
+      segment_with_gaps_.reset();
       if (cache_ != nullptr)
         cache_->add_transfer(extent.segment, {begin_, bytes_.get_end(), shared_from_this()});
     }
@@ -62,7 +71,9 @@ class SharedTransfer : public std::enable_shared_from_this<SharedTransfer> {
   }
 
  private:
+  DepotPool& depots_;
   SegmentCache* const cache_;
+  std::shared_ptr<const pb::Segment> segment_with_gaps_;  ///< Null if extents need all the bytes.
   const uint64_t begin_;
   std::timed_mutex mutex_;
   std::optional<SegmentRead> read_;  ///< Absent once it has succeeded.
@@ -85,15 +96,17 @@ std::vector<ExtentRead> start_extent_reads(DepotPool& depots, SegmentCache* cach
   for (auto first = sources.begin(); first != sources.end();) {
     const uint64_t begin = first->extent.segment_offset;
     uint64_t end = get_segment_end(first->extent);
+    bool has_gaps = false;
     auto last = first + 1;
     for (; last != sources.end() && last->segment == first->segment &&
            last->extent.segment_offset <= end + kMaxGapLength &&
            get_segment_end(last->extent) <= begin + kMaxMergedLength;
          ++last) {
+      has_gaps |= last->extent.segment_offset > end;
       end = std::max(end, get_segment_end(last->extent));
     }
     const auto transfer =
-        std::make_shared<SharedTransfer>(depots, cache, first->segment, begin, end, kind);
+        std::make_shared<SharedTransfer>(depots, cache, first->segment, begin, end, has_gaps, kind);
     for (; first != last; ++first) reads.push_back({first->extent, transfer});
   }
   return reads;
