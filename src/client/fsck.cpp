@@ -154,7 +154,7 @@ class Checker {
   Result<pb::FsckReport> run() && {
     for (ShardId shard = 0; shard < cluster_->get_shard_count(); ++shard) {
       suspects_.clear();
-      TRY(check_depots(shard));
+      TRY(check_depots(shard, /*is_retry=*/false));
       TRY(check_segments(shard));
     }
     TRY(list_damaged_files());
@@ -174,7 +174,8 @@ class Checker {
   }
 
  private:
-  Status check_depots(ShardId shard) {
+  /// Lists the depots that have answered so far or, if `is_retry`, the others.
+  Status check_depots(ShardId shard, bool is_retry) {
     std::deque<std::pair<DepotId, std::future<Result<DepotFindings>>>> comparisons;
     const auto finish_oldest = [&]() -> Status {
       auto [depot, future] = std::move(comparisons.front());
@@ -183,7 +184,7 @@ class Checker {
       return {};
     };
     for (auto& [depot, channel] : channels_) {
-      if (unreachable_depots_.contains(depot)) continue;
+      if (unreachable_depots_.contains(depot) != is_retry) continue;
       if (comparisons.size() == kConcurrentDepotCount) TRY(finish_oldest());
       comparisons.emplace_back(
           depot, std::async(std::launch::async, &DepotComparison::run,
@@ -196,7 +197,11 @@ class Checker {
   void add_findings(DepotId depot, const DepotFindings& findings) {
     if (findings.depot_error) {
       unreachable_depots_.insert(depot);
-      report_.add_unreachable_depots(cluster_->find_depot(depot)->name());
+      const std::string& name = cluster_->find_depot(depot)->name();
+      if (std::ranges::count(report_.unreachable_depots(), name) == 0)
+        report_.add_unreachable_depots(name);
+    } else {
+      unreachable_depots_.erase(depot);
     }
     report_.set_orphan_allocations(report_.orphan_allocations() + findings.orphan_count);
     report_.set_orphan_bytes(report_.orphan_bytes() + findings.orphan_bytes);
@@ -211,15 +216,24 @@ class Checker {
 
   Status check_segments(ShardId shard) {
     pb::ListSegmentsRequest request;
+    bool has_retried = false;
     while (request.start() != kEndOfOffsets) {
       const auto page = TRY(meta_.call(op::kListSegments, shard, request, call_options_));
-      for (const pb::Segment& segment : page.segments()) check_segment(segment);
+      for (const pb::Segment& segment : page.segments()) {
+        SegmentHealth health = assess_findings(segment);
+        // Outages at different times must not add up to an unreadable segment.
+        if (!health.is_readable && !std::exchange(has_retried, true)) {
+          TRY(check_depots(shard, /*is_retry=*/true));
+          health = assess_findings(segment);
+        }
+        count_segment(segment, health);
+      }
       request.set_start(page.end());
     }
     return {};
   }
 
-  void check_segment(const pb::Segment& segment) {
+  SegmentHealth assess_findings(const pb::Segment& segment) const {
     FragmentEvidence evidence{.damaged_mask = segment.damaged_fragments()};
     for (int index = 0; index < segment.fragments_size(); ++index) {
       const pb::Fragment& fragment = segment.fragments(index);
@@ -232,7 +246,10 @@ class Checker {
         evidence.present_mask |= bit;
       }
     }
-    const SegmentHealth health = assess_segment(segment, *cluster_, evidence);
+    return assess_segment(segment, *cluster_, evidence);
+  }
+
+  void count_segment(const pb::Segment& segment, const SegmentHealth& health) {
     for (const FragmentState state : health.fragments) {
       if (state == FragmentState::kDamaged) {
         report_.set_missing_allocations(report_.missing_allocations() + 1);
