@@ -192,9 +192,12 @@ Result<std::shared_ptr<const DataService::Membership>> DataService::check_depot_
 template <typename Request>
 Status DataService::check_request(const Request& request, CapabilityRight right, size_t size) {
   const auto membership = TRY(check_depot_id(request.depot()));
-  TRY(membership->keyring.check_capability(
+  Status status = membership->keyring.check_capability(
       request.capability(), request.allocation(), right,
-      shard_clocks_.get_time_ns(get_shard(request.allocation()))));
+      shard_clocks_.get_time_ns(get_shard(request.allocation())));
+  if (!status && status.error().code == ErrorCode::kCapabilityExpired)
+    shard_clocks_.record_expiry();
+  TRY(std::move(status));
   if (!pb::Priority_IsValid(request.priority())) {
     return make_error(ErrorCode::kInvalidArgument, "unknown priority {}",
                       static_cast<int>(request.priority()));

@@ -90,10 +90,15 @@ class RenewalLoop {
   };
 
   /// Starts the rounds of all shards at once, so that the requests to one metadata node share a
-  /// write and a wake-up on each side. Returns when the next rounds are due.
+  /// write and a wake-up on each side. Returns when to call it again.
   TimePoint start_due_rounds() {
     const TimePoint now = Clock::now();
-    if (now < next_round_time_) return next_round_time_;
+    // A round also reads the leaders' clocks.
+    if (now >= next_expiry_check_time_) {
+      next_expiry_check_time_ = now + kMinInterval;
+      if (clocks_.take_expiry()) next_round_time_ = now;
+    }
+    if (now < next_round_time_) return std::min(next_round_time_, next_expiry_check_time_);
     const auto cluster = meta_.get_cluster();
     const Duration interval = get_round_interval(*cluster);
     next_round_time_ = now + interval - draw_duration(interval / 4);
@@ -108,7 +113,7 @@ class RenewalLoop {
       if (std::exchange(schedules_[shard].is_running, true)) continue;
       send_renewal(shard, table_.get_leases(shard).start_round());
     }
-    return next_round_time_;
+    return std::min(next_round_time_, next_expiry_check_time_);
   }
 
   Duration draw_duration(Duration limit) {
@@ -244,6 +249,7 @@ class RenewalLoop {
   std::vector<Schedule> schedules_;  ///< By shard.
   std::minstd_rand random_{generate_random_id()};
   TimePoint next_round_time_ = Clock::now() + draw_duration(kMinInterval);
+  TimePoint next_expiry_check_time_;
   const TimePoint first_release_time_ = Clock::now() + kStartReleaseDelay;
 
   prometheus::Counter& request_count_ =

@@ -3,6 +3,7 @@
 #include <absl/container/flat_hash_map.h>
 
 #include <algorithm>
+#include <atomic>
 #include <mutex>
 
 #include "common/clock.h"
@@ -30,12 +31,19 @@ class ShardClocks {
     return std::min(local_time_ns, time_ns + (Clock::now() - arrival_time) / 1ns);
   }
 
+  /// Notes that a capability has looked expired, as it does if its leader's clock is behind the
+  /// last reading.
+  void record_expiry() { has_expiry_ = true; }
+  /// Returns whether record_expiry was called since the last call.
+  bool take_expiry() { return has_expiry_.exchange(false); }
+
  private:
   struct Reading {
     int64_t time_ns;
     TimePoint arrival_time;
   };
 
+  std::atomic<bool> has_expiry_ = false;
   mutable std::mutex mutex_;
   absl::flat_hash_map<ShardId, Reading> readings_;
 };
