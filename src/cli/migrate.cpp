@@ -61,7 +61,7 @@ Result<std::vector<uint64_t>> start_jobs(mount::ControlClient& client,
       request.set_description(std::filesystem::absolute(path).native().substr(0, 200) +
                               (options.paths.size() > 1 ? " ..." : ""));
     }
-    requests.back().add_roots(TRY(client.resolve_inode(path)));
+    requests.back().add_roots(TRY(client.resolve_writable_inode(path)));
     if (!options.is_recursive && std::filesystem::is_directory(path)) {
       return make_error(ErrorCode::kInvalidArgument,
                         "{} is a directory: add --recursive to migrate its files, or run `exnode "

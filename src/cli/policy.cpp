@@ -105,7 +105,7 @@ Status list_policies(const PolicyOptions& options) {
 Status set_policy(const PolicyOptions& options) {
   auto client = TRY(mount::ControlClient::connect(options.path));
   pb::SetPolicyRequest request;
-  request.set_inode(TRY(client.resolve_inode(options.path)));
+  request.set_inode(TRY(client.resolve_writable_inode(options.path)));
   request.set_policy(TRY(resolve_policy(*TRY(client.fetch_cluster()), options.name)).id());
   TRY(client.call(op::kSetPolicy, get_shard(request.inode()), request));
   return {};
@@ -123,7 +123,7 @@ Status unset_policy(const PolicyOptions& options) {
                          .inodes_size();
     return {};
   };
-  TRY(add_inode(TRY(client.resolve_inode(options.path)), 1));
+  TRY(add_inode(TRY(client.resolve_writable_inode(options.path)), 1));
   Status walk_status;
   if (options.is_recursive && std::filesystem::is_directory(options.path)) {
     // A directory goes first and alone, so that files created during its scan are not explicit.

@@ -23,7 +23,8 @@ Result<struct stat> get_file_status(const std::filesystem::path& path) {
 }
 
 /// Returns the mount point above the canonical `path`, if it is that of an exnode mount.
-Result<std::filesystem::path> find_mount_point(const std::filesystem::path& path) {
+Result<std::filesystem::path> find_mount_point(const std::filesystem::path& path,
+                                               bool* is_read_only = nullptr) {
   const std::unique_ptr<FILE, int (*)(FILE*)> table(setmntent("/proc/self/mounts", "r"), endmntent);
   if (!table) return make_system_error("open", "/proc/self/mounts");
   std::string mount_point;
@@ -37,6 +38,7 @@ Result<std::filesystem::path> find_mount_point(const std::filesystem::path& path
         candidate.end();
     if (!is_ancestor || candidate.native().size() < mount_point.size()) continue;
     mount_point = candidate;
+    if (is_read_only != nullptr) *is_read_only = hasmntopt(&entry, MNTOPT_RO) != nullptr;
     const std::string_view type = entry.mnt_type;
     is_exnode = type == "fuse.exnode" || type == "fuseblk.exnode";
   }
@@ -156,6 +158,17 @@ Result<InodeId> ControlClient::resolve_inode(const std::filesystem::path& path) 
   if (status.st_dev == device_) return status.st_ino;
   return make_error(ErrorCode::kNotFound, "{} is not on the exnode mount {}", path.native(),
                     mount_point_.native());
+}
+
+Result<InodeId> ControlClient::resolve_writable_inode(const std::filesystem::path& path) const {
+  const InodeId inode = TRY(resolve_inode(path));
+  // statvfs would wait for the shards, and access reports EACCES before EROFS.
+  const std::unique_ptr<char, void (*)(void*)> canonical(realpath(path.c_str(), nullptr), free);
+  if (!canonical) return make_system_error("resolve", path.native());
+  bool is_read_only = false;
+  TRY(find_mount_point(canonical.get(), &is_read_only));
+  if (!is_read_only) return inode;
+  return make_error(ErrorCode::kPermissionDenied, "{} is on a read-only mount", path.native());
 }
 
 Result<std::string> ControlClient::send_request(const pb::ControlRequest& request) {

@@ -53,6 +53,8 @@ class ControlClient {
   /// Returns the inode that `path` names, following symbolic links. Fails with kNotFound if
   /// it is not on this mount.
   Result<InodeId> resolve_inode(const std::filesystem::path& path) const;
+  /// As resolve_inode, but fails if `path` is on a read-only mount.
+  Result<InodeId> resolve_writable_inode(const std::filesystem::path& path) const;
   const std::filesystem::path& get_mount_point() const { return mount_point_; }
 
  private:

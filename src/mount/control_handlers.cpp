@@ -5,6 +5,7 @@
 #include "client/fsck.h"
 #include "mount/control_protocol.h"
 #include "mount/policy_change.h"
+#include "mount/read_only_mounts.h"
 #include "mount/request.h"
 #include "mount/user_operations.h"
 #include "mount/user_rights.h"
@@ -36,6 +37,11 @@ Result<std::string> forward_operation(Request& request, const pb::ControlRequest
   }
   const op::Descriptor& operation = **entry;
   client::CallOptions options = TRY(authorize_call(request, operation));
+  // An administrator's commands change the cluster's settings, not files.
+  if (operation.kind == op::Kind::kCommand && (operation.callers & op::kUser) != 0 &&
+      is_mounted_read_only(request)) {
+    return make_error(ErrorCode::kPermissionDenied, "permission denied: the mount is read-only");
+  }
   client::MetaClient& meta = request.mount.meta;
   if (call.shard() >= meta.get_cluster()->get_shard_count() &&
       call.shard() >= TRY(meta.refresh_cluster(kClusterMapTimeout))->get_shard_count()) {

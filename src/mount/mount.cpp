@@ -152,6 +152,7 @@ class Mount final : public Daemon {
     }
     // This first lookup takes the lock of the root directory, which no request holds yet.
     state_->self_client.walk_path({state_->self_client.get_index_name()}, {});
+    state_->device = root.st_dev;
     raise_read_ahead(root.st_dev, block_device.has_value());
     if (auto watchdog = AbortWatchdog::start(root.st_dev, fuse_session_fd(session_.get()),
                                              state_->readable_files)) {

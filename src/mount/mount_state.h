@@ -33,6 +33,7 @@ struct MountState {
   /// Cancels the requests in progress when the mount stops.
   std::stop_source shutdown;
   std::promise<KernelFeatures> kernel_features;  ///< Set by the INIT request.
+  std::atomic<dev_t> device = 0;                 ///< The `st_dev` of its files, once it is mounted.
   rpc::Runtime timers{1, "timers"};
   client::NamespaceClient names;
   std::unique_ptr<client::FileIo> file_io;
