@@ -186,7 +186,8 @@ class Scheduler:
                 f"{chosen[0].role} {chosen[0].kind}" if len(chosen) == 1 else "combined",
                 ", ".join(f"{fault.kind} of {fault.name}" for fault in chosen),
                 "writes" if len(depots) > 1 else "none",
-                [fault.name for fault in chosen if fault.role == "mount"],
+                [fault.name for fault in chosen
+                 if fault.role == "mount" and fault.kind != "clock jump"],
                 any(fault.kind in DESTRUCTIVE_KINDS for fault in depots),
                 any(fault.role in ("meta", "mount") for fault in chosen)), ExitStack() as stack:
             self.restart_crashed_processes()
@@ -342,8 +343,12 @@ class Scheduler:
         self.restart_crashed_processes()
         mount = self.cluster.mounts[0]
         status = run_exnode("status", "--mount", mount, "--json", check=False)
-        if not status.stdout or json.loads(status.stdout)["health"] != "ok":
-            return str(json.loads(status.stdout)["problems"]) if status.stdout else status.stderr
+        if not status.stdout:
+            return status.stderr
+        # The load cancels jobs, which leaves such files without any fault.
+        if problems := [problem for problem in json.loads(status.stdout)["problems"]
+                        if "cancelled or failed jobs" not in problem["summary"]]:
+            return str(problems)
         fsck = run_exnode("fsck", mount, "--json", check=False)
         if not fsck.stdout:
             return fsck.stderr

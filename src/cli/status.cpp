@@ -50,6 +50,7 @@ struct ClusterStatus {
   std::map<std::string, TierUsage> tiers;
   pb::WorkStatus work;  ///< Summed over the shards that answered.
   uint64_t unfinished_file_count = 0;
+  uint64_t underprotected_file_count = 0;  ///< Of the unfinished ones.
   bool is_unfinished_count_exact = false;  ///< Otherwise the count is a lower bound.
   std::set<std::string> migrators;
   std::map<NodeId, std::vector<ShardId>> lagging_shards;
@@ -159,8 +160,6 @@ void check_shards(mount::ControlClient& client, ClusterStatus& status) {
   }
 }
 
-/// These files are no problem of the cluster's health, which any user could otherwise lower by
-/// cancelling a job.
 void count_unfinished_files(mount::ControlClient& client, ClusterStatus& status) {
   const TimePoint deadline = Clock::now() + kUnfinishedCountTimeout;
   bool is_exact = status.metadata.unavailable_shards().empty();
@@ -172,6 +171,7 @@ void count_unfinished_files(mount::ControlClient& client, ClusterStatus& status)
       if (!reply) return;  // An older mount or shard lacks the operation.
       page = *reply;
       status.unfinished_file_count += page.file_count();
+      status.underprotected_file_count += page.underprotected_count();
     } while (page.has_next() && Clock::now() < deadline);
     is_exact &= !page.has_next();
   }
@@ -487,6 +487,13 @@ Status print_status(const StatusOptions& options) {
   check_policies(client, status);
   check_shards(client, status);
   count_unfinished_files(client, status);
+  if (status.underprotected_file_count != 0) {
+    status.problems.push_back(
+        {fmt::format(
+             "cancelled or failed jobs have left {} files with weaker protection than their policy",
+             status.underprotected_file_count),
+         "Run `exnode migrate` again, to either policy, on the paths in `exnode job list`."});
+  }
   check_meta_nodes(status);
   if (options.is_json) {
     print_json(convert_status(status));

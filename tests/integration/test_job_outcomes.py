@@ -108,5 +108,7 @@ def test_figures_of_a_paused_and_then_cancelled_job(start_cluster):
     status = fetch_status(cluster)
     assert status["unfinished_files"] == expected_count > 0 and status["unfinished_files_exact"]
     assert f"{expected_count} files of cancelled" in run_exnode("status", cwd=directory).stdout
+    assert status["health"] == "warning" and "weaker protection" in str(status["problems"])
+    assert sum(get_exnode(path)["health"] == "underprotected" for path in paths) == expected_count
     migrate_paths("mirror", directory)
     assert fetch_status(cluster)["unfinished_files"] == 0
