@@ -30,7 +30,7 @@ unit-test: configure
 	cmake --build $(BUILD) -j $(CORE_COUNT)
 	ctest --test-dir $(BUILD) -j $(TEST_WORKER_COUNT) --output-on-failure
 
-integration-test: configure
+integration-test: configure releases
 	@scripts/install-packages test package
 	cmake --build $(BUILD) -j $(CORE_COUNT)
 	$(ROOT_PYTHON) -m pytest -n $(TEST_WORKER_COUNT) $(PYTEST_ARGUMENTS)
@@ -131,6 +131,7 @@ bench-posix: configure
 check-alerts:
 	@scripts/install-packages alerts
 	promtool check rules packaging/alerts.yml
+	promtool test rules tests/alerts.yml
 
 package: configure
 	@scripts/install-packages package

@@ -15,7 +15,7 @@ groups:
         labels: {severity: critical}
         annotations: {summary: "No migrator runs, so nothing is repaired or migrated"}
       - alert: ExnodeShardUnreachable
-        expr: min(exnode_depot_unrenewed_shards) > 0
+        expr: min(exnode_depot_unregistered > 0 or exnode_depot_unrenewed_shards) > 0
         for: 1m
         labels: {severity: critical}
         annotations: {summary: "A metadata shard answers no depot; restore a majority of its nodes"}

@@ -104,6 +104,8 @@ void ClusterMember::run(const std::stop_token& stop_token) {
   };
   while (!stop_token.stop_requested()) {
     const TimePoint next_step_time = Clock::now() + op::kDepotHeartbeatInterval;
+    get_gauge("exnode_depot_unregistered", "1 while it renews no lease, for lack of a registration")
+        .Set(renewer_ ? 0 : 1);
     report_status(take_step());
     sleep_until(next_step_time, stop_token);
   }

@@ -29,6 +29,10 @@ Status verify_fragment(const AllocationFile& file, AllocationEnd end, ExpectedFr
                     expected.length, expected.checksum);
 }
 
+prometheus::Counter& get_damage_counter() {
+  return get_counter("exnode_depot_damaged_allocations_total", "Allocations found to be damaged");
+}
+
 }  // namespace
 
 DiskStore::DiskStore(const std::filesystem::path& directory, const StoreOptions& options,
@@ -38,7 +42,9 @@ DiskStore::DiskStore(const std::filesystem::path& directory, const StoreOptions&
       pacer_(std::move(pacer)),
       directory_(directory / "allocations", *pacer_),
       index_log_(directory / "index"),
-      journal_(directory, options.journal_file_size) {}
+      journal_(directory, options.journal_file_size) {
+  get_damage_counter();  // An alert needs a sample from before the first event.
+}
 
 Status DiskStore::Entry::check_writable(AllocationId id) const {
   if (is_damaged) return make_error(ErrorCode::kIo, "allocation {:#x} is damaged", id);
@@ -290,8 +296,7 @@ void DiskStore::mark_damaged(AllocationId id, const Error& cause) {
     changed_ids_.insert(id);
   }
   spdlog::error("allocation {:#x} is damaged: {}", id, cause);
-  get_counter("exnode_depot_damaged_allocations_total", "Allocations found to be damaged")
-      .Increment();
+  get_damage_counter().Increment();
   // If this record is lost, the next read or scrub finds the damage again.
   if (is_recovered_) journal_.add_record({{.id = id, .is_damaged = true}}, [](const Status&) {});
 }

@@ -8,6 +8,7 @@
 #include "client/file/file_reader.h"
 #include "client/file/file_writer.h"
 #include "client/file/layout_refresher.h"
+#include "client/file/loss_counter.h"
 #include "client/operations/data_changes.h"
 #include "common/metrics.h"
 
@@ -154,6 +155,7 @@ class FileTable final : public FileIo {
       : context_(meta, inodes, config, runtime, credentials),
         timer_(runtime.start_periodic_timer(kMaintenanceInterval, [this] { run_maintenance(); })) {
     meta.set_layout_handler([this](const LayoutChange& change) { handle_change(change); });
+    get_loss_counter();  // An alert needs a sample from before the first event.
   }
 
   ~FileTable() override {
