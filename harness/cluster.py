@@ -39,15 +39,16 @@ def wait_until(predicate: Callable[[], Value], timeout: float, description: str,
 
 
 def run_exnode(*arguments: object, check: bool = True, timeout: float = 240,
+               accepts_critical: bool = False,
                **options: Any) -> "subprocess.CompletedProcess[str]":
     """Run the exnode command; `options` go to subprocess.run.
 
-    `check` accepts exit code 1 from a `status --json` whose report says that health is critical.
+    With `accepts_critical`, `check` accepts a `status --json` whose health is critical.
     """
     command = [str(BIN_DIRECTORY / "exnode"), *map(str, arguments)]
     result = subprocess.run(command, capture_output=True, text=True, timeout=timeout, **options)
     is_critical_status = (
-        result.returncode == 1 and command[1:2] == ["status"] and "--json" in command
+        accepts_critical and result.returncode == 1
         and result.stdout and json.loads(result.stdout).get("health") == "critical")
     if check and result.returncode != 0 and not is_critical_status:
         raise RuntimeError(f"{command[:8]} exited with {result.returncode}: {result.stderr}")
@@ -57,6 +58,11 @@ def run_exnode(*arguments: object, check: bool = True, timeout: float = 240,
 def run_exnode_json(*arguments: object, **options: Any) -> Json:
     result: Json = json.loads(run_exnode(*arguments, "--json", **options).stdout)
     return result
+
+
+def poll_status(mount: Path) -> Json:
+    """Return the report of `exnode status`, for a caller that expects that it may be critical."""
+    return run_exnode_json("status", "--mount", mount, accepts_critical=True)
 
 
 def get_exnode(path: Path) -> Json:

@@ -57,8 +57,11 @@ class ErrorModel:
 
     def find_loss(self, write: Operation) -> Loss | None:
         """Return None unless a fault or a quota explains why `write` was not saved."""
+        # An fsync on a dead mount, or on another evicted handle, leaves the loss unreported.
         fsyncs = [fsync for fsync in self.fsyncs
-                  if fsync.mount == write.mount and fsync.start > write.start]
+                  if fsync.mount == write.mount and fsync.start > write.start
+                  and fsync.error not in ("ENOTCONN", "ECONNABORTED")
+                  and (fsync.error != "ESTALE" or fsync.values["handle"] == write.values["handle"])]
         close = self.closes.get(write.values["handle"])
         if close and close.id < write.id:  # a store through the mapping of a closed handle
             end = report_time = min((fsync.end for fsync in fsyncs), default=math.inf)
@@ -68,7 +71,7 @@ class ErrorModel:
                 fsync.end for fsync in fsyncs
                 if fsync.start > end or fsync.values["handle"] == write.values["handle"]),
                 default=math.inf))
-        if self.may_refuse_write(write, end) or (
+        if self.may_refuse_write(write, end) or self.may_have_lost_handle(write) or (
                 may_exceed_quota(self.cluster, write.subject, self.get_open_time(write), end)
                 and any(call.mount == write.mount and call.overlaps_interval(write.start, end)
                         for call in self.quota_refusals)):
@@ -80,8 +83,9 @@ class ErrorModel:
         return self.open_times.get(operation.values.get("handle", 0), operation.start)
 
     def may_refuse_write(self, operation: Operation, end: float) -> bool:
+        """An earlier fault explains an error only through the loss of an earlier write."""
         return any(operation.mount in fault.values["mounts"] or fault.values["errors"] != "none"
-                   for fault in self.cluster.find_faults(self.get_open_time(operation), end))
+                   for fault in self.cluster.find_faults(operation.start, end))
 
     def may_have_lost_handle(self, operation: Operation) -> bool:
         """Return whether the mount was killed, or can have been evicted, since the open."""

@@ -28,6 +28,7 @@ from harness.history.lock_workload import LockClient
 from harness.history.name_workloads import (NameClient, QuietNameClient, TreeClient,
                                             WorkingDirectoryClient)
 from harness.history.quota_workloads import QuotaClient, QuotaFileClient
+from harness.history.signal_workloads import SignalledFileClient, SignalledNameClient
 from harness.history.size_workload import SizeClient
 from harness.history.workloads import FileClient, StreamClient
 
@@ -71,6 +72,7 @@ def record_history(options: Options, client_count: int, migrate: bool) -> bool:
     if migrate:
         create_permanent_quota_file(options.root)
         plan.append((QuotaClient, rate))
+    plan += [(SignalledFileClient, rate / 2), (SignalledNameClient, rate / 4)]
     stop = multiprocessing.Event()
     processes = [
         multiprocessing.Process(target=run_client, args=(client_type, replace(
@@ -79,7 +81,7 @@ def record_history(options: Options, client_count: int, migrate: bool) -> bool:
         for index, (client_type, rate) in enumerate(plan)]
     for process in processes:
         process.start()
-    # A signal to a client would fail its current system call with EINTR.
+    # SIGTERM would end a client within its current system call.
     signal.signal(signal.SIGTERM, lambda *_: stop.set())
     for process in processes:
         process.join()

@@ -8,7 +8,7 @@ import os
 import re
 import struct
 from collections.abc import Callable, Iterable, Iterator
-from contextlib import contextmanager
+from contextlib import contextmanager, suppress
 from functools import cache
 from typing import BinaryIO
 
@@ -106,8 +106,10 @@ def transfer_asynchronously(command: int, descriptor: int, address: int, length:
         IOCB_STRUCT.pack(command, 0, descriptor, address, length, offset))
     call_aio("io_submit", get_aio_context(), 1, struct.pack("P", ctypes.addressof(request)))
     event = (ctypes.c_int64 * 4)()
-    call_aio("io_getevents", get_aio_context(), 1, 1, event, None)
-    return int(event[2])
+    while True:
+        with suppress(InterruptedError):  # On any file system, a signal ends this wait.
+            call_aio("io_getevents", get_aio_context(), 1, 1, event, None)
+            return int(event[2])
 
 
 def read_asynchronously(descriptor: int, length: int, offset: int) -> bytes:

@@ -5,7 +5,7 @@ from pathlib import Path
 
 from fault_support import list_fragments
 
-from harness.cluster import run_exnode_json, wait_until
+from harness.cluster import poll_status, wait_until
 
 REBUILT_BYTES = "exnode_migrator_rebuilt_bytes_total"
 
@@ -16,7 +16,7 @@ def make_options(ssd_count, capacity_count=0):
 
 
 def fetch_status(cluster):
-    return run_exnode_json("status", "--mount", cluster.mounts[0])
+    return poll_status(cluster.mounts[0])
 
 
 def wait_for_health(cluster, health):

@@ -292,6 +292,17 @@ def test_no_erasure_coded_write_succeeds_while_a_room_is_lost(history, policy, e
     assert history.find_broken_promises() == expected
 
 
+@pytest.mark.parametrize("write_time, expected", [(11, set()), (100, {"availability"})])
+def test_fault_explains_only_the_loss_of_writes_that_it_overlaps(history, write_time, expected):
+    handle = history.add_operation("open", BLOCK_FILE, at=(1, 2))
+    history.add_operation("fault", at=(10, 20), label="fault", mounts=[], errors="writes",
+                          destroys_fragments=False)
+    history.add_operation("write", BLOCK_FILE, at=(write_time, write_time + 1), handle=handle,
+                          offset=0, length=16)
+    history.add_operation("fsync", BLOCK_FILE, at=(110, 111), error="EIO", handle=handle)
+    assert history.find_broken_promises(allow_errors=False) == expected
+
+
 @pytest.mark.parametrize("destroys_fragments, expected", [(True, set()), (False, {"P5"})])
 def test_only_a_lost_disk_explains_missing_allocations(history, destroys_fragments, expected):
     history.add_fault(destroys_fragments=destroys_fragments)

@@ -11,7 +11,7 @@ import pytest
 from support import MIB
 
 from bench.jobs import Workload
-from harness.cluster import BIN_DIRECTORY, migrate_paths, run_exnode_json, wait_until
+from harness.cluster import BIN_DIRECTORY, migrate_paths, poll_status, wait_until
 
 DOCS_DIRECTORY = Path(__file__).resolve().parents[2] / "docs"
 
@@ -26,7 +26,7 @@ def run_shell_blocks(page_name, directory):
 
 
 def fetch_status(cluster):
-    return run_exnode_json("status", "--mount", cluster.mounts[0])
+    return poll_status(cluster.mounts[0])
 
 
 def wait_for_health(cluster, health):

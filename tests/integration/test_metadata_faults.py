@@ -9,7 +9,7 @@ from fault_support import (SMALL_CLUSTER, find_process, keep_killed, list_fragme
                            save_file, wait_for_migration, wait_until_healed)
 from support import MIB, generate_bytes
 
-from harness.cluster import run_exnode, run_exnode_json, wait_until
+from harness.cluster import poll_status, run_exnode, run_exnode_json, wait_until
 from harness.faults import copy_disk, erase_disk, pause_processes, restore_disk
 
 
@@ -79,7 +79,7 @@ def test_status_is_not_ok_until_a_restarted_replica_has_caught_up(start_cluster)
     cluster = start_cluster(*SMALL_CLUSTER)
 
     def get_status():
-        return run_exnode_json("status", "--mount", cluster.mounts[0])
+        return poll_status(cluster.mounts[0])
 
     for node in cluster.list_processes(role="meta"):
         with keep_killed(cluster, [node]):

@@ -18,7 +18,7 @@ from harness.cluster import wait_until
 from harness.kernel import READ_MAPPING_FLAGS
 from support import needs_root, start_python
 
-FILE_COUNT = 6000
+FILE_COUNT = 12_000
 MAX_ACTIVE_FILE_COUNT = 4096
 SHARD_SHIFT = 48
 

@@ -10,7 +10,7 @@ import pytest
 from support import MIB, generate_bytes
 
 from bench.checked_load import run_checked_load
-from harness.cluster import run_exnode, run_exnode_json, wait_until
+from harness.cluster import poll_status, run_exnode, run_exnode_json, wait_until
 
 NOBODY = 65534
 
@@ -90,7 +90,7 @@ def test_a_daemon_keeps_its_credentials_while_the_files_are_unusable(cluster):
     cluster.start_processes([depot])
     wait_until(lambda: "keeping the previous credentials" in cluster.read_log(node["name"]), 30,
                "the node reports the key")
-    wait_until(lambda: run_exnode_json("status", cwd=cluster.mounts[0])["health"] == "ok", 30,
+    wait_until(lambda: poll_status(cluster.mounts[0])["health"] == "ok", 30,
                "the cluster is healthy")
 
 

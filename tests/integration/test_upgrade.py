@@ -1,4 +1,4 @@
-"""Upgrades a cluster of the last release node by node under load; `make upgrade-test` runs it."""
+"""Upgrades a cluster of each release node by node under load."""
 
 import os
 import signal
@@ -10,21 +10,29 @@ from conftest import run_cluster
 from support import needs_root
 
 from bench.checked_load import run_checked_load
-from harness.cluster import Cluster, get_released_program, run_exnode_json, wait_until
+from harness.cluster import RELEASED_COMMITS, Cluster, get_released_program, poll_status, wait_until
 from harness.format_fixture import describe_files, populate_tree
 
 pytestmark = [needs_root, pytest.mark.upgrade]
 
 
-def run_released(*arguments, check=True):
-    return subprocess.run([get_released_program(1), *map(str, arguments)],
-                          check=check, capture_output=True, text=True, timeout=120)
+@pytest.fixture(params=RELEASED_COMMITS, ids=RELEASED_COMMITS.values())
+def released_version(request):
+    return request.param
 
 
 class ReleasedCluster(Cluster):
+    def __init__(self, directory, released_version):
+        super().__init__(directory)
+        self.released_program = get_released_program(released_version)
+
+    def run_released(self, *arguments, check=True):
+        return subprocess.run([self.released_program, *map(str, arguments)],
+                              check=check, capture_output=True, text=True, timeout=120)
+
     def start(self):
-        run_released("cluster", "up", self.directory, "--mounts", 3, "--no-throttle",
-                     "--lease-period", "5s", "--depots", "ssd=4,capacity=11,archive=16")
+        self.run_released("cluster", "up", self.directory, "--mounts", 3, "--no-throttle",
+                          "--lease-period", "5s", "--depots", "ssd=4,capacity=11,archive=16")
         self.mounts = [self.directory / f"mnt{index}" for index in range(3)]
 
     def stop_process(self, process):
@@ -33,7 +41,7 @@ class ReleasedCluster(Cluster):
                    f"{process['name']} has stopped")
 
     def wait_until_healthy(self):
-        wait_until(lambda: run_exnode_json("status", cwd=self.mounts[2])["health"] == "ok", 60,
+        wait_until(lambda: poll_status(self.mounts[2])["health"] == "ok", 60,
                    "the cluster is healthy", interval=0.2)
 
     def upgrade_process(self, process):
@@ -52,8 +60,8 @@ def wait_for_migration(load):
 
 
 @pytest.mark.parametrize("roles", [("meta", "depot", "migrator"), ("migrator", "depot", "meta")])
-def test_released_cluster_upgrades_under_load(roles):
-    with run_cluster(cluster_type=ReleasedCluster) as cluster:
+def test_released_cluster_upgrades_under_load(released_version, roles):
+    with run_cluster(released_version, cluster_type=ReleasedCluster) as cluster:
         old_mount, new_mount, _ = cluster.mounts
         populate_tree(old_mount / "tree")
         expected_files = describe_files(old_mount / "tree")
@@ -61,7 +69,7 @@ def test_released_cluster_upgrades_under_load(roles):
         with run_checked_load([old_mount, new_mount], ("capacity", "archive", "mirror")) as load:
             for role in roles:
                 for process in cluster.list_processes(role=role):
-                    assert role != "meta" or cluster.get_format_versions() == {1}
+                    assert role != "meta" or cluster.get_format_versions() == {released_version}
                     cluster.upgrade_process(process)
                     if role != "depot":
                         wait_for_migration(load)
@@ -76,21 +84,21 @@ def test_released_cluster_upgrades_under_load(roles):
             assert describe_files(old_mount / "tree") == expected_files
             report = cluster.run_fsck()
             assert (report["missing_allocations"], report["namespace_errors"]) == (0, 0)
-            refusal = run_released("meta", "--config", node["config"], check=False)
+            refusal = cluster.run_released("meta", "--config", node["config"], check=False)
             assert refusal.returncode == 1 and "format version 3" in refusal.stderr
             cluster.start_processes([node])
             cluster.wait_until_healthy()
 
 
-def test_metadata_node_can_return_to_the_release_until_the_last_is_upgraded():
-    with run_cluster(cluster_type=ReleasedCluster) as cluster:
+def test_metadata_node_can_return_to_the_release_until_the_last_is_upgraded(released_version):
+    with run_cluster(released_version, cluster_type=ReleasedCluster) as cluster:
         with run_checked_load(cluster.mounts[:2]) as load:
             for node in cluster.list_processes(role="meta")[:2]:
                 cluster.upgrade_process(node)
             wait_for_migration(load)
             for node in reversed(cluster.list_processes(role="meta")):
                 cluster.stop_process(node)
-                run_released("cluster", "start", cluster.directory, node["name"])
+                cluster.run_released("cluster", "start", cluster.directory, node["name"])
                 cluster.wait_until_healthy()
                 wait_for_migration(load)
-        assert cluster.get_format_versions() == {1}
+        assert cluster.get_format_versions() == {released_version}
