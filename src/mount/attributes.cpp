@@ -239,8 +239,7 @@ Status handle_setattr(Request& request, fuse_ino_t inode, struct stat* values, i
                       fuse_file_info* info) {
   MountState& mount = request.mount;
   mount.kernel_inodes.finish_forced_reply(inode);
-  const bool truncates_handle = info != nullptr && fields == FUSE_SET_ATTR_SIZE;
-  if (mount.truncations.is_rollback(request.caller.pid, inode, truncates_handle)) {
+  if (mount.truncations.is_rollback(request.caller.pid, inode, fields, info != nullptr)) {
     return make_posix_error(ECANCELED);  // The kernel reports the write's own error.
   }
   const bool changes_size = fields & FUSE_SET_ATTR_SIZE;

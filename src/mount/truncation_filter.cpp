@@ -1,5 +1,6 @@
 #include "mount/truncation_filter.h"
 
+#include <fuse_lowlevel.h>
 #include <sys/syscall.h>
 
 #include "mount/system_call.h"
@@ -13,21 +14,25 @@ constexpr size_t kGenerationSize = 65536;
 
 void TruncationFilter::record_privilege_check(pid_t thread, InodeId inode) {
   const std::lock_guard lock(mutex_);
-  if (checks_.get_generation_size() >= kGenerationSize) checks_.start_generation();
-  checks_.find_or_insert({thread, inode});
+  if (check_counts_.get_generation_size() >= kGenerationSize) check_counts_.start_generation();
+  uint32_t& count = check_counts_.find_or_insert({thread, inode});
+  count = thread == 0 ? count + 1 : 1;
 }
 
 bool TruncationFilter::take_privilege_check(pid_t thread, InodeId inode) {
   const std::lock_guard lock(mutex_);
-  const bool is_recorded = checks_.find({thread, inode}) != nullptr;
-  checks_.erase({thread, inode});
-  return is_recorded;
+  uint32_t* count = check_counts_.find({thread, inode});
+  if (count == nullptr) return false;
+  if (--*count == 0) check_counts_.erase({thread, inode});
+  return true;
 }
 
-bool TruncationFilter::is_rollback(pid_t thread, InodeId inode, bool truncates_handle) {
+bool TruncationFilter::is_rollback(pid_t thread, InodeId inode, int fields, bool has_handle) {
+  // No check precedes a change of only the mode or times, so it would take another thread's.
+  constexpr int kCheckedFields = FUSE_SET_ATTR_SIZE | FUSE_SET_ATTR_UID | FUSE_SET_ATTR_GID;
+  if (thread == 0 && fields != 0 && (fields & kCheckedFields) == 0) return false;
   const bool has_check = take_privilege_check(thread, inode);
-  // All threads outside the mount's PID namespace have ID 0, and would take each other's checks.
-  if (!truncates_handle || thread == 0) return false;
+  if (!has_handle || fields != FUSE_SET_ATTR_SIZE) return false;
   // A check can be evicted while its thread waits for the file's lock, and a getxattr call leaves
   // one that no SETATTR follows.
   const auto call = find_system_call(thread);

@@ -3,7 +3,6 @@
 #include <sys/types.h>
 
 #include <mutex>
-#include <variant>
 
 #include "client/namespace/generational_map.h"
 #include "common/ids.h"
@@ -15,6 +14,7 @@ namespace exnode::mount {
 ///
 /// The two SETATTR requests are equal. But ftruncate first asks for the size of the file's
 /// security.capability attribute (do_truncate), and the rollback (fuse_do_truncate) does not.
+/// All threads outside the mount's PID namespace have ID 0, so their checks are counted together.
 /// Bounded and thread-safe.
 class TruncationFilter {
  public:
@@ -22,12 +22,12 @@ class TruncationFilter {
   void record_privilege_check(pid_t thread, InodeId inode);
   /// For each request that such a check may precede. Returns whether one did.
   bool take_privilege_check(pid_t thread, InodeId inode);
-  /// For each SETATTR request.
-  bool is_rollback(pid_t thread, InodeId inode, bool truncates_handle);
+  /// For each SETATTR request. `fields` has its FUSE_SET_ATTR flags.
+  bool is_rollback(pid_t thread, InodeId inode, int fields, bool has_handle);
 
  private:
   std::mutex mutex_;
-  client::GenerationalMap<std::pair<pid_t, InodeId>, std::monostate> checks_;
+  client::GenerationalMap<std::pair<pid_t, InodeId>, uint32_t> check_counts_;
 };
 
 }  // namespace exnode::mount

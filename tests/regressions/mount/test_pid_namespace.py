@@ -34,7 +34,7 @@ def create_cluster(cluster, has_pid_namespace):
     return [Path(f"/proc/{process.pid}/root{cluster.mounts[0]}"), cluster.mounts[1]]
 
 
-def submit_failing_appends(path, is_finished):
+def submit_failing_appends(path, is_finished, reads_capability):
     """Submits AIO appends that fail with EFAULT until `is_finished` is set."""
     descriptor = os.open(path, os.O_WRONLY | os.O_APPEND | os.O_DIRECT)
     context = ctypes.c_ulong()
@@ -44,17 +44,21 @@ def submit_failing_appends(path, is_finished):
     pointer = ctypes.c_void_p(ctypes.addressof(control_block))
     event, count = ctypes.create_string_buffer(32), ctypes.c_long(1)
     while not is_finished.is_set():
+        if reads_capability:
+            libc.fgetxattr(descriptor, b"security.capability", None, 0)
         if libc.syscall(SYS_IO_SUBMIT, context, count, ctypes.byref(pointer)) == 1:
             libc.syscall(SYS_IO_GETEVENTS, context, count, count, event, None)
 
 
-@pytest.mark.xfail(reason="K3: the rollback is taken for an ftruncate", strict=False)
-def test_failed_aio_write_keeps_synced_appends(cluster):
+@pytest.mark.parametrize("reads_capability", [False, pytest.param(True, marks=pytest.mark.xfail(
+    reason="K3: a rollback after this getxattr is taken for an ftruncate", strict=False))])
+def test_failed_aio_write_keeps_synced_appends(cluster, reads_capability):
     """A failed AIO write removes no record that another mount has appended and synced."""
     paths = [mount / "log" for mount in create_cluster(cluster, has_pid_namespace=True)]
     paths[1].touch()
     is_finished = multiprocessing.Event()
-    collect_results = start_workers(lambda _: submit_failing_appends(paths[0], is_finished), 1)
+    collect_results = start_workers(
+        lambda _: submit_failing_appends(paths[0], is_finished, reads_capability), 1)
     time.sleep(0.5)
     with open(paths[1], "ab", buffering=0) as file:
         for _ in range(RECORD_COUNT):
