@@ -164,6 +164,10 @@ class FileTable final : public FileIo {
     if (!context_.dirty_memory.wait_until_unused(context_.outage_timeout)) {
       spdlog::error("discarding {} bytes of dirty memory at shutdown",
                     context_.dirty_memory.get_total_usage());
+      for (const auto& writer : context_.scheduler.list_files()) {
+        if (!writer->has_dirty_bytes()) continue;
+        context_.unreported_losses.add_file(writer->get_inode(), Error{ErrorCode::kIo});
+      }
     }
     timer_.cancel();  // Only now, since it starts the retries.
     context_.scheduler.stop();

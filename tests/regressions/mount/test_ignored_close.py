@@ -2,6 +2,8 @@
 
 import mmap
 import os
+import select
+import signal
 import time
 
 import pytest
@@ -63,3 +65,24 @@ def test_fsync_reports_stores_lost_when_mapping_is_closed(cluster):
     error = capture_error(store_and_sync)
     saved_size = paths[1].read_bytes().count(b"A")
     assert error or saved_size == len(content), f"no call raised, but saved_size={saved_size}"
+
+
+def test_fsync_reports_bytes_that_a_stopping_mount_discarded(cluster):
+    paths = create_empty_file(cluster, quota_bytes=None)
+    cluster.stop_processes("mount0", "ssd-0")
+    with open(cluster.get_config_path("mount0"), "a") as config_file:
+        config_file.write("\nwrite_timeout = '2s'\n")
+    cluster.start_process("mount0")
+    pids = {name: process["pid"] for name, process in cluster.list_processes().items()}
+    descriptor = os.open(paths[0], os.O_WRONLY)
+    os.write(descriptor, b"record")
+    for name in "meta0", "meta1", "ssd-1":
+        os.kill(pids[name], signal.SIGSTOP)
+    pid_descriptor = os.pidfd_open(pids["mount0"])
+    os.kill(pids["mount0"], signal.SIGTERM)
+    check_precondition(select.select([pid_descriptor], [], [], 60)[0], "mount0 did not exit")
+    capture_error(os.close, descriptor)
+    for name in "meta0", "meta1", "ssd-1":
+        os.kill(pids[name], signal.SIGCONT)
+    cluster.start_process("mount0")
+    assert capture_error(os.fsync, os.open(paths[0], os.O_RDONLY)) == "EIO"
