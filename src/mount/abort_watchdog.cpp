@@ -4,6 +4,7 @@
 #include <linux/fuse.h>
 #include <linux/oom.h>
 #include <poll.h>
+#include <sys/mman.h>
 #include <sys/prctl.h>
 #include <sys/sysmacros.h>
 #include <sys/uio.h>
@@ -13,6 +14,7 @@
 #include <array>
 #include <csignal>
 #include <fstream>
+#include <thread>
 #include <utility>
 
 #include "common/buffer.h"
@@ -31,6 +33,9 @@ constexpr timespec kStatusCheckInterval{.tv_nsec = 100'000'000};
 /// progress, a further process takes over the remaining files.
 constexpr Duration kStallTimeout = 10ms;
 constexpr Duration kDropTimeout = 500ms;  ///< Without progress.
+/// The leases of a process that has been stopped for this long are about to end.
+constexpr Duration kMaxStopDuration = 500ms;
+constexpr int kMaxBlockedDropCount = 64;
 /// The kernel refuses a buffer that cannot hold its largest WRITE, of 256 pages and a header.
 constexpr size_t kRequestPageCount = 257;
 constexpr uint64_t kUnreachableSize = uint64_t{1} << 62;
@@ -110,6 +115,36 @@ bool is_parent_being_killed(int status_file, const Buffer& buffer) {
   return size > 0 && is_being_killed(buffer.get_view().substr(0, size));
 }
 
+bool is_parent_stopped(int status_file, const Buffer& buffer) {
+  const ssize_t size = pread(status_file, buffer.data(), buffer.size(), 0);
+  const std::string_view status = buffer.get_view().substr(0, std::max<ssize_t>(size, 0));
+  return status.contains("\nState:\tT") || status.contains("\nState:\tt");
+}
+
+/// A drop blocks at a dirty or locked page until the parent continues.
+void drop_pages_of_stopped_parent(int channel, const SharedInodeList& files) {
+  using Cursor = std::atomic<size_t>;
+  void* memory =
+      mmap(nullptr, sizeof(Cursor), PROT_READ | PROT_WRITE, MAP_SHARED | MAP_ANONYMOUS, -1, 0);
+  if (memory == MAP_FAILED) return;
+  Cursor& cursor = *new (memory) Cursor(0);
+  size_t previous_index = 0;
+  for (int count = 0; count < kMaxBlockedDropCount && files.find_inode(cursor);) {
+    if (const size_t index = cursor; std::exchange(previous_index, index) == index) {
+      ++count;
+      if (fork() == 0) {
+        while (const auto inode = files.find_inode(cursor++)) {
+          send_notification(channel, FUSE_NOTIFY_INVAL_INODE,
+                            fuse_notify_inval_inode_out{.ino = *inode});
+        }
+        _exit(0);
+      }
+    }
+    std::this_thread::sleep_for(kStallTimeout);
+  }
+  munmap(memory, sizeof(Cursor));
+}
+
 [[noreturn]] void watch_parent(pid_t parent, int status_file, int abort_file, int channel,
                                SharedInodeList& files, const Buffer& buffer) {
   sigset_t signals;
@@ -127,7 +162,15 @@ bool is_parent_being_killed(int status_file, const Buffer& buffer) {
   sigaddset(&signals, kDeathSignal);
   sigaddset(&signals, kStopSignal);
   int signal = getppid() == parent ? -1 : kDeathSignal;
+  TimePoint drop_time = Clock::now() + kMaxStopDuration;
   while (signal < 0 && !is_parent_being_killed(status_file, buffer)) {
+    while (waitpid(-1, nullptr, WNOHANG) > 0) continue;
+    if (!is_parent_stopped(status_file, buffer)) {
+      drop_time = Clock::now() + kMaxStopDuration;
+    } else if (Clock::now() >= drop_time) {
+      drop_time = TimePoint::max();
+      drop_pages_of_stopped_parent(channel, files);
+    }
     signal = sigtimedwait(&signals, nullptr, &kStatusCheckInterval);
   }
   drop_files(channel, files, buffer);

@@ -15,6 +15,8 @@ namespace exnode::mount {
 /// kill or crash it then aborts the FUSE connection. Otherwise a thread inside a kernel
 /// invalidation can wait for ever on a lock that an unanswered request holds; it keeps /dev/fuse
 /// open, so neither this process nor the mount's users ever return.
+///
+/// It also drops the pages while a signal or a debugger keeps this process stopped.
 class AbortWatchdog {
  public:
   /// `device` is the mount's st_dev, and `channel` its non-blocking descriptor of /dev/fuse. The

@@ -34,6 +34,12 @@ AppendDetector::Placement AppendDetector::find_placement(const Write& write,
   if (!may_override_flag(write, kernel_inodes)) return placement;
   const auto call = find_system_call(write.thread);
   if (!call || call->is_kernel_worker || std::ranges::count(kSynchronousCalls, call->number) == 0) {
+    const bool is_asynchronous = call && (call->is_kernel_worker || call->number == SYS_io_submit ||
+                                          call->number == SYS_io_uring_enter);
+    if (write.has_append_flag && is_asynchronous &&
+        std::ranges::count(kernel_inodes.list_possible_sizes(write.inode), write.offset) == 0) {
+      return Placement::kUnsupported;
+    }
     const bool may_append =
         !write.has_append_flag && kernel_inodes.is_recent_size(write.inode, write.offset);
     return may_append ? Placement::kUndetermined : placement;

@@ -25,6 +25,8 @@ class AppendDetector {
     /// The offset is the end of the file, and the flags are unknown. Both meanings have the same
     /// result unless the write replaces bytes.
     kUndetermined,
+    /// An asynchronous write whose offset shows RWF_NOAPPEND. That alone justifies no overwrite.
+    kUnsupported,
   };
 
   Placement find_placement(const Write& write, KernelInodes& kernel_inodes);

@@ -117,12 +117,16 @@ Status reply_for_deleted_inode(Request& request, InodeId inode, const Error& err
 }
 
 /// Returns whether this is an fstat on a handle that has yet to be told of a loss. The request
-/// names no handle, so that must hold for all those that the caller's process has opened.
+/// names no handle. If the descriptor cannot be queried, that must hold for all that its process
+/// has opened.
 bool is_fstat_with_pending_loss(const Request& request, InodeId inode) {
   const auto call = find_system_call(request.caller.pid);
   if (!call || !is_descriptor_of(request.caller.pid, static_cast<int>(call->arguments[0]), inode)) {
     return false;
   }
+  if (const auto answer = request.mount.self_client.query_handle(
+          request.caller.pid, static_cast<int>(call->arguments[0])))
+    return *answer;
   auto openings = request.mount.handles.list_openings(inode);
   std::erase_if(openings,
                 [&](const auto& opening) { return !request.shares_process_with(opening.thread); });
@@ -240,6 +244,7 @@ Status handle_setattr(Request& request, fuse_ino_t inode, struct stat* values, i
   MountState& mount = request.mount;
   mount.kernel_inodes.finish_forced_reply(inode);
   if (mount.truncations.is_rollback(request.caller.pid, inode, fields, info != nullptr)) {
+    mount.kernel_inodes.record_smaller_size(inode, values->st_size);
     return make_posix_error(ECANCELED);  // The kernel reports the write's own error.
   }
   const bool changes_size = fields & FUSE_SET_ATTR_SIZE;

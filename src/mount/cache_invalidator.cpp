@@ -183,6 +183,24 @@ void CacheInvalidator::drop_expiring_pages(const PageCache::OpenFile& file) {
   });
 }
 
+void CacheInvalidator::hide_expiring_size(const PageCache::OpenFile& file) {
+  if (file.reader_count == 0 || file.writer_count > 0 || file.has_pages() ||
+      file.lease_expiry > Clock::now() + kCheckInterval ||
+      synchronizer_.is_size_hidden(file.inode)) {
+    return;
+  }
+  post_check_task(file.inode, [this, file] {
+    std::this_thread::sleep_for(file.lease_expiry - Clock::now());
+    std::unique_lock lock(mutex_);
+    // A shard that answers has only withheld the lease, and each refresh updates the size.
+    if (Clock::now() - reply_times_[get_shard(file.inode)] < kRenewalMargin ||
+        !refreshing_inodes_.contains(file.inode))
+      return;
+    lock.unlock();
+    synchronizer_.hide_size(file.inode);
+  });
+}
+
 void CacheInvalidator::revoke_shard(ShardId shard, std::function<void()> done) {
   // The shard's leases report no remaining time now, so the mount's cache serves nothing of it.
   const RevocationHold hold(nullptr, [done = std::move(done)](void*) { done(); });
@@ -262,6 +280,7 @@ void CacheInvalidator::refresh_files(std::vector<InodeId> inodes, RevocationHold
     }
     hold.reset();
     const std::lock_guard lock(mutex_);
+    if (result) reply_times_[get_shard(inodes[0])] = Clock::now();
     finish_call();
   });
 }
@@ -286,7 +305,8 @@ void CacheInvalidator::check_open_files() {
   for (const auto& file : pages_.list_active_files()) {
     const auto cached = names_.get_cache().find_inode(file.inode);
     const Duration remaining = cached ? cached->remaining : 0s;
-    if (cached && file.has_pages()) pages_.extend_lease(file.inode, remaining);
+    if (cached && file.reader_count > 0) pages_.extend_lease(file.inode, remaining);
+    if (remaining < kLapseMargin) hide_expiring_size(file);
     // The record is also absent during a revocation, and just after this mount's own change.
     if (file.has_pages() &&
         (cached ? remaining : file.lease_expiry - Clock::now()) < kLapseMargin) {

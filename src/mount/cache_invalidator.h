@@ -64,6 +64,7 @@ class CacheInvalidator final : public client::LeaseListener {
                          const RevocationHold& hold);
   /// For a file whose lease is about to end.
   void drop_expiring_pages(const PageCache::OpenFile& file);
+  void hide_expiring_size(const PageCache::OpenFile& file);
   void check_open_files();
   /// Runs `task` unless an earlier one of check_open_files for `inode` is unfinished.
   void post_check_task(InodeId inode, TaskPool::Task task);
@@ -82,6 +83,7 @@ class CacheInvalidator final : public client::LeaseListener {
   absl::flat_hash_set<InodeId> checked_inodes_;
   absl::flat_hash_set<InodeId> refreshing_inodes_;
   absl::flat_hash_map<InodeId, int> expiry_drop_counts_;  ///< Of the tasks in progress.
+  absl::flat_hash_map<ShardId, TimePoint> reply_times_;   ///< Of the last successful refresh.
   PageRevocations page_revocations_;                      // Outlives the tasks that use it.
   TaskPool tasks_;
   IdleFiles idle_files_;

@@ -2,15 +2,18 @@
 #include <absl/cleanup/cleanup.h>
 #include <linux/falloc.h>
 #include <spdlog/spdlog.h>
+#include <sys/syscall.h>
 
 #include <climits>
 
 #include "mount/attributes.h"
 #include "mount/entry_handlers.h"
 #include "mount/fuse_channel.h"
+#include "mount/mapped_reads.h"
 #include "mount/page_transfers.h"
 #include "mount/permissions.h"
 #include "mount/root_squash.h"
+#include "mount/system_call.h"
 
 namespace exnode::mount {
 namespace {
@@ -20,6 +23,12 @@ using client::FlushCause;
 constexpr int kMaxCreateAttempts = 64;
 constexpr size_t kCopyChunkSize = 4 * kMiB;
 constexpr size_t kMaxCopySize = 256 * kMiB;
+
+/// io_uring can keep the file in a table of its own, and sends no FLUSH when it closes that entry.
+bool is_opened_by_ring(pid_t thread) {
+  const auto call = find_system_call(thread);
+  return call && (call->is_kernel_worker || call->number == SYS_io_uring_enter);
+}
 
 /// Creates the handle for `info`, and returns the file's record. Every handle is direct, so that
 /// the kernel's size and pages never decide the result of a read or write.
@@ -48,7 +57,8 @@ Result<pb::Inode> open_handle(Request& request, InodeId inode, fuse_file_info& i
   if (access.can_read) file.watchdog_entry = mount.readable_files.add_inode(inode);
   file.opening_thread = request.caller.pid;
   file.updates_atime = (info.flags & O_NOATIME) == 0;
-  file.is_synchronous = (info.flags & O_DSYNC) != 0;
+  file.may_close_without_flush = access.can_write && is_opened_by_ring(request.caller.pid);
+  file.is_synchronous = (info.flags & O_DSYNC) != 0 || file.may_close_without_flush;
   mount.handles.add_opening(file);
   info.direct_io = 1;
   info.keep_cache = 1;
@@ -155,6 +165,8 @@ Status handle_read(Request& request, fuse_ino_t inode, size_t size, off_t offset
   const BufferList bytes =
       TRY(fills_pages ? read_pages(request, file, range, options)
                       : file.contents->read(offset, size, stop_token, options));
+  if (!fills_pages)
+    TRY(write_mapped_destination(request, inode, offset, bytes, options.bypasses_cache));
   reply_with_buffers(request, bytes);
   return {};
 }
@@ -191,21 +203,27 @@ Status write_directly(Request& request, InodeId inode, std::string_view bytes, o
   const bool has_append_flag = info.flags & O_APPEND;
   if (has_append_flag) wait_for_earlier_appends();
   using enum AppendDetector::Placement;
-  const auto placement = file.appends.find_placement(
-      {request.caller.pid, inode, static_cast<uint64_t>(offset), bytes.size(), has_append_flag},
-      request.mount.kernel_inodes);
-  TRY(prepare_write(request, file));
-  const std::stop_token stop_token = request.get_stop_token();
-  const client::FileRange range{static_cast<uint64_t>(offset),
-                                placement == kAppend ? INT64_MAX : offset + bytes.size()};
-  TRY(change_bytes(request.mount, file, range, [&] {
-    if (placement == kAppend) return file.contents->append(bytes, stop_token);
-    return placement == kAtOffset ? file.contents->write(offset, bytes, stop_token)
-                                  : file.contents->write_exclusive(offset, bytes, stop_token);
-  }));
-  if (info.flags & O_DSYNC) TRY(flush_file(request, file, FlushCause::kWrite));
+  const AppendDetector::Write write{request.caller.pid, inode, static_cast<uint64_t>(offset),
+                                    bytes.size(), has_append_flag};
+  const auto placement = file.appends.find_placement(write, request.mount.kernel_inodes);
+  if (placement == kUnsupported) return make_posix_error(EOPNOTSUPP);
+  const bool is_synchronous = (info.flags & O_DSYNC) != 0 || file.may_close_without_flush;
+  const auto write_record = [&](std::string_view record) -> Status {
+    TRY(prepare_write(request, file));
+    const std::stop_token stop_token = request.get_stop_token();
+    const client::FileRange range{write.offset,
+                                  placement == kAppend ? INT64_MAX : offset + record.size()};
+    TRY(change_bytes(request.mount, inode, *file.contents, range, [&] {
+      if (placement == kAppend) return file.contents->append(record, stop_token);
+      return placement == kAtOffset ? file.contents->write(offset, record, stop_token)
+                                    : file.contents->write_exclusive(offset, record, stop_token);
+    }));
+    return is_synchronous ? flush_file(request, file, FlushCause::kWrite) : Status();
+  };
+  TRY(placement == kAppend ? file.append_joiner.append_part(write, bytes, write_record)
+                           : write_record(bytes));
   request.mount.kernel_inodes.record_write(inode, offset + bytes.size());
-  if (info.flags & O_DSYNC) show_saved_size(request, inode);
+  if (is_synchronous) show_saved_size(request, inode);
   return {};
 }
 
@@ -230,6 +248,10 @@ Status handle_fsync(Request& request, fuse_ino_t inode, int /*is_data_only*/,
 
 Status handle_flush(Request& request, fuse_ino_t /*inode*/, fuse_file_info* info) {
   const auto& file = get_handle<OpenFile>(info);
+  if (request.is_internal()) {
+    request.mount.self_client.answer_flush(request.caller.pid, file.contents->has_pending_loss());
+    return {};
+  }
   Status status = file.access.can_write ? flush_file(request, file, FlushCause::kClose) : Status();
   Status released =
       request.mount.locks.release_owner(file.identity, info->lock_owner, request.get_stop_token());
@@ -335,13 +357,14 @@ Status handle_copy_file_range(Request& request, fuse_ino_t /*source_inode*/, off
     const size_t chunk_size = std::min(kCopyChunkSize, length - copied_size);
     const BufferList chunk = TRY(source.read(source_offset + copied_size, chunk_size, stop_token));
     const uint64_t chunk_offset = target_offset + copied_size;
-    TRY(change_bytes(mount, target, {chunk_offset, chunk_offset + chunk_size}, [&]() -> Status {
-      for (const Buffer& buffer : chunk) {
-        TRY(target.contents->write(target_offset + copied_size, buffer.get_view(), stop_token));
-        copied_size += buffer.size();
-      }
-      return {};
-    }));
+    TRY(change_bytes(
+        mount, inode, *target.contents, {chunk_offset, chunk_offset + chunk_size}, [&]() -> Status {
+          for (const Buffer& buffer : chunk) {
+            TRY(target.contents->write(target_offset + copied_size, buffer.get_view(), stop_token));
+            copied_size += buffer.size();
+          }
+          return {};
+        }));
     if (get_total_size(chunk) < chunk_size) break;
   }
   if (target.is_synchronous) TRY(flush_file(request, target, FlushCause::kWrite));

@@ -14,6 +14,7 @@
 #include "client/namespace/lock_client.h"
 #include "common/hash_tables.h"
 #include "mount/append_detector.h"
+#include "mount/append_joiner.h"
 #include "mount/page_cache.h"
 #include "mount/shared_inode_list.h"
 
@@ -31,8 +32,10 @@ struct OpenFile final : Handle {
   PageCache::Access access;
   SharedInodeList::Entry watchdog_entry;
   AppendDetector appends;
+  AppendJoiner append_joiner;
   pid_t opening_thread = 0;
   bool updates_atime = false;
+  bool may_close_without_flush = false;  ///< So each write is saved before it returns.
   bool is_synchronous =
       false;  ///< O_SYNC or O_DSYNC, which a COPY_FILE_RANGE request does not state.
 };
@@ -128,6 +131,20 @@ class HandleTable {
       openings.push_back({file.opening_thread, file.contents->has_pending_loss()});
     }
     return openings;
+  }
+  /// Returns a handle that allows a writable mapping of `inode`, of the earliest session, or null.
+  /// So the bytes of an evicted handle's mapping are never saved through it.
+  std::shared_ptr<client::FileHandle> find_mapping_writer(InodeId inode) {
+    const OpenFile* writer = nullptr;
+    const std::lock_guard lock(mutex_);
+    for (auto entry = files_.lower_bound({inode, nullptr});
+         entry != files_.end() && entry->first == inode; ++entry) {
+      const OpenFile* file = entry->second;
+      if (file->access.can_read && file->access.can_write &&
+          (writer == nullptr || writer->identity.session > file->identity.session))
+        writer = file;
+    }
+    return writer != nullptr ? writer->contents : nullptr;
   }
 
  private:

@@ -19,6 +19,7 @@ constexpr Duration kMaxResizePollInterval = 100ms;
 constexpr Duration kMaxResizeDelay = 100ms;
 /// The holder of the inode's lock may be waiting for the caller.
 constexpr Duration kMaxLockDelay = 20ms;
+constexpr uint64_t kHiddenSize = uint64_t{1} << 62;
 
 uint64_t get_xattr_version(const pb::Inode& record) {
   return record.has_xattrs() ? record.version() : 0;
@@ -125,6 +126,23 @@ void InodeSynchronizer::extend_size(const pb::Inode& record, const std::stop_tok
     drop_padding(inode, record.size());
   kernel_inodes_.raise_size(inode, record.size(), record.version(),
                             [&](uint64_t size) { pages_.raise_size(inode, size); });
+}
+
+void InodeSynchronizer::hide_size(InodeId inode) {
+  const auto can_hide = [&] {
+    const auto file = pages_.find_open_file(inode);
+    return file && file->writer_count == 0 && !file->has_pages() &&
+           !names_.get_cache().find_inode(inode);
+  };
+  if (!can_hide()) return;
+  // An open or a fill that follows the second check finds the size uncertain, and corrects it.
+  kernel_inodes_.raise_size(inode, kHiddenSize, UINT64_MAX, [&](uint64_t size) {
+    if (can_hide()) pages_.raise_size(inode, size);
+  });
+}
+
+bool InodeSynchronizer::is_size_hidden(InodeId inode) {
+  return kernel_inodes_.get_min_size(inode) >= kHiddenSize;
 }
 
 void InodeSynchronizer::drop_padding(InodeId inode, uint64_t size) {

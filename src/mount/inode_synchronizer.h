@@ -36,6 +36,11 @@ class InodeSynchronizer {
   /// precede each reply with that size, which would otherwise zero the rest of the last page at any
   /// later time.
   void extend_size(const pb::Inode& record, const std::stop_token& stop_token);
+  /// For a file without a lease, whose end another mount can move. Raises the kernel's size so far
+  /// that every read sends a request, until the next synchronization. Skips a file with a writable
+  /// handle, as the kernel takes the offset of an append from that size.
+  void hide_size(InodeId inode);
+  bool is_size_hidden(InodeId inode);
   /// Must precede an extension to `size`, which would expose the stores past the end of the file.
   void drop_padding(InodeId inode, uint64_t size);
   /// Returns the newest record of the open file `inode` that this mount has seen, with its own

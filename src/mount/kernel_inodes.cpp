@@ -160,10 +160,13 @@ void KernelInodes::raise_size(InodeId inode, uint64_t size, uint64_t version,
   }
 }
 
-void KernelInodes::record_short_fill(InodeId inode, uint64_t end_offset) {
+void KernelInodes::record_smaller_size(InodeId inode, uint64_t end_offset) {
   access_state(inode, [&](State& state) {
     if (end_offset >= state.min_size) return;
     state.min_size = end_offset;
+    if (state.former_sizes.size() == kMaxFormerSizeCount)
+      state.former_sizes.erase(state.former_sizes.begin());
+    state.former_sizes.push_back(end_offset);
     ++state.change_count;
     state.is_certain = false;
   });

@@ -77,7 +77,8 @@ class KernelInodes {
   void raise_size(InodeId inode, uint64_t size, uint64_t version,
                   const std::function<void(uint64_t)>& notify);
   /// Must precede a READ reply for pages that ends early, upon which the kernel may lower its size.
-  void record_short_fill(InodeId inode, uint64_t end_offset);
+  /// Also follows a failed asynchronous write, whose successful parts did not raise that size.
+  void record_smaller_size(InodeId inode, uint64_t end_offset);
   /// For a request that the kernel sends only after the earlier writes have returned.
   void finish_writes(InodeId inode);
   /// Drops `count` references, and returns whether none remains.

@@ -3,11 +3,20 @@
 #include <sys/mman.h>
 
 #include <algorithm>
+#include <thread>
 
 #include "common/error.h"
 #include "common/hash_tables.h"
 
 namespace exnode::mount {
+namespace {
+
+/// Below the kernel's limit of background requests. Asynchronous writes count towards that, and the
+/// read-ahead that has locked their pages needs one too.
+constexpr size_t kMaxAdmittedWriteCount = 4096;
+constexpr Duration kAdmissionTimeout = 1s;
+
+}  // namespace
 
 PageCache::OpenFile& PageCache::Stripe::activate_file(OpenFile& file) {
   if (file.is_idle()) active_inodes.insert(file.inode);
@@ -39,6 +48,10 @@ void PageCache::close_file(InodeId inode, Access access) {
   if (access.can_read) --state.reader_count;
   if (access.can_write) --state.writer_count;
   if (access.can_read && access.can_write) --state.read_write_count;
+  for (size_t index = 0; state.read_write_count == 0 && state.mapping_users.any(); ++index) {
+    if (state.mapping_users[index]) --mapped_file_counts_[index];
+    state.mapping_users.reset(index);
+  }
   if (--state.open_count > 0) return;
   stripe.open_files.erase(inode);
   stripe.active_inodes.erase(inode);
@@ -75,6 +88,26 @@ std::optional<Duration> PageCache::find_activity_age(InodeId inode, Activity act
     if (entry->second.activity == activity) return Clock::now() - entry->second.start_time;
   }
   return std::nullopt;
+}
+
+void PageCache::record_mapping_user(InodeId inode, uid_t user) {
+  const size_t index = user % kUserClassCount;
+  Stripe& stripe = get_stripe(inode);
+  const std::lock_guard lock(stripe.mutex);
+  OpenFile& file = stripe.open_files.at(inode);
+  if (file.read_write_count == 0 || file.mapping_users[index]) return;
+  file.mapping_users.set(index);
+  ++mapped_file_counts_[index];
+}
+
+std::optional<PageCache::Hold> PageCache::admit_write() {
+  for (const TimePoint deadline = Clock::now() + kAdmissionTimeout;
+       ++admitted_write_count_ > kMaxAdmittedWriteCount;) {
+    --admitted_write_count_;
+    if (Clock::now() > deadline) return std::nullopt;
+    std::this_thread::sleep_for(kAdmissionTimeout / 50);
+  }
+  return Hold(nullptr, [this](void*) { --admitted_write_count_; });
 }
 
 void PageCache::extend_lease(InodeId inode, Duration remaining) {

@@ -5,6 +5,8 @@
 #include <fuse_lowlevel.h>
 
 #include <array>
+#include <atomic>
+#include <bitset>
 #include <map>
 #include <memory>
 #include <mutex>
@@ -26,17 +28,20 @@ namespace exnode::mount {
 /// on an I/O thread or inside a READ, a truncation or the WRITE of a page.
 class PageCache {
  public:
+  static constexpr size_t kUserClassCount = 61;
+
   struct OpenFile {
     InodeId inode = 0;
     uint32_t open_count = 0;
     uint32_t reader_count = 0;
     uint32_t writer_count = 0;
-    uint32_t read_write_count = 0;   ///< Only these handles allow a writable shared mapping.
-    uint64_t data_version = 0;       ///< The pages include every change up to this one.
-    uint32_t outdated_count = 0;     ///< The calls of mark_outdated.
-    uint32_t validated_count = 0;    ///< Those that a validation has covered.
-    TimePoint lease_expiry;          ///< Until then, other mounts' changes wait for this mount.
-    uint64_t last_fill = 0;          ///< A sequence number from Stripe::fill_count.
+    uint32_t read_write_count = 0;  ///< Only these handles allow a writable shared mapping.
+    uint64_t data_version = 0;      ///< The pages include every change up to this one.
+    uint32_t outdated_count = 0;    ///< The calls of mark_outdated.
+    uint32_t validated_count = 0;   ///< Those that a validation has covered.
+    TimePoint lease_expiry;         ///< Until then, other mounts' changes wait for this mount.
+    std::bitset<kUserClassCount> mapping_users;  ///< See record_mapping_user.
+    uint64_t last_fill = 0;                      ///< A sequence number from Stripe::fill_count.
     uint64_t last_dropped_fill = 0;  ///< The last fill that a completed drop has covered.
     TimePoint activation_time;       ///< The clock's epoch while the file is idle.
 
@@ -73,6 +78,14 @@ class PageCache {
   }
   /// Returns for how long the oldest such activity has run, if there is one.
   std::optional<Duration> find_activity_age(InodeId inode, Activity activity);
+  /// For a fill by `user` of pages that may become dirty.
+  void record_mapping_user(InodeId inode, uid_t user);
+  /// May also be true for a user whose ID has the same remainder as such a user's.
+  bool may_have_writable_mapping(uid_t user) const {
+    return mapped_file_counts_[user % kUserClassCount] > 0;
+  }
+  /// Must be held by a write that may wait for a page. Returns nullopt if too many do for too long.
+  std::optional<Hold> admit_write();
   void extend_lease(InodeId inode, Duration remaining);
 
   /// Makes the next validation drop all pages. Ignores a closed file.
@@ -124,6 +137,8 @@ class PageCache {
   fuse_session* const session_;
   DirectoryNodes& nodes_;
   std::array<Stripe, 31> stripes_;
+  std::array<std::atomic<uint32_t>, kUserClassCount> mapped_file_counts_{};
+  std::atomic<size_t> admitted_write_count_ = 0;
 };
 
 }  // namespace exnode::mount

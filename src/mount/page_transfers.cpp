@@ -138,8 +138,9 @@ Result<BufferList> read_pages(Request& request, const OpenFile& file, FileRange 
     }
     if (delay > kFirstPollInterval) std::this_thread::sleep_for(retry_time - Clock::now());
   }
-  if (end < range.end) mount.kernel_inodes.record_short_fill(inode, end);
+  if (end < range.end) mount.kernel_inodes.record_smaller_size(inode, end);
   if (mount.pages.may_have_dirty_pages(inode)) {
+    mount.pages.record_mapping_user(inode, request.caller.uid);
     mount.mapped_writes.record_fill(inode, range, bytes);
   } else {
     mount.mapped_writes.remove_copies(inode, range);
@@ -155,17 +156,18 @@ Status write_pages(Request& request, const OpenFile& file, uint64_t offset,
   return {};
 }
 
-Status change_bytes(MountState& mount, const OpenFile& file, FileRange range,
+Status change_bytes(MountState& mount, InodeId inode, client::FileHandle& contents, FileRange range,
                     absl::FunctionRef<Status()> write) {
-  const InodeId inode = file.identity.inode;
+  const auto file = mount.pages.find_open_file(inode).value_or(PageCache::OpenFile());
+  const auto admission = file.last_fill > 0 ? mount.pages.admit_write() : PageCache::Hold();
+  if (!admission) return make_posix_error(EAGAIN);
   mount.synchronizer.drop_padding(inode, range.begin);
   const auto change = mount.mapped_writes.start_change(inode, range);
   // A mapping that is read up to the size of a concurrent stat must not find the old last page.
-  const bool has_readers =
-      mount.pages.find_open_file(inode).value_or(PageCache::OpenFile()).reader_count > 0;
-  if (has_readers) file.contents->hold_size();
+  const bool has_readers = file.reader_count > 0;
+  if (has_readers) contents.hold_size();
   const absl::Cleanup release_size = [&] {
-    if (has_readers) file.contents->release_size();
+    if (has_readers) contents.release_size();
   };
   Status status = write();
   // Waits for a refresh that has set the previous size, and then zeroes the rest of its page.

@@ -14,8 +14,8 @@ Result<BufferList> read_pages(Request& request, const OpenFile& file, client::Fi
 Status write_pages(Request& request, const OpenFile& file, uint64_t offset, std::string_view bytes);
 
 /// Calls `write`, which changes bytes within `range`, and drops their pages.
-Status change_bytes(MountState& mount, const OpenFile& file, client::FileRange range,
-                    absl::FunctionRef<Status()> write);
+Status change_bytes(MountState& mount, InodeId inode, client::FileHandle& contents,
+                    client::FileRange range, absl::FunctionRef<Status()> write);
 /// Follows a save, whose appends may have landed beyond the kernel's size.
 void show_saved_size(Request& request, InodeId inode);
 

@@ -4,14 +4,17 @@
 #include <fcntl.h>
 #include <linux/posix_acl.h>
 #include <sched.h>
+#include <sys/syscall.h>
 #include <sys/xattr.h>
 #include <unistd.h>
 
 #include <climits>
+#include <fstream>
 #include <future>
 #include <utility>
 
 #include "common/error.h"
+#include "common/file.h"
 #include "common/random.h"
 #include "exnode/posix_acl.h"
 
@@ -27,6 +30,14 @@ struct Completion {
   std::optional<struct stat> attributes;
 };
 
+pid_t get_process_id(pid_t thread) {
+  std::ifstream status(fmt::format("/proc/{}/status", thread));
+  for (std::string line; std::getline(status, line);) {
+    if (line.starts_with("Tgid:")) return std::stoi(line.substr(line.find(':') + 1));
+  }
+  return 0;
+}
+
 }  // namespace
 
 SelfClient::SelfClient(const std::filesystem::path& mount_point)
@@ -34,7 +45,8 @@ SelfClient::SelfClient(const std::filesystem::path& mount_point)
       index_name_(fmt::format(".exnode-index-{:x}", generate_random_id())),
       threads_(kMaxThreadCount, "self-client"),
       lock_threads_(kMaxThreadCount, "self-lock"),
-      write_back_threads_(kMaxThreadCount, "self-flush") {}
+      write_back_threads_(kMaxThreadCount, "self-flush"),
+      query_threads_(kMaxThreadCount, "self-query") {}
 
 bool SelfClient::is_own_thread(pid_t thread) {
   const std::shared_lock lock(mutex_);
@@ -77,19 +89,43 @@ void SelfClient::wait_for_file_lock(InodeId file, TaskPool::Task done) {
 }
 
 std::optional<Status> SelfClient::write_back_pages(InodeId file) {
-  std::optional<Status> status;
+  std::optional<int> close_errno;
   std::packaged_task<void()> task([&] {
     prepare_thread();
     const auto path = mount_point_ / index_name_ / std::to_string(file);
     const int descriptor = open(path.c_str(), O_RDONLY | O_NONBLOCK | O_CLOEXEC);
     if (descriptor < 0) return;
     // fuse_flush (fs/fuse/file.c) writes the pages back.
-    status = close(descriptor) == 0 ? Status() : make_posix_error(errno);
+    close_errno = close(descriptor) == 0 ? 0 : errno;
   });
   const auto completion = task.get_future();
   write_back_threads_.post(std::move(task));
   completion.wait();
-  return status;
+  if (!close_errno) return std::nullopt;
+  if (*close_errno != 0) return make_posix_error(*close_errno);
+  return std::make_optional<Status>();
+}
+
+std::optional<bool> SelfClient::query_handle(pid_t thread, int descriptor) {
+  const auto answer = std::make_shared<std::promise<std::optional<bool>>>();
+  auto result = answer->get_future();
+  query_threads_.post([this, process = get_process_id(thread), descriptor, answer] {
+    prepare_thread();
+    std::unique_lock lock(mutex_);
+    answers_[gettid()].reset();
+    lock.unlock();
+    const FileDescriptor source(static_cast<int>(syscall(SYS_pidfd_open, process, 0)));
+    const auto duplicate = static_cast<int>(syscall(SYS_pidfd_getfd, source.get(), descriptor, 0));
+    if (duplicate >= 0) close(duplicate);
+    lock.lock();
+    answer->set_value(answers_.extract(gettid()).mapped());
+  });
+  return result.wait_for(kWalkTimeout) == std::future_status::ready ? result.get() : std::nullopt;
+}
+
+void SelfClient::answer_flush(pid_t own_thread, bool answer) {
+  const std::lock_guard lock(mutex_);
+  if (const auto entry = answers_.find(own_thread); entry != answers_.end()) entry->second = answer;
 }
 
 void SelfClient::prepare_thread() {
@@ -129,6 +165,7 @@ std::optional<struct stat> SelfClient::read_cached_attributes(const Path& path) 
     read_status(AT_STATX_DONT_SYNC);
   }
   if (remainder.is_relative()) CHECK(chdir("/") == 0);  // Keeps the mount from staying busy.
+  if (is_found && device_ == 0) device_ = status.st_dev;
   return is_found ? std::optional(status) : std::nullopt;
 }
 

@@ -1,8 +1,10 @@
 #pragma once
 
+#include <absl/container/flat_hash_map.h>
 #include <absl/container/flat_hash_set.h>
 #include <sys/stat.h>
 
+#include <atomic>
 #include <filesystem>
 #include <optional>
 #include <shared_mutex>
@@ -36,6 +38,7 @@ class SelfClient {
     threads_.stop();
     lock_threads_.stop();
     write_back_threads_.stop();
+    query_threads_.stop();
   }
 
   /// The name of kIndexInode in the root directory.
@@ -55,6 +58,12 @@ class SelfClient {
   /// Makes the kernel write the dirty pages of `file` back, and keep them. Takes the file's lock.
   /// Returns nullopt if this process cannot open the file, and else the result of the write-back.
   std::optional<Status> write_back_pages(InodeId file);
+  /// Closes a duplicate of the `descriptor` of `thread`. Returns what the handler of that FLUSH,
+  /// which knows the handle, has passed to answer_flush.
+  std::optional<bool> query_handle(pid_t thread, int descriptor);
+  void answer_flush(pid_t own_thread, bool answer);
+  /// The mount's st_dev, from the first walk.
+  dev_t get_device() const { return device_; }
 
  private:
   void prepare_thread();
@@ -64,10 +73,13 @@ class SelfClient {
   const std::string index_name_;
   std::shared_mutex mutex_;
   absl::flat_hash_set<pid_t> thread_ids_;
+  absl::flat_hash_map<pid_t, std::optional<bool>> answers_;  ///< By thread, during query_handle.
+  std::atomic<dev_t> device_ = 0;
   TaskPool threads_;
   // These wait for locks whose holders may wait for a walk.
   TaskPool lock_threads_;
   TaskPool write_back_threads_;
+  TaskPool query_threads_;
 };
 
 }  // namespace exnode::mount

@@ -47,6 +47,11 @@ std::optional<InodeId> SharedInodeList::take_next_inode() {
   return std::nullopt;
 }
 
+std::optional<InodeId> SharedInodeList::find_inode(size_t index) const {
+  if (index >= memory_->slot_count) return std::nullopt;
+  return memory_->slots[index].load();
+}
+
 size_t SharedInodeList::get_remaining_count() const {
   const size_t slot_count = memory_->slot_count;
   return slot_count - std::min(slot_count, memory_->cursor.load());

@@ -28,6 +28,8 @@ class SharedInodeList {
   /// Advances one cursor that all processes share. Returns nullopt at the end. Takes no lock.
   std::optional<InodeId> take_next_inode();
   size_t get_remaining_count() const;
+  /// Returns 0 for a free slot, and nullopt after the last one. Takes no lock.
+  std::optional<InodeId> find_inode(size_t index) const;
 
  private:
   static constexpr size_t kCapacity = size_t{1} << 24;

@@ -25,13 +25,19 @@ std::optional<SystemCall> find_system_call(pid_t thread, Duration timeout) {
   }
 }
 
-bool is_descriptor_of(pid_t thread, int descriptor, InodeId inode) {
+std::optional<uint64_t> find_file_position(pid_t thread, int descriptor, InodeId inode) {
   std::ifstream file(fmt::format("/proc/{}/fdinfo/{}", thread, descriptor));
   const std::string expected_line = fmt::format("ino:\t{}", inode);
-  for (std::string line; std::getline(file, line);) {
-    if (line == expected_line) return true;
+  std::string line;
+  uint64_t position = 0;
+  for (file >> line >> position; std::getline(file, line);) {
+    if (line == expected_line) return position;
   }
-  return false;
+  return std::nullopt;
+}
+
+bool is_descriptor_of(pid_t thread, int descriptor, InodeId inode) {
+  return find_file_position(thread, descriptor, inode).has_value();
 }
 
 }  // namespace exnode::mount

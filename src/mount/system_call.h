@@ -25,6 +25,9 @@ struct SystemCall {
 /// Waits up to `timeout` for `thread` to sleep. Returns nullopt if this process may not trace it.
 std::optional<SystemCall> find_system_call(pid_t thread, Duration timeout = 1s);
 
+/// Returns nullopt unless `descriptor` refers to `inode`. A call updates this when it returns.
+std::optional<uint64_t> find_file_position(pid_t thread, int descriptor, InodeId inode);
+
 /// Returns false also if `thread` cannot be traced.
 bool is_descriptor_of(pid_t thread, int descriptor, InodeId inode);
 

@@ -94,7 +94,6 @@ def test_old_mapping_does_not_revert(cluster):
 
 
 @pytest.mark.parametrize("trigger", ["later_handle", "failed_handle", "ended_thread"])
-@pytest.mark.xfail(reason="K13: GETATTR names no handle", strict=True)
 def test_fstat_does_not_shrink_without_error(cluster, trigger):
     """After a lost extension, fstat on the writer's handle keeps its size or fails."""
     path = create_file_at_quota(cluster, 100)

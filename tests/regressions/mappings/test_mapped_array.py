@@ -130,3 +130,35 @@ def test_ranks_that_each_set_the_size_keep_their_stores(cluster):
     expected = b"".join(bytes([1 + rank]) * block_size for rank in range(rank_count))
     assert [step for step in range(step_count)
             if Path(f"{paths[0]}{step}").read_bytes() != expected] == []
+
+
+@pytest.mark.parametrize("source_mount", [
+    pytest.param(0, id="same_mount"),
+    pytest.param(1, id="other_file_system", marks=pytest.mark.xfail(
+        reason="R10: mmap detaches the pages that another file system's direct read has pinned",
+        strict=False))])
+def test_read_into_mapping_beside_mmap(cluster, source_mount):
+    """Each mmap makes the kernel drop all pages of its file."""
+    size, chunk_size = 16 * MIB, 1280 * KIB + 7
+    content = make_content("source", size)
+    paths = create_array(cluster, bytes(size))
+    (cluster.mounts[1] / "source").write_bytes(content)
+
+    def map_repeatedly(_):
+        descriptor = os.open(paths[0], os.O_RDWR)
+        while True:
+            mmap.mmap(descriptor, size).close()
+            time.sleep(0.005)
+
+    start_workers(map_repeatedly, 1)
+    source = open(cluster.mounts[source_mount] / "source", "rb", buffering=0)
+    mapping = mmap.mmap(os.open(paths[0], os.O_RDWR), size)
+    for index, offset in enumerate(range(0, size, chunk_size)):
+        view = memoryview(mapping)[offset:offset + chunk_size]
+        if index % 2:
+            source.readinto(view)
+        else:
+            os.preadv(source.fileno(), [view[:100], view[100:]], offset)
+            source.seek(offset + chunk_size)
+    mapping.flush()
+    assert count_wrong_pages(paths[1], content) == 0

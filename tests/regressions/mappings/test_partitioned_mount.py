@@ -58,11 +58,14 @@ def write_and_sync(path, content, offset):
     os.fsync(descriptor)
 
 
-@pytest.mark.xfail(reason="K18: the kernel keeps its size without a lease", strict=True)
-def test_isolated_mount_gives_no_false_end_of_file(cluster):
+@pytest.mark.parametrize("flags", [
+    pytest.param(os.O_RDONLY, id="read_only"),
+    pytest.param(os.O_RDWR, id="writable", marks=pytest.mark.xfail(
+        reason="K18: the kernel keeps the size of a file with a writable handle", strict=True))])
+def test_isolated_mount_gives_no_false_end_of_file(cluster, flags):
     """A copy that starts after another mount's fsync gets the new bytes, waits or fails."""
     paths = create_shared_file(cluster, b"A" * PAGE_SIZE)
-    source = os.open(paths[0], os.O_RDONLY)
+    source = os.open(paths[0], flags)
     output = os.open(cluster.mounts[0] / "output", os.O_WRONLY | os.O_CREAT)
     isolate_first_mount()
     write_and_sync(paths[1], b"B" * PAGE_SIZE, PAGE_SIZE)

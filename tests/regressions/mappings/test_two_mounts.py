@@ -3,6 +3,7 @@
 import ctypes
 import mmap
 import os
+import resource
 import signal
 import struct
 import time
@@ -96,7 +97,6 @@ def test_append_flag_after_plain_write_keeps_synced_record(cluster):
     assert b"BBBB\n" in content and (b"AAAA\n" in content or not is_saved), f"content={content}"
 
 
-@pytest.mark.xfail(reason="K18: a paused mount drops no pages", strict=True)
 def test_mapping_on_paused_mount_is_not_stale(cluster):
     """A load after another mount's fsync gives the new byte, waits or fails (P2)."""
     paths = create_shared_file(cluster, b"A" * 4 * KIB)
@@ -113,7 +113,6 @@ def test_mapping_on_paused_mount_is_not_stale(cluster):
         os.kill(pid, signal.SIGCONT)
 
 
-@pytest.mark.xfail(reason="K15: the kernel splits the append into unmarked requests", strict=True)
 def test_gathered_append_is_atomic(cluster):
     """A writev of 300 short segments with O_APPEND is not torn by another mount's append."""
     paths = create_shared_file(cluster, b"")
@@ -143,3 +142,36 @@ def test_copy_after_lazy_unmount_is_complete(cluster):
     os.fsync(writer)
     if capture_error(os.copy_file_range, source, destination, 100) is None:
         assert os.pread(destination, 100, 0) == b"oldnew"
+
+
+def test_long_append_respects_the_file_size_limit(cluster):
+    """The mount takes a long record from the caller's memory only if the kernel sends all of it."""
+    paths = create_shared_file(cluster, b"")
+    descriptor = os.open(paths[0], os.O_WRONLY | os.O_APPEND)
+    record = bytes(3072 * KIB)
+    resource.setrlimit(resource.RLIMIT_FSIZE, (8192 * KIB, 8192 * KIB))
+    assert [os.write(descriptor, record) for _ in range(3)] == [len(record)] * 2 + [2048 * KIB]
+    os.close(descriptor)
+    assert paths[1].stat().st_size == 8192 * KIB
+
+
+@pytest.mark.parametrize("signal_number", [
+    pytest.param(signal.SIGKILL, id="killed", marks=pytest.mark.xfail(
+        reason="K20: no process is left to drop the pages", strict=True)),
+    pytest.param(signal.SIGSTOP, id="frozen", marks=pytest.mark.xfail(
+        reason="K18, K21: a program can run before the mount and its watchdog", strict=True))])
+def test_mapping_is_not_stale_without_watchdog(cluster, signal_number):
+    paths = create_shared_file(cluster, b"A" * 4 * KIB)
+    pid = cluster.list_processes()["mount0"]["pid"]
+    watchdog_pid = int(run_command("pgrep", "--parent", pid, "abort-watchdog").stdout)
+    mapping = mmap.mmap(os.open(paths[0], os.O_RDONLY), 4 * KIB, prot=mmap.PROT_READ)
+    check_precondition(mapping[:1] == b"A", "the first load gave a wrong byte")
+    for target in watchdog_pid, pid:
+        os.kill(target, signal_number)
+    try:
+        os.pwrite(os.open(paths[1], os.O_WRONLY | os.O_SYNC), b"B", 0)
+        assert read_mapped_byte(mapping) != b"A"
+    finally:
+        if signal_number == signal.SIGSTOP:
+            for target in watchdog_pid, pid:
+                os.kill(target, signal.SIGCONT)

@@ -1,0 +1,100 @@
+#include "mount/caller_memory.h"
+
+#include <fcntl.h>
+#include <sys/ioctl.h>
+#include <sys/syscall.h>
+#include <sys/sysmacros.h>
+
+#include <algorithm>
+#include <climits>
+#include <cstring>
+
+#include "common/file.h"
+
+namespace exnode::mount {
+namespace {
+
+constexpr std::array kPlainCalls{SYS_read, SYS_pread64, SYS_write, SYS_pwrite64};
+constexpr std::array kVectorCalls{SYS_readv,  SYS_preadv,  SYS_preadv2,
+                                  SYS_writev, SYS_pwritev, SYS_pwritev2};
+
+/// The argument of PROCMAP_QUERY (linux/fs.h of Linux 6.11), which Debian 12's headers lack.
+struct MappingQuery {
+  static constexpr uint64_t kWritable = 0x02;
+  static constexpr uint64_t kShared = 0x08;
+  static constexpr uint64_t kCoveringOrNext = 0x10;
+
+  uint64_t size = sizeof(MappingQuery);
+  uint64_t query_flags = kCoveringOrNext;
+  uint64_t query_address = 0;
+  uint64_t start = 0;
+  uint64_t end = 0;
+  uint64_t flags = 0;
+  uint64_t page_size = 0;
+  uint64_t file_offset = 0;
+  uint64_t inode = 0;
+  uint32_t device_major = 0;
+  uint32_t device_minor = 0;
+  std::array<uint64_t, 3> unused{};
+};
+constexpr auto kQueryMapping = _IOWR('f', 17, MappingQuery);
+
+}  // namespace
+
+std::vector<iovec> list_buffers(pid_t thread, const SystemCall& call) {
+  void* address = reinterpret_cast<void*>(call.arguments[1]);  // NOLINT(performance-no-int-to-ptr)
+  const uint64_t count = call.arguments[2];
+  if (call.is_kernel_worker) return {};
+  if (std::ranges::count(kPlainCalls, call.number) > 0) return {{address, count}};
+  if (std::ranges::count(kVectorCalls, call.number) == 0 || count == 0 || count > IOV_MAX)
+    return {};
+  const iovec array{address, count * sizeof(iovec)};
+  const auto bytes = read_buffers(thread, {&array, 1});
+  if (!bytes) return {};
+  std::vector<iovec> buffers(count);
+  std::memcpy(buffers.data(), bytes->data(), bytes->size());
+  return buffers;
+}
+
+uint64_t get_total_length(std::span<const iovec> buffers) {
+  uint64_t length = 0;
+  // The kernel transfers at most INT_MAX bytes in one call.
+  for (const iovec& buffer : buffers) length += std::min<uint64_t>(buffer.iov_len, INT_MAX);
+  return length;
+}
+
+std::optional<std::string> read_buffers(pid_t thread, std::span<const iovec> buffers) {
+  std::string bytes(get_total_length(buffers), '\0');
+  const iovec target{bytes.data(), bytes.size()};
+  if (process_vm_readv(thread, &target, 1, buffers.data(), buffers.size(), 0) != std::ssize(bytes))
+    return std::nullopt;
+  return bytes;
+}
+
+std::vector<MappedPart> find_mapped_parts(pid_t thread, std::span<const iovec> buffers,
+                                          dev_t device) {
+  std::vector<MappedPart> parts;
+  const auto maps = open_file(fmt::format("/proc/{}/maps", thread), O_RDONLY);
+  if (!maps) return parts;
+  constexpr uint64_t kFlags = MappingQuery::kWritable | MappingQuery::kShared;
+  uint64_t position = 0;
+  for (const iovec& buffer : buffers) {
+    const auto begin = reinterpret_cast<uint64_t>(buffer.iov_base);
+    const uint64_t end = begin + get_total_length({&buffer, 1});
+    for (uint64_t address = begin; address < end;) {
+      MappingQuery query{.query_address = address};
+      if (ioctl(maps->get(), kQueryMapping, &query) != 0 || query.start >= end) break;
+      address = std::max(address, query.start);
+      if ((query.flags & kFlags) == kFlags &&
+          makedev(query.device_major, query.device_minor) == device) {
+        parts.push_back({position + (address - begin), std::min(end, query.end) - address,
+                         query.inode, query.file_offset + (address - query.start)});
+      }
+      address = query.end;
+    }
+    position += end - begin;
+  }
+  return parts;
+}
+
+}  // namespace exnode::mount

@@ -1,0 +1,33 @@
+// The buffers of the system call in which a request's thread waits. All of these need the right to
+// trace that thread, and find nothing without it.
+#pragma once
+
+#include <sys/uio.h>
+
+#include <span>
+#include <string>
+#include <vector>
+
+#include "mount/system_call.h"
+
+namespace exnode::mount {
+
+/// Returns the buffers of a read or write call, with or without an offset or a vector.
+std::vector<iovec> list_buffers(pid_t thread, const SystemCall& call);
+uint64_t get_total_length(std::span<const iovec> buffers);
+/// Returns nullopt unless all of `buffers` is readable.
+std::optional<std::string> read_buffers(pid_t thread, std::span<const iovec> buffers);
+
+/// A part of some buffers that is a writable shared mapping of a file.
+struct MappedPart {
+  uint64_t position = 0;  ///< In the concatenation of the buffers.
+  uint64_t length = 0;
+  InodeId inode = 0;
+  uint64_t file_offset = 0;
+};
+
+/// Returns those that map files of `device`. Needs Linux 6.11.
+std::vector<MappedPart> find_mapped_parts(pid_t thread, std::span<const iovec> buffers,
+                                          dev_t device);
+
+}  // namespace exnode::mount

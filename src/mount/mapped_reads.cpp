@@ -1,0 +1,54 @@
+#include "mount/mapped_reads.h"
+
+#include <sys/syscall.h>
+
+#include "mount/caller_memory.h"
+#include "mount/page_transfers.h"
+
+namespace exnode::mount {
+namespace {
+
+/// Returns the offset in `source` at which `call` starts to read.
+std::optional<uint64_t> find_start_offset(pid_t thread, const SystemCall& call, InodeId source) {
+  const auto position = find_file_position(thread, static_cast<int>(call.arguments[0]), source);
+  const uint64_t offset = call.arguments[3];
+  if (!position || call.number == SYS_read || call.number == SYS_readv) return position;
+  if (call.number == SYS_preadv2) return offset == UINT64_MAX ? *position : offset;
+  if (call.number == SYS_pread64 || call.number == SYS_preadv) return offset;
+  return std::nullopt;
+}
+
+}  // namespace
+
+Status write_mapped_destination(Request& request, InodeId source, uint64_t offset,
+                                const BufferList& bytes, bool may_be_asynchronous) {
+  MountState& mount = request.mount;
+  const pid_t thread = request.caller.pid;
+  if (bytes.empty() || !mount.pages.may_have_writable_mapping(request.caller.uid)) return {};
+  // The submitter of an asynchronous read keeps running.
+  const SystemCall call =
+      find_system_call(thread, may_be_asynchronous ? 20ms : 1s).value_or(SystemCall());
+  const auto parts =
+      find_mapped_parts(thread, list_buffers(thread, call), mount.self_client.get_device());
+  const auto start_offset = parts.empty() ? std::nullopt : find_start_offset(thread, call, source);
+  if (!start_offset) return {};
+  const std::string content = client::join_to_string(bytes);
+  for (const MappedPart& part : parts) {
+    const uint64_t part_offset = *start_offset + part.position;
+    const uint64_t begin = std::max(part_offset, offset);
+    const uint64_t end = std::min(part_offset + part.length, offset + content.size());
+    const auto target = begin < end ? mount.handles.find_mapping_writer(part.inode) : nullptr;
+    if (!target) continue;
+    const uint64_t target_offset = part.file_offset + (begin - part_offset);
+    mount.pages.drop_pages(part.inode, target_offset, end - begin);  // Earlier stores go first.
+    TRY(change_bytes(
+        mount, part.inode, *target, {target_offset, target_offset + (end - begin)}, [&] {
+          return target->write_mapped(target_offset,
+                                      std::string_view(content).substr(begin - offset, end - begin),
+                                      request.get_stop_token(), {});
+        }));
+  }
+  return {};
+}
+
+}  // namespace exnode::mount
