@@ -1,0 +1,27 @@
+# N5: each new leader restarted a dead depot's repair delay
+
+## Found by
+
+An independent model-run test of the core, and one of the operator's tools.
+
+## How it showed
+
+With a change of shard 0's leader every lease period, a dead depot was never rebuilt.
+
+## Cause
+
+The outage's start was only in the leader's memory.
+
+## Fix
+
+From format version 3, the map stores the outage's duration 12 times in each repair delay. A duration needs no
+agreement of clocks.
+
+## Test
+
+`tests/regressions/core/test_repair_delay_reset.py`.
+
+## Cost
+
+Up to 12 more map versions for each depot's outage. A change of leader still loses up to a twelfth of the
+delay, and the count of earlier short outages.

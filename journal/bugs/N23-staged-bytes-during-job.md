@@ -1,0 +1,31 @@
+# N23: staged bytes are not coded during their file's job (open)
+
+## Found by
+
+An independent model-run test of the core.
+
+## How it showed
+
+An append to a file under a long job was still staged after 15 s. Its protection is that of the policy
+throughout.
+
+## Cause
+
+One queue at a time may claim ranges of a file, and the job always holds a claim.
+
+## Fix
+
+None yet. Claims by range instead of by file should fix it.
+
+## Other options and wrong guesses
+
+Tried: the job claims nothing more while the staged queue waits for the file. The test still failed,
+presumably because the job had claimed the whole file in slow orders at its start. The change was undone.
+
+## Test
+
+`tests/regressions/core/test_staged_bytes_during_job.py`, an expected failure.
+
+## Cost
+
+None.

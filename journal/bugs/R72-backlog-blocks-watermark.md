@@ -1,0 +1,26 @@
+# R72: a rule's backlog disabled the watermarks
+
+## Found by
+
+An independent model-run test of commands, jobs and rules.
+
+## How it showed
+
+While a rule moved 40,000 files slowly, `ssd` stayed at 71% with `high` at 50%.
+
+## Cause
+
+A pass waited for a full backlog, and watermarks were checked only between passes.
+
+## Fix
+
+They are checked on every tick. While a tier is being emptied, rules' moves are deferred at half the backlog's
+limit, and only the backlog of an eviction holds up the pass.
+
+## Test
+
+`tests/regressions/jobs/test_watermarks.py`.
+
+## Cost
+
+Reasoned: during an eviction, rules queue at most 8,192 files for each policy, shard and pass.

@@ -1,0 +1,26 @@
+# R74: a promotion rule filled a tier past `high`
+
+## Found by
+
+An independent model-run test of commands, jobs and rules.
+
+## How it showed
+
+With four shards and `high` at 25%, `ssd` reached 47%, and most files were evicted again.
+
+## Cause
+
+Each shard counted only its own backlog for one policy, and took all the space.
+
+## Fix
+
+A shard sums the queues of all policies and jobs on the tier, and assumes that every other shard queues as
+much.
+
+## Test
+
+`tests/regressions/jobs/test_watermarks.py`.
+
+## Cost
+
+Promotion takes more passes, and a file that exceeds one shard's share of the space is deferred.
