@@ -1,5 +1,7 @@
 #include "mount/mount.h"
 
+#include <unistd.h>
+
 #include "cli/daemon_runner.h"
 
 namespace exnode::cli {
@@ -8,6 +10,7 @@ namespace {
 struct MountOptions : DaemonOptions {
   std::string mount_point;
   std::vector<std::string> restrictions;
+  int start_lock_descriptor = -1;
 };
 
 Status run_mount(const MountOptions& options) {
@@ -21,7 +24,11 @@ Status run_mount(const MountOptions& options) {
                       options.config_path);
   }
   config.restrictions = options.restrictions;
-  return run_daemon(options, config, [&] { return mount::start_mount(config); });
+  return run_daemon(options, config, [&] {
+    auto daemon = mount::start_mount(config);
+    if (daemon && options.start_lock_descriptor >= 0) close(options.start_lock_descriptor);
+    return daemon;
+  });
 }
 
 }  // namespace
@@ -33,6 +40,8 @@ void add_mount_command(CLI::App& app) {
   command.add_option("--mount-point", options->mount_point, "Overrides the file's mount_point");
   command.add_option("--restriction", options->restrictions, "A mount option; may be repeated")
       ->check(CLI::IsMember({"ro", "noexec", "nosuid", "nodev"}));
+  command.add_option("--start-lock-fd", options->start_lock_descriptor,
+                     "Close this file descriptor once the file system is mounted");
   set_action(command, [options] { return run_mount(*options); });
 }
 

@@ -31,6 +31,7 @@ thread_local KernelFeatures kernel_features;
 thread_local std::optional<RequestSequencer::Position> request_append;
 thread_local RequestSequencer::Position request_position;
 thread_local bool is_page_write = false;
+thread_local bool is_query = false;
 thread_local std::optional<TimePoint> reply_deadline;
 /// The body of the reply that this thread is about to write, for the signal handler.
 thread_local std::atomic<const iovec*> guarded_body = nullptr;
@@ -127,6 +128,16 @@ const fuse_write_in& get_write(const fuse_in_header& header) {
   return *reinterpret_cast<const fuse_write_in*>(&header + 1);
 }
 
+bool only_reads_state(const fuse_in_header& header) {
+  static constexpr auto kQueryOpcodes = std::to_array<uint32_t>(
+      {FUSE_LOOKUP, FUSE_GETATTR, FUSE_READLINK, FUSE_OPEN, FUSE_STATFS, FUSE_GETXATTR,
+       FUSE_LISTXATTR, FUSE_OPENDIR, FUSE_READDIR, FUSE_READDIRPLUS, FUSE_GETLK});
+  if (header.opcode != FUSE_READ) return std::ranges::count(kQueryOpcodes, header.opcode) > 0;
+  // A page fill has no lock owner, and its failure would be EFAULT or SIGBUS.
+  return (reinterpret_cast<const fuse_read_in*>(&header + 1)->read_flags & FUSE_READ_LOCKOWNER) !=
+         0;
+}
+
 bool writes_pages(const fuse_in_header& header) {
   return header.opcode == FUSE_WRITE && (get_write(header).write_flags & FUSE_WRITE_CACHE);
 }
@@ -149,6 +160,8 @@ Status install_channel(fuse_session* session) {
 KernelFeatures get_kernel_features() { return kernel_features; }
 
 bool must_clear_setgid() { return (setxattr_flags & FUSE_SETXATTR_ACL_KILL_SGID) != 0; }
+
+bool is_query_request() { return is_query; }
 
 void set_reply_deadline(TimePoint deadline) {
   if (!reply_deadline) reply_deadline = deadline;
@@ -178,6 +191,7 @@ ssize_t read_request(int descriptor, void* buffer, size_t size, void* /*user_dat
     static_cast<fuse_in_header*>(buffer)->opcode = FUSE_ACCESS;
   }
   if (result > 0) request_opcode = header.opcode;
+  is_query = result > 0 && only_reads_state(header);
   if (result > 0 && header.opcode == FUSE_INIT) kernel_features = parse_init(header);
   if (result > 0 && header.opcode == FUSE_SETXATTR && has_extended_setxattr) {
     result = extract_setxattr_flags(*static_cast<fuse_in_header*>(buffer));

@@ -21,6 +21,9 @@ KernelFeatures get_kernel_features();
 /// caller may not keep the setgid bit with a new access ACL.
 bool must_clear_setgid();
 
+/// Returns whether this thread's request changes nothing, and can fail with EINTR harmlessly.
+bool is_query_request();
+
 /// The kernel starts a timeout when it gets the reply, which a paused process may send long after
 /// its lease has ended. So this thread's next reply loses its timeouts unless its write starts by
 /// `deadline`. Of several calls before one reply, the first counts.

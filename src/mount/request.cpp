@@ -7,6 +7,7 @@
 
 #include "client/restrictions.h"
 #include "common/text.h"
+#include "mount/fuse_channel.h"
 #include "mount/root_squash.h"
 #include "mount/system_call.h"
 #include "mount/thread_status.h"
@@ -15,6 +16,13 @@ namespace exnode::mount {
 namespace {
 
 constexpr Duration kSignalCheckInterval = 200ms;
+/// For a query whose caller has no thread ID, and so unknown signals. Longer than a failover.
+constexpr Duration kUnknownSignalDelay = 10s;
+constexpr std::array kImplicitCloseCalls{
+#ifdef SYS_dup2
+    SYS_dup2,
+#endif
+    SYS_dup3, SYS_close_range, SYS_execve, SYS_execveat};
 
 /// Returns false also if the status of `thread` cannot be read.
 bool is_terminating(pid_t thread) {
@@ -25,13 +33,14 @@ bool is_terminating(pid_t thread) {
 }
 
 /// The kernel reports only a request's first signal, so later ones are found by polling.
-void watch_signals(rpc::Runtime& timers, pid_t thread, std::stop_source stop_source) {
-  timers.post_after(kSignalCheckInterval, [&timers, thread, stop_source]() mutable {
+void watch_signals(rpc::Runtime& timers, pid_t thread, std::stop_source stop_source,
+                   TimePoint deadline) {
+  timers.post_after(kSignalCheckInterval, [&timers, thread, stop_source, deadline]() mutable {
     if (stop_source.stop_requested()) return;
-    if (is_terminating(thread)) {
+    if (Clock::now() >= deadline || is_terminating(thread)) {
       stop_source.request_stop();
     } else {
-      watch_signals(timers, thread, stop_source);
+      watch_signals(timers, thread, stop_source, deadline);
     }
   });
 }
@@ -54,6 +63,7 @@ Request::Request(fuse_req_t request)
                   !mount.self_client.is_own_thread(fuse_req_ctx(request)->pid)),
       caller(get_caller(request, is_squashed)),
       request_(request),
+      is_query_(is_query_request()),
       stop_on_shutdown_(mount.shutdown.get_token(), ForwardStop{stop_source_}) {
   fuse_req_interrupt_func(request_, handle_interrupt, this);
 }
@@ -62,7 +72,9 @@ void Request::handle_interrupt(fuse_req_t /*fuse_request*/, void* argument) {
   auto& request = *static_cast<Request*>(argument);
   request.signal_source_.request_stop();
   if (std::exchange(request.is_interrupted_, true)) return;
-  watch_signals(request.mount.timers, request.caller.pid, request.stop_source_);
+  const bool has_deadline = request.caller.pid == 0 && request.is_query_;
+  watch_signals(request.mount.timers, request.caller.pid, request.stop_source_,
+                has_deadline ? Clock::now() + kUnknownSignalDelay : TimePoint::max());
 }
 
 std::stop_token Request::create_signal_token() {
@@ -94,10 +106,10 @@ bool Request::is_implicit_close() const {
   std::ifstream memory(fmt::format("/proc/{}/statm", caller.pid));
   uint64_t unused = 0;
   uint64_t code_page_count = 0;
-  if (!(memory >> unused >> unused >> unused >> code_page_count) || code_page_count == 0)
-    return true;
+  if (!(memory >> unused >> unused >> unused >> code_page_count)) return false;
+  if (code_page_count == 0) return true;
   const auto call = find_system_call(caller.pid);
-  return !call || call->number != SYS_close;
+  return call && std::ranges::count(kImplicitCloseCalls, call->number) > 0;
 }
 
 bool Request::shares_process_with(pid_t thread) const {

@@ -28,8 +28,8 @@ class Request {
   bool is_internal() const { return mount.self_client.is_own_thread(caller.pid); }
   /// Returns whether a signal will end the caller before it can see the reply. Reads /proc.
   bool is_caller_terminating() const;
-  /// Returns true unless /proc shows that a FLUSH comes from close. Its other sources, such as
-  /// exit, execve, dup2 and close_range, discard the result.
+  /// Returns whether a FLUSH comes from exit, execve, dup2 or close_range, which discard its
+  /// result. Reads /proc.
   bool is_implicit_close() const;
   /// Returns whether `thread` belongs to the caller's process. May read /proc.
   bool shares_process_with(pid_t thread) const;
@@ -54,6 +54,7 @@ class Request {
   std::vector<gid_t> get_supplementary_groups() const;
 
   fuse_req_t request_;
+  const bool is_query_;
   std::stop_source stop_source_;
   std::stop_source signal_source_{std::nostopstate};
   std::stop_callback<ForwardStop> stop_on_shutdown_;

@@ -11,7 +11,8 @@ Status handle_syncfs(Request& request, fuse_ino_t /*root*/, int /*padding*/) {
   // sync and umount discard the result.
   const auto is_result_ignored = [&] {
     const auto call = find_system_call(request.caller.pid);
-    return !call || call->number != SYS_syncfs || request.is_caller_terminating();
+    return (call && (call->number == SYS_sync || call->number == SYS_umount2)) ||
+           request.is_caller_terminating();
   };
   return request.mount.file_io->flush_all(request.get_stop_token(),
                                           {.is_result_ignored = is_result_ignored});

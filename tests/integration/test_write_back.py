@@ -152,7 +152,8 @@ def test_background_loss_fails_the_reader_of_its_bytes_and_the_next_close(shared
         with expect_errno(errno.EDQUOT):
             os.close(os.open(full_file, os.O_WRONLY))
         assert full_file.read_bytes() == SAVED_CONTENT
-        # Only the close of a handle that has written counts as the report.
+        os.close(os.open(full_file, os.O_WRONLY))
+        # A handle that has written gets its own report.
         with expect_errno(errno.EDQUOT), open(full_file, "r+b") as file:
             file.write(SAVED_CONTENT[:1])
         os.close(os.open(full_file, os.O_WRONLY))

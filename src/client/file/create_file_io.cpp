@@ -127,11 +127,12 @@ class OpenFile final : public FileHandle {
     const InodeId inode = writer_->get_inode();
     const std::lock_guard lock(mutex_);
     const bool is_close = options.cause == FlushCause::kClose;
-    if (Status status = unreported_losses_.check_file(inode, is_close); !status) {
-      // A shell closes a redirection's first descriptor before it writes, and ignores the result.
-      if ((is_close && !has_written_) || is_result_ignored(options)) return status;
-      is_close ? unreported_losses_.record_close_report(inode)
-               : unreported_losses_.remove_file(inode);
+    using Level = UnreportedLosses::ReportLevel;
+    const Level close_level = has_written_ ? Level::kClose : Level::kEmptyClose;
+    const Level level = is_close ? close_level : Level::kSync;
+    if (Status status = unreported_losses_.check_file(inode, level); !status) {
+      if (is_result_ignored(options)) return status;
+      unreported_losses_.record_report(inode, level);
       next_sync_status_ = std::move(status);
     }
     return is_close ? next_sync_status_ : std::exchange(next_sync_status_, {});

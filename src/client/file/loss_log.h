@@ -14,7 +14,13 @@ namespace exnode::client {
 /// a report in any case. Not thread-safe.
 class LossLog {
  public:
-  enum class Event : uint16_t { kLoss = 1, kCloseReport = 2, kRemoval = 3, kSyncfsReport = 4 };
+  enum class Event : uint16_t {
+    kLoss = 1,
+    kCloseReport = 2,
+    kRemoval = 3,
+    kSyncfsReport = 4,
+    kEmptyCloseReport = 5
+  };
   /// The stored format, in the host's byte order.
   struct Record {
     Event event = Event::kLoss;

@@ -3,11 +3,16 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
+#include <array>
 #include <vector>
 
 namespace exnode::client {
 
 using Event = LossLog::Event;
+
+/// The event that gives a file each ReportLevel.
+constexpr std::array kReportEvents{Event::kLoss, Event::kEmptyCloseReport, Event::kCloseReport,
+                                   Event::kRemoval};
 
 void UnreportedLosses::attach_log(const std::filesystem::path& directory, uint64_t cluster_id) {
   const std::lock_guard lock(mutex_);
@@ -34,20 +39,21 @@ void UnreportedLosses::remove_file(InodeId inode) {
   if (find_range(inode) != nullptr) commit_record(make_record(Event::kRemoval, {}, inode, inode));
 }
 
-Status UnreportedLosses::check_file(InodeId inode, bool is_close) {
+Status UnreportedLosses::check_file(InodeId inode, ReportLevel level) {
   if (is_empty_) return {};
   const std::lock_guard lock(mutex_);
   const Range* range = find_range(inode);
-  if (range == nullptr || (is_close && range->has_close_report)) return {};
+  if (range == nullptr || range->report_level >= level) return {};
   return std::unexpected(Error{range->cause.code,
                                fmt::format("an earlier write to inode {} was not saved", inode),
                                range->cause.posix_errno});
 }
 
-void UnreportedLosses::record_close_report(InodeId inode) {
+void UnreportedLosses::record_report(InodeId inode, ReportLevel level) {
   const std::lock_guard lock(mutex_);
-  if (const Range* range = find_range(inode)) {
-    commit_record(make_record(Event::kCloseReport, range->cause, inode, inode));
+  if (const Range* range = find_range(inode); range != nullptr && range->report_level < level) {
+    commit_record(
+        make_record(kReportEvents.at(std::to_underlying(level)), range->cause, inode, inode));
   }
 }
 
@@ -76,9 +82,9 @@ void UnreportedLosses::apply_record(const LossLog::Record& record) {
   const Cause cause{static_cast<ErrorCode>(record.error_code), record.posix_errno};
   if (record.event != Event::kLoss) limit_range_count();
   exclude_inode(record.last_inode);  // Only a snapshot has longer ranges, which are disjoint.
-  if (record.event == Event::kLoss || record.event == Event::kCloseReport) {
-    ranges_[record.last_inode] = {record.first_inode, cause, record.event == Event::kCloseReport};
-  }
+  const auto level = static_cast<ReportLevel>(std::ranges::find(kReportEvents, record.event) -
+                                              kReportEvents.begin());
+  if (level < ReportLevel::kSync) ranges_[record.last_inode] = {record.first_inode, cause, level};
   if (record.event == Event::kLoss) {
     limit_range_count();
     ++loss_count_;
@@ -104,7 +110,7 @@ void UnreportedLosses::commit_record(const LossLog::Record& record) {
 std::vector<LossLog::Record> UnreportedLosses::make_snapshot() const {
   std::vector<LossLog::Record> records;
   for (const auto& [last_inode, range] : ranges_) {
-    records.push_back(make_record(range.has_close_report ? Event::kCloseReport : Event::kLoss,
+    records.push_back(make_record(kReportEvents.at(std::to_underlying(range.report_level)),
                                   range.cause, range.first_inode, last_inode));
   }
   if (!records.empty() && syncfs_report_count_ == loss_count_)

@@ -21,6 +21,14 @@ namespace exnode::client {
 /// a file, but may then include files that lost nothing. Thread-safe.
 class UnreportedLosses {
  public:
+  /// A report also counts for the lower levels, whose errors a program is more likely to ignore.
+  enum class ReportLevel : uint8_t {
+    kNone,
+    kEmptyClose,  ///< Of a handle that has not written, as a shell's before each redirection.
+    kClose,
+    kSync,
+  };
+
   /// Takes at most about 17 MiB.
   static constexpr size_t kMaxRangeCount = size_t{1} << 18;
 
@@ -34,9 +42,9 @@ class UnreportedLosses {
 
   void add_file(InodeId inode, const Error& cause);
   void remove_file(InodeId inode);
-  /// Fails with the cause if `inode` is included, unless `is_close` and a close has reported it.
-  Status check_file(InodeId inode, bool is_close = false);
-  void record_close_report(InodeId inode);
+  /// Fails with the cause if `inode` is included, unless it has had a report of that `level`.
+  Status check_file(InodeId inode, ReportLevel level = ReportLevel::kSync);
+  void record_report(InodeId inode, ReportLevel level);
 
   // syncfs reports each call of add_file once, independently of the files' own reports.
   uint64_t get_syncfs_report_count() const { return syncfs_report_count_; }
@@ -55,7 +63,7 @@ class UnreportedLosses {
   struct Range {
     InodeId first_inode;
     Cause cause;
-    bool has_close_report = false;
+    ReportLevel report_level = ReportLevel::kNone;
   };
 
   static LossLog::Record make_record(LossLog::Event event, const Cause& cause, InodeId first_inode,

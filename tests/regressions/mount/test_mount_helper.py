@@ -1,9 +1,12 @@
 """packaging/mount.exnode, run in a private mount namespace."""
 
 import os
+import signal
 import subprocess
 import time
 from pathlib import Path
+
+import pytest
 
 from support import (MNT_DETACH, check_precondition, libc, make_depot_option, run_command,
                      wait_until)
@@ -58,7 +61,8 @@ def test_read_only_option_applies_in_every_namespace(cluster):
         assert list_mount_options(pid, cluster.mounts[0]) == ["ro,nosuid,nodev,noexec,relatime"]
 
 
-def test_repeated_mount_command_stacks_no_mount(cluster):
+@pytest.mark.parametrize("is_interrupted", [False, True])
+def test_repeated_mount_command_stacks_no_mount(cluster, is_interrupted):
     """A second `mount -a`, while the first waits for the metadata nodes, adds no mount."""
     command = prepare_helper_command(cluster, "rw")
     cluster.stop_processes(*META_NAMES)
@@ -68,14 +72,18 @@ def test_repeated_mount_command_stacks_no_mount(cluster):
                                    if not line.startswith("metrics_address")))
     helpers = []
     for _ in range(2):
-        helpers.append(subprocess.Popen(command))
+        helpers.append(subprocess.Popen(command, start_new_session=True))
         time.sleep(2)
+    if is_interrupted:
+        os.killpg(helpers[0].pid, signal.SIGTERM)
     for name in META_NAMES:
         cluster.start_process(name, check=False)
     wait_until(lambda: all(helper.poll() is not None for helper in helpers), 60)
     exit_codes = [helper.poll() for helper in helpers]
+    assert is_interrupted or exit_codes[0] == 0
+    time.sleep(3)  # For a further daemon that is still starting.
     mount_count = len(list_mount_options("self", cluster.mounts[0]))
-    assert mount_count == 1 and exit_codes == [0, 0], f"{mount_count=}, {exit_codes=}"
+    assert mount_count == 1 and exit_codes[-1] == 0, f"{mount_count=}, {exit_codes=}"
 
 
 def test_old_mount_process_leaves_successor_mounted(cluster):

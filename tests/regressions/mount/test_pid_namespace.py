@@ -130,3 +130,24 @@ def test_supplementary_groups_count_outside_pid_namespace(cluster):
 
     errors = run_workers(open_logs, 2)
     assert (oct(project.stat().st_mode), errors) == ("0o42770", [{None}, {None}])
+
+
+def test_sigkill_ends_query_during_outage(cluster):
+    mounts = create_cluster(cluster, has_pid_namespace=True)
+    cluster.kill_processes("meta0", "meta1", "meta2")
+    process = subprocess.Popen(["stat", mounts[0] / "missing"])
+    time.sleep(1)
+    process.kill()
+    assert process.wait(40) < 0
+
+
+def test_close_of_saved_append_succeeds_after_report(cluster):
+    path = create_file(create_cluster(cluster, has_pid_namespace=True)[0] / "file", b"", USER_ID)
+    run_command(cluster.binary, "quota", "set", "--user", USER_ID, "--bytes", 100,
+                "--mount", cluster.mounts[1])
+    time.sleep(2)
+    with pytest.raises(OSError, match="quota"), open(path, "ab", buffering=0) as file:
+        file.write(bytes(200))
+    with open(path, "ab", buffering=0) as file:
+        file.write(RECORD)
+    assert path.read_bytes() == RECORD

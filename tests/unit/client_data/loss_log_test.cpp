@@ -9,6 +9,7 @@ namespace exnode::client {
 namespace {
 
 TEST(LossLogTest, SuccessorHasTheSameLossesAfterEveryChange) {
+  using enum UnreportedLosses::ReportLevel;
   constexpr size_t kMaxRangeCount = 64;
   constexpr InodeId kInodeCount = 12;
   const TemporaryDirectory directory;
@@ -19,16 +20,16 @@ TEST(LossLogTest, SuccessorHasTheSameLossesAfterEveryChange) {
     const InodeId inode = 1 + random() % kInodeCount;
     const auto action = random() % 3;
     if (action == 0) losses.add_file(inode, make_posix_error(EDQUOT).error());
-    if (action == 1) losses.record_close_report(inode);
+    if (action == 1) losses.record_report(inode, random() % 2 == 0 ? kClose : kEmptyClose);
     if (action == 2) losses.remove_file(inode);
 
     UnreportedLosses successor(kMaxRangeCount);
     successor.attach_log(directory.get_path(), /*cluster_id=*/1);
     for (InodeId checked_inode = 1; checked_inode <= kInodeCount; ++checked_inode) {
-      for (const bool is_close : {false, true}) {
-        const Status status = successor.check_file(checked_inode, is_close);
+      for (const auto level : {kEmptyClose, kClose, kSync}) {
+        const Status status = successor.check_file(checked_inode, level);
         ASSERT_EQ(status ? 0 : get_errno(status.error()),
-                  losses.check_file(checked_inode, is_close) ? 0 : EDQUOT)
+                  losses.check_file(checked_inode, level) ? 0 : EDQUOT)
             << "step=" << step;
       }
     }
