@@ -174,6 +174,10 @@ Status handle_rename(Request& request, fuse_ino_t source_directory, const char* 
   const auto cached_source = mount.names.get_cache().find_entry(source);
   const auto link_removal = flags == 0 ? TRY(start_link_removal(request, target)) : nullptr;
 
+  // Before another shard shows the target to other mounts, it can revoke only that name.
+  if (get_shard(source_directory) != get_shard(target_directory))
+    mount.timeouts.copy_deadline(source, target);
+
   pb::RenameRequest rename;
   rename.set_source_directory(source_directory);
   rename.set_source_name(source_name);

@@ -79,6 +79,15 @@ bool KernelTimeouts::adopt_entry(const LeaseKey& key, InodeId inode) {
   return grant_entry(key, inode) == kMaxKernelTimeout;
 }
 
+void KernelTimeouts::copy_deadline(const LeaseKey& source, const LeaseKey& target) {
+  const TimePoint deadline = get_deadline(source);
+  if (deadline <= Clock::now()) return;
+  Stripe& stripe = get_stripe(target);
+  const std::lock_guard lock(stripe.mutex);
+  Grant& grant = stripe.grants.find_or_insert(target);
+  grant.deadline = std::max(grant.deadline, deadline);
+}
+
 KernelTimeouts::Grant KernelTimeouts::get_grant(const LeaseKey& key) {
   Stripe& stripe = get_stripe(key);
   const std::lock_guard lock(stripe.mutex);

@@ -58,6 +58,8 @@ class KernelTimeouts {
   /// Accounts for a timeout that a rename carried over to `key`. Returns false if no lease covers
   /// it.
   bool adopt_entry(const LeaseKey& key, InodeId inode);
+  /// Makes a revocation of `target` wait as if it had the running timeout of `source`.
+  void copy_deadline(const LeaseKey& source, const LeaseKey& target);
 
   /// Returns the time until which the kernel may serve `key` by itself.
   TimePoint get_deadline(const LeaseKey& key);

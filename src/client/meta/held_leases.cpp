@@ -115,7 +115,7 @@ std::vector<LeaseKey> HeldLeases::record_revocations(const pb::SessionUpdate& up
     if (number > received_revocation_) {
       received_revocation_ = number;
       pending_revocations_.insert(pending_revocations_.end(), number);
-      keys.push_back({key.inode(), key.name()});
+      keys.push_back(decode_lease_key(key));
       buckets_[get_bucket_index(keys.back())].record_revocation(keys.back().get_stable_hash(),
                                                                 ++revocation_position_);
     }

@@ -20,13 +20,14 @@ inline void append_lease_keys(std::span<const LeaseKey> keys, EncodedLeaseKeys& 
   for (const LeaseKey& key : keys) append_lease_key(key, output);
 }
 
+inline LeaseKey decode_lease_key(const pb::LeaseKey& key) {
+  return {.inode = key.inode(), .name = key.name(), .origin_session = key.origin_session()};
+}
+
 inline std::vector<LeaseKey> decode_lease_keys(const EncodedLeaseKeys& encoded) {
   std::vector<LeaseKey> keys;
   keys.reserve(encoded.size());
-  for (const pb::LeaseKey& key : encoded) {
-    keys.push_back(
-        {.inode = key.inode(), .name = key.name(), .origin_session = key.origin_session()});
-  }
+  for (const pb::LeaseKey& key : encoded) keys.push_back(decode_lease_key(key));
   return keys;
 }
 

@@ -151,12 +151,14 @@ LeaseTable::RenamePointer LeaseTable::record_rename(std::span<const LeaseKey> ke
     rename->keys.push_back(key);
     recent_renames_.find_or_insert(key) = rename;
     for (const Grants& grants : grants_) {
-      const auto grant = grants.find(key);
-      if (grant == grants.end()) continue;
-      for (const SessionId session : grant->second) {
-        // Only the coordinator of a transaction knows its caller's session.
-        if (caller == 0 || session == caller) {
-          rename->caller_grants.emplace_back(session, LeaseKey{key.inode, key.name});
+      for (const LeaseKey& leased : {key, client::make_listing_key(key.inode)}) {
+        const auto grant = grants.find(leased);
+        if (grant == grants.end()) continue;
+        for (const SessionId session : grant->second) {
+          // Only the coordinator of a transaction knows its caller's session.
+          if (caller == 0 || session == caller) {
+            rename->caller_grants.emplace_back(session, LeaseKey{key.inode, key.name});
+          }
         }
       }
     }

@@ -64,6 +64,36 @@ TEST_F(LeaseTableTest, ChangeAndItsRetryWaitForHolder) {
   EXPECT_TRUE(*first && *retry);
 }
 
+TEST_F(LeaseTableTest, ReaderOfTargetWaitsForRenamersLeaseOnSource) {
+  ASSERT_TRUE(grant_lease(kWriter));
+  const std::vector<LeaseKey> entries{{.inode = key_.inode, .name = key_.name, .is_renamed = true},
+                                      {.inode = 6, .name = "target", .is_renamed = true}};
+  table_.invalidate_keys(entries, kWriter, ++index_, kOperation, now_);
+  bool is_rename_answered = false;
+  table_.wait_for_revocations(entries, [&] { is_rename_answered = true; });
+  EXPECT_TRUE(is_rename_answered);
+
+  bool is_lookup_answered = false;
+  table_.revoke_from_renamer(entries[1], kReader, now_);
+  table_.wait_for_revocations({&entries[1], 1}, [&] { is_lookup_answered = true; });
+  EXPECT_EQ(send_heartbeat(kWriter).revoked_size(), 1);
+  EXPECT_FALSE(is_lookup_answered);
+  send_heartbeat(kWriter, 1);
+  EXPECT_TRUE(is_lookup_answered);
+}
+
+TEST_F(LeaseTableTest, HolderLearnsTheOriginOfARevocation) {
+  constexpr SessionId kOrigin = 9;
+  ASSERT_TRUE(grant_lease(kWriter));
+  const LeaseKey entry{.inode = key_.inode, .name = key_.name, .origin_session = kOrigin};
+  table_.invalidate_keys({&entry, 1}, 0, ++index_, kOperation, now_);
+  client::HeldLeases::Ticket ticket;
+  const auto keys =
+      std::make_shared<client::HeldLeases>(0)->record_revocations(send_heartbeat(kWriter), ticket);
+  ASSERT_EQ(keys.size(), 1);
+  EXPECT_EQ(keys[0].origin_session, kOrigin);
+}
+
 TEST_F(LeaseTableTest, OnlyHoldersHearOfALayoutChangeAndNobodyWaits) {
   constexpr InodeId kInode = 7;
   ASSERT_TRUE(table_.grant_lease(kReader, {kInode}, index_, now_));
