@@ -20,6 +20,9 @@ inline constexpr rpc::Method<pb::ListAllocationsRequest, pb::ListAllocationsRepl
         3, "depot_list_allocations", {rpc::Role::kMeta, rpc::Role::kMount, rpc::Role::kAdmin}};
 inline constexpr rpc::Method<pb::PingDepotRequest, pb::PingDepotReply> kDepotPing{
     4, "depot_ping", {rpc::Role::kDepot}};
+/// Makes the request's `seen_position` durable, for the shard of its `allocation`.
+inline constexpr rpc::Method<pb::AppendRequest, pb::Empty> kDepotSyncPosition{
+    5, "depot_sync_position", {rpc::Role::kMount}};
 
 /// Returns the options of a channel to a depot. Give background traffic its own channel, so that
 /// its payloads do not delay foreground requests.

@@ -108,6 +108,24 @@ DataService::DataService(const DepotConfig& config, DiskStore& store, rpc::Crede
                         };
                         scheduler_.submit(std::move(job));
                       });
+  server_.add_handler(
+      client::kDepotSyncPosition, [this](const rpc::Identity&, const pb::AppendRequest& request,
+                                         const Buffer&, rpc::Responder<pb::Empty> responder) {
+        if (const auto membership = check_depot_id(request.depot(), /*is_from_client=*/true);
+            !membership) {
+          return responder.respond(std::unexpected(membership.error()));
+        }
+        Job job{.is_urgent = true};
+        job.run = [this, request, responder = std::move(responder)](TimePoint) mutable {
+          store_.sync_position(get_shard(request.allocation()), request.seen_position(),
+                               [responder = std::move(responder)](const Status& status) mutable {
+                                 if (!status)
+                                   return responder.respond(std::unexpected(status.error()));
+                                 responder.respond(pb::Empty());
+                               });
+        };
+        scheduler_.submit(std::move(job));
+      });
   server_.add_handler(client::kDepotPing,
                       [this](const rpc::Identity&, const pb::PingDepotRequest& request,
                              const Buffer&, rpc::Responder<pb::PingDepotReply> responder) {

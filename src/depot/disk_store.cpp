@@ -143,12 +143,19 @@ Status DiskStore::finish_append(AllocationId id, const Result<AllocationEnd>& en
   return {};
 }
 
-void DiskStore::add_position_record(ShardId shard, const pb::LineagePosition& position) {
+void DiskStore::add_position_record(ShardId shard, const pb::LineagePosition& position,
+                                    SyncCallback callback) {
   writer_positions_.add_position(shard, position);
   Buffer bytes = Buffer::copy_from(position.SerializeAsString());
   // At offset 1, an older program takes it for an append to a released allocation, and skips it.
   const IndexRecord state{.id = get_position_record_id(shard), .length = bytes.size() + 1};
-  journal_.add_record({state, std::move(bytes)}, [](const Status&) {});
+  journal_.add_record({state, std::move(bytes)}, std::move(callback));
+}
+
+void DiskStore::sync_position(ShardId shard, const pb::LineagePosition& position,
+                              SyncCallback callback) {
+  if (const Status status = check_recovered(); !status) return callback(status);
+  add_position_record(shard, position, std::move(callback));
 }
 
 void DiskStore::sync(AllocationId id, SyncCallback callback,
@@ -163,7 +170,9 @@ void DiskStore::sync(AllocationId id, SyncCallback callback,
     mark_damaged(id, bytes.error());
     return callback(std::unexpected(bytes.error()));
   }
-  if (writer_position.index() != 0) add_position_record(get_shard(id), writer_position);
+  if (writer_position.index() != 0) {
+    add_position_record(get_shard(id), writer_position, [](const Status&) {});
+  }
   const IndexRecord state{.id = id,
                           .length = entry->length,
                           .is_bound = entry->is_bound,

@@ -57,6 +57,8 @@ class DiskStore final : public AllocationStore {
   /// `writer_position` is as in pb::AppendRequest.
   void sync(AllocationId id, SyncCallback callback,
             const pb::LineagePosition& writer_position = {});
+  /// Like sync(), for a writer's position alone.
+  void sync_position(ShardId shard, const pb::LineagePosition& position, SyncCallback callback);
   /// Commits the pending syncs of all threads together, and runs their callbacks.
   void flush() { journal_.flush(); }
 
@@ -130,7 +132,8 @@ class DiskStore final : public AllocationStore {
 
   /// Returns the ID, which no allocation has, of the journal records that hold a writer's position.
   static AllocationId get_position_record_id(ShardId shard) { return make_id(shard + 1, 0) - 1; }
-  void add_position_record(ShardId shard, const pb::LineagePosition& position);
+  void add_position_record(ShardId shard, const pb::LineagePosition& position,
+                           SyncCallback callback);
 
   Status load_index();
   Status replay_record(const JournalRecord& record, absl::btree_set<AllocationId>& recreated_ids);

@@ -110,6 +110,9 @@ class RenewalLoop {
     table_.collect_changes();
     rpc::WriteBatch batch;
     for (ShardId shard = 0; shard < schedules_.size(); ++shard) {
+      for (const auto& position : store_.get_writer_positions().list_positions(shard)) {
+        seen_positions_.add_position(cluster_id_, shard, position);
+      }
       if (std::exchange(schedules_[shard].is_running, true)) continue;
       send_renewal(shard, table_.get_leases(shard).start_round());
     }

@@ -127,6 +127,16 @@ void DepotConnection::start_append(Transfer transfer, const pb::AppendRequest& r
                            });
 }
 
+void DepotConnection::start_position_sync(const pb::AppendRequest& request, Duration timeout,
+                                          AppendCallback callback) {
+  get_lane(Transfer::kSmallAppend, pb::PRIORITY_FOREGROUND)
+      .channel->call_async(kDepotSyncPosition, request, timeout,
+                           [self = shared_from_this(),
+                            callback = std::move(callback)](Result<pb::Empty> reply) mutable {
+                             callback(reply ? Status() : std::unexpected(std::move(reply.error())));
+                           });
+}
+
 std::optional<uint32_t> DepotConnection::get_last_slowdown_percent() {
   return last_slowdown_percent;
 }

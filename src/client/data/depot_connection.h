@@ -56,6 +56,8 @@ class DepotConnection : public std::enable_shared_from_this<DepotConnection> {
   void start_read(const pb::ReadRequest& request, ReadCallback callback);
   void start_append(Transfer transfer, const pb::AppendRequest& request, BufferList payload,
                     AppendCallback callback);
+  void start_position_sync(const pb::AppendRequest& request, Duration timeout,
+                           AppendCallback callback);
   /// Cancels all requests and waits for their callbacks.
   void close();
 

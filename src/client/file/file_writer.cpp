@@ -5,6 +5,7 @@
 
 #include <thread>
 
+#include "client/data/position_sync.h"
 #include "client/operations/data_changes.h"
 #include "client/operations/layout.h"
 #include "common/metrics.h"
@@ -270,13 +271,20 @@ void FileWriter::send_commit(WriteBack::CommitTask task) {
                             .allows_early_reply = true};
   auto handle_reply = [this, self = shared_from_this(),
                        call = std::move(call)](const Result<pb::CommitWriteReply>& reply) mutable {
+    std::shared_ptr<const pb::Segment> segment;
     if (reply) {
       context_.inodes.update_changed_inode(reply->inode(), *call->receipt);
-      context_.layouts.apply_update(call->builder.make_layout_update(reply->inode()));
+      const LayoutUpdate update = call->builder.make_layout_update(reply->inode());
+      context_.layouts.apply_update(update);
       track_visibility(*call->receipt);
+      if (!update.segments.empty()) segment = update.segments.begin()->second;
     }
-    Lock lock(mutex_);
-    advance_pipeline(lock, state_.finish_commit(reply));
+    auto finish_commit = [this, self, reply] {
+      Lock lock(mutex_);
+      advance_pipeline(lock, state_.finish_commit(reply));
+    };
+    segment ? sync_seen_position(context_.depots, *segment, std::move(finish_commit))
+            : finish_commit();
     call.reset();  // It uses the context, which `self` keeps alive.
   };
   context_.meta.call_async(op::kCommitWrite, get_shard(inode_), task.request, options,

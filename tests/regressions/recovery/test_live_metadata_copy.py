@@ -4,8 +4,6 @@ import os
 import signal
 import time
 
-import pytest
-
 from support import (LEASE_SECONDS, MIB, find_read_error, make_content, make_depot_option,
                      run_command)
 
@@ -24,7 +22,6 @@ def signal_processes(pids, signal_number):
         os.kill(pid, signal_number)
 
 
-@pytest.mark.xfail(reason="K4: no process has stored that the commit happened", strict=False)
 def test_run_on_live_copy_deletes_no_saved_bytes(cluster):
     """Bytes that were synced after the copy are readable once the current metadata returns."""
     cluster.create("--no-throttle", "--migrators", 1, "--meta-shards", 1, "--depot-capacity",

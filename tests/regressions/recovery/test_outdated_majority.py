@@ -146,3 +146,33 @@ def test_one_restored_node_loses_no_saved_write(cluster):
                f"{final_read.stdout!r}, {format_result(final_read)}")
     assert final_read.stdout == "old new", summary
     assert early_read.returncode != 0 or early_read.stdout == "old new", summary
+
+
+@pytest.mark.xfail(reason="K7: only the absent node knows of the change", strict=False)
+def test_one_restored_node_loses_no_unwitnessed_change(cluster):
+    """A mkdir that no depot has seen survives the restore of one of the two nodes that have it."""
+    cluster.create(*CLUSTER_OPTIONS, lease_seconds=120)
+    cluster.stop_processes("meta2", *CLIENT_NAMES[:3])
+    cluster.stop_processes("meta0")
+    directory = cluster.get_data_directory("meta0")
+    run_command("cp", "-a", directory, directory.with_suffix(".backup"))
+    cluster.start_process("meta0")
+    (cluster.mounts[0] / "directory").mkdir()
+    cluster.stop_all()
+    restore_nodes(cluster, "meta0")
+    start_processes(cluster, "meta0", "meta2", *CLIENT_NAMES)
+    assert not cluster.mounts[0].is_mount() or (cluster.mounts[0] / "directory").exists()
+
+
+@pytest.mark.xfail(reason="K6: no running process knows of the recovery", strict=False)
+def test_old_majority_does_not_serve_after_unwitnessed_recovery(cluster):
+    """Nodes that a recovery left out serve no old names, although no depot has seen it."""
+    cluster.create(*CLUSTER_OPTIONS, lease_seconds=120)
+    cluster.stop_all()
+    recover_node(cluster, "meta2")
+    for name in ("meta2", "mount0"):
+        cluster.start_process(name)
+    (cluster.mounts[0] / "directory").mkdir()
+    cluster.stop_all()
+    start_processes(cluster, *MAJORITY_NAMES, *CLIENT_NAMES)
+    assert not cluster.mounts[0].is_mount() or (cluster.mounts[0] / "directory").exists()
