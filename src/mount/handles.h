@@ -24,6 +24,7 @@ struct Handle {
   virtual ~Handle() = default;
 
   std::optional<client::FairShare::Charge> charge;
+  uid_t user = 0;
 };
 
 struct OpenFile final : Handle {
@@ -95,6 +96,7 @@ class HandleTable {
   Type& create_handle(fuse_file_info& info, uid_t user) {
     auto handle = std::make_unique<Type>();
     Type& result = *handle;
+    result.user = user;
     result.charge.emplace(share_, client::Account{.owner = user}, 1);
     info.fh = reinterpret_cast<uint64_t>(&result);
     const std::lock_guard lock(mutex_);
@@ -145,6 +147,31 @@ class HandleTable {
         writer = file;
     }
     return writer != nullptr ? writer->contents : nullptr;
+  }
+  /// Returns a handle of an ended session that may share writable pages with `file`, or null.
+  std::shared_ptr<client::FileHandle> find_evicted_mapper(const OpenFile& file) {
+    if (!file.contents->was_opened_after_loss()) return nullptr;
+    const InodeId inode = file.identity.inode;
+    const std::lock_guard lock(mutex_);
+    for (auto entry = files_.lower_bound({inode, nullptr});
+         entry != files_.end() && entry->first == inode; ++entry) {
+      const OpenFile& other = *entry->second;
+      if (other.identity.session != file.identity.session && other.access.can_read &&
+          other.access.can_write) {
+        return other.contents;
+      }
+    }
+    return nullptr;
+  }
+  /// Fails if a writable handle of `user` was open at a loss, and has received no error since.
+  Status check_pending_losses(uid_t user) {
+    const std::lock_guard lock(mutex_);
+    for (const auto& [inode, file] : files_) {
+      if (file->user == user && file->access.can_write && file->contents->has_pending_loss()) {
+        return file->contents->check_losses(0);
+      }
+    }
+    return {};
   }
 
  private:

@@ -67,6 +67,11 @@ Status write_page_chunk(Request& request, const OpenFile& file, uint64_t offset,
   // A validation marks the copies before it raises this version.
   const uint64_t data_version =
       mount.pages.find_open_file(inode).value_or(PageCache::OpenFile()).data_version;
+  // The kernel picks the handle. Stores that may come from an evicted mapping, whose locks have
+  // ended, are written under its session, so they are lost and reported.
+  auto contents = mount.handles.find_evicted_mapper(file);
+  if (!contents || !file.contents->check_session(request.get_stop_token()))
+    contents = file.contents;
   const auto write = [&](std::span<MappedWriteFilter::Copy> copies) -> Status {
     if (std::ranges::any_of(copies, [](const auto& copy) { return copy.bytes.empty(); })) {
       TRY(restore_copies(request, file, offset, bytes, data_version, copies));
@@ -75,8 +80,8 @@ Status write_page_chunk(Request& request, const OpenFile& file, uint64_t offset,
       const uint64_t position = index * get_page_size();
       client::PageBase base{copies[index].bytes};
       if (copies[index].is_current) base.data_version = data_version;
-      TRY(file.contents->write_mapped(offset + position, bytes.substr(position, get_page_size()),
-                                      request.get_stop_token(), base));
+      TRY(contents->write_mapped(offset + position, bytes.substr(position, get_page_size()),
+                                 request.get_stop_token(), base));
     }
     return {};
   };

@@ -14,8 +14,10 @@ Status handle_syncfs(Request& request, fuse_ino_t /*root*/, int /*padding*/) {
     return (call && (call->number == SYS_sync || call->number == SYS_umount2)) ||
            request.is_caller_terminating();
   };
-  return request.mount.file_io->flush_all(request.get_stop_token(),
-                                          {.is_result_ignored = is_result_ignored});
+  TRY(request.mount.file_io->flush_all(request.get_stop_token(),
+                                       {.is_result_ignored = is_result_ignored}));
+  // Linux tells each descriptor that was open at a loss, but this request names none.
+  return request.mount.handles.check_pending_losses(request.caller.uid);
 }
 
 }  // namespace

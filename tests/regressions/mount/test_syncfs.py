@@ -50,6 +50,12 @@ def test_syncfs_reports_lost_write_once(cluster):
     assert [call_syncfs(descriptor), call_syncfs(descriptor)] == ["EDQUOT", None]
     assert capture_error(os.fsync, descriptor) == "EDQUOT"
 
+    # Another user's call does not take the report from a handle that was open at the loss.
+    writer = os.open(path, os.O_WRONLY | os.O_APPEND)
+    os.write(writer, b"new\n")
+    run_command("sync", "-f", cluster.mounts[0], user=USER_ID, check=False)
+    assert call_syncfs(writer) == "EDQUOT"
+
 
 def test_unmount_ends_process_and_source_is_exnode(cluster):
     # Another test's new mount namespace would keep a copy of the mount.
