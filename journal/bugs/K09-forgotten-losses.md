@@ -8,10 +8,10 @@ PID namespace, or after a restart.
 **Cause.** A FLUSH of unknown origin counted as an explicit `close`, and the table of losses was only in
 memory.
 
-**Fix.** No `close` ends a loss for `fsync` (R5), and an unknown origin counts as implicit. `LossLog`
-records the table in the directory that the mount covers, before the failing call returns. The shard was
-rejected as its location by reasoning: it is unreachable for many losses. A mount that is killed still loses
-its unsaved bytes without telling its successor, as a machine's crash does; all their handles fail.
+**Fix.** No `close` ends a loss for `fsync` (R5). `LossLog` records the table in the directory that the
+mount covers, before the failing call returns. The shard was rejected as its location by reasoning: it is
+unreachable for many losses. A mount that is killed still loses its unsaved bytes without telling its
+successor, as a machine's crash does; all their handles fail.
 
 **Test.** `tests/regressions/mount/test_pid_namespace.py`; `LossLogTest`.
 

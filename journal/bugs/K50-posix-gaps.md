@@ -3,7 +3,7 @@
 **Found by.** It was already a documented limit.
 
 **Fixed.** A call that gives `EINTR` has had no effect: a surviving caller gets it only from a wait for a
-lock (R7).
+lock (R7) or a query (M6).
 
 **Still open.** `fallocate` reserves neither space nor quota; stored bytes are immutable, so every overwrite
 needs new space. Quotas can be exceeded across shards. `MAP_SHARED` gives `ENODEV` on Linux 6.1, whose

@@ -8,10 +8,9 @@ Python's `mmap.close()`.
 **Cause.** Any explicit `close` counted as the report, but a shell closes a redirection's first descriptor
 without checking the result.
 
-**Fix.** A loss fails `fsync` until an `fsync` has reported it, whatever closes came first. It fails `close`
-until one that is shown to be explicit, on a handle that has written. A call of a dying process reports
-nothing. Nor does a synchronous write during which the loss occurs, because the kernel can turn that error
-into a short count.
+**Fix.** A loss fails `fsync` until an `fsync` has reported it, whatever closes came first. An explicit
+`close` counts only for later closes (M4). A call of a dying process reports nothing. Nor does a synchronous
+write during which the loss occurs, because the kernel can turn that error into a short count.
 
 **Rejected.** Failing every `close` until an `fsync` (reasoned): a program that appends and never syncs
 would get errors for saved bytes for ever.
@@ -19,5 +18,4 @@ would get errors for saved bytes for ever.
 **Test.** `tests/regressions/mount/test_ignored_close.py`;
 `LostWriteTest.SyncCountsAsAReportAndCloseOnlyForLaterCloses`.
 
-**Cost.** A program that was told by `close` gets the error once more from the file's next `fsync`, and
-`touch` fails until the loss is reported.
+**Cost.** A program that was told by `close` gets the error once more from the file's next `fsync`.

@@ -15,5 +15,5 @@ blocked, ignored, handled or subject to a tracer. A request that the mount's own
 **Test.** `tests/regressions/mount/test_interrupted_calls.py`; `ThreadStatusTest`. In one run, PostgreSQL 15
 under `pgbench` passed 290 reloads and 5 leader kills with no error and all 11,674 transactions.
 
-**Cost.** In an outage, a program that handles SIGINT, such as Python, needs another signal to end. A caller
-outside the mount's PID namespace cannot be interrupted until its call ends.
+**Cost.** In an outage, a program that handles SIGINT, such as Python, needs another signal to end. For
+callers outside the mount's PID namespace, see M6.

@@ -51,7 +51,7 @@ enum class FlushCause : uint8_t {
   /// A synchronous write. Never gives EAGAIN, since its bytes are queued. Counts only for a loss
   /// older than the handle: the kernel can turn a later error into a short count.
   kWrite,
-  kClose,     ///< Counts only for later closes, and only if the handle has written.
+  kClose,     ///< Counts only for later closes; see UnreportedLosses::ReportLevel.
   kImplicit,  ///< Does not count, ignores losses older than the handle, and never gives EAGAIN.
 };
 

@@ -39,7 +39,8 @@ def test_calls_fail_and_mount_restarts(cluster):
         os.kill(pid, signal.SIGSTOP)
     start_workers(lambda _: load_first_byte(paths[0]), 1)
     time.sleep(1)
-    os.truncate(paths[1], 2 * MIB)
+    start_workers(lambda _: os.truncate(paths[1], 2 * MIB), 1)
+    time.sleep(1.5)
     for pid in killed_pids:
         os.kill(pid, signal.SIGKILL)
     for pid in depot_pids:

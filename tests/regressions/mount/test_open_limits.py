@@ -9,7 +9,7 @@ import time
 import pytest
 
 from support import (KIB, USER_ID, capture_error, check_precondition, create_file,
-                     make_depot_option)
+                     make_depot_option, run_command)
 
 
 @pytest.mark.xfail(reason="K16: the kernel sends no lock request for a directory", strict=True)
@@ -67,3 +67,14 @@ def test_write_into_allocated_range_succeeds(cluster):
     is_allocated = capture_error(os.posix_fallocate, descriptor, 0, 64 * KIB) is None
     check_precondition(os.write(descriptor, bytes(64 * KIB)) == 64 * KIB, "the write was short")
     assert not is_allocated or capture_error(os.fsync, descriptor) is None
+
+
+@pytest.mark.xfail(reason="M8: the unmount of a fuseblk mount waits for its process", strict=False)
+def test_lazy_unmount_does_not_wait_for_paused_mount(cluster):
+    cluster.create("--no-throttle", make_depot_option(ssd=4))
+    pid = cluster.list_processes()["mount0"]["pid"]
+    os.kill(pid, signal.SIGSTOP)
+    result = run_command("umount", "--lazy", "--no-canonicalize", cluster.mounts[0], timeout=3,
+                         check=False)
+    os.kill(pid, signal.SIGCONT)
+    assert result.returncode == 0

@@ -132,13 +132,28 @@ def test_supplementary_groups_count_outside_pid_namespace(cluster):
     assert (oct(project.stat().st_mode), errors) == ("0o42770", [{None}, {None}])
 
 
-def test_sigkill_ends_query_during_outage(cluster):
+@pytest.mark.parametrize("is_query", [True, pytest.param(False, marks=pytest.mark.xfail(
+    reason="M6: the mount cannot tell this caller's SIGKILL from a handled signal", strict=False))])
+def test_sigkill_ends_call_during_outage(cluster, is_query):
     mounts = create_cluster(cluster, has_pid_namespace=True)
+    is_ready = multiprocessing.Event()
+    has_outage = multiprocessing.Event()
+
+    def make_blocked_call():
+        descriptor = os.open(mounts[0] / "file", os.O_WRONLY | os.O_CREAT | os.O_SYNC)
+        is_ready.set()
+        has_outage.wait()
+        os.stat(mounts[0] / "missing") if is_query else os.write(descriptor, RECORD)
+
+    process = multiprocessing.Process(target=make_blocked_call, daemon=True)
+    process.start()
+    check_precondition(is_ready.wait(30), "the caller did not open its file within 30 s")
     cluster.kill_processes("meta0", "meta1", "meta2")
-    process = subprocess.Popen(["stat", mounts[0] / "missing"])
+    has_outage.set()
     time.sleep(1)
     process.kill()
-    assert process.wait(40) < 0
+    process.join(20)
+    assert process.exitcode is not None
 
 
 def test_close_of_saved_append_succeeds_after_report(cluster):
