@@ -1,0 +1,23 @@
+# R24: a recovery left half a rename
+
+**Found by:** an independent model-run test of the operator's tools.
+
+**How it showed:** An old file had no name, or two names and one link, so that `rm` of the stale name
+destroyed it.
+
+**Cause:** Each shard applies its part of a transaction alone, and nothing reconciled them after one had lost
+its part.
+
+**Fix:** A shard that may have lost changes freezes its links. The leader of shard 0 freezes the others,
+aborts transactions, and makes inodes agree with entries. It never deletes an inode.
+`docs/internals/namespace.md` has the rules.
+
+**Test:** `tests/regressions/recovery/test_recovery_transactions.py`. It also covers a lost `mkdir`, a lost
+link and a cycle.
+
+**Attempts and cost:** Freezing was chosen over an online repair, which cannot verify an inode that keeps
+changing, and over a command, before which `rm` could destroy a file. The cost is large and reasoned, not
+measured at scale: after a recovery or rollback, `link`, `unlink`, `rmdir` and `rename` wait on every shard
+for at least one scan of all inodes and entries, and for three or more if anything is wrong. That would be
+hours for a billion files, and the recovered shard stays frozen while any shard is down. Each such call also
+reads one more record. A shard below format version 3 is not repaired.
