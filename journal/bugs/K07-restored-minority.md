@@ -24,3 +24,6 @@ Still open: a change that no reporting client has seen, such as a `mkdir` in the
 stops. The running processes then have the same state as if it had never happened. An expected failure shows
 this. Syncing a position on a depot after every namespace operation would narrow it further, and was not
 tried.
+
+The first version read the rollback mark only from a store that a crash could leave without it, so two nodes then
+waited for the third. Applying or accepting a mark now flushes the store (`test_crash_during_rollback.py`).

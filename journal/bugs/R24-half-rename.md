@@ -21,3 +21,8 @@ measured at scale: after a recovery or rollback, `link`, `unlink`, `rmdir` and `
 for at least one scan of all inodes and entries, and for three or more if anything is wrong. That would be
 hours for a billion files, and the recovered shard stays frozen while any shard is down. Each such call also
 reads one more record. A shard below format version 3 is not repaired.
+
+**Wrong guess:** that a return to the newer metadata is always reported as another rollback, and so repaired. An
+independent model-run test pointed out that it is not, as depots keep their newer positions. The first version had
+removed entries and lowered counts by then, and files were lost. Such changes now wait for the acceptance, and
+shards that disagree about the last repair start another (`test_repair_before_acceptance.py`).

@@ -32,7 +32,8 @@ struct Link {
 
 class RepairRun {
  public:
-  /// If `may_shards_return`, the cluster map may have lost shards that still hold names.
+  /// If `may_shards_return`, a rollback is not accepted yet, so the lost names and inodes may
+  /// return.
   RepairRun(client::MetaClient& client, const std::stop_token& stop_token, bool may_shards_return)
       : client_(client),
         options_{.timeout = kCallTimeout, .stop_token = stop_token},
@@ -131,6 +132,7 @@ class RepairRun {
     for (auto& [id, links] : links_by_inode) {
       if (id == kRootInode || record_missing_shard(id)) continue;
       const auto inode = inodes.find(id);
+      if (inode == inodes.end() && may_shards_return_) continue;
       TRY(inode == inodes.end() ? remove_links(id, links)
                                 : repair_inode(inode->second, std::move(links)));
     }
@@ -223,6 +225,18 @@ class RepairRun {
   uint32_t referenced_shard_count_ = 0;
 };
 
+/// A shard that lacks a repair which it took part in has returned to other metadata. No depot
+/// reports that if the metadata is newer.
+bool needs_repair(std::span<const pb::NamespaceRepairState> states) {
+  return std::ranges::any_of(states, [&](const pb::NamespaceRepairState& state) {
+    const auto participants =
+        states.first(std::min<size_t>(state.first_transaction_ids_size(), states.size()));
+    return state.is_frozen() || std::ranges::any_of(participants, [&](const auto& other) {
+             return other.run_id() != state.run_id();
+           });
+  });
+}
+
 }  // namespace
 
 NamespaceRepairer::NamespaceRepairer(client::MetaClient& client, const ReplicaSet& replicas)
@@ -238,17 +252,20 @@ Status NamespaceRepairer::repair_if_requested(const std::stop_token& stop_token)
   if (!replicas_.find_leader(kRootShard)) return {};
   const auto cluster = client_.get_cluster();
   if (cluster->get_map().format_version() < op::kRepairNamespace.format_version) return {};
-  bool is_requested = false;
+  const client::CallOptions options{.timeout = kPollInterval, .stop_token = stop_token};
+  std::vector<pb::NamespaceRepairState> states;
   for (ShardId shard = 0; shard < cluster->get_shard_count(); ++shard) {
-    const auto state = client_.call(op::kGetRepairState, shard, {},
-                                    {.timeout = kPollInterval, .stop_token = stop_token});
+    auto state = client_.call(op::kGetRepairState, shard, {}, options);
     if (!state) return {};  // No other shard is frozen for a repair that cannot finish.
-    is_requested |= state->is_frozen();
+    states.push_back(std::move(*state));
   }
-  auto snapshot = is_requested ? replicas_.find_snapshot(kRootShard) : nullptr;
-  if (!snapshot) return {};
+  if (!needs_repair(states)) return {};
   spdlog::warn("repairing the namespace, because a shard may have lost changes");
-  const bool may_shards_return = load_lineage(*std::exchange(snapshot, nullptr)).is_rolled_back();
+  bool may_shards_return = false;
+  for (ShardId shard = 0; shard < states.size(); ++shard) {
+    may_shards_return |=
+        TRY(client_.call(op::kGetRollbackState, shard, {}, options)).is_rolled_back();
+  }
   return RepairRun(client_, stop_token, may_shards_return).run();
 }
 

@@ -76,6 +76,7 @@ size_t ShardReplica::apply_batch(std::span<raft::CommittedEntry> entries) {
   TimePoint time = start_time;
   size_t entry_count = 0;
   bool has_foreground = false;
+  bool changes_rollback_mark = false;
   pb::LogEntry entry;
   while (entry_count < entries.size() && (!leader || time - start_time < kMaxLeaderBatchTime)) {
     raft::CommittedEntry& committed = entries[entry_count];
@@ -94,6 +95,8 @@ size_t ShardReplica::apply_batch(std::span<raft::CommittedEntry> entries) {
     if (entry.operation() == op::kBeginEpoch.id || entry.operation() == op::kRecordRollback.id) {
       index_offset_ = load_lineage(overlay).index_offset();
     }
+    changes_rollback_mark |=
+        entry.operation() == op::kRecordRollback.id || entry.operation() == op::kAcceptRollback.id;
     if (!leader) continue;
     const TimePoint previous_time = std::exchange(time, Clock::now());
     commands.push_back({committed.index,
@@ -105,6 +108,8 @@ size_t ShardReplica::apply_batch(std::span<raft::CommittedEntry> entries) {
   }
   if (!commands.empty()) leader->announce_batch(entries[entry_count - 1].index);
   store_->write_changes(overlay, entries[entry_count - 1].index);
+  // After a crash, WitnessTable reads the mark before any leader can commit its entry again.
+  if (changes_rollback_mark) store_->request_flush();
   const Key map_key = system_keys::make_cluster_map_key();
   if (overlay.get_changes(map_key.get_family()).contains(map_key.get_bytes())) publish_map();
   const Duration total_time = Clock::now() - start_time;
