@@ -21,6 +21,7 @@
 #include "common/clock.h"
 #include "common/file.h"
 #include "mount/detached_mount.h"
+#include "mount/namespace_pin.h"
 #include "mount/thread_status.h"
 
 namespace exnode::mount {
@@ -145,8 +146,8 @@ void drop_pages_of_stopped_parent(int channel, const SharedInodeList& files) {
   munmap(memory, sizeof(Cursor));
 }
 
-[[noreturn]] void watch_parent(pid_t parent, int status_file, int abort_file, int channel,
-                               SharedInodeList& files, const Buffer& buffer) {
+[[noreturn]] void watch_parent(pid_t parent, int mount_namespace, int status_file, int abort_file,
+                               int channel, SharedInodeList& files, const Buffer& buffer) {
   sigset_t signals;
   sigfillset(&signals);
   sigprocmask(SIG_SETMASK, &signals, nullptr);
@@ -154,7 +155,8 @@ void drop_pages_of_stopped_parent(int channel, const SharedInodeList& files) {
   abort_file = dup2(abort_file, 0);
   channel = dup2(channel, 1);
   status_file = dup2(status_file, 2);
-  closefrom(3);
+  dup2(mount_namespace, 3);
+  closefrom(4);
   prctl(PR_SET_NAME, "abort-watchdog");
   // Sent when the forking thread exits, even if other threads of the parent cannot.
   prctl(PR_SET_PDEATHSIG, kDeathSignal);
@@ -184,12 +186,14 @@ Result<std::unique_ptr<AbortWatchdog>> AbortWatchdog::start(dev_t device, int ch
                                                             SharedInodeList& readable_files) {
   const FileDescriptor abort_file = TRY(open_abort_file(device));
   const FileDescriptor status_file = TRY(open_file("/proc/self/status", O_RDONLY));
+  const FileDescriptor mount_namespace = TRY(pin_mount_namespace());
   const Buffer buffer = Buffer::allocate(kRequestPageCount * get_page_size());
   const pid_t parent = getpid();
   const pid_t child = fork();
   if (child < 0) return make_system_error("fork", "the abort watchdog");
   if (child == 0)
-    watch_parent(parent, status_file.get(), abort_file.get(), channel, readable_files, buffer);
+    watch_parent(parent, mount_namespace.get(), status_file.get(), abort_file.get(), channel,
+                 readable_files, buffer);
   // Exempts it from the OOM killer, even under memory.oom.group. A container may forbid that.
   std::ofstream(fmt::format("/proc/{}/oom_score_adj", child)) << OOM_SCORE_ADJ_MIN;
   return std::unique_ptr<AbortWatchdog>(new AbortWatchdog(child));

@@ -15,6 +15,7 @@
 #include "mount/block_device_mount.h"
 #include "mount/fuse_channel.h"
 #include "mount/inode_pruner.h"
+#include "mount/namespace_pin.h"
 #include "mount/request.h"
 #include "mount/worker_pool.h"
 
@@ -120,6 +121,7 @@ class Mount final : public Daemon {
         client::connect_meta_client(config_, runtime_, credentials_, client::kStartAttemptTimeout));
     TRY(meta_->refresh_cluster(client::kStartAttemptTimeout));  // Requires a majority.
     latency_reporter_.emplace(*meta_, runtime_);
+    mount_namespace_ = TRY(pin_mount_namespace());
     const Result<BlockDeviceMount> block_device = BlockDeviceMount::prepare();
     if (!block_device) spdlog::info("syncfs saves nothing on this mount: {}", block_device.error());
     TRY(create_session(block_device.has_value()));
@@ -199,6 +201,7 @@ class Mount final : public Daemon {
   rpc::Runtime runtime_{std::clamp(std::thread::hardware_concurrency() / 4, 4U, 8U)};
   std::unique_ptr<client::MetaClient> meta_;
   std::optional<client::LatencyReporter> latency_reporter_;
+  FileDescriptor mount_namespace_;
   std::unique_ptr<fuse_session, void (*)(fuse_session*)> session_{nullptr, fuse_session_destroy};
   std::unique_ptr<MountState> state_;  ///< Its address is the session's user data.
   std::unique_ptr<WorkerPool> workers_;
