@@ -6,6 +6,19 @@
 #include "mount/permission_check.h"
 
 namespace exnode::mount {
+namespace {
+
+/// A directory's move to another parent needs shard 0, and cannot be interrupted once it is sent.
+Status wait_for_rename_lock_shard(Request& request, const LeaseKey& entry) {
+  MountState& mount = request.mount;
+  if (mount.meta.has_leader(kRootShard)) return {};
+  const auto record = TRY(mount.names.look_up(entry, request.get_stop_token()));
+  if (record && S_ISDIR(record->mode()))
+    TRY(mount.names.fetch_inode(kRootInode, request.get_stop_token()));
+  return {};
+}
+
+}  // namespace
 
 Result<pb::Inode> send_creation(Request& request, pb::CreateRequest command) {
   return run_checked_change(request, [&](PermissionCheck& check) -> Result<pb::Inode> {
@@ -40,6 +53,10 @@ Result<pb::MutationReply> send_rename(Request& request, pb::RenameRequest comman
   const LeaseKey source{command.source_directory(), command.source_name()};
   const LeaseKey target{command.target_directory(), command.target_name()};
   return run_checked_change(request, [&](PermissionCheck& check) -> Result<pb::MutationReply> {
+    if (source.inode != target.inode) {
+      for (const LeaseKey& entry : {source, target})
+        TRY(wait_for_rename_lock_shard(request, entry));
+    }
     TRY(check.check_removal(source));
     TRY(command.flags() & RENAME_NOREPLACE ? check.check_addition(target.inode)
                                            : check.check_removal(target));

@@ -75,8 +75,16 @@ bool PermissionCheck::has_capability(const pb::Inode& record, int capability) {
   return true;
 }
 
-bool PermissionCheck::relies_on_kernel() const {
-  return !is_repeated_ && !can_read_credentials(request_);
+bool PermissionCheck::relies_on_kernel(const pb::Inode& record) {
+  const pb::InodePrecondition& current = get_precondition(record);
+  const auto is_unchanged = [&](const pb::InodePrecondition& seen) {
+    return seen.inode() == record.id() && (!seen.has_uid() || seen.uid() == record.uid()) &&
+           (!seen.has_gid() || seen.gid() == record.gid()) &&
+           seen.mode() == (record.mode() & seen.mode_mask()) &&
+           (!current.has_access_acl() || seen.access_acl() == current.access_acl());
+  };
+  return (!kernel_state_ || std::ranges::any_of(kernel_state_->inodes(), is_unchanged)) &&
+         !can_read_credentials(request_);
 }
 
 Result<bool> PermissionCheck::is_access_granted(const pb::Inode& record, uint32_t access) {
@@ -100,7 +108,7 @@ Status PermissionCheck::check_access(InodeId inode, uint32_t access) {
   if (is_root()) return {};
   const pb::Inode& record = *TRY(get_record(inode));
   if (TRY(is_access_granted(record, access)) || has_capability(record, CAP_DAC_OVERRIDE) ||
-      (access == R_OK && has_capability(record, CAP_DAC_READ_SEARCH)) || relies_on_kernel()) {
+      (access == R_OK && has_capability(record, CAP_DAC_READ_SEARCH)) || relies_on_kernel(record)) {
     return {};
   }
   return make_posix_error(EACCES);
@@ -125,16 +133,16 @@ Status PermissionCheck::check_owner_change(InodeId inode, std::optional<uid_t> u
   if (is_root()) return {};
   const pb::Inode& record = *TRY(get_record(inode));
   get_precondition(record).set_gid(record.gid());
-  const bool is_permitted =
-      is_owner(record) && user.value_or(record.uid()) == record.uid() &&
-      (!group || *group == record.gid() || request_.is_in_group(*group) || relies_on_kernel());
+  const bool is_permitted = is_owner(record) && user.value_or(record.uid()) == record.uid() &&
+                            (!group || *group == record.gid() || request_.is_in_group(*group) ||
+                             relies_on_kernel(record));
   return is_permitted || has_capability(record, CAP_CHOWN) ? Status() : make_posix_error(EPERM);
 }
 
 Result<bool> PermissionCheck::can_set_setgid(InodeId inode) {
   if (is_root()) return true;
   const pb::Inode& record = *TRY(get_record(inode));
-  return is_in_file_group(record) || has_capability(record, CAP_FSETID) || relies_on_kernel();
+  return is_in_file_group(record) || has_capability(record, CAP_FSETID) || relies_on_kernel(record);
 }
 
 Result<bool> PermissionCheck::can_create_setgid_file(InodeId directory) {
@@ -168,7 +176,7 @@ Status PermissionCheck::check_link_source(InodeId inode) {
   if (ownership || ownership.error().posix_errno != EPERM) return ownership;
   int level = 1;
   std::ifstream("/proc/sys/fs/protected_hardlinks") >> level;
-  if (level == 0 || relies_on_kernel()) return {};
+  if (level == 0 || relies_on_kernel(*TRY(get_record(inode)))) return {};
   const uint32_t mode =
       get_mode_bits(*TRY(get_record(inode)), S_IFMT | S_ISUID | S_ISGID | S_IXGRP);
   if (!S_ISREG(mode) || get_privilege_bits(mode) != 0) return ownership;

@@ -13,9 +13,10 @@ namespace exnode::mount {
 /// a precondition. Root passes them without a read, unless it is squashed.
 class PermissionCheck {
  public:
-  /// `is_repeated` says that the state has changed since the kernel's check.
-  explicit PermissionCheck(Request& request, bool is_repeated = false)
-      : request_(request), is_repeated_(is_repeated) {}
+  /// `kernel_state` is what the kernel's check has seen, if the state may have changed since.
+  explicit PermissionCheck(Request& request,
+                           std::optional<pb::Preconditions> kernel_state = std::nullopt)
+      : request_(request), kernel_state_(std::move(kernel_state)) {}
 
   /// Returns the same record for the lifetime of this object.
   Result<const pb::Inode*> get_record(InodeId inode);
@@ -23,7 +24,7 @@ class PermissionCheck {
   bool has_capability(const pb::Inode& record, int capability);
   /// Returns true if the caller's groups and capabilities cannot be read, and nothing shows that
   /// the kernel's check is outdated. A rule that depends on them then passes.
-  bool relies_on_kernel() const;
+  bool relies_on_kernel(const pb::Inode& record);
 
   /// Fails with EACCES unless the caller has `access`, a combination of R_OK, W_OK and X_OK.
   Status check_access(InodeId inode, uint32_t access);
@@ -59,7 +60,7 @@ class PermissionCheck {
   Result<const pb::Inode*> find_child(const LeaseKey& entry);
 
   Request& request_;
-  const bool is_repeated_;
+  const std::optional<pb::Preconditions> kernel_state_;
   std::map<InodeId, pb::Inode> records_;
   pb::Preconditions preconditions_;
 };
@@ -68,8 +69,8 @@ class PermissionCheck {
 /// check's preconditions. Repeats it while the shard finds another state.
 template <typename Change>
 auto run_checked_change(Request& request, const Change& change) {
-  for (bool is_repeated = false;; is_repeated = true) {
-    PermissionCheck check(request, is_repeated);
+  for (std::optional<pb::Preconditions> kernel_state;;) {
+    PermissionCheck check(request, kernel_state);
     auto result = change(check);
     if (result || result.error().posix_errno != op::kPreconditionErrno) return result;
     if (request.get_stop_token().stop_requested()) {
@@ -77,6 +78,7 @@ auto run_checked_change(Request& request, const Change& change) {
       return result;
     }
     check.erase_cached_state();
+    if (!kernel_state) kernel_state = check.get_preconditions();
   }
 }
 

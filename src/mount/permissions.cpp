@@ -1,17 +1,32 @@
 #include "mount/permissions.h"
 
 #include <linux/capability.h>
+#include <sys/syscall.h>
 #include <unistd.h>
 
 #include <fstream>
 
 #include "exnode/privilege_bits.h"
+#include "mount/system_call.h"
 #include "mount/user_rights.h"
 
 namespace exnode::mount {
 namespace {
 
 constexpr uint32_t kSetIdBits = S_ISUID | S_ISGID;
+constexpr int kFchmodat2 = 452;
+constexpr std::array kChmodCalls{
+#ifdef SYS_chmod
+    SYS_chmod,
+#endif
+    SYS_fchmod, SYS_fchmodat, kFchmodat2};
+
+/// Returns true also if the caller cannot be traced.
+bool may_be_in_chmod(const Request& request) {
+  const auto call = find_system_call(request.caller.pid);
+  return !call || call->number == SystemCall::kRunning ||
+         std::ranges::count(kChmodCalls, call->number) > 0;
+}
 
 /// Returns the setuid and setgid bits that a write by the caller clears.
 uint32_t get_cleared_bits(const Request& request, const pb::Inode& record) {
@@ -36,11 +51,13 @@ Status check_mode_change(Request& request, PermissionCheck& check,
   const pb::Inode& record = *TRY(check.get_record(change.inode()));
   // The kernel clears setuid bits by such a request, under the identity of any writer but root.
   const uint32_t changed_bits = (record.mode() & ALLPERMS) ^ change.mode();
-  if (changed_bits != 0 && (changed_bits & ~(record.mode() & kSetIdBits)) == 0) {
+  Status ownership = check.check_ownership(record.id());
+  if (changed_bits != 0 && (changed_bits & ~(record.mode() & kSetIdBits)) == 0 &&
+      (ownership ? !may_be_in_chmod(request) : !request.is_squashed)) {
     set_cleared_bits(change, record, changed_bits);
-    return request.is_squashed ? check.check_ownership(record.id()) : Status();
+    return {};
   }
-  TRY(check.check_ownership(record.id()));
+  TRY(std::move(ownership));
   if ((change.mode() & S_ISGID) && !TRY(check.can_set_setgid(record.id()))) {
     change.set_mode(change.mode() & ~S_ISGID);
   }
@@ -92,7 +109,7 @@ Status check_create_open(Request& request, InodeId directory, const pb::Inode& r
   if (is_protected(request, parent, record)) return make_posix_error(EACCES);
   const uint32_t access = ((flags & O_ACCMODE) != O_WRONLY ? R_OK : 0) |
                           ((flags & O_ACCMODE) != O_RDONLY || (flags & O_TRUNC) ? W_OK : 0);
-  PermissionCheck check(request, /*is_repeated=*/true);
+  PermissionCheck check(request, pb::Preconditions{});
   Status status = check.check_access(record.id(), access);
   if (status && (flags & O_NOATIME)) status = check.check_ownership(record.id());
   return status || can_read_credentials(request) ? status : make_posix_error(EEXIST);

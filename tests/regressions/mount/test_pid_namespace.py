@@ -166,3 +166,28 @@ def test_close_of_saved_append_succeeds_after_report(cluster):
     with open(path, "ab", buffering=0) as file:
         file.write(RECORD)
     assert path.read_bytes() == RECORD
+
+
+def test_loser_of_rename_race_gets_enoent_outside_pid_namespace(cluster):
+    """A repeated permission check accepts the kernel's decision for an unchanged directory."""
+    mounts = create_cluster(cluster, has_pid_namespace=True)
+    file_count = 200
+    for name in ("queue", "claimed"):
+        os.chown(create_directory(mounts[1] / name), 0, GROUP_ID)
+        os.chmod(mounts[1] / name, 0o2770)
+    for number in range(file_count):
+        os.mknod(mounts[1] / f"queue/{number}")
+    barrier = multiprocessing.Barrier(2)
+
+    def claim_files(index):
+        os.chdir(mounts[index])
+        os.setgroups([GROUP_ID])
+        os.setgid(USER_ID)
+        os.setuid(USER_ID)
+        errors = set()
+        for number in range(file_count):
+            barrier.wait()
+            errors.add(capture_error(os.rename, f"queue/{number}", f"claimed/{number}.{index}"))
+        return errors
+
+    assert set.union(*run_workers(claim_files, 2)) == {None, "ENOENT"}

@@ -23,8 +23,11 @@ os.rename(source, target)
 """
 
 
-@pytest.mark.parametrize("writer_index", [0, 1], ids=["same_mount", "other_mount"])
-def test_abandoned_rename_does_not_follow_later_write(cluster, writer_index):
+@pytest.mark.parametrize("writer_index, stops_mount", [
+    pytest.param(0, False, id="same_mount"), pytest.param(1, False, id="other_mount"),
+    pytest.param(1, True, id="stopped_mount", marks=pytest.mark.xfail(
+        reason="R53: a command can outlive its mount", strict=False))])
+def test_abandoned_rename_does_not_follow_later_write(cluster, writer_index, stops_mount):
     cluster.create("--no-throttle", "--meta-nodes=6", f"--meta-shards={SHARD_COUNT}",
                    make_depot_option(ssd=4), mount_count=2)
     paths = [create_directory(cluster.mounts[0] / str(index)) for index in range(4 * SHARD_COUNT)]
@@ -44,10 +47,14 @@ def test_abandoned_rename_does_not_follow_later_write(cluster, writer_index):
     # The leader appends the command to its log, and commits it once the followers resume.
     timer = threading.Timer(10, lambda: [os.kill(pid, signal.SIGCONT) for pid in pids])
     timer.start()
+    if stops_mount:
+        mount_pid = next(node["pid"] for node in nodes if node["name"] == "mount0")
+        threading.Timer(2, os.kill, (mount_pid, signal.SIGTERM)).start()
     run_command("timeout", 3, sys.executable, "-c", RENAME_PROGRAM, source,
                 cluster.mounts[0] / "target", *pids, check=False)
     target.write_bytes(b"later")
     timer.join()
+    source = cluster.mounts[writer_index] / source.relative_to(cluster.mounts[0])
     (source.parent / "barrier").touch()
     wait_until(lambda: not source.exists(), 5)
     assert target.read_bytes() == b"later"
