@@ -4,7 +4,7 @@ BUILD := build/$(PRESET)
 PYTHON := /usr/bin/python3
 CORE_COUNT := $(shell nproc)
 # One integration test runs a cluster of about 40 processes.
-TEST_WORKER_COUNT ?= $(shell echo $$(( ($(CORE_COUNT) + 5) / 6 )))
+TEST_WORKER_COUNT ?= $(shell echo $$(( ($(CORE_COUNT) + 3) / 4 )))
 SUDO := $(if $(filter 0,$(shell id -u)),,sudo)
 # Tests act as other users, and inject faults with network namespaces and mounts.
 ROOT_PYTHON = $(if $(SUDO),sudo EXNODE_BIN_DIR=$(EXNODE_BIN_DIR) PYTHONDONTWRITEBYTECODE=1) $(PYTHON)
@@ -26,13 +26,15 @@ demo: configure
 
 test: unit-test integration-test regression-test
 
-unit-test: configure
+.PHONY: test-programs
+test-programs: configure
 	cmake --build $(BUILD) -j $(CORE_COUNT)
+
+unit-test: test-programs
 	ctest --test-dir $(BUILD) -j $(TEST_WORKER_COUNT) --output-on-failure
 
-integration-test: configure releases
+integration-test: test-programs releases
 	@scripts/install-packages test package
-	cmake --build $(BUILD) -j $(CORE_COUNT)
 	$(ROOT_PYTHON) -m pytest -n $(TEST_WORKER_COUNT) $(PYTEST_ARGUMENTS)
 
 # One test or more for each bug. Most of their time is spent waiting, so more run at once.
