@@ -16,6 +16,12 @@ constexpr size_t kMaxPendingSize = 32 * kMiB;
 constexpr Duration kFirstReplyAllowance = 2s;
 /// A depot that answers probes is given up only after this multiple of its peers' latency.
 constexpr int kStragglerFactor = 4;
+/// One whose channel advances must also lag by this many stall check intervals.
+constexpr int kMinLagIntervalCount = 25;
+/// More slow depots than this mean a general overload, to which each repeated upload would add.
+constexpr ptrdiff_t kMaxSlowDepotCount = 4;
+/// After this time, a foreground append gives up a depot that is down even without an alternative.
+constexpr Duration kDownDepotTimeout = 5s;
 constexpr Duration kStallExclusion = 1s;
 constexpr Duration kFailureExclusion = 5s;
 /// A migrator returns to a depot less often in a larger tier, so the exclusion grows with the tier.
@@ -39,6 +45,11 @@ Duration get_straggler_exclusion(const ClusterView& cluster, const pb::Segment& 
   return count > kMinDepotsPerFragment * segment.fragments_size()
              ? kStragglerExclusionPerDepot * count
              : 0s;
+}
+
+bool can_exclude_slow_depot(DepotPool& depots, DepotId depot) {
+  const auto is_other_up = [&](DepotId id) { return id != depot && depots.is_up(id); };
+  return std::ranges::count_if(depots.get_excluded_depots(), is_other_up) < kMaxSlowDepotCount;
 }
 
 void report_wait(const pb::Segment& segment, uint64_t pending_fragments, TimePoint start_time) {
@@ -172,6 +183,9 @@ void AppendWindow::send_batch(std::vector<FragmentAppend> appends,
 
 void AppendWindow::handle_reply(Batch& batch, uint32_t index, const Status& status) {
   std::unique_lock lock(mutex_);
+  if (exclusions_.contains(index)) {
+    connections_[index]->exclude_for(std::min(Clock::now() - batch.start_time, kOverdueRequestAge));
+  }
   if (error_) return;
   if (!status) {
     const ErrorCode code = status.error().code;
@@ -185,7 +199,6 @@ void AppendWindow::handle_reply(Batch& batch, uint32_t index, const Status& stat
     batch.pending_fragments &= ~get_bit(index);
     exclude_straggler(batch, index);
     batch.last_reply_time = Clock::now();
-    ++batch.reply_count;
     batch.due_time = std::min(batch.due_time, Clock::now());
     if (batches_.front().pending_fragments != 0) return;
     for (; !batches_.empty() && batches_.front().pending_fragments == 0; batches_.pop_front()) {
@@ -211,8 +224,7 @@ void AppendWindow::exclude_straggler(const Batch& batch, uint32_t index) {
 }
 
 bool AppendWindow::Batch::has_stragglers(TimePoint now) const {
-  return last_reply_time && reply_count >= std::popcount(pending_fragments) &&
-         now - start_time > kStragglerFactor * (*last_reply_time - start_time);
+  return last_reply_time && now - start_time > kStragglerFactor * (*last_reply_time - start_time);
 }
 
 void AppendWindow::check_for_stall(std::unique_lock<std::mutex>& lock) {
@@ -220,30 +232,38 @@ void AppendWindow::check_for_stall(std::unique_lock<std::mutex>& lock) {
   const uint64_t pending_fragments = batches_.front().pending_fragments;
   const TimePoint due_time = batches_.front().due_time;
   const bool has_stragglers = batches_.front().has_stragglers(Clock::now());
-  const bool is_overdue = Clock::now() - batches_.front().start_time > kOverdueRequestAge;
+  const Duration age = Clock::now() - batches_.front().start_time;
+  const bool is_lagging =
+      has_stragglers &&
+      Clock::now() - due_time > kMinLagIntervalCount * get_stall_check_interval(priority_);
   lock.unlock();
   std::optional<Error> error;
+  decltype(exclusions_) exclusions;
   for (uint32_t index = 0; index < connections_.size(); ++index) {
     DepotConnection& connection = *connections_[index];
     const DepotId depot = segment_.fragments(index).depot();
     if ((pending_fragments & get_bit(index)) == 0) continue;
     const Stall stall = connection.detect_stall(transfer_, priority_, due_time);
-    if (stall == Stall::kNone && !is_overdue) continue;
+    if (stall == Stall::kNone && !is_lagging && age < kOverdueRequestAge) continue;
     const bool is_up = depots_.is_up(depot);
+    const bool is_slow = is_up && stall != Stall::kSilent;
     // While its peers are as slow, another upload would only add to their queues.
-    if (is_up && stall != Stall::kSilent && !has_stragglers) continue;
+    if (is_slow && (!has_stragglers || !can_exclude_slow_depot(depots_, depot))) continue;
     // A repair onto a hung disk would otherwise hold its segment until it is overdue.
-    const bool is_target_down = !is_up && (is_overdue || priority_ != pb::PRIORITY_FOREGROUND);
+    const bool is_target_down =
+        !is_up && (age > kDownDepotTimeout || priority_ != pb::PRIORITY_FOREGROUND);
     if (!is_target_down && !depots_.has_alternative(segment_, depot)) continue;
     static auto& stall_counter = get_counter("exnode_client_append_stalls_total",
                                              "Segments abandoned because a depot stalled.");
     stall_counter.Increment();
     if (stall == Stall::kSilent) connection.mark_unresponsive();
+    if (is_slow) exclusions[index] = connection.hold_exclusion();
     connection.exclude_for(kStallExclusion);
     error = Error{ErrorCode::kBusy, fmt::format("depot {} at {} stalled an append to segment {}",
                                                 depot, connection.get_address(), segment_.id())};
   }
   lock.lock();
+  exclusions_.merge(exclusions);
   if (error && !error_) {
     error_ = std::move(error);
     changed_.notify_all();

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <deque>
+#include <map>
 #include <memory>
 #include <mutex>
 #include <optional>
@@ -40,9 +41,8 @@ class AppendWindow : public std::enable_shared_from_this<AppendWindow> {
     size_t size = 0;
     std::optional<TimePoint> last_reply_time;
     TimePoint start_time = Clock::now();
-    int reply_count = 0;
 
-    /// Returns whether most depots have replied, and much sooner than the pending ones can.
+    /// Returns whether some depots have replied, and much sooner than the pending ones can.
     bool has_stragglers(TimePoint now) const;
   };
 
@@ -70,6 +70,8 @@ class AppendWindow : public std::enable_shared_from_this<AppendWindow> {
   std::optional<std::pair<uint64_t, Duration>>
       last_sync_;  ///< Its size and latency, until reported.
   std::optional<Error> error_;
+  /// By fragment index: a slow depot stays excluded while its abandoned appends are pending.
+  std::map<uint32_t, std::shared_ptr<void>> exclusions_;
 };
 
 }  // namespace exnode::client

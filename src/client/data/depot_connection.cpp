@@ -212,7 +212,7 @@ bool DepotConnection::is_unresponsive() {
 }
 
 bool DepotConnection::is_excluded() {
-  if (is_unresponsive()) return true;
+  if (is_unresponsive() || exclusion_token_.use_count() > 1) return true;
   const std::lock_guard lock(mutex_);
   return Clock::now() < exclusion_end_time_;
 }

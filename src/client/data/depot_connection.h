@@ -75,6 +75,8 @@ class DepotConnection : public std::enable_shared_from_this<DepotConnection> {
   /// Returns true if the depot is unresponsive or recently failed or stalled an append.
   bool is_excluded();
   void exclude_for(Duration duration);
+  /// Excludes the depot for the lifetime of the result.
+  std::shared_ptr<void> hold_exclusion() const { return exclusion_token_; }
 
   /// Returns a rank for choosing among depots, which grows with pending reads and recent slowness.
   uint64_t get_read_cost(pb::Priority priority);
@@ -121,6 +123,7 @@ class DepotConnection : public std::enable_shared_from_this<DepotConnection> {
   bool is_probing_ = false;
   TimePoint next_probe_time_;
   TimePoint exclusion_end_time_;
+  const std::shared_ptr<void> exclusion_token_ = std::make_shared<char>();
 };
 
 }  // namespace exnode::client

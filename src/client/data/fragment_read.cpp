@@ -24,6 +24,8 @@ constexpr int kStaleLayoutTimeoutDivisor = 3;
 /// kStragglerFactor times as long as the slowest of its peers.
 constexpr Duration kMinStragglerLatency = 300ms;
 constexpr int kStragglerFactor = 4;
+/// Any foreground request may be hedged at this age, as its depot may be behind a slow link.
+constexpr Duration kSlowReadAge = 400ms;
 /// Consecutive reads prefer one copy of a mirror for this many bytes, for the depot's read-ahead.
 constexpr uint64_t kCopyAffinityLength = 16 * kMiB;
 
@@ -248,7 +250,9 @@ void FragmentRead::mark_late_attempts(std::shared_ptr<void>& hedge_permit) {
     const Duration age = Clock::now() - attempt->start_time;
     const bool is_straggler =
         has_straggler && age >= std::max(kMinStragglerLatency, kStragglerFactor * *peer_latency);
-    if (stall == Stall::kNone && !is_straggler && age < kOverdueRequestAge) continue;
+    const Duration max_age =
+        priority_ == pb::PRIORITY_FOREGROUND ? kSlowReadAge : kOverdueRequestAge;
+    if (stall == Stall::kNone && !is_straggler && age < max_age) continue;
     if (stall == Stall::kSilent) {
       attempt->connection->mark_unresponsive();
     } else if (!hedge_permit && expects_reply(*attempt)) {

@@ -24,7 +24,7 @@ class HedgeLimiter {
  private:
   static constexpr int kMaxPermitCount = 4;
   /// A longer hedge met a queue too. It suspends hedging for a multiple of its duration.
-  static constexpr Duration kMaxUsefulDuration = 300ms;
+  static constexpr Duration kMaxUsefulDuration = 500ms;
   static constexpr int kSuspensionFactor = 10;
   static constexpr Duration kMaxSuspension = 30s;
 
