@@ -189,6 +189,25 @@ Result<uint32_t> AllocationFile::read_fragment_checksum(uint64_t length, Allocat
   return compute_fragment_checksum(checksums);
 }
 
+Result<bool> AllocationFile::holds_fragment(ExpectedFragment expected, AllocationEnd end,
+                                            ReadMode mode) const {
+  if (expected.length > end.length) return false;
+  const uint32_t stored_checksum = TRY(read_fragment_checksum(expected.length, end, mode));
+  const uint64_t mismatch = uint64_t{stored_checksum} << 32 | expected.checksum;
+  if (stored_checksum == expected.checksum || mismatch == accepted_mismatch_) return true;
+  if (mode == ReadMode::kCachedOnly) return false;
+  // A damaged block checksum must cost only its own block.
+  FragmentChecksummer checksummer;
+  for (uint64_t offset = 0; offset < expected.length; offset += kChecksumGroupSize) {
+    const Buffer bytes = Buffer::allocate(get_group_slice(offset, expected.length - offset).size);
+    TRY(read_data(bytes.get_span(), get_data_position(offset), mode));
+    checksummer.add_bytes(bytes.get_view());
+  }
+  if (checksummer.get_fragment_checksum() != expected.checksum) return false;
+  accepted_mismatch_ = mismatch;
+  return true;
+}
+
 Result<BlockRange> AllocationFile::read_blocks(uint64_t offset, uint64_t length, AllocationEnd end,
                                                ReadMode mode) const {
   const uint64_t start = round_down_to_block(offset);

@@ -89,8 +89,8 @@ class AllocationFile {
   Result<BlockRange> read_blocks(uint64_t offset, uint64_t length, AllocationEnd end,
                                  ReadMode mode = ReadMode::kBlocking) const;
 
-  /// Returns Fragment.checksum of the first `length` bytes, from the stored block checksums.
-  Result<uint32_t> read_fragment_checksum(uint64_t length, AllocationEnd end, ReadMode mode) const;
+  /// Returns whether the stored block checksums, or else the bytes, are those of `expected`.
+  Result<bool> holds_fragment(ExpectedFragment expected, AllocationEnd end, ReadMode mode) const;
 
   /// Writes a cached range to the device in paced pieces, so that a following sync() is short.
   Status write_back(uint64_t offset, uint64_t size) const;
@@ -102,6 +102,8 @@ class AllocationFile {
   Status free_blocks(TimePoint deadline) const;
 
  private:
+  /// Returns Fragment.checksum of the first `length` bytes, from the stored block checksums.
+  Result<uint32_t> read_fragment_checksum(uint64_t length, AllocationEnd end, ReadMode mode) const;
   /// Converts `checksums` of the blocks from `offset` on to their bound form, or back.
   void mask_checksums(std::span<uint32_t> checksums, uint64_t offset) const;
   /// Reads the checksums of complete blocks of one group, starting with the block at `offset`.
@@ -118,6 +120,8 @@ class AllocationFile {
   FileDescriptor file_;
   FileDescriptor background_file_;
   DevicePacer& pacer_;
+  /// The last pair of a stored and a different expected fragment checksum whose bytes were right.
+  mutable std::atomic<uint64_t> accepted_mismatch_ = 0;
 };
 
 }  // namespace exnode::depot

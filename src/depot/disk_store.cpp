@@ -20,10 +20,7 @@ constexpr Duration kReleaseBurstTimeout = 200ms;
 Status verify_fragment(const AllocationFile& file, AllocationEnd end, ExpectedFragment expected,
                        ReadMode mode) {
   if (end.is_bound || expected.length == 0) return {};
-  if (expected.length <= end.length &&
-      TRY(file.read_fragment_checksum(expected.length, end, mode)) == expected.checksum) {
-    return {};
-  }
+  if (TRY(file.holds_fragment(expected, end, mode))) return {};
   return make_error(ErrorCode::kCorrupt,
                     "the allocation does not hold the fragment of length {} with checksum {:08x}",
                     expected.length, expected.checksum);
