@@ -321,6 +321,7 @@ class FileTable final : public FileIo {
     dirty_gauge.Set(static_cast<double>(context_.dirty_memory.get_total_usage()));
     context_.scheduler.start_write_back(false);
     context_.uploader.close_idle_segments();
+    context_.write_back.timeouts.record_cluster(*context_.meta.get_cluster());
     streams_.release_idle_streams();
     context_.segments.evict_idle_transfers(Clock::now());
   }

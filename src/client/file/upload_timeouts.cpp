@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "exnode/placement.h"
+
 namespace exnode::client {
 namespace {
 
@@ -26,6 +28,15 @@ bool UploadTimeouts::should_retry(PolicyId policy, const Error& error, TimePoint
     first_failure_time = std::min(first_failure_time, outage.start_time);
   }
   return now - first_failure_time < write_timeout_ / (is_full ? kNoSpaceTimeoutDivisor : 1);
+}
+
+void UploadTimeouts::record_cluster(const ClusterView& cluster) {
+  const std::lock_guard lock(mutex_);
+  absl::erase_if(outages_, [&](auto& entry) {
+    const pb::Policy* policy = cluster.find_policy(entry.first);
+    const bool is_placeable = policy != nullptr && check_placeable(*policy, cluster);
+    return std::exchange(entry.second.is_in_map, !is_placeable) && is_placeable;
+  });
 }
 
 void UploadTimeouts::record_success(PolicyId policy) {

@@ -7,6 +7,7 @@
 #include "common/clock.h"
 #include "common/error.h"
 #include "common/ids.h"
+#include "exnode/cluster_view.h"
 
 namespace exnode::client {
 
@@ -22,11 +23,14 @@ class UploadTimeouts {
                     TimePoint now);
   /// Ends the outage of `policy`.
   void record_success(PolicyId policy);
+  /// Ends the outages that an earlier `cluster` confirmed and this one does not.
+  void record_cluster(const ClusterView& cluster);
 
  private:
   struct Outage {
     TimePoint start_time;
     TimePoint last_failure_time;
+    bool is_in_map = false;
   };
 
   const Duration write_timeout_;

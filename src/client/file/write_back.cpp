@@ -24,8 +24,23 @@ constexpr uint32_t kMaxStreamCount = 3;
 constexpr uint32_t kImmediateRetryCount = 2;
 constexpr Duration kRetryDelay = 100ms;
 constexpr uint32_t kMaxClosedReservationCount = 100;
+/// A connection fails within this time, so a longer attempt was waiting for depots that worked.
+constexpr Duration kMaxDisconnectionDelay = 8s;
+/// Bounds the refused commits with which a batch's writes into holes are found.
+constexpr size_t kMaxBisectedPieceCount = 16;
 /// After a conflict, a larger batch of pages is halved, so that most of its pages stay whole.
 constexpr uint64_t kMaxConflictBytes = 16 * kKiB;
+
+/// Returns the length at which to split `bytes` to separate overwrites from other writes, or 0.
+uint64_t find_quota_split(const ByteMap& bytes, uint64_t saved_size) {
+  std::vector<uint64_t> lengths{0};  // Of each prefix of the pieces within `saved_size`.
+  for (const auto& [offset, piece] : bytes.get_pieces()) {
+    if (offset + piece.size() <= saved_size) lengths.push_back(lengths.back() + piece.size());
+  }
+  if (lengths.back() < bytes.get_byte_count()) return lengths.back();
+  const size_t piece_count = lengths.size() - 1;
+  return piece_count <= kMaxBisectedPieceCount ? lengths[piece_count / 2] : 0;
+}
 
 uint64_t get_size_after(const WriteBatch& batch, uint64_t size) {
   if (batch.get_conditions().keeps_size) return size;
@@ -223,6 +238,9 @@ void WriteBack::handle_upload_failure(ClosedBatch& batch, const Error& error, Ti
   }
   const bool is_busy = error.code == ErrorCode::kBusy;
   if (is_busy) failures.busy_duration += now - failures.last_time;
+  if (error.code == ErrorCode::kUnavailable) {
+    failures.busy_duration += std::max(now - failures.last_time - kMaxDisconnectionDelay, {});
+  }
   failures.last_time = now;
   const TimePoint start_time = failures.first_time + (is_busy ? 0s : failures.busy_duration);
   if (failures.count <= kImmediateRetryCount) return;
@@ -253,6 +271,7 @@ std::optional<WriteBack::CommitTask> WriteBack::start_commit() {
     batch.stage = Stage::kCommitting;
     mtime_ns = batch.explicit_mtime_ns;
     seen_version = batch.seen_version;
+    if (batch.commits_alone) break;
   }
   is_mutating_ = true;
   base_size_ = record_.size();
@@ -272,11 +291,19 @@ WriteBack::Effects WriteBack::finish_commit(const Result<pb::CommitWriteReply>& 
   Effects effects;
   is_mutating_ = false;
   if (reply) record_own_change(reply->inode());
+  // A quota refuses a whole commit, but never applies to the overwrites in it.
+  const bool should_separate =
+      !reply && reply.error().posix_errno == EDQUOT &&
+      std::ranges::count(closed_batches_, Stage::kCommitting, &ClosedBatch::stage) > 1 &&
+      !closed_batches_.front().writes->is_append();
   for (auto next = closed_batches_.begin();
        next != closed_batches_.end() && next->stage == Stage::kCommitting;) {
     const auto batch = next++;
     if (reply) {
       closed_batches_.erase(batch);
+    } else if (should_separate) {
+      batch->stage = Stage::kUploaded;
+      batch->commits_alone = true;
     } else {
       handle_commit_failure(*batch, reply.error(), effects);
     }
@@ -298,6 +325,11 @@ void WriteBack::handle_commit_failure(ClosedBatch& batch, const Error& error, Ef
   } else if (error.code == ErrorCode::kConflict && !batch.writes->is_append() && byte_count > 1) {
     split_batch(batch, byte_count / 2);
     return;
+  } else if (error.posix_errno == EDQUOT && !batch.writes->is_append()) {
+    if (const uint64_t length = find_quota_split(batch.writes->get_bytes(), record_.size())) {
+      batch.commits_alone = split_batch(batch, length).commits_alone = true;
+      return;
+    }
   }
   drop_batch(batch, error, effects);
 }

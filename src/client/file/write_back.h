@@ -165,6 +165,7 @@ class WriteBack {
     Upload upload;
     Failures failures;
     uint32_t closed_reservation_count = 0;
+    bool commits_alone = false;
   };
 
   /// Closes the open batch, except for a trailing partial stripe, which later writes complete.
