@@ -29,6 +29,7 @@ std::vector<Diagnosis> diagnose_depots(const pb::ClusterMap& map) {
   std::vector<Diagnosis> diagnoses;
   std::vector<std::string_view> silent_names;
   std::vector<std::string_view> full_names;
+  std::vector<std::string_view> unchecked_names;
   for (const pb::DepotInfo& depot : map.depots()) {
     if (depot.state() == pb::DEPOT_STATE_REPLACED) continue;
     const pb::DepotHealth& health = depot.health();
@@ -42,7 +43,15 @@ std::vector<Diagnosis> diagnose_depots(const pb::ClusterMap& map) {
       silent_names.push_back(depot.name());
     } else if (depot.free_bytes() <= get_reserved_bytes(depot, SpaceClass::kUser)) {
       full_names.push_back(depot.name());
+    } else if (health.is_unchecked()) {
+      unchecked_names.push_back(depot.name());
     }
+  }
+  if (!unchecked_names.empty()) {
+    diagnoses.push_back(
+        {fmt::format("depots have not checked their fragments since their start: {}",
+                     fmt::join(unchecked_names, ", ")),
+         "Wait, and stop no other depot meanwhile. The check needs every metadata shard."});
   }
   if (!silent_names.empty()) {
     diagnoses.push_back(

@@ -2,6 +2,7 @@
 
 #include <map>
 #include <set>
+#include <thread>
 
 #include "cli/bottleneck.h"
 #include "cli/command.h"
@@ -25,6 +26,7 @@ namespace {
 
 constexpr double kNearlyFullFraction = 0.9;
 constexpr Duration kUnfinishedCountTimeout = 1s;
+constexpr Duration kDepotCheckTimeout = 4s;
 
 struct StatusOptions {
   std::string mount_path;
@@ -466,6 +468,20 @@ Status print_metadata_outage(const pb::MetadataHealth& metadata, bool is_json) {
   return make_error(ErrorCode::kUnavailable, "{}", problems.front().summary);
 }
 
+/// Waits briefly for depots that have just started, so that the result includes their findings.
+Result<std::shared_ptr<const ClusterView>> fetch_checked_cluster(
+    mount::ControlClient& client, const pb::MetadataHealth& metadata) {
+  const TimePoint deadline = Clock::now() + kDepotCheckTimeout;
+  const auto is_unchecked = [](const auto& depot) { return depot.health().is_unchecked(); };
+  for (;; std::this_thread::sleep_for(100ms)) {
+    auto cluster = TRY(client.fetch_cluster());
+    if (Clock::now() >= deadline || !metadata.unavailable_shards().empty() ||
+        std::ranges::none_of(cluster->get_map().depots(), is_unchecked)) {
+      return cluster;
+    }
+  }
+}
+
 Status print_status(const StatusOptions& options) {
   std::filesystem::path path = options.mount_path;
   const pb::MetadataHealth metadata = TRY(mount::ControlClient::probe_metadata(path));
@@ -481,7 +497,7 @@ Status print_status(const StatusOptions& options) {
     return print_metadata_outage(metadata, options.is_json);
   }
   auto client = TRY(std::move(connection));
-  ClusterStatus status{TRY(client.fetch_cluster()), metadata};
+  ClusterStatus status{TRY(fetch_checked_cluster(client, metadata)), metadata};
   status.problems = list_metadata_problems(metadata);
   check_depots(status);
   check_policies(client, status);

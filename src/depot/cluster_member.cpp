@@ -8,6 +8,7 @@
 #include "client/meta/connect.h"
 #include "client/meta/protocol.h"
 #include "client/operations/cluster.h"
+#include "exnode/client_report.h"
 #include "exnode/segment_health.h"
 
 namespace exnode::depot {
@@ -189,6 +190,10 @@ Status ClusterMember::register_depot(const std::stop_token& stop_token) {
   depot.set_room(config_.room);
   depot.set_tier(config_.tier);
   set_usage(TRY(store_.get_usage()), depot);
+  if (identity_.depot_id != 0 && meta_->get_cluster()->get_map().format_version() >= 3) {
+    depot.mutable_health()->set_is_unchecked(true);
+  }
+  needs_check_ = depot.health().is_unchecked();
   const DepotId depot_id = TRY(meta_->call(op::kRegisterDepot, kRootShard, request,
                                            {.timeout = kCallTimeout, .stop_token = stop_token}))
                                .depot();
@@ -281,10 +286,11 @@ pb::DepotHealth ClusterMember::assess_health() {
   disk_probe_.record_faults(health_state_, now);
   const auto cluster = meta_->get_cluster();
   const pb::DepotInfo* listed = cluster->find_depot(identity_.depot_id);
+  const bool is_contacted =
+      std::ranges::count(list_contacted_depots(cluster->get_map()), identity_.depot_id) != 0;
   service_probe_.record_faults(
-      identity_.depot_id,
-      listed != nullptr ? listed->health() : pb::DepotHealth::default_instance(), health_state_,
-      now);
+      identity_.depot_id, is_contacted ? listed->health() : pb::DepotHealth::default_instance(),
+      health_state_, now);
   check_renewal(now);
   pb::DepotHealth health = health_state_.get_health(now);
   get_condition_gauge().Set(health.condition());
@@ -315,6 +321,8 @@ Status ClusterMember::send_heartbeat(const std::stop_token& stop_token) {
   request.set_depot(identity_.depot_id);
   request.set_instance_id(service_.get_instance_id());
   if (health.condition() != pb::DepotHealth::CONDITION_OK) *request.mutable_health() = health;
+  if (needs_check_ && !renewer_->has_checked_allocations())
+    request.mutable_health()->set_is_unchecked(true);
   set_usage(usage, request);
   TRY(meta_->call(op::kDepotHeartbeat, kRootShard, request,
                   {.timeout = kCallTimeout, .stop_token = stop_token}));

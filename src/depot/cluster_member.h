@@ -52,6 +52,7 @@ class ClusterMember {
   std::shared_ptr<const ClusterView> published_cluster_;
   TimePoint connection_time_;
   bool is_registered_ = false;
+  bool needs_check_ = false;  ///< The registration had DepotHealth.is_unchecked.
   bool has_seen_other_instance_ = false;
   std::string last_error_;
   DiskProbe disk_probe_{config_.data_dir, store_};

@@ -13,27 +13,16 @@
 #include "common/random.h"
 #include "depot/renewal_state.h"
 #include "exnode/lineage_position.h"
+#include "exnode/renewal_interval.h"
 #include "rpc/write_batch.h"
 
 namespace exnode::depot {
 namespace {
 
 constexpr Duration kCallTimeout = 10s;
-constexpr Duration kMinInterval = 1s;
 /// A starting depot deletes nothing for this long. Depots that start with it may have seen later
 /// metadata, and report that first.
-constexpr Duration kStartReleaseDelay = kMinInterval + 500ms;
-/// Bounds an idle depot's request rate, however many shards there are.
-constexpr Duration kIntervalPerShard = 250ms;
-/// Bounds the request rate of all idle depots together.
-constexpr Duration kIntervalPerShardAndDepot = 2500us;
-
-Duration get_round_interval(const ClusterView& cluster) {
-  const Duration interval_per_shard =
-      std::max(kIntervalPerShard, kIntervalPerShardAndDepot * cluster.get_map().depots_size());
-  return std::min(cluster.get_lease_period() / 4,
-                  std::max(kMinInterval, interval_per_shard * cluster.get_shard_count()));
-}
+constexpr Duration kStartReleaseDelay = kMinRenewalInterval + 500ms;
 
 /// Passes replies from I/O threads to the renewal thread. Outlives that thread.
 class Mailbox {
@@ -73,17 +62,22 @@ class RenewalLoop {
         table_(store, cluster_id, depot),
         stop_token_(std::move(stop_token)) {}
 
-  void run(std::atomic<TimePoint>& due_time, std::atomic<bool>& is_release_blocked) {
+  void run(std::atomic<TimePoint>& due_time, std::atomic<bool>& is_release_blocked,
+           std::atomic<bool>& has_checked_allocations) {
     while (!stop_token_.stop_requested()) {
       due_time = start_due_rounds();
       for (auto& task : mailbox_->wait_for_tasks(stop_token_, due_time)) task();
       is_release_blocked = std::ranges::any_of(schedules_, &Schedule::is_release_blocked);
+      has_checked_allocations =
+          has_checked_allocations ||
+          (!schedules_.empty() && std::ranges::all_of(schedules_, &Schedule::has_finished_round));
     }
   }
 
  private:
   struct Schedule {
     bool is_running = false;
+    bool has_finished_round = false;
     bool is_failing = false;
     bool is_rolled_back = false;
     bool is_release_blocked = false;
@@ -95,12 +89,12 @@ class RenewalLoop {
     const TimePoint now = Clock::now();
     // A round also reads the leaders' clocks.
     if (now >= next_expiry_check_time_) {
-      next_expiry_check_time_ = now + kMinInterval;
+      next_expiry_check_time_ = now + kMinRenewalInterval;
       if (clocks_.take_expiry()) next_round_time_ = now;
     }
     if (now < next_round_time_) return std::min(next_round_time_, next_expiry_check_time_);
     const auto cluster = meta_.get_cluster();
-    const Duration interval = get_round_interval(*cluster);
+    const Duration interval = get_renewal_interval(*cluster);
     next_round_time_ = now + interval - draw_duration(interval / 4);
     for (ShardId shard = schedules_.size(); shard < cluster->get_shard_count(); ++shard) {
       schedules_.emplace_back();
@@ -216,6 +210,7 @@ class RenewalLoop {
   }
 
   void finish_round(ShardId shard) {
+    schedules_[shard].has_finished_round = true;
     schedules_[shard].is_running = false;
     if (std::exchange(schedules_[shard].is_failing, false)) {
       failing_shard_count_.Decrement();
@@ -251,7 +246,7 @@ class RenewalLoop {
   std::shared_ptr<Mailbox> mailbox_ = std::make_shared<Mailbox>();
   std::vector<Schedule> schedules_;  ///< By shard.
   std::minstd_rand random_{generate_random_id()};
-  TimePoint next_round_time_ = Clock::now() + draw_duration(kMinInterval);
+  TimePoint next_round_time_ = Clock::now() + draw_duration(kMinRenewalInterval);
   TimePoint next_expiry_check_time_;
   const TimePoint first_release_time_ = Clock::now() + kStartReleaseDelay;
 
@@ -277,7 +272,7 @@ LeaseRenewer::LeaseRenewer(DiskStore& store, client::MetaClient& meta, ShardCloc
         pthread_setname_np(pthread_self(), "renewal");
         RenewalLoop(store, meta, clocks, std::move(positions), seen_positions, cluster_id, depot,
                     stop_token)
-            .run(due_time_, is_release_blocked_);
+            .run(due_time_, is_release_blocked_, has_checked_allocations_);
       }) {}
 
 }  // namespace exnode::depot

@@ -26,10 +26,13 @@ class LeaseRenewer {
   TimePoint get_due_time() const { return due_time_; }
   /// Returns whether it keeps released allocations because it cannot store their shard's position.
   bool is_release_blocked() const { return is_release_blocked_; }
+  /// Returns whether a round with each shard has ended, with its damage reports.
+  bool has_checked_allocations() const { return has_checked_allocations_; }
 
  private:
   std::atomic<TimePoint> due_time_ = Clock::now();
   std::atomic<bool> is_release_blocked_ = false;
+  std::atomic<bool> has_checked_allocations_ = false;
   std::jthread thread_;
 };
 

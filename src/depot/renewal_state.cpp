@@ -180,8 +180,10 @@ void ShardLeases::compare_leaf(AllocationId start,
                                const pb::RenewLeasesReply::BucketContent& content) {
   absl::flat_hash_set<AllocationId> listed;
   for (const pb::ExpectedAllocation& expected : content.allocations()) {
-    listed.insert(expected.allocation());
     const auto entry = confirmed_.find(expected.allocation());
+    // The request by ID also tells the shard of the uncommitted bytes.
+    if (entry != confirmed_.end() && entry->second > expected.length()) continue;
+    listed.insert(expected.allocation());
     if (entry == confirmed_.end() || entry->second != expected.length()) {
       confirm_allocation(expected);
     }

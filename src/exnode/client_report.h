@@ -3,8 +3,10 @@
 #include <fmt/format.h>
 
 #include <string_view>
+#include <vector>
 
-#include "proto/depot_health.pb.h"
+#include "common/ids.h"
+#include "proto/cluster_map.pb.h"
 
 // The health that the cluster map lists for a depot that some client cannot reach. All clients then
 // contact the depot, which takes itself out of service if none of their requests arrives.
@@ -23,6 +25,21 @@ inline pb::DepotHealth make_client_report(std::string_view client_name) {
 inline bool is_reachability_in_doubt(const pb::DepotHealth& health) {
   return health.condition() == pb::DepotHealth::CONDITION_UNREACHABLE ||
          health.cause().starts_with(kClientReportPrefix);
+}
+
+/// Returns the depots that every client contacts. Only for these is a lack of requests evidence.
+inline std::vector<DepotId> list_contacted_depots(const pb::ClusterMap& map) {
+  // A client with a bad link reports every depot, which must not connect all clients to all depots.
+  constexpr int kMaxReportedContactCount = 16;
+  std::vector<DepotId> ids;
+  int reported_count = 0;
+  for (const pb::DepotInfo& depot : map.depots()) {
+    if (depot.state() != pb::DEPOT_STATE_REPLACED && is_reachability_in_doubt(depot.health()) &&
+        (depot.state() != pb::DEPOT_STATE_UP || ++reported_count <= kMaxReportedContactCount)) {
+      ids.push_back(depot.id());
+    }
+  }
+  return ids;
 }
 
 }  // namespace exnode

@@ -360,9 +360,17 @@ Result<std::vector<std::vector<DepotId>>> Placer::place_segments(const pb::Polic
     TRY(check_own_layout(policy, *cluster_, options));
   }
   const Selection empty_selection(policy, options.is_staged);
+  // Bytes that migration has no space to code would stay on the staging tier, without any limit.
+  const auto lacks_coding_space = [&] {
+    const Status status = check_placeable(policy, *cluster_, SpaceClass::kMigration);
+    return !status && status.error().code == ErrorCode::kNoSpace;
+  };
   for (const std::string_view name : list_tiers(policy, options.is_staged)) {
     const auto tier = tiers_->by_name.find(name);
     if (tier == tiers_->by_name.end()) continue;
+    if (name != policy.tier() && options.space_class == SpaceClass::kUser && lacks_coding_space()) {
+      continue;
+    }
     auto copysets = tier->second.select_copysets(empty_selection, options, count, random);
     if (!copysets.empty()) return copysets;
   }

@@ -116,6 +116,7 @@ std::vector<SessionId> list_sessions(const Reader& store);
 /// Returns true if `session` is open and a mount's. Migrators and the CLI have sessions too.
 bool is_mount_session(const Reader& store, SessionId session);
 std::vector<SessionId> list_mount_sessions(const Reader& store);
+pb::SessionSilence load_silence(const Reader& store, SessionId session);
 bool is_session_open(const Reader& store, SessionId session);
 
 }  // namespace exnode::meta

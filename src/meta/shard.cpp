@@ -156,6 +156,20 @@ Result<pb::Empty> suspend_session(CommandContext& context,
   return pb::Empty();
 }
 
+Result<pb::Empty> record_silence(CommandContext& context, const pb::SessionSilence& request) {
+  const Key key = make_session_key(request.session());
+  auto record = context.store.load<pb::Session>(key);
+  if (record && request.revision() > record->silence().revision()) {
+    pb::SessionSilence& silence = *record->mutable_silence();
+    silence.set_revision(request.revision());
+    silence.set_duration_ms(request.duration_ms());
+    if (request.has_unseen_entry_count())
+      silence.set_seen_index(context.index - 1 - request.unseen_entry_count());
+    context.store.store(key, *record);
+  }
+  return pb::Empty();
+}
+
 template <typename Context>
 Result<pb::Empty> do_nothing(Context& /*context*/, const pb::Empty& /*request*/) {
   return pb::Empty();
@@ -170,6 +184,7 @@ void register_sessions(Registry& registry) {
   registry.add_command(op::kCloseSession, close_session);
   registry.add_command(op::kEvictSession, evict_session);
   registry.add_command(op::kSuspendSession, suspend_session);
+  registry.add_command(op::kRecordSilence, record_silence);
   registry.add_command(op::kFenceCommands, do_nothing<CommandContext>);
   registry.add_query(op::kCheckSession, do_nothing<QueryContext>);
 }
@@ -204,6 +219,10 @@ std::vector<SessionId> list_mount_sessions(const Reader& store) {
   std::vector<SessionId> sessions = list_sessions(store);
   std::erase_if(sessions, [&](SessionId session) { return !is_mount_session(store, session); });
   return sessions;
+}
+
+pb::SessionSilence load_silence(const Reader& store, SessionId session) {
+  return store.load<pb::Session>(make_session_key(session)).value_or(pb::Session()).silence();
 }
 
 bool is_session_open(const Reader& store, SessionId session) {

@@ -4,7 +4,6 @@
 
 #include "client/data/depot_pool.h"
 #include "client/operations/cluster.h"
-#include "common/crc32c.h"
 #include "common/random.h"
 #include "exnode/client_report.h"
 
@@ -17,8 +16,6 @@ constexpr Duration kMinSilence = 4s;
 constexpr int kIntervalsPerRound = 4;
 /// Bounds the connections of a large cluster. Each round shifts the probed range by one depot.
 constexpr int kMaxProbeCount = 64;
-/// A client with a bad link reports every depot, which must not connect all clients to all depots.
-constexpr int kMaxReportedContactCount = 16;
 
 }  // namespace
 
@@ -59,18 +56,7 @@ void ReachabilityReporter::report_silent_depots(const ClusterView& cluster) {
 }
 
 void ReachabilityReporter::contact_doubted_depots(const ClusterView& cluster) {
-  const auto& depots = cluster.get_map().depots();
-  const uint64_t first_index = compute_crc32c(credentials_.get_identity().name);
-  int reported_count = 0;
-  for (int count = 0; count < depots.size(); ++count) {
-    const pb::DepotInfo& depot = depots[static_cast<int>((first_index + count) % depots.size())];
-    if (depot.state() == pb::DEPOT_STATE_REPLACED || !is_reachability_in_doubt(depot.health())) {
-      continue;
-    }
-    if (depot.state() != pb::DEPOT_STATE_UP || ++reported_count <= kMaxReportedContactCount) {
-      contact_depot(depot.id());
-    }
-  }
+  for (const DepotId id : list_contacted_depots(cluster.get_map())) contact_depot(id);
 }
 
 void ReachabilityReporter::probe_depots(const ClusterView& cluster) {

@@ -27,6 +27,8 @@ inline constexpr Operation<pb::Empty, pb::Empty> kCheckSession{
     {55, "check_session", Kind::kQuery, kMount | kMigrator | kAdmin}};
 inline constexpr Operation<pb::SuspendSessionRequest, pb::Empty> kSuspendSession{
     {56, "suspend_session", Kind::kIdempotentCommand, kInternal}};
+inline constexpr Operation<pb::SessionSilence, pb::Empty> kRecordSilence{
+    {59, "record_silence", Kind::kIdempotentCommand, kInternal, 3}};
 /// Changes the effect of the shard's later commands. Never lowers the version.
 inline constexpr Operation<pb::FormatVersion, pb::Empty> kRaiseShardFormat{
     {57, "raise_shard_format", Kind::kIdempotentCommand, kInternal}};

@@ -192,7 +192,8 @@ void DepotMonitor::tick() {
     const bool has_new_space = depot.heartbeat && has_space_changed(published, *depot.heartbeat);
     const pb::DepotHealth& health = infer_health(depot, now);
     const bool has_new_health = health.condition() != published.health().condition() ||
-                                health.cause() != published.health().cause();
+                                health.cause() != published.health().cause() ||
+                                health.is_unchecked() != published.health().is_unchecked();
     const Duration outage = state == pb::DEPOT_STATE_DOWN ? now - depot.out_of_service_since : 0s;
     const bool is_outage_due =
         map_->format_version() >= 3 &&
@@ -209,7 +210,9 @@ void DepotMonitor::tick() {
     update.set_id(id);
     update.set_state(state);
     update.set_outage_ms(outage / 1ms);
-    if (health.condition() != pb::DepotHealth::CONDITION_OK) *update.mutable_health() = health;
+    if (health.condition() != pb::DepotHealth::CONDITION_OK || health.is_unchecked()) {
+      *update.mutable_health() = health;
+    }
     has_new_space ? copy_space(*depot.heartbeat, update) : copy_space(published, update);
     *update.mutable_file_system() =
         has_new_space ? depot.heartbeat->file_system() : published.file_system();

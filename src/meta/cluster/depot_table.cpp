@@ -21,11 +21,18 @@ Result<pb::DepotInfo*> find_depot(pb::ClusterMap& map, DepotId id) {
 }
 
 /// A new disk replaces the depot of its name. One that still runs elsewhere means that a
-/// configuration was copied, and replacing it would discard its fragments.
-Status check_name_is_free(const pb::ClusterMap& map, const pb::DepotInfo& info) {
+/// configuration was copied, and replacing it would discard its fragments. One that is down may
+/// only be paused or restarting.
+Status check_name_is_free(const CommandContext& context, const pb::ClusterMap& map,
+                          const pb::DepotInfo& info) {
   for (const pb::DepotInfo& other : map.depots()) {
-    if (other.name() == info.name() && other.state() == pb::DEPOT_STATE_UP &&
-        other.address() != info.address()) {
+    if (other.name() != info.name() || other.address() == info.address()) continue;
+    if (context.format_version >= 3 && other.state() == pb::DEPOT_STATE_DOWN) {
+      return make_error(ErrorCode::kConflict,
+                        "name='{}' belongs to the depot at {} until that is lost", info.name(),
+                        other.address());
+    }
+    if (other.state() == pb::DEPOT_STATE_UP) {
       return make_error(ErrorCode::kConflict, "name='{}' belongs to the running depot at {}",
                         info.name(), other.address());
     }
@@ -89,7 +96,7 @@ Result<pb::RegisterDepotReply> register_depot(CommandContext& context,
   auto reply = context.store.load<pb::RegisterDepotReply>(disk_key);
   const bool is_new_disk = !reply;
   if (is_new_disk) {
-    TRY(check_name_is_free(map, info));
+    TRY(check_name_is_free(context, map, info));
     reply.emplace().set_depot(TRY(assign_depot_id(context, map, request)));
     TRY(find_depot(map, reply->depot()))->set_tier(info.tier());
     context.store.store(disk_key, *reply);
@@ -97,7 +104,7 @@ Result<pb::RegisterDepotReply> register_depot(CommandContext& context,
   pb::DepotInfo& depot = *TRY(find_depot(map, reply->depot()));
   if (context.format_version >= 2 && !is_new_disk) {
     TRY(check_disk_is_free(depot, info));
-    TRY(check_name_is_free(map, info));
+    TRY(check_name_is_free(context, map, info));
   }
   if (depot.tier() != info.tier() && info.used_bytes() > 0) {
     return make_error(ErrorCode::kConflict,

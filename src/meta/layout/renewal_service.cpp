@@ -5,7 +5,9 @@
 #include "client/operations/layout.h"
 #include "exnode/allocation_digest.h"
 #include "meta/layout/allocation_table.h"
+#include "meta/layout/internal_operations.h"
 #include "meta/layout/lineage.h"
+#include "meta/layout/segment_table.h"
 
 namespace exnode::meta {
 namespace {
@@ -58,6 +60,29 @@ std::optional<std::string> find_rollback_evidence(const Reader& snapshot, ShardI
   return find_lost_commit(snapshot, lineage, request);
 }
 
+/// Lists the closed segments of which the depot holds more bytes than their writers have reported.
+pb::CloseReservationsRequest list_unreported_lengths(const Reader& snapshot,
+                                                     const pb::RenewLeasesRequest& request,
+                                                     const pb::AllocationStatuses& statuses) {
+  absl::flat_hash_map<AllocationId, uint64_t> stored_lengths;
+  for (int index = 0;
+       index < std::min(request.unconfirmed_size(), request.unconfirmed_lengths_size()); ++index) {
+    stored_lengths[request.unconfirmed(index)] = request.unconfirmed_lengths(index);
+  }
+  pb::CloseReservationsRequest command;
+  for (const pb::ExpectedAllocation& expected : statuses.confirmed()) {
+    const uint64_t stored_length = stored_lengths[expected.allocation()];
+    if (stored_length <= expected.length()) continue;
+    const auto record = find_segment(snapshot, get_reservation(expected.allocation()));
+    if (!record || record->is_open() || record->live_bytes() == 0) continue;
+    const uint64_t written_length = stored_length * record->segment().data_count();
+    if (written_length <= get_written_length(*record)) continue;
+    command.add_reservations(record->segment().id());
+    command.add_written_lengths(written_length);
+  }
+  return command;
+}
+
 }  // namespace
 
 void RenewalService::handle_event(const std::any& event) {
@@ -102,7 +127,15 @@ void RenewalService::renew_leases(const Caller& /*caller*/, pb::RenewLeasesReque
   for (const pb::Bucket& bucket : request.buckets()) {
     *reply.add_buckets() = read_bucket(*snapshot, request.depot(), bucket);
   }
-  callback(std::move(reply));
+  const auto lengths = list_unreported_lengths(*snapshot, request, reply.statuses());
+  if (lengths.reservations().empty() || reply.is_rolled_back()) return callback(std::move(reply));
+  // The depot does not report a confirmed allocation again.
+  context_.propose(
+      op::kCloseReservations, lengths, pb::PRIORITY_FOREGROUND,
+      [reply = std::move(reply), callback = std::move(callback)](Result<pb::Empty> result) mutable {
+        if (!result) return callback(std::unexpected(result.error()));
+        callback(std::move(reply));
+      });
 }
 
 Status RenewalService::validate_request(const pb::RenewLeasesRequest& request) const {

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "exnode/renewal_interval.h"
 #include "exnode/segment_geometry.h"
 #include "exnode/segment_health.h"
 #include "meta/layout/capabilities.h"
@@ -21,8 +22,9 @@ constexpr int kMaxExcludedDepots = 1024;
 constexpr int kClosingBatchSize = 64;
 /// Leaves time for the space that one such segment frees to show in the cluster map.
 constexpr Duration kRecoveryGrantInterval = 1s;
-/// Exceeds the time for which the compactions of other shards occupy the reserve.
-constexpr Duration kMinCompactionStall = 10s;
+/// Exceeds the time for which the compactions of other shards occupy the reserve. Each does until
+/// the depots' next renewal.
+constexpr int kMinCompactionStallRenewals = 10;
 /// Exceeds the longest backoff of a compaction.
 constexpr Duration kMaxCompactionRetryInterval = 1min;
 
@@ -79,6 +81,9 @@ Result<pb::Empty> close_reservations(CommandContext& context,
     const bool has_length = context.format_version >= 2 && index < request.written_lengths_size();
     segments.close_reservation(request.reservations(index),
                                has_length ? request.written_lengths(index) : 0);
+    if (has_length && context.format_version >= 3) {
+      segments.raise_written_length(request.reservations(index), request.written_lengths(index));
+    }
   }
   segments.flush();
   return pb::Empty{};
@@ -91,6 +96,11 @@ ReservationService::ReservationService(LeaderContext& context)
     track_reservation(get_key_number(key, 0), parse_record<pb::ReservationRecord>(value).session());
     return true;
   });
+  const auto snapshot = context_.get_snapshot();
+  for (auto& [id, reservation] : open_reservations_) {
+    reservation.heartbeat_time -=
+        std::chrono::milliseconds(load_silence(*snapshot, reservation.session).duration_ms());
+  }
 }
 
 void ReservationService::tick() {
@@ -274,7 +284,9 @@ Result<std::vector<DepotId>> ReservationService::place_compaction(const pb::Poli
   if (now - std::exchange(stall.last_failure_time, now) > kMaxCompactionRetryInterval) {
     stall.start_time = now;
   }
-  if (now - stall.start_time < kMinCompactionStall) return depots;
+  if (now - stall.start_time <
+      kMinCompactionStallRenewals * get_renewal_interval(placer_->get_cluster()))
+    return depots;
   return placer_->place_across_tiers(policy, options, random_);
 }
 

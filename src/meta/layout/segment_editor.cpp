@@ -130,6 +130,14 @@ void SegmentEditor::close_reservation(ReservationId reservation, uint64_t writte
   if (segment.length() == 0) drop_segment(reservation);
 }
 
+void SegmentEditor::raise_written_length(SegmentId id, uint64_t written_length) {
+  const pb::SegmentRecord* record = find(id);
+  if (record == nullptr || record->is_open() || written_length <= get_written_length(*record))
+    return;
+  edit(id).set_uncommitted_bytes(std::min(written_length, kMaxSegmentLength) -
+                                 record->segment().length());
+}
+
 pb::Fragment SegmentEditor::open_replacement(SegmentId id, uint32_t fragment_index, DepotId depot,
                                              SessionId session) {
   pb::SegmentRecord& record = edit(id);

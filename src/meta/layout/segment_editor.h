@@ -37,6 +37,8 @@ class SegmentEditor {
   /// Closes the reservation of a segment or of a replacement fragment, if it is open.
   /// `written_length` is what the writer appended to the segment, or 0 if that is unknown.
   void close_reservation(ReservationId reservation, uint64_t written_length = 0);
+  /// Records that at least `written_length` bytes were appended to segment `id`, if it is closed.
+  void raise_written_length(SegmentId id, uint64_t written_length);
 
   /// Opens a reservation for a new copy of one fragment of a closed segment, and closes any other.
   pb::Fragment open_replacement(SegmentId id, uint32_t fragment_index, DepotId depot,

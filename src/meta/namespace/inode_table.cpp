@@ -17,13 +17,18 @@ void update_stored_usage(Transaction& store, const pb::Inode& inode) {
 
 }  // namespace
 
-InodeId make_inode_id(const CommandContext& context) {
+InodeId get_max_inode_id(ShardId shard, uint64_t index) {
   // Archive formats identify hard links by the low 32 bits of the ID. Multiples of 2^32 divided by
   // the golden ratio keep the sequences of any number of shards far apart in those bits.
   constexpr uint32_t kShardStride = 0x9e3779b9;
-  const uint32_t offset = context.format_version >= 3 ? (context.shard + 1) * kShardStride : 0;
+  const uint32_t offset = (shard + 1) * kShardStride;
   // A command creates at most one inode, and the root has the ID of index 0.
-  return make_id(context.shard, context.index + kRootInode + offset);
+  return make_id(shard, index + kRootInode + offset);
+}
+
+InodeId make_inode_id(const CommandContext& context) {
+  return context.format_version >= 3 ? get_max_inode_id(context.shard, context.index)
+                                     : make_id(context.shard, context.index + kRootInode);
 }
 
 std::optional<pb::Inode> find_inode(const Reader& store, InodeId id) {

@@ -51,6 +51,7 @@ Result<pb::Empty> delete_unlinked(CommandContext& context,
 
 /// Deletes an element of the list once every mount session has reported a cursor at or after it
 /// and does not hold it. A report stays true for ever, so none is logged: a new leader asks again.
+/// A silent session owes no report on an inode that is newer than all that it has seen.
 class UnlinkedInodeService : public LeaderService {
  public:
   explicit UnlinkedInodeService(LeaderContext& context) : context_(context) {}
@@ -78,7 +79,7 @@ class UnlinkedInodeService : public LeaderService {
     const auto snapshot = context_.get_snapshot();
     if (has_unloaded_elements_) load_window(*snapshot);
     if (window_.empty()) return;
-    run_round(list_mount_sessions(*snapshot));
+    run_round(*snapshot);
     delete_next_batch();
   }
 
@@ -102,26 +103,39 @@ class UnlinkedInodeService : public LeaderService {
   }
 
   /// Signals the sessions that owe a report, and fills `deletable_`.
-  void run_round(const std::vector<SessionId>& sessions) {
+  void run_round(const Reader& snapshot) {
     const uint64_t last_index = window_.rbegin()->first;
     uint64_t reported_index = last_index;
     absl::flat_hash_set<InodeId> held_inodes;
     absl::flat_hash_map<SessionId, Report> open_reports;
-    for (const SessionId session : sessions) {
+    std::vector<std::pair<uint64_t, InodeId>> silent_mounts;  // Cursor and highest known inode.
+    for (const SessionId session : list_mount_sessions(snapshot)) {
       const Report& report = open_reports[session] = std::move(reports_[session]);
       const auto& open_inodes = report.content.open_inodes();
-      reported_index = std::min(reported_index, report.content.cursor());
+      const uint64_t cursor = report.content.cursor();
+      if (const auto silence = load_silence(snapshot, session); silence.duration_ms() != 0) {
+        silent_mounts.emplace_back(cursor,
+                                   get_max_inode_id(context_.get_shard_id(), silence.seen_index()));
+      } else {
+        reported_index = std::min(reported_index, cursor);
+      }
       held_inodes.insert(open_inodes.begin(), open_inodes.end());
-      if (report.content.cursor() < last_index ||
+      if (cursor < last_index ||
           (!open_inodes.empty() && context_.get_time() > report.time + kHolderPollInterval)) {
         context_.signal_session(session, op::Signal::kUnlinkedInodes);
       }
     }
     reports_ = std::move(open_reports);
     held_count_ = held_inodes.size();
+    std::ranges::sort(silent_mounts);
+    auto next_mount = silent_mounts.begin();
+    InodeId highest_known_inode = 0;  // Of the silent mounts that have not reported on `index`.
     for (const auto& [index, inode] : window_) {
       if (index > reported_index) break;
-      if (!held_inodes.contains(inode)) deletable_.push_back(index);
+      for (; next_mount != silent_mounts.end() && next_mount->first < index; ++next_mount) {
+        highest_known_inode = std::max(highest_known_inode, next_mount->second);
+      }
+      if (inode > highest_known_inode && !held_inodes.contains(inode)) deletable_.push_back(index);
     }
     std::ranges::reverse(deletable_);
   }

@@ -20,6 +20,8 @@ namespace {
 constexpr Duration kMinSessionTimeout = 20s;
 constexpr int kSessionTimeoutLeasePeriods = 4;
 constexpr Duration kEvictionCheckInterval = 500ms;
+/// A silence is logged whenever it has doubled under this leader, or grown by this much.
+constexpr Duration kMaxUnloggedSilence = 30s;
 /// Long enough to suspend a mount, and within the 3 s that a stopping node allows.
 constexpr Duration kMaxTransferDelay = 2s;
 /// Shards take turns in the work that ticks start, such as a rule pass's scan.
@@ -105,7 +107,15 @@ ShardLeader::ShardLeader(NodeContext& node, ShardId shard, uint64_t term,
     const pb::Session record =
         snapshot->load<pb::Session>(system_keys::make_session_key(session)).value_or(pb::Session());
     leases_.add_session(session, record.is_mount() && !record.is_suspended());
-    sessions_[session] = {node_.active_clock.get_time(), record.is_mount(), record.is_suspended()};
+    const pb::SessionSilence& silence = record.silence();
+    const bool is_silent = silence.duration_ms() != 0;
+    sessions_[session] = {.last_heartbeat_time = node_.active_clock.get_time(),
+                          .is_mount = record.is_mount(),
+                          .is_suspended = record.is_suspended(),
+                          .seen_index = is_silent ? 0 : snapshot->get_index(),
+                          .inherited_silence = std::chrono::milliseconds(silence.duration_ms()),
+                          .silence_revision = silence.revision(),
+                          .open_silence_revision = is_silent ? silence.revision() : 0};
   }
 }
 
@@ -185,12 +195,19 @@ void ShardLeader::check_silent_sessions() {
   for (auto& [session, liveness] : sessions_) {
     const Duration silence = now - liveness.last_heartbeat_time;
     if (silence < kLeaderLeaseDuration) continue;
+    const Duration total_silence = liveness.inherited_silence + silence;
+    const Duration unlogged_silence = silence - liveness.proposed_silence;
+    if (unlogged_silence >= std::min(liveness.proposed_silence, kMaxUnloggedSilence) &&
+        get_format_version(*store_->get_snapshot()) >= op::kRecordSilence.format_version) {
+      liveness.proposed_silence = silence;
+      propose_silence(session, liveness, total_silence, [](auto) {});
+    }
     if (liveness.is_mount && !liveness.is_suspended) propose_suspension(session, liveness, true);
-    if (silence < timeout && !is_client_revoked(session)) continue;
+    if (total_silence < timeout && !is_client_revoked(session)) continue;
     // From here on heartbeats are ignored, so the session holds no lease when it ends.
     if (!std::exchange(liveness.is_being_evicted, true)) {
       spdlog::warn("shard {} evicts session {:#x} after {:.0f} s of silence", shard_, session,
-                   get_seconds(silence));
+                   get_seconds(total_silence));
       get_counter("exnode_meta_evicted_sessions_total", "Sessions evicted for silence").Increment();
     }
     pb::EvictSessionRequest eviction;
@@ -222,6 +239,60 @@ void ShardLeader::propose_suspension(SessionId session, Liveness& liveness, bool
       if (!reply.has_error()) entry->second.is_suspended = is_suspended;
     });
   });
+}
+
+void ShardLeader::propose_silence(SessionId session, Liveness& liveness, Duration duration,
+                                  MetaCallback callback) {
+  pb::SessionSilence silence;
+  silence.set_session(session);
+  silence.set_revision(++liveness.silence_revision);
+  silence.set_duration_ms(duration / 1ms);
+  if (liveness.seen_index != 0) {
+    silence.set_unseen_entry_count(store_->get_snapshot()->get_index() - liveness.seen_index);
+  }
+  if (duration > 0s) liveness.open_silence_revision = silence.revision();
+  MetaCallback finish = [weak = weak_from_this(), silence,
+                         callback = std::move(callback)](pb::MetaReply reply) mutable {
+    if (const auto self = weak.lock(); self && !reply.has_error()) {
+      const std::lock_guard lock(self->mutex_);
+      const auto entry = self->sessions_.find(silence.session());
+      if (entry != self->sessions_.end() &&
+          entry->second.open_silence_revision < silence.revision()) {
+        entry->second.open_silence_revision = 0;
+      }
+    }
+    callback(std::move(reply));
+  };
+  pb::MetaRequest request;
+  request.set_operation(op::kRecordSilence.id);
+  request.set_body(silence.SerializeAsString());
+  mutex_.defer([this, request, finish = std::move(finish)]() mutable {
+    submit_command(request, std::move(finish));
+  });
+}
+
+void ShardLeader::track_reply(SessionId session, uint64_t index, MetaCallback& callback) {
+  const auto entry = sessions_.find(session);
+  if (entry == sessions_.end() || !entry->second.is_mount) return;
+  entry->second.seen_index = std::max(entry->second.seen_index, index);
+  if (entry->second.open_silence_revision == 0) return;
+  callback = [weak = weak_from_this(), session,
+              callback = std::move(callback)](pb::MetaReply reply) mutable {
+    auto waiter = std::make_unique<PendingCommand>();  // Answers kNotLeader unless it responds.
+    waiter->request.set_shard(get_shard(session));
+    waiter->callback = std::move(callback);
+    if (reply.has_error()) return waiter->respond(std::move(reply));
+    const auto self = weak.lock();
+    if (!self) return;
+    const std::lock_guard lock(self->mutex_);
+    const auto current = self->sessions_.find(session);
+    if (current == self->sessions_.end()) return;
+    self->propose_silence(session, current->second, 0s,
+                          [waiter = std::move(waiter),
+                           reply = std::move(reply)](const pb::MetaReply& outcome) mutable {
+                            if (!outcome.has_error()) waiter->respond(std::move(reply));
+                          });
+  };
 }
 
 void ShardLeader::execute_request(const Registry::Handler& handler, pb::MetaRequest request,
@@ -361,6 +432,10 @@ void ShardLeader::run_query(const Registry::Handler& handler, const pb::MetaRequ
   if (request.operation() == op::kWaitForRevocations.id && context.settled_key) {
     return wait_for_other_holders(context.settled_key->inode, request.session(), std::move(reply),
                                   std::move(callback));
+  }
+  if (request.session() != 0) {
+    const std::lock_guard lock(mutex_);
+    track_reply(request.session(), reply.index(), callback);
   }
   if (request.wants_leases() && !reply.has_error() &&
       (!context.lease_offers.empty() || context.settled_key)) {
@@ -601,6 +676,7 @@ void ShardLeader::send_reply(CommandPointer command, CommandReply reply, uint64_
   const pb::MetaRequest& request = command->request;
   pb::MetaReply message = make_reply(std::move(reply.body));
   message.set_index(index);
+  track_reply(request.session(), index, command->callback);
   if (request.sequence() != 0) {
     client::append_lease_keys(reply.invalidated, *message.mutable_invalidated());
   } else if (reply.invalidated.empty() && request.operation() != op::kAdvanceTransaction.id) {
@@ -636,6 +712,10 @@ bool ShardLeader::record_heartbeat(const pb::SessionHeartbeat& heartbeat, LeaseT
     Liveness& liveness = session->second;
     liveness.last_heartbeat_time = std::max(liveness.last_heartbeat_time, active_time);
     liveness.owes_heartbeat = false;
+    liveness.inherited_silence = liveness.proposed_silence = {};
+    if (liveness.open_silence_revision != 0) {
+      propose_silence(session->first, liveness, 0s, [](auto) {});
+    }
     if (liveness.is_suspended) propose_suspension(session->first, liveness, false);
   }
   const bool can_renew = is_alive && has_raft_lease && !session->second.is_suspended;

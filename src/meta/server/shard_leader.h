@@ -69,6 +69,12 @@ class ShardLeader : public std::enable_shared_from_this<ShardLeader> {
     bool has_pending_proposal = false;
     bool owes_heartbeat = false;  ///< None has arrived since the last notice of a transfer.
     bool is_being_evicted = false;
+    uint64_t seen_index = 0;       ///< The latest Raft index in a reply; 0 keeps the logged one.
+    Duration inherited_silence{};  ///< Under earlier leaders, unless a heartbeat has followed.
+    Duration proposed_silence{};   ///< The part under this leader that the last record included.
+    uint64_t silence_revision = 0;
+    /// Of the last record of a silence, from its proposal until the log has ended it; else 0.
+    uint64_t open_silence_revision = 0;
   };
 
   void dispatch_request(const Registry::Handler& handler, pb::MetaRequest request,
@@ -110,6 +116,12 @@ class ShardLeader : public std::enable_shared_from_this<ShardLeader> {
   /// Suspends sessions whose cache leases have expired, and evicts those that stay silent.
   void check_silent_sessions();
   void propose_suspension(SessionId session, Liveness& liveness, bool is_suspended);
+  /// A `duration` of 0 ends the silence. `callback` receives the command's reply.
+  void propose_silence(SessionId session, Liveness& liveness, Duration duration,
+                       MetaCallback callback);
+  /// Records that `callback` will show `session` the state at `index`. If the log says that the
+  /// session is silent, makes `callback` wait until it no longer does.
+  void track_reply(SessionId session, uint64_t index, MetaCallback& callback);
 
   NodeContext& node_;
   const ShardId shard_;

@@ -72,6 +72,8 @@ bool RepairPlanner::continue_round() {
   if (budget <= 0) return true;
 
   counts_ = round_->counts;
+  if (round_->has_new_damage && counts_->degraded_segments() == 0)
+    counts_->set_degraded_segments(1);
   audit_.clear_verified_suspects(round_->start_time);
   if (round_->has_found_fragments || audit_.has_suspects()) {
     // A long backlog is rescanned less often, which bounds the share of time spent scanning.
@@ -126,7 +128,12 @@ void RepairPlanner::add_candidate(SegmentId id, const SegmentHealth& health) {
 
 void RepairPlanner::add_segment(SegmentId id) {
   if (const auto record = find_segment(*context_.get_snapshot(), id)) {
-    add_candidate(id, assess_segment(*record, *context_.get_cluster()));
+    const SegmentHealth health = assess_segment(*record, *context_.get_cluster());
+    add_candidate(id, health);
+    // The next round has the exact count. Until then, it must not be 0.
+    if (health.is_degraded && counts_ && counts_->degraded_segments() == 0)
+      counts_->set_degraded_segments(1);
+    if (health.is_degraded && round_) round_->has_new_damage = true;
   }
   next_round_time_ = std::min(next_round_time_, context_.get_time() + kBusyRoundInterval);
 }

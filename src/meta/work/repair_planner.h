@@ -55,6 +55,7 @@ class RepairPlanner {
     uint64_t cursor = 0;
     size_t visited_count = 0;
     pb::WorkStatus counts;
+    bool has_new_damage = false;  ///< Reported during the round, which may not count it.
     bool has_found_fragments = false;
   };
 

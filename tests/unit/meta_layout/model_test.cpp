@@ -206,8 +206,10 @@ class Model {
     scan_segments(cluster_.get_store(), 0, [&](const pb::SegmentRecord& record) {
       const auto entry = live_bytes.find(record.segment().id());
       RC_ASSERT(record.live_bytes() == (entry == live_bytes.end() ? 0 : entry->second));
+      RC_ASSERT(record.uncommitted_bytes() == 0U ||
+                segment_bytes_[record.segment().id()].size() > record.segment().length());
       if (!record.is_open() && record.live_bytes() > 0 &&
-          2 * record.live_bytes() < record.segment().length()) {
+          2 * record.live_bytes() < get_written_length(record)) {
         sparse_segments.push_back(record.segment().id());
       }
       return true;
