@@ -17,6 +17,7 @@ constexpr int64_t kNanosecondsPerSecond = 1'000'000'000;
 constexpr uint64_t kBlockSize = 4096;
 /// Programs size their buffers by st_blksize, and a request costs far more than a copy.
 constexpr blksize_t kPreferredIoSize = 128 * kKiB;
+constexpr Duration kMaxDropDelay = 100ms;
 constexpr Duration kWakeUpDelay = 1ms;
 
 timespec make_timespec(int64_t time_ns) {
@@ -77,6 +78,12 @@ Attributes make_attributes(Request& request, pb::Inode record, KernelInodes::Rep
   attributes.st_mtim = make_timespec(record.mtime_ns());
   attributes.st_ctim = make_timespec(record.ctime_ns());
   mount.kernel_inodes.record_reply(attributes, record.version(), reply);
+  // A fill may have found an earlier end meanwhile. The kernel ignores a reply after an
+  // invalidation.
+  if (file.last_fill > 0 &&
+      mount.synchronizer.get_known_record(record.id()).size() < record.size()) {
+    mount.pages.invalidate_attributes(record.id());
+  }
   return {attributes, readable_size};
 }
 
@@ -251,6 +258,13 @@ Status handle_setattr(Request& request, fuse_ino_t inode, struct stat* values, i
   PageCache::Hold resize = changes_size ? mount.pages.start_resize(inode) : nullptr;
   const pb::Inode record = TRY(change_attributes(request, inode, *values, fields, info));
   mount.invalidator.update_other_nodes(request.node);
+  // A later extension by another mount needs a drop, which this thread must not wait for.
+  if (changes_size &&
+      mount.pages.find_open_file(inode).value_or(PageCache::OpenFile()).has_pages() &&
+      std::cmp_greater(mount.synchronizer.get_known_record(inode).size(), values->st_size)) {
+    mount.self_client.walk_path(mount.self_client.get_index_path(inode), request.get_stop_token(),
+                                kMaxDropDelay);
+  }
   std::optional<ForcedReplyScope> forced_reply(std::in_place, request, inode);
   const struct stat attributes =
       make_attributes(request, record, KernelInodes::Reply::kForced, changes_size).status;

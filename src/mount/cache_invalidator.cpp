@@ -55,6 +55,7 @@ void CacheInvalidator::stop() {
   check_timer_.cancel();
   idle_files_.stop();
   tasks_.stop();
+  pages_.stop();
   std::unique_lock lock(mutex_);
   call_finished_.wait(lock, [&] { return call_count_ == 0; });
 }

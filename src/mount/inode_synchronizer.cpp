@@ -198,8 +198,10 @@ Status InodeSynchronizer::wait_for_valid_size(InodeId inode, const std::stop_tok
 
 bool InodeSynchronizer::lower_size(InodeId inode, uint64_t end_offset,
                                    const std::stop_token& stop_token, Duration timeout) {
+  const pb::Inode record = get_known_record(inode);
+  kernel_inodes_.limit_raises(inode, record.size(), record.version());
   if (!kernel_inodes_.may_be_longer(inode, end_offset)) return true;
-  if (get_known_record(inode).size() > end_offset) return false;
+  if (record.size() > end_offset) return false;
   // The walk that sets the size then waits for the pages of this READ, so only the next one
   // returns.
   const auto status =

@@ -38,6 +38,12 @@ auto KernelInodes::access_state(InodeId inode, Function function) {
   return function(entry == stripe.inodes.end() ? unknown : entry->second);
 }
 
+void KernelInodes::State::offer_size(uint64_t size, uint64_t size_version) {
+  if (size_version < newest_version) return;
+  newest_version = size_version;
+  newest_size = size;
+}
+
 void KernelInodes::State::set_attributes(const KernelAttributes& new_attributes,
                                          uint64_t new_version) {
   version = new_version;
@@ -48,10 +54,7 @@ void KernelInodes::State::set_attributes(const KernelAttributes& new_attributes,
       recent_size_count = std::min<size_t>(*recent_size_count + 1, former_sizes.size());
   }
   min_size = std::min(min_size, new_attributes.size);
-  if (version >= newest_version) {
-    newest_version = version;
-    newest_size = new_attributes.size;
-  }
+  offer_size(new_attributes.size, version);
   if (std::exchange(attributes, new_attributes) == new_attributes) return;
   ++change_count;
   is_certain = false;
@@ -120,6 +123,10 @@ bool KernelInodes::may_be_shorter(InodeId inode, uint64_t size) {
   return size > 0 && access_state(inode, [&](const State& state) {
            return size > state.min_size || (size == state.min_size && state.has_unapplied_write);
          });
+}
+
+void KernelInodes::limit_raises(InodeId inode, uint64_t size, uint64_t version) {
+  access_state(inode, [&](State& state) { state.offer_size(size, version); });
 }
 
 bool KernelInodes::may_be_longer(InodeId inode, uint64_t size) {

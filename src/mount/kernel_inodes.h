@@ -71,6 +71,8 @@ class KernelInodes {
   /// Returns a lower bound of the kernel's size once its last write has returned.
   uint64_t get_min_size(InodeId inode);
   bool may_be_shorter(InodeId inode, uint64_t size);
+  /// Keeps raise_size from exceeding `size` for an older record than `version`.
+  void limit_raises(InodeId inode, uint64_t size, uint64_t version);
   bool may_be_longer(InodeId inode, uint64_t size);
   /// Calls `notify`, which raises the kernel's size to its argument: `size`, unless a record after
   /// `version` has a smaller one. First waits for the forced reply that would undo this.
@@ -148,6 +150,7 @@ class KernelInodes {
     CopyStage copy_stage = CopyStage::kNone;
     bool has_unapplied_write = false;  ///< The last one that raised the size may not have returned.
 
+    void offer_size(uint64_t size, uint64_t size_version);
     void set_attributes(const KernelAttributes& new_attributes, uint64_t new_version);
   };
   struct ForcedReply {

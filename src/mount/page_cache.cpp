@@ -1,12 +1,17 @@
 #include "mount/page_cache.h"
 
+#include <linux/fuse.h>
 #include <sys/mman.h>
+#include <sys/syscall.h>
+#include <sys/uio.h>
+#include <unistd.h>
 
 #include <algorithm>
 #include <thread>
 
 #include "common/error.h"
 #include "common/hash_tables.h"
+#include "mount/system_call.h"
 
 namespace exnode::mount {
 namespace {
@@ -15,6 +20,7 @@ namespace {
 /// read-ahead that has locked their pages needs one too.
 constexpr size_t kMaxAdmittedWriteCount = 4096;
 constexpr Duration kAdmissionTimeout = 1s;
+constexpr client::FileRange kWholeFile{0, INT64_MAX};
 
 }  // namespace
 
@@ -64,6 +70,7 @@ PageCache::Hold PageCache::start_activity(InodeId inode, Activity activity,
   const std::lock_guard lock(stripe.mutex);
   const auto entry =
       stripe.activities.emplace(inode, RunningActivity{activity, range, Clock::now()});
+  if (activity == Activity::kSuspendedFill) stripe.changed.notify_all();
   return {nullptr, [&stripe, entry](void*) {
             const std::lock_guard guard(stripe.mutex);
             stripe.activities.erase(entry);
@@ -143,21 +150,79 @@ void PageCache::record_validation(const OpenFile& file, uint64_t data_version) {
       std::clamp(file.outdated_count, state.validated_count, state.outdated_count);
 }
 
-void PageCache::drop_unlocked_pages(InodeId inode) {
-  std::vector<client::FileRange> fills;
+std::vector<client::FileRange> PageCache::Stripe::list_ranges(InodeId inode, Activity activity,
+                                                              client::FileRange range) const {
+  std::vector<client::FileRange> ranges;
+  for (auto [entry, last] = activities.equal_range(inode); entry != last; ++entry) {
+    const client::FileRange other = entry->second.range;
+    if (entry->second.activity == activity && other.begin < range.end && range.begin < other.end)
+      ranges.push_back(other);
+  }
+  std::ranges::sort(ranges, {}, &client::FileRange::begin);
+  return ranges;
+}
+
+std::vector<client::FileRange> PageCache::run_notification(InodeId inode, client::FileRange range,
+                                                           const std::function<void()>& notify) {
+  const Hold hold = start_activity(inode, Activity::kNotification);
+  struct Progress {
+    std::atomic<pid_t> thread = 0;
+    bool is_finished = false;
+  };
   Stripe& stripe = get_stripe(inode);
+  const auto progress = std::make_shared<Progress>();
+  // The deleter also runs if a stopped pool drops the task.
+  Hold finish(nullptr, [&stripe, progress](void*) {
+    const std::lock_guard lock(stripe.mutex);
+    progress->is_finished = true;
+    stripe.changed.notify_all();
+  });
+  notifiers_.post([progress, notify, finish = std::move(finish)]() mutable {
+    progress->thread = gettid();
+    notify();
+    finish.reset();
+  });
+  std::vector<client::FileRange> suspended_ranges;
   std::unique_lock lock(stripe.mutex);
-  for (auto [entry, last] = stripe.activities.equal_range(inode); entry != last; ++entry) {
-    if (entry->second.activity == Activity::kFill) fills.push_back(entry->second.range);
+  stripe.changed.wait(lock, [&] {
+    suspended_ranges = stripe.list_ranges(inode, Activity::kSuspendedFill, range);
+    return progress->is_finished || !suspended_ranges.empty();
+  });
+  // The kernel changes the attributes before it waits for a page.
+  while (!stripe.changed.wait_for(lock, 100us, [&] { return progress->is_finished; })) {
+    lock.unlock();
+    if (find_system_call(progress->thread, 0s).value_or(SystemCall()).number == SYS_writev)
+      return suspended_ranges;
+    lock.lock();
   }
   lock.unlock();
-  std::ranges::sort(fills, {}, &client::FileRange::begin);
-  uint64_t offset = 0;
-  for (const auto& [begin, end] : fills) {
-    if (offset < begin) drop_pages(inode, offset, begin - offset);
-    offset = std::max(offset, end);
+  if (progress->thread == 0) notify();
+  return {};
+}
+
+bool PageCache::drop_range(InodeId inode, client::FileRange range,
+                           std::vector<client::FileRange> skipped_ranges) {
+  if (skipped_ranges.empty() && range.begin < range.end) {
+    skipped_ranges = run_notification(inode, range, [this, inode, range] {
+      fuse_lowlevel_notify_inval_inode(session_, inode, static_cast<off_t>(range.begin),
+                                       static_cast<off_t>(range.end - range.begin));
+    });
   }
-  drop_pages(inode, offset, 0);
+  if (skipped_ranges.empty()) return true;
+  for (const auto& [begin, end] : skipped_ranges) {
+    drop_range(inode, {range.begin, begin});
+    range.begin = std::max(range.begin, end);
+  }
+  drop_range(inode, range);
+  return false;
+}
+
+void PageCache::drop_unlocked_pages(InodeId inode) {
+  Stripe& stripe = get_stripe(inode);
+  std::unique_lock lock(stripe.mutex);
+  std::vector<client::FileRange> fills = stripe.list_ranges(inode, Activity::kFill, kWholeFile);
+  lock.unlock();
+  drop_range(inode, kWholeFile, std::move(fills));
 }
 
 void PageCache::raise_size(InodeId inode, uint64_t size) {
@@ -166,10 +231,14 @@ void PageCache::raise_size(InodeId inode, uint64_t size) {
   static void* const unreadable_page =
       mmap(nullptr, 1, PROT_NONE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
   CHECK(unreadable_page != MAP_FAILED);
-  const Hold hold = start_activity(inode, Activity::kNotification);
-  fuse_bufvec last_byte{.count = 1, .buf = {{.size = 1, .mem = unreadable_page}}};
-  fuse_lowlevel_notify_store(session_, inode, static_cast<off_t>(size - 1), &last_byte,
-                             FUSE_BUF_NO_SPLICE);
+  run_notification(inode, {size - 1, size}, [this, inode, size] {
+    // libfuse would print that error.
+    fuse_notify_store_out store{.nodeid = inode, .offset = size - 1, .size = 1};
+    fuse_out_header header{.len = sizeof header + sizeof store + 1, .error = FUSE_NOTIFY_STORE};
+    const std::array<iovec, 3> parts{
+        {{&header, sizeof header}, {&store, sizeof store}, {unreadable_page, 1}}};
+    std::ignore = writev(fuse_session_fd(session_), parts.data(), parts.size());
+  });
 }
 
 void PageCache::drop_pages(InodeId inode, uint64_t offset, uint64_t length) {
@@ -179,11 +248,9 @@ void PageCache::drop_pages(InodeId inode, uint64_t offset, uint64_t length) {
   if (entry == stripe.open_files.end() || !entry->second.has_pages()) return;
   const uint64_t last_fill = entry->second.last_fill;
   lock.unlock();
-  Hold hold = start_activity(inode, Activity::kNotification);
-  fuse_lowlevel_notify_inval_inode(session_, inode, static_cast<off_t>(offset),
-                                   static_cast<off_t>(length));
-  hold.reset();
-  if (offset != 0 || length != 0) return;
+  const bool is_complete =
+      drop_range(inode, {offset, length == 0 ? kWholeFile.end : offset + length});
+  if (!is_complete || offset != 0 || length != 0) return;
   lock.lock();
   entry = stripe.open_files.find(inode);
   if (entry == stripe.open_files.end()) return;

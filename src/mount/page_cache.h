@@ -16,6 +16,7 @@
 #include "client/file/byte_map.h"
 #include "common/clock.h"
 #include "common/ids.h"
+#include "common/task_pool.h"
 #include "mount/directory_nodes.h"
 #include "proto/inode.pb.h"
 
@@ -59,12 +60,16 @@ class PageCache {
   /// Ends an Activity.
   using Hold = std::shared_ptr<void>;
   enum class Activity : uint8_t {
-    kFill,          ///< A READ that locks pages.
-    kNotification,  ///< One that waits for the locks of pages.
-    kResize,        ///< A request during which the kernel ignores sizes in other replies.
+    kFill,           ///< A READ that locks pages.
+    kSuspendedFill,  ///< One that waits, and then reads its bytes again.
+    kNotification,   ///< One that waits for the locks of pages.
+    kResize,         ///< A request during which the kernel ignores sizes in other replies.
   };
 
   PageCache(fuse_session* session, DirectoryNodes& nodes) : session_(session), nodes_(nodes) {}
+
+  /// Waits for the notifications in progress, so requests must still be served.
+  void stop() { notifiers_.stop(); }
 
   void open_file(InodeId inode, Access access);
   /// Drops the pages with the last handle, since no lease covers them any more.
@@ -73,6 +78,10 @@ class PageCache {
   /// Must be held until the reply to a request that fills the pages of `range`. Their bytes must be
   /// at least as new as `data_version`.
   [[nodiscard]] Hold start_fill(InodeId inode, client::FileRange range, uint64_t data_version);
+  /// While this is held, no drop or raise_size waits for the pages of the caller's fill.
+  [[nodiscard]] Hold suspend_fill(InodeId inode, client::FileRange range) {
+    return start_activity(inode, Activity::kSuspendedFill, range);
+  }
   [[nodiscard]] Hold start_resize(InodeId inode) {
     return start_activity(inode, Activity::kResize);
   }
@@ -123,15 +132,26 @@ class PageCache {
   };
   struct alignas(64) Stripe {
     std::mutex mutex;
+    std::condition_variable changed;  ///< A fill was suspended, or a notification has returned.
     uint64_t fill_count = 0;
     absl::flat_hash_map<InodeId, OpenFile> open_files;
     absl::flat_hash_set<InodeId> active_inodes;
     std::multimap<InodeId, RunningActivity> activities;  ///< The oldest of each file first.
 
     OpenFile& activate_file(OpenFile& file);
+    /// Returns the sorted ranges of those activities that overlap `range`.
+    std::vector<client::FileRange> list_ranges(InodeId inode, Activity activity,
+                                               client::FileRange range) const;
   };
 
   Hold start_activity(InodeId inode, Activity activity, client::FileRange range = {});
+  /// Runs `notify`, which locks the pages of `range`. If fills of those are suspended meanwhile,
+  /// leaves it to finish in the background, and returns their ranges.
+  std::vector<client::FileRange> run_notification(InodeId inode, client::FileRange range,
+                                                  const std::function<void()>& notify);
+  /// Returns whether that has dropped all of `range`.
+  bool drop_range(InodeId inode, client::FileRange range,
+                  std::vector<client::FileRange> skipped_ranges = {});
   Stripe& get_stripe(InodeId inode) { return stripes_[inode % stripes_.size()]; }
 
   fuse_session* const session_;
@@ -139,6 +159,7 @@ class PageCache {
   std::array<Stripe, 31> stripes_;
   std::array<std::atomic<uint32_t>, kUserClassCount> mapped_file_counts_{};
   std::atomic<size_t> admitted_write_count_ = 0;
+  TaskPool notifiers_{1024, "notify"};
 };
 
 }  // namespace exnode::mount

@@ -19,8 +19,7 @@ constexpr Duration kMaxPollInterval = 32ms;
 /// For a mount that no walk reaches. The short reply itself then lowers the size.
 constexpr Duration kLowerSizeTimeout = 1s;
 /// Longer than a resize waits for a paused mount, so that only a deadlock lasts this long.
-constexpr Duration kFillDeadlockTimeout = client::kCacheLeaseDuration + 300ms;
-constexpr Duration kResizeDeadlockTimeout = 2 * kFillDeadlockTimeout;
+constexpr Duration kDeadlockTimeout = 3s;
 
 /// Replaces the forgotten ones of `copies` by the file's bytes. Where another mount has changed
 /// those since `data_version`, its call has not returned yet, so its change can count as the later
@@ -128,20 +127,15 @@ Result<BufferList> read_pages(Request& request, const OpenFile& file, FileRange 
     // A handle that has yet to be told of a loss would find these pages without a request, so they
     // last only until the next validation.
     if (file.contents->reveal_range(range)) mount.pages.mark_outdated(inode);
-    const TimePoint retry_time = Clock::now() + delay;
     if (end == range.end || mount.synchronizer.lower_size(inode, end, stop_token, delay)) break;
     if (stop_token.stop_requested()) return make_error(ErrorCode::kCancelled, "read cancelled");
     if (mount.pages.find_activity_age(inode, Activity::kResize)) {
-      // That resize may wait for another mount's, which waits for the drop of these pages.
-      if (mount.pages.find_activity_age(inode, Activity::kNotification) > kFillDeadlockTimeout) {
-        return make_error(ErrorCode::kIo, "a resize keeps the kernel's size of inode {} above {}",
-                          inode, end);
-      }
       deadline = Clock::now() + kLowerSizeTimeout;
     } else if (delay == kMaxPollInterval && Clock::now() > deadline) {
       break;
     }
-    if (delay > kFirstPollInterval) std::this_thread::sleep_for(retry_time - Clock::now());
+    const PageCache::Hold suspension = mount.pages.suspend_fill(inode, range);
+    std::this_thread::sleep_for(delay);
   }
   if (end < range.end) mount.kernel_inodes.record_smaller_size(inode, end);
   if (mount.pages.may_have_dirty_pages(inode)) {
@@ -204,13 +198,13 @@ Result<pb::Inode> finish_resize(Request& request, InodeId inode, Result<pb::Inod
   MountState& mount = request.mount;
   while (record) {
     const Status status =
-        mount.file_io->wait_for_visibility(inode, request.get_stop_token(), kResizeDeadlockTimeout);
+        mount.file_io->wait_for_visibility(inode, request.get_stop_token(), kDeadlockTimeout);
     if (status) return record;
     if (status.error().code != ErrorCode::kTimeout) {
       record = std::unexpected(status.error());
     } else if (mount.pages.may_have_dirty_pages(inode) &&
                mount.pages.find_activity_age(inode, Activity::kNotification) >
-                   kFillDeadlockTimeout) {
+                   kDeadlockTimeout / 2) {
       // The kernel writes no page back during a truncation, so two mounts can wait for each other.
       record = make_posix_error(EINTR);
     }
