@@ -5,7 +5,7 @@
 
 #include <algorithm>
 
-#include "mount/system_call.h"
+#include "mount/caller_memory.h"
 
 namespace exnode::mount {
 namespace {
@@ -14,6 +14,8 @@ namespace {
 constexpr uint64_t kNoAppendFlag = 0x20;
 constexpr size_t kDescriptorArgument = 0;
 constexpr size_t kFlagsArgument = 5;
+/// The caller of an extending write always sleeps, but may first wait for a processor.
+constexpr Duration kSleepTimeout = 30s;
 /// The kernel makes an append wait, so a thread in one of these has no other append in progress.
 constexpr std::array kSynchronousCalls{SYS_write,    SYS_pwrite64, SYS_writev, SYS_pwritev,
                                        SYS_pwritev2, SYS_sendfile, SYS_splice, SYS_copy_file_range};
@@ -32,7 +34,11 @@ AppendDetector::Placement AppendDetector::find_placement(const Write& write,
                                                          KernelInodes& kernel_inodes) {
   const Placement placement = write.has_append_flag ? Placement::kAppend : Placement::kAtOffset;
   if (!may_override_flag(write, kernel_inodes)) return placement;
-  const auto call = find_system_call(write.thread);
+  const auto call = find_system_call(
+      write.thread,
+      write.offset >= kernel_inodes.list_possible_sizes(write.inode).back() ? kSleepTimeout : 1s);
+  if (call && submits_without_flags(write.thread, *call, RWF_APPEND | kNoAppendFlag))
+    return placement;
   if (!call || call->is_kernel_worker || std::ranges::count(kSynchronousCalls, call->number) == 0) {
     const bool is_asynchronous = call && (call->is_kernel_worker || call->number == SYS_io_submit ||
                                           call->number == SYS_io_uring_enter);

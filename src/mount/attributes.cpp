@@ -256,6 +256,7 @@ Status handle_setattr(Request& request, fuse_ino_t inode, struct stat* values, i
   }
   const bool changes_size = fields & FUSE_SET_ATTR_SIZE;
   PageCache::Hold resize = changes_size ? mount.pages.start_resize(inode) : nullptr;
+  PageCache::Hold truncation = changes_size ? mount.pages.start_truncation(inode) : nullptr;
   const pb::Inode record = TRY(change_attributes(request, inode, *values, fields, info));
   mount.invalidator.update_other_nodes(request.node);
   // A later extension by another mount needs a drop, which this thread must not wait for.
@@ -265,6 +266,7 @@ Status handle_setattr(Request& request, fuse_ino_t inode, struct stat* values, i
     mount.self_client.walk_path(mount.self_client.get_index_path(inode), request.get_stop_token(),
                                 kMaxDropDelay);
   }
+  truncation.reset();
   std::optional<ForcedReplyScope> forced_reply(std::in_place, request, inode);
   const struct stat attributes =
       make_attributes(request, record, KernelInodes::Reply::kForced, changes_size).status;

@@ -18,6 +18,9 @@ uint64_t get_total_length(std::span<const iovec> buffers);
 /// Returns nullopt unless all of `buffers` is readable.
 std::optional<std::string> read_buffers(pid_t thread, std::span<const iovec> buffers);
 
+/// Returns whether `call` is an io_submit in which no request has any of the RWF_ `flags`.
+bool submits_without_flags(pid_t thread, const SystemCall& call, uint64_t flags);
+
 /// A part of some buffers that is a writable shared mapping of a file.
 struct MappedPart {
   uint64_t position = 0;  ///< In the concatenation of the buffers.

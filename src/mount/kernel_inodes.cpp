@@ -40,6 +40,7 @@ auto KernelInodes::access_state(InodeId inode, Function function) {
 
 void KernelInodes::State::offer_size(uint64_t size, uint64_t size_version) {
   if (size_version < newest_version) return;
+  if (size_version > newest_version) written_size = std::min(written_size, size);
   newest_version = size_version;
   newest_size = size;
 }
@@ -226,6 +227,7 @@ void KernelInodes::record_write(InodeId inode, uint64_t end_offset) {
   // Only an extending write is certain to hold the inode's lock, and so to follow all appends.
   if (state.is_certain && end_offset > state.attributes.size) state.former_sizes.clear();
   state.min_size = std::max(state.min_size, end_offset);
+  state.written_size = std::max(state.written_size, end_offset);
   for (uint64_t& size : state.former_sizes) size = std::max(size, end_offset);
   if (end_offset <= state.attributes.size) return;
   state.attributes.size = end_offset;
@@ -364,6 +366,7 @@ bool KernelInodes::is_recent_size(InodeId inode, uint64_t offset) {
     const size_t count =
         std::min<size_t>(state.recent_size_count.value_or(0), state.former_sizes.size());
     state.recent_size_count = count;
+    if (offset < state.written_size) return false;  // The kernel has ignored such a reply.
     return offset == state.attributes.size ||
            std::ranges::count(std::span(state.former_sizes).last(count), offset) > 0;
   });

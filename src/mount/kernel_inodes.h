@@ -136,6 +136,7 @@ class KernelInodes {
     uint64_t reference_count = 0;
     uint64_t change_count = 0;  ///< Of `attributes`.
     uint64_t min_size = 0;
+    uint64_t written_size = 0;    ///< The highest end of the own writes since the last truncation.
     uint64_t newest_version = 0;  ///< Unlike `version`, a late reply does not lower it.
     uint64_t newest_size = 0;     ///< At `newest_version`.
     TimePoint forced_reply_time;

@@ -23,10 +23,15 @@ Buffer make_page(std::string_view bytes) {
   return page;
 }
 
-std::vector<Buffer> split_pages(std::string_view bytes, uint64_t length) {
-  std::vector<Buffer> pages;
+MappedWriteFilter::Copy make_copy(std::string_view bytes) {
+  const Buffer page = make_page(bytes);
+  return {page, true, MappedWriteFilter::compute_digest(page.get_view())};
+}
+
+std::vector<MappedWriteFilter::Copy> split_pages(std::string_view bytes, uint64_t length) {
+  std::vector<MappedWriteFilter::Copy> pages;
   for (uint64_t position = 0; position < length; position += get_page_size()) {
-    pages.push_back(make_page(bytes.substr(std::min(position, bytes.size()))));
+    pages.push_back(make_copy(bytes.substr(std::min(position, bytes.size()))));
   }
   return pages;
 }
@@ -41,19 +46,30 @@ MappedWriteFilter::Copy* MappedWriteFilter::find_copy(InodeId inode, uint64_t pa
   return nullptr;
 }
 
+uint64_t* MappedWriteFilter::find_digest(InodeId inode, uint64_t page_offset, bool may_insert) {
+  const uint64_t page_index = page_offset / get_page_size();
+  const std::pair key(inode, page_index / DigestGroup().size());
+  const auto group = may_insert && digests_.size() < max_group_count_
+                         ? digests_.try_emplace(key).first
+                         : digests_.find(key);
+  return group == digests_.end() ? nullptr : &group->second[page_index % DigestGroup().size()];
+}
+
 void MappedWriteFilter::store_copy(InodeId inode, uint64_t page_offset, Copy copy) {
   if (generations_[0].size() >= generation_size_)
     generations_[1] = std::exchange(generations_[0], {});
   copy.is_current &= !has_overlap(changes_, inode, {page_offset, page_offset + get_page_size()});
+  if (uint64_t* digest = find_digest(inode, page_offset, /*may_insert=*/true))
+    *digest = copy.digest;
   generations_[1].erase({inode, page_offset});
   generations_[0][{inode, page_offset}] = std::move(copy);
 }
 
 void MappedWriteFilter::record_fill(InodeId inode, FileRange range, const BufferList& bytes) {
-  std::vector<Buffer> pages = split_pages(client::join_to_string(bytes), range.end - range.begin);
+  std::vector<Copy> pages = split_pages(client::join_to_string(bytes), range.end - range.begin);
   const std::lock_guard lock(mutex_);
   for (size_t index = 0; index < pages.size(); ++index) {
-    store_copy(inode, range.begin + index * get_page_size(), {std::move(pages[index]), true});
+    store_copy(inode, range.begin + index * get_page_size(), std::move(pages[index]));
   }
 }
 
@@ -62,13 +78,18 @@ void MappedWriteFilter::remove_copies(InodeId inode, FileRange range) {
   for (Copies& copies : generations_) {
     copies.erase(copies.lower_bound({inode, range.begin}), copies.lower_bound({inode, range.end}));
   }
+  const uint64_t group_size = get_page_size() * DigestGroup().size();
+  digests_.erase(digests_.lower_bound({inode, range.begin / group_size}),
+                 digests_.upper_bound({inode, (range.end - 1) / group_size}));
 }
 
 void MappedWriteFilter::clear_tail(InodeId inode, uint64_t offset) {
   const std::lock_guard lock(mutex_);
   Copy* copy = offset % get_page_size() == 0 ? nullptr : find_copy(inode, get_page_offset(offset));
-  if (copy != nullptr)
-    copy->bytes = make_page(copy->bytes.get_view().substr(0, offset % get_page_size()));
+  if (copy == nullptr) return;
+  Copy head = make_copy(copy->bytes.get_view().substr(0, offset % get_page_size()));
+  head.is_current = copy->is_current;
+  store_copy(inode, get_page_offset(offset), std::move(head));
 }
 
 MappedWriteFilter::Hold MappedWriteFilter::start_change(InodeId inode, FileRange range) {
@@ -88,7 +109,7 @@ MappedWriteFilter::Hold MappedWriteFilter::start_change(InodeId inode, FileRange
 
 Status MappedWriteFilter::write_pages(InodeId inode, uint64_t offset, std::string_view bytes,
                                       absl::FunctionRef<Status(std::span<Copy>)> write) {
-  std::vector<Buffer> pages = split_pages(bytes, bytes.size());
+  std::vector<Copy> pages = split_pages(bytes, bytes.size());
   const uint64_t page_size = get_page_size();
   const FileRange range{offset, offset + pages.size() * page_size};
   std::vector<Copy> copies;
@@ -98,6 +119,7 @@ Status MappedWriteFilter::write_pages(InodeId inode, uint64_t offset, std::strin
     copies.push_back(copy != nullptr
                          ? *copy
                          : Copy{{}, !has_overlap(changes_, inode, {begin, begin + page_size})});
+    if (const uint64_t* digest = find_digest(inode, begin)) copies.back().digest = *digest;
   }
   // Only a current page is written whole, and so delays a change.
   const bool has_current_page = std::ranges::any_of(copies, &Copy::is_current);
@@ -106,8 +128,8 @@ Status MappedWriteFilter::write_pages(InodeId inode, uint64_t offset, std::strin
   Status status = write(copies);
   lock.lock();
   for (size_t index = 0; status && index < pages.size(); ++index) {
-    store_copy(inode, offset + index * page_size,
-               {std::move(pages[index]), copies[index].is_current});
+    pages[index].is_current = copies[index].is_current;
+    store_copy(inode, offset + index * page_size, std::move(pages[index]));
   }
   writes_.erase(entry);
   write_finished_.notify_all();

@@ -2,6 +2,7 @@
 
 #include <absl/container/btree_map.h>
 #include <absl/functional/function_ref.h>
+#include <absl/hash/hash.h>
 
 #include <array>
 #include <condition_variable>
@@ -16,17 +17,22 @@ namespace exnode::mount {
 
 /// The kernel writes a mapped page back whole, which would undo other writes to the rest of it.
 /// This keeps a copy of what each page held when it was filled or last written, from which its
-/// stores follow. Beyond its capacity it forgets the oldest copies. Thread-safe.
+/// stores follow. Beyond its capacity it keeps only digests of the oldest, up to the same capacity.
+/// Thread-safe.
 class MappedWriteFilter {
  public:
   struct Copy {
     Buffer bytes;             ///< One page, or empty if there is no copy.
     bool is_current = false;  ///< No change has overlapped the page since its fill.
+    uint64_t digest = 0;      ///< Of the page, also if `bytes` is empty; 0 if unknown.
   };
   using Hold = std::shared_ptr<void>;
 
   explicit MappedWriteFilter(uint64_t capacity_bytes)
-      : generation_size_(capacity_bytes / get_page_size() / 2) {}
+      : generation_size_(capacity_bytes / get_page_size() / 2),
+        max_group_count_(capacity_bytes / sizeof(DigestGroup)) {}
+
+  static uint64_t compute_digest(std::string_view page) { return absl::HashOf(page) | 1; }
 
   /// Must precede each reply that fills the pages of `range` with `bytes`, unless remove_copies
   /// does.
@@ -44,16 +50,20 @@ class MappedWriteFilter {
 
  private:
   using Copies = absl::btree_map<std::pair<InodeId, uint64_t>, Copy>;  ///< By page offset.
+  using DigestGroup = std::array<uint64_t, 64>;                        ///< Of consecutive pages.
   using Ranges = std::multimap<InodeId, client::FileRange>;
 
   // These require `mutex_`.
   Copy* find_copy(InodeId inode, uint64_t page_offset);
+  uint64_t* find_digest(InodeId inode, uint64_t page_offset, bool may_insert = false);
   void store_copy(InodeId inode, uint64_t page_offset, Copy copy);
 
   const size_t generation_size_;
+  const size_t max_group_count_;
   std::mutex mutex_;
   std::condition_variable write_finished_;
-  std::array<Copies, 2> generations_;  ///< The newer one first.
+  std::array<Copies, 2> generations_;                            ///< The newer one first.
+  std::map<std::pair<InodeId, uint64_t>, DigestGroup> digests_;  ///< By group index.
   Ranges changes_;
   Ranges writes_;
 };

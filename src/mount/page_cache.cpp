@@ -20,7 +20,20 @@ namespace {
 /// read-ahead that has locked their pages needs one too.
 constexpr size_t kMaxAdmittedWriteCount = 4096;
 constexpr Duration kAdmissionTimeout = 1s;
+constexpr Duration kNotificationPollInterval = 5ms;
+constexpr size_t kMaxBackgroundNotificationCount = 128;  ///< For one file.
 constexpr client::FileRange kWholeFile{0, INT64_MAX};
+
+/// A drop that waits for the write-back of a dirty page keeps it locked, so that no mapping shows
+/// it, but does not reach the later pages. Returns `range.begin` if there are none.
+uint64_t find_split_offset(client::FileRange range) {
+  const uint64_t page_size = get_page_size();
+  const uint64_t first_index = range.begin / page_size;
+  const uint64_t page_count = (range.end - 1) / page_size - first_index + 1;
+  if (page_count == 1) return range.begin;
+  // The page that a truncation divides is the most likely to be dirty.
+  return (first_index + (range.begin % page_size != 0 ? 1 : page_count / 2)) * page_size;
+}
 
 }  // namespace
 
@@ -70,7 +83,6 @@ PageCache::Hold PageCache::start_activity(InodeId inode, Activity activity,
   const std::lock_guard lock(stripe.mutex);
   const auto entry =
       stripe.activities.emplace(inode, RunningActivity{activity, range, Clock::now()});
-  if (activity == Activity::kSuspendedFill) stripe.changed.notify_all();
   return {nullptr, [&stripe, entry](void*) {
             const std::lock_guard guard(stripe.mutex);
             stripe.activities.erase(entry);
@@ -150,16 +162,38 @@ void PageCache::record_validation(const OpenFile& file, uint64_t data_version) {
       std::clamp(file.outdated_count, state.validated_count, state.outdated_count);
 }
 
-std::vector<client::FileRange> PageCache::Stripe::list_ranges(InodeId inode, Activity activity,
-                                                              client::FileRange range) const {
+std::vector<client::FileRange> PageCache::Stripe::skip_activities(InodeId inode, Activity activity,
+                                                                  client::FileRange range) {
   std::vector<client::FileRange> ranges;
+  const TimePoint now = Clock::now();
   for (auto [entry, last] = activities.equal_range(inode); entry != last; ++entry) {
-    const client::FileRange other = entry->second.range;
-    if (entry->second.activity == activity && other.begin < range.end && range.begin < other.end)
-      ranges.push_back(other);
+    RunningActivity& other = entry->second;
+    if (other.activity != activity || other.start_time > now || other.range.begin >= range.end ||
+        range.begin >= other.range.end)
+      continue;
+    other.is_skipped = true;
+    ranges.push_back(other.range);
   }
   std::ranges::sort(ranges, {}, &client::FileRange::begin);
   return ranges;
+}
+
+size_t PageCache::Stripe::count_activities(InodeId inode, Activity activity) const {
+  const auto [first, last] = activities.equal_range(inode);
+  return std::count_if(first, last,
+                       [&](const auto& entry) { return entry.second.activity == activity; });
+}
+
+bool PageCache::run_repeatable_read(InodeId inode, client::FileRange range, Duration delay,
+                                    absl::FunctionRef<void()> read) {
+  Stripe& stripe = get_stripe(inode);
+  std::unique_lock lock(stripe.mutex);
+  const auto entry = stripe.activities.emplace(
+      inode, RunningActivity{Activity::kRepeatableRead, range, Clock::now() + delay});
+  lock.unlock();
+  read();
+  lock.lock();
+  return !stripe.activities.extract(entry).mapped().is_skipped;
 }
 
 std::vector<client::FileRange> PageCache::run_notification(InodeId inode, client::FileRange range,
@@ -168,6 +202,7 @@ std::vector<client::FileRange> PageCache::run_notification(InodeId inode, client
   struct Progress {
     std::atomic<pid_t> thread = 0;
     bool is_finished = false;
+    Hold background_activity;
   };
   Stripe& stripe = get_stripe(inode);
   const auto progress = std::make_shared<Progress>();
@@ -182,18 +217,29 @@ std::vector<client::FileRange> PageCache::run_notification(InodeId inode, client
     notify();
     finish.reset();
   });
-  std::vector<client::FileRange> suspended_ranges;
   std::unique_lock lock(stripe.mutex);
-  stripe.changed.wait(lock, [&] {
-    suspended_ranges = stripe.list_ranges(inode, Activity::kSuspendedFill, range);
-    return progress->is_finished || !suspended_ranges.empty();
-  });
-  // The kernel changes the attributes before it waits for a page.
-  while (!stripe.changed.wait_for(lock, 100us, [&] { return progress->is_finished; })) {
+  while (!stripe.changed.wait_for(lock, kNotificationPollInterval,
+                                  [&] { return progress->is_finished; })) {
+    if (stripe.count_activities(inode, Activity::kBackgroundNotification) >=
+        kMaxBackgroundNotificationCount)
+      continue;
     lock.unlock();
-    if (find_system_call(progress->thread, 0s).value_or(SystemCall()).number == SYS_writev)
-      return suspended_ranges;
+    // The kernel changes the attributes, and unmaps a page, before it sleeps.
+    const bool is_blocked =
+        find_system_call(progress->thread, 0s).value_or(SystemCall()).number == SYS_writev;
     lock.lock();
+    if (!is_blocked) continue;
+    std::vector<client::FileRange> ranges =
+        stripe.skip_activities(inode, Activity::kRepeatableRead, range);
+    if (ranges.empty() && stripe.count_activities(inode, Activity::kTruncation) > 0 &&
+        stripe.skip_activities(inode, Activity::kFill, range).empty()) {
+      const uint64_t offset = find_split_offset(range);
+      ranges.push_back({offset, offset == range.begin ? range.end : offset});
+    }
+    if (ranges.empty()) continue;
+    lock.unlock();
+    progress->background_activity = start_activity(inode, Activity::kBackgroundNotification);
+    return ranges;
   }
   lock.unlock();
   if (progress->thread == 0) notify();
@@ -202,7 +248,13 @@ std::vector<client::FileRange> PageCache::run_notification(InodeId inode, client
 
 bool PageCache::drop_range(InodeId inode, client::FileRange range,
                            std::vector<client::FileRange> skipped_ranges) {
-  if (skipped_ranges.empty() && range.begin < range.end) {
+  if (range.begin >= range.end) return true;
+  if (skipped_ranges.empty()) {
+    Stripe& stripe = get_stripe(inode);
+    const std::lock_guard lock(stripe.mutex);
+    skipped_ranges = stripe.skip_activities(inode, Activity::kRepeatableRead, range);
+  }
+  if (skipped_ranges.empty()) {
     skipped_ranges = run_notification(inode, range, [this, inode, range] {
       fuse_lowlevel_notify_inval_inode(session_, inode, static_cast<off_t>(range.begin),
                                        static_cast<off_t>(range.end - range.begin));
@@ -220,7 +272,7 @@ bool PageCache::drop_range(InodeId inode, client::FileRange range,
 void PageCache::drop_unlocked_pages(InodeId inode) {
   Stripe& stripe = get_stripe(inode);
   std::unique_lock lock(stripe.mutex);
-  std::vector<client::FileRange> fills = stripe.list_ranges(inode, Activity::kFill, kWholeFile);
+  std::vector<client::FileRange> fills = stripe.skip_activities(inode, Activity::kFill, kWholeFile);
   lock.unlock();
   drop_range(inode, kWholeFile, std::move(fills));
 }

@@ -2,6 +2,7 @@
 
 #include <absl/container/flat_hash_map.h>
 #include <absl/container/flat_hash_set.h>
+#include <absl/functional/function_ref.h>
 #include <fuse_lowlevel.h>
 
 #include <array>
@@ -60,10 +61,12 @@ class PageCache {
   /// Ends an Activity.
   using Hold = std::shared_ptr<void>;
   enum class Activity : uint8_t {
-    kFill,           ///< A READ that locks pages.
-    kSuspendedFill,  ///< One that waits, and then reads its bytes again.
-    kNotification,   ///< One that waits for the locks of pages.
-    kResize,         ///< A request during which the kernel ignores sizes in other replies.
+    kFill,                    ///< A READ that locks pages.
+    kRepeatableRead,          ///< See run_repeatable_read.
+    kBackgroundNotification,  ///< One for which no caller waits any more.
+    kTruncation,              ///< A kResize during which the kernel writes no page back.
+    kNotification,            ///< One that waits for the locks of pages.
+    kResize,                  ///< A request during which the kernel ignores sizes in other replies.
   };
 
   PageCache(fuse_session* session, DirectoryNodes& nodes) : session_(session), nodes_(nodes) {}
@@ -78,9 +81,12 @@ class PageCache {
   /// Must be held until the reply to a request that fills the pages of `range`. Their bytes must be
   /// at least as new as `data_version`.
   [[nodiscard]] Hold start_fill(InodeId inode, client::FileRange range, uint64_t data_version);
-  /// While this is held, no drop or raise_size waits for the pages of the caller's fill.
-  [[nodiscard]] Hold suspend_fill(InodeId inode, client::FileRange range) {
-    return start_activity(inode, Activity::kSuspendedFill, range);
+  /// Calls `read` for the caller's fill. After `delay`, no drop or raise_size waits for its pages.
+  /// Returns false if one has passed them, so that the bytes must be read again.
+  bool run_repeatable_read(InodeId inode, client::FileRange range, Duration delay,
+                           absl::FunctionRef<void()> read);
+  [[nodiscard]] Hold start_truncation(InodeId inode) {
+    return start_activity(inode, Activity::kTruncation);
   }
   [[nodiscard]] Hold start_resize(InodeId inode) {
     return start_activity(inode, Activity::kResize);
@@ -129,24 +135,27 @@ class PageCache {
     Activity activity;
     client::FileRange range;
     TimePoint start_time;
+    bool is_skipped = false;
   };
   struct alignas(64) Stripe {
     std::mutex mutex;
-    std::condition_variable changed;  ///< A fill was suspended, or a notification has returned.
+    std::condition_variable changed;  ///< A notification has returned.
     uint64_t fill_count = 0;
     absl::flat_hash_map<InodeId, OpenFile> open_files;
     absl::flat_hash_set<InodeId> active_inodes;
     std::multimap<InodeId, RunningActivity> activities;  ///< The oldest of each file first.
 
     OpenFile& activate_file(OpenFile& file);
-    /// Returns the sorted ranges of those activities that overlap `range`.
-    std::vector<client::FileRange> list_ranges(InodeId inode, Activity activity,
-                                               client::FileRange range) const;
+    /// Returns the sorted ranges of the started activities that overlap `range`, and marks them.
+    std::vector<client::FileRange> skip_activities(InodeId inode, Activity activity,
+                                                   client::FileRange range);
+    size_t count_activities(InodeId inode, Activity activity) const;
   };
 
   Hold start_activity(InodeId inode, Activity activity, client::FileRange range = {});
-  /// Runs `notify`, which locks the pages of `range`. If fills of those are suspended meanwhile,
-  /// leaves it to finish in the background, and returns their ranges.
+  /// Runs `notify`, which locks the pages of `range`. If that is blocked, leaves it to finish in
+  /// the background. Then returns the ranges of the repeatable reads that it may wait for, or
+  /// during a truncation an empty range at which to divide `range`.
   std::vector<client::FileRange> run_notification(InodeId inode, client::FileRange range,
                                                   const std::function<void()>& notify);
   /// Returns whether that has dropped all of `range`.

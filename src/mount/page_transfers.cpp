@@ -14,12 +14,30 @@ using Activity = PageCache::Activity;
 
 /// Bounds the copies that a WRITE holds while it waits for dirty memory.
 constexpr size_t kPageChunkSize = 128 * kKiB;
+constexpr Duration kFirstSkipDelay = 250ms;
 constexpr Duration kFirstPollInterval = 1ms;
 constexpr Duration kMaxPollInterval = 32ms;
 /// For a mount that no walk reaches. The short reply itself then lowers the size.
 constexpr Duration kLowerSizeTimeout = 1s;
 /// Longer than a resize waits for a paused mount, so that only a deadlock lasts this long.
 constexpr Duration kDeadlockTimeout = 3s;
+
+bool is_forgotten(const MappedWriteFilter::Copy& copy) { return copy.bytes.empty(); }
+
+/// Another mount's change does not wait for a slow read, which is then repeated.
+Result<BufferList> read_current_bytes(Request& request, const OpenFile& file, FileRange range,
+                                      const client::ReadOptions& options) {
+  Result<BufferList> bytes;
+  const auto read = [&] {
+    bytes = file.contents->read(range.begin, range.end - range.begin, request.get_stop_token(),
+                                options);
+  };
+  // The delay grows, so that a stream of changes cannot starve the read.
+  for (Duration delay = kFirstSkipDelay;; delay *= 2) {
+    if (request.mount.pages.run_repeatable_read(file.identity.inode, range, delay, read) || !bytes)
+      return bytes;
+  }
+}
 
 /// Replaces the forgotten ones of `copies` by the file's bytes. Where another mount has changed
 /// those since `data_version`, its call has not returned yet, so its change can count as the later
@@ -32,18 +50,24 @@ Status restore_copies(Request& request, const OpenFile& file, uint64_t offset,
   const std::stop_token stop_token = request.get_stop_token();
   // Unlike `file`, a new handle can read the range of an earlier loss.
   const auto reader = TRY(mount.file_io->open(TRY(mount.names.get_inode(inode, stop_token))));
-  std::string base = client::join_to_string(TRY(reader->read(offset, bytes.size(), stop_token)));
-  base.resize(bytes.size());
+  const uint64_t page_size = get_page_size();
+  std::string base =
+      client::join_to_string(TRY(reader->read(offset, copies.size() * page_size, stop_token)));
+  base.resize(copies.size() * page_size);
+  const auto get_page = [&](size_t index) {
+    return std::string_view(base).substr(index * page_size, page_size);
+  };
+  for (size_t index = 0; index < copies.size(); ++index) {
+    if (is_forgotten(copies[index]) &&
+        copies[index].digest == MappedWriteFilter::compute_digest(get_page(index))) {
+      copies[index].bytes = Buffer::copy_from(get_page(index));
+    }
+  }
+  if (std::ranges::none_of(copies, is_forgotten)) return {};
   const auto changes =
       mount.file_io->list_data_changes(mount.synchronizer.get_known_record(inode), data_version,
                                        stop_token, client::CallOptions().timeout);
-  if (!changes) {
-    return make_error(ErrorCode::kIo,
-                      "cannot find the stores at offset {} of inode {}: the changes after data "
-                      "version {} are unknown",
-                      offset, inode, data_version);
-  }
-  const uint64_t page_size = get_page_size();
+  if (!changes) return {};
   for (const FileRange& change : *changes) {
     const uint64_t end = std::min(change.end, offset + bytes.size());
     for (uint64_t position = std::max(change.begin, offset); position < end; ++position) {
@@ -52,9 +76,7 @@ Status restore_copies(Request& request, const OpenFile& file, uint64_t offset,
     }
   }
   for (size_t index = 0; index < copies.size(); ++index) {
-    if (!copies[index].bytes.empty()) continue;
-    copies[index].bytes =
-        Buffer::copy_from(std::string_view(base).substr(index * page_size, page_size));
+    if (is_forgotten(copies[index])) copies[index].bytes = Buffer::copy_from(get_page(index));
   }
   return {};
 }
@@ -71,12 +93,21 @@ Status write_page_chunk(Request& request, const OpenFile& file, uint64_t offset,
   auto contents = mount.handles.find_evicted_mapper(file);
   if (!contents || !file.contents->check_session(request.get_stop_token()))
     contents = file.contents;
+  Status status;
   const auto write = [&](std::span<MappedWriteFilter::Copy> copies) -> Status {
-    if (std::ranges::any_of(copies, [](const auto& copy) { return copy.bytes.empty(); })) {
+    if (std::ranges::any_of(copies, is_forgotten)) {
       TRY(restore_copies(request, file, offset, bytes, data_version, copies));
     }
     for (size_t index = 0; index < copies.size(); ++index) {
       const uint64_t position = index * get_page_size();
+      if (is_forgotten(copies[index])) {
+        copies[index].is_current = false;
+        status = make_error(ErrorCode::kIo,
+                            "cannot tell the stores in the page at offset {} of inode {} from "
+                            "another mount's changes",
+                            offset + position, inode);
+        continue;
+      }
       client::PageBase base{copies[index].bytes};
       if (copies[index].is_current) base.data_version = data_version;
       TRY(contents->write_mapped(offset + position, bytes.substr(position, get_page_size()),
@@ -84,7 +115,8 @@ Status write_page_chunk(Request& request, const OpenFile& file, uint64_t offset,
     }
     return {};
   };
-  return mount.mapped_writes.write_pages(inode, offset, bytes, write);
+  TRY(mount.mapped_writes.write_pages(inode, offset, bytes, write));
+  return status;
 }
 
 /// Saves the other files that the caller's process has open, to which its stores may refer. SQLite
@@ -122,7 +154,7 @@ Result<BufferList> read_pages(Request& request, const OpenFile& file, FileRange 
   uint64_t end = 0;
   TimePoint deadline = Clock::now() + kLowerSizeTimeout;
   for (Duration delay = kFirstPollInterval;; delay = std::min(2 * delay, kMaxPollInterval)) {
-    bytes = TRY(file.contents->read(range.begin, range.end - range.begin, stop_token, options));
+    bytes = TRY(read_current_bytes(request, file, range, options));
     end = range.begin + get_total_size(bytes);
     // A handle that has yet to be told of a loss would find these pages without a request, so they
     // last only until the next validation.
@@ -134,8 +166,7 @@ Result<BufferList> read_pages(Request& request, const OpenFile& file, FileRange 
     } else if (delay == kMaxPollInterval && Clock::now() > deadline) {
       break;
     }
-    const PageCache::Hold suspension = mount.pages.suspend_fill(inode, range);
-    std::this_thread::sleep_for(delay);
+    mount.pages.run_repeatable_read(inode, range, 0s, [&] { std::this_thread::sleep_for(delay); });
   }
   if (end < range.end) mount.kernel_inodes.record_smaller_size(inode, end);
   if (mount.pages.may_have_dirty_pages(inode)) {
@@ -149,10 +180,13 @@ Result<BufferList> read_pages(Request& request, const OpenFile& file, FileRange 
 
 Status write_pages(Request& request, const OpenFile& file, uint64_t offset,
                    std::string_view bytes) {
+  Status status;  // The kernel never repeats a page, so a failure must not lose the others.
   for (size_t position = 0; position < bytes.size(); position += kPageChunkSize) {
-    TRY(write_page_chunk(request, file, offset + position, bytes.substr(position, kPageChunkSize)));
+    Status result =
+        write_page_chunk(request, file, offset + position, bytes.substr(position, kPageChunkSize));
+    if (status) status = std::move(result);
   }
-  return {};
+  return status;
 }
 
 Status change_bytes(MountState& mount, InodeId inode, client::FileHandle& contents, FileRange range,
@@ -205,7 +239,7 @@ Result<pb::Inode> finish_resize(Request& request, InodeId inode, Result<pb::Inod
     } else if (mount.pages.may_have_dirty_pages(inode) &&
                mount.pages.find_activity_age(inode, Activity::kNotification) >
                    kDeadlockTimeout / 2) {
-      // The kernel writes no page back during a truncation, so two mounts can wait for each other.
+      // The kernel writes no page back during a truncation, and too many are dirty to skip them.
       record = make_posix_error(EINTR);
     }
   }
