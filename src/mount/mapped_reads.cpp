@@ -40,13 +40,13 @@ Status write_mapped_destination(Request& request, InodeId source, uint64_t offse
     const auto target = begin < end ? mount.handles.find_mapping_writer(part.inode) : nullptr;
     if (!target) continue;
     const uint64_t target_offset = part.file_offset + (begin - part_offset);
-    mount.pages.drop_pages(part.inode, target_offset, end - begin);  // Earlier stores go first.
-    TRY(change_bytes(
-        mount, part.inode, *target, {target_offset, target_offset + (end - begin)}, [&] {
-          return target->write_mapped(target_offset,
-                                      std::string_view(content).substr(begin - offset, end - begin),
-                                      request.get_stop_token(), {});
-        }));
+    const client::FileRange range{target_offset, target_offset + (end - begin)};
+    mount.pages.drop_written_pages(part.inode, range);  // Earlier stores go first.
+    TRY(change_bytes(mount, part.inode, *target, range, [&] {
+      return target->write_mapped(target_offset,
+                                  std::string_view(content).substr(begin - offset, end - begin),
+                                  request.get_stop_token(), {});
+    }));
   }
   return {};
 }

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "mount/page_digest.h"
+
 namespace exnode::mount {
 namespace {
 
@@ -25,7 +27,7 @@ Buffer make_page(std::string_view bytes) {
 
 MappedWriteFilter::Copy make_copy(std::string_view bytes) {
   const Buffer page = make_page(bytes);
-  return {page, true, MappedWriteFilter::compute_digest(page.get_view())};
+  return {page, true, compute_page_digest(page.get_view())};
 }
 
 std::vector<MappedWriteFilter::Copy> split_pages(std::string_view bytes, uint64_t length) {

@@ -2,7 +2,6 @@
 
 #include <absl/container/btree_map.h>
 #include <absl/functional/function_ref.h>
-#include <absl/hash/hash.h>
 
 #include <array>
 #include <condition_variable>
@@ -31,8 +30,6 @@ class MappedWriteFilter {
   explicit MappedWriteFilter(uint64_t capacity_bytes)
       : generation_size_(capacity_bytes / get_page_size() / 2),
         max_group_count_(capacity_bytes / sizeof(DigestGroup)) {}
-
-  static uint64_t compute_digest(std::string_view page) { return absl::HashOf(page) | 1; }
 
   /// Must precede each reply that fills the pages of `range` with `bytes`, unless remove_copies
   /// does.

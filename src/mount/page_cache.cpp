@@ -218,8 +218,9 @@ std::vector<client::FileRange> PageCache::run_notification(InodeId inode, client
     finish.reset();
   });
   std::unique_lock lock(stripe.mutex);
-  while (!stripe.changed.wait_for(lock, kNotificationPollInterval,
-                                  [&] { return progress->is_finished; })) {
+  for (Duration delay = kNotificationPollInterval;
+       !stripe.changed.wait_for(lock, delay, [&] { return progress->is_finished; });
+       delay = std::min(2 * delay, 16 * kNotificationPollInterval)) {
     if (stripe.count_activities(inode, Activity::kBackgroundNotification) >=
         kMaxBackgroundNotificationCount)
       continue;
@@ -255,10 +256,8 @@ bool PageCache::drop_range(InodeId inode, client::FileRange range,
     skipped_ranges = stripe.skip_activities(inode, Activity::kRepeatableRead, range);
   }
   if (skipped_ranges.empty()) {
-    skipped_ranges = run_notification(inode, range, [this, inode, range] {
-      fuse_lowlevel_notify_inval_inode(session_, inode, static_cast<off_t>(range.begin),
-                                       static_cast<off_t>(range.end - range.begin));
-    });
+    skipped_ranges =
+        run_notification(inode, range, [this, inode, range] { invalidate_range(inode, range); });
   }
   if (skipped_ranges.empty()) return true;
   for (const auto& [begin, end] : skipped_ranges) {
@@ -267,6 +266,15 @@ bool PageCache::drop_range(InodeId inode, client::FileRange range,
   }
   drop_range(inode, range);
   return false;
+}
+
+void PageCache::invalidate_range(InodeId inode, client::FileRange range) {
+  fuse_lowlevel_notify_inval_inode(session_, inode, static_cast<off_t>(range.begin),
+                                   static_cast<off_t>(range.end - range.begin));
+}
+
+void PageCache::drop_written_pages(InodeId inode, client::FileRange range) {
+  if (find_open_file(inode).value_or(OpenFile()).has_pages()) invalidate_range(inode, range);
 }
 
 void PageCache::drop_unlocked_pages(InodeId inode) {

@@ -110,6 +110,9 @@ class PageCache {
   void record_validation(const OpenFile& file, uint64_t data_version);
   /// Drops the pages that overlap the range; `length` 0 extends it to the end of the file.
   void drop_pages(InodeId inode, uint64_t offset = 0, uint64_t length = 0);
+  /// As drop_pages, for the many concurrent writes. Needs no further thread, and waits for every
+  /// fill.
+  void drop_written_pages(InodeId inode, client::FileRange range);
   /// Drops the pages that no READ in progress has locked.
   void drop_unlocked_pages(InodeId inode);
   /// Makes the kernel's size at least `size`. Unlike a reply, this works during a resize, needs no
@@ -161,6 +164,7 @@ class PageCache {
   /// Returns whether that has dropped all of `range`.
   bool drop_range(InodeId inode, client::FileRange range,
                   std::vector<client::FileRange> skipped_ranges = {});
+  void invalidate_range(InodeId inode, client::FileRange range);
   Stripe& get_stripe(InodeId inode) { return stripes_[inode % stripes_.size()]; }
 
   fuse_session* const session_;

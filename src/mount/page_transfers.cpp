@@ -5,6 +5,7 @@
 #include <thread>
 
 #include "mount/fuse_channel.h"
+#include "mount/page_digest.h"
 
 namespace exnode::mount {
 namespace {
@@ -39,9 +40,7 @@ Result<BufferList> read_current_bytes(Request& request, const OpenFile& file, Fi
   }
 }
 
-/// Replaces the forgotten ones of `copies` by the file's bytes. Where another mount has changed
-/// those since `data_version`, its call has not returned yet, so its change can count as the later
-/// one.
+/// Derives the forgotten ones of `copies` from the file's bytes, where that can be verified.
 Status restore_copies(Request& request, const OpenFile& file, uint64_t offset,
                       std::string_view bytes, uint64_t data_version,
                       std::span<MappedWriteFilter::Copy> copies) {
@@ -54,29 +53,42 @@ Status restore_copies(Request& request, const OpenFile& file, uint64_t offset,
   std::string base =
       client::join_to_string(TRY(reader->read(offset, copies.size() * page_size, stop_token)));
   base.resize(copies.size() * page_size);
-  const auto get_page = [&](size_t index) {
-    return std::string_view(base).substr(index * page_size, page_size);
+  std::string pages(bytes);
+  pages.resize(base.size());
+  const auto get_page = [&](std::string_view source, size_t index) {
+    return source.substr(index * page_size, page_size);
   };
+  const pb::Inode record = mount.synchronizer.get_known_record(inode);
   for (size_t index = 0; index < copies.size(); ++index) {
-    if (is_forgotten(copies[index]) &&
-        copies[index].digest == MappedWriteFilter::compute_digest(get_page(index))) {
-      copies[index].bytes = Buffer::copy_from(get_page(index));
+    MappedWriteFilter::Copy& copy = copies[index];
+    if (!is_forgotten(copy)) continue;
+    if (offset + index * page_size >= record.size()) {
+      copy = {Buffer::copy_from(get_page(pages, index))};  // A truncation has removed its stores.
+    } else if (const auto page =
+                   find_common_base(get_page(base, index), get_page(pages, index), copy.digest)) {
+      copy.bytes = Buffer::copy_from(*page);
+      copy.is_current &= *page == get_page(base, index);
     }
   }
   if (std::ranges::none_of(copies, is_forgotten)) return {};
-  const auto changes =
-      mount.file_io->list_data_changes(mount.synchronizer.get_known_record(inode), data_version,
-                                       stop_token, client::CallOptions().timeout);
+  const auto changes = mount.file_io->list_data_changes(record, data_version, stop_token,
+                                                        client::CallOptions().timeout);
   if (!changes) return {};
   for (const FileRange& change : *changes) {
-    const uint64_t end = std::min(change.end, offset + bytes.size());
+    const uint64_t end = std::min(change.end, offset + base.size());
     for (uint64_t position = std::max(change.begin, offset); position < end; ++position) {
-      base[position - offset] = bytes[position - offset];
+      base[position - offset] = pages[position - offset];
       copies[(position - offset) / page_size].is_current = false;
     }
   }
   for (size_t index = 0; index < copies.size(); ++index) {
-    if (is_forgotten(copies[index])) copies[index].bytes = Buffer::copy_from(get_page(index));
+    MappedWriteFilter::Copy& copy = copies[index];
+    // A change that is a whole page also covers bytes that its writer did not store.
+    if (is_forgotten(copy) &&
+        (copy.digest == 0 ? copy.is_current
+                          : copy.digest == compute_page_digest(get_page(base, index)))) {
+      copy.bytes = Buffer::copy_from(get_page(base, index));
+    }
   }
   return {};
 }
@@ -205,7 +217,7 @@ Status change_bytes(MountState& mount, InodeId inode, client::FileHandle& conten
   Status status = write();
   // Waits for a refresh that has set the previous size, and then zeroes the rest of its page.
   if (has_readers) mount.kernel_inodes.record_write(inode, /*end_offset=*/0);
-  mount.pages.drop_pages(inode, range.begin, range.end - range.begin);
+  mount.pages.drop_written_pages(inode, range);
   return status;
 }
 

@@ -164,3 +164,11 @@ def test_noappend_flag_does_not_append(cluster):
     assert write_through_ring(descriptor, b"+", 0) == 1
     result = write_through_ring(descriptor, b"H", RWF_NOAPPEND)
     assert (result, path.read_bytes()) in [(1, b"Header+"), (-errno.EOPNOTSUPP, b"header+")]
+
+
+def test_plain_aio_writes_at_the_end_may_overlap(cluster):
+    cluster.create(make_depot_option(4), mount_count=2)
+    descriptors = [os.open(mount / "file", os.O_WRONLY | os.O_CREAT) for mount in cluster.mounts]
+    for descriptor in descriptors:
+        write_records(descriptor, 1)
+    assert [capture_error(os.fsync, descriptor) for descriptor in descriptors] == [None, None]

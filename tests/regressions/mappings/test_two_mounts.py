@@ -113,22 +113,26 @@ def test_mapping_on_paused_mount_is_not_stale(cluster):
         os.kill(pid, signal.SIGCONT)
 
 
-def test_gathered_append_is_atomic(cluster):
-    """A writev of 300 short segments with O_APPEND is not torn by another mount's append."""
+@pytest.mark.parametrize("segment_size, record_count", [
+    (8, 200), (8 * KIB, 10),
+    pytest.param(16 * KIB, 5, marks=pytest.mark.xfail(
+        reason="K15: an append of over 4 MiB is not joined", strict=False))])
+def test_gathered_append_is_atomic(cluster, segment_size, record_count):
+    """A writev of 300 segments with O_APPEND is not torn by another mount's append."""
     paths = create_shared_file(cluster, b"")
     segment_count = 300
 
     def append_records(index):
         descriptor = os.open(paths[index], os.O_WRONLY | os.O_APPEND | os.O_SYNC)
-        segments = [bytearray(b"AB"[index:index + 1] * 8) for _ in range(segment_count)]
-        for _ in range(200):
+        segments = [bytearray([b"AB"[index]]) * segment_size for _ in range(segment_count)]
+        for _ in range(record_count):
             os.writev(descriptor, [*segments, b"\n"])
 
     run_workers(append_records, 2)
     records = paths[0].read_bytes().splitlines()
-    expected = (b"A" * 8 * segment_count, b"B" * 8 * segment_count)
+    expected = (b"A" * segment_size * segment_count, b"B" * segment_size * segment_count)
     torn_count = sum(record not in expected for record in records)
-    assert (len(records), torn_count) == (400, 0)
+    assert (len(records), torn_count) == (2 * record_count, 0)
 
 
 def test_copy_after_lazy_unmount_is_complete(cluster):

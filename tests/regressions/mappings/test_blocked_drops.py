@@ -1,0 +1,76 @@
+"""Changes whose revocation meets a page that the other mount cannot drop yet."""
+
+import ctypes
+import mmap
+import multiprocessing
+import os
+import random
+import time
+
+import pytest
+
+import partitions
+from support import KIB, MIB, libc, make_depot_option, run_workers, start_workers
+
+
+def create_shared_file(cluster):
+    cluster.create("--no-throttle", make_depot_option(ssd=4), mount_count=2, lease_seconds=30)
+    return [mount / "file" for mount in cluster.mounts]
+
+
+def test_two_mounts_shorten_a_file_with_dirty_pages(cluster):
+    """Calls the C library, since os.ftruncate repeats the call after EINTR."""
+    paths = create_shared_file(cluster)
+    paths[0].write_bytes(bytes(20000))
+    barrier = multiprocessing.Barrier(2)
+
+    def store_and_truncate(rank):
+        descriptor = os.open(paths[rank], os.O_RDWR)
+        mapping, results = mmap.mmap(descriptor, 0), []
+        for step in range(1, 9):
+            mapping[17000 + rank] = step
+            barrier.wait(60)
+            results.append(libc.ftruncate(descriptor, ctypes.c_long(20000 - 100 * step - rank)))
+            barrier.wait(60)
+        mapping.flush()
+        return results
+
+    assert run_workers(store_and_truncate, 2) == [[0] * 8] * 2
+    assert list(paths[0].read_bytes()[17000:17002]) == [8, 8]
+
+
+def test_page_fault_without_depots_does_not_hold_other_mounts(cluster):
+    partitions.enter_network_namespace()
+    paths = create_shared_file(cluster)
+    partitions.restart_with_source_address(cluster, "mount0")
+    paths[1].write_bytes(b"A" * 16 * MIB)
+    mapping = mmap.mmap(os.open(paths[0], os.O_RDONLY), 0, prot=mmap.PROT_READ)
+    partitions.start_partition("mount0", partitions.list_ports(cluster, "depot"))
+    start_workers(lambda _: mapping[0], 1)
+    time.sleep(0.5)
+    os.write(os.open(paths[1], os.O_WRONLY | os.O_APPEND | os.O_SYNC), b"B")
+    assert "cannot read inode" not in cluster.read_logs("mount0"), "the append outlasted the fault"
+
+
+@pytest.mark.xfail(reason="R18: the kernel keeps its size during a truncation", strict=False)
+def test_sendfile_beside_truncations_from_two_mounts(cluster):
+    paths = create_shared_file(cluster)
+    paths[0].write_bytes(b"x")
+    deadline = time.monotonic() + 10
+
+    def count_zeros(index):
+        generator, zero_count = random.Random(index), 0
+        descriptor = os.open(paths[index % 2], os.O_RDWR | os.O_APPEND)
+        copy = os.memfd_create("copy")
+        while time.monotonic() < deadline:
+            if index >= 2:
+                os.lseek(copy, 0, os.SEEK_SET)
+                zero_count += os.pread(copy, os.sendfile(copy, descriptor, 0, 64 * KIB), 0).count(0)
+            elif generator.random() < 0.3:
+                os.ftruncate(descriptor, 0)
+            else:
+                os.write(descriptor, b"x" * generator.randrange(9000))
+                os.fsync(descriptor)
+        return zero_count
+
+    assert sum(run_workers(count_zeros, 4)) == 0

@@ -1,0 +1,69 @@
+"""Stores in pages whose copies the mount has forgotten, and metadata nodes without version 3."""
+
+import fcntl
+import mmap
+import os
+
+import pytest
+
+from harness.cluster import get_released_program
+from support import MIB, capture_error, make_depot_option
+
+PAGE_SIZE, FILE_SIZE = mmap.PAGESIZE, 48 * MIB
+
+
+def open_shared_file(cluster, has_old_servers=False):
+    """Returns a descriptor of one file on each of two mounts, which keep 16 MiB of copies."""
+    binary = cluster.binary
+    if has_old_servers:
+        cluster.binary = get_released_program(2)
+    cluster.create("--no-throttle", make_depot_option(ssd=4), mount_count=2)
+    cluster.binary = binary
+    for name in "mount0", "mount1":
+        cluster.stop_processes(name)
+        with open(cluster.get_config_path(name), "a") as config_file:
+            config_file.write("\ndirty_limit = '32MiB'\n")
+        cluster.start_process(name)
+    descriptors = [os.open(mount / "file", os.O_RDWR | os.O_CREAT) for mount in cluster.mounts]
+    os.ftruncate(descriptors[0], FILE_SIZE)
+    return descriptors
+
+
+def forget_first_copies(mapping):
+    assert mapping.find(b"X") == -1
+
+
+def test_adjacent_locked_ranges_keep_their_stores(cluster):
+    descriptors = open_shared_file(cluster)
+    mappings = [mmap.mmap(descriptor, 0) for descriptor in descriptors]
+    for index, value in enumerate([b"A", b"B"]):
+        fcntl.lockf(descriptors[index], fcntl.LOCK_EX, 1000, index * 1000)
+        mappings[index][index * 1000:(index + 1) * 1000] = value * 1000
+    forget_first_copies(mappings[1])
+    for mapping in mappings:
+        mapping.flush()
+    assert os.pread(descriptors[0], 2000, 0) == b"A" * 1000 + b"B" * 1000
+
+
+@pytest.mark.parametrize("allows_error", [True, pytest.param(False, marks=pytest.mark.xfail(
+    reason="G4: interleaved stores cannot be told apart without the copy", strict=False))])
+def test_interleaved_stores_are_saved(cluster, allows_error):
+    descriptors = open_shared_file(cluster)
+    first, second = (mmap.mmap(descriptor, 0) for descriptor in descriptors)
+    first[0:4:2], second[1:4:2] = b"AA", b"BB"
+    forget_first_copies(second)
+    first.flush()
+    error = capture_error(second.flush)
+    content = os.pread(descriptors[0], 4, 0)
+    assert content == b"ABAB" or (allows_error and (error, content) == ("EIO", b"A\0A\0"))
+
+
+def test_stores_need_no_list_of_changes(cluster):
+    first, second = open_shared_file(cluster, has_old_servers=True)
+    mapping = mmap.mmap(first, 0)
+    mapping[:MIB] = b"S" * MIB
+    forget_first_copies(mapping)
+    os.pwrite(second, b"remote", FILE_SIZE)
+    os.fsync(second)
+    mapping.flush()
+    assert os.pread(second, MIB, 0).count(b"S") == MIB
