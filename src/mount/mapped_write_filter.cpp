@@ -57,9 +57,19 @@ uint64_t* MappedWriteFilter::find_digest(InodeId inode, uint64_t page_offset, bo
   return group == digests_.end() ? nullptr : &group->second[page_index % DigestGroup().size()];
 }
 
+void MappedWriteFilter::start_generation() {
+  const Copies oldest = std::exchange(generations_[1], std::exchange(generations_[0], {}));
+  // A large mapping must not take the copies of the small ones, which mounts share most closely.
+  for (auto first = oldest.begin(), last = first; first != oldest.end(); first = last) {
+    last = oldest.lower_bound({first->first.first + 1, 0});
+    const size_t count = std::distance(first, last);
+    if (count <= generation_size_ / 8 && generations_[0].size() + count <= generation_size_ / 2)
+      generations_[0].insert(first, last);
+  }
+}
+
 void MappedWriteFilter::store_copy(InodeId inode, uint64_t page_offset, Copy copy) {
-  if (generations_[0].size() >= generation_size_)
-    generations_[1] = std::exchange(generations_[0], {});
+  if (generations_[0].size() >= generation_size_) start_generation();
   copy.is_current &= !has_overlap(changes_, inode, {page_offset, page_offset + get_page_size()});
   if (uint64_t* digest = find_digest(inode, page_offset, /*may_insert=*/true))
     *digest = copy.digest;

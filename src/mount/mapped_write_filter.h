@@ -53,6 +53,7 @@ class MappedWriteFilter {
   // These require `mutex_`.
   Copy* find_copy(InodeId inode, uint64_t page_offset);
   uint64_t* find_digest(InodeId inode, uint64_t page_offset, bool may_insert = false);
+  void start_generation();
   void store_copy(InodeId inode, uint64_t page_offset, Copy copy);
 
   const size_t generation_size_;

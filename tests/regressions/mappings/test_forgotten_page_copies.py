@@ -58,6 +58,17 @@ def test_interleaved_stores_are_saved(cluster, allows_error):
     assert content == b"ABAB" or (allows_error and (error, content) == ("EIO", b"A\0A\0"))
 
 
+def test_small_mapping_keeps_its_copies(cluster):
+    large_mapping = mmap.mmap(open_shared_file(cluster)[1], 0)
+    (cluster.mounts[0] / "small").write_bytes(bytes(4))
+    first, second = (mmap.mmap(os.open(mount / "small", os.O_RDWR), 0) for mount in cluster.mounts)
+    first[0::2], second[1::2] = b"AA", b"BB"
+    forget_first_copies(large_mapping)
+    first.flush()
+    second.flush()
+    assert first[:] == b"ABAB"
+
+
 def test_stores_need_no_list_of_changes(cluster):
     first, second = open_shared_file(cluster, has_old_servers=True)
     mapping = mmap.mmap(first, 0)
