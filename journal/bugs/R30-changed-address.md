@@ -13,3 +13,7 @@ updated the map.
 
 **Attempts and cost:** Refusing to start was rejected, because another spelling of a working address must keep
 working. A majority cannot change its addresses at once.
+
+That case is still open (`test_moved_majority.py`), because `meta add` needs a leader of shard 0. Believing the
+nodes' own addresses is what the old program did, and lets a clone form a second majority (N29). A command that
+changes the map of stopped nodes would solve it, and was not tried.
