@@ -51,10 +51,13 @@ void set_commit_times(const CommandContext& context, const pb::CommitWriteReques
     }
     return;
   }
-  const int64_t old_ctime_ns = inode.ctime_ns();
-  // The contents never change without one of the two times.
-  if (!apply_write_time(inode, request.mtime_ns(), request.seen_version())) {
-    inode.set_ctime_ns(old_ctime_ns + 1);
+  const bool has_later_mtime = !apply_write_time(inode, request.mtime_ns(), request.seen_version());
+  if (has_later_mtime && request.seen_version() >= inode.explicit_mtime_version()) {
+    inode.set_mtime_ns(std::max(inode.mtime_ns() + 1, context.time_ns));
+  }
+  // A backup that has read the old bytes must find a ctime after its start.
+  if (has_later_mtime || request.has_other_reader()) {
+    inode.set_ctime_ns(std::max(inode.ctime_ns() + 1, context.time_ns));
   }
   if (inode.ctime_ns() < context.time_ns - kMaxCtimeErrorNs ||
       inode.ctime_ns() > context.time_ns + kMaxCtimeErrorNs) {

@@ -21,6 +21,7 @@ constexpr Duration kEvictionInterval = 40ms;
 /// Marks the revocation of a value that has not changed; no operation has this ID.
 constexpr uint32_t kNoOperation = 0;
 constexpr size_t kMaxLayoutChangesPerUpdate = 1024;
+constexpr size_t kMaxUnleasedInodeCount = 65536;
 constexpr size_t kMaxEarlyChangeCount = 65536;
 constexpr Duration kGenerationPeriod = client::kMaxGrantAge * 21 / 20;
 
@@ -42,6 +43,7 @@ void LeaseTable::add_session(SessionId session, bool may_hold_earlier_leases) {
   Holder& holder = holders_[session];
   if (!may_hold_earlier_leases) return;
   holder.may_hold_earlier_leases = true;
+  ++earlier_holder_count_;
   // Its kernel uses the sizes of open files even before this leader can renew its leases.
   holder.expiry = earlier_leases_expiry_;
   unsettled_keys_[make_earlier_terms_key()].sequences.insert(kEarlierTermsSequence);
@@ -73,6 +75,7 @@ bool LeaseTable::grant_lease(SessionId session, const LeaseKey& key, uint64_t in
   if (holder == holders_.end() || bucket.changed_index > index || (is_contended && !is_required) ||
       holder->second.revocations.size() >= kMaxRevocationsPerUpdate ||
       grant_counts_[0] + grant_counts_[1] >= (is_required ? 2 : 1) * kMaxGrantCount) {
+    record_unleased_reader(session, key);
     return false;
   }
   if (key.names_directory &&
@@ -86,6 +89,26 @@ bool LeaseTable::grant_lease(SessionId session, const LeaseKey& key, uint64_t in
     erase_old_grant(session, key);
   }
   return true;
+}
+
+void LeaseTable::record_unleased_reader(SessionId session, const LeaseKey& key) {
+  if (!key.name.empty()) return;
+  if (unleased_readers_.get_generation_size() >= kMaxUnleasedInodeCount) {
+    unleased_readers_.start_generation();
+  }
+  std::optional<SessionId>& reader = unleased_readers_.find_or_insert(key.inode);
+  reader = reader.value_or(session) == session ? session : 0;
+}
+
+bool LeaseTable::has_other_reader(InodeId inode, SessionId session, TimePoint now) {
+  if (earlier_holder_count_ > 1 && now < early_changes_expiry_) return true;
+  const std::optional<SessionId>* reader = unleased_readers_.find(inode);
+  if (reader != nullptr && *reader != session) return true;
+  return std::ranges::any_of(grants_, [&](const Grants& grants) {
+    const auto grant = grants.find({inode});
+    return grant != grants.end() &&
+           std::ranges::any_of(grant->second, [&](SessionId holder) { return holder != session; });
+  });
 }
 
 bool LeaseTable::grant_watch(SessionId session, const pb::InodeWatch& request, TimePoint now) {
@@ -209,6 +232,7 @@ void LeaseTable::revoke_lease(SessionId session, const LeaseKey& key, uint32_t o
   Holder& holder = entry->second;
   const uint64_t sequence =
       key == make_earlier_terms_key() ? kEarlierTermsSequence : ++last_sequence_;
+  record_unleased_reader(session, key);
   std::vector<LeaseKey> linked_keys = rename ? rename->keys : std::vector<LeaseKey>();
   if (rename) {
     for (const LeaseKey& entry : rename->keys)
@@ -460,7 +484,10 @@ void LeaseTable::evict_old_grants(TimePoint now) {
 }
 
 void LeaseTable::tick(TimePoint now) {
-  if (now >= rotation_time_) rotate_generations(now);
+  if (now >= rotation_time_) {
+    rotate_generations(now);
+    unleased_readers_.start_generation();
+  }
   if (now >= rename_rotation_time_) {
     rename_rotation_time_ = now + client::kMaxOwnKernelChangeDelay;
     recent_renames_.start_generation();

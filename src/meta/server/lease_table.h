@@ -67,6 +67,8 @@ class LeaseTable {
   /// and includes the live clients that are late in dropping the leases of earlier terms. Requires
   /// that has_earlier_leases is false.
   void wait_for_other_holders(InodeId inode, SessionId caller, TimePoint now, Task task);
+  /// Returns whether a session other than `session` may have read `inode` in the last minute.
+  bool has_other_reader(InodeId inode, SessionId session, TimePoint now);
   /// Returns the keys that `operation` changed and whose revocation is not yet settled.
   std::vector<LeaseKey> list_unsettled_keys(uint32_t operation) const;
 
@@ -134,6 +136,7 @@ class LeaseTable {
   };
   using Grants = absl::flat_hash_map<LeaseKey, absl::InlinedVector<SessionId, 1>>;
 
+  void record_unleased_reader(SessionId session, const LeaseKey& key);
   Bucket& get_bucket(const LeaseKey& key);
   bool grant_watch(SessionId session, const pb::InodeWatch& request, TimePoint now);
   void notify_watchers(InodeId inode, SessionId caller, TimePoint now);
@@ -179,6 +182,9 @@ class LeaseTable {
   /// The last rename of each entry, for at least kMaxOwnKernelChangeDelay.
   client::GenerationalMap<LeaseKey, RenamePointer> recent_renames_;
   TimePoint rename_rotation_time_;
+  /// The session whose lease on each inode was recently refused or revoked, or 0 for several.
+  client::GenerationalMap<InodeId, std::optional<SessionId>> unleased_readers_;
+  size_t earlier_holder_count_ = 0;  ///< The sessions that may have held leases of earlier terms.
   uint64_t last_sequence_ = 0;
   std::vector<Bucket> buckets_;
 };

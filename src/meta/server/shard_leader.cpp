@@ -4,6 +4,7 @@
 
 #include "client/meta/lease_key_conversion.h"
 #include "client/operations/data_changes.h"
+#include "client/operations/layout.h"
 #include "client/operations/namespace_internal.h"
 #include "client/operations/session.h"
 #include "client/operations/work.h"
@@ -513,6 +514,16 @@ void ShardLeader::grant_leases(const pb::MetaRequest& request, std::span<const L
   }
 }
 
+void ShardLeader::annotate_commit(pb::MetaRequest& request) {
+  pb::CommitWriteRequest commit;
+  if (!commit.ParseFromString(request.body()) || !commit.has_seen_version()) return;
+  std::unique_lock lock(mutex_);
+  commit.set_has_other_reader(
+      leases_.has_other_reader(commit.inode(), request.session(), Clock::now()));
+  lock.unlock();
+  if (commit.has_other_reader()) request.set_body(commit.SerializeAsString());
+}
+
 void ShardLeader::submit_command(pb::MetaRequest request, MetaCallback callback) {
   const op::Descriptor& operation = node_.registry.handlers.at(request.operation()).descriptor;
   if (operation.format_version > 1 &&
@@ -526,6 +537,7 @@ void ShardLeader::submit_command(pb::MetaRequest request, MetaCallback callback)
                                           "{} needs format version {}; upgrade every metadata node",
                                           operation.name, operation.format_version)));
   }
+  if (operation.id == op::kCommitWrite.id) annotate_commit(request);
   auto command = std::make_unique<PendingCommand>();
   command->request = std::move(request);
   command->request.set_shard(shard_);

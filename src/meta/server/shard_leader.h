@@ -87,6 +87,8 @@ class ShardLeader : public std::enable_shared_from_this<ShardLeader> {
                   MetaCallback callback);
   void run_query(const Registry::Handler& handler, const pb::MetaRequest& request, Caller caller,
                  MetaCallback callback);
+  /// Sets CommitWriteRequest.has_other_reader, which the replicas cannot know.
+  void annotate_commit(pb::MetaRequest& request);
   void propose_command(CommandPointer command);
   void release_cost(Duration cost);
 
