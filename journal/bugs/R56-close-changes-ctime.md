@@ -11,6 +11,5 @@ ctime more than a minute from the leader's clock is replaced by that clock.
 
 **Test.** `tests/regressions/names/test_timestamps.py`.
 
-**Cost.** Reasoned: ctime, like mtime, can now precede the moment at which other mounts see the bytes.
-An incremental backup that starts on another mount between a write and its commit can miss that write in
-its next run too.
+**Cost.** The first version hid writes from incremental backups on other mounts. Since the fix of that
+(T1), `close` still changes the ctime of a file that another mount may have read.

@@ -9,7 +9,8 @@ store replaced an explicit time. `copy_file_range` left the source's atime.
 **Cause.** Commits and batched access times were applied without regard to their order with other calls.
 
 **Fix.** A write and an access carry the inode version that their mount knew, and an inode records the
-version of its last explicit times. A commit that keeps a later mtime adds 1 ns to ctime. An explicit
+version of its last explicit times. A commit behind a later write
+advances both times (T1). An explicit
 mtime first writes dirty pages back. A copy records an access.
 
 **Option rejected by reasoning.** Comparing only clocks lets a mount with a wrong one freeze the mtime.
