@@ -26,3 +26,8 @@ reads one more record. A shard below format version 3 is not repaired.
 independent model-run test pointed out that it is not, as depots keep their newer positions. The first version had
 removed entries and lowered counts by then, and files were lost. Such changes now wait for the acceptance, and
 shards that disagree about the last repair start another (`test_repair_before_acceptance.py`).
+
+The first version also kept both names of half a rename as hard links, so a write to the old name overwrote the
+renamed file. The stale name is now removed. Both still stay if the file had several links, or if its recorded
+name is on another shard than the inode and that shard lost changes. A lost `unlink` of the recorded name looks
+the same, and removing the other name would then take the file's real one.

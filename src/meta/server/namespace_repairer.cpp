@@ -30,16 +30,22 @@ struct Link {
   uint32_t type = 0;
 };
 
+bool is_in_lost_and_found(InodeId id, const Link& link) {
+  return link.name.starts_with(fmt::format("{}.", id));
+}
+
 class RepairRun {
  public:
   /// If `may_shards_return`, a rollback is not accepted yet, so the lost names and inodes may
   /// return.
-  RepairRun(client::MetaClient& client, const std::stop_token& stop_token, bool may_shards_return)
+  RepairRun(client::MetaClient& client, const std::stop_token& stop_token, bool may_shards_return,
+            std::set<ShardId> outdated_shards)
       : client_(client),
         options_{.timeout = kCallTimeout, .stop_token = stop_token},
         scanner_(client, options_),
         shard_count_(client.get_cluster()->get_shard_count()),
-        may_shards_return_(may_shards_return) {}
+        may_shards_return_(may_shards_return),
+        outdated_shards_(std::move(outdated_shards)) {}
 
   Status run() {
     TRY(end_transactions());
@@ -150,9 +156,34 @@ class RepairRun {
     return {};
   }
 
+  /// Leaves a file that has one link only its recorded name, if the others are the stale halves of
+  /// transactions. As hard links, they would let a write to the old name change the renamed file.
+  Status remove_stale_links(const pb::Inode& inode, std::vector<Link>& links) {
+    const auto recorded = std::ranges::find_if(links, [&](const Link& link) {
+      return link.directory == inode.link_directory() && link.name == inode.link_name();
+    });
+    if (inode.link_count() != 1 || recorded == links.end() ||
+        is_in_lost_and_found(inode.id(), *recorded))
+      return {};
+    std::iter_swap(links.begin(), recorded);
+    const auto others = std::span(links).subspan(1);
+    const auto is_outdated = [&](const Link& link) {
+      return outdated_shards_.contains(get_shard(link.directory));
+    };
+    // The recorded name itself may be stale, unless it is on the inode's shard or on a current one.
+    if (get_shard(links.front().directory) != get_shard(inode.id()) &&
+        (is_outdated(links.front()) || !std::ranges::all_of(others, is_outdated))) {
+      return {};
+    }
+    TRY(remove_links(inode.id(), others));
+    links.resize(1);
+    return {};
+  }
+
   Status repair_inode(const pb::Inode& inode, std::vector<Link> links) {
     if (links.empty()) return inode.link_count() == 0 ? Status() : restore_name(inode);
     if (!S_ISDIR(inode.mode())) {
+      TRY(remove_stale_links(inode, links));
       if (links.size() == inode.link_count() ||
           (may_shards_return_ && links.size() < inode.link_count()))
         return {};
@@ -160,8 +191,7 @@ class RepairRun {
     }
     if (inode.link_count() == 0) return remove_links(inode.id(), links);  // It is empty.
     std::ranges::stable_sort(links, std::greater{}, [&](const Link& link) {
-      const bool is_in_lost_and_found = link.name.starts_with(fmt::format("{}.", inode.id()));
-      return std::tuple(!is_in_lost_and_found, link.directory == inode.parent(),
+      return std::tuple(!is_in_lost_and_found(inode.id(), link), link.directory == inode.parent(),
                         link.name == inode.link_name());
     });
     TRY(remove_links(inode.id(), std::span(links).subspan(1)));
@@ -220,6 +250,7 @@ class RepairRun {
   client::NamespaceScanner scanner_;
   const uint32_t shard_count_;
   const bool may_shards_return_;
+  const std::set<ShardId> outdated_shards_;  ///< Those that are known to have lost changes.
   const uint64_t run_id_ = generate_random_id();
   uint64_t change_count_ = 0;
   uint32_t referenced_shard_count_ = 0;
@@ -262,11 +293,15 @@ Status NamespaceRepairer::repair_if_requested(const std::stop_token& stop_token)
   if (!needs_repair(states)) return {};
   spdlog::warn("repairing the namespace, because a shard may have lost changes");
   bool may_shards_return = false;
+  std::set<ShardId> outdated_shards;
   for (ShardId shard = 0; shard < states.size(); ++shard) {
-    may_shards_return |=
+    const bool is_rolled_back =
         TRY(client_.call(op::kGetRollbackState, shard, {}, options)).is_rolled_back();
+    may_shards_return |= is_rolled_back;
+    if (is_rolled_back || (states[shard].is_frozen() && states[shard].run_id() == 0))
+      outdated_shards.insert(shard);
   }
-  return RepairRun(client_, stop_token, may_shards_return).run();
+  return RepairRun(client_, stop_token, may_shards_return, std::move(outdated_shards)).run();
 }
 
 }  // namespace exnode::meta

@@ -5,6 +5,8 @@ import os
 import shutil
 import time
 
+import pytest
+
 from support import (KIB, LEASE_SECONDS, USER_ID, capture_error, check_precondition,
                      create_directory, find_read_error, format_result, make_content,
                      make_depot_option, run_command, start_workers)
@@ -118,6 +120,26 @@ def test_unlink_of_restored_name_keeps_renamed_file(cluster):
     error = find_read_error(remaining_path, CONTENT)
     assert error is None, (f"reading the name that was not unlinked gave error={error}; "
                            f"fsck problems={cluster.query_json('fsck')['problems']}")
+
+
+def test_write_to_old_name_keeps_renamed_file(cluster):
+    """Half a rename is completed or undone, and does not become a hard link."""
+    old_path, new_path = move_file_and_recover_shard(cluster, 0, 2)
+    assert [path.read_bytes() for path in (old_path, new_path) if path.exists()] == [CONTENT]
+
+
+@pytest.mark.xfail(reason="R24: an inode records only one of its names", strict=True)
+def test_lost_rename_of_hard_link_leaves_one_of_its_names(cluster):
+    """Half a rename of a file with two links does not add a third."""
+    directories = create_cluster(cluster)
+    old_path, new_path = directories[0] / "file", directories[2] / "file"
+    old_path.write_bytes(CONTENT)
+    os.link(old_path, directories[1] / "link")
+    time.sleep(1)
+    cluster.stop_processes(SURVIVOR_NAME)
+    old_path.rename(new_path)
+    lose_and_recover_shard(cluster)
+    assert old_path.exists() != new_path.exists()
 
 
 def test_quota_is_enforced_only_if_listed(cluster):
