@@ -5,12 +5,13 @@ import mmap
 import multiprocessing
 import os
 import random
+import signal
 import time
 
 import pytest
 
 import partitions
-from support import KIB, MIB, libc, make_depot_option, run_workers, start_workers
+from support import KIB, MIB, libc, make_depot_option, measure_seconds, run_workers, start_workers
 
 
 def create_shared_file(cluster):
@@ -74,3 +75,24 @@ def test_sendfile_beside_truncations_from_two_mounts(cluster):
         return zero_count
 
     assert sum(run_workers(count_zeros, 4)) == 0
+
+
+def test_page_fault_after_own_append_waits_for_no_revocation(cluster):
+    """The fault needs the append's commit, whose revocation a stopped mount leaves unanswered."""
+    paths = create_shared_file(cluster)
+    paths[0].write_bytes(b"old")
+    descriptor = os.open(paths[0], os.O_RDWR | os.O_APPEND)
+    mapping = mmap.mmap(descriptor, 0, prot=mmap.PROT_READ)
+    reader = os.open(paths[1], os.O_RDONLY)
+    pid = cluster.list_processes()["mount1"]["pid"]
+    for _ in range(5):
+        os.pread(reader, 1, 0)
+        time.sleep(1)  # For the renewal of that mount's lease.
+        os.kill(pid, signal.SIGSTOP)
+        os.write(descriptor, b"new")
+        fault_seconds = measure_seconds(mapping.__getitem__, 0)
+        sync_seconds = measure_seconds(os.fsync, descriptor)
+        os.kill(pid, signal.SIGCONT)
+        if fault_seconds < sync_seconds and sync_seconds > 0.3:
+            return
+    pytest.fail(f"the fault waited in place of fsync: {fault_seconds=}, {sync_seconds=}")

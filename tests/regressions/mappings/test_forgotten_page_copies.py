@@ -78,3 +78,10 @@ def test_stores_need_no_list_of_changes(cluster):
     os.fsync(second)
     mapping.flush()
     assert os.pread(second, MIB, 0).count(b"S") == MIB
+
+
+def test_counters_take_few_extents_before_version_3(cluster):
+    mapping = mmap.mmap(open_shared_file(cluster, has_old_servers=True)[0], MIB)
+    mapping[:] = b"\1\0\0\0\0\0\0\0" * (MIB // 8)
+    mapping.flush()
+    assert len(cluster.query_json("show", "file")["extents"]) <= 3 * MIB // PAGE_SIZE
