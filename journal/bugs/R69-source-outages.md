@@ -19,9 +19,12 @@ damaged anywhere.
 The timer is gone (K46). A migrator reports which files failed on damage. The shard gives a range up only on
 that evidence, with all remaining depots up, or if operators have retired too many of its depots.
 
+An independent model-run test of that fix found a job that never ended on two corrupt copies and a drained
+lost depot, whose error counted as transient. The fix of N2 ended that.
+
 ## Test
 
-`tests/regressions/jobs/test_job_source_outages.py`.
+`tests/regressions/jobs/test_job_source_outages.py`, `test_destroyed_with_drained_depot.py`.
 
 ## Cost
 

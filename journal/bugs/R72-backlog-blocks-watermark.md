@@ -17,9 +17,12 @@ A pass waited for a full backlog, and watermarks were checked only between passe
 They are checked on every tick. While a tier is being emptied, rules' moves are deferred at half the backlog's
 limit, and only the backlog of an eviction holds up the pass.
 
+An independent model-run test of that fix showed that one watermark's backlog still disabled another. While
+several tiers are being emptied, no backlog holds up the pass.
+
 ## Test
 
-`tests/regressions/jobs/test_watermarks.py`.
+`tests/regressions/jobs/test_watermarks.py`, `test_watermark_siblings.py`.
 
 ## Cost
 

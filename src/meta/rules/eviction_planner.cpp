@@ -13,7 +13,31 @@ constexpr double kCompletionFraction = 0.1;
 /// Replaced bytes are freed within this many lease periods.
 constexpr int kWindowLeasePeriods = 3;
 
+/// Returns whether a rule moves files into a tier that has a watermark.
+bool fills_limited_tier(const pb::RuleSet& rules, const ClusterView& cluster) {
+  return std::ranges::any_of(rules.rules(), [&](const pb::Rule& rule) {
+    const pb::Policy* policy = cluster.find_policy(rule.policy());
+    return policy != nullptr &&
+           std::ranges::count(rules.watermarks(), policy->tier(), &pb::Watermark::tier) != 0;
+  });
+}
+
 }  // namespace
+
+void EvictionPlanner::sum_foreign_bytes(const pb::RuleSet& rules) {
+  foreign_bytes_.assign(rules.watermarks_size(), 0);
+  for (ShardId shard = 0; shard < statuses_.size(); ++shard) {
+    if (shard == context_.get_shard_id()) continue;
+    const pb::RuleStatus& status = statuses_[shard];
+    if (status.rules_version() != rules.version() ||
+        status.incoming_bytes_size() != rules.watermarks_size()) {
+      return foreign_bytes_.clear();
+    }
+    for (int index = 0; index < rules.watermarks_size(); ++index) {
+      foreign_bytes_[index] += status.incoming_bytes(index);
+    }
+  }
+}
 
 void EvictionPlanner::reset_state(const pb::RuleSet& rules) {
   is_evicting_.assign(rules.watermarks_size(), false);
@@ -35,7 +59,7 @@ bool EvictionPlanner::check_watermarks(const pb::RuleSet& rules, const ClusterVi
 
 void EvictionPlanner::plan_evictions(
     const pb::RuleSet& rules, std::move_only_function<void(std::vector<EvictionPlan>)> done) {
-  if (!is_evicting()) return done({});
+  if (!is_evicting() && !fills_limited_tier(rules, *context_.get_cluster())) return done({});
   done_ = std::move(done);
   // This node's map may not list a new shard yet.
   pending_call_count_ =
@@ -50,6 +74,7 @@ void EvictionPlanner::plan_evictions(
                           for (int index = 0; index < rules.watermarks_size(); ++index) {
                             if (is_evicting_[index]) plans[index] = plan_watermark(rules, index);
                           }
+                          sum_foreign_bytes(rules);
                           statuses_.clear();
                           std::exchange(done_, nullptr)(std::move(plans));
                         });

@@ -21,6 +21,9 @@ class EvictionPlanner {
   /// other function that changes this object may be called meanwhile.
   void plan_evictions(const pb::RuleSet& rules,
                       std::move_only_function<void(std::vector<EvictionPlan>)> done);
+  /// Returns the other shards' RuleStatus.incoming_bytes at the last plan_evictions, summed. The
+  /// list is empty unless all have answered.
+  const std::vector<uint64_t>& get_foreign_bytes() const { return foreign_bytes_; }
 
  private:
   struct Eviction {
@@ -32,12 +35,14 @@ class EvictionPlanner {
   };
 
   void update_overhead(Eviction& eviction, const std::string& tier, uint64_t unaccounted_bytes);
+  void sum_foreign_bytes(const pb::RuleSet& rules);
   EvictionPlan plan_watermark(const pb::RuleSet& rules, int index);
 
   LeaderContext& context_;
   std::vector<bool> is_evicting_;
   std::vector<Eviction> evictions_;
   std::vector<pb::RuleStatus> statuses_;  ///< By shard; empty where the call failed.
+  std::vector<uint64_t> foreign_bytes_;
   size_t pending_call_count_ = 0;
   std::move_only_function<void(std::vector<EvictionPlan>)> done_;
 };

@@ -12,7 +12,46 @@ void MoveGate::refresh_state() {
   incoming_bytes_.clear();
 }
 
-void MoveGate::start_pass() {
+void MoveGate::finish_pass() {
+  for (auto& [tier, announcement] : announcements_) {
+    // Shards whose announcements have blocked each other withdraw them at random.
+    const bool withdraws = announcement.usable_bytes > 0 && context_.generate_random() % 2 == 0;
+    announcement = {.usable_bytes = withdraws ? 0 : announcement.new_bytes};
+  }
+}
+
+uint64_t MoveGate::get_incoming_bytes(const std::string& tier) {
+  return static_cast<uint64_t>(load_incoming_bytes(tier) + announcements_[tier].usable_bytes);
+}
+
+bool MoveGate::reserve_space(const Destination& destination, int index, double high,
+                             double file_bytes) {
+  const auto fits = [&](double byte_count) {
+    TierSpace space = destination.space;
+    space.used_bytes += static_cast<uint64_t>(byte_count);
+    return !space.has_reached(high);
+  };
+  const double own_bytes = load_incoming_bytes(destination.tier) + file_bytes;
+  const bool fits_beside_others =
+      fits(own_bytes + static_cast<double>(foreign_bytes_.empty() ? 0 : foreign_bytes_[index]));
+  // Every other shard may queue as much at the same time.
+  const uint32_t shard_count = context_.get_cluster()->get_shard_count();
+  if (fits(file_bytes * shard_count)) return fits_beside_others && fits(own_bytes * shard_count);
+  if (foreign_bytes_.empty()) return false;
+  Announcement& announcement = announcements_[destination.tier];
+  const bool is_announced = file_bytes <= announcement.usable_bytes;
+  if (is_announced && fits_beside_others) {
+    announcement.usable_bytes -= file_bytes;
+    return true;
+  }
+  if (announcement.new_bytes == 0 && (fits_beside_others || (is_announced && fits(own_bytes)))) {
+    announcement.new_bytes = file_bytes;
+  }
+  return false;
+}
+
+void MoveGate::start_pass(std::vector<uint64_t> foreign_bytes) {
+  foreign_bytes_ = std::move(foreign_bytes);
   for (auto& [policy, destination] : destinations_) destination.has_eviction = false;
 }
 
@@ -69,7 +108,9 @@ bool MoveGate::accept_move(const RulePass::Move& move, const pb::RuleSet& rules,
   }
   const bool is_eviction = move.action >= rules.rules_size();
   const bool yields_to_evictions = !is_eviction && std::ranges::count(is_evicting, true) != 0;
+  // One watermark's backlog must not hold up the pass that another needs.
   if ((yields_to_evictions && destination.is_half_full()) ||
+      (destination.is_full() && std::ranges::count(is_evicting, true) > 1) ||
       (destination.is_full() && context_.get_time() >= destination.progress_time + kStallTimeout)) {
     if (!delay_reason_.empty()) return false;
     delay_reason_ = fmt::format("the backlog of policy '{}' is full", destination.name);
@@ -81,11 +122,8 @@ bool MoveGate::accept_move(const RulePass::Move& move, const pb::RuleSet& rules,
   for (int index = 0; !is_eviction && index < rules.watermarks_size(); ++index) {
     const pb::Watermark& watermark = rules.watermarks(index);
     if (watermark.tier() != destination.tier) continue;
-    TierSpace space = destination.space;
-    // Every other shard may queue as much at the same time.
-    space.used_bytes += static_cast<uint64_t>((incoming_bytes + file_bytes) *
-                                              context_.get_cluster()->get_shard_count());
-    if (!is_evicting[index] && !space.has_reached(watermark.high())) continue;
+    if (!is_evicting[index] && reserve_space(destination, index, watermark.high(), file_bytes))
+      continue;
     if (!delay_reason_.empty()) return false;
     delay_reason_ = fmt::format("tier '{}' has no room below its high watermark", destination.tier);
     return false;
@@ -97,9 +135,11 @@ bool MoveGate::accept_move(const RulePass::Move& move, const pb::RuleSet& rules,
   return true;
 }
 
-bool MoveGate::must_wait(bool is_evicting) {
+bool MoveGate::must_wait(const std::vector<bool>& is_evicting) {
+  const auto eviction_count = std::ranges::count(is_evicting, true);
+  if (eviction_count > 1) return false;
   return std::ranges::any_of(destinations_, [&](const auto& entry) {
-    return (!is_evicting || entry.second.has_eviction) && entry.second.is_full() &&
+    return (eviction_count == 0 || entry.second.has_eviction) && entry.second.is_full() &&
            load_destination(entry.first).is_full() &&
            context_.get_time() < entry.second.progress_time + kStallTimeout;
   });

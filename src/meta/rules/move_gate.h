@@ -22,10 +22,15 @@ class MoveGate {
   /// `is_evicting` has one element for each watermark of `rules`.
   bool accept_move(const RulePass::Move& move, const pb::RuleSet& rules,
                    const std::vector<bool>& is_evicting);
-  /// Returns true while the pass should wait for migrators to shorten a full backlog. While a tier
-  /// `is_evicting`, only a backlog to which this pass has added an eviction holds it up.
-  bool must_wait(bool is_evicting);
-  void start_pass();
+  /// Returns true while the pass should wait for migrators to shorten a full backlog. While one
+  /// tier is evicting, only a backlog to which this pass has added an eviction holds it up, and
+  /// while several are, none does.
+  bool must_wait(const std::vector<bool>& is_evicting);
+  /// `foreign_bytes` is EvictionPlanner::get_foreign_bytes, fetched after the last pass ended.
+  void start_pass(std::vector<uint64_t> foreign_bytes);
+  void finish_pass();
+  /// Returns an element of RuleStatus.incoming_bytes.
+  uint64_t get_incoming_bytes(const std::string& tier);
   std::string take_delay_reason() { return std::exchange(delay_reason_, {}); }
 
  private:
@@ -49,13 +54,24 @@ class MoveGate {
     }
   };
 
+  /// A file that exceeds this shard's share of a tier's space moves only in the pass after the one
+  /// that announced its size, so of two shards with such files at least one sees the other's.
+  struct Announcement {
+    double usable_bytes = 0;
+    double new_bytes = 0;
+  };
+
+  /// Returns whether `file_bytes` more keep the tier of watermark `index` below `high`.
+  bool reserve_space(const Destination& destination, int index, double high, double file_bytes);
   Destination& load_destination(PolicyId policy);
   /// Returns the raw bytes that this shard's queued migrations will add to `tier`.
   double& load_incoming_bytes(const std::string& tier);
 
   LeaderContext& context_;
   std::map<PolicyId, Destination> destinations_;
-  std::map<std::string, double> incoming_bytes_;  ///< By tier.
+  std::map<std::string, double> incoming_bytes_;       ///< By tier.
+  std::map<std::string, Announcement> announcements_;  ///< By tier.
+  std::vector<uint64_t> foreign_bytes_;
   std::string delay_reason_;
 };
 

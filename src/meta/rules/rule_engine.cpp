@@ -50,7 +50,7 @@ void RuleEngine::adopt_rules(const pb::RuleSet& rules) {
 
 void RuleEngine::start_pass(std::vector<EvictionPlan> plans) {
   is_resumed_ = stored_cursor_ != 0;
-  gate_.start_pass();
+  gate_.start_pass(planner_.get_foreign_bytes());
   checkpoint_time_ = context_.get_time();
   pass_.emplace(context_, rules_,
                 RulePass::Options{.cursor = stored_cursor_,
@@ -78,7 +78,7 @@ void RuleEngine::continue_pass() {
                                     ? stored_cursor_ != 0
                                     : context_.get_time() >= checkpoint_time_ + kCheckpointInterval;
   if (!moves_.empty() || needs_checkpoint) return propose_moves();
-  if (!is_finished && inode_budget_ > 0 && !gate_.must_wait(planner_.is_evicting()))
+  if (!is_finished && inode_budget_ > 0 && !gate_.must_wait(planner_.get_evicting_flags()))
     return run_step();
   if (is_finished) finish_pass();
   is_busy_ = false;
@@ -127,6 +127,7 @@ void RuleEngine::finish_pass() {
       get_counter("exnode_meta_rule_selected_files_total", "Files that rule passes chose to move");
   last_pass_ = pass_->build_result();
   pass_.reset();
+  gate_.finish_pass();
   ++pass_count_;
   evaluated_files.Increment(static_cast<double>(last_pass_.file_count()));
   for (const pb::FileCount& count : last_pass_.selected()) {
@@ -157,6 +158,9 @@ void RuleEngine::get_status(const Caller& /*caller*/, pb::Empty /*request*/,
   for (const pb::WorkQueue& queue : list_queues(*snapshot)) {
     if (get_queue_kind(queue.id()) != QueueKind::kPolicy) continue;
     add_count(*status.mutable_backlog(), queue.task_count(), queue.task_bytes());
+  }
+  for (const pb::Watermark& watermark : rules_.watermarks()) {
+    status.add_incoming_bytes(gate_.get_incoming_bytes(watermark.tier()));
   }
   callback(std::move(status));
 }
