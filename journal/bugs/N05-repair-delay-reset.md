@@ -17,6 +17,9 @@ The outage's start was only in the leader's memory.
 From format version 3, the map stores the outage's duration 12 times in each repair delay. A duration needs no
 agreement of clocks.
 
+An independent model-run test of that fix used terms shorter than a twelfth of the delay, which stored nothing.
+A new leader now stores the duration after 1 s, and then at growing intervals.
+
 ## Test
 
 `tests/regressions/core/test_repair_delay_reset.py`.

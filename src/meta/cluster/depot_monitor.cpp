@@ -184,6 +184,9 @@ void DepotMonitor::tick() {
   const bool is_space_due = is_space_update_due(now);
   const bool is_health_due =
       map_->format_version() >= 2 && now - health_update_time_ >= kHealthInterval;
+  // A new leader stores outages sooner, as its term may be short too.
+  const Duration outage_interval = std::min<Duration>(get_repair_delay() / kOutageUpdateCount,
+                                                      (kHealthInterval + now - start_time_) / 2);
   pb::UpdateDepotsRequest request;
   for (auto& [id, depot] : depots_) {
     update_outages(depot, now);
@@ -196,8 +199,7 @@ void DepotMonitor::tick() {
                                 health.is_unchecked() != published.health().is_unchecked();
     const Duration outage = state == pb::DEPOT_STATE_DOWN ? now - depot.out_of_service_since : 0s;
     const bool is_outage_due =
-        map_->format_version() >= 3 &&
-        outage - get_published_outage(published) >= get_repair_delay() / kOutageUpdateCount;
+        map_->format_version() >= 3 && outage - get_published_outage(published) >= outage_interval;
     if (state == published.state() && !is_outage_due && !(is_space_due && has_new_space) &&
         !(is_health_due && has_new_health)) {
       continue;

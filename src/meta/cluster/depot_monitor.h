@@ -77,6 +77,7 @@ class DepotMonitor final : public LeaderService {
   LeaderContext& context_;
   std::shared_ptr<const pb::ClusterMap> map_;
   std::map<DepotId, Observation> depots_;
+  const TimePoint start_time_ = context_.get_time();
   TimePoint space_update_time_;
   TimePoint health_update_time_;
   bool is_updating_ = false;
