@@ -25,6 +25,10 @@ The first design refused a commit with `kReservationClosed`. A repetition of an 
 been uploaded and appended again, so commits get `kBusy` until the segment is closed, and the replicated
 handler decides.
 
+An independent model-run test of the first fix restored the depots from a backup. Such a restart is too short
+to leave service, so the commit was still accepted. From format version 3 a reservation stores the sum of its
+depots' instance IDs, and any restart closes it.
+
 ## Test
 
 `tests/regressions/core/test_commit_to_lost_depots.py`.

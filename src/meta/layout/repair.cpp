@@ -5,6 +5,7 @@
 #include "client/operations/layout.h"
 #include "exnode/segment_geometry.h"
 #include "meta/layout/segment_editor.h"
+#include "meta/layout/target_checks.h"
 
 namespace exnode::meta {
 namespace {
@@ -46,6 +47,7 @@ Result<pb::ReserveFragmentReply> open_replacement(CommandContext& context,
       segments.open_replacement(request.segment(), index, request.depot(), request.session());
   *reply.mutable_segment() = record->segment();
   reply.set_reservation(get_reservation(reply.replacement().allocation()));
+  store_depot_instances(context, reply.reservation(), request.depot_instance());
   reply.set_fragment_index(index);
   reply.set_damaged_fragments(record->damaged_fragments());
   segments.flush();

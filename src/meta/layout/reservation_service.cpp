@@ -49,14 +49,14 @@ Result<std::span<const DepotId>> get_excluded_depots(
   return std::span(depots.data(), size_t(depots.size()));
 }
 
-/// Returns whether a depot has new labels, or has left service.
+/// Returns whether a depot has new labels, has restarted, or has left service.
 bool has_depot_changes(const ClusterView& previous, const ClusterView& current) {
-  const auto has_left_service = [&](const pb::DepotInfo& depot) {
+  const auto has_changed = [&](const pb::DepotInfo& depot) {
     const pb::DepotInfo* old_depot = previous.find_depot(depot.id());
-    return depot.state() != pb::DEPOT_STATE_UP &&
-           (old_depot == nullptr || old_depot->state() == pb::DEPOT_STATE_UP);
+    return old_depot == nullptr || old_depot->instance_id() != depot.instance_id() ||
+           (old_depot->state() == pb::DEPOT_STATE_UP && depot.state() != pb::DEPOT_STATE_UP);
   };
-  return std::ranges::any_of(current.get_map().depots(), has_left_service) ||
+  return std::ranges::any_of(current.get_map().depots(), has_changed) ||
          !list_relabeled_depots(previous, current).empty();
 }
 
@@ -67,8 +67,11 @@ Result<pb::ReserveReply> open_segments(CommandContext& context,
   pb::ReserveReply reply;
   *reply.mutable_segments() = request.segments();
   SegmentEditor segments(context);
-  for (pb::Segment& segment : *reply.mutable_segments()) {
-    segments.open_segment(segment, request.session());
+  for (int index = 0; index < reply.segments_size(); ++index) {
+    segments.open_segment(*reply.mutable_segments(index), request.session());
+    if (index < request.depot_instances_size()) {
+      store_depot_instances(context, reply.segments(index).id(), request.depot_instances(index));
+    }
   }
   segments.flush();
   return reply;
@@ -126,7 +129,7 @@ void ReservationService::check_depot_changes() {
   const auto snapshot = context_.get_snapshot();
   for (const auto& [id, reservation] : open_reservations_) {
     const auto record = find_segment(*snapshot, id);
-    if (record && (has_depot_out_of_service(record->segment(), *checked_cluster_) ||
+    if (record && (has_failed_depot(*snapshot, record->segment(), *checked_cluster_) ||
                    is_placement_outdated(record->segment(), *checked_cluster_))) {
       closing_queue_.insert(id);
     }
@@ -152,6 +155,9 @@ void ReservationService::reserve_segments(const Caller& caller, pb::ReserveReque
   auto plan = plan_segments(caller.session, request);
   if (!plan) return callback(std::unexpected(plan.error()));
   plan->command.set_session(caller.session);
+  for (const pb::Segment& segment : plan->command.segments()) {
+    plan->command.add_depot_instances(sum_depot_instances(segment, placer_->get_cluster()));
+  }
   context_.propose(op::kOpenSegments, plan->command, pb::PRIORITY_FOREGROUND,
                    [this, reserve_access = plan->reserve_access,
                     callback = std::move(callback)](Result<pb::ReserveReply> reply) mutable {
@@ -160,7 +166,7 @@ void ReservationService::reserve_segments(const Caller& caller, pb::ReserveReque
                        // The map may have changed since the plan. A compaction may use other tiers.
                        const auto cluster = context_.get_cluster();
                        if (open_reservations_.contains(segment.id()) &&
-                           (has_depot_out_of_service(segment, *cluster) ||
+                           (has_failed_depot(*context_.get_snapshot(), segment, *cluster) ||
                             (reserve_access != pb::RESERVE_ACCESS_COMPACTION &&
                              is_placement_outdated(segment, *cluster)))) {
                          closing_queue_.insert(segment.id());
@@ -334,6 +340,7 @@ Result<pb::OpenReplacementRequest> ReservationService::plan_replacement(
   command.set_segment(request.segment());
   command.set_allocation(request.allocation());
   command.set_depot(TRY(placer_->place_replacement(policy, options, locations, index, random_)));
+  command.set_depot_instance(placer_->get_cluster().find_depot(command.depot())->instance_id());
   command.set_placement_version(record->placement_version());
   return command;
 }

@@ -4,11 +4,17 @@
 #include "proto/layout.pb.h"
 
 /// The leader's checks that a command's new fragments still protect their bytes. A command may
-/// arrive long after its upload, when a depot has failed or moved.
+/// arrive long after its upload, when a depot has failed, moved, or restarted on an older disk.
 namespace exnode::meta {
 
-/// Returns whether a depot of `segment` is down, lost or replaced.
-bool has_depot_out_of_service(const pb::Segment& segment, const ClusterView& cluster);
+/// Returns a value that changes whenever the process of a depot of `segment` does.
+uint64_t sum_depot_instances(const pb::Segment& segment, const ClusterView& cluster);
+/// Stores such a value with an open reservation, from format version 3 on.
+void store_depot_instances(CommandContext& context, ReservationId id, uint64_t depot_instances);
+
+/// Returns whether a depot of the open `segment` is out of service, or has restarted since the
+/// reservation.
+bool has_failed_depot(const Reader& store, const pb::Segment& segment, const ClusterView& cluster);
 
 /// Fails with kBusy until ReservationService has closed such a segment. The handler then refuses
 /// the commit, unless it is a repetition of one that was applied.
