@@ -50,8 +50,8 @@ class Ring:
         self.submissions = mmap.mmap(self.descriptor, 64 * entry_count, offset=0x10000000)
         struct.pack_into(f"{entry_count}I", self.memory, array_offset, *range(entry_count))
 
-    def register_empty_file_slot(self):
-        slot = ctypes.c_int(-1)
+    def register_file_slot(self, descriptor=-1):
+        slot = ctypes.c_int(descriptor)
         call_kernel(SYS_IO_URING_REGISTER, self.descriptor, 2, ctypes.addressof(slot), 1)
 
     def run_batch(self, *submissions):
@@ -123,7 +123,7 @@ def test_close_saves_bytes(cluster, file_index):
     cluster.create(make_depot_option(4), mount_count=2)
     mount_pid = cluster.list_processes()["mount1"]["pid"]
     ring = Ring(8)
-    ring.register_empty_file_slot()
+    ring.register_file_slot()
     path = ctypes.create_string_buffer(bytes(cluster.mounts[1] / "file"))
     content = ctypes.create_string_buffer(b"x" * FILE_SIZE)
     descriptor, = ring.run_batch(make_submission(
@@ -172,3 +172,25 @@ def test_plain_aio_writes_at_the_end_may_overlap(cluster):
     for descriptor in descriptors:
         write_records(descriptor, 1)
     assert [capture_error(os.fsync, descriptor) for descriptor in descriptors] == [None, None]
+
+
+@pytest.mark.xfail(reason="G5: the flags of an io_uring write are unknown", strict=True)
+def test_plain_ring_writes_at_the_end_may_overlap(cluster):
+    cluster.create(make_depot_option(4), mount_count=2)
+    for index in range(5):
+        descriptors = [os.open(mount / f"file{index}", os.O_WRONLY | os.O_CREAT)
+                       for mount in cluster.mounts]
+        for descriptor in descriptors:
+            write_through_ring(descriptor, b"header", 0)
+        assert [capture_error(os.fsync, descriptor) for descriptor in descriptors] == [None, None]
+
+
+@pytest.mark.xfail(reason="N11: the mount does not learn of a registration", strict=False)
+def test_close_of_registered_descriptor_saves_bytes(cluster):
+    cluster.create(make_depot_option(4), mount_count=2)
+    ring, content = Ring(8), ctypes.create_string_buffer(FILE_SIZE)
+    with open(cluster.mounts[1] / "file", "wb") as file:
+        ring.register_file_slot(file.fileno())
+    ring.run_batch(make_submission(OP_WRITE, 0, content, FILE_SIZE, flags=IOSQE_FIXED_FILE))
+    check_precondition(ring.run_batch(make_submission(OP_CLOSE, file_index=1)) == [0], "close")
+    assert (cluster.mounts[0] / "file").stat().st_size == FILE_SIZE

@@ -1,0 +1,14 @@
+# K12: an old mapping reverts after a lost write (open)
+
+**Found by.** Documented as a limit; an independent model-run test reproduced it.
+
+**Symptom.** `lostlost` became the saved bytes and zeros, without `SIGBUS`.
+
+**Cause.** All handles share one inode's pages, and the kernel maps a cached page without a request.
+
+**Attempt.** While another handle has a pending loss, page fills failed with `EIO`. That passed the tests of
+K12 and of K14's mapping, and failed three cases of
+`test_new_handle_reads_saved_content_beside_an_idle_writer_with_a_loss`: one idle handle would keep every new
+process from mapping the file. It was undone. A second node ID for later handles was not built.
+
+**Test.** An expected failure in `tests/regressions/mappings/test_kernel_state_after_loss.py`.

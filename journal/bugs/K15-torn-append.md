@@ -1,0 +1,19 @@
+# K15: an append of over 256 pages was torn
+
+**Found by.** Documented as a limit; an independent model-run test reproduced it.
+
+**Symptom.** Another mount's append landed inside 363 of 400 gathered records.
+
+**Cause.** The kernel splits the call into requests, and does not mark the last.
+
+**Fix.** The first request takes the whole record from the caller's memory, and the others only compare their
+bytes. Holding the batch open instead was rejected by reasoning: after `EFAULT`, a synchronous write would
+return unsaved bytes.
+
+**Still open.** Records over 4 MiB, which bounds the memory, and asynchronous or untraceable callers.
+
+**Test.** `tests/regressions/mappings/test_two_mounts.py`, with one expected failure.
+
+**Cost.** One read of `/proc` for each append of 256 bytes or more. Measured in three alternating runs against
+17f7a9b, on tmpfs without throttling, on 32 shared cores at a load average near 200: 4 KiB took 43 to 60 µs
+instead of 31 to 57.

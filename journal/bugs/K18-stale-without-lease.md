@@ -1,0 +1,21 @@
+# K18: a paused or cut-off mount served old pages and sizes (partly open)
+
+**Found by.** Documented as a limit; an independent model-run test reproduced it.
+
+**Symptom.** After another mount's `fsync`, a mapping gave the old byte, and copies ended early.
+
+**Cause.** The kernel uses its pages and size without a request. The drop at the end of a lease waited behind
+a page fault, and a stopped mount dropped nothing.
+
+**Fix.** That drop passes fills in progress. A file with only read-only handles gets the size 2^62 while it
+has no lease, so that reads ask the mount. The watchdog drops the pages of a mount that has been stopped for
+500 ms.
+
+**Still open.** The size of a file with a writable handle, since appends take their offset from it, and of
+idle files; the size on a paused mount; pages after one whose write-back or fill waits for that mount; a
+freeze that includes the watchdog. No fix was tried for these.
+
+**Test.** `tests/regressions/mappings/test_partitioned_mount.py` and `test_two_mounts.py`, each with an
+expected failure.
+
+**Cost.** Pages are filled again after such a pause, and reads at the end wait during an outage (reasoned).

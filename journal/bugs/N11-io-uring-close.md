@@ -1,0 +1,17 @@
+# N11: `IORING_OP_CLOSE` of a direct descriptor saved nothing
+
+**Found by.** An independent model-run test of the mount.
+
+**Symptom.** Another mount saw size 0 for 99 of 100 closed files.
+
+**Cause.** The kernel sends no FLUSH for that close.
+
+**Fix.** Each write through a handle that `io_uring` opened is saved before it completes.
+
+**Still open.** Untraceable callers, and descriptors that are registered after an ordinary `open`.
+
+**Test.** `tests/regressions/mappings/test_asynchronous_io.py`, with one expected failure.
+
+**Cost.** Such writes cost as much as with `O_DSYNC`. Measured in three alternating runs against 17f7a9b, on
+tmpfs without throttling, on 32 shared cores at a load average near 200: opening for writing and closing took
+80 to 149 µs instead of 33 to 75.

@@ -1,0 +1,29 @@
+# R10: bytes that `read` put into a mapping were lost
+
+**Found by.** An independent model-run test of the mount.
+
+**Symptom.** `pread` into a shared mapping, `msync` and `fsync` succeeded, and whole pages were zeros.
+
+**Cause.** Every handle is direct, so the kernel pins the destination during a READ. Any drop detaches pinned
+pages, and the mount dropped all pages after each commit, also its own.
+
+**Fix.** Own commits drop nothing. For another mount's change, the shard's ring of changes says which pages to
+drop. An unlock writes pages back by opening and closing the file, and a failover keeps them while their lease
+lasts. The kernel still drops all pages at every `mmap`, so a synchronous read from this mount finds its
+destination with `PROCMAP_QUERY`, and also writes the bytes to the mapped file.
+
+**Failed attempts.** The first version of that write did not drop the range beforehand. Earlier stores were
+then written back over it, and all 8,192 pages of a test were wrong. A prototype's wait for READs in progress
+saved nothing, since pinning precedes the request.
+
+**Still open.** Pins by another file system's `O_DIRECT`, AIO or RDMA, and reads before Linux 6.11 or by an
+untraceable caller, beside an `mmap`, a change of that page or a lapsed lease. The mount receives no request
+for such a pin or for `mmap` (`fuse_file_mmap`). Before format version 3, any remote commit drops all pages.
+
+**Test.** `tests/regressions/mappings/test_shared_mappings.py`; `test_read_into_mapping_*` in
+`test_mapped_array.py`, with one expected failure.
+
+**Cost.** One more record for each commit but a file's first, in a ring of 262,144 for each shard (not
+measured). Measured in three alternating runs against 17f7a9b, on tmpfs without throttling, on 32 shared cores
+at a load average near 200: a cached 4 KiB read by a user with a writable mapping took 51 to 70 µs instead of
+23 to 27.
