@@ -241,9 +241,8 @@ Activity Connection::sample_activity() {
   payload_time = std::max(payload_time, paced_time);
   if (has_received_bytes_) contact_time = now - info.tcpi_last_data_recv * 1ms;
   if (has_incomplete_frame_) payload_time = std::max(payload_time, contact_time);
-  // The kernel of a stopped peer still answers retransmissions, but acknowledges no new byte.
-  if (outgoing_size >= kMinOutgoingPayloadSize && sent_size_ - outgoing_size > delivered_size_) {
-    delivered_size_ = sent_size_ - outgoing_size;
+  // With nothing in flight, an acknowledgment only answers a probe of a closed window.
+  if (outgoing_size >= kMinOutgoingPayloadSize && info.tcpi_unacked > 0) {
     payload_time = std::max<TimePoint>(payload_time, now - info.tcpi_last_ack_recv * 1ms);
   }
   return activity_;
@@ -472,7 +471,6 @@ Result<bool> Connection::write_active_frames(Transport& transport) {
 
 void Connection::remove_written_bytes(size_t size) {
   record_job_traffic(&Link::outgoing, size);
-  sent_size_.fetch_add(static_cast<int64_t>(size), std::memory_order_relaxed);
   if (paced_stream_) {
     const size_t header_size = std::min(size, piece_header_.size());
     piece_header_.erase(0, header_size);

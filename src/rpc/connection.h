@@ -131,8 +131,6 @@ class Connection : public LoopResource, public std::enable_shared_from_this<Conn
   bool is_writing_ = true;  // The handshake is the first writer.
   bool has_write_request_ = false;
   Activity activity_;
-  std::atomic<int64_t> sent_size_ = 0;  // All that the transport has taken.
-  int64_t delivered_size_ = 0;  // The acknowledged part of that, when it was last seen to grow.
   std::atomic<bool> has_received_bytes_ = false;  // Since the handshake.
   std::atomic<bool> has_incomplete_frame_ = false;
   std::atomic<bool> is_closed_ = false;

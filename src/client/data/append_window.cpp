@@ -18,6 +18,8 @@ constexpr Duration kFirstReplyAllowance = 2s;
 constexpr int kStragglerFactor = 4;
 /// One whose channel advances must also lag by this many stall check intervals.
 constexpr int kMinLagIntervalCount = 25;
+/// Slower peers may share this client's saturated link, on which flows advance unevenly.
+constexpr Duration kMaxPeerLatency = 250ms;
 /// More slow depots than this mean a general overload, to which each repeated upload would add.
 constexpr ptrdiff_t kMaxSlowDepotCount = 4;
 /// After this time, a foreground append gives up a depot that is down even without an alternative.
@@ -224,14 +226,16 @@ void AppendWindow::exclude_straggler(const Batch& batch, uint32_t index) {
 }
 
 bool AppendWindow::Batch::has_stragglers(TimePoint now) const {
-  return last_reply_time && now - start_time > kStragglerFactor * (*last_reply_time - start_time);
+  return last_reply_time && *last_reply_time - start_time < kMaxPeerLatency &&
+         now - start_time > kStragglerFactor * (*last_reply_time - start_time);
 }
 
 void AppendWindow::check_for_stall(std::unique_lock<std::mutex>& lock) {
   if (batches_.empty() || error_) return;
   const uint64_t pending_fragments = batches_.front().pending_fragments;
   const TimePoint due_time = batches_.front().due_time;
-  const bool has_stragglers = batches_.front().has_stragglers(Clock::now());
+  const bool are_peers_idle = (batches_.back().pending_fragments & ~pending_fragments) == 0;
+  const bool has_stragglers = are_peers_idle && batches_.front().has_stragglers(Clock::now());
   const Duration age = Clock::now() - batches_.front().start_time;
   const bool is_lagging =
       has_stragglers &&
