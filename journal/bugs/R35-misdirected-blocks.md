@@ -1,0 +1,18 @@
+# R35: misdirected blocks passed their checksums
+
+**Found by.** An independent model-run test of the data path, and one of the depots.
+
+**Symptom.** One depot's file with another allocation's contents gave wrong bytes, and migration kept
+them.
+
+**Cause.** A checksum covered neither the allocation nor the offset, and lay in the same file.
+
+**Fix.** New allocations mask each stored checksum with a hash of both. The flag is in the index, where a
+misdirected block cannot change it. For older allocations, each read carries the segment's fragment
+checksum, which the depot verifies. See also D3.
+
+**Test.** `tests/regressions/data/test_misdirected_fragment.py`.
+
+**Cost.** Depot format version 2. Each read of an older allocation also reads up to 16 checksum blocks,
+and a truncated one serves nothing (reasoned). The scrub and older clients cannot check older
+allocations.
