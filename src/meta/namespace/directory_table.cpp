@@ -72,6 +72,7 @@ pb::DirectoryEntry make_directory_entry(const pb::StoredEntry& stored, uint64_t 
   entry.set_inode(stored.inode());
   entry.set_type(stored.type());
   entry.set_cookie(cookie);
+  entry.set_is_replacement(stored.is_replacement());
   return entry;
 }
 

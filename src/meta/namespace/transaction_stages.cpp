@@ -350,6 +350,7 @@ class StageRunner {
     pb::StoredEntry& stored = edit_entry(entry);
     stored.set_inode(inode);
     stored.set_type(type);
+    stored.set_is_replacement(context_.format_version >= 3 && inode != 0 && entry.inode() != 0);
     context_.invalidated.push_back({entry.directory(), entry.name()});
     context_.lease_offers.push_back({entry.directory(), entry.name(), S_ISDIR(type)});
     if (entry.inode() != 0)

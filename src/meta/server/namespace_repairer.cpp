@@ -28,6 +28,7 @@ struct Link {
   InodeId directory = 0;
   std::string name;
   uint32_t type = 0;
+  bool is_replacement = false;
 };
 
 bool is_in_lost_and_found(InodeId id, const Link& link) {
@@ -127,7 +128,8 @@ class RepairRun {
     for (const InodeId id : ids) links[id] = {};
     TRY(scanner_.scan_entries([&](InodeId directory, const pb::DirectoryEntry& entry) {
       const auto found = links.find(entry.inode());
-      if (found != links.end()) found->second.push_back({directory, entry.name(), entry.type()});
+      if (found != links.end())
+        found->second.push_back({directory, entry.name(), entry.type(), entry.is_replacement()});
     }));
     return links;
   }
@@ -175,6 +177,11 @@ class RepairRun {
         (is_outdated(links.front()) || !std::ranges::all_of(others, is_outdated))) {
       return {};
     }
+    // Undoing a rename cannot restore the file that it replaced.
+    const auto is_irreversible = [&](const Link& link) {
+      return link.is_replacement && !is_outdated(link);
+    };
+    if (std::ranges::any_of(others, is_irreversible)) return {};
     TRY(remove_links(inode.id(), others));
     links.resize(1);
     return {};

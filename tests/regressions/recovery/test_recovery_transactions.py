@@ -128,6 +128,19 @@ def test_write_to_old_name_keeps_renamed_file(cluster):
     assert [path.read_bytes() for path in (old_path, new_path) if path.exists()] == [CONTENT]
 
 
+def test_target_of_replacing_rename_still_exists(cluster):
+    directories = create_cluster(cluster)
+    source, target = directories[0] / "result.tmp", directories[2] / "result"
+    target.write_bytes(b"old")
+    source.write_bytes(b"new")
+    time.sleep(1)
+    cluster.stop_processes(SURVIVOR_NAME)
+    source.rename(target)
+    time.sleep(1)
+    lose_and_recover_shard(cluster)
+    assert target.read_bytes() == b"new"
+
+
 @pytest.mark.xfail(reason="R24: an inode records only one of its names", strict=True)
 def test_lost_rename_of_hard_link_leaves_one_of_its_names(cluster):
     """Half a rename of a file with two links does not add a third."""
