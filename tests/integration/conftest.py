@@ -16,6 +16,15 @@ CRASH_PATTERN = re.compile(r".*(CHECK\(.*\) failed|Sanitizer|runtime error:|term
                            r"\*\*\* SIG\w+ received).*")
 
 
+def pytest_collection_modifyitems(items):
+    """Spread the long upgrade tests, which one worker would otherwise run in turn at the end."""
+    upgrades = [item for item in items if item.get_closest_marker("upgrade")]
+    interval = len(items) // (len(upgrades) + 1)
+    for index, item in enumerate(upgrades):
+        items.remove(item)
+        items.insert(index * interval, item)
+
+
 @contextmanager
 def run_cluster(*options, cluster_type=Cluster):
     """Run a cluster under TMPDIR; EXNODE_KEEP_CLUSTERS=1 keeps its directory afterwards."""
