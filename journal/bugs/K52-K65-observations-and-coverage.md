@@ -1,0 +1,29 @@
+# K52 to K65: unexplained observations and gaps in the tests
+
+**Found by:** a model-run review of the project's own journal. None is a reproduced bug yet.
+
+| ID | Subject | State |
+|---|---|---|
+| K52 | Memory grows in fault runs | Not examined |
+| K53 | Failures under emulated Linux 6.1 | Not seen again in 62 tests there; the cause is still unknown |
+| K54, K56 | Timeouts and stalls in the stall benchmark | Not examined |
+| K55 | Unexpected bytes from a corrupt range | An independent model-run test made 180 such reads, and got only `EIO`, the right bytes or a right prefix. That supports a short read |
+| K57 | Wrong bytes whose causes were only inferred | Not seen in 473,000 further checked calls; no directed test |
+| K58 | Failures under extreme load | Not examined |
+| K59 | An hour of the history check failed on a slow depot stop | That is R46 |
+| K60 | Calls and faults that the history check omits | It now has handled signals. Killed callers, created policies, reads into mappings, stores beside writes, sparse copies and resizes through evicted handles have only directed tests |
+| K61 | Tests outside the gate | The exhaustive and upgrade tests are in it. TSan, Linux 6.1, guided fuzzing and real programs are not |
+| K62 to K65 | Torn writes, the simulation's reach, untried platforms, skipped tests | Unchanged |
+
+## Checks that had been weakened
+
+| Check | State |
+|---|---|
+| Any fault since a handle's open excused a lost write | Only a fault that overlaps the write does |
+| A mount's clock jump excused its errors and stale pages | It excuses nothing |
+| A critical `status` passed for every caller of the harness | Only for those that poll |
+| `FILE_COUNT` of `test_open_files.py` was halved | Restored; it passes |
+| The link simulation got 10 s to use a larger capacity | 5 s again. The first probe now follows after 4 s instead of 8 s, which costs one more short queue |
+| An old reader's `fstat` became a path's `stat` in `test_write_back.py` | Not restored |
+| One disk fault excuses missing allocations on all depots | Not narrowed: `fsck` does not name their depots |
+| P4 is not checked after `policy unset` | Not narrowed: the rules may then choose any policy |
