@@ -1,4 +1,4 @@
-# G6: a mapped array became a million extents before format version 3
+# G6: a mapped array became a million extents before format version 3 (open)
 
 **Found by.** An independent model-run retest of the fixes for R10 to R20, K1 and K2, which caused it.
 
@@ -6,9 +6,7 @@
 
 **Cause.** Without conditional commits, only the changed bytes were written.
 
-**Fix.** Until the cluster is at version 3, a page with over 8 runs of stores also writes its gaps of under 8
-bytes.
+**Attempt.** A page with over 8 runs of stores also wrote its gaps of under 8 bytes. That
+[lost stores](S03-joined-gaps.md), and was undone. The extents cost time and metadata, but no byte is wrong.
 
-**Test.** `tests/regressions/mappings/test_forgotten_page_copies.py`.
-
-**Cost.** Until then, another mount's concurrent bytes in such a gap can be undone, as in K2 (reasoned).
+**Test.** An expected failure in `tests/regressions/mappings/test_forgotten_page_copies.py`.

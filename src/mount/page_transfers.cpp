@@ -74,19 +74,23 @@ Status restore_copies(Request& request, const OpenFile& file, uint64_t offset,
   const auto changes = mount.file_io->list_data_changes(record, data_version, stop_token,
                                                         client::CallOptions().timeout);
   if (!changes) return {};
+  std::vector<bool> is_written(copies.size());
+  std::vector<bool> is_truncated(copies.size());
   for (const FileRange& change : *changes) {
     const uint64_t end = std::min(change.end, offset + base.size());
     for (uint64_t position = std::max(change.begin, offset); position < end; ++position) {
       base[position - offset] = pages[position - offset];
-      copies[(position - offset) / page_size].is_current = false;
+      const size_t index = (position - offset) / page_size;
+      (position < record.size() ? is_written : is_truncated)[index] = true;
+      copies[index].is_current = false;
     }
   }
   for (size_t index = 0; index < copies.size(); ++index) {
     MappedWriteFilter::Copy& copy = copies[index];
-    // A change that is a whole page also covers bytes that its writer did not store.
-    if (is_forgotten(copy) &&
-        (copy.digest == 0 ? copy.is_current
-                          : copy.digest == compute_page_digest(get_page(base, index)))) {
+    // A change that is a whole page also covers bytes that its writer did not store. Without any
+    // write, the digest can still differ by the tail that a truncation has removed.
+    if (is_forgotten(copy) && (copy.is_current || (is_truncated[index] && !is_written[index]) ||
+                               copy.digest == compute_page_digest(get_page(base, index)))) {
       copy.bytes = Buffer::copy_from(get_page(base, index));
     }
   }

@@ -41,19 +41,6 @@ uint64_t find_quota_split(const ByteMap& bytes, uint64_t saved_size) {
   const size_t piece_count = lengths.size() - 1;
   return piece_count <= kMaxBisectedPieceCount ? lengths[piece_count / 2] : 0;
 }
-/// Before format version 3, a page with more ranges of stored bytes also writes the gaps that are
-/// shorter than a word. An array of numbers would otherwise need an extent for each element.
-constexpr size_t kMaxExactRangeCount = 8;
-
-std::vector<FileRange> join_close_ranges(const std::vector<FileRange>& ranges) {
-  std::vector<FileRange> result;
-  for (const FileRange& range : ranges) {
-    if (result.empty() || range.begin - result.back().end >= sizeof(uint64_t))
-      result.push_back(range);
-    result.back().end = range.end;
-  }
-  return result;
-}
 
 uint64_t get_size_after(const WriteBatch& batch, uint64_t size) {
   if (batch.get_conditions().keeps_size) return size;
@@ -109,9 +96,7 @@ void WriteBack::add_page(uint64_t offset, std::string_view bytes, const PageBase
     batch.add_bytes(offset, bytes, now.wall_ns);
     return close_full_batch(now.monotonic);
   }
-  std::vector<FileRange> ranges = find_differences(bytes, base.bytes.get_view());
-  if (base.data_version && ranges.size() > kMaxExactRangeCount) ranges = join_close_ranges(ranges);
-  for (const auto& [begin, end] : ranges) {
+  for (const auto& [begin, end] : find_differences(bytes, base.bytes.get_view())) {
     prepare_batch(false, {.keeps_size = true}, now.monotonic)
         .add_bytes(offset + begin, bytes.substr(begin, end - begin), now.wall_ns);
     close_full_batch(now.monotonic);

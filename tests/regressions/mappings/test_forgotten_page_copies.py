@@ -2,12 +2,13 @@
 
 import fcntl
 import mmap
+import multiprocessing
 import os
 
 import pytest
 
 from harness.cluster import get_released_program
-from support import MIB, capture_error, make_depot_option
+from support import MIB, capture_error, make_depot_option, run_workers
 
 PAGE_SIZE, FILE_SIZE = mmap.PAGESIZE, 48 * MIB
 
@@ -80,8 +81,37 @@ def test_stores_need_no_list_of_changes(cluster):
     assert os.pread(second, MIB, 0).count(b"S") == MIB
 
 
+@pytest.mark.xfail(reason="G6: whole pages need the conditions of version 3", strict=True)
 def test_counters_take_few_extents_before_version_3(cluster):
     mapping = mmap.mmap(open_shared_file(cluster, has_old_servers=True)[0], MIB)
     mapping[:] = b"\1\0\0\0\0\0\0\0" * (MIB // 8)
     mapping.flush()
     assert len(cluster.query_json("show", "file")["extents"]) <= 3 * MIB // PAGE_SIZE
+
+
+def test_interleaved_elements_are_saved_before_version_3(cluster):
+    descriptors, size, round_count = open_shared_file(cluster, has_old_servers=True), 65536, 5
+    barrier = multiprocessing.Barrier(2)
+
+    def store_elements(rank):
+        mapping = mmap.mmap(descriptors[rank], round_count * size)
+        for offset in range(0, len(mapping), size):
+            mapping[offset + 4 * rank:offset + size:8] = b"S" * (size // 8)
+            barrier.wait(60)
+            mapping.flush()
+
+    run_workers(store_elements, 2)
+    assert os.pread(descriptors[0], round_count * size, 0).count(b"S") == round_count * size // 4
+
+
+@pytest.mark.parametrize("truncating_mount", [0, 1])
+def test_truncation_keeps_the_stores_before_it(cluster, truncating_mount):
+    descriptors = open_shared_file(cluster)
+    os.pwrite(descriptors[0], b"o" * PAGE_SIZE, 0)
+    os.fsync(descriptors[0])
+    mapping = mmap.mmap(descriptors[0], 0)
+    mapping[100:300] = b"S" * 200
+    forget_first_copies(mapping)
+    os.ftruncate(descriptors[truncating_mount], 200)
+    os.fsync(descriptors[0])
+    assert os.pread(descriptors[1], PAGE_SIZE, 0) == b"o" * 100 + b"S" * 100
