@@ -6,6 +6,7 @@
 #include <thread>
 
 #include "client/data/position_sync.h"
+#include "client/file/loss_counter.h"
 #include "client/operations/data_changes.h"
 #include "client/operations/layout.h"
 #include "common/metrics.h"
@@ -243,9 +244,7 @@ void FileWriter::advance_pipeline(Lock& lock, const WriteBack::Effects& effects)
   for (const Upload& upload : effects.refused_uploads) context_.uploader.abandon_segments(upload);
   // Under the lock, so that whoever misses the bytes finds the loss.
   for (const LostWrite& loss : effects.losses) {
-    static auto& loss_counter =
-        get_counter("exnode_client_failed_write_bytes_total", "Dirty bytes that were not saved.");
-    loss_counter.Increment(static_cast<double>(loss.byte_count));
+    get_loss_counter().Increment(static_cast<double>(loss.byte_count));
     spdlog::error("cannot save {} bytes of inode {}: {}", loss.byte_count, inode_, loss.cause);
     context_.unreported_losses.add_file(inode_, loss.cause);
     losses_.add_loss(loss);
