@@ -126,8 +126,14 @@ Status write_page_chunk(Request& request, const OpenFile& file, uint64_t offset,
       }
       client::PageBase base{copies[index].bytes};
       if (copies[index].is_current) base.data_version = data_version;
-      TRY(contents->write_mapped(offset + position, bytes.substr(position, get_page_size()),
-                                 request.get_stop_token(), base));
+      // Under this mount's own lock, the page cannot replace another mount's locked bytes.
+      const bool is_locked =
+          contents != file.contents &&
+          mount.locks.has_write_lock(file.identity,
+                                     {offset + position, offset + position + get_page_size()});
+      client::FileHandle& writer = is_locked ? *file.contents : *contents;
+      TRY(writer.write_mapped(offset + position, bytes.substr(position, get_page_size()),
+                              request.get_stop_token(), base));
     }
     return {};
   };

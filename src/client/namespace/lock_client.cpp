@@ -156,6 +156,16 @@ bool LockClient::is_release(const File& file, const pb::FileLock& lock) {
          });
 }
 
+bool LockClient::has_write_lock(const File& file, FileRange range) {
+  const auto is_match = [&](const pb::FileLock& lock) {
+    return lock.type() == F_WRLCK && lock.start() < range.end && range.begin <= lock.end();
+  };
+  const std::lock_guard guard(mutex_);
+  return std::ranges::any_of(list_holders(file.inode), [&](const HolderPointer& holder) {
+    return holder->session == file.session && std::ranges::any_of(holder->locks, is_match);
+  });
+}
+
 Status LockClient::wait_for_lock(const File& file, const pb::FileLock& lock, uint32_t user,
                                  std::stop_token stop_token, std::stop_token wait_stop_token) {
   const bool can_wait = waiters_.has_capacity({.owner = user});

@@ -44,6 +44,9 @@ class LockClient {
                                                 std::stop_token stop_token);
   /// Returns whether `lock` may release or downgrade a lock, so that set_lock saves the file.
   bool is_release(const File& file, const pb::FileLock& lock);
+  /// Returns whether any owner holds a write lock on a part of `range`, under the session of
+  /// `file`.
+  bool has_write_lock(const File& file, FileRange range);
   /// Fails with EAGAIN on a conflict. If bytes were lost, an unlock takes effect and then reports
   /// that, and a conversion fails.
   Status set_lock(const File& file, const pb::FileLock& lock, std::stop_token stop_token);

@@ -8,6 +8,32 @@ import signal
 from support import capture_error, check_precondition, make_depot_option, wait_until
 
 
+def test_locked_store_is_saved_beside_evicted_handle(cluster):
+    """A new handle's locked store is saved by its unlock while an evicted handle stays open."""
+    cluster.create("--no-throttle", make_depot_option(ssd=4), mount_count=2)
+    paths = [mount / "file" for mount in cluster.mounts]
+    paths[0].write_bytes(bytes(8192))
+    evicted_descriptor = os.open(paths[0], os.O_RDWR)
+    fcntl.flock(evicted_descriptor, fcntl.LOCK_EX)
+    descriptor = os.open(paths[1], os.O_RDWR)
+    mount_pid = cluster.list_processes()["mount0"]["pid"]
+    os.kill(mount_pid, signal.SIGSTOP)
+    try:
+        fcntl.flock(descriptor, fcntl.LOCK_EX)
+    finally:
+        os.kill(mount_pid, signal.SIGCONT)
+    check_precondition(
+        wait_until(lambda: capture_error(os.pread, evicted_descriptor, 1, 0) == "ESTALE", 20),
+        "pread on the evicted handle did not give ESTALE within 20 s")
+
+    new_descriptor = os.open(paths[0], os.O_RDWR)
+    mapping = mmap.mmap(new_descriptor, 8192)
+    fcntl.lockf(new_descriptor, fcntl.LOCK_EX, 4096)
+    mapping[:6] = b"stored"
+    fcntl.lockf(new_descriptor, fcntl.LOCK_UN, 4096)
+    assert os.pread(descriptor, 6, 0) == b"stored"
+
+
 def test_evicted_mapping_keeps_next_holders_bytes(cluster):
     """A store of the evicted lock holder does not replace the next holder's synced bytes."""
     cluster.create("--no-throttle", make_depot_option(ssd=4), mount_count=2)
