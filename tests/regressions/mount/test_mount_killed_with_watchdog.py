@@ -39,8 +39,7 @@ def test_calls_fail_and_mount_restarts(cluster):
         os.kill(pid, signal.SIGSTOP)
     start_workers(lambda _: load_first_byte(paths[0]), 1)
     time.sleep(1)
-    start_workers(lambda _: os.truncate(paths[1], 2 * MIB), 1)
-    time.sleep(1.5)
+    os.truncate(paths[1], 2 * MIB)
     for pid in killed_pids:
         os.kill(pid, signal.SIGKILL)
     for pid in depot_pids:
