@@ -9,7 +9,8 @@ Python repeats the call.
 truncation, which waited for the other's drop.
 
 **Fix.** A blocked dirty page is locked and unmapped, so the drop divides its range and continues around it.
-Past 128 blocked notifications of one file, the `EINTR` remains; that case was not run.
+Past 128 blocked notifications of one file, the `EINTR` remains
+([S6](S06-truncation-of-many-dirty-pages.md)).
 
 **Test.** `tests/regressions/mappings/test_blocked_drops.py`.
 

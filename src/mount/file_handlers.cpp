@@ -222,6 +222,10 @@ Status write_directly(Request& request, InodeId inode, std::string_view bytes, o
   };
   TRY(placement == kAppend ? file.append_joiner.append_part(write, bytes, write_record)
                            : write_record(bytes));
+  // Otherwise a concurrent reply could set this size, and later zero the rest of the last page.
+  if (request.mount.pages.find_open_file(inode).value_or(PageCache::OpenFile()).last_fill > 0) {
+    show_saved_size(request, inode);
+  }
   request.mount.kernel_inodes.record_write(inode, offset + bytes.size());
   if (is_synchronous) show_saved_size(request, inode);
   return {};

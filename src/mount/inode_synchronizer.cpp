@@ -124,8 +124,13 @@ void InodeSynchronizer::extend_size(const pb::Inode& record, const std::stop_tok
   // During a truncation, this drop would block on a dirty page.
   if (!pages_.find_activity_age(inode, PageCache::Activity::kResize))
     drop_padding(inode, record.size());
-  kernel_inodes_.raise_size(inode, record.size(), record.version(),
-                            [&](uint64_t size) { pages_.raise_size(inode, size); });
+  const uint64_t old_size = kernel_inodes_.get_min_size(inode);
+  kernel_inodes_.raise_size(inode, record.size(), record.version(), [&](uint64_t size) {
+    pages_.raise_size(inode, size);
+    // Until now, a write-back has zeroed the last page beyond the old size, also after a new fill.
+    if (old_size < size && pages_.may_have_dirty_pages(inode))
+      pages_.drop_pages(inode, old_size, size - old_size);
+  });
 }
 
 void InodeSynchronizer::hide_size(InodeId inode) {

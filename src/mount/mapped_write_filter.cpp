@@ -140,7 +140,11 @@ Status MappedWriteFilter::write_pages(InodeId inode, uint64_t offset, std::strin
   Status status = write(copies);
   lock.lock();
   for (size_t index = 0; status && index < pages.size(); ++index) {
-    pages[index].is_current = copies[index].is_current;
+    // The kernel zeroes a page beyond its size, where the file may already have bytes.
+    const size_t length = bytes.size() - index * page_size;
+    const bool has_lost_tail =
+        copies[index].bytes.get_view().find_first_not_of('\0', length) != std::string_view::npos;
+    pages[index].is_current = copies[index].is_current && !has_lost_tail;
     store_copy(inode, offset + index * page_size, std::move(pages[index]));
   }
   writes_.erase(entry);

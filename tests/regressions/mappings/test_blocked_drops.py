@@ -96,3 +96,41 @@ def test_page_fault_after_own_append_waits_for_no_revocation(cluster):
         if fault_seconds < sync_seconds and sync_seconds > 0.3:
             return
     pytest.fail(f"the fault waited in place of fsync: {fault_seconds=}, {sync_seconds=}")
+
+
+@pytest.mark.xfail(reason="S6: a drop passes at most 128 blocked notifications", strict=False)
+def test_two_mounts_truncate_many_dirty_pages(cluster):
+    paths = create_shared_file(cluster)
+    paths[0].write_bytes(bytes(20 * MIB))
+    barrier = multiprocessing.Barrier(2)
+
+    def count_failures(rank):
+        descriptor = os.open(paths[rank], os.O_RDWR)
+        mapping, offset, failure_count = mmap.mmap(descriptor, 0), (8 * rank + 1) * MIB, 0
+        for step in range(1, 41):
+            os.ftruncate(descriptor, 20 * MIB)
+            barrier.wait(60)
+            mapping[offset:offset + 8 * MIB] = bytes([step]) * 8 * MIB
+            barrier.wait(60)
+            failure_count += libc.ftruncate(descriptor, ctypes.c_long(MIB - 100)) != 0
+            barrier.wait(60)
+        return failure_count
+
+    assert run_workers(count_failures, 2) == [0, 0]
+
+
+@pytest.mark.xfail(reason="S5: the write-back of a page without a copy reads it", strict=False)
+def test_dirty_page_without_depots_does_not_hold_other_mounts(cluster):
+    partitions.enter_network_namespace()
+    paths = create_shared_file(cluster)
+    with open(cluster.get_config_path("mount0"), "a") as config_file:
+        config_file.write("\nread_cache = '64MiB'\ndirty_limit = '32MiB'\n")
+    partitions.restart_with_source_address(cluster, "mount0")
+    paths[1].write_bytes(b"o" * 160 * MIB)
+    mapping = mmap.mmap(os.open(paths[0], os.O_RDWR), 0)
+    assert mapping.find(b"X") == -1
+    partitions.start_partition("mount0", partitions.list_ports(cluster, "depot"))
+    mapping[0] = 1
+    seconds = measure_seconds(os.pwrite, os.open(paths[1], os.O_WRONLY | os.O_SYNC), b"B", 100)
+    partitions.end_partitions()
+    assert seconds < 5

@@ -115,3 +115,14 @@ def test_truncation_keeps_the_stores_before_it(cluster, truncating_mount):
     os.ftruncate(descriptors[truncating_mount], 200)
     os.fsync(descriptors[0])
     assert os.pread(descriptors[1], PAGE_SIZE, 0) == b"o" * 100 + b"S" * 100
+
+
+@pytest.mark.xfail(reason="R19: before version 3, a commit of pages can extend", strict=False)
+def test_page_does_not_undo_a_truncation_before_version_3(cluster):
+    first, second = open_shared_file(cluster, has_old_servers=True)
+    mapping = mmap.mmap(first, 0)
+    mapping[-1] = 1
+    os.pread(first, 1, FILE_SIZE - 1)  # Writes the page back.
+    os.ftruncate(second, 0)
+    os.fsync(first)
+    assert os.fstat(second).st_size == 0

@@ -1,6 +1,7 @@
 """Arrays that processes on one or two mounts fill through shared mappings."""
 
 import mmap
+import multiprocessing
 import os
 import random
 import time
@@ -162,3 +163,54 @@ def test_read_into_mapping_beside_mmap(cluster, source_mount):
             source.seek(offset + chunk_size)
     mapping.flush()
     assert count_wrong_pages(paths[1], content) == 0
+
+
+def test_extension_beside_write_back_of_the_last_page(cluster):
+    """A write-back zeroes its page beyond the kernel's size, which can lag behind the file's."""
+    record_size, worker_count = 200, 4
+    step_size = record_size * worker_count
+    cluster.create(make_depot_option(ssd=4), "--no-throttle", mount_count=3)
+    for name in "mount0", "mount1", "mount2":
+        cluster.stop_processes(name)
+        with open(cluster.get_config_path(name), "a") as config_file:
+            config_file.write("\ndirty_limit = '32MiB'\n")
+        cluster.start_process(name)
+    paths = [mount / "array" for mount in cluster.mounts]
+    paths[0].write_bytes(b"I" * 8 * step_size)
+    size, deadline = multiprocessing.RawValue("q", 8 * step_size), time.monotonic() + 22
+
+    def evict_page_copies(_):
+        descriptor = os.open(f"{paths[0]}.other", os.O_RDWR | os.O_CREAT)
+        os.ftruncate(descriptor, 64 * MIB)
+        while time.monotonic() < deadline:
+            assert not any(mmap.mmap(descriptor, 0)[::PAGE_SIZE])
+
+    def extend_file(_):
+        descriptors = [os.open(path, os.O_WRONLY | os.O_SYNC) for path in paths]
+        while time.monotonic() < deadline:
+            os.pwrite(random.choice(descriptors), b"I" * step_size, size.value)
+            size.value += step_size
+            time.sleep(0.01)
+
+    def store_records(index):
+        descriptor, records, mapping = os.open(paths[index % 2], os.O_RDWR), {}, b""
+        while time.monotonic() < deadline:
+            if len(mapping) < size.value:
+                mapping = mmap.mmap(descriptor, size.value)
+            offset = len(mapping) - random.randint(1, 8) * step_size + index * record_size
+            assert mapping[offset:offset + record_size] == records.get(offset, b"I" * record_size)
+            records[offset] = os.urandom(record_size)
+            if random.random() < 0.9:
+                mapping[offset:offset + record_size] = records[offset]
+            else:
+                os.pwrite(descriptor, records[offset], offset)
+            if random.random() < 0.05:
+                mapping.flush()
+        mapping.flush()
+        content = paths[2].read_bytes()
+        assert all(content.startswith(record, offset) for offset, record in records.items())
+
+    collectors = [start_workers(evict_page_copies, 1), start_workers(extend_file, 1)]
+    run_workers(store_records, worker_count)
+    for collect_results in collectors:
+        collect_results()
