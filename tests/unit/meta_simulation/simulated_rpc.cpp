@@ -113,6 +113,7 @@ Channel::~Channel() = default;
 void Channel::close() {}
 TimePoint Channel::get_progress_time() const { return {}; }
 Activity Channel::sample_activity() const { return {}; }
+size_t Channel::get_queued_bytes() const { return 0; }
 const std::string& Channel::get_address() const { return core_->address; }
 
 void Channel::call_raw(const MethodInfo& method, const google::protobuf::MessageLite& request,
