@@ -37,7 +37,9 @@ const pb::DepotHealth& get_flapping_health() {
 }
 
 Duration get_published_outage(const pb::DepotInfo& depot) {
-  return std::chrono::milliseconds(depot.state() == pb::DEPOT_STATE_DOWN ? depot.outage_ms() : 0);
+  if (depot.state() != pb::DEPOT_STATE_DOWN) return {};
+  // Before format version 3, the field keeps whatever a registration has stated.
+  return std::chrono::milliseconds(std::min<uint64_t>(depot.outage_ms(), UINT32_MAX));
 }
 
 bool has_space_changed(const pb::DepotInfo& published, const pb::DepotHeartbeatRequest& current) {
