@@ -24,6 +24,8 @@ target_link_libraries(client_data_test PRIVATE exnode_meta)
 # These run both sides of lease renewal.
 target_link_libraries(meta_layout_test PRIVATE exnode_depot)
 target_link_libraries(meta_simulation_test PRIVATE exnode_depot)
+# Under the sanitizers, mold also extracts the archive members that the simulation replaces.
+target_link_options(meta_simulation_test PRIVATE -fuse-ld=gold)
 if(NOT EXNODE_SANITIZERS)
   target_link_libraries(meta_simulation_test PRIVATE PkgConfig::jemalloc)  # For speed.
 endif()
