@@ -1,4 +1,4 @@
-# H1: `fsck` counts freed allocations as missing (open)
+# H1: `fsck` counts freed allocations as missing
 
 **Found by:** the history check, once in 20 minutes with seed 4127, at a80e84e.
 
@@ -8,7 +8,8 @@
 segment that is freed meanwhile is absent from that listing, but still in the page. The test below shows this 3 of
 3 times; that the history check met the same is inferred.
 
-**Fix:** None tried yet. Fetching the rest of the page again after the listings should suffice. The fix of N26
-stays, because that bug named intact files as unreadable.
+**Fix:** The page is fetched again after the repeated listings, so every page is newer than every listing.
 
-**Test:** `tests/regressions/core/test_fsck_beside_deletions.py`, an expected failure.
+**Test:** `tests/regressions/core/test_fsck_beside_deletions.py`.
+
+**Cost:** At most one more request for each shard.

@@ -217,17 +217,19 @@ class Checker {
   Status check_segments(ShardId shard) {
     pb::ListSegmentsRequest request;
     bool has_retried = false;
+    const auto is_readable = [&](const pb::Segment& segment) {
+      return assess_findings(segment).is_readable;
+    };
     while (request.start() != kEndOfOffsets) {
       const auto page = TRY(meta_.call(op::kListSegments, shard, request, call_options_));
-      for (const pb::Segment& segment : page.segments()) {
-        SegmentHealth health = assess_findings(segment);
-        // Outages at different times must not add up to an unreadable segment.
-        if (!health.is_readable && !std::exchange(has_retried, true)) {
-          TRY(check_depots(shard, /*is_retry=*/true));
-          health = assess_findings(segment);
-        }
-        count_segment(segment, health);
+      // Outages at different times must not add up to an unreadable segment.
+      if (!has_retried && !std::ranges::all_of(page.segments(), is_readable)) {
+        has_retried = true;
+        TRY(check_depots(shard, /*is_retry=*/true));
+        continue;  // A page that is older than a listing can name freed allocations.
       }
+      for (const pb::Segment& segment : page.segments())
+        count_segment(segment, assess_findings(segment));
       request.set_start(page.end());
     }
     return {};

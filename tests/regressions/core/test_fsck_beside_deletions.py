@@ -3,8 +3,6 @@
 import time
 from concurrent.futures import ThreadPoolExecutor
 
-import pytest
-
 from partitions import (end_partitions, enter_network_namespace, list_ports,
                         restart_with_source_address, start_partition)
 from support import MIB, check_precondition, make_depot_option, wait_until
@@ -12,7 +10,6 @@ from support import MIB, check_precondition, make_depot_option, wait_until
 SILENCE_TIMEOUT_SECONDS = 5
 
 
-@pytest.mark.xfail(reason="H1: fsck compares a repeated listing with older segments", strict=False)
 def test_freed_allocation_is_not_missing(cluster):
     enter_network_namespace()
     cluster.create("--no-throttle", "--meta-shards=1", make_depot_option(ssd=3), mount_count=2)
