@@ -1,4 +1,4 @@
-# N23: staged bytes are not coded during their file's job (open)
+# N23: staged bytes are not coded during their file's job
 
 ## Found by
 
@@ -15,7 +15,8 @@ One queue at a time may claim ranges of a file, and the job always holds a claim
 
 ## Fix
 
-None yet. Claims by range instead of by file should fix it.
+The leader records the range of each claim. The staged queue plans whatever lies outside other queues' claims, so
+only bytes that were written into a claimed range wait, and only for that one order.
 
 ## Other options and wrong guesses
 
@@ -24,8 +25,8 @@ presumably because the job had claimed the whole file in slow orders at its star
 
 ## Test
 
-`tests/regressions/core/test_staged_bytes_during_job.py`, an expected failure.
+`tests/regressions/core/test_staged_bytes_during_job.py`.
 
 ## Cost
 
-None.
+Reasoned: 24 bytes of the leader's memory for each claimed range.

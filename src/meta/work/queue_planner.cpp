@@ -132,9 +132,11 @@ void QueuePlanner::plan_passes(const Reader& store, OrderBuilder& builder, Plan&
   while (position != unplanned_inodes_.end() && builder.can_continue()) {
     const InodeId inode = *position;
     Pass& pass = passes_.at(inode);
-    const auto owner = shared_.claimed_files.find(inode);
-    if (owner == shared_.claimed_files.end() || owner->second.queue == queue_.id()) {
-      plan_file(store, inode, pass, builder, plan);
+    const ByteRanges blocked_ranges = take_blocked_ranges(inode, pass.unplanned_ranges);
+    if (!pass.unplanned_ranges.empty()) plan_file(store, inode, pass, builder, plan);
+    if (!blocked_ranges.empty()) {
+      std::ranges::copy(blocked_ranges, std::back_inserter(pass.unplanned_ranges));
+      std::ranges::sort(pass.unplanned_ranges, std::greater());
     }
     if (pass.unplanned_ranges.empty()) {
       position = unplanned_inodes_.erase(position);
@@ -143,6 +145,27 @@ void QueuePlanner::plan_passes(const Reader& store, OrderBuilder& builder, Plan&
       ++position;
     }
   }
+}
+
+QueuePlanner::ByteRanges QueuePlanner::take_blocked_ranges(InodeId inode,
+                                                           ByteRanges& ranges) const {
+  ByteRanges blocked_ranges;
+  const auto claims = shared_.claimed_files.find(inode);
+  if (claims == shared_.claimed_files.end()) return blocked_ranges;
+  for (const SharedPlanState::ClaimedRange& claim : claims->second) {
+    if (claim.queue == queue_.id()) continue;
+    if (get_queue_kind(queue_.id()) != QueueKind::kStaged) return std::exchange(ranges, {});
+    for (const auto& [begin, end] : std::exchange(ranges, {})) {
+      if (end <= claim.begin || claim.end <= begin) {
+        ranges.emplace_back(begin, end);
+        continue;
+      }
+      if (claim.end < end) ranges.emplace_back(claim.end, end);
+      blocked_ranges.emplace_back(std::max(begin, claim.begin), std::min(end, claim.end));
+      if (begin < claim.begin) ranges.emplace_back(begin, claim.begin);
+    }
+  }
+  return blocked_ranges;
 }
 
 void QueuePlanner::drop_pass_if_stale(const Reader& store, InodeId inode, Pass& pass) {
@@ -187,9 +210,7 @@ void QueuePlanner::plan_file(const Reader& store, InodeId inode, Pass& pass, Ord
     planned_bytes_ += range.byte_count;
     ++pass.claimed_range_count;
     ++claimed_range_count_;
-    SharedPlanState::Owner& owner = shared_.claimed_files[inode];
-    owner.queue = queue_.id();
-    ++owner.range_count;
+    shared_.claimed_files[inode].push_back({queue_.id(), range.begin, range.end});
   }
 }
 
@@ -224,9 +245,10 @@ void QueuePlanner::release_ranges(const std::vector<FileRange>& ranges, bool is_
                                                     result.damaged_inodes().end());
   claimed_range_count_ -= ranges.size();
   for (const FileRange& range : ranges) {
-    if (--shared_.claimed_files.at(range.inode).range_count == 0) {
-      shared_.claimed_files.erase(range.inode);
-    }
+    auto& claims = shared_.claimed_files.at(range.inode);
+    claims.erase(std::ranges::find(
+        claims, SharedPlanState::ClaimedRange{queue_.id(), range.begin, range.end}));
+    if (claims.empty()) shared_.claimed_files.erase(range.inode);
     Pass& pass = passes_.at(range.inode);
     --pass.claimed_range_count;
     pass.claimed_bytes -= range.byte_count;

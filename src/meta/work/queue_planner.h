@@ -11,13 +11,15 @@ namespace exnode::meta {
 
 /// State that the planners of one shard share.
 struct SharedPlanState {
-  struct Owner {
+  struct ClaimedRange {
     QueueId queue = 0;
-    int range_count = 0;
+    uint64_t begin = 0;
+    uint64_t end = 0;
+    bool operator==(const ClaimedRange&) const = default;
   };
-  /// The files with claimed ranges. One queue at a time works on a file, so that no byte is copied
-  /// twice.
-  absl::flat_hash_map<InodeId, Owner> claimed_files;
+  /// One queue at a time works on a file, so that no byte is copied twice. The staged queue also
+  /// works on the ranges that the other has not claimed.
+  absl::flat_hash_map<InodeId, absl::InlinedVector<ClaimedRange, 1>> claimed_files;
   SegmentSet unrepairable_segments;
   SourceSegments sources;
   bool has_local_migrators = false;  ///< Some migrator runs beside depots.
@@ -77,9 +79,11 @@ class QueuePlanner {
   bool has_passes() const { return !passes_.empty(); }
 
  private:
+  using ByteRanges = absl::InlinedVector<std::pair<uint64_t, uint64_t>, 1>;
+
   struct Pass {
     uint64_t generation = 0;
-    absl::InlinedVector<std::pair<uint64_t, uint64_t>, 1> unplanned_ranges;  ///< The last is next.
+    ByteRanges unplanned_ranges;  ///< The last is next.
     uint64_t planned_bytes = 0;
     int claimed_range_count = 0;
     bool has_unreadable_range = false;  ///< Another pass may read it.
@@ -97,6 +101,8 @@ class QueuePlanner {
   bool is_cool(const pb::Task& task) const;
   void schedule_retry(InodeId inode);
   void plan_passes(const Reader& store, OrderBuilder& builder, Plan& plan);
+  /// Removes and returns the parts of `ranges` that must wait for other queues' claims.
+  ByteRanges take_blocked_ranges(InodeId inode, ByteRanges& ranges) const;
   void plan_file(const Reader& store, InodeId inode, Pass& pass, OrderBuilder& builder, Plan& plan);
   /// Ends the planning of `pass`, if its task needs no further copy.
   void drop_pass_if_stale(const Reader& store, InodeId inode, Pass& pass);

@@ -3,12 +3,9 @@
 import re
 import time
 
-import pytest
-
 from support import MIB, check_precondition, make_depot_option, wait_until, write_files
 
 
-@pytest.mark.xfail(reason="N23: a job's claims keep the file's staged bytes from being coded")
 def test_staged_bytes_are_coded(cluster):
     """Staged bytes are coded about 5 s after the file's last write."""
     cluster.create("--meta-shards=1", "--depot-capacity=500MiB",
