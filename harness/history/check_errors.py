@@ -57,10 +57,10 @@ class ErrorModel:
 
     def find_loss(self, write: Operation) -> Loss | None:
         """Return None unless a fault or a quota explains why `write` was not saved."""
-        # An fsync on a dead mount, or on another evicted handle, leaves the loss unreported.
+        # An fsync of a killed caller, a dead mount or another evicted handle reports no loss.
         fsyncs = [fsync for fsync in self.fsyncs
                   if fsync.mount == write.mount and fsync.start > write.start
-                  and fsync.error not in ("ENOTCONN", "ECONNABORTED")
+                  and fsync.error not in ("ENOTCONN", "ECONNABORTED", "ECANCELED")
                   and (fsync.error != "ESTALE" or fsync.values["handle"] == write.values["handle"])]
         close = self.closes.get(write.values["handle"])
         if close and close.id < write.id:  # a store through the mapping of a closed handle
@@ -120,6 +120,8 @@ class ErrorModel:
         return begin < lost_end and lost_begin < end
 
     def is_error_allowed(self, operation: Operation) -> bool:
+        if operation.error == "ECANCELED" and "kill_delay" in operation.values:
+            return True
         open_time = self.get_open_time(operation)
         is_write = (operation.kind in WRITE_KINDS
                     or operation.values.get("method") == "copy_file_range")

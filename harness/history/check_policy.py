@@ -53,8 +53,12 @@ def select_changes(changes: list[Operation], start: float, end: float) -> list[O
 
 def list_policies(candidates: list[Operation]) -> set[str]:
     if not candidates or any(change.kind == "policy unset" for change in candidates):
-        return set(LAYOUTS)
+        return {*LAYOUTS, "created"}
     return {change.values["policy"] for change in candidates}
+
+
+def get_layout_name(policy: str) -> str:
+    return "capacity" if policy == "created" else policy
 
 
 def classify_segment(data_count: int, parity_count: int,
@@ -81,7 +85,8 @@ def check_layout(show: Operation) -> Iterator[Violation]:
         segment_class = classes.get(segment_id)
         if offset < previous_end or length <= 0:
             yield Violation("integrity", f"extents overlap at offset={offset} in {show}")
-        elif not segment_class or (exnode["compliant"] and segment_class[0] != exnode["policy"]):
+        elif not segment_class or (
+                exnode["compliant"] and segment_class[0] != get_layout_name(exnode["policy"])):
             segments = [segment for segment in exnode["segments"] if segment[0] == segment_id]
             yield Violation("P4", f"{segments} does not match policy={exnode['policy']} with "
                             f"compliant={exnode['compliant']} in {show}")
@@ -99,7 +104,7 @@ def check_migration_result(show: Operation, changes: list[Operation],
     if exnode["policy"] != migration.values["policy"] or not exnode["compliant"]:
         yield Violation("P4", f"{show} has policy={exnode['policy']} and "
                         f"compliant={exnode['compliant']} after {migration}")
-    elif any(classify_segment(*segment[1:]) == (exnode["policy"], True)
+    elif any(classify_segment(*segment[1:]) == (get_layout_name(exnode["policy"]), True)
              for segment in exnode["segments"]) and not any(
             write.kind in ("write", "append") and write.saved >= migration.start
             and write.start < show.end for write in operations):

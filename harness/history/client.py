@@ -215,10 +215,13 @@ class Client:
             if len(data) < length:
                 result["eof"] = offset + len(data)
 
+    def open_scratch_file(self) -> int:
+        return os.open(f"staging/copy-{self.log.client_id:x}", os.O_RDWR | os.O_CREAT, 0o600,
+                       dir_fd=self.root)
+
     def read_with_copy(self, descriptor: int, length: int, offset: int) -> bytes:
         """Like os.pread, through copy_file_range, which needs a target on the same mount."""
-        target = os.open(f"staging/copy-{self.log.client_id:x}", os.O_RDWR | os.O_CREAT, 0o600,
-                         dir_fd=self.root)
+        target = self.open_scratch_file()
         try:
             return read_range(target, 0, os.copy_file_range(descriptor, target, length, offset, 0))
         finally:

@@ -14,6 +14,8 @@ from harness.history.client import (EPOCH_FILES, LOCK_RECORD_COUNT, LOCK_RECORD_
 from harness.history.log import Json
 
 POLICIES = ("mirror", "capacity", "archive")
+# "created" has the layout of "capacity", but is stored by `exnode policy create`.
+FILE_POLICIES = (*POLICIES, "created")
 COMMAND_TIMEOUT = 180
 COLD_EPOCH_COUNT = 4
 SETTLING_LEASE_PERIODS = 4  # after the load, compaction must have ended within this many
@@ -87,12 +89,20 @@ class MigrationClient(CommandClient):
 
     def run_step(self) -> None:
         if not self.has_applied_rules:
+            self.create_policy()
             self.apply_rules()
         try:
             self.change_policies()
         except OSError:
             self.may_have_running_job = True
             raise
+
+    def create_policy(self) -> None:
+        with self.log.record_operation("rules"):
+            policies = self.execute_on_mount("policy", "list")["policies"]
+            if all(policy["name"] != "created" for policy in policies):
+                self.execute_on_mount("policy", "create", "created", "--coding=6+3",
+                                      "--tier=capacity", "--staging-tier=ssd")
 
     def apply_rules(self) -> None:
         with tempfile.NamedTemporaryFile("w") as file, self.log.record_operation("rules"):
@@ -112,7 +122,8 @@ class MigrationClient(CommandClient):
             return
         choice = self.random.random()
         directory = f"data/{epochs[-1] if choice < 0.75 else self.random.choice(epochs)}"
-        self.migrate_tree("names" if choice < 0.15 else directory, self.random.choice(POLICIES))
+        self.migrate_tree("names" if choice < 0.15 else directory,
+                          self.random.choice(FILE_POLICIES))
         if self.random.random() < 0.15:
             self.migrate_tree("locks", self.random.choice(POLICIES))
         self.show_files(directory)
@@ -133,7 +144,7 @@ class MigrationClient(CommandClient):
     def set_file_policies(self, directory: str) -> None:
         for path in self.sample_files(directory, 5):
             kind = self.random.choice(("policy set", "policy attribute"))
-            policy = self.random.choice(POLICIES)
+            policy = self.random.choice(FILE_POLICIES)
             with self.log.record_operation(kind, path, policy=policy):
                 if kind == "policy set":
                     self.execute_command("policy", "set", self.options.root / path, policy)

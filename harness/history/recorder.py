@@ -24,13 +24,16 @@ from harness.history.client import (LOCK_RECORD_COUNT, LOCK_RECORD_SIZES, NAME_D
                                     TREE_DIRECTORIES, WORKING_NAMES, WORKING_PARENTS, Client,
                                     Options)
 from harness.history.control import AuditClient, FsckClient, MigrationClient
+from harness.history.handle_workloads import KilledCallerClient, OldHandleClient
 from harness.history.lock_workload import LockClient
+from harness.history.mapping_workload import MappingClient
 from harness.history.name_workloads import (NameClient, QuietNameClient, TreeClient,
                                             WorkingDirectoryClient)
 from harness.history.quota_workloads import QuotaClient, QuotaFileClient
 from harness.history.signal_workloads import SignalledFileClient, SignalledNameClient
 from harness.history.size_workload import SizeClient
 from harness.history.workloads import FileClient, StreamClient
+from harness.kernel import HAS_SHARED_MAPPINGS
 
 
 def run_client(client_type: type[Client], options: Options, stop: Event) -> None:
@@ -72,7 +75,9 @@ def record_history(options: Options, client_count: int, migrate: bool) -> bool:
     if migrate:
         create_permanent_quota_file(options.root)
         plan.append((QuotaClient, rate))
-    plan += [(SignalledFileClient, rate / 2), (SignalledNameClient, rate / 4)]
+    plan += [(SignalledFileClient, rate / 2), (SignalledNameClient, rate / 4),
+             (KilledCallerClient, rate / 20), (OldHandleClient, rate / 10),
+             *[(MappingClient, rate / 10)] * HAS_SHARED_MAPPINGS]
     stop = multiprocessing.Event()
     processes = [
         multiprocessing.Process(target=run_client, args=(client_type, replace(

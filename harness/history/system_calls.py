@@ -198,8 +198,12 @@ class Mapping:
     def write_range(self, data: bytes, offset: int) -> None:
         with open_memory_file() as file:
             file.write(data)
-            if os.preadv(file.fileno(), [self.get_view(offset, len(data))], 0) != len(data):
-                raise OSError(errno.EFAULT, f"short store of length={len(data)} at offset={offset}")
+            self.fill_range(file.fileno(), offset, len(data))
+
+    def fill_range(self, source: int, offset: int, length: int) -> None:
+        """Read the first `length` bytes of descriptor `source` into the mapping."""
+        if os.preadv(source, [self.get_view(offset, length)], 0) != length:
+            raise OSError(errno.EFAULT, f"short store of length={length} at offset={offset}")
 
     def sync_pages(self) -> None:
         call_libc("msync", self.address, self.length, MS_SYNC)

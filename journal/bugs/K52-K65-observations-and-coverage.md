@@ -11,7 +11,7 @@
 | K57 | Wrong bytes whose causes were only inferred | Not seen in 473,000 further checked calls; no directed test |
 | K58 | Failures under extreme load | Not examined |
 | K59 | An hour of the history check failed on a slow depot stop | That is R46 |
-| K60 | Calls and faults that the history check omits | It now has handled signals. Killed callers, created policies, reads into mappings, stores beside writes, sparse copies and resizes through evicted handles have only directed tests |
+| K60 | Calls and faults that the history check omits | It now has handled signals, killed callers, a created policy, reads into mappings, stores beside writes, `SEEK_DATA` under dirty pages and resizes through old handles. The rest of that row has only directed tests |
 | K61 | Tests outside the gate | The exhaustive and upgrade tests are in it. TSan, Linux 6.1, guided fuzzing and real programs are not |
 | K62 to K65 | Torn writes, the simulation's reach, untried platforms, skipped tests | Unchanged |
 
