@@ -48,13 +48,13 @@ MappedWriteFilter::Copy* MappedWriteFilter::find_copy(InodeId inode, uint64_t pa
   return nullptr;
 }
 
-uint64_t* MappedWriteFilter::find_digest(InodeId inode, uint64_t page_offset, bool may_insert) {
-  const uint64_t page_index = page_offset / get_page_size();
-  const std::pair key(inode, page_index / DigestGroup().size());
+MappedWriteFilter::DigestGroup* MappedWriteFilter::find_group(InodeId inode, uint64_t page_offset,
+                                                              bool may_insert) {
+  const std::pair key(inode, page_offset / DigestGroup::get_size());
   const auto group = may_insert && digests_.size() < max_group_count_
                          ? digests_.try_emplace(key).first
                          : digests_.find(key);
-  return group == digests_.end() ? nullptr : &group->second[page_index % DigestGroup().size()];
+  return group == digests_.end() ? nullptr : &group->second;
 }
 
 void MappedWriteFilter::start_generation() {
@@ -63,45 +63,111 @@ void MappedWriteFilter::start_generation() {
   for (auto first = oldest.begin(), last = first; first != oldest.end(); first = last) {
     last = oldest.lower_bound({first->first.first + 1, 0});
     const size_t count = std::distance(first, last);
-    if (count <= generation_size_ / 8 && generations_[0].size() + count <= generation_size_ / 2)
-      generations_[0].insert(first, last);
+    const bool is_kept =
+        count <= generation_size_ / 8 && generations_[0].size() + count <= generation_size_ / 2;
+    generations_[is_kept ? 0 : 2].insert(first, last);
   }
+}
+
+void MappedWriteFilter::spill_copies(size_t added_count) {
+  Copies& evicted_copies = generations_[2];
+  if (const std::lock_guard lock(mutex_); evicted_copies.empty()) return;
+  const std::lock_guard spill_lock(spill_mutex_);
+  std::unique_lock lock(mutex_);
+  // At twice the rate of additions, since a generation can start half full.
+  for (size_t count = 0; count < 2 * added_count && !evicted_copies.empty(); ++count) {
+    const auto [key, copy] = *evicted_copies.begin();
+    const auto [inode, page_offset] = key;
+    if (spill_file_ && find_group(inode, page_offset) != nullptr) {
+      lock.unlock();
+      spill_file_->add_page(inode, page_offset, copy.bytes.get_view());
+      lock.lock();
+    }
+    const auto entry = evicted_copies.find(key);
+    if (entry != evicted_copies.end() && entry->second.bytes.data() == copy.bytes.data())
+      evicted_copies.erase(entry);
+  }
+}
+
+std::vector<MappedWriteFilter::Copy> MappedWriteFilter::load_copies(
+    std::unique_lock<std::mutex>& lock, InodeId inode, FileRange range) {
+  const uint64_t page_size = get_page_size();
+  std::vector<Copy> copies;
+  for (uint64_t offset = range.begin; offset < range.end; offset += page_size) {
+    if (const Copy* copy = find_copy(inode, offset)) {
+      copies.push_back(*copy);
+      continue;
+    }
+    Copy& copy =
+        copies.emplace_back(Copy{{}, !has_overlap(changes_, inode, {offset, offset + page_size})});
+    const DigestGroup* group = find_group(inode, offset);
+    if (group == nullptr) continue;
+    copy.digest = group->digests[DigestGroup::get_index(offset)];
+    const bool is_current = group->current_pages[DigestGroup::get_index(offset)];
+    if (!spill_file_) continue;
+    lock.unlock();
+    copy.bytes = spill_file_->find_page(inode, offset, copy.digest);
+    lock.lock();
+    if (!copy.bytes.empty()) copy.is_current = is_current;
+  }
+  return copies;
 }
 
 void MappedWriteFilter::store_copy(InodeId inode, uint64_t page_offset, Copy copy) {
   if (generations_[0].size() >= generation_size_) start_generation();
   copy.is_current &= !has_overlap(changes_, inode, {page_offset, page_offset + get_page_size()});
-  if (uint64_t* digest = find_digest(inode, page_offset, /*may_insert=*/true))
-    *digest = copy.digest;
+  if (DigestGroup* group = find_group(inode, page_offset, /*may_insert=*/true)) {
+    group->digests[DigestGroup::get_index(page_offset)] = copy.digest;
+    group->current_pages[DigestGroup::get_index(page_offset)] = copy.is_current;
+  }
   generations_[1].erase({inode, page_offset});
+  generations_[2].erase({inode, page_offset});
   generations_[0][{inode, page_offset}] = std::move(copy);
 }
 
 void MappedWriteFilter::record_fill(InodeId inode, FileRange range, const BufferList& bytes) {
   std::vector<Copy> pages = split_pages(client::join_to_string(bytes), range.end - range.begin);
-  const std::lock_guard lock(mutex_);
+  std::unique_lock lock(mutex_);
   for (size_t index = 0; index < pages.size(); ++index) {
     store_copy(inode, range.begin + index * get_page_size(), std::move(pages[index]));
   }
+  lock.unlock();
+  spill_copies(pages.size());
 }
 
 void MappedWriteFilter::remove_copies(InodeId inode, FileRange range) {
-  const std::lock_guard lock(mutex_);
+  std::unique_lock lock(mutex_);
   for (Copies& copies : generations_) {
     copies.erase(copies.lower_bound({inode, range.begin}), copies.lower_bound({inode, range.end}));
   }
-  const uint64_t group_size = get_page_size() * DigestGroup().size();
-  digests_.erase(digests_.lower_bound({inode, range.begin / group_size}),
-                 digests_.upper_bound({inode, (range.end - 1) / group_size}));
+  const auto first = digests_.lower_bound({inode, range.begin / DigestGroup::get_size()});
+  const auto last = digests_.upper_bound({inode, (range.end - 1) / DigestGroup::get_size()});
+  if (first == last) return;
+  digests_.erase(first, last);
+  if (!spill_file_) return;
+  lock.unlock();
+  const std::lock_guard spill_lock(spill_mutex_);
+  lock.lock();
+  if (digests_.lower_bound({inode, 0}) != digests_.lower_bound({inode + 1, 0})) return;
+  lock.unlock();
+  spill_file_->remove_pages(inode);
 }
 
 void MappedWriteFilter::clear_tail(InodeId inode, uint64_t offset) {
-  const std::lock_guard lock(mutex_);
-  Copy* copy = offset % get_page_size() == 0 ? nullptr : find_copy(inode, get_page_offset(offset));
-  if (copy == nullptr) return;
-  Copy head = make_copy(copy->bytes.get_view().substr(0, offset % get_page_size()));
-  head.is_current = copy->is_current;
-  store_copy(inode, get_page_offset(offset), std::move(head));
+  const uint64_t page_offset = get_page_offset(offset);
+  if (offset == page_offset) return;
+  std::unique_lock lock(mutex_);
+  Copy copy = load_copies(lock, inode, {page_offset, offset}).front();
+  // A fill, write or change may have run during the load.
+  if (const Copy* newer_copy = find_copy(inode, page_offset)) {
+    copy = *newer_copy;
+  } else {
+    copy.is_current = false;
+  }
+  if (copy.bytes.empty()) return;
+  Copy head = make_copy(copy.bytes.get_view().substr(0, offset - page_offset));
+  head.is_current = copy.is_current;
+  store_copy(inode, page_offset, std::move(head));
 }
 
 MappedWriteFilter::Hold MappedWriteFilter::start_change(InodeId inode, FileRange range) {
@@ -111,6 +177,16 @@ MappedWriteFilter::Hold MappedWriteFilter::start_change(InodeId inode, FileRange
     std::for_each(copies.lower_bound({inode, get_page_offset(range.begin)}),
                   copies.lower_bound({inode, range.end}),
                   [](auto& entry) { entry.second.is_current = false; });
+  }
+  const uint64_t group_size = DigestGroup::get_size();
+  for (auto entry = digests_.lower_bound({inode, range.begin / group_size}),
+            last = digests_.upper_bound({inode, range.end / group_size});
+       entry != last; ++entry) {
+    const uint64_t group_offset = entry->first.second * group_size;
+    for (uint64_t offset = std::max(get_page_offset(range.begin), group_offset);
+         offset < std::min(range.end, group_offset + group_size); offset += get_page_size()) {
+      entry->second.current_pages.reset(DigestGroup::get_index(offset));
+    }
   }
   write_finished_.wait(lock, [&] { return !has_overlap(writes_, inode, range); });
   return {nullptr, [this, change](void*) {
@@ -124,18 +200,14 @@ Status MappedWriteFilter::write_pages(InodeId inode, uint64_t offset, std::strin
   std::vector<Copy> pages = split_pages(bytes, bytes.size());
   const uint64_t page_size = get_page_size();
   const FileRange range{offset, offset + pages.size() * page_size};
-  std::vector<Copy> copies;
   std::unique_lock lock(mutex_);
-  for (uint64_t begin = range.begin; begin < range.end; begin += page_size) {
-    const Copy* copy = find_copy(inode, begin);
-    copies.push_back(copy != nullptr
-                         ? *copy
-                         : Copy{{}, !has_overlap(changes_, inode, {begin, begin + page_size})});
-    if (const uint64_t* digest = find_digest(inode, begin)) copies.back().digest = *digest;
-  }
+  const auto entry = writes_.emplace(inode, range);
+  std::vector<Copy> copies = load_copies(lock, inode, range);
   // Only a current page is written whole, and so delays a change.
-  const bool has_current_page = std::ranges::any_of(copies, &Copy::is_current);
-  const auto entry = writes_.emplace(inode, has_current_page ? range : FileRange());
+  if (std::ranges::none_of(copies, &Copy::is_current)) {
+    entry->second = {};
+    write_finished_.notify_all();
+  }
   lock.unlock();
   Status status = write(copies);
   lock.lock();
@@ -149,6 +221,8 @@ Status MappedWriteFilter::write_pages(InodeId inode, uint64_t offset, std::strin
   }
   writes_.erase(entry);
   write_finished_.notify_all();
+  lock.unlock();
+  spill_copies(pages.size());
   return status;
 }
 

@@ -11,13 +11,14 @@
 #include "client/file/byte_map.h"
 #include "common/error.h"
 #include "common/ids.h"
+#include "mount/page_spill_file.h"
 
 namespace exnode::mount {
 
 /// The kernel writes a mapped page back whole, which would undo other writes to the rest of it.
 /// This keeps a copy of what each page held when it was filled or last written, from which its
-/// stores follow. Beyond its capacity it keeps only digests of the oldest, up to the same capacity.
-/// Thread-safe.
+/// stores follow. Beyond its capacity it moves the oldest to a PageSpillFile, and keeps their
+/// digests, up to the same capacity. Thread-safe.
 class MappedWriteFilter {
  public:
   struct Copy {
@@ -27,9 +28,11 @@ class MappedWriteFilter {
   };
   using Hold = std::shared_ptr<void>;
 
-  explicit MappedWriteFilter(uint64_t capacity_bytes)
+  explicit MappedWriteFilter(uint64_t capacity_bytes,
+                             std::unique_ptr<PageSpillFile> spill_file = nullptr)
       : generation_size_(capacity_bytes / get_page_size() / 2),
-        max_group_count_(capacity_bytes / sizeof(DigestGroup)) {}
+        max_group_count_(capacity_bytes / sizeof(DigestGroup)),
+        spill_file_(std::move(spill_file)) {}
 
   /// Must precede each reply that fills the pages of `range` with `bytes`, unless remove_copies
   /// does.
@@ -47,20 +50,35 @@ class MappedWriteFilter {
 
  private:
   using Copies = absl::btree_map<std::pair<InodeId, uint64_t>, Copy>;  ///< By page offset.
-  using DigestGroup = std::array<uint64_t, 64>;                        ///< Of consecutive pages.
+  /// Of consecutive pages.
+  struct DigestGroup {
+    static constexpr size_t kPageCount = 64;
+    std::array<uint64_t, kPageCount> digests{};
+    std::bitset<kPageCount> current_pages;  ///< Copy::is_current of each.
+
+    static uint64_t get_size() { return kPageCount * get_page_size(); }
+    static size_t get_index(uint64_t offset) { return offset / get_page_size() % kPageCount; }
+  };
   using Ranges = std::multimap<InodeId, client::FileRange>;
 
   // These require `mutex_`.
   Copy* find_copy(InodeId inode, uint64_t page_offset);
-  uint64_t* find_digest(InodeId inode, uint64_t page_offset, bool may_insert = false);
+  DigestGroup* find_group(InodeId inode, uint64_t page_offset, bool may_insert = false);
   void start_generation();
   void store_copy(InodeId inode, uint64_t page_offset, Copy copy);
+  /// Returns the copy of each page in `range`. Releases `lock` while it reads the spill file.
+  std::vector<Copy> load_copies(std::unique_lock<std::mutex>& lock, InodeId inode,
+                                client::FileRange range);
+  /// Follows the addition of `added_count` copies, without `mutex_`.
+  void spill_copies(size_t added_count);
 
   const size_t generation_size_;
   const size_t max_group_count_;
+  const std::unique_ptr<PageSpillFile> spill_file_;
+  std::mutex spill_mutex_;  ///< Orders the changes of `spill_file_`. Precedes `mutex_`.
   std::mutex mutex_;
   std::condition_variable write_finished_;
-  std::array<Copies, 2> generations_;                            ///< The newer one first.
+  std::array<Copies, 3> generations_;  ///< The newest first. The last is being spilled.
   std::map<std::pair<InodeId, uint64_t>, DigestGroup> digests_;  ///< By group index.
   Ranges changes_;
   Ranges writes_;

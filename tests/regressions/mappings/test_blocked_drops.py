@@ -119,7 +119,6 @@ def test_two_mounts_truncate_many_dirty_pages(cluster):
     assert run_workers(count_failures, 2) == [0, 0]
 
 
-@pytest.mark.xfail(reason="S5: the write-back of a page without a copy reads it", strict=False)
 def test_dirty_page_without_depots_does_not_hold_other_mounts(cluster):
     partitions.enter_network_namespace()
     paths = create_shared_file(cluster)

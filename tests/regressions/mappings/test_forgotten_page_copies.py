@@ -13,13 +13,14 @@ from support import MIB, capture_error, make_depot_option, run_workers
 PAGE_SIZE, FILE_SIZE = mmap.PAGESIZE, 48 * MIB
 
 
-def open_shared_file(cluster, has_old_servers=False):
+def open_shared_file(cluster, has_old_servers=False, has_spill_file=False):
     """Returns a descriptor of one file on each of two mounts, which keep 16 MiB of copies."""
     binary = cluster.binary
     if has_old_servers:
         cluster.binary = get_released_program(2)
     cluster.create("--no-throttle", make_depot_option(ssd=4), mount_count=2)
     cluster.binary = binary
+    os.environ["TMPDIR"] = str(cluster.directory / ("" if has_spill_file else "absent"))
     for name in "mount0", "mount1":
         cluster.stop_processes(name)
         with open(cluster.get_config_path(name), "a") as config_file:
@@ -47,7 +48,7 @@ def test_adjacent_locked_ranges_keep_their_stores(cluster):
 
 
 @pytest.mark.parametrize("allows_error", [True, pytest.param(False, marks=pytest.mark.xfail(
-    reason="G4: interleaved stores cannot be told apart without the copy", strict=False))])
+    reason="G4: without a spill file, interleaved stores cannot be told apart", strict=False))])
 def test_interleaved_stores_are_saved(cluster, allows_error):
     descriptors = open_shared_file(cluster)
     first, second = (mmap.mmap(descriptor, 0) for descriptor in descriptors)
@@ -57,6 +58,20 @@ def test_interleaved_stores_are_saved(cluster, allows_error):
     error = capture_error(second.flush)
     content = os.pread(descriptors[0], 4, 0)
     assert content == b"ABAB" or (allows_error and (error, content) == ("EIO", b"A\0A\0"))
+
+
+@pytest.mark.parametrize("initial_byte", [b"\0", b"o"], ids=["zeros", "nonzero"])
+def test_spilled_copies_separate_interleaved_stores(cluster, initial_byte):
+    descriptors = open_shared_file(cluster, has_spill_file=True)
+    (cluster.mounts[0] / "file").write_bytes(initial_byte * FILE_SIZE)
+    first, second = (mmap.mmap(descriptor, 0) for descriptor in descriptors)
+    offsets = range(0, FILE_SIZE, MIB + PAGE_SIZE)
+    for offset in offsets:
+        first[offset:offset + 4:2], second[offset + 1:offset + 4:2] = b"AA", b"BB"
+    forget_first_copies(second)
+    first.flush()
+    second.flush()
+    assert {os.pread(descriptors[0], 5, offset) for offset in offsets} == {b"ABAB" + initial_byte}
 
 
 def test_small_mapping_keeps_its_copies(cluster):

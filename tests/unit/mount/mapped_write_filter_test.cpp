@@ -83,5 +83,19 @@ TEST_F(MappedWriteFilterTest, FollowsTheKernelInZeroingATail) {
   EXPECT_THAT(write_pages(), ElementsAre(Pair(first_page, true), Pair(make_page(40, 'o'), true)));
 }
 
+TEST_F(MappedWriteFilterTest, SpilledCopyIsCurrentUntilAChange) {
+  MappedWriteFilter spilling_filter(4 * page_size, PageSpillFile::create_file());
+  for (InodeId inode = kInode; inode < kInode + 4; ++inode) {
+    spilling_filter.record_fill(inode, {0, 2 * page_size}, {Buffer::copy_from(pages)});
+  }
+  spilling_filter.start_change(kInode, {10, 11}).reset();
+  std::vector<std::pair<std::string, bool>> values;
+  ASSERT_TRUE(spilling_filter.write_pages(kInode, 0, pages, [&](auto copies) {
+    for (const auto& copy : copies) values.emplace_back(copy.bytes.get_view(), copy.is_current);
+    return Status();
+  }));
+  EXPECT_THAT(values, ElementsAre(Pair(first_page, false), Pair(last_page, true)));
+}
+
 }  // namespace
 }  // namespace exnode::mount
