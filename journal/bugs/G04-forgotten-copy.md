@@ -11,10 +11,17 @@ whole page.
 **Fix.** A base must match the page's digest. The digest is a weighted sum, so one pass finds the range that
 either mount has changed. Small mappings keep their copies beside a large one.
 
-**Still open.** Without a copy, interleaved or overlapping stores of two mounts have no such range. Those of
-the later mount are lost, and `msync` gives `EIO`.
+**Second fix.** Interleaved or overlapping stores have no such range, and were lost with `EIO`. So copies now
+leave memory for a local temporary file, and the digest verifies them on their return. Its capacity is the host's
+memory, since the kernel caches no more pages than that.
 
-**Test.** `tests/regressions/mappings/test_forgotten_page_copies.py`, with one expected failure;
-`PageDigestTest`.
+**Still open.** The `EIO`, if that file lacks space, or if the kernel keeps a page while more than that capacity, or
+the 110 GiB that digests cover, passes through other mappings. Dropping such a page was rejected by reasoning: it
+would turn this reported loss into the silent one of [R10](R10-read-into-mapping.md).
 
-**Cost.** See [G1](G01-unknown-changes.md).
+**Test.** `tests/regressions/mappings/test_forgotten_page_copies.py`, whose older cases run without a temporary
+file, with one expected failure; `PageDigestTest`, `PageSpillFileTest`.
+
+**Cost.** See [G1](G01-unknown-changes.md). File contents reach the client's disk. Measured in three alternating
+runs, with depots on tmpfs without throttling and the temporary file on ext4, on 32 shared cores at a load average
+near 30: touching 768 MiB through a writable mapping took 1.8 s instead of 1.0 to 2.0.
