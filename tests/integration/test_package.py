@@ -7,6 +7,7 @@ import random
 import signal
 import subprocess
 import sys
+from pathlib import Path
 
 import pytest
 from support import MIB, expect_errno, generate_bytes
@@ -81,3 +82,15 @@ def test_installed_package_runs_the_main_job(installed_root, tmp_path):
     assert run_command("bash", "-c", f"source {script}; COMP_WORDS=(exnode migrate --rec); "
                        "COMP_CWORD=2; _complete_exnode; echo $COMPREPLY",
                        env=environment) == "--recursive\n"
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="a mount namespace needs root")
+@pytest.mark.parametrize("mount_point", ["/var/lib/exnode", "/var/log/exnode"])
+def test_purge_keeps_an_empty_mount_point(mount_point):
+    script = """for path in /etc /run /var/lib /var/log; do mount -nt tmpfs none $path; done
+        mount --mkdir -nt tmpfs none "$1"
+        sh -c "$2" postrm purge
+        mountpoint "$1" """
+    postrm = (Path(__file__).parents[2] / "packaging/postrm").read_text()
+    output = run_command("unshare", "--mount", "sh", "-ec", script, "sh", mount_point, postrm)
+    assert output == f"{mount_point} is a mountpoint\n"
