@@ -16,6 +16,8 @@ Ending a job kept only an administrator's pause on another user's job.
 
 From format version 3, a failed job keeps any pause.
 
+`job list` says that such a job's other files wait for `job resume`.
+
 ## Test
 
 `tests/regressions/jobs/test_paused_jobs.py`.

@@ -24,7 +24,8 @@ struct JobOptions {
 std::string get_reason(const pb::Job& job) {
   std::vector<std::string> reasons{escape_text(job.reason()), describe_hold(job)};
   if (job.is_settling() && job.state() == pb::Job::STATE_FAILED && job.remaining_bytes() != 0) {
-    reasons.emplace_back("its other files are still queued");
+    reasons.emplace_back(job.has_pause_time_ns() ? "its other files wait for `exnode job resume`"
+                                                 : "its other files are still queued");
   }
   if (job.skipped_files() != 0)
     reasons.push_back(make_skip_error(job.skipped_files()).error().message);
