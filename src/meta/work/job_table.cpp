@@ -13,6 +13,10 @@ constexpr JobId kMinJobIdJump = JobId{1} << 20;
 constexpr JobId kMaxRandomJobIdJump = JobId{1} << 23;
 /// Leaves half of the IDs however many rollbacks there are.
 constexpr JobId kMaxJobIdJumpTarget = JobId{1} << 30;
+/// From format version 3, a jump leads to this ID plus a fraction of the command's index, which
+/// rises across restores (I1). Job IDs order the choices of policy, so they must rise too.
+constexpr JobId kMinJobIdJumpTarget = JobId{1} << 29;
+constexpr int kIndexToJobIdShift = 18;
 
 uint64_t count_rollbacks(const pb::Lineage& lineage) {
   return lineage.generation() + (lineage.is_rolled_back() ? 1 : 0);
@@ -180,7 +184,11 @@ Result<pb::Empty> skip_lost_jobs(CommandContext& context, const pb::Empty& /*req
   pb::JobTable table = load_job_table(context.store);
   table.set_recovery_rank(raft::get_recovery_rank(lineage.epoch().term()));
   table.set_rollback_count(count_rollbacks(lineage));
-  if (table.last_job() < kMaxJobIdJumpTarget) {
+  const JobId target =
+      kMinJobIdJumpTarget + static_cast<JobId>(context.index >> kIndexToJobIdShift);
+  if (context.format_version >= 3 && table.last_job() < target) {
+    table.set_last_job(target);
+  } else if (table.last_job() < kMaxJobIdJumpTarget) {
     table.set_last_job(table.last_job() + kMinJobIdJump +
                        lineage.epoch().nonce() % kMaxRandomJobIdJump);
   }
