@@ -1,7 +1,6 @@
 """Most or all metadata nodes restart at new addresses, with their disks."""
 
 import socket
-import time
 
 import pytest
 
