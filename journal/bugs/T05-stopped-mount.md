@@ -1,4 +1,4 @@
-# T5: a pending rename outlives its mount (open)
+# T5: a pending rename outlives its mount
 
 **Found by.** An independent model-run retest of the fixes for names, permissions and times.
 
@@ -7,7 +7,8 @@ had saved.
 
 **Cause.** A stopping mount abandons its commands (R53).
 
-**Tried.** Nothing beyond R53. Waiting at SIGTERM would not cover SIGKILL; the target's shard would have
-to refuse a transaction whose caller has gone.
+**Fix.** A destructive command carries the entries and inode versions that its call has read, and a late one is
+refused if they have changed. Waiting at SIGTERM would not have covered SIGKILL. The cost is not measured.
+A review doubts, without a reproduction, that skewed clocks and a late `fallocate` are covered.
 
-**Test.** `tests/regressions/names/test_abandoned_rename.py`, expected to fail.
+**Test.** `tests/regressions/names/test_abandoned_rename.py`.
