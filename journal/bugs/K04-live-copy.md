@@ -22,10 +22,3 @@ trip and journal sync for each commit.
 The median of a 4 KiB write and `fsync` was 2.45, 2.12 and 1.95 ms before, and 2.37, 2.12 and 2.24 ms after, in
 alternating runs on tmpfs without a throttle. The 32-core machine had a load average of 150 to 240, which hides
 the difference. On a real disk, expect one more sync's latency.
-
-With those three depots late at the restore, the other six of a 6+3 segment still freed their fragments. The position
-now goes to all of the segment's depots, and the commit waits for `data_count` of them. The figures above predate that.
-
-Still open: if the depots fail between the upload and the commit, none stores the position. An expected failure
-shows this. A commit of several segments also reaches only the first one's depots. Making `fsync` wait for the
-depots' return was not tried.

@@ -17,5 +17,3 @@ directory to let the old copy serve.
 **Attempts and cost:** After that step, entries are still compared only by term and index while the logs
 overlap, so the manual still says to copy the survivor's directory. A hash chain over the log was not tried. A
 restored majority is outside the promise of surviving a minority's faults.
-
-That remainder is open. The test has a case with overlapping logs, marked as an expected failure. No fix of it was tried.

@@ -16,5 +16,3 @@ return to the old disks still works if the recovered node is restored or emptied
 **Attempts and cost:** Still open: an old majority serves clients none of which has seen the recovery. It then
 has exactly the state of a majority whose third node died, which must serve, so no fix exists. An expected
 failure shows this.
-
-The depot sync after each change of a name (K7) narrows this: a depot that answers knows of the change on return.

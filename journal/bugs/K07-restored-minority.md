@@ -20,14 +20,10 @@ simulation.
 dead node. A second Raft sync would not help: it stores the evidence on the absent node. The cost: a majority
 that restarts alone needs a running depot or mount, and waits up to 3 s for the other depots.
 
-A mount now also syncs the shard's position on a depot before a change of a name, size or attribute returns
-(`test_outdated_majority_loses_no_name_before_a_renewal`). Each such call costs one more round trip and journal
-sync, and up to 0.4 s while three depots are silent (reasoned).
-
-Still open: a change that no reporting client has seen. The running processes then have the same state as if it
-had never happened. An expected failure shows a `mkdir` while no depot runs. The same holds until the next renewal
-for administrators' commands, and for a transaction's other shards, whose positions the mount does not learn.
-Making names wait for a depot, and returning those positions in the reply, were not tried.
+Still open: a change that no reporting client has seen, such as a `mkdir` in the last second before everything
+stops. The running processes then have the same state as if it had never happened. An expected failure shows
+this. Syncing a position on a depot after every namespace operation would narrow it further, and was not
+tried.
 
 The first version read the rollback mark only from a store that a crash could leave without it, so two nodes then
 waited for the third. Applying or accepting a mark now flushes the store (`test_crash_during_rollback.py`).

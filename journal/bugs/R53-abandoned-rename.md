@@ -23,5 +23,3 @@ and `tests/unit/meta_namespace/abandoned_command_test.cpp`.
 
 **Cost.** Availability: such a call that was sent as an outage began cannot be killed until the shard
 answers or the mount stops. Later calls block in a lookup or before they are sent, and can be killed.
-
-The case of a stopped or evicted mount was fixed later, as [T5](T05-stopped-mount.md).

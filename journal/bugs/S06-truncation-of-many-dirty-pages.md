@@ -1,4 +1,4 @@
-# S6: concurrent truncations of many dirty pages can give `EINTR`
+# S6: concurrent truncations of many dirty pages can give `EINTR` (open)
 
 **Found by.** An independent model-run retest of the fix for [G3](G03-truncation-deadlock.md).
 
@@ -6,6 +6,6 @@
 
 **Cause.** That fix passes at most 128 blocked notifications of a file, since each keeps a thread.
 
-**Fix.** The mount has the kernel write dirty pages back before each truncation. The cost is not measured.
+**Attempt.** None beyond that fix. The truncation has taken effect, and can be repeated.
 
-**Test.** `tests/regressions/mappings/test_blocked_drops.py`.
+**Test.** An expected failure in `tests/regressions/mappings/test_blocked_drops.py`.

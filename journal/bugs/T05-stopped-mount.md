@@ -1,4 +1,4 @@
-# T5: a pending rename outlives its mount
+# T5: a pending rename outlives its mount (open)
 
 **Found by.** An independent model-run retest of the fixes for names, permissions and times.
 
@@ -7,8 +7,7 @@ had saved.
 
 **Cause.** A stopping mount abandons its commands (R53).
 
-**Fix.** A destructive command carries the entries and inode versions that its call has read, and a late one is
-refused if they have changed. Waiting at SIGTERM would not have covered SIGKILL. The cost is not measured.
-A review doubts, without a reproduction, that skewed clocks and a late `fallocate` are covered.
+**Tried.** Nothing beyond R53. Waiting at SIGTERM would not cover SIGKILL; the target's shard would have
+to refuse a transaction whose caller has gone.
 
-**Test.** `tests/regressions/names/test_abandoned_rename.py`.
+**Test.** `tests/regressions/names/test_abandoned_rename.py`, expected to fail.

@@ -243,9 +243,6 @@ void show_saved_size(Request& request, InodeId inode) {
 void prepare_resize(Request& request, InodeId inode) {
   MountState& mount = request.mount;
   if (mount.pages.find_open_file(inode).value_or(PageCache::OpenFile()).last_fill == 0) return;
-  // The kernel writes no page back during a truncation, so dirty ones would block every drop.
-  if (mount.pages.may_have_dirty_pages(inode))
-    mount.self_client.sync_pages(inode, request.get_stop_token());
   const auto record = mount.names.get_inode(inode, request.get_stop_token());
   if (record && mount.kernel_inodes.may_be_longer(inode, record->size())) {
     mount.synchronizer.synchronize_attributes(*record, request.get_stop_token(),

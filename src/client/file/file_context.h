@@ -1,7 +1,6 @@
 #pragma once
 
 #include "client/data/depot_pool.h"
-#include "client/data/position_sync.h"
 #include "client/file/fair_share.h"
 #include "client/file/file_io.h"
 #include "client/file/layout_cache.h"
@@ -49,7 +48,6 @@ struct FileContext {
   /// How long a read or write waits for enough depots.
   const Duration outage_timeout;
   DepotPool depots;
-  ChangePositionSync change_positions{meta, depots};
   SegmentUploader uploader;
   LayoutCache layouts{kLayoutCacheBytes};
   SegmentCache segments;

@@ -7,7 +7,6 @@
 
 #include "client/data/position_sync.h"
 #include "client/file/loss_counter.h"
-#include "client/meta/observed_state.h"
 #include "client/operations/data_changes.h"
 #include "client/operations/layout.h"
 #include "common/metrics.h"
@@ -371,19 +370,11 @@ Result<pb::Inode> FileWriter::resize(const pb::ResizeRequest& request,
   };
   while (!reply.is_complete()) {
     std::unique_ptr<LeaseReceipt> receipt;
-    const auto send_command = [&](pb::ObservedState& state, bool) -> Result<pb::ResizeReply> {
-      pb::ResizeRequest command = request;
-      if (request.mode() != pb::ResizeRequest::MODE_EXTEND) {
-        add_observed_inode(state, TRY(context_.inodes.get_inode(inode_, stop_token)));
-        *command.mutable_observed_state() = state;
-      }
-      return context_.meta.call(op::kResize, get_shard(inode_), command,
-                                {.stop_token = stop_token,
-                                 .required_session = session_,
-                                 .receipt = &receipt,
-                                 .allows_early_reply = true});
-    };
-    reply = TRY(run_with_observed_state(send_command));
+    reply = TRY(context_.meta.call(op::kResize, get_shard(inode_), request,
+                                   {.stop_token = stop_token,
+                                    .required_session = session_,
+                                    .receipt = &receipt,
+                                    .allows_early_reply = true}));
     context_.inodes.update_inode(reply.inode(), *receipt);
     track_visibility(*receipt);
     context_.layouts.apply_update({reply.inode()});

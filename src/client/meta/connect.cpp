@@ -3,15 +3,12 @@
 #include <fmt/ranges.h>
 
 #include <future>
-#include <shared_mutex>
 
 #include "client/latency_reporter.h"
 #include "client/meta/protocol.h"
 #include "client/meta/seen_positions.h"
 #include "client/meta/shard_client.h"
 #include "client/operations/cluster.h"
-#include "client/operations/layout.h"
-#include "client/operations/namespace.h"
 #include "common/polling.h"
 
 namespace exnode::client {
@@ -22,9 +19,6 @@ constexpr Duration kTickInterval = 50ms;
 /// A depot holds no cache lease, and hundreds of idle ones would spend most of their CPU on ticks.
 constexpr Duration kDepotTickInterval = 250ms;
 constexpr Duration kCloseSessionTimeout = 1s;
-constexpr std::array kFileChangeIds{op::kCreate.id, op::kLink.id,          op::kRemove.id,
-                                    op::kRename.id, op::kSetAttributes.id, op::kSetXattr.id,
-                                    op::kResize.id};
 
 /// The state of a client, which callbacks in progress keep alive.
 struct ClientCore final : NodeMonitor::Observer {
@@ -123,10 +117,6 @@ class RemoteMetaClient final : public MetaClient {
       record_job_latency(is_command ? RequestKind::kCommand : RequestKind::kQuery, {},
                          Clock::now() - start_time);
     }
-    if (reply && std::ranges::count(kFileChangeIds, operation.id) != 0) {
-      const std::shared_lock lock(change_handler_mutex_);
-      if (change_handler_) change_handler_(shard);
-    }
     return reply;
   }
 
@@ -213,11 +203,6 @@ class RemoteMetaClient final : public MetaClient {
     context_.layout_handler = handler;
   }
 
-  void set_change_handler(const std::function<void(ShardId)>& handler) override {
-    const std::lock_guard lock(change_handler_mutex_);
-    change_handler_ = handler;
-  }
-
   Error get_last_error() {
     const std::lock_guard lock(context_.mutex);
     return core_->monitor.get_last_error();
@@ -246,8 +231,6 @@ class RemoteMetaClient final : public MetaClient {
   std::shared_ptr<ClientCore> core_;
   ClientContext& context_;
   rpc::Timer timer_;
-  std::shared_mutex change_handler_mutex_;
-  std::function<void(ShardId)> change_handler_;
 };
 
 }  // namespace

@@ -80,10 +80,6 @@ class MetaClient {
   /// Returns the latest state of `shard` that a reply to a mount or migrator has reflected.
   virtual pb::LineagePosition get_seen_position(ShardId /*shard*/) { return {}; }
 
-  /// The handler runs on the caller's thread, before a blocking call returns that has changed a
-  /// name, a size or an attribute. An empty one detaches; no call to it is in progress on return.
-  virtual void set_change_handler(const std::function<void(ShardId)>& /*handler*/) {}
-
   /// Returns how long `lease` remains valid without a further heartbeat, or zero. Lock-free.
   virtual Duration get_remaining(const Lease& lease) const = 0;
   /// Null detaches the listener; no call to it is in progress on return.

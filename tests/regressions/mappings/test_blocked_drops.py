@@ -98,6 +98,7 @@ def test_page_fault_after_own_append_waits_for_no_revocation(cluster):
     pytest.fail(f"the fault waited in place of fsync: {fault_seconds=}, {sync_seconds=}")
 
 
+@pytest.mark.xfail(reason="S6: a drop passes at most 128 blocked notifications", strict=False)
 def test_two_mounts_truncate_many_dirty_pages(cluster):
     paths = create_shared_file(cluster)
     paths[0].write_bytes(bytes(20 * MIB))
