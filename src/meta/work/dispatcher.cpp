@@ -1,6 +1,7 @@
 #include "meta/work/dispatcher.h"
 
 #include "meta/layout/swap.h"
+#include "meta/work/job_admission.h"
 #include "meta/work/locality.h"
 #include "rpc/error_conversion.h"
 
@@ -382,7 +383,8 @@ void Dispatcher::report_claims(const Caller& caller, pb::ReportClaimsRequest req
     const auto entry = claims_.find(id);
     const pb::WorkQueue* queue =
         entry == claims_.end() ? nullptr : queues_.find_queue(entry->second.queue);
-    if (entry == claims_.end() || (queue && queue->state() == pb::WorkQueue::STATE_CANCELLED)) {
+    if (entry == claims_.end() ||
+        (queue && (queue->state() == pb::WorkQueue::STATE_CANCELLED || is_paused(*queue)))) {
       reply.add_expired(id);
     } else {
       entry->second.deadline = context_.get_time() + kClaimTimeout;

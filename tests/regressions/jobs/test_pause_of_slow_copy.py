@@ -1,0 +1,34 @@
+"""A pause of a job whose orders take many seconds."""
+
+import os
+import re
+import time
+
+from support import MIB, check_precondition, make_depot_option, wait_until
+
+
+def test_pause_ends_current_copies(cluster):
+    cluster.create("--meta-shards=1", "--depot-capacity=500MiB",
+                   make_depot_option(ssd=3, capacity=1))
+    cluster.run_exnode("policy", "create", "source", "--copies=1", "--tier=capacity")
+    cluster.run_exnode("policy", "set", ".", "source")
+    content = os.urandom(8 * MIB)
+    (cluster.mounts[0] / "file").write_bytes(content)
+    cluster.stop_processes("capacity-0")
+    path = cluster.get_config_path("capacity-0")
+    path.write_text(re.sub("bandwidth_limit = .*", "bandwidth_limit = '1MB/s'", path.read_text()))
+    cluster.start_all()
+    check_precondition(wait_until(lambda: cluster.get_health() == "ok", 30), "health is not ok")
+
+    def get_job():
+        return cluster.query_json("job", "list")["jobs"][0]
+
+    job_id, = cluster.query_json("migrate", "file", "--policy=mirror")["jobs"]
+    time.sleep(1)
+    cluster.run_exnode("job", "pause", job_id)
+    time.sleep(15)
+    assert (get_job()["state"], get_job()["bytes"], get_job()["reason"]) == ("paused", 0, "")
+
+    cluster.run_exnode("job", "resume", job_id)
+    assert wait_until(lambda: get_job()["state"] == "succeeded", 90)
+    assert (cluster.mounts[0] / "file").read_bytes() == content
