@@ -28,3 +28,8 @@ cancellation.
 
 A user's cancelled job keeps the health at `warning`, which delays scripts that wait for `ok`. The history
 check cancels jobs, so its wait for healing ignores this one warning.
+
+## Remainder
+
+The unmoved bytes of a cancelled job keep their old protection. The manual promises exactly that, and P4 concerns
+migrations that nobody has cancelled, so the remainder breaks no promise.

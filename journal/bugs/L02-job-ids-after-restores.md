@@ -9,9 +9,15 @@ one before; that consequence was not reproduced.
 **Cause:** IDs jumped by a random amount from the backup's last ID. That sufficed while they only had to differ,
 but R66 made them order the choices of policy.
 
-**Fix:** From format version 3 the jump's target derives from the command's index, which rises across restores.
+**Failed attempt:** A jump to 2^29 plus a fraction of the command's index, or a random jump if the last ID had
+reached that. Its test passed, then failed in CI with 536887299, 544471978, 539921689. From the second restore on,
+the generation rises at the mark and again at the acceptance. If the first jump had run by then, the second found
+the target reached, and was random. That rule could also jump by as little as one ID, below the lost jobs' IDs.
 
-**Test:** `tests/regressions/jobs/test_job_ids_after_restores.py`.
+**Fix:** From format version 3 the jump is 2^20 for each generation gained, plus a fraction of the rise of the
+command's index. Both rise across restores, and two jumps add up to the same as one.
 
-**Cost:** Job IDs have nine digits after a rollback. The target gains 16,384 with each rollback and one every 4 s;
-a cluster that has outrun it gets the random jump.
+**Test:** `tests/regressions/jobs/test_job_ids_after_restores.py`, whose `delayed_acceptance` case forces the
+two jumps.
+
+**Cost:** None. IDs stop jumping at 2^30, after about 1,000 rollbacks.

@@ -8,18 +8,33 @@
 namespace exnode::meta {
 namespace {
 
-/// A jump has a random part, so that two restores of one copy differ.
 constexpr JobId kMinJobIdJump = JobId{1} << 20;
+/// Makes two restores of one copy differ, before format version 3.
 constexpr JobId kMaxRandomJobIdJump = JobId{1} << 23;
 /// Leaves half of the IDs however many rollbacks there are.
 constexpr JobId kMaxJobIdJumpTarget = JobId{1} << 30;
-/// From format version 3, a jump leads to this ID plus a fraction of the command's index, which
-/// rises across restores (I1). Job IDs order the choices of policy, so they must rise too.
-constexpr JobId kMinJobIdJumpTarget = JobId{1} << 29;
+/// One job ID for every 4 s, and 16,384 for each mark of a rollback.
 constexpr int kIndexToJobIdShift = 18;
 
 uint64_t count_rollbacks(const pb::Lineage& lineage) {
   return lineage.generation() + (lineage.is_rolled_back() ? 1 : 0);
+}
+
+/// Returns the last job ID after a jump. Job IDs order the choices of policy, so the jump derives
+/// from the rollback count and the command's index, which both rise across restores (I1). It is
+/// linear in both, so one jump after a rollback's acceptance equals one at its mark and one then.
+JobId get_job_id_jump_target(const CommandContext& context, const pb::JobTable& table,
+                             const pb::Lineage& lineage) {
+  if (table.last_job() >= kMaxJobIdJumpTarget) return table.last_job();
+  if (context.format_version < 3) {
+    return table.last_job() + kMinJobIdJump + lineage.epoch().nonce() % kMaxRandomJobIdJump;
+  }
+  uint64_t step_count = std::min<uint64_t>(count_rollbacks(lineage) - table.rollback_count(),
+                                           kMaxJobIdJumpTarget / kMinJobIdJump);
+  if (table.recovery_rank() != raft::get_recovery_rank(lineage.epoch().term())) ++step_count;
+  const uint64_t jump =
+      step_count * kMinJobIdJump + ((context.index - table.version()) >> kIndexToJobIdShift);
+  return std::min<uint64_t>(table.last_job() + jump, kMaxJobIdJumpTarget);
 }
 
 void store_job_table(CommandContext& context, pb::JobTable& table, JobId changed_job) {
@@ -182,16 +197,9 @@ Result<pb::Empty> skip_lost_jobs(CommandContext& context, const pb::Empty& /*req
   if (!may_have_lost_jobs(context.store)) return pb::Empty();
   const pb::Lineage lineage = load_lineage(context.store);
   pb::JobTable table = load_job_table(context.store);
+  table.set_last_job(get_job_id_jump_target(context, table, lineage));
   table.set_recovery_rank(raft::get_recovery_rank(lineage.epoch().term()));
   table.set_rollback_count(count_rollbacks(lineage));
-  const JobId target =
-      kMinJobIdJumpTarget + static_cast<JobId>(context.index >> kIndexToJobIdShift);
-  if (context.format_version >= 3 && table.last_job() < target) {
-    table.set_last_job(target);
-  } else if (table.last_job() < kMaxJobIdJumpTarget) {
-    table.set_last_job(table.last_job() + kMinJobIdJump +
-                       lineage.epoch().nonce() % kMaxRandomJobIdJump);
-  }
   table.set_version(context.index);
   context.store.store(make_work_key(WorkTable::kJobTable), table);
   return pb::Empty();
