@@ -467,3 +467,11 @@ minutes of the load. Its recorder ran on the local directory meanwhile, and thos
 Memory passed its check in both hours, but did not level off in two roles. Outside its buffers, the median of
 a metadata node rose from 39 to 58 and from 38 to 60 MiB, and that of a mount from 93 to 117 and from 90 to
 114 MiB.
+
+## Narrower excuses after 17f7a9b
+
+| Excuse or weakened test | Now |
+|---|---|
+| One disk fault excused missing allocations on all depots | `fsck` may count one for each lost disk and degraded segment. Its report names no depots, so that is the tightest bound |
+| After `policy unset`, an append may be saved during a room loss | Unchanged. The rules then move a written file to the next policy every second, and one of them is `mirror`, which survives the loss. Each layout that `show` reports must still match a policy |
+| f0a7748 replaced an old reader's `fstat` by a path's `stat` | The old assertion demanded bug 13: a size that falls before any error. The test now requires the unsaved size from `fstat` before the reader's error, and the saved size after it |

@@ -3,7 +3,8 @@
 Whoever injects faults logs these operations:
     fault    from injection until the cluster has healed, with `label`; `mounts`, the names of the
              mounts that may fail; `errors`, what may fail elsewhere: "none", "writes" or "all";
-             `destroys_fragments`; and `delays_metadata`, which is true if absent
+             `destroys_fragments`; `destroyed_disk_count`, which is 1 if absent; and
+             `delays_metadata`, which is true if absent
     kill     from before SIGKILL, or a mount's power loss, until the process has exited
     outage   strictly within a time in which no erasure-coded policy can be met
     exit     a process ended by itself
@@ -70,9 +71,12 @@ class ClusterHistory:
         report, faults = fsck.values["output"], self.find_faults(fsck.start, fsck.end)
         if report["namespace_errors"]:
             yield Violation("namespace", f"{fsck}: {report}")
-        if report["missing_allocations"] and not any(
-                fault.values["destroys_fragments"] for fault in faults):
-            yield Violation("P5", f"allocations are missing, but no disk was lost: {fsck} {report}")
+        # A disk holds at most one fragment of a segment.
+        disk_count = sum(fault.values.get("destroyed_disk_count", 1) for fault in faults
+                         if fault.values["destroys_fragments"])
+        if report["missing_allocations"] > disk_count * report.get("degraded_segments", 1):
+            yield Violation("P5", f"more allocations are missing than {disk_count} lost disks "
+                            f"explain: {fsck} {report}")
         # fsck counts as lost what its own mount cannot reach.
         if report.get("lost_segments") and not any(
                 fault.values["errors"] == "all"

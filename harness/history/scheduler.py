@@ -134,7 +134,7 @@ class Scheduler:
         path = storage_faults.create_cold_file(self.cluster.mounts[0], self.random.choice(POLICIES))
         name = self.random.choice([name for name in storage_faults.list_depots(path)
                                    if name not in LONG_LIVED_NAMES])
-        with self.record_fault(kind, f"{kind} of {name}", "none", [], destroys_fragments=True,
+        with self.record_fault(kind, f"{kind} of {name}", "none", [], destroyed_disk_count=1,
                                delays_metadata=False):
             self.restart_crashed_processes()
             with storage_faults.use_loop_disk(self.cluster, self.get_process(name)):
@@ -166,11 +166,12 @@ class Scheduler:
 
     @contextmanager
     def record_fault(self, label: str, description: str, errors: str, mounts: list[str],
-                     destroys_fragments: bool = False,
+                     destroyed_disk_count: int = 0,
                      delays_metadata: bool = True) -> Iterator[None]:
         print(f"{time.time():.3f} episode {self.episode_count}: {description}", flush=True)
         with self.log.record_operation("fault", label=label, description=description, errors=errors,
-                                       mounts=mounts, destroys_fragments=destroys_fragments,
+                                       mounts=mounts, destroys_fragments=destroyed_disk_count > 0,
+                                       destroyed_disk_count=destroyed_disk_count,
                                        delays_metadata=delays_metadata):
             yield
             self.wait_for_recovery()
@@ -188,7 +189,7 @@ class Scheduler:
                 "writes" if len(depots) > 1 else "none",
                 [fault.name for fault in chosen
                  if fault.role == "mount" and fault.kind != "clock jump"],
-                any(fault.kind in DESTRUCTIVE_KINDS for fault in depots),
+                sum(fault.kind in DESTRUCTIVE_KINDS for fault in depots),
                 any(fault.role in ("meta", "mount") for fault in chosen)), ExitStack() as stack:
             self.restart_crashed_processes()
             for fault in chosen:

@@ -312,6 +312,14 @@ def test_only_a_lost_disk_explains_missing_allocations(history, destroys_fragmen
     assert history.find_broken_promises() == expected
 
 
+@pytest.mark.parametrize("missing_count, expected", [(10, set()), (11, {"P5"})])
+def test_a_lost_disk_explains_one_allocation_of_each_segment(history, missing_count, expected):
+    history.add_fault(destroys_fragments=True, destroyed_disk_count=2)
+    history.add_operation("fsck", at=(1, 2), output={
+        "missing_allocations": missing_count, "degraded_segments": 5, "namespace_errors": 0})
+    assert history.find_broken_promises() == expected
+
+
 def test_lasting_orphans_are_rejected(history):
     history.add_operation("reclaim", orphans=1)
     assert history.find_broken_promises() == {"P5"}

@@ -265,12 +265,14 @@ def test_handles_that_can_have_seen_only_the_size_of_a_lost_write_fail(full_file
         with open_descriptor(full_file, os.O_WRONLY | write_flags) as writer:
             os.pwrite(writer, b"lost", len(SAVED_CONTENT))
         for read, reader in zip(reads, readers):
+            assert os.fstat(reader).st_size == len(SAVED_CONTENT) + len(b"lost")
             assert full_file.stat().st_size == len(SAVED_CONTENT)
             with map_file(reader, MIB) as mapping:
                 assert mapping.read_range(len(SAVED_CONTENT), 4) == b""
             with pytest.raises(OSError) as error:
                 read(reader, 4, len(SAVED_CONTENT))
             assert error.value.errno in (errno.EDQUOT, errno.EIO)
+        assert [os.fstat(reader).st_size for reader in readers] == [len(SAVED_CONTENT)] * len(reads)
 
 
 @pytest.mark.parametrize("write_flags", [0, os.O_APPEND], ids=["extension", "append"])
