@@ -37,7 +37,6 @@ struct ClientContext {
   bool is_closed = false;
   absl::flat_hash_set<SessionId> sessions;  ///< The current one of each shard.
   std::stop_token abandonment_token;        ///< See MetaClient::set_abandonment_token.
-  TimePoint last_removal_time;              ///< Of a command that may lower an owner's usage.
 
   std::shared_mutex listener_mutex;  ///< Held shared during calls to the three below.
   LeaseListener* lease_listener = nullptr;

@@ -9,6 +9,7 @@
 #include "client/operations/cluster.h"
 #include "client/operations/layout.h"
 #include "client/operations/namespace.h"
+#include "client/operations/quota.h"
 #include "common/random.h"
 #include "exnode/lineage_position.h"
 #include "rpc/error_conversion.h"
@@ -28,22 +29,13 @@ constexpr Duration kAttemptTimeout = 60s;
 constexpr Duration kUnknownShardTimeout = 3s;
 /// How long a completed revocation waits for the others of its update, to share their heartbeat.
 constexpr Duration kPartialReportDelay = 5ms;
-/// Covers the deletion of an unlinked inode, and the next refresh of the other shards' allowances.
-constexpr Duration kQuotaReleaseDelay = 2s;
-
-bool can_lower_usage(const op::Descriptor& operation) {
-  return operation.id == op::kRemove.id || operation.id == op::kRename.id ||
-         operation.id == op::kResize.id;
-}
+/// Bounds the delay of EDQUOT while another shard is unavailable.
+constexpr Duration kQuotaRefreshTimeout = 2s;
 
 bool is_destructive(const op::Descriptor& operation) {
-  return can_lower_usage(operation) || operation.id == op::kSetAttributes.id ||
+  return operation.id == op::kRemove.id || operation.id == op::kRename.id ||
+         operation.id == op::kResize.id || operation.id == op::kSetAttributes.id ||
          operation.id == op::kSetXattr.id;
-}
-
-/// Returns whether `error` may be due to usage that a removal at `removal_time` has yet to release.
-bool is_premature_quota_error(const Error& error, TimePoint removal_time) {
-  return error.posix_errno == EDQUOT && Clock::now() < removal_time + kQuotaReleaseDelay;
 }
 
 bool is_retryable(ErrorCode code) {
@@ -199,11 +191,8 @@ void ShardClient::handle_reply(CallId id, uint64_t attempt, Result<pb::MetaReply
     release_sequence(call);
   }
   if (!error) {
-    if (can_lower_usage(call.operation)) context_.last_removal_time = Clock::now();
     finish_call(id, std::move(*reply->mutable_body()), *reply);
-  } else if (error->code == ErrorCode::kBusy ||
-             is_premature_quota_error(*error,
-                                      std::min(call.start_time, context_.last_removal_time))) {
+  } else if (error->code == ErrorCode::kBusy) {
     // A deferred command that aborted may have changed something on its way.
     if (reply->invalidated_size() > 0) forget_own_changes(*reply);
     // A slow rename may have held the rename lock, which others then get for as long.
@@ -212,6 +201,9 @@ void ShardClient::handle_reply(CallId id, uint64_t attempt, Result<pb::MetaReply
       call.backoff = kSlowRenameDuration;
     }
     retry_call(id, call, *error, kLockBackoffGrowthPercent);
+  } else if (error->posix_errno == EDQUOT && is_command && !call.has_refreshed_quotas) {
+    if (reply->invalidated_size() > 0) forget_own_changes(*reply);
+    retry_after_quota_refresh(id, call);
   } else {
     finish_call(id, std::unexpected(std::move(*error)), *reply);
   }
@@ -233,6 +225,16 @@ void ShardClient::retry_call(CallId id, Call& call, const Error& cause, int grow
     const auto entry = calls_.find(id);
     if (entry != calls_.end() && entry->second->attempt == attempt) dispatch_call(id);
   }));
+}
+
+void ShardClient::retry_after_quota_refresh(CallId id, Call& call) {
+  start_call(op::kRefreshQuotas, {}, {.timeout = kQuotaRefreshTimeout},
+             context_.make_locked([this, id, attempt = ++call.attempt](const Result<std::string>&) {
+               const auto entry = calls_.find(id);
+               if (entry == calls_.end() || entry->second->attempt != attempt) return;
+               entry->second->has_refreshed_quotas = true;
+               dispatch_call(id);
+             }));
 }
 
 void ShardClient::forget_own_changes(const pb::MetaReply& reply) {

@@ -47,6 +47,7 @@ class ShardClient {
     uint32_t unresolved_attempt_count = 0;
     Duration backoff = 1ms;
     std::string last_failure;
+    bool has_refreshed_quotas = false;
   };
 
   bool needs_session(const op::Descriptor& operation) const;
@@ -58,6 +59,8 @@ class ShardClient {
   void handle_reply(CallId id, uint64_t attempt, Result<pb::MetaReply> reply);
   void record_position(const pb::MetaRequest& request, const pb::MetaReply& reply);
   void retry_call(CallId id, Call& call, const Error& cause, int growth_percent = 100);
+  /// The usage that refused `call` may include files that are already removed or truncated.
+  void retry_after_quota_refresh(CallId id, Call& call);
   void forget_own_changes(const pb::MetaReply& reply);
   void finish_call(CallId id, Result<std::string> result, const pb::MetaReply& reply);
   void fail_call(CallId id, std::unexpected<Error> error);

@@ -46,5 +46,13 @@ inline constexpr Operation<pb::GetDisplacedBytesRequest, pb::GetDisplacedBytesRe
 /// The reply has only the `policy` of each policy that an inode on the shard has.
 inline constexpr Operation<pb::Empty, pb::Usage> kListUsedPolicies{
     {156, "list_used_policies", Kind::kQuery, kAdmin | kUser}};
+/// Replies once all allowances reflect the removals and truncations before the call, as far as
+/// the shards and mounts answer. Any shard forwards it to shard 0.
+inline constexpr Operation<pb::Empty, pb::Empty> kRefreshQuotas{
+    {157, "refresh_quotas", Kind::kLeaderCall, kMount | kMeta}};
+/// Replies once the shard has deleted the unlinked inodes that no mount had open at the call, or
+/// at a timeout.
+inline constexpr Operation<pb::Empty, pb::Empty> kWaitForDeletions{
+    {158, "wait_for_deletions", Kind::kLeaderCall, kMeta}};
 
 }  // namespace exnode::op

@@ -1,6 +1,7 @@
 #include "meta/namespace/quotas.h"
 
 #include <algorithm>
+#include <list>
 
 #include "meta/namespace/keys.h"
 #include "meta/namespace/usage.h"
@@ -64,15 +65,38 @@ class QuotaService : public LeaderService {
  public:
   explicit QuotaService(LeaderContext& context) : context_(context) {}
 
+  void refresh_quotas(const Caller&, pb::Empty request, ReplyCallback<pb::Empty> callback) {
+    if (context_.get_shard_id() != kRootShard) {
+      return context_.call_shard(op::kRefreshQuotas, kRootShard, request, std::move(callback));
+    }
+    new_waiters_.push_back(std::move(callback));
+    wait_for_deletions();
+  }
+
   void tick() override {
     if (context_.get_shard_id() != kRootShard || pending_call_count_ != 0 ||
-        context_.get_time() < next_refresh_time_) {
+        (context_.get_time() < next_refresh_time_ && next_pass_waiters_.empty())) {
       return;
     }
+    pass_waiters_.splice(pass_waiters_.end(), next_pass_waiters_);
     read_usage(0);
   }
 
  private:
+  void wait_for_deletions() {
+    if (deleting_shard_count_ != 0 || new_waiters_.empty()) return;
+    deletion_waiters_.swap(new_waiters_);
+    const ShardId shard_count = deleting_shard_count_ = context_.get_cluster()->get_shard_count();
+    for (ShardId shard = 0; shard < shard_count; ++shard) {
+      context_.call_shard(op::kWaitForDeletions, shard, pb::Empty(), [this](Result<pb::Empty>) {
+        if (--deleting_shard_count_ != 0) return;
+        next_pass_waiters_.splice(next_pass_waiters_.end(), deletion_waiters_);
+        tick();
+        wait_for_deletions();
+      });
+    }
+  }
+
   void read_usage(QuotaSubject start) {
     page_ = load_quota_page(*context_.get_snapshot(), start, {});
     if (page_.quotas().empty()) return finish_page();
@@ -126,6 +150,7 @@ class QuotaService : public LeaderService {
   void finish_page() {
     if (page_.has_next_start()) return read_usage(page_.next_start());
     next_refresh_time_ = context_.get_time() + kRefreshInterval;
+    for (auto& callback : std::exchange(pass_waiters_, {})) callback(pb::Empty());
   }
 
   LeaderContext& context_;
@@ -133,6 +158,10 @@ class QuotaService : public LeaderService {
   std::vector<pb::GetUsageReply> usages_;  ///< By shard; empty where the call failed.
   size_t pending_call_count_ = 0;
   TimePoint next_refresh_time_;
+  /// A call of refresh_quotas moves through these lists in order.
+  std::list<ReplyCallback<pb::Empty>> new_waiters_, deletion_waiters_, next_pass_waiters_,
+      pass_waiters_;
+  ShardId deleting_shard_count_ = 0;
 };
 
 }  // namespace
@@ -148,6 +177,7 @@ void register_quotas(Registry& registry) {
   registry.add_command(op::kSetQuota, set_quota);
   registry.add_query(op::kListQuotas, list_quotas);
   registry.add_service<QuotaService>();
+  registry.add_leader_call(op::kRefreshQuotas, &QuotaService::refresh_quotas);
 }
 
 }  // namespace exnode::meta

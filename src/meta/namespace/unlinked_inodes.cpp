@@ -4,9 +4,11 @@
 #include <absl/container/flat_hash_set.h>
 
 #include <algorithm>
+#include <deque>
 
 #include "client/operations/namespace.h"
 #include "client/operations/namespace_internal.h"
+#include "client/operations/quota.h"
 #include "meta/namespace/file_locks.h"
 #include "meta/namespace/inode_table.h"
 #include "meta/namespace/keys.h"
@@ -23,6 +25,7 @@ constexpr size_t kMaxWindowSize = 65536;
 constexpr Duration kRoundInterval = 250ms;
 /// A session reports when it closes an inode; asking again repairs a lost or reordered report.
 constexpr Duration kHolderPollInterval = 2s;
+constexpr Duration kDeletionWaitTimeout = 2s;
 
 /// The event of a new element in the list.
 struct InodeUnlinked {};
@@ -69,11 +72,20 @@ class UnlinkedInodeService : public LeaderService {
     callback(std::move(reply));
   }
 
+  void wait_for_deletions(const Caller&, pb::Empty, ReplyCallback<pb::Empty> callback) {
+    load_window(*context_.get_snapshot());
+    if (window_.empty()) return callback(pb::Empty());
+    waiters_.push_back({window_.rbegin()->first, context_.get_time(), std::move(callback)});
+    tick();
+  }
+
   void handle_event(const std::any&) override { has_unloaded_elements_ = true; }
 
   void tick() override {
+    finish_waiters();
     const bool is_idle = window_.empty() && !has_unloaded_elements_;
-    if (is_idle || !deletable_.empty() || context_.get_time() < next_round_time_) return;
+    if (is_idle || !deletable_.empty()) return;
+    if (waiters_.empty() && context_.get_time() < next_round_time_) return;
     next_round_time_ = context_.get_time() + kRoundInterval;
     // The sessions come from a snapshot no older than the window, so none is missed.
     const auto snapshot = context_.get_snapshot();
@@ -88,6 +100,25 @@ class UnlinkedInodeService : public LeaderService {
     pb::ReportUnlinkedRequest content;
     TimePoint time;
   };
+
+  struct Waiter {
+    uint64_t last_index;  ///< Of the list at `start_time`.
+    TimePoint start_time;
+    ReplyCallback<pb::Empty> callback;
+  };
+
+  void finish_waiters() {
+    const auto is_finished = [&](const Waiter& waiter) {
+      return window_.empty() || context_.get_time() >= waiter.start_time + kDeletionWaitTimeout ||
+             (deletable_.empty() && reported_index_ >= waiter.last_index &&
+              holder_report_time_ > waiter.start_time);
+    };
+    while (!waiters_.empty() && is_finished(waiters_.front())) {
+      auto callback = std::move(waiters_.front().callback);
+      waiters_.pop_front();
+      callback(pb::Empty());
+    }
+  }
 
   void load_window(const Reader& snapshot) {
     has_unloaded_elements_ = false;
@@ -105,7 +136,10 @@ class UnlinkedInodeService : public LeaderService {
   /// Signals the sessions that owe a report, and fills `deletable_`.
   void run_round(const Reader& snapshot) {
     const uint64_t last_index = window_.rbegin()->first;
-    uint64_t reported_index = last_index;
+    reported_index_ = last_index;
+    holder_report_time_ = TimePoint::max();
+    const TimePoint poll_time =
+        waiters_.empty() ? context_.get_time() - kHolderPollInterval : waiters_.back().start_time;
     absl::flat_hash_set<InodeId> held_inodes;
     absl::flat_hash_map<SessionId, Report> open_reports;
     std::vector<std::pair<uint64_t, InodeId>> silent_mounts;  // Cursor and highest known inode.
@@ -117,11 +151,11 @@ class UnlinkedInodeService : public LeaderService {
         silent_mounts.emplace_back(cursor,
                                    get_max_inode_id(context_.get_shard_id(), silence.seen_index()));
       } else {
-        reported_index = std::min(reported_index, cursor);
+        reported_index_ = std::min(reported_index_, cursor);
+        if (!open_inodes.empty()) holder_report_time_ = std::min(holder_report_time_, report.time);
       }
       held_inodes.insert(open_inodes.begin(), open_inodes.end());
-      if (cursor < last_index ||
-          (!open_inodes.empty() && context_.get_time() > report.time + kHolderPollInterval)) {
+      if (cursor < last_index || (!open_inodes.empty() && report.time <= poll_time)) {
         context_.signal_session(session, op::Signal::kUnlinkedInodes);
       }
     }
@@ -131,7 +165,7 @@ class UnlinkedInodeService : public LeaderService {
     auto next_mount = silent_mounts.begin();
     InodeId highest_known_inode = 0;  // Of the silent mounts that have not reported on `index`.
     for (const auto& [index, inode] : window_) {
-      if (index > reported_index) break;
+      if (index > reported_index_) break;
       for (; next_mount != silent_mounts.end() && next_mount->first < index; ++next_mount) {
         highest_known_inode = std::max(highest_known_inode, next_mount->second);
       }
@@ -141,7 +175,7 @@ class UnlinkedInodeService : public LeaderService {
   }
 
   void delete_next_batch() {
-    if (deletable_.empty()) return;
+    if (deletable_.empty()) return finish_waiters();
     const size_t batch_size = std::min<size_t>(deletable_.size(), kMaxDeleteBatch);
     pb::DeleteUnlinkedRequest request;
     request.mutable_indexes()->Add(deletable_.rbegin(), deletable_.rbegin() + batch_size);
@@ -166,6 +200,10 @@ class UnlinkedInodeService : public LeaderService {
   /// In descending order. A deletion is in flight unless it is empty.
   std::vector<uint64_t> deletable_;
   TimePoint next_round_time_;
+  // At the last round, without silent mounts: the lowest cursor, and the oldest report of a holder.
+  uint64_t reported_index_ = 0;
+  TimePoint holder_report_time_;
+  std::deque<Waiter> waiters_;
 };
 
 }  // namespace
@@ -191,6 +229,7 @@ void register_unlinked_inodes(Registry& registry) {
   registry.add_command(op::kDeleteUnlinked, delete_unlinked);
   registry.add_service<UnlinkedInodeService, InodeUnlinked>();
   registry.add_leader_call(op::kReportUnlinked, &UnlinkedInodeService::report_unlinked);
+  registry.add_leader_call(op::kWaitForDeletions, &UnlinkedInodeService::wait_for_deletions);
 }
 
 }  // namespace exnode::meta
