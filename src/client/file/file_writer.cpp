@@ -7,6 +7,7 @@
 
 #include "client/data/position_sync.h"
 #include "client/file/loss_counter.h"
+#include "client/file/mapped_ranges.h"
 #include "client/operations/data_changes.h"
 #include "client/operations/layout.h"
 #include "common/metrics.h"
@@ -191,6 +192,7 @@ void FileWriter::upload_batch(Lock& lock, const std::stop_token& stop_token) {
   const auto task = state_.start_upload(Clock::now());
   if (!task) return;
   schedule_upload();
+  if (task->is_over_quota) return drop_hole_writes(lock, *task, stop_token);
   lock.unlock();
   Result<Upload> upload = send_batch(*task, stop_token);
   lock.lock();
@@ -209,6 +211,18 @@ void FileWriter::upload_batch(Lock& lock, const std::stop_token& stop_token) {
   const WriteBack::Effects effects = state_.finish_upload(*task, std::move(upload), Clock::now());
   if (effects.is_first_failure) spdlog::warn("retrying a write to inode {}: {}", inode_, error);
   advance_pipeline(lock, effects);
+  lock.lock();
+}
+
+void FileWriter::drop_hole_writes(Lock& lock, const WriteBack::UploadTask& task,
+                                  const std::stop_token& stop_token) {
+  lock.unlock();
+  const auto ranges = fetch_mapped_ranges(context_, inode_, *task.bytes, session_, stop_token);
+  lock.lock();
+  state_.finish_sending(task);
+  advance_pipeline(
+      lock, ranges ? state_.drop_hole_writes(task, *ranges)
+                   : state_.finish_upload(task, std::unexpected(ranges.error()), Clock::now()));
   lock.lock();
 }
 

@@ -77,6 +77,8 @@ class FileWriter : public std::enable_shared_from_this<FileWriter> {
   /// Keeps the hint if the shard does not answer.
   void refresh_policy(const std::stop_token& stop_token);
   Result<Upload> send_batch(const WriteBack::UploadTask& task, const std::stop_token& stop_token);
+  void drop_hole_writes(Lock& lock, const WriteBack::UploadTask& task,
+                        const std::stop_token& stop_token);
   void send_commit(WriteBack::CommitTask task);
   /// For the reply to each commit and resize.
   void track_visibility(const LeaseReceipt& receipt);

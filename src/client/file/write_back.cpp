@@ -26,21 +26,8 @@ constexpr Duration kRetryDelay = 100ms;
 constexpr uint32_t kMaxClosedReservationCount = 100;
 /// A connection fails within this time, so a longer attempt was waiting for depots that worked.
 constexpr Duration kMaxDisconnectionDelay = 8s;
-/// Bounds the refused commits with which a batch's writes into holes are found.
-constexpr size_t kMaxBisectedPieceCount = 16;
 /// After a conflict, a larger batch of pages is halved, so that most of its pages stay whole.
 constexpr uint64_t kMaxConflictBytes = 16 * kKiB;
-
-/// Returns the length at which to split `bytes` to separate overwrites from other writes, or 0.
-uint64_t find_quota_split(const ByteMap& bytes, uint64_t saved_size) {
-  std::vector<uint64_t> lengths{0};  // Of each prefix of the pieces within `saved_size`.
-  for (const auto& [offset, piece] : bytes.get_pieces()) {
-    if (offset + piece.size() <= saved_size) lengths.push_back(lengths.back() + piece.size());
-  }
-  if (lengths.back() < bytes.get_byte_count()) return lengths.back();
-  const size_t piece_count = lengths.size() - 1;
-  return piece_count <= kMaxBisectedPieceCount ? lengths[piece_count / 2] : 0;
-}
 
 uint64_t get_size_after(const WriteBatch& batch, uint64_t size) {
   if (batch.get_conditions().keeps_size) return size;
@@ -201,6 +188,7 @@ std::optional<WriteBack::UploadTask> WriteBack::start_upload(TimePoint now) {
   busy_streams_ |= 1U << stream_index;
   batch->stage = Stage::kUploading;
   UploadTask task{&*batch, &batch->writes->get_bytes(), stream_index, get_owner()};
+  task.is_over_quota = batch->quota_error.has_value();
   // Only the first attempt relies on the hint, so a stale one costs one upload and loses nothing.
   if (!batch->policy) task.policy = batch->policy = record_.policy();
   return task;
@@ -326,19 +314,36 @@ void WriteBack::handle_commit_failure(ClosedBatch& batch, const Error& error, Ef
     split_batch(batch, byte_count / 2);
     return;
   } else if (error.posix_errno == EDQUOT && !batch.writes->is_append()) {
-    if (const uint64_t length = find_quota_split(batch.writes->get_bytes(), record_.size())) {
-      batch.commits_alone = split_batch(batch, length).commits_alone = true;
-      return;
-    }
+    batch.quota_error = error;
+    return;
   }
   drop_batch(batch, error, effects);
 }
 
+WriteBack::Effects WriteBack::drop_hole_writes(const UploadTask& task,
+                                               std::span<const FileRange> mapped_ranges) {
+  Effects effects;
+  ClosedBatch& batch = *task.batch;
+  batch.stage = Stage::kQueued;
+  const Error error = *std::exchange(batch.quota_error, std::nullopt);
+  auto hole_writes = batch.writes->split_outside(mapped_ranges);
+  if (hole_writes->get_bytes().get_byte_count() > 0) {
+    drop_batch(insert_batch(batch, std::move(hole_writes)), error, effects);
+  }
+  limit_piece_count(batch);
+  return effects;
+}
+
 WriteBack::ClosedBatch& WriteBack::split_batch(ClosedBatch& batch, uint64_t length) {
+  return insert_batch(batch, batch.writes->split_after(length));
+}
+
+WriteBack::ClosedBatch& WriteBack::insert_batch(ClosedBatch& batch,
+                                                std::unique_ptr<WriteBatch> writes) {
   const auto position = std::ranges::find(closed_batches_, batch.writes, &ClosedBatch::writes);
-  return *closed_batches_.insert(std::next(position),
-                                 {batch.writes->split_after(length), batch.sequence,
-                                  batch.explicit_mtime_ns, batch.seen_version});
+  return *closed_batches_.insert(
+      std::next(position),
+      {std::move(writes), batch.sequence, batch.explicit_mtime_ns, batch.seen_version});
 }
 
 void WriteBack::handle_page_conflict(ClosedBatch& batch) {
@@ -353,7 +358,11 @@ void WriteBack::handle_page_conflict(ClosedBatch& batch) {
     return;
   }
   if (writes.get_conditions().base_data_version) writes.remove_unchanged_bytes();
-  if (writes.get_bytes().get_byte_count() == 0) {
+  limit_piece_count(batch);
+}
+
+void WriteBack::limit_piece_count(ClosedBatch& batch) {
+  if (batch.writes->get_bytes().get_byte_count() == 0) {
     closed_batches_.erase(std::ranges::find(closed_batches_, batch.writes, &ClosedBatch::writes));
     return;
   }

@@ -57,6 +57,9 @@ class WriteBack {
     uint32_t owner = 0;
     /// If absent, the caller sends make_record_request to the shard and calls resolve_policy.
     std::optional<PolicyId> policy;
+    /// If set, the caller uploads nothing. It reads the extents under `bytes` from the shard and
+    /// calls drop_hole_writes, or finish_upload with the error.
+    bool is_over_quota = false;
   };
 
   struct CommitTask {
@@ -100,6 +103,9 @@ class WriteBack {
   /// Frees the stream of `task`, whose bytes need not be durable yet. Precedes finish_upload.
   void finish_sending(const UploadTask& task) { busy_streams_ &= ~(1U << task.stream_index); }
   [[nodiscard]] Effects finish_upload(const UploadTask& task, Result<Upload> upload, TimePoint now);
+  /// Keeps only the overwrites of a batch that a quota has refused. Follows finish_sending.
+  [[nodiscard]] Effects drop_hole_writes(const UploadTask& task,
+                                         std::span<const FileRange> mapped_ranges);
 
   std::optional<CommitTask> start_commit();
   [[nodiscard]] Effects finish_commit(const Result<pb::CommitWriteReply>& reply);
@@ -166,6 +172,7 @@ class WriteBack {
     Failures failures;
     uint32_t closed_reservation_count = 0;
     bool commits_alone = false;
+    std::optional<Error> quota_error;  ///< Set from the refusal until drop_hole_writes.
   };
 
   /// Closes the open batch, except for a trailing partial stripe, which later writes complete.
@@ -179,6 +186,10 @@ class WriteBack {
   void handle_page_conflict(ClosedBatch& batch);
   /// Moves the bytes after the first `length` to a new batch, which follows `batch`. Returns that.
   ClosedBatch& split_batch(ClosedBatch& batch, uint64_t length);
+  /// Adds `writes`, which were split from `batch`, as its successor. Returns that.
+  ClosedBatch& insert_batch(ClosedBatch& batch, std::unique_ptr<WriteBatch> writes);
+  /// Removes `batch` if it is empty, and splits it if it has too many pieces for one commit.
+  void limit_piece_count(ClosedBatch& batch);
   /// Returns the open batch, after replacing it if it is of another kind.
   WriteBatch& prepare_batch(bool is_append, const CommitConditions& conditions, TimePoint now);
   void close_full_batch(TimePoint now);

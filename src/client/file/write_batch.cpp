@@ -57,6 +57,22 @@ std::unique_ptr<WriteBatch> WriteBatch::split_after(uint64_t length) {
   return tail;
 }
 
+std::unique_ptr<WriteBatch> WriteBatch::split_outside(std::span<const FileRange> ranges) {
+  const ByteMap all_bytes = std::exchange(bytes_, {});
+  for (const FileRange range : ranges) bytes_.copy_range(all_bytes, range);
+  auto others = std::make_unique<WriteBatch>(is_append_, parity_ratio_);
+  for (const auto& [offset, piece] : all_bytes.get_pieces()) {
+    for (const FileRange gap : bytes_.find_gaps({offset, offset + piece.size()})) {
+      Buffer bytes = piece.get_slice(gap.begin - offset, gap.end - gap.begin);
+      const bool is_unchanged = conditions_.base_data_version &&
+                                bytes.get_view() == join_to_string(base_.read_range(gap));
+      if (!is_unchanged) others->bytes_.insert(gap.begin, std::move(bytes));
+    }
+  }
+  others->conditions_ = conditions_;
+  return others;
+}
+
 void WriteBatch::add_base(uint64_t offset, const Buffer& bytes) {
   for (const auto& [begin, end] : base_.find_gaps({offset, offset + bytes.size()})) {
     base_.insert(begin, bytes.get_slice(begin - offset, end - begin));

@@ -2,6 +2,7 @@
 
 #include <memory>
 #include <optional>
+#include <span>
 #include <string_view>
 
 #include "client/file/byte_map.h"
@@ -40,6 +41,10 @@ class WriteBatch {
   void add_buffer(uint64_t offset, Buffer bytes, int64_t mtime_ns);
   /// Keeps the first `length` bytes in offset order and returns a batch with the others.
   std::unique_ptr<WriteBatch> split_after(uint64_t length);
+  /// Keeps the bytes within `ranges`, and returns a batch with the others, for reporting their
+  /// loss.
+  /// Parts of whole pages that equal their base are omitted.
+  std::unique_ptr<WriteBatch> split_outside(std::span<const FileRange> ranges);
   /// Records what a page held before its first store in this batch.
   void add_base(uint64_t offset, const Buffer& bytes);
   /// Keeps only the bytes that differ from their base, and so needs no `base_data_version`.

@@ -13,8 +13,7 @@ MAPPED_SIZE, FILE_SIZE = 64 * KIB, MIB
 @pytest.mark.parametrize("refused_offsets", [
     pytest.param([FILE_SIZE], id="extension"),
     pytest.param([2 * MAPPED_SIZE, 3 * MAPPED_SIZE, FILE_SIZE], id="holes"),
-    pytest.param(range(2 * MAPPED_SIZE, FILE_SIZE, 16 * KIB), id="many_holes",
-                 marks=pytest.mark.xfail(reason="R48: over 16 ranges are dropped together"))])
+    pytest.param(range(2 * MAPPED_SIZE, FILE_SIZE, 16 * KIB), id="many_holes")])
 def test_overwrite_is_saved_beside_write_past_quota(cluster, refused_offsets):
     """An overwrite adds no logical bytes, so another handle's EDQUOT does not discard it."""
     cluster.create("--no-throttle", make_depot_option(ssd=4), mount_count=2)
@@ -29,4 +28,20 @@ def test_overwrite_is_saved_beside_write_past_quota(cluster, refused_offsets):
     assert capture_error(os.fsync, extender) == "EDQUOT"
     expected = b"new!".ljust(MAPPED_SIZE, b"s").ljust(FILE_SIZE, b"\0")
     is_saved = (cluster.mounts[1] / "file").read_bytes() == expected
+    assert is_saved
+
+
+def test_overwrites_are_saved_beside_adjacent_and_interleaved_writes(cluster):
+    """Exactly the bytes that were mapped are saved, even if they take more than one commit."""
+    cluster.create("--no-throttle", make_depot_option(ssd=4), mount_count=2)
+    path = create_file(cluster.mounts[0] / "file", b"", USER_ID)
+    descriptor = os.open(path, os.O_WRONLY)
+    for offset in range(1, 5000, 2):
+        os.pwrite(descriptor, b"s", offset)
+    os.fsync(descriptor)
+    cluster.run_exnode("quota", "set", "--user", USER_ID, "--bytes", 2500)
+    time.sleep(2)
+    os.pwrite(descriptor, b"N" * 5001, 0)
+    assert capture_error(os.fsync, descriptor) == "EDQUOT"
+    is_saved = (cluster.mounts[1] / "file").read_bytes() == b"\0N" * 2500
     assert is_saved
