@@ -17,7 +17,15 @@ void WriteBatch::charge_memory(uint64_t byte_count) {
   charged_bytes_ += byte_count + kBufferOverhead + parity_bytes;
 }
 
+void WriteBatch::record_write(FileRange range) {
+  if (is_append_ || conditions_.keeps_size || range.begin >= range.end) return;
+  write_ranges_.push_back(range);
+  memory_bytes_ += sizeof range;
+  charged_bytes_ += sizeof range;
+}
+
 void WriteBatch::add_bytes(uint64_t offset, std::string_view bytes, int64_t mtime_ns) {
+  record_write({offset, offset + bytes.size()});
   if (arena_.size() - arena_used_ < bytes.size()) {
     arena_ = Buffer::allocate(std::max(bytes.size(), std::min(4 * arena_.size(), kMaxArenaSize)));
     charge_memory(arena_.size());
@@ -34,6 +42,7 @@ void WriteBatch::add_bytes(uint64_t offset, std::string_view bytes, int64_t mtim
 }
 
 void WriteBatch::add_buffer(uint64_t offset, Buffer bytes, int64_t mtime_ns) {
+  record_write({offset, offset + bytes.size()});
   charge_memory(bytes.size());
   run_length_ = 0;
   last_write_end_ = offset + bytes.size();
@@ -50,6 +59,11 @@ std::unique_ptr<WriteBatch> WriteBatch::split_after(uint64_t length) {
   const uint64_t split_offset = bytes_.get_end();
   tail->base_.copy_range(base_, {split_offset, tail->bytes_.get_end()});
   tail->conditions_ = conditions_;
+  for (FileRange& range : write_ranges_) {
+    tail->record_write({std::max(range.begin, split_offset), range.end});
+    range.end = std::min(range.end, split_offset);
+  }
+  std::erase_if(write_ranges_, [](FileRange range) { return range.begin >= range.end; });
   FileRange& exclusive_range = conditions_.exclusive_range;
   exclusive_range.end = tail->conditions_.exclusive_range.begin =
       std::clamp(split_offset, exclusive_range.begin, exclusive_range.end);
@@ -57,9 +71,22 @@ std::unique_ptr<WriteBatch> WriteBatch::split_after(uint64_t length) {
   return tail;
 }
 
+void WriteBatch::remove_incomplete_writes() {
+  std::erase_if(write_ranges_, [&](FileRange range) { return !bytes_.find_gaps(range).empty(); });
+  std::ranges::sort(write_ranges_, {}, &FileRange::begin);
+  const ByteMap all_bytes = std::exchange(bytes_, {});
+  FileRange run{};
+  for (const FileRange range : write_ranges_) {
+    if (range.begin > run.end) bytes_.copy_range(all_bytes, std::exchange(run, range));
+    run.end = std::max(run.end, range.end);
+  }
+  bytes_.copy_range(all_bytes, run);
+}
+
 std::unique_ptr<WriteBatch> WriteBatch::split_outside(std::span<const FileRange> ranges) {
   const ByteMap all_bytes = std::exchange(bytes_, {});
   for (const FileRange range : ranges) bytes_.copy_range(all_bytes, range);
+  if (!conditions_.keeps_size) remove_incomplete_writes();
   auto others = std::make_unique<WriteBatch>(is_append_, parity_ratio_);
   for (const auto& [offset, piece] : all_bytes.get_pieces()) {
     for (const FileRange gap : bytes_.find_gaps({offset, offset + piece.size()})) {

@@ -41,9 +41,9 @@ class WriteBatch {
   void add_buffer(uint64_t offset, Buffer bytes, int64_t mtime_ns);
   /// Keeps the first `length` bytes in offset order and returns a batch with the others.
   std::unique_ptr<WriteBatch> split_after(uint64_t length);
-  /// Keeps the bytes within `ranges`, and returns a batch with the others, for reporting their
-  /// loss.
-  /// Parts of whole pages that equal their base are omitted.
+  /// Keeps the mapped stores within `ranges`, and the writes that lie wholly within them. Returns a
+  /// batch with the other bytes, to report their loss, without the parts of pages that equal their
+  /// base.
   std::unique_ptr<WriteBatch> split_outside(std::span<const FileRange> ranges);
   /// Records what a page held before its first store in this batch.
   void add_base(uint64_t offset, const Buffer& bytes);
@@ -64,10 +64,14 @@ class WriteBatch {
 
  private:
   void charge_memory(uint64_t byte_count);
+  void record_write(FileRange range);
+  /// Keeps only the bytes of those `write_ranges_` in which `bytes_` has no gap.
+  void remove_incomplete_writes();
 
   const bool is_append_;
   const double parity_ratio_;
   ByteMap bytes_;
+  std::vector<FileRange> write_ranges_;  ///< Of each write. Empty for appends and mapped stores.
   ByteMap base_;
   CommitConditions conditions_;
   Buffer arena_;

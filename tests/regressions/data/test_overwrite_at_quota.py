@@ -31,8 +31,8 @@ def test_overwrite_is_saved_beside_write_past_quota(cluster, refused_offsets):
     assert is_saved
 
 
-def test_overwrites_are_saved_beside_adjacent_and_interleaved_writes(cluster):
-    """Exactly the bytes that were mapped are saved, even if they take more than one commit."""
+def test_many_overwrites_are_saved_beside_adjacent_extension(cluster):
+    """The overwrites are saved, even if they take more than one commit."""
     cluster.create("--no-throttle", make_depot_option(ssd=4), mount_count=2)
     path = create_file(cluster.mounts[0] / "file", b"", USER_ID)
     descriptor = os.open(path, os.O_WRONLY)
@@ -41,7 +41,22 @@ def test_overwrites_are_saved_beside_adjacent_and_interleaved_writes(cluster):
     os.fsync(descriptor)
     cluster.run_exnode("quota", "set", "--user", USER_ID, "--bytes", 2500)
     time.sleep(2)
-    os.pwrite(descriptor, b"N" * 5001, 0)
+    for offset in range(1, 5000, 2):
+        os.pwrite(descriptor, b"N", offset)
+    os.pwrite(descriptor, b"N", 5000)
     assert capture_error(os.fsync, descriptor) == "EDQUOT"
     is_saved = (cluster.mounts[1] / "file").read_bytes() == b"\0N" * 2500
     assert is_saved
+
+
+def test_refused_write_is_not_torn(cluster):
+    """A write that covers saved bytes and a hole is dropped whole, unlike its neighbor."""
+    cluster.create("--no-throttle", make_depot_option(ssd=4), mount_count=2)
+    path = create_file(cluster.mounts[0] / "file", b"saved bytes", USER_ID)
+    cluster.run_exnode("quota", "set", "--user", USER_ID, "--bytes", 11)
+    time.sleep(2)
+    descriptor = os.open(path, os.O_WRONLY)
+    os.pwrite(descriptor, b"S", 0)
+    os.pwrite(descriptor, b"x" * 20, 1)
+    assert capture_error(os.fsync, descriptor) == "EDQUOT"
+    assert (cluster.mounts[1] / "file").read_bytes() == b"Saved bytes"

@@ -16,7 +16,6 @@ def set_group_quota(cluster, *limits):
 
 
 @pytest.mark.parametrize("has_removals", [True])
-@pytest.mark.xfail(reason="XC1: a refused create is repeated for 2 s", strict=False)
 def test_refused_create_delays_no_other_user(cluster, has_removals):
     """XC1: a third user removes files in another directory."""
     cluster.create(make_depot_option(4))
@@ -51,7 +50,6 @@ def test_refused_create_delays_no_other_user(cluster, has_removals):
 
 
 @pytest.mark.parametrize("length", [8192])
-@pytest.mark.xfail(reason="XC2: a merged range is refused whole", strict=False)
 def test_overwrite_survives_adjacent_extension(cluster, length):
     """XC2: the file is dense, and has two unsaved writes."""
     cluster.create(make_depot_option(4), mount_count=2)
@@ -67,7 +65,6 @@ def test_overwrite_survives_adjacent_extension(cluster, length):
 
 
 @pytest.mark.parametrize("method", ["mmap"])
-@pytest.mark.xfail(reason="XC3: the whole page is committed", strict=False)
 def test_mapped_overwrite_at_quota(cluster, method):
     """XC3: the store replaces saved bytes, and the rest of its page is a hole."""
     cluster.create(make_depot_option(4), mount_count=2)
