@@ -6,12 +6,14 @@
 
 **Cause.** Both shared a commit, which was dropped whole.
 
-**Fix.** After `EDQUOT`, batches commit singly and are split at the saved size. Up to 16 ranges below it
-are bisected, to find the writes into holes.
+**Fix.** After `EDQUOT`, batches commit singly. The mount reads the extents under a refused batch, and
+saves the writes that lie wholly within them.
 
-**Still open.** Over 16 ranges below the size are dropped together, with an error, if one fills a hole.
-Unbounded bisection was not tried: each refused commit can wait 2 s.
+**Failed attempts.** Bisection cost a refused commit for each step, so it stopped at 16 ranges, and it
+could not split a range (XC2, XC3). Saving every byte within the extents tore a write that crosses the
+end of the file, which five cases of `tests/integration/test_write_back.py` showed.
 
 **Test.** `tests/regressions/data/test_overwrite_at_quota.py`.
 
-**Cost.** A refused batch is uploaded again in parts (reasoned).
+**Cost.** Reasoned: 16 bytes for each unsaved write. A refused batch costs layout queries and a second
+upload.

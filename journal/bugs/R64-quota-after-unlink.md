@@ -1,4 +1,4 @@
-# R64: a write just after `rm` gets `EDQUOT`
+# R64: a write just after `rm` got `EDQUOT`
 
 **Found by.** An independent model-run test of commands, jobs and quotas.
 
@@ -6,13 +6,13 @@
 
 **Cause.** An unlinked file counts until every mount has reported it closed.
 
-**Fix.** For 2 s after its own removal, rename or truncation, a mount repeats a command that gets
-`EDQUOT`. Ending the charge at the unlink would let open, unlinked files escape the quota.
+**Fix.** After `EDQUOT`, a mount has the shards finish their deletions and refresh the allowances, and
+repeats the command once. Ending the charge at the unlink would let open, unlinked files escape the
+quota. For a silent mount, see XC4.
 
-**What remains.** A removal on another mount, or a deletion that a silent mount delays, still gives the
-error.
+**Failed attempt.** Repeating the command for 2 s after the mount's own removals missed those of other
+mounts, and caused XC1.
 
 **Test.** `tests/regressions/names/test_quota_after_unlink.py`.
 
-**Cost.** Reasoned: on a mount that removes files, a true `EDQUOT` comes up to 2 s later, after about 30
-refused log entries.
+**Cost.** Reasoned: a true `EDQUOT` takes one more log entry and a pass over all quotas, at most 2 s.

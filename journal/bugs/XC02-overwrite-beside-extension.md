@@ -1,11 +1,12 @@
-# XC2: overwrite beside extension (open)
+# XC2: overwrite beside extension
 
 **Found by:** an independent model-run test of the core.
 
-**How it showed:** At a quota, overwrites are dropped with `EDQUOT` together with an adjacent extension.
+**How it showed:** At a quota, overwrites were dropped with `EDQUOT` together with an adjacent
+extension.
 
-**Cause:** By reading: `write_back.cpp` merges adjacent ranges, and the commit refuses them together.
+**Cause:** A batch merged adjacent writes into one range, which was refused whole.
 
-**Fix:** A split of refused batches was written, but is not merged.
+**Fix:** A batch records the range of each write; see R48.
 
-**Test:** `tests/regressions/data/test_quota_edges.py`, an expected failure.
+**Test:** `tests/regressions/data/test_quota_edges.py`.

@@ -1,11 +1,13 @@
-# XC3: mapped store at quota (open)
+# XC3: mapped store at quota
 
 **Found by:** an independent model-run test of the core.
 
-**How it showed:** At a quota, a mapped store over saved bytes gets `EDQUOT` if the rest of its page is a hole.
+**How it showed:** At a quota, a mapped store over saved bytes got `EDQUOT` if the rest of its page was
+a hole.
 
-**Cause:** By reading: `write_back.cpp` commits the whole page.
+**Cause:** The mount commits whole pages.
 
-**Fix:** See XC2.
+**Fix:** After `EDQUOT`, it omits the page's holes, and reports a loss only for those that a store has
+changed; see R48.
 
-**Test:** `tests/regressions/data/test_quota_edges.py`, an expected failure.
+**Test:** `tests/regressions/data/test_quota_edges.py`.
