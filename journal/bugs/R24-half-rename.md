@@ -28,6 +28,10 @@ removed entries and lowered counts by then, and files were lost. Such changes no
 shards that disagree about the last repair start another (`test_repair_before_acceptance.py`).
 
 The first version also kept both names of half a rename as hard links, so a write to the old name overwrote the
-renamed file. The stale name is now removed. Both still stay if the file had several links, or if its recorded
-name is on another shard than the inode and that shard lost changes. A lost `unlink` of the recorded name looks
-the same, and removing the other name would then take the file's real one.
+renamed file. The second compared the names with the one that the inode records. That kept both if the file had
+several links or replaced another, and removed a real hard link (V1).
+
+Each link now has an ID and a rename count, which a rename carries to the new entry. Of several names with one ID,
+the latest stays. An entry without a stored ID uses the hash of its name, so old entries need no rewrite. The cost
+(reasoned) is about 13 bytes for a renamed or linked entry, and in each repair pass one more scan of the entries for
+every 262,144 files with several links. A rename from before format version 3 carries no ID, and can still leave both names.

@@ -18,3 +18,5 @@ records, and there the old name is the file's real one. So both names stay, whic
 `tests/regressions/recovery/test_recovery_transactions.py`.
 
 **Cost:** 2 bytes in each such entry.
+
+Link IDs have since replaced that flag. They tell a rename from `ln -f`, so the repair now completes the rename (R24).

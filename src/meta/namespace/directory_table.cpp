@@ -61,8 +61,10 @@ void scan_all_entries(const Reader& store, InodeId directory, uint64_t cookie,
                       absl::FunctionRef<bool(InodeId, pb::DirectoryEntry)> visitor) {
   scan_buckets(store, make_key(NamespaceTable::kEntries), directory, cookie,
                [&](InodeId parent, const pb::StoredEntry& entry, uint64_t entry_cookie) {
-                 return entry.inode() == 0 ||
-                        visitor(parent, make_directory_entry(entry, entry_cookie));
+                 if (entry.inode() == 0) return true;
+                 pb::DirectoryEntry scanned = make_directory_entry(entry, entry_cookie);
+                 *scanned.mutable_link() = get_link_identity(parent, entry);
+                 return visitor(parent, std::move(scanned));
                });
 }
 
@@ -72,8 +74,13 @@ pb::DirectoryEntry make_directory_entry(const pb::StoredEntry& stored, uint64_t 
   entry.set_inode(stored.inode());
   entry.set_type(stored.type());
   entry.set_cookie(cookie);
-  entry.set_is_replacement(stored.is_replacement());
   return entry;
+}
+
+pb::LinkIdentity get_link_identity(InodeId directory, const pb::StoredEntry& stored) {
+  pb::LinkIdentity link = stored.link();
+  if (link.id() == 0) link.set_id(EntryBucket::hash_name(directory, stored.name()));
+  return link;
 }
 
 uint64_t EntryBucket::hash_name(InodeId directory, std::string_view name) {

@@ -22,6 +22,8 @@ void scan_all_entries(const Reader& store, InodeId directory, uint64_t cookie,
                       absl::FunctionRef<bool(InodeId, pb::DirectoryEntry)> visitor);
 
 pb::DirectoryEntry make_directory_entry(const pb::StoredEntry& stored, uint64_t cookie);
+/// An entry without a stored link ID has the hash of its name as one.
+pb::LinkIdentity get_link_identity(InodeId directory, const pb::StoredEntry& stored);
 
 /// The stored record that holds every name of one directory with one hash.
 class EntryBucket {

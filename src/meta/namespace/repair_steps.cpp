@@ -49,6 +49,7 @@ Status change_entry(CommandContext& context, const Request& request, bool is_add
   pb::StoredEntry& entry = bucket.edit_entry(request.name());
   entry.set_inode(is_added ? request.inode() : 0);
   entry.set_type(request.type());
+  entry.mutable_link()->set_is_restored(is_added);
   context.invalidated.push_back({request.directory(), request.name()});
   const int added_count = is_added ? 1 : -1;
   pb::Inode& directory = editor.edit_inode(request.directory(), true);

@@ -167,6 +167,8 @@ class StageRunner {
       if (stored->has_lock()) return resolve_conflict(stored->lock());
       entry.set_inode(stored->inode());
       entry.set_type(stored->type());
+      if (context_.format_version >= 3 && is_rename(record_))
+        *entry.mutable_link() = get_link_identity(entry.directory(), *stored);
     } else if (&entry == &record_.target() && bucket.is_full()) {
       return make_posix_error(ENOSPC, "too many names in the directory have the same hash");
     }
@@ -344,13 +346,28 @@ class StageRunner {
     directory.set_locked_entry_count(directory.locked_entry_count() - 1);
   }
 
+  const pb::TransactionEntry& get_other_entry(const pb::TransactionEntry& entry) const {
+    return &entry == &record_.source() ? record_.target() : record_.source();
+  }
+
+  void set_link_identity(pb::StoredEntry& stored, const pb::TransactionEntry& old_entry) const {
+    // A restored shard repeats transaction IDs, but not their start times.
+    if (record_.kind() == Record::KIND_LINK)
+      stored.mutable_link()->set_id(record_.id() ^ static_cast<uint64_t>(record_.start_time_ns()));
+    if (!old_entry.has_link()) return;
+    stored.mutable_link()->set_id(old_entry.link().id());
+    stored.mutable_link()->set_rename_count(old_entry.link().rename_count() + 1);
+  }
+
   /// Points a local `entry` at `inode`, or removes it if `inode` is 0.
   void write_entry(const pb::TransactionEntry& entry, InodeId inode, uint32_t type) {
     if (!is_local(entry.directory())) return;
     pb::StoredEntry& stored = edit_entry(entry);
     stored.set_inode(inode);
     stored.set_type(type);
-    stored.set_is_replacement(context_.format_version >= 3 && inode != 0 && entry.inode() != 0);
+    stored.clear_link();
+    if (context_.format_version >= 3 && inode != 0)
+      set_link_identity(stored, get_other_entry(entry));
     context_.invalidated.push_back({entry.directory(), entry.name()});
     context_.lease_offers.push_back({entry.directory(), entry.name(), S_ISDIR(type)});
     if (entry.inode() != 0)
@@ -373,8 +390,7 @@ class StageRunner {
 
   /// A later rename may have reached the inode's shard first.
   void record_name(pb::Inode& inode, const pb::TransactionEntry& entry) const {
-    const pb::TransactionEntry& old_entry =
-        &entry == &record_.source() ? record_.target() : record_.source();
+    const pb::TransactionEntry& old_entry = get_other_entry(entry);
     const bool replaces_recorded_name =
         inode.link_directory() == old_entry.directory() && inode.link_name() == old_entry.name();
     if (!replaces_recorded_name && record_.start_time_ns() < inode.link_time_ns()) return;

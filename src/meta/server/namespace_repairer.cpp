@@ -23,12 +23,14 @@ constexpr Duration kPollInterval = 1s;
 constexpr Duration kCallTimeout = 30s;
 /// Transactions that the lost changes did not affect finish within this time.
 constexpr Duration kTransactionTimeout = 3s;
+/// The number of files with several links whose names one scan collects.
+constexpr size_t kMaxLinkedFileCount = 1 << 18;
 
 struct Link {
   InodeId directory = 0;
   std::string name;
   uint32_t type = 0;
-  bool is_replacement = false;
+  pb::LinkIdentity identity;
 };
 
 bool is_in_lost_and_found(InodeId id, const Link& link) {
@@ -105,14 +107,20 @@ class RepairRun {
   Status run_pass() {
     const uint64_t earlier_count = change_count_;
     std::vector<InodeId> cycle_members;
+    // A lost link and a stale name cancel out in the count, so these need not be suspects.
+    std::vector<InodeId> linked_files;
     TRY(client::visit_namespace_suspects(
         client_, options_,
         {.handle_inode = [&](const pb::Inode& inode) -> Status {
+           if (!S_ISDIR(inode.mode()) && inode.link_count() > 1) linked_files.push_back(inode.id());
+           if (linked_files.size() == kMaxLinkedFileCount)
+             TRY(complete_renames(std::exchange(linked_files, {})));
            if (inode.locked_entry_count() == 0) return {};
            return change_link(Request::STEP_UNLOCK_DIRECTORY, 0, {inode.id()});
          },
          .handle_suspects = [&](const std::vector<InodeId>& ids) { return repair_inodes(ids); },
          .handle_cycle = [&](InodeId id) { cycle_members.push_back(id); }}));
+    if (!linked_files.empty()) TRY(complete_renames(linked_files));
     if (change_count_ != earlier_count || cycle_members.empty()) return {};
     for (const auto& [id, links] : TRY(find_links(cycle_members))) {
       TRY(remove_links(id, links));
@@ -129,14 +137,14 @@ class RepairRun {
     TRY(scanner_.scan_entries([&](InodeId directory, const pb::DirectoryEntry& entry) {
       const auto found = links.find(entry.inode());
       if (found != links.end())
-        found->second.push_back({directory, entry.name(), entry.type(), entry.is_replacement()});
+        found->second.push_back({directory, entry.name(), entry.type(), entry.link()});
     }));
     return links;
   }
 
   Status repair_inodes(const std::vector<InodeId>& ids) {
     const client::InodeMap inodes = TRY(scanner_.get_inodes(ids));
-    auto links_by_inode = TRY(find_links(ids));
+    auto links_by_inode = TRY(complete_renames(ids));
     for (auto& [id, links] : links_by_inode) {
       if (id == kRootInode || record_missing_shard(id)) continue;
       const auto inode = inodes.find(id);
@@ -158,32 +166,40 @@ class RepairRun {
     return {};
   }
 
-  /// Leaves a file that has one link only its recorded name, if the others are the stale halves of
-  /// transactions. As hard links, they would let a write to the old name change the renamed file.
-  Status remove_stale_links(const pb::Inode& inode, std::vector<Link>& links) {
-    const auto recorded = std::ranges::find_if(links, [&](const Link& link) {
-      return link.directory == inode.link_directory() && link.name == inode.link_name();
-    });
-    if (inode.link_count() != 1 || recorded == links.end() ||
-        is_in_lost_and_found(inode.id(), *recorded))
-      return {};
-    std::iter_swap(links.begin(), recorded);
-    const auto others = std::span(links).subspan(1);
-    const auto is_outdated = [&](const Link& link) {
-      return outdated_shards_.contains(get_shard(link.directory));
-    };
-    // The recorded name itself may be stale, unless it is on the inode's shard or on a current one.
-    if (get_shard(links.front().directory) != get_shard(inode.id()) &&
-        (is_outdated(links.front()) || !std::ranges::all_of(others, is_outdated))) {
-      return {};
+  bool is_outdated(InodeId id) const { return outdated_shards_.contains(get_shard(id)); }
+
+  /// Removes all but the latest name of each link of `ids`, and returns the remaining names. As a
+  /// hard link, an old name would let a write to it change the renamed file.
+  Result<std::map<InodeId, std::vector<Link>>> complete_renames(const std::vector<InodeId>& ids) {
+    auto links_by_inode = TRY(find_links(ids));
+    for (auto& [id, links] : links_by_inode) {
+      std::ranges::stable_sort(links, std::greater{}, [&](const Link& link) {
+        return std::pair(link.identity.rename_count(), !is_outdated(link.directory));
+      });
+      std::set<uint64_t> link_ids;
+      for (Link& link : std::exchange(links, {})) {
+        if (link_ids.insert(link.identity.id()).second) {
+          links.push_back(std::move(link));
+        } else {
+          TRY(change_link(Request::STEP_REMOVE_ENTRY, id, link));
+        }
+      }
     }
-    // Undoing a rename cannot restore the file that it replaced.
-    const auto is_irreversible = [&](const Link& link) {
-      return link.is_replacement && !is_outdated(link);
+    return links_by_inode;
+  }
+
+  /// Removes the names that an earlier repair added, and those whose unlink was lost, if the file's
+  /// other names account for its link count.
+  Status remove_stale_links(const pb::Inode& inode, std::vector<Link>& links) {
+    if (inode.link_count() == 0 || is_outdated(inode.id())) return {};
+    const auto is_stale = [&](const Link& link) {
+      return link.identity.is_restored() || is_outdated(link.directory);
     };
-    if (std::ranges::any_of(others, is_irreversible)) return {};
-    TRY(remove_links(inode.id(), others));
-    links.resize(1);
+    if (std::ranges::count_if(links, std::not_fn(is_stale)) < inode.link_count()) return {};
+    for (const Link& link : links) {
+      if (is_stale(link)) TRY(change_link(Request::STEP_REMOVE_ENTRY, inode.id(), link));
+    }
+    std::erase_if(links, is_stale);
     return {};
   }
 

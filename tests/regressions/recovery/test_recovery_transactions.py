@@ -5,8 +5,6 @@ import os
 import shutil
 import time
 
-import pytest
-
 from support import (KIB, LEASE_SECONDS, USER_ID, capture_error, check_precondition,
                      create_directory, find_read_error, format_result, make_content,
                      make_depot_option, run_command, start_workers)
@@ -139,9 +137,9 @@ def test_target_of_replacing_rename_still_exists(cluster):
     time.sleep(1)
     lose_and_recover_shard(cluster)
     assert target.read_bytes() == b"new"
+    assert not source.exists()
 
 
-@pytest.mark.xfail(reason="R24: an inode records only one of its names", strict=True)
 def test_lost_rename_of_hard_link_leaves_one_of_its_names(cluster):
     """Half a rename of a file with two links does not add a third."""
     directories = create_cluster(cluster)
@@ -153,6 +151,36 @@ def test_lost_rename_of_hard_link_leaves_one_of_its_names(cluster):
     old_path.rename(new_path)
     lose_and_recover_shard(cluster)
     assert old_path.exists() != new_path.exists()
+
+
+def test_repair_distinguishes_old_names_from_hard_links(cluster):
+    """Each file is created on `inode_shard`, and has the name `old` on the shard that is lost."""
+    directories = create_cluster(cluster)
+    cases = [(f"{kind}{inode_shard}", kind, inode_shard) for inode_shard in range(SHARD_COUNT)
+             for kind in ("renamed", "linked", "lost_link")]
+    for name, _, inode_shard in cases:
+        (directories[inode_shard] / name).write_bytes(CONTENT)
+        (directories[inode_shard] / name).rename(directories[0] / f"{name}.old")
+    # This hard link has the name from which the file's other link was renamed.
+    (directories[0] / "reused").write_bytes(CONTENT)
+    os.link((directories[0] / "reused").rename(directories[1] / "moved"), directories[0] / "reused")
+    time.sleep(1)
+    cluster.stop_processes(SURVIVOR_NAME)
+    expected_counts = {"reused": 2, "moved": 2}
+    for name, kind, _ in cases:
+        old_path, new_path = directories[0] / f"{name}.old", directories[2] / f"{name}.new"
+        if kind == "lost_link":
+            os.link(old_path, directories[0] / f"{name}.lost")
+        if kind == "linked":
+            os.link(old_path, new_path)
+            expected_counts |= {old_path.name: 2, new_path.name: 2}
+        else:
+            old_path.rename(new_path)
+            expected_counts[new_path.name] = 1
+    lose_and_recover_shard(cluster)
+    link_counts = {path.name: path.stat().st_nlink for path in cluster.mounts[0].rglob("*")
+                   if path.is_file()}
+    assert link_counts == expected_counts, f"{link_counts=}"
 
 
 def test_quota_is_enforced_only_if_listed(cluster):

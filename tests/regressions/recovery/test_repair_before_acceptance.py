@@ -52,6 +52,7 @@ def test_return_to_newer_metadata_keeps_all_files(cluster):
     restored = create_directory_on_shard(cluster.mounts[0], "restored", 0)
     intact = create_directory_on_shard(cluster.mounts[0], "intact", 1)
     (intact / "first_link").write_bytes(CONTENT)
+    (restored / "original").write_bytes(CONTENT)
     cluster.stop_all()
     for directory in map(cluster.get_data_directory, names):
         run_command("cp", "-a", directory, directory.with_suffix(".backup"))
@@ -59,6 +60,7 @@ def test_return_to_newer_metadata_keeps_all_files(cluster):
     (restored / "moved").write_bytes(CONTENT)
     (restored / "moved").rename(intact / "moved")
     os.link(intact / "first_link", restored / "second_link")
+    os.link(restored / "original", intact / "added_link")
     time.sleep(3)
 
     exchange_metadata(cluster, names, ".newer", ".backup", 500)
@@ -71,7 +73,7 @@ def test_return_to_newer_metadata_keeps_all_files(cluster):
     time.sleep(LEASE_SECONDS)
 
     errors = {path.name: find_read_error(path, CONTENT)
-              for path in (intact / "moved", restored / "second_link")}
+              for path in (intact / "moved", restored / "second_link", intact / "added_link")}
     assert not any(errors.values()), (
         f"{errors=}, health={cluster.get_health()}, "
         f"rolled_back_shards={cluster.query_json('status')['rolled_back_shards']}, "
