@@ -12,8 +12,10 @@ updated the map.
 **Test:** `tests/regressions/recovery/test_metadata_node_identity.py`.
 
 **Attempts and cost:** Refusing to start was rejected, because another spelling of a working address must keep
-working. A majority cannot change its addresses at once.
+working.
 
-That case is still open (`test_moved_majority.py`), because `meta add` needs a leader of shard 0. Believing the
-nodes' own addresses is what the old program did, and lets a clone form a second majority (N29). A command that
-changes the map of stopped nodes would solve it, and was not tried.
+A majority could not change its addresses at first, because `meta add` needs a leader of shard 0. Believing the
+nodes' own addresses lets a clone form a second majority (N29), and so would believing an outdated `meta_addresses`.
+`exnode meta move` now records a new address on each stopped node, and the next leader commits it to the map
+(`test_moved_majority.py`). The first attempt sent `add_meta_node`, which needs a session that metadata nodes lack.
+Two nodes cannot exchange their addresses in one step.

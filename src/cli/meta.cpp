@@ -6,6 +6,7 @@
 #include "cli/founding.h"
 #include "client/operations/cluster.h"
 #include "client/operations/lineage.h"
+#include "meta/server/address_changes.h"
 #include "meta/server/meta_node.h"
 #include "meta/server/shard_recovery.h"
 #include "mount/control_client.h"
@@ -68,6 +69,28 @@ void add_growth_commands(CLI::App& command) {
   add_subcommand("shards", "Raise the number of shards (root only)", set_shard_count)
       .add_option("COUNT", options->shard_count, "The new total")
       ->required();
+}
+
+void add_move_command(CLI::App& command) {
+  struct Options {
+    std::string config_path;
+    std::string node_name;
+    std::string address;
+  };
+  auto options = std::make_shared<Options>();
+  auto& move =
+      *command.add_subcommand("move", "Tell a stopped node the new address of itself or a peer");
+  move.add_option("CONFIG", options->config_path, "The stopped node's TOML file")->required();
+  move.add_option("NAME", options->node_name, "The node that has moved")->required();
+  move.add_option("ADDRESS", options->address, "Its new advertised address")->required();
+  move.footer(
+      "Use it if so many nodes have moved that `exnode meta add` finds no leader. Run it on\n"
+      "every node for each moved one, of which no copy may run at the old address.\n\n"
+      "Example:\n  exnode meta move /etc/exnode/meta.toml meta1 10.0.1.5:7000");
+  set_action(move, [options]() -> Status {
+    return meta::record_address_change(TRY(load_meta_config(options->config_path)),
+                                       options->node_name, options->address);
+  });
 }
 
 void add_recover_command(CLI::App& command) {
@@ -185,6 +208,7 @@ void add_meta_command(CLI::App& app) {
   auto& command =
       add_daemon_command(app, "meta", "Serve metadata shards, or add nodes and shards", *options);
   add_growth_commands(command);
+  add_move_command(command);
   add_recover_command(command);
   add_resume_command(command);
   command

@@ -22,6 +22,9 @@ inline constexpr Operation<pb::SetDepotDrainingRequest, pb::Empty> kSetDepotDrai
     {4, "set_depot_draining", Kind::kCommand, kAdmin | kRootUser}};
 inline constexpr Operation<pb::AddMetaNodeRequest, pb::Empty> kAddMetaNode{
     {5, "add_meta_node", Kind::kCommand, kAdmin | kRootUser}};
+/// Changes only the address of a node that the map has.
+inline constexpr Operation<pb::MetaNodeInfo, pb::Empty> kMoveMetaNode{
+    {185, "move_meta_node", Kind::kIdempotentCommand, kMeta, 3}};
 inline constexpr Operation<pb::RemoveMetaNodeRequest, pb::Empty> kRemoveMetaNode{
     {6, "remove_meta_node", Kind::kCommand, kAdmin | kRootUser}};
 inline constexpr Operation<pb::SetShardCountRequest, pb::Empty> kSetShardCount{

@@ -77,6 +77,20 @@ Result<pb::Empty> add_meta_node(CommandContext& context, const pb::AddMetaNodeRe
   return store_map(context, std::move(map));
 }
 
+Result<pb::Empty> move_meta_node(CommandContext& context, const pb::MetaNodeInfo& request) {
+  TRY(rpc::parse_address(request.address()));
+  pb::ClusterMap map = TRY(load_map(context.store));
+  for (pb::MetaNodeInfo& node : *map.mutable_meta_nodes()) {
+    if (node.id() == request.id()) {
+      node.set_address(request.address());
+    } else if (node.address() == request.address()) {
+      return make_error(ErrorCode::kConflict, "metadata node {} has address {}", node.name(),
+                        node.address());
+    }
+  }
+  return store_map(context, std::move(map));
+}
+
 Result<pb::Empty> remove_meta_node(CommandContext& context,
                                    const pb::RemoveMetaNodeRequest& request) {
   pb::ClusterMap map = TRY(load_map(context.store));
@@ -197,6 +211,7 @@ void register_cluster(Registry& registry) {
   register_depot_table(registry);
   registry.add_command(op::kCreatePolicy, create_policy);
   registry.add_command(op::kAddMetaNode, add_meta_node);
+  registry.add_command(op::kMoveMetaNode, move_meta_node);
   registry.add_command(op::kRemoveMetaNode, remove_meta_node);
   registry.add_command(op::kSetShardCount, set_shard_count);
   registry.add_command(op::kConfirmShardMembers, confirm_shard_members);

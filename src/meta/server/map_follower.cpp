@@ -27,7 +27,8 @@ constexpr Duration kNewShardLeaderTimeout = 5s;
 
 MapFollower::MapFollower(NodeId node_id, std::filesystem::path data_directory, NodeContext& node,
                          raft::Host& host, const ReplicaSet& replicas, SettingsWitness& witness,
-                         const WitnessTable& witness_table, rpc::Credentials credentials)
+                         const WitnessTable& witness_table, AddressChanges& address_changes,
+                         rpc::Credentials credentials)
     : node_id_(node_id),
       data_directory_(std::move(data_directory)),
       node_(node),
@@ -35,6 +36,7 @@ MapFollower::MapFollower(NodeId node_id, std::filesystem::path data_directory, N
       replicas_(replicas),
       witness_(witness),
       witness_table_(witness_table),
+      address_changes_(address_changes),
       credentials_(std::move(credentials)),
       thread_([this](const std::stop_token& stop_token) { run(stop_token); }) {}
 
@@ -50,6 +52,7 @@ void MapFollower::run(const std::stop_token& stop_token) {
     if (!view) continue;
     const pb::ClusterMap& map = view->get_map();
     log_failure(save_map(map));
+    log_failure(commit_address_changes(map));
     log_failure(witness_.follow_map(map, *node_.client));
     log_failure(raise_map_version());
     log_failure(found_new_shard(map));
@@ -67,7 +70,8 @@ void MapFollower::run(const std::stop_token& stop_token) {
 
 Status MapFollower::save_map(const pb::ClusterMap& map) {
   raft::AddressBook addresses;
-  for (const pb::MetaNodeInfo& node : map.meta_nodes()) addresses[node.id()] = node.address();
+  for (const pb::MetaNodeInfo& node : map.meta_nodes())
+    addresses[node.id()] = address_changes_.get_address(node);
   if (addresses != addresses_) {
     host_.update_peers(addresses);
     addresses_ = std::move(addresses);
@@ -76,6 +80,20 @@ Status MapFollower::save_map(const pb::ClusterMap& map) {
   next_save_time_ = Clock::now() + kSaveInterval;
   TRY(save_map_file(data_directory_ / kMapFileName, node_id_, map));
   saved_version_ = map.version();
+  return {};
+}
+
+Status MapFollower::commit_address_changes(const pb::ClusterMap& map) {
+  if (map.version() == saved_version_) TRY(address_changes_.remove_obsolete_changes(map));
+  if (!replicas_.find_leader(kRootShard)) return {};
+  for (const pb::MetaNodeInfo& node : map.meta_nodes()) {
+    const std::string address = address_changes_.get_address(node);
+    if (address == node.address()) continue;
+    pb::MetaNodeInfo request;
+    request.set_id(node.id());
+    request.set_address(address);
+    TRY(node_.client->call(op::kMoveMetaNode, kRootShard, request, {.timeout = kRootShardTimeout}));
+  }
   return {};
 }
 

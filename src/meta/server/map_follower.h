@@ -2,6 +2,7 @@
 
 #include <thread>
 
+#include "meta/server/address_changes.h"
 #include "meta/server/node_context.h"
 #include "meta/server/replica_set.h"
 #include "meta/server/settings_witness.h"
@@ -18,11 +19,13 @@ class MapFollower {
  public:
   MapFollower(NodeId node_id, std::filesystem::path data_directory, NodeContext& node,
               raft::Host& host, const ReplicaSet& replicas, SettingsWitness& witness,
-              const WitnessTable& witness_table, rpc::Credentials credentials);
+              const WitnessTable& witness_table, AddressChanges& address_changes,
+              rpc::Credentials credentials);
 
  private:
   void run(const std::stop_token& stop_token);
   Status save_map(const pb::ClusterMap& map);
+  Status commit_address_changes(const pb::ClusterMap& map);
   /// Processes ignore a map whose version is below that of one from a lost history.
   Status raise_map_version();
   Status found_new_shard(const pb::ClusterMap& map);
@@ -48,6 +51,7 @@ class MapFollower {
   const ReplicaSet& replicas_;
   SettingsWitness& witness_;
   const WitnessTable& witness_table_;
+  AddressChanges& address_changes_;
   rpc::Credentials credentials_;
   std::map<ShardId, std::string> logged_retention_causes_;
   uint64_t saved_version_ = 0;

@@ -56,7 +56,9 @@ class MetaNode final : public Daemon {
                      }}),
         replicas_(context_, config.data_dir / kShardsDirectory, config.cache_bytes),
         scrubber_(std::in_place, replicas_),
-        peer_filter_(config.node_id, credentials_.get_identity().name, *context_.maps),
+        address_changes_(config),
+        peer_filter_(config.node_id, credentials_.get_identity().name, *context_.maps,
+                     address_changes_),
         witness_table_(*context_.maps, replicas_),
         heartbeats_(*context_.maps, replicas_),
         relay_(*context_.maps, server_, runtime_, credentials_) {
@@ -87,7 +89,7 @@ class MetaNode final : public Daemon {
     runtime_.enable_polling();
     TRY(load_state());
     client_ =
-        client::create_meta_client(config_.meta_addresses, runtime_, credentials_, context_.maps);
+        client::create_meta_client(list_seed_addresses(), runtime_, credentials_, context_.maps);
     context_.client = client_.get();
     context_.runtime = &runtime_;
     const std::string& advertised_address =
@@ -126,14 +128,26 @@ class MetaNode final : public Daemon {
                           {.timeout = MetaNodeMonitor::kHeartbeatInterval}, [](auto) {});
     });
     map_follower_.emplace(config_.node_id, config_.data_dir, context_, *host_, replicas_, *witness_,
-                          witness_table_, credentials_);
+                          witness_table_, address_changes_, credentials_);
     repairer_.emplace(*client_, replicas_);
     spdlog::info("metadata node {} listens on {}", config_.node_id, server_.get_address());
     return {};
   }
 
  private:
+  std::vector<std::string> list_seed_addresses() const {
+    std::vector<std::string> addresses = config_.meta_addresses;
+    const auto view = context_.maps->get_view();
+    if (!view) return addresses;
+    for (const pb::MetaNodeInfo& node : view->get_map().meta_nodes()) {
+      std::string address = address_changes_.get_address(node);
+      if (address != node.address()) addresses.push_back(std::move(address));
+    }
+    return addresses;
+  }
+
   Status load_state() {
+    TRY(address_changes_.load_file());
     std::optional<pb::ClusterMap> map = TRY(load_own_map(config_));
     std::vector<ShardId> shards;
     if (map) {
@@ -152,6 +166,7 @@ class MetaNode final : public Daemon {
   rpc::Server server_;
   ReplicaSet replicas_;
   std::optional<StoreScrubber> scrubber_;
+  AddressChanges address_changes_;
   PeerFilter peer_filter_;
   WitnessTable witness_table_;
   HeartbeatService heartbeats_;

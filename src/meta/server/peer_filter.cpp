@@ -24,13 +24,15 @@ void PeerFilter::prepare_envelope(pb::RaftEnvelope& envelope) {
   const pb::MetaNodeInfo* node = find_node(map, node_id_);
   if (node == nullptr || node->name() != name_) return;
   envelope.set_map_version(map.version());
-  if (node->address() == envelope.sender_address()) return;
+  const std::string address = address_changes_.get_address(*node);
+  if (address == envelope.sender_address()) return;
   // Clients use only the map's address, so a node that is unreachable there must not lead.
   log_error_once(
       fmt::format("advertised_address is {}, but peers and clients use {} from the cluster map; to "
-                  "change that, run `exnode meta add` with this node's configuration",
-                  envelope.sender_address(), node->address()));
-  envelope.set_sender_address(node->address());
+                  "change that, run `exnode meta add` with this node's configuration, or `exnode "
+                  "meta move` if shard 0 has no leader",
+                  envelope.sender_address(), address));
+  envelope.set_sender_address(address);
 }
 
 bool PeerFilter::admit_envelope(const rpc::Identity& peer, pb::RaftEnvelope& envelope) {
@@ -42,7 +44,7 @@ bool PeerFilter::admit_envelope(const rpc::Identity& peer, pb::RaftEnvelope& env
   if (!check_name(map, node_id_, name_) || !check_name(map, envelope.sender(), peer.name))
     return false;
   if (const auto* sender = find_node(map, envelope.sender())) {
-    envelope.set_sender_address(sender->address());
+    envelope.set_sender_address(address_changes_.get_address(*sender));
     // A node that does not reach shard 0 may have an old map, and so must be the last choice to
     // lead.
     if (sender->is_down())

@@ -3,6 +3,7 @@
 #include <set>
 
 #include "client/meta/map_cache.h"
+#include "meta/server/address_changes.h"
 #include "proto/raft.pb.h"
 #include "rpc/credentials.h"
 
@@ -12,8 +13,9 @@ namespace exnode::meta {
 /// Thread-safe.
 class PeerFilter {
  public:
-  PeerFilter(NodeId node_id, std::string name, const client::MapCache& maps)
-      : node_id_(node_id), name_(std::move(name)), maps_(maps) {}
+  PeerFilter(NodeId node_id, std::string name, const client::MapCache& maps,
+             const AddressChanges& address_changes)
+      : node_id_(node_id), name_(std::move(name)), maps_(maps), address_changes_(address_changes) {}
 
   void prepare_envelope(pb::RaftEnvelope& envelope);
   /// Stops the process once its peers show that its data_dir is another cluster's.
@@ -27,6 +29,7 @@ class PeerFilter {
   const NodeId node_id_;
   const std::string name_;
   const client::MapCache& maps_;
+  const AddressChanges& address_changes_;
   std::atomic<bool> has_met_own_cluster_ = false;
   std::mutex mutex_;
   std::set<std::string> foreign_names_;

@@ -1,13 +1,12 @@
-"""Two of three metadata nodes restart at new addresses, with their disks."""
+"""Most or all metadata nodes restart at new addresses, with their disks."""
 
 import socket
-import time
 
 import pytest
 
-from support import format_result, make_depot_option, run_command
+from support import format_result, make_depot_option, run_command, wait_until
 
-MOVED_NAMES = ("meta1", "meta2")
+META_NAMES = ("meta0", "meta1", "meta2")
 
 
 def find_free_address(host):
@@ -16,25 +15,52 @@ def find_free_address(host):
         return f"{host}:{listener.getsockname()[1]}"
 
 
-@pytest.mark.xfail(reason="R30: `meta add` needs a leader of shard 0", strict=True)
-def test_moved_nodes_rejoin_after_meta_add(cluster):
-    """`meta add`, which the log of a moved node recommends, brings the service back."""
+@pytest.mark.parametrize("moved_count", [2, 3])
+def test_moved_nodes_rejoin_after_meta_move(cluster, moved_count):
+    """`meta move`, which the log of a moved node recommends, brings the service back."""
     cluster.create("--no-throttle", "--migrators", 0, make_depot_option(ssd=3))
     path = cluster.mounts[0] / "file"
     path.write_text("saved")
     processes = cluster.list_processes()
-    for name in MOVED_NAMES:
-        cluster.stop_processes(name)
-        old_address = processes[name]["address"]
-        config_path = cluster.get_config_path(name)
-        config_path.write_text(config_path.read_text().replace(
-            old_address, find_free_address(old_address.split(":")[0])))
-    for name in MOVED_NAMES:
-        cluster.run_exnode("cluster", "start", cluster.directory, name, timeout=10, check=False)
-    time.sleep(3)
-    results = [cluster.run_exnode("meta", "add", cluster.get_config_path(name), "--mount",
-                                  cluster.mounts[0], timeout=5, check=False)
-               for name in MOVED_NAMES]
-    result = run_command("cat", path, timeout=5, check=False)
-    assert result.stdout == "saved", (
-        f"a read gave {format_result(result)}; meta add gave {list(map(format_result, results))}")
+    # Clients that still reach one node need no restart.
+    if moved_count < len(META_NAMES):
+        cluster.stop_processes(*META_NAMES)
+    else:
+        cluster.stop_all()
+    config_paths = [cluster.directory / "cluster.json", *map(cluster.get_config_path, processes)]
+    addresses = {processes[name]["address"] for name in META_NAMES}
+    for moved_name in META_NAMES[-moved_count:]:
+        address = old_address = processes[moved_name]["address"]
+        while address in addresses:
+            address = find_free_address(old_address.split(":")[0])
+        addresses.add(address)
+        for config_path in config_paths:
+            config_path.write_text(config_path.read_text().replace(old_address, address))
+        for name in META_NAMES:
+            cluster.run_exnode("meta", "move", cluster.get_config_path(name), moved_name, address)
+    cluster.start_all()
+    path.with_name("new_file").write_text("new")
+    result = run_command("cat", path, timeout=30, check=False)
+    assert result.stdout == "saved", f"a read gave {format_result(result)}"
+
+    change_paths = [cluster.get_data_directory(name) / "address_changes" for name in META_NAMES]
+    assert wait_until(lambda: not any(path.read_text() for path in change_paths), 30)
+    cluster.stop_all()
+    cluster.start_all()
+    assert path.with_name("new_file").read_text() == "new"
+
+
+def test_meta_move_refuses_invalid_input(cluster):
+    cluster.create("--no-throttle", "--migrators", 0, make_depot_option(ssd=3))
+    used_address = cluster.list_processes()["meta2"]["address"]
+    free_address = find_free_address(used_address.split(":")[0])
+    cluster.stop_processes("meta0")
+    for node_name, moved_name, address, expected_text in [
+            ("meta0", "absent", free_address, "absent"),
+            ("meta0", "meta1", "no_port", "no_port"),
+            ("meta0", "meta1", used_address, "meta2"),
+            ("meta1", "meta1", free_address, str(cluster.get_data_directory("meta1")))]:
+        result = cluster.run_exnode("meta", "move", cluster.get_config_path(node_name), moved_name,
+                                    address, check=False)
+        assert result.returncode != 0 and expected_text in result.stderr, format_result(result)
+        assert not (cluster.get_data_directory(node_name) / "address_changes").exists()
