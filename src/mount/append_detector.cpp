@@ -16,9 +16,6 @@ constexpr size_t kDescriptorArgument = 0;
 constexpr size_t kFlagsArgument = 5;
 /// The caller of an extending write always sleeps, but may first wait for a processor.
 constexpr Duration kSleepTimeout = 30s;
-/// The kernel makes an append wait, so a thread in one of these has no other append in progress.
-constexpr std::array kSynchronousCalls{SYS_write,    SYS_pwrite64, SYS_writev, SYS_pwritev,
-                                       SYS_pwritev2, SYS_sendfile, SYS_splice, SYS_copy_file_range};
 
 /// After an asynchronous write, its thread may be in a call on another file.
 bool overrides_flag(const AppendDetector::Write& write, const SystemCall& call) {
@@ -39,7 +36,8 @@ AppendDetector::Placement AppendDetector::find_placement(const Write& write,
       write.offset >= kernel_inodes.list_possible_sizes(write.inode).back() ? kSleepTimeout : 1s);
   if (call && submits_without_flags(write.thread, *call, RWF_APPEND | kNoAppendFlag))
     return placement;
-  if (!call || call->is_kernel_worker || std::ranges::count(kSynchronousCalls, call->number) == 0) {
+  // The kernel makes an append wait, so a thread in a blocking write has no other in progress.
+  if (!call || !call->is_blocking_write()) {
     const bool is_asynchronous = call && (call->is_kernel_worker || call->number == SYS_io_submit ||
                                           call->number == SYS_io_uring_enter);
     if (write.has_append_flag && is_asynchronous &&

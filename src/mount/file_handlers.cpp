@@ -30,6 +30,18 @@ bool is_opened_by_ring(pid_t thread) {
   return call && (call->is_kernel_worker || call->number == SYS_io_uring_enter);
 }
 
+/// Returns whether a write with the open `flags` must be saved before it returns.
+bool is_synchronous_write(const MountState& mount, const OpenFile& file, int flags) {
+  return (flags & O_DSYNC) != 0 || file.may_close_without_flush || !mount.receives_syncfs;
+}
+
+/// After a descriptor's close, only the table of an io_uring instance may still have the file.
+void detect_ring_registration(OpenFile& file, pid_t writing_thread) {
+  if (!file.has_closed_descriptor || file.may_close_without_flush) return;
+  const auto call = find_system_call(writing_thread);
+  if (call && !call->is_blocking_write()) file.may_close_without_flush = true;
+}
+
 /// Creates the handle for `info`, and returns the file's record. Every handle is direct, so that
 /// the kernel's size and pages never decide the result of a read or write.
 Result<pb::Inode> open_handle(Request& request, InodeId inode, fuse_file_info& info) {
@@ -58,7 +70,7 @@ Result<pb::Inode> open_handle(Request& request, InodeId inode, fuse_file_info& i
   file.opening_thread = request.caller.pid;
   file.updates_atime = (info.flags & O_NOATIME) == 0;
   file.may_close_without_flush = access.can_write && is_opened_by_ring(request.caller.pid);
-  file.is_synchronous = (info.flags & O_DSYNC) != 0 || file.may_close_without_flush;
+  file.is_synchronous = is_synchronous_write(mount, file, info.flags);
   mount.handles.add_opening(file);
   info.direct_io = 1;
   info.keep_cache = 1;
@@ -207,7 +219,8 @@ Status write_directly(Request& request, InodeId inode, std::string_view bytes, o
                                     bytes.size(), has_append_flag};
   const auto placement = file.appends.find_placement(write, request.mount.kernel_inodes);
   if (placement == kUnsupported) return make_posix_error(EOPNOTSUPP);
-  const bool is_synchronous = (info.flags & O_DSYNC) != 0 || file.may_close_without_flush;
+  detect_ring_registration(file, request.caller.pid);
+  const bool is_synchronous = is_synchronous_write(request.mount, file, info.flags);
   const auto write_record = [&](std::string_view record) -> Status {
     TRY(prepare_write(request, file));
     const std::stop_token stop_token = request.get_stop_token();
@@ -251,11 +264,12 @@ Status handle_fsync(Request& request, fuse_ino_t inode, int /*is_data_only*/,
 }
 
 Status handle_flush(Request& request, fuse_ino_t /*inode*/, fuse_file_info* info) {
-  const auto& file = get_handle<OpenFile>(info);
+  auto& file = get_handle<OpenFile>(info);
   if (request.is_internal()) {
     request.mount.self_client.answer_flush(request.caller.pid, file.contents->has_pending_loss());
     return {};
   }
+  file.has_closed_descriptor = true;
   Status status = file.access.can_write ? flush_file(request, file, FlushCause::kClose) : Status();
   Status released =
       request.mount.locks.release_owner(file.identity, info->lock_owner, request.get_stop_token());

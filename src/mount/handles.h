@@ -36,7 +36,8 @@ struct OpenFile final : Handle {
   AppendJoiner append_joiner;
   pid_t opening_thread = 0;
   bool updates_atime = false;
-  bool may_close_without_flush = false;  ///< So each write is saved before it returns.
+  std::atomic<bool> has_closed_descriptor = false;
+  std::atomic<bool> may_close_without_flush = false;  ///< So each write is saved before it returns.
   bool is_synchronous =
       false;  ///< O_SYNC or O_DSYNC, which a COPY_FILE_RANGE request does not state.
 };

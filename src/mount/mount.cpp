@@ -123,9 +123,13 @@ class Mount final : public Daemon {
     latency_reporter_.emplace(*meta_, runtime_);
     mount_namespace_ = TRY(pin_mount_namespace());
     const Result<BlockDeviceMount> block_device = BlockDeviceMount::prepare();
-    if (!block_device) spdlog::info("syncfs saves nothing on this mount: {}", block_device.error());
+    if (!block_device) {
+      spdlog::info("each write is synchronous, since syncfs does not reach this mount: {}",
+                   block_device.error());
+    }
     TRY(create_session(block_device.has_value()));
     state_ = std::make_unique<MountState>(config_, runtime_, credentials_, *meta_, session_.get());
+    state_->receives_syncfs = block_device.has_value();
     meta_->set_lease_listener(&state_->invalidator);
     meta_->set_abandonment_token(state_->shutdown.get_token());
     TRY(state_->names.get_inode(kRootInode, {}));

@@ -34,6 +34,8 @@ struct MountState {
   std::stop_source shutdown;
   std::promise<KernelFeatures> kernel_features;  ///< Set by the INIT request.
   std::atomic<dev_t> device = 0;                 ///< The `st_dev` of its files, once it is mounted.
+  /// Otherwise syncfs returns without a request, so each write is saved before it returns.
+  bool receives_syncfs = false;
   rpc::Runtime timers{1, "timers"};
   client::NamespaceClient names;
   std::unique_ptr<client::FileIo> file_io;

@@ -1,11 +1,20 @@
 #include "mount/system_call.h"
 
 #include <fmt/format.h>
+#include <sys/syscall.h>
 
+#include <algorithm>
 #include <fstream>
 #include <thread>
 
 namespace exnode::mount {
+
+bool SystemCall::is_blocking_write() const {
+  constexpr std::array kSynchronousCalls{SYS_write,   SYS_pwrite64,       SYS_writev,
+                                         SYS_pwritev, SYS_pwritev2,       SYS_sendfile,
+                                         SYS_splice,  SYS_copy_file_range};
+  return !is_kernel_worker && std::ranges::count(kSynchronousCalls, number) > 0;
+}
 
 std::optional<SystemCall> find_system_call(pid_t thread, Duration timeout) {
   SystemCall call;

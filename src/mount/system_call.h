@@ -20,6 +20,9 @@ struct SystemCall {
   std::array<uint64_t, 6> arguments{};
   /// A thread of io_uring, whose registers are those of an earlier call by another thread.
   bool is_kernel_worker = false;
+
+  /// Returns whether this call sends WRITE requests and waits for all of their replies.
+  bool is_blocking_write() const;
 };
 
 /// Waits up to `timeout` for `thread` to sleep. Returns nullopt if this process may not trace it.

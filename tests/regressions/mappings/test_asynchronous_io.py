@@ -185,7 +185,6 @@ def test_plain_ring_writes_at_the_end_may_overlap(cluster):
         assert [capture_error(os.fsync, descriptor) for descriptor in descriptors] == [None, None]
 
 
-@pytest.mark.xfail(reason="N11: the mount does not learn of a registration", strict=False)
 def test_close_of_registered_descriptor_saves_bytes(cluster):
     cluster.create(make_depot_option(4), mount_count=2)
     ring, content = Ring(8), ctypes.create_string_buffer(FILE_SIZE)

@@ -71,7 +71,6 @@ def test_unmount_ends_process_and_source_is_exnode(cluster):
     assert wait_until(lambda: not cluster.list_processes()["mount0"]["running"], 20)
 
 
-@pytest.mark.xfail(reason="K8: a mount without a loop device gets no SYNCFS request", strict=False)
 def test_syncfs_saves_writes_without_block_device(cluster):
     cluster.create("--no-throttle", make_depot_option(ssd=4), mount_count=2)
     cluster.stop_processes("mount0")
