@@ -111,7 +111,8 @@ class Mount final : public Daemon {
     watchdog_.reset();
     if (session_ && !has_lost_mount_point()) fuse_session_unmount(session_.get());
     if (state_) state_->timers.stop();
-    state_.reset();  // FileIo saves the remaining dirty bytes.
+    state_.reset();    // FileIo saves the remaining dirty bytes.
+    session_.reset();  // Its destroy handler reads state_.
   }
 
   Status start() {

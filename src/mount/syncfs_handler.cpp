@@ -1,4 +1,5 @@
-// syncfs, sync and the start of an unmount. The kernel has written the mappings' pages before.
+// syncfs, sync and the unmount. The kernel has written the mappings' pages before.
+#include <spdlog/spdlog.h>
 #include <sys/syscall.h>
 
 #include "mount/request.h"
@@ -20,10 +21,20 @@ Status handle_syncfs(Request& request, fuse_ino_t /*root*/, int /*padding*/) {
   return request.mount.handles.check_pending_losses(request.caller.uid);
 }
 
+/// The last unmount of a fuseblk mount sends no SYNCFS, and waits for DESTROY instead.
+void handle_destroy(void* state) {
+  const auto& mount = *static_cast<std::unique_ptr<MountState>*>(state);
+  if (!mount) return;  // fuse_session_destroy calls this if the kernel has not.
+  const Status status = mount->file_io->flush_all(mount->shutdown.get_token(),
+                                                  {.is_result_ignored = [] { return true; }});
+  if (!status) spdlog::warn("not all writes are saved at the unmount: {}", status.error());
+}
+
 }  // namespace
 
 void add_syncfs_handler(fuse_lowlevel_ops& operations) {
   operations.access = serve<handle_syncfs>;  // See read_request.
+  operations.destroy = handle_destroy;
 }
 
 }  // namespace exnode::mount

@@ -1,11 +1,13 @@
 """syncfs, and the loop device that a mount needs for it."""
 
+import contextlib
 import ctypes
 import errno
 import mmap
 import os
 import signal
 import subprocess
+import threading
 import time
 from pathlib import Path
 
@@ -57,11 +59,15 @@ def test_syncfs_reports_lost_write_once(cluster):
     assert call_syncfs(writer) == "EDQUOT"
 
 
-def test_unmount_ends_process_and_source_is_exnode(cluster):
+def create_private_cluster(cluster, mount_count=1):
     # Another test's new mount namespace would keep a copy of the mount.
     check_precondition(libc.unshare(CLONE_NEWNS) == 0, "unshare failed")
     run_command("mount", "--make-rprivate", "/")
-    cluster.create("--no-throttle", make_depot_option(ssd=4))
+    cluster.create("--no-throttle", make_depot_option(ssd=4), mount_count=mount_count)
+
+
+def test_unmount_ends_process_and_source_is_exnode(cluster):
+    create_private_cluster(cluster)
     source = run_command("findmnt", "--noheadings", "--output", "SOURCE", cluster.mounts[0]).stdout
     assert source == "exnode\n"
     device = cluster.mounts[0].stat().st_dev
@@ -83,3 +89,21 @@ def test_syncfs_saves_writes_without_block_device(cluster):
     error = call_syncfs(descriptor)
     process.kill()
     assert error or (cluster.mounts[1] / "file").read_bytes() == b"record"
+
+
+@needs_syncfs_request
+def test_unmount_waits_for_stores_of_closed_file(cluster):
+    create_private_cluster(cluster, mount_count=2)
+    processes = cluster.list_processes()
+    with open(create_file(cluster.mounts[0] / "file", bytes(6), 0), "r+b") as file:
+        libc.mmap.restype = ctypes.c_void_p  # The module mmap would keep a descriptor.
+        address = libc.mmap(None, 6, mmap.PROT_WRITE, mmap.MAP_SHARED, file.fileno(), None)
+    ctypes.memmove(address, b"record", 6)
+    for pid in [process["pid"] for process in processes.values() if process["role"] == "depot"]:
+        os.kill(pid, signal.SIGSTOP)
+        threading.Timer(1, os.kill, [pid, signal.SIGCONT]).start()
+    libc.munmap(ctypes.c_void_p(address), 6)
+    run_command("umount", "--lazy", "--no-canonicalize", cluster.mounts[0])
+    with contextlib.suppress(ProcessLookupError):
+        os.kill(processes["mount0"]["pid"], signal.SIGKILL)
+    assert (cluster.mounts[1] / "file").read_bytes() == b"record"
