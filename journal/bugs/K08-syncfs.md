@@ -12,10 +12,14 @@ that the source is still `exnode`. libfuse 3.14 lacks SYNCFS, so the channel pas
 handler saves all files, and reports each loss to one `syncfs`, as Linux does. Failing until every file's
 own report was rejected by reasoning: one user's abandoned file would fail everybody's `syncfs` for ever.
 
-**Still open.** Older kernels, users' mounts, and mounts without a loop device get no request. Only saving
-every write before it returns would help them, which was not built.
+Older kernels, users' mounts, and mounts without a loop device get no request. They save each write before
+it returns, so the write itself reports a loss.
+
+**Still open.** On those mounts, stores in mappings.
 
 **Test.** `tests/regressions/mount/test_syncfs.py`, with an expected failure for the open case.
 
 **Cost.** `sync` and `umount` wait for a paused mount, and for unsaved bytes in an outage. The `exnode`
-command of an earlier release does not recognize the new type. Speed was not measured.
+command of an earlier release does not recognize the new type. On the other mounts, one thread wrote 1.4 to
+1.7 MB/s instead of 31 to 52 in 4 KiB calls, and 96 to 100 MB/s instead of 403 to 500 in 1 MiB calls (three
+alternating runs, tmpfs without throttling, 32 shared cores at a load average near 300).

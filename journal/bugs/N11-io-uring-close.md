@@ -6,12 +6,15 @@
 
 **Cause.** The kernel sends no FLUSH for that close.
 
-**Fix.** Each write through a handle that `io_uring` opened is saved before it completes.
+**Fix.** Each write through a handle that `io_uring` opened is saved before it completes. A descriptor
+that is registered after an ordinary `open` gets a FLUSH from its `close`; after any FLUSH, a write that
+does not come from a blocking call makes the handle synchronous.
 
-**Still open.** Untraceable callers, and descriptors that are registered after an ordinary `open`.
+**Still open.** Untraceable callers.
 
 **Test.** `tests/regressions/mappings/test_asynchronous_io.py`, with one expected failure.
 
 **Cost.** Such writes cost as much as with `O_DSYNC`. Measured in three alternating runs against 17f7a9b, on
 tmpfs without throttling, on 32 shared cores at a load average near 200: opening for writing and closing took
-80 to 149 µs instead of 33 to 75.
+80 to 149 µs instead of 33 to 75. After a FLUSH, as behind a shell's redirection, each write reads `/proc`:
+35 to 45 MB/s instead of 31 to 52 in 4 KiB calls.

@@ -77,15 +77,21 @@ def test_unmount_ends_process_and_source_is_exnode(cluster):
     assert wait_until(lambda: not cluster.list_processes()["mount0"]["running"], 20)
 
 
-def test_syncfs_saves_writes_without_block_device(cluster):
+@pytest.mark.parametrize("is_mapped", [False, pytest.param(True, marks=pytest.mark.xfail(
+    reason="K8: a mount without a loop device gets no SYNCFS request", strict=False))])
+def test_syncfs_saves_writes_without_block_device(cluster, is_mapped):
     cluster.create("--no-throttle", make_depot_option(ssd=4), mount_count=2)
     cluster.stop_processes("mount0")
     process = subprocess.Popen(
         ["setpriv", "--bounding-set=-mknod", "--inh-caps=-mknod", cluster.binary, "mount",
          "--config", cluster.get_config_path("mount0"), "--ready-fd", "1"], stdout=subprocess.PIPE)
     check_precondition(process.stdout.read(1), "the mount did not start without CAP_MKNOD")
-    descriptor = os.open(cluster.mounts[0] / "file", os.O_WRONLY | os.O_CREAT)
-    os.write(descriptor, b"record")
+    descriptor = os.open(create_file(cluster.mounts[0] / "file", bytes(6), 0), os.O_RDWR)
+    if is_mapped:
+        mapping = mmap.mmap(descriptor, 6)
+        mapping[:] = b"record"
+    else:
+        os.write(descriptor, b"record")
     error = call_syncfs(descriptor)
     process.kill()
     assert error or (cluster.mounts[1] / "file").read_bytes() == b"record"
