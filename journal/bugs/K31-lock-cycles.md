@@ -1,13 +1,20 @@
-# K31: lock cycles across shards hang (open)
+# K31: lock cycles across shards hung
 
 **Found by.** The project's own documents listed it.
 
-**Symptom.** A cycle across shards, or of over 64 owners, gives no `EDEADLK`. Waiters are not served in
-order.
+**Symptom.** A cycle across shards, or of over 64 owners, gave no `EDEADLK`.
 
-**Cause.** Each leader searches only its own waits.
+**Cause.** Each leader searched only its own waits, and an owner has another session on each shard.
 
-**Tried.** Nothing. A search across shards needs a lock owner's identity across its sessions.
+**Fix.** A call that has waited for 0.5 s reports its blocker and its mount's sessions to shard 0, without waiting
+for the reply, so that shard's outage delays no lock. Shard 0 follows the blockers. Reports are of different times,
+so it fails the newest call only after every call of the cycle has reported the same blocker twice more.
 
-**Test.** `tests/regressions/names/test_lock_conflicts.py` shows the cycle across shards, expected to
-fail.
+**Rejected.** Probes from leader to leader would need the same identity of owners, and messages between all shards.
+
+**Test.** `tests/regressions/names/test_lock_conflicts.py`: rings of 2, 5 and 70 owners on two mounts, and a chain
+that is no cycle.
+
+**Cost.** Two queries every 0.8 s for each blocked call. Such a cycle lasts about 3 s. Like Linux, the search follows
+only the first conflicting lock, so a cycle through a shared lock is found once the earlier readers have left.
+Waiters are still not served in order, which POSIX does not ask for.

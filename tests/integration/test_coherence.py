@@ -378,7 +378,6 @@ def test_lock_serializes_unsynced_updates(paths, lock_function):
 
 
 def test_bursts_of_lock_requests_match_a_local_file(paths, tmp_path):
-    """A burst on one mount obtains a delegation, which the other mount's next request recalls."""
     def try_lock(file, command, lock_type, start):
         try:
             reported_type = request_lock(file.fileno(), command, lock_type, start, 2)[0]

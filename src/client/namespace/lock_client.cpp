@@ -2,6 +2,8 @@
 
 #include <fcntl.h>
 
+#include "client/operations/namespace.h"
+
 namespace exnode::client {
 namespace {
 
@@ -9,6 +11,8 @@ namespace {
 constexpr Duration kMaxReleaseDelay = 250ms;
 constexpr int kMaxReleaseWaits = 16;
 constexpr Duration kReleaseRetryInterval = 100ms;
+constexpr Duration kWaitReportInterval = 500ms;
+constexpr Duration kWaitReportTimeout = 2s;
 
 pb::LockRequest make_request(InodeId inode, const pb::FileLock& lock) {
   pb::LockRequest request;
@@ -123,6 +127,8 @@ Result<pb::LockReply> LockClient::execute_request(const File& file, pb::FileLock
   holder->handle_id = file.handle_id;
   holder->close_time = {};
   holder->has_request = true;
+  SessionId& newest_session = sessions_[get_shard(file.inode)];
+  newest_session = std::max(newest_session, file.session);
   guard.unlock();
   auto reply = router_.set_lock(make_request(file.inode, lock), make_options(file, stop_token));
   guard.lock();
@@ -170,12 +176,41 @@ Status LockClient::wait_for_lock(const File& file, const pb::FileLock& lock, uin
                                  std::stop_token stop_token, std::stop_token wait_stop_token) {
   const bool can_wait = waiters_.has_capacity({.owner = user});
   const FairShare::Charge charge(waiters_, {.owner = user}, can_wait ? 1 : 0);
+  const uint64_t wait_id = ++last_wait_id_;
+  const auto is_deadlocked = std::make_shared<std::atomic<bool>>();
+  TimePoint report_time = Clock::now() + kWaitReportInterval;
   while (true) {
     Status status = set_lock(file, lock, stop_token);
     if (status || status.error().posix_errno != EAGAIN) return status;
     if (!can_wait) return make_posix_error(ENOLCK);
+    if (*is_deadlocked) return make_posix_error(EDEADLK);
+    if (!lock.is_flock() && Clock::now() >= report_time) {
+      TRY(report_wait(file, lock, wait_id, is_deadlocked, wait_stop_token));
+      report_time = Clock::now() + kWaitReportInterval;
+    }
     TRY(router_.wait_for_lock(make_request(file.inode, lock), make_options(file, wait_stop_token)));
   }
+}
+
+Status LockClient::report_wait(const File& file, const pb::FileLock& lock, uint64_t wait_id,
+                               std::shared_ptr<std::atomic<bool>> is_deadlocked,
+                               const std::stop_token& stop_token) {
+  const auto reply =
+      TRY(router_.test_lock(make_request(file.inode, lock), make_options(file, stop_token)));
+  if (!reply.has_conflict() || reply.conflict().is_delegation()) return {};
+  pb::LockWaitReport report;
+  report.set_wait_id(wait_id);
+  report.set_owner(lock.owner());
+  *report.mutable_blocker() = reply.conflict();
+  std::unique_lock guard(mutex_);
+  for (const auto& [shard, session] : sessions_) report.add_sessions(session);
+  guard.unlock();
+  meta_.call_async(op::kReportLockWait, kRootShard, report,
+                   {.timeout = kWaitReportTimeout, .stop_token = shutdown_.get_token()},
+                   [is_deadlocked = std::move(is_deadlocked)](const Result<pb::Empty>& result) {
+                     if (!result && result.error().posix_errno == EDEADLK) *is_deadlocked = true;
+                   });
+  return {};
 }
 
 Status LockClient::release_owner(const File& file, uint64_t owner, std::stop_token stop_token) {

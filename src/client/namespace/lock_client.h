@@ -3,6 +3,7 @@
 #include <absl/container/flat_hash_map.h>
 #include <absl/functional/function_ref.h>
 
+#include <atomic>
 #include <condition_variable>
 #include <memory>
 #include <mutex>
@@ -35,8 +36,7 @@ class LockClient {
   /// 2,100, fails with ENOLCK.
   static constexpr size_t kMaxWaiterCount = 3200;
 
-  LockClient(MetaClient& meta, MetadataCache& cache, FileIo& file_io)
-      : router_(meta, cache), file_io_(file_io) {}
+  LockClient(MetaClient& meta, FileIo& file_io) : meta_(meta), router_(meta), file_io_(file_io) {}
   ~LockClient() { shutdown_.request_stop(); }
 
   /// Returns a lock that conflicts with `lock`, if any.
@@ -98,6 +98,11 @@ class LockClient {
   /// Executes the request `lock` after its holder's earlier ones, and records the outcome.
   Result<pb::LockReply> execute_request(const File& file, pb::FileLock lock,
                                         const std::stop_token& stop_token);
+  /// Tells shard 0 which owner blocks the call `wait_id`, without waiting for that shard. Sets
+  /// `is_deadlocked` later if the call must fail.
+  Status report_wait(const File& file, const pb::FileLock& lock, uint64_t wait_id,
+                     std::shared_ptr<std::atomic<bool>> is_deadlocked,
+                     const std::stop_token& stop_token);
   /// Fails if the file has lost a write since `holder` got its locks.
   Status check_locked_bytes(const File& file, const Holder& holder);
   /// Called once for each holder that has left kActive.
@@ -108,11 +113,14 @@ class LockClient {
   std::span<const HolderPointer> list_holders(InodeId inode) const;
   HolderPointer find_holder(const File& file, const pb::FileLock& lock) const;
 
+  MetaClient& meta_;
   LockRouter router_;
   FileIo& file_io_;
   std::mutex mutex_;
   std::condition_variable_any holder_changed_;
   absl::flat_hash_map<InodeId, std::vector<HolderPointer>> holders_;
+  absl::flat_hash_map<ShardId, SessionId> sessions_;  ///< The newest with a lock request.
+  std::atomic<uint64_t> last_wait_id_ = 0;
   FairShare waiters_{kMaxWaiterCount};
   std::stop_source shutdown_;
   TaskPool background_releases_{/*max_thread_count=*/1024, "lock-release"};

@@ -5,6 +5,7 @@
 #include "meta/namespace/attributes.h"
 #include "meta/namespace/file_locks.h"
 #include "meta/namespace/inode_table.h"
+#include "meta/namespace/lock_cycles.h"
 #include "meta/namespace/queries.h"
 #include "meta/namespace/quotas.h"
 #include "meta/namespace/repair_steps.h"
@@ -42,6 +43,7 @@ void register_namespace(Registry& registry) {
   register_attributes(registry);
   register_xattrs(registry);
   register_file_locks(registry);
+  register_lock_cycles(registry);
   register_unlinked_inodes(registry);
   register_usage(registry);
   register_quotas(registry);

@@ -42,21 +42,6 @@ def test_sigkill_ends_exit_that_waits_for_outage(cluster):
     assert has_exited
 
 
-@pytest.mark.xfail(reason="K35: a lock call waits 5 s for a delegation's recall", strict=False)
-def test_nonblocking_lock_does_not_wait_for_paused_mount(cluster):
-    cluster.create("--no-throttle", make_depot_option(ssd=4), mount_count=2)
-    pid = cluster.list_processes()["mount0"]["pid"]
-    descriptors = [os.open(mount / "file", os.O_RDWR | os.O_CREAT) for mount in cluster.mounts]
-    for operation in [fcntl.LOCK_EX, fcntl.LOCK_UN] * 20:
-        fcntl.flock(descriptors[0], operation)
-    os.kill(pid, signal.SIGSTOP)
-    start_time = time.monotonic()
-    capture_error(fcntl.flock, descriptors[1], fcntl.LOCK_EX | fcntl.LOCK_NB)
-    elapsed_seconds = time.monotonic() - start_time
-    os.kill(pid, signal.SIGCONT)
-    assert elapsed_seconds < 4, f"elapsed_seconds={elapsed_seconds:.1f}"
-
-
 @pytest.mark.xfail(reason="K50: fallocate reserves nothing", strict=False)
 def test_write_into_allocated_range_succeeds(cluster):
     cluster.create("--no-throttle", make_depot_option(ssd=4))

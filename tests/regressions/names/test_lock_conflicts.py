@@ -1,19 +1,19 @@
-"""Lock conflicts that the shards cannot decide."""
+"""Lock conflicts with a stopped mount, and lock cycles that no single shard sees."""
 
 import fcntl
 import multiprocessing
 import os
 import signal
+import time
 
 import pytest
 
 from support import (capture_error, check_precondition, create_directory, make_depot_option,
-                     start_workers)
+                     run_workers)
 
 SHARD_SHIFT = 48
 
 
-@pytest.mark.xfail(reason="K24: a stopped mount's delegation covers the whole file", strict=False)
 def test_stopped_mount_blocks_only_its_locked_ranges(cluster):
     cluster.create("--no-throttle", make_depot_option(ssd=4), mount_count=2)
     mount_pid = cluster.list_processes()["mount0"]["pid"]
@@ -22,26 +22,46 @@ def test_stopped_mount_blocks_only_its_locked_ranges(cluster):
         fcntl.lockf(first, fcntl.LOCK_EX, 1)
         fcntl.lockf(first, fcntl.LOCK_UN, 1)
     os.kill(mount_pid, signal.SIGSTOP)
-    error = capture_error(fcntl.lockf, second, fcntl.LOCK_EX | fcntl.LOCK_NB, 1, 100)
+    errors = [capture_error(fcntl.lockf, second, fcntl.LOCK_EX | fcntl.LOCK_NB, 1, offset)
+              for offset in (100, 0)]
     os.kill(mount_pid, signal.SIGCONT)
-    assert error is None
+    assert errors == [None, None]
 
 
-@pytest.mark.xfail(reason="K31: each shard searches only its own lock waits", strict=True)
-def test_lock_cycle_across_shards_gives_edeadlk(cluster):
-    cluster.create("--no-throttle", "--meta-shards=2", make_depot_option(ssd=4))
-    paths = [create_directory(cluster.mounts[0] / str(index)) for index in range(8)]
-    directories = {path.stat().st_ino >> SHARD_SHIFT: path for path in paths}
-    check_precondition(len(directories) == 2, "all directories are on one shard")
-    barrier, has_deadlock_error = multiprocessing.Barrier(2), multiprocessing.Event()
+def lock_in_ring(cluster, owner_count, shard_count, is_closed):
+    """Each process locks its own file, then the next one's. Unless `is_closed`, the last process
+    only holds its lock for 8 s. Returns the errors."""
+    cluster.create("--no-throttle", f"--meta-shards={shard_count}", make_depot_option(ssd=4),
+                   mount_count=2)
+    paths = [create_directory(cluster.mounts[0] / str(index)) for index in range(32)]
+    names = {path.stat().st_ino >> SHARD_SHIFT: path.name for path in paths}
+    check_precondition(len(names) == shard_count, "a shard has no directory")
+    barrier = multiprocessing.Barrier(owner_count)
 
-    def lock_both_files(index):
-        first, second = (os.open(directories[shard] / "file", os.O_RDWR | os.O_CREAT)
-                         for shard in (index, 1 - index))
+    def lock_two_files(index):
+        first, second = (
+            os.open(cluster.mounts[index % 2] / names[number % shard_count] / str(number),
+                    os.O_RDWR | os.O_CREAT) for number in (index, (index + 1) % owner_count))
         fcntl.lockf(first, fcntl.LOCK_EX)
         barrier.wait()
-        if capture_error(fcntl.lockf, second, fcntl.LOCK_EX) in ("EDEADLK", "EDEADLOCK"):
-            has_deadlock_error.set()
+        if index == owner_count - 1 and not is_closed:
+            time.sleep(8)
+            error = None
+        else:
+            error = capture_error(fcntl.lockf, second, fcntl.LOCK_EX)
+        os.close(first)
+        os.close(second)
+        return error
 
-    start_workers(lock_both_files, 2)
-    assert has_deadlock_error.wait(5), "neither process got EDEADLK within 5 s"
+    return [error for error in run_workers(lock_two_files, owner_count) if error]
+
+
+@pytest.mark.hard_timeout(90)
+@pytest.mark.parametrize("owner_count, shard_count", [(2, 2), (5, 3), (70, 1)])
+def test_one_call_of_a_lock_cycle_gives_edeadlk(cluster, owner_count, shard_count):
+    errors = lock_in_ring(cluster, owner_count, shard_count, is_closed=True)
+    assert errors in (["EDEADLK"], ["EDEADLOCK"])
+
+
+def test_chain_of_lock_waits_gives_no_error(cluster):
+    assert lock_in_ring(cluster, 5, 3, is_closed=False) == []
