@@ -10,13 +10,13 @@ pages, and the mount dropped all pages after each commit, also its own.
 **Fix.** Own commits drop nothing. For another mount's change, the shard's ring of changes says which pages to
 drop. An unlock writes pages back by opening and closing the file, and a failover keeps them while their lease
 lasts. The kernel still drops all pages at every `mmap`, so a synchronous read from this mount finds its
-destination with `PROCMAP_QUERY`, and also writes the bytes to the mapped file.
+destination with `PROCMAP_QUERY`, or in `/proc/TID/maps` before Linux 6.11, and also writes the bytes to the mapped file.
 
 **Failed attempts.** The first version of that write did not drop the range beforehand. Earlier stores were
 then written back over it, and all 8,192 pages of a test were wrong. A prototype's wait for READs in progress
 saved nothing, since pinning precedes the request.
 
-**Still open.** Pins by another file system's `O_DIRECT`, AIO or RDMA, and reads before Linux 6.11 or by an
+**Still open.** Pins by another file system's `O_DIRECT`, AIO or RDMA, and reads by an
 untraceable caller, beside an `mmap`, a change of that page or a lapsed lease. The mount receives no request
 for such a pin or for `mmap` (`fuse_file_mmap`). Before format version 3, any remote commit drops all pages.
 

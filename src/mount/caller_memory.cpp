@@ -9,6 +9,8 @@
 #include <algorithm>
 #include <climits>
 #include <cstring>
+#include <fstream>
+#include <sstream>
 
 #include "common/file.h"
 
@@ -39,6 +41,49 @@ struct MappingQuery {
   std::array<uint64_t, 3> unused{};
 };
 constexpr auto kQueryMapping = _IOWR('f', 17, MappingQuery);
+constexpr uint64_t kWritableShared = MappingQuery::kWritable | MappingQuery::kShared;
+
+/// Finds the mappings of one process by address.
+class MappingTable {
+ public:
+  explicit MappingTable(pid_t thread)
+      : path_(fmt::format("/proc/{}/maps", thread)), file_(open_file(path_, O_RDONLY)) {}
+
+  /// Returns a mapping that ends after `address`, and skips none that is writable and shared.
+  std::optional<MappingQuery> find_mapping(uint64_t address) {
+    if (!file_) return std::nullopt;
+    if (!parsed_mappings_) {
+      MappingQuery query{.query_address = address};
+      if (ioctl(file_->get(), kQueryMapping, &query) == 0) return query;
+      if (errno != ENOTTY) return std::nullopt;
+      parsed_mappings_ = parse_writable_shared_mappings();
+    }
+    const auto mapping =
+        std::ranges::upper_bound(*parsed_mappings_, address, {}, &MappingQuery::end);
+    return mapping == parsed_mappings_->end() ? std::nullopt : std::optional(*mapping);
+  }
+
+ private:
+  std::vector<MappingQuery> parse_writable_shared_mappings() const {
+    std::vector<MappingQuery> mappings;
+    std::ifstream file(path_);
+    for (std::string line; std::getline(file, line);) {
+      std::istringstream fields(line);
+      MappingQuery mapping{.flags = kWritableShared};
+      std::string permissions;
+      char separator = 0;
+      fields >> std::hex >> mapping.start >> separator >> mapping.end >> permissions >>
+          mapping.file_offset >> mapping.device_major >> separator >> mapping.device_minor >>
+          std::dec >> mapping.inode;
+      if (permissions.contains('w') && permissions.contains('s')) mappings.push_back(mapping);
+    }
+    return mappings;
+  }
+
+  const std::string path_;
+  const Result<FileDescriptor> file_;
+  std::optional<std::vector<MappingQuery>> parsed_mappings_;  ///< Before Linux 6.11.
+};
 
 }  // namespace
 
@@ -96,18 +141,17 @@ bool submits_without_flags(pid_t thread, const SystemCall& call, uint64_t flags)
 std::vector<MappedPart> find_mapped_parts(pid_t thread, std::span<const iovec> buffers,
                                           dev_t device) {
   std::vector<MappedPart> parts;
-  const auto maps = open_file(fmt::format("/proc/{}/maps", thread), O_RDONLY);
-  if (!maps) return parts;
-  constexpr uint64_t kFlags = MappingQuery::kWritable | MappingQuery::kShared;
+  MappingTable mappings(thread);
   uint64_t position = 0;
   for (const iovec& buffer : buffers) {
     const auto begin = reinterpret_cast<uint64_t>(buffer.iov_base);
     const uint64_t end = begin + get_total_length({&buffer, 1});
     for (uint64_t address = begin; address < end;) {
-      MappingQuery query{.query_address = address};
-      if (ioctl(maps->get(), kQueryMapping, &query) != 0 || query.start >= end) break;
+      const std::optional<MappingQuery> mapping = mappings.find_mapping(address);
+      if (!mapping || mapping->start >= end) break;
+      const MappingQuery& query = *mapping;
       address = std::max(address, query.start);
-      if ((query.flags & kFlags) == kFlags &&
+      if ((query.flags & kWritableShared) == kWritableShared &&
           makedev(query.device_major, query.device_minor) == device) {
         parts.push_back({position + (address - begin), std::min(end, query.end) - address,
                          query.inode, query.file_offset + (address - query.start)});

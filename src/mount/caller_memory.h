@@ -29,7 +29,7 @@ struct MappedPart {
   uint64_t file_offset = 0;
 };
 
-/// Returns those that map files of `device`. Needs Linux 6.11.
+/// Returns those that map files of `device`.
 std::vector<MappedPart> find_mapped_parts(pid_t thread, std::span<const iovec> buffers,
                                           dev_t device);
 

@@ -109,7 +109,6 @@ Status write_page_chunk(Request& request, const OpenFile& file, uint64_t offset,
   auto contents = mount.handles.find_evicted_mapper(file);
   if (!contents || !file.contents->check_session(request.get_stop_token()))
     contents = file.contents;
-  Status status;
   const auto write = [&](std::span<MappedWriteFilter::Copy> copies) -> Status {
     if (std::ranges::any_of(copies, is_forgotten)) {
       TRY(restore_copies(request, file, offset, bytes, data_version, copies));
@@ -118,10 +117,14 @@ Status write_page_chunk(Request& request, const OpenFile& file, uint64_t offset,
       const uint64_t position = index * get_page_size();
       if (is_forgotten(copies[index])) {
         copies[index].is_current = false;
-        status = make_error(ErrorCode::kIo,
-                            "cannot tell the stores in the page at offset {} of inode {} from "
-                            "another mount's changes",
-                            offset + position, inode);
+        file.contents->record_lost_stores(
+            {offset + position,
+             std::min(offset + position + get_page_size(), offset + bytes.size())},
+            make_error(ErrorCode::kIo,
+                       "cannot tell the stores in the page at offset {} of inode {} from "
+                       "another mount's changes",
+                       offset + position, inode)
+                .error());
         continue;
       }
       client::PageBase base{copies[index].bytes};
@@ -137,8 +140,7 @@ Status write_page_chunk(Request& request, const OpenFile& file, uint64_t offset,
     }
     return {};
   };
-  TRY(mount.mapped_writes.write_pages(inode, offset, bytes, write));
-  return status;
+  return mount.mapped_writes.write_pages(inode, offset, bytes, write);
 }
 
 /// Saves the other files that the caller's process has open, to which its stores may refer. SQLite
@@ -202,13 +204,14 @@ Result<BufferList> read_pages(Request& request, const OpenFile& file, FileRange 
 
 Status write_pages(Request& request, const OpenFile& file, uint64_t offset,
                    std::string_view bytes) {
-  Status status;  // The kernel never repeats a page, so a failure must not lose the others.
+  // The kernel never repeats a page, so a failure must not lose the others.
   for (size_t position = 0; position < bytes.size(); position += kPageChunkSize) {
-    Status result =
-        write_page_chunk(request, file, offset + position, bytes.substr(position, kPageChunkSize));
-    if (status) status = std::move(result);
+    const std::string_view chunk = bytes.substr(position, kPageChunkSize);
+    const FileRange range{offset + position, offset + position + chunk.size()};
+    if (const Status status = write_page_chunk(request, file, range.begin, chunk); !status)
+      file.contents->record_lost_stores(range, status.error());
   }
-  return status;
+  return {};
 }
 
 Status change_bytes(MountState& mount, InodeId inode, client::FileHandle& contents, FileRange range,
@@ -243,6 +246,9 @@ void show_saved_size(Request& request, InodeId inode) {
 void prepare_resize(Request& request, InodeId inode) {
   MountState& mount = request.mount;
   if (mount.pages.find_open_file(inode).value_or(PageCache::OpenFile()).last_fill == 0) return;
+  // The kernel writes no page back during a truncation, so dirty ones would block every drop.
+  if (mount.pages.may_have_dirty_pages(inode))
+    mount.self_client.sync_pages(inode, request.get_stop_token(), kDeadlockTimeout);
   const auto record = mount.names.get_inode(inode, request.get_stop_token());
   if (record && mount.kernel_inodes.may_be_longer(inode, record->size())) {
     mount.synchronizer.synchronize_attributes(*record, request.get_stop_token(),

@@ -10,7 +10,8 @@ namespace exnode::mount {
 /// Returns the reply to a READ that fills the pages of `range`.
 Result<BufferList> read_pages(Request& request, const OpenFile& file, client::FileRange range,
                               client::ReadOptions options);
-/// Writes the stores in the pages `bytes` of a shared mapping.
+/// Writes the stores in the pages `bytes` of a shared mapping. A failure becomes a lost write, and
+/// no error reply: the kernel would report that only to the next close or read of any process.
 Status write_pages(Request& request, const OpenFile& file, uint64_t offset, std::string_view bytes);
 
 /// Calls `write`, which changes bytes within `range`, and drops their pages.

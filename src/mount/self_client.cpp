@@ -30,6 +30,15 @@ struct Completion {
   std::optional<struct stat> attributes;
 };
 
+/// Finishes `completion` when it is destroyed, also if a stopped pool drops its task.
+std::shared_ptr<Completion> make_notifier(const std::shared_ptr<Completion>& completion) {
+  return {completion.get(), [completion](Completion*) {
+            const std::lock_guard lock(completion->mutex);
+            completion->is_finished = true;
+            completion->finished.notify_all();
+          }};
+}
+
 pid_t get_process_id(pid_t thread) {
   std::ifstream status(fmt::format("/proc/{}/status", thread));
   for (std::string line; std::getline(status, line);) {
@@ -56,13 +65,7 @@ bool SelfClient::is_own_thread(pid_t thread) {
 std::optional<struct stat> SelfClient::walk_path(Path path, std::stop_token stop_token,
                                                  Duration timeout) {
   const auto completion = std::make_shared<Completion>();
-  // The deleter also runs if a stopped pool drops the task.
-  std::shared_ptr<Completion> notifier(completion.get(), [completion](Completion*) {
-    const std::lock_guard lock(completion->mutex);
-    completion->is_finished = true;
-    completion->finished.notify_all();
-  });
-  threads_.post([this, path = std::move(path), notifier = std::move(notifier)] {
+  threads_.post([this, path = std::move(path), notifier = make_notifier(completion)] {
     prepare_thread();
     notifier->attributes = read_cached_attributes(path);
   });
@@ -104,6 +107,19 @@ std::optional<Status> SelfClient::write_back_pages(InodeId file) {
   if (!close_errno) return std::nullopt;
   if (*close_errno != 0) return make_posix_error(*close_errno);
   return std::make_optional<Status>();
+}
+
+void SelfClient::sync_pages(InodeId file, const std::stop_token& stop_token, Duration timeout) {
+  const auto completion = std::make_shared<Completion>();
+  write_back_threads_.post([this, file, notifier = make_notifier(completion)]() mutable {
+    prepare_thread();
+    const auto descriptor =
+        open_file(mount_point_ / index_name_ / std::to_string(file), O_RDONLY | O_NONBLOCK);
+    if (descriptor) sync_file_range(descriptor->get(), 0, 0, SYNC_FILE_RANGE_WRITE_AND_WAIT);
+    notifier.reset();  // The close takes the file's lock.
+  });
+  std::unique_lock lock(completion->mutex);
+  completion->finished.wait_for(lock, stop_token, timeout, [&] { return completion->is_finished; });
 }
 
 std::optional<bool> SelfClient::query_handle(pid_t thread, int descriptor) {

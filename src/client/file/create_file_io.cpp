@@ -52,6 +52,9 @@ class OpenFile final : public FileHandle {
     has_written_.store(true, std::memory_order_relaxed);
     return writer_->write_page(offset, bytes, base, stop_token);
   }
+  void record_lost_stores(FileRange range, Error cause) override {
+    writer_->record_lost_stores(range, std::move(cause));
+  }
   Status write_exclusive(uint64_t offset, std::string_view bytes,
                          std::stop_token stop_token) override {
     return write_bytes(offset, bytes, stop_token, /*is_exclusive=*/true);

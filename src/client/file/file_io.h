@@ -85,6 +85,8 @@ class FileHandle {
   /// Only the bytes that differ from `base` take effect, and they never extend the file.
   virtual Status write_mapped(uint64_t offset, std::string_view bytes, std::stop_token stop_token,
                               const PageBase& base) = 0;
+  /// Counts the stores in the pages of `range` as a lost write.
+  virtual void record_lost_stores(FileRange range, Error cause) = 0;
   /// As write, but the bytes are lost, with EIO, if the file has others there at their commit.
   virtual Status write_exclusive(uint64_t offset, std::string_view bytes,
                                  std::stop_token stop_token) = 0;

@@ -76,6 +76,12 @@ Status FileWriter::write_page(uint64_t offset, std::string_view bytes, const Pag
   return {};
 }
 
+void FileWriter::record_lost_stores(FileRange range, Error cause) {
+  if (cause.code == ErrorCode::kCancelled) cause.code = ErrorCode::kIo;
+  Lock lock(mutex_);
+  advance_pipeline(lock, {.losses = {{std::move(cause), range.end - range.begin, {range}}}});
+}
+
 FairShare::Demand FileWriter::get_demand() const {
   return state_.get_charged_bytes() < kSmallFileBytes ? FairShare::Demand::kSmall
                                                       : FairShare::Demand::kBulk;

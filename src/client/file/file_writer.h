@@ -27,6 +27,8 @@ class FileWriter : public std::enable_shared_from_this<FileWriter> {
   /// As write, for WriteBack::add_page.
   Status write_page(uint64_t offset, std::string_view bytes, const PageBase& base,
                     const std::stop_token& stop_token);
+  /// See FileHandle.
+  void record_lost_stores(FileRange range, Error cause);
   /// See FileIo. No commit waits for this, because another client's revocation may wait for one.
   Status wait_for_visibility(const std::stop_token& stop_token,
                              std::optional<TimePoint> deadline = std::nullopt);

@@ -11,7 +11,8 @@ import time
 import pytest
 
 import partitions
-from support import KIB, MIB, libc, make_depot_option, measure_seconds, run_workers, start_workers
+from support import (KIB, MIB, capture_error, libc, make_depot_option, measure_seconds, run_workers,
+                     start_workers)
 
 
 def create_shared_file(cluster):
@@ -98,7 +99,6 @@ def test_page_fault_after_own_append_waits_for_no_revocation(cluster):
     pytest.fail(f"the fault waited in place of fsync: {fault_seconds=}, {sync_seconds=}")
 
 
-@pytest.mark.xfail(reason="S6: a drop passes at most 128 blocked notifications", strict=False)
 def test_two_mounts_truncate_many_dirty_pages(cluster):
     paths = create_shared_file(cluster)
     paths[0].write_bytes(bytes(20 * MIB))
@@ -117,6 +117,34 @@ def test_two_mounts_truncate_many_dirty_pages(cluster):
         return failure_count
 
     assert run_workers(count_failures, 2) == [0, 0]
+
+
+@pytest.mark.xfail(reason="S6: a drop passes at most 128 blocked notifications", strict=False)
+def test_two_mounts_truncate_beside_stores(cluster):
+    paths = create_shared_file(cluster)
+    paths[0].write_bytes(bytes(20 * MIB))
+    barrier, deadline = multiprocessing.Barrier(2), time.monotonic() + 12
+
+    def store_pages(rank):
+        mapping, source = mmap.mmap(descriptors[rank], 0), os.open("/dev/zero", os.O_RDONLY)
+        while time.monotonic() < deadline:  # A read gives EFAULT where a store would raise SIGBUS.
+            capture_error(os.readv, source, [memoryview(mapping)[(8 * rank + 1) * MIB:][:8 * MIB]])
+
+    def count_failures(rank):
+        failure_count = 0
+        for _ in range(20):
+            os.ftruncate(descriptors[rank], 20 * MIB)
+            time.sleep(0.3)
+            barrier.wait(60)
+            failure_count += libc.ftruncate(descriptors[rank], ctypes.c_long(MIB - 100)) != 0
+            barrier.wait(60)
+        return failure_count
+
+    descriptors = [os.open(path, os.O_RDWR) for path in paths]
+    wait_for_stores = start_workers(store_pages, 2)
+    time.sleep(0.5)
+    assert run_workers(count_failures, 2) == [0, 0]
+    wait_for_stores()
 
 
 def test_dirty_page_without_depots_does_not_hold_other_mounts(cluster):

@@ -8,21 +8,18 @@ from pathlib import Path
 
 import pytest
 
-from support import (check_precondition, libc, make_depot_option, run_command, start_workers,
-                     wait_until)
+from preload import restart_with_library
+from support import check_precondition, libc, make_depot_option, start_workers, wait_until
 
 SYNC_FILE_RANGE_WRITE_AND_WAIT = 7
 
 
 def restart_with_delayed_raises(cluster):
     """Returns a file whose exclusive lock delays the size raises of mount0."""
-    library, lock_path = cluster.directory / "delay.so", cluster.directory / "raise.lock"
-    run_command("cc", "-shared", "-fPIC", "-o", library,
-                Path(__file__).with_name("delay_size_raise.c"))
+    lock_path = cluster.directory / "raise.lock"
     lock_file = lock_path.open("wb")
-    cluster.stop_processes("mount0")
-    run_command("env", f"LD_PRELOAD={library}", f"RAISE_LOCK_PATH={lock_path}", cluster.binary,
-                "cluster", "start", cluster.directory, "mount0")
+    restart_with_library(cluster, Path(__file__).with_name("delay_size_raise.c"),
+                         f"RAISE_LOCK_PATH={lock_path}")
     return lock_file
 
 

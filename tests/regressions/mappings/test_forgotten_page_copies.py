@@ -60,6 +60,22 @@ def test_interleaved_stores_are_saved(cluster, allows_error):
     assert content == b"ABAB" or (allows_error and (error, content) == ("EIO", b"A\0A\0"))
 
 
+@pytest.mark.parametrize("observer", ["read_only_close", "truncation"])
+def test_close_reports_lost_stores(cluster, observer):
+    """The kernel reports a failed write-back only once, to any process's close or read."""
+    descriptors = open_shared_file(cluster)
+    first, second = (mmap.mmap(descriptor, 0) for descriptor in descriptors)
+    first[0:4:2], second[1:4:2] = b"AA", b"BB"
+    forget_first_copies(second)
+    first.flush()
+    if observer == "truncation":
+        os.ftruncate(descriptors[1], FILE_SIZE)
+    else:
+        capture_error(os.close, os.open(cluster.mounts[1] / "file", os.O_RDONLY))
+    error = capture_error(os.close, descriptors[1])
+    assert (error, os.pread(descriptors[0], 4, 0)) in [(None, b"ABAB"), ("EIO", b"A\0A\0")]
+
+
 @pytest.mark.parametrize("initial_byte", [b"\0", b"o"], ids=["zeros", "nonzero"])
 def test_spilled_copies_separate_interleaved_stores(cluster, initial_byte):
     descriptors = open_shared_file(cluster, has_spill_file=True)

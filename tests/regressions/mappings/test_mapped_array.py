@@ -9,6 +9,7 @@ from pathlib import Path
 
 import pytest
 
+from preload import restart_with_library
 from support import KIB, MIB, make_content, make_depot_option, run_workers, start_workers
 
 PAGE_SIZE = mmap.PAGESIZE
@@ -133,17 +134,20 @@ def test_ranks_that_each_set_the_size_keep_their_stores(cluster):
             if Path(f"{paths[0]}{step}").read_bytes() != expected] == []
 
 
-@pytest.mark.parametrize("source_mount", [
-    pytest.param(0, id="same_mount"),
-    pytest.param(1, id="other_file_system", marks=pytest.mark.xfail(
+@pytest.mark.parametrize("source_mount, has_mapping_query", [
+    pytest.param(0, True, id="same_mount"),
+    pytest.param(0, False, id="same_mount_before_linux_6_11"),
+    pytest.param(1, True, id="other_file_system", marks=pytest.mark.xfail(
         reason="R10: mmap detaches the pages that another file system's direct read has pinned",
         strict=False))])
-def test_read_into_mapping_beside_mmap(cluster, source_mount):
+def test_read_into_mapping_beside_mmap(cluster, source_mount, has_mapping_query):
     """Each mmap makes the kernel drop all pages of its file."""
     size, chunk_size = 16 * MIB, 1280 * KIB + 7
     content = make_content("source", size)
     paths = create_array(cluster, bytes(size))
     (cluster.mounts[1] / "source").write_bytes(content)
+    if not has_mapping_query:
+        restart_with_library(cluster, Path(__file__).with_name("refuse_mapping_query.c"))
 
     def map_repeatedly(_):
         descriptor = os.open(paths[0], os.O_RDWR)
