@@ -8,6 +8,7 @@
 #include "client/data/position_sync.h"
 #include "client/file/loss_counter.h"
 #include "client/file/mapped_ranges.h"
+#include "client/meta/observed_state.h"
 #include "client/operations/data_changes.h"
 #include "client/operations/layout.h"
 #include "common/metrics.h"
@@ -390,11 +391,20 @@ Result<pb::Inode> FileWriter::resize(const pb::ResizeRequest& request,
   };
   while (!reply.is_complete()) {
     std::unique_ptr<LeaseReceipt> receipt;
-    reply = TRY(context_.meta.call(op::kResize, get_shard(inode_), request,
-                                   {.stop_token = stop_token,
-                                    .required_session = session_,
-                                    .receipt = &receipt,
-                                    .allows_early_reply = true}));
+    const auto observe = [&](pb::ObservedState& state, bool) -> Status {
+      add_observed_inode(state, TRY(context_.inodes.get_inode(inode_, stop_token)));
+      return {};
+    };
+    const auto send_command = [&](const pb::ObservedState& state) {
+      pb::ResizeRequest command = request;
+      *command.mutable_observed_state() = state;
+      return context_.meta.call(op::kResize, get_shard(inode_), command,
+                                {.stop_token = stop_token,
+                                 .required_session = session_,
+                                 .receipt = &receipt,
+                                 .allows_early_reply = true});
+    };
+    reply = TRY(run_with_observed_state(context_.meta, stop_token, observe, send_command));
     context_.inodes.update_inode(reply.inode(), *receipt);
     track_visibility(*receipt);
     context_.layouts.apply_update({reply.inode()});

@@ -4,6 +4,7 @@
 
 #include <future>
 
+#include "client/meta/observed_state.h"
 #include "client/operations/namespace.h"
 #include "client/operations/quota.h"
 #include "common/random.h"
@@ -256,6 +257,71 @@ Result<pb::MutationReply> NamespaceClient::mutate_entries(
   return reply;
 }
 
+Status NamespaceClient::observe_entry(pb::ObservedState& state, const LeaseKey& entry,
+                                      bool bypasses_cache, const std::stop_token& stop_token) {
+  pb::DirectoryEntry found;
+  if (const auto cached = cache_.find_entry(entry); cached && !bypasses_cache) {
+    found.set_inode(cached->inode);
+  } else if (bypasses_cache ||
+             cache_.get_listings().check_name(entry) != ListingCache::NameState::kAbsent) {
+    pb::LookupRequest request;
+    request.set_directory(entry.inode);
+    request.set_name(entry.name);
+    auto reply =
+        meta_.call(op::kLookup, get_shard(entry.inode), request, {.stop_token = stop_token});
+    // The command itself reports a deleted directory.
+    if (reply || !is_stale(reply.error())) found = TRY(std::move(reply)).entry();
+  }
+  pb::EntryPrecondition& observed = *state.add_entries();
+  observed.set_directory(entry.inode);
+  observed.set_name(entry.name);
+  observed.set_inode(found.inode());
+  if (found.inode() == 0) return {};
+  if (!found.has_record()) {
+    auto record = bypasses_cache ? fetch_inode(found.inode(), stop_token)
+                                 : get_inode(found.inode(), stop_token);
+    if (!record && is_stale(record.error())) return {};
+    *found.mutable_record() = TRY(std::move(record));
+  }
+  // A directory is removed or replaced only while it is empty.
+  if (!S_ISDIR(found.record().mode())) add_observed_inode(state, found.record());
+  return {};
+}
+
+template <typename Request>
+Result<pb::MutationReply> NamespaceClient::mutate_observed_entries(
+    const op::Operation<Request, pb::MutationReply>& operation,
+    const std::vector<LeaseKey>& entries, Request request, const std::stop_token& stop_token,
+    Receipt& receipt) {
+  const auto observe = [&](pb::ObservedState& state, bool is_retry) -> Status {
+    for (const LeaseKey& entry : entries) TRY(observe_entry(state, entry, is_retry, stop_token));
+    return {};
+  };
+  return convert_session_error(
+      run_with_observed_state(meta_, stop_token, observe, [&](const pb::ObservedState& state) {
+        *request.mutable_preconditions()->mutable_observed_state() = state;
+        return mutate_entries(operation, entries, request, stop_token, receipt);
+      }));
+}
+
+template <typename Request>
+Result<pb::MutationReply> NamespaceClient::mutate_observed_inode(
+    const op::Operation<Request, pb::MutationReply>& operation, Request request,
+    const std::stop_token& stop_token) {
+  const InodeId inode = request.inode();
+  const auto observe = [&](pb::ObservedState& state, bool is_retry) -> Status {
+    add_observed_inode(
+        state, TRY(is_retry ? fetch_inode(inode, stop_token) : get_inode(inode, stop_token)));
+    return {};
+  };
+  return convert_session_error(
+      run_with_observed_state(meta_, stop_token, observe, [&](const pb::ObservedState& state) {
+        *request.mutable_preconditions()->mutable_observed_state() = state;
+        Receipt receipt;
+        return mutate(operation, inode, request, stop_token, receipt);
+      }));
+}
+
 void NamespaceClient::erase_unless_reported(InodeId directory, const pb::MutationReply& reply) {
   if (std::ranges::count(reply.changed_inodes(), directory, &pb::Inode::id) == 0) {
     cache_.erase({directory});
@@ -332,8 +398,8 @@ Result<pb::Inode> NamespaceClient::link(const pb::LinkRequest& request,
 Result<pb::MutationReply> NamespaceClient::remove(const pb::RemoveRequest& request,
                                                   std::stop_token stop_token) {
   Receipt receipt;
-  auto reply = TRY(mutate_entries(op::kRemove, {{request.directory(), request.name()}}, request,
-                                  stop_token, receipt));
+  auto reply = TRY(mutate_observed_entries(op::kRemove, {{request.directory(), request.name()}},
+                                           request, stop_token, receipt));
   cache_.store_entry({request.directory(), request.name()}, 0, *receipt);
   erase_unless_reported(request.directory(), reply);
   return reply;
@@ -343,10 +409,10 @@ Result<pb::MutationReply> NamespaceClient::rename(const pb::RenameRequest& reque
                                                   std::stop_token stop_token) {
   TRY(check_name(request.target_name()));
   Receipt receipt;
-  auto reply = TRY(mutate_entries(op::kRename,
-                                  {{request.source_directory(), request.source_name()},
-                                   {request.target_directory(), request.target_name()}},
-                                  request, stop_token, receipt));
+  auto reply = TRY(mutate_observed_entries(op::kRename,
+                                           {{request.source_directory(), request.source_name()},
+                                            {request.target_directory(), request.target_name()}},
+                                           request, stop_token, receipt));
   if (reply.has_inode()) {
     cache_.store_entry({request.target_directory(), request.target_name()}, reply.inode().id(),
                        *receipt);
@@ -360,15 +426,13 @@ Result<pb::MutationReply> NamespaceClient::rename(const pb::RenameRequest& reque
 Result<pb::Inode> NamespaceClient::set_attributes(const pb::SetAttributesRequest& request,
                                                   std::stop_token stop_token) {
   if (const auto record = find_unchanged_record(cache_, request)) return *record;
-  Receipt receipt;
-  auto reply = TRY(mutate(op::kSetAttributes, request.inode(), request, stop_token, receipt));
+  auto reply = TRY(mutate_observed_inode(op::kSetAttributes, request, stop_token));
   return std::move(*reply.mutable_inode());
 }
 
 Status NamespaceClient::set_xattr(const pb::SetXattrRequest& request, std::stop_token stop_token) {
   if (find_unchanged_record(cache_, request)) return {};
-  Receipt receipt;
-  TRY(mutate(op::kSetXattr, request.inode(), request, stop_token, receipt));
+  TRY(mutate_observed_inode(op::kSetXattr, request, stop_token));
   return {};
 }
 

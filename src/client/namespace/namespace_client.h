@@ -79,6 +79,20 @@ class NamespaceClient final : public InodeSource {
   Result<pb::MutationReply> mutate_entries(
       const op::Operation<Request, pb::MutationReply>& operation, std::vector<LeaseKey> entries,
       const Request& request, std::stop_token stop_token, Receipt& receipt);
+  /// Adds `entry`, and the version of its file, to `state`. Waits for no revocation of the entry.
+  Status observe_entry(pb::ObservedState& state, const LeaseKey& entry, bool bypasses_cache,
+                       const std::stop_token& stop_token);
+  /// As mutate_entries, with the observed state of `entries`.
+  template <typename Request>
+  Result<pb::MutationReply> mutate_observed_entries(
+      const op::Operation<Request, pb::MutationReply>& operation,
+      const std::vector<LeaseKey>& entries, Request request, const std::stop_token& stop_token,
+      Receipt& receipt);
+  /// As mutate, with the observed state of `request.inode`.
+  template <typename Request>
+  Result<pb::MutationReply> mutate_observed_inode(
+      const op::Operation<Request, pb::MutationReply>& operation, Request request,
+      const std::stop_token& stop_token);
   /// An entry change revokes no lease on its directory, yet this client must see its own change.
   void erase_unless_reported(InodeId directory, const pb::MutationReply& reply);
   Result<pb::Inode> fetch_record(InodeId inode, CallOptions options);

@@ -15,7 +15,11 @@ inline constexpr uint32_t kMaxLinkCount = 65000;  ///< Directories have no limit
 inline constexpr int kMaxInodeBatch = 4096;
 /// The error of a command whose pb::Preconditions do not hold. No application receives it.
 inline constexpr int kPreconditionErrno = ERESTART;
+/// Likewise for a command whose pb::ObservedState is outdated.
+inline constexpr int kOutdatedStateErrno = ETIME;
 
+inline constexpr Operation<pb::Empty, pb::LeaderTime> kGetLeaderTime{
+    {119, "get_leader_time", Kind::kQuery, kMount}};
 inline constexpr Operation<pb::LookupRequest, pb::LookupReply> kLookup{
     {100, "lookup", Kind::kQuery, kMount}};
 inline constexpr Operation<pb::GetInodesRequest, pb::GetInodesReply> kGetInodes{

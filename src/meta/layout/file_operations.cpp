@@ -13,6 +13,7 @@
 #include "meta/layout/segment_editor.h"
 #include "meta/layout/segment_table.h"
 #include "meta/namespace/inode_table.h"
+#include "meta/namespace/preconditions.h"
 #include "meta/namespace/usage.h"
 
 namespace exnode::meta {
@@ -201,6 +202,7 @@ Result<pb::CommitWriteReply> commit_write(CommandContext& context,
 }
 
 Result<pb::ResizeReply> resize_file(CommandContext& context, const pb::ResizeRequest& request) {
+  if (context.format_version >= 3) TRY(check_observed_inodes(context, request.observed_state()));
   pb::ResizeReply reply;
   pb::Inode& inode = *reply.mutable_inode() =
       TRY(load_regular_file(context.store, request.inode()));

@@ -1,10 +1,56 @@
 #include "meta/namespace/preconditions.h"
 
+#include <absl/numeric/int128.h>
+
 #include "client/operations/namespace.h"
+#include "meta/layout/lineage.h"
 #include "meta/namespace/inode_table.h"
 #include "meta/namespace/xattrs.h"
 
 namespace exnode::meta {
+namespace {
+
+bool is_within_tolerance(const CommandContext& context, const pb::ObservedState& state) {
+  return std::ranges::any_of(state.leader_times(), [&](const pb::LeaderTime& start) {
+    const absl::int128 delay_ns = absl::int128(context.time_ns) - start.time_ns();
+    return start.shard() == context.shard && delay_ns >= 0 && delay_ns < state.tolerance_ns() &&
+           start.epoch_nonce() == load_lineage(context.store).epoch().nonce();
+  });
+}
+
+Status compare_entry(const pb::EntryPrecondition& expected, const LeaseKey& key, InodeId inode,
+                     int mismatch_errno) {
+  if (expected.directory() != key.inode || expected.name() != key.name ||
+      expected.inode() == inode) {
+    return {};
+  }
+  return make_posix_error(mismatch_errno, fmt::format("the entry names inode {}; expected {}",
+                                                      inode, expected.inode()));
+}
+
+}  // namespace
+
+Result<pb::LeaderTime> get_leader_time(QueryContext& context, const pb::Empty& /*request*/) {
+  pb::LeaderTime time;
+  time.set_shard(context.shard);
+  time.set_epoch_nonce(load_lineage(context.store).epoch().nonce());
+  time.set_time_ns(context.time_ns);
+  return time;
+}
+
+Status check_observed_inodes(const CommandContext& context, const pb::ObservedState& state) {
+  if (is_within_tolerance(context, state)) return {};
+  for (const pb::InodeVersion& expected : state.inodes()) {
+    if (get_shard(expected.inode()) != context.shard) continue;
+    const auto inode = find_inode(context.store, expected.inode());
+    if (inode && inode->version() != expected.version()) {
+      return make_posix_error(op::kOutdatedStateErrno,
+                              fmt::format("inode {} has version {}; expected {}", inode->id(),
+                                          inode->version(), expected.version()));
+    }
+  }
+  return {};
+}
 
 Status check_inode_preconditions(const CommandContext& context,
                                  const pb::Preconditions& preconditions) {
@@ -22,18 +68,17 @@ Status check_inode_preconditions(const CommandContext& context,
           fmt::format("inode {} has changed since the permission check", inode->id()));
     }
   }
-  return {};
+  return check_observed_inodes(context, preconditions.observed_state());
 }
 
-Status check_entry_precondition(const LeaseKey& key, InodeId inode,
+Status check_entry_precondition(const CommandContext& context, const LeaseKey& key, InodeId inode,
                                 const pb::Preconditions& preconditions) {
   for (const pb::EntryPrecondition& expected : preconditions.entries()) {
-    if (expected.directory() == key.inode && expected.name() == key.name &&
-        expected.inode() != inode) {
-      return make_posix_error(
-          op::kPreconditionErrno,
-          fmt::format("the entry names inode {}; expected {}", inode, expected.inode()));
-    }
+    TRY(compare_entry(expected, key, inode, op::kPreconditionErrno));
+  }
+  if (is_within_tolerance(context, preconditions.observed_state())) return {};
+  for (const pb::EntryPrecondition& expected : preconditions.observed_state().entries()) {
+    TRY(compare_entry(expected, key, inode, op::kOutdatedStateErrno));
   }
   return {};
 }

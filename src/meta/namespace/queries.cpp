@@ -11,6 +11,7 @@
 #include "meta/namespace/directory_table.h"
 #include "meta/namespace/inode_table.h"
 #include "meta/namespace/names.h"
+#include "meta/namespace/preconditions.h"
 
 namespace exnode::meta {
 namespace {
@@ -170,6 +171,7 @@ Result<pb::ScanEntriesReply> scan_entry_page(QueryContext& context,
 
 void register_namespace_queries(Registry& registry) {
   registry.add_query(op::kLookup, look_up_name);
+  registry.add_query(op::kGetLeaderTime, get_leader_time);
   registry.add_query(op::kGetInodes, get_inodes);
   registry.add_long_query(op::kReadDirectory, read_directory,
                           [](const pb::ReadDirectoryRequest& request) {

@@ -172,7 +172,7 @@ class StageRunner {
     } else if (&entry == &record_.target() && bucket.is_full()) {
       return make_posix_error(ENOSPC, "too many names in the directory have the same hash");
     }
-    TRY(check_entry_precondition({entry.directory(), entry.name()}, entry.inode(),
+    TRY(check_entry_precondition(context_, {entry.directory(), entry.name()}, entry.inode(),
                                  record_.preconditions()));
     entry.set_is_resolved(true);
     return {};

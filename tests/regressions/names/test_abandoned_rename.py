@@ -25,8 +25,7 @@ os.rename(source, target)
 
 @pytest.mark.parametrize("writer_index, stops_mount", [
     pytest.param(0, False, id="same_mount"), pytest.param(1, False, id="other_mount"),
-    pytest.param(1, True, id="stopped_mount", marks=pytest.mark.xfail(
-        reason="R53: a command can outlive its mount", strict=False))])
+    pytest.param(1, True, id="stopped_mount")])
 def test_abandoned_rename_does_not_follow_later_write(cluster, writer_index, stops_mount):
     cluster.create("--no-throttle", "--meta-nodes=6", f"--meta-shards={SHARD_COUNT}",
                    make_depot_option(ssd=4), mount_count=2)
