@@ -2,6 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
+#include <span>
+
 #include "cli/command.h"
 #include "cli/outage_watchdog.h"
 #include "common/logging.h"
@@ -11,6 +13,28 @@
 namespace exnode::cli {
 namespace {
 
+/// Marks an argument as plain text for CLI11. No real argument contains this character.
+constexpr char kLiteralPrefix = '\0';
+
+/// Returns the arguments in the reverse order that CLI11 takes. It would read "[a,b]" as a list and
+/// "++" as the end of a subcommand, and it ends a subcommand at "--" after its first path.
+std::vector<std::string> mark_literal_arguments(std::span<char*> arguments) {
+  std::vector<std::string> marked_arguments;
+  bool is_after_options = false;
+  for (const std::string argument : arguments) {
+    if (argument == "--" && !std::exchange(is_after_options, true)) continue;
+    const bool is_literal = is_after_options || argument == "++" || argument.starts_with('[');
+    marked_arguments.push_back(is_literal ? kLiteralPrefix + argument : argument);
+  }
+  std::ranges::reverse(marked_arguments);
+  return marked_arguments;
+}
+
+std::string remove_literal_prefix(std::string argument) {
+  if (argument.starts_with(kLiteralPrefix)) argument.erase(0, 1);
+  return argument;
+}
+
 /// Returns the parsed subcommands of `app`, such as "job list".
 std::string get_command_name(const CLI::App& app) {
   const CLI::App& command = *app.get_subcommands().front();
@@ -18,8 +42,8 @@ std::string get_command_name(const CLI::App& app) {
   return command.get_name() + " " + get_command_name(command);
 }
 
-/// CLI11 would read a leading zero as octal.
-void require_decimal_integers(CLI::App& command) {
+/// Removes kLiteralPrefix from each value, and the leading zeros that CLI11 would read as octal.
+void normalize_option_values(CLI::App& command) {
   const auto remove_leading_zeros = [](std::string& text) -> std::string {
     if (text.empty() || text.find_first_not_of("0123456789") != std::string::npos) {
       return fmt::format("'{}' is not a whole number in decimal digits", escape_text(text));
@@ -31,9 +55,10 @@ void require_decimal_integers(CLI::App& command) {
     if (option->get_type_name().starts_with("UINT") || option->get_type_name().starts_with("INT")) {
       option->transform(CLI::Validator(remove_leading_zeros, ""));
     }
+    option->transform(remove_literal_prefix);  // The last transformation that is added runs first.
   }
   for (CLI::App* subcommand : command.get_subcommands(std::function<bool(CLI::App*)>())) {
-    require_decimal_integers(*subcommand);
+    normalize_option_values(*subcommand);
   }
 }
 
@@ -72,13 +97,13 @@ int run_command_line(int argument_count, char** arguments) {
   add_migrator_command(app);
   add_mount_command(app);
   add_manual_commands(app);
-  require_decimal_integers(app);
+  normalize_option_values(app);
   mount::ControlClient::set_connect_observer([&app](const std::filesystem::path& path) {
     start_outage_watchdog(get_command_name(app), path);
   });
 
   try {
-    app.parse(argument_count, arguments);
+    app.parse(mark_literal_arguments(std::span(arguments, argument_count).subspan(1)));
   } catch (const CLI::RuntimeError& error) {
     return error.get_exit_code();
   } catch (const CLI::ParseError& error) {
@@ -87,7 +112,7 @@ int run_command_line(int argument_count, char** arguments) {
     if (error.get_exit_code() != 0 && !unknown_arguments.empty()) {
       fmt::print(stderr,
                  "exnode: unexpected argument '{}'\nRun with --help for more information.\n",
-                 escape_text(unknown_arguments.front()));
+                 escape_text(remove_literal_prefix(unknown_arguments.front())));
       return 2;
     }
     return app.exit(error) == 0 ? 0 : 2;

@@ -16,6 +16,20 @@ def test_integers_are_decimal(cluster):
     assert "10 copies" in result.stderr
 
 
+def test_paths_are_literal(cluster):
+    cluster.create("--no-throttle", make_depot_option(ssd=3))
+    cluster.run_exnode("policy", "create", "two", "--copies=2", "--tier=ssd")
+    mount = cluster.mounts[0]
+    first_names, last_names = ["[2024]", "[a,b]", "[]", "++", "%%", "{}", "status"], ["-r", "--"]
+    for name in (*first_names, *last_names, "2024", "a", "b"):
+        (mount / name).write_bytes(b"content")
+    cluster.run_exnode("migrate", "--policy=two", "--wait", *first_names, "--", *last_names)
+    assert {path.name for path in mount.iterdir()
+            if os.getxattr(path, "user.exnode.policy") == b"two"} == {*first_names, *last_names}
+    inode = cluster.query_json("show", "++")["inode"]
+    assert inode == (mount / "++").stat().st_ino
+
+
 def test_unknown_staging_tier_is_refused(cluster):
     cluster.create(make_depot_option(ssd=3))
     result = cluster.run_exnode("policy", "create", "coded", "--coding", "2+1", "--tier", "ssd",
