@@ -8,6 +8,14 @@
 namespace exnode::meta {
 namespace {
 
+pb::RuleSet store_rules(CommandContext& context, pb::ClusterMap map, pb::RulesDocument document) {
+  document.mutable_rule_set()->set_version(context.index);
+  context.store.store(system_keys::make_rules_key(), document);
+  *map.mutable_rule_set() = document.rule_set();
+  store_map(context, std::move(map));
+  return document.rule_set();
+}
+
 Result<pb::RuleSet> set_rules(CommandContext& context, const pb::RulesDocument& request) {
   pb::ClusterMap map = TRY(load_map(context.store));
   if (request.has_rule_set()) TRY(validate_rule_set(request.rule_set(), ClusterView(map)));
@@ -15,12 +23,7 @@ Result<pb::RuleSet> set_rules(CommandContext& context, const pb::RulesDocument& 
     return make_error(ErrorCode::kInvalidArgument, "the rules have {} bytes; the limit is {}",
                       request.text().size(), kMaxRulesTextBytes);
   }
-  pb::RulesDocument document = request;
-  document.mutable_rule_set()->set_version(context.index);
-  context.store.store(system_keys::make_rules_key(), document);
-  *map.mutable_rule_set() = document.rule_set();
-  store_map(context, std::move(map));
-  return document.rule_set();
+  return store_rules(context, std::move(map), request);
 }
 
 Result<pb::RulesDocument> get_rules(QueryContext& context, const pb::Empty& /*request*/) {
@@ -29,6 +32,13 @@ Result<pb::RulesDocument> get_rules(QueryContext& context, const pb::Empty& /*re
 }
 
 }  // namespace
+
+Status renew_rule_version(CommandContext& context) {
+  if (auto document = context.store.load<pb::RulesDocument>(system_keys::make_rules_key())) {
+    store_rules(context, TRY(load_map(context.store)), std::move(*document));
+  }
+  return {};
+}
 
 void register_rule_table(Registry& registry) {
   registry.add_command(op::kSetRules, set_rules);

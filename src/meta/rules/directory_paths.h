@@ -21,6 +21,7 @@ class DirectoryPaths {
 
   /// Returns null unless `id` is cached.
   const Directory* find_directory(InodeId id) const;
+  void clear_cache() { directories_.clear(); }
   /// Caches `ids`, possibly in place of all others. This object must outlive the callback, which
   /// always runs later, and one call may be in progress at a time.
   void resolve_directories(std::vector<InodeId> ids, std::move_only_function<void(Status)> done);

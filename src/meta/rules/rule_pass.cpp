@@ -55,7 +55,14 @@ RulePass::RulePass(LeaderContext& context, pb::RuleSet rules, Options options)
 void RulePass::run_step(int inode_limit, std::move_only_function<void(Status)> done) {
   now_ns_ = context_.get_wall_time_ns();
   held_jobs_ = list_held_jobs(load_shard_jobs(*context_.get_snapshot()));
+  has_current_paths_ = false;
   if (unresolved_files_.empty()) scan_inodes(std::min(inode_limit, kMaxStepInodeCount));
+  resolve_files(std::move(done));
+}
+
+void RulePass::resolve_files(std::move_only_function<void(Status)> done) {
+  has_current_paths_ = std::exchange(needs_current_paths_, false);
+  if (has_current_paths_) paths_.clear_cache();
   std::vector<InodeId> directories;
   for (const pb::Inode& file : unresolved_files_) {
     if (!directories.empty() && directories.back() == file.link_directory()) continue;
@@ -64,6 +71,7 @@ void RulePass::run_step(int inode_limit, std::move_only_function<void(Status)> d
   paths_.resolve_directories(std::move(directories), [this, done = std::move(done)](
                                                          Status status) mutable {
     std::erase_if(unresolved_files_, [&](const pb::Inode& file) { return evaluate_file(file); });
+    if (status && needs_current_paths_) return resolve_files(std::move(done));
     done(std::move(status));
   });
 }
@@ -93,18 +101,23 @@ bool RulePass::evaluate_file(const pb::Inode& file) {
     return true;
   }
   int index = 0;
+  bool depends_on_path = false;
   for (; index < rules_.rules_size(); ++index) {
     const pb::Rule& rule = rules_.rules(index);
     if (!matches_file(rule, file, now_ns_)) continue;
     if (rule.directories().empty()) break;
     const auto* directory = find_directory(file);
     if (directory == nullptr) return false;
+    depends_on_path = true;
     if ((directory->mask >> index & 1) != 0) break;
   }
   PolicyId policy = index < rules_.rules_size() ? rules_.rules(index).policy() : file.policy();
   // A watermark evicts other files instead of held ones.
   const bool is_evictable = policy != 0 && find_held_job(file) == 0;
-  if (policy != 0 && is_move_due(file, policy)) {
+  const bool has_rule_move = policy != 0 && is_move_due(file, policy);
+  const bool has_eviction = is_evictable && is_eviction_due(file);
+  if (depends_on_path && (has_rule_move || has_eviction) && !require_current_paths()) return false;
+  if (has_rule_move) {
     if (options_.resolves_paths && find_directory(file) == nullptr) return false;
     if (offer_move(file, policy, index)) {
       count_file(file, policy, is_evictable);
@@ -112,7 +125,7 @@ bool RulePass::evaluate_file(const pb::Inode& file) {
     }
   }
   policy = file.policy();
-  if (is_evictable && is_eviction_due(file)) {
+  if (has_eviction) {
     const int watermark = get_facts(policy).watermark;
     if (offer_move(file, rules_.watermarks(watermark).policy(), rules_.rules_size() + watermark)) {
       EvictionPlan& plan = options_.plans[watermark];
@@ -124,6 +137,11 @@ bool RulePass::evaluate_file(const pb::Inode& file) {
   }
   count_file(file, policy, is_evictable);
   return true;
+}
+
+bool RulePass::require_current_paths() {
+  needs_current_paths_ |= !has_current_paths_;
+  return has_current_paths_;
 }
 
 const DirectoryPaths::Directory* RulePass::find_directory(const pb::Inode& file) {

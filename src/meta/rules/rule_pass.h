@@ -54,8 +54,13 @@ class RulePass {
   };
 
   void scan_inodes(int inode_limit);
-  /// Returns false, with no effect, if it needs a directory that is not cached.
+  /// Reads the paths that `unresolved_files_` need, and evaluates those files.
+  void resolve_files(std::move_only_function<void(Status)> done);
+  /// Returns false, with no effect, if it needs a directory that is not cached, or if it would
+  /// move the file by a path that was cached before this step.
   bool evaluate_file(const pb::Inode& file);
+  /// Returns whether the cached paths are from this step. If not, has them read again.
+  bool require_current_paths();
   const DirectoryPaths::Directory* find_directory(const pb::Inode& file);
   JobId find_held_job(const pb::Inode& file) const;
   PolicyFacts get_facts(PolicyId policy) const;
@@ -76,6 +81,8 @@ class RulePass {
   pb::RulePassResult result_;
   int64_t now_ns_ = 0;
   bool has_reached_end_ = false;
+  bool has_current_paths_ = false;
+  bool needs_current_paths_ = false;
 };
 
 }  // namespace exnode::meta

@@ -3,6 +3,7 @@
 #include <set>
 
 #include "common/recovery_rank.h"
+#include "meta/cluster/rule_table.h"
 #include "meta/layout/lineage.h"
 
 namespace exnode::meta {
@@ -195,6 +196,7 @@ bool may_have_lost_jobs(const Reader& store) {
 
 Result<pb::Empty> skip_lost_jobs(CommandContext& context, const pb::Empty& /*request*/) {
   if (!may_have_lost_jobs(context.store)) return pb::Empty();
+  if (context.format_version >= 3) TRY(renew_rule_version(context));
   const pb::Lineage lineage = load_lineage(context.store);
   pb::JobTable table = load_job_table(context.store);
   table.set_last_job(get_job_id_jump_target(context, table, lineage));
