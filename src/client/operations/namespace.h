@@ -19,7 +19,7 @@ inline constexpr int kPreconditionErrno = ERESTART;
 inline constexpr int kOutdatedStateErrno = ETIME;
 
 inline constexpr Operation<pb::Empty, pb::LeaderTime> kGetLeaderTime{
-    {119, "get_leader_time", Kind::kQuery, kMount}};
+    {139, "get_leader_time", Kind::kQuery, kMount}};
 inline constexpr Operation<pb::LookupRequest, pb::LookupReply> kLookup{
     {100, "lookup", Kind::kQuery, kMount}};
 inline constexpr Operation<pb::GetInodesRequest, pb::GetInodesReply> kGetInodes{
