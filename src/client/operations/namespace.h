@@ -57,7 +57,7 @@ inline constexpr Operation<pb::LockDelegation, pb::Empty> kRecallLocks{
 inline constexpr Operation<pb::LockDelegation, pb::Empty> kReturnLocks{
     {117, "return_locks", Kind::kCommand, kMount}};
 inline constexpr Operation<pb::LockWaitReport, pb::Empty> kReportLockWait{
-    {119, "report_lock_wait", Kind::kLeaderCall, kMount}};
+    {124, "report_lock_wait", Kind::kLeaderCall, kMount}};
 /// As kGetInodes, but offers leases on make_permissions_key instead of the records.
 inline constexpr Operation<pb::GetInodesRequest, pb::GetInodesReply> kLeasePermissions{
     {118, "lease_permissions", Kind::kQuery, kMount}};
