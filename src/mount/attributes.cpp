@@ -3,6 +3,7 @@
 #include <thread>
 #include <utility>
 
+#include "mount/ambiguous_truncations.h"
 #include "mount/fuse_channel.h"
 #include "mount/page_transfers.h"
 #include "mount/permissions.h"
@@ -222,6 +223,8 @@ Result<pb::Inode> change_attributes(Request& request, InodeId inode, const struc
     resize.set_inode(inode);
     resize.set_mode(pb::ResizeRequest::MODE_TRUNCATE);
     resize.set_offset(values.st_size);
+    if (info != nullptr && fields == FUSE_SET_ATTR_SIZE)
+      TRY(restrict_truncation(request, get_handle<OpenFile>(info), resize));
     pb::Inode record = TRY(finish_resize(
         request, inode,
         info != nullptr ? get_handle<OpenFile>(info).contents->resize(resize, stop_token)

@@ -6,6 +6,7 @@
 
 #include <climits>
 
+#include "mount/ambiguous_truncations.h"
 #include "mount/attributes.h"
 #include "mount/entry_handlers.h"
 #include "mount/fuse_channel.h"
@@ -71,6 +72,7 @@ Result<pb::Inode> open_handle(Request& request, InodeId inode, fuse_file_info& i
   file.updates_atime = (info.flags & O_NOATIME) == 0;
   file.may_close_without_flush = access.can_write && is_opened_by_ring(request.caller.pid);
   file.is_synchronous = is_synchronous_write(mount, file, info.flags);
+  detect_direct_writer(request, file, info.flags);
   mount.handles.add_opening(file);
   info.direct_io = 1;
   info.keep_cache = 1;
@@ -220,6 +222,7 @@ Status write_directly(Request& request, InodeId inode, std::string_view bytes, o
   const auto placement = file.appends.find_placement(write, request.mount.kernel_inodes);
   if (placement == kUnsupported) return make_posix_error(EOPNOTSUPP);
   detect_ring_registration(file, request.caller.pid);
+  detect_direct_writer(request, file, info.flags);
   const bool is_synchronous = is_synchronous_write(request.mount, file, info.flags);
   const auto write_record = [&](std::string_view record) -> Status {
     TRY(prepare_write(request, file));

@@ -49,6 +49,8 @@ class InodeSynchronizer {
   /// Updates the attributes, with the size. Returns false if the kernel ignored the update.
   bool synchronize_attributes(const pb::Inode& saved_record, const std::stop_token& stop_token,
                               bool waits_for_forced_reply = true);
+  /// See KernelInodes.
+  void expire_recent_sizes(InodeId inode);
   /// Must precede a reply to stat. While this mount resizes the regular file `inode`, the kernel
   /// ignores replies and may report its own size instead, so this waits until that size is valid.
   Status wait_for_valid_size(InodeId inode, const std::stop_token& stop_token);
@@ -76,8 +78,6 @@ class InodeSynchronizer {
 
  private:
   void validate_pages(const pb::Inode& record, const std::stop_token& stop_token);
-  /// See KernelInodes.
-  void expire_recent_sizes(InodeId inode);
   pb::Inode overlay_record(pb::Inode record);
   KernelAttributes get_attributes(pb::Inode record);
   bool has_current_attributes(const pb::Inode& record);

@@ -1,6 +1,7 @@
 // Extended attributes, POSIX ACLs and the policy attribute.
 #include "client/operations/work.h"
 #include "exnode/posix_acl.h"
+#include "mount/ambiguous_truncations.h"
 #include "mount/control_protocol.h"
 #include "mount/fuse_channel.h"
 #include "mount/metadata_probe.h"
@@ -67,6 +68,7 @@ Status handle_getxattr(Request& request, fuse_ino_t inode, const char* name, siz
   if (name == kCapabilityXattr && capacity == 0) {
     request.mount.truncations.record_privilege_check(request.caller.pid, inode);
     prepare_resize(request, inode);
+    prepare_truncation(request, inode);
   }
   TRY(check_squashed_xattr(request, inode, name, R_OK));
   TRY(check_name(name));

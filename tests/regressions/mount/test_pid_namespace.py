@@ -2,6 +2,7 @@
 
 import concurrent.futures
 import ctypes
+import fcntl
 import multiprocessing
 import os
 import struct
@@ -12,7 +13,7 @@ from pathlib import Path
 import pytest
 
 from support import (USER_ID, capture_error, check_precondition, create_directory, create_file,
-                     libc, make_depot_option, run_command, run_workers, start_workers)
+                     libc, make_depot_option, run_command, run_workers, start_workers, wait_until)
 
 SYS_IO_SETUP, SYS_IO_GETEVENTS, SYS_IO_SUBMIT = 206, 208, 209
 IOCB_CMD_PWRITE = 1
@@ -34,9 +35,10 @@ def create_cluster(cluster, has_pid_namespace):
     return [Path(f"/proc/{process.pid}/root{cluster.mounts[0]}"), cluster.mounts[1]]
 
 
-def submit_failing_appends(path, is_finished, reads_capability):
+def submit_failing_appends(path, is_finished, reads_capability, uses_fcntl):
     """Submits AIO appends that fail with EFAULT until `is_finished` is set."""
-    descriptor = os.open(path, os.O_WRONLY | os.O_APPEND | os.O_DIRECT)
+    descriptor = os.open(path, os.O_WRONLY | (0 if uses_fcntl else os.O_DIRECT))
+    fcntl.fcntl(descriptor, fcntl.F_SETFL, os.O_APPEND | os.O_DIRECT)
     context = ctypes.c_ulong()
     check_precondition(libc.syscall(SYS_IO_SETUP, 1, ctypes.byref(context)) == 0, "io_setup failed")
     control_block = ctypes.create_string_buffer(struct.pack(
@@ -50,15 +52,16 @@ def submit_failing_appends(path, is_finished, reads_capability):
             libc.syscall(SYS_IO_GETEVENTS, context, count, count, event, None)
 
 
-@pytest.mark.parametrize("reads_capability", [False, pytest.param(True, marks=pytest.mark.xfail(
-    reason="K3: a rollback after this getxattr is taken for an ftruncate", strict=False))])
-def test_failed_aio_write_keeps_synced_appends(cluster, reads_capability):
+@pytest.mark.parametrize("reads_capability, uses_fcntl", [
+    (False, False), (True, False), (False, True), pytest.param(True, True, marks=pytest.mark.xfail(
+        reason="K3: no request has shown the handle's O_DIRECT", strict=False))])
+def test_failed_aio_write_keeps_synced_appends(cluster, reads_capability, uses_fcntl):
     """A failed AIO write removes no record that another mount has appended and synced."""
     paths = [mount / "log" for mount in create_cluster(cluster, has_pid_namespace=True)]
     paths[1].touch()
     is_finished = multiprocessing.Event()
     collect_results = start_workers(
-        lambda _: submit_failing_appends(paths[0], is_finished, reads_capability), 1)
+        lambda _: submit_failing_appends(paths[0], is_finished, reads_capability, uses_fcntl), 1)
     time.sleep(0.5)
     with open(paths[1], "ab", buffering=0) as file:
         for _ in range(RECORD_COUNT):
@@ -83,6 +86,17 @@ def test_truncations_succeed_beside_other_mounts_appends(cluster):
             append = executor.submit(os.write, appender, RECORD)
             list(executor.map(lambda _: os.ftruncate(descriptor, 0), range(3)))
             append.result()
+
+
+def test_direct_handle_truncates_to_former_sizes(cluster):
+    paths = [mount / "log" for mount in create_cluster(cluster, has_pid_namespace=True)]
+    appender = os.open(paths[1], os.O_WRONLY | os.O_CREAT | os.O_APPEND | os.O_SYNC)
+    descriptor = os.open(paths[0], os.O_WRONLY | os.O_DIRECT)
+    for size in [0, 0, len(RECORD), len(RECORD), 2 * len(RECORD)] * 20:
+        os.write(appender, RECORD)
+        # EAGAIN is allowed, and needs a delay of over 20 ms inside the mount.
+        assert wait_until(lambda: capture_error(os.ftruncate, descriptor, size) != "EAGAIN", 20)
+        assert paths[1].stat().st_size == size
 
 
 @pytest.mark.parametrize("trigger", ["pid_namespace", "mount_restart", "mount_kill"])
