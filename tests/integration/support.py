@@ -14,12 +14,14 @@ from contextlib import contextmanager
 import pytest
 
 from harness.cluster import BIN_DIRECTORY, get_exnode
-from harness.kernel import HAS_SHARED_MAPPINGS
+from harness.kernel import HAS_SHARED_MAPPINGS, RELEASE
 
 MIB = 1 << 20
 CODINGS = {"mirror": (1, 2), "capacity": (6, 3), "archive": (10, 4)}
 
 needs_root = pytest.mark.skipif(os.geteuid() != 0, reason="acts as other users")
+needs_write_back = pytest.mark.skipif(
+    os.geteuid() != 0 or RELEASE < (6, 18), reason="this mount saves each write before it returns")
 
 
 @contextmanager

@@ -19,7 +19,8 @@ import pytest
 
 from harness.cluster import wait_until
 from harness.kernel import HAS_SHARED_MAPPINGS, READ_MAPPING_FLAGS
-from support import MIB, generate_bytes, repeat_calls, start_python, uses_shared_mappings
+from support import (MIB, generate_bytes, needs_write_back, repeat_calls, start_python,
+                     uses_shared_mappings)
 from system_calls import request_lock, write_asynchronously
 
 ROUND_COUNT = 100
@@ -567,6 +568,7 @@ def test_mount_that_lost_its_lock_cannot_commit(cluster):
     assert paths[0].read_bytes() == paths[1].read_bytes() == b"fresh"
 
 
+@needs_write_back
 def test_unlock_reports_the_bytes_that_it_cannot_save(cluster):
     process = cluster.list_processes(role="mount")[0]
     config = Path(process["config"])

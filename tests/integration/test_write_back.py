@@ -13,7 +13,8 @@ from pathlib import Path
 
 import pytest
 from fault_support import find_process, keep_killed, restart_processes, save_file
-from support import CODINGS, MIB, expect_errno, generate_bytes, needs_root, repeat_calls
+from support import (CODINGS, MIB, expect_errno, generate_bytes, needs_root, needs_write_back,
+                     repeat_calls)
 from system_calls import submit_writes
 
 from harness.cluster import migrate_paths, run_exnode, wait_until
@@ -119,6 +120,7 @@ def test_stream_is_saved_while_another_mount_keeps_changing_its_policy(directori
     WRITE_AND_EXIT, pytest.param(STORE_AFTER_CLOSE, marks=pytest.mark.skipif(
         not HAS_SHARED_MAPPINGS, reason="test_kernel_features.py checks that mmap is refused"))
 ], ids=["write", "mapping"])
+@needs_write_back
 def test_loss_of_an_exited_writer_fails_the_next_fsync_only(shared_cluster, full_file, script):
     with wait_for_loss(shared_cluster):
         subprocess.run([sys.executable, "-c", script, full_file], check=True, timeout=60)
@@ -131,6 +133,7 @@ def test_loss_of_an_exited_writer_fails_the_next_fsync_only(shared_cluster, full
 
 @needs_root
 @pytest.mark.parametrize("statement", IMPLICIT_CLOSES.values(), ids=IMPLICIT_CLOSES)
+@needs_write_back
 def test_loss_during_an_implicit_close_fails_the_next_fsync(full_file, statement):
     script = ("import ctypes, os, sys; descriptor = os.open(sys.argv[1], os.O_WRONLY); "
               f"os.write(descriptor, bytes(5000)); {statement}")
@@ -140,6 +143,7 @@ def test_loss_during_an_implicit_close_fails_the_next_fsync(full_file, statement
 
 
 @needs_root
+@needs_write_back
 def test_background_loss_fails_the_reader_of_its_bytes_and_the_next_close(shared_cluster,
                                                                           full_file):
     with open_descriptor(full_file) as writer, open_descriptor(full_file, os.O_RDONLY) as reader:
@@ -160,6 +164,7 @@ def test_background_loss_fails_the_reader_of_its_bytes_and_the_next_close(shared
 
 
 @needs_root
+@needs_write_back
 def test_sendfile_of_a_lost_extension_fails_instead_of_ending_early(shared_cluster, full_file):
     with open_descriptor(full_file) as writer, open(os.devnull, "wb") as output:
         with wait_for_loss(shared_cluster):
@@ -191,6 +196,7 @@ def read_to_seek_end(descriptor, length, offset):
 @pytest.mark.parametrize("read, write_flags", [
     (read_with_sendfile, 0), (read_with_sendfile, os.O_APPEND), (read_with_mapping, 0),
     (read_asynchronously, os.O_APPEND), (read_to_seek_end, 0)])
+@needs_write_back
 def test_new_handle_reads_saved_content_beside_an_idle_writer_with_a_loss(
         shared_cluster, full_file, read, write_flags):
     with open_descriptor(full_file, os.O_RDWR | write_flags) as writer:
@@ -219,6 +225,7 @@ def map_file(descriptor, length):
 
 
 @needs_root
+@needs_write_back
 def test_fstat_shows_a_loss_only_after_its_handle_has_failed(shared_cluster, full_file):
     with open_descriptor(full_file, os.O_WRONLY) as writer:
         with wait_for_loss(shared_cluster):
@@ -231,6 +238,7 @@ def test_fstat_shows_a_loss_only_after_its_handle_has_failed(shared_cluster, ful
 
 
 @needs_root
+@needs_write_back
 def test_fstat_keeps_its_size_after_another_process_has_found_the_saved_end(
         shared_cluster, full_file):
     seek = "import os, sys; print(os.lseek(os.open(sys.argv[1], os.O_RDONLY), 0, os.SEEK_END))"
@@ -248,6 +256,7 @@ def test_fstat_keeps_its_size_after_another_process_has_found_the_saved_end(
 
 
 @needs_root
+@needs_write_back
 def test_page_fault_that_waits_for_a_lost_append_fails(full_file):
     with open_descriptor(full_file, os.O_WRONLY | os.O_APPEND) as writer, \
             open_descriptor(full_file, os.O_RDONLY) as reader, map_file(reader, MIB) as mapping:
@@ -257,6 +266,7 @@ def test_page_fault_that_waits_for_a_lost_append_fails(full_file):
 
 @needs_root
 @pytest.mark.parametrize("write_flags", [0, os.O_APPEND], ids=["extension", "append"])
+@needs_write_back
 def test_handles_that_can_have_seen_only_the_size_of_a_lost_write_fail(full_file, write_flags):
     reads = [read_asynchronously, read_with_copy, read_with_sendfile, os.pread,
              lambda descriptor, *_: os.lseek(descriptor, 0, os.SEEK_END)]
