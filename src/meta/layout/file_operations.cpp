@@ -53,11 +53,11 @@ void set_commit_times(const CommandContext& context, const pb::CommitWriteReques
     return;
   }
   const bool has_later_mtime = !apply_write_time(inode, request.mtime_ns(), request.seen_version());
-  if (has_later_mtime && request.seen_version() >= inode.explicit_mtime_version()) {
-    inode.set_mtime_ns(std::max(inode.mtime_ns() + 1, context.time_ns));
-  }
-  // A backup that has read the old bytes must find a ctime after its start.
+  const bool keeps_explicit_mtime =
+      has_later_mtime && request.seen_version() < inode.explicit_mtime_version();
+  // A backup or a build that has read the old bytes must find times after its start.
   if (has_later_mtime || request.has_other_reader()) {
+    if (!keeps_explicit_mtime) inode.set_mtime_ns(std::max(inode.mtime_ns() + 1, context.time_ns));
     inode.set_ctime_ns(std::max(inode.ctime_ns() + 1, context.time_ns));
   }
   if (inode.ctime_ns() < context.time_ns - kMaxCtimeErrorNs ||

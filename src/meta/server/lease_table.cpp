@@ -100,8 +100,9 @@ void LeaseTable::record_unleased_reader(SessionId session, const LeaseKey& key) 
   reader = reader.value_or(session) == session ? session : 0;
 }
 
-bool LeaseTable::has_other_reader(InodeId inode, SessionId session, TimePoint now) {
-  if (earlier_holder_count_ > 1 && now < early_changes_expiry_) return true;
+bool LeaseTable::has_other_reader(InodeId inode, bool predates_term, SessionId session,
+                                  TimePoint now) {
+  if (predates_term && earlier_holder_count_ > 1 && now < early_changes_expiry_) return true;
   const std::optional<SessionId>* reader = unleased_readers_.find(inode);
   if (reader != nullptr && *reader != session) return true;
   return std::ranges::any_of(grants_, [&](const Grants& grants) {

@@ -68,7 +68,7 @@ class LeaseTable {
   /// that has_earlier_leases is false.
   void wait_for_other_holders(InodeId inode, SessionId caller, TimePoint now, Task task);
   /// Returns whether a session other than `session` may have read `inode` in the last minute.
-  bool has_other_reader(InodeId inode, SessionId session, TimePoint now);
+  bool has_other_reader(InodeId inode, bool predates_term, SessionId session, TimePoint now);
   /// Returns the keys that `operation` changed and whose revocation is not yet settled.
   std::vector<LeaseKey> list_unsettled_keys(uint32_t operation) const;
 

@@ -13,6 +13,7 @@
 #include "common/random.h"
 #include "meta/layout/lineage.h"
 #include "meta/layout_changes.h"
+#include "meta/namespace/inode_table.h"
 #include "meta/store/system_keys.h"
 
 namespace exnode::meta {
@@ -517,9 +518,10 @@ void ShardLeader::grant_leases(const pb::MetaRequest& request, std::span<const L
 void ShardLeader::annotate_commit(pb::MetaRequest& request) {
   pb::CommitWriteRequest commit;
   if (!commit.ParseFromString(request.body()) || !commit.has_seen_version()) return;
+  const bool predates_term = commit.inode() <= get_max_inode_id(shard_, epoch_.first_id());
   std::unique_lock lock(mutex_);
   commit.set_has_other_reader(
-      leases_.has_other_reader(commit.inode(), request.session(), Clock::now()));
+      leases_.has_other_reader(commit.inode(), predates_term, request.session(), Clock::now()));
   lock.unlock();
   if (commit.has_other_reader()) request.set_body(commit.SerializeAsString());
 }

@@ -70,3 +70,15 @@ def test_write_replaces_earlier_explicit_mtime(cluster):
     path.chmod(0o600)
     os.close(descriptor)
     assert path.stat().st_mtime != 1000
+
+
+def test_mtime_follows_output_built_from_old_bytes(cluster):
+    """make rebuilds an output only if its input has a later mtime."""
+    create_tree(cluster)
+    input_path, output_path = (cluster.mounts[0] / "tree" / name for name in ("file", "output"))
+    descriptor = os.open(cluster.mounts[1] / "tree/file", os.O_WRONLY)
+    os.pwrite(descriptor, b"new", 0)
+    output_path.write_bytes(input_path.read_bytes())
+    os.close(descriptor)
+    assert (output_path.read_bytes() == b"new old"
+            or input_path.stat().st_mtime_ns > output_path.stat().st_mtime_ns)

@@ -4,21 +4,41 @@ import mmap
 import os
 import time
 
+import pytest
+
 from support import make_depot_option, run_command
 
 GIT_COMMAND = ("git", "-c", "user.name=Test", "-c", "user.email=test@example.org")
 
 
-def test_close_keeps_ctime(cluster):
-    """`close` modifies nothing, so `stat` after it gives the ctime of an `fstat` before it."""
-    cluster.create("--no-throttle", make_depot_option(ssd=4))
-    path = cluster.mounts[0] / "file"
+def get_ctime_change(path, action):
+    """Returns the nanoseconds by which `close` changes ctime after a write and `action()`."""
     with open(path, "wb", buffering=0) as file:
         file.write(b"content")
         expected_ctime_ns = os.fstat(file.fileno()).st_ctime_ns
-        time.sleep(0.1)
-    difference_ns = path.stat().st_ctime_ns - expected_ctime_ns
-    assert difference_ns == 0, f"close changed ctime by {difference_ns} ns"
+        action()
+    return path.stat().st_ctime_ns - expected_ctime_ns
+
+
+def test_close_keeps_ctime(cluster):
+    """`close` modifies nothing, so `stat` after it gives the ctime of an `fstat` before it."""
+    cluster.create("--no-throttle", make_depot_option(ssd=4))
+    assert get_ctime_change(cluster.mounts[0] / "file", lambda: time.sleep(0.1)) == 0
+
+
+def test_close_keeps_ctime_of_new_file_after_failover(cluster):
+    cluster.create("--no-throttle", make_depot_option(ssd=4), mount_count=2)
+    for mount in cluster.mounts:
+        (mount / "session").touch()
+    cluster.kill_processes(*(name for name, process in cluster.list_processes().items()
+                             if 0 in process["leader_of"]))
+    assert get_ctime_change(cluster.mounts[0] / "file", lambda: time.sleep(0.1)) == 0
+
+
+@pytest.mark.xfail(reason="ZM2: the other mount may have read the old bytes", strict=False)
+def test_close_keeps_ctime_after_remote_stat(cluster):
+    cluster.create("--no-throttle", make_depot_option(ssd=4), mount_count=2)
+    assert get_ctime_change(cluster.mounts[0] / "file", (cluster.mounts[1] / "file").stat) == 0
 
 
 def test_git_rebase_finds_no_local_changes(cluster, tmp_path):
