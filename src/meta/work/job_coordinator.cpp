@@ -1,5 +1,6 @@
 #include "meta/work/job_coordinator.h"
 
+#include "meta/work/job_discovery.h"
 #include "meta/work/job_table.h"
 
 namespace exnode::meta {
@@ -19,7 +20,7 @@ bool JobCoordinator::should_defer_call() const {
 }
 
 void JobCoordinator::tick() {
-  if (context_.get_shard_id() != kRootShard) return;
+  if (context_.get_shard_id() != kRootShard) return reconcile_shard_jobs();
   if (!std::exchange(has_resumed_, true)) resume_jobs();
   end_lost_jobs();
   for (const auto& [id, run] : runs_) run->advance(/*is_tick=*/true);
@@ -56,6 +57,21 @@ void JobCoordinator::end_lost_jobs() {
                      is_skipping_jobs_ = false;
                      if (reply) resume_jobs();
                    });
+}
+
+void JobCoordinator::reconcile_shard_jobs() {
+  if (is_reconciling_ ||
+      !needs_job_reconciliation(*context_.get_snapshot(), context_.get_shard_id())) {
+    return;
+  }
+  is_reconciling_ = true;
+  context_.call_shard(
+      op::kGetJobTable, kRootShard, pb::Empty(), [this](const Result<pb::JobTable>& table) {
+        is_reconciling_ = table.has_value();
+        if (!table) return;
+        context_.propose(op::kReconcileJobs, *table, pb::PRIORITY_FOREGROUND,
+                         [this](const Result<pb::Empty>&) { is_reconciling_ = false; });
+      });
 }
 
 void JobCoordinator::update_run(JobId id) {

@@ -6,7 +6,8 @@
 
 namespace exnode::meta {
 
-/// Runs the jobs of the job table and answers users' questions about them. Idle except on shard 0.
+/// Runs the jobs of the job table and answers users' questions about them. On other shards than 0,
+/// it only fetches that table after a rollback.
 class JobCoordinator : public LeaderService {
  public:
   explicit JobCoordinator(LeaderContext& context);
@@ -30,6 +31,7 @@ class JobCoordinator : public LeaderService {
   void resume_jobs();
   /// Ends the jobs that other shards still run although shard 0 has lost them.
   void end_lost_jobs();
+  void reconcile_shard_jobs();
   void update_run(JobId id);
   Result<pb::Job> describe_job(const Caller& caller, uint64_t id) const;
   /// Answers the waiters whose deadline has passed, and those of `ended_job`.
@@ -41,6 +43,7 @@ class JobCoordinator : public LeaderService {
   std::vector<std::move_only_function<void()>> deferred_calls_;
   bool has_resumed_ = false;
   bool is_skipping_jobs_ = false;
+  bool is_reconciling_ = false;
   std::map<JobId, std::shared_ptr<JobRun>> runs_;
   std::list<Waiter> waiters_;
 };

@@ -5,6 +5,7 @@
 #include "meta/namespace/inode_table.h"
 #include "meta/namespace/transactions.h"
 #include "meta/work/job_admission.h"
+#include "meta/work/job_table.h"
 #include "meta/work/policy_editor.h"
 #include "meta/work/removal_log.h"
 
@@ -209,6 +210,8 @@ Result<pb::Empty> set_shard_jobs(CommandContext& context, const pb::JobTable& ta
   pb::JobTable current;
   current.set_version(table.version());
   current.set_last_job(table.last_job());
+  current.set_recovery_rank(previous.recovery_rank());
+  current.set_rollback_count(previous.rollback_count());
   QueueEditor editor(context);
   // The previous specs that `table` has not matched yet, and whether their jobs had ended.
   std::map<JobId, std::pair<const pb::JobSpec*, bool>> unmatched;
@@ -234,6 +237,25 @@ Result<pb::Empty> set_shard_jobs(CommandContext& context, const pb::JobTable& ta
   editor.flush();
   configure_removal_log(context.store, list_logging_queues(context.store, current));
   context.store.store(make_work_key(WorkTable::kShardJobs), current);
+  return pb::Empty();
+}
+
+bool needs_job_reconciliation(const Reader& store, ShardId shard) {
+  return shard != kRootShard && has_rolled_back_since(store, {}) &&
+         get_format_version(store) >= 3 && has_rolled_back_since(store, load_shard_jobs(store));
+}
+
+Result<pb::Empty> reconcile_jobs(CommandContext& context, const pb::JobTable& table) {
+  if (!needs_job_reconciliation(context.store, context.shard)) return pb::Empty();
+  TRY(set_shard_jobs(context, table));
+  pb::JobTable current = load_shard_jobs(context.store);
+  record_rollbacks(context.store, current);
+  context.store.store(make_work_key(WorkTable::kShardJobs), current);
+  QueueEditor editor(context);
+  for (const pb::JobSpec& spec : current.jobs()) {
+    editor.edit_queue(make_job_queue_id(spec.id()))->set_failure(describe_rollback(context.shard));
+  }
+  editor.flush();
   return pb::Empty();
 }
 
@@ -295,6 +317,9 @@ Result<pb::Empty> purge_job(CommandContext& context, const pb::JobReference& req
 }
 
 Result<pb::JobProgress> get_job_progress(QueryContext& context, const pb::JobReference& request) {
+  if (needs_job_reconciliation(context.store, context.shard)) {
+    return make_error(ErrorCode::kBusy, "shard {} has rolled back", context.shard);
+  }
   auto queue = find_queue(context.store, make_job_queue_id(request.job()));
   if (!queue) {
     return make_error(ErrorCode::kNotFound, "job {} does not run on shard {}", request.job(),

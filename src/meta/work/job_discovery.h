@@ -10,6 +10,10 @@ bool is_discovering(const pb::WorkQueue& queue);
 
 /// Creates, updates and ends the shard's job queues to match `table`, unless it is outdated.
 Result<pb::Empty> set_shard_jobs(CommandContext& context, const pb::JobTable& table);
+/// Returns whether `shard`, if not shard 0, has rolled back since reconcile_jobs last ran.
+bool needs_job_reconciliation(const Reader& store, ShardId shard);
+/// Applies `table`, which was read after that rollback, and fails the jobs that are active here.
+Result<pb::Empty> reconcile_jobs(CommandContext& context, const pb::JobTable& table);
 Result<pb::Empty> visit_inodes(CommandContext& context, const pb::VisitRequest& request);
 /// Erases the directory scans whose entries a ScanRound has had visited.
 Result<pb::Empty> finish_scans(CommandContext& context, const pb::FinishScansRequest& request);

@@ -62,6 +62,9 @@ void JobRun::advance(bool is_tick) {
       if (!part.queue.failure().empty() && phase_ < Phase::kSettle) {
         return propose_end(pb::Job::STATE_FAILED, part.queue.failure());
       }
+      if (part.has_rolled_back && phase_ < Phase::kSettle) {
+        return propose_end(pb::Job::STATE_FAILED, describe_rollback(shard));
+      }
       advance_part(shard, part, is_tick);
       is_done &= part.is_done;
     }
@@ -227,6 +230,8 @@ void JobRun::query_part(ShardId shard) {
   request.set_job(spec_.id());
   call_part(op::kGetJobProgress, shard, request,
             [this, round = round_](Part& part, const pb::JobProgress& progress) {
+              // A restored shard can answer before a depot has reported its rollback.
+              part.has_rolled_back |= progress.queue().found_files() < part.queue.found_files();
               part.queue = progress.queue();
               if (part.queue.task_count() == 0) part.delay_reason.clear();
               if (round != round_ || part.is_done) return;

@@ -50,6 +50,7 @@ class JobRun : public std::enable_shared_from_this<JobRun> {
     pb::ResourceWait bottleneck;
     bool is_call_pending = false;
     bool has_failed_call = false;
+    bool has_rolled_back = false;
     bool is_table_stale = true;
     bool is_done = false;  ///< With the current phase or wave.
     /// From the reply that ended the wave here. A later `queue` may count an unscanned directory.

@@ -17,21 +17,25 @@ constexpr JobId kMaxJobIdJumpTarget = JobId{1} << 30;
 /// One job ID for every 4 s, and 16,384 for each mark of a rollback.
 constexpr int kIndexToJobIdShift = 18;
 
-uint64_t count_rollbacks(const pb::Lineage& lineage) {
-  return lineage.generation() + (lineage.is_rolled_back() ? 1 : 0);
+/// From format version 3, accepting a rollback does not change the count.
+uint64_t count_rollbacks(const Reader& store, const pb::Lineage& lineage) {
+  if (!lineage.is_rolled_back()) return lineage.generation();
+  return 1 + std::max(lineage.generation(),
+                      get_format_version(store) >= 3 ? lineage.reported_generation() : 0);
 }
 
 /// Returns the last job ID after a jump. Job IDs order the choices of policy, so the jump derives
 /// from the rollback count and the command's index, which both rise across restores (I1). It is
-/// linear in both, so one jump after a rollback's acceptance equals one at its mark and one then.
+/// linear in both, so it does not matter in how many jumps they are reached.
 JobId get_job_id_jump_target(const CommandContext& context, const pb::JobTable& table,
                              const pb::Lineage& lineage) {
   if (table.last_job() >= kMaxJobIdJumpTarget) return table.last_job();
   if (context.format_version < 3) {
     return table.last_job() + kMinJobIdJump + lineage.epoch().nonce() % kMaxRandomJobIdJump;
   }
-  uint64_t step_count = std::min<uint64_t>(count_rollbacks(lineage) - table.rollback_count(),
-                                           kMaxJobIdJumpTarget / kMinJobIdJump);
+  uint64_t step_count =
+      std::min<uint64_t>(count_rollbacks(context.store, lineage) - table.rollback_count(),
+                         kMaxJobIdJumpTarget / kMinJobIdJump);
   if (table.recovery_rank() != raft::get_recovery_rank(lineage.epoch().term())) ++step_count;
   const uint64_t jump =
       step_count * kMinJobIdJump + ((context.index - table.version()) >> kIndexToJobIdShift);
@@ -185,13 +189,27 @@ Result<pb::StoredJob> load_job(const Reader& store, const Caller& caller, uint64
   return std::move(*stored);
 }
 
-bool may_have_lost_jobs(const Reader& store) {
+bool has_rolled_back_since(const Reader& store, const pb::JobTable& table) {
+  pb::JobTable current;
+  record_rollbacks(store, current);
+  return table.recovery_rank() != current.recovery_rank() ||
+         table.rollback_count() != current.rollback_count();
+}
+
+void record_rollbacks(const Reader& store, pb::JobTable& table) {
   const pb::Lineage lineage = load_lineage(store);
-  const uint64_t rank = raft::get_recovery_rank(lineage.epoch().term());
-  if (rank == 0 && count_rollbacks(lineage) == 0)
-    return false;  // Always so under format version 1.
-  const pb::JobTable table = load_job_table(store);
-  return table.recovery_rank() != rank || table.rollback_count() != count_rollbacks(lineage);
+  table.set_recovery_rank(raft::get_recovery_rank(lineage.epoch().term()));
+  table.set_rollback_count(count_rollbacks(store, lineage));
+}
+
+std::string describe_rollback(ShardId shard) {
+  return fmt::format("shard {} was recovered or restored during the job; migrate the paths again",
+                     shard);
+}
+
+bool may_have_lost_jobs(const Reader& store) {
+  // The first condition avoids reading the table on a shard that has never rolled back.
+  return has_rolled_back_since(store, {}) && has_rolled_back_since(store, load_job_table(store));
 }
 
 Result<pb::Empty> skip_lost_jobs(CommandContext& context, const pb::Empty& /*request*/) {
@@ -200,11 +218,24 @@ Result<pb::Empty> skip_lost_jobs(CommandContext& context, const pb::Empty& /*req
   const pb::Lineage lineage = load_lineage(context.store);
   pb::JobTable table = load_job_table(context.store);
   table.set_last_job(get_job_id_jump_target(context, table, lineage));
-  table.set_recovery_rank(raft::get_recovery_rank(lineage.epoch().term()));
-  table.set_rollback_count(count_rollbacks(lineage));
+  record_rollbacks(context.store, table);
+  // In the lost history such a job may have been cancelled, and its tasks dropped on other shards.
+  while (context.format_version >= 3 && !table.jobs().empty()) {
+    const JobId id = table.jobs(0).id();
+    pb::StoredJob stored = TRY(load_job(context.store, Caller(), id));
+    stored.mutable_job()->set_state(pb::Job::STATE_FAILED);
+    stored.mutable_job()->set_reason(describe_rollback(kRootShard));
+    retire_job(context, table, stored);
+    context.store.store(make_job_key(id), stored);
+    context.events.emplace_back(JobChanged{id});
+  }
   table.set_version(context.index);
   context.store.store(make_work_key(WorkTable::kJobTable), table);
   return pb::Empty();
+}
+
+Result<pb::JobTable> get_job_table(QueryContext& context, const pb::Empty& /*request*/) {
+  return load_job_table(context.store);
 }
 
 Result<pb::LastJobReply> get_last_job(QueryContext& context, const pb::Empty& /*request*/) {

@@ -37,6 +37,7 @@ Status check_claim_targets(const Reader& store, const ClusterView& cluster,
 void register_jobs(Registry& registry) {
   registry.add_command(op::kStartJob, start_job, check_policy_exists<pb::StartJobRequest>);
   registry.add_query(op::kGetLastJob, get_last_job);
+  registry.add_query(op::kGetJobTable, get_job_table);
   registry.add_command(op::kUpdateJob, update_job);
   registry.add_command(op::kMarkJobDiscovered, mark_job_discovered);
   registry.add_command(op::kEndJob, end_job);
@@ -48,6 +49,7 @@ void register_jobs(Registry& registry) {
   registry.add_leader_call(op::kListJobs, &JobCoordinator::list_jobs);
 
   registry.add_command(op::kSetShardJobs, set_shard_jobs);
+  registry.add_command(op::kReconcileJobs, reconcile_jobs);
   registry.add_command(op::kVisitInodes, visit_inodes);
   registry.add_command(op::kFinishScans, finish_scans);
   registry.add_command(op::kTrimForwards, trim_forwards);

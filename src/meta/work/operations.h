@@ -36,6 +36,10 @@ inline constexpr Operation<pb::SetJobStageRequest, pb::Empty> kSetJobStage{
     {341, "set_job_stage", Kind::kIdempotentCommand, kInternal, 2}};
 inline constexpr Operation<pb::Job, pb::Empty> kSettleJob{
     {342, "settle_job", Kind::kIdempotentCommand, kInternal, 2}};
+inline constexpr Operation<pb::Empty, pb::JobTable> kGetJobTable{
+    {343, "get_job_table", Kind::kQuery, kMeta}};
+inline constexpr Operation<pb::JobTable, pb::Empty> kReconcileJobs{
+    {344, "reconcile_jobs", Kind::kIdempotentCommand, kInternal, 3}};
 inline constexpr Operation<pb::Empty, pb::Empty> kSkipLostJobs{
     {349, "skip_lost_jobs", Kind::kIdempotentCommand, kInternal, 2}};
 
