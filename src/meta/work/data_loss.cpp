@@ -31,6 +31,20 @@ bool is_segment_destroyed(const pb::SegmentRecord& record, const ClusterView& cl
 
 }  // namespace
 
+bool maps_any_source(const Reader& store, const FileRange& range) {
+  bool is_mapped = false;
+  for (const Extent& source : range.sources) {
+    const uint64_t end = std::min(source.offset + source.length, range.end);
+    scan_extents(store, range.inode, source.offset, end, [&](const Extent& extent) {
+      is_mapped = extent.segment == source.segment &&
+                  extent.segment_offset - extent.offset == source.segment_offset - source.offset;
+      return !is_mapped;
+    });
+    if (is_mapped) break;
+  }
+  return is_mapped;
+}
+
 bool is_range_destroyed(const Reader& store, const ClusterView& cluster, const FileRange& range,
                         PolicyId policy, bool has_met_damage) {
   SegmentSet segments;

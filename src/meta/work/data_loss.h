@@ -4,6 +4,10 @@
 
 namespace exnode::meta {
 
+/// Returns whether the file still maps a byte of `range.sources`. A source that users have
+/// overwritten is freed, and so may be unreadable, but needs no copy.
+bool maps_any_source(const Reader& store, const FileRange& range);
+
 /// Returns whether `range` has extents outside the layout of `policy`, and all of them are
 /// destroyed. Depots that may return, even lost ones, destroy nothing. A damaged fragment may still
 /// have intact blocks, so it counts only if a read of `range` `has_met_damage` just now.

@@ -155,6 +155,7 @@ uint64_t OrderBuilder::add_file_range(InodeId inode, uint64_t begin, uint64_t en
     if (is_deferred) continue;
     const uint64_t length = add_extent(inode, extent);
     run.byte_count += length;
+    if (length > 0) run.sources.push_back(extent);
     is_full_ = length < extent.length;
     if (is_full_) next = extent.offset + length;
   }

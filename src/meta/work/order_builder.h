@@ -25,7 +25,8 @@ struct FileRange {
   InodeId inode = 0;
   uint64_t begin = 0;
   uint64_t end = 0;
-  uint64_t byte_count = 0;  ///< Of the extents to copy.
+  uint64_t byte_count = 0;      ///< Of the extents to copy.
+  std::vector<Extent> sources;  ///< Those extents, in ascending order.
 };
 
 /// Selects the extents that a queue's tasks must copy and collects them, with bounded effort, into

@@ -252,7 +252,8 @@ void QueuePlanner::release_ranges(const std::vector<FileRange>& ranges, bool is_
     Pass& pass = passes_.at(range.inode);
     --pass.claimed_range_count;
     pass.claimed_bytes -= range.byte_count;
-    if (unreadable_inodes.contains(range.inode)) {
+    if (unreadable_inodes.contains(range.inode) &&
+        maps_any_source(*context_.get_snapshot(), range)) {
       const bool is_lost = is_range_lost(range, damaged_inodes.contains(range.inode));
       (is_lost ? pass.has_lost_range : pass.has_unreadable_range) = true;
     }
