@@ -1,10 +1,10 @@
-# ZO3, ZO4: a recovered shard lost a job's tasks or its end
+# ZO3, ZO4, ZO7: a recovered shard lost a job's tasks or its end
 
 **Found by:** an independent model-run test of the runbooks.
 
 **How it showed:** A shard other than 0 was recovered from a lagging node. A job that was running then succeeded
 with 0 files, and its files kept three copies instead of four (ZO3). If the shard had instead lost a held job's
-cancellation, the hold stayed (ZO4).
+cancellation, the hold stayed (ZO4). If shard 0 had lost a cancellation, the job succeeded too (ZO7).
 
 **Cause:** Shard 0 took the recovered shard's new, empty queue for a finished one. It sent the job table only
 when that changed.

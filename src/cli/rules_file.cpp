@@ -5,6 +5,7 @@
 #include <absl/strings/numbers.h>
 #include <absl/strings/strip.h>
 #include <fmt/ranges.h>
+#include <fnmatch.h>
 
 #include <set>
 
@@ -102,6 +103,19 @@ class RuleReader : public TomlReader {
   const ClusterView& cluster_;
 };
 
+/// Refuses the syntax of other tools, which would silently match other files than intended.
+void check_pattern(RuleReader& reader, std::string_view key, const std::string& pattern) {
+  if (key == "directory" && pattern.contains("**")) {
+    reader.reject_key(key, "'**' is not supported; a directory includes everything below it");
+  }
+  const bool has_braces = fnmatch("*{*,*}*", pattern.c_str(), 0) == 0 && !pattern.contains("[,]");
+  if (has_braces || pattern.contains(",*") || pattern.contains(", *")) {
+    reader.reject_key(key,
+                      "write alternatives as an array, such as [\"*.h5\", \"*.nc\"], or a literal "
+                      "comma as [,]");
+  }
+}
+
 void read_names(RuleReader& reader, pb::Rule& rule) {
   for (const std::string& directory : reader.read_list("directory")) {
     const std::filesystem::path path(directory);
@@ -110,12 +124,14 @@ void read_names(RuleReader& reader, pb::Rule& rule) {
                         "expected a path from the file system's root, without '..', "
                         "such as \"/projects/a\"");
     }
+    check_pattern(reader, "directory", directory);
     std::string pattern = path.lexically_normal();
     while (pattern.ends_with('/')) pattern.pop_back();
     rule.add_directories(pattern);
   }
   for (const std::string& pattern : reader.read_list("pattern")) {
     if (pattern.contains('/')) reader.reject_key("pattern", "a name has no '/'; use `directory`");
+    check_pattern(reader, "pattern", pattern);
     rule.add_patterns(pattern);
   }
 }

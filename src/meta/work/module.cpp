@@ -3,6 +3,7 @@
 #include "exnode/policy.h"
 #include "meta/layout/swap.h"
 #include "meta/layout/target_checks.h"
+#include "meta/work/abandoned_file_scanner.h"
 #include "meta/work/dispatcher.h"
 #include "meta/work/displaced_bytes.h"
 #include "meta/work/file_work.h"
@@ -82,6 +83,7 @@ void register_tasks(Registry& registry) {
 
 void register_work(Registry& registry) {
   register_jobs(registry);
+  register_abandoned_file_scanner(registry);
   register_tasks(registry);
   register_displaced_bytes(registry);
 }

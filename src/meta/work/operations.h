@@ -40,6 +40,8 @@ inline constexpr Operation<pb::Empty, pb::JobTable> kGetJobTable{
     {343, "get_job_table", Kind::kQuery, kMeta}};
 inline constexpr Operation<pb::JobTable, pb::Empty> kReconcileJobs{
     {344, "reconcile_jobs", Kind::kIdempotentCommand, kInternal, 3}};
+inline constexpr Operation<pb::InodeBatch, pb::Empty> kRecordAbandonedFiles{
+    {345, "record_abandoned_files", Kind::kIdempotentCommand, kInternal, 3}};
 inline constexpr Operation<pb::Empty, pb::Empty> kSkipLostJobs{
     {349, "skip_lost_jobs", Kind::kIdempotentCommand, kInternal, 2}};
 

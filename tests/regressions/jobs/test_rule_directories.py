@@ -40,3 +40,15 @@ def test_exclusion_applies_or_is_reported(cluster, directory):
     time.sleep(2)
     policy = cluster.query_json("show", "home/alice/file")["policy"]
     assert policy == "mirror", f"a file below the excluded {directory} moved to {policy!r}"
+
+
+def test_patterns_of_other_tools_are_refused(cluster):
+    cluster.create("--no-throttle", make_depot_option(ssd=3))
+    path = cluster.directory / "rules.toml"
+    for condition, exit_code in [('directory = "/data/**"', 2), ('directory = "/{a,b}"', 2),
+                                 ('pattern = "*.{h5,nc}"', 2), ('pattern = "*.h5, *.nc"', 2),
+                                 ('pattern = "{a[,]b}"', 0), ('pattern = "a, b.*"', 0)]:
+        path.write_text(f'[[rule]]\nname = "keep"\nexclude = true\n{condition}\n')
+        result = cluster.run_exnode("rules", "apply", path, check=False)
+        assert result.returncode == exit_code, f"{condition}: {result.stderr}"
+        assert exit_code == 0 or "rules.toml:4" in result.stderr

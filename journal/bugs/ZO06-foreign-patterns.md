@@ -1,0 +1,15 @@
+# ZO6: patterns in other tools' syntax silently matched nothing
+
+**Found by:** an independent model-run test of rule files.
+
+**How it showed:** An exclusion with `pattern = "*.{h5,nc}"`, `"*.h5, *.nc"` or `directory = "/p0/**"` was accepted,
+and a later rule moved the files.
+
+**Cause:** `fnmatch` takes braces and commas literally, and `**` as `*`.
+
+**Fix:** `rules apply` refuses them, and names the right form. `directory = "/p0/*"` stays valid, as the released
+manual allows it and `/home/*` is a real use; the manual now says that it omits the directory's own files.
+
+**Test:** `test_patterns_of_other_tools_are_refused` in `tests/regressions/jobs/test_rule_directories.py`.
+
+**Cost:** A name with such a comma needs `[,]`.
