@@ -6,8 +6,12 @@
 
 **Cause.** Every AIO write at the end counted as a possible append.
 
-**Fix.** The mount reads the flags of the requests of `io_submit`, if there are at most 1,024. For `io_uring`
-and untraceable callers the error remains.
+**Fix.** The mount reads the flags of the requests of `io_submit`, if there are at most 1,024.
+
+**Given up:** the error for `io_uring` and untraceable callers. `fuse_write_flags` omits `IOCB_APPEND`. An `io_uring`
+write arrives from a kernel worker after its submission entry was consumed, and the program may have reused that entry.
+So `test_append_flag_replaces_no_synced_record` and the expected failure send the same requests, and need opposite
+results. The error is the only answer that destroys nothing.
 
 **Test.** `tests/regressions/mappings/test_asynchronous_io.py`, with one expected failure.
 

@@ -9,9 +9,15 @@
 **Fix.** The mount duplicates the caller's descriptor with `pidfd_getfd` and closes it. That FLUSH names the
 handle.
 
-**Still open.** An untraceable caller, whose descriptor cannot be found.
+**Second fix.** An untraceable caller, whose descriptor cannot be found, gets the unsaved size while all handles of
+its process await their error. All callers outside the mount's PID namespace count as one process. Their `stat` by
+path gets that size too.
 
-**Test.** `tests/regressions/mappings/test_kernel_state_after_loss.py`; an expected failure in
-`test_untraceable_callers.py`.
+**Given up:** such a caller that also has a later handle. `fuse_getattr` passes no file to `fuse_update_get_attr`,
+and the same GETATTR serves `stat` and permission checks, so no reply is right for both handles. The expected
+failure is the trial.
+
+**Test.** `tests/regressions/mappings/test_kernel_state_after_loss.py`; `test_untraceable_callers.py`, with one
+expected failure.
 
 **Cost.** One more request for each `fstat` while a lost extension is pending (reasoned).

@@ -9,10 +9,14 @@
 **Fix.** An asynchronous write whose offset is no size that the kernel may have held gets `EOPNOTSUPP`.
 Writing at that offset would destroy data if the list of sizes were ever wrong.
 
-**Still open.** An offset that equals a former size, and untraceable callers, whose ordinary appends must not
-depend on that list.
+**Second fix.** The same holds for an untraceable caller. A stress test of such callers' ordinary appends, beside
+every call that changes the size, had none refused.
 
-**Test.** `tests/regressions/mappings/test_asynchronous_io.py`; an expected failure in
-`test_untraceable_callers.py`.
+**Given up:** an offset that equals a size which the kernel has held since its last extending write.
+`fuse_write_flags` copies only the synchronization flags of the call, so the request equals that of an append which
+read that size. Refusing it would fail ordinary appends whenever another mount appends. The expected failure is the
+trial.
+
+**Test.** `tests/regressions/mappings/test_untraceable_callers.py`; `test_asynchronous_io.py`, with one expected failure.
 
 **Cost.** None (reasoned).

@@ -9,9 +9,13 @@
 **Fix.** The mount clips a page at the size that it knows, and from format version 3 on the shard refuses a
 commit of pages beyond the end.
 
-**Still open.** Before version 3, a page that was written back, but not committed, before the truncation. No
-fix was tried. `test_forgotten_page_copies.py` has the expected failure.
+**Second fix.** Before version 3, the mount fetches the record before it uploads pages, and clips them again before
+their commit.
 
-**Test.** `tests/regressions/mappings/test_shared_mappings.py`; `PageWriteTest`.
+**Given up:** before version 3, a truncation between that check and the commit's arrival. The released shard has no
+condition on a commit, and a later repair by the mount could remove another mount's extension.
 
-**Cost.** Pages and other writes need separate commits (reasoned).
+**Test.** `tests/regressions/mappings/test_shared_mappings.py`; `PageWriteTest`; `test_forgotten_page_copies.py`, with one
+expected failure.
+
+**Cost.** Pages and other writes need separate commits, and before version 3 one more round trip (reasoned).

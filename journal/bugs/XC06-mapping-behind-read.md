@@ -1,11 +1,13 @@
-# XC6: mapping behind read (open)
+# XC6: a mapping lacked bytes that `read` had returned
 
 **Found by:** an independent model-run test of the core.
 
 **How it showed:** A mapping can show zeros or give `SIGBUS` for another mount's appended bytes that `read` has just returned.
 
-**Cause:** Inferred: the reply to the read precedes `synchronize_inode`.
+**Cause:** A direct READ fetched the new record itself, and its reply overtook the revocation's update of the kernel.
 
-**Fix:** One was begun, but is not finished.
+**Fix:** Before its reply, the READ drops outdated pages and raises the kernel's size to include its bytes.
 
-**Test:** `tests/regressions/mappings/test_mapping_behind_read.py`, an expected failure.
+**Test:** `tests/regressions/mappings/test_mapping_behind_read.py`.
+
+**Cost:** Such a read waits for that drop (not measured).

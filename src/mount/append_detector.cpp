@@ -4,6 +4,7 @@
 #include <sys/uio.h>
 
 #include <algorithm>
+#include <functional>
 
 #include "mount/caller_memory.h"
 
@@ -25,6 +26,17 @@ bool overrides_flag(const AppendDetector::Write& write, const SystemCall& call) 
                           write.inode);
 }
 
+bool has_placement_flag(const iocb& request) {
+  return (request.aio_rw_flags & (RWF_APPEND | kNoAppendFlag)) != 0;
+}
+
+/// The parts of a longer `request` would arrive in any order.
+bool is_whole_append(const AppendDetector::Write& write, const iocb& request) {
+  return request.aio_lio_opcode == IOCB_CMD_PWRITE && (request.aio_rw_flags & RWF_APPEND) != 0 &&
+         request.aio_nbytes == write.length &&
+         is_descriptor_of(write.thread, static_cast<int>(request.aio_fildes), write.inode);
+}
+
 }  // namespace
 
 AppendDetector::Placement AppendDetector::find_placement(const Write& write,
@@ -34,13 +46,19 @@ AppendDetector::Placement AppendDetector::find_placement(const Write& write,
   const auto call = find_system_call(
       write.thread,
       write.offset >= kernel_inodes.list_possible_sizes(write.inode).back() ? kSleepTimeout : 1s);
-  if (call && submits_without_flags(write.thread, *call, RWF_APPEND | kNoAppendFlag))
-    return placement;
+  if (const auto requests = list_aio_requests(write.thread, call.value_or(SystemCall()));
+      !requests.empty()) {
+    if (std::ranges::none_of(requests, has_placement_flag)) return placement;
+    // An extending write is not an earlier submission: io_submit waits for it.
+    if (write.offset == kernel_inodes.list_possible_sizes(write.inode).back() &&
+        std::ranges::all_of(requests, std::bind_front(is_whole_append, write)))
+      return Placement::kAppend;
+  }
   // The kernel makes an append wait, so a thread in a blocking write has no other in progress.
   if (!call || !call->is_blocking_write()) {
     const bool is_asynchronous = call && (call->is_kernel_worker || call->number == SYS_io_submit ||
                                           call->number == SYS_io_uring_enter);
-    if (write.has_append_flag && is_asynchronous &&
+    if (write.has_append_flag && (is_asynchronous || !call) &&
         std::ranges::count(kernel_inodes.list_possible_sizes(write.inode), write.offset) == 0) {
       return Placement::kUnsupported;
     }

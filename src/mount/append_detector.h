@@ -25,7 +25,7 @@ class AppendDetector {
     /// The offset is the end of the file, and the flags are unknown. Both meanings have the same
     /// result unless the write replaces bytes.
     kUndetermined,
-    /// An asynchronous write whose offset shows RWF_NOAPPEND. That alone justifies no overwrite.
+    /// Only the offset shows RWF_NOAPPEND, which justifies no overwrite.
     kUnsupported,
   };
 

@@ -125,16 +125,16 @@ Status reply_for_deleted_inode(Request& request, InodeId inode, const Error& err
 }
 
 /// Returns whether this is an fstat on a handle that has yet to be told of a loss. The request
-/// names no handle. If the descriptor cannot be queried, that must hold for all that its process
-/// has opened.
+/// names no handle. If the call or its descriptor is unknown, that must hold for all that its
+/// process has opened.
 bool is_fstat_with_pending_loss(const Request& request, InodeId inode) {
   const auto call = find_system_call(request.caller.pid);
-  if (!call || !is_descriptor_of(request.caller.pid, static_cast<int>(call->arguments[0]), inode)) {
-    return false;
+  if (call) {
+    const auto descriptor = static_cast<int>(call->arguments[0]);
+    if (!is_descriptor_of(request.caller.pid, descriptor, inode)) return false;
+    if (const auto answer = request.mount.self_client.query_handle(request.caller.pid, descriptor))
+      return *answer;
   }
-  if (const auto answer = request.mount.self_client.query_handle(
-          request.caller.pid, static_cast<int>(call->arguments[0])))
-    return *answer;
   auto openings = request.mount.handles.list_openings(inode);
   std::erase_if(openings,
                 [&](const auto& opening) { return !request.shares_process_with(opening.thread); });

@@ -1,7 +1,6 @@
 #include "mount/caller_memory.h"
 
 #include <fcntl.h>
-#include <linux/aio_abi.h>
 #include <sys/ioctl.h>
 #include <sys/syscall.h>
 #include <sys/sysmacros.h>
@@ -117,25 +116,24 @@ std::optional<std::string> read_buffers(pid_t thread, std::span<const iovec> buf
   return bytes;
 }
 
-bool submits_without_flags(pid_t thread, const SystemCall& call, uint64_t flags) {
+std::vector<iocb> list_aio_requests(pid_t thread, const SystemCall& call) {
   const uint64_t count = call.arguments[1];
   if (call.is_kernel_worker || call.number != SYS_io_submit || count == 0 || count > IOV_MAX)
-    return false;
+    return {};
   // NOLINTNEXTLINE(performance-no-int-to-ptr)
   const iovec array{reinterpret_cast<void*>(call.arguments[2]), count * sizeof(void*)};
   const auto pointers = read_buffers(thread, {&array, 1});
-  if (!pointers) return false;
+  if (!pointers) return {};
   std::vector<iovec> buffers(count, {nullptr, sizeof(iocb)});
   for (size_t index = 0; index < count; ++index) {
     pointers->copy(reinterpret_cast<char*>(&buffers[index].iov_base), sizeof(void*),
                    index * sizeof(void*));
   }
   const auto bytes = read_buffers(thread, buffers);
-  if (!bytes) return false;
+  if (!bytes) return {};
   std::vector<iocb> requests(count);
   std::memcpy(requests.data(), bytes->data(), bytes->size());
-  return std::ranges::none_of(requests,
-                              [&](const iocb& request) { return request.aio_rw_flags & flags; });
+  return requests;
 }
 
 std::vector<MappedPart> find_mapped_parts(pid_t thread, std::span<const iovec> buffers,

@@ -2,6 +2,7 @@
 // trace that thread, and find nothing without it.
 #pragma once
 
+#include <linux/aio_abi.h>
 #include <sys/uio.h>
 
 #include <span>
@@ -18,8 +19,8 @@ uint64_t get_total_length(std::span<const iovec> buffers);
 /// Returns nullopt unless all of `buffers` is readable.
 std::optional<std::string> read_buffers(pid_t thread, std::span<const iovec> buffers);
 
-/// Returns whether `call` is an io_submit in which no request has any of the RWF_ `flags`.
-bool submits_without_flags(pid_t thread, const SystemCall& call, uint64_t flags);
+/// Returns the requests of `call` if it is an io_submit of at most IOV_MAX.
+std::vector<iocb> list_aio_requests(pid_t thread, const SystemCall& call);
 
 /// A part of some buffers that is a writable shared mapping of a file.
 struct MappedPart {

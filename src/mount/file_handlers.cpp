@@ -68,7 +68,8 @@ Result<pb::Inode> open_handle(Request& request, InodeId inode, fuse_file_info& i
   file.contents = std::move(contents);
   file.access = access;
   if (access.can_read) file.watchdog_entry = mount.readable_files.add_inode(inode);
-  file.opening_thread = request.caller.pid;
+  // An unlock finds the files that its process writes by this ID, so it must not be one that exits.
+  file.opening_thread = access.can_write ? get_process_id(request.caller.pid) : request.caller.pid;
   file.updates_atime = (info.flags & O_NOATIME) == 0;
   file.may_close_without_flush = access.can_write && is_opened_by_ring(request.caller.pid);
   file.is_synchronous = is_synchronous_write(mount, file, info.flags);
@@ -179,8 +180,10 @@ Status handle_read(Request& request, fuse_ino_t inode, size_t size, off_t offset
   const BufferList bytes =
       TRY(fills_pages ? read_pages(request, file, range, options)
                       : file.contents->read(offset, size, stop_token, options));
-  if (!fills_pages)
+  if (!fills_pages) {
+    TRY(show_read_bytes(request, inode, offset + get_total_size(bytes)));
     TRY(write_mapped_destination(request, inode, offset, bytes, options.bypasses_cache));
+  }
   reply_with_buffers(request, bytes);
   return {};
 }

@@ -31,6 +31,8 @@ class InodeSynchronizer {
   bool synchronize_inode(const pb::Inode& record, const std::stop_token& stop_token);
   /// Repeats synchronize_inode until a revocation may complete.
   void confirm_inode(const pb::Inode& record, const std::stop_token& stop_token);
+  /// Drops the pages that are older than `record`, which is from FileIo::overlay_attributes.
+  void validate_pages(const pb::Inode& record, const std::stop_token& stop_token);
   /// Drops outdated pages and raises the kernel's size of an open file, if that may be below the
   /// size of `record`, which is from FileIo::overlay_attributes. For a file with pages, this must
   /// precede each reply with that size, which would otherwise zero the rest of the last page at any
@@ -77,7 +79,6 @@ class InodeSynchronizer {
   bool walk_to_directory(InodeId directory, const std::stop_token& stop_token);
 
  private:
-  void validate_pages(const pb::Inode& record, const std::stop_token& stop_token);
   pb::Inode overlay_record(pb::Inode record);
   KernelAttributes get_attributes(pb::Inode record);
   bool has_current_attributes(const pb::Inode& record);

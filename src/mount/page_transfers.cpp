@@ -202,6 +202,23 @@ Result<BufferList> read_pages(Request& request, const OpenFile& file, FileRange 
   return bytes;
 }
 
+Status show_read_bytes(Request& request, InodeId inode, uint64_t end_offset) {
+  MountState& mount = request.mount;
+  const bool is_past_kernel_size = end_offset > mount.kernel_inodes.get_min_size(inode);
+  const bool has_pages =
+      mount.pages.find_open_file(inode).value_or(PageCache::OpenFile()).has_pages();
+  if (!is_past_kernel_size && !has_pages) return {};
+  const pb::Inode record = mount.synchronizer.get_known_record(inode);
+  const bool has_outdated_pages = mount.pages.has_outdated_pages(record);
+  if (!is_past_kernel_size && !has_outdated_pages) return {};
+  // An asynchronous read that waits for a page takes a background request, as such a write does.
+  const auto admission = mount.pages.admit_write();
+  if (!admission) return make_posix_error(EAGAIN);
+  if (has_outdated_pages) mount.synchronizer.validate_pages(record, request.get_stop_token());
+  if (is_past_kernel_size) mount.synchronizer.extend_size(record, request.get_stop_token());
+  return {};
+}
+
 Status write_pages(Request& request, const OpenFile& file, uint64_t offset,
                    std::string_view bytes) {
   // The kernel never repeats a page, so a failure must not lose the others.

@@ -10,6 +10,9 @@ namespace exnode::mount {
 /// Returns the reply to a READ that fills the pages of `range`.
 Result<BufferList> read_pages(Request& request, const OpenFile& file, client::FileRange range,
                               client::ReadOptions options);
+/// Must precede the reply to a direct READ whose bytes end at `end_offset`. They can be from a
+/// change whose revocation has yet to reach the kernel's pages and size.
+Status show_read_bytes(Request& request, InodeId inode, uint64_t end_offset);
 /// Writes the stores in the pages `bytes` of a shared mapping. A failure becomes a lost write, and
 /// no error reply: the kernel would report that only to the next close or read of any process.
 Status write_pages(Request& request, const OpenFile& file, uint64_t offset, std::string_view bytes);

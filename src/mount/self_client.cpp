@@ -9,7 +9,6 @@
 #include <unistd.h>
 
 #include <climits>
-#include <fstream>
 #include <future>
 #include <utility>
 
@@ -17,6 +16,7 @@
 #include "common/file.h"
 #include "common/random.h"
 #include "exnode/posix_acl.h"
+#include "mount/system_call.h"
 
 namespace exnode::mount {
 namespace {
@@ -37,14 +37,6 @@ std::shared_ptr<Completion> make_notifier(const std::shared_ptr<Completion>& com
             completion->is_finished = true;
             completion->finished.notify_all();
           }};
-}
-
-pid_t get_process_id(pid_t thread) {
-  std::ifstream status(fmt::format("/proc/{}/status", thread));
-  for (std::string line; std::getline(status, line);) {
-    if (line.starts_with("Tgid:")) return std::stoi(line.substr(line.find(':') + 1));
-  }
-  return 0;
 }
 
 }  // namespace

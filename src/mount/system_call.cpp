@@ -34,6 +34,14 @@ std::optional<SystemCall> find_system_call(pid_t thread, Duration timeout) {
   }
 }
 
+pid_t get_process_id(pid_t thread) {
+  std::ifstream status(fmt::format("/proc/{}/status", thread));
+  for (std::string line; std::getline(status, line);) {
+    if (line.starts_with("Tgid:")) return std::stoi(line.substr(line.find(':') + 1));
+  }
+  return 0;
+}
+
 std::optional<uint64_t> find_file_position(pid_t thread, int descriptor, InodeId inode) {
   std::ifstream file(fmt::format("/proc/{}/fdinfo/{}", thread, descriptor));
   const std::string expected_line = fmt::format("ino:\t{}", inode);

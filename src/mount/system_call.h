@@ -28,6 +28,9 @@ struct SystemCall {
 /// Waits up to `timeout` for `thread` to sleep. Returns nullopt if this process may not trace it.
 std::optional<SystemCall> find_system_call(pid_t thread, Duration timeout = 1s);
 
+/// Returns the ID of the first thread of `thread`'s process, which outlasts the others, or 0.
+pid_t get_process_id(pid_t thread);
+
 /// Returns nullopt unless `descriptor` refers to `inode`. A call updates this when it returns.
 std::optional<uint64_t> find_file_position(pid_t thread, int descriptor, InodeId inode);
 

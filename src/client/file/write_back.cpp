@@ -190,7 +190,7 @@ std::optional<WriteBack::UploadTask> WriteBack::start_upload(TimePoint now) {
   UploadTask task{&*batch, &batch->writes->get_bytes(), stream_index, get_owner()};
   task.is_over_quota = batch->quota_error.has_value();
   // Only the first attempt relies on the hint, so a stale one costs one upload and loses nothing.
-  if (!batch->policy) task.policy = batch->policy = record_.policy();
+  if (!batch->policy && !needs_size_check(*batch)) task.policy = batch->policy = record_.policy();
   return task;
 }
 
@@ -242,7 +242,20 @@ void WriteBack::handle_upload_failure(ClosedBatch& batch, const Error& error, Ti
   }
 }
 
+bool WriteBack::needs_size_check(const ClosedBatch& batch) const {
+  return batch.writes->get_conditions().keeps_size && !supports_conditions();
+}
+
 std::optional<WriteBack::CommitTask> WriteBack::start_commit() {
+  while (!is_mutating_ && !closed_batches_.empty()) {
+    ClosedBatch& batch = closed_batches_.front();
+    if (batch.stage != Stage::kUploaded || !needs_size_check(batch) ||
+        batch.writes->get_bytes().get_end() <= record_.size())
+      break;
+    batch.stage = Stage::kQueued;
+    batch.upload = {};
+    handle_page_conflict(batch);
+  }
   if (is_mutating_ || closed_batches_.empty() ||
       closed_batches_.front().stage != Stage::kUploaded) {
     return std::nullopt;

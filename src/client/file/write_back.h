@@ -194,6 +194,8 @@ class WriteBack {
   WriteBatch& prepare_batch(bool is_append, const CommitConditions& conditions, TimePoint now);
   void close_full_batch(TimePoint now);
   bool supports_conditions() const;
+  /// Returns whether `batch` has pages that the shard would let undo a truncation.
+  bool needs_size_check(const ClosedBatch& batch) const;
   void record_own_change(const pb::Inode& record);
   /// Returns the file's size once all batches have committed.
   uint64_t get_unsaved_size() const;

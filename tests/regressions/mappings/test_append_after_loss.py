@@ -27,7 +27,6 @@ def append_with_aio(descriptor, content):
 
 
 @pytest.mark.parametrize("cause", ["quota"])
-@pytest.mark.xfail(reason="XC5: the append uses the size with the lost bytes", strict=False)
 def test_append_leaves_no_hole(cluster, cause):
     cluster.create(make_depot_option(4), mount_count=2)
     path = create_file(cluster.mounts[0] / "file", b"a" * 10, USER_ID)

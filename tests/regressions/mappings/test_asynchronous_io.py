@@ -138,9 +138,9 @@ def test_close_saves_bytes(cluster, file_index):
     assert len((cluster.mounts[0] / "file").read_bytes()) == FILE_SIZE
 
 
-def write_through_ring(descriptor, content, flags):
+def write_through_ring(descriptor, content, flags, offset=0):
     buffer = ctypes.create_string_buffer(content)
-    return Ring(8).run_batch(make_submission(OP_WRITE, descriptor, buffer, len(content),
+    return Ring(8).run_batch(make_submission(OP_WRITE, descriptor, buffer, len(content), offset,
                                              operation_flags=flags))[0]
 
 
@@ -193,3 +193,25 @@ def test_close_of_registered_descriptor_saves_bytes(cluster):
     ring.run_batch(make_submission(OP_WRITE, 0, content, FILE_SIZE, flags=IOSQE_FIXED_FILE))
     check_precondition(ring.run_batch(make_submission(OP_CLOSE, file_index=1)) == [0], "close")
     assert (cluster.mounts[0] / "file").stat().st_size == FILE_SIZE
+
+
+def test_append_flag_leaves_no_hole_after_a_truncation(cluster):
+    cluster.create(make_depot_option(4), mount_count=2)
+    paths = [mount / "file" for mount in cluster.mounts]
+    paths[0].write_bytes(b"header")
+    descriptor = os.open(paths[0], os.O_WRONLY)
+    write_through_ring(descriptor, b"AAAA", os.RWF_APPEND)
+    os.truncate(paths[1], 0)
+    capture_error(os.fsync, descriptor)
+    assert paths[1].read_bytes() in (b"", b"AAAA")
+
+
+@pytest.mark.xfail(reason="K17: a WRITE lacks the flags of its call", strict=False)
+def test_noappend_flag_at_a_former_size_does_not_append(cluster):
+    cluster.create(make_depot_option(4), mount_count=2)
+    paths = [mount / "file" for mount in cluster.mounts]
+    paths[0].write_bytes(b"header")
+    descriptor = os.open(paths[0], os.O_WRONLY | os.O_APPEND)
+    os.write(os.open(paths[1], os.O_WRONLY | os.O_APPEND | os.O_SYNC), b"body")
+    result = write_through_ring(descriptor, b"B", RWF_NOAPPEND, offset=6)
+    assert paths[0].read_bytes() == (b"headerBody" if result == 1 else b"headerbody")

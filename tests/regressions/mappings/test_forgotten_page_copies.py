@@ -4,6 +4,7 @@ import fcntl
 import mmap
 import multiprocessing
 import os
+import time
 
 import pytest
 
@@ -148,7 +149,6 @@ def test_truncation_keeps_the_stores_before_it(cluster, truncating_mount):
     assert os.pread(descriptors[1], PAGE_SIZE, 0) == b"o" * 100 + b"S" * 100
 
 
-@pytest.mark.xfail(reason="R19: before version 3, a commit of pages can extend", strict=False)
 def test_page_does_not_undo_a_truncation_before_version_3(cluster):
     first, second = open_shared_file(cluster, has_old_servers=True)
     mapping = mmap.mmap(first, 0)
@@ -157,3 +157,26 @@ def test_page_does_not_undo_a_truncation_before_version_3(cluster):
     os.ftruncate(second, 0)
     os.fsync(first)
     assert os.fstat(second).st_size == 0
+
+
+@pytest.mark.xfail(reason="R19: before version 3, a commit in flight can extend", strict=False)
+def test_concurrent_commit_does_not_undo_a_truncation_before_version_3(cluster):
+    descriptors = open_shared_file(cluster, has_old_servers=True)
+    barrier = multiprocessing.Barrier(2)
+
+    def list_sizes(rank):
+        mapping, sizes = mmap.mmap(descriptors[rank], PAGE_SIZE), []
+        for step in range(1, 100):
+            if rank == 0:
+                os.ftruncate(descriptors[0], PAGE_SIZE)
+                mapping[0] = step
+                os.pread(descriptors[0], 1, 0)  # Writes the page back.
+            barrier.wait(60)
+            time.sleep(rank * step / 50_000)
+            os.ftruncate(descriptors[1], 0) if rank else os.fsync(descriptors[0])
+            barrier.wait(60)
+            sizes.append(os.fstat(descriptors[rank]).st_size)
+            barrier.wait(60)
+        return sizes
+
+    assert not any(run_workers(list_sizes, 2)[1])

@@ -12,7 +12,6 @@ from support import MIB, capture_error, libc, make_depot_option, run_workers
 
 
 @pytest.mark.parametrize("method", ["pread"])
-@pytest.mark.xfail(reason="XC6: a read can precede the update of the pages", strict=False)
 def test_mapping_has_bytes_that_were_read(cluster, method):
     """The control finds the end of the file with fstat."""
     cluster.create(make_depot_option(4), mount_count=2)

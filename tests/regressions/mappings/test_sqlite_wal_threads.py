@@ -20,7 +20,6 @@ def open_connection(mount):
 
 
 @pytest.mark.parametrize("opening_thread", ["exited"])
-@pytest.mark.xfail(reason="XM1: an unlock finds files by their opening thread", strict=False)
 def test_wal_database_keeps_committed_rows(cluster, opening_thread):
     cluster.create("--no-throttle", make_depot_option(ssd=4), mount_count=2)
     open_connection(cluster.mounts[0]).close()
