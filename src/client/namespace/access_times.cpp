@@ -42,6 +42,28 @@ void AccessTimes::record_access(const pb::Inode& inode) {
   has_updates_ = true;
 }
 
+void AccessTimes::add_page_reader(const pb::Inode& inode) {
+  const std::lock_guard lock(mutex_);
+  PageReaders& readers = page_readers_[inode.id()];
+  ++readers.count;
+  readers.seen_version = std::max(readers.seen_version, inode.version());
+}
+
+void AccessTimes::remove_page_reader(InodeId inode) {
+  const std::lock_guard lock(mutex_);
+  if (--page_readers_.at(inode).count == 0) page_readers_.erase(inode);
+}
+
+void AccessTimes::record_page_reads() {
+  const Duration interval(std::min<int64_t>(rule_interval_ns_, kRelatimeIntervalNs));
+  if (!is_used_by_rules() || Clock::now() < page_read_time_ + interval) return;
+  page_read_time_ = Clock::now();
+  for (const auto& [inode, readers] : page_readers_) {
+    updates_.try_emplace(inode, Update{get_wall_time_ns(), readers.seen_version});
+    has_updates_ = true;
+  }
+}
+
 void AccessTimes::overlay_attributes(pb::Inode& inode) {
   if (!has_updates_) return;
   const std::lock_guard lock(mutex_);
@@ -67,6 +89,7 @@ void AccessTimes::run(std::stop_token stop_token) {
     rule_interval_ns_ = meta_.get_cluster()->get_map().rule_set().atime_interval_ns();
     changed_.wait_for(lock, stop_token, kSaveInterval,
                       [&] { return is_closing_ && !updates_.empty(); });
+    record_page_reads();
     save_updates(lock, stop_token);
   }
 }

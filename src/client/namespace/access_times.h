@@ -22,6 +22,10 @@ class AccessTimes {
   /// Returns true if the policy engine depends on access times, which are then kept fresher.
   bool is_used_by_rules() const { return rule_interval_ns_ != 0; }
   void record_access(const pb::Inode& inode);
+  /// The kernel reads cached pages without a request. So while rules use access times, `inode`
+  /// counts as read from this call until the matching remove_page_reader.
+  void add_page_reader(const pb::Inode& inode);
+  void remove_page_reader(InodeId inode);
   /// Updates `inode` with an access time that is not saved yet.
   void overlay_attributes(pb::Inode& inode);
   /// Ensures that no earlier access overwrites an access time that the caller is about to set.
@@ -34,7 +38,13 @@ class AccessTimes {
     bool is_in_flight = false;
   };
 
+  struct PageReaders {
+    size_t count = 0;
+    uint64_t seen_version = 0;
+  };
+
   void run(std::stop_token stop_token);
+  void record_page_reads();
   void save_updates(std::unique_lock<std::mutex>& lock, std::stop_token stop_token);
 
   NamespaceClient& names_;
@@ -43,6 +53,8 @@ class AccessTimes {
   std::mutex mutex_;
   std::condition_variable_any changed_;
   absl::flat_hash_map<InodeId, Update> updates_;
+  absl::flat_hash_map<InodeId, PageReaders> page_readers_;
+  TimePoint page_read_time_;  ///< Of the last updates for `page_readers_`.
   std::atomic<bool> has_updates_ = false;
   bool is_closing_ = false;
   std::jthread thread_;
