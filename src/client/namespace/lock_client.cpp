@@ -197,11 +197,11 @@ Status LockClient::report_wait(const File& file, const pb::FileLock& lock, uint6
                                const std::stop_token& stop_token) {
   const auto reply =
       TRY(router_.test_lock(make_request(file.inode, lock), make_options(file, stop_token)));
-  if (!reply.has_conflict() || reply.conflict().is_delegation()) return {};
+  if (reply.blockers().empty() || reply.conflict().is_delegation()) return {};
   pb::LockWaitReport report;
   report.set_wait_id(wait_id);
   report.set_owner(lock.owner());
-  *report.mutable_blocker() = reply.conflict();
+  *report.mutable_blockers() = reply.blockers();
   std::unique_lock guard(mutex_);
   for (const auto& [shard, session] : sessions_) report.add_sessions(session);
   guard.unlock();

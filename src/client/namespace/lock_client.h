@@ -98,7 +98,7 @@ class LockClient {
   /// Executes the request `lock` after its holder's earlier ones, and records the outcome.
   Result<pb::LockReply> execute_request(const File& file, pb::FileLock lock,
                                         const std::stop_token& stop_token);
-  /// Tells shard 0 which owner blocks the call `wait_id`, without waiting for that shard. Sets
+  /// Tells shard 0 which owners block the call `wait_id`, without waiting for that shard. Sets
   /// `is_deadlocked` later if the call must fail.
   Status report_wait(const File& file, const pb::FileLock& lock, uint64_t wait_id,
                      std::shared_ptr<std::atomic<bool>> is_deadlocked,

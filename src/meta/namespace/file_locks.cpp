@@ -21,6 +21,7 @@ namespace {
 constexpr size_t kMaxWaiterCount = 65536;
 /// Bounds the owners that one search for a deadlock visits.
 constexpr size_t kMaxSearchedOwners = 64;
+constexpr size_t kMaxBlockerCount = 256;
 constexpr Duration kMaxWait = 800ms;
 
 /// The event of a change that may have freed a range of `inode`.
@@ -119,7 +120,16 @@ Result<pb::Empty> return_locks(CommandContext& context, const pb::LockDelegation
 
 Result<pb::LockReply> test_lock(QueryContext& context, const pb::LockRequest& request) {
   const pb::FileLock lock = TRY(normalize_lock(request.lock(), context.caller.session));
-  return report_conflict(load_locks(context.store, request.inode()), lock);
+  const LockList locks = load_locks(context.store, request.inode());
+  pb::LockReply reply = report_conflict(locks, lock);
+  absl::flat_hash_set<std::pair<SessionId, uint64_t>> owners;
+  for (const pb::FileLock& held : locks) {
+    if (owners.size() < kMaxBlockerCount && !held.is_delegation() && is_conflicting(held, lock) &&
+        owners.emplace(held.session(), held.owner()).second) {
+      *reply.add_blockers() = held;
+    }
+  }
+  return reply;
 }
 
 /// Answers a WaitForLock call once its lock has no conflict, or after kMaxWait. The timeout also

@@ -1,5 +1,7 @@
 #include "meta/namespace/lock_cycles.h"
 
+#include <absl/container/flat_hash_map.h>
+
 #include <algorithm>
 #include <cerrno>
 #include <map>
@@ -12,7 +14,7 @@ namespace exnode::meta {
 namespace {
 
 constexpr size_t kMaxWaitCount = 65536;
-constexpr size_t kMaxCycleLength = 4096;
+constexpr size_t kMaxSearchedWaits = 4096;
 /// A mount repeats its report at least every 0.8 s.
 constexpr Duration kReportLifetime = 3s;
 /// The first report after a suspicion may describe an earlier state.
@@ -29,10 +31,7 @@ class LockCycleService : public LeaderService {
     const WaitKey key{report.owner(), caller.session, report.wait_id()};
     if (waits_.size() >= kMaxWaitCount && !waits_.contains(key)) return callback(pb::Empty());
     Wait& wait = waits_[key];
-    if (wait.sequence == 0 || wait.report.blocker().owner() != report.blocker().owner() ||
-        wait.report.blocker().session() != report.blocker().session()) {
-      wait = {.sequence = ++last_sequence_};
-    }
+    if (wait.sequence == 0) wait.sequence = ++last_sequence_;
     wait.report = std::move(report);
     wait.deadline = context_.get_time() + kReportLifetime;
     ++wait.report_count;
@@ -54,7 +53,7 @@ class LockCycleService : public LeaderService {
   };
   using Cycle = std::vector<CycleMember>;
   struct Wait {
-    uint64_t sequence = 0;  ///< Changes with the blocker.
+    uint64_t sequence = 0;
     uint64_t report_count = 0;
     pb::LockWaitReport report;
     TimePoint deadline;
@@ -73,14 +72,26 @@ class LockCycleService : public LeaderService {
     return newest;
   }
 
-  /// Returns the cycle in which `first` has the highest sequence, or an empty one.
+  /// Returns a shortest cycle in which `first` has the highest sequence, or an empty one.
   Cycle find_cycle(const Wait& first) const {
-    Cycle cycle;
-    const Wait* wait = &first;
-    while (wait != nullptr && wait->sequence <= first.sequence && cycle.size() < kMaxCycleLength) {
-      cycle.push_back({wait->sequence, wait->report_count});
-      wait = find_wait(wait->report.blocker());
-      if (wait == &first) return cycle;
+    std::vector<const Wait*> queue{&first};
+    absl::flat_hash_map<const Wait*, const Wait*> predecessors{{&first, nullptr}};
+    for (size_t index = 0; index < std::min(queue.size(), kMaxSearchedWaits); ++index) {
+      const Wait* wait = queue[index];
+      for (const pb::FileLock& blocker : wait->report.blockers()) {
+        const Wait* next = find_wait(blocker);
+        if (next == &first) {
+          Cycle cycle;
+          for (; wait != nullptr; wait = predecessors.at(wait)) {
+            cycle.push_back({wait->sequence, wait->report_count});
+          }
+          return cycle;
+        }
+        if (next != nullptr && next->sequence < first.sequence &&
+            predecessors.try_emplace(next, wait).second) {
+          queue.push_back(next);
+        }
+      }
     }
     return {};
   }
