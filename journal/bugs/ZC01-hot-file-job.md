@@ -8,9 +8,12 @@ and 32 overwrites, with "allocation does not exist".
 **Cause:** A source that was overwritten and freed before the migrator read it counted as unreadable, so the whole
 pass was repeated. Each pass also copied the newly staged bytes, which were freed in the same way.
 
-**Fix:** An unreadable source counts only if the file still maps it. What replaced it conforms already (I3), and
-compaction never moves a claimed source.
+**Fix:** An unreadable source counts only if the file still maps it, or a compaction's copy of it. A write that
+replaced it conforms already (I3).
 
-**Test:** `tests/regressions/jobs/test_hot_file_job.py`.
+**Wrong guess:** The first fix assumed that compaction never moves a claimed source. A former leader's order can, and
+the pass would then have ended with unmigrated bytes.
+
+**Test:** `tests/regressions/jobs/test_hot_file_job.py`, and `MigrationWhoseSourceWasCompactedAndFreedIsRepeated`.
 
 **Cost:** The leader keeps 32 bytes for each claimed extent.

@@ -91,12 +91,6 @@ class Swapper {
     return segment.policy() == other.policy() && segment.is_staged() == other.is_staged();
   }
 
-  /// Returns true if `extent` still awaits a migration, although a compaction has moved it.
-  bool is_unmigrated(const pb::Inode& inode, const Extent& extent) {
-    const pb::SegmentRecord& record = *segments_.find(extent.segment);
-    return record.has_unmigrated_bytes() && !is_in_policy_layout(record.segment(), inode.policy());
-  }
-
   /// Collects the parts of `source` that the file still maps; by I1 they hold the copied bytes.
   /// Returns false if the command's limit of visited extents ended the search, or if a compaction
   /// moved bytes that this swap should have migrated.
@@ -107,7 +101,7 @@ class Swapper {
       if (++visited_count_ > op::kMaxReplacedExtents) return false;
       if (current == source.clip(current.offset, current.get_end())) {
         unchanged_parts_.push_back(current);
-      } else if (!is_compaction_ && is_unmigrated(inode, current)) {
+      } else if (!is_compaction_ && awaits_migration(*segments_.find(current.segment), inode.policy())) {
         has_missed_bytes = true;
       }
       return true;
@@ -123,6 +117,10 @@ class Swapper {
 };
 
 }  // namespace
+
+bool awaits_migration(const pb::SegmentRecord& record, PolicyId policy) {
+  return record.has_unmigrated_bytes() && !is_in_policy_layout(record.segment(), policy);
+}
 
 Result<pb::SwapReply> apply_swap(CommandContext& context, const pb::SwapRequest& request) {
   TRY(validate_request(request));

@@ -2,6 +2,7 @@
 
 #include "meta/context.h"
 #include "proto/layout.pb.h"
+#include "proto/layout_records.pb.h"
 
 namespace exnode::meta {
 
@@ -9,6 +10,10 @@ namespace exnode::meta {
 struct CompactionSwapped {
   SegmentId segment;
 };
+
+/// Returns true if the bytes of `record` still await a migration to `policy`, although a compaction
+/// has moved them.
+bool awaits_migration(const pb::SegmentRecord& record, PolicyId policy);
 
 /// The handler of op::kSwap (I3, I4, I5). Another command may call it, and must then fail if it
 /// fails. Costs two gets and one put for each small file, and a few operations for each segment.

@@ -2,6 +2,7 @@
 
 #include "exnode/segment_health.h"
 #include "meta/layout/exnode_table.h"
+#include "meta/layout/swap.h"
 
 namespace exnode::meta {
 namespace {
@@ -31,18 +32,17 @@ bool is_segment_destroyed(const pb::SegmentRecord& record, const ClusterView& cl
 
 }  // namespace
 
-bool maps_any_source(const Reader& store, const FileRange& range) {
-  bool is_mapped = false;
-  for (const Extent& source : range.sources) {
-    const uint64_t end = std::min(source.offset + source.length, range.end);
+bool has_uncopied_bytes(const Reader& store, const FileRange& range, PolicyId policy) {
+  return std::ranges::any_of(range.sources, [&](const Extent& source) {
+    bool is_uncopied = false;
+    const uint64_t end = std::min(source.get_end(), range.end);
     scan_extents(store, range.inode, source.offset, end, [&](const Extent& extent) {
-      is_mapped = extent.segment == source.segment &&
-                  extent.segment_offset - extent.offset == source.segment_offset - source.offset;
-      return !is_mapped;
+      is_uncopied = extent == source.clip(extent.offset, extent.get_end()) ||
+                    awaits_migration(find_segment(store, extent.segment).value(), policy);
+      return !is_uncopied;
     });
-    if (is_mapped) break;
-  }
-  return is_mapped;
+    return is_uncopied;
+  });
 }
 
 bool is_range_destroyed(const Reader& store, const ClusterView& cluster, const FileRange& range,

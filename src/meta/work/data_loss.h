@@ -4,9 +4,9 @@
 
 namespace exnode::meta {
 
-/// Returns whether the file still maps a byte of `range.sources`. A source that users have
-/// overwritten is freed, and so may be unreadable, but needs no copy.
-bool maps_any_source(const Reader& store, const FileRange& range);
+/// Returns whether the file still maps a byte of `range.sources`, or a compaction's copy of one. A
+/// source that users have overwritten is freed, and so may be unreadable, but needs no copy.
+bool has_uncopied_bytes(const Reader& store, const FileRange& range, PolicyId policy);
 
 /// Returns whether `range` has extents outside the layout of `policy`, and all of them are
 /// destroyed. Depots that may return, even lost ones, destroy nothing. A damaged fragment may still

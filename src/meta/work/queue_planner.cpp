@@ -253,7 +253,7 @@ void QueuePlanner::release_ranges(const std::vector<FileRange>& ranges, bool is_
     --pass.claimed_range_count;
     pass.claimed_bytes -= range.byte_count;
     if (unreadable_inodes.contains(range.inode) &&
-        maps_any_source(*context_.get_snapshot(), range)) {
+        has_uncopied_bytes(*context_.get_snapshot(), range, queue_.policy())) {
       const bool is_lost = is_range_lost(range, damaged_inodes.contains(range.inode));
       (is_lost ? pass.has_lost_range : pass.has_unreadable_range) = true;
     }

@@ -152,6 +152,23 @@ TEST_F(CompactionTest, MigrationThatLosesRaceToCompactionIsIncomplete) {
             pb::FileSwapResult::OUTCOME_PARTIAL);
 }
 
+TEST_F(CompactionTest, MigrationWhoseSourceWasCompactedAndFreedIsRepeated) {
+  const InodeId file = create_shrunk_file(10);
+  const pb::Claim compaction = wait_for_claim();
+  shards_.restart_leader(0);  // The new leader does not know the claim.
+  ASSERT_TRUE(set_policy(file, kCapacity));
+  pb::ClaimResult result;
+  result.set_claim(wait_for_claim().id());
+  execute_claim(0, compaction);
+
+  result.add_unreadable_inodes(file);
+  *result.mutable_error() = rpc::encode_error({ErrorCode::kNotFound, "cannot read inode"});
+  report_result(0, result);
+  run_migrator_for(10s);
+
+  EXPECT_TRUE(is_migrated(file, kCapacity));
+}
+
 TEST_F(CompactionTest, WaitsForRunningMigrationUnlessTierIsExhausted) {
   for (const int free_percent : {16, 3}) {
     set_free_percent("ssd", free_percent);
