@@ -70,7 +70,7 @@ Result<std::vector<InodeId>> NamespaceScanner::get_ancestors(InodeId directory) 
 }
 
 Status NamespaceScanner::wait_for_transactions() {
-  const TimePoint deadline = Clock::now() + options_.timeout;
+  const TimePoint deadline = Clock::now() + options_.timeout.value_or(kDefaultCallTimeout);
   for (ShardId shard = 0; shard < get_shard_count(); ++shard) {
     auto pending = TRY(meta_.call(op::kListTransactions, shard, {}, options_));
     if (pending.transactions().empty()) continue;

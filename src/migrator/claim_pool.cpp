@@ -10,7 +10,8 @@
 namespace exnode::migrator {
 namespace {
 
-const client::CallOptions kCallOptions{.timeout = 5s};
+constexpr Duration kCallTimeout = 5s;
+const client::CallOptions kCallOptions{.timeout = kCallTimeout};
 /// Shards to ask for a local copy before any copy will do.
 constexpr ptrdiff_t kMaxDeclineCount = 8;
 
@@ -125,13 +126,13 @@ void ClaimPool::prepare_wait(ShardId id, Shard& shard, Calls& calls) {
   calls.emplace_back([this, id] {
     pb::WaitForWorkRequest request;
     request.set_host(host_);
-    meta_.call_async(
-        op::kWaitForWork, id, request, {.timeout = op::kMaxWorkWait + kCallOptions.timeout},
-        [state = state_, id](const Result<pb::WaitForWorkReply>& reply) {
-          exit_if_diverged(reply);
-          const std::lock_guard lock(state->mutex);
-          state->finish_poll(state->shards[id], reply.has_value(), reply && reply->has_work());
-        });
+    meta_.call_async(op::kWaitForWork, id, request, {.timeout = op::kMaxWorkWait + kCallTimeout},
+                     [state = state_, id](const Result<pb::WaitForWorkReply>& reply) {
+                       exit_if_diverged(reply);
+                       const std::lock_guard lock(state->mutex);
+                       state->finish_poll(state->shards[id], reply.has_value(),
+                                          reply && reply->has_work());
+                     });
   });
 }
 

@@ -132,8 +132,8 @@ class Mount final : public Daemon {
     state_ = std::make_unique<MountState>(config_, runtime_, credentials_, *meta_, session_.get());
     state_->receives_syncfs = block_device.has_value();
     meta_->set_lease_listener(&state_->invalidator);
-    meta_->set_abandonment_token(state_->shutdown.get_token());
     TRY(state_->names.get_inode(kRootInode, {}));
+    meta_->set_abandonment_token(state_->shutdown.get_token());
     const int mount_result = block_device
                                  ? block_device->mount_session(session_.get(), config_.mount_point)
                                  : fuse_session_mount(session_.get(), config_.mount_point.c_str());

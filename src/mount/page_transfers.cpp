@@ -71,8 +71,8 @@ Status restore_copies(Request& request, const OpenFile& file, uint64_t offset,
     }
   }
   if (std::ranges::none_of(copies, is_forgotten)) return {};
-  const auto changes = mount.file_io->list_data_changes(record, data_version, stop_token,
-                                                        client::CallOptions().timeout);
+  const auto changes =
+      mount.file_io->list_data_changes(record, data_version, stop_token, Duration::max());
   if (!changes) return {};
   std::vector<bool> is_written(copies.size());
   std::vector<bool> is_truncated(copies.size());

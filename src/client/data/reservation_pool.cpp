@@ -159,7 +159,7 @@ ReservationPool::~ReservationPool() {
 
 Result<std::shared_ptr<Reservation>> ReservationPool::acquire(const SegmentClass& segment_class,
                                                               const std::stop_token& stop_token,
-                                                              Duration timeout) {
+                                                              std::optional<Duration> timeout) {
   if (auto reservation = state_->take_prefetched(segment_class)) {
     state_->start_prefetch(segment_class);
     return reservation;

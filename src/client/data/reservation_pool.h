@@ -53,7 +53,7 @@ class ReservationPool {
   /// only if none is prefetched. Fails with kPolicyUnsatisfiable or kNoSpace without waiting.
   Result<std::shared_ptr<Reservation>> acquire(const SegmentClass& segment_class,
                                                const std::stop_token& stop_token = {},
-                                               Duration timeout = 5min);
+                                               std::optional<Duration> timeout = {});
 
   /// Like acquire, for a compaction's segment of `length` bytes, which may use the depots' reserve.
   Result<std::shared_ptr<Reservation>> acquire_for_compaction(const SegmentClass& segment_class,

@@ -15,11 +15,14 @@
 
 namespace exnode::client {
 
+inline constexpr Duration kDefaultCallTimeout = 5min;
+
 struct CallOptions {
   pb::Priority priority = pb::PRIORITY_FOREGROUND;
   /// Bounds all retries. A command that ends in kTimeout or kCancelled may still have been applied,
-  /// but never after a later command of this client on that shard.
-  Duration timeout = 5min;
+  /// but never after a later command of this client on that shard. The default is
+  /// kDefaultCallTimeout; but see MetaClient::set_abandonment_token.
+  std::optional<Duration> timeout;
   std::stop_token stop_token;
   /// If nonzero, the call fails with kSessionExpired unless this session is still the current one.
   SessionId required_session = 0;
@@ -72,7 +75,8 @@ class MetaClient {
 
   /// Until `token` stops, no timeout or stop_token ends a command that removes or replaces names,
   /// bytes or attributes while the shard may have received it. Such a command could otherwise undo
-  /// what another client saves after the call has returned.
+  /// what another client saves after the call has returned. Nor does a call without a timeout
+  /// time out, so that file operations and unsaved bytes outlast any outage.
   virtual void set_abandonment_token(const std::stop_token& /*token*/) {}
   /// Returns whether a node that answers this client has announced that it leads `shard`.
   virtual bool has_leader(ShardId /*shard*/) { return true; }

@@ -284,9 +284,10 @@ void ShardClient::tick(TimePoint now) {
   for (const auto& [id, call] : calls_) {
     const Duration age = now - call->start_time;
     const char* name = call->operation.name;
-    const bool needs_outcome =
-        call->unresolved_attempt_count > 0 && is_destructive(call->operation) &&
+    const bool can_wait =
         context_.abandonment_token.stop_possible() && !context_.abandonment_token.stop_requested();
+    const bool needs_outcome =
+        call->unresolved_attempt_count > 0 && is_destructive(call->operation) && can_wait;
     if (needs_outcome && !is_refused) continue;
     if (call->options.stop_token.stop_requested()) {
       failures.emplace_back(id, make_error(ErrorCode::kCancelled, "{} was cancelled", name));
@@ -294,7 +295,8 @@ void ShardClient::tick(TimePoint now) {
       failures.emplace_back(
           id, make_error(ErrorCode::kPermissionDenied,
                          "cannot {}: the metadata nodes refuse this client's certificate", name));
-    } else if (age >= call->options.timeout) {
+    } else if (age >=
+               call->options.timeout.value_or(can_wait ? Duration::max() : kDefaultCallTimeout)) {
       const std::string cause = route_.node ? call->last_failure : "the shard has no leader";
       failures.emplace_back(
           id, make_error(ErrorCode::kTimeout, "{} on shard {} timed out after {:.1f} s: {}", name,
