@@ -1,5 +1,6 @@
 #pragma once
 
+#include <absl/container/btree_map.h>
 #include <absl/container/btree_set.h>
 #include <absl/container/flat_hash_map.h>
 #include <absl/container/inlined_vector.h>
@@ -129,6 +130,11 @@ class LeaseTable {
     std::vector<std::pair<uint64_t, std::shared_ptr<Barrier>>> barriers;
     std::vector<std::shared_ptr<SelectiveBarrier>> selective_barriers;
   };
+  struct KeyOrder {
+    bool operator()(const LeaseKey& left, const LeaseKey& right) const {
+      return std::tie(left.inode, left.name) < std::tie(right.inode, right.name);
+    }
+  };
   /// Changes are remembered by hash, in constant memory; a collision only forgoes a lease.
   struct Bucket {
     uint64_t changed_index = 0;
@@ -178,7 +184,8 @@ class LeaseTable {
   size_t retained_grant_count_ = 0;  // In the new generation.
   TimePoint rotation_time_;
   TimePoint next_eviction_time_;
-  absl::flat_hash_map<LeaseKey, UnsettledKey> unsettled_keys_;
+  /// Ordered, because its destruction answers the waiting commands, which must be deterministic.
+  absl::btree_map<LeaseKey, UnsettledKey, KeyOrder> unsettled_keys_;
   /// The last rename of each entry, for at least kMaxOwnKernelChangeDelay.
   client::GenerationalMap<LeaseKey, RenamePointer> recent_renames_;
   TimePoint rename_rotation_time_;
