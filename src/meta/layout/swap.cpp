@@ -101,7 +101,8 @@ class Swapper {
       if (++visited_count_ > op::kMaxReplacedExtents) return false;
       if (current == source.clip(current.offset, current.get_end())) {
         unchanged_parts_.push_back(current);
-      } else if (!is_compaction_ && awaits_migration(*segments_.find(current.segment), inode.policy())) {
+      } else if (!is_compaction_ &&
+                 awaits_migration(*segments_.find(current.segment), inode.policy())) {
         has_missed_bytes = true;
       }
       return true;
