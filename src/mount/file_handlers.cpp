@@ -311,30 +311,33 @@ Status handle_fallocate(Request& request, fuse_ino_t inode, int mode, off_t offs
   MountState& mount = request.mount;
   pb::ResizeRequest resize;
   resize.set_inode(inode);
-  const PageCache::Hold extension =
-      mode & FALLOC_FL_KEEP_SIZE ? nullptr : mount.pages.start_resize(inode);
+  const bool raises_size = (mode & FALLOC_FL_KEEP_SIZE) == 0;
+  const uint64_t end = offset + length;
+  const PageCache::Hold extension = raises_size ? mount.pages.start_resize(inode) : nullptr;
+  if (raises_size) mount.synchronizer.drop_padding(inode, end);
+  uint64_t size = 0;
   if (mode & kZeroingModes) {
     resize.set_mode(pb::ResizeRequest::MODE_PUNCH_HOLE);
+    resize.set_raises_size(raises_size);
     resize.set_offset(offset);
     resize.set_length(length);
     // After the reply, the kernel zeroes partial pages without telling MappedWriteFilter.
-    const auto change =
-        mount.mapped_writes.start_change(inode, {resize.offset(), resize.offset() + length});
+    const auto change = mount.mapped_writes.start_change(inode, {resize.offset(), end});
     mount.pages.drop_pages(inode, offset, length);
     auto record = file.contents->resize(resize, request.get_stop_token());
     mount.pages.drop_pages(inode, offset, length);
-    TRY(finish_resize(request, inode, std::move(record)));
+    size = TRY(finish_resize(request, inode, std::move(record))).size();
   }
-  if ((mode & FALLOC_FL_KEEP_SIZE) == 0) {
+  if (!raises_size) return {};
+  if (size < end) {
     resize.set_mode(pb::ResizeRequest::MODE_EXTEND);
-    resize.set_offset(offset + length);
+    resize.set_offset(end);
     resize.clear_length();
-    mount.synchronizer.drop_padding(inode, offset + length);
     TRY(finish_resize(request, inode, file.contents->resize(resize, request.get_stop_token())));
-    // The kernel would zero the pages that it adds, which may hold another mount's bytes.
-    show_saved_size(request, inode);
-    request.mount.kernel_inodes.record_write(inode, offset + length);
   }
+  // The kernel would zero the pages that it adds, which may hold another mount's bytes.
+  show_saved_size(request, inode);
+  mount.kernel_inodes.record_write(inode, end);
   return {};
 }
 

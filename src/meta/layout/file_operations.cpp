@@ -221,6 +221,9 @@ Result<pb::ResizeReply> resize_file(CommandContext& context, const pb::ResizeReq
     case pb::ResizeRequest::MODE_PUNCH_HOLE:
       reply.set_is_complete(unmap_range(context, inode, offset, offset + request.length()) ==
                             offset);
+      if (request.raises_size() && context.format_version >= 3) {
+        inode.set_size(std::max(inode.size(), offset + request.length()));
+      }
       break;
     default:
       return make_error(ErrorCode::kInvalidArgument, "unknown resize mode {}", int(request.mode()));
