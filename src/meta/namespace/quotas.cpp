@@ -1,7 +1,10 @@
 #include "meta/namespace/quotas.h"
 
+#include <absl/container/flat_hash_map.h>
+
 #include <algorithm>
 #include <list>
+#include <map>
 
 #include "meta/namespace/keys.h"
 #include "meta/namespace/usage.h"
@@ -45,22 +48,30 @@ Result<pb::ListQuotasReply> list_quotas(QueryContext& context,
   return load_quota_page(context.store, request.start(), context.caller);
 }
 
-/// Returns what `limits` leave for a shard that holds `local` of `total`.
-pb::QuotaLimits compute_allowance(const pb::QuotaLimits& limits, const pb::PolicyUsage& total,
-                                  const pb::PolicyUsage& local) {
+struct Amount {
+  uint64_t bytes = 0;
+  uint64_t inodes = 0;
+};
+
+/// Returns what `limits` leave for a shard that holds `local` of `total`, but at most `ceiling`.
+pb::QuotaLimits compute_allowance(const pb::QuotaLimits& limits, Amount total, Amount local,
+                                  const pb::QuotaLimits& ceiling) {
   const auto subtract = [](uint64_t limit, uint64_t used) { return limit - std::min(limit, used); };
   pb::QuotaLimits allowance;
   if (limits.has_bytes()) {
-    allowance.set_bytes(subtract(limits.bytes(), total.bytes() - local.bytes()));
+    allowance.set_bytes(std::min(subtract(limits.bytes(), total.bytes - local.bytes),
+                                 ceiling.has_bytes() ? ceiling.bytes() : UINT64_MAX));
   }
   if (limits.has_inodes()) {
-    allowance.set_inodes(subtract(limits.inodes(), total.inodes() - local.inodes()));
+    allowance.set_inodes(std::min(subtract(limits.inodes(), total.inodes - local.inodes),
+                                  ceiling.has_inodes() ? ceiling.inodes() : UINT64_MAX));
   }
   return allowance;
 }
 
 /// Runs on shard 0. For each page of quotas, reads every shard's usage and corrects the allowances
-/// that differ. A page is skipped while a shard is unavailable, so its allowances stay as they are.
+/// that differ. An unavailable shard counts with its last usage. If this leader has read none, the
+/// other shards' allowances do not rise, unless their limit is removed.
 class QuotaService : public LeaderService {
  public:
   explicit QuotaService(LeaderContext& context) : context_(context) {}
@@ -79,15 +90,44 @@ class QuotaService : public LeaderService {
       return;
     }
     pass_waiters_.splice(pass_waiters_.end(), next_pass_waiters_);
+    probe_unavailable_shards();
     read_usage(0);
   }
 
  private:
+  /// Always includes this shard.
+  std::vector<ShardId> list_available_shards() const {
+    std::vector<ShardId> shards;
+    for (ShardId shard = 0; shard < context_.get_cluster()->get_shard_count(); ++shard) {
+      if (!unavailable_shards_.contains(shard)) shards.push_back(shard);
+    }
+    return shards;
+  }
+
+  /// Keeps `shard` out of the passes, which would each wait for its timeout, until it answers.
+  void mark_unavailable(ShardId shard) {
+    if (shard != kRootShard) unavailable_shards_.try_emplace(shard, false);
+  }
+
+  void probe_unavailable_shards() {
+    for (auto& [shard, is_probing] : unavailable_shards_) {
+      if (std::exchange(is_probing, true)) continue;
+      pb::GetUsageRequest request;
+      request.add_subjects(make_user_subject(0));
+      context_.call_shard(op::kGetUsage, shard, request,
+                          [this, shard](const Result<pb::GetUsageReply>& reply) {
+                            unavailable_shards_[shard] = false;
+                            if (reply) unavailable_shards_.erase(shard);
+                          });
+    }
+  }
+
   void wait_for_deletions() {
     if (deleting_shard_count_ != 0 || new_waiters_.empty()) return;
     deletion_waiters_.swap(new_waiters_);
-    const ShardId shard_count = deleting_shard_count_ = context_.get_cluster()->get_shard_count();
-    for (ShardId shard = 0; shard < shard_count; ++shard) {
+    const std::vector<ShardId> shards = list_available_shards();
+    deleting_shard_count_ = shards.size();
+    for (const ShardId shard : shards) {
       context_.call_shard(op::kWaitForDeletions, shard, pb::Empty(), [this](Result<pb::Empty>) {
         if (--deleting_shard_count_ != 0) return;
         next_pass_waiters_.splice(next_pass_waiters_.end(), deletion_waiters_);
@@ -103,26 +143,46 @@ class QuotaService : public LeaderService {
     pb::GetUsageRequest request;
     for (const pb::Quota& quota : page_.quotas()) request.add_subjects(quota.subject());
     usages_.assign(context_.get_cluster()->get_shard_count(), {});
-    pending_call_count_ = usages_.size();
-    for (ShardId shard = 0; shard < usages_.size(); ++shard) {
+    for (const ShardId shard : list_available_shards()) {
+      ++pending_call_count_;
       context_.call_shard(op::kGetUsage, shard, request,
                           [this, shard](Result<pb::GetUsageReply> reply) {
                             if (reply) usages_[shard] = std::move(*reply);
+                            if (!reply) mark_unavailable(shard);
                             if (--pending_call_count_ == 0) send_allowances();
                           });
+    }
+  }
+
+  void record_usages() {
+    for (ShardId shard = 0; shard < usages_.size(); ++shard) {
+      for (const pb::Usage& usage : usages_[shard].usages()) {
+        auto& amounts = last_amounts_[usage.subject()];
+        amounts.resize(usages_.size());
+        const pb::PolicyUsage sum = sum_usage(usage);
+        amounts[shard] = {sum.bytes(), sum.inodes()};
+      }
     }
   }
 
   std::vector<pb::SetAllowancesRequest> compute_corrections() const {
     std::vector<pb::SetAllowancesRequest> requests(usages_.size());
     for (int index = 0; index < page_.quotas_size(); ++index) {
-      pb::Usage combined;
-      for (const auto& reply : usages_) *combined.add_policies() = sum_usage(reply.usages(index));
-      const pb::PolicyUsage total = sum_usage(combined);
+      const pb::Quota& quota = page_.quotas(index);
+      const auto amounts = last_amounts_.find(quota.subject());
+      if (amounts == last_amounts_.end()) continue;
+      Amount total;
+      bool is_total_known = true;
+      for (const std::optional<Amount>& amount : amounts->second) {
+        is_total_known &= amount.has_value();
+        if (amount) total = {total.bytes + amount->bytes, total.inodes + amount->inodes};
+      }
       for (ShardId shard = 0; shard < usages_.size(); ++shard) {
+        if (usages_[shard].usages().empty()) continue;
         const pb::Usage& usage = usages_[shard].usages(index);
         const auto allowance =
-            compute_allowance(page_.quotas(index).limits(), total, sum_usage(usage));
+            compute_allowance(quota.limits(), total, *amounts->second[shard],
+                              is_total_known ? pb::QuotaLimits() : usage.allowance());
         if (allowance.SerializeAsString() == usage.allowance().SerializeAsString()) continue;
         pb::Quota& correction = *requests[shard].add_allowances();
         correction.set_subject(usage.subject());
@@ -133,9 +193,7 @@ class QuotaService : public LeaderService {
   }
 
   void send_allowances() {
-    if (std::ranges::any_of(usages_, [](const auto& reply) { return reply.usages().empty(); })) {
-      return finish_page();
-    }
+    record_usages();
     const auto requests = compute_corrections();
     for (ShardId shard = 0; shard < requests.size(); ++shard) {
       if (requests[shard].allowances().empty()) continue;
@@ -156,6 +214,9 @@ class QuotaService : public LeaderService {
   LeaderContext& context_;
   pb::ListQuotasReply page_;
   std::vector<pb::GetUsageReply> usages_;  ///< By shard; empty where the call failed.
+  /// By subject and shard.
+  absl::flat_hash_map<QuotaSubject, std::vector<std::optional<Amount>>> last_amounts_;
+  std::map<ShardId, bool> unavailable_shards_;  ///< The value is true during a probe.
   size_t pending_call_count_ = 0;
   TimePoint next_refresh_time_;
   /// A call of refresh_quotas moves through these lists in order.
