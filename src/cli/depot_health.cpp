@@ -33,6 +33,12 @@ std::vector<Diagnosis> diagnose_depots(const pb::ClusterMap& map) {
   for (const pb::DepotInfo& depot : map.depots()) {
     if (depot.state() == pb::DEPOT_STATE_REPLACED) continue;
     const pb::DepotHealth& health = depot.health();
+    if (health.condition() == pb::DepotHealth::CONDITION_OK && !health.cause().empty()) {
+      diagnoses.push_back(
+          {fmt::format("depot {}: {}", depot.name(), escape_text(health.cause())),
+           "That process is refused. Stop it, or give it a name and a data_dir of its own. If it "
+           "replaces the depot, wait until that is lost."});
+    }
     if (health.condition() != pb::DepotHealth::CONDITION_OK) {
       diagnoses.push_back({fmt::format("depot {} ({}): {}", depot.name(),
                                        get_condition_name(health), escape_text(health.cause())),

@@ -87,15 +87,19 @@ void ClusterMember::run(const std::stop_token& stop_token) {
     if (!meta_) TRY(connect());
     raise_format_version();
     publish_membership();  // A known disk serves even while shard 0 has no leader.
-    if (Status status = is_registered_ ? Status() : register_depot(stop_token); !status) {
-      if (status.error().code == ErrorCode::kConflict) report_refusal(status.error(), stop_token);
-      return status;
+    Status registration = is_registered_ ? Status() : register_depot(stop_token);
+    if (!registration && registration.error().code == ErrorCode::kConflict) {
+      renewer_.reset();
+      report_refusal(registration.error(), stop_token);
+      return registration;
     }
-    if (!renewer_) {
+    // A depot that serves must also free space, which only needs the allocations' own shards.
+    if (!renewer_ && (registration || published_cluster_)) {
       renewer_.emplace(store_, *meta_, service_.get_shard_clocks(),
                        TRY(PositionFile::open(config_.data_dir)), *seen_positions_,
                        identity_.cluster_id, identity_.depot_id);
     }
+    if (!registration) return registration;
     Status status = send_heartbeat(stop_token);
     if (!status && must_register_again(status.error(), *meta_->get_cluster(), identity_.depot_id)) {
       withdraw_membership();
@@ -217,11 +221,16 @@ void ClusterMember::report_refusal(const Error& cause, const std::stop_token& st
   const auto cluster = meta_->get_cluster();
   if (!understands_health(*cluster)) return;
   for (const pb::DepotInfo& depot : cluster->get_map().depots()) {
-    if (depot.name() != config_.name || depot.address() != address_ ||
-        depot.state() == pb::DEPOT_STATE_REPLACED) {
+    if (depot.state() == pb::DEPOT_STATE_REPLACED) continue;
+    pb::DepotHeartbeatRequest request;
+    if (depot.address() == address_) {
+      if (depot.name() != config_.name) continue;
+    } else if (cluster->get_map().format_version() >= 3 &&
+               (depot.name() == config_.name || depot.id() == identity_.depot_id)) {
+      request.set_duplicate_address(address_);
+    } else {
       continue;
     }
-    pb::DepotHeartbeatRequest request;
     request.set_depot(depot.id());
     request.set_is_refused(true);
     request.mutable_health()->set_condition(pb::DepotHealth::CONDITION_FAILED);

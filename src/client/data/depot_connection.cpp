@@ -86,6 +86,7 @@ void DepotConnection::record_reply(Lane& lane, const Result<Reply>& reply, TimeP
     lane.reply_interval += (sample - lane.reply_interval) / (sample > lane.reply_interval ? 3 : 8);
     const Duration latency = now - start_time;
     const Duration service_time = reply->has_service_us() ? reply->service_us() * 1us : latency;
+    lane.latencies.record_request(start_time, now);
     lane.mean_latency += (latency - lane.mean_latency) / 8;
     lane.mean_transit_time += (std::max(latency - service_time, {}) - lane.mean_transit_time) / 8;
   } else if (lane.is_disconnected) {
@@ -232,6 +233,12 @@ double DepotConnection::get_transit_share(Transfer transfer, pb::Priority priori
   const Lane& lane = get_lane(transfer, priority);
   const std::lock_guard lock(mutex_);
   return get_seconds(lane.mean_transit_time) / get_seconds(lane.mean_latency + 1us);
+}
+
+std::optional<Duration> DepotConnection::find_min_append_latency() {
+  const Lane& lane = get_lane(Transfer::kSmallAppend, pb::PRIORITY_FOREGROUND);
+  const std::lock_guard lock(mutex_);
+  return lane.latencies.find_min_latency(Clock::now());
 }
 
 uint64_t DepotConnection::get_read_cost(pb::Priority priority) {

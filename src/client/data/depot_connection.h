@@ -9,6 +9,7 @@
 
 #include "client/data/append_sizer.h"
 #include "client/data/congestion_estimator.h"
+#include "client/data/latency_window.h"
 #include "client/depot_protocol.h"
 #include "common/clock.h"
 #include "common/ids.h"
@@ -85,6 +86,8 @@ class DepotConnection : public std::enable_shared_from_this<DepotConnection> {
   /// Returns the share of recent requests' latency that passed outside the depot, from 0 to 1. It
   /// is 0 for a depot that does not report its own time.
   double get_transit_share(Transfer transfer, pb::Priority priority);
+  /// Returns the least latency of the recent small foreground appends, if there were enough.
+  std::optional<Duration> find_min_append_latency();
   /// Returns the `foreground_slowdown_percent` of the depot that last acknowledged an append.
   static std::optional<uint32_t> get_last_slowdown_percent();
   const std::string& get_address() const { return address_; }
@@ -100,6 +103,7 @@ class DepotConnection : public std::enable_shared_from_this<DepotConnection> {
     AppendSizer append_sizer;
     Duration mean_latency{};
     Duration mean_transit_time{};
+    LatencyWindow latencies;
     std::optional<TimePoint> probe_time;  ///< When detect_stall sent the pending probe.
     bool is_disconnected = false;
 

@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include <algorithm>
+#include <map>
 #include <mutex>
 
 #include "client/operations/layout.h"
@@ -14,6 +15,9 @@ namespace {
 
 constexpr size_t kMaxRememberedReports = 4096;
 constexpr Duration kDamageReportTimeout = 30s;
+/// A slow depot's latency exceeds this multiple of its tier's median, and the median plus a margin.
+constexpr int kSlowLatencyFactor = 3;
+constexpr Duration kSlowLatencyMargin = 100ms;
 
 }  // namespace
 
@@ -86,6 +90,27 @@ std::vector<DepotId> DepotPool::get_excluded_depots() {
   const std::shared_lock lock(mutex_);
   for (const auto& [depot, connection] : connections_) {
     if (connection->is_excluded()) depots.push_back(depot);
+  }
+  return depots;
+}
+
+std::vector<DepotId> DepotPool::list_slow_depots() {
+  const auto cluster = get_cluster();
+  std::map<std::string_view, std::vector<std::pair<Duration, DepotId>>> tiers;
+  const std::shared_lock lock(mutex_);
+  for (const auto& [depot, connection] : connections_) {
+    const pb::DepotInfo* info = cluster->find_depot(depot);
+    const auto latency = connection->find_min_append_latency();
+    if (info != nullptr && latency) tiers[info->tier()].emplace_back(*latency, depot);
+  }
+  std::vector<DepotId> depots;
+  for (auto& [tier, latencies] : tiers) {
+    std::ranges::sort(latencies);
+    const Duration median = latencies[(latencies.size() - 1) / 2].first;
+    const Duration limit = std::max(kSlowLatencyFactor * median, median + kSlowLatencyMargin);
+    for (const auto& [latency, depot] : latencies) {
+      if (latency > limit) depots.push_back(depot);
+    }
   }
   return depots;
 }

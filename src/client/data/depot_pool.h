@@ -34,6 +34,8 @@ class DepotPool {
   bool is_local(DepotId depot) const;
   /// Returns the depots that recently failed or stalled, for ReserveRequest.excluded_depots.
   std::vector<DepotId> get_excluded_depots();
+  /// Returns the depots whose small appends all take much longer than is typical of their tier.
+  std::vector<DepotId> list_slow_depots();
   /// Returns true if a segment of this layout can be placed without the excluded depots and
   /// `depot`.
   bool has_alternative(const pb::Segment& segment, DepotId depot);

@@ -50,7 +50,8 @@ void ReachabilityReporter::report_silent_depots(const ClusterView& cluster) {
     silent_since_[id] = previous.try_emplace(id, now).first->second;
     if (now - silent_since_[id] >= kMinSilence) request.add_depots(id);
   }
-  if (request.depots().empty()) return;
+  for (const DepotId id : depots_.list_slow_depots()) request.add_slow_depots(id);
+  if (request.depots().empty() && request.slow_depots().empty()) return;
   meta_.call_async(op::kReportUnreachableDepots, kRootShard, request, {.timeout = kInterval},
                    [](const Result<pb::Empty>&) {});
 }

@@ -26,7 +26,8 @@ class ReachabilityReporter {
     std::future<bool> has_reply;
   };
 
-  /// Reports the depots that are up but do not answer this client, as behind a firewall.
+  /// Reports the depots that are up but do not answer this client, as behind a firewall, and
+  /// those that are slow.
   void report_silent_depots(const ClusterView& cluster);
   /// Contacts each depot that another client cannot reach, or that cannot reach its own address.
   void contact_doubted_depots(const ClusterView& cluster);

@@ -36,6 +36,14 @@ const pb::DepotHealth& get_flapping_health() {
   return kHealth;
 }
 
+pb::DepotHealth make_latency_report(std::string_view client_name) {
+  pb::DepotHealth health;
+  health.set_condition(pb::DepotHealth::CONDITION_IMPAIRED);
+  health.set_cause(
+      fmt::format("it answers client '{}' much later than the rest of its tier", client_name));
+  return health;
+}
+
 Duration get_published_outage(const pb::DepotInfo& depot) {
   if (depot.state() != pb::DEPOT_STATE_DOWN) return {};
   // Before format version 3, the field keeps whatever a registration has stated.
@@ -50,6 +58,12 @@ bool has_space_changed(const pb::DepotInfo& published, const pb::DepotHeartbeatR
 }
 
 }  // namespace
+
+void DepotMonitor::Report::update_health(const pb::DepotHealth& new_health, TimePoint now) {
+  if (end_time <= now || health.cause() == new_health.cause()) {
+    *this = {new_health, now + kReportLifetime};
+  }
+}
 
 DepotMonitor::DepotMonitor(LeaderContext& context)
     : context_(context), space_update_time_(context.get_time()) {
@@ -74,6 +88,7 @@ void DepotMonitor::handle_event(const std::any& event) {
   Observation& depot = depots_.at(change.registered_depot);
   depot.silent_since = depot.out_of_service_since = context_.get_time();
   depot.heartbeat.reset();
+  depot.duplicate = {};
 }
 
 void DepotMonitor::handle_heartbeat(const Caller& /*caller*/, pb::DepotHeartbeatRequest request,
@@ -88,7 +103,12 @@ void DepotMonitor::handle_heartbeat(const Caller& /*caller*/, pb::DepotHeartbeat
   if (request.health().cause().size() > kMaxCauseSize) {
     request.mutable_health()->mutable_cause()->resize(kMaxCauseSize);
   }
-  if (request.is_refused()) {
+  if (request.is_refused() && !request.duplicate_address().empty()) {
+    pb::DepotHealth health;
+    health.set_cause(fmt::format("a process at {} has its name or a copy of its data_dir",
+                                 request.duplicate_address().substr(0, kMaxCauseSize)));
+    observation.duplicate.update_health(health, now);
+  } else if (request.is_refused()) {
     observation.refusal = {request.health(), now + kReportLifetime};
   } else if (request.instance_id() != observation.published->instance_id()) {
     return callback(make_error(
@@ -108,16 +128,16 @@ void DepotMonitor::handle_client_report(const Caller& caller,
                                         pb::ReportUnreachableDepotsRequest request,
                                         ReplyCallback<pb::Empty> callback) {
   const TimePoint now = context_.get_time();
-  const pb::DepotHealth health = make_client_report(caller.name);
-  for (const DepotId id : request.depots()) {
-    const auto depot = depots_.find(id);
-    if (depot == depots_.end()) continue;
-    // The first client stays named while it reports, as each change makes a new map.
-    Report& report = depot->second.client_report;
-    if (report.end_time <= now || report.health.cause() == health.cause()) {
-      report = {health, now + kReportLifetime};
+  const auto record_reports = [&](const auto& ids, Report Observation::* member,
+                                  const pb::DepotHealth& health) {
+    for (const DepotId id : ids) {
+      const auto depot = depots_.find(id);
+      if (depot != depots_.end()) (depot->second.*member).update_health(health, now);
     }
-  }
+  };
+  record_reports(request.depots(), &Observation::client_report, make_client_report(caller.name));
+  record_reports(request.slow_depots(), &Observation::latency_report,
+                 make_latency_report(caller.name));
   callback(pb::Empty());
 }
 
@@ -158,13 +178,18 @@ pb::DepotState DepotMonitor::infer_state(const Observation& depot, TimePoint now
 }
 
 const pb::DepotHealth& DepotMonitor::infer_health(const Observation& depot, TimePoint now) const {
-  if (now - depot.silent_since >= kDownTimeout) return depot.refusal.get_health(now);
+  if (now - depot.silent_since >= kDownTimeout) {
+    return (now < depot.refusal.end_time ? depot.refusal : depot.duplicate).get_health(now);
+  }
   if (!depot.heartbeat) return depot.published->health();
   const pb::DepotHealth& own_health = depot.heartbeat->health();
   if (own_health.condition() != pb::DepotHealth::CONDITION_OK) return own_health;
   if (now < depot.client_report.end_time) return depot.client_report.health;
   const bool has_recent_outage = now - depot.outages.end_time < get_repair_delay();
-  return has_recent_outage && is_flapping(depot) ? get_flapping_health() : own_health;
+  if (has_recent_outage && is_flapping(depot)) return get_flapping_health();
+  if (now < depot.latency_report.end_time) return depot.latency_report.health;
+  return now < depot.duplicate.end_time && !own_health.is_unchecked() ? depot.duplicate.health
+                                                                      : own_health;
 }
 
 bool DepotMonitor::is_space_update_due(TimePoint now) const {
@@ -214,9 +239,7 @@ void DepotMonitor::tick() {
     update.set_id(id);
     update.set_state(state);
     update.set_outage_ms(outage / 1ms);
-    if (health.condition() != pb::DepotHealth::CONDITION_OK || health.is_unchecked()) {
-      *update.mutable_health() = health;
-    }
+    if (health.ByteSizeLong() != 0) *update.mutable_health() = health;
     has_new_space ? copy_space(*depot.heartbeat, update) : copy_space(published, update);
     *update.mutable_file_system() =
         has_new_space ? depot.heartbeat->file_system() : published.file_system();

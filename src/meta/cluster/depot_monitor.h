@@ -42,6 +42,8 @@ class DepotMonitor final : public LeaderService {
     pb::DepotHealth health;
     TimePoint end_time;
 
+    /// The first sender stays named while it reports, as each change makes a new map.
+    void update_health(const pb::DepotHealth& new_health, TimePoint now);
     const pb::DepotHealth& get_health(TimePoint now) const {
       return now < end_time ? health : pb::DepotHealth::default_instance();
     }
@@ -61,7 +63,9 @@ class DepotMonitor final : public LeaderService {
     std::optional<pb::DepotHeartbeatRequest> heartbeat;
     /// From a process that could not register under the depot's name.
     Report refusal;
+    Report duplicate;  ///< Likewise, but at another address.
     Report client_report;
+    Report latency_report;
     OutageHistory outages;
   };
 

@@ -60,6 +60,16 @@ def create_single_copy_file(cluster):
     check_precondition(False, "ssd-0 stores no file")
 
 
+def test_status_reports_refused_duplicate(cluster):
+    """The warning names the depot, and ends with the second process."""
+    cluster.create(*CLUSTER_OPTIONS)
+    with run_copied_daemon(cluster, "ssd-0", name="ssd-0"):
+        assert wait_until(lambda: "depot ssd-0: a process at" in
+                          cluster.run_exnode("status", check=False).stdout, 20)
+        assert cluster.get_health() != "ok"
+    assert wait_until(lambda: cluster.get_health() == "ok", 20)
+
+
 def test_duplicate_depot_name_does_not_replace_paused_depot(cluster):
     """A depot returns to service after a pause of 4 s, whatever other depots were started."""
     path, _ = create_single_copy_file(cluster)
