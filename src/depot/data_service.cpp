@@ -256,7 +256,8 @@ void DataService::handle_append(const rpc::Identity& /*peer*/, pb::AppendRequest
     const Status status = reserve_.admit_append(request, payload.size(), [&] {
       return store_.append(request.allocation(), request.offset(), payload,
                            {request.checksums().data(), size_t(request.checksums_size())},
-                           is_large ? kLargeAppendModes[request.priority()] : CacheMode::kBuffered);
+                           is_large ? kLargeAppendModes[request.priority()] : CacheMode::kBuffered,
+                           ignores_capacity(request));
     });
     if (!status || !request.sync()) return complete(status);
     if (is_foreground)

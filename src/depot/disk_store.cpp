@@ -76,7 +76,8 @@ Result<std::shared_ptr<AllocationFile>> DiskStore::open_existing_file(Allocation
 }
 
 Status DiskStore::append(AllocationId id, uint64_t offset, const Buffer& bytes,
-                         std::span<const uint32_t> checksums, CacheMode mode) {
+                         std::span<const uint32_t> checksums, CacheMode mode,
+                         bool ignores_capacity) {
   TRY(check_recovered());
   Entry entry = get_entry(id).value_or(Entry());
   TRY(entry.check_writable(id));
@@ -91,7 +92,7 @@ Status DiskStore::append(AllocationId id, uint64_t offset, const Buffer& bytes,
                       offset, id);
   }
   const uint64_t added_size = get_stored_size(offset + bytes.size()) - get_stored_size(offset);
-  TRY(begin_append(id, offset, added_size));
+  TRY(begin_append(id, offset, added_size, ignores_capacity));
   const auto write = [&]() -> Result<AllocationEnd> {
     const auto file =
         TRY(offset == 0 ? directory_.open_allocation(id, true) : open_existing_file(id));
@@ -106,9 +107,10 @@ Status DiskStore::append(AllocationId id, uint64_t offset, const Buffer& bytes,
   return finish_append(id, end, added_size);
 }
 
-Status DiskStore::begin_append(AllocationId id, uint64_t offset, uint64_t reserved_size) {
+Status DiskStore::begin_append(AllocationId id, uint64_t offset, uint64_t reserved_size,
+                               bool ignores_capacity) {
   const std::lock_guard lock(mutex_);
-  if (options_.capacity_bytes > 0 && reserved_size > 0 &&
+  if (options_.capacity_bytes > 0 && reserved_size > 0 && !ignores_capacity &&
       used_bytes_ + reserved_size > options_.capacity_bytes) {
     return make_error(ErrorCode::kNoSpace, "the depot is full: {} of {} bytes are used",
                       used_bytes_, options_.capacity_bytes);

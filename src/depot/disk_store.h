@@ -50,7 +50,7 @@ class DiskStore final : public AllocationStore {
   /// Offset 0 creates the allocation. `checksums` is as in pb::AppendRequest. After a failure the
   /// allocation is unchanged.
   Status append(AllocationId id, uint64_t offset, const Buffer& bytes,
-                std::span<const uint32_t> checksums, CacheMode mode);
+                std::span<const uint32_t> checksums, CacheMode mode, bool ignores_capacity = false);
 
   /// Starts making all of the allocation durable; a following flush() completes that. After a
   /// failure the allocation refuses appends and syncs; it is damaged if its own file failed.
@@ -144,7 +144,8 @@ class DiskStore final : public AllocationStore {
 
   Result<Entry> get_entry(AllocationId id) const;
   Result<Entry> get_writable_entry(AllocationId id) const;
-  Status begin_append(AllocationId id, uint64_t offset, uint64_t reserved_size);
+  Status begin_append(AllocationId id, uint64_t offset, uint64_t reserved_size,
+                      bool ignores_capacity);
   Status finish_append(AllocationId id, const Result<AllocationEnd>& end, uint64_t reserved_size);
   Result<std::shared_ptr<AllocationFile>> open_existing_file(AllocationId id);
   Status sync_names();

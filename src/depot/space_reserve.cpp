@@ -8,7 +8,9 @@ namespace exnode::depot {
 namespace {
 
 SpaceClass get_space_class(const pb::AppendRequest& request) {
-  if (request.reserve_access() == pb::RESERVE_ACCESS_COMPACTION) return SpaceClass::kCompaction;
+  if (request.reserve_access() == pb::RESERVE_ACCESS_COMPACTION || ignores_capacity(request)) {
+    return SpaceClass::kCompaction;
+  }
   if (request.reserve_access() == pb::RESERVE_ACCESS_RECOVERY ||
       request.priority() == pb::PRIORITY_REPAIR) {
     return SpaceClass::kRecovery;
@@ -28,10 +30,12 @@ Status SpaceReserve::admit_append(const pb::AppendRequest& request, uint64_t siz
   const StoreUsage usage = TRY(store_.get_usage());
   const uint64_t reserved_bytes =
       get_min_free_bytes(usage.capacity_bytes, get_space_class(request));
-  if (usage.free_bytes < reserved_bytes + required_bytes) {
+  const uint64_t free_bytes =
+      ignores_capacity(request) ? usage.file_system.free_bytes() : usage.free_bytes;
+  if (free_bytes < reserved_bytes + required_bytes) {
     return make_error(ErrorCode::kNoSpace,
                       "the depot is full: appends require {} bytes, {} are free and {} reserved",
-                      required_bytes, usage.free_bytes, reserved_bytes);
+                      required_bytes, free_bytes, reserved_bytes);
   }
   return append();
 }

@@ -9,6 +9,10 @@
 
 namespace exnode::depot {
 
+inline bool ignores_capacity(const pb::AppendRequest& request) {
+  return request.reserve_access() == pb::RESERVE_ACCESS_FILE_SYSTEM;
+}
+
 /// Refuses the appends that would take space which is reserved for another SpaceClass (I11).
 /// Placement cannot ensure that: the cluster map is seconds old, and an open segment keeps growing.
 /// Thread-safe.

@@ -19,8 +19,9 @@ bool is_usable(const pb::DepotInfo& depot, const PlacementOptions& options) {
 }
 
 bool has_space(const pb::DepotInfo& depot, const PlacementOptions& options) {
-  return depot.free_bytes() >
-         get_reserved_bytes(depot, options.space_class) + options.fragment_length;
+  const uint64_t free_bytes =
+      options.ignores_capacity ? depot.file_system().free_bytes() : depot.free_bytes();
+  return free_bytes > get_reserved_bytes(depot, options.space_class) + options.fragment_length;
 }
 
 bool is_impaired(const pb::DepotInfo& depot) {
@@ -368,7 +369,8 @@ Result<std::vector<std::vector<DepotId>>> Placer::place_segments(const pb::Polic
   for (const std::string_view name : list_tiers(policy, options.is_staged)) {
     const auto tier = tiers_->by_name.find(name);
     if (tier == tiers_->by_name.end()) continue;
-    if (name != policy.tier() && options.space_class == SpaceClass::kUser && lacks_coding_space()) {
+    if (name != policy.tier() && options.space_class == SpaceClass::kUser &&
+        (options.skips_staging_tier || lacks_coding_space())) {
       continue;
     }
     auto copysets = tier->second.select_copysets(empty_selection, options, count, random);

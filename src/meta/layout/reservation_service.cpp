@@ -253,36 +253,42 @@ Result<const pb::Policy*> ReservationService::find_policy(PolicyId id) {
   return policy;
 }
 
-Result<pb::OpenSegmentsRequest> ReservationService::place_segments(
+Result<ReservationService::Plan> ReservationService::place_segments(
     const pb::ReserveRequest& request, uint32_t count, SpaceClass space_class) {
   const pb::Policy& policy = *TRY(find_policy(request.policy()));
   const bool is_staged = request.is_staged() && policy.data_count() > 1;
-  const PlacementOptions options{
+  PlacementOptions options{
       .is_staged = is_staged,
       .space_class = space_class,
       .excluded_depots = TRY(get_excluded_depots(request.excluded_depots())),
       .fragment_length = get_geometry(make_segment(policy, is_staged, {}))
                              .get_fragment_length(0, request.compaction_length())};
-  pb::OpenSegmentsRequest command;
-  if (space_class == SpaceClass::kCompaction) {
-    const std::vector<DepotId> depots = TRY(place_compaction(policy, options));
-    *command.add_segments() = make_segment(policy, is_staged, depots);
-    return command;
+  if (space_class == SpaceClass::kCompaction) return place_compaction(policy, options);
+  if (is_staged && space_class == SpaceClass::kUser) {
+    options.skips_staging_tier = !TRY(staging_limit_.admit_segments(policy, count));
   }
+  Plan plan;
+  if (space_class == SpaceClass::kRecovery) plan.reserve_access = pb::RESERVE_ACCESS_RECOVERY;
   const auto copysets = TRY(placer_->place_segments(policy, options, count, random_));
   for (const std::vector<DepotId>& depots : copysets) {
-    *command.add_segments() = make_segment(policy, options.is_staged, depots);
+    *plan.command.add_segments() = make_segment(policy, options.is_staged, depots);
   }
-  return command;
+  return plan;
 }
 
-Result<std::vector<DepotId>> ReservationService::place_compaction(const pb::Policy& policy,
-                                                                  const PlacementOptions& options) {
+Result<ReservationService::Plan> ReservationService::place_compaction(const pb::Policy& policy,
+                                                                      PlacementOptions options) {
   const std::pair layout(policy.id(), options.is_staged);
   auto depots = placer_->place_segment(policy, options, random_);
+  const auto make_plan = [&]() -> Result<Plan> {
+    Plan plan{.reserve_access = options.ignores_capacity ? pb::RESERVE_ACCESS_FILE_SYSTEM
+                                                         : pb::RESERVE_ACCESS_COMPACTION};
+    *plan.command.add_segments() = make_segment(policy, options.is_staged, TRY(std::move(depots)));
+    return plan;
+  };
   if (depots || depots.error().code != ErrorCode::kNoSpace) {
     compaction_stalls_.erase(layout);
-    return depots;
+    return make_plan();
   }
   const TimePoint now = context_.get_time();
   CompactionStall& stall =
@@ -292,8 +298,13 @@ Result<std::vector<DepotId>> ReservationService::place_compaction(const pb::Poli
   }
   if (now - stall.start_time <
       kMinCompactionStallRenewals * get_renewal_interval(placer_->get_cluster()))
-    return depots;
-  return placer_->place_across_tiers(policy, options, random_);
+    return make_plan();
+  depots = placer_->place_across_tiers(policy, options, random_);
+  if (!depots) {
+    options.ignores_capacity = true;
+    depots = placer_->place_segment(policy, options, random_);
+  }
+  return make_plan();
 }
 
 Result<ReservationService::Plan> ReservationService::plan_segments(
@@ -303,21 +314,17 @@ Result<ReservationService::Plan> ReservationService::plan_segments(
     return make_error(ErrorCode::kBusy, "session {:x} has {} open reservations", session,
                       held->second);
   }
-  if (request.compaction_length() != 0) {
-    auto command = TRY(place_segments(request, 1, SpaceClass::kCompaction));
-    return Plan{std::move(command), pb::RESERVE_ACCESS_COMPACTION};
-  }
+  if (request.compaction_length() != 0) return place_segments(request, 1, SpaceClass::kCompaction);
   const uint32_t count = std::clamp(request.count(), 1U, kMaxReserveCount);
-  auto command = place_segments(
+  auto plan = place_segments(
       request, count,
       request.priority() == pb::PRIORITY_MIGRATION ? SpaceClass::kMigration : SpaceClass::kUser);
-  if (!command && command.error().code == ErrorCode::kNoSpace && request.is_reclaiming_space() &&
+  if (!plan && plan.error().code == ErrorCode::kNoSpace && request.is_reclaiming_space() &&
       context_.get_time() >= next_recovery_grant_time_) {
     next_recovery_grant_time_ = context_.get_time() + kRecoveryGrantInterval;
-    return Plan{TRY(place_segments(request, 1, SpaceClass::kRecovery)),
-                pb::RESERVE_ACCESS_RECOVERY};
+    return place_segments(request, 1, SpaceClass::kRecovery);
   }
-  return Plan{TRY(std::move(command))};
+  return plan;
 }
 
 Result<pb::OpenReplacementRequest> ReservationService::plan_replacement(

@@ -6,6 +6,7 @@
 #include <random>
 
 #include "exnode/placement.h"
+#include "meta/layout/staging_limit.h"
 #include "meta/leader_service.h"
 #include "proto/layout.pb.h"
 #include "proto/layout_records.pb.h"
@@ -58,11 +59,11 @@ class ReservationService : public LeaderService {
 
   const Placer& get_placer();
   Result<const pb::Policy*> find_policy(PolicyId id);
-  Result<pb::OpenSegmentsRequest> place_segments(const pb::ReserveRequest& request, uint32_t count,
-                                                 SpaceClass space_class);
-  /// Uses other tiers once the layout's own has lacked its reserve for a while (I11).
-  Result<std::vector<DepotId>> place_compaction(const pb::Policy& policy,
-                                                const PlacementOptions& options);
+  Result<Plan> place_segments(const pb::ReserveRequest& request, uint32_t count,
+                              SpaceClass space_class);
+  /// Once the layout's tier has lacked its reserve for a while, uses other tiers, or else exceeds
+  /// the depots' configured capacity (I11).
+  Result<Plan> place_compaction(const pb::Policy& policy, PlacementOptions options);
   Result<Plan> plan_segments(SessionId session, const pb::ReserveRequest& request);
   Result<pb::OpenReplacementRequest> plan_replacement(const pb::SegmentRecord* record,
                                                       const pb::ReserveFragmentRequest& request);
@@ -83,6 +84,7 @@ class ReservationService : public LeaderService {
   absl::btree_set<ReservationId> closing_queue_;
   /// By policy and is_staged.
   absl::flat_hash_map<std::pair<PolicyId, bool>, CompactionStall> compaction_stalls_;
+  StagingLimit staging_limit_{context_};
   bool is_closing_ = false;
   TimePoint next_expiry_check_time_;
   TimePoint next_recovery_grant_time_;

@@ -4,6 +4,7 @@
 #include "meta/namespace/inode_table.h"
 #include "meta/work/data_loss.h"
 #include "meta/work/job_discovery.h"
+#include "meta/work/space_budget.h"
 
 namespace exnode::meta {
 namespace {
@@ -45,7 +46,7 @@ void QueuePlanner::schedule_retry(InodeId inode) {
 }
 
 bool QueuePlanner::is_cool(const pb::Task& task) const {
-  if (get_queue_kind(queue_.id()) != QueueKind::kStaged) return true;
+  if (get_queue_kind(queue_.id()) != QueueKind::kStaged || skips_cooling_) return true;
   // The absolute value keeps a backward step of the wall clock from deferring a task for long.
   const auto get_age = [now = context_.get_wall_time_ns()](int64_t time_ns) {
     return std::chrono::nanoseconds(std::abs(now - time_ns));
@@ -113,6 +114,10 @@ QueuePlanner::Plan QueuePlanner::plan_order(uint64_t max_bytes) {
   OrderBuilder builder(*snapshot, *cluster, queue_, max_bytes, shared_.unrepairable_segments,
                        shared_.sources.of_compaction);
   const QueueKind kind = get_queue_kind(queue_.id());
+  if (const pb::Policy* policy = cluster->find_policy(queue_.policy());
+      policy != nullptr && kind == QueueKind::kStaged) {
+    skips_cooling_ = queue_.task_bytes() > get_migration_limit(*policy, *cluster) / 2;
+  }
   // Coding staged bytes and rewriting also serve to merge adjacent extents.
   if (shared_.has_local_migrators && kind != QueueKind::kStaged && kind != QueueKind::kRewrite &&
       get_unplanned_bytes() >= kMinOrdersForLocality * max_bytes) {

@@ -119,6 +119,7 @@ class QueuePlanner {
   std::vector<InodeId> completed_inodes_;
   size_t claimed_range_count_ = 0;
   uint64_t planned_bytes_ = 0;  ///< The sum over `passes_`.
+  bool skips_cooling_ = false;  ///< The backlog is near the StagingLimit, at which writers wait.
 
   InodeId cursor_;
   InodeId restart_inode_ = kNoInode;  ///< Where the cursor goes next, for tasks added behind it.

@@ -175,8 +175,8 @@ uint64_t QueueScheduler::get_order_size(const Queue& queue, const pb::Policy& po
   uint64_t size = std::max(
       std::clamp(record.task_bytes() / kOrdersPerBacklog, kMinOrderBytes, kLargeOrderBytes),
       record.task_bytes() / kLargeOrdersPerBacklog);
-  const uint64_t available_bytes =
-      std::min(queue.planner.get_unplanned_bytes(), space_budget_.get_total_limit(policy));
+  const uint64_t available_bytes = std::min(queue.planner.get_unplanned_bytes(),
+                                            get_migration_limit(policy, *context_.get_cluster()));
   const uint64_t fair_size = available_bytes * get_busy_shard_count(queue) /
                              (kMinOrdersPerMigrator * std::max<size_t>(migrator_count, 1));
   size = std::min(size, std::max(fair_size, kMinOrderBytes));

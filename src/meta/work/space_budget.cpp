@@ -33,6 +33,11 @@ uint64_t get_shard_share(const pb::Policy& policy, const ClusterView& cluster,
 
 }  // namespace
 
+uint64_t get_migration_limit(const pb::Policy& policy, const ClusterView& cluster) {
+  return get_shard_share(policy, cluster, SpaceClass::kMigration) / get_fragment_count(policy) *
+         policy.data_count();
+}
+
 uint64_t SpaceBudget::get_order_limit(const pb::Policy& policy) {
   const uint64_t pending_bytes = tiers_[policy.tier()].count_bytes(context_.get_time());
   const auto cluster = context_.get_cluster();
@@ -46,11 +51,6 @@ uint64_t SpaceBudget::get_order_limit(const pb::Policy& policy) {
                      get_shard_share(policy, *cluster, SpaceClass::kRecovery) / kRecoveryDivisor);
   }
   return std::max(limit / get_fragment_count(policy) * policy.data_count(), stripe_size);
-}
-
-uint64_t SpaceBudget::get_total_limit(const pb::Policy& policy) const {
-  return get_shard_share(policy, *context_.get_cluster(), SpaceClass::kMigration) /
-         get_fragment_count(policy) * policy.data_count();
 }
 
 void SpaceBudget::start_order(const pb::Policy& policy, uint64_t byte_count) {

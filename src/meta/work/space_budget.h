@@ -7,6 +7,9 @@
 
 namespace exnode::meta {
 
+/// Returns the limit on the logical bytes of all of one shard's orders for `policy` together.
+uint64_t get_migration_limit(const pb::Policy& policy, const ClusterView& cluster);
+
 /// Limits the bytes that a shard has ordered for a tier and that the cluster map does not show yet.
 /// A reservation checks only the map, so without this limit concurrent orders would fill the
 /// headroom for user writes. Sizes are logical bytes of the given policy.
@@ -16,8 +19,6 @@ class SpaceBudget {
 
   /// Returns the size limit of the next order, or 0 if it must wait.
   uint64_t get_order_limit(const pb::Policy& policy);
-  /// Returns the limit on all of the shard's orders together.
-  uint64_t get_total_limit(const pb::Policy& policy) const;
   void start_order(const pb::Policy& policy, uint64_t byte_count);
   void finish_order(const pb::Policy& policy, uint64_t byte_count);
 

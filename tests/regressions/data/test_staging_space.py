@@ -5,7 +5,7 @@ import os
 import time
 
 from support import (KIB, MIB, capture_error, check_precondition, create_directory,
-                     make_depot_option, wait_until)
+                     make_depot_option, wait_until, write_files)
 
 STRIPE_SIZE = 6 * 256 * KIB
 
@@ -36,3 +36,15 @@ def test_full_capacity_tier_does_not_fill_ssd_tier(cluster):
     assert wait_until(lambda: not capture_error(mirrored_path.write_bytes, bytes(8 * MIB)), 45), (
         f"policy 'capacity' accepted {file_count} MiB with {available_mib} MiB "
         f"available, and policy 'mirror' has {get_available_mib(cluster.mounts[0])} MiB left")
+
+
+def test_burst_of_short_files_leaves_staging_tier(cluster):
+    """A burst of 98 MiB stages no more on `ssd` than a tier for 60 MiB can take."""
+    cluster.create("--no-throttle", make_depot_option(ssd=4, capacity=3))
+    cluster.add_setting([f"capacity-{index}" for index in range(3)], "capacity = '32MiB'")
+    cluster.run_exnode("policy", "create", "small", "--coding", "2+1", "--tier", "capacity",
+                       "--staging-tier", "ssd")
+    cluster.run_exnode("policy", "set", ".", "small")
+    error = capture_error(write_files, cluster.mounts[0] / "file", 250, 400 * KIB)
+    is_freed = wait_until(lambda: cluster.get_used_mib("ssd") < 3, 30)
+    assert is_freed, f"{cluster.get_used_mib('ssd')} MiB stay on ssd; the burst ended with {error=}"
