@@ -1,13 +1,20 @@
-# K49: some depot faults are detected or repaired late (open)
+# K49: a slow depot left health `ok`
 
 **Found by.** The documents already admitted it.
 
-**Symptom.** A depot that adds 200 ms leaves health `ok`. A drain can wait for a worker that a limited
-copy holds.
+**Symptom.** A depot that added 200 ms slowed its tier, and `status` said nothing.
 
-**Cause.** The probes' threshold is 3 s, and no worker is reserved for repair. A depot that only some
-clients cannot reach is not rebuilt, as documented.
+**Cause.** The probes' threshold is 3 s.
 
-**Fix.** None was tried.
+**Fix.** Mounts compare the least latency of each depot's last 16 consecutive small appends with the
+tier's median, and report outliers, which become `impaired`. That covers the disk and the network. The
+migrators' probes were rejected: they skip the disk, and run on threads of low priority.
 
-**Test.** `tests/regressions/data/test_known_issues.py`. It shows the latency case only.
+**Not a defect.** A copy under a job's bandwidth limit holds no worker, but sleeps on its own thread.
+One that [users' latency](../job-latency-feedback.md) limits does, so a drain takes turns with it. That
+was read from the code, and not measured.
+
+**Test.** `tests/regressions/data/test_depot_latency.py`.
+
+**Cost.** One mount's bad link to one depot makes it `impaired`, as an unreachable one already did
+(reasoned).

@@ -14,5 +14,7 @@ checksum, which the depot verifies. See also D3.
 **Test.** `tests/regressions/data/test_misdirected_fragment.py`.
 
 **Cost.** Depot format version 2. Each read of an older allocation also reads up to 16 checksum blocks,
-and a truncated one serves nothing (reasoned). The scrub and older clients cannot check older
-allocations.
+and a truncated one serves nothing (reasoned).
+
+**Still open.** The scrub and older clients cannot check older allocations, since they send no fragment
+checksum. No fix was tried: refusing those clients would end rolling upgrades.

@@ -4,14 +4,17 @@
 
 **Symptom.** 144 MiB were accepted with 23 MiB available, and `mirror` then had no space.
 
-**Cause.** Between the users' reserve and that of migration, bytes were staged but never coded.
+**Cause.** Between the users' reserve and that of migration, bytes were staged but never coded. A burst
+could also stage more than the tier holds before coding began.
 
-**Fix.** There they are staged on the policy's own tier, which limits them, and where compaction codes
-them.
+**Fix.** Between the reserves, bytes are staged on the policy's own tier, which limits them, and where
+compaction codes them. Above, each shard limits its staged backlog to its share of the tier's space. A
+burst that left 93 MiB on the staging tier left 168 KiB.
 
-**Still open.** A burst that starts above that level can stage more than the tier holds before coding
-begins. That needs each shard's backlog counted against the tier, which was not tried.
+**Wrong guess.** The burst's first test required that no file stay staged. Those on the full tier itself
+are coded at about one in 2 s, and harm no other tier, so it now measures the staging tier.
 
-**Test.** `tests/regressions/data/test_staging_space.py`; `tests/regressions/data/test_known_issues.py`.
+**Test.** `tests/regressions/data/test_staging_space.py`.
 
-**Cost.** Short writes to such a tier have its latency (reasoned).
+**Cost.** Near the limit, short writes wait for coding, for up to 10 s at a time: that burst of 57 MiB
+took 25 s.

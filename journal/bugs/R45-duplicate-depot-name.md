@@ -6,8 +6,8 @@
 
 **Cause.** Only a depot that was up kept its name.
 
-**Fix.** At another address, the name is free only once its depot is lost. `status` still does not list
-the refused process; its log names the cause.
+**Fix.** At another address, the name is free only once its depot is lost. The refused process reports
+its address, and `status` warns of it without changing the original's condition.
 
 **Test.** `tests/regressions/data/test_duplicate_depot_name.py`.
 

@@ -13,6 +13,9 @@ saves the writes that lie wholly within them.
 could not split a range (XC2, XC3). Saving every byte within the extents tore a write that crosses the
 end of the file, which five cases of `tests/integration/test_write_back.py` showed.
 
+**Limit.** Where a refused write has replaced an unsaved overwrite, its bytes are saved, as after a
+short write.
+
 **Test.** `tests/regressions/data/test_overwrite_at_quota.py`.
 
 **Cost.** Reasoned: 16 bytes for each unsaved write. A refused batch costs layout queries and a second

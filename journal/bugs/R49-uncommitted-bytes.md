@@ -7,7 +7,10 @@
 **Cause.** Only the writer reported a segment's written length.
 
 **Fix.** The shard also takes it from the lengths in renewals, so compaction counts those bytes as dead.
-Unsynced bytes at a depot's own crash are still not counted.
+
+**Still open.** Unsynced bytes at a depot's own crash are not counted. No fix was tried. The depot cannot
+truncate them by itself, since a damaged index looks the same (I6), and a longer length in its renewals
+would hide missing bytes.
 
 **Test.** `tests/regressions/data/test_uncommitted_tail.py`. The layout model now expects these bytes in
 the index of sparse segments.
