@@ -31,9 +31,12 @@ bool is_opened_by_ring(pid_t thread) {
   return call && (call->is_kernel_worker || call->number == SYS_io_uring_enter);
 }
 
-/// Returns whether a write with the open `flags` must be saved before it returns.
-bool is_synchronous_write(const MountState& mount, const OpenFile& file, int flags) {
-  return (flags & O_DSYNC) != 0 || file.may_close_without_flush || !mount.receives_syncfs;
+/// Returns why a write must be saved before it returns, if it must. `has_sync_flag` is O_DSYNC.
+std::optional<FlushCause> find_flush_cause(const MountState& mount, const OpenFile& file,
+                                           bool has_sync_flag) {
+  if (has_sync_flag) return FlushCause::kWrite;
+  if (file.may_close_without_flush || !mount.receives_syncfs) return FlushCause::kPlainWrite;
+  return std::nullopt;
 }
 
 /// After a descriptor's close, only the table of an io_uring instance may still have the file.
@@ -72,7 +75,7 @@ Result<pb::Inode> open_handle(Request& request, InodeId inode, fuse_file_info& i
   file.opening_thread = access.can_write ? get_process_id(request.caller.pid) : request.caller.pid;
   file.updates_atime = (info.flags & O_NOATIME) == 0;
   file.may_close_without_flush = access.can_write && is_opened_by_ring(request.caller.pid);
-  file.is_synchronous = is_synchronous_write(mount, file, info.flags);
+  file.is_synchronous = (info.flags & O_DSYNC) != 0;
   detect_direct_writer(request, file, info.flags);
   mount.handles.add_opening(file);
   info.direct_io = 1;
@@ -230,7 +233,7 @@ Status write_directly(Request& request, InodeId inode, std::string_view bytes, o
   if (placement == kUnsupported) return make_posix_error(EOPNOTSUPP);
   detect_ring_registration(file, request.caller.pid);
   detect_direct_writer(request, file, info.flags);
-  const bool is_synchronous = is_synchronous_write(request.mount, file, info.flags);
+  const auto flush_cause = find_flush_cause(request.mount, file, (info.flags & O_DSYNC) != 0);
   const auto write_record = [&](std::string_view record) -> Status {
     TRY(prepare_write(request, file));
     const std::stop_token stop_token = request.get_stop_token();
@@ -241,7 +244,7 @@ Status write_directly(Request& request, InodeId inode, std::string_view bytes, o
       return placement == kAtOffset ? file.contents->write(offset, record, stop_token)
                                     : file.contents->write_exclusive(offset, record, stop_token);
     }));
-    return is_synchronous ? flush_file(request, file, FlushCause::kWrite) : Status();
+    return flush_cause ? flush_file(request, file, *flush_cause) : Status();
   };
   TRY(placement == kAppend ? file.append_joiner.append_part(write, bytes, write_record)
                            : write_record(bytes));
@@ -250,7 +253,7 @@ Status write_directly(Request& request, InodeId inode, std::string_view bytes, o
     show_saved_size(request, inode);
   }
   request.mount.kernel_inodes.record_write(inode, offset + bytes.size());
-  if (is_synchronous) show_saved_size(request, inode);
+  if (flush_cause) show_saved_size(request, inode);
   return {};
 }
 
@@ -398,7 +401,8 @@ Status handle_copy_file_range(Request& request, fuse_ino_t /*source_inode*/, off
         }));
     if (get_total_size(chunk) < chunk_size) break;
   }
-  if (target.is_synchronous) TRY(flush_file(request, target, FlushCause::kWrite));
+  if (const auto cause = find_flush_cause(mount, target, target.is_synchronous))
+    TRY(flush_file(request, target, *cause));
   if (mount.pages.may_have_dirty_pages(inode)) return make_posix_error(EOPNOTSUPP);
   if (copied_size > 0) {
     mount.kernel_inodes.record_write(inode, target_offset + copied_size);

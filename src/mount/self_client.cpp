@@ -27,6 +27,7 @@ struct Completion {
   std::mutex mutex;
   std::condition_variable_any finished;
   bool is_finished = false;
+  bool has_synced_pages = false;
   std::optional<struct stat> attributes;
 };
 
@@ -101,17 +102,20 @@ std::optional<Status> SelfClient::write_back_pages(InodeId file) {
   return std::make_optional<Status>();
 }
 
-void SelfClient::sync_pages(InodeId file, const std::stop_token& stop_token, Duration timeout) {
+bool SelfClient::sync_pages(InodeId file, const std::stop_token& stop_token, Duration timeout) {
   const auto completion = std::make_shared<Completion>();
   write_back_threads_.post([this, file, notifier = make_notifier(completion)]() mutable {
     prepare_thread();
     const auto descriptor =
         open_file(mount_point_ / index_name_ / std::to_string(file), O_RDONLY | O_NONBLOCK);
-    if (descriptor) sync_file_range(descriptor->get(), 0, 0, SYNC_FILE_RANGE_WRITE_AND_WAIT);
+    notifier->has_synced_pages =
+        descriptor && sync_file_range(descriptor->get(), 0, 0, SYNC_FILE_RANGE_WRITE_AND_WAIT) == 0;
     notifier.reset();  // The close takes the file's lock.
   });
   std::unique_lock lock(completion->mutex);
-  completion->finished.wait_for(lock, stop_token, timeout, [&] { return completion->is_finished; });
+  return completion->finished.wait_for(lock, stop_token, timeout, [&] {
+    return completion->is_finished;
+  }) && completion->has_synced_pages;
 }
 
 std::optional<bool> SelfClient::query_handle(pid_t thread, int descriptor) {

@@ -60,7 +60,8 @@ class SelfClient {
   std::optional<Status> write_back_pages(InodeId file);
   /// As write_back_pages, for a request that may hold the file's lock. Waits at most `timeout`,
   /// since all threads can be waiting for that lock.
-  void sync_pages(InodeId file, const std::stop_token& stop_token, Duration timeout);
+  /// Returns false if it cannot open `file`, or at a stop or timeout.
+  bool sync_pages(InodeId file, const std::stop_token& stop_token, Duration timeout);
   /// Closes a duplicate of the `descriptor` of `thread`. Returns what the handler of that FLUSH,
   /// which knows the handle, has passed to answer_flush.
   std::optional<bool> query_handle(pid_t thread, int descriptor);

@@ -1,4 +1,4 @@
-// syncfs, sync and the unmount. The kernel has written the mappings' pages before.
+// syncfs, sync and the unmount.
 #include <spdlog/spdlog.h>
 #include <sys/syscall.h>
 
@@ -8,6 +8,21 @@
 namespace exnode::mount {
 namespace {
 
+constexpr Duration kPageSyncTimeout = 1min;
+
+/// The kernel's own write-back may skip pages, since Linux 7 promises no integrity for FUSE
+/// (SB_I_NO_DATA_INTEGRITY).
+Status write_back_stores(MountState& mount, const std::stop_token& stop_token) {
+  for (const auto& file : mount.pages.list_open_files()) {
+    if (!file.may_have_dirty_pages() ||
+        mount.self_client.sync_pages(file.inode, stop_token, kPageSyncTimeout))
+      continue;
+    if (stop_token.stop_requested()) return make_error(ErrorCode::kCancelled, "syncfs cancelled");
+    mount.pages.drop_pages(file.inode);  // Needs no path, as after `umount --lazy`.
+  }
+  return {};
+}
+
 Status handle_syncfs(Request& request, fuse_ino_t /*root*/, int /*padding*/) {
   // sync and umount discard the result.
   const auto is_result_ignored = [&] {
@@ -15,6 +30,7 @@ Status handle_syncfs(Request& request, fuse_ino_t /*root*/, int /*padding*/) {
     return (call && (call->number == SYS_sync || call->number == SYS_umount2)) ||
            request.is_caller_terminating();
   };
+  TRY(write_back_stores(request.mount, request.get_stop_token()));
   TRY(request.mount.file_io->flush_all(request.get_stop_token(),
                                        {.is_result_ignored = is_result_ignored}));
   // Linux tells each descriptor that was open at a loss, but this request names none.

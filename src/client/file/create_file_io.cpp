@@ -85,9 +85,12 @@ class OpenFile final : public FileHandle {
     TRY(writer_->wait_for_visibility(stop_token));
     Status status = writer_->get_losses().check_file(exposure_.get_initial_count());
     if (options.cause == FlushCause::kImplicit) return status;
-    if (options.cause == FlushCause::kWrite && !status) return deliver_status(status);
+    const bool is_plain_write = options.cause == FlushCause::kPlainWrite;
+    if ((options.cause == FlushCause::kWrite || is_plain_write) && !status)
+      return deliver_status(status);
     // The bytes that a later session's handles wrote were not drained.
     if (status) TRY(check_session(stop_token));
+    if (is_plain_write) return {};
     Status earlier_status = take_unreported_loss(options);
     if (status) return earlier_status;
     return is_result_ignored(options) ? status : deliver_status(status);

@@ -51,8 +51,9 @@ enum class FlushCause : uint8_t {
   /// A synchronous write. Never gives EAGAIN, since its bytes are queued. Counts only for a loss
   /// older than the handle: the kernel can turn a later error into a short count.
   kWrite,
-  kClose,     ///< Counts only for later closes; see UnreportedLosses::ReportLevel.
-  kImplicit,  ///< Does not count, ignores losses older than the handle, and never gives EAGAIN.
+  kPlainWrite,  ///< As kWrite, without O_DSYNC. Ignores losses older than the handle.
+  kClose,       ///< Counts only for later closes; see UnreportedLosses::ReportLevel.
+  kImplicit,    ///< Does not count, ignores losses older than the handle, and never gives EAGAIN.
 };
 
 struct FlushOptions {

@@ -77,15 +77,21 @@ def test_unmount_ends_process_and_source_is_exnode(cluster):
     assert wait_until(lambda: not cluster.list_processes()["mount0"]["running"], 20)
 
 
-@pytest.mark.parametrize("is_mapped", [False, pytest.param(True, marks=pytest.mark.xfail(
-    reason="K8: a mount without a loop device gets no SYNCFS request", strict=False))])
-def test_syncfs_saves_writes_without_block_device(cluster, is_mapped):
+def create_cluster_without_block_device(cluster):
+    """Returns the process of the first mount."""
     cluster.create("--no-throttle", make_depot_option(ssd=4), mount_count=2)
     cluster.stop_processes("mount0")
     process = subprocess.Popen(
         ["setpriv", "--bounding-set=-mknod", "--inh-caps=-mknod", cluster.binary, "mount",
          "--config", cluster.get_config_path("mount0"), "--ready-fd", "1"], stdout=subprocess.PIPE)
     check_precondition(process.stdout.read(1), "the mount did not start without CAP_MKNOD")
+    return process
+
+
+@pytest.mark.parametrize("is_mapped", [False, pytest.param(True, marks=pytest.mark.xfail(
+    reason="K8: a mount without a loop device gets no SYNCFS request", strict=False))])
+def test_syncfs_saves_writes_without_block_device(cluster, is_mapped):
+    process = create_cluster_without_block_device(cluster)
     descriptor = os.open(create_file(cluster.mounts[0] / "file", bytes(6), 0), os.O_RDWR)
     if is_mapped:
         mapping = mmap.mmap(descriptor, 6)
@@ -113,3 +119,38 @@ def test_unmount_waits_for_stores_of_closed_file(cluster):
     with contextlib.suppress(ProcessLookupError):
         os.kill(processes["mount0"]["pid"], signal.SIGKILL)
     assert (cluster.mounts[1] / "file").read_bytes() == b"record"
+
+
+def test_saved_write_without_block_device_ignores_earlier_loss(cluster):
+    create_cluster_without_block_device(cluster)
+    path = create_file(cluster.mounts[0] / "file", b"old\n", USER_ID)
+    cluster.run_exnode("quota", "set", "--user", USER_ID, "--bytes", 100)
+    time.sleep(2)
+    with pytest.raises(OSError, match="quota"), open(path, "ab", buffering=0) as file:
+        file.write(bytes(200))
+    assert capture_error(os.write, os.open(path, os.O_WRONLY | os.O_APPEND), b"new\n") is None
+    assert (cluster.mounts[1] / "file").read_bytes() == b"old\nnew\n"
+
+
+@needs_syncfs_request
+def test_syncfs_saves_stores_while_request_queue_is_congested(cluster):
+    """The kernel's own write-back for syncfs skips files then."""
+    cluster.create("--no-throttle", make_depot_option(ssd=4), mount_count=2)
+    pid = cluster.list_processes()["mount0"]["pid"]
+    device = cluster.mounts[0].stat().st_dev
+    control_directory = cluster.directory / "fusectl"
+    control_directory.mkdir()
+    run_command("mount", "-t", "fusectl", "none", control_directory)
+    connection = control_directory / str(os.major(device) << 20 | os.minor(device))
+    (connection / "congestion_threshold").write_text("1")
+    run_command("umount", control_directory)
+    paths = [create_file(cluster.mounts[0] / str(index), bytes(6), 0) for index in range(5)]
+    mappings = [mmap.mmap(os.open(path, os.O_RDWR), 6) for path in paths]
+    for mapping in mappings:
+        mapping[:] = b"record"
+    descriptor = os.open(cluster.mounts[0], os.O_RDONLY)
+    os.kill(pid, signal.SIGSTOP)
+    threading.Timer(0.2, os.kill, [pid, signal.SIGCONT]).start()
+    assert call_syncfs(descriptor) is None
+    os.kill(pid, signal.SIGKILL)
+    assert [path.read_bytes() for path in cluster.mounts[1].iterdir()] == [b"record"] * len(paths)
