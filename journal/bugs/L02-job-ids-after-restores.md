@@ -17,7 +17,12 @@ the target reached, and was random. That rule could also jump by as little as on
 **Fix:** From format version 3 the jump is 2^20 for each generation gained, plus a fraction of the rise of the
 command's index. Both rise across restores, and two jumps add up to the same as one.
 
+**Second gap (RJ4):** An independent model-run retest made three forced recoveries and then restored the earlier
+backup. The IDs fell, as each recovery adds a step that the restore does not repeat, and every job on a file with an
+explicit policy failed as superseded. No formula can know the lost history, so a shard that receives a lower last ID
+now reports its highest, and shard 0 continues above that. If every shard was restored, none holds a lost ID.
+
 **Test:** `tests/regressions/jobs/test_job_ids_after_restores.py`, whose `delayed_acceptance` case forces the
-two jumps.
+two jumps, and the unit test `JobIdsContinueAboveThoseThatAShardHasSeen`.
 
 **Cost:** None. IDs stop jumping at 2^30, after about 1,000 rollbacks.

@@ -12,3 +12,6 @@ empty one.
 **Test:** `test_purge_keeps_an_empty_mount_point` in `tests/integration/test_package.py`.
 
 **Cost:** None.
+
+**RJ5,** from an independent model-run retest: the purge also failed if such a directory was a symbolic link. It now
+keeps the link (`test_purge_keeps_a_symbolic_link`).

@@ -12,3 +12,11 @@ outlasted the promised second by far.
 **Test:** `tests/regressions/jobs/test_pause_of_slow_copy.py`.
 
 **Cost:** The unfinished orders are copied again after the resume.
+
+## Found by an independent model-run retest
+
+**RJ2:** A new limit of 10 kB/s did not slow the orders that were already claimed. A lower limit now ends them too.
+
+**RJ3:** After a pause the source depot still served the reads that it had received, for 10 s at 3 MB/s. That is
+at most the read-ahead of each worker, 16 MiB, at background priority. No byte is moved, and requests cannot be
+withdrawn, so it stays; `docs/internals/jobs.md` says so.

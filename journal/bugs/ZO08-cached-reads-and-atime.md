@@ -6,7 +6,9 @@
 
 **Cause:** The kernel serves cached pages without a request, and keeps no access time for FUSE files.
 
-**Fix:** While rules use access times, a file counts as read from a handle's first page read until its release.
+**Fix:** While rules use access times, a file counts as read from its first page read until its last close.
+The first version counted only the handle that had filled the pages; an independent model-run retest showed that
+overlapping opens defeated it (RJ1).
 
 **Rejected:** Dropping the pages once in each interval would be exact, but a drop can detach pinned pages (R10).
 

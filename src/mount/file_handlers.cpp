@@ -78,6 +78,7 @@ Result<pb::Inode> open_handle(Request& request, InodeId inode, fuse_file_info& i
   file.is_synchronous = (info.flags & O_DSYNC) != 0;
   detect_direct_writer(request, file, info.flags);
   mount.handles.add_opening(file);
+  mount.access_times.add_handle(inode, file.updates_atime);
   info.direct_io = 1;
   info.keep_cache = 1;
   mount.synchronizer.synchronize_inode(record, stop_token);
@@ -91,7 +92,7 @@ void close_handle(MountState& mount, const fuse_file_info& info) {
   if (file.access.can_read && file.access.can_write && !mount.pages.may_have_dirty_pages(inode)) {
     mount.mapped_writes.remove_copies(inode, {0, UINT64_MAX});
   }
-  if (file.is_page_reader) mount.access_times.remove_page_reader(inode);
+  mount.access_times.remove_handle(inode, file.updates_atime);
   mount.handles.remove_opening(file);
   mount.handles.destroy_handle(info);
   mount.open_inodes.release(inode);
@@ -170,7 +171,7 @@ void reply_with_buffers(Request& request, const BufferList& buffers) {
 Status handle_read(Request& request, fuse_ino_t inode, size_t size, off_t offset,
                    fuse_file_info* info) {
   MountState& mount = request.mount;
-  auto& file = get_handle<OpenFile>(info);
+  const auto& file = get_handle<OpenFile>(info);
   const std::stop_token stop_token = request.get_stop_token();
   const client::ReadOptions options{.bypasses_cache = (info->flags & O_DIRECT) != 0};
   // Only a read into the page cache has no lock owner.
@@ -181,9 +182,7 @@ Status handle_read(Request& request, fuse_ino_t inode, size_t size, off_t offset
   if (file.updates_atime && (!options.bypasses_cache || mount.access_times.is_used_by_rules())) {
     mount.access_times.record_access(record);
   }
-  if (fills_pages && file.updates_atime && !file.is_page_reader.exchange(true)) {
-    mount.access_times.add_page_reader(record);
-  }
+  if (fills_pages) mount.access_times.record_page_fill(inode);
   const BufferList bytes =
       TRY(fills_pages ? read_pages(request, file, range, options)
                       : file.contents->read(offset, size, stop_token, options));

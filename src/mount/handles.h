@@ -36,7 +36,6 @@ struct OpenFile final : Handle {
   AppendJoiner append_joiner;
   pid_t opening_thread = 0;
   bool updates_atime = false;
-  std::atomic<bool> is_page_reader = false;    ///< See AccessTimes::add_page_reader.
   std::atomic<bool> is_direct_writer = false;  ///< It is writable, and has had O_DIRECT.
   std::atomic<bool> has_closed_descriptor = false;
   std::atomic<bool> may_close_without_flush = false;  ///< So each write is saved before it returns.

@@ -94,3 +94,13 @@ def test_purge_keeps_an_empty_mount_point(mount_point):
     postrm = (Path(__file__).parents[2] / "packaging/postrm").read_text()
     output = run_command("unshare", "--mount", "sh", "-ec", script, "sh", mount_point, postrm)
     assert output == f"{mount_point} is a mountpoint\n"
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="a mount namespace needs root")
+def test_purge_keeps_a_symbolic_link():
+    script = """for path in /etc /run /var/lib /var/log; do mount -nt tmpfs none $path; done
+        mkdir /run/disk; ln -s /run/disk /var/lib/exnode
+        sh -c "$1" postrm purge
+        readlink /var/lib/exnode"""
+    postrm = (Path(__file__).parents[2] / "packaging/postrm").read_text()
+    assert run_command("unshare", "--mount", "sh", "-ec", script, "sh", postrm) == "/run/disk\n"

@@ -3,6 +3,8 @@
 #include <spdlog/spdlog.h>
 #include <sys/stat.h>
 
+#include "common/hash_tables.h"
+
 namespace exnode::client {
 namespace {
 
@@ -42,24 +44,34 @@ void AccessTimes::record_access(const pb::Inode& inode) {
   has_updates_ = true;
 }
 
-void AccessTimes::add_page_reader(const pb::Inode& inode) {
+void AccessTimes::add_handle(InodeId inode, bool updates_atime) {
   const std::lock_guard lock(mutex_);
-  PageReaders& readers = page_readers_[inode.id()];
-  ++readers.count;
-  readers.seen_version = std::max(readers.seen_version, inode.version());
+  OpenFile& file = open_files_[inode];
+  ++file.handle_count;
+  if (updates_atime) ++file.updating_handle_count;
 }
 
-void AccessTimes::remove_page_reader(InodeId inode) {
+void AccessTimes::remove_handle(InodeId inode, bool updates_atime) {
   const std::lock_guard lock(mutex_);
-  if (--page_readers_.at(inode).count == 0) page_readers_.erase(inode);
+  OpenFile& file = open_files_.at(inode);
+  if (updates_atime) --file.updating_handle_count;
+  if (--file.handle_count == 0) open_files_.erase(inode);
+  shrink_sparse_table(open_files_);
+}
+
+void AccessTimes::record_page_fill(InodeId inode) {
+  const std::lock_guard lock(mutex_);
+  open_files_.at(inode).has_pages = true;
 }
 
 void AccessTimes::record_page_reads() {
   const Duration interval(std::min<int64_t>(rule_interval_ns_, kRelatimeIntervalNs));
   if (!is_used_by_rules() || Clock::now() < page_read_time_ + interval) return;
   page_read_time_ = Clock::now();
-  for (const auto& [inode, readers] : page_readers_) {
-    updates_.try_emplace(inode, Update{get_wall_time_ns(), readers.seen_version});
+  for (const auto& [inode, file] : open_files_) {
+    if (!file.has_pages || file.updating_handle_count == 0) continue;
+    // The access follows any explicit time that the file has now.
+    updates_.try_emplace(inode, Update{get_wall_time_ns(), UINT64_MAX});
     has_updates_ = true;
   }
 }

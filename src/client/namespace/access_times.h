@@ -22,10 +22,12 @@ class AccessTimes {
   /// Returns true if the policy engine depends on access times, which are then kept fresher.
   bool is_used_by_rules() const { return rule_interval_ns_ != 0; }
   void record_access(const pb::Inode& inode);
-  /// The kernel reads cached pages without a request. So while rules use access times, `inode`
-  /// counts as read from this call until the matching remove_page_reader.
-  void add_page_reader(const pb::Inode& inode);
-  void remove_page_reader(InodeId inode);
+  // The kernel reads cached pages without a request, and keeps them until the last close. So while
+  // rules use access times, a file with such pages counts as read while it has a handle that
+  // `updates_atime`.
+  void add_handle(InodeId inode, bool updates_atime);
+  void remove_handle(InodeId inode, bool updates_atime);
+  void record_page_fill(InodeId inode);
   /// Updates `inode` with an access time that is not saved yet.
   void overlay_attributes(pb::Inode& inode);
   /// Ensures that no earlier access overwrites an access time that the caller is about to set.
@@ -38,9 +40,10 @@ class AccessTimes {
     bool is_in_flight = false;
   };
 
-  struct PageReaders {
-    size_t count = 0;
-    uint64_t seen_version = 0;
+  struct OpenFile {
+    uint32_t handle_count = 0;
+    uint32_t updating_handle_count = 0;
+    bool has_pages = false;
   };
 
   void run(std::stop_token stop_token);
@@ -53,8 +56,8 @@ class AccessTimes {
   std::mutex mutex_;
   std::condition_variable_any changed_;
   absl::flat_hash_map<InodeId, Update> updates_;
-  absl::flat_hash_map<InodeId, PageReaders> page_readers_;
-  TimePoint page_read_time_;  ///< Of the last updates for `page_readers_`.
+  absl::flat_hash_map<InodeId, OpenFile> open_files_;
+  TimePoint page_read_time_;  ///< Of the last updates for `open_files_`.
   std::atomic<bool> has_updates_ = false;
   bool is_closing_ = false;
   std::jthread thread_;

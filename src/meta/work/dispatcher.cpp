@@ -25,6 +25,13 @@ constexpr size_t kMaxWakeCount = 16;
 /// While both have work, copies get one claim in this many and repairs get the rest.
 constexpr uint64_t kClaimsPerCopy = 4;
 
+/// Returns whether `queue` no longer allows a copy that was planned under `planned_limit`.
+bool must_end_copy(const pb::WorkQueue& queue, uint64_t planned_limit) {
+  const uint64_t limit = queue.spec().bandwidth_limit();
+  return queue.state() == pb::WorkQueue::STATE_CANCELLED || is_paused(queue) ||
+         (limit != 0 && (planned_limit == 0 || limit < planned_limit));
+}
+
 }  // namespace
 
 Dispatcher::Dispatcher(LeaderContext& context)
@@ -256,6 +263,7 @@ std::optional<pb::Claim> Dispatcher::plan_task_copy(ActiveClaim& active) {
   active.queue = plan->order.queue();
   active.ranges = std::move(plan->ranges);
   active.byte_count = plan->byte_count;
+  active.bandwidth_limit = queues_.find_queue(active.queue)->spec().bandwidth_limit();
   for (const pb::Segment& segment : plan->order.segments()) active.sources.push_back(segment.id());
   queues_.get_sources().of_tasks.insert(active.sources.begin(), active.sources.end());
   pb::Claim claim;
@@ -383,8 +391,7 @@ void Dispatcher::report_claims(const Caller& caller, pb::ReportClaimsRequest req
     const auto entry = claims_.find(id);
     const pb::WorkQueue* queue =
         entry == claims_.end() ? nullptr : queues_.find_queue(entry->second.queue);
-    if (entry == claims_.end() ||
-        (queue && (queue->state() == pb::WorkQueue::STATE_CANCELLED || is_paused(*queue)))) {
+    if (entry == claims_.end() || (queue && must_end_copy(*queue, entry->second.bandwidth_limit))) {
       reply.add_expired(id);
     } else {
       entry->second.deadline = context_.get_time() + kClaimTimeout;

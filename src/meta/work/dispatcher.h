@@ -50,7 +50,8 @@ class Dispatcher : public LeaderService {
     std::vector<SegmentId> sources;
     std::vector<FileRange> ranges;
     uint64_t byte_count = 0;
-    SegmentId segment = 0;  ///< For a repair.
+    uint64_t bandwidth_limit = 0;  ///< Of the queue's job, when the copy was planned.
+    SegmentId segment = 0;         ///< For a repair.
     bool is_rebalancing = false;
     std::optional<Compactor::Sources> compaction;
   };

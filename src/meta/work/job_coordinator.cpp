@@ -2,6 +2,7 @@
 
 #include "meta/work/job_discovery.h"
 #include "meta/work/job_table.h"
+#include "meta/work/policy_editor.h"
 
 namespace exnode::meta {
 namespace {
@@ -20,6 +21,7 @@ bool JobCoordinator::should_defer_call() const {
 }
 
 void JobCoordinator::tick() {
+  report_lost_job();
   if (context_.get_shard_id() != kRootShard) return reconcile_shard_jobs();
   if (!std::exchange(has_resumed_, true)) resume_jobs();
   end_lost_jobs();
@@ -72,6 +74,18 @@ void JobCoordinator::reconcile_shard_jobs() {
         context_.propose(op::kReconcileJobs, *table, pb::PRIORITY_FOREGROUND,
                          [this](const Result<pb::Empty>&) { is_reconciling_ = false; });
       });
+}
+
+void JobCoordinator::report_lost_job() {
+  const pb::JobTable table = load_shard_jobs(*context_.get_snapshot());
+  if (table.last_lost_job() == 0 || table.version() == reported_table_version_) return;
+  reported_table_version_ = table.version();
+  pb::JobReference request;
+  request.set_job(table.last_lost_job());
+  context_.call_shard(op::kRaiseLastJob, kRootShard, request,
+                      [this](const Result<pb::Empty>& reply) {
+                        if (!reply) reported_table_version_ = 0;
+                      });
 }
 
 void JobCoordinator::update_run(JobId id) {

@@ -32,6 +32,8 @@ class JobCoordinator : public LeaderService {
   /// Ends the jobs that other shards still run although shard 0 has lost them.
   void end_lost_jobs();
   void reconcile_shard_jobs();
+  /// Tells shard 0 of a job ID that this shard has seen and shard 0 has lost.
+  void report_lost_job();
   void update_run(JobId id);
   Result<pb::Job> describe_job(const Caller& caller, uint64_t id) const;
   /// Answers the waiters whose deadline has passed, and those of `ended_job`.
@@ -44,6 +46,7 @@ class JobCoordinator : public LeaderService {
   bool has_resumed_ = false;
   bool is_skipping_jobs_ = false;
   bool is_reconciling_ = false;
+  uint64_t reported_table_version_ = 0;
   std::map<JobId, std::shared_ptr<JobRun>> runs_;
   std::list<Waiter> waiters_;
 };

@@ -210,6 +210,10 @@ Result<pb::Empty> set_shard_jobs(CommandContext& context, const pb::JobTable& ta
   pb::JobTable current;
   current.set_version(table.version());
   current.set_last_job(table.last_job());
+  const JobId highest_job = std::max(previous.last_job(), previous.last_lost_job());
+  if (context.format_version >= 3 && highest_job > table.last_job()) {
+    current.set_last_lost_job(highest_job);
+  }
   current.set_recovery_rank(previous.recovery_rank());
   current.set_rollback_count(previous.rollback_count());
   QueueEditor editor(context);

@@ -234,6 +234,15 @@ Result<pb::Empty> skip_lost_jobs(CommandContext& context, const pb::Empty& /*req
   return pb::Empty();
 }
 
+Result<pb::Empty> raise_last_job(CommandContext& context, const pb::JobReference& request) {
+  pb::JobTable table = load_job_table(context.store);
+  if (request.job() <= table.last_job()) return pb::Empty();
+  table.set_last_job(request.job());
+  table.set_version(context.index);
+  context.store.store(make_work_key(WorkTable::kJobTable), table);
+  return pb::Empty();
+}
+
 Result<pb::JobTable> get_job_table(QueryContext& context, const pb::Empty& /*request*/) {
   return load_job_table(context.store);
 }

@@ -32,6 +32,8 @@ bool may_have_lost_jobs(const Reader& store);
 /// shards, and gives the table a version that replaces that history's tables. Fails the active
 /// jobs.
 Result<pb::Empty> skip_lost_jobs(CommandContext& context, const pb::Empty& request);
+/// Raises the next job ID above one of a lost history that a shard reports.
+Result<pb::Empty> raise_last_job(CommandContext& context, const pb::JobReference& request);
 
 Result<pb::JobTable> get_job_table(QueryContext& context, const pb::Empty& request);
 Result<pb::LastJobReply> get_last_job(QueryContext& context, const pb::Empty& request);

@@ -45,6 +45,7 @@ void register_jobs(Registry& registry) {
   registry.add_command(op::kSetJobStage, set_job_stage);
   registry.add_command(op::kSettleJob, settle_job);
   registry.add_command(op::kSkipLostJobs, skip_lost_jobs);
+  registry.add_command(op::kRaiseLastJob, raise_last_job);
   registry.add_service<JobCoordinator, JobChanged>();
   registry.add_leader_call(op::kGetJob, &JobCoordinator::get_job);
   registry.add_leader_call(op::kListJobs, &JobCoordinator::list_jobs);

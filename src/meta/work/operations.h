@@ -42,6 +42,8 @@ inline constexpr Operation<pb::JobTable, pb::Empty> kReconcileJobs{
     {344, "reconcile_jobs", Kind::kIdempotentCommand, kInternal, 3}};
 inline constexpr Operation<pb::InodeBatch, pb::Empty> kRecordAbandonedFiles{
     {345, "record_abandoned_files", Kind::kIdempotentCommand, kInternal, 3}};
+inline constexpr Operation<pb::JobReference, pb::Empty> kRaiseLastJob{
+    {346, "raise_last_job", Kind::kIdempotentCommand, kMeta, 3}};
 inline constexpr Operation<pb::Empty, pb::Empty> kSkipLostJobs{
     {349, "skip_lost_jobs", Kind::kIdempotentCommand, kInternal, 2}};
 

@@ -1,4 +1,4 @@
-"""A pause of a job whose orders take many seconds."""
+"""A pause or a new limit of a job whose orders take many seconds."""
 
 import os
 import re
@@ -7,7 +7,8 @@ import time
 from support import MIB, check_precondition, make_depot_option, wait_until
 
 
-def test_pause_ends_current_copies(cluster):
+def create_slow_file(cluster):
+    """Returns the content of `file`, whose only copy takes 8 s to read."""
     cluster.create("--meta-shards=1", "--depot-capacity=500MiB",
                    make_depot_option(ssd=3, capacity=1))
     cluster.run_exnode("policy", "create", "source", "--copies=1", "--tier=capacity")
@@ -19,6 +20,21 @@ def test_pause_ends_current_copies(cluster):
     path.write_text(re.sub("bandwidth_limit = .*", "bandwidth_limit = '1MB/s'", path.read_text()))
     cluster.start_all()
     check_precondition(wait_until(lambda: cluster.get_health() == "ok", 30), "health is not ok")
+    return content
+
+
+def test_lower_limit_ends_current_copies(cluster):
+    create_slow_file(cluster)
+    job_id, = cluster.query_json("migrate", "file", "--policy=mirror")["jobs"]
+    time.sleep(1)
+    cluster.run_exnode("job", "limit", job_id, "10kB/s")
+    time.sleep(15)
+    job = cluster.query_json("job", "list")["jobs"][0]
+    assert job["state"] == "running" and job["bytes"] < 4 * MIB, job
+
+
+def test_pause_ends_current_copies(cluster):
+    content = create_slow_file(cluster)
 
     def get_job():
         return cluster.query_json("job", "list")["jobs"][0]

@@ -42,6 +42,8 @@ def test_file_that_is_read_is_not_demoted(cluster):
     for _ in range(45):
         for path, function in readers.items():
             function(descriptors[path])
+            previous, descriptors[path] = descriptors[path], os.open(path, os.O_RDONLY)
+            os.close(previous)
         time.sleep(0.4)
     check_precondition(get_policy(mount / "idle") == "two", "the rule did not move the idle file")
     demoted_names = [path.name for path in readers if get_policy(path) != "mirror"]

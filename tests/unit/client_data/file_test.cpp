@@ -1,3 +1,4 @@
+#include <gmock/gmock.h>
 #include <unistd.h>
 
 #include <thread>
@@ -200,7 +201,9 @@ TEST_F(FileTest, AppendDuringAReadDoesNotAppearAsAHole) {
       EXPECT_TRUE(handle->append("two", {}) && handle->write(6, "three", {}));
     });
   };
-  EXPECT_EQ(join_to_string(handle->read(0, 20, {}, {.observer = write_after_wait}).value()), "one");
+  // The background write-back may commit the second append before the read continues.
+  EXPECT_THAT(join_to_string(handle->read(0, 20, {}, {.observer = write_after_wait}).value()),
+              testing::AnyOf("one", "onetwo", "onetwothree"));
   EXPECT_EQ(read_range(*handle, 0, 20), "onetwothree");
 }
 

@@ -87,6 +87,19 @@ TEST_F(JobTest, RecursiveJobEndsWithoutWaitingForTick) {
   expect_no_leftover_records();
 }
 
+TEST_F(JobTest, JobIdsContinueAboveThoseThatAShardHasSeen) {
+  pb::JobTable table;  // Of a history that shard 0 has lost.
+  table.set_version(1);
+  table.set_last_job(5000);
+  call(op::kSetShardJobs, 1, table);
+  table.set_version(2);
+  table.set_last_job(10);
+  call(op::kSetShardJobs, 1, table);
+  shards_.advance_time(1s);
+
+  EXPECT_EQ(start_job(kRootInode, kCapacity), 5001);
+}
+
 TEST_F(JobTest, NonRecursiveJobChangesOnlyItsRoots) {
   create_tree(2);
   pb::StartJobRequest request = make_job_request(files_[0].directory, kCapacity);
