@@ -1,4 +1,4 @@
-# K22: `getxattr` returns an old ACL (open)
+# K22: `getxattr` returns an old ACL
 
 **Found by.** The project's own documents listed it.
 
@@ -7,7 +7,13 @@ Access checks use the new one.
 
 **Cause.** The kernel caches ACLs without a timeout, and these paths send no request.
 
-**Tried.** Nothing new was built. Invalidating on a timer makes the kernel ignore overlapping replies
-and check an old mode, which is worse.
+**Fix.** `AclExpiry` invalidates an inode about 300 ms after the kernel has fetched its ACL, and before the mount
+reports to a new leader. A plain timer had been rejected, as the kernel ignores the replies that overlap an
+invalidation and checks its old mode. So the mount first confirms that mode, under a lease.
 
-**Test.** `tests/regressions/names/test_stale_kernel_state.py`, expected to fail.
+**What remains.** Reasoned: the ACL stays while the mount is paused or has no lease, and if the mount cannot walk to
+an inode whose mode is unconfirmed.
+
+**Test.** `tests/regressions/names/test_stale_kernel_state.py`.
+
+**Cost.** Reasoned: one notification for each inode whose ACL the kernel fetches, as `ls -l` makes it do.

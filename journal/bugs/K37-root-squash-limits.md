@@ -8,8 +8,16 @@ root. A mount's key gives all files.
 **Cause.** The check read only mode bits. Under `default_permissions` the kernel decides those three
 calls without a request. Mounts are trusted to state their users.
 
-**Fix.** ACLs now apply, through `PermissionCheck`. Nothing was tried for the rest.
+**Fix.** ACLs now apply, through `PermissionCheck`. The kernel sends a GETATTR before each permission check if the
+attributes have no timeout. So a squashed mount grants none, reads the caller's system call from `/proc`, and refuses
+that request. To tell the directory that a path ends at from those that it passes, it resolves the path itself.
 
-**Test.** `tests/regressions/names/test_access_checks.py`, with an expected failure for the three calls.
+**Given up:** a caller that the mount cannot trace, and `io_uring`. `fuse_permission` (`fs/fuse/dir.c`) sends
+no access mask under `default_permissions`, which `FUSE_POSIX_ACL` forces, so this GETATTR equals that of `stat`. The
+expected failure is the trial. A mount's key stays trusted: only the host knows which user makes a call.
 
-**Cost.** Reasoned: squashed root fetches the extended attributes of inodes that have any.
+**Test.** `tests/regressions/names/test_access_checks.py` compares squashed root's answers with those of `nobody`.
+The expected failure is in `tests/regressions/mount/test_pid_namespace.py`.
+
+**Cost.** Reasoned: a squashed mount serves two requests for each path component instead of one, and reads `/proc` for
+root's. Squashed root fetches the extended attributes of inodes that have any.

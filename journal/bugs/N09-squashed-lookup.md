@@ -1,4 +1,4 @@
-# N9: on Linux 6.1, a refused lookup invalidates a user's directory (open)
+# N9: on Linux 6.1, a refused lookup invalidates a user's directory (partly fixed)
 
 **Found by.** An independent model-run test of the client.
 
@@ -8,8 +8,12 @@ container lost its volume.
 **Cause.** Root squash refuses in LOOKUP, and `fuse_dentry_revalidate` takes that error for an invalid
 dentry.
 
-**Tried.** Nothing was built. Answering the lookup would let root into an open directory below a private
-one, unless every request checks all ancestors.
+**Fix.** The common calls with one path are refused earlier, in the GETATTR of the closed directory
+([K37](K37-root-squash-limits.md)), which invalidates nothing.
 
-**Test.** `tests/regressions/names/test_access_checks.py`, expected to fail on Linux 6.1. This port was
-run only on Linux 7.3, where it passes.
+**What remains.** Other calls, such as `rename` and `execve`, and callers that the mount cannot trace are still refused
+in LOOKUP. Answering it would let root into an open directory below a private one.
+
+**Test.** `tests/regressions/names/test_access_checks.py`, with an expected failure for the remainder.
+
+**Cost.** That of K37.

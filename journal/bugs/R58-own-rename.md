@@ -1,4 +1,4 @@
-# R58: a mount serves old names during its own rename (partly fixed)
+# R58: a mount serves old names during its own rename
 
 **Found by.** An independent model-run test of the metadata core, and one of the mount.
 
@@ -16,14 +16,14 @@ transaction, and only one's own is acknowledged early.
 instead of under 10. No test failed; a new test's duration showed it.
 `LeaseTableTest.HolderLearnsTheOriginOfARevocation` now covers it.
 
-**What remains.** The target's shard of a cross-shard rename finds the caller only by its leases there.
-Without one, a process on the renaming mount can find the old name after another mount has found the new
-one, until `rename` returns (0 to 2 of 40). A required lease would close this, but by reasoning stalls
-each of two mounts that rename to one target for 275 ms; it was not built. A create or unlink has the
-same window (reasoned).
+**Two shards.** The target's shard at first found the caller only by its leases there, and missed it in 0 to 2 of 40
+renames. The command now names the caller's session on that shard, and each shard revokes its name from the caller
+with or without a lease. The mount caches neither name meanwhile, and a revocation of one waits for the kernel's
+timeouts of both. This needs format version 3.
 
-**Test.** `tests/regressions/names/test_own_rename_visibility.py`, with an expected failure for the
-remainder, and `test_competing_renames.py` beside it.
+**What remains.** Reasoned: a create or unlink has the same window, for up to 400 ms and only before it returns.
+
+**Test.** `tests/regressions/names/test_own_rename_visibility.py`, and `test_competing_renames.py` beside it.
 
 **Cost.** Reasoned: that first lookup takes a round trip to the renaming mount, up to 275 ms if it is
 changing the directory again, or 1.3 s if it is paused.

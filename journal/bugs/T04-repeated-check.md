@@ -9,8 +9,7 @@ groups.
 
 **Fix.** It still does for each inode whose checked attributes are unchanged.
 
-**What remains.** Such a caller that is not root gets `EPERM` where it needs `CAP_FOWNER`, since R52
-also in a sticky directory. Relying on the kernel there would reopen R52.
+The same caller's capabilities are [T7](T07-hidden-capabilities.md).
 
 **Test.** `tests/regressions/mount/test_pid_namespace.py`.
 

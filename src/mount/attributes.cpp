@@ -8,6 +8,7 @@
 #include "mount/page_transfers.h"
 #include "mount/permissions.h"
 #include "mount/root_squash.h"
+#include "mount/squashed_calls.h"
 #include "mount/statfs.h"
 #include "mount/system_call.h"
 
@@ -94,7 +95,8 @@ void start_grants() { set_reply_deadline(Clock::now() + kKernelTimeoutSlack); }
 /// Returns 0 for a file that this mount is writing, since a commit changes times and block count.
 double grant_attribute_timeout(MountState& mount, NodeId node, const pb::Inode& record,
                                const struct stat& reported) {
-  if (reported.st_nlink != record.link_count()) return 0;
+  // With root squash, every permission check must reach check_squashed_call.
+  if (reported.st_nlink != record.link_count() || squashes_root(mount)) return 0;
   if (S_ISREG(record.mode())) {
     if (std::cmp_not_equal(reported.st_size, record.size())) return 0;
     const auto file = mount.pages.find_open_file(record.id());
@@ -153,6 +155,7 @@ Status handle_getattr(Request& request, fuse_ino_t inode, fuse_file_info* info) 
   auto found_record = get_record(request, inode);
   if (!found_record) return reply_for_deleted_inode(request, inode, found_record.error());
   const pb::Inode& record = *found_record;
+  TRY(check_squashed_call(request, record));
   // SEEK_END sends a handle. It uses the kernel's size, whether or not this reply is applied.
   if (info != nullptr) {
     client::FileHandle& contents = *get_handle<OpenFile>(info).contents;

@@ -43,6 +43,7 @@ CacheInvalidator::CacheInvalidator(fuse_session* session, client::MetaClient& me
       page_revocations_(
           tasks_,
           [this](const pb::Inode& record) { synchronizer_.confirm_inode(record, stop_token_); }),
+      acl_expiry_(names, timeouts, synchronizer, tasks_, stop_token_),
       tasks_(kMaxInvalidationThreads, "invalidate"),
       idle_files_(meta, names.get_cache(), pages, synchronizer, kLapseMargin,
                   {[this](std::vector<InodeId> inodes, RevocationHold hold) {
@@ -101,6 +102,7 @@ void CacheInvalidator::revoke(std::vector<LeaseKey> keys, std::function<void(siz
     }
     if (key.name.empty()) {
       // The kernel caches ACLs with no timeout, so attributes are invalidated even after theirs.
+      acl_expiry_.remove_inode(key.inode);
       inodes.emplace_back(key.inode, hold_until(std::max(deadline, now + kMaxKernelTimeout)));
       const auto file = pages_.find_open_file(key.inode);
       const auto hold_inode = [&] {
@@ -208,6 +210,9 @@ void CacheInvalidator::revoke_shard(ShardId shard, std::function<void()> done) {
   timers_.post_after(timeouts_.get_latest_deadline() - Clock::now(), [hold] {});
   // A new leader knows of no lease, and acknowledges changes once this revocation is complete.
   idle_files_.revoke_shard(shard, hold);
+  acl_expiry_.expire_shard(
+      shard, start_revocation([whole = std::make_shared<RevocationHold>(hold)] { whole->reset(); },
+                              Clock::now() + kMaxKernelTimeout));
   std::vector<InodeId> batch;
   for (const auto& file : pages_.list_active_files()) {
     if (get_shard(file.inode) != shard) continue;
@@ -302,6 +307,7 @@ void CacheInvalidator::synchronize_files(const std::vector<InodeId>& inodes,
 
 void CacheInvalidator::check_open_files() {
   idle_files_.tick();
+  acl_expiry_.tick();
   absl::flat_hash_map<ShardId, std::vector<InodeId>> renewals;
   for (const auto& file : pages_.list_active_files()) {
     const auto cached = names_.get_cache().find_inode(file.inode);

@@ -7,6 +7,7 @@
 
 #include "client/namespace/namespace_client.h"
 #include "common/task_pool.h"
+#include "mount/acl_expiry.h"
 #include "mount/idle_files.h"
 #include "mount/inode_synchronizer.h"
 #include "mount/kernel_timeouts.h"
@@ -36,6 +37,7 @@ class CacheInvalidator final : public client::LeaseListener {
   void revoke_shard(ShardId shard, std::function<void()> done) override;
   void prepare_shard_revocation() override { timeouts_.suspend_grants(); }
 
+  AclExpiry& get_acl_expiry() { return acl_expiry_; }
   /// Ends the kernel's timeout of an entry in the background.
   void expire_entry(LeaseKey key) { notify_entry(std::move(key), FUSE_LL_EXPIRE_ONLY, nullptr); }
   /// Follows a change of `name` in the directory `node`, or of its attributes if `name` is empty.
@@ -85,6 +87,7 @@ class CacheInvalidator final : public client::LeaseListener {
   absl::flat_hash_map<InodeId, int> expiry_drop_counts_;  ///< Of the tasks in progress.
   absl::flat_hash_map<ShardId, TimePoint> reply_times_;   ///< Of the last successful refresh.
   PageRevocations page_revocations_;                      // Outlives the tasks that use it.
+  AclExpiry acl_expiry_;
   TaskPool tasks_;
   IdleFiles idle_files_;
   rpc::Timer check_timer_;

@@ -174,11 +174,13 @@ Status handle_rename(Request& request, fuse_ino_t source_directory, const char* 
   const auto cached_source = mount.names.get_cache().find_entry(source);
   const auto link_removal = flags == 0 ? TRY(start_link_removal(request, target)) : nullptr;
 
-  // Before another shard shows the target to other mounts, it can revoke only that name.
-  if (get_shard(source_directory) != get_shard(target_directory))
-    mount.timeouts.copy_deadline(source, target);
-
   pb::RenameRequest rename;
+  std::optional<KernelTimeouts::CrossShardRename> cross_shard_rename;
+  if (const ShardId shard = get_shard(target_directory); shard != get_shard(source_directory)) {
+    rename.set_target_session(
+        TRY(mount.meta.get_session(shard, {.stop_token = request.get_stop_token()})));
+    cross_shard_rename.emplace(mount.timeouts, source, target);
+  }
   rename.set_source_directory(source_directory);
   rename.set_source_name(source_name);
   rename.set_target_directory(target_directory);
@@ -186,6 +188,7 @@ Status handle_rename(Request& request, fuse_ino_t source_directory, const char* 
   rename.set_flags(flags);
   const TimePoint start_time = Clock::now();
   const auto reply = TRY(send_rename(request, std::move(rename)));
+  cross_shard_rename.reset();
   if (flags == 0) mount.directory_nodes.record_removal({target_node, target_name}, start_time);
   mount.removed_inodes.add_records(reply);
   mount.inode_count.invalidate_count();

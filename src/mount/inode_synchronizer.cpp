@@ -248,10 +248,28 @@ bool InodeSynchronizer::validate_acls(const pb::Inode& record) {
   return false;
 }
 
+bool InodeSynchronizer::drop_acls(const pb::Inode& record, const std::stop_token& stop_token) {
+  if (!kernel_inodes_.is_current(record.id(), get_attributes(record), SizeCheck::kNone)) {
+    if (pages_.find_open_file(record.id())) return false;
+    if (!synchronize_attributes(record, stop_token)) return true;
+  }
+  invalidate_attributes(record.id());
+  return true;
+}
+
 bool InodeSynchronizer::walk_to_directory(InodeId directory, const std::stop_token& stop_token) {
   const auto path = find_directory_path(directory, stop_token);
   const auto status = path ? self_client_.walk_path(*path, stop_token, kMoveTimeout) : std::nullopt;
   return status && status->st_ino == directory;
+}
+
+InodeId InodeSynchronizer::find_locked_entry(const client::LeaseKey& entry,
+                                             const std::stop_token& stop_token) {
+  auto path = find_directory_path(entry.inode, stop_token);
+  if (!path) return 0;
+  path->push_back(entry.name);
+  const auto status = self_client_.walk_path(std::move(*path), stop_token);
+  return status ? status->st_ino : 0;
 }
 
 Result<SelfClient::Path> InodeSynchronizer::find_directory_path(InodeId directory,

@@ -74,9 +74,15 @@ class InodeSynchronizer {
   /// Returns whether the kernel holds no ACL that is older than `record`, which is the condition
   /// for a timeout. Drops such ACLs if that is safe. Does not block.
   bool validate_acls(const pb::Inode& record);
+  /// Drops the kernel's ACLs once it holds the mode and owner of `record`. Returns false for an
+  /// open file that has yet to get them from its periodic check.
+  bool drop_acls(const pb::Inode& record, const std::stop_token& stop_token);
 
   /// Walks the present path of `directory`, which moves its dentry there. Returns whether it did.
   bool walk_to_directory(InodeId directory, const std::stop_token& stop_token);
+  /// Returns the inode of the kernel's dentry for `entry`, or 0 if that is absent or outdated. A
+  /// request must hold the directory's lock, so that this walk cannot create another dentry.
+  InodeId find_locked_entry(const client::LeaseKey& entry, const std::stop_token& stop_token);
 
  private:
   pb::Inode overlay_record(pb::Inode record);

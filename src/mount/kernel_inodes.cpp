@@ -22,6 +22,7 @@ constexpr Duration kMaxForcedSizeDelay = 2s;
 constexpr Duration kCallerPollInterval = 5ms;
 /// A notification sets the size at once, but may then wait for a page that the waiter has locked.
 constexpr Duration kMaxRaiseDelay = 250ms;
+constexpr size_t kMaxFormerPermissionCount = 16;
 constexpr size_t kMaxFormerSizeCount = 256;
 /// The kernel may cache either of two versions.
 constexpr uint64_t kMixedAclVersion = UINT64_MAX;
@@ -72,6 +73,12 @@ void KernelInodes::record_reply(const struct stat& status, uint64_t version, Rep
     state.attributes = attributes;
     state.min_size = attributes.size;
   }
+  if (reply == Reply::kForced) {
+    stripe.former_permissions.erase(inode);
+  } else if (state.attributes.uid != attributes.uid || state.attributes.mode != attributes.mode) {
+    auto& former = stripe.former_permissions[inode];
+    if (former.size() < kMaxFormerPermissionCount) former.push_back(state.attributes);
+  }
   state.set_attributes(attributes, version);
   state.sweep_count = 0;
   if (!S_ISREG(status.st_mode)) stripe.special_statuses[inode] = status;
@@ -82,6 +89,18 @@ void KernelInodes::record_reply(const struct stat& status, uint64_t version, Rep
   state.forced_reply_time = Clock::now();
   state.min_size = attributes.size;
   wait_for_raises(stripe, lock, inode, attributes.size);
+}
+
+bool KernelInodes::may_have_checked(InodeId inode,
+                                    const std::function<bool(const KernelAttributes&)>& predicate) {
+  Stripe& stripe = get_stripe(inode);
+  const std::lock_guard lock(stripe.mutex);
+  const auto state = stripe.inodes.find(inode);
+  if (state == stripe.inodes.end() || predicate(state->second.attributes)) return true;
+  const auto former = stripe.former_permissions.find(inode);
+  return former != stripe.former_permissions.end() &&
+         (former->second.size() == kMaxFormerPermissionCount ||
+          std::ranges::any_of(former->second, predicate));
 }
 
 void KernelInodes::wait_for_raises(Stripe& stripe, std::unique_lock<std::mutex>& lock,
@@ -246,6 +265,8 @@ bool KernelInodes::forget_inode(InodeId inode, uint64_t count) {
   if (reference_count > 0) return false;
   stripe.inodes.erase(inode);
   stripe.special_statuses.erase(inode);
+  stripe.former_permissions.erase(inode);
+  shrink_sparse_table(stripe.former_permissions);
   shrink_sparse_table(stripe.inodes);
   shrink_sparse_table(stripe.special_statuses);
   static auto& eviction_counter =

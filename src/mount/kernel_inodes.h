@@ -92,6 +92,10 @@ class KernelInodes {
   /// Returns the last reply for an inode that is not a regular file.
   std::optional<struct stat> find_special_status(InodeId inode);
 
+  /// Returns false only if `predicate` holds for no owner and mode that the kernel's permission
+  /// check of a request under the lock of `inode` can have read.
+  bool may_have_checked(InodeId inode,
+                        const std::function<bool(const KernelAttributes&)>& predicate);
   /// Returns whether the kernel certainly holds `attributes`, or does not know `inode`.
   bool is_current(InodeId inode, KernelAttributes attributes, SizeCheck size_check);
   /// Calls `probe` until the kernel holds `attributes` or newer ones, a bounded number of times.
@@ -169,6 +173,8 @@ class KernelInodes {
     std::vector<std::pair<InodeId, uint64_t>> running_raises;  ///< With the size of each.
     absl::flat_hash_map<InodeId, State> inodes;
     absl::flat_hash_map<InodeId, struct stat> special_statuses;
+    /// Those whose owner or mode a reply has replaced since the last forced one.
+    absl::flat_hash_map<InodeId, std::vector<KernelAttributes>> former_permissions;
   };
 
   /// Waits for the calls of raise_size that could undo a change to `size`.

@@ -24,6 +24,26 @@ KernelTimeouts::Mutation::~Mutation() {
   if (--stripe.mutation_counts[key_] == 0) stripe.mutation_counts.erase(key_);
 }
 
+KernelTimeouts::CrossShardRename::CrossShardRename(KernelTimeouts& timeouts, const LeaseKey& source,
+                                                   const LeaseKey& target)
+    : timeouts_(timeouts), keys_{source, target} {
+  for (const LeaseKey& key : keys_) {
+    Stripe& stripe = timeouts_.get_stripe(key);
+    const std::lock_guard lock(stripe.mutex);
+    ++stripe.cross_shard_rename_counts[key];
+  }
+  timeouts_.copy_deadline(source, target);
+  timeouts_.copy_deadline(target, source);
+}
+
+KernelTimeouts::CrossShardRename::~CrossShardRename() {
+  for (const LeaseKey& key : keys_) {
+    Stripe& stripe = timeouts_.get_stripe(key);
+    const std::lock_guard lock(stripe.mutex);
+    if (--stripe.cross_shard_rename_counts[key] == 0) stripe.cross_shard_rename_counts.erase(key);
+  }
+}
+
 Duration KernelTimeouts::grant_attributes(const pb::Inode& record) {
   const LeaseKey key{record.id()};
   Stripe& stripe = get_stripe(key);
@@ -69,7 +89,8 @@ Duration KernelTimeouts::grant_entry(const LeaseKey& key, InodeId inode) {
   Stripe& stripe = get_stripe(key);
   const std::lock_guard lock(stripe.mutex);
   const auto cached = cache_.find_entry(key);
-  if (!cached || cached->inode != inode) return 0s;
+  if (!cached || cached->inode != inode || stripe.cross_shard_rename_counts.contains(key))
+    return 0s;
   const Duration timeout = record_timeout(stripe, key, cached->remaining);
   if (timeout > 0s) stripe.grants.find(key)->inode = inode;
   return timeout;

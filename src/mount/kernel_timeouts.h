@@ -36,6 +36,20 @@ class KernelTimeouts {
     LeaseKey key_;
   };
 
+  /// Covers a rename between two shards, each of which can revoke only its own name. Meanwhile
+  /// neither name gets a timeout, and the revocation of each waits for the timeouts of both.
+  class [[nodiscard]] CrossShardRename {
+   public:
+    CrossShardRename(KernelTimeouts& timeouts, const LeaseKey& source, const LeaseKey& target);
+    CrossShardRename(const CrossShardRename&) = delete;
+    CrossShardRename& operator=(const CrossShardRename&) = delete;
+    ~CrossShardRename();
+
+   private:
+    KernelTimeouts& timeouts_;
+    std::array<LeaseKey, 2> keys_;
+  };
+
   explicit KernelTimeouts(client::MetadataCache& cache) : cache_(cache) {}
 
   /// Returns zero unless `record` is the cached version.
@@ -58,8 +72,6 @@ class KernelTimeouts {
   /// Accounts for a timeout that a rename carried over to `key`. Returns false if no lease covers
   /// it.
   bool adopt_entry(const LeaseKey& key, InodeId inode);
-  /// Makes a revocation of `target` wait as if it had the running timeout of `source`.
-  void copy_deadline(const LeaseKey& source, const LeaseKey& target);
 
   /// Returns the time until which the kernel may serve `key` by itself.
   TimePoint get_deadline(const LeaseKey& key);
@@ -84,8 +96,10 @@ class KernelTimeouts {
     TimePoint generation_start;
     TimePoint latest_deadline;
     absl::flat_hash_map<LeaseKey, int> mutation_counts;
+    absl::flat_hash_map<LeaseKey, int> cross_shard_rename_counts;
   };
 
+  void copy_deadline(const LeaseKey& source, const LeaseKey& target);
   Grant get_grant(const LeaseKey& key);
   Stripe& get_stripe(const LeaseKey& key);
   Duration record_timeout(Stripe& stripe, const LeaseKey& key, Duration remaining_lease);

@@ -28,8 +28,7 @@ Status write_mapped_destination(Request& request, InodeId source, uint64_t offse
   // The submitter of an asynchronous read keeps running.
   const SystemCall call =
       find_system_call(thread, may_be_asynchronous ? 20ms : 1s).value_or(SystemCall());
-  const auto parts =
-      find_mapped_parts(thread, list_buffers(thread, call), mount.self_client.get_device());
+  const auto parts = find_mapped_parts(thread, list_buffers(thread, call), mount.device);
   const auto start_offset = parts.empty() ? std::nullopt : find_start_offset(thread, call, source);
   if (!start_offset) return {};
   const std::string content = client::join_to_string(bytes);

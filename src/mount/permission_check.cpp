@@ -121,11 +121,38 @@ Status PermissionCheck::check_ownership(InodeId inode) {
                                                                 : make_posix_error(EPERM);
 }
 
+bool PermissionCheck::has_implied_capability(const pb::Inode& record,
+                                             std::optional<uint32_t> new_mode) {
+  const auto is_inconclusive = [&](const KernelAttributes& seen) {
+    // Any writer makes the kernel request a mode that only lacks setuid and setgid bits.
+    const uint32_t changed_bits = (seen.mode ^ new_mode.value_or(seen.mode)) & ALLPERMS;
+    return seen.uid == request_.caller.uid || seen.uid != record.uid() ||
+           (changed_bits != 0 && (changed_bits & ~(seen.mode & (S_ISUID | S_ISGID))) == 0);
+  };
+  return relies_on_kernel(record) &&
+         !request_.mount.kernel_inodes.may_have_checked(record.id(), is_inconclusive);
+}
+
+Status PermissionCheck::repeat_ownership_check(InodeId inode, std::optional<uint32_t> new_mode) {
+  Status status = check_ownership(inode);
+  if (status || status.error().posix_errno != EPERM) return status;
+  return has_implied_capability(*TRY(get_record(inode)), new_mode) ? Status() : status;
+}
+
 Status PermissionCheck::check_sticky_bit(InodeId directory) {
   if (is_root()) return {};
   const pb::Inode& record = *TRY(get_record(directory));
   if (!S_ISDIR(record.mode()) || get_mode_bits(record, S_ISVTX) == 0) return {};
-  return check_ownership(directory);
+  Status status = check_ownership(directory);
+  if (status || status.error().posix_errno != EPERM) return status;
+  return has_checked_sticky_bit(record) && has_implied_capability(record) ? Status() : status;
+}
+
+bool PermissionCheck::has_checked_sticky_bit(const pb::Inode& directory) {
+  return !request_.mount.kernel_inodes.may_have_checked(
+      directory.id(), [&](const KernelAttributes& seen) {
+        return (seen.mode & S_ISVTX) == 0 || seen.uid == request_.caller.uid;
+      });
 }
 
 Status PermissionCheck::check_owner_change(InodeId inode, std::optional<uid_t> user,
@@ -136,7 +163,9 @@ Status PermissionCheck::check_owner_change(InodeId inode, std::optional<uid_t> u
   const bool is_permitted = is_owner(record) && user.value_or(record.uid()) == record.uid() &&
                             (!group || *group == record.gid() || request_.is_in_group(*group) ||
                              relies_on_kernel(record));
-  return is_permitted || has_capability(record, CAP_CHOWN) ? Status() : make_posix_error(EPERM);
+  return is_permitted || has_capability(record, CAP_CHOWN) || has_implied_capability(record)
+             ? Status()
+             : make_posix_error(EPERM);
 }
 
 Result<bool> PermissionCheck::can_set_setgid(InodeId inode) {
@@ -162,7 +191,16 @@ Status PermissionCheck::check_removal(const LeaseKey& entry) {
   const pb::Inode& directory = *TRY(get_record(entry.inode));
   if (is_owner(directory) || get_mode_bits(directory, S_ISVTX) == 0) return {};
   const pb::Inode* child = TRY(find_child(entry));
-  return child != nullptr ? check_ownership(child->id()) : Status();
+  if (child == nullptr) return {};
+  Status status = check_ownership(child->id());
+  if (status || status.error().posix_errno != EPERM) return status;
+  // The request names no inode, and the kernel may have checked an earlier one of that name.
+  MountState& mount = request_.mount;
+  const bool has_fowner =
+      has_checked_sticky_bit(directory) && has_implied_capability(*child) &&
+      mount.synchronizer.find_locked_entry(entry, request_.get_stop_token()) == child->id() &&
+      mount.directory_nodes.list_nodes(entry.inode).size() == 1;
+  return has_fowner ? Status() : status;
 }
 
 Status PermissionCheck::check_parent_change(const LeaseKey& entry) {

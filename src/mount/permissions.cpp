@@ -51,7 +51,7 @@ Status check_mode_change(Request& request, PermissionCheck& check,
   const pb::Inode& record = *TRY(check.get_record(change.inode()));
   // The kernel clears setuid bits by such a request, under the identity of any writer but root.
   const uint32_t changed_bits = (record.mode() & ALLPERMS) ^ change.mode();
-  Status ownership = check.check_ownership(record.id());
+  Status ownership = check.repeat_ownership_check(record.id(), change.mode());
   if (changed_bits != 0 && (changed_bits & ~(record.mode() & kSetIdBits)) == 0 &&
       (ownership ? !may_be_in_chmod(request) : !request.is_squashed)) {
     set_cleared_bits(change, record, changed_bits);
@@ -95,9 +95,9 @@ Result<pb::SetAttributesRequest> check_attribute_change(Request& request, Permis
   }
   if (change.has_atime_ns() || change.has_mtime_ns()) {
     constexpr int kTouchFields = FUSE_SET_ATTR_ATIME_NOW | FUSE_SET_ATTR_MTIME_NOW;
-    Status status = check.check_ownership(inode);
-    if (!status && (fields & kTouchFields) == kTouchFields)
-      status = check.check_access(inode, W_OK);
+    const bool is_touch = (fields & kTouchFields) == kTouchFields;
+    Status status = is_touch ? check.check_ownership(inode) : check.repeat_ownership_check(inode);
+    if (!status && is_touch) status = check.check_access(inode, W_OK);
     TRY(std::move(status));
   }
   *change.mutable_preconditions() = check.get_preconditions();

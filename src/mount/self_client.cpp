@@ -177,7 +177,6 @@ std::optional<struct stat> SelfClient::read_cached_attributes(const Path& path) 
     read_status(AT_STATX_DONT_SYNC);
   }
   if (remainder.is_relative()) CHECK(chdir("/") == 0);  // Keeps the mount from staying busy.
-  if (is_found && device_ == 0) device_ = status.st_dev;
   return is_found ? std::optional(status) : std::nullopt;
 }
 

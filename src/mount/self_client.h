@@ -66,8 +66,6 @@ class SelfClient {
   /// which knows the handle, has passed to answer_flush.
   std::optional<bool> query_handle(pid_t thread, int descriptor);
   void answer_flush(pid_t own_thread, bool answer);
-  /// The mount's st_dev, from the first walk.
-  dev_t get_device() const { return device_; }
 
  private:
   void prepare_thread();
@@ -78,7 +76,6 @@ class SelfClient {
   std::shared_mutex mutex_;
   absl::flat_hash_set<pid_t> thread_ids_;
   absl::flat_hash_map<pid_t, std::optional<bool>> answers_;  ///< By thread, during query_handle.
-  std::atomic<dev_t> device_ = 0;
   TaskPool threads_;
   // These wait for locks whose holders may wait for a walk.
   TaskPool lock_threads_;

@@ -77,9 +77,10 @@ Status handle_getxattr(Request& request, fuse_ino_t inode, const char* name, siz
     const PolicyId policy = TRY(names.fetch_inode(inode, request.get_stop_token())).policy();
     return reply_with_value(request, TRY(find_policy(request.mount.meta, policy)).name(), capacity);
   }
-  auto result = name == kAccessAclName || name == kDefaultAclName
-                    ? request.mount.synchronizer.get_acl_xattrs(inode, request.get_stop_token())
-                    : names.get_xattrs(inode, request.get_stop_token());
+  const bool is_acl = name == kAccessAclName || name == kDefaultAclName;
+  if (is_acl) request.mount.invalidator.get_acl_expiry().add_inode(inode);
+  auto result = is_acl ? request.mount.synchronizer.get_acl_xattrs(inode, request.get_stop_token())
+                       : names.get_xattrs(inode, request.get_stop_token());
   // A permission check in a deleted directory asks for its ACL.
   if (!result && result.error().posix_errno == ESTALE &&
       request.mount.kernel_inodes.find_special_status(inode)) {
@@ -106,7 +107,7 @@ Status change_xattr(Request& request, pb::SetXattrRequest change) {
   const InodeId inode = change.inode();
   const bool is_acl = change.name() == kAccessAclName || change.name() == kDefaultAclName;
   const auto send_change = [&](PermissionCheck& check) -> Status {
-    if (is_acl) TRY(check.check_ownership(inode));
+    if (is_acl) TRY(check.repeat_ownership_check(inode));
     if (change.name().starts_with("user.")) {
       TRY(check.check_sticky_bit(inode));
       TRY(check.check_access(inode, W_OK));

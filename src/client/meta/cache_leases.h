@@ -31,6 +31,8 @@ struct LeaseKey {
   bool is_renamed = false;       ///< In a shard's invalidations: the source or target of a rename.
   /// See pb::LeaseKey. For a LeaseListener, nonzero only if the session is this client's.
   SessionId origin_session = 0;
+  /// In a shard's invalidations for a rename between two shards: its caller's session on this one.
+  SessionId renaming_session = 0;
 
   bool operator==(const LeaseKey& other) const {
     return inode == other.inode && name == other.name;

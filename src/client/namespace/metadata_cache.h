@@ -14,7 +14,7 @@
 
 namespace exnode::client {
 
-/// Entry changes do not revoke a directory's lease, so its record is refetched after this long.
+/// A metadata node of an older release revokes no lease on a directory for a change of its entries.
 inline constexpr Duration kDirectoryRecordLifetime = 1s;
 
 /// Inode records, directory entries and extended attributes, each served only under a valid lease.

@@ -35,7 +35,7 @@ Result<T> convert_session_error(Result<T> outcome) {
   return outcome;
 }
 
-/// A lease does not cover a directory's times.
+/// An older metadata node's lease does not cover a directory's times.
 bool has_current_ctime(const pb::Inode& record, int64_t now_ns) {
   const std::chrono::nanoseconds age(now_ns - record.ctime_ns());
   return !S_ISDIR(record.mode()) && std::chrono::abs(age) < kChangeTimeGranularity;

@@ -93,7 +93,7 @@ class NamespaceClient final : public InodeSource {
   Result<pb::MutationReply> mutate_observed_inode(
       const op::Operation<Request, pb::MutationReply>& operation, Request request,
       const std::stop_token& stop_token);
-  /// An entry change revokes no lease on its directory, yet this client must see its own change.
+  /// An older metadata node's reply does not list the directory of an entry as invalidated.
   void erase_unless_reported(InodeId directory, const pb::MutationReply& reply);
   Result<pb::Inode> fetch_record(InodeId inode, CallOptions options);
   void fetch_remote_records(const pb::ReadDirectoryReply& page, std::stop_token stop_token);

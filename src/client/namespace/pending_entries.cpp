@@ -23,11 +23,13 @@ void PendingEntries::finish_command(CommandHandle command, bool is_outcome_known
 
 bool PendingEntries::has_overdue_command(const LeaseKey& entry) {
   const std::lock_guard lock(mutex_);
-  for (const Command& command : commands_) {
-    if (Clock::now() - command.start_time <= kMaxOwnChangeDelay) break;
-    if (std::ranges::count(command.entries, entry) > 0) return true;
-  }
-  return false;
+  const TimePoint now = Clock::now();
+  return std::ranges::any_of(commands_, [&](const Command& command) {
+    const auto& entries = command.entries;
+    return std::ranges::count(entries, entry) > 0 &&
+           (now - command.start_time > kMaxOwnChangeDelay ||
+            get_shard(entries.front().inode) != get_shard(entries.back().inode));
+  });
 }
 
 Status PendingEntries::wait_for_abandoned_command(const LeaseKey& entry,

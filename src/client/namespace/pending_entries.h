@@ -24,7 +24,8 @@ class PendingEntries {
 
   CommandHandle start_command(std::vector<LeaseKey> entries);
   void finish_command(CommandHandle command, bool is_outcome_known);
-  /// Returns whether a command on `entry` has been in flight for over kMaxOwnChangeDelay.
+  /// Returns whether a command on `entry` has been in flight for over kMaxOwnChangeDelay, or has
+  /// entries on two shards, each of which revokes only its own.
   bool has_overdue_command(const LeaseKey& entry);
   /// Returns once no command with an unknown outcome can still change `entry`.
   Status wait_for_abandoned_command(const LeaseKey& entry, const std::stop_token& stop_token);

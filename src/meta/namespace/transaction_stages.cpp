@@ -375,7 +375,7 @@ class StageRunner {
     if (inode != 0) added_entries_.push_back({entry.directory(), inode, type});
 
     const int added_links = int{S_ISDIR(type)} - int{S_ISDIR(entry.type())};
-    pb::Inode& directory = editor_.edit_inode(entry.directory(), added_links != 0);
+    pb::Inode& directory = editor_.edit_inode(entry.directory(), true);
     directory.set_link_count(directory.link_count() + added_links);
     directory.set_entry_count(directory.entry_count() + (inode != 0) - (entry.inode() != 0));
     directory.set_mtime_ns(context_.time_ns);

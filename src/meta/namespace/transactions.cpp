@@ -74,6 +74,10 @@ void annotate_invalidations(CommandContext& context, const Record& record) {
     if (key.name.empty()) continue;
     key.is_renamed = record.kind() == Record::KIND_RENAME;
     key.origin_session = record.session();
+    if (record.target_session() == 0) continue;
+    for (const SessionId session : {record.session(), record.target_session()}) {
+      if (get_shard(session) == context.shard) key.renaming_session = session;
+    }
   }
 }
 
@@ -174,6 +178,7 @@ Result<pb::MutationReply> rename_file(CommandContext& context, const pb::RenameR
   Record record;
   record.set_kind(Record::KIND_RENAME);
   record.set_rename_flags(flags);
+  if (context.format_version >= 3) record.set_target_session(request.target_session());
   TRY(set_entry(*record.mutable_source(), request.source_directory(), request.source_name()));
   TRY(set_entry(*record.mutable_target(), request.target_directory(), request.target_name()));
   return begin_transaction(context, record, request.preconditions());

@@ -174,6 +174,9 @@ LeaseTable::RenamePointer LeaseTable::record_rename(std::span<const LeaseKey> ke
     if (!key.is_renamed) continue;
     rename->keys.push_back(key);
     recent_renames_.find_or_insert(key) = rename;
+    // That session may lease only the name on the other shard.
+    if (key.renaming_session != 0)
+      rename->caller_grants.emplace_back(key.renaming_session, LeaseKey{key.inode, key.name});
     for (const Grants& grants : grants_) {
       for (const LeaseKey& leased : {key, client::make_listing_key(key.inode)}) {
         const auto grant = grants.find(leased);

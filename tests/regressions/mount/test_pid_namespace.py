@@ -7,6 +7,7 @@ import multiprocessing
 import os
 import struct
 import subprocess
+import sys
 import time
 from pathlib import Path
 
@@ -205,3 +206,47 @@ def test_loser_of_rename_race_gets_enoent_outside_pid_namespace(cluster):
         return errors
 
     assert set.union(*run_workers(claim_files, 2)) == {None, "ENOENT"}
+
+
+def enter_sticky_directory(cluster):
+    """Changes to a sticky directory with a file of another user."""
+    directory = create_directory(create_cluster(cluster, has_pid_namespace=True)[0] / "shared")
+    directory.chmod(0o1777)
+    create_file(directory / "file", b"", USER_ID + 1)
+    os.chdir(directory)
+
+
+def is_call_permitted(call, capabilities):
+    result = run_command("setpriv", f"--reuid={USER_ID}", f"--regid={USER_ID}", "--clear-groups",
+                         f"--inh-caps={capabilities}", f"--ambient-caps={capabilities}",
+                         sys.executable, "-Ic", f"import os; os.{call}", check=False, cwd=".")
+    assert result.returncode == 0 or "PermissionError" in result.stderr, result.stderr
+    return result.returncode == 0
+
+
+def test_capabilities_permit_attribute_changes_outside_pid_namespace(cluster):
+    enter_sticky_directory(cluster)
+    for call, capability in [("chmod('file', 0o600)", "+fowner"),
+                             ("utime('file', (1, 1))", "+fowner"),
+                             ("chown('file', 5, 5)", "+chown")]:
+        assert not is_call_permitted(call, "-all"), call
+        assert is_call_permitted(call, capability), call
+
+
+def test_cap_fowner_overrides_sticky_bit_outside_pid_namespace(cluster):
+    enter_sticky_directory(cluster)
+    create_file(Path("other"), b"", USER_ID + 1)
+    for call in ["setxattr('.', 'user.key', b'')", "rename('other', 'file')", "unlink('file')"]:
+        assert not is_call_permitted(call, "-all"), call
+        assert is_call_permitted(call, "+fowner"), call
+
+
+@pytest.mark.xfail(reason="K37: the mount cannot read this caller's system call", strict=True)
+def test_squashed_root_is_refused_chdir_outside_pid_namespace(cluster):
+    directory = create_cluster(cluster, has_pid_namespace=True)[0] / "directory"
+    directory.mkdir(0o700)
+    cluster.run_exnode("client", "squash-root", "mount0")
+    check_precondition(wait_until(lambda: capture_error(os.listdir, directory), 30),
+                       "root was not squashed within 30 s")
+    time.sleep(0.5)  # The kernel's timeouts from before the squash run out.
+    assert capture_error(os.chdir, directory) == "EACCES"

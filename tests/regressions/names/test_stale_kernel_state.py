@@ -16,7 +16,6 @@ def start_cluster(cluster):
     return cluster.mounts
 
 
-@pytest.mark.xfail(reason="K22: the kernel caches an ACL beyond its lease", strict=False)
 def test_acl_of_path_descriptor_is_current_after_failover(cluster):
     paths = [mount / "file" for mount in start_cluster(cluster)]
     paths[0].touch()
@@ -70,7 +69,6 @@ def test_offset_after_append_is_end_of_record(cluster):
     assert (cluster.mounts[0] / "log").read_bytes()[:offset].endswith(b"first")
 
 
-@pytest.mark.xfail(reason="K25: an entry's change revokes no lease on its directory", strict=False)
 def test_directory_mtime_follows_remote_creation(cluster):
     creator, observer = start_cluster(cluster)
     time.sleep(1.5)  # The observer's next record of the directory is a new one.

@@ -10,7 +10,6 @@ namespace {
 using testing::Contains;
 using testing::ElementsAre;
 using testing::IsEmpty;
-using testing::Not;
 using testing::Pair;
 using OperationsTest = NamespaceFixture;
 
@@ -118,17 +117,19 @@ TEST_F(OperationsTest, AccessTimeNeverMovesBackOrChangesCtime) {
   EXPECT_EQ(get_inode(file.id()).ctime_ns(), file.ctime_ns());
 }
 
-TEST_F(OperationsTest, InvalidatesDirectoryLeaseOnlyForLinkCount) {
+TEST_F(OperationsTest, EntryChangeInvalidatesDirectoryLease) {
   const uint64_t version = get_inode(kRootInode).version();
   shards.invalidated.clear();
   const auto reply = call(op::kCreate, kRootInode, make_create_request(kRootInode, "f", S_IFREG));
-  EXPECT_THAT(shards.invalidated, ElementsAre(LeaseKey{kRootInode, "f"}));
+  EXPECT_THAT(shards.invalidated, ElementsAre(LeaseKey{kRootInode, "f"}, LeaseKey{kRootInode}));
   EXPECT_THAT(shards.lease_offers, Contains(LeaseKey{reply->inode().id()}));
   ASSERT_EQ(reply->changed_inodes_size(), 1);
   EXPECT_GT(reply->changed_inodes(0).version(), version);
+  shards.invalidated.clear();
   EXPECT_EQ(remove(kRootInode, "f"), 0);
   EXPECT_THAT(shards.invalidated, Contains(LeaseKey{reply->inode().id()}));
-  EXPECT_THAT(shards.invalidated, Not(Contains(LeaseKey{kRootInode})));
+  EXPECT_THAT(shards.invalidated, Contains(LeaseKey{kRootInode}));
+  shards.invalidated.clear();
   create_directory(kRootInode, "d", 1);
   EXPECT_THAT(shards.invalidated, Contains(LeaseKey{kRootInode}));
 }

@@ -1,0 +1,143 @@
+#include "mount/squashed_calls.h"
+
+#include <fcntl.h>
+#include <sys/syscall.h>
+
+#include <climits>
+#include <cstring>
+
+#include "mount/caller_memory.h"
+#include "mount/root_squash.h"
+
+namespace exnode::mount {
+namespace {
+
+/// A system call with one path.
+struct PathCall {
+  enum class Kind : uint8_t { kOther, kAccess, kOpen, kOpenHow };
+
+  int64_t number;
+  size_t path_index;  ///< 1 after a directory descriptor. The mode or flags follow the path.
+  Kind kind = Kind::kOther;
+};
+using Kind = PathCall::Kind;
+
+constexpr std::array kPathCalls = std::to_array<PathCall>({
+    {SYS_faccessat, 1, Kind::kAccess},
+    {SYS_faccessat2, 1, Kind::kAccess},
+    {SYS_openat, 1, Kind::kOpen},
+    {SYS_openat2, 1, Kind::kOpenHow},
+    {SYS_newfstatat, 1},
+    {SYS_statx, 1},
+    {SYS_readlinkat, 1},
+    {SYS_mkdirat, 1},
+    {SYS_mknodat, 1},
+    {SYS_unlinkat, 1},
+    {SYS_fchmodat, 1},
+    {SYS_fchownat, 1},
+    {SYS_utimensat, 1},
+    {SYS_statfs, 0},
+    {SYS_truncate, 0},
+    {SYS_getxattr, 0},
+    {SYS_lgetxattr, 0},
+    {SYS_listxattr, 0},
+    {SYS_llistxattr, 0},
+#ifdef SYS_open
+    {SYS_access, 0, Kind::kAccess},
+    {SYS_open, 0, Kind::kOpen},
+    {SYS_stat, 0},
+    {SYS_lstat, 0},
+    {SYS_readlink, 0},
+    {SYS_mkdir, 0},
+    {SYS_rmdir, 0},
+    {SYS_unlink, 0},
+    {SYS_chmod, 0},
+    {SYS_chown, 0},
+    {SYS_lchown, 0},
+#endif
+});
+/// These check a directory only for search permission.
+constexpr std::array kSearchingCalls{SYS_chdir, SYS_fchdir, SYS_chroot};
+constexpr std::array kSocketCalls{SYS_connect, SYS_sendto, SYS_sendmsg, SYS_sendmmsg};
+
+std::optional<std::string> read_memory(pid_t thread, uint64_t address, size_t length) {
+  const iovec buffer{reinterpret_cast<void*>(address), length};  // NOLINT(*-no-int-to-ptr)
+  return read_buffers(thread, {&buffer, 1});
+}
+
+std::optional<std::string> read_path(pid_t thread, uint64_t address) {
+  std::string path;
+  while (path.size() < PATH_MAX) {
+    const uint64_t position = address + path.size();
+    const auto part = read_memory(thread, position, get_page_size() - position % get_page_size());
+    if (!part) break;
+    path += *part;
+    if (const size_t end = path.find('\0'); end != std::string::npos) return path.substr(0, end);
+  }
+  return std::nullopt;
+}
+
+/// Returns whether the path of `call` ends at `directory`, or nullopt if it cannot be read.
+std::optional<bool> is_call_target(Request& request, const SystemCall& call, size_t path_index,
+                                   InodeId directory) {
+  const pid_t thread = request.caller.pid;
+  const auto path = read_path(thread, call.arguments[path_index]);
+  if (!path) return std::nullopt;
+  const int descriptor = path_index == 0 ? AT_FDCWD : static_cast<int>(call.arguments[0]);
+  const std::string start = path->starts_with('/')   ? "root"
+                            : descriptor == AT_FDCWD ? "cwd"
+                                                     : fmt::format("fd/{}", descriptor);
+  const std::string own_path = fmt::format("/proc/{}/{}/{}/.", thread, start, *path);
+  if (own_path.size() + request.mount.config.mount_point.native().size() + 1 >= PATH_MAX)
+    return std::nullopt;
+  const auto status = request.mount.self_client.walk_path({own_path}, request.get_stop_token());
+  return status && status->st_dev == request.mount.device && status->st_ino == directory;
+}
+
+Status check_directory(Request& request, const SystemCall& call, const PathCall& path_call,
+                       InodeId directory) {
+  // A refused LOOKUP makes older kernels invalidate the dentry, and detach the mounts below it.
+  Status search = check_squashed_access(request, directory, X_OK);
+  const auto mode = static_cast<int>(call.arguments[path_call.path_index + 1]);
+  Status access =
+      path_call.kind == Kind::kAccess ? check_squashed_access(request, directory, mode) : Status();
+  if (search && access) return {};
+  const auto is_target = is_call_target(request, call, path_call.path_index, directory);
+  if (!is_target) return {};
+  return *is_target ? access : search;
+}
+
+Status check_file(Request& request, const SystemCall& call, const PathCall& path_call,
+                  InodeId file) {
+  uint64_t argument = call.arguments[path_call.path_index + 1];
+  if (path_call.kind == Kind::kOther) return {};
+  if (path_call.kind == Kind::kAccess)
+    return check_squashed_access(request, file, static_cast<int>(argument));
+  if (path_call.kind == Kind::kOpenHow) {
+    const auto flags = read_memory(request.caller.pid, argument, sizeof argument);
+    if (!flags) return {};
+    std::memcpy(&argument, flags->data(), sizeof argument);
+  }
+  return check_squashed_open(request, file, static_cast<int>(argument & O_ACCMODE));
+}
+
+}  // namespace
+
+Status check_squashed_call(Request& request, const pb::Inode& record) {
+  if (!request.is_squashed || S_ISLNK(record.mode())) return {};
+  const auto call = find_system_call(request.caller.pid);
+  if (!call || call->is_kernel_worker) return {};
+  const InodeId inode = record.id();
+  if (S_ISDIR(record.mode()) && std::ranges::count(kSearchingCalls, call->number) > 0)
+    return check_squashed_access(request, inode, X_OK);
+  if (S_ISSOCK(record.mode()) && std::ranges::count(kSocketCalls, call->number) > 0)
+    return check_squashed_access(request, inode, W_OK);
+  const auto* path_call = std::ranges::find(kPathCalls, call->number, &PathCall::number);
+  if (path_call == kPathCalls.end()) return {};
+  if (S_ISDIR(record.mode())) return check_directory(request, *call, *path_call, inode);
+  // OPEN checks a regular file, and the call that has created one may open it with any mode.
+  if (S_ISREG(record.mode()) && path_call->kind != Kind::kAccess) return {};
+  return check_file(request, *call, *path_call, inode);
+}
+
+}  // namespace exnode::mount
