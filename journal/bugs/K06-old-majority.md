@@ -13,6 +13,9 @@ return to the old disks still works if the recovered node is restored or emptied
 
 **Test:** `tests/regressions/recovery/test_outdated_majority.py`.
 
-**Attempts and cost:** Still open: an old majority serves clients none of which has seen the recovery. It then
-has exactly the state of a majority whose third node died, which must serve, so no fix exists. An expected
-failure shows this.
+**Attempts and cost:** At first, a recovery while no depot ran had no witness. By K7's second fix, a change on the
+recovered shard now returns only once a depot knows of it, or the other replicas have rejoined.
+
+**Given up:** An old majority serves if every witness of the recovery is down too. It then has exactly the state of a
+majority that has lost its third node and some depots, which must serve (P1). The expected failure
+`test_old_majority_does_not_serve_without_its_witnesses` shows this with both fixes in place.

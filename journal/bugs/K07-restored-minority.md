@@ -20,10 +20,18 @@ simulation.
 dead node. A second Raft sync would not help: it stores the evidence on the absent node. The cost: a majority
 that restarts alone needs a running depot or mount, and waits up to 3 s for the other depots.
 
-Still open: a change that no reporting client has seen, such as a `mkdir` in the last second before everything
-stops. The running processes then have the same state as if it had never happened. An expected failure shows
-this. Syncing a position on a depot after every namespace operation would narrow it further, and was not
-tried.
+**Second fix:** No depot knew of a `mkdir` before its next renewal. A mount's change of a name, size or attribute, and
+a command of `exnode`, now return only once each shard involved has it on all replicas, or a depot has synced that shard's
+position. The cost (reasoned) is one query for each shard, and a depot sync whenever a follower has not answered by
+then. While a replica and all depots are down, such calls wait.
+
+An earlier attempt synced three depots after every change, of the first shard only, and went on after 0.4 s. It
+filled the reserve of a full disk with journal blocks (V2), and made two tests with 40,000 files 11% slower.
+
+**Given up:** The change is lost if the depots that stored its position are down too, with the third node and the
+mount. The running processes then have exactly the state that they would have if it had never happened and those
+machines were dead, and then the majority must serve (P1). Waiting for more depots only moves that bound. K6's
+expected failure shows the case.
 
 The first version read the rollback mark only from a store that a crash could leave without it, so two nodes then
 waited for the third. Applying or accepting a mark now flushes the store (`test_crash_during_rollback.py`).

@@ -6,6 +6,7 @@
 #include <algorithm>
 
 #include "common/metrics.h"
+#include "exnode/space.h"
 
 namespace exnode::depot {
 namespace {
@@ -39,7 +40,8 @@ DiskStore::DiskStore(const std::filesystem::path& directory, const StoreOptions&
       pacer_(std::move(pacer)),
       directory_(directory / "allocations", *pacer_),
       index_log_(directory / "index"),
-      journal_(directory, options.journal_file_size) {
+      journal_(directory, options.journal_file_size,
+               std::bind_front(&DiskStore::has_spare_space, this)) {
   get_damage_counter();  // An alert needs a sample from before the first event.
 }
 
@@ -331,6 +333,13 @@ Status DiskStore::release_allocations(std::span<const AllocationId> ids) {
     return status;
   }
   return {};
+}
+
+/// The journal never shrinks, so it must leave the space that compaction needs (I11).
+bool DiskStore::has_spare_space(uint64_t size) const {
+  const Result<StoreUsage> usage = get_usage();
+  return usage && usage->file_system.free_bytes() >=
+                      size + get_min_free_bytes(usage->capacity_bytes, SpaceClass::kUser);
 }
 
 Result<StoreUsage> DiskStore::get_usage() const {

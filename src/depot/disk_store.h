@@ -140,6 +140,7 @@ class DiskStore final : public AllocationStore {
   Status replay_appends(AllocationId id);
   Status check_recovered() const;
   Status sync_journaled_bytes(const AllocationFile& file, const Journal::Summary& summary);
+  bool has_spare_space(uint64_t size) const;
   Status write_checkpoint(const Journal::Summaries& summaries);
 
   Result<Entry> get_entry(AllocationId id) const;

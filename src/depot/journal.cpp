@@ -210,6 +210,10 @@ void Journal::extend_active_file() {
   File& file = files_[active_index_];
   if (file.size - file.offset >= kMinGrowthSize / 2) return;
   const size_t size = std::clamp<uint64_t>(file.size, kMinGrowthSize, kMaxGrowthSize);
+  if (!has_spare_space_(size)) {
+    if (!has_retired_file_) switch_files();
+    return;
+  }
   // After a failure, each batch extends the file by itself.
   if (write_at(file.descriptor.get(), get_zeros(size), file.size)) file.size += size;
 }

@@ -35,9 +35,14 @@ class Journal {
   /// Moves the effect of records to the allocation files and the index, durably.
   using CheckpointWriter = std::function<Status(const Summaries&)>;
 
-  /// A file is retired once it holds `file_size` bytes.
-  Journal(std::filesystem::path directory, size_t file_size)
-      : directory_(std::move(directory)), file_size_(file_size) {}
+  /// Returns whether the disk can spare that many bytes.
+  using SpaceCheck = std::function<bool(uint64_t)>;
+
+  /// A file is retired once it holds `file_size` bytes, or earlier if it cannot grow.
+  Journal(std::filesystem::path directory, size_t file_size, SpaceCheck has_spare_space)
+      : directory_(std::move(directory)),
+        file_size_(file_size),
+        has_spare_space_(std::move(has_spare_space)) {}
 
   /// Opens or creates the files and passes their records to `apply`, oldest first. Call
   /// checkpoint_all() before the first add_record().
@@ -81,6 +86,7 @@ class Journal {
 
   std::filesystem::path directory_;
   size_t file_size_;
+  SpaceCheck has_spare_space_;
   // The flushing thread owns the active file, and the checkpointing thread the retired one.
   std::array<File, 2> files_;
   size_t active_index_ = 0;

@@ -106,6 +106,7 @@ struct QueryContext {
   /// A reply with lease offers waits until no client can serve an older value of this key.
   std::optional<LeaseKey> settled_key;
   bool has_unlogged_rollback = false;  ///< See ShardLeader.
+  uint64_t replicated_index = 0;       ///< Set only for op::kGetReplicatedIndex.
 };
 
 /// Returns the version that the shard's next command is applied under.

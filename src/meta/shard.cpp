@@ -170,6 +170,13 @@ Result<pb::Empty> record_silence(CommandContext& context, const pb::SessionSilen
   return pb::Empty();
 }
 
+Result<pb::ReplicatedIndex> get_replicated_index(QueryContext& context,
+                                                 const pb::Empty& /*request*/) {
+  pb::ReplicatedIndex reply;
+  reply.set_index(context.replicated_index);
+  return reply;
+}
+
 template <typename Context>
 Result<pb::Empty> do_nothing(Context& /*context*/, const pb::Empty& /*request*/) {
   return pb::Empty();
@@ -187,6 +194,7 @@ void register_sessions(Registry& registry) {
   registry.add_command(op::kRecordSilence, record_silence);
   registry.add_command(op::kFenceCommands, do_nothing<CommandContext>);
   registry.add_query(op::kCheckSession, do_nothing<QueryContext>);
+  registry.add_query(op::kGetReplicatedIndex, get_replicated_index);
 }
 
 bool is_shard_initialized(const Reader& store) {

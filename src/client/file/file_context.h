@@ -1,6 +1,7 @@
 #pragma once
 
 #include "client/data/depot_pool.h"
+#include "client/data/position_sync.h"
 #include "client/file/fair_share.h"
 #include "client/file/file_io.h"
 #include "client/file/layout_cache.h"
@@ -22,6 +23,7 @@ struct FileContext {
         inodes(inode_source),
         outage_timeout(config.write_timeout),
         depots(meta, runtime, credentials, config.encrypt_remote_data),
+        positions(meta, depots, runtime),
         uploader(meta, depots, runtime),
         segments(config.read_cache_bytes),
         write_back{UploadTimeouts(config.write_timeout), [this] { return meta.get_cluster(); }},
@@ -48,6 +50,7 @@ struct FileContext {
   /// How long a read or write waits for enough depots.
   const Duration outage_timeout;
   DepotPool depots;
+  PositionSync positions;
   SegmentUploader uploader;
   LayoutCache layouts{kLayoutCacheBytes};
   SegmentCache segments;

@@ -5,7 +5,6 @@
 
 #include <thread>
 
-#include "client/data/position_sync.h"
 #include "client/file/loss_counter.h"
 #include "client/file/mapped_ranges.h"
 #include "client/meta/observed_state.h"
@@ -291,20 +290,21 @@ void FileWriter::send_commit(WriteBack::CommitTask task) {
                             .allows_early_reply = true};
   auto handle_reply = [this, self = shared_from_this(),
                        call = std::move(call)](const Result<pb::CommitWriteReply>& reply) mutable {
-    std::shared_ptr<const pb::Segment> segment;
+    std::vector<std::shared_ptr<const pb::Segment>> segments;
     if (reply) {
       context_.inodes.update_changed_inode(reply->inode(), *call->receipt);
       const LayoutUpdate update = call->builder.make_layout_update(reply->inode());
       context_.layouts.apply_update(update);
       track_visibility(*call->receipt);
-      if (!update.segments.empty()) segment = update.segments.begin()->second;
+      for (const auto& [id, segment] : update.segments) segments.push_back(segment);
     }
-    auto finish_commit = [this, self, reply] {
+    auto finish_commit = [this, self, reply](const Status& status) {
       Lock lock(mutex_);
-      advance_pipeline(lock, state_.finish_commit(reply));
+      advance_pipeline(lock,
+                       state_.finish_commit(status ? reply : std::unexpected(status.error())));
     };
-    segment ? sync_seen_position(context_.depots, *segment, std::move(finish_commit))
-            : finish_commit();
+    context_.positions.sync_commit(get_shard(inode_), segments, context_.outage_timeout,
+                                   context_.scheduler.get_stop_token(), std::move(finish_commit));
     call.reset();  // It uses the context, which `self` keeps alive.
   };
   context_.meta.call_async(op::kCommitWrite, get_shard(inode_), task.request, options,

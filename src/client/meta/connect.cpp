@@ -5,6 +5,7 @@
 #include <future>
 
 #include "client/latency_reporter.h"
+#include "client/meta/change_confirmer.h"
 #include "client/meta/protocol.h"
 #include "client/meta/seen_positions.h"
 #include "client/meta/shard_client.h"
@@ -113,10 +114,13 @@ class RemoteMetaClient final : public MetaClient {
     Result<std::string> reply = future.get();
     // Only blocking calls count, as no job waits for the others.
     const bool is_command = operation.kind == op::Kind::kCommand;
-    if (!options.user && (is_command || operation.kind == op::Kind::kQuery)) {
+    if (!options.user && (is_command || operation.kind == op::Kind::kQuery) &&
+        operation.id != op::kGetReplicatedIndex.id) {
       record_job_latency(is_command ? RequestKind::kCommand : RequestKind::kQuery, {},
                          Clock::now() - start_time);
     }
+    if (reply && ChangeConfirmer::needs_confirmation(operation, options))
+      TRY(confirmer_.confirm_change(operation, shard, *reply, get_wait_limits(operation, options)));
     return reply;
   }
 
@@ -203,12 +207,24 @@ class RemoteMetaClient final : public MetaClient {
     context_.layout_handler = handler;
   }
 
+  void set_witness_handler(const WitnessHandler& handler) override {
+    confirmer_.set_witness_handler(handler);
+  }
+
   Error get_last_error() {
     const std::lock_guard lock(context_.mutex);
     return core_->monitor.get_last_error();
   }
 
  private:
+  /// Returns what may end the wait for the outcome of a command that the shard has received.
+  CallOptions get_wait_limits(const op::Descriptor& operation, const CallOptions& options) {
+    const std::lock_guard lock(context_.mutex);
+    if (!is_destructive(operation) || !context_.abandonment_token.stop_possible()) return options;
+    if (context_.abandonment_token.stop_requested()) return options;
+    return {.stop_token = context_.abandonment_token};
+  }
+
   /// Spares the shards from waiting for this client's leases and from evicting it.
   void close_sessions() {
     std::vector<std::future<void>> replies;
@@ -231,6 +247,7 @@ class RemoteMetaClient final : public MetaClient {
   std::shared_ptr<ClientCore> core_;
   ClientContext& context_;
   rpc::Timer timer_;
+  ChangeConfirmer confirmer_{*this};
 };
 
 }  // namespace

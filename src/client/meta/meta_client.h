@@ -84,6 +84,12 @@ class MetaClient {
   /// Returns the latest state of `shard` that a reply to a mount or migrator has reflected.
   virtual pb::LineagePosition get_seen_position(ShardId /*shard*/) { return {}; }
 
+  /// Returns whether a depot has stored the seen position of the shard. May block.
+  using WitnessHandler = std::function<bool(ShardId, int attempt_index)>;
+  /// While a handler is set, blocking calls wait for a ChangeConfirmer. An empty one detaches; no
+  /// call to it is in progress on return.
+  virtual void set_witness_handler(const WitnessHandler& /*handler*/) {}
+
   /// Returns how long `lease` remains valid without a further heartbeat, or zero. Lock-free.
   virtual Duration get_remaining(const Lease& lease) const = 0;
   /// Null detaches the listener; no call to it is in progress on return.

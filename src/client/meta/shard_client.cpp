@@ -32,18 +32,18 @@ constexpr Duration kPartialReportDelay = 5ms;
 /// Bounds the delay of EDQUOT while another shard is unavailable.
 constexpr Duration kQuotaRefreshTimeout = 2s;
 
-bool is_destructive(const op::Descriptor& operation) {
-  return operation.id == op::kRemove.id || operation.id == op::kRename.id ||
-         operation.id == op::kResize.id || operation.id == op::kSetAttributes.id ||
-         operation.id == op::kSetXattr.id;
-}
-
 bool is_retryable(ErrorCode code) {
   return code == ErrorCode::kBusy || code == ErrorCode::kNotLeader ||
          code == ErrorCode::kUnavailable || code == ErrorCode::kTimeout;
 }
 
 }  // namespace
+
+bool is_destructive(const op::Descriptor& operation) {
+  return operation.id == op::kRemove.id || operation.id == op::kRename.id ||
+         operation.id == op::kResize.id || operation.id == op::kSetAttributes.id ||
+         operation.id == op::kSetXattr.id;
+}
 
 ShardClient::ShardClient(ClientContext& context, NodeMonitor& monitor, ShardId shard)
     : context_(context),

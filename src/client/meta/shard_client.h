@@ -12,6 +12,9 @@
 
 namespace exnode::client {
 
+/// Returns whether MetaClient::set_abandonment_token applies to `operation`.
+bool is_destructive(const op::Descriptor& operation);
+
 /// A client's calls, session and cache leases on one shard. Guarded by the context's mutex, except
 /// for get_leases().
 class ShardClient {

@@ -25,6 +25,8 @@ inline constexpr Operation<pb::Empty, pb::Empty> kFenceCommands{
 /// Does nothing but require an open session.
 inline constexpr Operation<pb::Empty, pb::Empty> kCheckSession{
     {55, "check_session", Kind::kQuery, kMount | kMigrator | kAdmin}};
+inline constexpr Operation<pb::Empty, pb::ReplicatedIndex> kGetReplicatedIndex{
+    {63, "get_replicated_index", Kind::kQuery, kMount}};
 inline constexpr Operation<pb::SuspendSessionRequest, pb::Empty> kSuspendSession{
     {56, "suspend_session", Kind::kIdempotentCommand, kInternal}};
 inline constexpr Operation<pb::SessionSilence, pb::Empty> kRecordSilence{

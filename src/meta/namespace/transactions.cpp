@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <bit>
 #include <cstdio>
+#include <set>
 
 #include "client/operations/namespace_internal.h"
 #include "meta/namespace/directory_table.h"
@@ -58,6 +59,18 @@ Result<pb::MutationReply> make_reply(const Record& record, std::vector<pb::Inode
   if (record.has_inode()) *reply.mutable_inode() = record.inode();
   for (pb::Inode& inode : changed_inodes) *reply.add_changed_inodes() = std::move(inode);
   return reply;
+}
+
+void add_other_shards(const Record& record, pb::MutationReply& reply) {
+  std::set<ShardId> shards;
+  for (const InodeId id :
+       {record.source().directory(), record.source().inode(), record.target().directory(),
+        record.target().inode(), record.inode().id()}) {
+    if (id != 0) shards.insert(get_shard(id));
+  }
+  if (record.holds_rename_lock()) shards.insert(kRootShard);
+  shards.erase(get_shard(record.id()));
+  reply.mutable_other_shards()->Add(shards.begin(), shards.end());
 }
 
 Status set_entry(pb::TransactionEntry& entry, InodeId directory, const std::string& name) {
@@ -275,7 +288,8 @@ Result<Record> advance_transaction(CommandContext& context,
   if (record.stage() != Record::STAGE_DONE) return record;
 
   toggle_slot(context.store, load_slot_bitmap(context.store), record.slot());
-  const auto reply = make_reply(record, std::move(changed_inodes));
+  auto reply = make_reply(record, std::move(changed_inodes));
+  if (reply && context.format_version >= 3) add_other_shards(record, *reply);
   context.complete_reply(
       {record.session(), record.sequence()},
       reply ? Result<std::string>(reply->SerializeAsString()) : std::unexpected(reply.error()));

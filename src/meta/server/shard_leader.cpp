@@ -429,6 +429,12 @@ void ShardLeader::run_query(const Registry::Handler& handler, const pb::MetaRequ
   const auto cluster = node_.maps->get_view();
   QueryContext context{*snapshot, *cluster, shard_, get_wall_time_ns(), std::move(caller)};
   context.has_unlogged_rollback = has_unlogged_rollback_;
+  if (request.operation() == op::kGetReplicatedIndex.id) {
+    const raft::GroupStatus status = group_->get_status();
+    context.replicated_index = status.commit_index;
+    for (const raft::MemberStatus& member : status.members)
+      context.replicated_index = std::min(context.replicated_index, member.match_index);
+  }
   pb::MetaReply reply = make_reply(handler.query(context, request.body()));
   reply.set_index(snapshot->get_index());
   if (request.operation() == op::kWaitForRevocations.id && context.settled_key) {

@@ -2,12 +2,14 @@
 
 import os
 import shutil
+import signal
 import time
+from concurrent.futures import ThreadPoolExecutor, wait
 
 import pytest
 
-from support import (KIB, check_precondition, format_result, make_depot_option, run_command,
-                     wait_until)
+from support import (KIB, check_precondition, create_directory_on_shard, format_result,
+                     make_depot_option, run_command, wait_until)
 
 CLUSTER_OPTIONS = ("--no-throttle", "--migrators", 0, "--meta-shards", 1, "--depot-capacity",
                    "200MiB", make_depot_option(ssd=3))
@@ -43,7 +45,11 @@ def read_file(cluster):
     return run_command("cat", cluster.mounts[0] / "file", timeout=15, check=False)
 
 
-def test_restored_majority_does_not_overwrite_survivor(cluster):
+@pytest.mark.parametrize("entry_count, is_survivor_killed", [
+    (LOG_ENTRY_COUNT, False),
+    pytest.param(100, True, marks=pytest.mark.xfail(
+        reason="K5: overlapping logs are compared only by term and index", strict=False))])
+def test_restored_majority_does_not_overwrite_survivor(cluster, entry_count, is_survivor_killed):
     """The node that kept its disk can be recovered after it met two restored nodes."""
     cluster.create(*CLUSTER_OPTIONS)
     (cluster.mounts[0] / "file").write_text("old")
@@ -51,13 +57,15 @@ def test_restored_majority_does_not_overwrite_survivor(cluster):
     cluster.start_all()
     (cluster.mounts[0] / "file").write_text("new")
     time.sleep(1)
+    if is_survivor_killed:
+        cluster.kill_processes("meta2")
     cluster.stop_all()
     restore_nodes(cluster, *MAJORITY_NAMES)
     # The restored nodes elect a leader only if meta2 runs without its disk.
     survivor_directory = cluster.get_data_directory("meta2")
     survivor_directory.rename(survivor_directory.with_suffix(".backup"))
     cluster.start_all()
-    for _ in range(LOG_ENTRY_COUNT):
+    for _ in range(entry_count):
         os.setxattr(cluster.mounts[0], "user.padding", os.urandom(60 * KIB))
     cluster.stop_all()
     restore_nodes(cluster, "meta2")
@@ -75,6 +83,7 @@ def test_restored_majority_does_not_overwrite_survivor(cluster):
     result = read_file(cluster)
     assert result.stdout == "new", (
         f"after the recovery of meta2, a read gave {result.stdout!r}, {format_result(result)}")
+    assert "user.padding" not in os.listxattr(cluster.mounts[0]), "meta2 has mixed both histories"
 
 
 @pytest.mark.parametrize("contact", ["none", "clients"])
@@ -148,31 +157,80 @@ def test_one_restored_node_loses_no_saved_write(cluster):
     assert early_read.returncode != 0 or early_read.stdout == "old new", summary
 
 
-@pytest.mark.xfail(reason="K7: only the absent node knows of the change", strict=False)
-def test_one_restored_node_loses_no_unwitnessed_change(cluster):
-    """A mkdir that no depot has seen survives the restore of one of the two nodes that have it."""
+@pytest.mark.parametrize("target_shard", [0, 1])
+def test_one_restored_node_loses_no_recent_rename(cluster, target_shard):
+    """A depot knows of a rename on return, so nodes that lack either half elect no leader."""
+    cluster.create("--no-throttle", "--migrators", 0, "--meta-shards", 2, make_depot_option(ssd=3),
+                   lease_seconds=120)
+    old_path = cluster.mounts[0] / "old"
+    new_path = create_directory_on_shard(cluster.mounts[0], "target", target_shard) / "new"
+    old_path.write_text("saved")
+    pids = {name: process["pid"] for name, process in cluster.list_processes().items()}
+    cluster.stop_processes("meta2")
+    time.sleep(3)
+    directory = cluster.get_data_directory("meta0")
+    os.kill(pids["meta0"], signal.SIGSTOP)
+    run_command("cp", "-a", directory, directory.with_suffix(".backup"))
+    os.kill(pids["meta0"], signal.SIGCONT)
+    old_path.rename(new_path)
+    for name in (*CLIENT_NAMES, *MAJORITY_NAMES):
+        os.kill(pids[name], signal.SIGKILL)
+    cluster.stop_all()
+    restore_nodes(cluster, "meta0")
+    start_processes(cluster, "meta0", "meta2", *CLIENT_NAMES[:3])
+    time.sleep(6)
+    cluster.start_all()
+    assert new_path.read_text() == "saved" and not old_path.exists()
+
+
+def create_directory_until_confirmed(cluster):
+    """Runs mkdir while the depots are down, and starts one only if the call waits for it."""
+    with ThreadPoolExecutor() as executor:
+        creation = executor.submit((cluster.mounts[0] / "directory").mkdir)
+        if wait([creation], 3).not_done:
+            cluster.start_process(CLIENT_NAMES[0])
+        creation.result()
+
+
+def test_one_restored_node_loses_no_change_of_depot_outage(cluster):
+    """A mkdir while no depot runs survives the restore of one of the two nodes that have it."""
     cluster.create(*CLUSTER_OPTIONS, lease_seconds=120)
-    cluster.stop_processes("meta2", *CLIENT_NAMES[:3])
+    cluster.stop_processes(*CLIENT_NAMES[:3])
+    run_command("mkdir", cluster.mounts[0] / "on_all_replicas", timeout=30)
+    cluster.stop_processes("meta2")
     cluster.stop_processes("meta0")
     directory = cluster.get_data_directory("meta0")
     run_command("cp", "-a", directory, directory.with_suffix(".backup"))
     cluster.start_process("meta0")
-    (cluster.mounts[0] / "directory").mkdir()
+    create_directory_until_confirmed(cluster)
     cluster.stop_all()
     restore_nodes(cluster, "meta0")
     start_processes(cluster, "meta0", "meta2", *CLIENT_NAMES)
     assert not cluster.mounts[0].is_mount() or (cluster.mounts[0] / "directory").exists()
 
 
-@pytest.mark.xfail(reason="K6: no running process knows of the recovery", strict=False)
-def test_old_majority_does_not_serve_after_unwitnessed_recovery(cluster):
-    """Nodes that a recovery left out serve no old names, although no depot has seen it."""
+def test_old_majority_does_not_serve_after_recovery_during_depot_outage(cluster):
+    """Nodes that a recovery left out serve no old names, although no depot ran at the recovery."""
     cluster.create(*CLUSTER_OPTIONS, lease_seconds=120)
     cluster.stop_all()
     recover_node(cluster, "meta2")
     for name in ("meta2", "mount0"):
         cluster.start_process(name)
-    (cluster.mounts[0] / "directory").mkdir()
+    create_directory_until_confirmed(cluster)
     cluster.stop_all()
     start_processes(cluster, *MAJORITY_NAMES, *CLIENT_NAMES)
+    assert not cluster.mounts[0].is_mount() or (cluster.mounts[0] / "directory").exists()
+
+
+@pytest.mark.xfail(reason="K6, K7: no running process knows of the change", strict=False)
+def test_old_majority_does_not_serve_without_its_witnesses(cluster):
+    """Nodes that a recovery left out serve no old names, although the only witness stays down."""
+    cluster.create(*CLUSTER_OPTIONS, lease_seconds=120)
+    cluster.stop_all()
+    recover_node(cluster, "meta2")
+    for name in ("meta2", CLIENT_NAMES[0], "mount0"):
+        cluster.start_process(name)
+    (cluster.mounts[0] / "directory").mkdir()
+    cluster.stop_all()
+    start_processes(cluster, *MAJORITY_NAMES, *CLIENT_NAMES[1:])
     assert not cluster.mounts[0].is_mount() or (cluster.mounts[0] / "directory").exists()

@@ -3,20 +3,10 @@
 import os
 import time
 
-from support import (LEASE_SECONDS, check_precondition, create_directory, find_read_error,
+from support import (LEASE_SECONDS, check_precondition, create_directory_on_shard, find_read_error,
                      make_depot_option, run_command, wait_until)
 
-SHARD_SHIFT = 48
 CONTENT = b"saved"
-
-
-def create_directory_on_shard(parent, name, shard):
-    for _ in range(100):
-        directory = create_directory(parent / name)
-        if directory.stat().st_ino >> SHARD_SHIFT == shard:
-            return directory
-        directory.rmdir()
-    check_precondition(False, f"no new directory is on {shard=}")
 
 
 def list_voters(cluster, shard):

@@ -37,5 +37,22 @@ TEST_F(SpaceReserveTest, EachClassFillsDepotToItsOwnLevel) {
   EXPECT_TRUE(reserve.admit_append(request, 0, [&] { return sync(1); }));
 }
 
+TEST_F(SpaceReserveTest, JournalStopsGrowingAtUserReserve) {
+  options_.capacity_bytes = uint64_t{1} << 60;  // Its reserve exceeds any free space.
+  reopen_store();
+  pb::LineagePosition position;
+  for (uint64_t index = 1; index <= 200; ++index) {
+    position.set_index(index);
+    store_->sync_position(0, position, [](const Status& status) { EXPECT_TRUE(status); });
+    store_->flush();
+    ASSERT_TRUE(store_->checkpoint());
+  }
+
+  for (const char* name : {"journal.0", "journal.1"})
+    EXPECT_LE(std::filesystem::file_size(get_directory() / name), kBlockSize);
+  reopen_store();
+  EXPECT_EQ(store_->get_writer_positions().list_positions(0).at(0).index(), 200);
+}
+
 }  // namespace
 }  // namespace exnode::depot
