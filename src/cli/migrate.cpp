@@ -24,12 +24,14 @@ struct MigrateOptions {
 
 /// Without --wait, the command waits this long for a job slot.
 constexpr Duration kSlotTimeout = 20s;
+/// Outlasts any outage. A start that times out may have taken effect, so it cannot be repeated.
+constexpr Duration kStartTimeout = std::chrono::years(1);
 
 Result<pb::Job> start_job(mount::ControlClient& client, const pb::StartJobRequest& request) {
   const TimePoint deadline = request.is_awaited() ? TimePoint::max() : Clock::now() + kSlotTimeout;
   std::string printed_reason;
   for (Duration delay = 50ms;; delay = std::min<Duration>(2 * delay, 1s)) {
-    Result<pb::Job> job = client.call(op::kStartJob, kRootShard, request);
+    Result<pb::Job> job = client.call(op::kStartJob, kRootShard, request, kStartTimeout);
     if (job || job.error().code != ErrorCode::kConflict || Clock::now() >= deadline) return job;
     if (std::exchange(printed_reason, job.error().message) != job.error().message) {
       fmt::print(stderr, "waiting for a job slot: {}\n", printed_reason);

@@ -15,6 +15,7 @@
 namespace exnode::mount {
 namespace {
 
+/// A call with a longer timeout has none.
 constexpr uint64_t kMaxForwardTimeoutMs = 300'000;
 constexpr Duration kClusterMapTimeout = 1s;
 
@@ -47,7 +48,8 @@ Result<std::string> forward_operation(Request& request, const pb::ControlRequest
       call.shard() >= TRY(meta.refresh_cluster(kClusterMapTimeout))->get_shard_count()) {
     return make_error(ErrorCode::kInvalidArgument, "shard {} does not exist", call.shard());
   }
-  options.timeout = std::chrono::milliseconds(std::min(call.timeout_ms(), kMaxForwardTimeoutMs));
+  if (call.timeout_ms() <= kMaxForwardTimeoutMs)
+    options.timeout = std::chrono::milliseconds(call.timeout_ms());
   if (pb::SetPolicyRequest change;
       operation.id == op::kSetPolicy.id && change.ParseFromString(call.body())) {
     return TRY(set_explicit_policy(meta, call.shard(), change, options)).SerializeAsString();
