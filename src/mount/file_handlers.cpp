@@ -73,7 +73,7 @@ Result<pb::Inode> open_handle(Request& request, InodeId inode, fuse_file_info& i
   if (access.can_read) file.watchdog_entry = mount.readable_files.add_inode(inode);
   // An unlock finds the files that its process writes by this ID, so it must not be one that exits.
   file.opening_thread = access.can_write ? get_process_id(request.caller.pid) : request.caller.pid;
-  file.updates_atime = (info.flags & O_NOATIME) == 0;
+  file.updates_atime = access.can_read && (info.flags & O_NOATIME) == 0;
   file.may_close_without_flush = access.can_write && is_opened_by_ring(request.caller.pid);
   file.is_synchronous = (info.flags & O_DSYNC) != 0;
   detect_direct_writer(request, file, info.flags);
@@ -182,7 +182,7 @@ Status handle_read(Request& request, fuse_ino_t inode, size_t size, off_t offset
   if (file.updates_atime && (!options.bypasses_cache || mount.access_times.is_used_by_rules())) {
     mount.access_times.record_access(record);
   }
-  if (fills_pages) mount.access_times.record_page_fill(inode);
+  if (fills_pages && file.updates_atime) mount.access_times.record_page_fill(inode);
   const BufferList bytes =
       TRY(fills_pages ? read_pages(request, file, range, options)
                       : file.contents->read(offset, size, stop_token, options));

@@ -51,3 +51,15 @@ def test_file_that_is_read_is_not_demoted(cluster):
     for descriptor in descriptors.values():
         os.close(descriptor)
     assert wait_until(lambda: all(get_policy(path) == "two" for path in readers), 60)
+
+
+def test_noatime_reader_does_not_keep_open_file_hot(cluster):
+    cluster.create("--no-throttle", "--migrators", 1, make_depot_option(ssd=3))
+    path, rules_path = cluster.mounts[0] / "log", cluster.directory / "rules.toml"
+    cluster.run_exnode("policy", "create", "two", "--copies", 2, "--tier", "ssd")
+    rules_path.write_text(RULES)
+    cluster.run_exnode("rules", "apply", rules_path)
+    path.write_bytes(os.urandom(MIB))
+    with open(path, "r+b"):
+        read_with_sendfile(os.open(path, os.O_RDONLY | os.O_NOATIME))
+        assert wait_until(lambda: get_policy(path) == "two", 60)
