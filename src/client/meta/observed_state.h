@@ -38,11 +38,11 @@ auto run_with_observed_state(MetaClient& meta, const std::stop_token& stop_token
     -> decltype(send(pb::ObservedState())) {
   constexpr int64_t kFirstToleranceNs = 10'000'000;
   for (int64_t tolerance_ns = 0;;
-       tolerance_ns = 2 * std::min(tolerance_ns, INT64_MAX / 4) + kFirstToleranceNs) {
+       tolerance_ns = 2 * std::min(tolerance_ns, INT64_MAX / 256) + kFirstToleranceNs) {
     pb::ObservedState state;
     state.set_tolerance_ns(tolerance_ns);
     TRY(observe(state, tolerance_ns > 0));
-    if (tolerance_ns > 0) TRY(add_leader_times(meta, state, stop_token));
+    if (tolerance_ns > 0 || state.timeout_ns() > 0) TRY(add_leader_times(meta, state, stop_token));
     auto result = send(state);
     if (result || result.error().posix_errno != op::kOutdatedStateErrno) return result;
   }

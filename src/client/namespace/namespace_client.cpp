@@ -15,6 +15,9 @@ namespace {
 
 constexpr int kMaxLookupAttempts = 16;
 constexpr Duration kAncestorTimeout = 1s;
+constexpr int64_t kFirstRenameTimeoutNs = 1'000'000'000;
+/// The timeout grows with each refusal, so that a slow shard starves no rename.
+constexpr int64_t kTimeoutsPerTolerance = 32;
 
 Status check_name(std::string_view name) {
   if (name.size() > NamespaceClient::kMaxNameLength) return make_posix_error(ENAMETOOLONG);
@@ -295,6 +298,12 @@ Result<pb::MutationReply> NamespaceClient::mutate_observed_entries(
     Receipt& receipt) {
   const auto observe = [&](pb::ObservedState& state, bool is_retry) -> Status {
     for (const LeaseKey& entry : entries) TRY(observe_entry(state, entry, is_retry, stop_token));
+    // While the command waits on the first shard, other mounts can use the second name without
+    // changing any version.
+    if (get_shard(entries.front().inode) != get_shard(entries.back().inode) &&
+        meta_.get_cluster()->get_map().format_version() >= 3) {
+      state.set_timeout_ns(kFirstRenameTimeoutNs + kTimeoutsPerTolerance * state.tolerance_ns());
+    }
     return {};
   };
   return convert_session_error(

@@ -10,10 +10,11 @@
 namespace exnode::meta {
 namespace {
 
-bool is_within_tolerance(const CommandContext& context, const pb::ObservedState& state) {
+bool is_logged_within(const CommandContext& context, const pb::ObservedState& state,
+                      int64_t duration_ns) {
   return std::ranges::any_of(state.leader_times(), [&](const pb::LeaderTime& start) {
     const absl::int128 delay_ns = absl::int128(context.time_ns) - start.time_ns();
-    return start.shard() == context.shard && delay_ns >= 0 && delay_ns < state.tolerance_ns() &&
+    return start.shard() == context.shard && delay_ns >= 0 && delay_ns < duration_ns &&
            start.epoch_nonce() == load_lineage(context.store).epoch().nonce();
   });
 }
@@ -39,7 +40,7 @@ Result<pb::LeaderTime> get_leader_time(QueryContext& context, const pb::Empty& /
 }
 
 Status check_observed_inodes(const CommandContext& context, const pb::ObservedState& state) {
-  if (is_within_tolerance(context, state)) return {};
+  if (is_logged_within(context, state, state.tolerance_ns())) return {};
   for (const pb::InodeVersion& expected : state.inodes()) {
     if (get_shard(expected.inode()) != context.shard) continue;
     const auto inode = find_inode(context.store, expected.inode());
@@ -76,8 +77,14 @@ Status check_entry_precondition(const CommandContext& context, const LeaseKey& k
   for (const pb::EntryPrecondition& expected : preconditions.entries()) {
     TRY(compare_entry(expected, key, inode, op::kPreconditionErrno));
   }
-  if (is_within_tolerance(context, preconditions.observed_state())) return {};
-  for (const pb::EntryPrecondition& expected : preconditions.observed_state().entries()) {
+  const pb::ObservedState& state = preconditions.observed_state();
+  if (state.timeout_ns() != 0 && !is_logged_within(context, state, state.timeout_ns())) {
+    return make_posix_error(op::kOutdatedStateErrno,
+                            fmt::format("the command has exceeded timeout_ns={} on shard {}",
+                                        state.timeout_ns(), context.shard));
+  }
+  if (is_logged_within(context, state, state.tolerance_ns())) return {};
+  for (const pb::EntryPrecondition& expected : state.entries()) {
     TRY(compare_entry(expected, key, inode, op::kOutdatedStateErrno));
   }
   return {};

@@ -23,10 +23,12 @@ os.rename(source, target)
 """
 
 
-@pytest.mark.parametrize("writer_index, stops_mount", [
-    pytest.param(0, False, id="same_mount"), pytest.param(1, False, id="other_mount"),
-    pytest.param(1, True, id="stopped_mount")])
-def test_abandoned_rename_does_not_follow_later_write(cluster, writer_index, stops_mount):
+@pytest.mark.parametrize("writer_index, stops_mount, saves_late", [
+    pytest.param(0, False, False, id="same_mount"), pytest.param(1, False, False, id="other_mount"),
+    pytest.param(1, True, False, id="stopped_mount"),
+    pytest.param(1, True, True, id="open_handle")])
+def test_abandoned_rename_does_not_follow_later_write(cluster, writer_index, stops_mount,
+                                                      saves_late):
     cluster.create("--no-throttle", "--meta-nodes=6", f"--meta-shards={SHARD_COUNT}",
                    make_depot_option(ssd=4), mount_count=2)
     paths = [create_directory(cluster.mounts[0] / str(index)) for index in range(4 * SHARD_COUNT)]
@@ -42,6 +44,8 @@ def test_abandoned_rename_does_not_follow_later_write(cluster, writer_index, sto
     pids = [node["pid"] for node in followers[shards[0]]]
     source, target = directories[shards[0]] / "source", cluster.mounts[writer_index] / "target"
     source.write_bytes(b"earlier")
+    if saves_late:
+        (cluster.mounts[0] / "target").touch()
 
     # The leader appends the command to its log, and commits it once the followers resume.
     timer = threading.Timer(10, lambda: [os.kill(pid, signal.SIGCONT) for pid in pids])
@@ -51,9 +55,15 @@ def test_abandoned_rename_does_not_follow_later_write(cluster, writer_index, sto
         threading.Timer(2, os.kill, (mount_pid, signal.SIGTERM)).start()
     run_command("timeout", 3, sys.executable, "-c", RENAME_PROGRAM, source,
                 cluster.mounts[0] / "target", *pids, check=False)
-    target.write_bytes(b"later")
+    if saves_late:
+        descriptor = os.open(target, os.O_WRONLY)
+    else:
+        target.write_bytes(b"later")
     timer.join()
     source = cluster.mounts[writer_index] / source.relative_to(cluster.mounts[0])
     (source.parent / "barrier").touch()
     wait_until(lambda: not source.exists(), 5)
+    if saves_late:
+        os.write(descriptor, b"later")
+        os.close(descriptor)
     assert target.read_bytes() == b"later"
