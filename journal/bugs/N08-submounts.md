@@ -1,4 +1,4 @@
-# N8: another mount's rename detaches submounts (open)
+# N8: another mount's rename detaches submounts (partly fixed)
 
 **Found by.** An independent model-run test of the client.
 
@@ -7,7 +7,16 @@
 **Cause.** The kernel runs `d_invalidate` on a dentry that is removed or fails revalidation, which
 detaches every mount below it.
 
-**Tried.** Nothing was built. The mount could move the dentry by walking the new name before it admits
-that the old one is gone. That walk needs locks that the lookup of the old name may hold.
+**Fix.** Before a lookup reports that a directory has left its name, the mount walks the new path, which moves the
+dentry. A revocation only ends the timeout of a directory's entry. On Linux 7.3 the submount then stays.
 
-**Test.** `tests/regressions/names/test_stale_kernel_state.py`, expected to fail.
+**Given up:** older kernels, and calls that lock the parent. In Linux 6.12, `lookup_fast` (`fs/namei.c`) invalidates the
+dentry that failed revalidation, wherever it is by then, and the test still fails on Linux 6.1. In a trial with a minimal
+FUSE server, confirming the old name instead let an `O_PATH` open of it succeed. The walk blocked during a
+`mkdir` of the old name, because `lookup_slow` needs the lock that this call holds.
+
+**Not tried.** A listing that shows another file under the old name also invalidates the dentry.
+
+**Test.** `tests/regressions/names/test_stale_kernel_state.py`, with expected failures for the remainder.
+
+**Cost.** Reasoned: up to 250 ms for the first lookup of the old name.

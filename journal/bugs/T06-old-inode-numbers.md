@@ -6,6 +6,8 @@
 
 **Cause.** The fix of R54 applies to new inodes.
 
-**Tried.** Nothing: existing files must keep their inode numbers.
+**Given up:** `cpio` compares the device and the low 32 bits of the inode number, which existing files must keep.
+`fuse_fillattr` (`fs/fuse/dir.c`) takes the device from the superblock. In a trial, a minimal FUSE server gave each inode
+its own `st_dev`, and `stat` reported one for all.
 
 **Test.** `tests/regressions/names/test_cpio_hard_links.py`, expected to fail.

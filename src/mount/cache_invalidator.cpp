@@ -137,7 +137,8 @@ void CacheInvalidator::revoke_entry(const LeaseKey& key, RevocationHold hold) {
   start_call();
   names_.fetch_entry(key, [this, key, granted_inode,
                            hold = std::move(hold)](const Result<InodeId>& inode) mutable {
-    if (inode && *inode != granted_inode) {
+    // The next lookup follows a directory that has moved.
+    if (inode && *inode != granted_inode && nodes_.find_directory({key.inode, key.name}) == 0) {
       notify_entry(key, {}, std::move(hold));
     } else {
       // Unlike a removal, an expiry is undone by a reply that the kernel applies after it.

@@ -83,6 +83,14 @@ void DirectoryMoves::finish_move(pid_t thread, const NodeEntry& entry,
   probe_move(nodes_.get_inode(node), stop_token);
 }
 
+void DirectoryMoves::follow_departure(const NodeEntry& entry, InodeId inode,
+                                      const std::stop_token& stop_token) {
+  const InodeId directory = nodes_.find_directory(entry);
+  if (directory == 0 || directory == inode) return;
+  std::this_thread::sleep_until(nodes_.get_earliest_move_time(directory, 0));
+  if (synchronizer_.walk_to_directory(directory, stop_token)) probe_move(directory, stop_token);
+}
+
 void DirectoryMoves::probe_move(InodeId directory, const std::stop_token& stop_token) {
   const auto number = nodes_.find_move(directory);
   if (!number) return;

@@ -24,6 +24,9 @@ class DirectoryMoves {
   /// Finishes the move that the previous lookup by `thread` started. `entry` is what it asks for
   /// now, with an empty name for attributes.
   void finish_move(pid_t thread, const NodeEntry& entry, const std::stop_token& stop_token);
+  /// Must precede a reply that names `inode`, or nothing if that is 0, as `entry`. Moves the dentry
+  /// of a directory that has left `entry`, as the reply would detach the mounts below it.
+  void follow_departure(const NodeEntry& entry, InodeId inode, const std::stop_token& stop_token);
   /// While this is true, attribute timeouts could let a repeated walk pass without a request.
   bool has_recent_move() const;
 

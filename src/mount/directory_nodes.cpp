@@ -164,6 +164,15 @@ bool DirectoryNodes::is_in_parent(InodeId directory, NodeId parent) {
   return known == directories_.end() || find_node(known->second, parent);
 }
 
+InodeId DirectoryNodes::find_directory(const NodeEntry& entry) {
+  const std::lock_guard lock(mutex_);
+  const auto known = entries_.find(entry);
+  if (known == entries_.end()) return 0;
+  const Node& node = nodes_.at(known->second);
+  const bool is_current = directories_.at(node.inode).nodes.back() == known->second;
+  return node.state == State::kAtEntry && is_current ? node.inode : 0;
+}
+
 TimePoint DirectoryNodes::get_earliest_move_time(InodeId directory, pid_t thread) {
   const std::lock_guard lock(mutex_);
   const auto known = directories_.find(directory);

@@ -54,6 +54,8 @@ class DirectoryNodes {
   void forget_node(NodeId node, uint64_t count);
   /// Returns whether `directory` is unknown to the kernel, or certainly has a node in `parent`.
   bool is_in_parent(InodeId directory, NodeId parent);
+  /// Returns the directory whose current node the kernel holds at `entry`, or 0.
+  InodeId find_directory(const NodeEntry& entry);
   /// Returns the time before which a lookup by `thread` starts no move of `directory`, because an
   /// earlier reply to another thread could undo it.
   TimePoint get_earliest_move_time(InodeId directory, pid_t thread);

@@ -59,6 +59,10 @@ Status handle_lookup(Request& request, fuse_ino_t directory, const char* name) {
     mount.names.get_cache().erase(entry);
     record = TRY(mount.names.look_up(entry, request.get_stop_token()));
   }
+  if (!request.is_internal()) {
+    mount.directory_moves.follow_departure({request.node, name}, record ? record->id() : 0,
+                                           request.get_stop_token());
+  }
   const fuse_entry_param reply =
       record ? make_entry(request, entry, *record, acquire_directory_node(request, name, *record))
              : make_absent_entry(request, entry);

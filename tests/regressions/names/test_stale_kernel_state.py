@@ -1,6 +1,7 @@
 """Answers that the kernel gives from its own state after another mount's change."""
 
 import os
+import re
 import time
 
 import pytest
@@ -9,6 +10,7 @@ from support import (MNT_DETACH, capture_error, check_precondition, create_direc
                      make_depot_option, run_command)
 
 ACL_NAME = "system.posix_acl_access"
+KERNEL_VERSION = tuple(map(int, re.findall(r"\d+", os.uname().release)[:2]))
 
 
 def start_cluster(cluster):
@@ -45,14 +47,18 @@ def is_submount_kept(directory, action):
     return libc.umount2(b"volume", MNT_DETACH) == 0
 
 
-@pytest.mark.xfail(reason="N8: the kernel detaches the mounts below an invalid dentry",
-                   strict=False)
-def test_remote_rename_keeps_submount(cluster):
+@pytest.mark.parametrize("call", [
+    pytest.param(os.stat, id="stat", marks=pytest.mark.xfail(
+        KERNEL_VERSION < (7, 3), reason="N8: older kernels also invalidate a moved dentry",
+        strict=False)),
+    pytest.param(os.mkdir, id="mkdir", marks=pytest.mark.xfail(
+        reason="N8: the dentry cannot move while its parent is locked", strict=False))])
+def test_remote_rename_keeps_submount(cluster, call):
     mover, observer = start_cluster(cluster)
 
     def rename_directory():
         os.rename(mover / "old", mover / "new")
-        capture_error(os.stat, observer / "old")
+        capture_error(call, observer / "old")
 
     assert is_submount_kept(create_directory(observer / "old"), rename_directory)
 
