@@ -38,6 +38,7 @@ def test_file_that_fits_is_promoted(cluster, shard_count):
                          f"delays={cluster.query_json('rules', 'status')['delays']}")
 
 
+@pytest.mark.hard_timeout(600)  # For the set-up; each later step has its own timeout.
 @pytest.mark.parametrize("capacity_high", [2, 90], ids=["capacity_eviction", "control"])
 def test_eviction_does_not_delay_other_watermark(cluster, capacity_high):
     """The watermark of ssd acts within 20 s while that of capacity slowly evicts files."""

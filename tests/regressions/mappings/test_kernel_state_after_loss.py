@@ -9,13 +9,14 @@ import time
 
 import pytest
 
-from support import (KIB, USER_ID, capture_error, check_precondition, create_file, libc,
+from support import (KIB, USER_ID, capture_error, check_precondition, create_file,
                      make_depot_option, run_workers, wait_until)
 
 SYS_IO_SETUP, SYS_IO_GETEVENTS, SYS_IO_SUBMIT = 206, 208, 209
 IOCB_CMD_PREAD = 0
 PAGE_SIZE = 4 * KIB
 
+libc = ctypes.CDLL(None, use_errno=True)  # The prototypes below must not reach other modules.
 libc.mmap.restype = ctypes.c_ssize_t
 libc.mmap.argtypes = [ctypes.c_void_p, ctypes.c_size_t, *[ctypes.c_int] * 3, ctypes.c_long]
 
