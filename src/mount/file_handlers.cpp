@@ -26,9 +26,10 @@ constexpr size_t kCopyChunkSize = 4 * kMiB;
 constexpr size_t kMaxCopySize = 256 * kMiB;
 
 /// io_uring can keep the file in a table of its own, and sends no FLUSH when it closes that entry.
-bool is_opened_by_ring(pid_t thread) {
+/// Also true for a `thread` that the mount cannot trace.
+bool may_be_opened_by_ring(pid_t thread) {
   const auto call = find_system_call(thread);
-  return call && (call->is_kernel_worker || call->number == SYS_io_uring_enter);
+  return !call || call->is_kernel_worker || call->number == SYS_io_uring_enter;
 }
 
 /// Returns why a write must be saved before it returns, if it must. `has_sync_flag` is O_DSYNC.
@@ -43,7 +44,7 @@ std::optional<FlushCause> find_flush_cause(const MountState& mount, const OpenFi
 void detect_ring_registration(OpenFile& file, pid_t writing_thread) {
   if (!file.has_closed_descriptor || file.may_close_without_flush) return;
   const auto call = find_system_call(writing_thread);
-  if (call && !call->is_blocking_write()) file.may_close_without_flush = true;
+  if (!call || !call->is_blocking_write()) file.may_close_without_flush = true;
 }
 
 /// Creates the handle for `info`, and returns the file's record. Every handle is direct, so that
@@ -74,7 +75,7 @@ Result<pb::Inode> open_handle(Request& request, InodeId inode, fuse_file_info& i
   // An unlock finds the files that its process writes by this ID, so it must not be one that exits.
   file.opening_thread = access.can_write ? get_process_id(request.caller.pid) : request.caller.pid;
   file.updates_atime = access.can_read && (info.flags & O_NOATIME) == 0;
-  file.may_close_without_flush = access.can_write && is_opened_by_ring(request.caller.pid);
+  file.may_close_without_flush = access.can_write && may_be_opened_by_ring(request.caller.pid);
   file.is_synchronous = (info.flags & O_DSYNC) != 0;
   detect_direct_writer(request, file, info.flags);
   mount.handles.add_opening(file);

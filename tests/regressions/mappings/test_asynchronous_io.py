@@ -11,6 +11,7 @@ import time
 
 import pytest
 
+from mappings.test_untraceable_callers import create_contained_file
 from support import (MIB, capture_error, check_precondition, libc, make_depot_option, run_command,
                      start_workers)
 
@@ -215,3 +216,12 @@ def test_noappend_flag_at_a_former_size_does_not_append(cluster):
     os.write(os.open(paths[1], os.O_WRONLY | os.O_APPEND | os.O_SYNC), b"body")
     result = write_through_ring(descriptor, b"B", RWF_NOAPPEND, offset=6)
     assert paths[0].read_bytes() == (b"headerBody" if result == 1 else b"headerbody")
+
+
+def test_untraceable_close_of_registered_descriptor_saves_bytes(cluster):
+    ring, content = Ring(8), ctypes.create_string_buffer(FILE_SIZE)
+    with open(create_contained_file(cluster, 2 * FILE_SIZE), "wb") as file:
+        ring.register_file_slot(file.fileno())
+    ring.run_batch(make_submission(OP_WRITE, 0, content, FILE_SIZE, flags=IOSQE_FIXED_FILE))
+    check_precondition(ring.run_batch(make_submission(OP_CLOSE, file_index=1)) == [0], "close")
+    assert (cluster.mounts[1] / "file").stat().st_size == FILE_SIZE

@@ -3,6 +3,7 @@
 import os
 import random
 import subprocess
+import sys
 import time
 from pathlib import Path
 
@@ -65,8 +66,11 @@ def test_fstat_does_not_shrink_without_error(cluster, has_later_handle):
     path = create_contained_file(cluster)
     descriptor = os.open(path, os.O_RDWR)
     time.sleep(2)  # For the quota to take effect.
-    os.pwrite(descriptor, bytes(200), 0)
-    time.sleep(5)  # For the background write-back to fail.
+    # Only a traceable caller's write returns before it is saved.
+    namespace_path = Path(*path.parts[:3], "ns/pid_for_children")
+    subprocess.run(["nsenter", f"--pid={namespace_path}", sys.executable, "-c",
+                    "import os, sys; os.write(os.open(sys.argv[1], os.O_WRONLY), bytes(200))",
+                    path], check=True, timeout=60)
     if has_later_handle:
         os.open(path, os.O_RDONLY)
     assert capture_error(os.fstat, descriptor) or os.fstat(descriptor).st_size == 200
