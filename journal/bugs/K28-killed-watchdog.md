@@ -7,9 +7,11 @@
 **Cause.** A thread waits uninterruptibly inside an invalidation, which is a write to `/dev/fuse`. The
 kernel aborts a connection only when its last descriptor closes.
 
-**Attempts.** None was built. Every invalidation needs such a descriptor, so only a surviving process can
-abort; [the options](../partial-partitions.md#a-mount-killed-together-with-its-watchdog) were reviewed again
-by reasoning.
+**Given up:** every invalidation needs such a descriptor, and `fuse_dev_release` ends queued requests only with
+the last one. So only a surviving process can abort. In a trial on Linux 6.1, the request that held the page was
+still queued, where a cloned descriptor would not end it; calls hung until the mount was started again. None of
+[the options](../partial-partitions.md#a-mount-killed-together-with-its-watchdog) was built.
 
 **Test.** `tests/regressions/mount/test_mount_killed_with_watchdog.py`, an expected failure that passes on
-newer kernels.
+newer kernels. Its first trigger, a fault that waits for paused depots, no longer hangs on 6.1. It now pauses the
+mount instead, and fails there.

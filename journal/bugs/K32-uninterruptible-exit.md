@@ -9,7 +9,9 @@ lost.
 fatal signal ends that, and the exit that follows; the save and the lock release go on in the background
 (R9).
 
-**Attempts.** None. An exit that did not wait would end the visibility of a finished program's output on
+**Given up:** `prepare_signal` drops the signal once `SIGNAL_GROUP_EXIT` is set. In a trial on Linux 7.3, a minimal
+FUSE server that held such a FLUSH got no INTERRUPT after SIGKILL, and `/proc` showed no pending signal. An exit
+that did not wait would end the visibility of a finished program's output on
 other mounts. The names of a cross-shard transaction also stay locked while a participant is down. That
 breaks no promise: operations on a shard without a majority wait, and a timeout could apply half a rename.
 

@@ -9,7 +9,10 @@ lock (R7) or a query (M6).
 needs new space. Quotas can be exceeded across shards. `MAP_SHARED` gives `ENODEV` on Linux 6.1, whose
 kernel refuses it for direct handles. Each refused write or mapping is reported.
 
-**Attempts.** None for the open parts; see [older kernels](../older-kernels.md).
+**Given up:** the reservation of space. Even the strongest allocation fails: after 32 MiB of zeros were saved and
+other files had filled the tier, an overwrite of those zeros gave `ENOSPC` at `fsync`. So would glibc's emulation
+after an `EOPNOTSUPP`. Reserving quota, and exact quotas across shards, had no attempt. For mappings, see
+[older kernels](../older-kernels.md).
 
 **Test.** `tests/regressions/mount/test_interrupted_calls.py`; an expected failure for `fallocate` in
 `test_open_limits.py`.

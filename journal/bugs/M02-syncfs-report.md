@@ -9,7 +9,7 @@ names none.
 
 **Fix.** `syncfs` also fails while its user has a writable handle that was open at a loss and has received
 no error. A loss whose handles are all closed still fails only the first `syncfs`, and that file's next
-`fsync`.
+`fsync`. That `syncfs` may be another user's, as with Linux's one error per superblock.
 
 **Test.** `tests/regressions/mount/test_syncfs.py`.
 

@@ -11,6 +11,10 @@
 **Still open.** Its other calls wait for the outage, because cancelling them would bring R7 back for a
 handled signal.
 
+**Given up:** `request_wait_answer` sends one INTERRUPT for any signal, and nothing more for a fatal one. In a trial
+on Linux 7.3, a minimal FUSE server got equal messages for SIGKILL and a handled SIGUSR1. Only `/proc` differed,
+and this caller has no entry there.
+
 **Test.** `tests/regressions/mount/test_pid_namespace.py`, with an expected failure for the open case.
 
 **Cost.** None for other callers (reasoned).

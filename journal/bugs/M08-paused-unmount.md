@@ -7,7 +7,9 @@
 **Cause.** It is a cost of K8's fix. The last unmount of a `fuseblk` mount waits for the replies to SYNCFS
 and DESTROY.
 
-**Attempts.** None was built. A second reference held by the watchdog would avoid the wait, but would hide
-every unmount from the mount process (reasoned). K8 loses data, so its fix stays.
+**Attempts.** A thread held the superblock through `fspick` while no page was unsaved, and released it when the
+mount table lost the mount. The first run failed, but its cause was [M11](M11-unmount.md). With that fixed, this
+bug's test passed, as did those of `syncfs`, crashes, killed containers and the mount helper. It was not kept: it
+adds a thread on which every page write-back waits, for a delay that `--force` avoids, and `sync` must wait anyway.
 
 **Test.** `tests/regressions/mount/test_open_limits.py`, an expected failure.

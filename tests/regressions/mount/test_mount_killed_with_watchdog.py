@@ -4,6 +4,7 @@ The hang needs a kernel whose FUSE invalidations wait uninterruptibly, such as L
 Linux 7.3 those waits are killable, and the test passes. See harness/virtual_machine.py.
 """
 
+import contextlib
 import mmap
 import os
 import signal
@@ -14,36 +15,34 @@ import pytest
 from support import (MIB, TIMEOUT_EXIT_CODE, make_depot_option, run_command, start_workers,
                      wait_until)
 
-DEPOT_COUNT = 3
 
-
-def load_first_byte(path):
-    signal.signal(signal.SIGBUS, signal.SIG_DFL)
-    return mmap.mmap(os.open(path, os.O_RDONLY), MIB, mmap.MAP_PRIVATE, mmap.PROT_READ)[0]
+def list_process_tree(pid):
+    children = run_command("ps", "-o", "pid=", "--ppid", pid, check=False).stdout.split()
+    return [pid] + [member for child in children for member in list_process_tree(int(child))]
 
 
 @pytest.mark.xfail(reason="K28: on Linux 6.1, the invalidation keeps /dev/fuse open", strict=False)
 def test_calls_fail_and_mount_restarts(cluster):
     """Calls fail and the mount restarts, also if it died during an invalidation of pages."""
-    cluster.create("--no-throttle", make_depot_option(ssd=DEPOT_COUNT), "--meta-nodes=1",
+    cluster.create("--no-throttle", make_depot_option(ssd=3), "--meta-nodes=1",
                    "--meta-shards=1", "--migrators=0", mount_count=2, lease_seconds=20)
     paths = [mount / "file" for mount in cluster.mounts]
     paths[1].write_bytes(b"A" * MIB)
-    pids = {name: process["pid"] for name, process in cluster.list_processes().items()}
-    depot_pids = [pids[f"ssd-{index}"] for index in range(DEPOT_COUNT)]
-    child_pids = run_command("ps", "-o", "pid=", "--ppid", pids["mount0"], check=False).stdout
-    killed_pids = [*map(int, child_pids.split()), pids["mount0"]]
+    pid = cluster.list_processes()["mount0"]["pid"]
 
-    # The page fault waits for the depots, and the invalidation for that page's lock.
-    for pid in depot_pids:
+    def load_first_byte(_):
+        signal.signal(signal.SIGBUS, signal.SIG_DFL)
+        mapping = mmap.mmap(os.open(paths[0], os.O_RDONLY), MIB, mmap.MAP_PRIVATE, mmap.PROT_READ)
         os.kill(pid, signal.SIGSTOP)
-    start_workers(lambda _: load_first_byte(paths[0]), 1)
-    time.sleep(1)
-    os.truncate(paths[1], 2 * MIB)
-    for pid in killed_pids:
-        os.kill(pid, signal.SIGKILL)
-    for pid in depot_pids:
-        os.kill(pid, signal.SIGCONT)
+        time.sleep(0.1)
+        return mapping[0]
+
+    # The page fault waits for the mount, and the watchdog's invalidation for that page's lock.
+    start_workers(load_first_byte, 1)
+    time.sleep(3)
+    for member in list_process_tree(pid)[::-1]:
+        with contextlib.suppress(ProcessLookupError):
+            os.kill(member, signal.SIGKILL)
 
     has_exited = wait_until(lambda: not cluster.list_processes()["mount0"]["running"], 15, 1)
     result = run_command("ls", cluster.mounts[0], timeout=5, check=False)
