@@ -6,7 +6,7 @@
 
 **Cause.** Without conditional commits, only the changed bytes were written.
 
-**Attempt.** A page with over 8 runs of stores also wrote its gaps of under 8 bytes. That
+**Given up:** a page with over 8 runs of stores also wrote its gaps of under 8 bytes. That
 [lost stores](S03-joined-gaps.md), and was undone. The extents cost time and metadata, but no byte is wrong.
 
 **Test.** An expected failure in `tests/regressions/mappings/test_forgotten_page_copies.py`.

@@ -11,4 +11,9 @@ K12 and of K14's mapping, and failed three cases of
 `test_new_handle_reads_saved_content_beside_an_idle_writer_with_a_loss`: one idle handle would keep every new
 process from mapping the file. It was undone. A second node ID for later handles was not built.
 
+**Given up:** a second attempt failed those fills only if the older handle had filled pages itself. It passed this test.
+But while that process stayed idle, every new mapping of the page gave `SIGBUS`, also for its saved bytes. One idle
+process with a mapping would so crash all later ones, without a time limit. `filemap_map_pages` gives both mappings the
+same page, so only a second kernel inode could serve both.
+
 **Test.** An expected failure in `tests/regressions/mappings/test_kernel_state_after_loss.py`.

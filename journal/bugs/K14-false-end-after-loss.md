@@ -8,4 +8,7 @@
 
 **Attempt.** That of [K12](K12-old-mapping-reverts.md), which did not cover `SEEK_END`.
 
+**Given up:** `fuse_file_llseek` returns the inode's size, and `fuse_direct_IO` ends reads at that same size, so one of the
+two handles gets a wrong answer unless the later one fails. Failing it was tried for mappings only, as K12 describes.
+
 **Test.** Expected failures in `tests/regressions/mappings/test_kernel_state_after_loss.py`.

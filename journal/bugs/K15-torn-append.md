@@ -10,7 +10,9 @@
 bytes. Holding the batch open instead was rejected by reasoning: after `EFAULT`, a synchronous write would
 return unsaved bytes.
 
-**Still open.** Records over 4 MiB, which bounds the memory, and asynchronous or untraceable callers.
+**Given up:** records over 4 MiB, and asynchronous or untraceable callers. Without the limit the test passed, but one
+append of 256 MiB took 25 s on a loaded machine and raised the mount's memory to 802 MiB, so any user could exhaust it.
+A higher limit would only move the bug. For the other callers, `fuse_direct_io` gives no request the call's length.
 
 **Test.** `tests/regressions/mappings/test_two_mounts.py`, with one expected failure.
 

@@ -13,7 +13,13 @@ has no lease, so that reads ask the mount. The watchdog drops the pages of a mou
 
 **Still open.** The size of a file with a writable handle, since appends take their offset from it, and of
 idle files; the size on a paused mount; pages after one whose write-back or fill waits for that mount; a
-freeze that includes the watchdog. No fix was tried for these.
+freeze that includes the watchdog.
+
+**Given up:** hiding the size beside writable handles passed the test. But after a metadata outage of 4.5 s, an
+`O_APPEND` handle had a file offset above 2^62, and an `io_uring` write with `RWF_APPEND` failed with `EIO`. Hiding it
+only for handles that have not appended yet was not built: the kernel would not raise its size for an asynchronous write
+that is in progress when the size returns. Nothing was tried for the other cases; [K20](K20-dead-watchdog.md) covers the
+freeze.
 
 **Test.** `tests/regressions/mappings/test_partitioned_mount.py` and `test_two_mounts.py`, each with an
 expected failure.

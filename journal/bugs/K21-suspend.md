@@ -7,7 +7,8 @@
 **Cause.** The kernel counts timeouts in jiffies, pages have none, and a program can run before the mount
 does.
 
-**Attempt.** None. No suspend was tested.
+**Given up:** a load from a mapped page runs no kernel code, so only a drop that precedes the program's first instruction
+would help, and a resume does not order the two. No suspend was tested, and nothing was tried for names and attributes.
 
 **Test.** An expected failure in `tests/regressions/mappings/test_two_mounts.py` stops mount and watchdog,
 which shows it for pages only.

@@ -16,7 +16,11 @@ destination with `PROCMAP_QUERY`, or in `/proc/TID/maps` before Linux 6.11, and 
 then written back over it, and all 8,192 pages of a test were wrong. A prototype's wait for READs in progress
 saved nothing, since pinning precedes the request.
 
-**Still open.** Pins by another file system's `O_DIRECT`, AIO or RDMA, and reads by an
+Handles without `direct_io` avoid the drop at `mmap`, and passed the expected failure. But the kernel then split appends
+at its pages, so that even records of 2,401 bytes were torn, and the coherence tests hung.
+
+**Given up:** `invalidate_complete_folio2` detaches a page whatever its pins, and no request marks the end of a
+transfer. So these remain: pins by another file system's `O_DIRECT`, AIO or RDMA, and reads by an
 untraceable caller, beside an `mmap`, a change of that page or a lapsed lease. The mount receives no request
 for such a pin or for `mmap` (`fuse_file_mmap`). Before format version 3, any remote commit drops all pages.
 

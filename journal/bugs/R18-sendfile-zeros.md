@@ -9,13 +9,23 @@
 **Fix.** Every reply for a file with pages first validates them against its own record. A fill that ends early
 waits until the kernel's size is that small.
 
-**Still open.** If two mounts keep truncating and extending the file, `sendfile` still returns zeros: in 0.01
-to 0.07% of the calls of a stress test, or up to 3% with stores on both mounts, against 50 to 75% at 17f7a9b.
-Calls then also stall for 1 to 3 s. Limiting sizes from older records and validating before a truncation's
-reply did not end it. The kernel ignores sizes during a truncation, and a fill stops waiting after 1 s; the
-remaining cases were not traced.
+**Second fix.** An append dropped pages only from the kernel's size, which can precede another mount's truncation, so
+the old last page stayed and showed zeros for the appended bytes. It now drops from the known size. And the end of
+this mount's truncation waits for a page that is being filled, while the kernel ignores smaller sizes. After 1 s that
+fill returned padding; for `sendfile`, `splice` and `copy_file_range` it now fails with `EIO`.
 
-**Test.** `tests/regressions/mappings/test_sendfile_during_appends.py`; an expected failure in
-`test_blocked_drops.py`.
+**Failed attempts.** Limiting sizes from older records, and validating before a truncation's reply, did not end the
+zeros. Treating an append's reply past the file's end as a forced reply left 90 to 140 calls in 3.5 million with zeros.
+Also dropping the last page before each reply that lowers the size, which zeroes that page even inside `sendfile`'s pipe,
+gave none in 750,000. But the writers were ten times slower, and one of two runs hung in a truncation for a reason that
+was not found. Both were undone.
 
-**Cost.** `stat` can wait for a drop (reasoned).
+**Given up:** zeros while two mounts keep truncating and extending the file, and stalls of 1 to 3 s. One run of the
+stress test had zeros in 539 of 4.8 million calls with the second fix, and one in 1,081 of 2.2 million without it;
+17f7a9b has them in 50 to 75%. Some cannot be prevented: `filemap_splice_read` takes a page first and reads the size
+afterwards, and the same test on ext4 had zeros in 5 of 3.7 million calls.
+
+**Test.** `tests/regressions/mappings/test_sendfile_during_appends.py` and `test_calls_beside_truncation.py`; an
+expected failure in `test_blocked_drops.py`.
+
+**Cost.** `stat` can wait for a drop (reasoned). That run had 6 calls with `EIO`.

@@ -13,4 +13,5 @@
 lose the page's stores.
 
 **Test.** `test_dirty_page_without_depots_does_not_hold_other_mounts` in
-`tests/regressions/mappings/test_blocked_drops.py`. The write took 26.8 s without the fix.
+`tests/regressions/mappings/test_blocked_drops.py`. The write took 26.8 s without the fix. The case without a temporary
+file is an expected failure.

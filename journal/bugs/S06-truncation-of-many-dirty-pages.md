@@ -13,7 +13,11 @@
 ([G8](G08-consumed-write-back-error.md)), and waited without a timeout for a pool whose threads can all be waiting
 for the caller's inode lock. The wait now ends after 3 s.
 
-**Given up:** pages that other threads dirty again before the SETATTR. With such threads on both mounts, one of seven
+An independent model-run retest then found that stores into holes which a truncation discards were refused by a quota,
+and failed the handle. So a file with holes is written back only if another mount has changed it since it was opened
+(`test_truncation_discards_stores_past_a_quota`). In such a shared file, that `EDQUOT` remains.
+
+**Given up:** the first concurrent truncations of a sparse file, and pages that other threads dirty again before the SETATTR. With such threads on both mounts, one of seven
 runs still had an `EINTR`. `fuse_page_mkwrite` sends no request, so the mount cannot hold those stores back, and
 `fuse_do_setattr` blocks their write-back until its reply. A successful reply would precede the other mount's drop.
 

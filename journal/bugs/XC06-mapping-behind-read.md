@@ -10,4 +10,6 @@
 
 **Test:** `tests/regressions/mappings/test_mapping_behind_read.py`.
 
-**Cost:** Such a read waits for that drop (not measured).
+**Cost:** Such a read waits for that drop. In an independent model-run retest, concurrent AIO reads each ran their own
+validation, and another mount's `fsync` calls in 15 s fell from 287 to 34. The reads now share one, and a later run had 101
+(single runs on a loaded machine).

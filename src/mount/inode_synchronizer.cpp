@@ -77,6 +77,7 @@ void InodeSynchronizer::validate_pages(const pb::Inode& record, const std::stop_
         file->validated_count < file->outdated_count
             ? std::nullopt
             : file_io_.list_data_changes(record, file->data_version, stop_token, timeout);
+    if (!changes || !changes->empty()) pages_.record_remote_change(inode);
     uint64_t dropped_end = 0;
     for (auto [begin, end] : changes.value_or(std::vector<client::FileRange>{{0, INT64_MAX}})) {
       begin = std::max(begin, dropped_end);
@@ -201,17 +202,19 @@ Status InodeSynchronizer::wait_for_valid_size(InodeId inode, const std::stop_tok
   return {};
 }
 
-bool InodeSynchronizer::lower_size(InodeId inode, uint64_t end_offset,
-                                   const std::stop_token& stop_token, Duration timeout) {
+std::optional<bool> InodeSynchronizer::lower_size(InodeId inode, uint64_t end_offset,
+                                                  const std::stop_token& stop_token,
+                                                  Duration timeout) {
   const pb::Inode record = get_known_record(inode);
   kernel_inodes_.limit_raises(inode, record.size(), record.version());
   if (!kernel_inodes_.may_be_longer(inode, end_offset)) return true;
-  if (record.size() > end_offset) return false;
+  if (record.size() > end_offset) return std::nullopt;
   // The walk that sets the size then waits for the pages of this READ, so only the next one
   // returns.
   const auto status =
       self_client_.walk_path(self_client_.get_index_path(inode), stop_token, timeout);
-  return status && std::cmp_less_equal(status->st_size, end_offset);
+  if (!status) return std::nullopt;
+  return std::cmp_less_equal(status->st_size, end_offset);
 }
 
 void InodeSynchronizer::start_copy(InodeId inode, const std::stop_token& stop_token) {

@@ -89,6 +89,20 @@ PageCache::Hold PageCache::start_activity(InodeId inode, Activity activity,
           }};
 }
 
+PageCache::Hold PageCache::start_read_validation(InodeId inode) {
+  Stripe& stripe = get_stripe(inode);
+  std::unique_lock lock(stripe.mutex);
+  stripe.changed.wait(
+      lock, [&] { return stripe.count_activities(inode, Activity::kReadValidation) == 0; });
+  const auto entry = stripe.activities.emplace(
+      inode, RunningActivity{Activity::kReadValidation, {}, Clock::now()});
+  return {nullptr, [&stripe, entry](void*) {
+            const std::lock_guard guard(stripe.mutex);
+            stripe.activities.erase(entry);
+            stripe.changed.notify_all();
+          }};
+}
+
 PageCache::Hold PageCache::start_fill(InodeId inode, client::FileRange range,
                                       uint64_t data_version) {
   Hold hold = start_activity(inode, Activity::kFill, range);
@@ -142,6 +156,13 @@ void PageCache::mark_outdated(InodeId inode) {
   const std::lock_guard lock(stripe.mutex);
   const auto entry = stripe.open_files.find(inode);
   if (entry != stripe.open_files.end()) ++stripe.activate_file(entry->second).outdated_count;
+}
+
+void PageCache::record_remote_change(InodeId inode) {
+  Stripe& stripe = get_stripe(inode);
+  const std::lock_guard lock(stripe.mutex);
+  const auto entry = stripe.open_files.find(inode);
+  if (entry != stripe.open_files.end()) entry->second.has_remote_changes = true;
 }
 
 bool PageCache::has_outdated_pages(const pb::Inode& record) {

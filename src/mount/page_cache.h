@@ -44,8 +44,9 @@ class PageCache {
     TimePoint lease_expiry;         ///< Until then, other mounts' changes wait for this mount.
     std::bitset<kUserClassCount> mapping_users;  ///< See record_mapping_user.
     uint64_t last_fill = 0;                      ///< A sequence number from Stripe::fill_count.
-    uint64_t last_dropped_fill = 0;  ///< The last fill that a completed drop has covered.
-    TimePoint activation_time;       ///< The clock's epoch while the file is idle.
+    uint64_t last_dropped_fill = 0;   ///< The last fill that a completed drop has covered.
+    bool has_remote_changes = false;  ///< See record_remote_change.
+    TimePoint activation_time;        ///< The clock's epoch while the file is idle.
 
     bool is_idle() const { return activation_time == TimePoint(); }
     bool has_pages() const { return last_fill > last_dropped_fill; }
@@ -66,6 +67,7 @@ class PageCache {
     kBackgroundNotification,  ///< One for which no caller waits any more.
     kTruncation,              ///< A kResize during which the kernel writes no page back.
     kNotification,            ///< One that waits for the locks of pages.
+    kReadValidation,          ///< See start_read_validation.
     kResize,                  ///< A request during which the kernel ignores sizes in other replies.
   };
 
@@ -91,6 +93,8 @@ class PageCache {
   [[nodiscard]] Hold start_resize(InodeId inode) {
     return start_activity(inode, Activity::kResize);
   }
+  /// Waits for the previous holder, so that concurrent direct READs share one validation.
+  [[nodiscard]] Hold start_read_validation(InodeId inode);
   /// Returns for how long the oldest such activity has run, if there is one.
   std::optional<Duration> find_activity_age(InodeId inode, Activity activity);
   /// For a fill by `user` of pages that may become dirty.
@@ -105,6 +109,8 @@ class PageCache {
 
   /// Makes the next validation drop all pages. Ignores a closed file.
   void mark_outdated(InodeId inode);
+  /// For a validation that finds, or cannot exclude, a change by another mount.
+  void record_remote_change(InodeId inode);
   bool has_outdated_pages(const pb::Inode& record);
   /// Follows the drops that have brought the pages from the state `file` to `data_version`.
   void record_validation(const OpenFile& file, uint64_t data_version);
@@ -142,7 +148,7 @@ class PageCache {
   };
   struct alignas(64) Stripe {
     std::mutex mutex;
-    std::condition_variable changed;  ///< A notification has returned.
+    std::condition_variable changed;  ///< A notification or kReadValidation has ended.
     uint64_t fill_count = 0;
     absl::flat_hash_map<InodeId, OpenFile> open_files;
     absl::flat_hash_set<InodeId> active_inodes;

@@ -1,11 +1,13 @@
 #include "mount/page_transfers.h"
 
 #include <absl/cleanup/cleanup.h>
+#include <sys/syscall.h>
 
 #include <thread>
 
 #include "mount/fuse_channel.h"
 #include "mount/page_digest.h"
+#include "mount/system_call.h"
 
 namespace exnode::mount {
 namespace {
@@ -24,6 +26,12 @@ constexpr Duration kLowerSizeTimeout = 1s;
 constexpr Duration kDeadlockTimeout = 3s;
 
 bool is_forgotten(const MappedWriteFilter::Copy& copy) { return copy.bytes.empty(); }
+
+/// Unlike a mapping, these calls take the padding of a page below the kernel's size for contents.
+bool is_splicing(pid_t thread) {
+  const int64_t number = find_system_call(thread).value_or(SystemCall()).number;
+  return number == SYS_sendfile || number == SYS_splice || number == SYS_copy_file_range;
+}
 
 /// Another mount's change does not wait for a slow read, which is then repeated.
 Result<BufferList> read_current_bytes(Request& request, const OpenFile& file, FileRange range,
@@ -183,11 +191,16 @@ Result<BufferList> read_pages(Request& request, const OpenFile& file, FileRange 
     // A handle that has yet to be told of a loss would find these pages without a request, so they
     // last only until the next validation.
     if (file.contents->reveal_range(range)) mount.pages.mark_outdated(inode);
-    if (end == range.end || mount.synchronizer.lower_size(inode, end, stop_token, delay)) break;
+    if (end == range.end) break;
+    const std::optional<bool> is_lowered =
+        mount.synchronizer.lower_size(inode, end, stop_token, delay);
+    if (is_lowered.value_or(false)) break;
     if (stop_token.stop_requested()) return make_error(ErrorCode::kCancelled, "read cancelled");
     if (mount.pages.find_activity_age(inode, Activity::kResize)) {
       deadline = Clock::now() + kLowerSizeTimeout;
     } else if (delay == kMaxPollInterval && Clock::now() > deadline) {
+      // The kernel keeps its size until a truncation has locked these pages.
+      if (is_lowered.has_value() && is_splicing(request.caller.pid)) return make_posix_error(EIO);
       break;
     }
     mount.pages.run_repeatable_read(inode, range, 0s, [&] { std::this_thread::sleep_for(delay); });
@@ -209,12 +222,13 @@ Status show_read_bytes(Request& request, InodeId inode, uint64_t end_offset) {
       mount.pages.find_open_file(inode).value_or(PageCache::OpenFile()).has_pages();
   if (!is_past_kernel_size && !has_pages) return {};
   const pb::Inode record = mount.synchronizer.get_known_record(inode);
-  const bool has_outdated_pages = mount.pages.has_outdated_pages(record);
-  if (!is_past_kernel_size && !has_outdated_pages) return {};
+  if (!is_past_kernel_size && !mount.pages.has_outdated_pages(record)) return {};
   // An asynchronous read that waits for a page takes a background request, as such a write does.
   const auto admission = mount.pages.admit_write();
   if (!admission) return make_posix_error(EAGAIN);
-  if (has_outdated_pages) mount.synchronizer.validate_pages(record, request.get_stop_token());
+  const PageCache::Hold validation = mount.pages.start_read_validation(inode);
+  if (mount.pages.has_outdated_pages(record))
+    mount.synchronizer.validate_pages(record, request.get_stop_token());
   if (is_past_kernel_size) mount.synchronizer.extend_size(record, request.get_stop_token());
   return {};
 }
@@ -236,6 +250,10 @@ Status change_bytes(MountState& mount, InodeId inode, client::FileHandle& conten
   const auto file = mount.pages.find_open_file(inode).value_or(PageCache::OpenFile());
   const auto admission = file.last_fill > 0 ? mount.pages.admit_write() : PageCache::Hold();
   if (!admission) return make_posix_error(EAGAIN);
+  // The offset of an append is the kernel's size, which can precede another mount's truncation.
+  if (range.end == INT64_MAX && file.last_fill > 0) {
+    range.begin = std::min(range.begin, mount.synchronizer.get_known_record(inode).size());
+  }
   mount.synchronizer.drop_padding(inode, range.begin);
   const auto change = mount.mapped_writes.start_change(inode, range);
   // A mapping that is read up to the size of a concurrent stat must not find the old last page.
@@ -262,10 +280,15 @@ void show_saved_size(Request& request, InodeId inode) {
 
 void prepare_resize(Request& request, InodeId inode) {
   MountState& mount = request.mount;
-  if (mount.pages.find_open_file(inode).value_or(PageCache::OpenFile()).last_fill == 0) return;
-  // The kernel writes no page back during a truncation, so dirty ones would block every drop.
-  if (mount.pages.may_have_dirty_pages(inode))
+  const auto file = mount.pages.find_open_file(inode).value_or(PageCache::OpenFile());
+  if (file.last_fill == 0) return;
+  // The kernel writes no page back during a truncation, so dirty ones would block the drops for
+  // other mounts. But a quota can refuse stores into holes, which the truncation may discard.
+  if (const pb::Inode known_record = mount.synchronizer.get_known_record(inode);
+      file.may_have_dirty_pages() &&
+      (file.has_remote_changes || known_record.mapped_bytes() >= known_record.size())) {
     mount.self_client.sync_pages(inode, request.get_stop_token(), kDeadlockTimeout);
+  }
   const auto record = mount.names.get_inode(inode, request.get_stop_token());
   if (record && mount.kernel_inodes.may_be_longer(inode, record->size())) {
     mount.synchronizer.synchronize_attributes(*record, request.get_stop_token(),

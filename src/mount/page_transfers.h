@@ -17,7 +17,8 @@ Status show_read_bytes(Request& request, InodeId inode, uint64_t end_offset);
 /// no error reply: the kernel would report that only to the next close or read of any process.
 Status write_pages(Request& request, const OpenFile& file, uint64_t offset, std::string_view bytes);
 
-/// Calls `write`, which changes bytes within `range`, and drops their pages.
+/// Calls `write`, which changes bytes within `range`, and drops their pages. The range of an
+/// append ends at INT64_MAX.
 Status change_bytes(MountState& mount, InodeId inode, client::FileHandle& contents,
                     client::FileRange range, absl::FunctionRef<Status()> write);
 /// Follows a save, whose appends may have landed beyond the kernel's size.

@@ -57,6 +57,16 @@ class OpenFile final : public FileHandle {
   }
   Status write_exclusive(uint64_t offset, std::string_view bytes,
                          std::stop_token stop_token) override {
+    // The kernel's size, which may be the origin of `offset`, includes pending losses.
+    pb::Inode record;
+    record.set_id(writer_->get_inode());
+    const uint64_t readable_size = writer_->overlay_attributes(record);
+    if (readable_size < offset && offset <= record.size() &&
+        check_losses(exposure_.get_initial_count())) {
+      return make_error(ErrorCode::kIo,
+                        "a write that may have RWF_APPEND follows the lost bytes before offset {}",
+                        offset);
+    }
     return write_bytes(offset, bytes, stop_token, /*is_exclusive=*/true);
   }
   Result<pb::Inode> resize(const pb::ResizeRequest& request, std::stop_token stop_token) override {

@@ -121,14 +121,6 @@ Status check_commit_conditions(CommandContext& context, const pb::Inode& inode,
   }
   std::optional<uint64_t> replaced_offset;
   for (const pb::ByteRange& range : request.exclusive_ranges()) {
-    if (range.begin() > inode.size() &&
-        !find_overlaps(extents, range.begin(), range.end()).empty() &&
-        find_overlaps(extents, range.begin() - 1, range.begin()).empty()) {
-      return make_posix_error(
-          EIO,
-          fmt::format("a write that may have RWF_APPEND is at offset {}, past the end of inode {}",
-                      range.begin(), inode.id()));
-    }
     for (const Extent& extent : find_overlaps(extents, range.begin(), range.end())) {
       const Extent part = extent.clip(range.begin(), range.end());
       scan_extents(context.store, inode.id(), part.offset, part.get_end(), [&](const Extent& old) {

@@ -12,8 +12,8 @@ import time
 import pytest
 
 from mappings.test_untraceable_callers import create_contained_file
-from support import (MIB, capture_error, check_precondition, libc, make_depot_option, run_command,
-                     start_workers)
+from support import (MIB, USER_ID, capture_error, check_precondition, create_file, libc,
+                     make_depot_option, run_command, start_workers)
 
 SYS_IO_SETUP, SYS_IO_GETEVENTS, SYS_IO_SUBMIT, IOCB_CMD_PWRITE = 206, 208, 209, 1
 SYS_IO_URING_SETUP, SYS_IO_URING_ENTER, SYS_IO_URING_REGISTER = 425, 426, 427
@@ -196,6 +196,33 @@ def test_close_of_registered_descriptor_saves_bytes(cluster):
     assert (cluster.mounts[0] / "file").stat().st_size == FILE_SIZE
 
 
+def test_plain_ring_write_survives_a_truncation(cluster):
+    cluster.create(make_depot_option(4), mount_count=2)
+    paths = [mount / "file" for mount in cluster.mounts]
+    paths[0].write_bytes(b"header")
+    descriptor = os.open(paths[0], os.O_WRONLY)
+    write_through_ring(descriptor, b"AAAA", 0, offset=6)
+    os.truncate(paths[1], 0)
+    os.fsync(descriptor)
+    assert paths[1].read_bytes() in (b"", bytes(6) + b"AAAA")
+
+
+def test_append_flag_leaves_no_hole_after_a_loss(cluster):
+    cluster.create(make_depot_option(4))
+    path = create_file(cluster.mounts[0] / "file", b"header", USER_ID)
+    cluster.run_exnode("quota", "set", "--user", USER_ID, "--bytes", 100)
+    time.sleep(2.5)
+    os.open(path, os.O_RDONLY)  # Keeps the loss pending.
+    descriptor = os.open(path, os.O_WRONLY | os.O_APPEND)
+    capture_error(os.write, descriptor, b"x" * 200)
+    check_precondition(capture_error(os.fsync, descriptor), "the quota refused nothing")
+    descriptor = os.open(path, os.O_WRONLY)
+    result = write_through_ring(descriptor, b"AAAA", os.RWF_APPEND)
+    capture_error(os.fsync, descriptor)
+    assert (result, path.read_bytes()) in [(4, b"headerAAAA"), (-errno.EIO, b"header")]
+
+
+@pytest.mark.xfail(reason="G9: the flags of an io_uring write are unknown", strict=False)
 def test_append_flag_leaves_no_hole_after_a_truncation(cluster):
     cluster.create(make_depot_option(4), mount_count=2)
     paths = [mount / "file" for mount in cluster.mounts]

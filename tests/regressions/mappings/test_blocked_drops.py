@@ -6,6 +6,7 @@ import multiprocessing
 import os
 import random
 import signal
+import threading
 import time
 
 import pytest
@@ -147,7 +148,11 @@ def test_two_mounts_truncate_beside_stores(cluster):
     wait_for_stores()
 
 
-def test_dirty_page_without_depots_does_not_hold_other_mounts(cluster):
+@pytest.mark.parametrize("has_spill_file", [True, pytest.param(False, marks=pytest.mark.xfail(
+    reason="S5: the write-back must read the page's base from the depots", strict=False))])
+def test_dirty_page_without_depots_does_not_hold_other_mounts(cluster, has_spill_file):
+    if not has_spill_file:
+        os.environ["TMPDIR"] = str(cluster.directory / "absent")
     partitions.enter_network_namespace()
     paths = create_shared_file(cluster)
     with open(cluster.get_config_path("mount0"), "a") as config_file:
@@ -158,6 +163,8 @@ def test_dirty_page_without_depots_does_not_hold_other_mounts(cluster):
     assert mapping.find(b"X") == -1
     partitions.start_partition("mount0", partitions.list_ports(cluster, "depot"))
     mapping[0] = 1
+    timer = threading.Timer(6, partitions.end_partitions)
+    timer.start()
     seconds = measure_seconds(os.pwrite, os.open(paths[1], os.O_WRONLY | os.O_SYNC), b"B", 100)
-    partitions.end_partitions()
+    timer.join()
     assert seconds < 5

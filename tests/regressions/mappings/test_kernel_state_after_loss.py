@@ -143,3 +143,14 @@ def test_old_handle_gets_no_false_end_of_file(cluster, trigger):
         except OSError:
             pass
     assert 0 not in byte_counts.values(), f"byte_counts={byte_counts}"
+
+
+def test_truncation_discards_stores_past_a_quota(cluster):
+    path = create_file_at_quota(cluster, 100)
+    descriptor = os.open(path, os.O_RDWR)
+    os.ftruncate(descriptor, 16 * PAGE_SIZE)
+    mapping = mmap.mmap(descriptor, 0)
+    mapping[PAGE_SIZE:] = b"x" * 15 * PAGE_SIZE
+    os.ftruncate(descriptor, 100)
+    os.pwrite(descriptor, b"A", 0)
+    os.fsync(descriptor)
