@@ -14,6 +14,7 @@ dentry.
 **What remains.** Other calls, such as `rename` and `execve`, and callers that the mount cannot trace are still refused
 in LOOKUP. Answering it would let root into an open directory below a private one.
 
-**Test.** `tests/regressions/names/test_access_checks.py`, with an expected failure for the remainder.
+**Test.** `tests/regressions/names/test_access_checks.py`, with an expected failure for the remainder. On Linux 6.1, `stat`
+passes and `rename` fails.
 
 **Cost.** That of K37.

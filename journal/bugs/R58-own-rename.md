@@ -21,7 +21,7 @@ renames. The command now names the caller's session on that shard, and each shar
 with or without a lease. The mount caches neither name meanwhile, and a revocation of one waits for the kernel's
 timeouts of both. This needs format version 3.
 
-**What remains.** Reasoned: a create or unlink has the same window, for up to 400 ms and only before it returns.
+A create or removal had the same window: [T8](T08-own-create-and-unlink.md).
 
 **Test.** `tests/regressions/names/test_own_rename_visibility.py`, and `test_competing_renames.py` beside it.
 

@@ -13,6 +13,9 @@ file. That included the files created under that leader, as all that git checks 
 **What remains.** `close` changes the times that `fstat` has reported if another mount has looked at the file, even by
 `ls -l`. That mount may be making a backup, which must find a later time.
 
+**Tried.** Saving dirty bytes in each GETATTR, as NFS does, made the remainder's test pass. It was not adopted: `stat` would
+wait for depots and cost a commit after each write, and it ran through ten tests only.
+
 **Test.** `tests/regressions/names/test_timestamps.py`, with an expected failure for the remainder.
 
 **Cost.** None.

@@ -28,7 +28,7 @@ struct LeaseKey {
   std::string name;
   // The other members are hints, and no part of the key.
   bool names_directory = false;  ///< In a shard's offers.
-  bool is_renamed = false;       ///< In a shard's invalidations: the source or target of a rename.
+  bool is_renamed = false;       ///< In a shard's invalidations: an entry of a transaction.
   /// See pb::LeaseKey. For a LeaseListener, nonzero only if the session is this client's.
   SessionId origin_session = 0;
   /// In a shard's invalidations for a rename between two shards: its caller's session on this one.

@@ -85,7 +85,7 @@ Status set_entry(pb::TransactionEntry& entry, InodeId directory, const std::stri
 void annotate_invalidations(CommandContext& context, const Record& record) {
   for (LeaseKey& key : context.invalidated) {
     if (key.name.empty()) continue;
-    key.is_renamed = record.kind() == Record::KIND_RENAME;
+    key.is_renamed = true;
     key.origin_session = record.session();
     if (record.target_session() == 0) continue;
     for (const SessionId session : {record.session(), record.target_session()}) {

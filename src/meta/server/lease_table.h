@@ -55,8 +55,8 @@ class LeaseTable {
   /// Those with `is_renamed` settle together.
   void invalidate_keys(std::span<const LeaseKey> keys, SessionId caller, uint64_t index,
                        uint32_t operation, TimePoint now);
-  /// If a rename has just changed `key`, revokes its names from its caller, which serves their old
-  /// values until its reply arrives. `reader` is about to learn the new value.
+  /// If a transaction has just changed `key`, revokes its names from its caller, which serves their
+  /// old values until its reply arrives. `reader` is about to learn the new value.
   void revoke_from_renamer(const LeaseKey& key, SessionId reader, TimePoint now);
   /// Schedules `task` once the revocations of `keys` so far and all earlier terms' leases are
   /// settled. Later revocations concern newer values.
