@@ -66,7 +66,6 @@ struct Context {
   bool is_stopping = false;  ///< The node no longer campaigns.
   // See ElectionGuard.
   std::function<bool(GroupId, EntryId)> is_electable = [](GroupId, EntryId) { return true; };
-  std::function<bool(GroupId)> has_silent_voter = [](GroupId) { return false; };
 
   Duration draw_duration(Duration limit) { return Duration(random() % limit.count()); }
   /// The top bit keeps it apart from 0 and from kInitialIncarnation.

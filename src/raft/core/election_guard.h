@@ -17,8 +17,6 @@ class ElectionGuard {
   void set_witness_lookup(WitnessLookup lookup) { find_witnessed_entry_ = std::move(lookup); }
   /// `envelope` must be its sender's first answer to this node's probe.
   void record_answer(const pb::RaftEnvelope& envelope);
-  /// Returns whether a voter has not answered since this node started.
-  bool has_silent_voter(const Replica& replica) const;
   /// Returns whether `replica` may vote for a log that ends with `last_entry`, its own included.
   bool is_electable(GroupId group, const Replica& replica, EntryId last_entry);
 
@@ -29,6 +27,8 @@ class ElectionGuard {
     TimePoint next_warning_time;
   };
 
+  /// Returns whether a voter has not answered since this node started.
+  bool has_silent_voter(const Replica& replica) const;
   Status check_witnesses(GroupId group, EntryId last_entry) const;
 
   const Context& context_;

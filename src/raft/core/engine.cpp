@@ -16,9 +16,6 @@ Engine::Engine(Context context, const StoredNode& stored, const std::string& add
   context_.is_electable = [this](GroupId group, EntryId last_entry) {
     return election_guard_.is_electable(group, find_driver(group)->get_replica(), last_entry);
   };
-  context_.has_silent_voter = [this](GroupId group) {
-    return election_guard_.has_silent_voter(find_driver(group)->get_replica());
-  };
 }
 
 void Engine::start() {
@@ -63,13 +60,28 @@ bool Engine::is_verification_over() const {
          context_.now >= start_time_ + context_.options.disk_verification_timeout;
 }
 
-/// Returns whether a majority of all nodes, or of the replica's voters, has raised no objection.
-bool Engine::has_majority_of_answers(const Replica& replica) const {
+/// Returns whether a majority of all nodes, or of the group's voters, has raised no objection.
+bool Engine::has_majority_of_answers(const Slot& slot) const {
+  const auto has_majority = [&](const Configuration& configuration) {
+    return get_quorum_value(configuration, [&](const pb::RaftMember& member) {
+      return member.node() == context_.node || peers_.has_answered(member.node());
+    });
+  };
+  const Replica& replica = slot.driver->get_replica();
   return 2 * (peers_.count_answers() + 1) > peers_.get_peers().size() + 1 ||
-         !replica.is_own_voter() ||
-         get_quorum_value(replica.get_log().get_configuration(), [&](const pb::RaftMember& member) {
-           return member.node() == context_.node || peers_.has_answered(member.node());
-         });
+         !replica.is_own_voter() || has_majority(replica.get_log().get_configuration()) ||
+         std::ranges::any_of(slot.later_configurations, has_majority);
+}
+
+/// Voters may have been replaced while this node was down.
+void Engine::record_later_configurations(const pb::RaftEnvelope& answer) {
+  for (const auto& [group, entry] : answer.last_entries()) {
+    const auto slot = slots_.find(group);
+    if (slot == slots_.end() || !answer.configurations().contains(group)) continue;
+    const ReplicaLog& log = slot->second.driver->get_replica().get_log();
+    if (EntryId{entry.term(), entry.index()} > EntryId{log.get_last_term(), log.get_last_index()})
+      slot->second.later_configurations.push_back(answer.configurations().at(group));
+  }
 }
 
 void Engine::update_verification() {
@@ -77,7 +89,7 @@ void Engine::update_verification() {
   has_unverified_replicas_ = false;
   for (auto& [group, slot] : slots_) {
     if (slot.is_verified) continue;
-    slot.is_verified = has_majority_of_answers(slot.driver->get_replica());
+    slot.is_verified = has_majority_of_answers(slot);
     has_unverified_replicas_ |= !slot.is_verified;
   }
 }
@@ -93,8 +105,10 @@ void Engine::handle_envelope(const pb::RaftEnvelope& envelope) {
       slot.is_verified = true;
     }
   }
-  if (!had_answered && peers_.has_answered(envelope.sender()))
+  if (!had_answered && peers_.has_answered(envelope.sender())) {
     election_guard_.record_answer(envelope);
+    record_later_configurations(envelope);
+  }
   // A stopping node does not campaign, so a transfer to it would end in an election timeout.
   if (envelope.is_stopping()) {
     for (auto& [group, slot] : slots_) slot.driver->cancel_transfer_to(envelope.sender());
@@ -184,6 +198,7 @@ void Engine::add_last_entries(pb::RaftEnvelope& envelope) const {
     pb::RaftEntryId& entry = (*envelope.mutable_last_entries())[group];
     entry.set_term(replica.get_log().get_last_term());
     entry.set_index(replica.get_log().get_last_index());
+    (*envelope.mutable_configurations())[group] = replica.get_log().get_configuration();
   }
 }
 

@@ -75,11 +75,14 @@ class Engine {
     Term term_at_last_rebalance = 0;
     bool is_verified = false;  ///< Until then the replica gets no input.
     bool is_writing = false;
+    /// Of the peers whose logs were later than the replica's when they first answered.
+    std::vector<Configuration> later_configurations;
   };
 
   void update_verification();
   bool is_verification_over() const;
-  bool has_majority_of_answers(const Replica& replica) const;
+  bool has_majority_of_answers(const Slot& slot) const;
+  void record_later_configurations(const pb::RaftEnvelope& answer);
   void handle_message(NodeId sender, const pb::RaftMessage& message);
   void add_recovered_terms(pb::RaftEnvelope& envelope) const;
   void add_last_entries(pb::RaftEnvelope& envelope) const;

@@ -24,6 +24,9 @@ Replica::Replica(Context& context, GroupId group, const StoredReplica& stored, I
       log_.reset(snapshot);
     }
     is_state_dirty_ = true;
+  } else {
+    // After a crash the store is behind, and a restored majority could replace what it lacks.
+    commit_index_ = std::clamp(stored.commit_index, applied_index, log_.get_last_index());
   }
   if (incarnation_ == 0) {
     incarnation_ = context_.draw_identity();
@@ -295,6 +298,7 @@ void Replica::start_new_group() {
 void Replica::start_write(pb::RaftReplicaUpdate& update, bool include_state) {
   update.set_group(group_);
   log_.start_write(update);
+  update.set_commit_index(commit_index_);
   is_state_writing_ = std::exchange(is_state_dirty_, false);
   writing_term_ = term_;
   if (!is_state_writing_ && !include_state) return;

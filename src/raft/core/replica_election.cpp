@@ -56,10 +56,10 @@ void Replica::start_pre_vote() {
 }
 
 void Replica::start_election(bool is_transfer) {
-  // A disk that was rolled back may have led the next term with the absent voter. Entries of two
+  // A disk that was rolled back may have led the next term before. Entries of two
   // histories with equal terms would be taken for the same.
   constexpr Term kMaxTermJump = 4096;
-  const bool may_repeat_term = term_ > 1 && !has_known_leader_ && context_.has_silent_voter(group_);
+  const bool may_repeat_term = term_ > 1 && !has_known_leader_;
   become_follower(term_ + 1 + (may_repeat_term ? context_.random() % kMaxTermJump : 0), 0);
   role_ = Role::kCandidate;
   has_voted_ = true;

@@ -20,6 +20,7 @@ struct StoredReplica {
   pb::RaftReplicaState state;
   std::deque<StoredEntry> entries;  ///< From state.base().index() + 1.
   std::map<Index, Configuration> configurations;
+  Index commit_index = 0;  ///< As of the last write.
 
   Index get_last_index() const { return state.base().index() + entries.size(); }
   const Configuration& get_configuration() const {
