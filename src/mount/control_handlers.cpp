@@ -43,6 +43,15 @@ Result<std::string> forward_operation(Request& request, const pb::ControlRequest
       is_mounted_read_only(request)) {
     return make_error(ErrorCode::kPermissionDenied, "permission denied: the mount is read-only");
   }
+  if (pb::RevokeCertificateRequest revocation;
+      operation.id == op::kRevokeCertificate.id && revocation.ParseFromString(call.body()) &&
+      revocation.is_revoked() &&
+      revocation.serial() == request.mount.credentials.get_current_identity().serial) {
+    return make_error(ErrorCode::kConflict,
+                      "serial {} belongs to the mount that this command uses, which could not undo "
+                      "the revocation; replace its certificate first, or use another mount",
+                      rpc::format_serial(revocation.serial()));
+  }
   client::MetaClient& meta = request.mount.meta;
   if (call.shard() >= meta.get_cluster()->get_shard_count() &&
       call.shard() >= TRY(meta.refresh_cluster(kClusterMapTimeout))->get_shard_count()) {
