@@ -34,4 +34,8 @@ several links or replaced another, and removed a real hard link (V1).
 Each link now has an ID and a rename count, which a rename carries to the new entry. Of several names with one ID,
 the latest stays. An entry without a stored ID uses the hash of its name, so old entries need no rewrite. The cost
 (reasoned) is about 13 bytes for a renamed or linked entry, and in each repair pass one more scan of the entries for
-every 262,144 files with several links. A rename from before format version 3 carries no ID, and can still leave both names.
+every 262,144 files with several links.
+
+**Given up:** A rename from before format version 3 carries no ID. Comparing it with the inode's recorded name, as the
+second version did, works only for a file with one link whose name is on the inode's shard (RM3). Otherwise the
+released programs have stored the same records as for a half-lost `link` or `unlink`. An expected failure shows this.

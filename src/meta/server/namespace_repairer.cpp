@@ -13,6 +13,7 @@
 #include "common/random.h"
 #include "common/sleep.h"
 #include "meta/layout/lineage.h"
+#include "meta/namespace/directory_table.h"
 
 namespace exnode::meta {
 namespace {
@@ -35,6 +36,16 @@ struct Link {
 
 bool is_in_lost_and_found(InodeId id, const Link& link) {
   return link.name.starts_with(fmt::format("{}.", id));
+}
+
+bool is_recorded_name(const pb::Inode& inode, const Link& link) {
+  return link.directory == inode.link_directory() && link.name == inode.link_name();
+}
+
+/// Returns whether `link` is an inode's first name, or from before format version 3.
+bool lacks_identity(const Link& link) {
+  return link.identity.rename_count() == 0 &&
+         link.identity.id() == EntryBucket::hash_name(link.directory, link.name);
 }
 
 class RepairRun {
@@ -145,12 +156,20 @@ class RepairRun {
   Status repair_inodes(const std::vector<InodeId>& ids) {
     const client::InodeMap inodes = TRY(scanner_.get_inodes(ids));
     auto links_by_inode = TRY(complete_renames(ids));
+    std::erase_if(links_by_inode, [&](const auto& entry) {
+      return entry.first == kRootInode || record_missing_shard(entry.first);
+    });
+    // These go first, as they may occupy a name that another inode gets back.
+    for (const auto& [id, links] : links_by_inode) {
+      if (inodes.contains(id)) continue;
+      for (const Link& link : links) {
+        // A shard that returns with the inode would not bring back a name on another shard.
+        if (!may_shards_return_ || (!is_outdated(id) && is_outdated(link.directory)))
+          TRY(change_link(Request::STEP_REMOVE_ENTRY, id, link));
+      }
+    }
     for (auto& [id, links] : links_by_inode) {
-      if (id == kRootInode || record_missing_shard(id)) continue;
-      const auto inode = inodes.find(id);
-      if (inode == inodes.end() && may_shards_return_) continue;
-      TRY(inode == inodes.end() ? remove_links(id, links)
-                                : repair_inode(inode->second, std::move(links)));
+      if (inodes.contains(id)) TRY(repair_inode(inodes.at(id), std::move(links)));
     }
     return {};
   }
@@ -191,7 +210,8 @@ class RepairRun {
   /// Removes the names that an earlier repair added, and those whose unlink was lost, if the file's
   /// other names account for its link count.
   Status remove_stale_links(const pb::Inode& inode, std::vector<Link>& links) {
-    if (inode.link_count() == 0 || is_outdated(inode.id())) return {};
+    if (inode.link_count() == 0) return {};
+    if (is_outdated(inode.id())) return undo_old_rename(inode, links);
     const auto is_stale = [&](const Link& link) {
       return link.identity.is_restored() || is_outdated(link.directory);
     };
@@ -203,10 +223,42 @@ class RepairRun {
     return {};
   }
 
+  /// A rename from before format version 3 carries no link ID, so a file with one link keeps only
+  /// its recorded name, if that is on the inode's shard.
+  Status undo_old_rename(const pb::Inode& inode, std::vector<Link>& links) {
+    const auto recorded = std::ranges::find_if(links, std::bind_front(is_recorded_name, inode));
+    if (inode.link_count() != 1 || recorded == links.end() ||
+        get_shard(recorded->directory) != get_shard(inode.id()) ||
+        is_in_lost_and_found(inode.id(), *recorded) || !std::ranges::all_of(links, lacks_identity))
+      return {};
+    std::iter_swap(links.begin(), recorded);
+    TRY(remove_links(inode.id(), std::span(links).subspan(1)));
+    links.resize(1);
+    return {};
+  }
+
+  /// Adds the recorded name of a file that lacks a link, if only the name's shard lost changes.
+  Status restore_lost_link(const pb::Inode& inode, std::vector<Link>& links) {
+    const Link link{inode.link_directory(), inode.link_name(), inode.mode() & S_IFMT};
+    if (links.size() >= inode.link_count() || is_outdated(inode.id()) ||
+        !is_outdated(link.directory) ||
+        std::ranges::any_of(links, std::bind_front(is_recorded_name, inode)))
+      return {};
+    // The next pass would take it for the old name of the link with that ID.
+    const uint64_t link_id = EntryBucket::hash_name(link.directory, link.name);
+    if (std::ranges::any_of(links,
+                            [&](const Link& other) { return other.identity.id() == link_id; }))
+      return {};
+    const Status status = change_link(Request::STEP_ADD_ENTRY, inode.id(), link);
+    if (status) links.push_back(link);
+    return status || status.error().code == ErrorCode::kPosix ? Status() : status;
+  }
+
   Status repair_inode(const pb::Inode& inode, std::vector<Link> links) {
     if (links.empty()) return inode.link_count() == 0 ? Status() : restore_name(inode);
     if (!S_ISDIR(inode.mode())) {
       TRY(remove_stale_links(inode, links));
+      TRY(restore_lost_link(inode, links));
       if (links.size() == inode.link_count() ||
           (may_shards_return_ && links.size() < inode.link_count()))
         return {};

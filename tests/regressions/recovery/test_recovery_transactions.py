@@ -5,9 +5,12 @@ import os
 import shutil
 import time
 
+import pytest
+
+from harness.cluster import get_released_program
 from support import (KIB, LEASE_SECONDS, USER_ID, capture_error, check_precondition,
                      create_directory, find_read_error, format_result, make_content,
-                     make_depot_option, run_command, start_workers)
+                     make_depot_option, run_command, start_workers, wait_until)
 
 SHARD_COUNT, SHARD_SHIFT = 3, 48
 # The kernel runs one rename between directories at a time on each mount.
@@ -183,6 +186,51 @@ def test_repair_distinguishes_old_names_from_hard_links(cluster):
     assert link_counts == expected_counts, f"{link_counts=}"
 
 
+def test_lost_target_of_rename_is_restored(cluster):
+    """Renames from an intact shard into the lost one: of a hard link, and over another file."""
+    directories = create_cluster(cluster)
+
+    def count_inodes():
+        return cluster.query_json("usage", "--user", 0)["usage"][0]["inodes"]
+
+    (directories[1] / "first_link").write_bytes(CONTENT)
+    os.link(directories[1] / "first_link", directories[2] / "second_link")
+    (directories[1] / "source").write_bytes(CONTENT)
+    (directories[2] / "target").write_bytes(b"replaced")
+    (directories[2] / "target").rename(directories[0] / "target")
+    time.sleep(1)
+    cluster.stop_processes(SURVIVOR_NAME)
+    (directories[2] / "second_link").rename(directories[0] / "second_link")
+    inode_count = count_inodes()
+    (directories[1] / "source").rename(directories[0] / "target")
+    check_precondition(wait_until(lambda: count_inodes() < inode_count, 30),
+                       "the replaced file was not deleted")
+    lose_and_recover_shard(cluster)
+    errors = {name: find_read_error(directories[0] / name, CONTENT)
+              for name in ("second_link", "target")}
+    assert not any(errors.values()), f"{errors=}"
+
+
+@pytest.mark.parametrize("link_count", [1, pytest.param(2, marks=pytest.mark.xfail(
+    reason="R24: an entry from before format version 3 has no link ID", strict=True))])
+def test_lost_rename_of_released_program_leaves_one_name(cluster, link_count):
+    current_binary, cluster.binary = cluster.binary, get_released_program(2)
+    directories = create_cluster(cluster)
+    old_path, new_path = directories[0] / "file", directories[2] / "file"
+    old_path.write_bytes(CONTENT)
+    if link_count == 2:
+        os.link(old_path, directories[0] / "other_link")
+    time.sleep(1)
+    cluster.stop_processes(SURVIVOR_NAME)
+    old_path.rename(new_path)
+    cluster.stop_all()
+    cluster.binary = current_binary
+    for name in ("meta3", "meta4"):
+        cluster.start_process(name)
+    lose_and_recover_shard(cluster)
+    assert old_path.exists() != new_path.exists()
+
+
 def test_quota_is_enforced_only_if_listed(cluster):
     """After a recovery, no shard enforces a quota that `quota list` does not show."""
     directories = create_cluster(cluster)
@@ -226,8 +274,9 @@ def test_lost_directory_changes_leave_files_reachable(cluster):
     lose_and_recover_shard(cluster)
 
     paths = {path.name: path for path in root.rglob("*") if path.is_file()}
-    assert set(paths) == {"in_cycle", "linked", "in_orphan"}, f"{paths=}"
-    assert all(path.read_bytes() == CONTENT and path.stat().st_nlink == 1
-               for path in paths.values())
+    assert set(paths) == {"in_cycle", "linked", "lost_link", "in_orphan"}, f"{paths=}"
+    assert all(path.read_bytes() == CONTENT for path in paths.values())
+    link_counts = {name: path.stat().st_nlink for name, path in paths.items()}
+    assert link_counts == {"in_cycle": 1, "in_orphan": 1, "linked": 2, "lost_link": 2}
     assert paths["in_orphan"].is_relative_to(root / "lost+found")
     assert (root / "lost+found").stat().st_mode & 0o777 == 0o700

@@ -1,0 +1,18 @@
+# RM4: a rename into a recovered shard left neither name
+
+**Found by:** an independent model-run test of the fix of R24.
+
+**How it showed:** A renamed hard link was gone. A file that had replaced another was in `/lost+found`, although the
+target name was free.
+
+**Cause:** The repair restored only the name of a file without any. It could also do so before it had removed the
+replaced file's entry.
+
+**Fix:** A file on a current shard gets its recorded name back, if a link is missing and the name's shard lost changes.
+Entries without an inode are removed first.
+
+**Test:** `test_lost_target_of_rename_is_restored` in `tests/regressions/recovery/test_recovery_transactions.py`.
+
+**Limits:** If the inode's shard lost the rename too, no record of the new name exists, and the file keeps its other
+links. If the replaced file came back with its name, the renamed file
+goes to `/lost+found`.
