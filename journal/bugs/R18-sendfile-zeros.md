@@ -20,12 +20,12 @@ Also dropping the last page before each reply that lowers the size, which zeroes
 gave none in 750,000. But the writers were ten times slower, and one of two runs hung in a truncation for a reason that
 was not found. Both were undone.
 
-**Given up:** zeros while two mounts keep truncating and extending the file, and stalls of 1 to 3 s. One run of the
-stress test had zeros in 539 of 4.8 million calls with the second fix, and one in 1,081 of 2.2 million without it;
+**Given up:** zeros while two mounts keep truncating and extending the file, and stalls of 1 to 3 s. Three runs of the
+stress test had zeros in 1,972 of 21 million calls with the second fix, and one in 1,081 of 2.2 million without it;
 17f7a9b has them in 50 to 75%. Some cannot be prevented: `filemap_splice_read` takes a page first and reads the size
 afterwards, and the same test on ext4 had zeros in 5 of 3.7 million calls.
 
 **Test.** `tests/regressions/mappings/test_sendfile_during_appends.py` and `test_calls_beside_truncation.py`; an
 expected failure in `test_blocked_drops.py`.
 
-**Cost.** `stat` can wait for a drop (reasoned). That run had 6 calls with `EIO`.
+**Cost.** `stat` can wait for a drop (reasoned). Those runs had 16 calls with `EIO`.
