@@ -18,3 +18,29 @@
 
 The third run's slow concurrent appends were not examined. Unsynced small writes, mappings and migration rates
 were not compared.
+
+## After the later corrections
+
+The same method, at c80ee25. It adds the wait for all replicas after each change (K7) and the end of lock
+delegations (K24); again the runs do not separate them. The SQLite rows are one connection's autocommit
+statements on a small table, 2 s each.
+
+| Row, a second | 17f7a9b | c80ee25 |
+|---|--:|--:|
+| append+fsync x1 | 936, 858, 917 | 649, 677, 586 |
+| append+fsync x16 | 5,198, 4,875, 5,215 | 3,611, 3,788, 3,478 |
+| create-write x1 | 547, 508, 564 | 398, 371, 351 |
+| create-write x16 | 3,536, 3,389, 3,370 | 2,584, 2,457, 2,143 |
+| cold open-read x16 | 12,617, 11,645, 11,737 | 12,425, 12,144, 11,413 |
+| create x16 | 10,757, 10,679, 10,394 | 7,245, 7,166, 6,682 |
+| shared create x16 | 1,477, 1,589, 1,444 | 1,205, 1,215, 1,033 |
+| stat x16 | 41,872, 46,162, 46,342 | 41,099, 42,912, 40,857 |
+| chmod x16 | 11,976, 13,332, 12,649 | 8,223, 8,365, 7,519 |
+| rename x16 | 9,221, 9,479, 8,913 | 6,745, 6,712, 6,111 |
+| unlink x16 | 11,314, 11,691, 10,745 | 7,202, 6,838, 6,295 |
+| SQLite insert, rollback journal | 152, 161, 134 | 74, 76, 66 |
+| SQLite select, rollback journal | 3,588, 3,366, 3,003 | 478, 459, 382 |
+| SQLite insert, WAL | 216, 202, 171 | 101, 101, 95 |
+| SQLite select, WAL | 5,254, 4,858, 4,486 | 612, 772, 675 |
+
+Streams, mappings and migration rates were not compared.
