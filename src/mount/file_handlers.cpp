@@ -8,6 +8,7 @@
 
 #include "mount/ambiguous_truncations.h"
 #include "mount/attributes.h"
+#include "mount/deferred_request.h"
 #include "mount/entry_handlers.h"
 #include "mount/fuse_channel.h"
 #include "mount/mapped_reads.h"
@@ -236,6 +237,7 @@ Status write_directly(Request& request, InodeId inode, std::string_view bytes, o
   const auto flush_cause = find_flush_cause(request.mount, file, (info.flags & O_DSYNC) != 0);
   const auto write_record = [&](std::string_view record) -> Status {
     TRY(prepare_write(request, file));
+    if (flush_cause) TRY(file.contents->check_waiter_limit());
     const std::stop_token stop_token = request.get_stop_token();
     const client::FileRange range{write.offset,
                                   placement == kAppend ? INT64_MAX : offset + record.size()};
@@ -284,6 +286,8 @@ Status handle_flush(Request& request, fuse_ino_t /*inode*/, fuse_file_info* info
   }
   file.has_closed_descriptor = true;
   Status status = file.access.can_write ? flush_file(request, file, FlushCause::kClose) : Status();
+  // serve_deferrable repeats the request, and the locks must outlast the unsaved bytes.
+  if (!status && status.error().posix_errno == EAGAIN) return status;
   Status released =
       request.mount.locks.release_owner(file.identity, info->lock_owner, request.get_stop_token());
   if (file.access.can_write) show_saved_size(request, file.identity.inode);
@@ -418,8 +422,19 @@ void add_file_handlers(fuse_lowlevel_ops& operations) {
   operations.create = serve_inode<handle_create>;
   operations.read = serve<handle_read>;
   operations.write = serve<handle_write>;
-  operations.fsync = serve<handle_fsync>;
-  operations.flush = serve<handle_flush>;
+  operations.fsync = [](fuse_req_t fuse_request, fuse_ino_t inode, int is_data_only,
+                        fuse_file_info* info) {
+    serve_deferrable(std::make_unique<Request>(fuse_request),
+                     [inode, is_data_only, info = *info](Request& request) mutable {
+                       return handle_fsync(request, inode, is_data_only, &info);
+                     });
+  };
+  operations.flush = [](fuse_req_t fuse_request, fuse_ino_t inode, fuse_file_info* info) {
+    serve_deferrable(std::make_unique<Request>(fuse_request),
+                     [inode, info = *info](Request& request) mutable {
+                       return handle_flush(request, inode, &info);
+                     });
+  };
   operations.release = serve<handle_release>;
   operations.fallocate = serve<handle_fallocate>;
   operations.lseek = serve<handle_lseek>;

@@ -108,6 +108,7 @@ class Mount final : public Daemon {
       state_->self_client.stop();
     }
     workers_.reset();
+    if (state_) state_->deferred_requests.stop();
     watchdog_.reset();
     if (session_ && !has_lost_mount_point()) fuse_session_unmount(session_.get());
     if (state_) state_->timers.stop();

@@ -8,6 +8,7 @@
 #include "client/namespace/access_times.h"
 #include "client/namespace/lock_client.h"
 #include "client/namespace/open_inodes.h"
+#include "common/task_pool.h"
 #include "mount/cache_invalidator.h"
 #include "mount/directory_moves.h"
 #include "mount/directory_pages.h"
@@ -57,6 +58,8 @@ struct MountState {
   SharedInodeList readable_files;  ///< One entry for each such handle, for the AbortWatchdog.
   DirectoryPages directory_pages;
   HandleTable handles;
+  /// Runs the requests that serve_deferrable repeats. It has more threads than can be waiting.
+  TaskPool deferred_requests{client::kMaxWriteWaiterCount + 64, "deferred"};
 };
 
 }  // namespace exnode::mount

@@ -83,12 +83,13 @@ class OpenFile final : public FileHandle {
   Status check_losses(uint64_t known_count) override {
     return writer_->get_losses().check_file(known_count);
   }
+  Status check_waiter_limit() override { return writer_->check_waiter_limit(); }
   void hold_size() override { writer_->hold_size(); }
   void release_size() override { writer_->release_size(); }
   Status flush(std::stop_token stop_token, const FlushOptions& options) override {
     const bool can_refuse =
         options.cause == FlushCause::kSync || options.cause == FlushCause::kClose;
-    if (can_refuse && writer_->has_dirty_bytes()) {
+    if (can_refuse && !stop_token.stop_requested() && writer_->has_dirty_bytes()) {
       TRY(writer_->check_waiter_limit());
     }
     TRY(writer_->drain_writes(stop_token));
@@ -123,7 +124,7 @@ class OpenFile final : public FileHandle {
   Status write_bytes(std::optional<uint64_t> offset, std::string_view bytes,
                      const std::stop_token& stop_token, bool is_exclusive = false) {
     TRY(deliver_status(writer_->get_losses().check_file(exposure_.get_initial_count())));
-    TRY(writer_->check_waiter_limit());
+    TRY(writer_->check_waiter_limit(/*needs_only_memory=*/true));
     has_written_.store(true, std::memory_order_relaxed);
     return writer_->write(offset, bytes, stop_token, is_exclusive);
   }

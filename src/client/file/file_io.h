@@ -100,6 +100,8 @@ class FileHandle {
   virtual uint64_t get_loss_count() const = 0;
   /// Fails with the cause if the file has lost a write since get_loss_count gave `known_count`.
   virtual Status check_losses(uint64_t known_count) = 0;
+  /// Fails with EAGAIN past kMaxWriteWaiterCount. Must precede a write with FlushCause::kWrite.
+  virtual Status check_waiter_limit() = 0;
   /// Until the matching release_size, overlay_attributes omits what later writes add to the size.
   virtual void hold_size() = 0;
   virtual void release_size() = 0;

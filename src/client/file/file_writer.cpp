@@ -87,10 +87,14 @@ FairShare::Demand FileWriter::get_demand() const {
                                                       : FairShare::Demand::kBulk;
 }
 
+bool FileWriter::lacks_memory() const {
+  return state_.is_full() || !context_.dirty_memory.has_capacity(get_account(), get_demand());
+}
+
 Status FileWriter::wait_for_memory(Lock& lock, const std::stop_token& stop_token) {
   FairShare::Charge waiter(context_.waiting_threads);
   TimePoint recheck_time = TimePoint::max();
-  while (state_.is_full() || !context_.dirty_memory.has_capacity(get_account(), get_demand())) {
+  while (lacks_memory()) {
     if (stop_token.stop_requested()) return make_cancellation();
     const Account account = get_account();
     waiter.set_amount(account, 1);
@@ -115,9 +119,10 @@ Status FileWriter::wait_for_memory(Lock& lock, const std::stop_token& stop_token
   return {};
 }
 
-Status FileWriter::check_waiter_limit() {
+Status FileWriter::check_waiter_limit(bool needs_only_memory) {
   if (context_.waiting_threads.is_uncontended()) return {};
   const Lock lock(mutex_);
+  if (needs_only_memory && !lacks_memory()) return {};
   const Account account = get_account();
   if (context_.waiting_threads.has_capacity(account)) return {};
   return make_posix_error(

@@ -36,7 +36,8 @@ class FileWriter : public std::enable_shared_from_this<FileWriter> {
   /// can. Fails only with kCancelled.
   Status drain_writes(const std::stop_token& stop_token);
   /// Fails with EAGAIN if the file's account has its share of threads waiting in those two calls.
-  Status check_waiter_limit();
+  /// With `needs_only_memory`, it fails only if a write would wait.
+  Status check_waiter_limit(bool needs_only_memory = false);
   /// Closes the open batch, if there is one, so that its commit sets `mtime_ns`.
   void close_with_mtime(int64_t mtime_ns);
   Result<pb::Inode> resize(const pb::ResizeRequest& request, const std::stop_token& stop_token);
@@ -91,6 +92,7 @@ class FileWriter : public std::enable_shared_from_this<FileWriter> {
   Account get_account() const { return {state_.get_policy(), state_.get_owner()}; }
   FairShare::Demand get_demand() const;
   void update_charge() { memory_charge_.set_amount(get_account(), state_.get_charged_bytes()); }
+  bool lacks_memory() const;
   Status wait_for_memory(Lock& lock, const std::stop_token& stop_token);
   void schedule_upload();
   /// Performs the next upload, if one is due. Releases `lock` meanwhile.
