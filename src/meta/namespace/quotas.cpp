@@ -53,25 +53,26 @@ struct Amount {
   uint64_t inodes = 0;
 };
 
-/// Returns what `limits` leave for a shard that holds `local` of `total`, but at most `ceiling`.
-pb::QuotaLimits compute_allowance(const pb::QuotaLimits& limits, Amount total, Amount local,
-                                  const pb::QuotaLimits& ceiling) {
-  const auto subtract = [](uint64_t limit, uint64_t used) { return limit - std::min(limit, used); };
+uint64_t subtract(uint64_t limit, uint64_t used) { return limit - std::min(limit, used); }
+
+/// Returns what `limits` leave for a shard that holds `local` of `total`.
+pb::QuotaLimits compute_allowance(const pb::QuotaLimits& limits, Amount total, Amount local) {
   pb::QuotaLimits allowance;
-  if (limits.has_bytes()) {
-    allowance.set_bytes(std::min(subtract(limits.bytes(), total.bytes - local.bytes),
-                                 ceiling.has_bytes() ? ceiling.bytes() : UINT64_MAX));
-  }
+  if (limits.has_bytes()) allowance.set_bytes(subtract(limits.bytes(), total.bytes - local.bytes));
   if (limits.has_inodes()) {
-    allowance.set_inodes(std::min(subtract(limits.inodes(), total.inodes - local.inodes),
-                                  ceiling.has_inodes() ? ceiling.inodes() : UINT64_MAX));
+    allowance.set_inodes(subtract(limits.inodes(), total.inodes - local.inodes));
   }
   return allowance;
 }
 
+/// What a leader knows of one subject's usage.
+struct SubjectUsage {
+  std::vector<std::optional<Amount>> last_amounts;  ///< By shard.
+  std::optional<Amount> unread_amount;  ///< The estimate for the shards without a last amount.
+};
+
 /// Runs on shard 0. For each page of quotas, reads every shard's usage and corrects the allowances
-/// that differ. An unavailable shard counts with its last usage. If this leader has read none, the
-/// other shards' allowances do not rise, unless their limit is removed.
+/// that differ. An unavailable shard counts with its last usage, or else with an estimate.
 class QuotaService : public LeaderService {
  public:
   explicit QuotaService(LeaderContext& context) : context_(context) {}
@@ -157,7 +158,7 @@ class QuotaService : public LeaderService {
   void record_usages() {
     for (ShardId shard = 0; shard < usages_.size(); ++shard) {
       for (const pb::Usage& usage : usages_[shard].usages()) {
-        auto& amounts = last_amounts_[usage.subject()];
+        auto& amounts = subjects_[usage.subject()].last_amounts;
         amounts.resize(usages_.size());
         const pb::PolicyUsage sum = sum_usage(usage);
         amounts[shard] = {sum.bytes(), sum.inodes()};
@@ -165,24 +166,51 @@ class QuotaService : public LeaderService {
     }
   }
 
-  std::vector<pb::SetAllowancesRequest> compute_corrections() const {
+  /// Returns the usage beyond `known_total` that the allowances of the page's quota `index` imply.
+  Amount estimate_unread_amount(int index, Amount known_total, const SubjectUsage& subject) const {
+    Amount amount;
+    for (ShardId shard = 0; shard < usages_.size(); ++shard) {
+      if (usages_[shard].usages().empty()) continue;
+      const pb::QuotaLimits& current = usages_[shard].usages(index).allowance();
+      const pb::QuotaLimits highest = compute_allowance(page_.quotas(index).limits(), known_total,
+                                                        *subject.last_amounts[shard]);
+      if (current.has_bytes()) {
+        amount.bytes = std::max(amount.bytes, subtract(highest.bytes(), current.bytes()));
+      }
+      if (current.has_inodes()) {
+        amount.inodes = std::max(amount.inodes, subtract(highest.inodes(), current.inodes()));
+      }
+    }
+    return amount;
+  }
+
+  Amount compute_total(int index, SubjectUsage& subject) const {
+    Amount total;
+    bool is_complete = true;
+    for (const std::optional<Amount>& amount : subject.last_amounts) {
+      is_complete &= amount.has_value();
+      if (amount) total = {total.bytes + amount->bytes, total.inodes + amount->inodes};
+    }
+    if (is_complete) return total;
+    // Only once, as a later deletion on one shard would pass for usage on the unread ones.
+    if (!subject.unread_amount)
+      subject.unread_amount = estimate_unread_amount(index, total, subject);
+    return {total.bytes + subject.unread_amount->bytes,
+            total.inodes + subject.unread_amount->inodes};
+  }
+
+  std::vector<pb::SetAllowancesRequest> compute_corrections() {
     std::vector<pb::SetAllowancesRequest> requests(usages_.size());
     for (int index = 0; index < page_.quotas_size(); ++index) {
       const pb::Quota& quota = page_.quotas(index);
-      const auto amounts = last_amounts_.find(quota.subject());
-      if (amounts == last_amounts_.end()) continue;
-      Amount total;
-      bool is_total_known = true;
-      for (const std::optional<Amount>& amount : amounts->second) {
-        is_total_known &= amount.has_value();
-        if (amount) total = {total.bytes + amount->bytes, total.inodes + amount->inodes};
-      }
+      const auto subject = subjects_.find(quota.subject());
+      if (subject == subjects_.end()) continue;
+      const Amount total = compute_total(index, subject->second);
       for (ShardId shard = 0; shard < usages_.size(); ++shard) {
         if (usages_[shard].usages().empty()) continue;
         const pb::Usage& usage = usages_[shard].usages(index);
         const auto allowance =
-            compute_allowance(quota.limits(), total, *amounts->second[shard],
-                              is_total_known ? pb::QuotaLimits() : usage.allowance());
+            compute_allowance(quota.limits(), total, *subject->second.last_amounts[shard]);
         if (allowance.SerializeAsString() == usage.allowance().SerializeAsString()) continue;
         pb::Quota& correction = *requests[shard].add_allowances();
         correction.set_subject(usage.subject());
@@ -214,8 +242,7 @@ class QuotaService : public LeaderService {
   LeaderContext& context_;
   pb::ListQuotasReply page_;
   std::vector<pb::GetUsageReply> usages_;  ///< By shard; empty where the call failed.
-  /// By subject and shard.
-  absl::flat_hash_map<QuotaSubject, std::vector<std::optional<Amount>>> last_amounts_;
+  absl::flat_hash_map<QuotaSubject, SubjectUsage> subjects_;
   std::map<ShardId, bool> unavailable_shards_;  ///< The value is true during a probe.
   size_t pending_call_count_ = 0;
   TimePoint next_refresh_time_;

@@ -47,7 +47,7 @@ def set_inode_quota(cluster, directory, inode_count, expected_error):
 
 @pytest.mark.parametrize("is_set_before", [True, False])
 def test_quota_changes_apply_during_outage(cluster, is_set_before):
-    """A quota that is older than the outage still counts the usage of the unavailable shard."""
+    """Limits fall, rise and end. One from before the outage counts the unavailable shard."""
     directory = start_two_shards(cluster)
     if is_set_before:
         set_inode_quota(cluster, directory, 2, "EDQUOT")
@@ -55,4 +55,7 @@ def test_quota_changes_apply_during_outage(cluster, is_set_before):
     if is_set_before:
         set_inode_quota(cluster, directory, 3, None)
     set_inode_quota(cluster, directory, 2 if is_set_before else 0, "EDQUOT")
+    if not is_set_before:
+        set_inode_quota(cluster, directory, 3, None)
+        set_inode_quota(cluster, directory, 0, "EDQUOT")
     set_inode_quota(cluster, directory, None, None)
