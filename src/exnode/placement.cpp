@@ -369,8 +369,7 @@ Result<std::vector<std::vector<DepotId>>> Placer::place_segments(const pb::Polic
   for (const std::string_view name : list_tiers(policy, options.is_staged)) {
     const auto tier = tiers_->by_name.find(name);
     if (tier == tiers_->by_name.end()) continue;
-    if (name != policy.tier() && options.space_class == SpaceClass::kUser &&
-        (options.skips_staging_tier || lacks_coding_space())) {
+    if (name != policy.tier() && options.space_class == SpaceClass::kUser && lacks_coding_space()) {
       continue;
     }
     auto copysets = tier->second.select_copysets(empty_selection, options, count, random);

@@ -30,8 +30,7 @@ struct PlacementOptions {
   bool is_staged = false;
   SpaceClass space_class = SpaceClass::kUser;
   std::span<const DepotId> excluded_depots;
-  uint64_t fragment_length = 0;  ///< 0 if it is not known in advance.
-  bool skips_staging_tier = false;
+  uint64_t fragment_length = 0;   ///< 0 if it is not known in advance.
   bool ignores_capacity = false;  ///< Only the free space of a depot's file system counts.
 };
 

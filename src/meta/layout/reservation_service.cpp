@@ -257,16 +257,14 @@ Result<ReservationService::Plan> ReservationService::place_segments(
     const pb::ReserveRequest& request, uint32_t count, SpaceClass space_class) {
   const pb::Policy& policy = *TRY(find_policy(request.policy()));
   const bool is_staged = request.is_staged() && policy.data_count() > 1;
-  PlacementOptions options{
+  const PlacementOptions options{
       .is_staged = is_staged,
       .space_class = space_class,
       .excluded_depots = TRY(get_excluded_depots(request.excluded_depots())),
       .fragment_length = get_geometry(make_segment(policy, is_staged, {}))
                              .get_fragment_length(0, request.compaction_length())};
   if (space_class == SpaceClass::kCompaction) return place_compaction(policy, options);
-  if (is_staged && space_class == SpaceClass::kUser) {
-    options.skips_staging_tier = !TRY(staging_limit_.admit_segments(policy, count));
-  }
+  if (is_staged && space_class == SpaceClass::kUser) TRY(staging_limit_.check_backlog(policy));
   Plan plan;
   if (space_class == SpaceClass::kRecovery) plan.reserve_access = pb::RESERVE_ACCESS_RECOVERY;
   const auto copysets = TRY(placer_->place_segments(policy, options, count, random_));

@@ -12,9 +12,8 @@ class StagingLimit {
  public:
   explicit StagingLimit(LeaderContext& context) : context_(context) {}
 
-  /// Returns whether `segment_count` staged segments may use the staging tier. Fails with kBusy
-  /// while the bytes there are being coded, whose space a segment on the policy's tier would take.
-  Result<bool> admit_segments(const pb::Policy& policy, uint32_t segment_count);
+  /// Fails with kBusy, for a bounded time, while too many staged bytes of `policy` await coding.
+  Status check_backlog(const pb::Policy& policy);
 
  private:
   LeaderContext& context_;

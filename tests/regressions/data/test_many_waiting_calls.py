@@ -1,9 +1,9 @@
 """More calls wait for a depot than the mount has threads for one owner."""
 
-import fcntl
 import os
 import signal
 import threading
+from pathlib import Path
 
 import pytest
 
@@ -12,13 +12,8 @@ from support import (capture_error, check_precondition, make_depot_option, open_
 
 CALL_COUNT = 4500
 
-
-@pytest.fixture(autouse=True)
-def serialize_tests():
-    """Each test takes about 9,000 threads, and a machine may allow only 32,768."""
-    with open(__file__) as file:
-        fcntl.flock(file, fcntl.LOCK_EX)
-        yield
+pytestmark = pytest.mark.skipif(int(Path("/proc/sys/kernel/pid_max").read_text()) < 100_000,
+                                reason="each test takes 9,000 threads; kernel.pid_max is too low")
 
 
 def save_files_during_outage(cluster, save_file):
