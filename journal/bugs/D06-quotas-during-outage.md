@@ -7,7 +7,10 @@
 **Cause.** Shard 0 skipped a pass that lacked any shard's usage.
 
 **Fix.** It counts such a shard with its last usage, and probes it apart from the passes. Without a last
-usage, allowances only fall or are removed: a higher one would be a guess.
+usage, it infers one from the allowances, once.
+
+**Failed attempt.** At first, allowances could then only fall. An independent model-run retest (RD1) got
+`EDQUOT` with no file left, after creating and deleting files on another shard.
 
 **Test.** `tests/regressions/data/test_quota_during_outage.py`.
 

@@ -9,12 +9,17 @@ could also stage more than the tier holds before coding began.
 
 **Fix.** Between the reserves, bytes are staged on the policy's own tier, which limits them, and where
 compaction codes them. Above, each shard limits its staged backlog to its share of the tier's space. A
-burst that left 93 MiB on the staging tier left 168 KiB.
+burst that left 93 MiB on the staging tier left 2 MiB, from segments that were already reserved. Without
+a migrator, the wait ends and a burst can still stage more.
+
+**Failed attempt.** Past the limit, bytes were at first staged on the policy's own tier. Their copies
+took the space for coding, and an independent model-run retest (RD3) got `ENOSPC` at 60% of the
+available space.
 
 **Wrong guess.** The burst's first test required that no file stay staged. Those on the full tier itself
 are coded at about one in 2 s, and harm no other tier, so it now measures the staging tier.
 
 **Test.** `tests/regressions/data/test_staging_space.py`.
 
-**Cost.** Near the limit, short writes wait for coding, for up to 10 s at a time: that burst of 57 MiB
-took 25 s.
+**Cost.** Near the limit, short writes wait for coding, for up to 10 s at a time: with four shards, that
+burst of 62 MiB took 56 s.
