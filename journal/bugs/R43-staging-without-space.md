@@ -16,7 +16,8 @@ a migrator, the wait ends and a burst can still stage more.
 took the space for coding, and an independent model-run retest (RD3) got `ENOSPC` at 60% of the
 available space.
 
-**Wrong guess.** The burst's first test required that no file stay staged. Those on the full tier itself
+**Wrong guesses.** Half the space for a single shard left 51 MiB in one of two runs, presumably because the
+map shows coded bytes late. The burst's first test required that no file stay staged. Those on the full tier itself
 are coded at about one in 2 s, and harm no other tier, so it now measures the staging tier.
 
 **Test.** `tests/regressions/data/test_staging_space.py`.

@@ -19,7 +19,7 @@ Status StagingLimit::check_backlog(const pb::Policy& policy) {
       find_queue(*context_.get_snapshot(), make_queue_id(QueueKind::kStaged, policy.id()))
           .value_or(pb::WorkQueue())
           .task_bytes();
-  const uint64_t limit = get_migration_limit(policy, *cluster);
+  const uint64_t limit = get_staging_limit(policy, *cluster);
   TimePoint& deadline = coding_deadlines_[policy.id()];
   if (backlog_bytes <= limit) {
     deadline = context_.get_time() + kMaxCodingWait;

@@ -116,7 +116,7 @@ QueuePlanner::Plan QueuePlanner::plan_order(uint64_t max_bytes) {
   const QueueKind kind = get_queue_kind(queue_.id());
   if (const pb::Policy* policy = cluster->find_policy(queue_.policy());
       policy != nullptr && kind == QueueKind::kStaged) {
-    skips_cooling_ = queue_.task_bytes() > get_migration_limit(*policy, *cluster) / 2;
+    skips_cooling_ = queue_.task_bytes() > get_staging_limit(*policy, *cluster) / 2;
   }
   // Coding staged bytes and rewriting also serve to merge adjacent extents.
   if (shared_.has_local_migrators && kind != QueueKind::kStaged && kind != QueueKind::kRewrite &&

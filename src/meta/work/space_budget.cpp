@@ -38,6 +38,13 @@ uint64_t get_migration_limit(const pb::Policy& policy, const ClusterView& cluste
          policy.data_count();
 }
 
+uint64_t get_staging_limit(const pb::Policy& policy, const ClusterView& cluster) {
+  // Coded bytes leave the backlog before the map shows them, so it can turn over several times.
+  constexpr uint64_t kMinShareCount = 4;
+  const uint64_t shard_count = cluster.get_shard_count();
+  return get_migration_limit(policy, cluster) * shard_count / std::max(shard_count, kMinShareCount);
+}
+
 uint64_t SpaceBudget::get_order_limit(const pb::Policy& policy) {
   const uint64_t pending_bytes = tiers_[policy.tier()].count_bytes(context_.get_time());
   const auto cluster = context_.get_cluster();
