@@ -21,3 +21,7 @@ The expected failure is in `tests/regressions/mount/test_pid_namespace.py`.
 
 **Cost.** Reasoned: a squashed mount serves two requests for each path component instead of one, and reads `/proc` for
 root's. Squashed root fetches the extended attributes of inodes that have any.
+
+**RL2,** from an independent model-run retest: the fix made `stat` of an unsearchable directory fail through
+`/proc/self/cwd` or `/dev/fd`, because the mount resolved those paths for itself. It now leaves such paths to the
+check in LOOKUP (`test_squashed_root_stats_private_directory_through_proc`).

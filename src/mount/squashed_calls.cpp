@@ -77,12 +77,13 @@ std::optional<std::string> read_path(pid_t thread, uint64_t address) {
   return std::nullopt;
 }
 
-/// Returns whether the path of `call` ends at `directory`, or nullopt if it cannot be read.
+/// Returns whether the path of `call` ends at `directory`, or nullopt if that is unknown.
 std::optional<bool> is_call_target(Request& request, const SystemCall& call, size_t path_index,
                                    InodeId directory) {
   const pid_t thread = request.caller.pid;
   const auto path = read_path(thread, call.arguments[path_index]);
-  if (!path) return std::nullopt;
+  // For this process, such a path would name its own descriptors and directories.
+  if (!path || path->starts_with("/proc/") || path->starts_with("/dev/fd/")) return std::nullopt;
   const int descriptor = path_index == 0 ? AT_FDCWD : static_cast<int>(call.arguments[0]);
   const std::string start = path->starts_with('/')   ? "root"
                             : descriptor == AT_FDCWD ? "cwd"
