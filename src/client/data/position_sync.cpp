@@ -22,19 +22,30 @@ Duration get_attempt_timeout(Duration first_timeout, int attempt_index) {
 
 /// One request to each depot of `quorums`.
 struct PositionSync::Attempt {
+  void count_witness(DepotId depot) {
+    for (Quorum& quorum : quorums) {
+      if (std::ranges::count(quorum.depots, depot) != 0) --quorum.required_count;
+    }
+    std::erase_if(quorums, [](const Quorum& quorum) { return quorum.required_count == 0; });
+  }
+
   void handle_reply(DepotId depot, const Status& status) {
     std::unique_lock lock(mutex);
     // An older program lacks the method, and must not stop writes during an upgrade.
     if (status || status.error().code == ErrorCode::kUnsupportedVersion) {
-      for (Quorum& quorum : quorums) {
-        if (std::ranges::count(quorum.depots, depot) != 0) --quorum.required_count;
-      }
-      std::erase_if(quorums, [](const Quorum& quorum) { return quorum.required_count == 0; });
+      count_witness(depot);
+    } else if (status.error().code == ErrorCode::kNoSpace) {
+      full_depots.push_back(depot);
     } else {
       failure = make_error(ErrorCode::kUnavailable, "depot {} has not stored the position: {}",
                            depot, status.error());
     }
-    if ((--pending_count != 0 && !quorums.empty()) || !done) return;
+    // Deleting must work on full disks. Such a depot keeps the position in memory, so it counts if
+    // no other has stored it.
+    if (--pending_count == 0) {
+      for (const DepotId full_depot : full_depots) count_witness(full_depot);
+    }
+    if ((pending_count != 0 && !quorums.empty()) || !done) return;
     const Status outcome = quorums.empty() ? Status() : failure;
     Callback callback = std::exchange(done, {});
     lock.unlock();
@@ -45,6 +56,7 @@ struct PositionSync::Attempt {
   size_t pending_count = 0;
   Callback done;
   Status failure;
+  std::vector<DepotId> full_depots;
   std::mutex mutex;
 };
 
