@@ -1,4 +1,4 @@
-# R43: short files of a nearly full tier filled the staging tier
+# R43: short files of a nearly full tier filled the staging tier (partly open)
 
 **Found by.** An independent model-run test of the data path.
 
@@ -19,6 +19,9 @@ available space.
 **Wrong guesses.** Half the space for a single shard left 51 MiB in one of two runs, presumably because the
 map shows coded bytes late. The burst's first test required that no file stay staged. Those on the full tier itself
 are coded at about one in 2 s, and harm no other tier, so it now measures the staging tier.
+
+**Still open.** One of five runs of the final test left 80 MiB on a loaded machine. The suspected cause
+is the end of the 10 s wait, after which nothing is limited; that was not confirmed.
 
 **Test.** `tests/regressions/data/test_staging_space.py`.
 
