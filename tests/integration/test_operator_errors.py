@@ -60,7 +60,14 @@ def test_copied_depot_configuration_does_not_replace_the_original(small_cluster,
                        30, "the copy is refused")
         finally:
             process.terminate()
-    assert run_exnode_json("status", "--mount", small_cluster.mounts[0])["health"] == "ok"
+
+    def list_problems():
+        """The refusal of the copy is reported for some seconds, and nothing else may be."""
+        problems = run_exnode_json("status", "--mount", small_cluster.mounts[0])["problems"]
+        assert all("That process is refused" in problem["action"] for problem in problems)
+        return problems
+
+    wait_until(lambda: not list_problems(), 60, "the health is ok")
     assert small_cluster.run_fsck()["degraded_segments"] == 0
 
 
