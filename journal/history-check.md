@@ -475,3 +475,25 @@ a metadata node rose from 39 to 58 and from 38 to 60 MiB, and that of a mount fr
 | One disk fault excused missing allocations on all depots | `fsck` may count one for each lost disk and degraded segment. Its report names no depots, so that is the tightest bound |
 | After `policy unset`, an append may be saved during a room loss | Unchanged. The rules then move a written file to the next policy every second, and one of them is `mirror`, which survives the loss. Each layout that `show` reports must still match a policy |
 | f0a7748 replaced an old reader's `fstat` by a path's `stat` | The old assertion demanded bug 13: a size that falls before any error. The test now requires the unsaved size from `fstat` before the reader's error, and the saved size after it |
+
+## Runs during the corrections
+
+All on one shared machine of 32 cores, beside compilers and other tests.
+
+| Commit | Run | Result |
+|---|---|---|
+| 24fbcf6 | Seed 4127, 20 minutes | Failed: a locked store was lost (M10) |
+| a80e84e | Seed 4127, 20 minutes | Failed: one missing allocation in `fsck`, presumably H1 |
+| cbc1f5e | Seed 4127, 30 minutes | Passed |
+| 9aad782 | Seed 7301, 1 hour, 220 faults | Passed. `fsync` stalled for up to 20 s under a single fault; a failed disk was named within 7.7 s |
+| 1086ab0 | Seed 8111, 18 minutes, 60 faults | Passed. After the quota fixes (R48, R64) such stalls were at most 5.2 s. One healing took 177 s of the allowed 180; its cause is unknown |
+
+## Changed tests
+
+| Change | Independent verdict (a model) |
+|---|---|
+| 0aec018: the excuse for missing allocations, and the `fstat` assertions | At least as strict |
+| `AppendDuringAReadDoesNotAppearAsAHole` accepts all three answers without a hole | The old assertion was wrong: it failed 5 of 2,011 loaded runs on a legal answer |
+| c80ee25: two watermark tests get 600 s in all, as creating their 40,000 files took over 200 s under load | As strict: the limits of the checks are unchanged |
+| The lock cycle test lost its bound of 5 s, and K35's latency test went with the delegations | Weaker on time only; K24's test shows that no conflict is reported |
+| The copied depot's test waits for the new warning about the copy to end, and allows no other problem meanwhile | Not checked |

@@ -4,7 +4,7 @@
 
 | ID | Subject | State |
 |---|---|---|
-| K52 | Memory grows in fault runs | Not examined |
+| K52 | Memory grows in fault runs | Seen again in an hour at 9aad782: outside its buffers, a metadata node rose from 47 to 85 MiB. The cause was not examined |
 | K53 | Failures under emulated Linux 6.1 | Not seen again in 62 tests there; the cause is still unknown |
 | K54, K56 | Timeouts and stalls in the stall benchmark | Not examined |
 | K55 | Unexpected bytes from a corrupt range | An independent model-run test made 180 such reads, and got only `EIO`, the right bytes or a right prefix. That supports a short read |
@@ -24,6 +24,6 @@
 | A critical `status` passed for every caller of the harness | Only for those that poll |
 | `FILE_COUNT` of `test_open_files.py` was halved | Restored; it passes |
 | The link simulation got 10 s to use a larger capacity | 5 s again. The first probe now follows after 4 s instead of 8 s, which costs one more short queue |
-| An old reader's `fstat` became a path's `stat` in `test_write_back.py` | Not restored |
-| One disk fault excuses missing allocations on all depots | Not narrowed: `fsck` does not name their depots |
+| An old reader's `fstat` became a path's `stat` in `test_write_back.py` | `fstat` is asserted again, before and after the reader's error (`../history-check.md`) |
+| One disk fault excuses missing allocations on all depots | It excuses one for each lost disk and degraded segment |
 | P4 is not checked after `policy unset` | Not narrowed: the rules may then choose any policy |
