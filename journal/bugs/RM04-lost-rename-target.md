@@ -13,6 +13,9 @@ Entries without an inode are removed first.
 
 **Test:** `test_lost_target_of_rename_is_restored` in `tests/regressions/recovery/test_recovery_transactions.py`.
 
-**Limits:** If the inode's shard lost the rename too, no record of the new name exists, and the file keeps its other
-links. If the replaced file came back with its name, the renamed file
+**Still open:** If the inode's shard lost the rename too, no record of the new name exists. A file with several links then
+has neither name, and keeps its other links. `test_rename_lost_with_inode_shard_leaves_one_name`, in the same file, shows
+this as an expected failure. No fix of this case was attempted.
+
+**Limits:** If the replaced file came back with its name, the renamed file
 goes to `/lost+found`.

@@ -2,9 +2,11 @@
 
 import os
 import signal
+import subprocess
 import sys
 import threading
 import time
+from pathlib import Path
 
 import pytest
 
@@ -23,12 +25,8 @@ os.rename(source, target)
 """
 
 
-@pytest.mark.parametrize("writer_index, stops_mount, saves_late", [
-    pytest.param(0, False, False, id="same_mount"), pytest.param(1, False, False, id="other_mount"),
-    pytest.param(1, True, False, id="stopped_mount"),
-    pytest.param(1, True, True, id="open_handle")])
-def test_abandoned_rename_does_not_follow_later_write(cluster, writer_index, stops_mount,
-                                                      saves_late):
+def create_cluster(cluster):
+    """Returns a directory outside shard 0, the PIDs of its shard's followers, and mount 0's PID."""
     cluster.create("--no-throttle", "--meta-nodes=6", f"--meta-shards={SHARD_COUNT}",
                    make_depot_option(ssd=4), mount_count=2)
     paths = [create_directory(cluster.mounts[0] / str(index)) for index in range(4 * SHARD_COUNT)]
@@ -41,8 +39,18 @@ def test_abandoned_rename_does_not_follow_later_write(cluster, writer_index, sto
     shards = [shard for shard in directories
               if sum(0 in node["voter_of"] for node in followers[shard]) < 2]
     check_precondition(shards, "the followers of every shard are a majority of shard 0")
-    pids = [node["pid"] for node in followers[shards[0]]]
-    source, target = directories[shards[0]] / "source", cluster.mounts[writer_index] / "target"
+    mount_pid = next(node["pid"] for node in nodes if node["name"] == "mount0")
+    return directories[shards[0]], [node["pid"] for node in followers[shards[0]]], mount_pid
+
+
+@pytest.mark.parametrize("writer_index, stops_mount, saves_late", [
+    pytest.param(0, False, False, id="same_mount"), pytest.param(1, False, False, id="other_mount"),
+    pytest.param(1, True, False, id="stopped_mount"),
+    pytest.param(1, True, True, id="open_handle")])
+def test_abandoned_rename_does_not_follow_later_write(cluster, writer_index, stops_mount,
+                                                      saves_late):
+    directory, pids, mount_pid = create_cluster(cluster)
+    source, target = directory / "source", cluster.mounts[writer_index] / "target"
     source.write_bytes(b"earlier")
     if saves_late:
         (cluster.mounts[0] / "target").touch()
@@ -51,7 +59,6 @@ def test_abandoned_rename_does_not_follow_later_write(cluster, writer_index, sto
     timer = threading.Timer(10, lambda: [os.kill(pid, signal.SIGCONT) for pid in pids])
     timer.start()
     if stops_mount:
-        mount_pid = next(node["pid"] for node in nodes if node["name"] == "mount0")
         threading.Timer(2, os.kill, (mount_pid, signal.SIGTERM)).start()
     run_command("timeout", 3, sys.executable, "-c", RENAME_PROGRAM, source,
                 cluster.mounts[0] / "target", *pids, check=False)
@@ -66,4 +73,31 @@ def test_abandoned_rename_does_not_follow_later_write(cluster, writer_index, sto
     if saves_late:
         os.write(descriptor, b"later")
         os.close(descriptor)
+    assert target.read_bytes() == b"later"
+
+
+@pytest.mark.xfail(reason="RM2: a dead mount's rename applies within its timeout", strict=False)
+def test_rename_of_killed_mount_does_not_follow_open_after_short_outage(cluster):
+    """The outage ends within the rename's timeout of 1 s."""
+    directory, pids, mount_pid = create_cluster(cluster)
+    (directory / "source").write_bytes(b"earlier")
+    source = cluster.mounts[1] / directory.name / "source"
+    target = cluster.mounts[1] / "target"
+    target.touch()
+    with subprocess.Popen([sys.executable, "-c", RENAME_PROGRAM, directory / "source",
+                           cluster.mounts[0] / "target", *map(str, pids)]) as caller:
+        check_precondition(
+            wait_until(lambda: ") T " in Path(f"/proc/{pids[-1]}/stat").read_text(), 20, 0.01),
+            f"the followers with {pids=} did not stop")
+        time.sleep(0.2)  # The mount sends the command.
+        os.kill(mount_pid, signal.SIGKILL)
+    check_precondition(caller.returncode != 0, "the rename returned before the mount was killed")
+    descriptor = os.open(target, os.O_WRONLY)
+    for pid in pids:
+        os.kill(pid, signal.SIGCONT)
+    (source.parent / "barrier").touch()
+    wait_until(lambda: not source.exists(), 5)
+    os.write(descriptor, b"later")
+    os.fsync(descriptor)
+    os.close(descriptor)
     assert target.read_bytes() == b"later"

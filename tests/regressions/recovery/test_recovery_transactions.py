@@ -211,6 +211,21 @@ def test_lost_target_of_rename_is_restored(cluster):
     assert not any(errors.values()), f"{errors=}"
 
 
+@pytest.mark.xfail(reason="RM4: no intact shard records either name", strict=False)
+def test_rename_lost_with_inode_shard_leaves_one_name(cluster):
+    """A hard link moves from an intact shard into the lost one, which also stores its inode."""
+    directories = create_cluster(cluster)
+    old_path, new_path = directories[2] / "second_link", directories[0] / "second_link"
+    (directories[0] / "first_link").write_bytes(CONTENT)
+    os.link(directories[0] / "first_link", old_path)
+    time.sleep(1)
+    cluster.stop_processes(SURVIVOR_NAME)
+    old_path.rename(new_path)
+    lose_and_recover_shard(cluster)
+    paths = [path for path in cluster.mounts[0].rglob("*") if path.is_file()]
+    assert old_path.exists() != new_path.exists(), f"{paths=}"
+
+
 @pytest.mark.parametrize("link_count", [1, pytest.param(2, marks=pytest.mark.xfail(
     reason="R24: an entry from before format version 3 has no link ID", strict=True))])
 def test_lost_rename_of_released_program_leaves_one_name(cluster, link_count):
