@@ -77,6 +77,7 @@ Status set_links(CommandContext& context, const Request& request) {
   }
   inode.set_link_directory(request.directory());
   inode.set_link_name(request.name());
+  inode.clear_is_link_name_removed();
   store_inode_links(context, inode, true);
   return {};
 }

@@ -319,7 +319,7 @@ class StageRunner {
     } else {
       write_entry(source, 0, 0);
     }
-    if (const auto* removed = find_removed_entry(record_)) remove_link(removed->inode());
+    if (const auto* removed = find_removed_entry(record_)) remove_link(*removed);
   }
 
   pb::StoredEntry& edit_entry(const pb::TransactionEntry& entry) {
@@ -396,6 +396,7 @@ class StageRunner {
     if (!replaces_recorded_name && record_.start_time_ns() < inode.link_time_ns()) return;
     inode.set_link_directory(entry.directory());
     inode.set_link_name(entry.name());
+    inode.clear_is_link_name_removed();
     inode.set_link_time_ns(record_.start_time_ns());
   }
 
@@ -408,12 +409,17 @@ class StageRunner {
     record_name(inode, entry);
   }
 
-  void remove_link(InodeId id) {
+  void remove_link(const pb::TransactionEntry& entry) {
+    const InodeId id = entry.inode();
     if (!is_local(id) || !editor_.find_inode(id)) return;
     pb::Inode& inode = touch_inode(id);
     if (inode.link_count() == 0) return;  // The entry was dangling.
     inode.set_link_count(S_ISDIR(inode.mode()) ? 0 : inode.link_count() - 1);
-    if (inode.link_count() == 0) add_unlinked_inode(context_, id);
+    if (inode.link_count() == 0) return add_unlinked_inode(context_, id);
+    if (context_.format_version >= 3 && inode.link_directory() == entry.directory() &&
+        inode.link_name() == entry.name()) {
+      inode.set_is_link_name_removed(true);
+    }
   }
 
   std::vector<pb::Inode> flush() {

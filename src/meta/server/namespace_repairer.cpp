@@ -240,8 +240,8 @@ class RepairRun {
   /// Adds the recorded name of a file that lacks a link, if only the name's shard lost changes.
   Status restore_lost_link(const pb::Inode& inode, std::vector<Link>& links) {
     const Link link{inode.link_directory(), inode.link_name(), inode.mode() & S_IFMT};
-    if (links.size() >= inode.link_count() || is_outdated(inode.id()) ||
-        !is_outdated(link.directory) ||
+    if (links.size() >= inode.link_count() || inode.is_link_name_removed() ||
+        is_outdated(inode.id()) || !is_outdated(link.directory) ||
         std::ranges::any_of(links, std::bind_front(is_recorded_name, inode)))
       return {};
     // The next pass would take it for the old name of the link with that ID.

@@ -295,3 +295,18 @@ def test_lost_directory_changes_leave_files_reachable(cluster):
     assert link_counts == {"in_cycle": 1, "in_orphan": 1, "linked": 2, "lost_link": 2}
     assert paths["in_orphan"].is_relative_to(root / "lost+found")
     assert (root / "lost+found").stat().st_mode & 0o777 == 0o700
+
+
+def test_removed_link_stays_removed(cluster):
+    directories = create_cluster(cluster)
+    source = directories[1] / "file"
+    source.write_text("saved")
+    time.sleep(1)
+    cluster.stop_processes(SURVIVOR_NAME)
+    os.link(source, directories[0] / "kept")
+    os.link(source, directories[0] / "removed")
+    os.unlink(directories[0] / "removed")
+    (directories[0] / "lost_change").write_text("x")
+    lose_and_recover_shard(cluster)
+    assert not (directories[0] / "removed").exists()
+    assert source.read_text() == "saved"
