@@ -10,6 +10,11 @@ and a later rule moved the files.
 **Fix:** `rules apply` refuses them, and names the right form. `directory = "/p0/*"` stays valid, as the released
 manual allows it and `/home/*` is a real use; the manual now says that it omits the directory's own files.
 
-**Test:** `test_patterns_of_other_tools_are_refused` in `tests/regressions/jobs/test_rule_directories.py`.
+The first fix was too narrow: a retest got `*.h5 *.nc` and `a|b` past it. Lists with spaces, semicolons, colons or
+bars, ranges in braces, regular expressions and negations are now refused too. A space alone is not refused, because
+`report *.pdf` is a real pattern, so `a.txt b.txt` still means one name.
 
-**Cost:** A name with such a comma needs `[,]`.
+**Test:** `test_patterns_of_other_tools_are_refused` and `test_other_lists_and_regular_expressions_are_refused` in
+`tests/regressions/jobs/test_rule_directories.py`.
+
+**Cost:** A name with such a character needs brackets or a backslash.

@@ -5,8 +5,9 @@
 #include <absl/strings/numbers.h>
 #include <absl/strings/strip.h>
 #include <fmt/ranges.h>
-#include <fnmatch.h>
 
+#include <climits>
+#include <regex>
 #include <set>
 
 #include "cli/mount_access.h"
@@ -108,11 +109,22 @@ void check_pattern(RuleReader& reader, std::string_view key, const std::string& 
   if (key == "directory" && pattern.contains("**")) {
     reader.reject_key(key, "'**' is not supported; a directory includes everything below it");
   }
-  const bool has_braces = fnmatch("*{*,*}*", pattern.c_str(), 0) == 0 && !pattern.contains("[,]");
-  if (has_braces || pattern.contains(",*") || pattern.contains(", *")) {
+  if (pattern.size() > PATH_MAX)
+    return reader.reject_key(key, fmt::format("is longer than {} bytes", PATH_MAX));
+  // A character in brackets or after a backslash is literal in every syntax.
+  const std::string operators =
+      std::regex_replace(pattern, std::regex(R"(\\[^.]|\[[!^]?\]?[^\]]*\])"), "_");
+  const auto contains = [&](const char* expression) {
+    return std::regex_search(operators, std::regex(expression));
+  };
+  if (contains(R"(\{[^{}]*(,|\.\.)[^{}]*\}|\||[,;] *[*/]|\.\w+[ :]+\*|[ :]/)")) {
     reader.reject_key(key,
                       "write alternatives as an array, such as [\"*.h5\", \"*.nc\"], or a literal "
-                      "comma as [,]");
+                      "separator in brackets, such as [,]");
+  } else if (contains(R"(^[!^]|\$$|\.\*\\\.|[!@]\()")) {
+    reader.reject_key(key,
+                      "expected a shell pattern with *, ? and [...], not a regular expression or a "
+                      "negation; put a backslash before a literal !, ^, $ or (");
   }
 }
 

@@ -20,6 +20,9 @@
 namespace exnode::meta {
 namespace {
 
+/// Bounds the size of an inode record.
+constexpr int kMaxOtherLinkNameCount = 8;
+
 using Record = pb::NamespaceTransaction;
 
 bool is_rename(const Record& record) { return record.kind() == Record::KIND_RENAME; }
@@ -388,12 +391,32 @@ class StageRunner {
     return inode;
   }
 
+  static void erase_other_name(pb::Inode& inode, const pb::TransactionEntry& entry) {
+    auto& names = *inode.mutable_other_link_names();
+    const auto name = std::ranges::find_if(names, [&](const pb::Inode::LinkName& other) {
+      return other.directory() == entry.directory() && other.name() == entry.name();
+    });
+    if (name != names.end()) names.erase(name);
+  }
+
+  /// Keeps the recorded name for rules, which use it once the newer names are removed.
+  void keep_recorded_name(pb::Inode& inode) const {
+    if (context_.format_version < 3 || !S_ISREG(inode.mode()) || inode.link_count() < 2 ||
+        inode.is_link_name_removed() || inode.other_link_names_size() >= kMaxOtherLinkNameCount)
+      return;
+    pb::Inode::LinkName& other = *inode.add_other_link_names();
+    other.set_directory(inode.link_directory());
+    other.set_name(inode.link_name());
+  }
+
   /// A later rename may have reached the inode's shard first.
   void record_name(pb::Inode& inode, const pb::TransactionEntry& entry) const {
     const pb::TransactionEntry& old_entry = get_other_entry(entry);
     const bool replaces_recorded_name =
         inode.link_directory() == old_entry.directory() && inode.link_name() == old_entry.name();
+    erase_other_name(inode, old_entry);
     if (!replaces_recorded_name && record_.start_time_ns() < inode.link_time_ns()) return;
+    if (!replaces_recorded_name) keep_recorded_name(inode);
     inode.set_link_directory(entry.directory());
     inode.set_link_name(entry.name());
     inode.clear_is_link_name_removed();
@@ -416,6 +439,7 @@ class StageRunner {
     if (inode.link_count() == 0) return;  // The entry was dangling.
     inode.set_link_count(S_ISDIR(inode.mode()) ? 0 : inode.link_count() - 1);
     if (inode.link_count() == 0) return add_unlinked_inode(context_, id);
+    erase_other_name(inode, entry);
     if (context_.format_version >= 3 && inode.link_directory() == entry.directory() &&
         inode.link_name() == entry.name()) {
       inode.set_is_link_name_removed(true);

@@ -32,6 +32,14 @@ int64_t get_newest_time_ns(int bucket, int64_t reference_ns) {
          static_cast<int64_t>((std::exp2(1.0 * bucket / kBucketsPerOctave) - 1) * kAgeUnitNs);
 }
 
+/// Replaces a removed name in this copy of the record by the newest one that is known to remain.
+void select_existing_name(pb::Inode& file) {
+  if (!file.is_link_name_removed() || file.other_link_names().empty()) return;
+  const pb::Inode::LinkName& other = *file.other_link_names().rbegin();
+  file.set_link_directory(other.directory());
+  file.set_link_name(other.name());
+}
+
 }  // namespace
 
 RulePass::RulePass(LeaderContext& context, pb::RuleSet rules, Options options)
@@ -86,6 +94,7 @@ void RulePass::scan_inodes(int inode_limit) {
         options_.cursor = inode.id() + 1;
         if (S_ISREG(inode.mode()) && inode.link_count() > 0) {
           result_.set_file_count(result_.file_count() + 1);
+          select_existing_name(inode);
           if (!evaluate_file(inode)) unresolved_files_.push_back(std::move(inode));
         }
         if (inode_limit % kInodesPerYield == 0) std::this_thread::yield();

@@ -52,3 +52,49 @@ def test_patterns_of_other_tools_are_refused(cluster):
         result = cluster.run_exnode("rules", "apply", path, check=False)
         assert result.returncode == exit_code, f"{condition}: {result.stderr}"
         assert exit_code == 0 or "rules.toml:4" in result.stderr
+
+
+def test_other_lists_and_regular_expressions_are_refused(cluster):
+    cluster.create("--no-throttle", make_depot_option(ssd=3))
+    path = cluster.directory / "rules.toml"
+
+    def is_accepted(pattern):
+        key = "directory" if pattern.startswith("/") else "pattern"
+        path.write_text(f"[[rule]]\nname = 'keep'\nexclude = true\n{key} = '{pattern}'\n")
+        result = cluster.run_exnode("rules", "apply", path, check=False)
+        assert result.returncode == 0 or "rules.toml:4" in result.stderr
+        return result.returncode == 0
+
+    foreign_patterns = ["*.h5 *.nc", "*.h5;*.nc", "*.h5:*.nc", "a|b", "run{1..9}", "/a /b", "/a,/b",
+                        "/a:/b", "^core", "h5$", r".*\.h5", "!*.h5", "*.!(h5)", "{," * 5000]
+    valid_patterns = ["report *.pdf", "* *", "a[|]b", r"a\|b", r"\!*", "[!a]*", ".*", "~$*",
+                      "*(1).pdf", "*;1", "*,v", "/my data/*", "/{a}"]
+    assert [pattern for pattern in foreign_patterns + valid_patterns
+            if is_accepted(pattern)] == valid_patterns
+
+
+@pytest.mark.parametrize("link_count", [0, 1, 20])
+def test_removed_hard_link_does_not_decide(cluster, link_count):
+    """A pipeline links its inputs into a work directory, and later removes that."""
+    cluster.create("--no-throttle", make_depot_option(ssd=4, capacity=9))
+    root = cluster.mounts[0]
+    for directory in ["keep", "work"]:
+        (root / directory).mkdir()
+    names = {"keep/input": "work", "keep/renamed": "work", "work/output": "keep"}
+    for name, directory in names.items():
+        first_path = root / name.replace("renamed", "old")
+        first_path.write_bytes(b"content")
+        links = [root / directory / f"link{index}" for index in range(link_count)]
+        for link in links:
+            link.hardlink_to(first_path)
+        first_path.rename(root / name)
+        for link in links:
+            link.rename(link.with_suffix(".done")).unlink()
+    rules_path = cluster.directory / "rules.toml"
+    rules_path.write_text(RULES.format(directory="/keep"))
+
+    cluster.run_exnode("rules", "apply", rules_path)
+    wait_until(lambda: cluster.query_json("show", "work/output")["policy"] == "capacity", 20)
+    time.sleep(2)
+    assert {name: cluster.query_json("show", name)["policy"] for name in names} == {
+        "keep/input": "mirror", "keep/renamed": "mirror", "work/output": "capacity"}
