@@ -19,9 +19,15 @@ because both had elected the same terms. The first election after a start now ju
 not protect a survivor that was killed, whose store has not flushed its entries, so each log write also records the commit
 index. The test's case with 100 entries shows the merge without these changes.
 
-Two histories still share a term in about one of 4,096 restores, and a history whose only difference is the survivor's
-last log write looks uncommitted (both reasoned). A hash chain over the log was not tried. A restored majority is outside
-the promise of surviving a minority's faults.
+**Second fix:** Two histories still shared a term in about one of 4,096 restores, and always if the copy predated the first
+election. The test's case `repeats_term` showed that merge on real processes. Each leader's no-op now has a random nonce,
+which is part of the identity of its term's entries (`TermNonceTest`). Unlike a hash chain, that costs nothing for each
+entry. A node also writes a changed commit index at its next tick, as the survivor's last write had looked uncommitted
+(`IdleNodeStoresItsLastCommitIndex`). The cost is 9 bytes in each append, and at most one more log sync every 50 ms.
+
+A survivor that is killed within about 150 ms of the only change that the copy lacks has not recorded its commit. It
+drops that entry like any uncommitted one, and only the depots and mounts can then report the rollback. A restored
+majority is outside the promise of surviving a minority's faults.
 
 **Wrong guess:** that the merged history would show as the other one's attributes. Their commands name a session that
 the survivor lacks, so they had no effect, and the first test passed without a fix.

@@ -163,6 +163,7 @@ void Engine::handle_tick() {
     slot.driver->get_replica().handle_tick(stalled_time, is_heartbeat_due);
     slot.driver->update();
     truncate_log(*slot.driver);
+    is_peer_write_due_ |= slot.driver->get_replica().has_unwritten_commit_index();
   }
   leave_stalled_leaderships();
   start_handovers();
@@ -388,7 +389,7 @@ LogWrite Engine::start_log_write(bool starts_file) {
     const bool has_changes = replica.has_unwritten_changes();
     // Writes before verification must not raise the count to what peers have observed.
     is_counted |= has_changes && slot.is_verified;
-    slot.is_writing = has_changes || starts_file;
+    slot.is_writing = has_changes || starts_file || replica.has_unwritten_commit_index();
     if (slot.is_writing) replica.start_write(*write.batch.add_updates(), starts_file);
   }
   peers_.start_write(write.batch, is_counted, starts_file);

@@ -20,7 +20,8 @@ Replica::Replica(Context& context, GroupId group, const StoredReplica& stored, I
   CHECK(matches_store(stored, applied_index));
   if (stored.state.has_pending_snapshot()) {
     const pb::RaftSnapshot& snapshot = stored.state.pending_snapshot();
-    if (applied_index == snapshot.index() && !log_.contains(snapshot.index(), snapshot.term())) {
+    if (applied_index == snapshot.index() &&
+        !log_.contains(snapshot.index(), snapshot.term(), snapshot.term_nonce())) {
       log_.reset(snapshot);
     }
     is_state_dirty_ = true;
@@ -28,6 +29,7 @@ Replica::Replica(Context& context, GroupId group, const StoredReplica& stored, I
     // After a crash the store is behind, and a restored majority could replace what it lacks.
     commit_index_ = std::clamp(stored.commit_index, applied_index, log_.get_last_index());
   }
+  written_commit_index_ = commit_index_;
   if (incarnation_ == 0) {
     incarnation_ = context_.draw_identity();
     is_state_dirty_ = true;
@@ -164,14 +166,15 @@ void Replica::follow_leader(NodeId sender) {
 }
 
 bool Replica::contradicts_committed_entry(const Message& message) const {
-  const auto contradicts_log = [&](Index index, Term term) {
-    return index >= log_.get_base_index() && index <= commit_index_ && !log_.contains(index, term);
+  const auto contradicts_log = [&](Index index, Term term, uint64_t term_nonce) {
+    return index >= log_.get_base_index() && index <= commit_index_ &&
+           !log_.contains(index, term, term_nonce);
   };
   Index index = message.index();
-  if (contradicts_log(index, message.log_term())) return true;
+  if (contradicts_log(index, message.log_term(), message.log_term_nonce())) return true;
   for (const pb::RaftEntry& entry : message.entries()) {
     if (++index > commit_index_) break;
-    if (contradicts_log(index, entry.term())) return true;
+    if (contradicts_log(index, entry.term(), entry.term_nonce())) return true;
   }
   return false;
 }
@@ -191,9 +194,13 @@ void Replica::handle_append(NodeId sender, const Message& message) {
   leader_sent_time_ = std::max(leader_sent_time_, message.sent_time());
   leader_read_round_ = std::max(leader_read_round_, message.read_round());
   if (pending_snapshot_) return send_acceptance();
-  if (message.index() > commit_index_ && !log_.contains(message.index(), message.log_term())) {
-    const Index hint = std::max(log_.find_possible_match(message.index() - 1, message.log_term()),
-                                log_.get_base_index());
+  if (message.index() > commit_index_ &&
+      !log_.contains(message.index(), message.log_term(), message.log_term_nonce())) {
+    // If only the nonce differs, no entry of that term matches.
+    const Term max_term =
+        message.log_term() - Term{log_.contains(message.index(), message.log_term())};
+    const Index hint =
+        std::max(log_.find_possible_match(message.index() - 1, max_term), commit_index_);
     Message& response = send_append_response(Message::APPEND_REJECTED);
     response.set_rejected_index(message.index());
     response.set_index(hint);
@@ -212,7 +219,8 @@ void Replica::append_entries(const Message& message) {
   Index index = message.index();
   for (const pb::RaftEntry& entry : message.entries()) {
     ++index;
-    if (index <= log_.get_base_index() || log_.contains(index, entry.term())) continue;
+    if (index <= log_.get_base_index() || log_.contains(index, entry.term(), entry.term_nonce()))
+      continue;
     CHECK(index > commit_index_);
     if (index <= log_.get_last_index()) log_.truncate_suffix(index);
     log_.append_entry(entry);
@@ -237,7 +245,7 @@ void Replica::send_acceptance() {
 void Replica::handle_snapshot(NodeId sender, const pb::RaftSnapshot& snapshot) {
   follow_leader(sender);
   if (pending_snapshot_ || snapshot.index() <= commit_index_) return;
-  if (log_.contains(snapshot.index(), snapshot.term())) {
+  if (log_.contains(snapshot.index(), snapshot.term(), snapshot.term_nonce())) {
     // Later entries may be acknowledged already, so the log must stay.
     commit_index_ = snapshot.index();
     return;
@@ -298,7 +306,7 @@ void Replica::start_new_group() {
 void Replica::start_write(pb::RaftReplicaUpdate& update, bool include_state) {
   update.set_group(group_);
   log_.start_write(update);
-  update.set_commit_index(commit_index_);
+  update.set_commit_index(written_commit_index_ = commit_index_);
   is_state_writing_ = std::exchange(is_state_dirty_, false);
   writing_term_ = term_;
   if (!is_state_writing_ && !include_state) return;

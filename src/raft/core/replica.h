@@ -38,6 +38,7 @@ class Replica {
 
   // Storage. One write is in progress at a time.
   bool has_unwritten_changes() const { return is_state_dirty_ || log_.has_unwritten_changes(); }
+  bool has_unwritten_commit_index() const { return commit_index_ > written_commit_index_; }
   void start_write(pb::RaftReplicaUpdate& update, bool include_state);
   void finish_write(LogPosition position);
   /// Drops the entries up to `index`, which the state machine has made durable.
@@ -192,6 +193,7 @@ class Replica {
   bool is_state_writing_ = false;
   Term writing_term_;
   Term durable_term_;
+  Index written_commit_index_ = 0;
 
   Role role_ = Role::kFollower;
   NodeId leader_ = 0;

@@ -56,8 +56,8 @@ void Replica::start_pre_vote() {
 }
 
 void Replica::start_election(bool is_transfer) {
-  // A disk that was rolled back may have led the next term before. Entries of two
-  // histories with equal terms would be taken for the same.
+  // A disk that was rolled back may have led the next term before. Votes and programs
+  // without term nonces cannot tell two histories with equal terms apart.
   constexpr Term kMaxTermJump = 4096;
   const bool may_repeat_term = term_ > 1 && !has_known_leader_;
   become_follower(term_ + 1 + (may_repeat_term ? context_.random() % kMaxTermJump : 0), 0);

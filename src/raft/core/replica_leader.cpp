@@ -24,7 +24,8 @@ void Replica::become_leader() {
   election_count_ = pre_vote_count_ = 0;
   term_start_time_ = context_.now;
   update_progress_members();
-  term_start_index_ = append_command({});
+  log_.append_no_op(term_, context_.draw_identity());
+  term_start_index_ = log_.get_last_index();
 }
 
 Index Replica::append_command(Buffer command) {
@@ -90,6 +91,7 @@ void Replica::send_append(NodeId follower, Progress& progress, Index last_index)
       send_message(follower, Message::APPEND, log_.count_bytes(previous, last_index));
   message.set_index(previous);
   message.set_log_term(log_.get_term(previous));
+  message.set_log_term_nonce(log_.get_term_nonce(previous));
   message.set_commit_index(commit_index_);
   message.set_sent_time(context_.now.time_since_epoch().count());
   message.set_read_round(read_round_);

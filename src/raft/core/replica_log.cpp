@@ -14,7 +14,9 @@ ReplicaLog::ReplicaLog(Context& context, GroupId group, const StoredReplica& sto
       group_(group),
       base_index_(stored.state.base().index()),
       base_term_(stored.state.base().term()),
-      configurations_(stored.configurations) {
+      configurations_(stored.configurations),
+      term_nonces_(stored.term_nonces) {
+  term_nonces_[base_index_] = stored.state.base().term_nonce();
   configurations_[base_index_] = stored.state.base().configuration();
   for (const StoredEntry& entry : stored.entries) {
     push_entry(entry.term, entry.command_size, entry.position);
@@ -28,8 +30,16 @@ Term ReplicaLog::get_term(Index index) const {
   return index == base_index_ ? base_term_ : get_entry(index).term;
 }
 
-bool ReplicaLog::contains(Index index, Term term) const {
-  return index >= base_index_ && index <= get_last_index() && get_term(index) == term;
+uint64_t ReplicaLog::get_term_nonce(Index index) const {
+  const Term term = get_term(index);
+  const auto& [first_index, nonce] = *std::prev(term_nonces_.upper_bound(index));
+  return get_term(first_index) == term ? nonce : 0;
+}
+
+bool ReplicaLog::contains(Index index, Term term, uint64_t term_nonce) const {
+  if (index < base_index_ || index > get_last_index() || get_term(index) != term) return false;
+  const uint64_t own_nonce = get_term_nonce(index);
+  return term_nonce == own_nonce || term_nonce == 0 || own_nonce == 0;
 }
 
 Index ReplicaLog::find_possible_match(Index limit, Term term) const {
@@ -78,6 +88,8 @@ void ReplicaLog::copy_entries(Index first, Index last,
       entry.set_command(command.data(), command.size());
     } else if (auto found = configurations_.find(index); found != configurations_.end()) {
       *entry.mutable_configuration() = found->second;
+    } else if (term_nonces_.contains(index)) {
+      entry.set_term_nonce(term_nonces_.at(index));
     }
   }
 }
@@ -91,6 +103,7 @@ pb::RaftSnapshot ReplicaLog::describe_prefix(Index index) const {
   pb::RaftSnapshot snapshot;
   snapshot.set_index(index);
   snapshot.set_term(get_term(index));
+  snapshot.set_term_nonce(get_term_nonce(index));
   *snapshot.mutable_configuration() = get_configuration_at(index);
   return snapshot;
 }
@@ -105,6 +118,11 @@ void ReplicaLog::append_command(Term term, Buffer command) {
   commands_.push_back(std::move(command));
 }
 
+void ReplicaLog::append_no_op(Term term, uint64_t term_nonce) {
+  append_command(term, {});
+  term_nonces_[get_last_index()] = term_nonce;
+}
+
 void ReplicaLog::append_configuration(Term term, const Configuration& configuration) {
   append_command(term, {});
   configurations_[get_last_index()] = configuration;
@@ -113,6 +131,8 @@ void ReplicaLog::append_configuration(Term term, const Configuration& configurat
 void ReplicaLog::append_entry(const pb::RaftEntry& entry) {
   if (entry.has_configuration()) {
     append_configuration(entry.term(), entry.configuration());
+  } else if (entry.term_nonce() != 0) {
+    append_no_op(entry.term(), entry.term_nonce());
   } else {
     append_command(entry.term(),
                    entry.command().empty() ? Buffer() : Buffer::copy_from(entry.command()));
@@ -123,6 +143,7 @@ void ReplicaLog::truncate_suffix(Index first) {
   CHECK(first > base_index_);
   entries_.erase(entries_.begin() + (first - base_index_ - 1), entries_.end());
   configurations_.erase(configurations_.lower_bound(first), configurations_.end());
+  term_nonces_.erase(term_nonces_.lower_bound(first), term_nonces_.end());
   next_write_ = std::min(next_write_, first);
   for (Index* index : {&evicted_index_, &durable_index_, &writing_last_}) {
     *index = std::min(*index, first - 1);
@@ -135,6 +156,8 @@ void ReplicaLog::truncate_prefix(Index index) {
   Configuration configuration = get_configuration_at(index);
   configurations_.erase(configurations_.begin(), configurations_.upper_bound(index));
   configurations_[index] = std::move(configuration);
+  term_nonces_.try_emplace(index, get_term_nonce(index));
+  term_nonces_.erase(term_nonces_.begin(), term_nonces_.find(index));
   base_term_ = get_term(index);
   base_bytes_ = get_end_bytes(index);
   entries_.erase(entries_.begin(), entries_.begin() + (index - base_index_));
@@ -147,6 +170,7 @@ void ReplicaLog::reset(const pb::RaftSnapshot& snapshot) {
   entries_.clear();
   commands_.clear();
   configurations_ = {{snapshot.index(), snapshot.configuration()}};
+  term_nonces_ = {{snapshot.index(), snapshot.term_nonce()}};
   base_term_ = snapshot.term();
   // The pending snapshot and the store are both durable, so recovery repeats this reset.
   base_index_ = evicted_index_ = durable_index_ = snapshot.index();

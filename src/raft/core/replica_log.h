@@ -20,6 +20,7 @@ struct StoredReplica {
   pb::RaftReplicaState state;
   std::deque<StoredEntry> entries;  ///< From state.base().index() + 1.
   std::map<Index, Configuration> configurations;
+  std::map<Index, uint64_t> term_nonces;
   Index commit_index = 0;  ///< As of the last write.
 
   Index get_last_index() const { return state.base().index() + entries.size(); }
@@ -42,7 +43,9 @@ class ReplicaLog {
   Term get_last_term() const { return get_term(get_last_index()); }
   /// `index` must be from the base index to the last index.
   Term get_term(Index index) const;
-  bool contains(Index index, Term term) const;
+  /// Returns pb::RaftEntry.term_nonce for the term of `index`, or 0 if that is unknown.
+  uint64_t get_term_nonce(Index index) const;
+  bool contains(Index index, Term term, uint64_t term_nonce = 0) const;
   /// Returns the highest index up to `limit` whose term is at most `term`, or a lower index than
   /// the base index if the log has none.
   Index find_possible_match(Index limit, Term term) const;
@@ -63,6 +66,7 @@ class ReplicaLog {
   pb::RaftSnapshot describe_prefix(Index index) const;
 
   void append_command(Term term, Buffer command);
+  void append_no_op(Term term, uint64_t term_nonce);
   void append_configuration(Term term, const Configuration& configuration);
   void append_entry(const pb::RaftEntry& entry);
   /// Removes the entries from `first` on.
@@ -108,6 +112,7 @@ class ReplicaLog {
   uint64_t base_bytes_ = 0;
   std::deque<Entry> entries_;
   std::map<Index, Configuration> configurations_;  ///< The first is the one at the base index.
+  std::map<Index, uint64_t> term_nonces_;          ///< Of the base index and each later no-op.
   Index evicted_index_;                            ///< Later entries are cached.
   std::deque<Buffer> commands_;                    ///< From evicted_index_ + 1.
   Index aging_index_ = 0;                          ///< The last index at `aging_time_`.

@@ -28,14 +28,17 @@ void LogReplayer::replay_update(const pb::RaftReplicaUpdate& update, LogPosition
       index > first_index + replica.entries.size()) {
     first_index = index;
     replica.configurations.clear();
+    replica.term_nonces.clear();
   }
   replica.entries.resize(index - first_index);
   replica.configurations.erase(replica.configurations.lower_bound(index),
                                replica.configurations.end());
+  replica.term_nonces.erase(replica.term_nonces.lower_bound(index), replica.term_nonces.end());
   for (const pb::RaftEntry& entry : update.entries()) {
     replica.entries.push_back(
         {entry.term(), static_cast<uint32_t>(entry.command().size()), position});
     if (entry.has_configuration()) replica.configurations[index] = entry.configuration();
+    if (entry.term_nonce() != 0) replica.term_nonces[index] = entry.term_nonce();
     ++index;
   }
 }
@@ -53,6 +56,8 @@ Result<StoredNode> LogReplayer::finish() {
     }
     replica.configurations.erase(replica.configurations.begin(),
                                  replica.configurations.upper_bound(base_index));
+    replica.term_nonces.erase(replica.term_nonces.begin(),
+                              replica.term_nonces.upper_bound(base_index));
   }
   return std::move(stored_);
 }

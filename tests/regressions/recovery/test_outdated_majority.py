@@ -45,11 +45,29 @@ def read_file(cluster):
     return run_command("cat", cluster.mounts[0] / "file", timeout=15, check=False)
 
 
-@pytest.mark.parametrize("entry_count, is_survivor_killed", [(LOG_ENTRY_COUNT, False), (100, True)])
-def test_restored_majority_does_not_overwrite_survivor(cluster, entry_count, is_survivor_killed):
+def reformat_cluster(cluster):
+    """Leaves the metadata nodes in term 1, from which every history continues with term 2."""
+    cluster.stop_all()
+    for name in (*MAJORITY_NAMES, "meta2", *CLIENT_NAMES[:3]):
+        shutil.rmtree(cluster.get_data_directory(name))
+        cluster.get_data_directory(name).mkdir(0o700)
+    config_paths = [cluster.get_config_path(name) for name in (*MAJORITY_NAMES, "meta2")]
+    output_directory = cluster.directory / "init"
+    run_command(cluster.binary, "init", output_directory, *config_paths, "--meta-shards", 1)
+    for config_path in config_paths:
+        cluster.run_exnode("meta", "--config", config_path, "--format",
+                           output_directory / "founding.map")
+
+
+@pytest.mark.parametrize("entry_count, is_survivor_killed, repeats_term", [
+    (LOG_ENTRY_COUNT, False, False), (100, True, False), (500, True, True)])
+def test_restored_majority_does_not_overwrite_survivor(cluster, entry_count, is_survivor_killed,
+                                                       repeats_term):
     """The node that kept its disk can be recovered after it met two restored nodes."""
     cluster.create(*CLUSTER_OPTIONS)
     (cluster.mounts[0] / "file").write_text("old")
+    if repeats_term:
+        reformat_cluster(cluster)
     back_up_nodes(cluster, *MAJORITY_NAMES)
     cluster.start_all()
     (cluster.mounts[0] / "file").write_text("new")

@@ -188,6 +188,43 @@ TEST_F(ElectionTest, VoteOfANewIdentityDoesNotElect) {
   EXPECT_TRUE(elect_leader(3, {1}));
 }
 
+using TermNonceTest = ScriptedGroup;
+
+TEST_F(TermNonceTest, CommittedEntryOfAnotherHistoryIsRefused) {
+  create_led_group();
+  sync_node(2);
+  restart_node(2);
+  restart_node(3, /*applied_index=*/2);
+  get_replica(3).truncate_prefix(2);
+  sync_node(3);
+  restart_node(3, /*applied_index=*/2);
+  Message append = make_append(3, 2, 2, {2});
+  append.set_log_term_nonce(get_log(1).get_term_nonce(2) ^ 1);
+  for (const NodeId follower : {2, 3}) {
+    get_replica(follower).handle_message(1, append);
+    EXPECT_TRUE(get_replica(follower).is_excluded());
+    EXPECT_EQ(get_log(follower).get_last_index(), 2U);
+  }
+}
+
+TEST_F(TermNonceTest, UncommittedEntriesOfAnotherHistoryAreReplaced) {
+  create_led_group();
+  Message first = make_append(3, 2, 2, {3, 3, 3});
+  first.mutable_entries(0)->set_term_nonce(7);
+  get_replica(2).handle_message(1, first);
+  Message probe = make_append(4, 5, 3, {});
+  probe.set_log_term_nonce(8);
+  get_replica(2).handle_message(3, probe);
+  const Message response = take_messages(2, 3).at(0);
+  EXPECT_EQ(response.type(), Message::APPEND_REJECTED);
+  EXPECT_EQ(response.index(), 2U);
+  Message second = make_append(4, 2, 2, {3});
+  second.mutable_entries(0)->set_term_nonce(8);
+  get_replica(2).handle_message(3, second);
+  EXPECT_EQ(get_log(2).get_last_index(), 3U);
+  EXPECT_EQ(get_log(2).get_term_nonce(3), 8U);
+}
+
 using LeaseTest = ScriptedGroup;
 
 TEST_F(LeaseTest, RestartedFollowerStillUpholdsIt) {

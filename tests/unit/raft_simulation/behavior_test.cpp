@@ -76,6 +76,18 @@ TEST_P(BehaviorTest, IdleGroupsShareEnvelopesAndWriteNothing) {
   EXPECT_TRUE(get_disk(1).files == old_disk.files);
 }
 
+TEST_P(BehaviorTest, IdleNodeStoresItsLastCommitIndex) {
+  start_cluster();
+  ASSERT_TRUE(commit_command());
+  simulator.run_for(300ms);
+  for (const NodeId node : {1, 2, 3}) {
+    simulator.crash_node(node);
+    cluster.durable_stores[node] = {};
+    simulator.start_node(node);
+    EXPECT_EQ(get_replica(node).get_commit_index(), cluster.histories[0].acknowledged_index);
+  }
+}
+
 TEST_P(BehaviorTest, FailsOverWithinOneSecond) {
   start_cluster();
   simulator.run_for(simulator.draw_duration(1s));
