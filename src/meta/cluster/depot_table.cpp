@@ -1,6 +1,7 @@
 #include "meta/cluster/depot_table.h"
 
 #include "meta/cluster/depot_monitor.h"
+#include "meta/cluster/map_settings.h"
 #include "meta/cluster/map_table.h"
 #include "meta/layout/lineage.h"
 #include "meta/store/system_keys.h"
@@ -49,18 +50,13 @@ Status check_disk_is_free(const pb::DepotInfo& depot, const pb::DepotInfo& info)
 }
 
 /// Returns an entry of `map` for a disk that registered in a part of the history that was lost.
-/// Other shards still name the disk by `id`. Lower IDs are reserved by entries without a name.
+/// Other shards still name the disk by `id`.
 Result<DepotId> restore_depot_id(pb::ClusterMap& map, DepotId id, const pb::DepotInfo& info) {
-  if (id > map.depots_size() + kMaxMissingDepotCount) {
+  if (!reserve_depot_ids(map, id)) {
     return make_error(ErrorCode::kConflict,
                       "the data_dir of '{}' has depot ID {}, but the cluster "
                       "map ends at {}",
                       info.name(), id, map.depots_size());
-  }
-  while (DepotId(map.depots_size()) < id) {
-    pb::DepotInfo& reserved = *map.add_depots();
-    reserved.set_id(map.depots_size());
-    reserved.set_state(pb::DEPOT_STATE_REPLACED);
   }
   if (const std::string& owner = TRY(find_depot(map, id))->name(); !owner.empty()) {
     return make_error(ErrorCode::kConflict,
@@ -145,10 +141,21 @@ Result<pb::Empty> set_depot_draining(CommandContext& context,
                                      const pb::SetDepotDrainingRequest& request) {
   pb::ClusterMap map = TRY(load_map(context.store));
   TRY(find_depot(map, request.depot()))->set_is_draining(request.is_draining());
+  if (context.format_version >= 3) return store_map_settings(context, std::move(map));
   return store_map(context, std::move(map));
 }
 
 }  // namespace
+
+bool reserve_depot_ids(pb::ClusterMap& map, DepotId last_id) {
+  if (last_id > map.depots_size() + kMaxMissingDepotCount) return false;
+  while (DepotId(map.depots_size()) < last_id) {
+    pb::DepotInfo& reserved = *map.add_depots();
+    reserved.set_id(map.depots_size());
+    reserved.set_state(pb::DEPOT_STATE_REPLACED);
+  }
+  return true;
+}
 
 void register_depot_table(Registry& registry) {
   registry.add_command(op::kRegisterDepot, register_depot);

@@ -5,6 +5,7 @@
 
 #include "client/operations/security.h"
 #include "common/recovery_rank.h"
+#include "meta/cluster/depot_table.h"
 #include "meta/cluster/map_table.h"
 #include "meta/layout/lineage.h"
 
@@ -42,6 +43,18 @@ bool merge_restrictions(const pb::ClusterMap& settings, pb::ClusterMap& map) {
   }
   map.clear_client_restrictions();
   for (auto& [name, entry] : restrictions) *map.add_client_restrictions() = std::move(entry);
+  return has_changed;
+}
+
+bool merge_drains(const pb::ClusterMap& settings, pb::ClusterMap& map) {
+  bool has_changed = false;
+  for (const pb::DepotInfo& drained : settings.depots()) {
+    if (drained.id() == 0 || !reserve_depot_ids(map, drained.id())) continue;
+    pb::DepotInfo& depot = *map.mutable_depots(static_cast<int>(drained.id() - 1));
+    if (depot.is_draining() || (!depot.name().empty() && depot.name() != drained.name())) continue;
+    depot.set_is_draining(true);
+    has_changed = true;
+  }
   return has_changed;
 }
 
@@ -85,6 +98,12 @@ pb::ClusterMap extract_settings(const pb::ClusterMap& map) {
   *settings.mutable_policies() = map.policies();
   *settings.mutable_client_restrictions() = map.client_restrictions();
   *settings.mutable_revoked_serials() = map.revoked_serials();
+  for (const pb::DepotInfo& depot : map.depots()) {
+    if (!depot.is_draining()) continue;
+    pb::DepotInfo& drained = *settings.add_depots();
+    drained.set_id(depot.id());
+    drained.set_name(depot.name());
+  }
   return settings;
 }
 
@@ -92,6 +111,7 @@ bool merge_settings(const pb::ClusterMap& settings, pb::ClusterMap& map) {
   bool has_changed = merge_policies(settings, map);
   has_changed |= merge_serials(settings, map);
   has_changed |= merge_restrictions(settings, map);
+  if (map.format_version() >= 3) has_changed |= merge_drains(settings, map);
   return has_changed;
 }
 

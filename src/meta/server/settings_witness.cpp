@@ -30,11 +30,12 @@ Status SettingsWitness::follow_map(const pb::ClusterMap& map, client::MetaClient
     return {};
   }
   pb::ClusterMap current = extract_settings(map);
-  if (settings_.cluster_id() == map.cluster_id() && merge_settings(settings_, current)) {
+  if (pb::ClusterMap merged = map;
+      settings_.cluster_id() == map.cluster_id() && merge_settings(settings_, merged)) {
     const pb::RollbackState state = TRY(
         client.call(op::kRestoreSettings, kRootShard, settings_, {.timeout = kRootShardTimeout}));
     if (state.is_rolled_back()) {
-      spdlog::warn("shard 0 had lost policies or revocations; restored those in {}",
+      spdlog::warn("shard 0 had lost policies, revocations or drains; restored those in {}",
                    path_.native());
     }
     current = extract_settings(TRY(client.refresh_cluster(kRootShardTimeout))->get_map());

@@ -1,0 +1,83 @@
+"""Changes of the cluster map that a backup of the metadata lacks."""
+
+import shutil
+import time
+
+from support import (check_precondition, create_directory_on_shard, make_depot_option, run_command,
+                     wait_until)
+
+META_NAMES = ("meta0", "meta1", "meta2")
+
+
+def create_cluster_with_backup(cluster):
+    cluster.create("--no-throttle", "--meta-shards", 1, "--migrators", 1, make_depot_option(ssd=5))
+    cluster.stop_all()
+    for directory in map(cluster.get_data_directory, META_NAMES):
+        run_command("cp", "-a", directory, directory.with_suffix(".backup"))
+    cluster.start_all()
+
+
+def list_rolled_back_shards(cluster):
+    return cluster.query_json("status")["rolled_back_shards"]
+
+
+def accept_rollback(cluster):
+    cluster.run_exnode("meta", "resume-reclamation", "--accept-data-loss", cwd=cluster.mounts[0])
+
+
+def restore_backup(cluster):
+    cluster.stop_all()
+    for directory in map(cluster.get_data_directory, META_NAMES):
+        shutil.rmtree(directory)
+        directory.with_suffix(".backup").rename(directory)
+    cluster.start_all()
+    check_precondition(wait_until(lambda: list_rolled_back_shards(cluster), 30),
+                       "the rollback was not detected")
+    accept_rollback(cluster)
+
+
+def test_drain_survives_restore(cluster):
+    """ssd-5 joins after the backup, and the drain of ssd-1 is cancelled."""
+    create_cluster_with_backup(cluster)
+    cluster.start_all(make_depot_option(ssd=6))
+    for arguments in (["ssd-1"], ["ssd-0"], ["ssd-5"], ["ssd-1", "--cancel"]):
+        cluster.run_exnode("depot", "drain", *arguments)
+    time.sleep(3)
+    restore_backup(cluster)
+
+    def get_abnormal_states():
+        return {depot["name"]: depot["state"] for depot in cluster.query_json("status")["depots"]
+                if depot["state"] != "up"}
+
+    expected_states = {"ssd-0": "draining", "ssd-5": "draining"}
+    assert wait_until(lambda: get_abnormal_states() == expected_states, 20), get_abnormal_states()
+
+
+def test_shard_founded_again_needs_its_own_acceptance(cluster):
+    """Only a shard that the depots knew is marked, and its old fragments stay until accepted."""
+    def add_shards(count):
+        cluster.run_exnode("meta", "shards", count, cwd=cluster.mounts[0])
+        check_precondition(
+            wait_until(lambda: cluster.query_json("status")["shards"] == count, 30),
+            f"the shard count is not {count}")
+
+    create_cluster_with_backup(cluster)
+    add_shards(2)
+    (create_directory_on_shard(cluster.mounts[0], "lost", 1) / "file").write_text("lost")
+    fragments = list(cluster.directory.glob("data/ssd-*/allocations/*"))
+    check_precondition(fragments, "the file has no fragment")
+    time.sleep(3)
+    restore_backup(cluster)
+    add_shards(3)
+    path = create_directory_on_shard(cluster.mounts[0], "new", 1) / "file"
+    path.write_text("new")
+    assert wait_until(lambda: list_rolled_back_shards(cluster), 30)
+    time.sleep(3)
+    assert list_rolled_back_shards(cluster) == [1]
+    assert all(fragment.exists() for fragment in fragments)
+    accept_rollback(cluster)
+    assert wait_until(lambda: not any(fragment.exists() for fragment in fragments), 30)
+    assert not list_rolled_back_shards(cluster)
+    cluster.stop_processes("mount0")
+    cluster.start_process("mount0")
+    assert path.read_text() == "new"
