@@ -1,4 +1,4 @@
-# K3: a failed asynchronous write removed other mounts' appends (partly fixed)
+# K3: a failed asynchronous write removed other mounts' appends
 
 **Found by.** An independent model-run test of the client (a documented limit before).
 
@@ -8,22 +8,26 @@
 **Cause.** All such callers have thread ID 0, so `TruncationFilter` accepted each of their truncations, also
 the kernel's rollback.
 
-**Fix.** It counts their requests for the size of `security.capability` for each file, and refuses a
-truncation that none precedes. All 300 remain.
+**Fix.** The mount tells such a caller's privilege check that `security.capability` exists. Before a real truncation,
+the kernel then sends REMOVEXATTR under the inode's lock, where no rollback can intervene. Any other truncation
+through a handle is refused. A program still gets `ENODATA`, since `cap_inode_getsecurity` always reads the value.
 
-A rollback could still take the count of a concurrent `ftruncate`, or of a program's own `getxattr`. But it
-needs `O_DIRECT` (`fuse_direct_write_iter`), and asks for the kernel's own size (`fuse_do_truncate`). So on
-such a handle, a truncation to a recent size of the kernel never changes the size: it succeeds if the file
-has that size, and gives `EAGAIN` otherwise. The `getxattr` first updates the kernel's size.
+A killed caller or a `removexattr` call can leave a removal without its truncation. But a rollback asks for the
+kernel's size, which the removal has just updated. So a truncation to the size at that moment changes only the times,
+as if it had run then. One to a later size that has changed again gives `EAGAIN`.
 
-**Still open.** A handle that got `O_DIRECT` from `fcntl`, while all its writes since have failed with
-`EFAULT`. No request then shows the flag.
+Threads of `io_uring` count as untraceable, since `/proc` shows another thread's call for them.
 
-**Given up:** the rule would have to cover every handle, and its trial shows why it cannot: of 2,400
-truncations that raced another mount's append, 550 gave `EAGAIN`, which would break log rotation from
-containers. Ignoring such a truncation instead could keep bytes that it must remove.
+**Failed attempts.** Counting the privilege checks of each file: a rollback could take the count of a concurrent
+`ftruncate`, or of `getxattr`. Refusing each truncation to a recent size of the kernel, without the lock: 550 of 2,400
+that raced an append gave `EAGAIN`, so that rule was limited to `O_DIRECT` handles.
 
-**Test.** `tests/regressions/mount/test_pid_namespace.py`, with an expected failure for the open case.
+**Wrong guess.** That a rollback needs `O_DIRECT`, as in Linux 6.12. On 7.3, appends were lost without it.
 
-**Cost.** Those `EAGAIN` errors, on `O_DIRECT` handles of untraceable callers; none of 800 truncations that
-followed an append failed. None for other callers (reasoned).
+**Also found.** Squashed root's `ftruncate` of a writable file with capabilities failed, since the kernel's removal
+was refused. Write access now permits that removal, as it does a write that has the same effect.
+
+**Test.** `tests/regressions/mount/test_pid_namespace.py`.
+
+**Cost.** For such a caller and a file that is open for writing: two more requests for a truncation, and one more
+commit for `fallocate` and `copy_file_range`. Other callers pay one read of `/proc` (reasoned).

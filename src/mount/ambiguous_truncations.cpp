@@ -1,55 +1,78 @@
 #include "mount/ambiguous_truncations.h"
 
-#include <utility>
+#include <sys/syscall.h>
 
+#include "mount/permissions.h"
 #include "mount/system_call.h"
 
 namespace exnode::mount {
 namespace {
 
-bool may_be_rollback(Request& request, const OpenFile& file, uint64_t size) {
-  if (!file.is_direct_writer || find_system_call(request.caller.pid, 0s)) return false;
+constexpr int kMaxExpiryAttempts = 16;
+constexpr int kGetxattrAt = 464;
+constexpr std::array kGetxattrCalls{SYS_getxattr, SYS_lgetxattr, SYS_fgetxattr, kGetxattrAt};
+
+std::optional<uint64_t> read_kernel_size(Request& request, InodeId inode) {
+  SelfClient& self_client = request.mount.self_client;
+  return self_client.walk_path(self_client.get_index_path(inode), request.get_stop_token())
+      .transform([](const struct stat& status) { return static_cast<uint64_t>(status.st_size); });
+}
+
+/// For a request that holds the inode's lock, so that no rollback is in progress. A later one asks
+/// for a size that the file has had since this call. Returns the record that the kernel holds.
+Result<pb::Inode> reset_recent_sizes(Request& request, InodeId inode) {
   MountState& mount = request.mount;
-  const InodeId inode = file.identity.inode;
-  if (mount.kernel_inodes.is_recent_size(inode, size)) return true;
-  // KernelInodes includes the successful parts of a failed write, and the kernel does not.
-  const auto status = mount.self_client.walk_path(mount.self_client.get_index_path(inode),
-                                                  request.get_stop_token());
-  return status && std::cmp_equal(status->st_size, size);
+  KernelInodes& kernel_inodes = mount.kernel_inodes;
+  kernel_inodes.finish_forced_reply(inode);
+  kernel_inodes.is_recent_size(inode, 0);  // Starts their tracking.
+  for (int attempt = 1;; ++attempt) {
+    pb::Inode record = TRY(mount.names.get_inode(inode, request.get_stop_token()));
+    mount.synchronizer.synchronize_attributes(record, request.get_stop_token(),
+                                              /*waits_for_forced_reply=*/false);
+    if (const auto change = kernel_inodes.find_recent_change(inode);
+        change &&
+        read_kernel_size(request, inode) == kernel_inodes.list_possible_sizes(inode).back()) {
+      kernel_inodes.expire_recent_sizes(inode, *change);
+    }
+    if (!kernel_inodes.find_recent_change(inode) || attempt == kMaxExpiryAttempts) return record;
+  }
 }
 
 }  // namespace
 
-void detect_direct_writer(Request& request, OpenFile& file, int flags) {
-  if ((flags & O_DIRECT) == 0 || !file.access.can_write || file.is_direct_writer.exchange(true))
-    return;
-  if (find_system_call(request.caller.pid, 0s)) return;
-  request.mount.kernel_inodes.is_recent_size(file.identity.inode, 0);  // Starts their tracking.
+bool start_privilege_check(Request& request, InodeId inode) {
+  if (request.mount.pages.find_open_file(inode).value_or(PageCache::OpenFile()).writer_count == 0)
+    return false;
+  const auto call = find_own_call_number(request.caller.pid, 0s);
+  if (call && std::ranges::count(kGetxattrCalls, *call) > 0) return false;
+  request.mount.truncations.record_privilege_check(request.caller.pid, inode);
+  return !call;
 }
 
-void prepare_truncation(Request& request, InodeId inode) {
+Status prepare_capability_removal(Request& request, InodeId inode) {
   MountState& mount = request.mount;
-  if (std::ranges::none_of(mount.handles.list_openings(inode),
-                           &HandleTable::Opening::is_direct_writer) ||
-      find_system_call(request.caller.pid, 0s)) {
-    return;
-  }
-  if (const auto record = mount.names.get_inode(inode, request.get_stop_token())) {
-    mount.synchronizer.synchronize_attributes(*record, request.get_stop_token(),
-                                              /*waits_for_forced_reply=*/false);
-    mount.synchronizer.expire_recent_sizes(inode);
-  }
+  const pid_t thread = request.caller.pid;
+  if (!mount.truncations.has_privilege_check(thread, inode) || find_own_call_number(thread, 0s))
+    return {};
+  pb::Inode record = TRY(reset_recent_sizes(request, inode));
+  const bool has_capability = TRY(find_xattr(request, record, kCapabilityXattr)).has_value();
+  mount.truncations.record_removal(thread, inode, mount.file_io->overlay_attributes(record));
+  if (!has_capability) return make_posix_error(EOPNOTSUPP);
+  return {};
 }
 
-Status restrict_truncation(Request& request, const OpenFile& file, pb::ResizeRequest& resize) {
-  if (!may_be_rollback(request, file, resize.offset())) return {};
+Status restrict_truncation(Request& request, uint64_t size_at_removal, pb::ResizeRequest& resize) {
   MountState& mount = request.mount;
-  pb::Inode record = TRY(mount.names.get_inode(resize.inode(), request.get_stop_token()));
-  if (mount.file_io->overlay_attributes(record) != resize.offset()) {
-    mount.kernel_inodes.record_smaller_size(resize.inode(), resize.offset());
+  const InodeId inode = resize.inode();
+  const uint64_t size = resize.offset();
+  // KernelInodes includes the successful parts of a failed write, and the kernel does not.
+  if (!mount.kernel_inodes.is_recent_size(inode, size) && read_kernel_size(request, inode) != size)
+    return {};
+  pb::Inode record = TRY(mount.names.get_inode(inode, request.get_stop_token()));
+  if (size != size_at_removal && size != mount.file_io->overlay_attributes(record)) {
+    mount.kernel_inodes.record_smaller_size(inode, size);
     return make_posix_error(EAGAIN);
   }
-  // An extension to 0 bytes keeps a concurrent append.
   resize.set_mode(pb::ResizeRequest::MODE_EXTEND);
   resize.set_offset(0);
   return {};

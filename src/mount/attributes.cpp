@@ -212,7 +212,8 @@ pb::SetAttributesRequest make_change(InodeId inode, const struct stat& values, i
 }
 
 Result<pb::Inode> change_attributes(Request& request, InodeId inode, const struct stat& values,
-                                    int fields, const fuse_file_info* info) {
+                                    int fields, const fuse_file_info* info,
+                                    std::optional<uint64_t> size_at_removal) {
   MountState& mount = request.mount;
   const std::stop_token stop_token = request.get_stop_token();
   const bool changes_size = fields & FUSE_SET_ATTR_SIZE;
@@ -226,8 +227,7 @@ Result<pb::Inode> change_attributes(Request& request, InodeId inode, const struc
     resize.set_inode(inode);
     resize.set_mode(pb::ResizeRequest::MODE_TRUNCATE);
     resize.set_offset(values.st_size);
-    if (info != nullptr && fields == FUSE_SET_ATTR_SIZE)
-      TRY(restrict_truncation(request, get_handle<OpenFile>(info), resize));
+    if (size_at_removal) TRY(restrict_truncation(request, *size_at_removal, resize));
     pb::Inode record = TRY(finish_resize(
         request, inode,
         info != nullptr ? get_handle<OpenFile>(info).contents->resize(resize, stop_token)
@@ -256,14 +256,18 @@ Status handle_setattr(Request& request, fuse_ino_t inode, struct stat* values, i
                       fuse_file_info* info) {
   MountState& mount = request.mount;
   mount.kernel_inodes.finish_forced_reply(inode);
-  if (mount.truncations.is_rollback(request.caller.pid, inode, fields, info != nullptr)) {
+  const auto check = mount.truncations.take_privilege_check(request.caller.pid, inode);
+  const bool may_be_rollback = info != nullptr && fields == FUSE_SET_ATTR_SIZE;
+  if (may_be_rollback && TruncationFilter::is_rollback(request.caller.pid, check)) {
     mount.kernel_inodes.record_smaller_size(inode, values->st_size);
     return make_posix_error(ECANCELED);  // The kernel reports the write's own error.
   }
   const bool changes_size = fields & FUSE_SET_ATTR_SIZE;
   PageCache::Hold resize = changes_size ? mount.pages.start_resize(inode) : nullptr;
   PageCache::Hold truncation = changes_size ? mount.pages.start_truncation(inode) : nullptr;
-  const pb::Inode record = TRY(change_attributes(request, inode, *values, fields, info));
+  const pb::Inode record =
+      TRY(change_attributes(request, inode, *values, fields, info,
+                            may_be_rollback && check ? check->size_at_removal : std::nullopt));
   mount.invalidator.update_other_nodes(request.node);
   // A later extension by another mount needs a drop, which this thread must not wait for.
   if (changes_size &&

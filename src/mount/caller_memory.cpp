@@ -17,6 +17,7 @@ namespace exnode::mount {
 namespace {
 
 constexpr std::array kPlainCalls{SYS_read, SYS_pread64, SYS_write, SYS_pwrite64};
+constexpr std::array kSequentialCalls{SYS_read, SYS_readv, SYS_write, SYS_writev};
 constexpr std::array kVectorCalls{SYS_readv,  SYS_preadv,  SYS_preadv2,
                                   SYS_writev, SYS_pwritev, SYS_pwritev2};
 
@@ -99,6 +100,16 @@ std::vector<iovec> list_buffers(pid_t thread, const SystemCall& call) {
   std::vector<iovec> buffers(count);
   std::memcpy(buffers.data(), bytes->data(), bytes->size());
   return buffers;
+}
+
+std::optional<uint64_t> find_start_offset(pid_t thread, const SystemCall& call, InodeId inode) {
+  const auto position = find_file_position(thread, static_cast<int>(call.arguments[0]), inode);
+  if (!position || std::ranges::count(kSequentialCalls, call.number) > 0) return position;
+  if (std::ranges::count(kPlainCalls, call.number) +
+          std::ranges::count(kVectorCalls, call.number) ==
+      0)
+    return std::nullopt;
+  return call.arguments[3] == UINT64_MAX ? *position : call.arguments[3];
 }
 
 uint64_t get_total_length(std::span<const iovec> buffers) {

@@ -15,6 +15,8 @@ namespace exnode::mount {
 
 /// Returns the buffers of a read or write call, with or without an offset or a vector.
 std::vector<iovec> list_buffers(pid_t thread, const SystemCall& call);
+/// Returns the offset at which such a call starts, or nullopt unless it is one on `inode`.
+std::optional<uint64_t> find_start_offset(pid_t thread, const SystemCall& call, InodeId inode);
 uint64_t get_total_length(std::span<const iovec> buffers);
 /// Returns nullopt unless all of `buffers` is readable.
 std::optional<std::string> read_buffers(pid_t thread, std::span<const iovec> buffers);

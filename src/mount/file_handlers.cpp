@@ -2,11 +2,9 @@
 #include <absl/cleanup/cleanup.h>
 #include <linux/falloc.h>
 #include <spdlog/spdlog.h>
-#include <sys/syscall.h>
 
 #include <climits>
 
-#include "mount/ambiguous_truncations.h"
 #include "mount/attributes.h"
 #include "mount/deferred_request.h"
 #include "mount/entry_handlers.h"
@@ -14,6 +12,7 @@
 #include "mount/mapped_reads.h"
 #include "mount/page_transfers.h"
 #include "mount/permissions.h"
+#include "mount/ring_detection.h"
 #include "mount/root_squash.h"
 #include "mount/system_call.h"
 
@@ -26,26 +25,12 @@ constexpr int kMaxCreateAttempts = 64;
 constexpr size_t kCopyChunkSize = 4 * kMiB;
 constexpr size_t kMaxCopySize = 256 * kMiB;
 
-/// io_uring can keep the file in a table of its own, and sends no FLUSH when it closes that entry.
-/// Also true for a `thread` that the mount cannot trace.
-bool may_be_opened_by_ring(pid_t thread) {
-  const auto call = find_system_call(thread);
-  return !call || call->is_kernel_worker || call->number == SYS_io_uring_enter;
-}
-
 /// Returns why a write must be saved before it returns, if it must. `has_sync_flag` is O_DSYNC.
 std::optional<FlushCause> find_flush_cause(const MountState& mount, const OpenFile& file,
                                            bool has_sync_flag) {
   if (has_sync_flag) return FlushCause::kWrite;
   if (file.may_close_without_flush || !mount.receives_syncfs) return FlushCause::kPlainWrite;
   return std::nullopt;
-}
-
-/// After a descriptor's close, only the table of an io_uring instance may still have the file.
-void detect_ring_registration(OpenFile& file, pid_t writing_thread) {
-  if (!file.has_closed_descriptor || file.may_close_without_flush) return;
-  const auto call = find_system_call(writing_thread);
-  if (!call || !call->is_blocking_write()) file.may_close_without_flush = true;
 }
 
 /// Creates the handle for `info`, and returns the file's record. Every handle is direct, so that
@@ -78,7 +63,6 @@ Result<pb::Inode> open_handle(Request& request, InodeId inode, fuse_file_info& i
   file.updates_atime = access.can_read && (info.flags & O_NOATIME) == 0;
   file.may_close_without_flush = access.can_write && may_be_opened_by_ring(request.caller.pid);
   file.is_synchronous = (info.flags & O_DSYNC) != 0;
-  detect_direct_writer(request, file, info.flags);
   mount.handles.add_opening(file);
   mount.access_times.add_handle(inode, file.updates_atime);
   info.direct_io = 1;
@@ -232,9 +216,8 @@ Status write_directly(Request& request, InodeId inode, std::string_view bytes, o
                                     bytes.size(), has_append_flag};
   const auto placement = file.appends.find_placement(write, request.mount.kernel_inodes);
   if (placement == kUnsupported) return make_posix_error(EOPNOTSUPP);
-  detect_ring_registration(file, request.caller.pid);
-  detect_direct_writer(request, file, info.flags);
-  const auto flush_cause = find_flush_cause(request.mount, file, (info.flags & O_DSYNC) != 0);
+  const bool has_sync_flag = info.flags & O_DSYNC;
+  auto flush_cause = find_flush_cause(request.mount, file, has_sync_flag);
   const auto write_record = [&](std::string_view record) -> Status {
     TRY(prepare_write(request, file));
     if (flush_cause) TRY(file.contents->check_waiter_limit());
@@ -246,6 +229,9 @@ Status write_directly(Request& request, InodeId inode, std::string_view bytes, o
       return placement == kAtOffset ? file.contents->write(offset, record, stop_token)
                                     : file.contents->write_exclusive(offset, record, stop_token);
     }));
+    // In this order, a concurrent FLUSH either saves the bytes or is detected.
+    detect_ring_registration(file, write, placement == kAppend);
+    flush_cause = find_flush_cause(request.mount, file, has_sync_flag);
     return flush_cause ? flush_file(request, file, *flush_cause) : Status();
   };
   TRY(placement == kAppend ? file.append_joiner.append_part(write, bytes, write_record)

@@ -36,7 +36,6 @@ struct OpenFile final : Handle {
   AppendJoiner append_joiner;
   pid_t opening_thread = 0;
   bool updates_atime = false;
-  std::atomic<bool> is_direct_writer = false;  ///< It is writable, and has had O_DIRECT.
   std::atomic<bool> has_closed_descriptor = false;
   std::atomic<bool> may_close_without_flush = false;  ///< So each write is saved before it returns.
   bool is_synchronous =
@@ -116,7 +115,6 @@ class HandleTable {
   struct Opening {
     pid_t thread = 0;
     bool has_pending_loss = false;
-    bool is_direct_writer = false;
   };
   /// Includes the initialized `file` in list_openings until remove_opening.
   void add_opening(const OpenFile& file) {
@@ -133,8 +131,7 @@ class HandleTable {
     for (auto entry = files_.lower_bound({inode, nullptr});
          entry != files_.end() && entry->first == inode; ++entry) {
       const OpenFile& file = *entry->second;
-      openings.push_back(
-          {file.opening_thread, file.contents->has_pending_loss(), file.is_direct_writer});
+      openings.push_back({file.opening_thread, file.contents->has_pending_loss()});
     }
     return openings;
   }

@@ -1,24 +1,9 @@
 #include "mount/mapped_reads.h"
 
-#include <sys/syscall.h>
-
 #include "mount/caller_memory.h"
 #include "mount/page_transfers.h"
 
 namespace exnode::mount {
-namespace {
-
-/// Returns the offset in `source` at which `call` starts to read.
-std::optional<uint64_t> find_start_offset(pid_t thread, const SystemCall& call, InodeId source) {
-  const auto position = find_file_position(thread, static_cast<int>(call.arguments[0]), source);
-  const uint64_t offset = call.arguments[3];
-  if (!position || call.number == SYS_read || call.number == SYS_readv) return position;
-  if (call.number == SYS_preadv2) return offset == UINT64_MAX ? *position : offset;
-  if (call.number == SYS_pread64 || call.number == SYS_preadv) return offset;
-  return std::nullopt;
-}
-
-}  // namespace
 
 Status write_mapped_destination(Request& request, InodeId source, uint64_t offset,
                                 const BufferList& bytes, bool may_be_asynchronous) {

@@ -34,6 +34,11 @@ std::optional<SystemCall> find_system_call(pid_t thread, Duration timeout) {
   }
 }
 
+std::optional<int64_t> find_own_call_number(pid_t thread, Duration timeout) {
+  const auto call = find_system_call(thread, timeout);
+  return call && !call->is_kernel_worker ? std::optional(call->number) : std::nullopt;
+}
+
 pid_t get_process_id(pid_t thread) {
   std::ifstream status(fmt::format("/proc/{}/status", thread));
   for (std::string line; std::getline(status, line);) {

@@ -27,6 +27,8 @@ struct SystemCall {
 
 /// Waits up to `timeout` for `thread` to sleep. Returns nullopt if this process may not trace it.
 std::optional<SystemCall> find_system_call(pid_t thread, Duration timeout = 1s);
+/// Returns the `number` of that call, or nullopt also for a kernel worker.
+std::optional<int64_t> find_own_call_number(pid_t thread, Duration timeout = 1s);
 
 /// Returns the ID of the first thread of `thread`'s process, which outlasts the others, or 0.
 pid_t get_process_id(pid_t thread);

@@ -3,6 +3,7 @@
 #include <sys/types.h>
 
 #include <mutex>
+#include <optional>
 
 #include "client/namespace/generational_map.h"
 #include "common/ids.h"
@@ -14,20 +15,26 @@ namespace exnode::mount {
 ///
 /// The two SETATTR requests are equal. But ftruncate first asks for the size of the file's
 /// security.capability attribute (do_truncate), and the rollback (fuse_do_truncate) does not.
-/// All threads outside the mount's PID namespace have ID 0, so their checks are counted together.
-/// Bounded and thread-safe.
+/// See ambiguous_truncations.h for a caller that the mount cannot trace. Bounded and thread-safe.
 class TruncationFilter {
  public:
+  struct PrivilegeCheck {
+    /// The file's size during the REMOVEXATTR request of such a caller.
+    std::optional<uint64_t> size_at_removal;
+  };
+
   /// For a GETXATTR request for the size of security.capability.
   void record_privilege_check(pid_t thread, InodeId inode);
-  /// For each request that such a check may precede. Returns whether one did.
-  bool take_privilege_check(pid_t thread, InodeId inode);
-  /// For each SETATTR request. `fields` has its FUSE_SET_ATTR flags.
-  bool is_rollback(pid_t thread, InodeId inode, int fields, bool has_handle);
+  bool has_privilege_check(pid_t thread, InodeId inode);
+  void record_removal(pid_t thread, InodeId inode, uint64_t file_size);
+  /// For each request that such a check may precede.
+  std::optional<PrivilegeCheck> take_privilege_check(pid_t thread, InodeId inode);
+  /// For a SETATTR request that has a handle and changes only the size.
+  static bool is_rollback(pid_t thread, const std::optional<PrivilegeCheck>& check);
 
  private:
   std::mutex mutex_;
-  client::GenerationalMap<std::pair<pid_t, InodeId>, uint32_t> check_counts_;
+  client::GenerationalMap<std::pair<pid_t, InodeId>, PrivilegeCheck> checks_;
 };
 
 }  // namespace exnode::mount

@@ -1,4 +1,6 @@
 // Extended attributes, POSIX ACLs and the policy attribute.
+#include <linux/capability.h>
+
 #include "client/operations/work.h"
 #include "exnode/posix_acl.h"
 #include "mount/ambiguous_truncations.h"
@@ -66,9 +68,11 @@ Status handle_getxattr(Request& request, fuse_ino_t inode, const char* name, siz
     return reply_with_value(request, health.SerializeAsString(), capacity);
   }
   if (name == kCapabilityXattr && capacity == 0) {
-    request.mount.truncations.record_privilege_check(request.caller.pid, inode);
     prepare_resize(request, inode);
-    prepare_truncation(request, inode);
+    if (start_privilege_check(request, inode)) {
+      fuse_reply_xattr(request.prepare_reply(), XATTR_CAPS_SZ);
+      return {};
+    }
   }
   TRY(check_squashed_xattr(request, inode, name, R_OK));
   TRY(check_name(name));
@@ -138,7 +142,13 @@ Status handle_setxattr(Request& request, fuse_ino_t inode, const char* name, con
 }
 
 Status handle_removexattr(Request& request, fuse_ino_t inode, const char* name) {
-  TRY(check_squashed_xattr(request, inode, name, W_OK));
+  if (name == kCapabilityXattr) {
+    TRY(prepare_capability_removal(request, inode));
+    // The kernel removes it under the identity of any writer.
+    if (!check_squashed_access(request, inode, W_OK)) return make_posix_error(EPERM);
+  } else {
+    TRY(check_squashed_xattr(request, inode, name, W_OK));
+  }
   TRY(check_name(name));
   if (name == kPolicyXattr) return make_posix_error(EPERM);
   pb::SetXattrRequest change;

@@ -379,17 +379,20 @@ Result<pb::Inode> FileWriter::resize(const pb::ResizeRequest& request,
   }
   const uint64_t loss_count = losses_.get_count();
   lock.unlock();
+  // An extension to 0 bytes is a truncation to the present size that keeps a concurrent append.
+  const bool is_truncation =
+      request.mode() == pb::ResizeRequest::MODE_TRUNCATE ||
+      (request.mode() == pb::ResizeRequest::MODE_EXTEND && request.offset() == 0);
   pb::ResizeReply reply;
   const absl::Cleanup end_mutation = [&] {
     lock.lock();
-    if (reply.is_complete() && request.mode() == pb::ResizeRequest::MODE_TRUNCATE &&
-        losses_.get_count() == loss_count) {
+    if (reply.is_complete() && is_truncation && losses_.get_count() == loss_count) {
       losses_.end_pending_size(loss_count);
       for (const auto& predecessor : predecessors) {
         predecessor->losses_.end_pending_size(predecessor->losses_.get_count());
       }
       // This truncation would have removed whatever was lost before it.
-      if (request.offset() == 0) context_.unreported_losses.remove_file(inode_);
+      if (reply.inode().size() == 0) context_.unreported_losses.remove_file(inode_);
     }
     state_.finish_resize(reply.inode());
     advance_pipeline(lock, {});

@@ -2,6 +2,7 @@
 
 import concurrent.futures
 import ctypes
+import errno
 import fcntl
 import multiprocessing
 import os
@@ -20,6 +21,7 @@ SYS_IO_SETUP, SYS_IO_GETEVENTS, SYS_IO_SUBMIT = 206, 208, 209
 IOCB_CMD_PWRITE = 1
 UNMAPPED_ADDRESS = 4096
 GROUP_ID = 2000
+CAPABILITY_XATTR = b"security.capability"
 RECORD, RECORD_COUNT = b"record\n", 300
 
 
@@ -36,10 +38,10 @@ def create_cluster(cluster, has_pid_namespace):
     return [Path(f"/proc/{process.pid}/root{cluster.mounts[0]}"), cluster.mounts[1]]
 
 
-def submit_failing_appends(path, is_finished, reads_capability, uses_fcntl):
+def submit_failing_appends(path, is_finished, other_call, direct_flag_source):
     """Submits AIO appends that fail with EFAULT until `is_finished` is set."""
-    descriptor = os.open(path, os.O_WRONLY | (0 if uses_fcntl else os.O_DIRECT))
-    fcntl.fcntl(descriptor, fcntl.F_SETFL, os.O_APPEND | os.O_DIRECT)
+    descriptor = os.open(path, os.O_WRONLY | (os.O_DIRECT if direct_flag_source == "open" else 0))
+    fcntl.fcntl(descriptor, fcntl.F_SETFL, os.O_APPEND | (os.O_DIRECT if direct_flag_source else 0))
     context = ctypes.c_ulong()
     check_precondition(libc.syscall(SYS_IO_SETUP, 1, ctypes.byref(context)) == 0, "io_setup failed")
     control_block = ctypes.create_string_buffer(struct.pack(
@@ -47,22 +49,25 @@ def submit_failing_appends(path, is_finished, reads_capability, uses_fcntl):
     pointer = ctypes.c_void_p(ctypes.addressof(control_block))
     event, count = ctypes.create_string_buffer(32), ctypes.c_long(1)
     while not is_finished.is_set():
-        if reads_capability:
-            libc.fgetxattr(descriptor, b"security.capability", None, 0)
+        if other_call:
+            assert libc.fgetxattr(descriptor, CAPABILITY_XATTR, None, 0) == -1
+            assert ctypes.get_errno() == errno.ENODATA
+        if other_call == "removexattr":  # The requests of an ftruncate that is then killed.
+            assert capture_error(os.removexattr, descriptor, CAPABILITY_XATTR)
         if libc.syscall(SYS_IO_SUBMIT, context, count, ctypes.byref(pointer)) == 1:
             libc.syscall(SYS_IO_GETEVENTS, context, count, count, event, None)
 
 
-@pytest.mark.parametrize("reads_capability, uses_fcntl", [
-    (False, False), (True, False), (False, True), pytest.param(True, True, marks=pytest.mark.xfail(
-        reason="K3: no request has shown the handle's O_DIRECT", strict=False))])
-def test_failed_aio_write_keeps_synced_appends(cluster, reads_capability, uses_fcntl):
+@pytest.mark.parametrize("other_call, direct_flag_source", [
+    (None, "open"), ("getxattr", "open"), (None, "fcntl"), ("getxattr", "fcntl"),
+    ("getxattr", None), ("removexattr", "fcntl")])
+def test_failed_aio_write_keeps_synced_appends(cluster, other_call, direct_flag_source):
     """A failed AIO write removes no record that another mount has appended and synced."""
     paths = [mount / "log" for mount in create_cluster(cluster, has_pid_namespace=True)]
     paths[1].touch()
     is_finished = multiprocessing.Event()
     collect_results = start_workers(
-        lambda _: submit_failing_appends(paths[0], is_finished, reads_capability, uses_fcntl), 1)
+        lambda _: submit_failing_appends(paths[0], is_finished, other_call, direct_flag_source), 1)
     time.sleep(0.5)
     with open(paths[1], "ab", buffering=0) as file:
         for _ in range(RECORD_COUNT):
@@ -87,6 +92,40 @@ def test_truncations_succeed_beside_other_mounts_appends(cluster):
             append = executor.submit(os.write, appender, RECORD)
             list(executor.map(lambda _: os.ftruncate(descriptor, 0), range(3)))
             append.result()
+
+
+@pytest.mark.parametrize("is_squashed", [False, True])
+def test_size_changes_remove_capabilities_of_foreign_file(cluster, is_squashed):
+    paths = [mount / "file" for mount in create_cluster(cluster, has_pid_namespace=True)]
+    create_file(paths[1], RECORD, USER_ID).chmod(0o666)
+    if is_squashed:
+        run_command(cluster.binary, "client", "squash-root", "mount0", cwd=cluster.mounts[1])
+        check_precondition(wait_until(lambda: capture_error(os.chmod, paths[0], 0o666), 30),
+                           "root was not squashed within 30 s")
+    descriptor = os.open(paths[0], os.O_RDWR)
+    for has_capability in False, True:
+        for change_size, size in [(lambda: os.ftruncate(descriptor, 2), 2),
+                                  (lambda: os.ftruncate(descriptor, 2), 2),
+                                  (lambda: os.posix_fallocate(descriptor, 0, 4), 4),
+                                  (lambda: os.copy_file_range(descriptor, descriptor, 4, 0, 4), 8),
+                                  (lambda: os.truncate(paths[0], 1), 1)]:
+            if has_capability:
+                os.setxattr(paths[1], CAPABILITY_XATTR, struct.pack("<5I", 0x2000000, 1, 0, 0, 0))
+            mtime_ns = paths[1].stat().st_mtime_ns
+            change_size()
+            assert (paths[1].stat().st_size, os.listxattr(paths[1])) == (size, [])
+            assert paths[1].stat().st_mtime_ns > mtime_ns
+
+
+def test_truncation_of_empty_file_ends_report_of_loss(cluster):
+    path = create_file(create_cluster(cluster, has_pid_namespace=True)[0] / "file", b"", USER_ID)
+    run_command(cluster.binary, "quota", "set", "--user", USER_ID, "--bytes", 100,
+                "--mount", cluster.mounts[1])
+    time.sleep(2)
+    assert capture_error(os.write, os.open(path, os.O_WRONLY), bytes(200)) == "EDQUOT"
+    descriptor = os.open(path, os.O_WRONLY)
+    os.ftruncate(descriptor, 0)
+    assert capture_error(os.fsync, descriptor) is None
 
 
 def test_direct_handle_truncates_to_former_sizes(cluster):
