@@ -2,8 +2,14 @@
 
 #include "client/data/append_window.h"
 #include "client/data/stripe_encoder.h"
+#include "common/sleep.h"
 
 namespace exnode::client {
+namespace {
+
+constexpr Duration kStripePollInterval = 1ms;
+
+}  // namespace
 
 SegmentWriter::SegmentWriter(DepotPool& depots, pb::Segment segment, pb::Priority priority,
                              Transfer transfer)
@@ -86,6 +92,12 @@ Result<uint64_t> SegmentWriter::start_sync(const std::stop_token& stop_token) {
 
 Result<pb::SegmentProgress> SegmentWriter::wait_for_sync(uint64_t length,
                                                          const std::stop_token& stop_token) {
+  // Another thread may have yet to complete the last stripe, and may be cancelled before its sync.
+  while (sync_length_ < length && TRY(start_sync(stop_token)) < length) {
+    TRY(window_->get_status());
+    if (!sleep_unless_stopped(kStripePollInterval, stop_token))
+      return make_error(ErrorCode::kCancelled, "write cancelled");
+  }
   return window_->wait_for_progress(length, stop_token);
 }
 

@@ -45,7 +45,8 @@ class SegmentWriter {
   /// The two halves of sync, for callers that append or sync other segments meanwhile. start_sync
   /// returns the length to wait for.
   Result<uint64_t> start_sync(const std::stop_token& stop_token = {});
-  /// The returned progress may exceed `length`.
+  /// The returned progress may exceed `length`. If `length` is in an incomplete stripe, waits for
+  /// the append that completes it, and sends the sync.
   Result<pb::SegmentProgress> wait_for_sync(uint64_t length,
                                             const std::stop_token& stop_token = {});
 

@@ -77,8 +77,6 @@ Result<Upload> SegmentUploader::start_upload(StreamId stream, Account account, c
   if (is_packed) {
     TRY(send_parts({kPackedOwner, segment_class}, policy, account, buffers, 1, upload, stop_token));
     staged_length = wait_for_stripe(upload.back(), segment_class, stop_token);
-    // The upload that completed the stripe may have been cancelled before its sync.
-    TRY(upload.back().segment->writer.start_sync(stop_token));
     upload.back().length -= staged_length;
     if (upload.back().length == 0) upload.pop_back();
     queue.take_bytes(length - staged_length);

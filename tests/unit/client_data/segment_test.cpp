@@ -81,6 +81,23 @@ TEST_F(SegmentTest, CodedAppendsDoNotSpanChecksumGroups) {
   });
 }
 
+TEST_F(SegmentTest, WaiterSyncsAStripeThatACancelledUploadHasCompleted) {
+  pb::Segment segment = reserve_segment(kCodedPolicy);
+  segment.clear_policy();
+  SegmentWriter writer(depots, segment);
+  const Buffer half_stripe = Buffer::copy_from(generate_bytes(kTestStripeSize / 2, 1));
+  ASSERT_TRUE(writer.append({half_stripe}));
+  ASSERT_TRUE(writer.start_sync());
+  std::atomic<bool> is_synced = false;
+  const std::jthread waiter([&](const std::stop_token& stop_token) {
+    is_synced = writer.wait_for_sync(half_stripe.size(), stop_token).has_value();
+  });
+
+  ASSERT_TRUE(writer.append({half_stripe}));
+
+  EXPECT_TRUE(wait_until([&] { return is_synced.load(); }));
+}
+
 class PolicyTest : public SegmentTest, public testing::WithParamInterface<PolicyId> {};
 INSTANTIATE_TEST_SUITE_P(AllPolicies, PolicyTest, testing::Values(kMirrorPolicy, kCodedPolicy));
 
