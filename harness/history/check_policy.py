@@ -11,7 +11,7 @@ from harness.history.log import Operation, Violation
 LAYOUTS = {"mirror": (1, 2, "ssd"), "capacity": (6, 3, "capacity"), "archive": (10, 4, "archive")}
 STAGING_TIER = "ssd"  # each staged copy is on this tier or on the policy's own
 # After one of these has succeeded, the file has its policy, and no rule changes that. A `job` may
-# be cancelled before it reaches the file, and after a `policy unset` the rules choose any policy.
+# be cancelled before it reaches the file, and a `policy unset` hands the file to the rules.
 EXPLICIT_KINDS = ("migrate", "policy set", "policy attribute")
 
 
@@ -52,9 +52,13 @@ def select_changes(changes: list[Operation], start: float, end: float) -> list[O
 
 
 def list_policies(candidates: list[Operation]) -> set[str]:
-    if not candidates or any(change.kind == "policy unset" for change in candidates):
+    if not candidates:
         return {*LAYOUTS, "created"}
-    return {change.values["policy"] for change in candidates}
+    policies = {change.values["policy"] for change in candidates if change.kind != "policy unset"}
+    # The rules move files only among the default policies.
+    if policies & LAYOUTS.keys() and any(change.kind == "policy unset" for change in candidates):
+        policies.update(LAYOUTS)
+    return policies
 
 
 def get_layout_name(policy: str) -> str:

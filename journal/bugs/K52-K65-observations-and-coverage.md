@@ -26,4 +26,4 @@
 | The link simulation got 10 s to use a larger capacity | 5 s again. The first probe now follows after 4 s instead of 8 s, which costs one more short queue |
 | An old reader's `fstat` became a path's `stat` in `test_write_back.py` | `fstat` is asserted again, before and after the reader's error (`../history-check.md`) |
 | One disk fault excuses missing allocations on all depots | It excuses one for each lost disk and degraded segment |
-| P4 is not checked after `policy unset` | Not narrowed: the rules may then choose any policy |
+| P4 is not checked after `policy unset` | A file may then have only the policies that the rules lead to; one with the created policy keeps it, and P4 |

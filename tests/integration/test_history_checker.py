@@ -700,6 +700,16 @@ def test_policy_follows_its_last_explicit_change(history, kind, subject, seen, e
     assert history.find_broken_promises() == expected
 
 
+@pytest.mark.parametrize("policy, seen, expected", [
+    ("created", "created", set()), ("created", "mirror", {"policy"}),
+    ("archive", "created", {"policy"})])
+def test_unset_allows_only_the_moves_of_the_rules(history, policy, seen, expected):
+    history.add_operation("migrate", "data/1", policy=policy)
+    history.add_operation("policy unset", "data/1")
+    history.add_operation("getpolicy", BLOCK_FILE, "b", policy=seen)
+    assert history.find_broken_promises() == expected
+
+
 @pytest.mark.parametrize("states, path, error, expected", [
     ([True], QUOTA_FILE, "EDQUOT", set()), ([True], QUOTA_FILE, "EIO", {"availability"}),
     ([True], BLOCK_FILE, "EDQUOT", {"availability"}),
