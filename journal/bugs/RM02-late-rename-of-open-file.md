@@ -7,15 +7,24 @@ outage ended, and its write and `fsync` went to the replaced file.
 
 **Cause.** `open` changes no version, so the command's state still matched.
 
-**Fix.** Such a rename reads both leaders' clocks first. Each shard refuses it after 1 s, or under another leader, and only a
-running mount repeats it. The timeout grows with each refusal.
+An independent model-run test of the core later showed the same within one shard, for `unlink`, the rename of a directory
+(YC5), `link` and `open` with `O_CREAT` (YC2): the dead process's socket retransmitted the command 7 s later.
 
-**What remains.** An `open` within that second can still precede the rename, and the handle's later `write` and `fsync`
-succeed into the replaced file. `test_rename_of_killed_mount_does_not_follow_open_after_short_outage` shows this as an
-expected failure with an outage of about 0.2 s; with 1.5 s it passes. No fix of this case was attempted.
-Reasoned: so can an `open` while the network holds back a dead mount's command for
-one shard. Covering the latter would add a round trip to every removal and rename.
+**Fix.** The mount first declares an [intent](../../docs/internals/namespace.md#late-commands). Every later call on the
+name begins with a lookup, which no cache answers any more, and which waits until the command is applied or can never be.
+A lookup also waits for a `mkdir` between shards.
 
-**Test.** `tests/regressions/names/test_abandoned_rename.py`, and `tests/unit/meta_namespace/observed_state_test.cpp`.
+**Failed attempt.** A timeout of 1 s for renames between shards only narrowed the window: an outage of 0.2 s still showed it.
 
-**Cost.** Reasoned: two more round trips for each rename between shards, and a second attempt after a stall.
+**Options rejected by reasoning.** A lookup that cancels the intent would let a polling reader starve the command. An ID
+that the mount chooses would let a repeated declaration revive an intent. A logged lock would double the commits.
+
+**What remains.** [RM5](RM05-late-inode-change.md).
+
+**Test.** `tests/regressions/names/test_delayed_commands.py`, `test_abandoned_rename.py` beside it, and
+`tests/unit/meta_node/intent_table_test.cpp`.
+
+**Cost.** One more round trip for each shard of a change. Lookups of a name wait up to 1 s for a mount that stopped while
+changing it. Two mounts that change one cached name at once wait for each other's kernel timeout, up to 275 ms, at most once
+in 3 s for a directory. `test_competing_renames.py` makes 1,500 such collisions: it took 28 s before and exceeded 200 s, so it
+now runs them in 25 workers. In that form it still fails on commit 17f7a9b, with 53 old names.

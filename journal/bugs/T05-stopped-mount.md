@@ -12,8 +12,8 @@ read. From format version 3, a shard refuses it if they have changed, and only a
 at SIGTERM would not have covered SIGKILL.
 
 A file that another mount keeps changing would starve the call. So a repeated command also passes within a tolerance,
-which starts at 10 ms and doubles until it covers a round trip. Only a mount that dies within that time of its
-own retry can still overtake another mount's save.
+which starts at 10 ms and doubles until it covers a round trip. A mount that died within that time of its
+own retry could still overtake another mount's save, until the fix of [RM2](RM02-late-rename-of-open-file.md).
 
 **Mistakes.** The first version measured the tolerance from the mount's clock, so a clock offset moved or widened it.
 It now starts at a reading of the leader's clock, and is void under another leader. That version also exempted

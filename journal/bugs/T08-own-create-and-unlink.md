@@ -9,8 +9,9 @@
 
 **Fix.** It now covers every change of an entry.
 
-**What remains.** Reasoned: a listing, unlike a lookup, revokes nothing from the changing mount.
+The first version revoked only at a lookup, and the test failed if the other mount saw the change in a listing. A listing
+now revokes all of its directory's names that changed in the last 400 ms.
 
 **Test.** `tests/regressions/names/test_own_rename_visibility.py`.
 
-**Cost.** That of R58, for another mount's first lookup within 400 ms of any such change.
+**Cost.** That of R58, for another mount's first lookup or listing within 400 ms of any such change.

@@ -42,7 +42,7 @@ auto run_with_observed_state(MetaClient& meta, const std::stop_token& stop_token
     pb::ObservedState state;
     state.set_tolerance_ns(tolerance_ns);
     TRY(observe(state, tolerance_ns > 0));
-    if (tolerance_ns > 0 || state.timeout_ns() > 0) TRY(add_leader_times(meta, state, stop_token));
+    if (tolerance_ns > 0) TRY(add_leader_times(meta, state, stop_token));
     auto result = send(state);
     if (result || result.error().posix_errno != op::kOutdatedStateErrno) return result;
   }

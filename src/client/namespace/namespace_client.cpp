@@ -4,6 +4,7 @@
 
 #include <future>
 
+#include "client/meta/entry_intents.h"
 #include "client/meta/observed_state.h"
 #include "client/operations/namespace.h"
 #include "client/operations/quota.h"
@@ -15,9 +16,6 @@ namespace {
 
 constexpr int kMaxLookupAttempts = 16;
 constexpr Duration kAncestorTimeout = 1s;
-constexpr int64_t kFirstRenameTimeoutNs = 1'000'000'000;
-/// The timeout grows with each refusal, so that a slow shard starves no rename.
-constexpr int64_t kTimeoutsPerTolerance = 32;
 
 Status check_name(std::string_view name) {
   if (name.size() > NamespaceClient::kMaxNameLength) return make_posix_error(ENAMETOOLONG);
@@ -248,15 +246,22 @@ Result<pb::MutationReply> NamespaceClient::mutate(
 
 template <typename Request>
 Result<pb::MutationReply> NamespaceClient::mutate_entries(
-    const op::Operation<Request, pb::MutationReply>& operation, std::vector<LeaseKey> entries,
-    const Request& request, std::stop_token stop_token, Receipt& receipt) {
+    const op::Operation<Request, pb::MutationReply>& operation,
+    const std::vector<LeaseKey>& entries, Request request, const std::stop_token& stop_token,
+    Receipt& receipt) {
   for (const LeaseKey& entry : entries) {
     TRY(convert_session_error(pending_entries_.wait_for_abandoned_command(entry, stop_token)));
   }
-  const InodeId directory = entries.front().inode;
-  const auto command = pending_entries_.start_command(std::move(entries));
-  auto reply = mutate(operation, directory, request, std::move(stop_token), receipt);
-  pending_entries_.finish_command(command, reply || reply.error().code == ErrorCode::kPosix);
+  pb::MutationReply reply;
+  pb::ObservedState& state = *request.mutable_preconditions()->mutable_observed_state();
+  const auto send = [&]() -> Status {
+    const auto command = pending_entries_.start_command(entries);
+    auto result = mutate(operation, entries.front().inode, request, stop_token, receipt);
+    pending_entries_.finish_command(command, result || result.error().code == ErrorCode::kPosix);
+    reply = TRY(std::move(result));
+    return {};
+  };
+  TRY(convert_session_error(run_with_intents(meta_, entries, state, stop_token, send)));
   return reply;
 }
 
@@ -298,12 +303,6 @@ Result<pb::MutationReply> NamespaceClient::mutate_observed_entries(
     Receipt& receipt) {
   const auto observe = [&](pb::ObservedState& state, bool is_retry) -> Status {
     for (const LeaseKey& entry : entries) TRY(observe_entry(state, entry, is_retry, stop_token));
-    // While the command waits on the first shard, other mounts can use the second name without
-    // changing any version.
-    if (get_shard(entries.front().inode) != get_shard(entries.back().inode) &&
-        meta_.get_cluster()->get_map().format_version() >= 3) {
-      state.set_timeout_ns(kFirstRenameTimeoutNs + kTimeoutsPerTolerance * state.tolerance_ns());
-    }
     return {};
   };
   return convert_session_error(
@@ -318,17 +317,25 @@ Result<pb::MutationReply> NamespaceClient::mutate_observed_inode(
     const op::Operation<Request, pb::MutationReply>& operation, Request request,
     const std::stop_token& stop_token) {
   const InodeId inode = request.inode();
+  std::vector<LeaseKey> entries;
   const auto observe = [&](pb::ObservedState& state, bool is_retry) -> Status {
-    add_observed_inode(
-        state, TRY(is_retry ? fetch_inode(inode, stop_token) : get_inode(inode, stop_token)));
+    const pb::Inode record =
+        TRY(is_retry ? fetch_inode(inode, stop_token) : get_inode(inode, stop_token));
+    add_observed_inode(state, record);
+    entries = list_local_entries(record);
     return {};
   };
-  return convert_session_error(
-      run_with_observed_state(meta_, stop_token, observe, [&](const pb::ObservedState& state) {
-        *request.mutable_preconditions()->mutable_observed_state() = state;
-        Receipt receipt;
-        return mutate(operation, inode, request, stop_token, receipt);
-      }));
+  pb::MutationReply reply;
+  const auto send = [&](const pb::ObservedState& state) {
+    auto& sent_state = *request.mutable_preconditions()->mutable_observed_state() = state;
+    return run_with_intents(meta_, entries, sent_state, stop_token, [&]() -> Status {
+      Receipt receipt;
+      reply = TRY(mutate(operation, inode, request, stop_token, receipt));
+      return {};
+    });
+  };
+  TRY(convert_session_error(run_with_observed_state(meta_, stop_token, observe, send)));
+  return reply;
 }
 
 void NamespaceClient::erase_unless_reported(InodeId directory, const pb::MutationReply& reply) {
@@ -378,7 +385,7 @@ Result<pb::Inode> NamespaceClient::create(pb::CreateRequest request, std::stop_t
   request.set_target_shard(shard);
   const LeaseKey entry{request.directory(), request.name()};
   Receipt receipt;
-  auto reply = mutate_entries(op::kCreate, {entry}, request, std::move(stop_token), receipt);
+  auto reply = mutate_entries(op::kCreate, {entry}, request, stop_token, receipt);
   if (!reply) {
     // After EEXIST, the revocation of a cached absence may still be on its way.
     cache_.erase(entry);

@@ -77,8 +77,9 @@ class NamespaceClient final : public InodeSource {
   /// As mutate, for a command that changes `entries` and goes to the shard of the first.
   template <typename Request>
   Result<pb::MutationReply> mutate_entries(
-      const op::Operation<Request, pb::MutationReply>& operation, std::vector<LeaseKey> entries,
-      const Request& request, std::stop_token stop_token, Receipt& receipt);
+      const op::Operation<Request, pb::MutationReply>& operation,
+      const std::vector<LeaseKey>& entries, Request request, const std::stop_token& stop_token,
+      Receipt& receipt);
   /// Adds `entry`, and the version of its file, to `state`. Waits for no revocation of the entry.
   Status observe_entry(pb::ObservedState& state, const LeaseKey& entry, bool bypasses_cache,
                        const std::stop_token& stop_token);

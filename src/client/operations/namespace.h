@@ -17,7 +17,13 @@ inline constexpr int kMaxInodeBatch = 4096;
 inline constexpr int kPreconditionErrno = ERESTART;
 /// Likewise for a command whose pb::ObservedState is outdated.
 inline constexpr int kOutdatedStateErrno = ETIME;
+/// Likewise for a command whose pb::Intent has ended.
+inline constexpr int kExpiredIntentErrno = EKEYEXPIRED;
 
+inline constexpr Operation<pb::DeclareIntentRequest, pb::Intent> kDeclareIntent{
+    {119, "declare_intent", Kind::kQuery, kMount}};
+inline constexpr Operation<pb::Intent, pb::Empty> kCancelIntent{
+    {125, "cancel_intent", Kind::kQuery, kMount}};
 inline constexpr Operation<pb::Empty, pb::LeaderTime> kGetLeaderTime{
     {139, "get_leader_time", Kind::kQuery, kMount}};
 inline constexpr Operation<pb::LookupRequest, pb::LookupReply> kLookup{

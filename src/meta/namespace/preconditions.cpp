@@ -40,6 +40,11 @@ Result<pb::LeaderTime> get_leader_time(QueryContext& context, const pb::Empty& /
 }
 
 Status check_observed_inodes(const CommandContext& context, const pb::ObservedState& state) {
+  if (state.is_intent_expired()) {
+    return make_posix_error(
+        op::kExpiredIntentErrno,
+        fmt::format("the command's intent has ended on shard {}", context.shard));
+  }
   if (is_logged_within(context, state, state.tolerance_ns())) return {};
   for (const pb::InodeVersion& expected : state.inodes()) {
     if (get_shard(expected.inode()) != context.shard) continue;
@@ -78,11 +83,6 @@ Status check_entry_precondition(const CommandContext& context, const LeaseKey& k
     TRY(compare_entry(expected, key, inode, op::kPreconditionErrno));
   }
   const pb::ObservedState& state = preconditions.observed_state();
-  if (state.timeout_ns() != 0 && !is_logged_within(context, state, state.timeout_ns())) {
-    return make_posix_error(op::kOutdatedStateErrno,
-                            fmt::format("the command has exceeded timeout_ns={} on shard {}",
-                                        state.timeout_ns(), context.shard));
-  }
   if (is_logged_within(context, state, state.tolerance_ns())) return {};
   for (const pb::EntryPrecondition& expected : state.entries()) {
     TRY(compare_entry(expected, key, inode, op::kOutdatedStateErrno));

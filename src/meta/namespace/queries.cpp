@@ -57,7 +57,7 @@ Result<pb::LookupReply> look_up_name(QueryContext& context, const pb::LookupRequ
   const EntryBucket bucket(context.store, directory,
                            EntryBucket::hash_name(directory, request.name()));
   const pb::StoredEntry* stored = bucket.find_entry(request.name());
-  if (stored && stored->lock().blocks_readers()) return make_locked_error(*stored);
+  if (stored && stored->has_lock()) return make_locked_error(*stored);
   // Otherwise a caller could save a file under a name that other mounts do not yet see (P2).
   context.settled_key = {directory, request.name()};
   pb::LookupReply reply;
@@ -98,6 +98,12 @@ Result<pb::Empty> watch_inodes(QueryContext& context, const pb::InodeWatch& requ
   TRY(client::InodeRanges::decode(request));
   context.lease_offers.push_back(client::make_watch_key(request));
   return pb::Empty();
+}
+
+/// ShardLeader keeps the intents, and answers these operations itself.
+template <typename Request, typename Reply>
+Result<Reply> make_empty_reply(QueryContext& /*context*/, const Request& /*request*/) {
+  return Reply();
 }
 
 /// A page ends before a locked name, whose state another shard may already have decided.
@@ -172,6 +178,8 @@ Result<pb::ScanEntriesReply> scan_entry_page(QueryContext& context,
 void register_namespace_queries(Registry& registry) {
   registry.add_query(op::kLookup, look_up_name);
   registry.add_query(op::kGetLeaderTime, get_leader_time);
+  registry.add_query(op::kDeclareIntent, make_empty_reply<pb::DeclareIntentRequest, pb::Intent>);
+  registry.add_query(op::kCancelIntent, make_empty_reply<pb::Intent, pb::Empty>);
   registry.add_query(op::kGetInodes, get_inodes);
   registry.add_long_query(op::kReadDirectory, read_directory,
                           [](const pb::ReadDirectoryRequest& request) {

@@ -174,6 +174,9 @@ LeaseTable::RenamePointer LeaseTable::record_rename(std::span<const LeaseKey> ke
     if (!key.is_renamed) continue;
     rename->keys.push_back(key);
     recent_renames_.find_or_insert(key) = rename;
+    auto& renames = directory_renames_.find_or_insert(key.inode);
+    renames.push_back(rename);
+    while (now - renames.front()->time > client::kMaxOwnKernelChangeDelay) renames.pop_front();
     // That session may lease only the name on the other shard.
     if (key.renaming_session != 0)
       rename->caller_grants.emplace_back(key.renaming_session, LeaseKey{key.inode, key.name});
@@ -194,10 +197,16 @@ LeaseTable::RenamePointer LeaseTable::record_rename(std::span<const LeaseKey> ke
 }
 
 void LeaseTable::revoke_from_renamer(const LeaseKey& key, SessionId reader, TimePoint now) {
-  const RenamePointer* recent = recent_renames_.find(key);
-  if (recent == nullptr) return;
-  const RenamePointer& rename = *recent;
-  if (now - rename->time > client::kMaxOwnKernelChangeDelay) return recent_renames_.erase(key);
+  if (key != client::make_all_entries_key(key.inode)) {
+    if (const auto* rename = recent_renames_.find(key)) revoke_caller_grants(*rename, reader, now);
+  } else if (const auto* renames = directory_renames_.find(key.inode)) {
+    for (const RenamePointer& rename : *renames) revoke_caller_grants(rename, reader, now);
+  }
+}
+
+void LeaseTable::revoke_caller_grants(const RenamePointer& rename, SessionId reader,
+                                      TimePoint now) {
+  if (now - rename->time > client::kMaxOwnKernelChangeDelay) return;
   std::erase_if(rename->caller_grants, [&](const auto& grant) {
     if (grant.first == reader) return false;
     revoke_lease(grant.first, grant.second, kNoOperation, now, rename);
@@ -213,6 +222,17 @@ void LeaseTable::invalidate_key(const LeaseKey& key, SessionId caller, uint64_t 
       unsettled != unsettled_keys_.end() && unsettled->second.operation == kNoOperation) {
     unsettled->second.operation = operation;
   }
+  revoke_from_others(key, caller, operation, now, rename);
+}
+
+void LeaseTable::revoke_entry(const LeaseKey& key, SessionId caller, uint32_t operation,
+                              TimePoint now) {
+  for (const LeaseKey& leased : {key, client::make_listing_key(key.inode)})
+    revoke_from_others(leased, caller, operation, now, nullptr);
+}
+
+void LeaseTable::revoke_from_others(const LeaseKey& key, SessionId caller, uint32_t operation,
+                                    TimePoint now, const RenamePointer& rename) {
   for (size_t generation = 0; generation < grants_.size(); ++generation) {
     const auto grant = grants_[generation].find(key);
     if (grant == grants_[generation].end()) continue;
@@ -495,6 +515,7 @@ void LeaseTable::tick(TimePoint now) {
   if (now >= rename_rotation_time_) {
     rename_rotation_time_ = now + client::kMaxOwnKernelChangeDelay;
     recent_renames_.start_generation();
+    directory_renames_.start_generation();
   }
   if (now >= early_changes_expiry_) early_changes_.clear();
   std::erase_if(watches_, [&](const auto& entry) { return entry.second.expiry <= now; });

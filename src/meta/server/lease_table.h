@@ -55,8 +55,11 @@ class LeaseTable {
   /// Those with `is_renamed` settle together.
   void invalidate_keys(std::span<const LeaseKey> keys, SessionId caller, uint64_t index,
                        uint32_t operation, TimePoint now);
+  /// Revokes the entry `key` and its directory's listing from all but `caller`, ahead of a change.
+  void revoke_entry(const LeaseKey& key, SessionId caller, uint32_t operation, TimePoint now);
   /// If a transaction has just changed `key`, revokes its names from its caller, which serves their
-  /// old values until its reply arrives. `reader` is about to learn the new value.
+  /// old values until its reply arrives. `reader` is about to learn the new value. A key from
+  /// make_all_entries_key stands for each name in its directory.
   void revoke_from_renamer(const LeaseKey& key, SessionId reader, TimePoint now);
   /// Schedules `task` once the revocations of `keys` so far and all earlier terms' leases are
   /// settled. Later revocations concern newer values.
@@ -148,6 +151,9 @@ class LeaseTable {
   void notify_watchers(InodeId inode, SessionId caller, TimePoint now);
   void invalidate_key(const LeaseKey& key, SessionId caller, uint64_t index, uint32_t operation,
                       TimePoint now, const RenamePointer& rename);
+  void revoke_from_others(const LeaseKey& key, SessionId caller, uint32_t operation, TimePoint now,
+                          const RenamePointer& rename);
+  void revoke_caller_grants(const RenamePointer& rename, SessionId reader, TimePoint now);
   void revoke_lease(SessionId session, const LeaseKey& key, uint32_t operation, TimePoint now,
                     const RenamePointer& rename = nullptr);
   /// Returns null unless one of `keys` has `is_renamed`.
@@ -188,6 +194,8 @@ class LeaseTable {
   absl::btree_map<LeaseKey, UnsettledKey, KeyOrder> unsettled_keys_;
   /// The last rename of each entry, for at least kMaxOwnKernelChangeDelay.
   client::GenerationalMap<LeaseKey, RenamePointer> recent_renames_;
+  /// Those renames by directory, oldest first.
+  client::GenerationalMap<InodeId, std::deque<RenamePointer>> directory_renames_;
   TimePoint rename_rotation_time_;
   /// The session whose lease on each inode was recently refused or revoked, or 0 for several.
   client::GenerationalMap<InodeId, std::optional<SessionId>> unleased_readers_;

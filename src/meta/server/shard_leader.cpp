@@ -5,6 +5,7 @@
 #include "client/meta/lease_key_conversion.h"
 #include "client/operations/data_changes.h"
 #include "client/operations/layout.h"
+#include "client/operations/namespace.h"
 #include "client/operations/namespace_internal.h"
 #include "client/operations/session.h"
 #include "client/operations/work.h"
@@ -14,6 +15,7 @@
 #include "meta/layout/lineage.h"
 #include "meta/layout_changes.h"
 #include "meta/namespace/inode_table.h"
+#include "meta/server/intent_requests.h"
 #include "meta/store/system_keys.h"
 
 namespace exnode::meta {
@@ -81,14 +83,18 @@ struct ShardLeader::PendingCommand final : raft::Proposal {
   }
 
   void fail(const Error& error) override {
-    if (const auto strong = leader.lock()) strong->release_cost(admitted_cost);
+    if (const auto strong = leader.lock()) {
+      if (is_background_proposal(*this)) strong->release_cost(admitted_cost);
+      if (intent != 0 && error.code != ErrorCode::kNotLeader) strong->release_intent(intent);
+    }
     respond(make_reply(std::unexpected(error)));
   }
   void respond(pb::MetaReply reply) { std::exchange(callback, nullptr)(std::move(reply)); }
 
   pb::MetaRequest request;
   MetaCallback callback;
-  std::weak_ptr<ShardLeader> leader;  // Set for a background command.
+  std::weak_ptr<ShardLeader> leader;  // Set for a command.
+  uint64_t intent = 0;
   Duration admitted_cost{};
   TimePoint arrival_time = Clock::now();
 };
@@ -143,6 +149,7 @@ void ShardLeader::stop() {
   mutex_.defer([queued = background_commands_.take_commands(),
                 deferred = std::exchange(deferred_commands_, {}),
                 early = std::exchange(early_replies_, {}),
+                intents = std::exchange(intents_, IntentTable([](auto) {})),
                 leases = std::exchange(leases_, LeaseTable(Clock::now(), [this](auto task) {
                                          mutex_.defer(std::move(task));
                                        }))] {});
@@ -153,6 +160,7 @@ void ShardLeader::tick() {
   const std::lock_guard lock(mutex_);
   if (is_stopped_) return;
   leases_.tick(now);
+  intents_.tick(now);
   admit_commands(now);
   if (start_transfer_ && now >= transfer_time_) finish_transfer_notice(now);
   if (now >= next_service_tick_time_) {
@@ -390,6 +398,14 @@ void ShardLeader::serve_read(const Registry::Handler& handler, pb::MetaRequest r
   std::unique_lock lock(mutex_);
   const bool is_stopped = is_stopped_;
   const bool has_session_ended = caller.session != 0 && !sessions_.contains(caller.session);
+  if (!is_stopped && !has_session_ended) {
+    if (request.operation() == op::kDeclareIntent.id)
+      return declare_intent(request, std::move(callback));
+    if (request.operation() == op::kCancelIntent.id) cancel_intent(request);
+    const auto key = intents_.is_empty() ? std::nullopt : find_read_entries(request);
+    if (key && intents_.has_conflict(*key, caller.session))
+      return defer_query(*key, handler, std::move(request), std::move(caller), std::move(callback));
+  }
   lock.unlock();
   if (is_stopped) return callback(make_reply(make_not_leader_error(shard_)));
   if (has_session_ended) return callback(make_reply(make_session_error(caller.session)));
@@ -402,6 +418,58 @@ void ShardLeader::serve_read(const Registry::Handler& handler, pb::MetaRequest r
   CHECK(service != services_.end());
   (*service)->post_call(handler, std::move(caller), std::move(*request.mutable_body()),
                         std::move(callback));
+}
+
+ShardLeader::CommandPointer ShardLeader::make_pending_query(MetaCallback callback) const {
+  auto query = std::make_unique<PendingCommand>();
+  query->request.set_shard(shard_);
+  query->callback = std::move(callback);
+  return query;
+}
+
+void ShardLeader::declare_intent(const pb::MetaRequest& request, MetaCallback callback) {
+  pb::DeclareIntentRequest declaration;
+  if (!declaration.ParseFromString(request.body())) {
+    return mutex_.defer([callback = std::move(callback)]() mutable {
+      callback(make_reply(
+          make_error(ErrorCode::kInvalidArgument, "cannot parse a DeclareIntentRequest")));
+    });
+  }
+  const std::vector<LeaseKey> entries = client::decode_lease_keys(declaration.entries());
+  pb::Intent intent;
+  intent.set_id(generate_random_id());
+  intents_.add_intent(intent.id(), request.session(), entries);
+  for (const LeaseKey& entry : entries)
+    leases_.revoke_entry(entry, request.session(), request.operation(), Clock::now());
+  const std::chrono::milliseconds timeout(declaration.timeout_ms());
+  leases_.wait_for_revocations(entries, [weak = weak_from_this(), intent, timeout,
+                                         query = make_pending_query(std::move(callback))] {
+    const auto self = weak.lock();
+    if (!self) return;
+    std::unique_lock lock(self->mutex_);
+    self->intents_.activate_intent(intent.id(), Clock::now() + timeout);
+    lock.unlock();
+    query->respond(make_reply(intent.SerializeAsString()));
+  });
+}
+
+void ShardLeader::cancel_intent(const pb::MetaRequest& request) {
+  if (pb::Intent intent; intent.ParseFromString(request.body()))
+    intents_.expire_intent(intent.id());
+}
+
+void ShardLeader::defer_query(const LeaseKey& key, const Registry::Handler& handler,
+                              pb::MetaRequest request, Caller caller, MetaCallback callback) {
+  const SessionId session = caller.session;
+  intents_.wait_for_intents(
+      key, session,
+      [weak = weak_from_this(), &handler, request = std::move(request), caller = std::move(caller),
+       query = make_pending_query(std::move(callback))]() mutable {
+        if (const auto self = weak.lock()) {
+          self->post_query(handler, std::move(request), std::move(caller),
+                           std::exchange(query->callback, nullptr));
+        }
+      });
 }
 
 void ShardLeader::post_query(const Registry::Handler& handler, pb::MetaRequest request,
@@ -463,9 +531,7 @@ void ShardLeader::run_query(const Registry::Handler& handler, const pb::MetaRequ
 
 void ShardLeader::send_settled_reply(LeaseKey key, SessionId reader, pb::MetaReply reply,
                                      MetaCallback callback) {
-  auto query = std::make_unique<PendingCommand>();  // Answers kNotLeader if the term ends first.
-  query->request.set_shard(shard_);
-  query->callback = std::move(callback);
+  auto query = make_pending_query(std::move(callback));
   const bool is_early = reply.index() == publishing_index_;
   LeaseTable::Task respond = [query = std::move(query), reply = std::move(reply)]() mutable {
     query->respond(std::move(reply));
@@ -493,9 +559,7 @@ void ShardLeader::wait_for_revocations(LeaseKey key, LeaseTable::Task task) {
 
 void ShardLeader::wait_for_other_holders(InodeId inode, SessionId caller, pb::MetaReply reply,
                                          MetaCallback callback) {
-  auto query = std::make_unique<PendingCommand>();  // Answers kNotLeader if the term ends first.
-  query->request.set_shard(shard_);
-  query->callback = std::move(callback);
+  auto query = make_pending_query(std::move(callback));
   const std::lock_guard lock(mutex_);
   if (is_stopped_) return;
   const bool must_retry = leases_.has_earlier_leases();
@@ -514,7 +578,8 @@ void ShardLeader::grant_leases(const pb::MetaRequest& request, std::span<const L
                                TimePoint now, pb::MetaReply& reply) {
   reply.set_term(term_);
   for (const LeaseKey& key : offers) {
-    if (leases_.grant_lease(request.session(), key, reply.index(), now,
+    if (!intents_.has_conflict(key, request.session()) &&
+        leases_.grant_lease(request.session(), key, reply.index(), now,
                             request.requires_leases())) {
       client::append_lease_key(key, *reply.mutable_granted());
     }
@@ -550,17 +615,22 @@ void ShardLeader::submit_command(pb::MetaRequest request, MetaCallback callback)
   command->request = std::move(request);
   command->request.set_shard(shard_);
   command->callback = std::move(callback);
+  command->leader = weak_from_this();
+  command->intent = claim_intent(command->request, [this](uint64_t id) {
+    const std::lock_guard lock(mutex_);
+    return intents_.start_proposal(id);
+  });
   const pb::Priority priority = command->request.priority();
   if (priority == pb::PRIORITY_FOREGROUND) return propose_command(std::move(command));
 
   const std::lock_guard lock(mutex_);
   if (is_stopped_ || background_commands_.is_full()) {
+    intents_.finish_proposal(command->intent);
     return mutex_.defer([this, command = std::move(command)] {
       command->respond(make_reply(
           make_error(ErrorCode::kBusy, "shard {} accepts no further background command", shard_)));
     });
   }
-  command->leader = weak_from_this();
   const size_t size = command->request.body().size();
   const TimePoint now = Clock::now();
   background_commands_.push_command(std::move(command), priority, operation.id, size, now);
@@ -617,6 +687,11 @@ bool ShardLeader::is_background_proposal(const raft::Proposal& proposal) {
 void ShardLeader::release_cost(Duration cost) {
   const std::lock_guard lock(mutex_);
   background_commands_.release_cost(cost);
+}
+
+void ShardLeader::release_intent(uint64_t id) {
+  const std::lock_guard lock(mutex_);
+  intents_.finish_proposal(id);
 }
 
 void ShardLeader::handle_applied(std::span<AppliedCommand> commands) {
@@ -682,6 +757,10 @@ void ShardLeader::finish_command(AppliedCommand& applied, TimePoint now) {
                now);
   }
   if (!command) return;
+  intents_.finish_proposal(command->intent);
+  // After kBusy, the sender repeats the command with the same intent.
+  if (outcome.reply.body || outcome.reply.body.error().code != ErrorCode::kBusy)
+    intents_.expire_intent(command->intent);
   if (outcome.is_deferred) {
     command.swap(deferred_commands_[get_slot(applied.caller)]);
     if (command) mutex_.defer([superseded = std::move(command)] {});

@@ -2,6 +2,7 @@
 
 #include "client/meta/deferring_mutex.h"
 #include "meta/server/admission_queue.h"
+#include "meta/server/intent_table.h"
 #include "meta/server/lease_table.h"
 #include "meta/server/service_runner.h"
 #include "meta/shard.h"
@@ -91,11 +92,20 @@ class ShardLeader : public std::enable_shared_from_this<ShardLeader> {
   void annotate_commit(pb::MetaRequest& request);
   void propose_command(CommandPointer command);
   void release_cost(Duration cost);
+  /// For a proposal that was not appended to the log.
+  void release_intent(uint64_t id);
 
   // These require the mutex.
   /// Once a term that began under format version 1 can, logs its rollback mark and then ends, so
   /// that the next term begins an epoch.
   void leave_term_without_epoch();
+  /// Returns a request that answers kNotLeader if the term ends before it has a reply.
+  CommandPointer make_pending_query(MetaCallback callback) const;
+  void declare_intent(const pb::MetaRequest& request, MetaCallback callback);
+  void cancel_intent(const pb::MetaRequest& request);
+  /// Runs a query that reads `key` once the conflicting intents have ended.
+  void defer_query(const LeaseKey& key, const Registry::Handler& handler, pb::MetaRequest request,
+                   Caller caller, MetaCallback callback);
   void admit_commands(TimePoint now);
   void schedule_round(TimePoint now);
   void track_sessions(const std::vector<std::any>& events);
@@ -142,6 +152,7 @@ class ShardLeader : public std::enable_shared_from_this<ShardLeader> {
   std::atomic<bool> has_unlogged_rollback_ = false;
   pb::MetaRequest unlogged_rollback_;
   LeaseTable leases_;
+  IntentTable intents_{[this](LeaseTable::Task task) { mutex_.defer(std::move(task)); }};
   /// The index of a snapshot whose changes have not yet been revoked, and the replies that saw it.
   std::atomic<uint64_t> publishing_index_ = kNoIndex;
   std::vector<LeaseTable::Task> early_replies_;

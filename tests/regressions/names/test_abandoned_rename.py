@@ -76,7 +76,6 @@ def test_abandoned_rename_does_not_follow_later_write(cluster, writer_index, sto
     assert target.read_bytes() == b"later"
 
 
-@pytest.mark.xfail(reason="RM2: a dead mount's rename applies within its timeout", strict=False)
 def test_rename_of_killed_mount_does_not_follow_open_after_short_outage(cluster):
     """The outage ends within the rename's timeout of 1 s."""
     directory, pids, mount_pid = create_cluster(cluster)

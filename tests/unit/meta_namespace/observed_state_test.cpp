@@ -73,18 +73,6 @@ TEST_F(ObservedStateTest, LateRenameKeepsChangedTargetOnThirdShard) {
   EXPECT_FALSE(has_pending_transactions());
 }
 
-TEST_F(ObservedStateTest, LateRenameBetweenShardsKeepsUnchangedTarget) {
-  const InodeId source_directory = create_directory(kRootInode, "source", 1);
-  create_file(source_directory, "a");
-  for (const uint32_t flags : {0, RENAME_EXCHANGE}) {
-    delay_command([&] { shards.advance_time(2s); });
-    std::ignore =
-        names_.rename(make_rename_request(source_directory, "a", kRootInode, "file", flags), {});
-    shards.run_until_idle();
-    EXPECT_EQ(look_up(kRootInode, "file").value(), file_);
-  }
-}
-
 TEST_F(ObservedStateTest, RunningMountRenamesThroughSlowShard) {
   const InodeId source_directory = create_directory(kRootInode, "source", 1);
   const InodeId source = create_file(source_directory, "a");

@@ -1,0 +1,90 @@
+"""Commands that the network delivers after their mount has been killed."""
+
+import os
+import threading
+import time
+
+import pytest
+
+from partitions import (DEFAULT_LEASE_SECONDS, enter_network_namespace, get_source_address,
+                        list_ports, restart_with_source_address, start_partition)
+from support import (capture_error, check_precondition, create_directory_on_shard, libc,
+                     make_depot_option, run_command, wait_until)
+
+AT_FDCWD, RENAME_EXCHANGE = -100, 2
+# A command carries the name twice, and each request that precedes it at most once.
+NAME = "n" * 255
+MIN_COMMAND_PACKET_SIZE = 600
+
+CALLS = {
+    "unlink": lambda source, target: os.unlink(target),
+    "rename": os.rename,
+    "exchange": lambda source, target: libc.renameat2(AT_FDCWD, bytes(source), AT_FDCWD,
+                                                      bytes(target), RENAME_EXCHANGE),
+}
+
+
+def start_cluster(cluster):
+    enter_network_namespace()
+    cluster.create("--no-throttle", "--meta-shards=2", make_depot_option(ssd=4), mount_count=2,
+                   lease_seconds=DEFAULT_LEASE_SECONDS)
+    restart_with_source_address(cluster, "mount0")
+    return cluster.mounts
+
+
+def kill_mount_during_call(cluster, function, *arguments):
+    """Kills mount 0 while the command of `function(*arguments)` is in its socket."""
+    address = get_source_address("mount0")
+    run_command("nft", f"add rule ip faults input ip saddr {address} "
+                f"meta length >= {MIN_COMMAND_PACKET_SIZE} counter drop")
+    caller = threading.Thread(target=capture_error, args=(function, *arguments))
+    caller.start()
+    check_precondition(
+        wait_until(lambda: "packets 0 " not in run_command("nft", "list ruleset").stdout, 20, 0.01),
+        "mount 0 sent no command within 20 s")
+    start_partition("mount0", list_ports(cluster, "meta"))
+    cluster.kill_processes("mount0")
+    caller.join()
+
+
+def deliver_commands():
+    """Lets the kernel retransmit. A packet to the dead mount would reset its connection."""
+    run_command("nft", "flush chain ip faults input; "
+                f"add rule ip faults input ip daddr {get_source_address('mount0')} drop")
+    time.sleep(4)
+
+
+@pytest.mark.parametrize("call, source_shard", [
+    ("unlink", 0), ("rename", 0), ("rename", 1), ("exchange", 0), ("exchange", 1)])
+def test_delayed_command_does_not_follow_open(cluster, call, source_shard):
+    first, second = start_cluster(cluster)
+    source = create_directory_on_shard(first, "directory", source_shard) / "source"
+    source.write_bytes(b"earlier")
+    (first / NAME).touch()
+    (second / NAME).stat()
+    kill_mount_during_call(cluster, CALLS[call], source, first / NAME)
+    with open(second / NAME, "r+b") as file:
+        deliver_commands()
+        file.write(b"later")
+    assert (second / NAME).read_bytes() == b"later"
+
+
+def test_delayed_creation_does_not_follow_listing(cluster):
+    first, second = start_cluster(cluster)
+    kill_mount_during_call(cluster, os.symlink, NAME * 3, first / "link")
+    expected_names = os.listdir(second)
+    deliver_commands()
+    assert os.listdir(second) == expected_names
+
+
+@pytest.mark.parametrize("name", ["link", pytest.param("file", marks=pytest.mark.xfail(
+    reason="RM5: an intent covers only the last name of a file", strict=False))])
+def test_delayed_attribute_change_does_not_follow_read(cluster, name):
+    first, second = start_cluster(cluster)
+    (first / "file").touch()
+    os.link(first / "file", first / "link")
+    kill_mount_during_call(cluster, os.setxattr, first / name, "user.key",
+                           bytes(MIN_COMMAND_PACKET_SIZE))
+    expected_keys = os.listxattr(second / name)
+    deliver_commands()
+    assert os.listxattr(second / name) == expected_keys
