@@ -168,7 +168,9 @@ void ShardClient::handle_reply(CallId id, uint64_t attempt, Result<pb::MetaReply
   if (entry == calls_.end() || entry->second->attempt != attempt) return;
   Call& call = *entry->second;
   if (!reply) {
-    if (is_retryable(reply.error().code)) return retry_call(id, call, reply.error());
+    // A channel cancels its calls when its address leaves the cluster map.
+    if (is_retryable(reply.error().code) || reply.error().code == ErrorCode::kCancelled)
+      return retry_call(id, call, reply.error());
     return fail_call(id, std::unexpected(std::move(reply.error())));
   }
   if (route_.node) route_.node->record_reply();

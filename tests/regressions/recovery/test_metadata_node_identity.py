@@ -5,7 +5,9 @@ import re
 import shutil
 import socket
 import subprocess
+import threading
 import time
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
@@ -68,15 +70,44 @@ def test_foreign_data_directory_on_one_node_leaves_majority_in_service(cluster):
     check_tree_is_usable(cluster, "after meta0 was emptied and all nodes were restarted")
 
 
+def change_address(cluster, name):
+    """Writes a free address into the configuration of `name`, and returns that file's path."""
+    old_address = cluster.list_processes()[name]["address"]
+    new_address = find_free_address(old_address.split(":")[0])
+    config_path = cluster.get_config_path(name)
+    config_path.write_text(config_path.read_text().replace(old_address, new_address))
+    return config_path
+
+
+def test_changed_address_of_running_leader_fails_no_call(cluster):
+    cluster.create(*CLUSTER_OPTIONS, lease_seconds=20)
+    create_tree(cluster)
+    stop_event = threading.Event()
+
+    def change_files(directory):
+        while not stop_event.is_set():
+            (directory / "old").write_text("saved")
+            (directory / "old").rename(directory / "new").unlink()
+
+    with ThreadPoolExecutor(FILE_COUNT) as executor:
+        results = executor.map(change_files, cluster.mounts[0].glob("directory*"))
+        try:
+            cluster.run_exnode("meta", "add", change_address(cluster, "meta2"), "--mount",
+                               cluster.mounts[0])
+            time.sleep(2)
+            cluster.stop_processes("meta2")
+            cluster.start_process("meta2")
+        finally:
+            stop_event.set()
+    assert len(list(results)) == FILE_COUNT
+
+
 def test_changed_address_of_one_node_leaves_shards_available(cluster):
     """A node at an address that the cluster map lacks makes no shard unavailable."""
     cluster.create(*CLUSTER_OPTIONS)
     create_tree(cluster)
-    old_address = cluster.list_processes()["meta2"]["address"]
-    new_address = find_free_address(old_address.split(":")[0])
     cluster.stop_processes("meta2")
-    config_path = cluster.get_config_path("meta2")
-    config_path.write_text(config_path.read_text().replace(old_address, new_address))
+    config_path = change_address(cluster, "meta2")
     cluster.start_process("meta2", check=False)  # The node may refuse the address.
     time.sleep(15)  # Leaders are balanced about every 2 s.
     check_tree_is_usable(cluster, "15 s after the restart of meta2")
