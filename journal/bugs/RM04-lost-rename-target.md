@@ -16,9 +16,16 @@ Entries without an inode are removed first.
 **Caused by the fix (RR1):** An independent model-run retest showed that the repair brought back a hard link that had
 been deleted, since the inode kept that name. The inode now records the removal (`test_removed_link_stays_removed`).
 
-**Still open:** If the inode's shard lost the rename too, no record of the new name exists. A file with several links then
-has neither name, and keeps its other links. `test_rename_lost_with_inode_shard_leaves_one_name`, in the same file, shows
-this as an expected failure. No fix of this case was attempted.
+**Second fix:** If the inode's shard lost the rename too, no record of the new name existed, and a file with several links had
+neither name. The inode also records only one name, so a second renamed link was lost even if the inode was intact. A rename
+between shards now leaves a `LinkMove` on the shards of the inode and of the source, from which the repair completes it
+(`test_rename_lost_with_inode_shard_leaves_one_name`, `test_each_link_renamed_into_lost_shard_keeps_one_name`).
 
-**Limits:** If the replaced file came back with its name, the renamed file
-goes to `/lost+found`.
+**Rejected by reasoning:** A table of all names on the inode's shard. Once outdated, it cannot tell a lost rename from a
+removal, so it would repeat RR1.
+
+**Cost (reasoned):** About 100 bytes for each link that was renamed into another shard, and 10 in each renamed inode. The source
+never learns when its record is obsolete, so it keeps a ring of 262,144, about 26 MB. Each repair pass scans both.
+
+**Limits:** If the inode's shard has lost a rename that has left the ring, or that a clock dates before the file's previous
+one, only the first fix applies. So it does for renames from before metadata version 3.

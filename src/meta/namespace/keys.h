@@ -18,6 +18,8 @@ enum class NamespaceTable : char {
   kUsage = 'a',                ///< (subject)
   kInodeCount = 'n',           ///< ()
   kRepairState = 'R',          ///< ()
+  kLinkMoves = 'm',            ///< (inode, link ID), or (0, ring slot)
+  kOutgoingMoveCount = 'M',    ///< ()
   kQuotas = 'q',               ///< (subject)
 };
 

@@ -4,6 +4,7 @@
 
 #include "meta/namespace/inode_table.h"
 #include "meta/namespace/keys.h"
+#include "meta/namespace/link_moves.h"
 #include "meta/namespace/names.h"
 #include "meta/namespace/namespace_editor.h"
 #include "meta/namespace/quotas.h"
@@ -43,12 +44,15 @@ Status change_entry(CommandContext& context, const Request& request, bool is_add
     return make_posix_error(ENOENT);
   EntryBucket& bucket = editor.get_bucket(request.directory(), request.name());
   const pb::StoredEntry* stored = bucket.find_entry(request.name());
-  if (is_added == (stored && stored->inode() == request.inode())) return {};
-  if (is_added && (stored || bucket.is_full())) return make_posix_error(EEXIST);
+  const bool is_present = stored && stored->inode() == request.inode();
+  if (is_added ? is_present && stored->link().id() == request.link().id() : !is_present) return {};
+  if (is_added && (stored ? stored->inode() != 0 : bucket.is_full()))
+    return make_posix_error(EEXIST);
 
   pb::StoredEntry& entry = bucket.edit_entry(request.name());
   entry.set_inode(is_added ? request.inode() : 0);
   entry.set_type(request.type());
+  *entry.mutable_link() = request.link();
   entry.mutable_link()->set_is_restored(is_added);
   context.invalidated.push_back({request.directory(), request.name()});
   const int added_count = is_added ? 1 : -1;
@@ -122,8 +126,10 @@ Result<pb::RepairNamespaceReply> run_repair_step(CommandContext& context, const 
   if (request.step() == Request::STEP_FREEZE && request.run_id() != state.run_id()) {
     state.set_is_frozen(true);
     state.set_run_id(request.run_id());
+    state.clear_is_cancelled();
+    if (request.has_missed_repair()) state.set_has_missed_repair(true);
   }
-  if (request.run_id() != state.run_id() ||
+  if (request.run_id() != state.run_id() || state.is_cancelled() ||
       (!state.is_frozen() && request.step() != Request::STEP_FINISH)) {
     return make_error(ErrorCode::kConflict, "repair {:#x} is not the current one of shard {}",
                       request.run_id(), context.shard);
@@ -153,8 +159,18 @@ Result<pb::RepairNamespaceReply> run_repair_step(CommandContext& context, const 
       add_quota_record(context.store, request.subject());
       break;
     case Request::STEP_FINISH:
+      // Its holder was aborted, unless the freeze has ended already.
+      if (state.is_frozen()) context.store.erase(make_key(NamespaceTable::kRenameLock));
       state.set_is_frozen(false);
+      state.clear_is_outdated();
+      state.clear_has_missed_repair();
       state.set_referenced_shard_count(request.referenced_shard_count());
+      break;
+    case Request::STEP_CANCEL:
+      if (!can_cancel_freeze(state))
+        return make_error(ErrorCode::kConflict, "shard {} may have lost changes", context.shard);
+      state.set_is_frozen(false);
+      state.set_is_cancelled(true);
       break;
     default:
       return make_error(ErrorCode::kInvalidArgument, "unknown repair step {}", int{request.step()});
@@ -173,6 +189,7 @@ Result<pb::NamespaceRepairState> get_repair_state(QueryContext& context,
 void register_repair_steps(Registry& registry) {
   registry.add_command(op::kRepairNamespace, run_repair_step);
   registry.add_query(op::kGetRepairState, get_repair_state);
+  registry.add_long_query(op::kScanLinkMoves, scan_link_moves);
 }
 
 pb::NamespaceRepairState load_repair_state(const Reader& store) {
@@ -180,10 +197,15 @@ pb::NamespaceRepairState load_repair_state(const Reader& store) {
       .value_or(pb::NamespaceRepairState());
 }
 
+bool can_cancel_freeze(const pb::NamespaceRepairState& state) {
+  return state.is_frozen() && !state.is_outdated() && !state.has_missed_repair();
+}
+
 void request_namespace_repair(CommandContext& context) {
   if (context.format_version < op::kRepairNamespace.format_version) return;
   pb::NamespaceRepairState state = load_repair_state(context.store);
   state.set_is_frozen(true);
+  state.set_is_outdated(true);
   state.clear_run_id();
   store_repair_state(context.store, state);
 }

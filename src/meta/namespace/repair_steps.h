@@ -11,6 +11,9 @@ void register_repair_steps(Registry& registry);
 
 pb::NamespaceRepairState load_repair_state(const Reader& store);
 
+/// Returns whether the shard is frozen only for the scans of a repair, and has lost nothing itself.
+bool can_cancel_freeze(const pb::NamespaceRepairState& state);
+
 /// Freezes the shard until a repair that begins after this command has ended. Has no effect before
 /// format version 3.
 void request_namespace_repair(CommandContext& context);

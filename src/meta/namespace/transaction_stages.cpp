@@ -9,6 +9,7 @@
 #include "client/operations/namespace.h"
 #include "meta/namespace/inode_table.h"
 #include "meta/namespace/keys.h"
+#include "meta/namespace/link_moves.h"
 #include "meta/namespace/namespace_editor.h"
 #include "meta/namespace/preconditions.h"
 #include "meta/namespace/repair_steps.h"
@@ -36,6 +37,13 @@ bool moves_directory(const Record& record) {
 const pb::TransactionEntry* find_removed_entry(const Record& record) {
   if (!record.has_target()) return &record.source();
   return record.target().inode() != 0 && !is_exchange(record) ? &record.target() : nullptr;
+}
+
+pb::LinkIdentity make_renamed_link(const pb::LinkIdentity& link) {
+  pb::LinkIdentity renamed;
+  renamed.set_id(link.id());
+  renamed.set_rename_count(link.rename_count() + 1);
+  return renamed;
 }
 
 /// Returns the shard that makes the decision, or nothing if any shard may.
@@ -157,10 +165,14 @@ class StageRunner {
     return {};
   }
 
+  Status check_not_frozen() const {
+    if (record_.kind() == Record::KIND_CREATE || !load_repair_state(context_.store).is_frozen())
+      return {};
+    return make_error(ErrorCode::kConflict, "shard {} awaits a namespace repair", context_.shard);
+  }
+
   Status resolve_entry(pb::TransactionEntry& entry) {
-    if (record_.kind() != Record::KIND_CREATE && load_repair_state(context_.store).is_frozen()) {
-      return make_error(ErrorCode::kConflict, "shard {} awaits a namespace repair", context_.shard);
-    }
+    TRY(check_not_frozen());
     const pb::Inode* directory = editor_.find_inode(entry.directory());
     if (!directory) return make_posix_error(ENOENT);
     if (!S_ISDIR(directory->mode())) return make_posix_error(ENOTDIR);
@@ -170,7 +182,7 @@ class StageRunner {
       if (stored->has_lock()) return resolve_conflict(stored->lock());
       entry.set_inode(stored->inode());
       entry.set_type(stored->type());
-      if (context_.format_version >= 3 && is_rename(record_))
+      if (context_.format_version >= 3 && record_.has_source())
         *entry.mutable_link() = get_link_identity(entry.directory(), *stored);
     } else if (&entry == &record_.target() && bucket.is_full()) {
       return make_posix_error(ENOSPC, "too many names in the directory have the same hash");
@@ -238,6 +250,7 @@ class StageRunner {
 
   /// The last check. Once it passes, nothing can refuse the transaction.
   Status decide() {
+    TRY(check_not_frozen());
     if (record_.kind() == Record::KIND_CREATE) return create_inode();
     if (record_.kind() == Record::KIND_LINK) return add_link();
     if (record_.holds_rename_lock() && *cycle_errno_ == kIncompleteCycleCheck) {
@@ -316,13 +329,20 @@ class StageRunner {
       write_entry(source, exchanges ? target.inode() : 0, exchanges ? target.type() : 0);
       write_entry(target, source.inode(), source.type());
       move_inode(source.inode(), target);
-      if (exchanges) move_inode(target.inode(), source);
+      record_link_move(source, target);
+      if (exchanges) {
+        move_inode(target.inode(), source);
+        record_link_move(target, source);
+      }
     } else if (record_.has_target()) {
       write_entry(target, record_.inode().id(), record_.inode().mode() & S_IFMT);
     } else {
       write_entry(source, 0, 0);
     }
-    if (const auto* removed = find_removed_entry(record_)) remove_link(*removed);
+    if (const auto* removed = find_removed_entry(record_)) {
+      record_link_move(*removed, {});
+      remove_link(*removed);
+    }
   }
 
   pb::StoredEntry& edit_entry(const pb::TransactionEntry& entry) {
@@ -357,9 +377,7 @@ class StageRunner {
     // A restored shard repeats transaction IDs, but not their start times.
     if (record_.kind() == Record::KIND_LINK)
       stored.mutable_link()->set_id(record_.id() ^ static_cast<uint64_t>(record_.start_time_ns()));
-    if (!old_entry.has_link()) return;
-    stored.mutable_link()->set_id(old_entry.link().id());
-    stored.mutable_link()->set_rename_count(old_entry.link().rename_count() + 1);
+    if (old_entry.has_link()) *stored.mutable_link() = make_renamed_link(old_entry.link());
   }
 
   /// Points a local `entry` at `inode`, or removes it if `inode` is 0.
@@ -430,6 +448,34 @@ class StageRunner {
     // Within one directory there is no rename lock, so a later move may have come first.
     if (S_ISDIR(inode.mode()) && record_.holds_rename_lock()) inode.set_parent(entry.directory());
     record_name(inode, entry);
+  }
+
+  /// `new_entry` is empty if the link is removed.
+  void record_link_move(const pb::TransactionEntry& old_entry,
+                        const pb::TransactionEntry& new_entry) {
+    const bool is_removal = new_entry.directory() == 0;
+    if (context_.format_version < 3 || !old_entry.has_link() || S_ISDIR(old_entry.type()) ||
+        (is_removal && old_entry.link().rename_count() == 0))
+      return;
+    pb::LinkMove move;
+    move.set_inode(old_entry.inode());
+    *move.mutable_link() = make_renamed_link(old_entry.link());
+    move.set_start_time_ns(record_.start_time_ns());
+    move.set_source_directory(old_entry.directory());
+    move.set_source_name(old_entry.name());
+    move.set_target_directory(new_entry.directory());
+    move.set_target_name(new_entry.name());
+    if (!is_local(move.inode())) {
+      if (is_local(old_entry.directory()) && (is_removal || !is_local(new_entry.directory())))
+        append_outgoing_link_move(context_.store, move);
+      return;
+    }
+    const pb::Inode* inode = editor_.find_inode(move.inode());
+    if (!inode || inode->link_count() == 0) return;
+    touch_inode(move.inode())
+        .set_link_move_time_ns(std::max(inode->link_move_time_ns(), move.start_time_ns()));
+    if (is_removal) return erase_latest_link_move(context_.store, move.inode(), move.link().id());
+    store_latest_link_move(context_.store, move);
   }
 
   void remove_link(const pb::TransactionEntry& entry) {

@@ -329,7 +329,7 @@ void abort_transactions(CommandContext& context) {
   }
   for (const NamespaceTable table :
        {NamespaceTable::kOwnTransactions, NamespaceTable::kForeignTransactions,
-        NamespaceTable::kTransactionSlots, NamespaceTable::kRenameLock}) {
+        NamespaceTable::kTransactionSlots}) {
     std::vector<Key> keys;
     context.store.scan(make_key(table), make_key(table),
                        [&](std::string_view key, std::string_view) {

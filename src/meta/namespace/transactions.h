@@ -13,7 +13,7 @@ struct TransactionStarted {
 /// Adds create, link, remove and rename, and the command by which shards advance them.
 void register_transactions(Registry& registry);
 
-/// Forgets all transactions and frees the rename lock. The locks on names remain, and the callers
+/// Forgets all transactions. The rename lock and the locks on names remain, and the callers
 /// of this shard's own transactions get EIO.
 void abort_transactions(CommandContext& context);
 

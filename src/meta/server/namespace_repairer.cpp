@@ -4,6 +4,7 @@
 #include <sys/stat.h>
 
 #include <climits>
+#include <ranges>
 #include <set>
 
 #include "client/namespace_check.h"
@@ -14,6 +15,7 @@
 #include "common/sleep.h"
 #include "meta/layout/lineage.h"
 #include "meta/namespace/directory_table.h"
+#include "meta/namespace/repair_steps.h"
 
 namespace exnode::meta {
 namespace {
@@ -22,6 +24,9 @@ using Request = pb::RepairNamespaceRequest;
 
 constexpr Duration kPollInterval = 1s;
 constexpr Duration kCallTimeout = 30s;
+constexpr Duration kOutagePollInterval = 250ms;
+/// Longer than a failover.
+constexpr Duration kOutageTimeout = 2s;
 /// Transactions that the lost changes did not affect finish within this time.
 constexpr Duration kTransactionTimeout = 3s;
 /// The number of files with several links whose names one scan collects.
@@ -33,6 +38,12 @@ struct Link {
   uint32_t type = 0;
   pb::LinkIdentity identity;
 };
+
+struct KnownMove {
+  pb::LinkMove record;
+  bool is_unapplied = false;  ///< The inode's shard lacks it.
+};
+using LinkMoves = std::map<uint64_t, KnownMove>;  ///< By link ID.
 
 bool is_in_lost_and_found(InodeId id, const Link& link) {
   return link.name.starts_with(fmt::format("{}.", id));
@@ -48,16 +59,39 @@ bool lacks_identity(const Link& link) {
          link.identity.id() == EntryBucket::hash_name(link.directory, link.name);
 }
 
+using RepairStates = std::vector<pb::NamespaceRepairState>;  ///< Indexed by shard.
+
+Result<RepairStates> fetch_repair_states(client::MetaClient& client,
+                                         const client::CallOptions& options) {
+  RepairStates states;
+  for (ShardId shard = 0; shard < client.get_cluster()->get_shard_count(); ++shard)
+    states.push_back(TRY(client.call(op::kGetRepairState, shard, {}, options)));
+  return states;
+}
+
+/// Returns whether another shard records a later repair in which `shard` took part.
+bool has_missed_repair(const RepairStates& states, ShardId shard) {
+  const auto get_first_id = [&](ShardId holder, ShardId coordinator) {
+    const auto& ids = states[holder].first_transaction_ids();
+    return std::cmp_less(coordinator, ids.size()) ? ids[static_cast<int>(coordinator)] : 0;
+  };
+  return std::ranges::any_of(std::views::iota(size_t{0}, states.size()), [&](ShardId other) {
+    return states[other].run_id() != states[shard].run_id() && get_first_id(other, shard) != 0 &&
+           get_first_id(other, other) > get_first_id(shard, other);
+  });
+}
+
 class RepairRun {
  public:
   /// If `may_shards_return`, a rollback is not accepted yet, so the lost names and inodes may
   /// return.
-  RepairRun(client::MetaClient& client, const std::stop_token& stop_token, bool may_shards_return,
-            std::set<ShardId> outdated_shards)
+  RepairRun(client::MetaClient& client, const std::stop_token& stop_token, RepairStates states,
+            bool may_shards_return, std::set<ShardId> outdated_shards)
       : client_(client),
         options_{.timeout = kCallTimeout, .stop_token = stop_token},
         scanner_(client, options_),
-        shard_count_(client.get_cluster()->get_shard_count()),
+        shard_count_(states.size()),
+        initial_states_(std::move(states)),
         may_shards_return_(may_shards_return),
         outdated_shards_(std::move(outdated_shards)) {}
 
@@ -68,6 +102,10 @@ class RepairRun {
          std::exchange(earlier_count, change_count_) != change_count_;) {
       TRY(run_pass());
     }
+    TRY(verify_freeze());
+    // This comes last, so that the locks still hide half-applied transactions after a cancellation.
+    for (const InodeId directory : locked_directories_)
+      TRY(change_link(Request::STEP_UNLOCK_DIRECTORY, 0, {directory}));
     TRY(add_quota_records());
     Request finish;
     finish.set_referenced_shard_count(referenced_shard_count_);
@@ -88,6 +126,16 @@ class RepairRun {
     return {};
   }
 
+  /// Fails if a shard has left the freeze, as the preceding reads may then contradict each other.
+  Status verify_freeze() {
+    const RepairStates states = TRY(fetch_repair_states(client_, options_));
+    for (ShardId shard = 0; shard < states.size(); ++shard) {
+      if (!states[shard].is_frozen() || states[shard].run_id() != run_id_)
+        return make_error(ErrorCode::kConflict, "shard {} is not frozen for this repair", shard);
+    }
+    return {};
+  }
+
   Status change_link(Request::Step step, InodeId inode, const Link& link, size_t name_count = 0) {
     Request request;
     request.set_inode(inode);
@@ -95,6 +143,7 @@ class RepairRun {
     request.set_name(link.name);
     request.set_type(link.type);
     request.set_name_count(name_count);
+    if (step == Request::STEP_ADD_ENTRY) *request.mutable_link() = link.identity;
     TRY(run_step(get_shard(step == Request::STEP_SET_LINKS ? inode : link.directory), step,
                  request));
     spdlog::warn("namespace repair: {} {}", Request::Step_Name(step), request.ShortDebugString());
@@ -102,14 +151,25 @@ class RepairRun {
     return {};
   }
 
+  /// Returns false if the name is taken or its directory is gone.
+  Result<bool> try_add_link(InodeId inode, const Link& link) {
+    if (get_shard(link.directory) >= shard_count_) return false;
+    const Status status = change_link(Request::STEP_ADD_ENTRY, inode, link);
+    if (!status && status.error().code != ErrorCode::kPosix) return std::unexpected(status.error());
+    return status.has_value();
+  }
+
   Status end_transactions() {
     Request abort;
     for (ShardId shard = 0; shard < shard_count_; ++shard) {
-      abort.add_first_transaction_ids(TRY(run_step(shard, Request::STEP_FREEZE, {})));
+      Request freeze;
+      freeze.set_has_missed_repair(has_missed_repair(initial_states_, shard));
+      abort.add_first_transaction_ids(TRY(run_step(shard, Request::STEP_FREEZE, freeze)));
     }
     client::NamespaceScanner scanner(
         client_, {.timeout = kTransactionTimeout, .stop_token = options_.stop_token});
     if (const Status status = scanner.wait_for_transactions(); !status) {
+      TRY(verify_freeze());  // They may only be waiting for a shard that is down.
       spdlog::warn("namespace repair: aborting transactions: {}", status.error());
     }
     return run_step_on_all_shards(Request::STEP_ABORT_TRANSACTIONS, abort);
@@ -125,13 +185,13 @@ class RepairRun {
         {.handle_inode = [&](const pb::Inode& inode) -> Status {
            if (!S_ISDIR(inode.mode()) && inode.link_count() > 1) linked_files.push_back(inode.id());
            if (linked_files.size() == kMaxLinkedFileCount)
-             TRY(complete_renames(std::exchange(linked_files, {})));
-           if (inode.locked_entry_count() == 0) return {};
-           return change_link(Request::STEP_UNLOCK_DIRECTORY, 0, {inode.id()});
+             TRY(repair_inodes(std::exchange(linked_files, {})));
+           if (inode.locked_entry_count() != 0) locked_directories_.insert(inode.id());
+           return {};
          },
          .handle_suspects = [&](const std::vector<InodeId>& ids) { return repair_inodes(ids); },
          .handle_cycle = [&](InodeId id) { cycle_members.push_back(id); }}));
-    if (!linked_files.empty()) TRY(complete_renames(linked_files));
+    if (!linked_files.empty()) TRY(repair_inodes(linked_files));
     if (change_count_ != earlier_count || cycle_members.empty()) return {};
     for (const auto& [id, links] : TRY(find_links(cycle_members))) {
       TRY(remove_links(id, links));
@@ -150,11 +210,36 @@ class RepairRun {
       if (found != links.end())
         found->second.push_back({directory, entry.name(), entry.type(), entry.link()});
     }));
+    TRY(verify_freeze());
     return links;
+  }
+
+  /// Returns the latest known move of each link of `inodes`.
+  Result<std::map<InodeId, LinkMoves>> find_link_moves(const client::InodeMap& inodes) {
+    std::map<InodeId, LinkMoves> moves;
+    for (ShardId shard = 0; shard < shard_count_; ++shard) {
+      pb::ScanLinkMovesRequest request;
+      do {
+        const auto page = TRY(client_.call(op::kScanLinkMoves, shard, request, options_));
+        for (const pb::LinkMove& move : page.moves()) {
+          const auto inode = inodes.find(move.inode());
+          if (inode == inodes.end()) continue;
+          const bool is_unapplied = move.start_time_ns() > inode->second.link_move_time_ns();
+          if (!is_unapplied && shard != get_shard(move.inode())) continue;
+          KnownMove& latest = moves[move.inode()][move.link().id()];
+          if (std::pair(is_unapplied, move.link().rename_count()) >
+              std::pair(latest.is_unapplied, latest.record.link().rename_count()))
+            latest = {move, is_unapplied};
+        }
+        request.set_start(page.next_start());
+      } while (!request.start().empty());
+    }
+    return moves;
   }
 
   Status repair_inodes(const std::vector<InodeId>& ids) {
     const client::InodeMap inodes = TRY(scanner_.get_inodes(ids));
+    auto moves = TRY(find_link_moves(inodes));
     auto links_by_inode = TRY(complete_renames(ids));
     std::erase_if(links_by_inode, [&](const auto& entry) {
       return entry.first == kRootInode || record_missing_shard(entry.first);
@@ -169,7 +254,7 @@ class RepairRun {
       }
     }
     for (auto& [id, links] : links_by_inode) {
-      if (inodes.contains(id)) TRY(repair_inode(inodes.at(id), std::move(links)));
+      if (inodes.contains(id)) TRY(repair_inode(inodes.at(id), std::move(links), moves[id]));
     }
     return {};
   }
@@ -193,7 +278,7 @@ class RepairRun {
     auto links_by_inode = TRY(find_links(ids));
     for (auto& [id, links] : links_by_inode) {
       std::ranges::stable_sort(links, std::greater{}, [&](const Link& link) {
-        return std::pair(link.identity.rename_count(), !is_outdated(link.directory));
+        return std::pair(link.identity.rename_count(), !may_be_stale(link));
       });
       std::set<uint64_t> link_ids;
       for (Link& link : std::exchange(links, {})) {
@@ -207,15 +292,23 @@ class RepairRun {
     return links_by_inode;
   }
 
+  bool may_be_stale(const Link& link) const {
+    return link.identity.is_restored() || is_outdated(link.directory);
+  }
+
+  /// Returns whether the `links` that cannot be stale reach the link count of `inode`.
+  bool accounts_for_all_links(const pb::Inode& inode, const std::vector<Link>& links) const {
+    return std::ranges::count_if(links, [&](const Link& link) { return !may_be_stale(link); }) >=
+           inode.link_count();
+  }
+
   /// Removes the names that an earlier repair added, and those whose unlink was lost, if the file's
   /// other names account for its link count.
   Status remove_stale_links(const pb::Inode& inode, std::vector<Link>& links) {
     if (inode.link_count() == 0) return {};
     if (is_outdated(inode.id())) return undo_old_rename(inode, links);
-    const auto is_stale = [&](const Link& link) {
-      return link.identity.is_restored() || is_outdated(link.directory);
-    };
-    if (std::ranges::count_if(links, std::not_fn(is_stale)) < inode.link_count()) return {};
+    if (!accounts_for_all_links(inode, links)) return {};
+    const auto is_stale = std::bind_front(&RepairRun::may_be_stale, this);
     for (const Link& link : links) {
       if (is_stale(link)) TRY(change_link(Request::STEP_REMOVE_ENTRY, inode.id(), link));
     }
@@ -237,6 +330,31 @@ class RepairRun {
     return {};
   }
 
+  /// Adds each link that has no name because the shard of its rename's target lost changes. It gets
+  /// the new name, or else the old one, or else one in lost+found, at the front of `links`.
+  Status restore_moved_links(const pb::Inode& inode, std::vector<Link>& links,
+                             const LinkMoves& moves) {
+    for (const auto& [move, is_unapplied] : moves | std::views::values) {
+      const uint32_t type = inode.mode() & S_IFMT;
+      const Link source{move.source_directory(), move.source_name(), type, move.link()};
+      Link link{move.target_directory(), move.target_name(), type, move.link()};
+      const bool is_present = std::ranges::any_of(links, [&](const Link& other) {
+        return other.identity.id() == link.identity.id() ||
+               (other.directory == link.directory && other.name == link.name);
+      });
+      const bool is_count_outdated = is_unapplied && is_outdated(inode.id());
+      if (is_present || link.directory == 0 || !is_outdated(link.directory) ||
+          (!is_count_outdated && accounts_for_all_links(inode, links)))
+        continue;
+      if (!TRY(try_add_link(inode.id(), link))) {
+        const bool has_source_name = TRY(try_add_link(inode.id(), source));
+        link = has_source_name ? source : TRY(link_in_lost_and_found(inode.id(), link));
+      }
+      links.insert(links.begin(), std::move(link));
+    }
+    return {};
+  }
+
   /// Adds the recorded name of a file that lacks a link, if only the name's shard lost changes.
   Status restore_lost_link(const pb::Inode& inode, std::vector<Link>& links) {
     const Link link{inode.link_directory(), inode.link_name(), inode.mode() & S_IFMT};
@@ -249,12 +367,17 @@ class RepairRun {
     if (std::ranges::any_of(links,
                             [&](const Link& other) { return other.identity.id() == link_id; }))
       return {};
-    const Status status = change_link(Request::STEP_ADD_ENTRY, inode.id(), link);
-    if (status) links.push_back(link);
-    return status || status.error().code == ErrorCode::kPosix ? Status() : status;
+    if (TRY(try_add_link(inode.id(), link))) links.push_back(link);
+    return {};
   }
 
-  Status repair_inode(const pb::Inode& inode, std::vector<Link> links) {
+  Status repair_inode(const pb::Inode& inode, std::vector<Link> links, const LinkMoves& moves) {
+    const size_t name_count = links.size();
+    TRY(restore_moved_links(inode, links, moves));
+    if (links.size() != name_count) {
+      return change_link(Request::STEP_SET_LINKS, inode.id(), links.front(),
+                         std::max<size_t>(links.size(), inode.link_count()));
+    }
     if (links.empty()) return inode.link_count() == 0 ? Status() : restore_name(inode);
     if (!S_ISDIR(inode.mode())) {
       TRY(remove_stale_links(inode, links));
@@ -277,19 +400,17 @@ class RepairRun {
   /// Links `inode` under the last name that it received, or else in lost+found.
   Status restore_name(const pb::Inode& inode) {
     Link link{inode.link_directory(), inode.link_name(), inode.mode() & S_IFMT};
-    const bool is_shard_missing = record_missing_shard(link.directory);
-    if (is_shard_missing && may_shards_return_) return {};
-    Status status = is_shard_missing ? make_posix_error(ENOENT)
-                                     : change_link(Request::STEP_ADD_ENTRY, inode.id(), link);
-    if (!status && status.error().code != ErrorCode::kPosix) return status;
-    if (!status) link = TRY(link_in_lost_and_found(inode.id(), link));
+    if (record_missing_shard(link.directory) && may_shards_return_) return {};
+    if (!TRY(try_add_link(inode.id(), link))) link = TRY(link_in_lost_and_found(inode.id(), link));
     return change_link(Request::STEP_SET_LINKS, inode.id(), link,
                        may_shards_return_ ? inode.link_count() : 1);
   }
 
   Result<Link> link_in_lost_and_found(InodeId id, const Link& old_link) {
-    Link link{
-        TRY(run_step(kRootShard, Request::STEP_CREATE_LOST_AND_FOUND, {})), {}, old_link.type};
+    Link link{TRY(run_step(kRootShard, Request::STEP_CREATE_LOST_AND_FOUND, {})),
+              {},
+              old_link.type,
+              old_link.identity};
     for (int attempt = 0;; ++attempt) {
       link.name = fmt::format("{}.{}.{}", id, attempt, old_link.name).substr(0, NAME_MAX);
       const Status status = change_link(Request::STEP_ADD_ENTRY, id, link);
@@ -324,10 +445,12 @@ class RepairRun {
   const client::CallOptions options_;
   client::NamespaceScanner scanner_;
   const uint32_t shard_count_;
+  const RepairStates initial_states_;
   const bool may_shards_return_;
   const std::set<ShardId> outdated_shards_;  ///< Those that are known to have lost changes.
   const uint64_t run_id_ = generate_random_id();
   uint64_t change_count_ = 0;
+  std::set<InodeId> locked_directories_;
   uint32_t referenced_shard_count_ = 0;
 };
 
@@ -337,34 +460,64 @@ bool needs_repair(std::span<const pb::NamespaceRepairState> states) {
   return std::ranges::any_of(states, [&](const pb::NamespaceRepairState& state) {
     const auto participants =
         states.first(std::min<size_t>(state.first_transaction_ids_size(), states.size()));
-    return state.is_frozen() || std::ranges::any_of(participants, [&](const auto& other) {
-             return other.run_id() != state.run_id();
-           });
+    return state.is_frozen() || state.is_cancelled() ||
+           std::ranges::any_of(participants,
+                               [&](const auto& other) { return other.run_id() != state.run_id(); });
   });
 }
 
 }  // namespace
 
 NamespaceRepairer::NamespaceRepairer(client::MetaClient& client, const ReplicaSet& replicas)
-    : client_(client), replicas_(replicas), thread_([this](const std::stop_token& stop_token) {
+    : client_(client),
+      replicas_(replicas),
+      thread_([this](const std::stop_token& stop_token) {
         while (sleep_unless_stopped(kPollInterval, stop_token)) {
           if (const Status status = repair_if_requested(stop_token); !status) {
             spdlog::warn("the namespace repair will start again: {}", status.error());
           }
         }
+      }),
+      cancellation_thread_([this](const std::stop_token& stop_token) {
+        while (sleep_unless_stopped(kOutagePollInterval, stop_token)) {
+          if (const Status status = cancel_if_blocked(stop_token); !status) {
+            spdlog::warn("cannot cancel the namespace repair: {}", status.error());
+          }
+        }
       }) {}
+
+/// Each leader decides for its own shard, since the one that is down may be shard 0.
+Status NamespaceRepairer::cancel_if_blocked(const std::stop_token& stop_token) {
+  std::map<ShardId, uint64_t> run_ids;
+  const auto cluster = client_.get_cluster();
+  for (ShardId shard = 0; shard < cluster->get_shard_count(); ++shard) {
+    const auto snapshot = replicas_.find_leader(shard) ? replicas_.find_snapshot(shard) : nullptr;
+    if (!snapshot) continue;
+    const pb::NamespaceRepairState state = load_repair_state(*snapshot);
+    if (can_cancel_freeze(state)) run_ids[shard] = state.run_id();
+  }
+  if (run_ids.empty()) return {};
+  const client::CallOptions options{.timeout = kOutageTimeout, .stop_token = stop_token};
+  const auto states = fetch_repair_states(client_, options);
+  if (states || stop_token.stop_requested()) return {};
+  for (const auto& [shard, run_id] : run_ids) {
+    if (!replicas_.find_leader(shard)) continue;
+    Request request;
+    request.set_run_id(run_id);
+    request.set_step(Request::STEP_CANCEL);
+    TRY(client_.call(op::kRepairNamespace, shard, request, options));
+    spdlog::warn("shard {} has cancelled the namespace repair: {}", shard, states.error());
+  }
+  return {};
+}
 
 Status NamespaceRepairer::repair_if_requested(const std::stop_token& stop_token) {
   if (!replicas_.find_leader(kRootShard)) return {};
   const auto cluster = client_.get_cluster();
   if (cluster->get_map().format_version() < op::kRepairNamespace.format_version) return {};
   const client::CallOptions options{.timeout = kPollInterval, .stop_token = stop_token};
-  std::vector<pb::NamespaceRepairState> states;
-  for (ShardId shard = 0; shard < cluster->get_shard_count(); ++shard) {
-    auto state = client_.call(op::kGetRepairState, shard, {}, options);
-    if (!state) return {};  // No other shard is frozen for a repair that cannot finish.
-    states.push_back(std::move(*state));
-  }
+  // No other shard is frozen for a repair that cannot finish.
+  const RepairStates states = fetch_repair_states(client_, options).value_or(RepairStates());
   if (!needs_repair(states)) return {};
   spdlog::warn("repairing the namespace, because a shard may have lost changes");
   bool may_shards_return = false;
@@ -373,10 +526,10 @@ Status NamespaceRepairer::repair_if_requested(const std::stop_token& stop_token)
     const bool is_rolled_back =
         TRY(client_.call(op::kGetRollbackState, shard, {}, options)).is_rolled_back();
     may_shards_return |= is_rolled_back;
-    if (is_rolled_back || (states[shard].is_frozen() && states[shard].run_id() == 0))
-      outdated_shards.insert(shard);
+    if (is_rolled_back || states[shard].is_outdated()) outdated_shards.insert(shard);
   }
-  return RepairRun(client_, stop_token, may_shards_return, std::move(outdated_shards)).run();
+  return RepairRun(client_, stop_token, states, may_shards_return, std::move(outdated_shards))
+      .run();
 }
 
 }  // namespace exnode::meta

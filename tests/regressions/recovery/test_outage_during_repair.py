@@ -4,8 +4,7 @@ import os
 import signal
 import time
 from concurrent.futures import ThreadPoolExecutor
-
-import pytest
+from pathlib import Path
 
 from support import (check_precondition, create_directory_on_shard, format_result,
                      make_depot_option, run_command, wait_until)
@@ -18,30 +17,40 @@ FAILING_NAME, HEALTHY_SHARD = "meta3", 2
 LOST_DIRECTORY_COUNT = 1000
 
 
-@pytest.mark.xfail(reason="V6: only a finished repair ends the freeze", strict=False)
-def test_healthy_shard_changes_names_after_repair_is_interrupted(cluster):
+def create_cluster(cluster):
+    """Returns a directory with three files on HEALTHY_SHARD."""
     cluster.create("--no-throttle", "--meta-nodes=5", "--meta-shards=3", "--migrators=0",
                    make_depot_option(ssd=3))
     directory = create_directory_on_shard(cluster.mounts[0], "healthy", HEALTHY_SHARD)
     for name in ("linked", "unlinked", "renamed"):
         (directory / name).touch()
     time.sleep(1)
+    return directory
+
+
+def interrupt_repair(cluster, failing_name, stopped_names):
+    """Recovers shard 0 without `stopped_names`, and kills `failing_name` during the repair."""
     cluster.stop_processes(SURVIVOR_NAME)
     for index in range(LOST_DIRECTORY_COUNT):
         (cluster.mounts[0] / f"lost{index}").mkdir()
-    cluster.stop_processes("mount0")
+    cluster.stop_processes(*stopped_names)
     cluster.kill_processes(*LOST_NAMES)
     cluster.run_exnode("meta", "recover", cluster.get_config_path(SURVIVOR_NAME), "--shards", 0,
                        "--accept-data-loss")
-    failing_pid = cluster.list_processes()[FAILING_NAME]["pid"]
 
     with ThreadPoolExecutor() as executor:
         executor.submit(cluster.start_process, SURVIVOR_NAME)
         check_precondition(
+            wait_until(lambda: cluster.list_processes()[failing_name]["running"], 30),
+            f"{failing_name} is not running")
+        failing_pid = cluster.list_processes()[failing_name]["pid"]
+        check_precondition(
             wait_until(lambda: "repair: STEP_" in cluster.read_logs(SURVIVOR_NAME), 60, 0.005),
             "the repair made no change")
         os.kill(failing_pid, signal.SIGKILL)
-    cluster.start_process("mount0")
+
+
+def check_name_changes(cluster, directory, failing_name):
     run_command("touch", directory / "created")
     check_precondition("repaired the namespace" not in cluster.read_logs(SURVIVOR_NAME),
                        "the repair ended before the outage")
@@ -50,7 +59,24 @@ def test_healthy_shard_changes_names_after_repair_is_interrupted(cluster):
                 ("unlink", directory / "unlinked"),
                 ("mv", "-T", directory / "renamed", directory / "new_name")]
     results = {command[0]: run_command(*command, timeout=4, check=False) for command in commands}
-    cluster.start_process(FAILING_NAME)
+    cluster.start_process(failing_name)
     failures = {name: format_result(result) for name, result in results.items()
                 if result.returncode != 0}
     assert not failures, f"{failures=}"
+    assert wait_until(lambda: "repaired the namespace" in cluster.read_logs(SURVIVOR_NAME), 120)
+
+
+def test_healthy_shard_changes_names_after_repair_is_interrupted(cluster):
+    directory = create_cluster(cluster)
+    interrupt_repair(cluster, FAILING_NAME, ["mount0"])
+    cluster.start_process("mount0")
+    check_name_changes(cluster, directory, FAILING_NAME)
+    report = cluster.query_json("fsck")
+    assert report["namespace_errors"] == 0, f"fsck problems={report['problems']}"
+
+
+def test_healthy_shard_changes_names_after_repairing_node_is_killed(cluster):
+    descriptor = os.open(create_cluster(cluster), os.O_PATH)
+    interrupt_repair(cluster, SURVIVOR_NAME, [])
+    check_name_changes(cluster, Path(f"/proc/{os.getpid()}/fd/{descriptor}"), SURVIVOR_NAME)
+    os.close(descriptor)

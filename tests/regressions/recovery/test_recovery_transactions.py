@@ -211,7 +211,6 @@ def test_lost_target_of_rename_is_restored(cluster):
     assert not any(errors.values()), f"{errors=}"
 
 
-@pytest.mark.xfail(reason="RM4: no intact shard records either name", strict=False)
 def test_rename_lost_with_inode_shard_leaves_one_name(cluster):
     """A hard link moves from an intact shard into the lost one, which also stores its inode."""
     directories = create_cluster(cluster)
@@ -224,6 +223,41 @@ def test_rename_lost_with_inode_shard_leaves_one_name(cluster):
     lose_and_recover_shard(cluster)
     paths = [path for path in cluster.mounts[0].rglob("*") if path.is_file()]
     assert old_path.exists() != new_path.exists(), f"{paths=}"
+
+
+def test_each_link_renamed_into_lost_shard_keeps_one_name(cluster):
+    """Several links of each file move or are removed, and its inode records none of their names."""
+    directories = create_cluster(cluster)
+    kinds = ("moved", "also_moved", "replacing", "removed", "returned", "long_removed", "orphaned")
+    lost, intact = directories[0], directories[2]
+    for shard, directory in directories.items():
+        (directory / "file").write_bytes(CONTENT)
+        for kind in kinds:
+            os.link(directory / "file", intact / f"{kind}{shard}")
+        (lost / f"replacing{shard}").write_bytes(b"replaced")
+        (intact / f"long_removed{shard}").rename(lost / "long_removed").unlink()
+    time.sleep(1)
+    cluster.stop_processes(SURVIVOR_NAME)
+    lost_directory = create_directory_on_shard(cluster.mounts[0], "lost_directory", 0)
+    expected_paths = set()
+    for shard, directory in directories.items():
+        for name in (f"moved{shard}", f"also_moved{shard}"):
+            expected_paths.add((intact / name).rename(lost / name))
+        (intact / f"replacing{shard}").rename(lost / f"replacing{shard}")
+        (intact / f"removed{shard}").unlink()
+        (intact / f"returned{shard}").rename(lost / "returned").rename(intact / "returned").unlink()
+        (intact / f"orphaned{shard}").rename(lost_directory / f"orphaned{shard}")
+        (intact / f"orphaned{shard}").touch()
+        os.link(directory / "file", intact / f"last{shard}")
+        inode = (directory / "file").stat().st_ino
+        expected_paths |= {directory / "file", intact / f"replacing{shard}",
+                           intact / f"last{shard}",
+                           cluster.mounts[0] / "lost+found" / f"{inode}.0.orphaned{shard}"}
+    lose_and_recover_shard(cluster)
+    paths = {path for path in cluster.mounts[0].rglob("*")
+             if path.is_file() and path.read_bytes() == CONTENT}
+    assert paths == expected_paths, (
+        f"missing={expected_paths - paths}, unexpected={paths - expected_paths}")
 
 
 @pytest.mark.parametrize("link_count", [1, pytest.param(2, marks=pytest.mark.xfail(
