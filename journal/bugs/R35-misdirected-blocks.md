@@ -16,5 +16,7 @@ checksum, which the depot verifies. See also D3.
 **Cost.** Depot format version 2. Each read of an older allocation also reads up to 16 checksum blocks,
 and a truncated one serves nothing (reasoned).
 
-**Still open.** The scrub and older clients cannot check older allocations, since they send no fragment
-checksum. No fix was tried: refusing those clients would end rolling upgrades.
+**The scrub and older clients** send no fragment checksum, so the first fix left them unchecked. The depot now
+fetches it from the shard (`get_expected_fragment`) and caches up to 16,384. That costs one query for each older
+allocation in a scrub pass, and in an older client's first read, which now needs the shard's leader. A pass
+skips the check if the shard does not answer within 10 s.

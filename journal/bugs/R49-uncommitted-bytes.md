@@ -8,9 +8,10 @@
 
 **Fix.** The shard also takes it from the lengths in renewals, so compaction counts those bytes as dead.
 
-**Still open.** Unsynced bytes at a depot's own crash are not counted. No fix was tried. The depot cannot
-truncate them by itself, since a damaged index looks the same (I6), and a longer length in its renewals
-would hide missing bytes.
+**A depot's own crash** left unsynced bytes past the length in its index, which nothing counted. The depot cannot
+truncate them by itself, since a damaged index looks the same (I6). It now asks the shard, and truncates once the
+allocation is closed at no more than the indexed length. A start examines only each shard's newest 1,024
+allocations, at one `stat` each; an older tail waits for the scrub.
 
 **Test.** `tests/regressions/data/test_uncommitted_tail.py`. The layout model now expects these bytes in
 the index of sparse segments.

@@ -248,6 +248,12 @@ Status AllocationFile::free_blocks(TimePoint deadline) const {
   return {};
 }
 
+Status AllocationFile::remove_tail(uint64_t length) const {
+  const auto size = static_cast<off_t>(get_min_file_size(length));
+  if (lseek(file_.get(), 0, SEEK_END) <= size || ftruncate(file_.get(), size) == 0) return {};
+  return make_system_error("truncate", path_.native());
+}
+
 Status AllocationFile::sync() const {
   if (fdatasync(file_.get()) != 0) return make_system_error("sync", path_.native());
   return {};

@@ -96,6 +96,8 @@ class AllocationFile {
   Status write_back(uint64_t offset, uint64_t size) const;
 
   Status sync() const;
+  /// Removes what the file holds past the first `length` bytes of the allocation.
+  Status remove_tail(uint64_t length) const;
   /// Frees the blocks of an unlinked file in paced steps. A file system that discards freed blocks
   /// would otherwise occupy the device for about as long as writing them took. Starts no step
   /// after `deadline`.

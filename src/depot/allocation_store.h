@@ -42,6 +42,11 @@ class AllocationStore {
   /// Blocks on the disk, so it must not run on an I/O thread. A crash may undo a deletion.
   virtual Status release_allocations(std::span<const AllocationId> ids) = 0;
 
+  /// Frees the disk space that a crash or a failed append has left past the allocation's length, if
+  /// it is known to have such a tail. Call it only if the shard states that no later byte can be
+  /// committed (I6). The allocation then refuses appends. Blocks on the disk.
+  virtual void remove_tail(AllocationId id) = 0;
+
   /// Includes the position of every acknowledged sync that no shard has confirmed yet.
   virtual WriterPositions& get_writer_positions() = 0;
 };

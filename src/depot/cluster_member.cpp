@@ -82,6 +82,11 @@ ClusterMember::ClusterMember(DepotConfig config, rpc::Credentials credentials,
       address_(get_advertised_address(config_, service)),
       thread_([this](const std::stop_token& stop_token) { run(stop_token); }) {}
 
+ClusterMember::~ClusterMember() {
+  thread_ = {};
+  service_.get_expected_fragments().stop_fetching();
+}
+
 void ClusterMember::run(const std::stop_token& stop_token) {
   const auto take_step = [&]() -> Status {
     if (!meta_) TRY(connect());
@@ -261,6 +266,7 @@ void ClusterMember::publish_membership() {
   const pb::DepotInfo* listed = cluster->find_depot(identity_.depot_id);
   const bool is_listed_here = listed != nullptr && listed->address() == address_;
   if (!is_registered_ && (has_seen_other_instance_ || !is_listed_here)) return;
+  service_.get_expected_fragments().set_meta_client(meta_.get(), identity_.depot_id);
   service_.set_membership(identity_.depot_id, cluster->get_map());
   published_cluster_ = std::move(cluster);
 }

@@ -18,6 +18,7 @@ class ClusterMember {
  public:
   ClusterMember(DepotConfig config, rpc::Credentials credentials, DiskIdentity identity,
                 DiskStore& store, DataService& service);
+  ~ClusterMember();
 
  private:
   void run(const std::stop_token& stop_token);

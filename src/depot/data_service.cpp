@@ -30,6 +30,11 @@ ExpectedFragment get_expected_fragment(const pb::ReadRequest& request) {
   return {request.fragment_length(), request.fragment_checksum()};
 }
 
+void set_expected_fragment(pb::ReadRequest& request, ExpectedFragment fragment) {
+  request.set_fragment_length(fragment.length);
+  request.set_fragment_checksum(fragment.checksum);
+}
+
 }  // namespace
 
 /// Sends one request's reply when the throttle allows, and records its metrics.
@@ -82,7 +87,7 @@ DataService::DataService(const DepotConfig& config, DiskStore& store, rpc::Crede
     : store_(store),
       pacer_(store.get_pacer()),
       added_latency_(config.added_latency),
-      scrubber_(store, config.data_dir),
+      scrubber_(store, config.data_dir, std::bind_front(&DataService::start_fragment_check, this)),
       foreground_runtime_(kForegroundThreadCount, "io"),
       background_runtime_(1, "background-io"),
       scheduler_(config.bandwidth_bytes_per_second, [this] { finish_job(); }),
@@ -131,6 +136,10 @@ DataService::DataService(const DepotConfig& config, DiskStore& store, rpc::Crede
                              const Buffer&, rpc::Responder<pb::PingDepotReply> responder) {
                         responder.respond(answer_ping(request));
                       });
+  for (const ShardId shard : store_.list_shards()) {
+    scheduler_.submit({.priority = pb::PRIORITY_MIGRATION,
+                       .run = [this, shard](TimePoint) { store_.detect_recent_tails(shard); }});
+  }
   schedule_scrub(kFirstScrubDelay);
   trim_timer_ = background_runtime_.start_periodic_timer(
       HugePagePool::kTrimInterval, [&pool = HugePagePool::enable()] { pool.trim(); });
@@ -278,6 +287,28 @@ void DataService::handle_read(const rpc::Identity& /*peer*/, pb::ReadRequest req
     return responder.respond(std::unexpected(status.error()));
   }
   responder.reserve_reply_size(size);
+  const AllocationId id = request.allocation();
+  if (request.fragment_length() != 0 || size == 0 || !store_.has_unbound_checksums(id)) {
+    return start_read(std::move(request), std::move(responder));
+  }
+  // The client is of an older release, and sends no fragment checksum.
+  if (const auto fragment = expected_fragments_.find_fragment(id, request.offset() + size)) {
+    set_expected_fragment(request, *fragment);
+    return start_read(std::move(request), std::move(responder));
+  }
+  const pb::Priority priority = request.priority();
+  expected_fragments_.fetch_fragment(
+      id, priority,
+      [this, request = std::move(request),
+       responder = std::move(responder)](const Result<ExpectedFragment>& fragment) mutable {
+        if (!fragment) return responder.respond(std::unexpected(fragment.error()));
+        set_expected_fragment(request, *fragment);
+        start_read(std::move(request), std::move(responder));
+      });
+}
+
+void DataService::start_read(pb::ReadRequest request, rpc::Responder<pb::ReadReply> responder) {
+  const size_t size = request.length();
   Job job{.priority = request.priority(), .size = size, .is_urgent = request.is_urgent()};
   Completion completion(*this, read_metrics_, job.priority, size, std::move(responder));
   const auto send_range = [](auto& completion, TimePoint transfer_end, Result<BlockRange> range) {
@@ -352,6 +383,17 @@ void DataService::finish_job() {
   }
   spdlog::error("checkpoint failed: {}", status.error());
   background_runtime_.post_after(kCheckpointRetryDelay, [this] { is_checkpointing_ = false; });
+}
+
+void DataService::start_fragment_check(AllocationId id) {
+  expected_fragments_.fetch_fragment(
+      id, pb::PRIORITY_MIGRATION, [this, id](const Result<ExpectedFragment>& fragment) {
+        if (!fragment) return;  // Each read checks it, and so does the next pass.
+        auto check = [this, id, expected = *fragment](TimePoint) {
+          store_.detect_wrong_fragment(id, expected);
+        };
+        scheduler_.submit({.priority = pb::PRIORITY_MIGRATION, .run = check});
+      });
 }
 
 void DataService::schedule_scrub(Duration delay) {

@@ -7,6 +7,7 @@
 #include "common/metrics.h"
 #include "common/random.h"
 #include "depot/disk_store.h"
+#include "depot/expected_fragments.h"
 #include "depot/scheduler.h"
 #include "depot/scrubber.h"
 #include "depot/shard_clocks.h"
@@ -30,6 +31,7 @@ class DataService {
   void set_membership(DepotId depot_id, const pb::ClusterMap& map);
   void clear_membership();
   ShardClocks& get_shard_clocks() { return shard_clocks_; }
+  ExpectedFragments& get_expected_fragments() { return expected_fragments_; }
 
   /// Identifies this run of the process; see DepotInfo.instance_id.
   uint64_t get_instance_id() const { return instance_id_; }
@@ -68,10 +70,13 @@ class DataService {
                      rpc::Responder<pb::AppendReply> responder);
   void handle_read(const rpc::Identity& peer, pb::ReadRequest request, Buffer payload,
                    rpc::Responder<pb::ReadReply> responder);
+  void start_read(pb::ReadRequest request, rpc::Responder<pb::ReadReply> responder);
   Result<BlockRange> read_range(const pb::ReadRequest& request, Duration queue_delay);
   Result<pb::ListAllocationsReply> list_allocations(const pb::ListAllocationsRequest& request);
   void finish_job();
   void schedule_scrub(Duration delay);
+  /// Compares an allocation whose checksums are not bound with its segment. Does not block.
+  void start_fragment_check(AllocationId id);
 
   DiskStore& store_;
   SpaceReserve reserve_{store_};
@@ -82,6 +87,7 @@ class DataService {
   std::shared_ptr<const Membership> membership_;
   uint64_t request_count_ = 0;  // Also under membership_mutex_.
   ShardClocks shard_clocks_;
+  ExpectedFragments expected_fragments_;
   MetricsByPriority append_metrics_ = create_metrics("append");
   MetricsByPriority read_metrics_ = create_metrics("read");
   Scrubber scrubber_;

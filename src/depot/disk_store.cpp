@@ -15,6 +15,8 @@ namespace {
 constexpr Duration kMaxReleasePacingDuration = 500ms;
 /// A pause of this length ends a burst.
 constexpr Duration kReleaseBurstTimeout = 200ms;
+/// For each shard. The scrub finds the tails of older allocations.
+constexpr size_t kRecentAllocationCount = 1024;
 
 /// Blocks of another allocation or offset match their checksums unless those are bound. The
 /// segment's record then is the only evidence of which checksums belong here.
@@ -112,6 +114,10 @@ Status DiskStore::append(AllocationId id, uint64_t offset, const Buffer& bytes,
 Status DiskStore::begin_append(AllocationId id, uint64_t offset, uint64_t reserved_size,
                                bool ignores_capacity) {
   const std::lock_guard lock(mutex_);
+  // remove_tail() may have sealed it since the caller's check.
+  if (const auto position = entries_.find(id); position != entries_.end()) {
+    TRY(position->second.check_writable(id));
+  }
   if (options_.capacity_bytes > 0 && reserved_size > 0 && !ignores_capacity &&
       used_bytes_ + reserved_size > options_.capacity_bytes) {
     return make_error(ErrorCode::kNoSpace, "the depot is full: {} of {} bytes are used",
@@ -119,6 +125,9 @@ Status DiskStore::begin_append(AllocationId id, uint64_t offset, uint64_t reserv
   }
   used_bytes_ += reserved_size;
   if (offset == 0 && entries_.try_emplace(id).second) changed_ids_.insert(id);
+  if (const auto position = entries_.find(id); position != entries_.end()) {
+    position->second.is_appending = true;
+  }
   return {};
 }
 
@@ -132,15 +141,19 @@ Status DiskStore::finish_append(AllocationId id, const Result<AllocationEnd>& en
     TRY(directory_.remove_allocation(id));  // The append may have created it again.
     return make_error(ErrorCode::kNotFound, "allocation {:#x} was released", id);
   }
-  if (!end) return std::unexpected(end.error());
   Entry& entry = position->second;
+  entry.is_appending = false;
+  changed_ids_.insert(id);
+  if (!end) {
+    entry.has_tail = true;
+    return std::unexpected(end.error());
+  }
   if (entry.length == 0) created_ids_.push_back(id);
   entry.unsynced_size =
       std::min<uint64_t>(entry.unsynced_size + end->length - entry.length, UINT32_MAX);
   entry.length = end->length;
   entry.is_bound = end->is_bound;
   entry.tail_checksum = end->tail_checksum;
-  changed_ids_.insert(id);
   return {};
 }
 
@@ -273,6 +286,56 @@ bool DiskStore::detect_damage(const AllocationInfo& allocation) {
                                 : size < get_min_file_size(allocation.length);
   if (is_damaged) mark_damaged(allocation.id, {ErrorCode::kCorrupt, "its file is absent or short"});
   return is_damaged;
+}
+
+bool DiskStore::has_unbound_checksums(AllocationId id) const {
+  const Entry entry = get_entry(id).value_or(Entry());
+  return entry.length > 0 && !entry.is_bound;
+}
+
+void DiskStore::detect_wrong_fragment(AllocationId id, ExpectedFragment expected) {
+  const Result<BlockRange> range = read(id, 0, 1, ReadMode::kBackground, expected);
+  if (!range && range.error().code == ErrorCode::kCorrupt) mark_damaged(id, range.error());
+}
+
+void DiskStore::detect_tail(AllocationId id) {
+  std::error_code error;
+  const uint64_t size = std::filesystem::file_size(directory_.get_path(id), error);
+  const std::lock_guard lock(mutex_);
+  const auto position = entries_.find(id);
+  if (error || position == entries_.end() || position->second.is_appending ||
+      size <= get_min_file_size(position->second.length)) {
+    return;
+  }
+  position->second.has_tail = true;
+  changed_ids_.insert(id);
+}
+
+void DiskStore::detect_recent_tails(ShardId shard) {
+  std::vector<AllocationId> ids;
+  std::unique_lock lock(mutex_);
+  const auto first = entries_.lower_bound(make_id(shard, 0));
+  for (auto entry = entries_.upper_bound(get_position_record_id(shard));
+       entry != first && ids.size() < kRecentAllocationCount;) {
+    ids.push_back((--entry)->first);
+  }
+  lock.unlock();
+  for (const AllocationId id : ids) detect_tail(id);
+}
+
+void DiskStore::remove_tail(AllocationId id) {
+  std::unique_lock lock(mutex_);
+  const auto position = entries_.find(id);
+  // The end of an append lists the allocation as changed, which repeats this call.
+  if (position == entries_.end() || !position->second.has_tail || position->second.is_appending)
+    return;
+  position->second.has_tail = false;
+  position->second.is_sealed = true;
+  const uint64_t length = position->second.length;
+  lock.unlock();
+  const auto file = directory_.open_allocation(id, false);
+  const Status status = file ? (*file)->remove_tail(length) : std::unexpected(file.error());
+  if (!status) spdlog::warn("cannot free the tail of allocation {:#x}: {}", id, status.error());
 }
 
 Status DiskStore::check_paths() const {

@@ -75,6 +75,15 @@ class DiskStore final : public AllocationStore {
   /// Marks a listed allocation as damaged if its file is absent or too short, and returns whether
   /// it is damaged. Blocks on the disk.
   bool detect_damage(const AllocationInfo& allocation);
+  /// Returns false also for an absent or empty allocation.
+  bool has_unbound_checksums(AllocationId id) const;
+  /// Marks the allocation as damaged if a read with `expected` would fail. Blocks on the disk.
+  void detect_wrong_fragment(AllocationId id, ExpectedFragment expected);
+  /// If the allocation's file is longer than it, lists it as changed, so that lease renewal asks
+  /// its shard and calls remove_tail(). Blocks on the disk.
+  void detect_tail(AllocationId id);
+  /// Calls detect_tail() for the newest allocations of `shard`, which a crash may have interrupted.
+  void detect_recent_tails(ShardId shard);
 
   bool needs_checkpoint() const { return is_recovered_ && journal_.needs_checkpoint(); }
   /// Frees journal space. One thread at a time.
@@ -109,16 +118,19 @@ class DiskStore final : public AllocationStore {
   std::optional<AllocationInfo> find_allocation(AllocationId id) const override;
   std::vector<AllocationInfo> take_changed_allocations() override;
   Status release_allocations(std::span<const AllocationId> ids) override;
+  void remove_tail(AllocationId id) override;
   WriterPositions& get_writer_positions() override { return writer_positions_; }
 
  private:
   struct Entry {
-    uint64_t length : 59 = 0;
+    uint64_t length : 57 = 0;
     uint64_t is_bound : 1 = 0;
     uint64_t awaits_replay : 1 = 0;  // Its file may lack bytes that are in the journal.
     uint64_t is_damaged : 1 = 0;
     uint64_t is_sealed : 1 = 0;        // A write or journal record was lost, so none may follow.
     uint64_t is_name_durable : 1 = 0;  // The directory was synced after the file's creation.
+    uint64_t is_appending : 1 = 0;
+    uint64_t has_tail : 1 = 0;  // Its file may hold bytes past `length`.
     uint32_t tail_checksum = 0;
     uint32_t unsynced_size = 0;  // Saturates.
 

@@ -226,6 +226,8 @@ void ShardLeases::confirm_allocation(const pb::ExpectedAllocation& expected) {
   const auto info = store_.find_allocation(allocation);
   if (!info || info->length < expected.length() || info->is_damaged) {
     unreported_damage_.insert(allocation);
+  } else if (!is_rolled_back_) {
+    store_.remove_tail(allocation);
   }
   unconfirmed_.erase(allocation);
   unknown_.erase(allocation);

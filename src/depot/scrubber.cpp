@@ -14,7 +14,9 @@ constexpr uint64_t kMinReadCost = 64 * kKiB;
 }  // namespace
 
 // The position is only a hint: any value is valid, so its file is neither synced nor checked.
-Scrubber::Scrubber(DiskStore& store, const std::filesystem::path& directory) : store_(store) {
+Scrubber::Scrubber(DiskStore& store, const std::filesystem::path& directory,
+                   AllocationCallback check_fragment)
+    : store_(store), check_fragment_(std::move(check_fragment)) {
   auto file = open_file(directory / "scrub_position", O_RDWR | O_CREAT);
   if (!file) return;
   position_file_ = std::move(*file);
@@ -52,6 +54,10 @@ bool Scrubber::scrub_bytes(uint64_t size) {
         !allocation->is_damaged &&
         store_.read(position_.id, position_.offset, length, ReadMode::kBackground).has_value();
     if (is_intact) scrubbed_bytes.Increment(static_cast<double>(length));
+    if (is_intact && length == remaining) {
+      store_.detect_tail(allocation->id);
+      if (store_.has_unbound_checksums(allocation->id)) check_fragment_(allocation->id);
+    }
     cost += std::max(length, kMinReadCost);
     position_.offset += length;
     if (!is_intact || length == remaining) position_ = {position_.id + 1, 0};

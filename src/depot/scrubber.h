@@ -8,7 +8,11 @@ namespace exnode::depot {
 /// bytes. Its position survives restarts. Not thread-safe.
 class Scrubber {
  public:
-  Scrubber(DiskStore& store, const std::filesystem::path& directory);
+  using AllocationCallback = std::function<void(AllocationId)>;
+
+  /// `check_fragment` receives each allocation whose blocks match checksums that are not bound.
+  Scrubber(DiskStore& store, const std::filesystem::path& directory,
+           AllocationCallback check_fragment);
 
   /// Verifies about `size` bytes. Returns false if that ended a pass; the next call starts another.
   bool scrub_bytes(uint64_t size);
@@ -22,6 +26,7 @@ class Scrubber {
   };
 
   DiskStore& store_;
+  AllocationCallback check_fragment_;
   FileDescriptor position_file_;
   Position position_;
   /// The current shard's highest ID when the pass reached it. Later ones await the next pass.

@@ -58,9 +58,12 @@ class MemoryDepot : public AllocationStore {
     return {};
   }
 
+  void remove_tail(AllocationId id) override { tail_ids.erase(id); }
+
   WriterPositions& get_writer_positions() override { return writer_positions_; }
 
   std::map<AllocationId, AllocationInfo> allocations;
+  std::set<AllocationId> tail_ids;  ///< Of the allocations whose files are longer than they.
   bool is_failing = false;
 
  private:

@@ -33,6 +33,8 @@ inline constexpr Operation<pb::ReportDamageRequest, pb::Empty> kReportDamage{
     {208, "report_damage", Kind::kIdempotentCommand, kDepot | kMigrator | kMount}};
 inline constexpr Operation<pb::RenewLeasesRequest, pb::RenewLeasesReply> kRenewLeases{
     {209, "renew_leases", Kind::kLeaderCall, kDepot}};
+inline constexpr Operation<pb::GetExpectedFragmentRequest, pb::GetExpectedFragmentReply>
+    kGetExpectedFragment{{214, "get_expected_fragment", Kind::kQuery, kDepot}};
 
 // The queries of fsck.
 inline constexpr Operation<pb::CheckAllocationsRequest, pb::AllocationStatuses> kCheckAllocations{

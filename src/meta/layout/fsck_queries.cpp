@@ -50,6 +50,23 @@ Result<pb::ListExpectedAllocationsReply> list_expected_allocations(
   return reply;
 }
 
+Result<pb::GetExpectedFragmentReply> get_expected_fragment(
+    QueryContext& context, const pb::GetExpectedFragmentRequest& request) {
+  const auto allocation = find_allocation(context.store, request.depot(), request.allocation());
+  const auto record =
+      allocation ? find_segment(context.store, allocation->segment()) : std::nullopt;
+  for (int index = 0; record && index < record->segment().fragments_size(); ++index) {
+    const pb::Fragment& fragment = record->segment().fragments(index);
+    if (fragment.allocation() != request.allocation()) continue;
+    pb::GetExpectedFragmentReply reply;
+    reply.set_length(get_fragment_length(record->segment(), index));
+    reply.set_checksum(fragment.checksum());
+    return reply;
+  }
+  return make_error(ErrorCode::kNotFound, "no segment names allocation {:#x} on depot {}",
+                    request.allocation(), request.depot());
+}
+
 Result<pb::ListSegmentsReply> list_segments(QueryContext& context,
                                             const pb::ListSegmentsRequest& request) {
   pb::ListSegmentsReply reply;
@@ -93,6 +110,7 @@ Result<pb::ListSegmentFilesReply> list_segment_files(QueryContext& context,
 }  // namespace
 
 void register_fsck_queries(Registry& registry) {
+  registry.add_query(op::kGetExpectedFragment, get_expected_fragment);
   registry.add_long_query(op::kCheckAllocations, query_allocations);
   registry.add_long_query(op::kListExpectedAllocations, list_expected_allocations);
   registry.add_long_query(op::kListSegments, list_segments);

@@ -4,7 +4,7 @@
 
 namespace exnode::meta {
 
-/// Adds the paged queries that client::run_fsck uses.
+/// Adds the queries with which client::run_fsck and depots check allocations.
 void register_fsck_queries(Registry& registry);
 
 }  // namespace exnode::meta

@@ -4,8 +4,6 @@ import os
 import signal
 import time
 
-import pytest
-
 from support import MIB, USER_ID, check_precondition, create_file, make_depot_option, wait_until
 
 
@@ -37,14 +35,17 @@ def test_uncommitted_bytes_are_reclaimed(cluster):
     assert (cluster.mounts[0] / "file").read_bytes() == content
 
 
-@pytest.mark.xfail(reason="R49: a depot reports only the lengths in its index", strict=False)
 def test_unsynced_bytes_of_crashed_depot_are_reclaimed(cluster):
     """The tail that a crash leaves in an allocation's file goes within two lease periods."""
     cluster.create("--no-throttle", make_depot_option(3))
-    (cluster.mounts[0] / "file").write_bytes(os.urandom(MIB))
+    content = os.urandom(MIB)
+    (cluster.mounts[0] / "file").write_bytes(content)
     cluster.kill_processes("ssd-0")
     paths = (cluster.get_data_directory("ssd-0") / "allocations").iterdir()
     with max(paths, key=os.path.getsize).open("ab") as file:
         file.write(os.urandom(3 * MIB))
     cluster.start_process("ssd-0")
     assert wait_until(lambda: get_stored_mib(cluster) == 1, 10)
+    cluster.stop_processes("ssd-1", "ssd-2", "mount0")
+    cluster.start_process("mount0")
+    assert (cluster.mounts[0] / "file").read_bytes() == content

@@ -191,7 +191,8 @@ TEST_F(DiskStoreTest, ScrubMarksCorruptTruncatedAndDeletedAllocations) {
   fs::remove(get_file_path(3));
   // Each step uses a new scrubber, which must resume from the stored position.
   int step_count = 0;
-  while (Scrubber(*store_, get_directory()).scrub_bytes(kMiB)) ASSERT_LT(++step_count, 20);
+  while (Scrubber(*store_, get_directory(), [](AllocationId) {}).scrub_bytes(kMiB))
+    ASSERT_LT(++step_count, 20);
   constexpr size_t kLength = 2 * kMiB + 5;
   EXPECT_THAT(store_->take_changed_allocations(),
               ElementsAre(AllocationInfo{1, kLength, true}, AllocationInfo{2, kLength, true},
@@ -256,7 +257,7 @@ TEST_F(DiskStoreTest, ScrubPassEndsWhileALowerShardGainsAllocations) {
   const AllocationId cold_id = make_id(1, 1);
   ASSERT_TRUE(append_and_sync(cold_id, 0, kBlockSize));
   overwrite_file(get_file_path(cold_id), kBlockSize, "corrupt");
-  Scrubber scrubber(*store_, get_directory());
+  Scrubber scrubber(*store_, get_directory(), [](AllocationId) {});
   bool has_more = true;
   for (AllocationId id = 1; id < 10 && has_more; ++id) {
     ASSERT_TRUE(append_and_sync(id, 0, kBlockSize));
@@ -264,6 +265,22 @@ TEST_F(DiskStoreTest, ScrubPassEndsWhileALowerShardGainsAllocations) {
   }
   EXPECT_FALSE(has_more);
   EXPECT_TRUE(store_->find_allocation(cold_id)->is_damaged);
+}
+
+TEST_F(DiskStoreTest, ScrubFindsUnsyncedTailAndItsRemovalKeepsSyncedBytes) {
+  for (const AllocationId id : {1, 2}) ASSERT_TRUE(append_and_sync(id, 0, 5000));
+  ASSERT_TRUE(append(1, 5000, 5 * kMiB));
+  reopen_store();
+
+  Scrubber(*store_, get_directory(), [](AllocationId) {}).scrub_bytes(kMiB);
+  EXPECT_EQ(store_->take_changed_allocations(), (std::vector{AllocationInfo{1, 5000}}));
+  for (const AllocationId id : {1, 2}) store_->remove_tail(id);
+
+  EXPECT_EQ(fs::file_size(get_file_path(1)), get_min_file_size(5000));
+  EXPECT_FALSE(append(1, 5000, 1));
+  EXPECT_TRUE(append(2, 5000, 1));
+  reopen_store();
+  expect_contents(1, 5000);
 }
 
 TEST_F(DiskStoreTest, BoundAndUnboundAllocationsGrowAcrossRestarts) {

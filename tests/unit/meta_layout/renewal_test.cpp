@@ -91,6 +91,19 @@ TEST_F(RenewalTest, AcceptsAnUncommittedTail) {
   EXPECT_EQ(run_renewal_round(kDepot).request_count, 1);
 }
 
+TEST_F(RenewalTest, RemovesOnlyTailsThatCannotHoldCommittedBytes) {
+  const AllocationId intact = get_allocation(write_range(create_file(), 0, 10));
+  const AllocationId shortened = get_allocation(write_range(create_file(), 0, 10));
+  const pb::Segment open_segment = reserve_segment();
+  store_bytes(open_segment, 10);
+  depots[kDepot].append(shortened, 5);
+  depots[kDepot].tail_ids = {intact, shortened, get_allocation(open_segment)};
+
+  run_renewal_round(kDepot);
+
+  EXPECT_THAT(depots[kDepot].tail_ids, ElementsAre(shortened, get_allocation(open_segment)));
+}
+
 TEST_F(RenewalTest, KeepsEverythingThatALaggingShardDoesNotKnow) {
   write_range(create_file(), 0, 10);
   run_renewal_round(kDepot);
