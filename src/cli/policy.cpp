@@ -113,10 +113,10 @@ Status set_policy(const PolicyOptions& options) {
 
 Status unset_policy(const PolicyOptions& options) {
   auto client = TRY(mount::ControlClient::connect(options.path));
-  std::map<ShardId, pb::InodeBatch> batches;
+  std::map<ShardId, pb::UnsetPolicyRequest> batches;
   size_t refused_count = 0;
   const auto add_inode = [&](InodeId inode, int batch_size) -> Status {
-    pb::InodeBatch& batch = batches[get_shard(inode)];
+    pb::UnsetPolicyRequest& batch = batches[get_shard(inode)];
     batch.add_inodes(inode);
     if (batch.inodes_size() < batch_size) return {};
     refused_count += TRY(client.call(op::kUnsetPolicy, get_shard(inode), std::exchange(batch, {})))

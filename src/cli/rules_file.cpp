@@ -125,6 +125,8 @@ void check_pattern(RuleReader& reader, std::string_view key, const std::string& 
     reader.reject_key(key,
                       "expected a shell pattern with *, ? and [...], not a regular expression or a "
                       "negation; put a backslash before a literal !, ^, $ or (");
+  } else if (absl::StripAsciiWhitespace(operators) != operators) {
+    reader.reject_key(key, "starts or ends with a space; remove it, or write it as [ ]");
   }
 }
 

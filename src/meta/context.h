@@ -51,6 +51,7 @@ struct Hooks {
   List<InodeId, InodeId, uint32_t> on_entry_added;
   /// The same for an entry that an unlink, rmdir or rename removed or replaced.
   List<InodeId, InodeId, uint32_t> on_entry_removed;
+  List<pb::Inode&> on_inode_created;  ///< Runs before the inode is stored.
   List<const pb::Inode&> on_inode_deleted;
   /// (file, offset, length): a write mapped staged bytes within that range.
   List<const pb::Inode&, uint64_t, uint64_t> on_bytes_staged;

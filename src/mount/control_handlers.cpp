@@ -63,6 +63,10 @@ Result<std::string> forward_operation(Request& request, const pb::ControlRequest
       operation.id == op::kSetPolicy.id && change.ParseFromString(call.body())) {
     return TRY(set_explicit_policy(meta, call.shard(), change, options)).SerializeAsString();
   }
+  if (pb::UnsetPolicyRequest change;
+      operation.id == op::kUnsetPolicy.id && change.ParseFromString(call.body())) {
+    return TRY(unset_explicit_policy(meta, call.shard(), change, options)).SerializeAsString();
+  }
   return meta.call_raw(operation, call.shard(), call.body(), options);
 }
 

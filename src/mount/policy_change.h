@@ -2,6 +2,7 @@
 
 #include "client/meta/meta_client.h"
 #include "proto/work.pb.h"
+#include "proto/work_store.pb.h"
 
 namespace exnode::mount {
 
@@ -10,5 +11,10 @@ namespace exnode::mount {
 Result<pb::Empty> set_explicit_policy(client::MetaClient& meta, ShardId shard,
                                       pb::SetPolicyRequest request,
                                       const client::CallOptions& options);
+
+/// Hands inodes back to the rules, with the same order. Returns those that stay explicit.
+Result<pb::InodeBatch> unset_explicit_policy(client::MetaClient& meta, ShardId shard,
+                                             pb::UnsetPolicyRequest request,
+                                             const client::CallOptions& options);
 
 }  // namespace exnode::mount

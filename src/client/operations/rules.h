@@ -26,7 +26,7 @@ inline constexpr Operation<pb::InodeBatch, pb::DirectoryNames> kGetDirectoryName
 inline constexpr Operation<pb::ApplyMovesRequest, pb::Empty> kApplyMoves{
     {363, "apply_moves", Kind::kIdempotentCommand, kInternal}};
 /// Withdraws the explicit choice of each inode. Returns those of other users, which keep theirs.
-inline constexpr Operation<pb::InodeBatch, pb::InodeBatch> kUnsetPolicy{
+inline constexpr Operation<pb::UnsetPolicyRequest, pb::InodeBatch> kUnsetPolicy{
     {364, "unset_policy", Kind::kCommand, kUser}};
 
 }  // namespace exnode::op

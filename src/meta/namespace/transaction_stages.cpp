@@ -272,6 +272,7 @@ class StageRunner {
     inode.set_ctime_ns(context_.time_ns);
     store_xattrs(context_.store, inode, std::move(*record_.mutable_inherited_xattrs()));
     record_.clear_inherited_xattrs();
+    for (const auto& hook : context_.hooks.on_inode_created) hook(context_, inode);
     insert_inode(context_, inode);
     return {};
   }

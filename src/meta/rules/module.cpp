@@ -9,23 +9,32 @@
 namespace exnode::meta {
 namespace {
 
-Result<pb::InodeBatch> unset_policy(CommandContext& context, const pb::InodeBatch& request) {
+Result<pb::InodeBatch> unset_policy(CommandContext& context,
+                                    const pb::UnsetPolicyRequest& request) {
   if (request.inodes_size() > op::kMaxUnsetCount) {
     return make_error(ErrorCode::kInvalidArgument, "got {} inodes; the limit is {}",
                       request.inodes_size(), op::kMaxUnsetCount);
   }
   pb::InodeBatch refused;
   const PolicyEditor editor(context);
+  const JobId last_job =
+      context.format_version >= 3 ? std::max(request.last_job(), editor.get_jobs().last_job()) : 0;
   for (const InodeId id : request.inodes()) {
     auto inode = find_inode(context.store, id);
-    if (!inode || !inode->is_policy_explicit()) continue;
-    if (!context.caller.can_access(inode->uid()) || !editor.check_caller_holds(*inode)) {
-      refused.add_inodes(id);
+    if (!inode) continue;
+    const bool is_permitted = context.caller.can_access(inode->uid());
+    if (inode->is_policy_explicit()) {
+      if (!is_permitted || !editor.check_caller_holds(*inode)) {
+        refused.add_inodes(id);
+        continue;
+      }
+      inode->set_is_policy_explicit(false);
+      inode->clear_rule_time_ns();
+      inode->clear_is_evicted();
+    } else if (!is_permitted || inode->last_job_before_policy() >= last_job) {
       continue;
     }
-    inode->set_is_policy_explicit(false);
-    inode->clear_rule_time_ns();
-    inode->clear_is_evicted();
+    inode->set_last_job_before_policy(std::max(inode->last_job_before_policy(), last_job));
     store_inode_policy(context, *inode);
   }
   return refused;

@@ -55,7 +55,7 @@ void JobRun::announce_end() {
 }
 
 void JobRun::advance(bool is_tick) {
-  if (is_tick && phase_ == Phase::kWave) add_parts();
+  if (phase_ == Phase::kWave) add_parts();  // No wave may end without a new shard.
   while (phase_ != Phase::kFinished && !is_change_pending_) {
     bool is_done = true;
     for (auto& [shard, part] : parts_) {

@@ -60,6 +60,7 @@ void register_jobs(Registry& registry) {
   registry.add_service<JobScanner, QueueChanged>();
   registry.hooks.on_entry_added.emplace_back(visit_added_entry);
   registry.hooks.on_entry_removed.emplace_back(log_removed_entry);
+  registry.hooks.on_inode_created.emplace_back(drop_unknown_stamp);
   registry.hooks.on_inode_deleted.emplace_back(preserve_directory_stamps);
 }
 

@@ -45,6 +45,12 @@ pb::JobTable load_shard_jobs(const Reader& store) {
   return store.load<pb::JobTable>(make_work_key(WorkTable::kShardJobs)).value_or(pb::JobTable());
 }
 
+void drop_unknown_stamp(CommandContext& context, pb::Inode& inode) {
+  const JobId job = get_stamp_job(inode);
+  if (context.format_version >= 3 && job != 0 && job > load_shard_jobs(context.store).last_job())
+    inode.set_stamp_job(0);
+}
+
 std::vector<pb::JobSpec> list_held_jobs(const pb::JobTable& table) {
   std::vector<pb::JobSpec> held_jobs;
   std::ranges::copy_if(table.jobs(), std::back_inserter(held_jobs), is_held);
@@ -122,7 +128,9 @@ void PolicyEditor::fail_superseded_job(JobId job, InodeId inode) {
 }
 
 void PolicyEditor::stamp_inode(const pb::JobSpec& job, pb::Inode& inode) {
-  if (context_.format_version >= 3) {
+  const bool was_unset_later = context_.format_version >= 3 && !inode.is_policy_explicit() &&
+                               inode.last_job_before_policy() >= job.id();
+  if (context_.format_version >= 3 && !was_unset_later) {
     inode.set_last_job_before_policy(std::max(get_last_job_before_policy(inode), job.id()));
   }
   // Joining an active job of the same policy costs the same however many have joined before.
@@ -133,7 +141,7 @@ void PolicyEditor::stamp_inode(const pb::JobSpec& job, pb::Inode& inode) {
     if (context_.format_version >= 3) store_inode_policy(context_, inode);
     return add_file_task(make_job_queue_id(job.id()), inode);
   }
-  inode.set_is_policy_explicit(true);
+  inode.set_is_policy_explicit(!was_unset_later);
   change_policy(inode, job.policy(), job.id(), make_job_queue_id(job.id()));
 }
 

@@ -11,6 +11,10 @@ JobId get_stamp_job(const pb::Inode& inode);
 /// Returns the shard's copy of the job table, reduced to the jobs that run on the shard.
 pb::JobTable load_shard_jobs(const Reader& store);
 
+/// Removes the inherited stamp of a new directory if its shard has not received that job. Such a
+/// shard does not visit the entries that are added, so the job has to scan the directory.
+void drop_unknown_stamp(CommandContext& context, pb::Inode& inode);
+
 /// Returns the jobs of `table`, active or ended, that an administrator has paused or limited.
 std::vector<pb::JobSpec> list_held_jobs(const pb::JobTable& table);
 

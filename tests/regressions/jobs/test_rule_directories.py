@@ -66,7 +66,8 @@ def test_other_lists_and_regular_expressions_are_refused(cluster):
         return result.returncode == 0
 
     foreign_patterns = ["*.h5 *.nc", "*.h5;*.nc", "*.h5:*.nc", "a|b", "run{1..9}", "/a /b", "/a,/b",
-                        "/a:/b", "^core", "h5$", r".*\.h5", "!*.h5", "*.!(h5)", "{," * 5000]
+                        "/a:/b", "^core", "h5$", r".*\.h5", "!*.h5", "*.!(h5)", "{," * 5000,
+                        "*.h5 ", "/a "]
     valid_patterns = ["report *.pdf", "* *", "a[|]b", r"a\|b", r"\!*", "[!a]*", ".*", "~$*",
                       "*(1).pdf", "*;1", "*,v", "/my data/*", "/{a}"]
     assert [pattern for pattern in foreign_patterns + valid_patterns

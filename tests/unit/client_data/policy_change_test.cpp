@@ -57,7 +57,7 @@ class PolicyChangeTest : public FileTest, public testing::WithParamInterface<uin
   }
 
   void change_by_rule(PolicyId policy) {
-    pb::InodeBatch request;
+    pb::UnsetPolicyRequest request;
     request.add_inodes(inode.id());
     cluster.call_as_root(op::kUnsetPolicy, request);
     cluster.update_map([&](pb::ClusterMap& map) {

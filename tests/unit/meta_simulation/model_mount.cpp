@@ -226,7 +226,7 @@ class ModelMount final : public ModelWriteBack {
     if (choice < 52) return move_into_job_tree(inode);
     if (choice < 75) return set_policy(inode);
     if (choice < 85) return set_rules();
-    pb::InodeBatch request;
+    pb::UnsetPolicyRequest request;
     request.add_inodes(inode);
     send_command(op::kUnsetPolicy, inode, request);
   }

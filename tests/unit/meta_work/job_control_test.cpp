@@ -40,7 +40,7 @@ class JobControlTest : public WorkTest {
     return shards_.call(op::kGetFileWork, 1, request, {.user = kUser}).value().state();
   }
   bool unset_policy(InodeId inode) {
-    pb::InodeBatch request;
+    pb::UnsetPolicyRequest request;
     request.add_inodes(inode);
     CHECK(shards_.call(op::kUnsetPolicy, get_shard(inode), request, {.user = kUser}));
     return !get_inode(inode).is_policy_explicit();

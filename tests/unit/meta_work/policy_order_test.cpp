@@ -50,7 +50,7 @@ TEST_F(PolicyOrderTest, NewFileInheritsOrderOfDirectoryPolicy) {
 TEST_F(PolicyOrderTest, UnsetPolicyDoesNotSupersedeJob) {
   const InodeId file = create_file(tree_, "file", 0);
   set_policy_after_first_job(file);
-  pb::InodeBatch request;
+  pb::UnsetPolicyRequest request;
   request.add_inodes(file);
   call(op::kUnsetPolicy, get_shard(file), request);
 

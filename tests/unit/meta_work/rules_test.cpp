@@ -82,7 +82,7 @@ TEST_F(RulesTest, OnlyTheOwnerUnsetsAnExplicitChoice) {
   const InodeId file = create_file(kRootInode, "file", 100, /*user=*/7);
   ASSERT_TRUE(set_policy(file, kArchive));
   apply_rules({make_rule(kCapacity)});
-  pb::InodeBatch request;
+  pb::UnsetPolicyRequest request;
   request.add_inodes(file);
   EXPECT_EQ(shards_.call(op::kUnsetPolicy, kRootShard, request, {.user = 8})->inodes_size(), 1);
   run_migrator_for(3s);
