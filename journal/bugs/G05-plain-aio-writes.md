@@ -8,11 +8,13 @@
 
 **Fix.** The mount reads the flags of the requests of `io_submit`, if there are at most 1,024.
 
-**Given up:** the error for `io_uring` and untraceable callers. `fuse_write_flags` omits `IOCB_APPEND`. An `io_uring`
-write arrives from a kernel worker after its submission entry was consumed, and the program may have reused that entry.
-So `test_append_flag_replaces_no_synced_record` and the expected failure send the same requests, and need opposite
-results. The error is the only answer that destroys nothing.
+**Second fix.** For `io_uring` and untraceable callers, the write is [saved before its reply](G09-append-after-truncation.md),
+so writes that follow each other succeed, and none is lost.
 
-**Test.** `tests/regressions/mappings/test_asynchronous_io.py`, with one expected failure.
+**Given up:** `EINTR`, without an effect, if the two calls overlap; `EIO` after the first MiB of a call. `fuse_write_flags`
+omits `IOCB_APPEND`, and an `io_uring` write arrives after its submission entry was consumed. So an append and a plain write
+send the same request, and need opposite results. In a trial, `io_uring` passed `EAGAIN` on instead of repeating the write.
+
+**Test.** `tests/regressions/mappings/test_asynchronous_io.py`; an expected failure in `test_undetermined_writes.py`.
 
 **Cost.** Two reads of the caller's memory for such a write (reasoned).

@@ -1,13 +1,25 @@
-# G9: an unrecognized `RWF_APPEND` leaves a hole after a truncation (open)
+# G9: an unrecognized `RWF_APPEND` left a hole after a truncation
 
 **Found by.** Reading the code for [XC5](XC05-append-after-loss.md), and then a test.
 
-**Symptom.** If another mount truncates the file before the commit, the bytes land at the old end, after zeros.
+**Symptom.** If another mount truncated the file before the commit, the bytes landed at the old end, after zeros.
 
 **Cause.** As in [G5](G05-plain-aio-writes.md), the request equals that of a plain write, for which that result is right.
 
-**Given up:** the shard refused such commits with `EIO`. An independent model-run retest then lost plain writes from
-containers and `io_uring` whenever another mount truncated a log, which is far more common. It was undone.
+**Fix.** Such a write is committed before its reply, so only a change during the call matters. From metadata version 3 on,
+the shard refuses it if the file ends before its offset. That is no lost write: the call gives `EINTR` without an effect.
+The mount first updates the kernel's size, so the repetition of either kind of write succeeds. Also corrected:
 
-**Test.** An expected failure, and `test_plain_ring_write_survives_a_truncation`, in
-`tests/regressions/mappings/test_asynchronous_io.py`.
+- The later requests of a long asynchronous call are refused with the first.
+- A write that returns after a truncation raises the kernel's size again, so that size is read back after the write.
+
+**Failed attempts.** A refusal at write-back lost plain writes whenever another mount truncated a log, and was undone.
+`EAGAIN` did not make `io_uring` repeat the write by itself.
+
+**Remaining.** By reasoning, an append still lands in a hole if the file is both truncated and extended past it during
+the call.
+
+**Test.** `tests/regressions/mappings/test_undetermined_writes.py` and `test_asynchronous_io.py`.
+
+**Cost.** One commit for each `io_uring` request at the end of a file (not measured). A plain write there can get `EINTR`
+during another mount's truncation.

@@ -11,9 +11,8 @@ flags counted as absent.
 append, its commit fails when it would replace bytes. That also refused plain AIO writes: see
 [G5](G05-plain-aio-writes.md).
 
-**Remaining.** Racing plain writes at the end through `io_uring`, or by untraceable callers, can get a false
-`EIO`. The first such write of a file counts as plain if the size changes while it is queued (reasoned). The
-condition needs format version 3.
+**Remaining.** The false error of G5. The condition needs format version 3. [YM2](YM02-append-overwrites.md) closed a
+further gap.
 
 **Test.** `tests/regressions/mappings/test_two_mounts.py`, `test_asynchronous_io.py`.
 

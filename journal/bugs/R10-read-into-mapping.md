@@ -22,7 +22,7 @@ at its pages, so that even records of 2,401 bytes were torn, and the coherence t
 **Given up:** `invalidate_complete_folio2` detaches a page whatever its pins, and no request marks the end of a
 transfer. So these remain: pins by another file system's `O_DIRECT`, AIO or RDMA, and reads by an
 untraceable caller, beside an `mmap`, a change of that page or a lapsed lease. The mount receives no request
-for such a pin or for `mmap` (`fuse_file_mmap`). Before format version 3, any remote commit drops all pages.
+for such a pin or for `mmap` (`fuse_file_mmap`).
 
 **Test.** `tests/regressions/mappings/test_shared_mappings.py`; `test_read_into_mapping_*` in
 `test_mapped_array.py`, with one expected failure.

@@ -9,13 +9,11 @@
 **Fix.** The mount clips a page at the size that it knows, and from format version 3 on the shard refuses a
 commit of pages beyond the end.
 
-**Second fix.** Before version 3, the mount fetches the record before it uploads pages, and clips them again before
-their commit.
+**Second fix.** Before version 3, page faults wait, as for [G6](G06-extents-before-version-3.md).
 
-**Given up:** before version 3, a truncation between that check and the commit's arrival. The released shard has no
-condition on a commit, and a later repair by the mount could remove another mount's extension.
+**Failed attempt.** The mount fetched the record and clipped the pages again before their commit. A truncation could still
+arrive between the two.
 
-**Test.** `tests/regressions/mappings/test_shared_mappings.py`; `PageWriteTest`; `test_forgotten_page_copies.py`, with one
-expected failure.
+**Test.** `tests/regressions/mappings/test_shared_mappings.py` and `test_mapping_during_upgrade.py`; `PageWriteTest`.
 
-**Cost.** Pages and other writes need separate commits, and before version 3 one more round trip (reasoned).
+**Cost.** Pages and other writes need separate commits (reasoned).

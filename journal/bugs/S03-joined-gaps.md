@@ -7,8 +7,8 @@ stores were gone.
 
 **Cause.** Unchanged gaps of under 8 bytes were committed without a condition.
 
-**Fix.** That joining is undone.
+**Fix.** That joining is undone. Since the fix for G6, no store is saved before version 3.
 
-**Test.** `tests/regressions/mappings/test_forgotten_page_copies.py`.
+**Test.** `tests/regressions/mappings/test_mapping_during_upgrade.py`.
 
-**Cost.** G6 is open again.
+**Cost.** See G6.

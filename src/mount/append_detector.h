@@ -23,7 +23,7 @@ class AppendDetector {
     kAtOffset,
     kAppend,
     /// The offset is the end of the file, and the flags are unknown. Both meanings have the same
-    /// result unless the write replaces bytes.
+    /// result unless the write replaces bytes or leaves a hole; see undetermined_writes.h.
     kUndetermined,
     /// Only the offset shows RWF_NOAPPEND, which justifies no overwrite.
     kUnsupported,

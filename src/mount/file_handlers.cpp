@@ -67,7 +67,8 @@ Result<pb::Inode> open_handle(Request& request, InodeId inode, fuse_file_info& i
   mount.access_times.add_handle(inode, file.updates_atime);
   info.direct_io = 1;
   info.keep_cache = 1;
-  mount.synchronizer.synchronize_inode(record, stop_token);
+  if (mount.synchronizer.synchronize_inode(record, stop_token) && access.can_write)
+    mount.synchronizer.expire_recent_sizes(inode, /*waits_for_lock=*/true);
   return record;
 }
 
@@ -210,14 +211,23 @@ Status write_directly(Request& request, InodeId inode, std::string_view bytes, o
                       const fuse_file_info& info) {
   auto& file = get_handle<OpenFile>(&info);
   const bool has_append_flag = info.flags & O_APPEND;
-  if (has_append_flag) wait_for_earlier_appends();
   using enum AppendDetector::Placement;
   const AppendDetector::Write write{request.caller.pid, inode, static_cast<uint64_t>(offset),
                                     bytes.size(), has_append_flag};
+  if (has_append_flag) {
+    wait_for_earlier_appends();
+  } else {
+    TRY(file.undetermined_writes.check_earlier_parts(request, write));
+  }
   const auto placement = file.appends.find_placement(write, request.mount.kernel_inodes);
   if (placement == kUnsupported) return make_posix_error(EOPNOTSUPP);
   const bool has_sync_flag = info.flags & O_DSYNC;
   auto flush_cause = find_flush_cause(request.mount, file, has_sync_flag);
+  client::RefusalFlag refusal_flag;
+  if (placement == kUndetermined) {
+    flush_cause = flush_cause.value_or(FlushCause::kPlainWrite);
+    refusal_flag = std::make_shared<std::atomic<bool>>();
+  }
   const auto write_record = [&](std::string_view record) -> Status {
     TRY(prepare_write(request, file));
     if (flush_cause) TRY(file.contents->check_waiter_limit());
@@ -226,16 +236,18 @@ Status write_directly(Request& request, InodeId inode, std::string_view bytes, o
                                   placement == kAppend ? INT64_MAX : offset + record.size()};
     TRY(change_bytes(request.mount, inode, *file.contents, range, [&] {
       if (placement == kAppend) return file.contents->append(record, stop_token);
-      return placement == kAtOffset ? file.contents->write(offset, record, stop_token)
-                                    : file.contents->write_exclusive(offset, record, stop_token);
+      return placement == kAtOffset
+                 ? file.contents->write(offset, record, stop_token)
+                 : file.contents->write_exclusive(offset, record, stop_token, refusal_flag);
     }));
     // In this order, a concurrent FLUSH either saves the bytes or is detected.
     detect_ring_registration(file, write, placement == kAppend);
-    flush_cause = find_flush_cause(request.mount, file, has_sync_flag);
+    if (!flush_cause) flush_cause = find_flush_cause(request.mount, file, has_sync_flag);
     return flush_cause ? flush_file(request, file, *flush_cause) : Status();
   };
   TRY(placement == kAppend ? file.append_joiner.append_part(write, bytes, write_record)
                            : write_record(bytes));
+  if (refusal_flag) TRY(file.undetermined_writes.finish_write(request, write, *refusal_flag));
   // Otherwise a concurrent reply could set this size, and later zero the rest of the last page.
   if (request.mount.pages.find_open_file(inode).value_or(PageCache::OpenFile()).last_fill > 0) {
     show_saved_size(request, inode);

@@ -143,9 +143,7 @@ bool writes_pages(const fuse_in_header& header) {
 }
 
 std::optional<RequestSequencer::Position> parse_append(const fuse_in_header& header) {
-  if (header.opcode != FUSE_WRITE || writes_pages(header) ||
-      (get_write(header).flags & O_APPEND) == 0)
-    return std::nullopt;
+  if (header.opcode != FUSE_WRITE || writes_pages(header)) return std::nullopt;
   return RequestSequencer::Position(header.nodeid, get_write(header).offset);
 }
 
@@ -167,7 +165,9 @@ void set_reply_deadline(TimePoint deadline) {
   if (!reply_deadline) reply_deadline = deadline;
 }
 
-void wait_for_earlier_appends() { append_sequencer.wait_for_predecessors(request_append.value()); }
+bool wait_for_earlier_appends() {
+  return append_sequencer.wait_for_predecessors(request_append.value());
+}
 
 void wait_for_earlier_page_writes() {
   page_write_sequencer.wait_for_predecessors(request_position);

@@ -29,9 +29,10 @@ bool is_query_request();
 /// `deadline`. Of several calls before one reply, the first counts.
 void set_reply_deadline(TimePoint deadline);
 
-/// Requires that this thread's request is an O_APPEND write. The kernel queues the requests of an
-/// asynchronous write all at once, and holds the inode's lock until they end.
-void wait_for_earlier_appends();
+/// Requires that this thread's request is a direct write. Waits for those at lower offsets, and
+/// returns whether there were any. The kernel queues the requests of an asynchronous append all at
+/// once, and holds the inode's lock until they end.
+bool wait_for_earlier_appends();
 /// Waits for the page writes to the inode of this thread's request that the kernel queued before
 /// it. Some kernels count a page as clean once its WRITE is queued, so that munmap does not wait.
 void wait_for_earlier_page_writes();

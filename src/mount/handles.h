@@ -17,6 +17,7 @@
 #include "mount/append_joiner.h"
 #include "mount/page_cache.h"
 #include "mount/shared_inode_list.h"
+#include "mount/undetermined_writes.h"
 
 namespace exnode::mount {
 
@@ -34,6 +35,7 @@ struct OpenFile final : Handle {
   SharedInodeList::Entry watchdog_entry;
   AppendDetector appends;
   AppendJoiner append_joiner;
+  UndeterminedWrites undetermined_writes;
   pid_t opening_thread = 0;
   bool updates_atime = false;
   std::atomic<bool> has_closed_descriptor = false;

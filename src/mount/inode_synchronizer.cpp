@@ -157,14 +157,19 @@ void InodeSynchronizer::drop_padding(InodeId inode, uint64_t size) {
   if (old_size < size && old_size % get_page_size() != 0) pages_.drop_pages(inode, old_size, 1);
 }
 
-void InodeSynchronizer::expire_recent_sizes(InodeId inode) {
+bool InodeSynchronizer::expire_recent_sizes(InodeId inode, bool waits_for_lock) {
   const auto change_count = kernel_inodes_.find_recent_change(inode);
-  if (!change_count) return;
-  std::packaged_task<void()> expire(
-      [this, inode, count = *change_count] { kernel_inodes_.expire_recent_sizes(inode, count); });
+  if (!change_count ||
+      pages_.find_open_file(inode).value_or(PageCache::OpenFile()).writer_count == 0)
+    return true;
+  const auto is_valid = std::make_shared<std::atomic<bool>>(true);
+  std::packaged_task<void()> expire([this, inode, is_valid, count = *change_count] {
+    *is_valid = kernel_inodes_.expire_recent_sizes(inode, count);
+  });
   const auto completion = expire.get_future();
   self_client_.wait_for_file_lock(inode, std::move(expire));
-  completion.wait_for(kMaxLockDelay);
+  if (waits_for_lock) completion.wait_for(kMaxLockDelay);
+  return *is_valid;
 }
 
 bool InodeSynchronizer::synchronize_attributes(const pb::Inode& saved_record,
@@ -177,16 +182,17 @@ bool InodeSynchronizer::synchronize_attributes(const pb::Inode& saved_record,
   const auto path = S_ISDIR(record.mode()) ? find_directory_path(record.id(), stop_token)
                                            : self_client_.get_index_path(record.id());
   if (!path) return true;
+  std::optional<struct stat> status;
   const auto probe = [&] {
     extend_size(record, stop_token);
-    return self_client_.walk_path(*path, stop_token).transform([](const struct stat& status) {
-      return KernelAttributes(status);
-    });
+    status = self_client_.walk_path(*path, stop_token);
+    return std::optional<KernelAttributes>(status);
   };
-  const bool is_applied = kernel_inodes_.refresh_attributes(
-      record.id(), attributes, record.version(), probe, waits_for_forced_reply);
-  if (is_applied) expire_recent_sizes(record.id());
-  return is_applied;
+  if (!kernel_inodes_.refresh_attributes(record.id(), attributes, record.version(), probe,
+                                         waits_for_forced_reply))
+    return false;
+  if (!status || expire_recent_sizes(record.id(), waits_for_forced_reply)) return true;
+  return synchronize_attributes(saved_record, stop_token, waits_for_forced_reply);
 }
 
 Status InodeSynchronizer::wait_for_valid_size(InodeId inode, const std::stop_token& stop_token) {

@@ -39,6 +39,10 @@ auto KernelInodes::access_state(InodeId inode, Function function) {
   return function(entry == stripe.inodes.end() ? unknown : entry->second);
 }
 
+std::span<const uint64_t> KernelInodes::State::list_recent_sizes() const {
+  return std::span(former_sizes).last(std::min<size_t>(recent_size_count, former_sizes.size()));
+}
+
 void KernelInodes::State::offer_size(uint64_t size, uint64_t size_version) {
   if (size_version < newest_version) return;
   if (size_version > newest_version) written_size = std::min(written_size, size);
@@ -46,15 +50,17 @@ void KernelInodes::State::offer_size(uint64_t size, uint64_t size_version) {
   newest_size = size;
 }
 
+void KernelInodes::State::add_former_size(uint64_t size) {
+  if (former_sizes.size() == kMaxFormerSizeCount) former_sizes.erase(former_sizes.begin());
+  former_sizes.push_back(size);
+  recent_size_count = std::min<size_t>(recent_size_count + 1, former_sizes.size());
+}
+
 void KernelInodes::State::set_attributes(const KernelAttributes& new_attributes,
                                          uint64_t new_version) {
   version = new_version;
-  if (attributes.size != new_attributes.size) {
-    if (former_sizes.size() == kMaxFormerSizeCount) former_sizes.erase(former_sizes.begin());
-    former_sizes.push_back(attributes.size);
-    if (recent_size_count)
-      recent_size_count = std::min<size_t>(*recent_size_count + 1, former_sizes.size());
-  }
+  if (attributes.size != new_attributes.size) add_former_size(attributes.size);
+  has_truncated_write |= has_unapplied_write && new_attributes.size < attributes.size;
   min_size = std::min(min_size, new_attributes.size);
   offer_size(new_attributes.size, version);
   if (std::exchange(attributes, new_attributes) == new_attributes) return;
@@ -191,9 +197,7 @@ void KernelInodes::record_smaller_size(InodeId inode, uint64_t end_offset) {
   access_state(inode, [&](State& state) {
     if (end_offset >= state.min_size) return;
     state.min_size = end_offset;
-    if (state.former_sizes.size() == kMaxFormerSizeCount)
-      state.former_sizes.erase(state.former_sizes.begin());
-    state.former_sizes.push_back(end_offset);
+    state.add_former_size(end_offset);
     ++state.change_count;
     state.is_certain = false;
   });
@@ -342,6 +346,8 @@ bool KernelInodes::refresh_attributes(InodeId inode, const KernelAttributes& att
     State& state = entry->second;
     state.is_certain = false;
     state.min_size = std::min(held_attributes->size, state.attributes.size);
+    if (held_attributes->size == state.attributes.size && state.version == state.newest_version)
+      state.written_size = std::min(state.written_size, state.attributes.size);
     has_old_size = held_attributes->size != state.attributes.size || state.version < version;
     // The last reply can come from a request that read its record before the change.
     if (*held_attributes != state.attributes || state.version < version) continue;
@@ -384,24 +390,41 @@ KernelInodes::Sizes KernelInodes::list_possible_sizes(InodeId inode) {
 
 bool KernelInodes::is_recent_size(InodeId inode, uint64_t offset) {
   return access_state(inode, [&](State& state) {
-    const size_t count =
-        std::min<size_t>(state.recent_size_count.value_or(0), state.former_sizes.size());
-    state.recent_size_count = count;
+    const auto sizes = state.list_recent_sizes();
+    state.has_unknown_flags = true;
     if (offset < state.written_size) return false;  // The kernel has ignored such a reply.
-    return offset == state.attributes.size ||
-           std::ranges::count(std::span(state.former_sizes).last(count), offset) > 0;
+    return offset == state.attributes.size || std::ranges::count(sizes, offset) > 0;
+  });
+}
+
+uint64_t KernelInodes::get_min_recent_size(InodeId inode) {
+  return access_state(inode, [](const State& state) {
+    uint64_t min_size = state.attributes.size;
+    for (const uint64_t size : state.list_recent_sizes()) min_size = std::min(min_size, size);
+    return min_size;
   });
 }
 
 std::optional<uint64_t> KernelInodes::find_recent_change(InodeId inode) {
   return access_state(inode, [](const State& state) {
-    return state.recent_size_count > 0 ? std::optional(state.change_count) : std::nullopt;
+    // Writers with known flags often hold the lock, and would delay each other's revocations.
+    const bool needs_expiry =
+        !state.list_recent_sizes().empty() && (state.has_unknown_flags || state.written_size == 0);
+    return needs_expiry ? std::optional(state.change_count) : std::nullopt;
   });
 }
 
-void KernelInodes::expire_recent_sizes(InodeId inode, uint64_t change_count) {
-  access_state(inode, [&](State& state) {
-    if (state.change_count == change_count) state.recent_size_count = 0;
+bool KernelInodes::expire_recent_sizes(InodeId inode, uint64_t change_count) {
+  return access_state(inode, [&](State& state) {
+    if (std::exchange(state.has_truncated_write, false)) {
+      ++state.change_count;
+      state.is_certain = false;
+      return false;
+    }
+    // Each later change has added at most one size.
+    if (state.recent_size_count > state.change_count - change_count)
+      state.recent_size_count = state.change_count - change_count;
+    return true;
   });
 }
 

@@ -9,6 +9,7 @@
 #include <functional>
 #include <mutex>
 #include <optional>
+#include <span>
 #include <thread>
 
 #include "common/clock.h"
@@ -115,13 +116,14 @@ class KernelInodes {
   /// Returns the sizes that the kernel may have held since the last write; the last is the latest.
   Sizes list_possible_sizes(InodeId inode);
   /// For a write whose flags are unknown. Returns whether `offset` is the kernel's size, or has
-  /// been since both the first such call and the last expire_recent_sizes.
+  /// been since the last expire_recent_sizes.
   bool is_recent_size(InodeId inode, uint64_t offset);
+  uint64_t get_min_recent_size(InodeId inode);
   /// Returns the argument for expire_recent_sizes, unless there is nothing to expire.
   std::optional<uint64_t> find_recent_change(InodeId inode);
   /// Call it once the kernel holds the size of that change, and the inode's lock has been free
-  /// since.
-  void expire_recent_sizes(InodeId inode, uint64_t change_count);
+  /// since. Returns false, and expires nothing, if the return of a write may have raised that size.
+  bool expire_recent_sizes(InodeId inode, uint64_t change_count);
 
   /// Records that the kernel may cache an ACL of the extended attributes `xattr_version`.
   void record_acl(InodeId inode, uint64_t xattr_version);
@@ -146,15 +148,19 @@ class KernelInodes {
     TimePoint forced_reply_time;
     Sizes former_sizes;  ///< Those that a write in progress may have read.
     std::optional<uint64_t> acl_version;
-    uint64_t acl_count = 0;  ///< The calls of record_acl.
-    std::optional<uint16_t>
-        recent_size_count;    ///< The suffix of `former_sizes` for is_recent_size.
-    uint8_t sweep_count = 0;  ///< Since the last reply; wraps around.
+    uint64_t acl_count = 0;          ///< The calls of record_acl.
+    uint16_t recent_size_count = 0;  ///< The suffix of `former_sizes` for is_recent_size.
+    bool has_unknown_flags = false;  ///< is_recent_size has been called.
+    uint8_t sweep_count = 0;         ///< Since the last reply; wraps around.
     bool is_certain = true;
     bool has_unapplied_resize = false;  ///< The last forced reply may not have been applied.
     CopyStage copy_stage = CopyStage::kNone;
     bool has_unapplied_write = false;  ///< The last one that raised the size may not have returned.
+    /// The size has fallen during such a write, which raises it again when it returns.
+    bool has_truncated_write = false;
 
+    std::span<const uint64_t> list_recent_sizes() const;
+    void add_former_size(uint64_t size);
     void offer_size(uint64_t size, uint64_t size_version);
     void set_attributes(const KernelAttributes& new_attributes, uint64_t new_version);
   };

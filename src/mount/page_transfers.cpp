@@ -1,10 +1,12 @@
 #include "mount/page_transfers.h"
 
 #include <absl/cleanup/cleanup.h>
+#include <spdlog/spdlog.h>
 #include <sys/syscall.h>
 
 #include <thread>
 
+#include "client/operations/data_changes.h"
 #include "mount/fuse_channel.h"
 #include "mount/page_digest.h"
 #include "mount/system_call.h"
@@ -31,6 +33,28 @@ bool is_forgotten(const MappedWriteFilter::Copy& copy) { return copy.bytes.empty
 bool is_splicing(pid_t thread) {
   const int64_t number = find_system_call(thread).value_or(SystemCall()).number;
   return number == SYS_sendfile || number == SYS_splice || number == SYS_copy_file_range;
+}
+
+/// Stores need conditional commits. The kernel sends no request for mmap or for a store, so only
+/// the fill of a page that may become dirty can wait for those.
+Status wait_for_conditional_commits(Request& request, InodeId inode, FileRange range) {
+  MountState& mount = request.mount;
+  for (bool is_first = true;
+       mount.pages.may_have_dirty_pages(inode) &&
+       mount.meta.get_cluster()->get_map().format_version() < op::kDataChangesFormatVersion;
+       is_first = false) {
+    if (is_first) {
+      spdlog::warn(
+          "the pages of inode {}, which has an O_RDWR handle, wait for format version {}; upgrade "
+          "every metadata node",
+          inode, op::kDataChangesFormatVersion);
+    }
+    if (request.get_stop_token().stop_requested())
+      return make_error(ErrorCode::kCancelled, "read cancelled");
+    mount.pages.run_repeatable_read(inode, range, 0s,
+                                    [] { std::this_thread::sleep_for(kMaxPollInterval); });
+  }
+  return {};
 }
 
 /// Another mount's change does not wait for a slow read, which is then repeated.
@@ -181,6 +205,7 @@ Result<BufferList> read_pages(Request& request, const OpenFile& file, FileRange 
   MountState& mount = request.mount;
   const InodeId inode = file.identity.inode;
   const std::stop_token stop_token = request.get_stop_token();
+  TRY(wait_for_conditional_commits(request, inode, range));
   options.fills_pages = true;
   BufferList bytes;
   uint64_t end = 0;

@@ -17,7 +17,7 @@ std::optional<RequestSequencer::Position> RequestSequencer::receive_request(
   return position;
 }
 
-void RequestSequencer::wait_for_predecessors(Position position) {
+bool RequestSequencer::wait_for_predecessors(Position position) {
   // A thread may have taken a predecessor from the queue without having registered it yet.
   for (size_t index = 0; index < receiver_counts_.size(); ++index) {
     while (receiver_counts_[index] != 0) {
@@ -26,9 +26,12 @@ void RequestSequencer::wait_for_predecessors(Position position) {
     }
   }
   std::unique_lock lock(mutex_);
-  finished_.wait(lock, [&] {
+  const auto is_first = [&] {
     return positions_.lower_bound({position.first, 0}) == positions_.lower_bound(position);
-  });
+  };
+  if (is_first()) return false;
+  finished_.wait(lock, is_first);
+  return true;
 }
 
 void RequestSequencer::finish_request(Position position) {

@@ -23,8 +23,9 @@ class RequestSequencer {
   /// Calls `receive`, which takes at most one request from the kernel's queue without blocking, and
   /// returns its position if it has one. That must then be passed to finish_request.
   std::optional<Position> receive_request(absl::FunctionRef<std::optional<Position>()> receive);
-  /// Waits until the requests that the kernel queued before `position` have finished.
-  void wait_for_predecessors(Position position);
+  /// Waits until the requests that the kernel queued before `position` have finished. Returns false
+  /// if they already had.
+  bool wait_for_predecessors(Position position);
   void finish_request(Position position);
 
  private:

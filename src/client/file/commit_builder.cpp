@@ -19,15 +19,13 @@ bool CommitBuilder::try_add_batch(const WriteBatch& batch, const Upload& upload)
   }
   const CommitConditions& conditions = batch.get_conditions();
   // A conflict must identify its batch.
-  if (!extents_.empty() && (conditions.keeps_size || conditions_.keeps_size())) return false;
+  if (!extents_.empty() && (conditions.keeps_size || conditions_.keeps_size() ||
+                            batch.is_exclusive() || conditions_.is_exclusive()))
+    return false;
   conditions_.set_keeps_size(conditions.keeps_size);
   if (conditions.base_data_version)
     conditions_.set_base_data_version(*conditions.base_data_version);
-  if (const auto [begin, end] = conditions.exclusive_range; begin < end) {
-    pb::ByteRange& range = *conditions_.add_exclusive_ranges();
-    range.set_begin(begin);
-    range.set_end(end);
-  }
+  conditions_.set_is_exclusive(batch.is_exclusive());
   is_append_ = batch.is_append();
   mtime_ns_ = batch.get_mtime_ns();
 

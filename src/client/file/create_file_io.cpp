@@ -55,8 +55,8 @@ class OpenFile final : public FileHandle {
   void record_lost_stores(FileRange range, Error cause) override {
     writer_->record_lost_stores(range, std::move(cause));
   }
-  Status write_exclusive(uint64_t offset, std::string_view bytes,
-                         std::stop_token stop_token) override {
+  Status write_exclusive(uint64_t offset, std::string_view bytes, std::stop_token stop_token,
+                         const RefusalFlag& refusal_flag) override {
     // The kernel's size, which may be the origin of `offset`, includes pending losses.
     pb::Inode record;
     record.set_id(writer_->get_inode());
@@ -67,7 +67,7 @@ class OpenFile final : public FileHandle {
                         "a write that may have RWF_APPEND follows the lost bytes before offset {}",
                         offset);
     }
-    return write_bytes(offset, bytes, stop_token, /*is_exclusive=*/true);
+    return write_bytes(offset, bytes, stop_token, refusal_flag);
   }
   Result<pb::Inode> resize(const pb::ResizeRequest& request, std::stop_token stop_token) override {
     return writer_->resize(request, stop_token);
@@ -122,11 +122,11 @@ class OpenFile final : public FileHandle {
 
  private:
   Status write_bytes(std::optional<uint64_t> offset, std::string_view bytes,
-                     const std::stop_token& stop_token, bool is_exclusive = false) {
+                     const std::stop_token& stop_token, const RefusalFlag& refusal_flag = {}) {
     TRY(deliver_status(writer_->get_losses().check_file(exposure_.get_initial_count())));
     TRY(writer_->check_waiter_limit(/*needs_only_memory=*/true));
     has_written_.store(true, std::memory_order_relaxed);
-    return writer_->write(offset, bytes, stop_token, is_exclusive);
+    return writer_->write(offset, bytes, stop_token, refusal_flag);
   }
 
   /// Returns `status`, which the application is about to receive.

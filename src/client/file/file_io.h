@@ -88,9 +88,11 @@ class FileHandle {
                               const PageBase& base) = 0;
   /// Counts the stores in the pages of `range` as a lost write.
   virtual void record_lost_stores(FileRange range, Error cause) = 0;
-  /// As write, but the bytes are lost, with EIO, if the file has others there at their commit.
+  /// As write, unless at its commit the file has bytes in that range or ends before `offset`. It
+  /// then has no effect, is no loss, and sets `refusal_flag`, which the caller must check after a
+  /// flush.
   virtual Status write_exclusive(uint64_t offset, std::string_view bytes,
-                                 std::stop_token stop_token) = 0;
+                                 std::stop_token stop_token, const RefusalFlag& refusal_flag) = 0;
   /// As FileIo::resize.
   virtual Result<pb::Inode> resize(const pb::ResizeRequest& request,
                                    std::stop_token stop_token) = 0;

@@ -51,7 +51,7 @@ std::vector<std::shared_ptr<FileWriter>> FileWriter::list_predecessors() const {
 }
 
 Status FileWriter::write(std::optional<uint64_t> offset, std::string_view bytes,
-                         const std::stop_token& stop_token, bool is_exclusive) {
+                         const std::stop_token& stop_token, const RefusalFlag& refusal_flag) {
   if (offset.value_or(0) > kMaxFileSize - bytes.size()) return make_posix_error(EFBIG);
   if (bytes.empty()) return {};
   Buffer copy = bytes.size() >= WriteBatch::kMinSeparateSize ? Buffer::copy_from(bytes) : Buffer();
@@ -59,7 +59,7 @@ Status FileWriter::write(std::optional<uint64_t> offset, std::string_view bytes,
   Lock lock(mutex_);
   TRY(wait_for_memory(lock, stop_token));
   if (!std::exchange(is_registered_, true)) context_.scheduler.add_file(shared_from_this());
-  state_.add_write(offset, bytes, std::move(copy), get_time(), is_exclusive);
+  state_.add_write(offset, bytes, std::move(copy), get_time(), refusal_flag);
   update_charge();
   schedule_upload();
   return {};

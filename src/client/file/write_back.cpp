@@ -30,7 +30,7 @@ constexpr Duration kMaxDisconnectionDelay = 8s;
 constexpr uint64_t kMaxConflictBytes = 16 * kKiB;
 
 uint64_t get_size_after(const WriteBatch& batch, uint64_t size) {
-  if (batch.get_conditions().keeps_size) return size;
+  if (batch.get_conditions().keeps_size || batch.is_exclusive()) return size;
   const ByteMap& bytes = batch.get_bytes();
   return batch.is_append() ? size + bytes.get_byte_count() : std::max(size, bytes.get_end());
 }
@@ -54,6 +54,7 @@ WriteBatch& WriteBack::prepare_batch(bool is_append, const CommitConditions& con
   if (open_batch_) {
     const CommitConditions& current = open_batch_->get_conditions();
     if (open_batch_->is_append() != is_append || current.keeps_size != conditions.keeps_size ||
+        current.refusal_flag != conditions.refusal_flag ||
         current.base_data_version.has_value() != conditions.base_data_version.has_value()) {
       close_batch();
     }
@@ -74,7 +75,7 @@ WriteBatch& WriteBack::prepare_batch(bool is_append, const CommitConditions& con
 void WriteBack::add_page(uint64_t offset, std::string_view bytes, const PageBase& base, Time now) {
   bytes = bytes.substr(0, std::max(get_unsaved_size(), offset) - offset);
   if (base.bytes.get_view().starts_with(bytes)) return;
-  if (base.data_version && supports_conditions()) {
+  if (base.data_version) {
     const std::optional version = skip_own_changes(*base.data_version);
     WriteBatch& batch = prepare_batch(false, {true, version}, now.monotonic);
     auto& batch_version = batch.get_conditions().base_data_version;
@@ -91,17 +92,8 @@ void WriteBack::add_page(uint64_t offset, std::string_view bytes, const PageBase
 }
 
 void WriteBack::add_write(std::optional<uint64_t> offset, std::string_view bytes, Buffer copy,
-                          Time now, bool is_exclusive) {
-  if (is_exclusive && open_batch_) {
-    const auto [begin, end] = open_batch_->get_conditions().exclusive_range;
-    if (begin < end && end != offset) close_batch();
-  }
-  FileRange& exclusive_range =
-      prepare_batch(!offset, {}, now.monotonic).get_conditions().exclusive_range;
-  if (is_exclusive && offset) {
-    if (exclusive_range.begin == exclusive_range.end) exclusive_range.begin = *offset;
-    exclusive_range.end = *offset + bytes.size();
-  }
+                          Time now, const RefusalFlag& refusal_flag) {
+  prepare_batch(!offset, {.refusal_flag = refusal_flag}, now.monotonic);
   const uint64_t position = offset.value_or(open_batch_->get_bytes().get_byte_count());
   if (copy.empty()) {
     open_batch_->add_bytes(position, bytes, now.wall_ns);
@@ -190,7 +182,7 @@ std::optional<WriteBack::UploadTask> WriteBack::start_upload(TimePoint now) {
   UploadTask task{&*batch, &batch->writes->get_bytes(), stream_index, get_owner()};
   task.is_over_quota = batch->quota_error.has_value();
   // Only the first attempt relies on the hint, so a stale one costs one upload and loses nothing.
-  if (!batch->policy && !needs_size_check(*batch)) task.policy = batch->policy = record_.policy();
+  if (!batch->policy) task.policy = batch->policy = record_.policy();
   return task;
 }
 
@@ -242,20 +234,7 @@ void WriteBack::handle_upload_failure(ClosedBatch& batch, const Error& error, Ti
   }
 }
 
-bool WriteBack::needs_size_check(const ClosedBatch& batch) const {
-  return batch.writes->get_conditions().keeps_size && !supports_conditions();
-}
-
 std::optional<WriteBack::CommitTask> WriteBack::start_commit() {
-  while (!is_mutating_ && !closed_batches_.empty()) {
-    ClosedBatch& batch = closed_batches_.front();
-    if (batch.stage != Stage::kUploaded || !needs_size_check(batch) ||
-        batch.writes->get_bytes().get_end() <= record_.size())
-      break;
-    batch.stage = Stage::kQueued;
-    batch.upload = {};
-    handle_page_conflict(batch);
-  }
   if (is_mutating_ || closed_batches_.empty() ||
       closed_batches_.front().stage != Stage::kUploaded) {
     return std::nullopt;
@@ -317,6 +296,10 @@ void WriteBack::handle_commit_failure(ClosedBatch& batch, const Error& error, Ef
   Upload upload = std::exchange(batch.upload, {});
   // After the first, each such refusal proves another change of policy, so they have no limit.
   if (error.code == ErrorCode::kPolicyChanged) return;
+  if (error.posix_errno == EAGAIN && batch.writes->is_exclusive()) {
+    *batch.writes->get_conditions().refusal_flag = true;
+    return remove_batch(batch);
+  }
   const uint64_t byte_count = batch.writes->get_bytes().get_byte_count();
   if (error.code == ErrorCode::kReservationClosed) {
     effects.refused_uploads.push_back(std::move(upload));
@@ -359,6 +342,10 @@ WriteBack::ClosedBatch& WriteBack::insert_batch(ClosedBatch& batch,
       {std::move(writes), batch.sequence, batch.explicit_mtime_ns, batch.seen_version});
 }
 
+void WriteBack::remove_batch(const ClosedBatch& batch) {
+  closed_batches_.erase(std::ranges::find(closed_batches_, batch.writes, &ClosedBatch::writes));
+}
+
 void WriteBack::handle_page_conflict(ClosedBatch& batch) {
   WriteBatch& writes = *batch.writes;
   // The next upload fetches the record, so a second conflict finds the size of a truncation.
@@ -376,8 +363,7 @@ void WriteBack::handle_page_conflict(ClosedBatch& batch) {
 
 void WriteBack::limit_piece_count(ClosedBatch& batch) {
   if (batch.writes->get_bytes().get_byte_count() == 0) {
-    closed_batches_.erase(std::ranges::find(closed_batches_, batch.writes, &ClosedBatch::writes));
-    return;
+    return remove_batch(batch);
   }
   for (ClosedBatch* part = &batch;
        part->writes->get_bytes().get_pieces().size() > kMaxBatchPieces;) {
@@ -428,7 +414,7 @@ void WriteBack::drop_batch(ClosedBatch& batch, Error cause, Effects& effects) {
     if (bytes.get_end() > loss.saved_size)
       loss.ranges.push_back({loss.saved_size, bytes.get_end()});
   }
-  closed_batches_.erase(std::ranges::find(closed_batches_, batch.writes, &ClosedBatch::writes));
+  remove_batch(batch);
   // Later appends now land at lower offsets.
   if (loss.is_append || get_unsaved_size() < loss.unsaved_size) {
     loss.ranges.push_back({loss.saved_size, loss.unsaved_size});
@@ -464,6 +450,7 @@ void WriteBack::overlay_attributes(pb::Inode& record) {
   merge_record(record);
   const uint64_t saved_size = record.size();
   const auto add_batch = [&](const WriteBatch& batch, uint64_t seen_version, uint64_t new_size) {
+    if (batch.is_exclusive()) return;
     record.set_size(new_size);
     record.set_mapped_bytes(
         std::min(new_size, record.mapped_bytes() + batch.get_bytes().get_byte_count()));
@@ -502,9 +489,10 @@ DirtySnapshot WriteBack::take_snapshot(FileRange range) const {
         std::min(snapshot.pending_data_version.value_or(version), version);
   };
   const auto add_batch = [&](const WriteBatch& batch) {
-    snapshot.has_appends |= batch.is_append();
+    snapshot.has_appends |= batch.is_append() || batch.is_exclusive();
     if (batch.is_append()) return;
     snapshot.bytes.copy_range(batch.get_bytes(), range);
+    if (batch.is_exclusive()) return limit_version(0);
     if (const auto version = batch.get_conditions().base_data_version) limit_version(*version);
     if (batch.get_conditions().keeps_size) return;
     snapshot.end_offset = std::max(snapshot.end_offset, batch.get_bytes().get_end());

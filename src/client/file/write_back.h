@@ -18,10 +18,12 @@ namespace exnode::client {
 /// This client's uncommitted writes within a range, at one instant.
 struct DirtySnapshot {
   ByteMap bytes;
-  uint64_t end_offset = 0;   ///< Of all positioned writes, also outside the range.
-  bool has_appends = false;  ///< Their offsets are unknown, so `bytes` omits them.
+  uint64_t end_offset = 0;  ///< Of all positioned writes, also outside the range.
+  /// Their offsets are unknown, so `bytes` omits them. An exclusive write also sets this.
+  bool has_appends = false;
   /// If `bytes` includes a commit in flight: the data version that it yields without other writers.
   /// If it includes whole pages: at most the data version of their unchanged bytes.
+  /// If it includes an exclusive write, which the shard may refuse: 0.
   std::optional<uint64_t> pending_data_version;
 };
 
@@ -76,9 +78,9 @@ class WriteBack {
   WriteBack(InodeId inode, Environment& environment) : inode_(inode), environment_(environment) {}
 
   /// Appends if `offset` is absent. `copy` is empty, or holds `bytes` and is used in their place.
-  /// The commit of an `is_exclusive` write fails if the file has bytes there by then.
+  /// `refusal_flag` makes the write exclusive; see FileHandle::write_exclusive.
   void add_write(std::optional<uint64_t> offset, std::string_view bytes, Buffer copy, Time now,
-                 bool is_exclusive = false);
+                 const RefusalFlag& refusal_flag = {});
   /// Adds the stores in a page of a mapping, up to the file's size. With a data version in `base`,
   /// it commits the whole page, which needs fewer extents, unless another client has changed it.
   void add_page(uint64_t offset, std::string_view bytes, const PageBase& base, Time now);
@@ -188,14 +190,13 @@ class WriteBack {
   ClosedBatch& split_batch(ClosedBatch& batch, uint64_t length);
   /// Adds `writes`, which were split from `batch`, as its successor. Returns that.
   ClosedBatch& insert_batch(ClosedBatch& batch, std::unique_ptr<WriteBatch> writes);
+  void remove_batch(const ClosedBatch& batch);
   /// Removes `batch` if it is empty, and splits it if it has too many pieces for one commit.
   void limit_piece_count(ClosedBatch& batch);
   /// Returns the open batch, after replacing it if it is of another kind.
   WriteBatch& prepare_batch(bool is_append, const CommitConditions& conditions, TimePoint now);
   void close_full_batch(TimePoint now);
   bool supports_conditions() const;
-  /// Returns whether `batch` has pages that the shard would let undo a truncation.
-  bool needs_size_check(const ClosedBatch& batch) const;
   void record_own_change(const pb::Inode& record);
   /// Returns the file's size once all batches have committed.
   uint64_t get_unsaved_size() const;

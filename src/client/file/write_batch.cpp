@@ -64,9 +64,6 @@ std::unique_ptr<WriteBatch> WriteBatch::split_after(uint64_t length) {
     range.end = std::min(range.end, split_offset);
   }
   std::erase_if(write_ranges_, [](FileRange range) { return range.begin >= range.end; });
-  FileRange& exclusive_range = conditions_.exclusive_range;
-  exclusive_range.end = tail->conditions_.exclusive_range.begin =
-      std::clamp(split_offset, exclusive_range.begin, exclusive_range.end);
   run_length_ = 0;
   return tail;
 }

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <atomic>
 #include <memory>
 #include <optional>
 #include <span>
@@ -9,11 +10,14 @@
 
 namespace exnode::client {
 
+/// Becomes true if the shard refuses the write; see FileHandle::write_exclusive.
+using RefusalFlag = std::shared_ptr<std::atomic<bool>>;
+
 /// What the shard checks before it commits a batch; see CommitWriteRequest.
 struct CommitConditions {
   bool keeps_size = false;
   std::optional<uint64_t> base_data_version;
-  FileRange exclusive_range;
+  RefusalFlag refusal_flag;  ///< Set for an exclusive write, which has a batch of its own.
 };
 
 /// What a page of a mapping held before its stores.
@@ -54,6 +58,7 @@ class WriteBatch {
   const CommitConditions& get_conditions() const { return conditions_; }
   const ByteMap& get_bytes() const { return bytes_; }
   bool is_append() const { return is_append_; }
+  bool is_exclusive() const { return conditions_.refusal_flag != nullptr; }
   /// Returns true if the last write ended at the highest offset.
   bool is_sequential() const { return last_write_end_ == bytes_.get_end(); }
   uint64_t get_memory_bytes() const { return memory_bytes_; }

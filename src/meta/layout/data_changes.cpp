@@ -119,21 +119,16 @@ Status check_commit_conditions(CommandContext& context, const pb::Inode& inode,
     return make_error(ErrorCode::kConflict, "inode {} has changed since data version {}",
                       inode.id(), request.base_data_version());
   }
-  std::optional<uint64_t> replaced_offset;
-  for (const pb::ByteRange& range : request.exclusive_ranges()) {
-    for (const Extent& extent : find_overlaps(extents, range.begin(), range.end())) {
-      const Extent part = extent.clip(range.begin(), range.end());
-      scan_extents(context.store, inode.id(), part.offset, part.get_end(), [&](const Extent& old) {
-        replaced_offset = std::max(old.offset, part.offset);
-        return false;
-      });
-    }
-  }
-  if (!replaced_offset) return {};
+  if (!request.is_exclusive() || extents.empty()) return {};
+  const uint64_t offset = extents.front().offset;
+  bool is_refused = offset > inode.size();
+  scan_extents(context.store, inode.id(), offset, extents.back().get_end(), [&](const Extent&) {
+    is_refused = true;
+    return false;
+  });
+  if (!is_refused) return {};
   return make_posix_error(
-      EIO, fmt::format(
-               "a write that may have RWF_APPEND would replace the bytes at offset {} of inode {}",
-               *replaced_offset, inode.id()));
+      EAGAIN, fmt::format("offset {} is no longer the end of inode {}", offset, inode.id()));
 }
 
 void register_data_changes(Registry& registry) {

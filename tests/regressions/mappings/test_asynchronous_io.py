@@ -2,6 +2,7 @@
 
 import ctypes
 import errno
+import functools
 import mmap
 import os
 import signal
@@ -139,10 +140,18 @@ def test_close_saves_bytes(cluster, file_index):
     assert len((cluster.mounts[0] / "file").read_bytes()) == FILE_SIZE
 
 
+@functools.cache
+def get_ring(_process_id):
+    return Ring(8)
+
+
 def write_through_ring(descriptor, content, flags, offset=0):
+    """Repeats the write after EINTR, as os.write does."""
     buffer = ctypes.create_string_buffer(content)
-    return Ring(8).run_batch(make_submission(OP_WRITE, descriptor, buffer, len(content), offset,
-                                             operation_flags=flags))[0]
+    submission = make_submission(OP_WRITE, descriptor, buffer, len(content), offset, flags)
+    while (result := get_ring(os.getpid()).run_batch(submission)[0]) == -errno.EINTR:
+        pass
+    return result
 
 
 def test_append_flag_replaces_no_synced_record(cluster):
@@ -175,14 +184,13 @@ def test_plain_aio_writes_at_the_end_may_overlap(cluster):
     assert [capture_error(os.fsync, descriptor) for descriptor in descriptors] == [None, None]
 
 
-@pytest.mark.xfail(reason="G5: the flags of an io_uring write are unknown", strict=True)
 def test_plain_ring_writes_at_the_end_may_overlap(cluster):
     cluster.create(make_depot_option(4), mount_count=2)
     for index in range(5):
         descriptors = [os.open(mount / f"file{index}", os.O_WRONLY | os.O_CREAT)
                        for mount in cluster.mounts]
         for descriptor in descriptors:
-            write_through_ring(descriptor, b"header", 0)
+            assert write_through_ring(descriptor, b"header", 0) == 6
         assert [capture_error(os.fsync, descriptor) for descriptor in descriptors] == [None, None]
 
 
@@ -222,7 +230,6 @@ def test_append_flag_leaves_no_hole_after_a_loss(cluster):
     assert (result, path.read_bytes()) in [(4, b"headerAAAA"), (-errno.EIO, b"header")]
 
 
-@pytest.mark.xfail(reason="G9: the flags of an io_uring write are unknown", strict=False)
 def test_append_flag_leaves_no_hole_after_a_truncation(cluster):
     cluster.create(make_depot_option(4), mount_count=2)
     paths = [mount / "file" for mount in cluster.mounts]

@@ -1,26 +1,19 @@
-"""Stores in pages whose copies the mount has forgotten, and metadata nodes without version 3."""
+"""Stores in pages whose copies the mount has forgotten."""
 
 import fcntl
 import mmap
-import multiprocessing
 import os
-import time
 
 import pytest
 
-from harness.cluster import get_released_program
-from support import MIB, capture_error, make_depot_option, run_workers
+from support import MIB, capture_error, make_depot_option
 
 PAGE_SIZE, FILE_SIZE = mmap.PAGESIZE, 48 * MIB
 
 
-def open_shared_file(cluster, has_old_servers=False, has_spill_file=False):
+def open_shared_file(cluster, has_spill_file=False):
     """Returns a descriptor of one file on each of two mounts, which keep 16 MiB of copies."""
-    binary = cluster.binary
-    if has_old_servers:
-        cluster.binary = get_released_program(2)
     cluster.create("--no-throttle", make_depot_option(ssd=4), mount_count=2)
-    cluster.binary = binary
     os.environ["TMPDIR"] = str(cluster.directory / ("" if has_spill_file else "absent"))
     for name in "mount0", "mount1":
         cluster.stop_processes(name)
@@ -102,8 +95,8 @@ def test_small_mapping_keeps_its_copies(cluster):
     assert first[:] == b"ABAB"
 
 
-def test_stores_need_no_list_of_changes(cluster):
-    first, second = open_shared_file(cluster, has_old_servers=True)
+def test_stores_survive_a_remote_extension(cluster):
+    first, second = open_shared_file(cluster)
     mapping = mmap.mmap(first, 0)
     mapping[:MIB] = b"S" * MIB
     forget_first_copies(mapping)
@@ -111,29 +104,6 @@ def test_stores_need_no_list_of_changes(cluster):
     os.fsync(second)
     mapping.flush()
     assert os.pread(second, MIB, 0).count(b"S") == MIB
-
-
-@pytest.mark.xfail(reason="G6: whole pages need the conditions of version 3", strict=True)
-def test_counters_take_few_extents_before_version_3(cluster):
-    mapping = mmap.mmap(open_shared_file(cluster, has_old_servers=True)[0], MIB)
-    mapping[:] = b"\1\0\0\0\0\0\0\0" * (MIB // 8)
-    mapping.flush()
-    assert len(cluster.query_json("show", "file")["extents"]) <= 3 * MIB // PAGE_SIZE
-
-
-def test_interleaved_elements_are_saved_before_version_3(cluster):
-    descriptors, size, round_count = open_shared_file(cluster, has_old_servers=True), 65536, 5
-    barrier = multiprocessing.Barrier(2)
-
-    def store_elements(rank):
-        mapping = mmap.mmap(descriptors[rank], round_count * size)
-        for offset in range(0, len(mapping), size):
-            mapping[offset + 4 * rank:offset + size:8] = b"S" * (size // 8)
-            barrier.wait(60)
-            mapping.flush()
-
-    run_workers(store_elements, 2)
-    assert os.pread(descriptors[0], round_count * size, 0).count(b"S") == round_count * size // 4
 
 
 @pytest.mark.parametrize("truncating_mount", [0, 1])
@@ -147,36 +117,3 @@ def test_truncation_keeps_the_stores_before_it(cluster, truncating_mount):
     os.ftruncate(descriptors[truncating_mount], 200)
     os.fsync(descriptors[0])
     assert os.pread(descriptors[1], PAGE_SIZE, 0) == b"o" * 100 + b"S" * 100
-
-
-def test_page_does_not_undo_a_truncation_before_version_3(cluster):
-    first, second = open_shared_file(cluster, has_old_servers=True)
-    mapping = mmap.mmap(first, 0)
-    mapping[-1] = 1
-    os.pread(first, 1, FILE_SIZE - 1)  # Writes the page back.
-    os.ftruncate(second, 0)
-    os.fsync(first)
-    assert os.fstat(second).st_size == 0
-
-
-@pytest.mark.xfail(reason="R19: before version 3, a commit in flight can extend", strict=False)
-def test_concurrent_commit_does_not_undo_a_truncation_before_version_3(cluster):
-    descriptors = open_shared_file(cluster, has_old_servers=True)
-    barrier = multiprocessing.Barrier(2)
-
-    def list_sizes(rank):
-        mapping, sizes = mmap.mmap(descriptors[rank], PAGE_SIZE), []
-        for step in range(1, 100):
-            if rank == 0:
-                os.ftruncate(descriptors[0], PAGE_SIZE)
-                mapping[0] = step
-                os.pread(descriptors[0], 1, 0)  # Writes the page back.
-            barrier.wait(60)
-            time.sleep(rank * step / 50_000)
-            os.ftruncate(descriptors[1], 0) if rank else os.fsync(descriptors[0])
-            barrier.wait(60)
-            sizes.append(os.fstat(descriptors[rank]).st_size)
-            barrier.wait(60)
-        return sizes
-
-    assert not any(run_workers(list_sizes, 2)[1])

@@ -2,6 +2,7 @@
 
 import concurrent.futures
 import ctypes
+import functools
 import mmap
 import os
 import struct
@@ -50,9 +51,15 @@ def read_memory(address, length):
         return os.pread(copy.fileno(), length, 0) if is_copied else None
 
 
-def read_with_aio(descriptor, offset, _):
+@functools.cache
+def get_aio_context(_process_id):
     context = ctypes.c_ulong()
     check_precondition(libc.syscall(SYS_IO_SETUP, 1, ctypes.byref(context)) == 0, "io_setup failed")
+    return context
+
+
+def read_with_aio(descriptor, offset, _):
+    context = get_aio_context(os.getpid())
     buffer = mmap.mmap(-1, PAGE_SIZE)
     control_block = ctypes.create_string_buffer(struct.pack(
         "16xH2xIQQq16x", IOCB_CMD_PREAD, descriptor,

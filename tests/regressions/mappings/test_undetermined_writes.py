@@ -1,0 +1,139 @@
+"""Writes at the end of a file whose flags the mount cannot read, while another mount moves it."""
+
+import ctypes
+import fcntl
+import itertools
+import os
+import signal
+import time
+
+import pytest
+
+from mappings.test_asynchronous_io import OP_WRITE, Ring, make_submission, write_through_ring
+from mappings.test_untraceable_callers import create_contained_file
+from support import MIB, capture_error, run_command, run_workers, start_workers
+
+CALLERS = ["ring", "direct_ring", "untraceable"]
+RECORD_SIZE = 8
+
+
+def open_writer(cluster, caller):
+    """Returns write(content, flags, offset) for an empty file, and its path on another mount."""
+    paths = [cluster.directory / "mnt1/file", create_contained_file(cluster, 1 << 40)]
+    if caller == "untraceable":
+        paths.reverse()
+    os.truncate(paths[0], 0)
+    descriptor = os.open(paths[0], os.O_WRONLY | (os.O_DIRECT if caller == "direct_ring" else 0))
+
+    def write_record(content, flags=0, offset=0):
+        if caller == "untraceable":
+            result = os.pwritev(descriptor, [content], offset, flags)
+        else:
+            result = write_through_ring(descriptor, content, flags, offset)
+        assert result == len(content), f"{result=}"
+        os.fsync(descriptor)
+        return result
+
+    return write_record, paths[1]
+
+
+def count_for_seconds(seconds):
+    deadline = time.monotonic() + seconds
+    return itertools.takewhile(lambda _: time.monotonic() < deadline, itertools.count())
+
+
+@pytest.mark.parametrize("caller", CALLERS)
+def test_appends_beside_truncations_leave_no_hole(cluster, caller):
+    write_record, other_path = open_writer(cluster, caller)
+    wait_for_appends = start_workers(lambda _: sum(
+        write_record(b"A" * RECORD_SIZE, os.RWF_APPEND) for _ in count_for_seconds(5)), 1)
+    descriptor = os.open(other_path, os.O_RDWR)
+    for step in count_for_seconds(5):
+        os.ftruncate(descriptor, 0)
+        time.sleep(step % 20 / 1000)
+        assert 0 not in os.pread(descriptor, MIB, 0), f"{step=}"
+    assert wait_for_appends()[0] > 0
+
+
+@pytest.mark.parametrize("caller", CALLERS)
+def test_concurrent_appends_are_saved_once(cluster, caller):
+    write_record, other_path = open_writer(cluster, caller)
+    descriptor = os.open(other_path, os.O_WRONLY | os.O_APPEND | os.O_SYNC)
+
+    def append_records(rank):
+        records = (b"%d%06d\n" % (rank, step) for step in count_for_seconds(5))
+        return [record for record in records
+                if (os.write(descriptor, record) if rank else write_record(record, os.RWF_APPEND))]
+
+    first, second = run_workers(append_records, 2)
+    assert sorted(other_path.read_bytes().splitlines(keepends=True)) == first + second
+
+
+@pytest.mark.parametrize("caller", ["ring", "untraceable"])
+def test_plain_writes_beside_truncations_keep_their_offsets(cluster, caller):
+    write_record, other_path = open_writer(cluster, caller)
+    wait_for_writes = start_workers(lambda _: [
+        write_record(b"%08d" % step, 0, step * RECORD_SIZE) for step in count_for_seconds(5)], 1)
+    descriptor = os.open(other_path, os.O_RDWR)
+    for step in count_for_seconds(5):
+        os.ftruncate(descriptor, 0)
+        time.sleep(step % 20 / 1000)
+        content = os.pread(descriptor, MIB, 0)
+        assert not content or (int(content[-RECORD_SIZE:]) + 1) * RECORD_SIZE == len(content)
+    wait_for_writes()
+
+
+@pytest.mark.parametrize("caller", ["ring", "direct_ring"])
+def test_long_first_append_replaces_no_saved_bytes(cluster, caller):
+    """The append waits in a paused mount's queue while the other mount's append commits."""
+    write_record, other_path = open_writer(cluster, caller)
+    descriptor = os.open(other_path, os.O_WRONLY | os.O_APPEND | os.O_SYNC)
+    pid = cluster.list_processes()["mount1"]["pid"]
+    os.kill(pid, signal.SIGSTOP)
+    collect_results = start_workers(lambda rank: (
+        os.write(descriptor, b"B" * 3 * MIB) if rank
+        else write_record(b"A" * 3 * MIB, os.RWF_APPEND)), 2)
+    time.sleep(2.5)
+    os.kill(pid, signal.SIGCONT)
+    collect_results()
+    content = other_path.read_bytes()
+    assert [content.count(value) for value in b"AB\0"] == [3 * MIB, 3 * MIB, 0]
+
+
+def test_append_after_lazy_unmount_leaves_no_hole(cluster):
+    other_path = create_contained_file(cluster)
+    descriptor = os.open(cluster.mounts[1] / "file", os.O_WRONLY)
+    write_through_ring(descriptor, b"AAAA", os.RWF_APPEND)
+    run_command("umount", "--lazy", cluster.mounts[1])
+    os.truncate(other_path, 0)
+    write_through_ring(descriptor, b"BBBB", os.RWF_APPEND)
+    capture_error(os.fsync, descriptor)
+    assert other_path.read_bytes() in (b"", b"BBBB")
+
+
+def test_locked_writes_to_a_growing_file_are_saved(cluster):
+    paths = [create_contained_file(cluster, 1 << 40), cluster.mounts[1] / "file"]
+    os.truncate(paths[0], 0)
+
+    def increment_counters(rank):
+        descriptor = os.open(paths[rank % 2], os.O_RDWR)
+        for offset in range(100):
+            fcntl.lockf(descriptor, fcntl.LOCK_EX, 1, offset)
+            os.pwrite(descriptor, bytes([sum(os.pread(descriptor, 1, offset)) + 1]), offset)
+            fcntl.lockf(descriptor, fcntl.LOCK_UN, 1, offset)
+
+    run_workers(increment_counters, 8)
+    assert paths[1].read_bytes() == bytes([8] * 100)
+
+
+@pytest.mark.xfail(reason="G5: the flags of an io_uring write are unknown", strict=False)
+def test_concurrent_plain_writes_need_no_repetition(cluster):
+    paths = [create_contained_file(cluster, 1 << 40), cluster.mounts[1] / "file"]
+
+    def write_bytes(rank):
+        ring, buffer = Ring(8), ctypes.create_string_buffer(b"x")
+        descriptor = os.open(paths[rank], os.O_WRONLY)
+        return {ring.run_batch(make_submission(OP_WRITE, descriptor, buffer, 1, offset))[0]
+                for offset in range(100)}
+
+    assert run_workers(write_bytes, 2) == [{1}, {1}]
