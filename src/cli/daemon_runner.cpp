@@ -12,6 +12,7 @@
 #include <unistd.h>
 
 #include <csignal>
+#include <thread>
 
 #include "common/logging.h"
 #include "common/metrics.h"
@@ -53,14 +54,20 @@ void expand_descriptor_table() {
   close(fcntl(STDERR_FILENO, F_DUPFD_CLOEXEC, kHighestDescriptor));
 }
 
+/// Waits for `address`, which the process of a mount keeps for about 2 s after `umount` returns.
 Result<std::unique_ptr<prometheus::Exposer>> start_metrics_server(const std::string& address) {
+  constexpr Duration kListenTimeout = 5s;
   if (address.empty()) return nullptr;
-  try {
-    auto exposer = std::make_unique<prometheus::Exposer>(address, /*num_threads=*/1);
-    exposer->RegisterCollectable(get_metrics_registry());
-    return exposer;
-  } catch (const std::exception&) {
-    return make_error(ErrorCode::kIo, "cannot listen on metrics_address={}", address);
+  for (const TimePoint deadline = Clock::now() + kListenTimeout;;
+       std::this_thread::sleep_for(100ms)) {
+    try {
+      auto exposer = std::make_unique<prometheus::Exposer>(address, /*num_threads=*/1);
+      exposer->RegisterCollectable(get_metrics_registry());
+      return exposer;
+    } catch (const std::exception&) {
+      if (Clock::now() >= deadline)
+        return make_error(ErrorCode::kIo, "cannot listen on metrics_address={}", address);
+    }
   }
 }
 

@@ -176,7 +176,10 @@ void Connection::adopt_transport(std::shared_ptr<Transport> transport, Identity 
 }
 
 bool Connection::attach_transport(std::shared_ptr<Transport> transport) {
-  transport_ = std::move(transport);
+  {
+    const std::lock_guard lock(mutex_);
+    transport_ = std::move(transport);
+  }
   std::error_code error;
   error = readiness_.assign(transport_->get_descriptor(), error);
   if (error) close({ErrorCode::kUnavailable, error.message()});

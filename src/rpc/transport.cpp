@@ -70,6 +70,11 @@ Transport::Transport(FileDescriptor socket, const Credentials& credentials, bool
   set_socket_option(socket_.get(), IPPROTO_TCP, TCP_KEEPIDLE, 30);
   set_socket_option(socket_.get(), IPPROTO_TCP, TCP_KEEPINTVL, 10);
   set_socket_option(socket_.get(), IPPROTO_TCP, TCP_USER_TIMEOUT, 60'000);
+  // Otherwise the kernel would keep sending a dead mount's commands, over later changes by others.
+  if (credentials.get_identity().role == Role::kMount) {
+    const linger reset_on_close{.l_onoff = 1};
+    setsockopt(socket_.get(), SOL_SOCKET, SO_LINGER, &reset_on_close, sizeof reset_on_close);
+  }
   // Output goes through memory, so that one system call sends many records, without SIGPIPE.
   SSL_set_bio(tls_.get(), BIO_new_socket(socket_.get(), BIO_NOCLOSE),
               create_string_bio(new_ciphertext_));

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <absl/container/flat_hash_map.h>
 #include <absl/container/flat_hash_set.h>
 
 #include <shared_mutex>
@@ -37,6 +38,12 @@ struct ClientContext {
   bool is_closed = false;
   absl::flat_hash_set<SessionId> sessions;  ///< The current one of each shard.
   std::stop_token abandonment_token;        ///< See MetaClient::set_abandonment_token.
+  /// The sessions that have locks; see MetaClient::register_lock.
+  absl::flat_hash_map<SessionId, size_t> lock_counts;
+  /// For each current session, the earliest time at which its shard can evict it.
+  absl::flat_hash_map<SessionId, TimePoint> eviction_times;
+  /// For each session that must end with an evicted lock, the time by which its leases have lapsed.
+  absl::flat_hash_map<SessionId, TimePoint> close_times;
 
   std::shared_mutex listener_mutex;  ///< Held shared during calls to the three below.
   LeaseListener* lease_listener = nullptr;

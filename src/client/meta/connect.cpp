@@ -164,10 +164,18 @@ class RemoteMetaClient final : public MetaClient {
         const std::lock_guard lock(context_.mutex);
         const auto client = core_->shards.find(shard);
         const SessionId session = client == core_->shards.end() ? 0 : client->second->get_session();
-        if (session != 0) return session;
+        if (session != 0 && !context_.close_times.contains(session)) return session;
       }
       TRY(call(op::kCheckSession, shard, {}, options));
     }
+  }
+
+  std::shared_ptr<void> register_lock(SessionId session) override {
+    const std::lock_guard lock(context_.mutex);
+    ++context_.lock_counts[session];
+    return {this, context_.make_locked([&counts = context_.lock_counts, session](void*) {
+              if (--counts.at(session) == 0) counts.erase(session);
+            })};
   }
 
   void set_abandonment_token(const std::stop_token& token) override {

@@ -73,6 +73,11 @@ class MetaClient {
   /// Returns the current session on `shard`, opening one if there is none.
   virtual Result<SessionId> get_session(ShardId shard, const CallOptions& options = {}) = 0;
 
+  /// For a lock under `session`, until the result is destroyed. Shards evict at different times,
+  /// and the lock may guard a file of another shard. So commits and resizes wait while `session`
+  /// may have been evicted, and its eviction ends this client's other sessions.
+  virtual std::shared_ptr<void> register_lock(SessionId /*session*/) { return nullptr; }
+
   /// Until `token` stops, no timeout or stop_token ends a command that removes or replaces names,
   /// bytes or attributes while the shard may have received it. Such a command could otherwise undo
   /// what another client saves after the call has returned. Nor does a call without a timeout

@@ -31,6 +31,7 @@ constexpr Duration kUnknownShardTimeout = 3s;
 constexpr Duration kPartialReportDelay = 5ms;
 /// Bounds the delay of EDQUOT while another shard is unavailable.
 constexpr Duration kQuotaRefreshTimeout = 2s;
+constexpr Duration kCloseTimeout = 10s;
 
 bool is_retryable(ErrorCode code) {
   return code == ErrorCode::kBusy || code == ErrorCode::kNotLeader ||
@@ -92,6 +93,11 @@ void ShardClient::dispatch_call(CallId id) {
   if (required_session != 0 && required_session != session_) {
     return fail_call(id, make_error(ErrorCode::kSessionExpired, "session {:#x} ended during {}",
                                     required_session, call.operation.name));
+  }
+  if ((context_.close_times.contains(session_) && call.operation.id != op::kCloseSession.id) ||
+      ((call.operation.id == op::kCommitWrite.id || call.operation.id == op::kResize.id) &&
+       may_have_lost_lock())) {
+    return retry_call(id, call, {ErrorCode::kUnavailable, "a lock of this client may have ended"});
   }
   const bool has_session = needs_session(call.operation);
   if (!route_.node || (has_session && session_ == 0)) {
@@ -310,6 +316,14 @@ void ShardClient::tick(TimePoint now) {
   for (auto& [id, error] : failures) fail_call(id, std::move(error));
   dispatch_slot_waiters();
   if (window_.has_abandoned_sequences()) fence_commands();
+  if (const auto entry = context_.close_times.find(session_);
+      entry != context_.close_times.end() && now >= entry->second) {
+    entry->second = TimePoint::max();
+    // After a timeout, the shard evicts the session for its silence.
+    start_call(
+        op::kCloseSession, {}, {.timeout = kCloseTimeout, .required_session = session_},
+        context_.make_locked([this, session = session_](const auto&) { expire_session(session); }));
+  }
   if (session_ == 0 && !blocked_calls_.empty() && route_.node) dispatch_calls(false);
 }
 
@@ -338,20 +352,22 @@ void ShardClient::open_session() {
   request.set_nonce(generate_random_id());
   request.set_client_name(identity.name);
   request.set_is_mount(identity.role == rpc::Role::kMount);
-  auto callback = context_.make_locked([this](const Result<std::string>& body) {
-    is_opening_session_ = false;
-    pb::OpenSessionReply reply;
-    if (body && reply.ParseFromString(*body)) {
-      session_ = reply.session();
-      context_.sessions.insert(session_);
-      if (route_.node) monitor_.send_heartbeat(route_.node);
-      return dispatch_calls(false);
-    }
-    if (body || is_retryable(body.error().code)) return;  // The next tick tries again.
-    for (const CallId id : std::exchange(blocked_calls_, {})) {
-      fail_call(id, std::unexpected(body.error()));
-    }
-  });
+  auto callback =
+      context_.make_locked([this, send_time = Clock::now()](const Result<std::string>& body) {
+        is_opening_session_ = false;
+        pb::OpenSessionReply reply;
+        if (body && reply.ParseFromString(*body)) {
+          session_ = reply.session();
+          context_.sessions.insert(session_);
+          postpone_eviction(send_time);
+          if (route_.node) monitor_.send_heartbeat(route_.node);
+          return dispatch_calls(false);
+        }
+        if (body || is_retryable(body.error().code)) return;  // The next tick tries again.
+        for (const CallId id : std::exchange(blocked_calls_, {})) {
+          fail_call(id, std::unexpected(body.error()));
+        }
+      });
   start_call(op::kOpenSession, request.SerializeAsString(), {}, std::move(callback));
 }
 
@@ -360,9 +376,26 @@ void ShardClient::expire_session(SessionId session) {
   if (!context_.is_closing) spdlog::warn("shard {} evicted session {:#x}", shard_, session);
   restart_leases(leases_->get_term());
   context_.sessions.erase(session_);
+  context_.eviction_times.erase(session_);
+  if (context_.close_times.erase(session_) == 0 && context_.lock_counts.contains(session_)) {
+    for (const SessionId other : context_.sessions)
+      context_.close_times.try_emplace(other, Clock::now() + kCacheLeaseDuration);
+  }
   session_ = 0;
   window_ = {};
   dispatch_calls(false);
+}
+
+void ShardClient::postpone_eviction(TimePoint send_time) {
+  const Duration timeout = op::get_session_timeout(context_.maps->get_view()->get_lease_period());
+  context_.eviction_times[session_] = send_time + timeout * 9 / 10;  // Clock rates may differ.
+}
+
+bool ShardClient::may_have_lost_lock() const {
+  return std::ranges::any_of(context_.lock_counts, [&](const auto& entry) {
+    const auto eviction = context_.eviction_times.find(entry.first);
+    return eviction != context_.eviction_times.end() && Clock::now() >= eviction->second;
+  });
 }
 
 void ShardClient::fence_commands() {
@@ -430,7 +463,8 @@ void ShardClient::handle_session_update(const pb::SessionUpdate& update, TimePoi
       for (size_t index = 0; index < keys.size(); ++index) done(index);
     });
   }
-  if (update.is_renewed()) {
+  if (update.is_renewed() && !context_.close_times.contains(session_)) {
+    postpone_eviction(send_time);
     context_.mutex.defer(
         context_.make_locked([this, send_time, session = session_, term = update.term()] {
           if (session != session_ || term != leases_->get_term()) return;

@@ -71,6 +71,9 @@ class ShardClient {
 
   void open_session();
   void expire_session(SessionId session);
+  /// For a request of `send_time` that the shard has answered under the current session.
+  void postpone_eviction(TimePoint send_time);
+  bool may_have_lost_lock() const;
   void fence_commands();
   void restart_leases(uint64_t term);
   void notify_shard_revoked(std::function<void()> done);

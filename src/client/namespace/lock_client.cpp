@@ -138,6 +138,7 @@ Result<pb::LockReply> LockClient::execute_request(const File& file, pb::FileLock
   if (reply->has_conflict()) lock.set_type(F_UNLCK);
   // The locks of one owner do not conflict, and are within the limit of the file.
   std::ignore = request_lock(holder->locks, std::move(lock));
+  holder->registration = holder->locks.empty() ? nullptr : meta_.register_lock(file.session);
   return reply;
 }
 

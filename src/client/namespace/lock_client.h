@@ -80,6 +80,7 @@ class LockClient {
     TimePoint close_time;      ///< Of any descriptor of `handle_id`; it may have been the last.
     LockList locks;            ///< Those that it was granted.
     uint64_t loss_count = 0;   ///< Of the file, when `locks` was last empty.
+    std::shared_ptr<void> registration;  ///< With the MetaClient, while `locks` is not empty.
   };
   using HolderPointer = std::shared_ptr<Holder>;
 

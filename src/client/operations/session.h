@@ -1,10 +1,18 @@
 #pragma once
 
+#include <algorithm>
+
 #include "client/operations/operation.h"
+#include "common/clock.h"
 #include "proto/cluster_map.pb.h"
 #include "proto/meta.pb.h"
 
 namespace exnode::op {
+
+/// Returns the silence after which a shard evicts a session.
+inline Duration get_session_timeout(Duration lease_period) {
+  return std::max<Duration>(20s, 4 * lease_period);
+}
 
 /// The number of commands that one session may have outstanding.
 inline constexpr uint64_t kCommandSlotCount = 256;

@@ -21,8 +21,6 @@
 namespace exnode::meta {
 namespace {
 
-constexpr Duration kMinSessionTimeout = 20s;
-constexpr int kSessionTimeoutLeasePeriods = 4;
 constexpr Duration kEvictionCheckInterval = 500ms;
 /// A silence is logged whenever it has doubled under this leader, or grown by this much.
 constexpr Duration kMaxUnloggedSilence = 30s;
@@ -196,8 +194,7 @@ bool ShardLeader::is_client_revoked(SessionId session) const {
 }
 
 void ShardLeader::check_silent_sessions() {
-  const Duration timeout = std::max(
-      kMinSessionTimeout, kSessionTimeoutLeasePeriods * node_.maps->get_view()->get_lease_period());
+  const Duration timeout = op::get_session_timeout(node_.maps->get_view()->get_lease_period());
   const TimePoint now = node_.active_clock.get_time();
   set_suspension_gauge(shard_, std::ranges::count_if(sessions_, [](const auto& entry) {
                          return entry.second.is_suspended && !entry.second.has_pending_proposal;

@@ -97,3 +97,11 @@ def test_old_mount_process_leaves_successor_mounted(cluster):
     run_command(*command)
     cluster.stop_processes("mount0")
     assert (cluster.mounts[0] / "file").read_text() == "content"
+
+
+def test_mount_with_metrics_address_can_follow_unmount(cluster):
+    command = prepare_helper_command(cluster, "rw")
+    run_command(*command)
+    run_command("umount", cluster.mounts[0])
+    run_command(*command)
+    assert (cluster.mounts[0] / "file").read_text() == "content"

@@ -72,7 +72,7 @@ def test_close_saves_write_beside_blocking_write(cluster):
     pid = cluster.list_processes()["mount0"]["pid"]
     os.kill(pid, signal.SIGSTOP)
     threading.Timer(0.5, os.kill, [pid, signal.SIGCONT]).start()
-    threading.Timer(1.5, os.read, [reader, MIB]).start()
+    threading.Timer(0.55, os.read, [reader, MIB]).start()
     time.sleep(0.1)
     run_beside_call(ring, [make_write()], lambda: os.write(writer, b"x"))
     cluster.kill_processes("mount0")
