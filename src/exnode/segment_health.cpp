@@ -164,16 +164,17 @@ bool is_underprotected(const pb::Segment& segment, PolicyId policy, const Cluste
                                      count_tolerated_rooms(*expected));
 }
 
+bool has_same_labels(const pb::DepotInfo& first, const pb::DepotInfo& second) {
+  return first.host() == second.host() && first.room() == second.room() &&
+         first.tier() == second.tier();
+}
+
 std::vector<DepotId> list_relabeled_depots(const ClusterView& previous,
                                            const ClusterView& current) {
   std::vector<DepotId> depots;
   for (const pb::DepotInfo& depot : current.get_map().depots()) {
     const pb::DepotInfo* old_depot = previous.find_depot(depot.id());
-    if (old_depot != nullptr &&
-        (old_depot->host() != depot.host() || old_depot->room() != depot.room() ||
-         old_depot->tier() != depot.tier())) {
-      depots.push_back(depot.id());
-    }
+    if (old_depot != nullptr && !has_same_labels(*old_depot, depot)) depots.push_back(depot.id());
   }
   return depots;
 }

@@ -62,6 +62,7 @@ bool is_underprotected(const pb::Segment& segment, PolicyId policy, const Cluste
 
 /// Returns the depots whose tier, host or room differs between two versions of the cluster map.
 std::vector<DepotId> list_relabeled_depots(const ClusterView& previous, const ClusterView& current);
+bool has_same_labels(const pb::DepotInfo& first, const pb::DepotInfo& second);
 
 /// The further simultaneous losses that a segment survives where its fragments are now.
 struct LossTolerance {

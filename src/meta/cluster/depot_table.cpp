@@ -1,5 +1,6 @@
 #include "meta/cluster/depot_table.h"
 
+#include "exnode/segment_health.h"
 #include "meta/cluster/depot_monitor.h"
 #include "meta/cluster/map_settings.h"
 #include "meta/cluster/map_table.h"
@@ -111,7 +112,10 @@ Result<pb::RegisterDepotReply> register_depot(CommandContext& context,
     if (other.name() == info.name()) other.set_state(pb::DEPOT_STATE_REPLACED);
   }
   const bool is_draining = depot.is_draining();
+  const bool was_relabeled =
+      depot.was_relabeled() || (!is_new_disk && !has_same_labels(depot, info));
   depot = info;
+  if (context.format_version >= 3) depot.set_was_relabeled(was_relabeled);
   depot.set_id(reply->depot());
   depot.set_state(pb::DEPOT_STATE_UP);
   depot.set_is_draining(is_draining);

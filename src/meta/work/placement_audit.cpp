@@ -13,6 +13,12 @@ constexpr Duration kMinSuspicionDuration = 5s;
 
 }  // namespace
 
+PlacementAudit::PlacementAudit(LeaderContext& context) : context_(context) {
+  for (const pb::DepotInfo& depot : cluster_->get_map().depots()) {
+    if (depot.was_relabeled()) suspicion_times_[depot.id()] = context_.get_time();
+  }
+}
+
 bool PlacementAudit::find_suspects() {
   const bool has_new_labels = compare_labels();
   return continue_scan() || has_new_labels;

@@ -7,11 +7,11 @@
 
 namespace exnode::meta {
 
-/// Tracks the depots that may hold misplaced fragments: those whose host, room or tier changes in
-/// this term, and those that a slow scan of all segments finds. The scan covers earlier terms.
+/// Tracks the depots that may hold misplaced fragments: those whose host, room or tier has changed,
+/// and those that a slow scan of all segments finds. The scan covers changes that the map lacks.
 class PlacementAudit {
  public:
-  explicit PlacementAudit(LeaderContext& context) : context_(context) {}
+  explicit PlacementAudit(LeaderContext& context);
 
   /// Compares the depots' labels and takes a bounded step of the scan, if one is due. Returns true
   /// if a depot has become suspect.

@@ -113,6 +113,21 @@ TEST_F(DepotHealthTest, DiskMovesOnlyAfterItsDepotIsDownAndFencesTheOldProcess) 
   EXPECT_TRUE(register_instance(3, "b")) << "a restart at the same address needs no wait";
 }
 
+TEST_F(DepotHealthTest, MapRemembersThatADepotWasRelabeled) {
+  pb::ClusterMap map = make_map();
+  map.set_format_version(3);
+  TestShards shards(make_registry(), map);
+  pb::RegisterDepotRequest request;
+  request.set_disk_id(7);
+  request.mutable_depot()->set_name("a");
+  request.mutable_depot()->set_tier("ssd");
+  for (const std::string room : {"old", "old", "new", "new"}) {
+    request.mutable_depot()->set_room(room);
+    ASSERT_TRUE(shards.call(op::kRegisterDepot, 0, request));
+    EXPECT_EQ(load_map(shards.get_store(0)).value().depots(0).was_relabeled(), room == "new");
+  }
+}
+
 TEST_F(DepotHealthTest, KnownDiskDoesNotTakeTheNameOfARunningDepot) {
   ASSERT_TRUE(register_instance(2, "b", /*disk_id=*/8));
   ASSERT_TRUE(send_heartbeats(3s, Health::CONDITION_OK));

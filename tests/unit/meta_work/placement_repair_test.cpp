@@ -47,6 +47,18 @@ TEST_F(PlacementRepairTest, NewLeaderFindsWhatChangedBeforeItsTerm) {
   expect_report_and_repair();
 }
 
+TEST_F(PlacementRepairTest, NewLeaderChecksRelabeledDepotsBeforeItsScanReachesThem) {
+  const InodeId file = create_file(kRootInode, "large", 0);
+  for (uint64_t index = 0; index < 8000; ++index) write_range(file, index * 6 * kMiB, 6 * kMiB);
+  CHECK(set_policy(kRootInode, kMirror));
+  segment_ = write_range(create_file(kRootInode, "last", 0), 0, kMiB);
+  move_to_one_host({0, 1});
+  edit_depot(segment_.fragments(0).depot(), [](auto& depot) { depot.set_was_relabeled(true); });
+  shards_.restart_leader(0);
+  shards_.advance_time(1s);
+  EXPECT_EQ(get_status(0).misplaced_segments(), 1);
+}
+
 TEST_F(PlacementRepairTest, ConflictWithADownDepotIsRepairedWhenItReturns) {
   set_depot_state(segment_.fragments(2).depot(), pb::DEPOT_STATE_DOWN);
   move_to_one_host({2, 3});
