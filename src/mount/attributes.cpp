@@ -1,5 +1,8 @@
 #include "mount/attributes.h"
 
+#include <fcntl.h>
+#include <sys/syscall.h>
+
 #include <thread>
 #include <utility>
 
@@ -21,6 +24,11 @@ constexpr uint64_t kBlockSize = 4096;
 constexpr blksize_t kPreferredIoSize = 128 * kKiB;
 constexpr Duration kMaxDropDelay = 100ms;
 constexpr Duration kWakeUpDelay = 1ms;
+constexpr std::array kStatCalls{
+#ifdef SYS_stat
+    SYS_stat, SYS_lstat,
+#endif
+    SYS_fstat, SYS_newfstatat, SYS_statx};
 
 timespec make_timespec(int64_t time_ns) {
   const int64_t remainder = time_ns % kNanosecondsPerSecond;
@@ -117,10 +125,26 @@ void synchronize_mappings(Request& request, const pb::Inode& record) {
     mount.synchronizer.synchronize_inode(record, request.get_stop_token());
 }
 
+/// Returns the attributes that the kernel holds, if the caller is in an fstat of `inode`.
+std::optional<struct stat> find_descriptor_status(const Request& request, InodeId inode) {
+  const auto call = find_system_call(request.caller.pid);
+  if (!call) return std::nullopt;
+  const std::string path =
+      fmt::format("/proc/{}/fd/{}", request.caller.pid, static_cast<int>(call->arguments[0]));
+  struct stat status{};
+  if (!is_descriptor_of(request.caller.pid, static_cast<int>(call->arguments[0]), inode) ||
+      fstatat(AT_FDCWD, path.c_str(), &status, AT_STATX_DONT_SYNC) != 0) {
+    return std::nullopt;
+  }
+  return status;
+}
+
 /// Only open regular files delay their deletion, but fstat must also succeed on other descriptors.
 Status reply_for_deleted_inode(Request& request, InodeId inode, const Error& error) {
+  if (error.posix_errno != ESTALE) return std::unexpected(error);
   auto attributes = request.mount.kernel_inodes.find_special_status(inode);
-  if (!attributes || error.posix_errno != ESTALE) return std::unexpected(error);
+  if (!attributes && !request.is_internal()) attributes = find_descriptor_status(request, inode);
+  if (!attributes) return std::unexpected(error);
   attributes->st_nlink = 0;
   fuse_reply_attr(request.prepare_reply(), &*attributes, 0);
   return {};
@@ -144,6 +168,19 @@ bool is_fstat_with_pending_loss(const Request& request, InodeId inode) {
          std::ranges::all_of(openings, &HandleTable::Opening::has_pending_loss);
 }
 
+/// A commit advances the times of a file that another mount has read meanwhile. So stat saves the
+/// dirty bytes first, and reports times that close does not change.
+Status save_before_stat(Request& request, InodeId inode) {
+  client::FileIo& file_io = *request.mount.file_io;
+  if (request.is_internal() || !file_io.has_dirty_bytes(inode)) return {};
+  const auto call = find_system_call(request.caller.pid);
+  if (call && !call->is_kernel_worker && std::ranges::count(kStatCalls, call->number) == 0)
+    return {};
+  Status status = file_io.flush_inode(inode, std::nullopt, request.get_stop_token());
+  // The next fsync or close reports a loss.
+  return request.get_stop_token().stop_requested() ? status : Status();
+}
+
 Status handle_getattr(Request& request, fuse_ino_t inode, fuse_file_info* info) {
   if (inode == SelfClient::kIndexInode) {
     const fuse_entry_param index = make_index_entry();
@@ -152,6 +189,7 @@ Status handle_getattr(Request& request, fuse_ino_t inode, fuse_file_info* info) 
   }
   MountState& mount = request.mount;
   mount.directory_moves.finish_move(request.caller.pid, {request.node}, request.get_stop_token());
+  if (info == nullptr) TRY(save_before_stat(request, inode));
   auto found_record = get_record(request, inode);
   if (!found_record) return reply_for_deleted_inode(request, inode, found_record.error());
   const pb::Inode& record = *found_record;

@@ -57,6 +57,10 @@ class ListingWriter {
         !request_.mount.directory_nodes.is_in_parent(cached_entry->inode, request_.node)) {
       return;
     }
+    // The kernel would invalidate the dentry of a directory that has left this name.
+    const InodeId known_directory =
+        request_.mount.directory_nodes.find_directory({request_.node, name});
+    if (known_directory != 0 && known_directory != cached_entry->inode) return;
     if (const auto cached = cache.find_inode(cached_entry->inode)) {
       entry = make_entry(request_, key, *cached->record);
     }
@@ -141,8 +145,10 @@ Status handle_opendir(Request& request, fuse_ino_t inode, fuse_file_info* info) 
   MountState& mount = request.mount;
   mount.pages.open_file(inode, {});
   absl::Cleanup close_file = [&] { mount.pages.close_file(inode, {}); };
-  const pb::Inode record = TRY(mount.names.lease_inode(inode, request.get_stop_token()));
-  mount.synchronizer.synchronize_inode(record, request.get_stop_token());
+  auto record = mount.names.lease_inode(inode, request.get_stop_token());
+  // A removed directory can be opened, and has no entries.
+  if (record || record.error().posix_errno != ESTALE)
+    mount.synchronizer.synchronize_inode(TRY(std::move(record)), request.get_stop_token());
   std::move(close_file).Cancel();
   auto& directory = mount.handles.create_handle<OpenDirectory>(*info, request.caller.uid);
   directory.updates_atime = (info->flags & O_NOATIME) == 0;

@@ -31,11 +31,12 @@ bool may_be_in_chmod(const Request& request) {
 /// Returns the setuid and setgid bits that a write by the caller clears.
 uint32_t get_cleared_bits(const Request& request, const pb::Inode& record) {
   if (S_ISDIR(record.mode()) || (record.mode() & kSetIdBits) == 0 || request.caller.uid == 0 ||
-      has_inode_capability(request, record, CAP_FSETID)) {
+      has_effective_capability(request, CAP_FSETID)) {
     return 0;
   }
-  return request.is_in_group(record.gid()) ? get_privilege_bits(record.mode())
-                                           : record.mode() & kSetIdBits;
+  return request.is_in_group(record.gid()) || has_inode_capability(request, record, CAP_FSETID)
+             ? get_privilege_bits(record.mode())
+             : record.mode() & kSetIdBits;
 }
 
 /// Makes `change` clear `bits`, and keep the rest of whichever mode the shard has.

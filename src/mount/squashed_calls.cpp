@@ -12,13 +12,14 @@
 namespace exnode::mount {
 namespace {
 
-/// A system call with one path.
+/// One path of a system call.
 struct PathCall {
   enum class Kind : uint8_t { kOther, kAccess, kOpen, kOpenHow };
 
   int64_t number;
-  size_t path_index;  ///< 1 after a directory descriptor. The mode or flags follow the path.
+  size_t path_index;  ///< The mode or flags follow the path.
   Kind kind = Kind::kOther;
+  bool follows_descriptor = path_index > 0;
 };
 using Kind = PathCall::Kind;
 
@@ -42,6 +43,21 @@ constexpr std::array kPathCalls = std::to_array<PathCall>({
     {SYS_lgetxattr, 0},
     {SYS_listxattr, 0},
     {SYS_llistxattr, 0},
+    {SYS_setxattr, 0},
+    {SYS_lsetxattr, 0},
+    {SYS_removexattr, 0},
+    {SYS_lremovexattr, 0},
+    {SYS_execve, 0},
+    {SYS_execveat, 1},
+    {SYS_symlinkat, 2},
+    {SYS_linkat, 1},
+    {SYS_linkat, 3},
+    {SYS_renameat2, 1},
+    {SYS_renameat2, 3},
+#ifdef SYS_renameat
+    {SYS_renameat, 1},
+    {SYS_renameat, 3},
+#endif
 #ifdef SYS_open
     {SYS_access, 0, Kind::kAccess},
     {SYS_open, 0, Kind::kOpen},
@@ -54,6 +70,11 @@ constexpr std::array kPathCalls = std::to_array<PathCall>({
     {SYS_chmod, 0},
     {SYS_chown, 0},
     {SYS_lchown, 0},
+    {SYS_symlink, 1, Kind::kOther, false},
+    {SYS_link, 0},
+    {SYS_link, 1, Kind::kOther, false},
+    {SYS_rename, 0},
+    {SYS_rename, 1, Kind::kOther, false},
 #endif
 });
 /// These check a directory only for search permission.
@@ -78,13 +99,15 @@ std::optional<std::string> read_path(pid_t thread, uint64_t address) {
 }
 
 /// Returns whether the path of `call` ends at `directory`, or nullopt if that is unknown.
-std::optional<bool> is_call_target(Request& request, const SystemCall& call, size_t path_index,
-                                   InodeId directory) {
+std::optional<bool> is_call_target(Request& request, const SystemCall& call,
+                                   const PathCall& path_call, InodeId directory) {
   const pid_t thread = request.caller.pid;
+  const size_t path_index = path_call.path_index;
   const auto path = read_path(thread, call.arguments[path_index]);
   // For this process, such a path would name its own descriptors and directories.
   if (!path || path->starts_with("/proc/") || path->starts_with("/dev/fd/")) return std::nullopt;
-  const int descriptor = path_index == 0 ? AT_FDCWD : static_cast<int>(call.arguments[0]);
+  const int descriptor =
+      path_call.follows_descriptor ? static_cast<int>(call.arguments[path_index - 1]) : AT_FDCWD;
   const std::string start = path->starts_with('/')   ? "root"
                             : descriptor == AT_FDCWD ? "cwd"
                                                      : fmt::format("fd/{}", descriptor);
@@ -103,9 +126,13 @@ Status check_directory(Request& request, const SystemCall& call, const PathCall&
   Status access =
       path_call.kind == Kind::kAccess ? check_squashed_access(request, directory, mode) : Status();
   if (search && access) return {};
-  const auto is_target = is_call_target(request, call, path_call.path_index, directory);
-  if (!is_target) return {};
-  return *is_target ? access : search;
+  for (const PathCall& path : kPathCalls) {
+    if (path.number != call.number) continue;
+    const auto is_target = is_call_target(request, call, path, directory);
+    if (!is_target) return {};
+    if (*is_target) return access;
+  }
+  return search;
 }
 
 Status check_file(Request& request, const SystemCall& call, const PathCall& path_call,

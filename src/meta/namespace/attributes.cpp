@@ -1,5 +1,6 @@
 #include "meta/namespace/attributes.h"
 
+#include <absl/numeric/int128.h>
 #include <sys/stat.h>
 
 #include "client/meta/reserved_lease_keys.h"
@@ -12,6 +13,8 @@
 
 namespace exnode::meta {
 namespace {
+
+constexpr int64_t kConcurrentAccessNs = 1'000'000'000;
 
 Result<pb::MutationReply> set_attributes(CommandContext& context,
                                          const pb::SetAttributesRequest& request) {
@@ -51,7 +54,6 @@ Result<pb::MutationReply> set_attributes(CommandContext& context,
   return reply;
 }
 
-/// Revokes no lease: an access time may lag, and a reader must not evict other readers' caches.
 Result<pb::MutationReply> update_access_times(CommandContext& context,
                                               const pb::UpdateAccessTimesRequest& request) {
   if (request.inodes_size() != request.atime_ns_size() ||
@@ -68,8 +70,12 @@ Result<pb::MutationReply> update_access_times(CommandContext& context,
         request.seen_versions(index) < inode->explicit_atime_version()) {
       continue;
     }
+    // Many mounts that read one file at once must not each revoke all the others' leases.
+    const bool repeats_update =
+        inode->atime_ns() > inode->ctime_ns() &&
+        absl::int128(request.atime_ns(index)) - inode->atime_ns() < kConcurrentAccessNs;
     inode->set_atime_ns(request.atime_ns(index));
-    store_inode_links(context, *inode, false);
+    store_inode_links(context, *inode, context.format_version >= 3 && !repeats_update);
     *reply.add_changed_inodes() = std::move(*inode);
   }
   return reply;

@@ -2,12 +2,14 @@
 
 import os
 import re
+import signal
+import threading
 import time
 
 import pytest
 
 from support import (MNT_DETACH, capture_error, check_precondition, create_directory, libc,
-                     make_depot_option, run_command)
+                     make_depot_option, run_command, wait_until)
 
 ACL_NAME = "system.posix_acl_access"
 KERNEL_VERSION = tuple(map(int, re.findall(r"\d+", os.uname().release)[:2]))
@@ -28,6 +30,60 @@ def test_acl_of_path_descriptor_is_current_after_failover(cluster):
                              if 0 in process["leader_of"]))
     run_command("setfacl", "-m", "u:2:r", paths[0])
     assert os.getxattr(descriptor_path, ACL_NAME) == os.getxattr(paths[0], ACL_NAME)
+
+
+@pytest.mark.xfail(reason="K22: the kernel caches ACLs without a timeout", strict=False)
+def test_acl_of_path_descriptor_is_current_on_paused_mount(cluster):
+    paths = [mount / "file" for mount in start_cluster(cluster)]
+    paths[0].touch()
+    run_command("setfacl", "-m", "u:1:r", paths[0])
+    mount_pid = cluster.list_processes()["mount1"]["pid"]
+    descriptor_path = f"/proc/self/fd/{os.open(paths[1], os.O_PATH)}"
+    os.getxattr(descriptor_path, ACL_NAME)
+    os.kill(mount_pid, signal.SIGSTOP)
+    run_command("setfacl", "-m", "u:2:r", paths[0])
+    timer = threading.Timer(1, os.kill, (mount_pid, signal.SIGCONT))
+    timer.start()
+    acl = os.getxattr(descriptor_path, ACL_NAME)
+    timer.join()
+    assert acl == os.getxattr(paths[0], ACL_NAME)
+
+
+def wait_for_deletion(mount):
+    """Waits until the root is the only inode."""
+    def count_inodes():
+        status = os.statvfs(mount)
+        return status.f_files - status.f_ffree
+
+    check_precondition(wait_until(lambda: count_inodes() == 1, 30), "no deletion within 30 s")
+
+
+def test_remotely_removed_directory_is_empty(cluster):
+    remover, observer = start_cluster(cluster)
+    os.chdir(create_directory(observer / "directory"))
+    os.rmdir(remover / "directory")
+    wait_for_deletion(remover)
+    assert os.listdir() == []
+
+
+def open_removed_file(cluster):
+    """Returns an O_PATH descriptor of a file of 4 bytes that another mount has removed."""
+    remover, observer = start_cluster(cluster)
+    (remover / "file").write_bytes(b"text")
+    descriptor = os.open(observer / "file", os.O_PATH)
+    os.unlink(remover / "file")
+    wait_for_deletion(remover)
+    return descriptor
+
+
+def test_path_descriptor_of_remotely_removed_file_has_status(cluster):
+    status = os.fstat(open_removed_file(cluster))
+    assert (status.st_nlink, status.st_size) == (0, 4)
+
+
+@pytest.mark.xfail(reason="K23: the kernel does not report an O_PATH open", strict=True)
+def test_path_descriptor_of_remotely_removed_file_can_be_reopened(cluster):
+    assert capture_error(open, f"/proc/self/fd/{open_removed_file(cluster)}") is None
 
 
 @pytest.mark.xfail(reason="K23: the kernel answers getcwd from its dentries", strict=False)
@@ -61,6 +117,27 @@ def test_remote_rename_keeps_submount(cluster, call):
         capture_error(call, observer / "old")
 
     assert is_submount_kept(create_directory(observer / "old"), rename_directory)
+
+
+def test_listing_of_reused_name_keeps_submount(cluster):
+    mover, observer = start_cluster(cluster)
+
+    def reuse_name():
+        os.rename(mover / "old", mover / "new")
+        os.mknod(mover / "old")
+        time.sleep(1.5)  # A revoked name gets no lease for 1 s.
+        os.listdir(observer)
+
+    assert is_submount_kept(create_directory(observer / "old"), reuse_name)
+
+
+def test_atime_follows_remote_read(cluster):
+    reader, observer = (mount / "file" for mount in start_cluster(cluster))
+    reader.write_bytes(b"text")
+    os.utime(reader, (1, 1))
+    observer.stat()
+    reader.read_bytes()
+    assert wait_until(lambda: observer.stat().st_atime > 1, 20)
 
 
 @pytest.mark.xfail(reason="K25: the kernel computes the offset from its own size", strict=False)

@@ -6,7 +6,7 @@ import time
 
 import pytest
 
-from support import make_depot_option, run_command
+from support import capture_error, make_depot_option, run_command, start_workers
 
 GIT_COMMAND = ("git", "-c", "user.name=Test", "-c", "user.email=test@example.org")
 
@@ -35,16 +35,22 @@ def test_close_keeps_ctime_of_new_file_after_failover(cluster):
     assert get_ctime_change(cluster.mounts[0] / "file", lambda: time.sleep(0.1)) == 0
 
 
-@pytest.mark.xfail(reason="ZM2: the other mount may have read the old bytes", strict=False)
 def test_close_keeps_ctime_after_remote_stat(cluster):
     cluster.create("--no-throttle", make_depot_option(ssd=4), mount_count=2)
     assert get_ctime_change(cluster.mounts[0] / "file", (cluster.mounts[1] / "file").stat) == 0
 
 
-def test_git_rebase_finds_no_local_changes(cluster, tmp_path):
-    """`git rebase` succeeds in a work tree that no other process uses."""
-    cluster.create("--no-throttle", make_depot_option(ssd=4))
-    commit_count, file_count = 60, 40
+def list_repeatedly(directory):
+    while True:
+        for path in directory.iterdir():
+            capture_error(path.stat)
+
+
+@pytest.mark.parametrize("commit_count, lister_count", [(60, 0), (10, 1)])
+def test_git_rebase_finds_no_local_changes(cluster, tmp_path, commit_count, lister_count):
+    """`git rebase` succeeds in a work tree that no other process changes."""
+    cluster.create("--no-throttle", make_depot_option(ssd=4), mount_count=1 + lister_count)
+    file_count = 40
     run_command(*GIT_COMMAND, "init", tmp_path)
     for commit_index in range(commit_count + 1):
         for file_index in range(file_count):
@@ -53,6 +59,7 @@ def test_git_rebase_finds_no_local_changes(cluster, tmp_path):
         run_command(*GIT_COMMAND, "commit", "--message", commit_index, cwd=tmp_path)
     work_tree = cluster.mounts[0] / "clone"
     run_command(*GIT_COMMAND, "clone", f"file://{tmp_path}", work_tree)
+    start_workers(lambda _: list_repeatedly(cluster.mounts[1] / "clone"), lister_count)
 
     result = run_command(*GIT_COMMAND, "rebase", "--quiet",
                          "--force-rebase", f"HEAD~{commit_count}", cwd=work_tree, check=False,
