@@ -5,6 +5,7 @@
 #include "exnode/lineage_position.h"
 #include "meta/layout/allocation_table.h"
 #include "meta/layout/keys.h"
+#include "meta/namespace/inode_ids.h"
 #include "meta/namespace/repair_steps.h"
 
 namespace exnode::meta {
@@ -49,8 +50,10 @@ void append_epoch(CommandContext& context, pb::Lineage& lineage,
                   const pb::BeginEpochRequest& request, uint64_t jump_target) {
   const uint64_t high_water_mark = get_sequence(get_high_water_mark(context.store, context.shard));
   const uint64_t first_id =
-      kMaxFragmentCount + get_reservation(std::max({std::min(jump_target, kMaxJumpTarget),
-                                                    context.index, high_water_mark}));
+      kMaxFragmentCount +
+      get_reservation(
+          std::max({std::min(jump_target, kMaxJumpTarget), context.index, high_water_mark,
+                    get_inode_high_water_mark(context.store, context.shard)}));
   pb::LineageEpoch& epoch = *lineage.mutable_epoch();
   epoch.set_first_id(first_id);
   epoch.set_nonce(request.nonce());
@@ -67,7 +70,8 @@ void append_epoch(CommandContext& context, pb::Lineage& lineage,
 uint64_t select_jump_target(const CommandContext& context, const pb::Lineage& lineage,
                             uint64_t nonce) {
   const uint64_t high_water_mark = get_sequence(get_high_water_mark(context.store, context.shard));
-  const uint64_t highest_id = std::max(context.index, high_water_mark);
+  const uint64_t highest_id = std::max(
+      {context.index, high_water_mark, get_inode_high_water_mark(context.store, context.shard)});
   if (lineage.time_ns() == 0) {
     if (high_water_mark == kMaxFragmentCount) return 0;  // A new shard.
   } else if (context.time_ns > lineage.time_ns()) {
@@ -103,7 +107,9 @@ Result<pb::Empty> record_rollback(CommandContext& context,
     // The next generation makes every position in the previous epoch obsolete.
     epoch.set_previous_last_index(UINT64_MAX);
     append_epoch(context, lineage, epoch,
-                 std::max(get_sequence(request.highest_id()), context.index) + kRollbackIdMargin);
+                 std::max({get_sequence(request.highest_id()), context.index,
+                           get_inode_high_water_mark(context.store, context.shard)}) +
+                     kRollbackIdMargin);
     request_namespace_repair(context);
   }
   lineage.set_is_rolled_back(true);

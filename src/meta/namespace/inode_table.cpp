@@ -17,20 +17,6 @@ void update_stored_usage(Transaction& store, const pb::Inode& inode) {
 
 }  // namespace
 
-InodeId get_max_inode_id(ShardId shard, uint64_t index) {
-  // Archive formats identify hard links by the low 32 bits of the ID. Multiples of 2^32 divided by
-  // the golden ratio keep the sequences of any number of shards far apart in those bits.
-  constexpr uint32_t kShardStride = 0x9e3779b9;
-  const uint32_t offset = (shard + 1) * kShardStride;
-  // A command creates at most one inode, and the root has the ID of index 0.
-  return make_id(shard, index + kRootInode + offset);
-}
-
-InodeId make_inode_id(const CommandContext& context) {
-  return context.format_version >= 3 ? get_max_inode_id(context.shard, context.index)
-                                     : make_id(context.shard, context.index + kRootInode);
-}
-
 std::optional<pb::Inode> find_inode(const Reader& store, InodeId id) {
   return store.load<pb::Inode>(make_inode_key(id));
 }
@@ -58,11 +44,16 @@ void store_inode_links(CommandContext& context, pb::Inode& inode, bool invalidat
 }
 
 void insert_inode(CommandContext& context, pb::Inode& inode) {
+  if (context.format_version >= 3 && inode.id() != kRootInode) {
+    inode.set_creation_index(context.index);
+    reserve_inode_id(context, inode.id());
+  }
   update_usage(context.store, nullptr, &inode);
   store_inode_links(context, inode, false);
 }
 
 void erase_inode(CommandContext& context, const pb::Inode& inode) {
+  if (inode.creation_index() != 0) release_inode_slot(context.store, inode.id());
   update_usage(context.store, &inode, nullptr);
   context.store.erase(make_inode_key(inode.id()));
   context.invalidated.push_back({inode.id()});

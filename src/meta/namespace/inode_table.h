@@ -1,16 +1,12 @@
 #pragma once
 
 #include "meta/context.h"
+#include "meta/namespace/inode_ids.h"
 #include "proto/inode.pb.h"
 
 namespace exnode::meta {
 
 inline constexpr uint64_t kDirectorySize = 4096;
-
-/// Returns the ID for an inode that this command creates. It exceeds the shard's earlier ones.
-InodeId make_inode_id(const CommandContext& context);
-/// Returns an ID that no inode exceeds which the log of `shard` has created up to `index`.
-InodeId get_max_inode_id(ShardId shard, uint64_t index);
 
 std::optional<pb::Inode> find_inode(const Reader& store, InodeId id);
 

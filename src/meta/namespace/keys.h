@@ -7,6 +7,8 @@ namespace exnode::meta {
 /// The tables of the namespace column family, with their key fields. The values are stored.
 enum class NamespaceTable : char {
   kInodes = 'i',               ///< (inode)
+  kInodeSlots = 'I',           ///< (slot / 64)
+  kLastInodeId = 'L',          ///< ()
   kEntries = 'e',              ///< (directory, name hash)
   kXattrs = 'x',               ///< (inode)
   kFileLocks = 'l',            ///< (inode)

@@ -66,7 +66,7 @@ class UnlinkedInodeService : public LeaderService {
     for (auto element = window_.upper_bound(request.cursor());
          element != window_.end() && reply.inodes_size() < kMaxReplySize; ++element) {
       reply.set_cursor(element->first);
-      reply.add_inodes(element->second);
+      reply.add_inodes(element->second.inode());
     }
     reports_[caller.session] = {std::move(request), context_.get_time()};
     callback(std::move(reply));
@@ -128,7 +128,7 @@ class UnlinkedInodeService : public LeaderService {
                     has_unloaded_elements_ = window_.size() >= kMaxWindowSize + held_count_;
                     if (has_unloaded_elements_) return false;
                     loaded_index_ = get_key_number(key, 0);
-                    window_[loaded_index_] = parse_record<pb::UnlinkedInode>(value).inode();
+                    window_[loaded_index_] = parse_record<pb::UnlinkedInode>(value);
                     return true;
                   });
   }
@@ -142,14 +142,13 @@ class UnlinkedInodeService : public LeaderService {
         waiters_.empty() ? context_.get_time() - kHolderPollInterval : waiters_.back().start_time;
     absl::flat_hash_set<InodeId> held_inodes;
     absl::flat_hash_map<SessionId, Report> open_reports;
-    std::vector<std::pair<uint64_t, InodeId>> silent_mounts;  // Cursor and highest known inode.
+    std::vector<std::pair<uint64_t, uint64_t>> silent_mounts;  // Cursor and last seen index.
     for (const SessionId session : list_mount_sessions(snapshot)) {
       const Report& report = open_reports[session] = std::move(reports_[session]);
       const auto& open_inodes = report.content.open_inodes();
       const uint64_t cursor = report.content.cursor();
       if (const auto silence = load_silence(snapshot, session); silence.duration_ms() != 0) {
-        silent_mounts.emplace_back(cursor,
-                                   get_max_inode_id(context_.get_shard_id(), silence.seen_index()));
+        silent_mounts.emplace_back(cursor, silence.seen_index());
       } else {
         reported_index_ = std::min(reported_index_, cursor);
         if (!open_inodes.empty()) holder_report_time_ = std::min(holder_report_time_, report.time);
@@ -163,13 +162,14 @@ class UnlinkedInodeService : public LeaderService {
     held_count_ = held_inodes.size();
     std::ranges::sort(silent_mounts);
     auto next_mount = silent_mounts.begin();
-    InodeId highest_known_inode = 0;  // Of the silent mounts that have not reported on `index`.
-    for (const auto& [index, inode] : window_) {
+    std::optional<uint64_t> seen_index;  // Of the silent mounts that have not reported on `index`.
+    for (const auto& [index, unlinked] : window_) {
       if (index > reported_index_) break;
       for (; next_mount != silent_mounts.end() && next_mount->first < index; ++next_mount) {
-        highest_known_inode = std::max(highest_known_inode, next_mount->second);
+        seen_index = std::max(seen_index.value_or(0), next_mount->second);
       }
-      if (inode > highest_known_inode && !held_inodes.contains(inode)) deletable_.push_back(index);
+      const bool may_be_known = seen_index && unlinked.creation_index() <= *seen_index;
+      if (!may_be_known && !held_inodes.contains(unlinked.inode())) deletable_.push_back(index);
     }
     std::ranges::reverse(deletable_);
   }
@@ -192,7 +192,7 @@ class UnlinkedInodeService : public LeaderService {
 
   LeaderContext& context_;
   /// Every element of the list up to `loaded_index_`, by log index.
-  absl::btree_map<uint64_t, InodeId> window_;
+  absl::btree_map<uint64_t, pb::UnlinkedInode> window_;
   uint64_t loaded_index_ = 0;
   bool has_unloaded_elements_ = true;
   size_t held_count_ = 0;
@@ -211,6 +211,8 @@ class UnlinkedInodeService : public LeaderService {
 void add_unlinked_inode(CommandContext& context, InodeId inode) {
   pb::UnlinkedInode unlinked;
   unlinked.set_inode(inode);
+  if (const auto record = find_inode(context.store, inode))
+    unlinked.set_creation_index(record->creation_index());
   context.store.store(make_unlinked_key(context.index), unlinked);
   context.events.emplace_back(InodeUnlinked{});
 }

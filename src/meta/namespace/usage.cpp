@@ -58,11 +58,6 @@ void move_charge(Transaction& store, const pb::Inode* old_inode, const pb::Inode
   store_usage(store, usage);
 }
 
-pb::PolicyUsage load_inode_count(const Reader& store) {
-  return store.load<pb::PolicyUsage>(make_key(NamespaceTable::kInodeCount))
-      .value_or(pb::PolicyUsage());
-}
-
 void add_to_inode_count(Transaction& store, int64_t difference) {
   pb::PolicyUsage count = load_inode_count(store);
   count.set_inodes(count.inodes() + difference);
@@ -126,6 +121,11 @@ Result<pb::Empty> set_allowances(CommandContext& context, const pb::SetAllowance
 }
 
 }  // namespace
+
+pb::PolicyUsage load_inode_count(const Reader& store) {
+  return store.load<pb::PolicyUsage>(make_key(NamespaceTable::kInodeCount))
+      .value_or(pb::PolicyUsage());
+}
 
 void update_usage(Transaction& store, const pb::Inode* old_inode, const pb::Inode* new_inode) {
   if (!old_inode || !new_inode) add_to_inode_count(store, new_inode ? 1 : -1);

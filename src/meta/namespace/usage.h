@@ -10,6 +10,8 @@ namespace exnode::meta {
 /// Adds the operations on a shard's usage counters and allowances.
 void register_usage(Registry& registry);
 
+pb::PolicyUsage load_inode_count(const Reader& store);
+
 /// Moves the charge for one inode from its old record to its new one. Either may be null.
 void update_usage(Transaction& store, const pb::Inode* old_inode, const pb::Inode* new_inode);
 

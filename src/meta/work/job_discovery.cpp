@@ -167,7 +167,7 @@ void apply_spec(const CommandContext& context, const pb::JobSpec& spec, bool has
     queue.set_log_start_index(context.index);
   }
   if (spec.stage() >= pb::JobSpec::STAGE_SEALED && queue.first_new_inode() == 0) {
-    queue.set_first_new_inode(make_inode_id(context));
+    queue.set_first_new_inode(get_min_new_inode_id(context));
   }
 }
 
