@@ -47,7 +47,7 @@ Status run_with_intents(MetaClient& meta, std::span<const LeaseKey> entries,
       meta.call_async(op::kCancelIntent, shard, intent, {.timeout = timeout}, [](const auto&) {});
     if (status.error().posix_errno != op::kExpiredIntentErrno) return status;
     // A slow network or shard must not starve the command.
-    if (Clock::now() - start_time >= timeout) timeout = std::min(2 * timeout, kMaxIntentTimeout);
+    if (Clock::now() - start_time >= timeout) timeout = std::min(3 * timeout, kMaxIntentTimeout);
   }
 }
 

@@ -755,9 +755,6 @@ void ShardLeader::finish_command(AppliedCommand& applied, TimePoint now) {
   }
   if (!command) return;
   intents_.finish_proposal(command->intent);
-  // After kBusy, the sender repeats the command with the same intent.
-  if (outcome.reply.body || outcome.reply.body.error().code != ErrorCode::kBusy)
-    intents_.expire_intent(command->intent);
   if (outcome.is_deferred) {
     command.swap(deferred_commands_[get_slot(applied.caller)]);
     if (command) mutex_.defer([superseded = std::move(command)] {});
@@ -770,6 +767,8 @@ void ShardLeader::finish_command(AppliedCommand& applied, TimePoint now) {
 void ShardLeader::send_reply(CommandPointer command, CommandReply reply, uint64_t index,
                              std::span<const LeaseKey> offers, TimePoint now) {
   const pb::MetaRequest& request = command->request;
+  // After a failure, the sender cancels the intent or repeats the command with it.
+  if (reply.body) intents_.expire_intent(command->intent);
   pb::MetaReply message = make_reply(std::move(reply.body));
   message.set_index(index);
   track_reply(request.session(), index, command->callback);
