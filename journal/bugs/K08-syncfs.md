@@ -20,6 +20,8 @@ it returns, so the write itself reports a loss.
 **Given up:** a build that saved each page before its reply still lost the store, because Linux 7.3 does not
 wait for that reply (`SB_I_NO_DATA_INTEGRITY` in `sync_inodes_sb`). Nor does 6.12, whose `fuse_sync_fs`
 returns before `fuse_sync_fs_writes`. That build also held another mount's write for 25 s in a depot outage.
+A build that refused shared mappings failed SQLite in WAL mode with "disk I/O error". The kernel cannot refuse only the writable
+ones, and the manual promises them since Linux 6.9.
 
 **Test.** `tests/regressions/mount/test_syncfs.py`, with an expected failure for the open case.
 

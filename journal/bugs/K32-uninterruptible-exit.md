@@ -7,7 +7,7 @@ lost.
 
 **Cause.** The kernel discards signals to an exiting process. The manual wrongly said the same of `close`: a
 fatal signal ends that, and the exit that follows; the save and the lock release go on in the background
-(R9).
+(R9). Since [YC1](YC01-write-of-dead-job.md), a killed process waits too if its writes cannot be made conditional.
 
 **Given up:** `prepare_signal` drops the signal once `SIGNAL_GROUP_EXIT` is set. In a trial on Linux 7.3, a minimal
 FUSE server that held such a FLUSH got no INTERRUPT after SIGKILL, and `/proc` showed no pending signal. An exit

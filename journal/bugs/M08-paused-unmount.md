@@ -1,15 +1,22 @@
-# M8: `umount --lazy` waits for a paused mount (open)
+# M8: `umount --lazy` and `sync` wait for a paused mount (partly fixed)
 
 **Found by.** An independent model-run test of the mount's fixes.
 
 **Symptom.** The call blocks until the mount process resumes or is killed.
 
-**Cause.** It is a cost of K8's fix. The last unmount of a `fuseblk` mount waits for the replies to SYNCFS
-and DESTROY.
+**Cause.** It is a cost of K8's fix. Whoever drops the last reference to a `fuseblk` superblock waits for the reply to DESTROY,
+and `sync` waits for that to SYNCFS.
 
-**Attempts.** A thread held the superblock through `fspick` while no page was unsaved, and released it when the
-mount table lost the mount. The first run failed, but its cause was [M11](M11-unmount.md). With that fixed, this
-bug's test passed, as did those of `syncfs`, crashes, killed containers and the mount helper. It was not kept: it
-adds a thread on which every page write-back waits, for a delay that `--force` avoids, and `sync` must wait anyway.
+**Fix.** While no file is open for writing, a thread holds the superblock through `fspick`, until the mount table loses the
+mount. A lazy unmount of a mount with open files never waited.
 
-**Test.** `tests/regressions/mount/test_open_limits.py`, an expected failure.
+**Still open.** `sync`, and an unmount if the pause began within 100 ms of the last writable handle's release, or before it.
+
+**Given up:** a paused mount may have unsaved bytes, and `fuse_sync_fs` skips its request only after an `ENOSYS`, which is
+permanent. Mounts that get no request show the result: [K8](K08-syncfs.md).
+
+**Wrong guess.** That the first attempt with `fspick` had failed. Its test had found [M11](M11-unmount.md).
+
+**Test.** `tests/regressions/mount/test_open_limits.py`, with an expected failure for `syncfs`.
+
+**Cost.** The process ends up to 100 ms later after an unmount, and the first writable `open` after an idle period waits for that thread (reasoned).

@@ -64,6 +64,7 @@ Result<pb::Inode> open_handle(Request& request, InodeId inode, fuse_file_info& i
   file.may_close_without_flush = access.can_write && may_be_opened_by_ring(request.caller.pid);
   file.is_synchronous = (info.flags & O_DSYNC) != 0;
   mount.handles.add_opening(file);
+  if (access.can_write) mount.superblock_pin.add_writer();
   mount.access_times.add_handle(inode, file.updates_atime);
   info.direct_io = 1;
   info.keep_cache = 1;
@@ -80,6 +81,7 @@ void close_handle(MountState& mount, const fuse_file_info& info) {
     mount.mapped_writes.remove_copies(inode, {0, UINT64_MAX});
   }
   mount.access_times.remove_handle(inode, file.updates_atime);
+  if (file.access.can_write) mount.superblock_pin.remove_writer();
   mount.handles.remove_opening(file);
   mount.handles.destroy_handle(info);
   mount.open_inodes.release(inode);
@@ -286,6 +288,11 @@ Status handle_flush(Request& request, fuse_ino_t /*inode*/, fuse_file_info* info
   Status status = file.access.can_write ? flush_file(request, file, FlushCause::kClose) : Status();
   // serve_deferrable repeats the request, and the locks must outlast the unsaved bytes.
   if (!status && status.error().posix_errno == EAGAIN) return status;
+  if (!status && status.error().code == ErrorCode::kCancelled) {
+    const auto open_file = request.mount.pages.find_open_file(file.identity.inode);
+    TRY(file.contents->fence_writes(open_file && open_file->writer_count == 1,
+                                    request.mount.shutdown.get_token()));
+  }
   Status released =
       request.mount.locks.release_owner(file.identity, info->lock_owner, request.get_stop_token());
   if (file.access.can_write) show_saved_size(request, file.identity.inode);
@@ -294,6 +301,7 @@ Status handle_flush(Request& request, fuse_ino_t /*inode*/, fuse_file_info* info
 
 Status handle_release(Request& request, fuse_ino_t inode, fuse_file_info* info) {
   const auto& file = get_handle<OpenFile>(info);
+  file.contents->abandon_fenced_writes();
   Status status = request.mount.locks.release_handle(file.identity, request.get_stop_token());
   // A mapping outlives close, so its pages arrive after the last FLUSH. No caller sees an error.
   if (const Status saved =

@@ -106,6 +106,7 @@ class Mount final : public Daemon {
       meta_->set_lease_listener(nullptr);
       state_->invalidator.stop();
       state_->self_client.stop();
+      state_->superblock_pin.stop();
     }
     workers_.reset();
     if (state_) state_->deferred_requests.stop();
@@ -168,6 +169,7 @@ class Mount final : public Daemon {
     } else {
       spdlog::info("if this process is killed, the mount may need umount -f: {}", watchdog.error());
     }
+    if (block_device) state_->superblock_pin.start(config_.mount_point, root.st_dev);
     inode_pruner_ = start_inode_pruner(fuse_session_fd(session_.get()), state_->kernel_inodes,
                                        state_->directory_nodes, state_->self_client);
     return {};

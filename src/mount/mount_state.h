@@ -17,6 +17,7 @@
 #include "mount/kernel_features.h"
 #include "mount/mapped_write_filter.h"
 #include "mount/removed_inodes.h"
+#include "mount/superblock_pin.h"
 #include "mount/truncation_filter.h"
 #include "rpc/credentials.h"
 
@@ -57,6 +58,7 @@ struct MountState {
   CacheInvalidator invalidator;
   SharedInodeList readable_files;  ///< One entry for each such handle, for the AbortWatchdog.
   DirectoryPages directory_pages;
+  SuperblockPin superblock_pin;
   HandleTable handles;
   /// Runs the requests that serve_deferrable repeats. It has more threads than can be waiting.
   TaskPool deferred_requests{client::kMaxWriteWaiterCount + 64, "deferred"};

@@ -83,6 +83,18 @@ class OpenFile final : public FileHandle {
   Status check_losses(uint64_t known_count) override {
     return writer_->get_losses().check_file(known_count);
   }
+  Status fence_writes(bool is_only_writer, std::stop_token stop_token) override {
+    if (!has_written_ || !writer_->has_dirty_bytes()) return {};
+    if (is_only_writer && writer_->fence_writes()) {
+      has_fenced_writes_ = true;
+      return {};
+    }
+    TRY(writer_->check_waiter_limit());
+    return writer_->drain_writes(stop_token);
+  }
+  void abandon_fenced_writes() override {
+    if (has_fenced_writes_) writer_->abandon_fenced_writes();
+  }
   Status check_waiter_limit() override { return writer_->check_waiter_limit(); }
   void hold_size() override { writer_->hold_size(); }
   void release_size() override { writer_->release_size(); }
@@ -160,6 +172,7 @@ class OpenFile final : public FileHandle {
   UnreportedLosses& unreported_losses_;
   LossHistory::Exposure exposure_;
   std::atomic<bool> has_written_ = false;
+  std::atomic<bool> has_fenced_writes_ = false;
   std::mutex mutex_;
   Status next_sync_status_;  ///< A loss that only a close has reported.
   FileReader reader_;

@@ -93,6 +93,13 @@ class FileHandle {
   /// flush.
   virtual Status write_exclusive(uint64_t offset, std::string_view bytes,
                                  std::stop_token stop_token, const RefusalFlag& refusal_flag) = 0;
+  /// For the close of a killed process, whose unsaved writes must not replace what another client
+  /// saves after its exit. Makes them conditional if it can, and otherwise waits for them; that
+  /// fails as check_waiter_limit does. `is_only_writer` excludes other writable handles of the
+  /// file.
+  virtual Status fence_writes(bool is_only_writer, std::stop_token stop_token) = 0;
+  /// Once no process has the handle, such writes are lost if another client changes the file.
+  virtual void abandon_fenced_writes() = 0;
   /// As FileIo::resize.
   virtual Result<pb::Inode> resize(const pb::ResizeRequest& request,
                                    std::stop_token stop_token) = 0;

@@ -479,6 +479,16 @@ void FileWriter::release_size() {
   state_.release_size();
 }
 
+bool FileWriter::fence_writes() {
+  const Lock lock(mutex_);
+  return state_.fence_writes();
+}
+
+void FileWriter::abandon_fenced_writes() {
+  const Lock lock(mutex_);
+  state_.abandon_fenced_writes();
+}
+
 bool FileWriter::has_dirty_bytes() {
   const Lock lock(mutex_);
   return state_.has_dirty_bytes();

@@ -5,6 +5,7 @@
 
 #include "client/operations/data_changes.h"
 #include "client/operations/layout.h"
+#include "client/operations/namespace.h"
 #include "exnode/write_times.h"
 
 namespace exnode::client {
@@ -157,6 +158,22 @@ bool WriteBack::has_drained(uint64_t end_sequence) const {
   return closed_batches_.empty() || closed_batches_.front().sequence >= end_sequence;
 }
 
+bool WriteBack::fence_writes() {
+  if (is_contended_ || !supports_conditions() ||
+      (fence_.is_abandoned && !has_drained(fence_.end_sequence))) {
+    return false;
+  }
+  fence_ = {close_batch(), record_.data_version()};
+  return true;
+}
+
+std::optional<uint64_t> WriteBack::find_expected_data_version() const {
+  if (!has_drained(fence_.end_sequence) && (fence_.is_abandoned || !is_contended_))
+    return skip_own_changes(fence_.data_version);
+  if (is_contended_ || !supports_conditions()) return std::nullopt;
+  return record_.data_version();
+}
+
 TimePoint WriteBack::get_next_upload_time() const {
   TimePoint time = TimePoint::max();
   if (std::countr_one(busy_streams_) == kMaxStreamCount) return time;
@@ -258,6 +275,8 @@ std::optional<WriteBack::CommitTask> WriteBack::start_commit() {
   base_data_version_ = record_.data_version();
   task.request = task.builder.make_request(inode_);
   if (supports_conditions()) task.builder.add_conditions(task.request);
+  if (const auto version = find_expected_data_version())
+    task.request.set_expected_data_version(*version);
   if (mtime_ns) {
     task.request.set_mtime_ns(*mtime_ns);
     task.request.set_is_mtime_explicit(true);
@@ -284,8 +303,15 @@ WriteBack::Effects WriteBack::finish_commit(const Result<pb::CommitWriteReply>& 
     } else if (should_separate) {
       batch->stage = Stage::kUploaded;
       batch->commits_alone = true;
-    } else {
+    } else if (reply.error().posix_errno != op::kOutdatedStateErrno) {
       handle_commit_failure(*batch, reply.error(), effects);
+    } else if (fence_.is_abandoned && batch->sequence < fence_.end_sequence) {
+      drop_batch(*batch,
+                 {ErrorCode::kIo, "another mount changed the file after its writer was killed"},
+                 effects);
+    } else {
+      batch->stage = Stage::kUploaded;
+      is_contended_ = true;
     }
   }
   return effects;

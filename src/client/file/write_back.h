@@ -93,6 +93,11 @@ class WriteBack {
   void close_batch_for_memory(TimePoint now);
   /// Returns whether all writes before that call of close_batch are committed or lost.
   bool has_drained(uint64_t end_sequence) const;
+  /// Ties the present writes to the file's present data version. Returns false if a commit may be
+  /// in flight without that condition.
+  bool fence_writes();
+  /// The fenced writes are then lost, instead of sent again, if another client changes the file.
+  void abandon_fenced_writes() { fence_.is_abandoned = !is_contended_; }
 
   /// Returns from when start_upload has a task, or TimePoint::max() if that needs another input.
   TimePoint get_next_upload_time() const;
@@ -177,6 +182,13 @@ class WriteBack {
     std::optional<Error> quota_error;  ///< Set from the refusal until drop_hole_writes.
   };
 
+  struct Fence {
+    uint64_t end_sequence = 0;
+    uint64_t data_version = 0;
+    bool is_abandoned = false;
+  };
+
+  std::optional<uint64_t> find_expected_data_version() const;
   /// Closes the open batch, except for a trailing partial stripe, which later writes complete.
   void close_whole_stripes(TimePoint now);
   /// Returns the policy if it is an erasure code, else null.
@@ -212,6 +224,9 @@ class WriteBack {
   uint64_t next_sequence_ = 0;
   uint32_t busy_streams_ = 0;  ///< A bit for each stream index to which a batch is being sent.
   bool is_mutating_ = false;
+  /// A commit has met another client's change, so later ones expect no data version.
+  bool is_contended_ = false;
+  Fence fence_;
   uint32_t size_hold_count_ = 0;
   uint64_t held_size_ = 0;
   // Of record_ when the commit in flight started.

@@ -1,6 +1,7 @@
 #include "meta/layout/data_changes.h"
 
 #include "client/operations/data_changes.h"
+#include "client/operations/namespace.h"
 #include "meta/layout/exnode_table.h"
 #include "meta/layout/keys.h"
 #include "meta/namespace/inode_table.h"
@@ -107,6 +108,12 @@ void record_removal(CommandContext& context, pb::Inode& inode, uint64_t begin, u
 Status check_commit_conditions(CommandContext& context, const pb::Inode& inode,
                                const pb::CommitWriteRequest& request,
                                std::span<const Extent> extents) {
+  if (request.has_expected_data_version() &&
+      request.expected_data_version() != inode.data_version()) {
+    return make_posix_error(op::kOutdatedStateErrno,
+                            fmt::format("inode {} no longer has data version {}", inode.id(),
+                                        request.expected_data_version()));
+  }
   if (request.keeps_size() && !extents.empty() && extents.back().get_end() > inode.size()) {
     return make_error(ErrorCode::kConflict, "inode {} was truncated to {} bytes", inode.id(),
                       inode.size());

@@ -8,6 +8,7 @@ import time
 
 import pytest
 
+from mount.test_syncfs import create_private_cluster
 from support import (KIB, USER_ID, capture_error, check_precondition, create_file,
                      make_depot_option, run_command)
 
@@ -54,12 +55,15 @@ def test_write_into_allocated_range_succeeds(cluster):
     assert not is_allocated or capture_error(os.fsync, descriptor) is None
 
 
-@pytest.mark.xfail(reason="M8: the unmount of a fuseblk mount waits for its process", strict=False)
-def test_lazy_unmount_does_not_wait_for_paused_mount(cluster):
-    cluster.create("--no-throttle", make_depot_option(ssd=4))
+@pytest.mark.parametrize("command", ["umount --lazy --no-canonicalize", pytest.param(
+    "sync --file-system", marks=pytest.mark.xfail(
+        reason="M8: a paused mount cannot say whether it has unsaved bytes", strict=True))])
+def test_command_does_not_wait_for_paused_mount(cluster, command):
+    create_private_cluster(cluster)
     pid = cluster.list_processes()["mount0"]["pid"]
+    (cluster.mounts[0] / "file").write_bytes(b"record")
+    time.sleep(2)
     os.kill(pid, signal.SIGSTOP)
-    result = run_command("umount", "--lazy", "--no-canonicalize", cluster.mounts[0], timeout=3,
-                         check=False)
+    result = run_command(*command.split(), cluster.mounts[0], timeout=8, check=False)
     os.kill(pid, signal.SIGCONT)
     assert result.returncode == 0

@@ -1,0 +1,86 @@
+"""A job is killed with unsaved bytes on a mount that is cut off, and runs again on another."""
+
+import multiprocessing
+import os
+import signal
+import threading
+import time
+
+import pytest
+
+from partitions import (DEFAULT_LEASE_SECONDS, end_partitions, enter_network_namespace, list_ports,
+                        restart_with_source_address, start_partition)
+from support import check_precondition, make_depot_option, wait_until
+
+
+def start_blocked_job(cluster, prepare=lambda paths: None):
+    """Returns a process that waits to save b"old", and the file's paths."""
+    enter_network_namespace()
+    cluster.create("--no-throttle", make_depot_option(ssd=4), mount_count=2,
+                   lease_seconds=DEFAULT_LEASE_SECONDS)
+    restart_with_source_address(cluster, "mount0")
+    paths = [mount / "file" for mount in cluster.mounts]
+    ports = list_ports(cluster, "meta")
+    paths[0].write_bytes(b"one")
+    prepare(paths)
+    is_writing = multiprocessing.Event()
+
+    def run_job():
+        with open(paths[0], "r+b", buffering=0) as file:
+            start_partition("mount0", ports)
+            is_writing.set()
+            file.write(b"old")
+
+    job = multiprocessing.Process(target=run_job, daemon=True)
+    job.start()
+    check_precondition(is_writing.wait(30), "the job did not open its file within 30 s")
+    time.sleep(0.3)
+    return job, paths
+
+
+def check_rerun(paths):
+    paths[1].write_bytes(b"new")
+    end_partitions()
+    assert not wait_until(lambda: paths[1].read_bytes() != b"new", 6)
+
+
+@pytest.mark.parametrize("victim", ["caller", "mount"])
+def test_write_of_dead_job_does_not_replace_later_write(cluster, victim):
+    job, paths = start_blocked_job(cluster)
+    job.kill() if victim == "caller" else cluster.kill_processes("mount0")
+    assert wait_until(lambda: not job.is_alive(), 30)
+    check_rerun(paths)
+
+
+def open_other_writer(paths):
+    """Uses another process, since this one's children would close the handle and wait."""
+    descriptor = os.open(paths[0], os.O_WRONLY)
+    multiprocessing.Process(target=time.sleep, args=[100], daemon=True).start()
+    os.close(descriptor)
+
+
+def test_job_beside_other_writer_exits_after_its_write(cluster):
+    job, paths = start_blocked_job(cluster, open_other_writer)
+    job.kill()
+    threading.Timer(5, end_partitions).start()
+    job.join()
+    check_rerun(paths)
+
+
+def test_killed_child_does_not_lose_write_of_its_parent(cluster):
+    cluster.create("--no-throttle", make_depot_option(ssd=4), mount_count=2,
+                   lease_seconds=DEFAULT_LEASE_SECONDS)
+    depot_pids = [process["pid"] for process in cluster.list_processes().values()
+                  if process["role"] == "depot"]
+    descriptor = os.open(cluster.mounts[0] / "file", os.O_WRONLY | os.O_CREAT)
+    child = multiprocessing.Process(target=time.sleep, args=[100], daemon=True)
+    child.start()
+    for pid in depot_pids:
+        os.kill(pid, signal.SIGSTOP)
+        threading.Timer(2, os.kill, [pid, signal.SIGCONT]).start()
+    os.write(descriptor, b"old")
+    child.kill()
+    child.join()
+    os.truncate(cluster.mounts[1] / "file", 4)
+    os.fsync(descriptor)
+    assert (cluster.mounts[1] / "file").read_bytes() == b"old\0"
