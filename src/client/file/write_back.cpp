@@ -85,11 +85,11 @@ void WriteBack::add_page(uint64_t offset, std::string_view bytes, const PageBase
     batch.add_bytes(offset, bytes, now.wall_ns);
     return close_full_batch(now.monotonic);
   }
-  for (const auto& [begin, end] : find_differences(bytes, base.bytes.get_view())) {
-    prepare_batch(false, {.keeps_size = true}, now.monotonic)
-        .add_bytes(offset + begin, bytes.substr(begin, end - begin), now.wall_ns);
-    close_full_batch(now.monotonic);
-  }
+  WriteBatch& batch = prepare_batch(false, {.keeps_size = true}, now.monotonic);
+  for (const auto& [begin, end] : find_differences(bytes, base.bytes.get_view()))
+    batch.add_bytes(offset + begin, bytes.substr(begin, end - begin), now.wall_ns);
+  close_full_batch(now.monotonic);
+  if (!open_batch_) limit_piece_count(closed_batches_.back());
 }
 
 void WriteBack::add_write(std::optional<uint64_t> offset, std::string_view bytes, Buffer copy,
@@ -134,7 +134,7 @@ void WriteBack::close_whole_stripes(TimePoint now) {
   const uint64_t byte_count = writes.get_bytes().get_byte_count();
   const uint64_t tail_length = byte_count % (uint64_t{policy->data_count()} * policy->cell_size());
   if (tail_length == 0 || tail_length == byte_count) return;
-  open_batch_ = writes.split_after(byte_count - tail_length);
+  open_batch_ = writes.split_for_commit(byte_count - tail_length);
   open_batch_time_ = now;
 }
 
@@ -357,7 +357,7 @@ WriteBack::Effects WriteBack::drop_hole_writes(const UploadTask& task,
 }
 
 WriteBack::ClosedBatch& WriteBack::split_batch(ClosedBatch& batch, uint64_t length) {
-  return insert_batch(batch, batch.writes->split_after(length));
+  return insert_batch(batch, batch.writes->split_for_commit(length));
 }
 
 WriteBack::ClosedBatch& WriteBack::insert_batch(ClosedBatch& batch,

@@ -8,6 +8,7 @@ namespace {
 constexpr size_t kMaxArenaSize = kMiB;
 /// Approximates the bookkeeping of one buffer, so that tiny files count against the budget too.
 constexpr size_t kBufferOverhead = 512;
+constexpr uint64_t kSectorSize = 512;
 
 }  // namespace
 
@@ -66,6 +67,14 @@ std::unique_ptr<WriteBatch> WriteBatch::split_after(uint64_t length) {
   std::erase_if(write_ranges_, [](FileRange range) { return range.begin >= range.end; });
   run_length_ = 0;
   return tail;
+}
+
+std::unique_ptr<WriteBatch> WriteBatch::split_for_commit(uint64_t length) {
+  if (!conditions_.keeps_size) return split_after(length);
+  const uint64_t offset = ByteMap(bytes_).split_after(length).get_pieces().begin()->first;
+  ByteMap head;
+  head.copy_range(bytes_, {0, offset - (offset % kSectorSize)});
+  return split_after(head.get_byte_count() != 0 ? head.get_byte_count() : length);
 }
 
 void WriteBatch::remove_incomplete_writes() {

@@ -45,6 +45,9 @@ class WriteBatch {
   void add_buffer(uint64_t offset, Buffer bytes, int64_t mtime_ns);
   /// Keeps the first `length` bytes in offset order and returns a batch with the others.
   std::unique_ptr<WriteBatch> split_after(uint64_t length);
+  /// As split_after, but mapped stores are split at the start of that byte's sector. Each part is
+  /// a commit, and readers must not see a part of a word.
+  std::unique_ptr<WriteBatch> split_for_commit(uint64_t length);
   /// Keeps the mapped stores within `ranges`, and the writes that lie wholly within them. Returns a
   /// batch with the other bytes, to report their loss, without the parts of pages that equal their
   /// base.
