@@ -25,6 +25,14 @@ const char* get_action(const pb::DepotHealth& health) {
 
 }  // namespace
 
+std::set<ShardId> list_missing_shards(const pb::ClusterMap& map) {
+  std::set<ShardId> shards;
+  for (const pb::DepotInfo& depot : map.depots())
+    shards.insert(depot.health().missing_shards().begin(), depot.health().missing_shards().end());
+  shards.erase(shards.begin(), shards.lower_bound(map.shards_size()));
+  return shards;
+}
+
 std::vector<Diagnosis> diagnose_depots(const pb::ClusterMap& map) {
   std::vector<Diagnosis> diagnoses;
   std::vector<std::string_view> silent_names;

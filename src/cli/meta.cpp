@@ -1,8 +1,10 @@
 #include <fmt/ranges.h>
 
+#include <ranges>
 #include <thread>
 
 #include "cli/daemon_runner.h"
+#include "cli/depot_health.h"
 #include "cli/founding.h"
 #include "client/operations/cluster.h"
 #include "client/operations/lineage.h"
@@ -13,6 +15,8 @@
 
 namespace exnode::cli {
 namespace {
+
+constexpr Duration kPollInterval = 200ms;
 
 struct GrowthOptions {
   std::string mount_path;
@@ -141,7 +145,6 @@ struct ResumeOptions {
 
 /// Returns the number of shards that the repaired namespace references, or less.
 Result<uint32_t> wait_for_namespace_repair(mount::ControlClient& client, uint32_t shard_count) {
-  constexpr Duration kPollInterval = 200ms;
   bool has_printed_notice = false;
   uint32_t referenced_count = 0;
   for (ShardId shard = 0; shard < shard_count;) {
@@ -157,9 +160,41 @@ Result<uint32_t> wait_for_namespace_repair(mount::ControlClient& client, uint32_
   return referenced_count;
 }
 
+/// Adds those of `shards` that were marked as rolled back to `resumed_shards`.
+Status accept_rollbacks(mount::ControlClient& client, const auto& shards,
+                        std::set<ShardId>& resumed_shards) {
+  for (const ShardId shard : shards) {
+    if (TRY(client.call(op::kAcceptRollback, shard, {})).is_rolled_back())
+      resumed_shards.insert(shard);
+  }
+  return {};
+}
+
+/// Only its shard can release an allocation. So this founds the missing shards again, and accepts
+/// the rollbacks that the depots then report.
+Status abandon_missing_shards(mount::ControlClient& client, const ClusterView& cluster,
+                              std::set<ShardId>& resumed_shards) {
+  const std::set<ShardId> shards = list_missing_shards(cluster.get_map());
+  if (shards.empty()) return {};
+  fmt::print(stderr, "Founding shards {} again, without files.\n", fmt::join(shards, ","));
+  pb::SetShardCountRequest request;
+  request.set_shard_count(std::max(*shards.rbegin() + 1, cluster.get_map().target_shard_count()));
+  TRY(client.call(op::kSetShardCount, kRootShard, request));
+  while (TRY(client.fetch_cluster())->get_shard_count() <= *shards.rbegin())
+    std::this_thread::sleep_for(kPollInterval);
+  // No depot reports a shard that has returned with its replicas.
+  const TimePoint deadline = Clock::now() + 2 * cluster.get_lease_period();
+  while (!std::ranges::includes(resumed_shards, shards) && Clock::now() < deadline) {
+    std::this_thread::sleep_for(kPollInterval);
+    TRY(accept_rollbacks(client, shards, resumed_shards));
+  }
+  return {};
+}
+
 Status resume_reclamation(const ResumeOptions& options) {
   auto client = TRY(mount::ControlClient::connect(options.mount_path));
-  const uint32_t shard_count = TRY(client.fetch_cluster())->get_shard_count();
+  const auto cluster = TRY(client.fetch_cluster());
+  const uint32_t shard_count = cluster->get_shard_count();
   const uint32_t referenced_count = TRY(wait_for_namespace_repair(client, shard_count));
   if (referenced_count > shard_count && !options.abandons_missing_shards) {
     return make_error(ErrorCode::kConflict,
@@ -168,12 +203,12 @@ Status resume_reclamation(const ResumeOptions& options) {
                       "--abandon-missing-shards if their replicas are lost",
                       referenced_count, shard_count);
   }
-  std::vector<ShardId> resumed_shards;
-  for (ShardId shard = 0; shard < shard_count; ++shard) {
-    const pb::RollbackState earlier_state = TRY(client.call(op::kAcceptRollback, shard, {}));
-    if (earlier_state.is_rolled_back()) resumed_shards.push_back(shard);
-  }
-  TRY(wait_for_namespace_repair(client, shard_count));
+  std::set<ShardId> resumed_shards;
+  TRY(accept_rollbacks(client, std::views::iota(ShardId{0}, shard_count), resumed_shards));
+  if (options.abandons_missing_shards)
+    TRY(abandon_missing_shards(client, *cluster, resumed_shards));
+  const uint32_t final_count = TRY(client.fetch_cluster())->get_shard_count();
+  TRY(wait_for_namespace_repair(client, final_count));
   if (resumed_shards.empty()) {
     fmt::print("No shard was rolled back; nothing has changed.\n");
   } else {
@@ -188,7 +223,7 @@ void add_resume_command(CLI::App& command) {
       "resume-reclamation", "Accept a metadata rollback, so that depots free space (root only)");
   add_mount_option(resume, options->mount_path);
   resume.add_flag("--abandon-missing-shards", options->abandons_missing_shards,
-                  "Give up the files of shards that the cluster map has lost");
+                  "Found the shards that the cluster map has lost again, and delete their files");
   resume.add_flag("--accept-data-loss")
       ->description("Depots delete the data that only the lost metadata references")
       ->required();

@@ -227,6 +227,14 @@ void check_shard_changes(ClusterStatus& status) {
 void check_meta_nodes(ClusterStatus& status) {
   check_shard_changes(status);
   check_meta_rooms(status);
+  if (const auto shards = list_missing_shards(status.cluster->get_map()); !shards.empty()) {
+    status.problems.push_back(
+        {fmt::format("depots keep the data of shards {}, which the cluster map has lost",
+                     fmt::join(shards, ",")),
+         "Repeat the lost `exnode meta add` and `exnode meta shards` commands. If those shards' "
+         "replicas are gone, run `exnode meta resume-reclamation --accept-data-loss "
+         "--abandon-missing-shards`."});
+  }
   if (status.is_repairing_namespace) {
     status.problems.push_back(
         {"the namespace is being repaired after a recovery or rollback, so link, unlink and rename "

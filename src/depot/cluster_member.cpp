@@ -338,6 +338,10 @@ Status ClusterMember::send_heartbeat(const std::stop_token& stop_token) {
   if (health.condition() != pb::DepotHealth::CONDITION_OK) *request.mutable_health() = health;
   if (needs_check_ && !renewer_->has_checked_allocations())
     request.mutable_health()->set_is_unchecked(true);
+  for (const ShardId shard : store_.list_shards()) {
+    if (shard >= meta_->get_cluster()->get_shard_count() && shard < meta_protocol::kMaxShardCount)
+      request.mutable_health()->add_missing_shards(shard);
+  }
   set_usage(usage, request);
   TRY(meta_->call(op::kDepotHeartbeat, kRootShard, request,
                   {.timeout = kCallTimeout, .stop_token = stop_token}));

@@ -221,9 +221,11 @@ void DepotMonitor::tick() {
     const pb::DepotState state = infer_state(depot, now);
     const bool has_new_space = depot.heartbeat && has_space_changed(published, *depot.heartbeat);
     const pb::DepotHealth& health = infer_health(depot, now);
-    const bool has_new_health = health.condition() != published.health().condition() ||
-                                health.cause() != published.health().cause() ||
-                                health.is_unchecked() != published.health().is_unchecked();
+    const bool has_new_health =
+        health.condition() != published.health().condition() ||
+        health.cause() != published.health().cause() ||
+        health.is_unchecked() != published.health().is_unchecked() ||
+        !std::ranges::equal(health.missing_shards(), published.health().missing_shards());
     const Duration outage = state == pb::DEPOT_STATE_DOWN ? now - depot.out_of_service_since : 0s;
     const bool is_outage_due =
         map_->format_version() >= 3 && outage - get_published_outage(published) >= outage_interval;

@@ -21,8 +21,9 @@ def list_rolled_back_shards(cluster):
     return cluster.query_json("status")["rolled_back_shards"]
 
 
-def accept_rollback(cluster):
-    cluster.run_exnode("meta", "resume-reclamation", "--accept-data-loss", cwd=cluster.mounts[0])
+def accept_rollback(cluster, *options):
+    cluster.run_exnode("meta", "resume-reclamation", "--accept-data-loss", *options,
+                       cwd=cluster.mounts[0])
 
 
 def restore_backup(cluster):
@@ -53,22 +54,37 @@ def test_drain_survives_restore(cluster):
     assert wait_until(lambda: get_abnormal_states() == expected_states, 20), get_abnormal_states()
 
 
-def test_shard_founded_again_needs_its_own_acceptance(cluster):
-    """Only a shard that the depots knew is marked, and its old fragments stay until accepted."""
-    def add_shards(count):
-        cluster.run_exnode("meta", "shards", count, cwd=cluster.mounts[0])
-        check_precondition(
-            wait_until(lambda: cluster.query_json("status")["shards"] == count, 30),
-            f"the shard count is not {count}")
+def add_shards(cluster, count):
+    cluster.run_exnode("meta", "shards", count, cwd=cluster.mounts[0])
+    check_precondition(wait_until(lambda: cluster.query_json("status")["shards"] == count, 30),
+                       f"the shard count is not {count}")
 
+
+def lose_added_shard(cluster):
+    """Restores a backup that lacks shard 1, and returns the paths of that shard's fragments."""
     create_cluster_with_backup(cluster)
-    add_shards(2)
+    add_shards(cluster, 2)
     (create_directory_on_shard(cluster.mounts[0], "lost", 1) / "file").write_text("lost")
     fragments = list(cluster.directory.glob("data/ssd-*/allocations/*"))
     check_precondition(fragments, "the file has no fragment")
     time.sleep(3)
     restore_backup(cluster)
-    add_shards(3)
+    return fragments
+
+
+def test_abandoned_shard_frees_its_space(cluster):
+    fragments = lose_added_shard(cluster)
+    assert wait_until(
+        lambda: "--abandon-missing-shards" in str(cluster.query_json("status")["problems"]), 20)
+    accept_rollback(cluster, "--abandon-missing-shards")
+    assert wait_until(lambda: not any(fragment.exists() for fragment in fragments), 30)
+    assert wait_until(lambda: cluster.get_health() == "ok", 30), cluster.query_json("status")
+
+
+def test_shard_founded_again_needs_its_own_acceptance(cluster):
+    """Only a shard that the depots knew is marked, and its old fragments stay until accepted."""
+    fragments = lose_added_shard(cluster)
+    add_shards(cluster, 3)
     path = create_directory_on_shard(cluster.mounts[0], "new", 1) / "file"
     path.write_text("new")
     assert wait_until(lambda: list_rolled_back_shards(cluster), 30)
