@@ -152,6 +152,9 @@ Result<pb::RepairNamespaceReply> run_repair_step(CommandContext& context, const 
     case Request::STEP_SET_LINKS:
       TRY(set_links(context, request));
       break;
+    case Request::STEP_ERASE_LINK_MOVE:
+      erase_latest_link_move(context.store, request.inode(), request.link().id());
+      break;
     case Request::STEP_CREATE_LOST_AND_FOUND:
       reply.set_id(TRY(create_lost_and_found(context)));
       break;

@@ -455,9 +455,7 @@ class StageRunner {
   void record_link_move(const pb::TransactionEntry& old_entry,
                         const pb::TransactionEntry& new_entry) {
     const bool is_removal = new_entry.directory() == 0;
-    if (context_.format_version < 3 || !old_entry.has_link() || S_ISDIR(old_entry.type()) ||
-        (is_removal && old_entry.link().rename_count() == 0))
-      return;
+    if (context_.format_version < 3 || !old_entry.has_link() || S_ISDIR(old_entry.type())) return;
     pb::LinkMove move;
     move.set_inode(old_entry.inode());
     *move.mutable_link() = make_renamed_link(old_entry.link());
@@ -467,7 +465,8 @@ class StageRunner {
     move.set_target_directory(new_entry.directory());
     move.set_target_name(new_entry.name());
     if (!is_local(move.inode())) {
-      if (is_local(old_entry.directory()) && (is_removal || !is_local(new_entry.directory())))
+      if (is_local(old_entry.directory()) &&
+          (is_removal ? old_entry.link().rename_count() > 0 : !is_local(new_entry.directory())))
         append_outgoing_link_move(context_.store, move);
       return;
     }

@@ -7,6 +7,7 @@
 
 #include "exnode/policy.h"
 #include "meta/namespace/keys.h"
+#include "meta/namespace/names.h"
 
 namespace exnode::meta {
 namespace {
@@ -30,14 +31,6 @@ int get_age_bucket(int64_t time_ns, int64_t reference_ns) {
 int64_t get_newest_time_ns(int bucket, int64_t reference_ns) {
   return reference_ns -
          static_cast<int64_t>((std::exp2(1.0 * bucket / kBucketsPerOctave) - 1) * kAgeUnitNs);
-}
-
-/// Replaces a removed name in this copy of the record by the newest one that is known to remain.
-void select_existing_name(pb::Inode& file) {
-  if (!file.is_link_name_removed() || file.other_link_names().empty()) return;
-  const pb::Inode::LinkName& other = *file.other_link_names().rbegin();
-  file.set_link_directory(other.directory());
-  file.set_link_name(other.name());
 }
 
 }  // namespace

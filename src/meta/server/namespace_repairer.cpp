@@ -15,6 +15,7 @@
 #include "common/sleep.h"
 #include "meta/layout/lineage.h"
 #include "meta/namespace/directory_table.h"
+#include "meta/namespace/names.h"
 #include "meta/namespace/repair_steps.h"
 
 namespace exnode::meta {
@@ -29,7 +30,7 @@ constexpr Duration kOutagePollInterval = 250ms;
 constexpr Duration kOutageTimeout = 2s;
 /// Transactions that the lost changes did not affect finish within this time.
 constexpr Duration kTransactionTimeout = 3s;
-/// The number of files with several links whose names one scan collects.
+/// The number of files with several or moved links whose names one scan collects.
 constexpr size_t kMaxLinkedFileCount = 1 << 18;
 
 struct Link {
@@ -42,6 +43,7 @@ struct Link {
 struct KnownMove {
   pb::LinkMove record;
   bool is_unapplied = false;  ///< The inode's shard lacks it.
+  bool has_record_on_inode_shard = false;
 };
 using LinkMoves = std::map<uint64_t, KnownMove>;  ///< By link ID.
 
@@ -180,17 +182,26 @@ class RepairRun {
     std::vector<InodeId> cycle_members;
     // A lost link and a stale name cancel out in the count, so these need not be suspects.
     std::vector<InodeId> linked_files;
+    const auto add_linked_file = [&](InodeId id) {
+      linked_files.push_back(id);
+      return linked_files.size() < kMaxLinkedFileCount
+                 ? Status()
+                 : repair_inodes(std::exchange(linked_files, {}));
+    };
     TRY(client::visit_namespace_suspects(
         client_, options_,
         {.handle_inode = [&](const pb::Inode& inode) -> Status {
-           if (!S_ISDIR(inode.mode()) && inode.link_count() > 1) linked_files.push_back(inode.id());
-           if (linked_files.size() == kMaxLinkedFileCount)
-             TRY(repair_inodes(std::exchange(linked_files, {})));
+           if (!S_ISDIR(inode.mode()) && inode.link_count() > 1) TRY(add_linked_file(inode.id()));
            if (inode.locked_entry_count() != 0) locked_directories_.insert(inode.id());
            return {};
          },
          .handle_suspects = [&](const std::vector<InodeId>& ids) { return repair_inodes(ids); },
          .handle_cycle = [&](InodeId id) { cycle_members.push_back(id); }}));
+    TRY(visit_link_moves([&](ShardId, const pb::LinkMove& move) {
+      const bool may_be_lost =
+          is_outdated(move.target_directory() != 0 ? move.target_directory() : move.inode());
+      return may_be_lost ? add_linked_file(move.inode()) : Status();
+    }));
     if (!linked_files.empty()) TRY(repair_inodes(linked_files));
     if (change_count_ != earlier_count || cycle_members.empty()) return {};
     for (const auto& [id, links] : TRY(find_links(cycle_members))) {
@@ -214,26 +225,36 @@ class RepairRun {
     return links;
   }
 
-  /// Returns the latest known move of each link of `inodes`.
-  Result<std::map<InodeId, LinkMoves>> find_link_moves(const client::InodeMap& inodes) {
-    std::map<InodeId, LinkMoves> moves;
+  Status visit_link_moves(absl::FunctionRef<Status(ShardId, const pb::LinkMove&)> visitor) {
     for (ShardId shard = 0; shard < shard_count_; ++shard) {
       pb::ScanLinkMovesRequest request;
       do {
         const auto page = TRY(client_.call(op::kScanLinkMoves, shard, request, options_));
-        for (const pb::LinkMove& move : page.moves()) {
-          const auto inode = inodes.find(move.inode());
-          if (inode == inodes.end()) continue;
-          const bool is_unapplied = move.start_time_ns() > inode->second.link_move_time_ns();
-          if (!is_unapplied && shard != get_shard(move.inode())) continue;
-          KnownMove& latest = moves[move.inode()][move.link().id()];
-          if (std::pair(is_unapplied, move.link().rename_count()) >
-              std::pair(latest.is_unapplied, latest.record.link().rename_count()))
-            latest = {move, is_unapplied};
-        }
+        for (const pb::LinkMove& move : page.moves()) TRY(visitor(shard, move));
         request.set_start(page.next_start());
       } while (!request.start().empty());
     }
+    return {};
+  }
+
+  /// Returns the latest known move of each link of `inodes`.
+  Result<std::map<InodeId, LinkMoves>> find_link_moves(const client::InodeMap& inodes) {
+    std::map<InodeId, LinkMoves> moves;
+    TRY(visit_link_moves([&](ShardId shard, const pb::LinkMove& move) -> Status {
+      const auto inode = inodes.find(move.inode());
+      if (inode == inodes.end()) return {};
+      const bool is_unapplied = move.start_time_ns() > inode->second.link_move_time_ns();
+      const bool is_on_inode_shard = shard == get_shard(move.inode());
+      if (!is_unapplied && !is_on_inode_shard) return {};
+      KnownMove& latest = moves[move.inode()][move.link().id()];
+      latest.has_record_on_inode_shard |= is_on_inode_shard;
+      if (std::pair(is_unapplied, move.link().rename_count()) >
+          std::pair(latest.is_unapplied, latest.record.link().rename_count())) {
+        latest.record = move;
+        latest.is_unapplied = is_unapplied;
+      }
+      return {};
+    }));
     return moves;
   }
 
@@ -330,11 +351,20 @@ class RepairRun {
     return {};
   }
 
+  /// Keeps a later repair from restoring a link that was removed.
+  Status erase_link_move(const pb::LinkMove& move) {
+    Request request;
+    request.set_inode(move.inode());
+    *request.mutable_link() = move.link();
+    TRY(run_step(get_shard(move.inode()), Request::STEP_ERASE_LINK_MOVE, request));
+    return {};
+  }
+
   /// Adds each link that has no name because the shard of its rename's target lost changes. It gets
   /// the new name, or else the old one, or else one in lost+found, at the front of `links`.
   Status restore_moved_links(const pb::Inode& inode, std::vector<Link>& links,
                              const LinkMoves& moves) {
-    for (const auto& [move, is_unapplied] : moves | std::views::values) {
+    for (const auto& [move, is_unapplied, has_record_on_inode_shard] : moves | std::views::values) {
       const uint32_t type = inode.mode() & S_IFMT;
       const Link source{move.source_directory(), move.source_name(), type, move.link()};
       Link link{move.target_directory(), move.target_name(), type, move.link()};
@@ -343,9 +373,12 @@ class RepairRun {
                (other.directory == link.directory && other.name == link.name);
       });
       const bool is_count_outdated = is_unapplied && is_outdated(inode.id());
-      if (is_present || link.directory == 0 || !is_outdated(link.directory) ||
-          (!is_count_outdated && accounts_for_all_links(inode, links)))
+      if (is_present) continue;
+      if (link.directory == 0 || !is_outdated(link.directory) ||
+          (!is_count_outdated && accounts_for_all_links(inode, links))) {
+        if (has_record_on_inode_shard && !may_shards_return_) TRY(erase_link_move(move));
         continue;
+      }
       if (!TRY(try_add_link(inode.id(), link))) {
         const bool has_source_name = TRY(try_add_link(inode.id(), source));
         link = has_source_name ? source : TRY(link_in_lost_and_found(inode.id(), link));
@@ -397,11 +430,13 @@ class RepairRun {
     return change_link(Request::STEP_SET_LINKS, inode.id(), links.front(), 1);
   }
 
-  /// Links `inode` under the last name that it received, or else in lost+found.
-  Status restore_name(const pb::Inode& inode) {
+  /// Links `inode` under its newest name that was not removed, or else in lost+found.
+  Status restore_name(pb::Inode inode) {
+    select_existing_name(inode);
     Link link{inode.link_directory(), inode.link_name(), inode.mode() & S_IFMT};
     if (record_missing_shard(link.directory) && may_shards_return_) return {};
-    if (!TRY(try_add_link(inode.id(), link))) link = TRY(link_in_lost_and_found(inode.id(), link));
+    if (inode.is_link_name_removed() || !TRY(try_add_link(inode.id(), link)))
+      link = TRY(link_in_lost_and_found(inode.id(), link));
     return change_link(Request::STEP_SET_LINKS, inode.id(), link,
                        may_shards_return_ ? inode.link_count() : 1);
   }

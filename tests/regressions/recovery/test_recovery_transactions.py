@@ -34,7 +34,7 @@ def create_cluster(cluster, mount_count=1):
     return directories
 
 
-def lose_and_recover_shard(cluster):
+def lose_and_recover_shard(cluster, run_before_acceptance=lambda: None):
     """Destroys LOST_NAMES, then follows "A metadata majority is lost" in docs/operations.md."""
     cluster.stop_processes("migrator0", *(f"mount{index}" for index in range(len(cluster.mounts))))
     cluster.kill_processes(*LOST_NAMES)
@@ -48,6 +48,7 @@ def lose_and_recover_shard(cluster):
         time.sleep(2)
     cluster.start_all()
     time.sleep(LEASE_SECONDS)
+    run_before_acceptance()
     cluster.run_exnode("meta", "resume-reclamation", "--accept-data-loss", "--mount",
                        cluster.mounts[0])
     report = cluster.query_json("fsck")
@@ -258,6 +259,28 @@ def test_each_link_renamed_into_lost_shard_keeps_one_name(cluster):
              if path.is_file() and path.read_bytes() == CONTENT}
     assert paths == expected_paths, (
         f"missing={expected_paths - paths}, unexpected={paths - expected_paths}")
+
+
+def test_repairs_follow_removals_of_links(cluster):
+    """A lost removal hides no lost rename, and no repair undoes a removal that was not lost."""
+    directories = create_cluster(cluster)
+    lost, intact = directories[0], directories[1]
+    for name in ("renamed", "linked", "removed_later"):
+        (intact / name).write_bytes(CONTENT)
+    os.link(intact / "renamed", lost / "lost_removal")
+    for name in ("second", "third", "old"):
+        os.link(intact / "removed_later", lost / name)
+    (intact / "removed_later").unlink()
+    time.sleep(1)
+    cluster.stop_processes(SURVIVOR_NAME)
+    (intact / "renamed").rename(lost / "renamed")
+    (lost / "lost_removal").unlink()
+    os.link(intact / "linked", lost / "kept")
+    (intact / "linked").rename(intact / "removed").unlink()
+    (lost / "old").rename(lost / "new")
+    lose_and_recover_shard(cluster, (lost / "old").unlink)
+    names = {path.name for path in cluster.mounts[0].rglob("*") if path.is_file()}
+    assert names - {"lost_removal"} == {"renamed", "kept", "second", "third"}, f"{names=}"
 
 
 @pytest.mark.parametrize("link_count", [1, pytest.param(2, marks=pytest.mark.xfail(
