@@ -15,6 +15,9 @@ word between the two commits; for an array of floats that is a value which nobod
 **Fix:** Mapped stores are split between commits only at multiples of 512 bytes, as a disk would tear them. A whole page
 can have 2,048 runs, which no commit holds.
 
+That alone left the test failing. A read of many extents takes several replies, which can be of different data versions,
+and these also ended after any extent. They now end at the same boundaries.
+
 **Test:** `tests/regressions/mappings/test_torn_words.py`, which failed 3 of 3 runs before. The checker is unchanged.
 
 **Cost:** Reasoned: up to twice the commits for pages that are saved as runs.

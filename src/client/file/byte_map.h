@@ -10,6 +10,9 @@
 
 namespace exnode::client {
 
+/// The aligned unit in which mapped stores are committed, and a file is read, at one data version.
+inline constexpr uint64_t kSectorSize = 512;
+
 /// The file offsets [begin, end).
 struct FileRange {
   uint64_t begin = 0;

@@ -47,6 +47,22 @@ pb::GetLayoutRequest make_layout_request(InodeId inode, FileRange range, uint64_
   return request;
 }
 
+/// Ends a partial `slice` of `range` at a sector, because the next one may be of another data
+/// version. Returns false, with no effect, if nothing would remain.
+bool trim_to_sectors(LayoutSlice& slice, FileRange range) {
+  if (slice.range.end >= range.end) return true;
+  const uint64_t end = slice.range.end - (slice.range.end % kSectorSize);
+  if (end <= range.begin) return false;
+  slice.range.end = end;
+  std::erase_if(slice.extents,
+                [&](const MappedExtent& mapped) { return mapped.extent.offset >= end; });
+  if (!slice.extents.empty()) {
+    Extent& last = slice.extents.back().extent;
+    last = last.clip(range.begin, end);
+  }
+  return true;
+}
+
 }  // namespace
 
 void fetch_layout_pages(FileContext& context, std::shared_ptr<FileWriter> writer, FileRange range,
@@ -91,7 +107,9 @@ Result<pb::Inode> FileReader::get_current_inode(const std::stop_token& stop_toke
 
 Result<LayoutSlice> FileReader::get_slice(const pb::Inode& inode, FileRange range,
                                           const std::stop_token& stop_token) {
-  if (auto slice = context_.layouts.find_slice(inode, range)) return std::move(*slice);
+  if (auto slice = context_.layouts.find_slice(inode, range);
+      slice && trim_to_sectors(*slice, range))
+    return std::move(*slice);
   const pb::GetLayoutRequest request =
       make_layout_request(inode.id(), range, kMinLayoutFetchLength);
   auto reply = TRY(context_.call_shard(op::kGetLayout, request, writer_.get_session(), stop_token));
@@ -105,6 +123,7 @@ Result<LayoutSlice> FileReader::get_slice(const pb::Inode& inode, FileRange rang
     slice.extents.push_back(
         {extent.clip(range.begin, slice.range.end), update.segments.at(extent.segment)});
   }
+  trim_to_sectors(slice, range);
   return slice;
 }
 

@@ -8,7 +8,6 @@ namespace {
 constexpr size_t kMaxArenaSize = kMiB;
 /// Approximates the bookkeeping of one buffer, so that tiny files count against the budget too.
 constexpr size_t kBufferOverhead = 512;
-constexpr uint64_t kSectorSize = 512;
 
 }  // namespace
 

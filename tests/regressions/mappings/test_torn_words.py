@@ -18,7 +18,7 @@ def test_other_mount_reads_no_part_of_a_word(cluster):
     (cluster.mounts[0] / "array").write_bytes(bytes(size + 8))
     first, second = (os.open(mount / "array", os.O_RDWR) for mount in cluster.mounts)
     with mmap.mmap(first, 0) as mapping, ThreadPoolExecutor() as executor:
-        for value in range(1, 41):
+        for value in range(1, 250):
             mapping[:size] = struct.pack("<Q", value * WORD_STEP) * WORD_COUNT
             # The other mount's write to the last page conflicts with the commit of whole pages.
             os.pwrite(second, bytes([value]), size)
