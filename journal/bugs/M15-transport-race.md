@@ -8,6 +8,9 @@
 
 **Fix.** It takes the mutex.
 
+One further report was of `close` in a thread of `SelfClient`, which has a descriptor table of its own. ThreadSanitizer assumes one
+table, so that file is now suppressed.
+
 **Test.** `make integration-test PRESET=tsan`, in `test_coherence.py` among others.
 
 **Cost.** None (reasoned).

@@ -42,6 +42,8 @@ struct ClientContext {
   absl::flat_hash_map<SessionId, size_t> lock_counts;
   /// For each current session, the earliest time at which its shard can evict it.
   absl::flat_hash_map<SessionId, TimePoint> eviction_times;
+  /// For each current session that has replaced an ended one, the time of that.
+  absl::flat_hash_map<SessionId, TimePoint> replacement_times;
   /// For each session that must end with an evicted lock, the time by which its leases have lapsed.
   absl::flat_hash_map<SessionId, TimePoint> close_times;
 

@@ -359,6 +359,7 @@ void ShardClient::open_session() {
         if (body && reply.ParseFromString(*body)) {
           session_ = reply.session();
           context_.sessions.insert(session_);
+          if (has_lost_session_) context_.replacement_times[session_] = Clock::now();
           postpone_eviction(send_time);
           if (route_.node) monitor_.send_heartbeat(route_.node);
           return dispatch_calls(false);
@@ -376,11 +377,16 @@ void ShardClient::expire_session(SessionId session) {
   if (!context_.is_closing) spdlog::warn("shard {} evicted session {:#x}", shard_, session);
   restart_leases(leases_->get_term());
   context_.sessions.erase(session_);
-  context_.eviction_times.erase(session_);
   if (context_.close_times.erase(session_) == 0 && context_.lock_counts.contains(session_)) {
-    for (const SessionId other : context_.sessions)
-      context_.close_times.try_emplace(other, Clock::now() + kCacheLeaseDuration);
+    for (const SessionId other : context_.sessions) {
+      // Otherwise that shard has already ended the handles from before this outage.
+      if (context_.replacement_times[other] < context_.eviction_times[session_])
+        context_.close_times.try_emplace(other, Clock::now() + kCacheLeaseDuration);
+    }
   }
+  context_.eviction_times.erase(session_);
+  context_.replacement_times.erase(session_);
+  has_lost_session_ = true;
   session_ = 0;
   window_ = {};
   dispatch_calls(false);

@@ -93,6 +93,7 @@ class ShardClient {
   SessionId session_ = 0;
   pb::LineagePosition position_;
   bool is_opening_session_ = false;
+  bool has_lost_session_ = false;
   bool is_fencing_ = false;
   bool has_unreported_completion_ = false;
   bool is_report_scheduled_ = false;

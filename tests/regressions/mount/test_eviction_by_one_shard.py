@@ -2,6 +2,7 @@
 
 import fcntl
 import os
+import signal
 import time
 
 from partitions import (end_partitions, enter_network_namespace, list_ports,
@@ -10,7 +11,8 @@ from support import (capture_error, check_precondition, create_directory_on_shar
                      make_depot_option, wait_until)
 
 
-def test_evicted_lock_holder_writes_nothing_on_other_shard(cluster):
+def create_lock_holder(cluster):
+    """Locks lock/file on mount 0. Returns the leaders of its shard and of that of data/file."""
     enter_network_namespace()
     cluster.create("--no-throttle", make_depot_option(ssd=4), mount_count=2)
     restart_with_source_address(cluster, "mount0")
@@ -24,6 +26,11 @@ def test_evicted_lock_holder_writes_nothing_on_other_shard(cluster):
         directory = create_directory_on_shard(cluster.mounts[0], name, leader["leader_of"][0])
         create_file(directory / "file", b"---", 0)
     fcntl.flock(os.open(cluster.mounts[0] / "lock/file", os.O_RDONLY), fcntl.LOCK_EX)
+    return lock_leader, data_leader
+
+
+def test_evicted_lock_holder_writes_nothing_on_other_shard(cluster):
+    _, data_leader = create_lock_holder(cluster)
     descriptor = os.open(cluster.mounts[0] / "data/file", os.O_WRONLY | os.O_SYNC)
     start_partition("mount0", list_ports(cluster, "meta", "depot"))
     time.sleep(10)
@@ -35,3 +42,18 @@ def test_evicted_lock_holder_writes_nothing_on_other_shard(cluster):
     assert (error, (cluster.mounts[1] / "data/file").read_bytes()) == ("ESTALE", b"new")
     (cluster.mounts[0] / "data/file").write_bytes(b"end")
     assert (cluster.mounts[1] / "data/file").read_bytes() == b"end"
+
+
+def test_handle_from_after_eviction_outlasts_end_of_lock(cluster):
+    lock_leader, _ = create_lock_holder(cluster)
+    directory = os.open(cluster.mounts[0] / "data", os.O_RDONLY)
+    start_partition("mount0", list_ports(cluster, "meta"))
+    check_precondition(wait_until(lambda: cluster.read_logs("meta*").count("evicts session") == 4,
+                                  60), "not all shards have evicted mount0 within 60 s")
+    time.sleep(1)
+    os.kill(lock_leader["pid"], signal.SIGSTOP)  # Its shard reports the eviction last.
+    end_partitions()
+    descriptor = os.open("file", os.O_WRONLY | os.O_SYNC, dir_fd=directory)
+    os.listdir(cluster.mounts[0] / "lock")
+    os.write(descriptor, b"new")
+    assert (cluster.mounts[1] / "data/file").read_bytes() == b"new"

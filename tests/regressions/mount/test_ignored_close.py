@@ -8,6 +8,7 @@ import time
 
 import pytest
 
+from mount.test_syncfs import needs_write_back
 from support import (KIB, USER_ID, capture_error, check_precondition, create_file,
                      make_depot_option, run_command, wait_until)
 
@@ -67,6 +68,7 @@ def test_fsync_reports_stores_lost_when_mapping_is_closed(cluster):
     assert error or saved_size == len(content), f"no call raised, but saved_size={saved_size}"
 
 
+@needs_write_back
 def test_fsync_reports_bytes_that_a_stopping_mount_discarded(cluster):
     paths = create_empty_file(cluster, quota_bytes=None)
     cluster.stop_processes("mount0", "ssd-0")

@@ -1,5 +1,7 @@
 """A job is killed with unsaved bytes on a mount that is cut off, and runs again on another."""
 
+import ctypes
+import mmap
 import multiprocessing
 import os
 import signal
@@ -10,14 +12,18 @@ import pytest
 
 from partitions import (DEFAULT_LEASE_SECONDS, end_partitions, enter_network_namespace, list_ports,
                         restart_with_source_address, start_partition)
-from support import check_precondition, make_depot_option, wait_until
+from support import check_precondition, create_file, libc, make_depot_option, wait_until
+
+
+def create_cluster(cluster):
+    cluster.create("--no-throttle", make_depot_option(ssd=4), mount_count=2,
+                   lease_seconds=DEFAULT_LEASE_SECONDS)
 
 
 def start_blocked_job(cluster, prepare=lambda paths: None):
     """Returns a process that waits to save b"old", and the file's paths."""
     enter_network_namespace()
-    cluster.create("--no-throttle", make_depot_option(ssd=4), mount_count=2,
-                   lease_seconds=DEFAULT_LEASE_SECONDS)
+    create_cluster(cluster)
     restart_with_source_address(cluster, "mount0")
     paths = [mount / "file" for mount in cluster.mounts]
     ports = list_ports(cluster, "meta")
@@ -67,20 +73,38 @@ def test_job_beside_other_writer_exits_after_its_write(cluster):
     check_rerun(paths)
 
 
+def pause_depots(cluster, seconds):
+    for process in cluster.list_processes().values():
+        if process["role"] == "depot":
+            os.kill(process["pid"], signal.SIGSTOP)
+            threading.Timer(seconds, os.kill, [process["pid"], signal.SIGCONT]).start()
+
+
 def test_killed_child_does_not_lose_write_of_its_parent(cluster):
-    cluster.create("--no-throttle", make_depot_option(ssd=4), mount_count=2,
-                   lease_seconds=DEFAULT_LEASE_SECONDS)
-    depot_pids = [process["pid"] for process in cluster.list_processes().values()
-                  if process["role"] == "depot"]
+    create_cluster(cluster)
     descriptor = os.open(cluster.mounts[0] / "file", os.O_WRONLY | os.O_CREAT)
     child = multiprocessing.Process(target=time.sleep, args=[100], daemon=True)
     child.start()
-    for pid in depot_pids:
-        os.kill(pid, signal.SIGSTOP)
-        threading.Timer(2, os.kill, [pid, signal.SIGCONT]).start()
+    pause_depots(cluster, 2)
     os.write(descriptor, b"old")
     child.kill()
     child.join()
     os.truncate(cluster.mounts[1] / "file", 4)
     os.fsync(descriptor)
     assert (cluster.mounts[1] / "file").read_bytes() == b"old\0"
+
+
+@pytest.mark.xfail(reason="YM5: an exit does not wait for the release of a mapping", strict=False)
+def test_store_after_close_does_not_replace_later_write(cluster):
+    enter_network_namespace()
+    create_cluster(cluster)
+    restart_with_source_address(cluster, "mount0")
+    paths = [mount / "file" for mount in cluster.mounts]
+    with open(create_file(paths[0], b"one", 0), "r+b") as file:
+        libc.mmap.restype = ctypes.c_void_p  # The module mmap would keep a descriptor.
+        address = libc.mmap(None, 3, mmap.PROT_WRITE, mmap.MAP_SHARED, file.fileno(), None)
+    ctypes.memmove(address, b"old", 3)
+    start_partition("mount0", list_ports(cluster, "depot"))
+    threading.Timer(3, end_partitions).start()
+    libc.munmap(ctypes.c_void_p(address), 3)
+    check_rerun(paths)

@@ -9,6 +9,7 @@ import time
 
 import pytest
 
+from mount.test_syncfs import needs_write_back
 from support import (USER_ID, capture_error, check_precondition, create_file, make_depot_option,
                      wait_until)
 
@@ -94,6 +95,7 @@ def test_lock_ends_with_process_killed_during_outage(cluster):
     assert paths[1].read_bytes() == b"record"
 
 
+@needs_write_back
 @pytest.mark.parametrize("release", ["close_other", "unlock", "close_own"])
 def test_release_through_read_only_descriptor_reports_lost_write(cluster, release):
     """A call that releases a lock fails if the bytes written under that lock are not saved."""

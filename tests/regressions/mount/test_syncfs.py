@@ -21,6 +21,8 @@ CLONE_NEWNS = 0x20000
 
 needs_syncfs_request = pytest.mark.xfail(
     RELEASE < (6, 18), reason="K8: the kernel sends no SYNCFS request", strict=False)
+needs_write_back = pytest.mark.skipif(
+    RELEASE < (6, 18), reason="this mount saves each write before it returns")
 
 
 def call_syncfs(descriptor):
