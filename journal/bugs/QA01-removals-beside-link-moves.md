@@ -9,4 +9,5 @@
 | QA4 | A file without names got back one that had been removed | It got its last recorded name | It gets its newest remaining name, or one in `/lost+found` |
 
 **Test:** `test_repairs_follow_removals_of_links` in `tests/regressions/recovery/test_recovery_transactions.py`, in which
-all three showed.
+all three showed. A rerun of the random test showed QA1 once more, after a second recovery, as the repair erased no record
+before the acceptance (`test_second_recovery_restores_no_name_from_before_the_first`).

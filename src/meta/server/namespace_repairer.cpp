@@ -376,7 +376,9 @@ class RepairRun {
       if (is_present) continue;
       if (link.directory == 0 || !is_outdated(link.directory) ||
           (!is_count_outdated && accounts_for_all_links(inode, links))) {
-        if (has_record_on_inode_shard && !may_shards_return_) TRY(erase_link_move(move));
+        // An outdated shard that returns to its newer metadata gets its records back.
+        if (has_record_on_inode_shard && (!may_shards_return_ || is_outdated(inode.id())))
+          TRY(erase_link_move(move));
         continue;
       }
       if (!TRY(try_add_link(inode.id(), link))) {

@@ -283,6 +283,23 @@ def test_repairs_follow_removals_of_links(cluster):
     assert names - {"lost_removal"} == {"renamed", "kept", "second", "third"}, f"{names=}"
 
 
+def test_second_recovery_restores_no_name_from_before_the_first(cluster):
+    directories = create_cluster(cluster)
+    lost, intact = directories[0], directories[1]
+    (lost / "file").write_bytes(CONTENT)
+    os.link(lost / "file", lost / "old")
+    (lost / "old").rename(intact / "old").rename(lost / "old")
+    time.sleep(1)
+    cluster.stop_processes(SURVIVOR_NAME)
+    (lost / "old").rename(intact / "new")
+    lose_and_recover_shard(cluster)
+    check_precondition(wait_until(lambda: cluster.get_health() == "ok", 60), "health is not ok")
+    cluster.stop_processes(SURVIVOR_NAME)
+    (intact / "new").unlink()
+    lose_and_recover_shard(cluster, lambda: (lost / "file").rename(lost / "renamed"))
+    assert [path.name for path in cluster.mounts[0].rglob("*") if path.is_file()] == ["renamed"]
+
+
 @pytest.mark.parametrize("link_count", [1, pytest.param(2, marks=pytest.mark.xfail(
     reason="R24: an entry from before format version 3 has no link ID", strict=True))])
 def test_lost_rename_of_released_program_leaves_one_name(cluster, link_count):
