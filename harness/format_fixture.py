@@ -6,6 +6,7 @@ The archive holds no TLS key, and no path outside itself. It needs root.
 import argparse
 import hashlib
 import json
+import mmap
 import os
 import stat
 import subprocess
@@ -16,6 +17,7 @@ from harness.cluster import (Cluster, Json, get_exnode, migrate_paths, run_exnod
                              wait_until)
 
 MIB = 1 << 20
+SHARD_SHIFT = 48
 QUOTA_USER = 4321
 STATE_FILE_NAME = "expected.json"
 CLUSTER_OPTIONS = ["--depots", "ssd=3,capacity=9,archive=14", "--migrators", 1, "--meta-shards", 2,
@@ -61,6 +63,33 @@ def populate_tree(root: Path) -> None:
                     root / "archive"], check=True)
 
 
+def add_version_3_records(root: Path) -> None:
+    """Rename hard links between the shards, and change ranges and times of their file."""
+    directories: dict[int, Path] = {}
+    for index in range(100):
+        (directory := root / f"links{index}").mkdir()
+        directories[directory.stat().st_ino >> SHARD_SHIFT] = directory
+        if len(directories) == 2:
+            break
+    first, second = directories.values()
+    path = first / "file"
+    write_file(path, MIB)
+    for name in "moved", "returned", "removed":
+        os.link(path, first / name)
+        os.rename(first / name, second / name)
+    os.rename(second / "returned", first / "returned")
+    os.link(path, first / "last")
+    os.unlink(first / "last")
+    os.unlink(second / "removed")
+    for option, offset in ("--punch-hole", "5000"), ("--zero-range", "50000"):
+        subprocess.run(["fallocate", option, "--offset", offset, "--length", "20000", path],
+                       check=True)
+    with open(path, "r+b") as file, mmap.mmap(file.fileno(), 0) as mapping:
+        mapping[100_000:100_006] = b"mapped"
+        mapping.flush()
+    os.utime(path, ns=(10**18, 10**18 + 1))
+
+
 def describe_file(path: Path) -> Json:
     status = path.lstat()
     description: Json = {field: getattr(status, f"st_{field}") for field in [
@@ -88,11 +117,13 @@ def populate_cluster(cluster: Cluster) -> None:
     """A clean stop puts one tree in RocksDB and the depots' indexes; the other stays in logs."""
     [mount] = cluster.mounts
     populate_tree(mount / "flushed")
+    add_version_3_records(mount / "flushed")
     run_exnode("rules", "apply", "/dev/stdin", input=RULES, cwd=mount)
     run_exnode("quota", "set", "--user", QUOTA_USER, "--bytes", "12MiB", cwd=mount)
     cluster.stop()
     cluster.start()
     populate_tree(mount / "unflushed")
+    add_version_3_records(mount / "unflushed")
     wait_until(lambda: f'"bytes": {2 * (5 * MIB + 1)}' in json.dumps(
         run_exnode_json("quota", "list", cwd=mount)), 30, "the quota counts both trees")
     state = {"files": describe_files(mount), "settings": describe_settings(mount)}

@@ -3,6 +3,7 @@
 import errno
 import json
 import os
+import shutil
 import subprocess
 from pathlib import Path
 
@@ -37,7 +38,7 @@ class ArchivedCluster(Cluster):
 
 
 @needs_root
-@pytest.mark.parametrize("archive_name", ["cluster-1.tar.xz", "cluster-2.tar.xz"])
+@pytest.mark.parametrize("archive_name", [f"cluster-{version}.tar.xz" for version in (1, 2, 3)])
 def test_archived_cluster_is_intact_and_usable(archive_name):
     with run_cluster(FIXTURE_DIRECTORY / archive_name, cluster_type=ArchivedCluster) as cluster:
         [mount] = cluster.mounts
@@ -58,3 +59,6 @@ def test_archived_cluster_is_intact_and_usable(archive_name):
             with open(mount / "flushed/mirror/large", "ab") as file:
                 file.write(bytes(3 * MIB))
                 os.fsync(file.fileno())
+        for name in "flushed", "unflushed":
+            shutil.rmtree(mount / name)
+        assert cluster.run_fsck()["namespace_errors"] == 0
