@@ -487,6 +487,7 @@ All on one shared machine of 32 cores, beside compilers and other tests.
 | cbc1f5e | Seed 4127, 30 minutes | Passed |
 | 9aad782 | Seed 7301, 1 hour, 220 faults | Passed. `fsync` stalled for up to 20 s under a single fault; a failed disk was named within 7.7 s |
 | 1086ab0 | Seed 8111, 18 minutes, 60 faults | Passed. After the quota fixes (R48, R64) such stalls were at most 5.2 s. One healing took 177 s of the allowed 180; its cause is unknown |
+| 5acece8 | Seed 8111, 55 minutes, 220 faults | No healing took over 7.6 s, so the 177 s remain unexplained. One namespace violation was the checker's: an `open` was paused for 6 s, during which the directory in its path was exchanged and removed, so its `ENOENT` is legal |
 
 ## Changed tests
 

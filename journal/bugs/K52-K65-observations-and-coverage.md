@@ -4,7 +4,7 @@
 
 | ID | Subject | State |
 |---|---|---|
-| K52 | Memory grows in fault runs | Seen again in an hour at 9aad782: outside its buffers, a metadata node rose from 47 to 85 MiB. The cause was not examined |
+| K52 | Memory grows in fault runs | Seen again in an hour at 9aad782: outside its buffers, a metadata node rose from 47 to 85 MiB. That is the block cache (`K52-metadata-memory.md`) |
 | K53 | Failures under emulated Linux 6.1 | Not seen again in 62 tests there; the cause is still unknown |
 | K54, K56 | Timeouts and stalls in the stall benchmark | Not examined |
 | K55 | Unexpected bytes from a corrupt range | An independent model-run test made 180 such reads, and got only `EIO`, the right bytes or a right prefix. That supports a short read |
