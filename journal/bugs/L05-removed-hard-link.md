@@ -12,6 +12,9 @@ The manual admitted this for "a file with several hard links", but it lasted aft
 them. When the last name is gone, rules use the newest of those. A full list keeps its oldest names, because the first
 name usually outlives temporary links.
 
+An independent model-run retest (QA2) showed that the first fix dropped the new name of a rename that reached the inode's
+shard after a later `link`: 2 or 3 files of 100. Such a name now joins the list (`test_link_during_rename_keeps_both_names`).
+
 **Test:** `test_removed_hard_link_does_not_decide` in `tests/regressions/jobs/test_rule_directories.py`, with 1 and
 20 temporary links. Both failed before.
 

@@ -235,6 +235,7 @@ class StageRunner {
     inode.set_policy(directory.policy());
     inode.set_is_policy_explicit(directory.is_policy_explicit());
     inode.set_last_job_before_policy(directory.last_job_before_policy());
+    inode.set_last_job_before_unset(directory.last_job_before_unset());
     // The stamp of a recursive job covers new subdirectories. Either field may hold it.
     if (S_ISDIR(inode.mode())) {
       inode.set_policy_epoch(directory.policy_epoch());
@@ -418,14 +419,18 @@ class StageRunner {
     if (name != names.end()) names.erase(name);
   }
 
-  /// Keeps the recorded name for rules, which use it once the newer names are removed.
-  void keep_recorded_name(pb::Inode& inode) const {
-    if (context_.format_version < 3 || !S_ISREG(inode.mode()) || inode.link_count() < 2 ||
-        inode.is_link_name_removed() || inode.other_link_names_size() >= kMaxOtherLinkNameCount)
+  /// Keeps a name for rules, which use it once the newer names are removed. `has_recorded_name`
+  /// says whether the inode's own fields will account for one link.
+  void add_other_name(pb::Inode& inode, InodeId directory, const std::string& name,
+                      bool has_recorded_name) const {
+    const int name_count = inode.other_link_names_size();
+    if (context_.format_version < 3 || !S_ISREG(inode.mode()) ||
+        name_count >= kMaxOtherLinkNameCount ||
+        std::cmp_greater_equal(name_count + int{has_recorded_name}, inode.link_count()))
       return;
     pb::Inode::LinkName& other = *inode.add_other_link_names();
-    other.set_directory(inode.link_directory());
-    other.set_name(inode.link_name());
+    other.set_directory(directory);
+    other.set_name(name);
   }
 
   /// A later rename may have reached the inode's shard first.
@@ -434,8 +439,10 @@ class StageRunner {
     const bool replaces_recorded_name =
         inode.link_directory() == old_entry.directory() && inode.link_name() == old_entry.name();
     erase_other_name(inode, old_entry);
-    if (!replaces_recorded_name && record_.start_time_ns() < inode.link_time_ns()) return;
-    if (!replaces_recorded_name) keep_recorded_name(inode);
+    if (!replaces_recorded_name && record_.start_time_ns() < inode.link_time_ns())
+      return add_other_name(inode, entry.directory(), entry.name(), !inode.is_link_name_removed());
+    if (!replaces_recorded_name && !inode.is_link_name_removed())
+      add_other_name(inode, inode.link_directory(), inode.link_name(), /*has_recorded_name=*/true);
     inode.set_link_directory(entry.directory());
     inode.set_link_name(entry.name());
     inode.clear_is_link_name_removed();

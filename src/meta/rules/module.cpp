@@ -31,10 +31,10 @@ Result<pb::InodeBatch> unset_policy(CommandContext& context,
       inode->set_is_policy_explicit(false);
       inode->clear_rule_time_ns();
       inode->clear_is_evicted();
-    } else if (!is_permitted || inode->last_job_before_policy() >= last_job) {
+    } else if (!is_permitted || inode->last_job_before_unset() >= last_job) {
       continue;
     }
-    inode->set_last_job_before_policy(std::max(inode->last_job_before_policy(), last_job));
+    inode->set_last_job_before_unset(std::max(inode->last_job_before_unset(), last_job));
     store_inode_policy(context, *inode);
   }
   return refused;

@@ -26,7 +26,6 @@ void advance_epoch(pb::Inode& inode, JobId stamp_job, uint32_t format_version) {
 
 /// Returns the last job that must not replace the policy of `inode`, or 0.
 JobId get_last_job_before_policy(const pb::Inode& inode) {
-  if (!inode.is_policy_explicit()) return 0;
   return std::max(inode.last_job_before_policy(), get_stamp_job(inode));
 }
 
@@ -128,9 +127,7 @@ void PolicyEditor::fail_superseded_job(JobId job, InodeId inode) {
 }
 
 void PolicyEditor::stamp_inode(const pb::JobSpec& job, pb::Inode& inode) {
-  const bool was_unset_later = context_.format_version >= 3 && !inode.is_policy_explicit() &&
-                               inode.last_job_before_policy() >= job.id();
-  if (context_.format_version >= 3 && !was_unset_later) {
+  if (context_.format_version >= 3) {
     inode.set_last_job_before_policy(std::max(get_last_job_before_policy(inode), job.id()));
   }
   // Joining an active job of the same policy costs the same however many have joined before.
@@ -141,7 +138,7 @@ void PolicyEditor::stamp_inode(const pb::JobSpec& job, pb::Inode& inode) {
     if (context_.format_version >= 3) store_inode_policy(context_, inode);
     return add_file_task(make_job_queue_id(job.id()), inode);
   }
-  inode.set_is_policy_explicit(!was_unset_later);
+  if (job.id() > inode.last_job_before_unset()) inode.set_is_policy_explicit(true);
   change_policy(inode, job.policy(), job.id(), make_job_queue_id(job.id()));
 }
 

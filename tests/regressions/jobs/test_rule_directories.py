@@ -1,10 +1,12 @@
 """The `directory` key of a rule."""
 
+import os
 import time
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
-from support import check_precondition, make_depot_option, wait_until
+from support import check_precondition, create_directory_on_shard, make_depot_option, wait_until
 
 RULES = """
 [[rule]]
@@ -99,3 +101,28 @@ def test_removed_hard_link_does_not_decide(cluster, link_count):
     time.sleep(2)
     assert {name: cluster.query_json("show", name)["policy"] for name in names} == {
         "keep/input": "mirror", "keep/renamed": "mirror", "work/output": "capacity"}
+
+
+def test_link_during_rename_keeps_both_names(cluster):
+    cluster.create("--no-throttle", make_depot_option(ssd=4, capacity=9), mount_count=2)
+    first, second = cluster.mounts
+    (first / "keep").mkdir()
+    source = create_directory_on_shard(first / "keep", "source", 1) / "file"
+    target_directory = create_directory_on_shard(first / "keep", "target", 2)
+    create_directory_on_shard(first, "work", 1)
+    with ThreadPoolExecutor() as executor:
+        for index in range(300):
+            source = source.with_name(str(index))
+            source.touch()
+            with open(second / source.relative_to(first)) as file:
+                rename = executor.submit(source.rename, target_directory / source.name)
+                time.sleep(index % 30 / 20000)
+                os.link(f"/proc/self/fd/{file.fileno()}", second / "work/link",
+                        src_dir_fd=file.fileno())
+                rename.result()
+            (second / "work/link").unlink()
+    rules_path = cluster.directory / "rules.toml"
+    rules_path.write_text(RULES.format(directory="/keep"))
+
+    result = cluster.run_exnode("rules", "apply", rules_path, "--dry-run", "--list")
+    assert "/work/" not in result.stdout

@@ -47,13 +47,15 @@ TEST_F(PolicyOrderTest, NewFileInheritsOrderOfDirectoryPolicy) {
   EXPECT_EQ(get_inode(file).policy(), kArchive);
 }
 
-TEST_F(PolicyOrderTest, UnsetPolicyDoesNotSupersedeJob) {
+TEST_F(PolicyOrderTest, UnsetDoesNotLetOlderJobReplacePolicy) {
   const InodeId file = create_file(tree_, "file", 0);
   set_policy_after_first_job(file);
   pb::UnsetPolicyRequest request;
   request.add_inodes(file);
   call(op::kUnsetPolicy, get_shard(file), request);
 
+  EXPECT_EQ(run_tree_job(), pb::Job::STATE_FAILED);
+  EXPECT_EQ(get_inode(file).policy(), kArchive);
   EXPECT_EQ(run_tree_job(), pb::Job::STATE_SUCCEEDED);
   EXPECT_EQ(get_inode(file).policy(), kCapacity);
 }
