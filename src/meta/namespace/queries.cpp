@@ -57,7 +57,7 @@ Result<pb::LookupReply> look_up_name(QueryContext& context, const pb::LookupRequ
   const EntryBucket bucket(context.store, directory,
                            EntryBucket::hash_name(directory, request.name()));
   const pb::StoredEntry* stored = bucket.find_entry(request.name());
-  if (stored && stored->has_lock()) return make_locked_error(*stored);
+  if (stored && stored->lock().blocks_readers()) return make_locked_error(*stored);
   // Otherwise a caller could save a file under a name that other mounts do not yet see (P2).
   context.settled_key = {directory, request.name()};
   pb::LookupReply reply;

@@ -438,13 +438,14 @@ void ShardLeader::declare_intent(const pb::MetaRequest& request, MetaCallback ca
   intents_.add_intent(intent.id(), request.session(), entries);
   for (const LeaseKey& entry : entries)
     leases_.revoke_entry(entry, request.session(), request.operation(), Clock::now());
-  const std::chrono::milliseconds timeout(declaration.timeout_ms());
-  leases_.wait_for_revocations(entries, [weak = weak_from_this(), intent, timeout,
+  // The timeout includes the revocations, which may wait for the lease of this same mount.
+  const TimePoint expiry = Clock::now() + std::chrono::milliseconds(declaration.timeout_ms());
+  leases_.wait_for_revocations(entries, [weak = weak_from_this(), intent, expiry,
                                          query = make_pending_query(std::move(callback))] {
     const auto self = weak.lock();
     if (!self) return;
     std::unique_lock lock(self->mutex_);
-    self->intents_.activate_intent(intent.id(), Clock::now() + timeout);
+    self->intents_.activate_intent(intent.id(), expiry);
     lock.unlock();
     query->respond(make_reply(intent.SerializeAsString()));
   });

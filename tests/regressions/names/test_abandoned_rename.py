@@ -100,3 +100,18 @@ def test_rename_of_killed_mount_does_not_follow_open_after_short_outage(cluster)
     os.fsync(descriptor)
     os.close(descriptor)
     assert target.read_bytes() == b"later"
+
+
+@pytest.mark.xfail(reason="RM5: a pending mkdir between shards reads as absent", strict=False)
+def test_mkdir_of_killed_mount_does_not_follow_listing(cluster):
+    _, pids, mount_pid = create_cluster(cluster)
+    for pid in pids:
+        os.kill(pid, signal.SIGSTOP)
+    with subprocess.Popen(["mkdir", *(cluster.mounts[0] / f"new{index}"
+                                      for index in range(SHARD_COUNT))]):
+        time.sleep(1)
+        os.kill(mount_pid, signal.SIGKILL)
+    expected_names = os.listdir(cluster.mounts[1])
+    for pid in pids:
+        os.kill(pid, signal.SIGCONT)
+    assert not wait_until(lambda: os.listdir(cluster.mounts[1]) != expected_names, 5)

@@ -1,8 +1,10 @@
 """Commands that the network delivers after their mount has been killed."""
 
 import os
+import signal
 import threading
 import time
+from pathlib import Path
 
 import pytest
 
@@ -12,6 +14,7 @@ from support import (capture_error, check_precondition, create_directory_on_shar
                      make_depot_option, run_command, wait_until)
 
 AT_FDCWD, RENAME_EXCHANGE = -100, 2
+SYS_PIDFD_GETFD = 438
 # A command carries the name twice, and each request that precedes it at most once.
 NAME = "n" * 255
 MIN_COMMAND_PACKET_SIZE = 600
@@ -32,9 +35,20 @@ def start_cluster(cluster):
     return cluster.mounts
 
 
+def duplicate_sockets(pid):
+    """Stops `pid`, and keeps its unacknowledged bytes in transit after its exit."""
+    os.kill(pid, signal.SIGSTOP)
+    process = os.pidfd_open(pid)
+    for path in Path(f"/proc/{pid}/fd").iterdir():
+        if os.readlink(path).startswith("socket:"):
+            check_precondition(libc.syscall(SYS_PIDFD_GETFD, process, int(path.name), 0) >= 0,
+                               f"cannot duplicate {path}")
+
+
 def kill_mount_during_call(cluster, function, *arguments):
     """Kills mount 0 while the command of `function(*arguments)` is in its socket."""
     address = get_source_address("mount0")
+    mount_pid = cluster.list_processes()["mount0"]["pid"]
     run_command("nft", f"add rule ip faults input ip saddr {address} "
                 f"meta length >= {MIN_COMMAND_PACKET_SIZE} counter drop")
     caller = threading.Thread(target=capture_error, args=(function, *arguments))
@@ -43,6 +57,7 @@ def kill_mount_during_call(cluster, function, *arguments):
         wait_until(lambda: "packets 0 " not in run_command("nft", "list ruleset").stdout, 20, 0.01),
         "mount 0 sent no command within 20 s")
     start_partition("mount0", list_ports(cluster, "meta"))
+    duplicate_sockets(mount_pid)
     cluster.kill_processes("mount0")
     caller.join()
 

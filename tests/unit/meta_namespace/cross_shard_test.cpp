@@ -136,12 +136,12 @@ TEST_F(CrossShardTest, NameStaysLockedUntilRemoteLinkCountDrops) {
   EXPECT_EQ(link(kRootInode, "file", file), ENOENT);
 }
 
-TEST_F(CrossShardTest, PendingMkdirBlocksRmdirAndLookupButNotListing) {
+TEST_F(CrossShardTest, PendingMkdirBlocksRmdirButNotReaders) {
   const InodeId directory = create_directory(kRootInode, "directory", 1);
   isolate_shard(2);
   start(op::kCreate, directory, make_create_request(directory, "child", S_IFDIR, 2));
   EXPECT_EQ(remove(kRootInode, "directory", true), kBusyOutcome);
-  EXPECT_FALSE(look_up(directory, "child"));
+  EXPECT_EQ(look_up(directory, "child"), 0);
   EXPECT_THAT(read_directory(directory).value().entries(), IsEmpty());
   finish_all();
   EXPECT_EQ(remove(kRootInode, "directory", true), ENOTEMPTY);
