@@ -7,6 +7,7 @@
 
 #include "client/file/loss_counter.h"
 #include "client/file/mapped_ranges.h"
+#include "client/meta/entry_intents.h"
 #include "client/meta/observed_state.h"
 #include "client/operations/data_changes.h"
 #include "client/operations/layout.h"
@@ -399,20 +400,26 @@ Result<pb::Inode> FileWriter::resize(const pb::ResizeRequest& request,
   };
   while (!reply.is_complete()) {
     std::unique_ptr<LeaseReceipt> receipt;
+    std::vector<LeaseKey> entries;
     const auto observe = [&](pb::ObservedState& state, bool) -> Status {
-      add_observed_inode(state, TRY(context_.inodes.get_inode(inode_, stop_token)));
+      const pb::Inode record = TRY(context_.inodes.get_inode(inode_, stop_token));
+      add_observed_inode(state, record);
+      entries = list_local_entries(record);
       return {};
     };
-    const auto send_command = [&](const pb::ObservedState& state) {
-      pb::ResizeRequest command = request;
-      *command.mutable_observed_state() = state;
-      return context_.meta.call(op::kResize, get_shard(inode_), command,
-                                {.stop_token = stop_token,
-                                 .required_session = session_,
-                                 .receipt = &receipt,
-                                 .allows_early_reply = true});
+    pb::ResizeRequest command = request;
+    const auto send_command = [&]() -> Status {
+      reply = TRY(context_.meta.call(op::kResize, get_shard(inode_), command,
+                                     {.stop_token = stop_token,
+                                      .required_session = session_,
+                                      .receipt = &receipt,
+                                      .allows_early_reply = true}));
+      return {};
     };
-    reply = TRY(run_with_observed_state(context_.meta, stop_token, observe, send_command));
+    TRY(run_with_observed_state(context_.meta, stop_token, observe, [&](const auto& state) {
+      pb::ObservedState& sent_state = *command.mutable_observed_state() = state;
+      return run_with_intents(context_.meta, entries, sent_state, stop_token, send_command);
+    }));
     context_.inodes.update_inode(reply.inode(), *receipt);
     track_visibility(*receipt);
     context_.layouts.apply_update({reply.inode()});
