@@ -16,11 +16,14 @@ SHARD_SHIFT = 48
 SHARD_COUNT = 4
 # The lookups are cached when the nodes stop, so that the rename's command is sent.
 RENAME_PROGRAM = """
-import os, signal, sys
+import glob, os, signal, sys
 source, target, *pids = sys.argv[1:]
 os.path.exists(source), os.path.exists(target), os.stat(os.path.dirname(source))
 for pid in pids:
     os.kill(int(pid), signal.SIGSTOP)
+for pid in pids:  # A follower that still runs would commit the rename.
+    while any(") T " not in open(path).read() for path in glob.glob(f"/proc/{pid}/task/*/stat")):
+        pass
 os.rename(source, target)
 """
 
