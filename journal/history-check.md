@@ -487,6 +487,8 @@ All on one shared machine of 32 cores, beside compilers and other tests.
 | cbc1f5e | Seed 4127, 30 minutes | Passed |
 | 9aad782 | Seed 7301, 1 hour, 220 faults | Passed. `fsync` stalled for up to 20 s under a single fault; a failed disk was named within 7.7 s |
 | 1086ab0 | Seed 8111, 18 minutes, 60 faults | Passed. After the quota fixes (R48, R64) such stalls were at most 5.2 s. One healing took 177 s of the allowed 180; its cause is unknown |
+| f01ae21 | Seed 8222, 40 minutes | Passed; the longest healing took 33 s |
+| 5acece8 | Seed 9101, 1 hour, 262 faults | Failed: a torn word ([H2](bugs/H02-torn-words.md)) |
 | 5acece8 | Seed 8111, 55 minutes, 220 faults | No healing took over 7.6 s, so the 177 s remain unexplained. One namespace violation was the checker's: an `open` was paused for 6 s, during which the directory in its path was exchanged and removed, so its `ENOENT` is legal |
 
 ## Changed tests
@@ -497,4 +499,5 @@ All on one shared machine of 32 cores, beside compilers and other tests.
 | `AppendDuringAReadDoesNotAppearAsAHole` accepts all three answers without a hole | The old assertion was wrong: it failed 5 of 2,011 loaded runs on a legal answer |
 | c80ee25: two watermark tests get 600 s in all, as creating their 40,000 files took over 200 s under load | As strict: the limits of the checks are unchanged |
 | The lock cycle test lost its bound of 5 s, and K35's latency test went with the delegations | Weaker on time only; K24's test shows that no conflict is reported |
-| The copied depot's test waits for the new warning about the copy to end, and allows no other problem meanwhile | Not checked |
+| The copied depot's test waits for the new warning about the copy to end, and allows no other problem meanwhile | Justified, and as strict |
+| A lookup of `directory/file` may give `ENOENT` if that directory is exchanged away and removed during it. The check took two steps of a path for one, and failed a run with seed 8111 in which a mount was paused between them | Not checked |

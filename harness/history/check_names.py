@@ -9,7 +9,7 @@ from collections import Counter, defaultdict
 from collections.abc import Iterator
 from dataclasses import dataclass
 
-from harness.history.client import NAME_DIRECTORY_COUNT, TREE_DIRECTORIES
+from harness.history.client import DIRECTORY_GROUP_SUFFIX, NAME_DIRECTORY_COUNT, TREE_DIRECTORIES
 from harness.history.log import Operation, Violation
 
 MUTATION_KINDS = ("create", "rename", "exchange", "link", "unlink")
@@ -67,12 +67,22 @@ def matches_lookup(version: Version, lookup: Operation) -> bool:
     return all(write_id == create.id for _, _, write_id in runs)
 
 
+def may_have_entered_removed_directory(versions: list[Version], lookup: Operation) -> bool:
+    """A lookup in a directory group resolves two names. It finds no file if the directory that had
+    the first name is removed before the second step, even if another has taken that name."""
+    if (not lookup.error or lookup.values.get("opened")
+            or not lookup.values["group"].endswith(DIRECTORY_GROUP_SUFFIX)):
+        return False
+    creates = [version.files.get(lookup.values["index"]) for version in versions]
+    return any(create and create not in versions[-1].files.values() for create in creates)
+
+
 def check_lookups(versions: list[Version], lookups: list[Operation]) -> Iterator[Violation]:
     for lookup in lookups:
-        if not any(matches_lookup(version, lookup)
-                   for version in select_versions(versions, lookup)):
-            expected = [str(version.files.get(lookup.values["index"]))
-                        for version in select_versions(versions, lookup)]
+        candidates = select_versions(versions, lookup)
+        if not (any(matches_lookup(version, lookup) for version in candidates)
+                or may_have_entered_removed_directory(candidates, lookup)):
+            expected = [str(version.files.get(lookup.values["index"])) for version in candidates]
             yield Violation("namespace", f"{lookup}\n  expected one of {expected}")
             return
     # Nothing changes during the audit, so a mutation with an unknown outcome is whole or absent.

@@ -513,6 +513,19 @@ def test_lookup_follows_an_exchange(history, seen_index, expected):
     assert history.find_broken_promises() == expected
 
 
+@pytest.mark.parametrize("group, lookup_interval, expected", [
+    ("g.d", (4, 9), set()), ("g", (4, 9), {"namespace"}),
+    ("g.d", (4, 6), {"namespace"}), ("g.d", (6, 9), {"namespace"})])
+def test_lookup_may_fail_only_inside_a_removed_directory(history, group, lookup_interval, expected):
+    for kind, index, start in [("create", 0, 1), ("create", 1, 2), ("exchange", 1, 5),
+                               ("unlink", 1, 7)]:
+        history.add_operation(kind, "names", "a", (start, start + 0.1), group=group, index=index,
+                              source=0, length=8)
+    history.add_operation("lookup", "names", "b", lookup_interval, error="ENOENT", group=group,
+                          index=0)
+    assert history.find_broken_promises() == expected
+
+
 @pytest.mark.parametrize("method", ["mmap", "sendfile", "aio", "copy_file_range"])
 @pytest.mark.parametrize("killed_mount, fault_end, expected", [
     ("b", 12, {"P2"}), ("b", 1000, {"P2"}), ("c", 1000, set())])
