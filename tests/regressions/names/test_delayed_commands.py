@@ -45,12 +45,12 @@ def duplicate_sockets(pid):
                                f"cannot duplicate {path}")
 
 
-def kill_mount_during_call(cluster, function, *arguments):
+def kill_mount_during_call(cluster, function, *arguments, min_size=MIN_COMMAND_PACKET_SIZE):
     """Kills mount 0 while the command of `function(*arguments)` is in its socket."""
     address = get_source_address("mount0")
     mount_pid = cluster.list_processes()["mount0"]["pid"]
     run_command("nft", f"add rule ip faults input ip saddr {address} "
-                f"meta length >= {MIN_COMMAND_PACKET_SIZE} counter drop")
+                f"meta length >= {min_size} counter drop")
     caller = threading.Thread(target=capture_error, args=(function, *arguments))
     caller.start()
     check_precondition(
@@ -82,6 +82,15 @@ def test_delayed_command_does_not_follow_open(cluster, call, source_shard):
         deliver_commands()
         file.write(b"later")
     assert (second / NAME).read_bytes() == b"later"
+
+
+def test_delayed_truncation_does_not_follow_read(cluster):
+    first, second = start_cluster(cluster)
+    (first / "file").write_bytes(b"earlier")
+    kill_mount_during_call(cluster, os.truncate, first / "file", 0, min_size=0)
+    expected_content = (second / "file").read_bytes()
+    deliver_commands()
+    assert (second / "file").read_bytes() == expected_content
 
 
 def test_delayed_creation_does_not_follow_listing(cluster):

@@ -131,13 +131,15 @@ def test_listing_of_reused_name_keeps_submount(cluster):
     assert is_submount_kept(create_directory(observer / "old"), reuse_name)
 
 
-def test_atime_follows_remote_read(cluster):
+@pytest.mark.parametrize("timeout", [20, pytest.param(0.01, marks=pytest.mark.xfail(
+    reason="K25: access times are saved in the background", strict=False))])
+def test_atime_follows_remote_read(cluster, timeout):
     reader, observer = (mount / "file" for mount in start_cluster(cluster))
     reader.write_bytes(b"text")
     os.utime(reader, (1, 1))
     observer.stat()
     reader.read_bytes()
-    assert wait_until(lambda: observer.stat().st_atime > 1, 20)
+    assert wait_until(lambda: observer.stat().st_atime > 1, timeout, 0.01)
 
 
 @pytest.mark.xfail(reason="K25: the kernel computes the offset from its own size", strict=False)
