@@ -11,9 +11,12 @@ Access checks use the new one.
 reports to a new leader. A plain timer had been rejected, as the kernel ignores the replies that overlap an
 invalidation and checks its old mode. So the mount first confirms that mode, under a lease.
 
-**What remains.** Reasoned: the ACL stays while the mount is paused or has no lease, and if the mount cannot walk to
-an inode whose mode is unconfirmed.
+**What remains.** The ACL stays while the mount is paused, as a test shows. Reasoned: also while it has no lease, and if it
+cannot walk to an inode whose mode is unconfirmed.
 
-**Test.** `tests/regressions/names/test_stale_kernel_state.py`.
+**Not tried.** An invalidation by the watchdog, or when the lease lapses. Reasoned: it would overlap each blocked GETATTR, so
+the kernel would check permissions against the old mode.
+
+**Test.** `tests/regressions/names/test_stale_kernel_state.py`, with an expected failure for the paused mount.
 
 **Cost.** Reasoned: one notification for each inode whose ACL the kernel fetches, as `ls -l` makes it do.

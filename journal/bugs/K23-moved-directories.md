@@ -1,4 +1,4 @@
-# K23: stale paths after another mount's move (open)
+# K23: stale paths after another mount's move (partly fixed)
 
 **Found by.** The project's own documents listed it.
 
@@ -6,7 +6,17 @@
 
 **Cause.** The kernel answers from its dentries, and FUSE has no notification that moves one.
 
-**Tried.** Three earlier designs. Since the fix for [N8](N08-submounts.md), a lookup of the old name also makes `getcwd`
+**Fix,** for two cases of `ESTALE`. A deleted directory opens and lists as empty. `fstat` of an `O_PATH` descriptor of a deleted
+file gives the attributes that the kernel holds, with no links, if the mount can trace the caller.
+
+**What remains of `ESTALE`.** Reopening that descriptor or changing a deleted inode: the kernel reports no `O_PATH` open and no
+`chdir`, so the shard has deleted it. Keeping every inode that any kernel knows was not tried. The races of `mkdir` and `O_CREAT`
+in the manual are unchanged.
+
+**A lead that did not repeat.** `ESTALE` was once seen after a mount's partition of 33 s. Nine kinds of call by path, begun at
+two times in such a partition and two after it, all succeeded, with lease periods of 5 s and 2 min.
+
+**Tried,** for `getcwd`. Three earlier designs. Since the fix for [N8](N08-submounts.md), a lookup of the old name also makes `getcwd`
 follow the move.
 
 **Given up:** an exact `getcwd`. It reads only dentries (`fs/d_path.c`), and sent no request in a trial with a minimal FUSE
@@ -15,5 +25,4 @@ that trial it blocked while another call held the parent's lock. That call may i
 
 **Not tried.** Following the move in the background, which needs a lease on every directory that the kernel holds.
 
-**Test.** `tests/regressions/names/test_stale_kernel_state.py` shows the `getcwd` case, expected to
-fail.
+**Test.** `tests/regressions/names/test_stale_kernel_state.py` has expected failures for `getcwd` and the reopening.

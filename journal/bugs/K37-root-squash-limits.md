@@ -13,8 +13,9 @@ attributes have no timeout. So a squashed mount grants none, reads the caller's 
 that request. To tell the directory that a path ends at from those that it passes, it resolves the path itself.
 
 **Given up:** a caller that the mount cannot trace, and `io_uring`. `fuse_permission` (`fs/fuse/dir.c`) sends
-no access mask under `default_permissions`, which `FUSE_POSIX_ACL` forces, so this GETATTR equals that of `stat`. The
-expected failure is the trial. A mount's key stays trusted: only the host knows which user makes a call.
+no access mask under `default_permissions`, which `FUSE_POSIX_ACL` forces, so this GETATTR equals that of `stat`. In a
+trial, refusing it for every directory that nobody cannot search made `chdir` right, and `stat` of that directory a false `EACCES`.
+A mount's key stays trusted: only the host knows which user makes a call.
 
 **Test.** `tests/regressions/names/test_access_checks.py` compares squashed root's answers with those of `nobody`.
 The expected failure is in `tests/regressions/mount/test_pid_namespace.py`.

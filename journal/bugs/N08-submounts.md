@@ -15,7 +15,7 @@ dentry that failed revalidation, wherever it is by then, and the test still fail
 FUSE server, confirming the old name instead let an `O_PATH` open of it succeed. The walk blocked during a
 `mkdir` of the old name, because `lookup_slow` needs the lock that this call holds.
 
-**Not tried.** A listing that shows another file under the old name also invalidates the dentry.
+A listing that showed another file under the old name also detached the submount. It now gives the kernel no entry for that name.
 
 **Test.** `tests/regressions/names/test_stale_kernel_state.py`, with expected failures for the remainder.
 

@@ -11,10 +11,12 @@ dentry.
 **Fix.** The common calls with one path are refused earlier, in the GETATTR of the closed directory
 ([K37](K37-root-squash-limits.md)), which invalidates nothing.
 
-**What remains.** Other calls, such as `rename` and `execve`, and callers that the mount cannot trace are still refused
-in LOOKUP. Answering it would let root into an open directory below a private one.
+`rename`, `link`, `symlink`, `execve` and changes of extended attributes were added later, and have run only on Linux 7.3.
 
-**Test.** `tests/regressions/names/test_access_checks.py`, with an expected failure for the remainder. On Linux 6.1, `stat`
-passes and `rename` fails.
+**What remains.** Rarer calls, and callers that the mount cannot trace, are still refused in LOOKUP. Answering it would let root
+into an open directory below a private one. Refusing such a caller's GETATTR failed in the trial of K37.
+
+**Test.** `tests/regressions/names/test_access_checks.py`. On Linux 6.1, `stat` passed, and `rename` failed before that addition.
+Its mark as an expected failure stays until it has run there again.
 
 **Cost.** That of K37.

@@ -7,16 +7,20 @@
 **Cause.** An inode number is the shard and a log index, so all shards counted through the same low 32
 bits.
 
-**Fix.** From format version 3, each shard adds its own multiple of 2^32 divided by the golden ratio.
-IDs still ascend within a shard, as recursive jobs require; a hash would break that.
+**Fix.** From format version 3, the low 6 bits of a new ID are those of its shard, and a bitmap keeps the other 26 unique among
+the shard's inodes (`src/meta/namespace/inode_ids.h`). IDs still ascend, as recursive jobs require, and jump at elections.
 
-**What remains.** Existing files keep their numbers. Sequences still meet by chance, or once a shard has
-advanced by the gap; elections advance it with the clock. `cpio --renumber-inodes` is always right.
+**First attempt.** An offset for each shard only made collisions rare: IDs follow the clock, so their low 32 bits wrap every 19 hours.
 
-**Not built.** IDs jump with the clock at each election so that a restored shard repeats none, and so their low 32 bits
-wrap every 19 hours. A dense counter in those bits would repeat IDs after a restore, and dangling entries would then name
-other files. A separate `st_ino` would change when a mount is upgraded, as older mounts report the ID.
+**Options rejected by reasoning.** A dense counter would repeat IDs after a restore. A separate `st_ino` would differ from the
+inode numbers that commands print and that older mounts report.
 
-**Test.** `tests/regressions/names/test_cpio_hard_links.py`.
+**What remains.** Existing files keep their numbers ([T6](T06-old-inode-numbers.md)), and a new file can meet one of them by
+chance. So can new files among themselves, beyond 64 shards or 50 million inodes on one.
 
-**Cost.** Reasoned: up to 4 more bytes for each ID of shard 0 in a record.
+**Test.** `tests/regressions/names/test_cpio_hard_links.py`, and `tests/unit/meta_namespace/inode_ids_test.cpp`, in which 9,000
+inodes have only 3,000 values without the bitmap.
+
+**Cost.** Reasoned: two more small records written for each create, and up to 13 more bytes in an inode. Each inode uses 64 IDs,
+so a shard outruns the clock at an average of 1,000 creates a second since its election, instead of 64,000. A copy that is restored
+before the clock has caught up can repeat inode IDs until its rollback is marked.

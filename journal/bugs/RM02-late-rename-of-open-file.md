@@ -12,12 +12,14 @@ An independent model-run test of the core later showed the same within one shard
 
 **Fix.** The mount first declares an [intent](../../docs/internals/namespace.md#late-commands). Every later call on the
 name begins with a lookup, which no cache answers any more, and which waits until the command is applied or can never be.
-A lookup also waits for a `mkdir` between shards.
 
 **Failed attempt.** A timeout of 1 s for renames between shards only narrowed the window: an outage of 0.2 s still showed it.
 
 **Options rejected by reasoning.** A lookup that cancels the intent would let a polling reader starve the command. An ID
 that the mount chooses would let a repeated declaration revive an intent. A logged lock would double the commits.
+
+**Mistakes.** The first version caused [QB1](QB01-lookup-of-pending-mkdir.md), [QB2](QB02-second-stall.md) and
+[QD3](QD03-endless-quota-refusal.md).
 
 **What remains.** [RM5](RM05-late-inode-change.md).
 
@@ -25,6 +27,8 @@ that the mount chooses would let a repeated declaration revive an intent. A logg
 `tests/unit/meta_node/intent_table_test.cpp`.
 
 **Cost.** One more round trip for each shard of a change. Lookups of a name wait up to 1 s for a mount that stopped while
-changing it. Two mounts that change one cached name at once wait for each other's kernel timeout, up to 275 ms, at most once
+changing it. Each page of a listing waits for one round trip of a mount that is changing the directory: in an independent model-run
+retest (QB3), 5,000 names took up to 1.2 s instead of 0.03 s beside a mount with 400 ms of delay.
+Two mounts that change one cached name at once wait for each other's kernel timeout, up to 275 ms, at most once
 in 3 s for a directory. `test_competing_renames.py` makes 1,500 such collisions: it took 28 s before and exceeded 200 s, so it
 now runs them in 25 workers. In that form it still fails on commit 17f7a9b, with 53 old names.

@@ -1,4 +1,4 @@
-# ZM2: `close` changes ctime after a failover (partly fixed)
+# ZM2: `close` changes ctime after a failover
 
 **Found by.** An independent model-run test of the client.
 
@@ -10,12 +10,9 @@ file. That included the files created under that leader, as all that git checks 
 
 **Fix.** It assumes one only for older files.
 
-**What remains.** `close` changes the times that `fstat` has reported if another mount has looked at the file, even by
-`ls -l`. That mount may be making a backup, which must find a later time.
+`close` still changed the times that `fstat` had reported if another mount had looked at the file, even by `ls -l`. That mount may
+be making a backup, which must find a later time. So `stat` now saves the file's dirty bytes first, as on NFS.
 
-**Tried.** Saving dirty bytes in each GETATTR, as NFS does, made the remainder's test pass. It was not adopted: `stat` would
-wait for depots and cost a commit after each write, and it ran through ten tests only.
+**Test.** `tests/regressions/names/test_timestamps.py`, in which `git rebase` runs while another mount lists the work tree.
 
-**Test.** `tests/regressions/names/test_timestamps.py`, with an expected failure for the remainder.
-
-**Cost.** None.
+**Cost.** A `stat` of a file with unsaved bytes on its mount takes a commit, and waits for the depots as `fsync` does.

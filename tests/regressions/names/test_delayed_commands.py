@@ -11,7 +11,7 @@ import pytest
 from partitions import (DEFAULT_LEASE_SECONDS, enter_network_namespace, get_source_address,
                         list_ports, restart_with_source_address, start_partition)
 from support import (capture_error, check_precondition, create_directory_on_shard, libc,
-                     make_depot_option, run_command, wait_until)
+                     make_depot_option, measure_seconds, run_command, wait_until)
 
 AT_FDCWD, RENAME_EXCHANGE = -100, 2
 SYS_PIDFD_GETFD = 438
@@ -112,3 +112,27 @@ def test_delayed_attribute_change_does_not_follow_read(cluster, name):
     expected_keys = os.listxattr(second / name)
     deliver_commands()
     assert os.listxattr(second / name) == expected_keys
+
+
+def test_paused_mount_stalls_lookup_once(cluster):
+    """An intent that has waited for a paused mount's lease has no time left to delay lookups."""
+    cluster.create("--no-throttle", make_depot_option(ssd=4), mount_count=3)
+    processes = cluster.list_processes()
+    changer_pid, holder_pid = (processes[name]["pid"] for name in ("mount0", "mount1"))
+    durations = []
+    for index in range(3):
+        changed_path, held_path, read_path = (mount / str(index) for mount in cluster.mounts)
+        changed_path.touch()
+        time.sleep(1.5)  # A revoked name gets no lease for 1 s.
+        held_path.stat()
+        os.kill(holder_pid, signal.SIGSTOP)
+        caller = threading.Thread(target=changed_path.unlink)
+        caller.start()
+        time.sleep(0.3)
+        os.kill(changer_pid, signal.SIGSTOP)
+        time.sleep(1.05)  # The holder's lease ends.
+        durations.append(measure_seconds(read_path.exists))
+        for pid in (changer_pid, holder_pid):
+            os.kill(pid, signal.SIGCONT)
+        caller.join()
+    assert min(durations) < 0.5, f"{durations=}"
