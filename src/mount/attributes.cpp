@@ -176,7 +176,7 @@ Status save_before_stat(Request& request, InodeId inode) {
   const auto call = find_system_call(request.caller.pid);
   if (call && !call->is_kernel_worker && std::ranges::count(kStatCalls, call->number) == 0)
     return {};
-  Status status = file_io.flush_inode(inode, std::nullopt, request.get_stop_token());
+  Status status = file_io.flush_for_stat(inode, request.get_stop_token());
   // The next fsync or close reports a loss.
   return request.get_stop_token().stop_requested() ? status : Status();
 }

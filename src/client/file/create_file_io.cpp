@@ -217,6 +217,13 @@ class FileTable final : public FileIo {
     return TRY(get_or_create_writer(request.inode(), stop_token))->resize(request, stop_token);
   }
 
+  Status flush_for_stat(InodeId inode, std::stop_token stop_token) override {
+    const auto writer = find_writer(inode);
+    if (!writer) return {};
+    TRY(writer->drain_writes(stop_token, /*skips_held_size=*/true));
+    return writer->wait_for_visibility(stop_token);
+  }
+
   Status flush_inode(InodeId inode, std::optional<int64_t> mtime_ns,
                      std::stop_token stop_token) override {
     const auto writer = find_writer(inode);

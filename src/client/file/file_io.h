@@ -139,6 +139,9 @@ class FileIo {
   virtual ~FileIo() = default;
 
   virtual Result<std::shared_ptr<FileHandle>> open(const pb::Inode& inode) = 0;
+  /// Saves the dirty bytes, except during a FileHandle::hold_size: their commit would show that
+  /// size.
+  virtual Status flush_for_stat(InodeId inode, std::stop_token stop_token) = 0;
   /// Truncates, extends or punches a hole, ordered after earlier writes. Returns the new record.
   virtual Result<pb::Inode> resize(const pb::ResizeRequest& request,
                                    std::stop_token stop_token) = 0;

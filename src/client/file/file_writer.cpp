@@ -158,10 +158,10 @@ void FileWriter::start_write_back(bool is_urgent) {
   }
 }
 
-Status FileWriter::drain_writes(const std::stop_token& stop_token) {
+Status FileWriter::drain_writes(const std::stop_token& stop_token, bool skips_held_size) {
   for (const auto& predecessor : list_predecessors()) TRY(predecessor->drain_writes(stop_token));
   Lock lock(mutex_);
-  if (!state_.has_dirty_bytes()) return {};
+  if (!state_.has_dirty_bytes() || (skips_held_size && state_.is_size_held())) return {};
   const uint64_t end_sequence = state_.close_batch();
   FairShare::Charge waiter(context_.waiting_threads);
   while (!state_.has_drained(end_sequence) && !stop_token.stop_requested()) {

@@ -33,8 +33,8 @@ class FileWriter : public std::enable_shared_from_this<FileWriter> {
   Status wait_for_visibility(const std::stop_token& stop_token,
                              std::optional<TimePoint> deadline = std::nullopt);
   /// Waits until all earlier writes are committed or lost, uploading in the calling thread where it
-  /// can. Fails only with kCancelled.
-  Status drain_writes(const std::stop_token& stop_token);
+  /// can. Fails only with kCancelled. With `skips_held_size`, does nothing during a hold_size.
+  Status drain_writes(const std::stop_token& stop_token, bool skips_held_size = false);
   /// Fails with EAGAIN if the file's account has its share of threads waiting in those two calls.
   /// With `needs_only_memory`, it fails only if a write would wait.
   Status check_waiter_limit(bool needs_only_memory = false);

@@ -143,6 +143,7 @@ class WriteBack {
   PolicyId get_policy() const { return record_.policy(); }
   uint32_t get_owner() const { return record_.uid(); }
   bool has_dirty_bytes() const { return open_batch_ || !closed_batches_.empty(); }
+  bool is_size_held() const { return size_hold_count_ > 0; }
   bool has_closed_batches() const { return !closed_batches_.empty(); }
   bool is_committing() const {
     return has_closed_batches() && closed_batches_.front().stage == Stage::kCommitting;
