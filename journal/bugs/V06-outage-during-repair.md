@@ -22,4 +22,7 @@ took no shard for outdated unless it was marked as rolled back.
 
 **Test:** `tests/regressions/recovery/test_outage_during_repair.py`, for an outage of shard 1 and of shard 0.
 
+**Caused by the fix:** Its thread crashed a node that had started on an empty `data_dir` and had no cluster map yet.
+`tests/integration/test_metadata_recovery.py` showed that. The thread now waits for a map.
+
 **Cost:** An outage of over 2 s restarts the repair's scans; before, one of 30 s did. Locked names wait until its end.

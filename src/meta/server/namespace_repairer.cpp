@@ -527,6 +527,7 @@ NamespaceRepairer::NamespaceRepairer(client::MetaClient& client, const ReplicaSe
 Status NamespaceRepairer::cancel_if_blocked(const std::stop_token& stop_token) {
   std::map<ShardId, uint64_t> run_ids;
   const auto cluster = client_.get_cluster();
+  if (!cluster) return {};  // The node has started on an empty data_dir.
   for (ShardId shard = 0; shard < cluster->get_shard_count(); ++shard) {
     const auto snapshot = replicas_.find_leader(shard) ? replicas_.find_snapshot(shard) : nullptr;
     if (!snapshot) continue;
