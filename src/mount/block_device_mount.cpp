@@ -39,6 +39,13 @@ Result<FileDescriptor> attach_loop_device() {
 
 }  // namespace
 
+Result<FileDescriptor> create_device_node(dev_t device) {
+  FileDescriptor directory = TRY(create_detached_mount("tmpfs"));
+  if (mknodat(directory.get(), "exnode", S_IFBLK | S_IRUSR | S_IWUSR, device) != 0)
+    return make_system_error("create", "a node of the loop device");
+  return directory;
+}
+
 Result<BlockDeviceMount> BlockDeviceMount::prepare() {
   utsname system{};
   CHECK(uname(&system) == 0);
@@ -49,14 +56,10 @@ Result<BlockDeviceMount> BlockDeviceMount::prepare() {
   if (geteuid() != 0)
     return make_error(ErrorCode::kPermissionDenied, "the mount's user is not root");
   BlockDeviceMount mount;
-  mount.node_directory_ = TRY(create_detached_mount("tmpfs"));
   mount.loop_device_ = TRY(attach_loop_device());
   struct stat device{};
-  if (fstat(mount.loop_device_.get(), &device) != 0 ||
-      mknodat(mount.node_directory_.get(), "exnode", S_IFBLK | S_IRUSR | S_IWUSR, device.st_rdev) !=
-          0) {
-    return make_system_error("create", "a node of the loop device");
-  }
+  CHECK(fstat(mount.loop_device_.get(), &device) == 0);
+  mount.node_directory_ = TRY(create_device_node(device.st_rdev));
   return mount;
 }
 

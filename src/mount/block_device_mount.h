@@ -25,4 +25,7 @@ class BlockDeviceMount {
   FileDescriptor loop_device_;
 };
 
+/// Returns a detached directory in which `exnode` is a node of the block device `device`.
+Result<FileDescriptor> create_device_node(dev_t device);
+
 }  // namespace exnode::mount

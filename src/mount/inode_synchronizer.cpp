@@ -219,8 +219,7 @@ std::optional<bool> InodeSynchronizer::lower_size(InodeId inode, uint64_t end_of
   // returns.
   const auto status =
       self_client_.walk_path(self_client_.get_index_path(inode), stop_token, timeout);
-  if (!status) return std::nullopt;
-  return std::cmp_less_equal(status->st_size, end_offset);
+  return status && std::cmp_less_equal(status->st_size, end_offset);
 }
 
 void InodeSynchronizer::start_copy(InodeId inode, const std::stop_token& stop_token) {

@@ -58,8 +58,7 @@ class InodeSynchronizer {
   Status wait_for_valid_size(InodeId inode, const std::stop_token& stop_token);
   /// Must precede the reply to a READ of pages that has found the end of the file at `end_offset`.
   /// Lowers a larger size in the kernel, which would otherwise pad the file with zeros. Returns
-  /// false if the kernel still has it, and nullopt if no walk returns within `timeout` or the file
-  /// has grown.
+  /// false unless a walk confirms that within `timeout`, and nullopt if the file has grown.
   std::optional<bool> lower_size(InodeId inode, uint64_t end_offset,
                                  const std::stop_token& stop_token, Duration timeout);
   /// Spares stat that wait during a long copy to `inode`, until KernelInodes::finish_copy.

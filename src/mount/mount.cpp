@@ -154,6 +154,9 @@ class Mount final : public Daemon {
       return make_system_error("stat", config_.mount_point.native());
     }
     device_ = root.st_dev;
+    state_->self_client.set_identity({std::filesystem::absolute(config_.mount_point), root.st_dev,
+                                      fuse_session_fd(session_.get()),
+                                      std::ranges::count(config_.restrictions, "ro") > 0});
     const KernelFeatures features = state_->kernel_features.get_future().get();
     TRY(features.check_requirements());
     if (!features.has_shared_mappings) {
@@ -235,7 +238,6 @@ MountState::MountState(const MountConfig& config, rpc::Runtime& runtime,
       mapped_writes(config.dirty_limit_bytes / 2, PageSpillFile::create_file()),
       timeouts(names.get_cache()),
       pages(session, directory_nodes),
-      self_client(config.mount_point),
       synchronizer(names, *file_io, pages, mapped_writes, kernel_inodes, self_client),
       directory_moves(directory_nodes, pages, synchronizer),
       invalidator(session, meta, names, timeouts, directory_nodes, pages, synchronizer, timers,

@@ -42,13 +42,30 @@ std::shared_ptr<Completion> make_notifier(const std::shared_ptr<Completion>& com
 
 }  // namespace
 
-SelfClient::SelfClient(const std::filesystem::path& mount_point)
-    : mount_point_(std::filesystem::absolute(mount_point)),
-      index_name_(fmt::format(".exnode-index-{:x}", generate_random_id())),
+SelfClient::SelfClient()
+    : index_name_(fmt::format(".exnode-index-{:x}", generate_random_id())),
       threads_(kMaxThreadCount, "self-client"),
       lock_threads_(kMaxThreadCount, "self-lock"),
       write_back_threads_(kMaxThreadCount, "self-flush"),
       query_threads_(kMaxThreadCount, "self-query") {}
+
+void SelfClient::set_identity(MountIdentity identity) {
+  const std::lock_guard lock(mutex_);
+  identity_ = std::move(identity);
+}
+
+Result<OwnRoot> SelfClient::open_root() {
+  std::shared_lock lock(mutex_);
+  const std::optional<MountIdentity> identity = identity_;
+  lock.unlock();
+  if (!identity) return make_posix_error(ENOTCONN);
+  return open_own_root(*identity);
+}
+
+Result<FileDescriptor> SelfClient::open_inode(InodeId file) {
+  const OwnRoot root = TRY(open_root());
+  return open_file(root.path / index_name_ / std::to_string(file), O_RDONLY | O_NONBLOCK);
+}
 
 bool SelfClient::is_own_thread(pid_t thread) {
   const std::shared_lock lock(mutex_);
@@ -78,8 +95,10 @@ void SelfClient::wait_for_file_lock(InodeId file, TaskPool::Task done) {
       posix_acl_xattr_header header{POSIX_ACL_XATTR_VERSION};
       posix_acl_xattr_entry entry{.e_tag = ACL_OTHER};
     } const acl;
-    const auto path = mount_point_ / index_name_ / std::to_string(file);
-    lsetxattr(path.c_str(), kDefaultAclName.data(), &acl, sizeof acl, 0);  // NOLINT(*-data-usage)
+    if (const auto root = open_root()) {
+      const auto path = root->path / index_name_ / std::to_string(file);
+      lsetxattr(path.c_str(), kDefaultAclName.data(), &acl, sizeof acl, 0);  // NOLINT(*-data-usage)
+    }
     done();
   });
 }
@@ -88,7 +107,9 @@ std::optional<Status> SelfClient::write_back_pages(InodeId file) {
   std::optional<int> close_errno;
   std::packaged_task<void()> task([&] {
     prepare_thread();
-    const auto path = mount_point_ / index_name_ / std::to_string(file);
+    const auto root = open_root();
+    if (!root) return;
+    const auto path = root->path / index_name_ / std::to_string(file);
     const int descriptor = open(path.c_str(), O_RDONLY | O_NONBLOCK | O_CLOEXEC);
     if (descriptor < 0) return;
     // fuse_flush (fs/fuse/file.c) writes the pages back.
@@ -106,8 +127,7 @@ bool SelfClient::sync_pages(InodeId file, const std::stop_token& stop_token, Dur
   const auto completion = std::make_shared<Completion>();
   write_back_threads_.post([this, file, notifier = make_notifier(completion)]() mutable {
     prepare_thread();
-    const auto descriptor =
-        open_file(mount_point_ / index_name_ / std::to_string(file), O_RDONLY | O_NONBLOCK);
+    const auto descriptor = open_inode(file);
     notifier->has_synced_pages =
         descriptor && sync_file_range(descriptor->get(), 0, 0, SYNC_FILE_RANGE_WRITE_AND_WAIT) == 0;
     notifier.reset();  // The close takes the file's lock.
@@ -157,7 +177,9 @@ void SelfClient::prepare_thread() {
 }
 
 std::optional<struct stat> SelfClient::read_cached_attributes(const Path& path) {
-  std::filesystem::path remainder = mount_point_;
+  const auto root = !path.empty() && path[0].starts_with('/') ? OwnRoot() : open_root();
+  if (!root) return std::nullopt;
+  std::filesystem::path remainder = root->path;
   bool is_found = true;
   for (const std::string& name : path) {
     if (remainder.native().size() + name.size() + 1 >= PATH_MAX) {

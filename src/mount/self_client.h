@@ -16,6 +16,7 @@
 #include "common/error.h"
 #include "common/ids.h"
 #include "common/task_pool.h"
+#include "mount/own_root.h"
 
 namespace exnode::mount {
 
@@ -31,8 +32,10 @@ class SelfClient {
   /// The names from the root to an inode.
   using Path = std::vector<std::string>;
 
-  explicit SelfClient(const std::filesystem::path& mount_point);
+  SelfClient();
 
+  /// Follows the mount. Until then, no call reaches the file system.
+  void set_identity(MountIdentity identity);
   /// Waits for the calls in progress, so requests must still be served. Later calls fail.
   void stop() {
     threads_.stop();
@@ -69,11 +72,13 @@ class SelfClient {
 
  private:
   void prepare_thread();
+  Result<OwnRoot> open_root();
+  Result<FileDescriptor> open_inode(InodeId file);
   std::optional<struct stat> read_cached_attributes(const Path& path);
 
-  const std::filesystem::path mount_point_;
   const std::string index_name_;
   std::shared_mutex mutex_;
+  std::optional<MountIdentity> identity_;
   absl::flat_hash_set<pid_t> thread_ids_;
   absl::flat_hash_map<pid_t, std::optional<bool>> answers_;  ///< By thread, during query_handle.
   TaskPool threads_;

@@ -1,0 +1,36 @@
+"""Open files of a mount that its configured path no longer leads to."""
+
+import os
+
+import pytest
+
+from mappings.test_asynchronous_io import write_through_ring
+from support import MIB, create_directory, make_depot_option, run_command, wait_until
+
+
+@pytest.mark.parametrize("has_block_device", [True, False], ids=["fuseblk", "fuse"])
+@pytest.mark.parametrize("trigger", ["lazy_unmount", "bind_mount"])
+def test_open_file_follows_a_truncation(cluster, has_block_device, trigger):
+    cluster.create("--no-throttle", make_depot_option(ssd=4), mount_count=2)
+    if not has_block_device:
+        cluster.stop_processes("mount0")
+        run_command("setarch", "--uname-2.6", cluster.binary, "cluster", "start",
+                    cluster.directory, "mount0")
+    directory = create_directory(cluster.mounts[0] / "volume")
+    if trigger == "bind_mount":
+        run_command("mount", "--bind", directory, create_directory(cluster.directory / "bind"))
+        run_command("umount", cluster.mounts[0])
+        directory = cluster.directory / "bind"
+    other_path = cluster.mounts[1] / "volume/file"
+    other_path.write_bytes(b"o" * 4 * MIB)
+    descriptor = os.open(directory / "file", os.O_RDWR)
+    if trigger == "lazy_unmount":
+        run_command("umount", "--lazy", cluster.mounts[0])
+    os.truncate(other_path, 5000)
+    assert write_through_ring(descriptor, b"AAAA", os.RWF_APPEND) == 4
+    assert os.sendfile(os.memfd_create("copy"), descriptor, 0, 4 * MIB) == 5004
+    assert other_path.read_bytes() == b"o" * 5000 + b"AAAA"
+    os.close(descriptor)
+    if trigger == "bind_mount":
+        run_command("umount", directory)
+    assert wait_until(lambda: not cluster.list_processes()["mount0"]["running"], 30)
