@@ -157,18 +157,36 @@ void InodeSynchronizer::drop_padding(InodeId inode, uint64_t size) {
   if (old_size < size && old_size % get_page_size() != 0) pages_.drop_pages(inode, old_size, 1);
 }
 
+void InodeSynchronizer::schedule_expiry(InodeId inode, uint64_t change_count) {
+  if (const std::lock_guard lock(mutex_);
+      !scheduled_expiries_.insert_or_assign(inode, change_count).second)
+    return;
+  self_client_.wait_for_file_lock(inode, [this, inode, change_count] {
+    const bool is_valid = kernel_inodes_.expire_recent_sizes(inode, change_count);
+    std::unique_lock lock(mutex_);
+    const uint64_t last_count = scheduled_expiries_.extract(inode).mapped();
+    lock.unlock();
+    if (is_valid && last_count != change_count) schedule_expiry(inode, last_count);
+  });
+}
+
 bool InodeSynchronizer::expire_recent_sizes(InodeId inode, bool waits_for_lock) {
   const auto change_count = kernel_inodes_.find_recent_change(inode);
   if (!change_count ||
       pages_.find_open_file(inode).value_or(PageCache::OpenFile()).writer_count == 0)
     return true;
+  // Synchronous appenders nearly always hold the lock, and would delay each other's revocations.
+  if (!waits_for_lock || kernel_inodes_.has_only_known_writes(inode)) {
+    schedule_expiry(inode, *change_count);
+    return true;
+  }
   const auto is_valid = std::make_shared<std::atomic<bool>>(true);
   std::packaged_task<void()> expire([this, inode, is_valid, count = *change_count] {
     *is_valid = kernel_inodes_.expire_recent_sizes(inode, count);
   });
   const auto completion = expire.get_future();
   self_client_.wait_for_file_lock(inode, std::move(expire));
-  if (waits_for_lock) completion.wait_for(kMaxLockDelay);
+  completion.wait_for(kMaxLockDelay);
   return *is_valid;
 }
 

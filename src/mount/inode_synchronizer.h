@@ -85,6 +85,8 @@ class InodeSynchronizer {
   InodeId find_locked_entry(const client::LeaseKey& entry, const std::stop_token& stop_token);
 
  private:
+  /// Uses at most one thread for each file.
+  void schedule_expiry(InodeId inode, uint64_t change_count);
   pb::Inode overlay_record(pb::Inode record);
   KernelAttributes get_attributes(pb::Inode record);
   bool has_current_attributes(const pb::Inode& record);
@@ -97,6 +99,8 @@ class InodeSynchronizer {
   MappedWriteFilter& mapped_writes_;
   KernelInodes& kernel_inodes_;
   SelfClient& self_client_;
+  std::mutex mutex_;
+  absl::flat_hash_map<InodeId, uint64_t> scheduled_expiries_;  ///< The last `change_count` of each.
 };
 
 }  // namespace exnode::mount

@@ -397,6 +397,11 @@ bool KernelInodes::is_recent_size(InodeId inode, uint64_t offset) {
   });
 }
 
+bool KernelInodes::has_only_known_writes(InodeId inode) {
+  return access_state(
+      inode, [](const State& state) { return state.written_size > 0 && !state.has_unknown_flags; });
+}
+
 uint64_t KernelInodes::get_min_recent_size(InodeId inode) {
   return access_state(inode, [](const State& state) {
     uint64_t min_size = state.attributes.size;
@@ -407,10 +412,7 @@ uint64_t KernelInodes::get_min_recent_size(InodeId inode) {
 
 std::optional<uint64_t> KernelInodes::find_recent_change(InodeId inode) {
   return access_state(inode, [](const State& state) {
-    // Writers with known flags often hold the lock, and would delay each other's revocations.
-    const bool needs_expiry =
-        !state.list_recent_sizes().empty() && (state.has_unknown_flags || state.written_size == 0);
-    return needs_expiry ? std::optional(state.change_count) : std::nullopt;
+    return state.list_recent_sizes().empty() ? std::nullopt : std::optional(state.change_count);
   });
 }
 

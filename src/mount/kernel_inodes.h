@@ -119,6 +119,8 @@ class KernelInodes {
   /// been since the last expire_recent_sizes.
   bool is_recent_size(InodeId inode, uint64_t offset);
   uint64_t get_min_recent_size(InodeId inode);
+  /// Returns whether `inode` has been written, and is_recent_size has never been called.
+  bool has_only_known_writes(InodeId inode);
   /// Returns the argument for expire_recent_sizes, unless there is nothing to expire.
   std::optional<uint64_t> find_recent_change(InodeId inode);
   /// Call it once the kernel holds the size of that change, and the inode's lock has been free

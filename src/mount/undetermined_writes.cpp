@@ -8,6 +8,10 @@ namespace {
 
 constexpr uint64_t kMaxRequestPageCount = 256;
 
+bool is_full_request(const AppendDetector::Write& write) {
+  return write.length > (kMaxRequestPageCount - 1) * get_page_size();
+}
+
 }  // namespace
 
 Status UndeterminedWrites::check_earlier_parts(Request& request, const Write& write) {
@@ -17,16 +21,16 @@ Status UndeterminedWrites::check_earlier_parts(Request& request, const Write& wr
   std::unique_lock lock(mutex_);
   if (last_part_.end_offset != write.offset) last_part_ = {};
   last_part_.may_continue |= has_waited;
-  if (!last_part_.is_refused) return {};
+  if (!last_part_.is_refused || !last_part_.may_continue) return {};
   last_part_.end_offset += write.length;
+  last_part_.may_continue = has_waited || is_full_request(write);
   return make_posix_error(EINTR);
 }
 
 Status UndeterminedWrites::finish_write(Request& request, const Write& write, bool is_refused) {
   std::unique_lock lock(mutex_);
   const Part previous_part =
-      std::exchange(last_part_, {write.offset + write.length, is_refused,
-                                 write.length > (kMaxRequestPageCount - 1) * get_page_size()});
+      std::exchange(last_part_, {write.offset + write.length, is_refused, is_full_request(write)});
   lock.unlock();
   if (!is_refused) return {};
   MountState& mount = request.mount;

@@ -5,6 +5,7 @@ import fcntl
 import itertools
 import os
 import signal
+import subprocess
 import time
 
 import pytest
@@ -134,6 +135,28 @@ def test_concurrent_plain_writes_need_no_repetition(cluster):
         ring, buffer = Ring(8), ctypes.create_string_buffer(b"x")
         descriptor = os.open(paths[rank], os.O_WRONLY)
         return {ring.run_batch(make_submission(OP_WRITE, descriptor, buffer, 1, offset))[0]
-                for offset in range(100)}
+                for offset in count_for_seconds(3)}
 
     assert run_workers(write_bytes, 2) == [{1}, {1}]
+
+
+def test_overwrites_at_a_former_end_are_not_refused(cluster):
+    other_path = create_contained_file(cluster, 1 << 40)
+    descriptor = os.open(cluster.mounts[1] / "file", os.O_RDWR)
+    os.write(descriptor, bytes(RECORD_SIZE))
+    os.write(os.open(other_path, os.O_WRONLY | os.O_APPEND | os.O_SYNC), bytes(MIB))
+    time.sleep(1)
+    ring, buffer = Ring(8), ctypes.create_string_buffer(RECORD_SIZE)
+    for offset in range(RECORD_SIZE, 5 * RECORD_SIZE, RECORD_SIZE):
+        submission = make_submission(OP_WRITE, descriptor, buffer, RECORD_SIZE, offset)
+        assert ring.run_batch(submission) == [RECORD_SIZE]
+
+
+@pytest.mark.xfail(reason="G5: the flags of an untraceable write are unknown", strict=False)
+def test_untraceable_program_survives_truncations_of_its_output(cluster):
+    with open(create_contained_file(cluster, 1 << 40), "wb") as output:
+        process = subprocess.Popen(["seq", "inf"], stdout=output)
+    for _ in range(20):
+        time.sleep(0.05)
+        os.truncate(cluster.mounts[1] / "file", 0)
+    assert process.poll() is None
