@@ -16,8 +16,12 @@ leave memory for a local temporary file, and the digest verifies them on their r
 memory, since the kernel caches no more pages than that.
 
 **Still open.** The `EIO`, if that file lacks space, or if the kernel keeps a page while more than that capacity, or
-the 110 GiB that digests cover, passes through other mappings. Dropping such a page was rejected by reasoning: it
-would turn this reported loss into the silent one of [R10](R10-read-into-mapping.md).
+the 110 GiB that digests cover, passes through other mappings.
+
+**Given up:** a prototype dropped each page before it forgot the copy. It passed the expected failures of G4 and
+[S5](S05-write-back-without-depots.md). But a single mount then lost another file system's slow direct read into the mapping, and
+`msync` succeeded; without the drop, that read was saved. It turned a reported loss into the silent one of
+[R10](R10-read-into-mapping.md), and was undone.
 
 **Test.** `tests/regressions/mappings/test_forgotten_page_copies.py`, whose older cases run without a temporary
 file, with one expected failure; `PageDigestTest`, `PageSpillFileTest`.

@@ -1,4 +1,4 @@
-# G9: an unrecognized `RWF_APPEND` left a hole after a truncation
+# G9: an unrecognized `RWF_APPEND` left a hole after a truncation (partly open)
 
 **Found by.** Reading the code for [XC5](XC05-append-after-loss.md), and then a test.
 
@@ -16,7 +16,8 @@ The mount first updates the kernel's size, so the repetition of either kind of w
 **Failed attempts.** A refusal at write-back lost plain writes whenever another mount truncated a log, and was undone.
 `EAGAIN` did not make `io_uring` repeat the write by itself.
 
-**Remaining.** By reasoning, an append still lands in a hole if the file is both truncated and extended past it during
+**Given up:** untraceable callers, if the truncation overlaps the call. Refusing their writes
+[ended ordinary programs](QC01-truncation-ends-writers.md), and was undone. By reasoning, any such append still lands in a hole if the file is both truncated and extended past it during
 the call.
 
 **Test.** `tests/regressions/mappings/test_undetermined_writes.py` and `test_asynchronous_io.py`.

@@ -14,8 +14,8 @@ its process await their error. All callers outside the mount's PID namespace cou
 path gets that size too.
 
 **Given up:** such a caller that also has a later handle. `fuse_getattr` passes no file to `fuse_update_get_attr`,
-and the same GETATTR serves `stat` and permission checks, so no reply is right for both handles. The expected
-failure is the trial.
+and the same GETATTR serves `stat` and permission checks, so no reply is right for both handles. A new inode
+generation made the older handle's `fstat` fail, but also its reads of saved bytes; see [K14](K14-false-end-after-loss.md).
 
 **Test.** `tests/regressions/mappings/test_kernel_state_after_loss.py`; `test_untraceable_callers.py`, with one
 expected failure.

@@ -11,4 +11,9 @@
 **Given up:** `fuse_file_llseek` returns the inode's size, and `fuse_direct_IO` ends reads at that same size, so one of the
 two handles gets a wrong answer unless the later one fails. Failing it was tried for mappings only, as K12 describes.
 
+**Second attempt.** After the loss, a prototype's lookups returned a new generation, so that the kernel made a second inode
+and marked the first one bad. The later handle's `SEEK_END` was right, and AIO, `copy_file_range`, `sendfile` and `fstat` failed
+on the older handles. But so did their reads of saved bytes, and `fsync` and `close` gave `EIO` instead of `EDQUOT`. Any
+later open would so end all older readers, and it was undone. A second node ID, with both inodes kept coherent, was not built.
+
 **Test.** Expected failures in `tests/regressions/mappings/test_kernel_state_after_loss.py`.

@@ -6,9 +6,8 @@
 
 **Cause.** The size was set by a walk through the mount point.
 
-**Fix.** The notification of [R14](R14-revocation-with-old-size.md) needs no path. After a truncation, a short
-read lowers the size (reasoned).
+**Fix.** The notification of [R14](R14-revocation-with-old-size.md) needs no path. [YM1](YM01-lost-mount-point.md) covers truncations.
 
 **Test.** `tests/regressions/mappings/test_two_mounts.py`.
 
-**Cost.** Such a short fill first waits 1 s for a walk (reasoned).
+**Cost.** None (reasoned).

@@ -24,6 +24,12 @@ transfer. So these remain: pins by another file system's `O_DIRECT`, AIO or RDMA
 untraceable caller, beside an `mmap`, a change of that page or a lapsed lease. The mount receives no request
 for such a pin or for `mmap` (`fuse_file_mmap`).
 
+**Attempts to report the loss.** A prototype searched, at each page write, the threads of the file's openers for a read into
+that page, and recorded a lost write. The expected failure then gave `EIO` in 3 of 3 runs. But the WRITE of a drop equals that of
+a harmless write-back, so an `msync` during a read failed too, and the read's bytes were not saved. It was undone. In another
+trial, a pipe that held the detached page did show the late bytes. No event says when to release such a page, so that
+was not built. The kernel refuses long-term pins of these mappings: registering one with `io_uring` gave `EFAULT`.
+
 **Test.** `tests/regressions/mappings/test_shared_mappings.py`; `test_read_into_mapping_*` in
 `test_mapped_array.py`, with one expected failure.
 

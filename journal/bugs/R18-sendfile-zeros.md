@@ -25,6 +25,11 @@ stress test had zeros in 1,972 of 21 million calls with the second fix, and one 
 17f7a9b has them in 50 to 75%. Some cannot be prevented: `filemap_splice_read` takes a page first and reads the size
 afterwards, and the same test on ext4 had zeros in 5 of 3.7 million calls.
 
+**Further attempt.** In three runs of 25 s, each sampled reply with zeros had them up to the end of a page, as the padding of a former
+last page would. The return of an append raises the kernel's size from its old one, so a short fill was made to wait until each
+write with a later end had returned, and read-ahead failed instead of waiting. That left 7 distinct replies with zeros in 1,044 changes, against 40 in 3,741, and
+quadrupled the writers' stalls of 1 s. It was undone. A fill for `sendfile` whose walk times out now gives `EIO` too.
+
 **Test.** `tests/regressions/mappings/test_sendfile_during_appends.py` and `test_calls_beside_truncation.py`; an
 expected failure in `test_blocked_drops.py`.
 

@@ -10,7 +10,7 @@
 **Fix.** The base comes from the local temporary file of [G4](G04-forgotten-copy.md), which also has the cost.
 
 **Still open.** The wait remains for a page that this file does not hold, as G4 does. Ending the read early would
-lose the page's stores.
+lose the page's stores. Dropping pages before their copies ended the wait, but lost other bytes silently; see G4.
 
 **Test.** `test_dirty_page_without_depots_does_not_hold_other_mounts` in
 `tests/regressions/mappings/test_blocked_drops.py`. The write took 26.8 s without the fix. The case without a temporary

@@ -87,3 +87,13 @@ def test_user_administers_an_own_cluster(run_script):
         cd cluster/mnt0
         exnode policy create wide --coding 8+3 --tier capacity > /dev/null
         exnode policy list""")
+
+
+@pytest.mark.xfail(reason="YM1: only root can reach a mount without its path", strict=True)
+def test_sendfile_follows_a_truncation_after_a_lazy_unmount(run_script):
+    assert run_script("""
+        seq 500000 > cluster/mnt0/file
+        exec 3< cluster/mnt1/file
+        fusermount3 -uz cluster/mnt1
+        truncate --size 4 cluster/mnt0/file
+        python3 -c 'import os; os.sendfile(1, 3, 0, 1 << 20)'""") == "1\n2\n"
