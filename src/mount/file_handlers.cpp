@@ -225,10 +225,12 @@ Status write_directly(Request& request, InodeId inode, std::string_view bytes, o
   if (placement == kUnsupported) return make_posix_error(EOPNOTSUPP);
   const bool has_sync_flag = info.flags & O_DSYNC;
   auto flush_cause = find_flush_cause(request.mount, file, has_sync_flag);
-  client::RefusalFlag refusal_flag;
+  std::shared_ptr<client::ExclusiveWrite> exclusive_write;
   if (placement == kUndetermined) {
     flush_cause = flush_cause.value_or(FlushCause::kPlainWrite);
-    refusal_flag = std::make_shared<std::atomic<bool>>();
+    exclusive_write = std::make_shared<client::ExclusiveWrite>();
+    // An untraceable call may be a plain write(2), which a truncation must not fail.
+    exclusive_write->allows_hole = !find_system_call(write.thread, 0s);
   }
   const auto write_record = [&](std::string_view record) -> Status {
     TRY(prepare_write(request, file));
@@ -240,7 +242,7 @@ Status write_directly(Request& request, InodeId inode, std::string_view bytes, o
       if (placement == kAppend) return file.contents->append(record, stop_token);
       return placement == kAtOffset
                  ? file.contents->write(offset, record, stop_token)
-                 : file.contents->write_exclusive(offset, record, stop_token, refusal_flag);
+                 : file.contents->write_exclusive(offset, record, stop_token, exclusive_write);
     }));
     // In this order, a concurrent FLUSH either saves the bytes or is detected.
     detect_ring_registration(file, write, placement == kAppend);
@@ -249,7 +251,8 @@ Status write_directly(Request& request, InodeId inode, std::string_view bytes, o
   };
   TRY(placement == kAppend ? file.append_joiner.append_part(write, bytes, write_record)
                            : write_record(bytes));
-  if (refusal_flag) TRY(file.undetermined_writes.finish_write(request, write, *refusal_flag));
+  if (exclusive_write)
+    TRY(file.undetermined_writes.finish_write(request, write, exclusive_write->is_refused));
   // Otherwise a concurrent reply could set this size, and later zero the rest of the last page.
   if (request.mount.pages.find_open_file(inode).value_or(PageCache::OpenFile()).last_fill > 0) {
     show_saved_size(request, inode);

@@ -38,7 +38,7 @@ Result<OwnRoot> open_own_root(const MountIdentity& identity) {
   struct stat status{};
   if (fstatat(AT_FDCWD, identity.mount_point.c_str(), &status, AT_STATX_DONT_SYNC) == 0 &&
       status.st_dev == identity.device) {
-    return OwnRoot{identity.mount_point};
+    return OwnRoot{identity.mount_point, FileDescriptor()};
   }
   FileDescriptor root = TRY(mount_superblock(identity));
   return OwnRoot{get_descriptor_path(root), std::move(root)};

@@ -26,6 +26,7 @@ bool CommitBuilder::try_add_batch(const WriteBatch& batch, const Upload& upload)
   if (conditions.base_data_version)
     conditions_.set_base_data_version(*conditions.base_data_version);
   conditions_.set_is_exclusive(batch.is_exclusive());
+  if (batch.is_exclusive()) conditions_.set_allows_hole(conditions.exclusive_write->allows_hole);
   is_append_ = batch.is_append();
   mtime_ns_ = batch.get_mtime_ns();
 

@@ -56,7 +56,7 @@ class OpenFile final : public FileHandle {
     writer_->record_lost_stores(range, std::move(cause));
   }
   Status write_exclusive(uint64_t offset, std::string_view bytes, std::stop_token stop_token,
-                         const RefusalFlag& refusal_flag) override {
+                         const std::shared_ptr<ExclusiveWrite>& exclusive_write) override {
     // The kernel's size, which may be the origin of `offset`, includes pending losses.
     pb::Inode record;
     record.set_id(writer_->get_inode());
@@ -67,7 +67,7 @@ class OpenFile final : public FileHandle {
                         "a write that may have RWF_APPEND follows the lost bytes before offset {}",
                         offset);
     }
-    return write_bytes(offset, bytes, stop_token, refusal_flag);
+    return write_bytes(offset, bytes, stop_token, exclusive_write);
   }
   Result<pb::Inode> resize(const pb::ResizeRequest& request, std::stop_token stop_token) override {
     return writer_->resize(request, stop_token);
@@ -134,11 +134,12 @@ class OpenFile final : public FileHandle {
 
  private:
   Status write_bytes(std::optional<uint64_t> offset, std::string_view bytes,
-                     const std::stop_token& stop_token, const RefusalFlag& refusal_flag = {}) {
+                     const std::stop_token& stop_token,
+                     const std::shared_ptr<ExclusiveWrite>& exclusive_write = {}) {
     TRY(deliver_status(writer_->get_losses().check_file(exposure_.get_initial_count())));
     TRY(writer_->check_waiter_limit(/*needs_only_memory=*/true));
     has_written_.store(true, std::memory_order_relaxed);
-    return writer_->write(offset, bytes, stop_token, refusal_flag);
+    return writer_->write(offset, bytes, stop_token, exclusive_write);
   }
 
   /// Returns `status`, which the application is about to receive.

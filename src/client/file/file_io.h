@@ -88,11 +88,12 @@ class FileHandle {
                               const PageBase& base) = 0;
   /// Counts the stores in the pages of `range` as a lost write.
   virtual void record_lost_stores(FileRange range, Error cause) = 0;
-  /// As write, unless at its commit the file has bytes in that range or ends before `offset`. It
-  /// then has no effect, is no loss, and sets `refusal_flag`, which the caller must check after a
-  /// flush.
+  /// As write, unless at its commit the file has bytes in that range or, without `allows_hole`,
+  /// ends before `offset`. It then has no effect, is no loss, and sets `is_refused`, which the
+  /// caller must check after a flush.
   virtual Status write_exclusive(uint64_t offset, std::string_view bytes,
-                                 std::stop_token stop_token, const RefusalFlag& refusal_flag) = 0;
+                                 std::stop_token stop_token,
+                                 const std::shared_ptr<ExclusiveWrite>& exclusive_write) = 0;
   /// For the close of a killed process, whose unsaved writes must not replace what another client
   /// saves after its exit. Makes them conditional if it can, and otherwise waits for them; that
   /// fails as check_waiter_limit does. `is_only_writer` excludes other writable handles of the

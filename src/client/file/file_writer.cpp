@@ -52,7 +52,8 @@ std::vector<std::shared_ptr<FileWriter>> FileWriter::list_predecessors() const {
 }
 
 Status FileWriter::write(std::optional<uint64_t> offset, std::string_view bytes,
-                         const std::stop_token& stop_token, const RefusalFlag& refusal_flag) {
+                         const std::stop_token& stop_token,
+                         const std::shared_ptr<ExclusiveWrite>& exclusive_write) {
   if (offset.value_or(0) > kMaxFileSize - bytes.size()) return make_posix_error(EFBIG);
   if (bytes.empty()) return {};
   Buffer copy = bytes.size() >= WriteBatch::kMinSeparateSize ? Buffer::copy_from(bytes) : Buffer();
@@ -60,7 +61,7 @@ Status FileWriter::write(std::optional<uint64_t> offset, std::string_view bytes,
   Lock lock(mutex_);
   TRY(wait_for_memory(lock, stop_token));
   if (!std::exchange(is_registered_, true)) context_.scheduler.add_file(shared_from_this());
-  state_.add_write(offset, bytes, std::move(copy), get_time(), refusal_flag);
+  state_.add_write(offset, bytes, std::move(copy), get_time(), exclusive_write);
   update_charge();
   schedule_upload();
   return {};

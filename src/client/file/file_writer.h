@@ -23,7 +23,8 @@ class FileWriter : public std::enable_shared_from_this<FileWriter> {
 
   /// Appends if `offset` is absent. Blocks while this file or its account has too many dirty bytes.
   Status write(std::optional<uint64_t> offset, std::string_view bytes,
-               const std::stop_token& stop_token, const RefusalFlag& refusal_flag = {});
+               const std::stop_token& stop_token,
+               const std::shared_ptr<ExclusiveWrite>& exclusive_write = {});
   /// As write, for WriteBack::add_page.
   Status write_page(uint64_t offset, std::string_view bytes, const PageBase& base,
                     const std::stop_token& stop_token);

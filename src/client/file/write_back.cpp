@@ -55,7 +55,7 @@ WriteBatch& WriteBack::prepare_batch(bool is_append, const CommitConditions& con
   if (open_batch_) {
     const CommitConditions& current = open_batch_->get_conditions();
     if (open_batch_->is_append() != is_append || current.keeps_size != conditions.keeps_size ||
-        current.refusal_flag != conditions.refusal_flag ||
+        current.exclusive_write != conditions.exclusive_write ||
         current.base_data_version.has_value() != conditions.base_data_version.has_value()) {
       close_batch();
     }
@@ -93,8 +93,8 @@ void WriteBack::add_page(uint64_t offset, std::string_view bytes, const PageBase
 }
 
 void WriteBack::add_write(std::optional<uint64_t> offset, std::string_view bytes, Buffer copy,
-                          Time now, const RefusalFlag& refusal_flag) {
-  prepare_batch(!offset, {.refusal_flag = refusal_flag}, now.monotonic);
+                          Time now, const std::shared_ptr<ExclusiveWrite>& exclusive_write) {
+  prepare_batch(!offset, {.exclusive_write = exclusive_write}, now.monotonic);
   const uint64_t position = offset.value_or(open_batch_->get_bytes().get_byte_count());
   if (copy.empty()) {
     open_batch_->add_bytes(position, bytes, now.wall_ns);
@@ -323,7 +323,7 @@ void WriteBack::handle_commit_failure(ClosedBatch& batch, const Error& error, Ef
   // After the first, each such refusal proves another change of policy, so they have no limit.
   if (error.code == ErrorCode::kPolicyChanged) return;
   if (error.posix_errno == EAGAIN && batch.writes->is_exclusive()) {
-    *batch.writes->get_conditions().refusal_flag = true;
+    batch.writes->get_conditions().exclusive_write->is_refused = true;
     return remove_batch(batch);
   }
   const uint64_t byte_count = batch.writes->get_bytes().get_byte_count();

@@ -78,9 +78,9 @@ class WriteBack {
   WriteBack(InodeId inode, Environment& environment) : inode_(inode), environment_(environment) {}
 
   /// Appends if `offset` is absent. `copy` is empty, or holds `bytes` and is used in their place.
-  /// `refusal_flag` makes the write exclusive; see FileHandle::write_exclusive.
+  /// `exclusive_write` makes the write exclusive; see FileHandle::write_exclusive.
   void add_write(std::optional<uint64_t> offset, std::string_view bytes, Buffer copy, Time now,
-                 const RefusalFlag& refusal_flag = {});
+                 const std::shared_ptr<ExclusiveWrite>& exclusive_write = {});
   /// Adds the stores in a page of a mapping, up to the file's size. With a data version in `base`,
   /// it commits the whole page, which needs fewer extents, unless another client has changed it.
   void add_page(uint64_t offset, std::string_view bytes, const PageBase& base, Time now);

@@ -10,14 +10,18 @@
 
 namespace exnode::client {
 
-/// Becomes true if the shard refuses the write; see FileHandle::write_exclusive.
-using RefusalFlag = std::shared_ptr<std::atomic<bool>>;
+/// See FileHandle::write_exclusive.
+struct ExclusiveWrite {
+  bool allows_hole = false;
+  std::atomic<bool> is_refused = false;
+};
 
 /// What the shard checks before it commits a batch; see CommitWriteRequest.
 struct CommitConditions {
   bool keeps_size = false;
   std::optional<uint64_t> base_data_version;
-  RefusalFlag refusal_flag;  ///< Set for an exclusive write, which has a batch of its own.
+  std::shared_ptr<ExclusiveWrite>
+      exclusive_write;  ///< Set for an exclusive write, which has a batch of its own.
 };
 
 /// What a page of a mapping held before its stores.
@@ -61,7 +65,7 @@ class WriteBatch {
   const CommitConditions& get_conditions() const { return conditions_; }
   const ByteMap& get_bytes() const { return bytes_; }
   bool is_append() const { return is_append_; }
-  bool is_exclusive() const { return conditions_.refusal_flag != nullptr; }
+  bool is_exclusive() const { return conditions_.exclusive_write != nullptr; }
   /// Returns true if the last write ended at the highest offset.
   bool is_sequential() const { return last_write_end_ == bytes_.get_end(); }
   uint64_t get_memory_bytes() const { return memory_bytes_; }

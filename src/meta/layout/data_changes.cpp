@@ -128,7 +128,7 @@ Status check_commit_conditions(CommandContext& context, const pb::Inode& inode,
   }
   if (!request.is_exclusive() || extents.empty()) return {};
   const uint64_t offset = extents.front().offset;
-  bool is_refused = offset > inode.size();
+  bool is_refused = offset > inode.size() && !request.allows_hole();
   scan_extents(context.store, inode.id(), offset, extents.back().get_end(), [&](const Extent&) {
     is_refused = true;
     return false;

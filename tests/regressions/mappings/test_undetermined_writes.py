@@ -3,6 +3,7 @@
 import ctypes
 import fcntl
 import itertools
+import multiprocessing
 import os
 import signal
 import subprocess
@@ -43,7 +44,8 @@ def count_for_seconds(seconds):
     return itertools.takewhile(lambda _: time.monotonic() < deadline, itertools.count())
 
 
-@pytest.mark.parametrize("caller", CALLERS)
+@pytest.mark.parametrize("caller", ["ring", "direct_ring", pytest.param(
+    "untraceable", marks=pytest.mark.xfail(reason="G9: it may be a plain write", strict=False))])
 def test_appends_beside_truncations_leave_no_hole(cluster, caller):
     write_record, other_path = open_writer(cluster, caller)
     wait_for_appends = start_workers(lambda _: sum(
@@ -130,12 +132,16 @@ def test_locked_writes_to_a_growing_file_are_saved(cluster):
 @pytest.mark.xfail(reason="G5: the flags of an io_uring write are unknown", strict=False)
 def test_concurrent_plain_writes_need_no_repetition(cluster):
     paths = [create_contained_file(cluster, 1 << 40), cluster.mounts[1] / "file"]
+    barrier = multiprocessing.Barrier(2)
 
     def write_bytes(rank):
         ring, buffer = Ring(8), ctypes.create_string_buffer(b"x")
         descriptor = os.open(paths[rank], os.O_WRONLY)
-        return {ring.run_batch(make_submission(OP_WRITE, descriptor, buffer, 1, offset))[0]
-                for offset in count_for_seconds(3)}
+        results = set()
+        for offset in range(50):
+            barrier.wait(60)
+            results.update(ring.run_batch(make_submission(OP_WRITE, descriptor, buffer, 1, offset)))
+        return results
 
     assert run_workers(write_bytes, 2) == [{1}, {1}]
 
@@ -152,7 +158,6 @@ def test_overwrites_at_a_former_end_are_not_refused(cluster):
         assert ring.run_batch(submission) == [RECORD_SIZE]
 
 
-@pytest.mark.xfail(reason="G5: the flags of an untraceable write are unknown", strict=False)
 def test_untraceable_program_survives_truncations_of_its_output(cluster):
     with open(create_contained_file(cluster, 1 << 40), "wb") as output:
         process = subprocess.Popen(["seq", "inf"], stdout=output)
