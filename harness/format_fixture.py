@@ -64,7 +64,7 @@ def populate_tree(root: Path) -> None:
 
 
 def add_version_3_records(root: Path) -> None:
-    """Rename hard links between the shards, and change ranges and times of their file."""
+    """Rename hard links between the shards, change their ranges and times, and unset a policy."""
     directories: dict[int, Path] = {}
     for index in range(100):
         (directory := root / f"links{index}").mkdir()
@@ -88,6 +88,7 @@ def add_version_3_records(root: Path) -> None:
         mapping[100_000:100_006] = b"mapped"
         mapping.flush()
     os.utime(path, ns=(10**18, 10**18 + 1))
+    run_exnode("policy", "unset", root / "capacity/small3")
 
 
 def describe_file(path: Path) -> Json:
