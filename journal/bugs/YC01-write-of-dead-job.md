@@ -18,5 +18,5 @@ FLUSH: a killed child would lose the writes of a parent that shares the handle.
 
 **Test.** `tests/regressions/mount/test_killed_writer.py`.
 
-**Cost.** Those waits, which add to [K32](K32-uninterruptible-exit.md). One refused commit when another mount first changes an open file. A killed
-process's unsynced append is lost if another mount appends before it is saved (reasoned).
+**Cost.** Those waits, which add to [K32](K32-uninterruptible-exit.md). One refused commit when another mount first changes an open file.
+A retest found [QE1](QE01-killed-appender.md) and [QE2](QE02-inherited-handle.md).

@@ -42,6 +42,7 @@ Result<pb::Inode> open_handle(Request& request, InodeId inode, fuse_file_info& i
       TRY(mount.meta.get_session(get_shard(inode), {.stop_token = stop_token}));
   const PageCache::Access access{.can_read = (info.flags & O_ACCMODE) != O_WRONLY,
                                  .can_write = (info.flags & O_ACCMODE) != O_RDONLY};
+  if (!request.is_internal()) TRY(mount.file_io->wait_for_abandoned_writes(inode, stop_token));
   // In this order, a revocation of the lease finds the file open.
   mount.pages.open_file(inode, access);
   absl::Cleanup close_file = [&] { mount.pages.close_file(inode, access); };

@@ -218,6 +218,11 @@ class FileTable final : public FileIo {
     return TRY(get_or_create_writer(request.inode(), stop_token))->resize(request, stop_token);
   }
 
+  Status wait_for_abandoned_writes(InodeId inode, std::stop_token stop_token) override {
+    const auto writer = find_writer(inode);
+    return writer && writer->has_abandoned_writes() ? writer->drain_writes(stop_token) : Status();
+  }
+
   Status flush_for_stat(InodeId inode, std::stop_token stop_token) override {
     const auto writer = find_writer(inode);
     if (!writer) return {};

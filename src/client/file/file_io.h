@@ -140,6 +140,8 @@ class FileIo {
   virtual ~FileIo() = default;
 
   virtual Result<std::shared_ptr<FileHandle>> open(const pb::Inode& inode) = 0;
+  /// Must precede open, so that the loss of a killed process's writes fails no later handle.
+  virtual Status wait_for_abandoned_writes(InodeId inode, std::stop_token stop_token) = 0;
   /// Saves the dirty bytes, except during a FileHandle::hold_size: their commit would show that
   /// size.
   virtual Status flush_for_stat(InodeId inode, std::stop_token stop_token) = 0;

@@ -497,6 +497,11 @@ void FileWriter::abandon_fenced_writes() {
   state_.abandon_fenced_writes();
 }
 
+bool FileWriter::has_abandoned_writes() {
+  const Lock lock(mutex_);
+  return state_.has_abandoned_writes();
+}
+
 bool FileWriter::has_dirty_bytes() {
   const Lock lock(mutex_);
   return state_.has_dirty_bytes();

@@ -67,6 +67,7 @@ class FileWriter : public std::enable_shared_from_this<FileWriter> {
   bool has_dirty_bytes();
   bool fence_writes();
   void abandon_fenced_writes();
+  bool has_abandoned_writes();
   void hold_size();
   void release_size();
 

@@ -159,11 +159,13 @@ bool WriteBack::has_drained(uint64_t end_sequence) const {
 }
 
 bool WriteBack::fence_writes() {
-  if (is_contended_ || !supports_conditions() ||
-      (fence_.is_abandoned && !has_drained(fence_.end_sequence))) {
+  const uint64_t end_sequence = close_batch();
+  // Other clients' appends to the same log would refuse these.
+  const bool has_appends = std::ranges::any_of(
+      closed_batches_, [](const ClosedBatch& batch) { return batch.writes->is_append(); });
+  if (is_contended_ || has_appends || !supports_conditions() || has_abandoned_writes())
     return false;
-  }
-  fence_ = {close_batch(), record_.data_version()};
+  fence_ = {end_sequence, record_.data_version()};
   return true;
 }
 

@@ -94,10 +94,13 @@ class WriteBack {
   /// Returns whether all writes before that call of close_batch are committed or lost.
   bool has_drained(uint64_t end_sequence) const;
   /// Ties the present writes to the file's present data version. Returns false if a commit may be
-  /// in flight without that condition.
+  /// in flight without that condition, or if they include appends.
   bool fence_writes();
   /// The fenced writes are then lost, instead of sent again, if another client changes the file.
   void abandon_fenced_writes() { fence_.is_abandoned = !is_contended_; }
+  bool has_abandoned_writes() const {
+    return fence_.is_abandoned && !has_drained(fence_.end_sequence);
+  }
 
   /// Returns from when start_upload has a task, or TimePoint::max() if that needs another input.
   TimePoint get_next_upload_time() const;

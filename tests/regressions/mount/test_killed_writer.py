@@ -12,7 +12,8 @@ import pytest
 
 from partitions import (DEFAULT_LEASE_SECONDS, end_partitions, enter_network_namespace, list_ports,
                         restart_with_source_address, start_partition)
-from support import check_precondition, create_file, libc, make_depot_option, wait_until
+from support import (capture_error, check_precondition, create_file, libc, make_depot_option,
+                     wait_until)
 
 
 def create_cluster(cluster):
@@ -20,19 +21,19 @@ def create_cluster(cluster):
                    lease_seconds=DEFAULT_LEASE_SECONDS)
 
 
-def start_blocked_job(cluster, prepare=lambda paths: None):
+def start_blocked_job(cluster, prepare=lambda paths: None, mode="r+b", role="meta"):
     """Returns a process that waits to save b"old", and the file's paths."""
     enter_network_namespace()
     create_cluster(cluster)
     restart_with_source_address(cluster, "mount0")
     paths = [mount / "file" for mount in cluster.mounts]
-    ports = list_ports(cluster, "meta")
+    ports = list_ports(cluster, role)
     paths[0].write_bytes(b"one")
     prepare(paths)
     is_writing = multiprocessing.Event()
 
     def run_job():
-        with open(paths[0], "r+b", buffering=0) as file:
+        with open(paths[0], mode, buffering=0) as file:
             start_partition("mount0", ports)
             is_writing.set()
             file.write(b"old")
@@ -80,18 +81,41 @@ def pause_depots(cluster, seconds):
             threading.Timer(seconds, os.kill, [process["pid"], signal.SIGCONT]).start()
 
 
-def test_killed_child_does_not_lose_write_of_its_parent(cluster):
+def truncate_after_kill(cluster, is_written_by_child, size=4):
+    """Returns the saved bytes of a file whose handle a killed child shared with this process."""
     create_cluster(cluster)
     descriptor = os.open(cluster.mounts[0] / "file", os.O_WRONLY | os.O_CREAT)
-    child = multiprocessing.Process(target=time.sleep, args=[100], daemon=True)
-    child.start()
+    has_written = multiprocessing.Event()
+
+    def write_record():
+        os.write(descriptor, b"old")
+        has_written.set()
+
+    def run_child():
+        if is_written_by_child:
+            write_record()
+        time.sleep(100)
+
     pause_depots(cluster, 2)
-    os.write(descriptor, b"old")
+    child = multiprocessing.Process(target=run_child, daemon=True)
+    child.start()
+    if not is_written_by_child:
+        write_record()
+    check_precondition(has_written.wait(30), "the write did not return within 30 s")
     child.kill()
     child.join()
-    os.truncate(cluster.mounts[1] / "file", 4)
+    os.truncate(cluster.mounts[1] / "file", size)
     os.fsync(descriptor)
-    assert (cluster.mounts[1] / "file").read_bytes() == b"old\0"
+    return (cluster.mounts[1] / "file").read_bytes()
+
+
+def test_killed_child_does_not_lose_write_of_its_parent(cluster):
+    assert truncate_after_kill(cluster, is_written_by_child=False) == b"old\0"
+
+
+@pytest.mark.xfail(reason="QE2: the writes of a handle that is still open are kept", strict=False)
+def test_write_of_killed_child_does_not_follow_later_truncation(cluster):
+    assert truncate_after_kill(cluster, is_written_by_child=True, size=0) == b""
 
 
 @pytest.mark.xfail(reason="YM5: an exit does not wait for the release of a mapping", strict=False)
@@ -108,3 +132,24 @@ def test_store_after_close_does_not_replace_later_write(cluster):
     threading.Timer(3, end_partitions).start()
     libc.munmap(ctypes.c_void_p(address), 3)
     check_rerun(paths)
+
+
+def test_append_of_killed_job_is_kept_beside_other_append(cluster):
+    job, paths = start_blocked_job(cluster, mode="ab")
+    job.kill()
+    time.sleep(1)
+    with open(paths[1], "ab") as file:
+        file.write(b"new")
+    end_partitions()
+    assert wait_until(lambda: paths[1].read_bytes() == b"onenewold", 30)
+
+
+def test_loss_of_killed_job_does_not_fail_write_of_its_successor(cluster):
+    job, paths = start_blocked_job(cluster, role="depot")
+    job.kill()
+    job.join()
+    paths[1].write_bytes(b"new")
+    threading.Timer(1, end_partitions).start()
+    descriptor = os.open(paths[0], os.O_WRONLY)
+    capture_error(os.fsync, descriptor)  # Reports the loss.
+    assert os.write(descriptor, b"end") == 3
