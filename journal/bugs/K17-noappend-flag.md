@@ -14,8 +14,9 @@ every call that changes the size, had none refused.
 
 **Given up:** an offset that equals a size which the kernel has held since its last extending write.
 `fuse_write_flags` copies only the synchronization flags of the call, so the request equals that of an append which
-read that size. Refusing it would fail ordinary appends whenever another mount appends. The expected failure is the
-trial.
+read that size. Refusing it would fail ordinary appends whenever another mount appends. A prototype accepted only the
+sizes since the file's lock was last free. It passed the expected failure, but refused 31 ordinary untraceable appends in
+60 s of the stress test, each just after a truncation. It was undone.
 
 **Test.** `tests/regressions/mappings/test_untraceable_callers.py`; `test_asynchronous_io.py`, with one expected failure.
 

@@ -402,6 +402,14 @@ bool KernelInodes::has_only_known_writes(InodeId inode) {
       inode, [](const State& state) { return state.written_size > 0 && !state.has_unknown_flags; });
 }
 
+void KernelInodes::limit_written_size(InodeId inode, uint64_t offset,
+                                      const std::function<uint64_t()>& get_file_size) {
+  if (access_state(inode, [&](const State& state) { return offset >= state.written_size; })) return;
+  const uint64_t size = get_file_size();
+  access_state(inode,
+               [&](State& state) { state.written_size = std::min(state.written_size, size); });
+}
+
 uint64_t KernelInodes::get_min_recent_size(InodeId inode) {
   return access_state(inode, [](const State& state) {
     uint64_t min_size = state.attributes.size;

@@ -119,6 +119,10 @@ class KernelInodes {
   /// been since the last expire_recent_sizes.
   bool is_recent_size(InodeId inode, uint64_t offset);
   uint64_t get_min_recent_size(InodeId inode);
+  /// is_recent_size ignores the sizes below the end of this mount's writes. If that may affect
+  /// `offset`, this lowers that end to the size of the file, which may have been truncated since.
+  void limit_written_size(InodeId inode, uint64_t offset,
+                          const std::function<uint64_t()>& get_file_size);
   /// Returns whether `inode` has been written, and is_recent_size has never been called.
   bool has_only_known_writes(InodeId inode);
   /// Returns the argument for expire_recent_sizes, unless there is nothing to expire.

@@ -15,9 +15,14 @@ bool is_full_request(const AppendDetector::Write& write) {
 }  // namespace
 
 Status UndeterminedWrites::check_earlier_parts(Request& request, const Write& write) {
-  const bool has_waited =
-      write.offset >= request.mount.kernel_inodes.get_min_recent_size(write.inode) &&
-      wait_for_earlier_appends();
+  MountState& mount = request.mount;
+  bool has_waited = false;
+  if (write.offset >= mount.kernel_inodes.get_min_recent_size(write.inode)) {
+    has_waited = wait_for_earlier_appends();
+    mount.kernel_inodes.limit_written_size(write.inode, write.offset, [&] {
+      return mount.synchronizer.get_known_record(write.inode).size();
+    });
+  }
   std::unique_lock lock(mutex_);
   if (last_part_.end_offset != write.offset) last_part_ = {};
   last_part_.may_continue |= has_waited;

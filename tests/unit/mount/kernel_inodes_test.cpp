@@ -32,6 +32,15 @@ class KernelInodesTest : public testing::Test {
   KernelInodes inodes_;
 };
 
+TEST_F(KernelInodesTest, SizeBelowAWriteIsRecentOnlyAfterATruncation) {
+  inodes_.record_write(kInode, 200);
+  record_reply(50);
+  inodes_.limit_written_size(kInode, 50, [] { return 200; });
+  EXPECT_FALSE(inodes_.is_recent_size(kInode, 50));
+  inodes_.limit_written_size(kInode, 50, [] { return 50; });
+  EXPECT_TRUE(inodes_.is_recent_size(kInode, 50));
+}
+
 TEST_F(KernelInodesTest, SweepsReturnIdleInodesAtDoublingIntervals) {
   constexpr size_t kStripeCount = 61;
   constexpr size_t kIdleCount = 10000;
