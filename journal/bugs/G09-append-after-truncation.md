@@ -20,6 +20,9 @@ The mount first updates the kernel's size, so the repetition of either kind of w
 [ended ordinary programs](QC01-truncation-ends-writers.md), and was undone. By reasoning, any such append still lands in a hole if the file is both truncated and extended past it during
 the call.
 
+**Still open.** One run of the stress test left a hole through `io_uring` too. The cause was not traced. A guess is that a
+size expired while the kernel still held it.
+
 **Test.** `tests/regressions/mappings/test_undetermined_writes.py` and `test_asynchronous_io.py`.
 
 **Cost.** One commit for each `io_uring` request at the end of a file (not measured). A plain write there can get `EINTR`
