@@ -97,6 +97,8 @@ void read_role_keys(TomlReader& reader, MountConfig& config) {
   reader.read_byte_count("dirty_limit", config.dirty_limit_bytes);
   if (config.dirty_limit_bytes < 32 << 20)
     reader.reject_key("dirty_limit", "must be at least 32MiB");
+  reader.read_count("write_waiter_limit", config.write_waiter_limit, 64,
+                    MountConfig::kMaxWriteWaiterLimit);
   reader.read_byte_count("read_cache", config.read_cache_bytes);
   reader.read_duration("write_timeout", config.write_timeout);
   reader.read_bool("allow_suid", config.allow_suid);

@@ -70,8 +70,12 @@ struct MigratorConfig : DaemonConfig {
 };
 
 struct MountConfig : DaemonConfig {
+  static constexpr uint32_t kMaxWriteWaiterLimit = 6144;
+
   std::filesystem::path mount_point;
   uint64_t dirty_limit_bytes = uint64_t{512} << 20;
+  /// The number of threads that may wait for write-back.
+  uint32_t write_waiter_limit = kMaxWriteWaiterLimit;
   uint64_t read_cache_bytes = uint64_t{2} << 30;
   /// How long a write waits for its policy to become placeable before it fails.
   Duration write_timeout = 20s;

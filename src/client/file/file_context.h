@@ -27,7 +27,8 @@ struct FileContext {
         uploader(meta, depots, runtime),
         segments(config.read_cache_bytes),
         write_back{UploadTimeouts(config.write_timeout), [this] { return meta.get_cluster(); }},
-        dirty_memory(config.dirty_limit_bytes) {
+        dirty_memory(config.dirty_limit_bytes),
+        waiting_threads(config.write_waiter_limit) {
     scheduler.post_task({}, [] {});  // Starts a worker while the process can still start threads.
     if (config.mount_point.empty()) return;
     unreported_losses.attach_log(config.mount_point, meta.get_cluster()->get_map().cluster_id());
@@ -57,7 +58,8 @@ struct FileContext {
   WriteBack::Environment write_back;
   UnreportedLosses unreported_losses;
   FairShare dirty_memory;
-  FairShare waiting_threads{kMaxWriteWaiterCount};
+  static_assert(MountConfig::kMaxWriteWaiterLimit == kMaxWriteWaiterCount);
+  FairShare waiting_threads;
   WriteBackScheduler scheduler;
 };
 

@@ -4,6 +4,9 @@ import os
 import re
 import time
 
+import pytest
+
+from harness.cluster import fetch_metrics, sum_samples
 from support import MIB, check_precondition, make_depot_option, wait_until
 
 
@@ -48,3 +51,20 @@ def test_pause_ends_current_copies(cluster):
     cluster.run_exnode("job", "resume", job_id)
     assert wait_until(lambda: get_job()["state"] == "succeeded", 90)
     assert (cluster.mounts[0] / "file").read_bytes() == content
+
+
+@pytest.mark.xfail(reason="RJ3: a depot serves each read that it has received", strict=False)
+def test_pause_ends_reads_on_source_depot(cluster):
+    """The depot counts a read when it starts to serve it."""
+    create_slow_file(cluster)
+    address = cluster.list_processes()["capacity-0"]["metrics_address"]
+
+    def count_served_bytes():
+        return sum_samples(fetch_metrics(address), "exnode_depot_bytes_total")
+
+    job_id, = cluster.query_json("migrate", "file", "--policy=mirror")["jobs"]
+    check_precondition(wait_until(count_served_bytes, 30, 0.05), "the job has read nothing")
+    cluster.run_exnode("job", "pause", job_id)
+    time.sleep(1.5)
+    byte_count = count_served_bytes()
+    assert not wait_until(lambda: count_served_bytes() > byte_count, 8)
