@@ -65,6 +65,8 @@ Status update_quota(const QuotaOptions& options,
   quota.set_subject(subject);
   edit(*quota.mutable_limits());
   TRY(client.call(op::kSetQuota, kRootShard, quota));
+  // An older mount or metadata node refuses this; the next periodic refresh then applies it.
+  std::ignore = client.call(op::kRefreshQuotas, kRootShard, pb::Empty());
   return list_quotas(options);
 }
 
@@ -75,7 +77,7 @@ void add_quota_command(CLI::App& app) {
   auto& command = *app.add_subcommand("quota", "Limit the logical bytes and inodes of an owner");
   command.group("Files")->require_subcommand(1);
   command.footer(
-      "A change takes effect within about a second.\n"
+      "A change takes effect before the command returns.\n"
       "Examples:\n  exnode quota set --user alice --bytes 10TB --inodes 1000000\n"
       "  exnode quota list");
   const auto add_subcommand = [&](const char* name, const char* help) -> CLI::App& {

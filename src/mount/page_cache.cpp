@@ -89,18 +89,21 @@ PageCache::Hold PageCache::start_activity(InodeId inode, Activity activity,
           }};
 }
 
-PageCache::Hold PageCache::start_read_validation(InodeId inode) {
+std::optional<PageCache::Hold> PageCache::start_read_validation(InodeId inode,
+                                                                const std::stop_token& stop_token) {
   Stripe& stripe = get_stripe(inode);
   std::unique_lock lock(stripe.mutex);
-  stripe.changed.wait(
-      lock, [&] { return stripe.count_activities(inode, Activity::kReadValidation) == 0; });
+  const auto is_idle = [&] {
+    return stripe.count_activities(inode, Activity::kReadValidation) == 0;
+  };
+  if (!stripe.changed.wait(lock, stop_token, is_idle)) return std::nullopt;
   const auto entry = stripe.activities.emplace(
       inode, RunningActivity{Activity::kReadValidation, {}, Clock::now()});
-  return {nullptr, [&stripe, entry](void*) {
-            const std::lock_guard guard(stripe.mutex);
-            stripe.activities.erase(entry);
-            stripe.changed.notify_all();
-          }};
+  return Hold{nullptr, [&stripe, entry](void*) {
+                const std::lock_guard guard(stripe.mutex);
+                stripe.activities.erase(entry);
+                stripe.changed.notify_all();
+              }};
 }
 
 PageCache::Hold PageCache::start_fill(InodeId inode, client::FileRange range,

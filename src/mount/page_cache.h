@@ -94,7 +94,8 @@ class PageCache {
     return start_activity(inode, Activity::kResize);
   }
   /// Waits for the previous holder, so that concurrent direct READs share one validation.
-  [[nodiscard]] Hold start_read_validation(InodeId inode);
+  /// Returns nullopt if `stop_token` ends that wait.
+  std::optional<Hold> start_read_validation(InodeId inode, const std::stop_token& stop_token);
   /// Returns for how long the oldest such activity has run, if there is one.
   std::optional<Duration> find_activity_age(InodeId inode, Activity activity);
   /// For a fill by `user` of pages that may become dirty.
@@ -148,7 +149,7 @@ class PageCache {
   };
   struct alignas(64) Stripe {
     std::mutex mutex;
-    std::condition_variable changed;  ///< A notification or kReadValidation has ended.
+    std::condition_variable_any changed;  ///< A notification or kReadValidation has ended.
     uint64_t fill_count = 0;
     absl::flat_hash_map<InodeId, OpenFile> open_files;
     absl::flat_hash_set<InodeId> active_inodes;

@@ -251,7 +251,8 @@ Status show_read_bytes(Request& request, InodeId inode, uint64_t end_offset) {
   // An asynchronous read that waits for a page takes a background request, as such a write does.
   const auto admission = mount.pages.admit_write();
   if (!admission) return make_posix_error(EAGAIN);
-  const PageCache::Hold validation = mount.pages.start_read_validation(inode);
+  const auto validation = mount.pages.start_read_validation(inode, request.get_stop_token());
+  if (!validation) return make_error(ErrorCode::kCancelled, "read cancelled");
   if (mount.pages.has_outdated_pages(record))
     mount.synchronizer.validate_pages(record, request.get_stop_token());
   if (is_past_kernel_size) mount.synchronizer.extend_size(record, request.get_stop_token());

@@ -49,7 +49,7 @@ inline constexpr Operation<pb::Empty, pb::Usage> kListUsedPolicies{
 /// Replies once all allowances reflect the removals and truncations before the call, as far as
 /// the shards and mounts answer. Any shard forwards it to shard 0.
 inline constexpr Operation<pb::Empty, pb::Empty> kRefreshQuotas{
-    {157, "refresh_quotas", Kind::kLeaderCall, kMount | kMeta}};
+    {157, "refresh_quotas", Kind::kLeaderCall, kMount | kMeta | kAdmin | kRootUser}};
 /// Replies once the shard has deleted the unlinked inodes that no mount had open at the call, or
 /// at a timeout.
 inline constexpr Operation<pb::Empty, pb::Empty> kWaitForDeletions{

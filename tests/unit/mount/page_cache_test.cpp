@@ -91,6 +91,20 @@ TEST_F(PageCacheTest, SkipsThePagesOfReadsThatAlreadyWait) {
   EXPECT_TRUE(pages.find_open_file(kInode).value_or(PageCache::OpenFile()).has_pages());
 }
 
+TEST_F(PageCacheTest, StopEndsTheWaitForAnotherReadValidation) {
+  auto validation = pages.start_read_validation(kInode, {});
+  ASSERT_TRUE(validation);
+  const std::stop_source stop_source;
+  auto waiter = std::async(std::launch::async, [&] {
+    return pages.start_read_validation(kInode, stop_source.get_token()).has_value();
+  });
+  EXPECT_EQ(waiter.wait_for(20ms), std::future_status::timeout);
+  stop_source.request_stop();
+  EXPECT_EQ(waiter.wait_for(kTimeout), std::future_status::ready);
+  validation = std::nullopt;
+  EXPECT_FALSE(waiter.get());
+}
+
 TEST_F(PageCacheTest, CompletesWhenTheBlockingReadStartsToWait) {
   const auto drop = start_blocked_drop();
   EXPECT_FALSE(pages.run_repeatable_read(kInode, {4096, 8192}, 0s, [&] {
