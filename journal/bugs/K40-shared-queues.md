@@ -8,4 +8,8 @@ client's flood of commands raises others' write p99 from 8 to 66 ms.
 **Assessment.** Both are delays, with no loss or wrong answer. The kernel has one queue for a connection,
 which the documented isolation excepts. No latency bound is promised beside another client's load.
 
-**Attempts.** None.
+**Trial.** With the connection's `max_background` lowered to 32, one user's 32 read-aheads from a paused depot blocked
+another user's page fault on a healthy tier for over 10 s; 16 did not. No fix was tried, and the flood of commands
+was not run again.
+
+**Test.** `tests/regressions/data/test_shared_background_queue.py`, an expected failure.

@@ -9,9 +9,12 @@
 **Fix.** A compaction that has stalled, and finds no other tier, may exceed `capacity` within the free
 space of the depots' file systems. It frees more than it takes.
 
-**Still open.** File systems that another program has filled. No fix was tried. Depots would have to
-punch dead ranges out of allocations, which fragment checksums and parity cover, or hold their reserve
-in a file, which that program could take at its release.
+**Still open.** File systems that another program has filled. Punching dead ranges out of allocations was not
+tried, since fragment checksums and parity cover them.
+
+**Trial.** A script held 2 MiB on each depot's disk in a file, and removed it after the truncations. If the other
+program had stopped, compaction took the tier from 94 to 23 MiB in 30 s. If it kept appending, it took that
+space, and the tier stayed at 94 MiB. So a reserve in a file would cure only the first case; it was not built.
 
 **Test.** `tests/regressions/data/test_tier_without_reserve.py`.
 

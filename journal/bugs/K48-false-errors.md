@@ -16,7 +16,8 @@ up to 1 MiB, and its order is tied to its thread. Forgetting a loss would be wor
 
 **Test.** `tests/regressions/data/test_many_waiting_calls.py`. It does not show the limit on losses.
 
-Both its tests are skipped if `kernel.pid_max` is below 100,000: three at once exhausted 32,768.
+At the default limit, its tests are skipped if `kernel.pid_max` is below 100,000: three at once exhausted 32,768.
+They also run with `write_waiter_limit = 256`, on every host.
 
 **Cost.** A deferred call ends up to 0.5 s late. Each `fsync` and `close` takes two more allocations
 (reasoned).

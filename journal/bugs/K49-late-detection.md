@@ -10,7 +10,8 @@
 tier's median, and report outliers, which become `impaired`. That covers the disk and the network. The
 migrators' probes were rejected: they skip the disk, and run on threads of low priority.
 
-**Not a defect.** A copy under a job's bandwidth limit holds no worker, but sleeps on its own thread.
+**Not a defect.** A copy under a job's bandwidth limit holds no worker, but sleeps on its own thread. With
+one worker and a job at 10 kB/s, a drain moves its fragment during the job (`test_drain_beside_limited_job.py`).
 One that [users' latency](../job-latency-feedback.md) limits does, so a drain takes turns with it. That
 was read from the code, and not measured.
 

@@ -7,7 +7,7 @@
 | K52 | Memory grows in fault runs | Seen again in an hour at 9aad782: outside its buffers, a metadata node rose from 47 to 85 MiB. That is the block cache (`K52-metadata-memory.md`) |
 | K53 | Failures under emulated Linux 6.1 | Not seen again, also at 5acece8 in all of `coherence`, `directory_moves` and `posix_model` and in 52 regression tests of the mount. Five of those failed because they need buffered writes or shared mappings, and now skip. The cause is still unknown |
 | K54, K56 | Timeouts and stalls in the stall benchmark | Not examined |
-| K55 | Unexpected bytes from a corrupt range | An independent model-run test made 180 such reads, and got only `EIO`, the right bytes or a right prefix. That supports a short read |
+| K55 | Unexpected bytes from a corrupt range | An independent model-run test made 180 such reads, and got only `EIO`, the right bytes or a right prefix. That supports a short read. `tests/regressions/data/test_corrupt_range.py` now requires `EIO` or a right prefix |
 | K57 | Wrong bytes whose causes were only inferred | Not seen in 473,000 further checked calls. Directed tests show nothing either: five kinds of read at a growing end beside attribute changes and failovers (`mappings/test_growing_file.py`), and a depot without the fault library on a failed disk (`data/test_failed_disk.py`), both in `tests/regressions`. The old fixes were not reverted to confirm their causes |
 | K58 | Failures under extreme load | Not examined |
 | K59 | An hour of the history check failed on a slow depot stop | That is R46 |

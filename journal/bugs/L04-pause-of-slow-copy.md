@@ -19,4 +19,5 @@ outlasted the promised second by far.
 
 **RJ3:** After a pause the source depot still served the reads that it had received, for 10 s at 3 MB/s. That is
 at most the read-ahead of each worker, 16 MiB, at background priority. No byte is moved, and requests cannot be
-withdrawn, so it stays; `docs/internals/jobs.md` says so.
+withdrawn, so it stays; `docs/internals/jobs.md` says so. `test_pause_ends_reads_on_source_depot` is its
+expected failure. No fix was tried.

@@ -20,8 +20,13 @@ available space.
 map shows coded bytes late. The burst's first test required that no file stay staged. Those on the full tier itself
 are coded at about one in 2 s, and harm no other tier, so it now measures the staging tier.
 
-**Still open.** One of five runs of the final test left 80 MiB on a loaded machine. The suspected cause
-is the end of the 10 s wait, after which nothing is limited; that was not confirmed.
+**Second failed attempt.** After the 10 s wait, a shard gave `ENOSPC` if its backlog exceeded the tier's space.
+Without a migrator, that ended the burst at 64 MiB. But a task counts the span of its ranges: two one-byte writes at
+the ends of a 40 MiB file made the second short file fail, with 21 MiB available. A false `ENOSPC` loses
+buffered writes, so the change was dropped. A fix needs an exact count of staged bytes.
+
+**Still open.** One of five runs of the final test left 80 MiB on a loaded machine; three later runs passed. The
+suspected cause is the end of the 10 s wait, after which nothing is limited; that was not confirmed.
 
 **Test.** `tests/regressions/data/test_staging_space.py`.
 
