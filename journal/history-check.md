@@ -500,4 +500,4 @@ All on one shared machine of 32 cores, beside compilers and other tests.
 | c80ee25: two watermark tests get 600 s in all, as creating their 40,000 files took over 200 s under load | As strict: the limits of the checks are unchanged |
 | The lock cycle test lost its bound of 5 s, and K35's latency test went with the delegations | Weaker on time only; K24's test shows that no conflict is reported |
 | The copied depot's test waits for the new warning about the copy to end, and allows no other problem meanwhile | Justified, and as strict |
-| A lookup of `directory/file` may give `ENOENT` if that directory is exchanged away and removed during it. The check took two steps of a path for one, and failed a run with seed 8111 in which a mount was paused between them | Not checked |
+| A lookup of `directory/file` may give `ENOENT` if that directory is exchanged away and removed during it. The check took two steps of a path for one, and failed a run with seed 8111 in which a mount was paused between them | The old check was wrong: tmpfs gives the same `ENOENT`. Otherwise as strict |

@@ -103,6 +103,13 @@ def test_removed_hard_link_does_not_decide(cluster, link_count):
         "keep/input": "mirror", "keep/renamed": "mirror", "work/output": "capacity"}
 
 
+def list_moves(cluster):
+    """Returns the output of a dry run of rules that exclude /keep."""
+    rules_path = cluster.directory / "rules.toml"
+    rules_path.write_text(RULES.format(directory="/keep"))
+    return cluster.run_exnode("rules", "apply", rules_path, "--dry-run", "--list").stdout
+
+
 def test_link_during_rename_keeps_both_names(cluster):
     cluster.create("--no-throttle", make_depot_option(ssd=4, capacity=9), mount_count=2)
     first, second = cluster.mounts
@@ -121,8 +128,18 @@ def test_link_during_rename_keeps_both_names(cluster):
                         src_dir_fd=file.fileno())
                 rename.result()
             (second / "work/link").unlink()
-    rules_path = cluster.directory / "rules.toml"
-    rules_path.write_text(RULES.format(directory="/keep"))
+    assert "/work/" not in list_moves(cluster)
 
-    result = cluster.run_exnode("rules", "apply", rules_path, "--dry-run", "--list")
-    assert "/work/" not in result.stdout
+
+@pytest.mark.xfail(reason="L5: an inode records at most nine of its names", strict=True)
+def test_unrecorded_hard_link_decides(cluster):
+    cluster.create("--no-throttle", make_depot_option(ssd=4, capacity=9))
+    root = cluster.mounts[0]
+    (root / "keep").mkdir()
+    links = [root / f"link{index}" for index in range(10)]
+    links[0].touch()
+    for link in [*links[1:-1], root / "keep/file", links[-1]]:
+        link.hardlink_to(links[0])
+    for link in links:
+        link.unlink()
+    assert "/link" not in list_moves(cluster)
