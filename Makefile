@@ -38,12 +38,14 @@ integration-test: test-programs releases
 	$(ROOT_PYTHON) -m pytest -n $(TEST_WORKER_COUNT) $(PYTEST_ARGUMENTS)
 
 # One test or more for each bug. Most of their time is spent waiting, so more run at once.
+# `loadgroup` assigns them singly; the default gives one worker a run of slow neighbours.
 REGRESSION_WORKER_COUNT ?= $(shell echo $$(( ($(CORE_COUNT) + 2) / 3 )))
 .PHONY: regression-test releases upgrade-test
 regression-test: configure releases
 	@scripts/install-packages test
 	cmake --build $(BUILD) -j $(CORE_COUNT) --target exnode fault_shim workload
-	$(ROOT_PYTHON) -m pytest -n $(REGRESSION_WORKER_COUNT) tests/regressions $(PYTEST_ARGUMENTS)
+	$(ROOT_PYTHON) -m pytest -n $(REGRESSION_WORKER_COUNT) --dist loadgroup tests/regressions \
+	  $(PYTEST_ARGUMENTS)
 
 # Builds the released programs from the git history.
 RELEASED_COMMITS := 6163211 17f7a9b
