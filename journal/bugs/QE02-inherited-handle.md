@@ -1,12 +1,19 @@
-# QE2: a killed child's write through its parent's handle applies later (open)
+# QE2: a killed child's write through its parent's handle applied later
 
 **Found by.** An independent model-run retest of the fix for [YC1](YC01-write-of-dead-job.md).
 
 **Symptom.** A job's output descriptor stayed open in its parent. Its bytes appeared after its exit and another mount's truncation.
 
-**Cause.** Writes are abandoned only when their handle is released, since a batch does not record which process wrote which bytes.
+**Cause.** Writes were abandoned only when their handle was released, since a batch does not record which process wrote which bytes.
 
-**No fix was built.** Abandoning them would lose the parent's writes. The exit could wait if another process opened the handle, but then such
-a job could not be killed in an outage, which `test_lock_ends_with_process_killed_during_outage` requires (both reasoned).
+**Wrong guess.** That no rule fits: abandoning would lose the parent's writes, and waiting would make such a job unkillable in an
+outage, against `test_lock_ends_with_process_killed_during_outage`. Each objection holds for different writers.
 
-**Test.** `tests/regressions/mount/test_killed_writer.py`, an expected failure.
+**Fix.** A handle records whether one thread has made all of its writes. A killed process that opened the handle, or has that thread,
+abandons the writes at its exit. If the thread is the opener's, they stay. Otherwise the child waits for them.
+
+**Test.** `test_write_of_killed_child_does_not_follow_later_truncation` in `tests/regressions/mount/test_killed_writer.py`. Its first case
+was an expected failure before; it now allows the parent's `fsync` to report the loss.
+
+**Cost.** Reasoned: those waits add to [K32](K32-uninterruptible-exit.md). If the opener is killed, its children's unsaved writes through the
+handle are abandoned too, and so are lost, with an error, if another mount changes the file first.

@@ -265,9 +265,15 @@ Status write_directly(Request& request, InodeId inode, std::string_view bytes, o
 
 Status handle_write(Request& request, fuse_ino_t inode, const char* data, size_t size, off_t offset,
                     fuse_file_info* info) {
+  auto& file = get_handle<OpenFile>(info);
   if (info->writepage) {
-    TRY(write_pages(request, get_handle<OpenFile>(info), offset, {data, size}));
+    TRY(write_pages(request, file, offset, {data, size}));
   } else {
+    if (pid_t thread = 0;
+        !file.first_writing_thread.compare_exchange_strong(thread, request.caller.pid) &&
+        thread != request.caller.pid) {
+      file.has_several_writing_threads = true;
+    }
     TRY(write_directly(request, inode, {data, size}, offset, *info));
   }
   fuse_reply_write(request.prepare_reply(), size);
@@ -282,6 +288,25 @@ Status handle_fsync(Request& request, fuse_ino_t inode, int /*is_data_only*/,
   return {};
 }
 
+/// Keeps the unsaved writes of the killed caller from replacing bytes that are saved after its
+/// exit.
+Status fence_killed_writer(Request& request, OpenFile& file) {
+  const pid_t thread = file.first_writing_thread;
+  const auto is_only_writer = [&](pid_t process) {
+    return !file.has_several_writing_threads && is_thread_of_process(thread, process);
+  };
+  const bool owns_writes =
+      request.shares_process_with(file.opening_thread) || is_only_writer(request.caller.pid);
+  // A child's writes cannot be abandoned without those of its parent, so it waits for both.
+  const bool has_mixed_writes = !owns_writes && thread != 0 && !is_only_writer(file.opening_thread);
+  const auto open_file = request.mount.pages.find_open_file(file.identity.inode);
+  TRY(file.contents->fence_writes(open_file && open_file->writer_count == 1 && !has_mixed_writes,
+                                  request.mount.shutdown.get_token()));
+  // No RELEASE follows while another process has the handle.
+  if (owns_writes) file.contents->abandon_fenced_writes();
+  return {};
+}
+
 Status handle_flush(Request& request, fuse_ino_t /*inode*/, fuse_file_info* info) {
   auto& file = get_handle<OpenFile>(info);
   if (request.is_internal()) {
@@ -292,11 +317,8 @@ Status handle_flush(Request& request, fuse_ino_t /*inode*/, fuse_file_info* info
   Status status = file.access.can_write ? flush_file(request, file, FlushCause::kClose) : Status();
   // serve_deferrable repeats the request, and the locks must outlast the unsaved bytes.
   if (!status && status.error().posix_errno == EAGAIN) return status;
-  if (!status && status.error().code == ErrorCode::kCancelled) {
-    const auto open_file = request.mount.pages.find_open_file(file.identity.inode);
-    TRY(file.contents->fence_writes(open_file && open_file->writer_count == 1,
-                                    request.mount.shutdown.get_token()));
-  }
+  if (!status && status.error().code == ErrorCode::kCancelled)
+    TRY(fence_killed_writer(request, file));
   Status released =
       request.mount.locks.release_owner(file.identity, info->lock_owner, request.get_stop_token());
   if (file.access.can_write) show_saved_size(request, file.identity.inode);

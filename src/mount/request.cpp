@@ -112,9 +112,13 @@ bool Request::is_implicit_close() const {
   return call && std::ranges::count(kImplicitCloseCalls, call->number) > 0;
 }
 
+bool is_thread_of_process(pid_t thread, pid_t process) {
+  return thread == process ||
+         access(fmt::format("/proc/{}/task/{}", process, thread).c_str(), F_OK) == 0;
+}
+
 bool Request::shares_process_with(pid_t thread) const {
-  return thread == caller.pid ||
-         access(fmt::format("/proc/{}/task/{}", caller.pid, thread).c_str(), F_OK) == 0;
+  return is_thread_of_process(thread, caller.pid);
 }
 
 fuse_req_t Request::prepare_reply() {

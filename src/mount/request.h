@@ -86,4 +86,7 @@ void add_lock_handlers(fuse_lowlevel_ops& operations);
 void add_syncfs_handler(fuse_lowlevel_ops& operations);
 void add_xattr_handlers(fuse_lowlevel_ops& operations);
 
+/// `process` is the ID of any of its threads.
+bool is_thread_of_process(pid_t thread, pid_t process);
+
 }  // namespace exnode::mount

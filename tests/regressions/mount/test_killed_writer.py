@@ -81,41 +81,44 @@ def pause_depots(cluster, seconds):
             threading.Timer(seconds, os.kill, [process["pid"], signal.SIGCONT]).start()
 
 
-def truncate_after_kill(cluster, is_written_by_child, size=4):
-    """Returns the saved bytes of a file whose handle a killed child shared with this process."""
+def truncate_after_kill(cluster, writers, size=4):
+    """Returns the error of fsync and the saved bytes, for a handle that a killed child shared."""
     create_cluster(cluster)
     descriptor = os.open(cluster.mounts[0] / "file", os.O_WRONLY | os.O_CREAT)
     has_written = multiprocessing.Event()
 
     def write_record():
         os.write(descriptor, b"old")
-        has_written.set()
 
     def run_child():
-        if is_written_by_child:
+        if "child" in writers:
             write_record()
+        if "thread" in writers:
+            thread = threading.Thread(target=write_record)
+            thread.start()
+            thread.join()
+        has_written.set()
         time.sleep(100)
 
     pause_depots(cluster, 2)
     child = multiprocessing.Process(target=run_child, daemon=True)
     child.start()
-    if not is_written_by_child:
+    if "parent" in writers:
         write_record()
     check_precondition(has_written.wait(30), "the write did not return within 30 s")
     child.kill()
     child.join()
     os.truncate(cluster.mounts[1] / "file", size)
-    os.fsync(descriptor)
-    return (cluster.mounts[1] / "file").read_bytes()
+    return capture_error(os.fsync, descriptor), (cluster.mounts[1] / "file").read_bytes()
 
 
 def test_killed_child_does_not_lose_write_of_its_parent(cluster):
-    assert truncate_after_kill(cluster, is_written_by_child=False) == b"old\0"
+    assert truncate_after_kill(cluster, ["parent"]) == (None, b"old\0")
 
 
-@pytest.mark.xfail(reason="QE2: the writes of a handle that is still open are kept", strict=False)
-def test_write_of_killed_child_does_not_follow_later_truncation(cluster):
-    assert truncate_after_kill(cluster, is_written_by_child=True, size=0) == b""
+@pytest.mark.parametrize("writers", [["child"], ["child", "parent"], ["thread"]], ids="-".join)
+def test_write_of_killed_child_does_not_follow_later_truncation(cluster, writers):
+    assert truncate_after_kill(cluster, writers, size=0)[1] == b""
 
 
 @pytest.mark.xfail(reason="YM5: an exit does not wait for the release of a mapping", strict=False)
