@@ -143,7 +143,11 @@ std::optional<struct stat> find_descriptor_status(const Request& request, InodeI
 Status reply_for_deleted_inode(Request& request, InodeId inode, const Error& error) {
   if (error.posix_errno != ESTALE) return std::unexpected(error);
   auto attributes = request.mount.kernel_inodes.find_special_status(inode);
-  if (!attributes && !request.is_internal()) attributes = find_descriptor_status(request, inode);
+  // An open file is deleted only after an eviction, so the kernel's size is old or hidden.
+  const bool has_unknown_size = request.mount.pages.find_open_file(inode).has_value() ||
+                                request.mount.synchronizer.is_size_hidden(inode);
+  if (!attributes && !request.is_internal() && !has_unknown_size)
+    attributes = find_descriptor_status(request, inode);
   if (!attributes) return std::unexpected(error);
   attributes->st_nlink = 0;
   fuse_reply_attr(request.prepare_reply(), &*attributes, 0);

@@ -295,10 +295,11 @@ Status fence_killed_writer(Request& request, OpenFile& file) {
   const auto is_only_writer = [&](pid_t process) {
     return !file.has_several_writing_threads && is_thread_of_process(thread, process);
   };
-  const bool owns_writes =
-      request.shares_process_with(file.opening_thread) || is_only_writer(request.caller.pid);
+  const bool owns_writes = thread != 0 && is_only_writer(request.caller.pid);
   // A child's writes cannot be abandoned without those of its parent, so it waits for both.
-  const bool has_mixed_writes = !owns_writes && thread != 0 && !is_only_writer(file.opening_thread);
+  const bool has_mixed_writes = !owns_writes && thread != 0 &&
+                                !is_only_writer(file.opening_thread) &&
+                                !request.shares_process_with(file.opening_thread);
   const auto open_file = request.mount.pages.find_open_file(file.identity.inode);
   TRY(file.contents->fence_writes(open_file && open_file->writer_count == 1 && !has_mixed_writes,
                                   request.mount.shutdown.get_token()));

@@ -156,3 +156,34 @@ def test_loss_of_killed_job_does_not_fail_write_of_its_successor(cluster):
     descriptor = os.open(paths[0], os.O_WRONLY)
     capture_error(os.fsync, descriptor)  # Reports the loss.
     assert os.write(descriptor, b"end") == 3
+
+
+@pytest.mark.parametrize("thread_count, expected_content", [
+    (0, b"old\0"), pytest.param(2, bytes(4), marks=pytest.mark.xfail(
+        reason="QE2: the writes of several threads are kept until the release", strict=False))],
+    ids=["child_writes", "threads_write"])
+def test_killed_opener_with_living_child(cluster, thread_count, expected_content):
+    create_cluster(cluster)
+    has_written = multiprocessing.Event()
+
+    def run_launcher():
+        descriptor = os.open(cluster.mounts[0] / "file", os.O_WRONLY | os.O_CREAT)
+        for _ in range(thread_count):
+            thread = threading.Thread(target=os.pwrite, args=(descriptor, b"old", 0))
+            thread.start()
+            thread.join()
+        if os.fork() == 0:
+            if thread_count == 0:
+                os.write(descriptor, b"old")
+            has_written.set()
+        time.sleep(20)
+
+    pause_depots(cluster, 2)
+    launcher = multiprocessing.Process(target=run_launcher, daemon=True)
+    launcher.start()
+    check_precondition(has_written.wait(30), "the write did not return within 30 s")
+    launcher.kill()
+    launcher.join()
+    os.truncate(cluster.mounts[1] / "file", 4)
+    capture_error(os.fsync, os.open(cluster.mounts[0] / "file", os.O_WRONLY))
+    assert (cluster.mounts[1] / "file").read_bytes() == expected_content
