@@ -489,6 +489,9 @@ All on one shared machine of 32 cores, beside compilers and other tests.
 | 1086ab0 | Seed 8111, 18 minutes, 60 faults | Passed. After the quota fixes (R48, R64) such stalls were at most 5.2 s. One healing took 177 s of the allowed 180; its cause is unknown |
 | f01ae21 | Seed 8222, 40 minutes | Passed; the longest healing took 33 s |
 | 5acece8 | Seed 9101, 1 hour, 262 faults | Failed: a torn word ([H2](bugs/H02-torn-words.md)) |
+| Near 5acece8 | Seed 8111, 55 minutes | Failed on a legal lookup; see the changed tests below. No healing took over 7.6 s |
+| 5f40695 | Seed 9202, 20 minutes | Failed: a size of 2^62 ([H3](bugs/H03-hidden-size-of-deleted-file.md)), and `EINTR` from 7 plain AIO writes at a former end of the file, presumably QC2 |
+| fb4aef0 | Seed 9202, 5 minutes | Passed |
 | 5acece8 | Seed 8111, 55 minutes, 220 faults | No healing took over 7.6 s, so the 177 s remain unexplained. One namespace violation was the checker's: an `open` was paused for 6 s, during which the directory in its path was exchanged and removed, so its `ENOENT` is legal |
 
 ## Changed tests

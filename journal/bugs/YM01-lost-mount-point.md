@@ -15,3 +15,7 @@ whose end no walk confirms within 1 s gives `EIO`.
 **Test.** `tests/regressions/mappings/test_lost_mount_point.py`; an expected failure in `tests/integration/test_user_mount.py`.
 
 **Cost.** One more `stat` of the mount point for each walk, and a mount and an unmount in that state (not measured).
+
+**Also open (QG1).** An independent model-run retest got `EIO` from `sendfile` on a root mount that had been remounted read-only and then
+unmounted beside a bind mount. By reading, the mount asks for its superblock with the configured read-only state. No fix was attempted, and
+that case has no test of its own.

@@ -170,6 +170,22 @@ Status accept_rollbacks(mount::ControlClient& client, const auto& shards,
   return {};
 }
 
+Status wait_for_founding(mount::ControlClient& client, ShardId shard) {
+  constexpr auto kFoundingTimeout = 30s;
+  const TimePoint deadline = Clock::now() + kFoundingTimeout;
+  while (TRY(client.fetch_cluster())->get_shard_count() <= shard) {
+    if (Clock::now() >= deadline) {
+      return make_error(ErrorCode::kConflict,
+                        "shard {0} was not founded within {1} s; start all metadata nodes, run "
+                        "`exnode meta recover --shards {0}` on one that still has a replica of it, "
+                        "and repeat this command",
+                        shard, kFoundingTimeout.count());
+    }
+    std::this_thread::sleep_for(kPollInterval);
+  }
+  return {};
+}
+
 /// Only its shard can release an allocation. So this founds the missing shards again, and accepts
 /// the rollbacks that the depots then report.
 Status abandon_missing_shards(mount::ControlClient& client, const ClusterView& cluster,
@@ -180,8 +196,8 @@ Status abandon_missing_shards(mount::ControlClient& client, const ClusterView& c
   pb::SetShardCountRequest request;
   request.set_shard_count(std::max(*shards.rbegin() + 1, cluster.get_map().target_shard_count()));
   TRY(client.call(op::kSetShardCount, kRootShard, request));
-  while (TRY(client.fetch_cluster())->get_shard_count() <= *shards.rbegin())
-    std::this_thread::sleep_for(kPollInterval);
+  for (ShardId shard = cluster.get_shard_count(); shard <= *shards.rbegin(); ++shard)
+    TRY(wait_for_founding(client, shard));
   // No depot reports a shard that has returned with its replicas.
   const TimePoint deadline = Clock::now() + 2 * cluster.get_lease_period();
   while (!std::ranges::includes(resumed_shards, shards) && Clock::now() < deadline) {

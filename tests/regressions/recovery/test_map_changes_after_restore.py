@@ -97,3 +97,15 @@ def test_shard_founded_again_needs_its_own_acceptance(cluster):
     cluster.stop_processes("mount0")
     cluster.start_process("mount0")
     assert path.read_text() == "new"
+
+
+def test_abandonment_names_a_shard_that_cannot_be_founded(cluster):
+    lose_added_shard(cluster)
+    assert wait_until(
+        lambda: "--abandon-missing-shards" in str(cluster.query_json("status")["problems"]), 20)
+    cluster.stop_processes("meta2")
+    result = cluster.run_exnode("meta", "resume-reclamation", "--accept-data-loss",
+                                "--abandon-missing-shards", cwd=cluster.mounts[0], check=False)
+    assert result.returncode == 1 and "meta recover --shards 1" in result.stderr
+    cluster.start_process("meta2")
+    accept_rollback(cluster, "--abandon-missing-shards")
