@@ -9,6 +9,9 @@
 **Fix:** A depot that answers that its disk is full counts as a witness once the others that were asked have failed. It keeps the
 position in memory, and its next renewal stores a later one.
 
+A model's reading then found that a depot without space to replay its journal gave that answer, but kept no position.
+It now keeps it too (`DiskStoreTest.StartsOnAFullDiskAndKeepsJournaledBytesUntilThereIsSpace`).
+
 **Test:** `tests/regressions/recovery/test_deletion_on_full_disks.py`.
 
 **Cost:** On such disks, K4 and K7 remain possible if the depots stop before that renewal (reasoned). Preallocating the

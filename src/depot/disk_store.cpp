@@ -168,7 +168,10 @@ void DiskStore::add_position_record(ShardId shard, const pb::LineagePosition& po
 
 void DiskStore::sync_position(ShardId shard, const pb::LineagePosition& position,
                               SyncCallback callback) {
-  if (const Status status = check_recovered(); !status) return callback(status);
+  if (const Status status = check_recovered(); !status) {
+    writer_positions_.add_position(shard, position);  // A full depot counts as a witness.
+    return callback(status);
+  }
   add_position_record(shard, position, std::move(callback));
 }
 

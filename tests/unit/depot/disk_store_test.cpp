@@ -341,6 +341,10 @@ TEST_F(DiskStoreTest, StartsOnAFullDiskAndKeepsJournaledBytesUntilThereIsSpace) 
   EXPECT_EQ(store_->read(1, 0, 1).error().code, ErrorCode::kBusy);
   EXPECT_FALSE(store_->detect_damage(*store_->find_allocation(1)));
   EXPECT_EQ(append(4, 0, 1).error().code, ErrorCode::kNoSpace);
+  pb::LineagePosition position;
+  position.set_index(7);
+  store_->sync_position(0, position, [](const Status& status) { EXPECT_FALSE(status); });
+  EXPECT_EQ(store_->get_writer_positions().list_positions(0).size(), 1);
 
   fs::remove(get_file_path(1));
   reopen_store();
