@@ -31,3 +31,5 @@ was refused. Write access now permits that removal, as it does a write that has 
 
 **Cost.** For such a caller and a file that is open for writing: two more requests for a truncation, and one more
 commit for `fallocate` and `copy_file_range`. Other callers pay one read of `/proc` (reasoned).
+
+An independent model-run test of the client also reached this through a refused `fchown` and a traceable `io_uring` caller (YM6). The same fix covers it.
