@@ -12,3 +12,6 @@ replica itself, since that may hold the only metadata of files.
 **Test:** `test_abandonment_names_a_shard_that_cannot_be_founded` in `tests/regressions/recovery/test_map_changes_after_restore.py`.
 
 **Cost:** None.
+
+**Untested lead:** The command accepts the rollback before a missing shard with running replicas returns. A repair in that gap
+might lower the link count of a file that has a name there. Three runs with similar timing did not show it.

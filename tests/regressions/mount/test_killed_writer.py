@@ -187,3 +187,21 @@ def test_killed_opener_with_living_child(cluster, thread_count, expected_content
     os.truncate(cluster.mounts[1] / "file", 4)
     capture_error(os.fsync, os.open(cluster.mounts[0] / "file", os.O_WRONLY))
     assert (cluster.mounts[1] / "file").read_bytes() == expected_content
+
+
+@pytest.mark.xfail(reason="QG3: a lost write fails every open handle for good", strict=False)
+def test_parent_writes_after_loss_of_killed_child(cluster):
+    create_cluster(cluster)
+    descriptor = os.open(cluster.mounts[0] / "file", os.O_WRONLY | os.O_CREAT)
+
+    def run_child():
+        os.write(descriptor, b"old")
+        os.kill(os.getpid(), signal.SIGKILL)
+
+    pause_depots(cluster, 2)
+    child = multiprocessing.Process(target=run_child, daemon=True)
+    child.start()
+    child.join()
+    os.truncate(cluster.mounts[1] / "file", 0)
+    capture_error(os.fsync, descriptor)  # Reports the loss.
+    assert capture_error(os.write, descriptor, b"new") is None
