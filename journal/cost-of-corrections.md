@@ -44,3 +44,21 @@ statements on a small table, 2 s each.
 | SQLite select, WAL | 5,254, 4,858, 4,486 | 612, 772, 675 |
 
 Streams, mappings and migration rates were not compared.
+
+## With intents
+
+The same method, at 7769890. It adds the intent before each change of a name or attribute (RM2), and the bitmap of inode numbers (R54).
+
+| Row, a second | 17f7a9b | 7769890 |
+|---|--:|--:|
+| append+fsync x1 | 869, 865, 947 | 631, 614, 608 |
+| append+fsync x16 | 4,805, 4,826, 4,406 | 3,814, 3,674, 3,771 |
+| create-write x1 | 527, 506, 456 | 381, 381, 389 |
+| create-write x16 | 3,299, 3,386, 3,338 | 2,228, 2,321, 2,358 |
+| cold open-read x16 | 12,036, 11,467, 11,670 | 11,245, 10,980, 11,277 |
+| create x16 | 10,178, 10,569, 10,557 | 6,044, 6,172, 6,179 |
+| shared create x16 | 1,452, 1,374, 1,409 | 1,065, 1,033, 1,094 |
+| stat x16 | 43,093, 43,054, 43,909 | 41,559, 40,538, 40,773 |
+| chmod x16 | 12,453, 12,030, 12,597 | 6,761, 6,846, 6,739 |
+| rename x16 | 9,254, 9,233, 9,329 | 5,577, 5,694, 5,498 |
+| unlink x16 | 11,446, 11,162, 10,821 | 5,930, 6,051, 5,937 |
