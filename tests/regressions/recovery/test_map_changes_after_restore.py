@@ -41,6 +41,8 @@ def test_drain_survives_restore(cluster):
     """ssd-5 joins after the backup, and the drain of ssd-1 is cancelled."""
     create_cluster_with_backup(cluster)
     cluster.start_all(make_depot_option(ssd=6))
+    check_precondition(wait_until(lambda: len(cluster.query_json("status")["depots"]) == 6, 30),
+                       "ssd-5 did not register within 30 s")
     for arguments in (["ssd-1"], ["ssd-0"], ["ssd-5"], ["ssd-1", "--cancel"]):
         cluster.run_exnode("depot", "drain", *arguments)
     time.sleep(3)

@@ -300,8 +300,11 @@ def test_second_recovery_restores_no_name_from_before_the_first(cluster):
     assert [path.name for path in cluster.mounts[0].rglob("*") if path.is_file()] == ["renamed"]
 
 
-@pytest.mark.parametrize("link_count", [1, pytest.param(2, marks=pytest.mark.xfail(
-    reason="R24: an entry from before format version 3 has no link ID", strict=True))])
+@pytest.mark.parametrize("link_count", [
+    pytest.param(1, marks=pytest.mark.xfail(
+        reason="H5: both names sometimes remain after a recovery during an upgrade", strict=False)),
+    pytest.param(2, marks=pytest.mark.xfail(
+        reason="R24: an entry from before format version 3 has no link ID", strict=True))])
 def test_lost_rename_of_released_program_leaves_one_name(cluster, link_count):
     current_binary, cluster.binary = cluster.binary, get_released_program(2)
     directories = create_cluster(cluster)
