@@ -18,8 +18,12 @@ shard after a later `link`: 2 or 3 files of 100. Such a name now joins the list 
 **Test:** `test_removed_hard_link_does_not_decide` in `tests/regressions/jobs/test_rule_directories.py`, with 1 and
 20 temporary links. Both failed before.
 
-**Limit:** If the last name and all recorded ones are removed and an unrecorded one remains, the removed name still
-decides, as the released manual says. An unbounded list would put 65,000 names into every reply about the inode. Not
-moving such a file would hide it from watermarks for good. Neither was built.
+**Second fix:** If the last name and all recorded ones are removed and an unrecorded one remains, the removed name used to
+decide. The rule pass now collects the results that any name could have, and acts only if they agree; a possible exclusion
+also holds against watermarks. `test_unrecorded_hard_link_is_not_moved_against_an_exclusion` failed before.
+
+**Still open:** Such a file does not reach the policy of its real name (`test_unrecorded_hard_link_decides`), and a name that
+was removed before version 3 is not marked, so it still decides. An unbounded list would put 65,000 names into every
+reply about the inode, and a search for the name must read every shard's entries. Neither was built.
 
 **Cost:** Reasoned: up to 2 KiB in the record of a file with many links, and nothing for a file with one.

@@ -12,7 +12,8 @@ manual allows it and `/home/*` is a real use; the manual now says that it omits 
 
 The first fix was too narrow: a retest got `*.h5 *.nc` and `a|b` past it. Lists with spaces, semicolons, colons or
 bars, ranges in braces, regular expressions and negations are now refused too. A space alone is not refused, because
-`report *.pdf` is a real pattern, so `a.txt b.txt` still means one name.
+`report *.pdf` is a real pattern. That left `core* tmp*`, `*.h5 core` and `a.txt b.txt`, which a third step refuses:
+both words have a wildcard or an extension, or the first has both. `core tmp*` cannot be told from `report 20*`, and means one name.
 
 **Test:** `test_patterns_of_other_tools_are_refused` and `test_other_lists_and_regular_expressions_are_refused` in
 `tests/regressions/jobs/test_rule_directories.py`.

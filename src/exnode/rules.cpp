@@ -78,7 +78,8 @@ Status validate_rule_set(const pb::RuleSet& rules, const ClusterView& cluster) {
 
 bool matches_file(const pb::Rule& rule, const pb::Inode& file, int64_t now_ns) {
   const auto matches_name = [&](const std::string& pattern) {
-    return fnmatch(pattern.c_str(), file.link_name().c_str(), 0) == 0;
+    return file.is_link_name_removed() ||
+           fnmatch(pattern.c_str(), file.link_name().c_str(), 0) == 0;
   };
   return matches_age(file.mtime_ns(), now_ns, rule.unmodified_for_ns(),
                      rule.modified_within_ns()) &&

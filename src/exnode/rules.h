@@ -34,7 +34,7 @@ inline int64_t get_access_time_ns(const pb::Inode& file) {
   return std::max(file.atime_ns(), file.mtime_ns());
 }
 
-/// Checks every condition of `rule` but its directories.
+/// Checks every condition of `rule` but its directories. Every pattern accepts an unknown name.
 bool matches_file(const pb::Rule& rule, const pb::Inode& file, int64_t now_ns);
 
 /// `path` is a directory's absolute path without a trailing slash; the root's is empty.

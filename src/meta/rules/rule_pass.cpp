@@ -104,9 +104,14 @@ bool RulePass::evaluate_file(const pb::Inode& file) {
   }
   int index = 0;
   bool depends_on_path = false;
+  std::vector<PolicyId> possible_policies;  // Of the rules that an unknown name might match.
   for (; index < rules_.rules_size(); ++index) {
     const pb::Rule& rule = rules_.rules(index);
     if (!matches_file(rule, file, now_ns_)) continue;
+    if (file.is_link_name_removed() && !(rule.patterns().empty() && rule.directories().empty())) {
+      possible_policies.push_back(rule.policy());
+      continue;
+    }
     if (rule.directories().empty()) break;
     const auto* directory = find_directory(file);
     if (directory == nullptr) return false;
@@ -114,6 +119,10 @@ bool RulePass::evaluate_file(const pb::Inode& file) {
     if ((directory->mask >> index & 1) != 0) break;
   }
   PolicyId policy = index < rules_.rules_size() ? rules_.rules(index).policy() : file.policy();
+  for (const PolicyId possible_policy : possible_policies) {
+    // A possible exclusion (policy 0) holds. Between other results, the file keeps its policy.
+    if (policy != 0 && possible_policy != policy) policy = possible_policy == 0 ? 0 : file.policy();
+  }
   // A watermark evicts other files instead of held ones.
   const bool is_evictable = policy != 0 && find_held_job(file) == 0;
   const bool has_rule_move = policy != 0 && is_move_due(file, policy);

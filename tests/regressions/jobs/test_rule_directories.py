@@ -69,9 +69,10 @@ def test_other_lists_and_regular_expressions_are_refused(cluster):
 
     foreign_patterns = ["*.h5 *.nc", "*.h5;*.nc", "*.h5:*.nc", "a|b", "run{1..9}", "/a /b", "/a,/b",
                         "/a:/b", "^core", "h5$", r".*\.h5", "!*.h5", "*.!(h5)", "{," * 5000,
-                        "*.h5 ", "/a "]
+                        "*.h5 ", "/a ", "core* tmp*", "*~ *.bak", "*.h5 core", "a.txt b.txt"]
     valid_patterns = ["report *.pdf", "* *", "a[|]b", r"a\|b", r"\!*", "[!a]*", ".*", "~$*",
-                      "*(1).pdf", "*;1", "*,v", "/my data/*", "/{a}"]
+                      "*(1).pdf", "*;1", "*,v", "/my data/*", "/{a}", "core*[ ]tmp*",
+                      "v1.2 notes.txt", "* copy.txt", "/*/my data/*", "/run*/raw data*"]
     assert [pattern for pattern in foreign_patterns + valid_patterns
             if is_accepted(pattern)] == valid_patterns
 
@@ -131,15 +132,38 @@ def test_link_during_rename_keeps_both_names(cluster):
     assert "/work/" not in list_moves(cluster)
 
 
-@pytest.mark.xfail(reason="L5: an inode records at most nine of its names", strict=True)
-def test_unrecorded_hard_link_decides(cluster):
+def create_file_with_unrecorded_name(cluster, directory, link_directory):
+    """Gives a file more names than its inode records, and removes the recorded ones."""
     cluster.create("--no-throttle", make_depot_option(ssd=4, capacity=9))
     root = cluster.mounts[0]
-    (root / "keep").mkdir()
-    links = [root / f"link{index}" for index in range(10)]
+    for name in [directory, link_directory]:
+        (root / name).mkdir()
+    links = [root / link_directory / f"link{index}" for index in range(10)]
     links[0].touch()
-    for link in [*links[1:-1], root / "keep/file", links[-1]]:
+    for link in [*links[1:-1], root / directory / "file", links[-1]]:
         link.hardlink_to(links[0])
     for link in links:
         link.unlink()
-    assert "/link" not in list_moves(cluster)
+
+
+def test_unrecorded_hard_link_is_not_moved_against_an_exclusion(cluster):
+    create_file_with_unrecorded_name(cluster, "keep", "work")
+    (cluster.mounts[0] / "work/control").touch()
+    moves = list_moves(cluster)
+    assert "/work/control" in moves
+    assert "/link" not in moves
+
+
+def test_unrecorded_hard_link_is_moved_if_every_name_has_that_result(cluster):
+    create_file_with_unrecorded_name(cluster, "work", "keep")
+    rules_path = cluster.directory / "rules.toml"
+    rules_path.write_text(
+        RULES.format(directory="/keep").replace("exclude = true", 'policy = "capacity"'))
+    cluster.run_exnode("rules", "apply", rules_path)
+    wait_until(lambda: cluster.query_json("show", "work/file")["policy"] == "capacity", 20)
+
+
+@pytest.mark.xfail(reason="L5: an inode records at most nine of its names", strict=True)
+def test_unrecorded_hard_link_decides(cluster):
+    create_file_with_unrecorded_name(cluster, "work", "keep")
+    assert "/work/file" in list_moves(cluster)
