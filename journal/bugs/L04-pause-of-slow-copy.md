@@ -17,7 +17,9 @@ outlasted the promised second by far.
 
 **RJ2:** A new limit of 10 kB/s did not slow the orders that were already claimed. A lower limit now ends them too.
 
-**RJ3:** After a pause the source depot still served the reads that it had received, for 10 s at 3 MB/s. That is
-at most the read-ahead of each worker, 16 MiB, at background priority. No byte is moved, and requests cannot be
-withdrawn, so it stays; `docs/internals/jobs.md` says so. `test_pause_ends_reads_on_source_depot` is its
-expected failure. No fix was tried.
+**RJ3:** After a pause the source depot still served the reads that it had received, for 10 s at 3 MB/s: up to
+16 MiB for each worker. Each background read now has a random ID, and a migrator that abandons it sends that ID
+to the depot. The message takes another connection, as the depot stops receiving on one with over 32 MiB queued.
+`test_pause_ends_reads_on_source_depot` shows it. An older depot ignores the message. Appends are not cancelled:
+a worker has at most two batches in flight, sized by the target's speed. Cost (reasoned): one more connection
+to such a depot, and up to 32,768 IDs in its memory.

@@ -23,6 +23,8 @@ inline constexpr rpc::Method<pb::PingDepotRequest, pb::PingDepotReply> kDepotPin
 /// Makes the request's `seen_position` durable, for the shard of its `allocation`.
 inline constexpr rpc::Method<pb::AppendRequest, pb::Empty> kDepotSyncPosition{
     5, "depot_sync_position", {rpc::Role::kMount}};
+inline constexpr rpc::Method<pb::CancelReadsRequest, pb::Empty> kDepotCancelReads{
+    6, "depot_cancel_reads", {rpc::Role::kMigrator}};
 
 /// Returns the options of a channel to a depot. Give background traffic its own channel, so that
 /// its payloads do not delay foreground requests.

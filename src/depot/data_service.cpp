@@ -52,6 +52,10 @@ class DataService::Completion {
   bool is_connected() const { return responder_.is_connected(); }
   Duration get_age() const { return Clock::now() - arrival_time_; }
 
+  void report_cancellation() && {
+    responder_.respond(make_error(ErrorCode::kCancelled, "the client cancelled the request"));
+  }
+
   void complete(TimePoint transfer_end, Result<Reply> reply, Buffer payload = {}) && {
     const TimePoint now = Clock::now();
     const Duration delay = std::max(transfer_end - now, {}) + service_.added_latency_;
@@ -103,6 +107,12 @@ DataService::DataService(const DepotConfig& config, DiskStore& store, rpc::Crede
   background_runtime_.lower_priority();
   server_.add_handler(client::kDepotAppend, std::bind_front(&DataService::handle_append, this));
   server_.add_handler(client::kDepotRead, std::bind_front(&DataService::handle_read, this));
+  server_.add_handler(client::kDepotCancelReads,
+                      [this](const rpc::Identity&, const pb::CancelReadsRequest& request,
+                             const Buffer&, rpc::Responder<pb::Empty> responder) {
+                        cancelled_reads_.add_id(request.cancellation_id());
+                        responder.respond(pb::Empty());
+                      });
   server_.add_handler(client::kDepotListAllocations,
                       [this](const rpc::Identity&, const pb::ListAllocationsRequest& request,
                              const Buffer&, rpc::Responder<pb::ListAllocationsReply> responder) {
@@ -324,9 +334,13 @@ void DataService::start_read(pb::ReadRequest request, rpc::Responder<pb::ReadRep
       return send_range(completion, scheduler_.charge_foreground_transfer(size), std::move(*range));
     }
   }
-  job.run = [this, send_range, request = std::move(request),
+  job.is_cancelled = [this, id = request.cancellation_id()] {
+    return cancelled_reads_.contains_id(id);
+  };
+  job.run = [this, send_range, is_cancelled = job.is_cancelled, request = std::move(request),
              completion = std::move(completion)](TimePoint transfer_end) mutable {
     if (!completion.is_connected()) return;
+    if (is_cancelled()) return std::move(completion).report_cancellation();
     send_range(completion, transfer_end, read_range(request, completion.get_age()));
   };
   scheduler_.submit(std::move(job));

@@ -6,6 +6,7 @@
 #include "common/config.h"
 #include "common/metrics.h"
 #include "common/random.h"
+#include "depot/cancelled_reads.h"
 #include "depot/disk_store.h"
 #include "depot/expected_fragments.h"
 #include "depot/scheduler.h"
@@ -88,6 +89,7 @@ class DataService {
   uint64_t request_count_ = 0;  // Also under membership_mutex_.
   ShardClocks shard_clocks_;
   ExpectedFragments expected_fragments_;
+  CancelledReads cancelled_reads_;
   MetricsByPriority append_metrics_ = create_metrics("append");
   MetricsByPriority read_metrics_ = create_metrics("read");
   Scrubber scrubber_;

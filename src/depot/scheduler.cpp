@@ -145,6 +145,7 @@ void Scheduler::run_job(size_t priority, TimePoint now, std::unique_lock<std::mu
   };
   Job job = std::move(queues_[priority].front().job);
   queues_[priority].pop_front();
+  if (job.is_cancelled && job.is_cancelled()) job.size = 0;
   const TimePoint transfer_end = throttle_.start_transfer(job.priority, job.size, now);
   if (running_counts_[priority]++ == 0) progress_times_[priority] = now;
   if (--idle_count_ == 0) saturation_time_ = now;

@@ -24,6 +24,8 @@ struct Job {
   /// Receives the time at which the throttled transfer would end.
   std::move_only_function<void(TimePoint)> run;
   bool is_urgent = false;  ///< It precedes the other queued jobs of its priority.
+  /// Optional. If it returns true at the job's start, `size` does not count. Must not block.
+  std::function<bool()> is_cancelled;
 };
 
 /// Runs blocking disk work by priority, under the throttle. Each class has its own concurrency

@@ -113,6 +113,14 @@ void DepotConnection::start_read(const pb::ReadRequest& request, ReadCallback ca
       });
 }
 
+void DepotConnection::cancel_reads(uint64_t cancellation_id) {
+  pb::CancelReadsRequest request;
+  request.set_cancellation_id(cancellation_id);
+  // The depot stops receiving on the reads' own channel while too many are queued.
+  get_lane(Transfer::kUrgentRead, pb::PRIORITY_FOREGROUND)
+      .channel->send(kDepotCancelReads, request);
+}
+
 void DepotConnection::start_append(Transfer transfer, const pb::AppendRequest& request,
                                    BufferList payload, AppendCallback callback) {
   Lane& lane = get_lane(transfer, request.priority());

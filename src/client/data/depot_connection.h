@@ -55,6 +55,8 @@ class DepotConnection : public std::enable_shared_from_this<DepotConnection> {
                   std::shared_ptr<AppendCongestion> congestion);
 
   void start_read(const pb::ReadRequest& request, ReadCallback callback);
+  /// Asks the depot to fail the background reads with `cancellation_id`. It may still serve them.
+  void cancel_reads(uint64_t cancellation_id);
   void start_append(Transfer transfer, const pb::AppendRequest& request, BufferList payload,
                     AppendCallback callback);
   void start_position_sync(const pb::AppendRequest& request, Duration timeout,

@@ -10,6 +10,7 @@
 #include "client/data/wait_observer.h"
 #include "common/metrics.h"
 #include "common/polling.h"
+#include "common/random.h"
 #include "exnode/checksums.h"
 #include "exnode/erasure_code.h"
 
@@ -84,6 +85,7 @@ FragmentRead::FragmentRead(DepotPool& depots, std::shared_ptr<const pb::Segment>
       ranges_(std::move(ranges)),
       priority_(priority),
       transfer_(transfer),
+      cancellation_id_(priority == pb::PRIORITY_FOREGROUND ? 0 : generate_random_id()),
       begin_(std::ranges::min(ranges_, {}, &FragmentRange::begin).begin),
       end_(std::ranges::max(ranges_, {}, &FragmentRange::end).end),
       inbox_(std::make_shared<Inbox>()) {
@@ -98,6 +100,13 @@ FragmentRead::FragmentRead(DepotPool& depots, std::shared_ptr<const pb::Segment>
     start_decoding_attempts();
   }
   send_duration_ = Clock::now() - start_time;
+}
+
+FragmentRead::~FragmentRead() {
+  if (cancellation_id_ == 0) return;
+  for (const auto& attempt : attempts_) {
+    if (!attempt->result) attempt->connection->cancel_reads(cancellation_id_);
+  }
 }
 
 bool FragmentRead::is_requested(uint32_t index) const {
@@ -149,6 +158,7 @@ void FragmentRead::start_attempt(const FragmentRange& range) {
   request.set_capability(fragment.capability());
   request.set_priority(priority_);
   request.set_is_urgent(transfer_ == Transfer::kUrgentRead);
+  request.set_cancellation_id(cancellation_id_);
   request.set_offset(range.begin);
   request.set_length(range.end - range.begin);
   request.set_fragment_length(get_fragment_length(*segment_, range.index));

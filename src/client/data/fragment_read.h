@@ -26,6 +26,9 @@ class FragmentRead {
   FragmentRead(DepotPool& depots, std::shared_ptr<const pb::Segment> segment,
                std::vector<FragmentRange> ranges, pb::Priority priority,
                Transfer transfer = Transfer::kRead);
+  FragmentRead(FragmentRead&&) = default;
+  /// Cancels the pending background requests.
+  ~FragmentRead();
 
   /// Returns one buffer for each range. Errors: see SegmentRead::wait_for_bytes.
   Result<BufferList> wait_for_buffers(const TransferOptions& options);
@@ -65,6 +68,7 @@ class FragmentRead {
   std::vector<FragmentRange> ranges_;
   pb::Priority priority_;
   Transfer transfer_;
+  uint64_t cancellation_id_;
   uint64_t begin_;  ///< With end_, the smallest range that contains all of ranges_.
   uint64_t end_;
   std::vector<std::shared_ptr<Attempt>> attempts_;

@@ -4,8 +4,6 @@ import os
 import re
 import time
 
-import pytest
-
 from harness.cluster import fetch_metrics, sum_samples
 from support import MIB, check_precondition, make_depot_option, wait_until
 
@@ -53,7 +51,6 @@ def test_pause_ends_current_copies(cluster):
     assert (cluster.mounts[0] / "file").read_bytes() == content
 
 
-@pytest.mark.xfail(reason="RJ3: a depot serves each read that it has received", strict=False)
 def test_pause_ends_reads_on_source_depot(cluster):
     """The depot counts a read when it starts to serve it."""
     create_slow_file(cluster)
