@@ -84,7 +84,11 @@ void UnreportedLosses::apply_record(const LossLog::Record& record) {
   exclude_inode(record.last_inode);  // Only a snapshot has longer ranges, which are disjoint.
   const auto level = static_cast<ReportLevel>(std::ranges::find(kReportEvents, record.event) -
                                               kReportEvents.begin());
-  if (level < ReportLevel::kSync) ranges_[record.last_inode] = {record.first_inode, cause, level};
+  if (level < ReportLevel::kSync) {
+    ranges_[record.last_inode] = {
+        record.first_inode, cause, level,
+        record.first_inode == record.last_inode ? Membership::kSingle : Membership::kAll};
+  }
   if (record.event == Event::kLoss) {
     limit_range_count();
     ++loss_count_;
@@ -120,7 +124,9 @@ std::vector<LossLog::Record> UnreportedLosses::make_snapshot() const {
 
 const UnreportedLosses::Range* UnreportedLosses::find_range(InodeId inode) const {
   const auto entry = ranges_.lower_bound(inode);
-  return entry == ranges_.end() || entry->second.first_inode > inode ? nullptr : &entry->second;
+  if (entry == ranges_.end() || entry->second.first_inode > inode) return nullptr;
+  const bool is_filtered = entry->second.membership == Membership::kFiltered;
+  return is_filtered && !joined_inodes_.may_contain(inode) ? nullptr : &entry->second;
 }
 
 void UnreportedLosses::exclude_inode(InodeId inode) {
@@ -144,19 +150,22 @@ void UnreportedLosses::limit_range_count() {
   }
   std::ranges::nth_element(gaps, gaps.begin() + std::ssize(gaps) / 4);
   gaps.resize(gaps.size() / 4);
-  uint64_t added_count = 0;
   for (const auto& [length, last] : gaps) {
     const auto entry = ranges_.find(last);
     const Range previous = entry->second;
     Range& next = ranges_.erase(entry)->second;
+    for (const Range& range : {previous, next}) {
+      if (range.membership == Membership::kSingle) joined_inodes_.add_value(range.first_inode);
+    }
     next = {previous.first_inode,
-            previous.cause == next.cause ? next.cause : Cause{ErrorCode::kIo, 0}};
-    added_count += length;
+            previous.cause == next.cause ? next.cause : Cause{ErrorCode::kIo, 0},
+            ReportLevel::kNone,
+            std::max({Membership::kFiltered, previous.membership, next.membership})};
   }
   spdlog::warn(
-      "over {} files have unreported lost writes; the next fsync or close of up to {} other "
-      "files fails too",
-      max_range_count_, added_count);
+      "over {} files have unreported lost writes; the next fsync or close of other files may "
+      "fail too, above all after a restart of this mount",
+      max_range_count_);
 }
 
 }  // namespace exnode::client

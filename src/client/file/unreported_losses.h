@@ -8,6 +8,7 @@
 #include <optional>
 
 #include "client/file/loss_log.h"
+#include "common/bloom_filter.h"
 #include "common/clock.h"
 #include "common/error.h"
 #include "common/ids.h"
@@ -18,7 +19,7 @@ namespace exnode::client {
 /// the file's handles, the session and, with a log, the process.
 ///
 /// It stores ranges of inode IDs. Past its capacity it joins the closest ones, so it never forgets
-/// a file, but may then include files that lost nothing. Thread-safe.
+/// a file. A Bloom filter excludes nearly all IDs in between, but is not in the log. Thread-safe.
 class UnreportedLosses {
  public:
   /// A report also counts for the lower levels, whose errors a program is more likely to ignore.
@@ -29,7 +30,7 @@ class UnreportedLosses {
     kSync,
   };
 
-  /// Takes at most about 17 MiB.
+  /// Takes at most about 17 MiB, and the filter 16 MiB.
   static constexpr size_t kMaxRangeCount = size_t{1} << 18;
 
   /// `max_range_count` must be at least 4.
@@ -60,11 +61,16 @@ class UnreportedLosses {
 
     bool operator==(const Cause&) const = default;
   };
+  /// The IDs of a range that are included.
+  enum class Membership : uint8_t { kSingle, kFiltered, kAll };
   struct Range {
     InodeId first_inode;
     Cause cause;
     ReportLevel report_level = ReportLevel::kNone;
+    Membership membership = Membership::kSingle;
   };
+
+  static constexpr size_t kFilterBitsPerRange = 512;
 
   static LossLog::Record make_record(LossLog::Event event, const Cause& cause, InodeId first_inode,
                                      InodeId last_inode);
@@ -88,6 +94,7 @@ class UnreportedLosses {
   std::optional<LossLog> log_;
   TimePoint log_retry_time_;
   absl::btree_map<InodeId, Range> ranges_;  ///< Disjoint, by their last ID.
+  BloomFilter joined_inodes_{kFilterBitsPerRange * max_range_count_};
 };
 
 }  // namespace exnode::client

@@ -1,6 +1,7 @@
 #include <gtest/gtest.h>
 
 #include <random>
+#include <set>
 
 #include "client/file/unreported_losses.h"
 #include "support/temporary_directory.h"
@@ -38,6 +39,27 @@ TEST(LossLogTest, SuccessorHasTheSameLossesAfterEveryChange) {
   UnreportedLosses other_cluster_losses;
   other_cluster_losses.attach_log(directory.get_path(), /*cluster_id=*/2);
   EXPECT_TRUE(other_cluster_losses.check_file(1));
+}
+
+TEST(LossLogTest, SuccessorsForgetNoJoinedFile) {
+  const TemporaryDirectory directory;
+  std::minstd_rand random(1);
+  std::set<InodeId> expected_inodes;
+  for (int restart_count = 0; restart_count < 100; ++restart_count) {
+    UnreportedLosses losses(/*max_range_count=*/8);
+    losses.attach_log(directory.get_path(), /*cluster_id=*/1);
+    for (int step = 0; step < 20; ++step) {
+      if (const InodeId inode = 1 + random() % 200; random() % 3 == 0) {
+        losses.add_file(inode, make_posix_error(EDQUOT).error());
+        expected_inodes.insert(inode);
+      } else {
+        losses.remove_file(inode);
+        expected_inodes.erase(inode);
+      }
+      for (const InodeId inode : expected_inodes)
+        ASSERT_FALSE(losses.check_file(inode)) << "restart_count=" << restart_count;
+    }
+  }
 }
 
 }  // namespace

@@ -8,7 +8,7 @@
 namespace exnode::client {
 namespace {
 
-TEST(UnreportedLossesTest, JoinsOnlyTheClosestFilesPastItsCapacity) {
+TEST(UnreportedLossesTest, ReportsNoIntactFileBetweenJoinedOnes) {
   UnreportedLosses losses(/*max_range_count=*/4);
   const Error quota_error = make_posix_error(EDQUOT).error();
   for (const InodeId inode : {100, 200, 300, 400}) losses.add_file(inode, quota_error);
@@ -20,12 +20,12 @@ TEST(UnreportedLossesTest, JoinsOnlyTheClosestFilesPastItsCapacity) {
     const Status status = losses.check_file(inode);
     const int unjoined_errno = inode > 0 && inode % 100 == 0 ? EDQUOT : 0;
     EXPECT_EQ(status ? 0 : get_errno(status.error()),
-              inode >= 200 && inode <= 210 ? EIO : unjoined_errno)
+              inode == 200 || inode == 210 ? EIO : unjoined_errno)
         << "inode " << inode;
   }
   losses.remove_file(205);
   EXPECT_TRUE(losses.check_file(205));
-  EXPECT_FALSE(losses.check_file(204) || losses.check_file(206));
+  EXPECT_FALSE(losses.check_file(200) || losses.check_file(210));
 }
 
 TEST(UnreportedLossesTest, ForgetsNoFileAtAnyCapacity) {
