@@ -18,8 +18,8 @@ name begins with a lookup, which no cache answers any more, and which waits unti
 **Options rejected by reasoning.** A lookup that cancels the intent would let a polling reader starve the command. An ID
 that the mount chooses would let a repeated declaration revive an intent. A logged lock would double the commits.
 
-**Mistakes.** The first version caused [QB1](QB01-lookup-of-pending-mkdir.md), [QB2](QB02-second-stall.md) and
-[QD3](QD03-endless-quota-refusal.md).
+**Mistakes.** The first version caused [QB1](QB01-lookup-of-pending-mkdir.md), [QB2](QB02-second-stall.md),
+[QD3](QD03-endless-quota-refusal.md) and [RM6](RM06-colliding-renames.md).
 
 **What remains.** [RM5](RM05-late-inode-change.md).
 
@@ -29,6 +29,4 @@ that the mount chooses would let a repeated declaration revive an intent. A logg
 **Cost.** One more round trip for each shard of a change. Lookups of a name wait up to 1 s for a mount that stopped while
 changing it. Each page of a listing waits for one round trip of a mount that is changing the directory: in an independent model-run
 retest (QB3), 5,000 names took up to 1.2 s instead of 0.03 s beside a mount with 400 ms of delay.
-Two mounts that change one cached name at once wait for each other's kernel timeout, up to 275 ms, at most once
-in 3 s for a directory. `test_competing_renames.py` makes 1,500 such collisions: it took 28 s before and exceeded 200 s, so it
-now runs them in 25 workers. In that form it still fails on commit 17f7a9b, with 53 old names.
+A change waits until 25 ms after another mount's last lookup of its name.

@@ -193,6 +193,7 @@ Status handle_getattr(Request& request, fuse_ino_t inode, fuse_file_info* info) 
   }
   MountState& mount = request.mount;
   mount.directory_moves.finish_move(request.caller.pid, {request.node}, request.get_stop_token());
+  if (!request.is_internal()) mount.timeouts.wait_for_walk_barriers(inode);
   if (info == nullptr) TRY(save_before_stat(request, inode));
   auto found_record = get_record(request, inode);
   if (!found_record) return reply_for_deleted_inode(request, inode, found_record.error());

@@ -8,6 +8,7 @@ namespace {
 
 constexpr size_t kMaxInvalidationThreads = 128;
 constexpr Duration kCheckInterval = 100ms;
+constexpr Duration kMutationPollInterval = 3ms;
 /// Pages are dropped once less than this remains of their lease.
 constexpr Duration kLapseMargin = 2 * kCheckInterval;
 /// An open file's lease is renewed once less than this remains.
@@ -82,11 +83,12 @@ void CacheInvalidator::revoke(std::vector<LeaseKey> keys, std::function<void(siz
   const TimePoint now = Clock::now();
   std::vector<std::pair<InodeId, RevocationHold>> inodes;
   std::vector<std::pair<LeaseKey, RevocationHold>> entries;
+  std::vector<std::weak_ptr<RevokedEntry>> revoked_entries;
   std::vector<InodeId> idle_inodes;
   const auto idle_holds = std::make_shared<std::vector<RevocationHold>>();
   for (size_t index = 0; index < keys.size(); ++index) {
     LeaseKey& key = keys[index];
-    const RevocationHold key_hold(nullptr, [done, index](void*) { done(index); });
+    RevocationHold key_hold(nullptr, [done, index](void*) { done(index); });
     // Each part has its own deadline, and holds the key until it completes.
     const auto hold_until = [&](TimePoint part_deadline) -> RevocationHold {
       return start_revocation(
@@ -119,9 +121,13 @@ void CacheInvalidator::revoke(std::vector<LeaseKey> keys, std::function<void(siz
     } else if (deadline > now && is_own_change) {
       expire_entry(std::move(key));
     } else if (deadline > now) {
+      const auto entry = std::make_shared<RevokedEntry>(key, key_hold);
+      revoked_entries.push_back(entry);
+      key_hold = entry;
       entries.emplace_back(std::move(key), hold_until(deadline));
     }
   }
+  watch_revoked_entries(std::move(revoked_entries));
   if (!idle_inodes.empty()) idle_files_.revoke_files(std::move(idle_inodes), idle_holds);
   if (inodes.empty() && entries.empty()) return;
   // Attributes go first: that does not block, and an entry's invalidation may evict its inode.
@@ -129,6 +135,37 @@ void CacheInvalidator::revoke(std::vector<LeaseKey> keys, std::function<void(siz
     for (auto& [inode, hold] : inodes) invalidate_attributes(inode, std::move(hold));
     for (auto& [key, hold] : entries) revoke_entry(key, std::move(hold));
   });
+}
+
+void CacheInvalidator::watch_revoked_entries(std::vector<std::weak_ptr<RevokedEntry>> entries) {
+  if (entries.empty()) return;
+  auto check_entries = [this, entries = std::move(entries)]() mutable {
+    std::erase_if(entries, [&](const auto& weak_entry) {
+      const auto entry = weak_entry.lock();
+      if (entry && !timeouts_.is_being_mutated(entry->key)) return false;
+      if (entry) block_walks(entry);
+      return true;
+    });
+    watch_revoked_entries(std::move(entries));
+  };
+  timers_.post_after(kMutationPollInterval, [this, task = std::move(check_entries)]() mutable {
+    tasks_.post(std::move(task));
+  });
+}
+
+void CacheInvalidator::block_walks(const std::shared_ptr<RevokedEntry>& entry) {
+  const std::shared_future<void> end = entry->end.get_future();
+  std::vector<LeaseKey> records;
+  for (const InodeId directory : timeouts_.list_related_directories(entry->key)) {
+    timeouts_.add_walk_barrier(directory, end);
+    records.push_back({directory});
+  }
+  const RevocationHold hold(nullptr, [weak_entry = std::weak_ptr(entry)](void*) {
+    if (const auto blocked_entry = weak_entry.lock()) blocked_entry->hold.reset();
+  });
+  // This ends the attribute timeouts that the kernel has already.
+  const auto holds = std::make_shared<std::vector<RevocationHold>>(records.size(), hold);
+  revoke(std::move(records), [holds](size_t index) { (*holds)[index].reset(); });
 }
 
 void CacheInvalidator::revoke_entry(const LeaseKey& key, RevocationHold hold) {

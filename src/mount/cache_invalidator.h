@@ -48,7 +48,19 @@ class CacheInvalidator final : public client::LeaseListener {
   /// The revocation completes when its last copy is destroyed, or at its deadline.
   using RevocationHold = std::shared_ptr<void>;
 
+  /// Exists while the kernel may still hold a revoked entry with a timeout.
+  struct RevokedEntry {
+    LeaseKey key;
+    RevocationHold hold;
+    std::promise<void> end;  ///< Its destruction makes its future ready.
+  };
+
   RevocationHold start_revocation(std::function<void()> done, TimePoint deadline);
+  /// Polls `entries` until each has left the kernel, or is being mutated and so gets block_walks.
+  void watch_revoked_entries(std::vector<std::weak_ptr<RevokedEntry>> entries);
+  /// Completes a revocation without the directory's lock, whose holder may be waiting for the
+  /// revoking mount. Path walks through the directory wait instead, while `entry` exists.
+  void block_walks(const std::shared_ptr<RevokedEntry>& entry);
   /// Removes the kernel's entry if it has changed, and else only ends its timeout: a failed command
   /// and an eviction also revoke, and a removal breaks getcwd and detaches the mounts below it.
   void revoke_entry(const LeaseKey& key, RevocationHold hold);

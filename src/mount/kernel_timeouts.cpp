@@ -30,7 +30,7 @@ KernelTimeouts::CrossShardRename::CrossShardRename(KernelTimeouts& timeouts, con
   for (const LeaseKey& key : keys_) {
     Stripe& stripe = timeouts_.get_stripe(key);
     const std::lock_guard lock(stripe.mutex);
-    ++stripe.cross_shard_rename_counts[key];
+    stripe.cross_shard_renames.emplace(key, get_other_directory(key));
   }
   timeouts_.copy_deadline(source, target);
   timeouts_.copy_deadline(target, source);
@@ -40,7 +40,10 @@ KernelTimeouts::CrossShardRename::~CrossShardRename() {
   for (const LeaseKey& key : keys_) {
     Stripe& stripe = timeouts_.get_stripe(key);
     const std::lock_guard lock(stripe.mutex);
-    if (--stripe.cross_shard_rename_counts[key] == 0) stripe.cross_shard_rename_counts.erase(key);
+    const auto [first, last] = stripe.cross_shard_renames.equal_range(key);
+    stripe.cross_shard_renames.erase(std::find_if(first, last, [&](const auto& rename) {
+      return rename.second == get_other_directory(key);
+    }));
   }
 }
 
@@ -50,6 +53,7 @@ Duration KernelTimeouts::grant_attributes(const pb::Inode& record) {
   const std::lock_guard lock(stripe.mutex);
   const auto cached = cache_.find_inode(record.id());
   if (!cached || cached->record->version() != record.version()) return 0s;
+  if (!list_walk_barriers(stripe, record.id()).empty()) return 0s;
   return record_timeout(stripe, key, cached->remaining);
 }
 
@@ -89,8 +93,7 @@ Duration KernelTimeouts::grant_entry(const LeaseKey& key, InodeId inode) {
   Stripe& stripe = get_stripe(key);
   const std::lock_guard lock(stripe.mutex);
   const auto cached = cache_.find_entry(key);
-  if (!cached || cached->inode != inode || stripe.cross_shard_rename_counts.contains(key))
-    return 0s;
+  if (!cached || cached->inode != inode || stripe.cross_shard_renames.contains(key)) return 0s;
   const Duration timeout = record_timeout(stripe, key, cached->remaining);
   if (timeout > 0s) stripe.grants.find(key)->inode = inode;
   return timeout;
@@ -135,6 +138,40 @@ bool KernelTimeouts::is_being_mutated(const LeaseKey& key) {
   Stripe& stripe = get_stripe(key);
   const std::lock_guard lock(stripe.mutex);
   return stripe.mutation_counts.contains(key);
+}
+
+std::vector<InodeId> KernelTimeouts::list_related_directories(const LeaseKey& key) {
+  std::vector<InodeId> directories{key.inode};
+  Stripe& stripe = get_stripe(key);
+  const std::lock_guard lock(stripe.mutex);
+  const auto [first, last] = stripe.cross_shard_renames.equal_range(key);
+  for (auto rename = first; rename != last; ++rename) directories.push_back(rename->second);
+  return directories;
+}
+
+void KernelTimeouts::add_walk_barrier(InodeId directory, std::shared_future<void> end) {
+  Stripe& stripe = get_stripe({directory});
+  const std::lock_guard lock(stripe.mutex);
+  stripe.walk_barriers.push_back({directory, std::move(end)});
+}
+
+void KernelTimeouts::wait_for_walk_barriers(InodeId directory) {
+  Stripe& stripe = get_stripe({directory});
+  std::unique_lock lock(stripe.mutex);
+  const std::vector<WalkBarrier> barriers = list_walk_barriers(stripe, directory);
+  lock.unlock();
+  for (const WalkBarrier& barrier : barriers) barrier.end.wait();
+}
+
+std::vector<KernelTimeouts::WalkBarrier> KernelTimeouts::list_walk_barriers(Stripe& stripe,
+                                                                            InodeId directory) {
+  std::erase_if(stripe.walk_barriers, [](const WalkBarrier& barrier) {
+    return barrier.end.wait_for(0s) == std::future_status::ready;
+  });
+  std::vector<WalkBarrier> barriers;
+  std::ranges::copy_if(stripe.walk_barriers, std::back_inserter(barriers),
+                       [&](const WalkBarrier& barrier) { return barrier.directory == directory; });
+  return barriers;
 }
 
 KernelTimeouts::Stripe& KernelTimeouts::get_stripe(const LeaseKey& key) {

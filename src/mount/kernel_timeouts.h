@@ -4,7 +4,9 @@
 
 #include <array>
 #include <atomic>
+#include <future>
 #include <mutex>
+#include <unordered_map>
 
 #include "client/namespace/metadata_cache.h"
 
@@ -46,6 +48,10 @@ class KernelTimeouts {
     ~CrossShardRename();
 
    private:
+    InodeId get_other_directory(const LeaseKey& key) const {
+      return keys_[key == keys_[0] ? 1 : 0].inode;
+    }
+
     KernelTimeouts& timeouts_;
     std::array<LeaseKey, 2> keys_;
   };
@@ -82,6 +88,14 @@ class KernelTimeouts {
   /// Returns the latest deadline of any key.
   TimePoint get_latest_deadline();
   bool is_being_mutated(const LeaseKey& key);
+  /// Returns the directory of the entry `key`, and the other one of each CrossShardRename of it.
+  std::vector<InodeId> list_related_directories(const LeaseKey& key);
+
+  /// The kernel checks a directory's permissions before it uses any of its entries. Until `end` is
+  /// ready, the attributes of `directory` get no timeout, so that this check sends a GETATTR.
+  void add_walk_barrier(InodeId directory, std::shared_future<void> end);
+  /// Blocks until the present barriers of `directory` have ended.
+  void wait_for_walk_barriers(InodeId directory);
 
  private:
   struct Grant {
@@ -90,15 +104,23 @@ class KernelTimeouts {
     InodeId inode = 0;  ///< For an entry.
     bool is_revoked = false;
   };
+  struct WalkBarrier {
+    InodeId directory = 0;
+    std::shared_future<void> end;
+  };
   struct alignas(64) Stripe {
     std::mutex mutex;
     client::GenerationalMap<LeaseKey, Grant> grants;
     TimePoint generation_start;
     TimePoint latest_deadline;
     absl::flat_hash_map<LeaseKey, int> mutation_counts;
-    absl::flat_hash_map<LeaseKey, int> cross_shard_rename_counts;
+    /// The other directory of each CrossShardRename of an entry.
+    std::unordered_multimap<LeaseKey, InodeId, absl::Hash<LeaseKey>> cross_shard_renames;
+    std::vector<WalkBarrier> walk_barriers;
   };
 
+  /// Requires the mutex of `stripe`, from which it erases the barriers that have ended.
+  static std::vector<WalkBarrier> list_walk_barriers(Stripe& stripe, InodeId directory);
   void copy_deadline(const LeaseKey& source, const LeaseKey& target);
   Grant get_grant(const LeaseKey& key);
   Stripe& get_stripe(const LeaseKey& key);

@@ -1,43 +1,17 @@
 """The visibility of a rename on a mount that has its own call on that name in progress."""
 
 import collections
+import multiprocessing
 import os
 import random
-import threading
 import time
 
-from support import (capture_error, check_precondition, create_directory, make_depot_option,
-                     run_workers)
+import pytest
+
+from support import (capture_error, check_precondition, create_directory, create_directory_on_shard,
+                     make_depot_option, run_workers, start_workers)
 
 DIRECTORY_COUNT = 1500
-# Colliding renames wait for each other's kernel timeouts, for up to 275 ms.
-WORKER_COUNT = 25
-
-
-def count_outcomes(cluster, indexes):
-    """Renames `job` on both mounts at once in the directories `indexes`."""
-    barrier = threading.Barrier(2)
-
-    def claim_jobs():
-        for index in indexes:
-            directory = cluster.mounts[0] / str(index)
-            barrier.wait()
-            time.sleep(random.uniform(0, 0.003))
-            capture_error(os.rename, directory / "job", directory / "claimed0")
-            barrier.wait()
-
-    claimer = threading.Thread(target=claim_jobs, daemon=True)
-    claimer.start()
-    counts = collections.Counter()
-    for index in indexes:
-        paths = [f"{mount}/{index}/job" for mount in cluster.mounts]
-        check_precondition(all(map(os.path.exists, paths)), f"paths={paths} do not exist")
-        barrier.wait()
-        if capture_error(os.rename, paths[1], f"{paths[1]}.claimed1") is None:
-            counts["present" if os.path.exists(paths[0]) else "absent"] += 1
-        barrier.wait()
-    claimer.join()
-    return counts
 
 
 def test_old_name_is_absent_after_rename(cluster):
@@ -46,8 +20,51 @@ def test_old_name_is_absent_after_rename(cluster):
     for index in range(DIRECTORY_COUNT):
         directory = create_directory(cluster.mounts[0] / str(index))
         (directory / "job").touch()
-    counts = sum(run_workers(
-        lambda worker: count_outcomes(cluster, range(worker, DIRECTORY_COUNT, WORKER_COUNT)),
-        WORKER_COUNT), collections.Counter())
+    barrier = multiprocessing.Barrier(2)
+
+    def claim_jobs(_):
+        for index in range(DIRECTORY_COUNT):
+            directory = cluster.mounts[0] / str(index)
+            barrier.wait()
+            time.sleep(random.uniform(0, 0.003))
+            capture_error(os.rename, directory / "job", directory / "claimed0")
+            barrier.wait()
+
+    collect_results = start_workers(claim_jobs, 1)
+    counts = collections.Counter()
+    for index in range(DIRECTORY_COUNT):
+        paths = [f"{mount}/{index}/job" for mount in cluster.mounts]
+        check_precondition(all(map(os.path.exists, paths)), f"paths={paths} do not exist")
+        barrier.wait()
+        if capture_error(os.rename, paths[1], f"{paths[1]}.claimed1") is None:
+            counts["present" if os.path.exists(paths[0]) else "absent"] += 1
+        barrier.wait()
+    collect_results()
     check_precondition(counts["absent"] > 0, f"mount 1 won no rename: counts={counts}")
     assert counts["present"] == 0, f"counts={dict(counts)}"
+
+
+@pytest.mark.parametrize("target_shard", [0, 1])
+def test_losing_mount_sees_rename_between_directories(cluster, target_shard):
+    """Each rename holds the directory lock that the other's revocation of `job` would need."""
+    cluster.create("--no-throttle", "--meta-shards=2", make_depot_option(ssd=4), mount_count=2)
+    names = []
+    for index in range(100):
+        source = create_directory_on_shard(cluster.mounts[0], f"source{index}", 0)
+        target = create_directory_on_shard(cluster.mounts[0], f"target{index}", target_shard)
+        (source / "job").touch()
+        names.append((source.name, target.name))
+    barrier = multiprocessing.Barrier(2)
+
+    def claim_jobs(worker):
+        outcomes = []
+        for directories in names:
+            paths, other_paths = ([cluster.mounts[index] / name / "job" for name in directories]
+                                  for index in (worker, 1 - worker))
+            check_precondition(list(map(os.path.exists, paths)) == [True, False], f"{paths=}")
+            barrier.wait()
+            if capture_error(os.rename, *paths) is None:
+                outcomes.append(list(map(os.path.exists, other_paths)))
+        return outcomes
+
+    assert sum(run_workers(claim_jobs, 2), []) == [[False, True]] * len(names)
