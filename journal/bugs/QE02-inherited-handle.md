@@ -9,16 +9,15 @@
 **Wrong guess.** That no rule fits: abandoning would lose the parent's writes, and waiting would make such a job unkillable in an
 outage, against `test_lock_ends_with_process_killed_during_outage`. Each objection holds for different writers.
 
-**Fix.** A handle records whether one thread has made all of its writes. A killed process that has that thread
-abandons the writes at its exit. If the thread is the opener's, they stay. Otherwise the child waits for them.
+**Fix.** A handle records whether one process has made all of its writes, also by `copy_file_range`. If that process is killed, it abandons
+them at its exit, and other processes leave them alone. A killed process waits if several have written, or if the file may have stores in
+a mapping, whose process is unknown.
 
-**Test.** `test_write_of_killed_child_does_not_follow_later_truncation` in `tests/regressions/mount/test_killed_writer.py`. Its first case
-was an expected failure before; it now allows the parent's `fsync` to report the loss.
+**Tests.** `test_write_of_killed_child_does_not_follow_later_truncation` and `test_killed_opener_with_living_child` in
+`tests/regressions/mount/test_killed_writer.py`. Each case has one expected result of `fsync`.
 
-**Cost.** Reasoned: those waits add to [K32](K32-uninterruptible-exit.md).
+**Cost.** Reasoned: those waits add to [K32](K32-uninterruptible-exit.md). A write by another thread than a process's first takes a lookup in `/proc`.
 
-**Failed attempt.** A killed opener at first abandoned all writes of the handle. An independent model-run retest (QG2) killed a launcher
-that had only opened the file, and its living child lost a write and got `EIO` from then on (`test_killed_opener_with_living_child`).
-
-**What remains.** With several writing threads, a killed opener's writes are abandoned only at the release. That test's other case is an
-expected failure. Waiting would make every such job unkillable in an outage; recording each write's process was not tried.
+**Failed attempts.** A killed opener at first abandoned all writes of the handle. An independent model-run retest (QG2) killed a launcher
+that had only opened the file, and its living child lost a write. The next version compared threads, and so missed an opener with several
+writing threads, and also stores and copies.

@@ -5,8 +5,10 @@
 **How it shows:** A child was killed with an unsaved write, and another mount changed the file. In 3 of 5 runs, every later `write`,
 `fsync` and `close` of the parent on their shared handle gave `EIO`.
 
-**Cause:** An abandoned write is lost like any other, and a loss fails all handles that are open at that time.
+**Cause:** An abandoned write was lost like any other, and a loss failed all handles that were open at that time, for good.
 
-**State:** Open; no fix was attempted. QE2's fix stays, since the write used to replace the other mount's saved bytes without an error.
+**Fix:** Such a loss fails no write. After a handle's first error, it counts as opened after the loss, so one `fsync` still reports it.
 
-**Test:** `test_parent_writes_after_loss_of_killed_child` in `tests/regressions/mount/test_killed_writer.py`, an expected failure.
+**Test:** `test_parent_writes_after_loss_of_killed_child` in `tests/regressions/mount/test_killed_writer.py`.
+
+**Cost:** None.

@@ -9,7 +9,7 @@ then got the old bytes. A slow tier or one paused depot was enough.
 socket also kept sending its last commit.
 
 **Fix.** A commit names the data version that it expects. After one refusal, the file counts as contended, and its commits are
-unconditional. A cancelled FLUSH fixes that version for the unsaved writes. Once their handle is released, a refusal loses them, and the
+unconditional. A cancelled FLUSH fixes that version for the unsaved writes. A refusal then loses them (at first only after the RELEASE), and the
 next `fsync` reports it. The exit waits instead if the file is contended, has another writable handle on the mount, or the
 metadata is below version 3. A mount's sockets have a zero `SO_LINGER`, so they discard unsent bytes.
 

@@ -196,6 +196,18 @@ Status prepare_write(Request& request, const OpenFile& file) {
   return clear_privileges(request, TRY(names.lease_inode(inode, request.get_stop_token())));
 }
 
+void record_writing_process(const Request& request, OpenFile& file) {
+  pid_t first_process = file.first_writing_process;
+  if (file.has_other_writing_process ||
+      (first_process != 0 && request.shares_process_with(first_process)))
+    return;
+  const pid_t thread = request.caller.pid;
+  const pid_t process = thread == file.opening_thread ? thread : get_process_id(thread);
+  if (first_process == 0)
+    file.first_writing_process.compare_exchange_strong(first_process, process);
+  if (process == 0 || process != file.first_writing_process) file.has_other_writing_process = true;
+}
+
 Status flush_file(Request& request, const OpenFile& file, FlushCause cause = FlushCause::kSync) {
   request.mount.kernel_inodes.finish_writes(file.identity.inode);
   // A child process closes the descriptors that it inherited without checking the result.
@@ -269,11 +281,7 @@ Status handle_write(Request& request, fuse_ino_t inode, const char* data, size_t
   if (info->writepage) {
     TRY(write_pages(request, file, offset, {data, size}));
   } else {
-    if (pid_t thread = 0;
-        !file.first_writing_thread.compare_exchange_strong(thread, request.caller.pid) &&
-        thread != request.caller.pid) {
-      file.has_several_writing_threads = true;
-    }
+    record_writing_process(request, file);
     TRY(write_directly(request, inode, {data, size}, offset, *info));
   }
   fuse_reply_write(request.prepare_reply(), size);
@@ -290,22 +298,16 @@ Status handle_fsync(Request& request, fuse_ino_t inode, int /*is_data_only*/,
 
 /// Keeps the unsaved writes of the killed caller from replacing bytes that are saved after its
 /// exit.
-Status fence_killed_writer(Request& request, OpenFile& file) {
-  const pid_t thread = file.first_writing_thread;
-  const auto is_only_writer = [&](pid_t process) {
-    return !file.has_several_writing_threads && is_thread_of_process(thread, process);
-  };
-  const bool owns_writes = thread != 0 && is_only_writer(request.caller.pid);
-  // A child's writes cannot be abandoned without those of its parent, so it waits for both.
-  const bool has_mixed_writes = !owns_writes && thread != 0 &&
-                                !is_only_writer(file.opening_thread) &&
-                                !request.shares_process_with(file.opening_thread);
-  const auto open_file = request.mount.pages.find_open_file(file.identity.inode);
-  TRY(file.contents->fence_writes(open_file && open_file->writer_count == 1 && !has_mixed_writes,
-                                  request.mount.shutdown.get_token()));
-  // No RELEASE follows while another process has the handle.
-  if (owns_writes) file.contents->abandon_fenced_writes();
-  return {};
+Status fence_killed_writer(Request& request, const OpenFile& file) {
+  const auto open_file =
+      request.mount.pages.find_open_file(file.identity.inode).value_or(PageCache::OpenFile());
+  const pid_t process = file.first_writing_process;
+  const bool has_written = process != 0 && request.shares_process_with(process);
+  // The kernel does not say which process has stored to a page.
+  const bool has_mixed_writes = file.has_other_writing_process || open_file.may_have_dirty_pages();
+  if (!has_written && !has_mixed_writes) return {};
+  return file.contents->fence_writes(!has_mixed_writes && open_file.writer_count == 1,
+                                     request.mount.shutdown.get_token());
 }
 
 Status handle_flush(Request& request, fuse_ino_t /*inode*/, fuse_file_info* info) {
@@ -328,7 +330,6 @@ Status handle_flush(Request& request, fuse_ino_t /*inode*/, fuse_file_info* info
 
 Status handle_release(Request& request, fuse_ino_t inode, fuse_file_info* info) {
   const auto& file = get_handle<OpenFile>(info);
-  file.contents->abandon_fenced_writes();
   Status status = request.mount.locks.release_handle(file.identity, request.get_stop_token());
   // A mapping outlives close, so its pages arrive after the last FLUSH. No caller sees an error.
   if (const Status saved =
@@ -408,7 +409,7 @@ Status handle_copy_file_range(Request& request, fuse_ino_t /*source_inode*/, off
                               off_t target_offset, fuse_file_info* target_info, size_t length,
                               int /*flags*/) {
   client::FileHandle& source = *get_handle<OpenFile>(source_info).contents;
-  const auto& target = get_handle<OpenFile>(target_info);
+  auto& target = get_handle<OpenFile>(target_info);
   const std::stop_token stop_token = request.get_stop_token();
   MountState& mount = request.mount;
   const InodeId inode = target.identity.inode;
@@ -416,6 +417,7 @@ Status handle_copy_file_range(Request& request, fuse_ino_t /*source_inode*/, off
   // After a copy, the kernel discards whole pages with their stores. After EOPNOTSUPP, it copies.
   if (mount.pages.may_have_dirty_pages(inode)) return make_posix_error(EOPNOTSUPP);
   TRY(prepare_write(request, target));
+  record_writing_process(request, target);
   const PageCache::Hold resize = mount.pages.start_resize(inode);
   const absl::Cleanup end_copy = [&] { mount.kernel_inodes.finish_copy(inode); };
   mount.synchronizer.start_copy(inode, stop_token);

@@ -37,8 +37,8 @@ struct OpenFile final : Handle {
   AppendJoiner append_joiner;
   UndeterminedWrites undetermined_writes;
   pid_t opening_thread = 0;
-  std::atomic<pid_t> first_writing_thread = 0;
-  std::atomic<bool> has_several_writing_threads = false;
+  std::atomic<pid_t> first_writing_process = 0;
+  std::atomic<bool> has_other_writing_process = false;  ///< Or an unknown one.
   bool updates_atime = false;
   std::atomic<bool> has_closed_descriptor = false;
   std::atomic<bool> may_close_without_flush = false;  ///< So each write is saved before it returns.

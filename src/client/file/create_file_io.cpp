@@ -84,16 +84,9 @@ class OpenFile final : public FileHandle {
     return writer_->get_losses().check_file(known_count);
   }
   Status fence_writes(bool is_only_writer, std::stop_token stop_token) override {
-    if (!has_written_ || !writer_->has_dirty_bytes()) return {};
-    if (is_only_writer && writer_->fence_writes()) {
-      has_fenced_writes_ = true;
-      return {};
-    }
+    if (!writer_->has_dirty_bytes() || (is_only_writer && writer_->abandon_writes())) return {};
     TRY(writer_->check_waiter_limit());
     return writer_->drain_writes(stop_token);
-  }
-  void abandon_fenced_writes() override {
-    if (has_fenced_writes_) writer_->abandon_fenced_writes();
   }
   Status check_waiter_limit() override { return writer_->check_waiter_limit(); }
   void hold_size() override { writer_->hold_size(); }
@@ -109,7 +102,8 @@ class OpenFile final : public FileHandle {
     Status status = writer_->get_losses().check_file(exposure_.get_initial_count());
     if (options.cause == FlushCause::kImplicit) return status;
     const bool is_plain_write = options.cause == FlushCause::kPlainWrite;
-    if ((options.cause == FlushCause::kWrite || is_plain_write) && !status)
+    if ((options.cause == FlushCause::kWrite || is_plain_write) && !status &&
+        exposure_.has_permanent_error())
       return deliver_status(status);
     // The bytes that a later session's handles wrote were not drained.
     if (status) TRY(check_session(stop_token));
@@ -136,7 +130,8 @@ class OpenFile final : public FileHandle {
   Status write_bytes(std::optional<uint64_t> offset, std::string_view bytes,
                      const std::stop_token& stop_token,
                      const std::shared_ptr<ExclusiveWrite>& exclusive_write = {}) {
-    TRY(deliver_status(writer_->get_losses().check_file(exposure_.get_initial_count())));
+    if (exposure_.has_permanent_error())
+      return deliver_status(check_losses(exposure_.get_initial_count()));
     TRY(writer_->check_waiter_limit(/*needs_only_memory=*/true));
     has_written_.store(true, std::memory_order_relaxed);
     return writer_->write(offset, bytes, stop_token, exclusive_write);

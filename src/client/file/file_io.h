@@ -65,7 +65,8 @@ struct FlushOptions {
 /// One open file description. It is bound to the session that was current when it was opened, and
 /// changes nothing after its end. If the file loses a write while the handle is open, every
 /// later write and flush fails, as does a read of the lost range. An earlier loss fails flushes
-/// until one counts as its report.
+/// until one counts as its report. The loss of an abandoned write fails no write, and counts as an
+/// earlier one after the handle's first error.
 class FileHandle {
  public:
   virtual ~FileHandle() = default;
@@ -95,12 +96,10 @@ class FileHandle {
                                  std::stop_token stop_token,
                                  const std::shared_ptr<ExclusiveWrite>& exclusive_write) = 0;
   /// For the close of a killed process, whose unsaved writes must not replace what another client
-  /// saves after its exit. Makes them conditional if it can, and otherwise waits for them; that
-  /// fails as check_waiter_limit does. `is_only_writer` excludes other writable handles of the
-  /// file.
+  /// saves after its exit. If `is_only_writer`, which says that all unsaved writes of the file are
+  /// that process's, tries WriteBack::abandon_writes. Otherwise waits for them; that fails as
+  /// check_waiter_limit does.
   virtual Status fence_writes(bool is_only_writer, std::stop_token stop_token) = 0;
-  /// Once no process has the handle, such writes are lost if another client changes the file.
-  virtual void abandon_fenced_writes() = 0;
   /// As FileIo::resize.
   virtual Result<pb::Inode> resize(const pb::ResizeRequest& request,
                                    std::stop_token stop_token) = 0;

@@ -487,14 +487,9 @@ void FileWriter::release_size() {
   state_.release_size();
 }
 
-bool FileWriter::fence_writes() {
+bool FileWriter::abandon_writes() {
   const Lock lock(mutex_);
-  return state_.fence_writes();
-}
-
-void FileWriter::abandon_fenced_writes() {
-  const Lock lock(mutex_);
-  state_.abandon_fenced_writes();
+  return state_.abandon_writes();
 }
 
 bool FileWriter::has_abandoned_writes() {

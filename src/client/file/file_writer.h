@@ -65,8 +65,7 @@ class FileWriter : public std::enable_shared_from_this<FileWriter> {
   uint64_t skip_own_changes(uint64_t data_version, Duration timeout = 0s);
   void offer_policy(PolicyId policy);
   bool has_dirty_bytes();
-  bool fence_writes();
-  void abandon_fenced_writes();
+  bool abandon_writes();
   bool has_abandoned_writes();
   void hold_size();
   void release_size();

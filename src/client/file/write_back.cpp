@@ -158,8 +158,10 @@ bool WriteBack::has_drained(uint64_t end_sequence) const {
   return closed_batches_.empty() || closed_batches_.front().sequence >= end_sequence;
 }
 
-bool WriteBack::fence_writes() {
+bool WriteBack::abandon_writes() {
   const uint64_t end_sequence = close_batch();
+  // An exit closes each descriptor of a handle.
+  if (end_sequence == fence_.end_sequence) return true;
   // Other clients' appends to the same log would refuse these.
   const bool has_appends = std::ranges::any_of(
       closed_batches_, [](const ClosedBatch& batch) { return batch.writes->is_append(); });
@@ -170,8 +172,7 @@ bool WriteBack::fence_writes() {
 }
 
 std::optional<uint64_t> WriteBack::find_expected_data_version() const {
-  if (!has_drained(fence_.end_sequence) && (fence_.is_abandoned || !is_contended_))
-    return skip_own_changes(fence_.data_version);
+  if (has_abandoned_writes()) return skip_own_changes(fence_.data_version);
   if (is_contended_ || !supports_conditions()) return std::nullopt;
   return record_.data_version();
 }
@@ -307,10 +308,11 @@ WriteBack::Effects WriteBack::finish_commit(const Result<pb::CommitWriteReply>& 
       batch->commits_alone = true;
     } else if (reply.error().posix_errno != op::kOutdatedStateErrno) {
       handle_commit_failure(*batch, reply.error(), effects);
-    } else if (fence_.is_abandoned && batch->sequence < fence_.end_sequence) {
+    } else if (batch->sequence < fence_.end_sequence) {
       drop_batch(*batch,
                  {ErrorCode::kIo, "another mount changed the file after its writer was killed"},
                  effects);
+      effects.losses.back().is_abandoned = true;
     } else {
       batch->stage = Stage::kUploaded;
       is_contended_ = true;

@@ -93,14 +93,10 @@ class WriteBack {
   void close_batch_for_memory(TimePoint now);
   /// Returns whether all writes before that call of close_batch are committed or lost.
   bool has_drained(uint64_t end_sequence) const;
-  /// Ties the present writes to the file's present data version. Returns false if a commit may be
-  /// in flight without that condition, or if they include appends.
-  bool fence_writes();
-  /// The fenced writes are then lost, instead of sent again, if another client changes the file.
-  void abandon_fenced_writes() { fence_.is_abandoned = !is_contended_; }
-  bool has_abandoned_writes() const {
-    return fence_.is_abandoned && !has_drained(fence_.end_sequence);
-  }
+  /// The present writes are then lost, instead of sent again, if another client changes the file.
+  /// Returns false if a commit may be in flight without that condition, or if they include appends.
+  bool abandon_writes();
+  bool has_abandoned_writes() const { return !has_drained(fence_.end_sequence); }
 
   /// Returns from when start_upload has a task, or TimePoint::max() if that needs another input.
   TimePoint get_next_upload_time() const;
@@ -189,7 +185,6 @@ class WriteBack {
   struct Fence {
     uint64_t end_sequence = 0;
     uint64_t data_version = 0;
-    bool is_abandoned = false;
   };
 
   std::optional<uint64_t> find_expected_data_version() const;
@@ -230,7 +225,7 @@ class WriteBack {
   bool is_mutating_ = false;
   /// A commit has met another client's change, so later ones expect no data version.
   bool is_contended_ = false;
-  Fence fence_;
+  Fence fence_;  ///< Set by abandon_writes.
   uint32_t size_hold_count_ = 0;
   uint64_t held_size_ = 0;
   // Of record_ when the commit in flight started.

@@ -1,5 +1,6 @@
 """A job is killed with unsaved bytes on a mount that is cut off, and runs again on another."""
 
+import contextlib
 import ctypes
 import mmap
 import multiprocessing
@@ -10,6 +11,7 @@ import time
 
 import pytest
 
+from mount.test_syncfs import needs_write_back
 from partitions import (DEFAULT_LEASE_SECONDS, end_partitions, enter_network_namespace, list_ports,
                         restart_with_source_address, start_partition)
 from support import (capture_error, check_precondition, create_file, libc, make_depot_option,
@@ -74,17 +76,38 @@ def test_job_beside_other_writer_exits_after_its_write(cluster):
     check_rerun(paths)
 
 
-def pause_depots(cluster, seconds):
-    for process in cluster.list_processes().values():
-        if process["role"] == "depot":
-            os.kill(process["pid"], signal.SIGSTOP)
-            threading.Timer(seconds, os.kill, [process["pid"], signal.SIGCONT]).start()
+@contextlib.contextmanager
+def pause_depots(cluster, timeout=60):
+    """Resumes them at the end of the block, or after `timeout` seconds."""
+    pids = [process["pid"] for process in cluster.list_processes().values()
+            if process["role"] == "depot"]
+
+    def send_signal(number):
+        for pid in pids:
+            os.kill(pid, number)
+
+    send_signal(signal.SIGSTOP)
+    timer = threading.Timer(timeout, send_signal, [signal.SIGCONT])
+    timer.start()
+    try:
+        yield
+    finally:
+        timer.cancel()
+        send_signal(signal.SIGCONT)
+
+
+def run_thread(function, *arguments):
+    thread = threading.Thread(target=function, args=arguments)
+    thread.start()
+    thread.join()
 
 
 def truncate_after_kill(cluster, writers, size=4):
     """Returns the error of fsync and the saved bytes, for a handle that a killed child shared."""
     create_cluster(cluster)
     descriptor = os.open(cluster.mounts[0] / "file", os.O_WRONLY | os.O_CREAT)
+    source = os.open(create_file(cluster.mounts[0] / "source", b"", 0), os.O_RDONLY)
+    os.truncate(cluster.mounts[0] / "source", 3)  # Reading a hole needs no depot.
     has_written = multiprocessing.Event()
 
     def write_record():
@@ -94,31 +117,36 @@ def truncate_after_kill(cluster, writers, size=4):
         if "child" in writers:
             write_record()
         if "thread" in writers:
-            thread = threading.Thread(target=write_record)
-            thread.start()
-            thread.join()
+            run_thread(write_record)
+        if "copy" in writers:
+            os.copy_file_range(source, descriptor, 3, 0)
         has_written.set()
         time.sleep(100)
 
-    pause_depots(cluster, 2)
-    child = multiprocessing.Process(target=run_child, daemon=True)
-    child.start()
-    if "parent" in writers:
-        write_record()
-    check_precondition(has_written.wait(30), "the write did not return within 30 s")
-    child.kill()
-    child.join()
-    os.truncate(cluster.mounts[1] / "file", size)
+    # The exit of a child waits for the depots if its parent has written too.
+    with pause_depots(cluster, timeout=3 if writers == "child-parent" else 60):
+        child = multiprocessing.Process(target=run_child, daemon=True)
+        child.start()
+        if "parent" in writers:
+            write_record()
+        check_precondition(has_written.wait(30), "the write did not return within 30 s")
+        child.kill()
+        child.join()
+        os.truncate(cluster.mounts[1] / "file", size)
     return capture_error(os.fsync, descriptor), (cluster.mounts[1] / "file").read_bytes()
 
 
+@needs_write_back
 def test_killed_child_does_not_lose_write_of_its_parent(cluster):
-    assert truncate_after_kill(cluster, ["parent"]) == (None, b"old\0")
+    assert truncate_after_kill(cluster, "parent") == (None, b"old\0")
 
 
-@pytest.mark.parametrize("writers", [["child"], ["child", "parent"], ["thread"]], ids="-".join)
-def test_write_of_killed_child_does_not_follow_later_truncation(cluster, writers):
-    assert truncate_after_kill(cluster, writers, size=0)[1] == b""
+@needs_write_back
+@pytest.mark.parametrize("writers, expected_error", [
+    ("child", "EIO"), ("thread", "EIO"), ("child-thread", "EIO"), ("copy", "EIO"),
+    ("child-parent", None)])
+def test_write_of_killed_child_does_not_follow_later_truncation(cluster, writers, expected_error):
+    assert truncate_after_kill(cluster, writers, size=0) == (expected_error, b"")
 
 
 @pytest.mark.xfail(reason="YM5: an exit does not wait for the release of a mapping", strict=False)
@@ -158,50 +186,64 @@ def test_loss_of_killed_job_does_not_fail_write_of_its_successor(cluster):
     assert os.write(descriptor, b"end") == 3
 
 
-@pytest.mark.parametrize("thread_count, expected_content", [
-    (0, b"old\0"), pytest.param(2, bytes(4), marks=pytest.mark.xfail(
-        reason="QE2: the writes of several threads are kept until the release", strict=False))],
-    ids=["child_writes", "threads_write"])
-def test_killed_opener_with_living_child(cluster, thread_count, expected_content):
+@needs_write_back
+@pytest.mark.parametrize("writers, expected_error, expected_content", [
+    ("child", None, b"old\0"), ("threads", "EIO", bytes(4)), ("threads-child", None, bytes(4)),
+    ("mapping", None, bytes(4))])
+def test_killed_opener_with_living_child(cluster, writers, expected_error, expected_content):
     create_cluster(cluster)
+    paths = [mount / "file" for mount in cluster.mounts]
+    os.truncate(create_file(paths[0], b"", 0), 3)
     has_written = multiprocessing.Event()
 
     def run_launcher():
-        descriptor = os.open(cluster.mounts[0] / "file", os.O_WRONLY | os.O_CREAT)
-        for _ in range(thread_count):
-            thread = threading.Thread(target=os.pwrite, args=(descriptor, b"old", 0))
-            thread.start()
-            thread.join()
+        descriptor = os.open(paths[0], os.O_RDWR)
+        for _ in range(2 if "threads" in writers else 0):
+            run_thread(os.pwrite, descriptor, b"old", 0)
+        if writers == "mapping":
+            mapping = mmap.mmap(descriptor, 3)
+            mapping[:] = b"old"
         if os.fork() == 0:
-            if thread_count == 0:
+            if "child" in writers:
                 os.write(descriptor, b"old")
             has_written.set()
         time.sleep(20)
 
-    pause_depots(cluster, 2)
-    launcher = multiprocessing.Process(target=run_launcher, daemon=True)
-    launcher.start()
-    check_precondition(has_written.wait(30), "the write did not return within 30 s")
-    launcher.kill()
-    launcher.join()
-    os.truncate(cluster.mounts[1] / "file", 4)
-    capture_error(os.fsync, os.open(cluster.mounts[0] / "file", os.O_WRONLY))
-    assert (cluster.mounts[1] / "file").read_bytes() == expected_content
+    exit_waits = writers in ("threads-child", "mapping")
+    with pause_depots(cluster, timeout=3 if exit_waits else 60):
+        launcher = multiprocessing.Process(target=run_launcher, daemon=True)
+        launcher.start()
+        check_precondition(has_written.wait(30), "the write did not return within 30 s")
+        launcher.kill()
+        launcher.join()
+        for size in (0, 4):
+            os.truncate(paths[1], size)
+    error = capture_error(os.fsync, os.open(paths[0], os.O_WRONLY))
+    assert (error, paths[1].read_bytes()) == (expected_error, expected_content)
 
 
-@pytest.mark.xfail(reason="QG3: a lost write fails every open handle for good", strict=False)
-def test_parent_writes_after_loss_of_killed_child(cluster):
+@needs_write_back
+@pytest.mark.parametrize("syncs_first", [True, False])
+def test_parent_writes_after_loss_of_killed_child(cluster, syncs_first):
+    """Only the first fsync on the shared handle reports the loss."""
     create_cluster(cluster)
-    descriptor = os.open(cluster.mounts[0] / "file", os.O_WRONLY | os.O_CREAT)
+    descriptor = os.open(cluster.mounts[0] / "file", os.O_RDWR | os.O_CREAT)
 
     def run_child():
-        os.write(descriptor, b"old")
+        os.write(descriptor, b"old record")
         os.kill(os.getpid(), signal.SIGKILL)
 
-    pause_depots(cluster, 2)
-    child = multiprocessing.Process(target=run_child, daemon=True)
-    child.start()
-    child.join()
-    os.truncate(cluster.mounts[1] / "file", 0)
-    capture_error(os.fsync, descriptor)  # Reports the loss.
-    assert capture_error(os.write, descriptor, b"new") is None
+    with pause_depots(cluster):
+        child = multiprocessing.Process(target=run_child, daemon=True)
+        child.start()
+        child.join()
+        os.truncate(cluster.mounts[1] / "file", 1)
+    assert wait_until(lambda: "cannot save" in cluster.read_logs("mount0"), 30)
+    if not syncs_first:
+        os.pwrite(descriptor, b"n", 0)
+    assert capture_error(os.fsync, descriptor) == "EIO"
+    os.pwrite(descriptor, b"new", 0)
+    os.fsync(descriptor)
+    assert (os.fstat(descriptor).st_size, os.pread(descriptor, 100, 0)) == (3, b"new")
+    os.close(descriptor)
+    assert (cluster.mounts[1] / "file").read_bytes() == b"new"
