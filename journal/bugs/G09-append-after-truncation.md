@@ -20,10 +20,13 @@ The mount first updates the kernel's size, so the repetition of either kind of w
 [ended ordinary programs](QC01-truncation-ends-writers.md), and was undone. By reasoning, any such append still lands in a hole if the file is both truncated and extended past it during
 the call.
 
-**Still open.** One run of the stress test left a hole through `io_uring` too. The cause was not traced. A guess is that a
-size expired while the kernel still held it.
+**Second fix.** The stress test still left holes through `io_uring`. A write that returns after the truncation was noticed only if
+it had raised the recorded size, and no probe had confirmed that size since. Otherwise the kernel kept the write's end as its size, and the
+next append counted as a plain write. A delayed reply reproduces that. Now every fall below the end of the last
+write is read back once the file's lock has been free. By reading, a size could also expire before a probe had confirmed its successor; it no longer does.
 
-**Test.** `tests/regressions/mappings/test_undetermined_writes.py` and `test_asynchronous_io.py`.
+**Test.** `tests/regressions/mappings/test_undetermined_writes.py` and `test_asynchronous_io.py`;
+`test_write_that_returns_after_a_truncation_leaves_no_old_size` in `test_calls_beside_truncation.py`.
 
 **Cost.** One commit for each `io_uring` request at the end of a file (not measured). A plain write there can get `EINTR`
 during another mount's truncation.

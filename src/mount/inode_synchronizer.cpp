@@ -171,18 +171,18 @@ void InodeSynchronizer::schedule_expiry(InodeId inode, uint64_t change_count) {
 }
 
 bool InodeSynchronizer::expire_recent_sizes(InodeId inode, bool waits_for_lock) {
-  const auto change_count = kernel_inodes_.find_recent_change(inode);
-  if (!change_count ||
+  if (!kernel_inodes_.find_recent_change(inode) ||
       pages_.find_open_file(inode).value_or(PageCache::OpenFile()).writer_count == 0)
     return true;
+  const uint64_t change_count = kernel_inodes_.get_confirmed_change(inode);
   // Synchronous appenders nearly always hold the lock, and would delay each other's revocations.
   if (!waits_for_lock || kernel_inodes_.has_only_known_writes(inode)) {
-    schedule_expiry(inode, *change_count);
+    schedule_expiry(inode, change_count);
     return true;
   }
   const auto is_valid = std::make_shared<std::atomic<bool>>(true);
-  std::packaged_task<void()> expire([this, inode, is_valid, count = *change_count] {
-    *is_valid = kernel_inodes_.expire_recent_sizes(inode, count);
+  std::packaged_task<void()> expire([this, inode, is_valid, change_count] {
+    *is_valid = kernel_inodes_.expire_recent_sizes(inode, change_count);
   });
   const auto completion = expire.get_future();
   self_client_.wait_for_file_lock(inode, std::move(expire));

@@ -60,12 +60,13 @@ void KernelInodes::State::set_attributes(const KernelAttributes& new_attributes,
                                          uint64_t new_version) {
   version = new_version;
   if (attributes.size != new_attributes.size) add_former_size(attributes.size);
-  has_truncated_write |= has_unapplied_write && new_attributes.size < attributes.size;
   min_size = std::min(min_size, new_attributes.size);
   offer_size(new_attributes.size, version);
   if (std::exchange(attributes, new_attributes) == new_attributes) return;
   ++change_count;
   is_certain = false;
+  if (attributes.size < last_write_end)
+    truncated_write = {std::exchange(last_write_end, 0), change_count};
 }
 
 void KernelInodes::record_reply(const struct stat& status, uint64_t version, Reply reply) {
@@ -92,6 +93,7 @@ void KernelInodes::record_reply(const struct stat& status, uint64_t version, Rep
   if (reply != Reply::kForced) return;
   state.has_unapplied_resize = !std::exchange(state.is_certain, true);
   state.former_sizes.clear();
+  state.truncated_write = {};
   state.forced_reply_time = Clock::now();
   state.min_size = attributes.size;
   wait_for_raises(stripe, lock, inode, attributes.size);
@@ -247,6 +249,7 @@ void KernelInodes::record_write(InodeId inode, uint64_t end_offset) {
   stripe.changed.wait(lock,
                       [&] { return std::ranges::count(stripe.refreshing_inodes, inode) == 0; });
   State& state = stripe.inodes[inode];
+  if (end_offset > 0) state.last_write_end = end_offset;
   // Only an extending write is certain to hold the inode's lock, and so to follow all appends.
   if (state.is_certain && end_offset > state.attributes.size) state.former_sizes.clear();
   state.min_size = std::max(state.min_size, end_offset);
@@ -352,6 +355,7 @@ bool KernelInodes::refresh_attributes(InodeId inode, const KernelAttributes& att
     // The last reply can come from a request that read its record before the change.
     if (*held_attributes != state.attributes || state.version < version) continue;
     state.has_unapplied_write = state.has_unapplied_resize = false;
+    state.confirmed_change_count = change_count;
     state.is_certain = state.change_count == change_count &&
                        start_time - state.forced_reply_time > kMaxForcedReplyDelay;
     break;
@@ -419,14 +423,24 @@ uint64_t KernelInodes::get_min_recent_size(InodeId inode) {
 }
 
 std::optional<uint64_t> KernelInodes::find_recent_change(InodeId inode) {
+  return access_state(inode, [](const State& state) -> std::optional<uint64_t> {
+    if (state.list_recent_sizes().empty() && state.truncated_write.end_offset == 0)
+      return std::nullopt;
+    return state.change_count;
+  });
+}
+
+uint64_t KernelInodes::get_confirmed_change(InodeId inode) {
   return access_state(inode, [](const State& state) {
-    return state.list_recent_sizes().empty() ? std::nullopt : std::optional(state.change_count);
+    return state.is_certain ? state.change_count : state.confirmed_change_count;
   });
 }
 
 bool KernelInodes::expire_recent_sizes(InodeId inode, uint64_t change_count) {
   return access_state(inode, [&](State& state) {
-    if (std::exchange(state.has_truncated_write, false)) {
+    if (state.truncated_write.end_offset > 0 &&
+        state.truncated_write.change_count <= change_count) {
+      state.add_former_size(std::exchange(state.truncated_write, {}).end_offset);
       ++state.change_count;
       state.is_certain = false;
       return false;

@@ -125,8 +125,10 @@ class KernelInodes {
                           const std::function<uint64_t()>& get_file_size);
   /// Returns whether `inode` has been written, and is_recent_size has never been called.
   bool has_only_known_writes(InodeId inode);
-  /// Returns the argument for expire_recent_sizes, unless there is nothing to expire.
+  /// Returns the number of the last change, unless there is nothing to expire.
   std::optional<uint64_t> find_recent_change(InodeId inode);
+  /// Returns the number of the last change that the kernel is known to have applied.
+  uint64_t get_confirmed_change(InodeId inode);
   /// Call it once the kernel holds the size of that change, and the inode's lock has been free
   /// since. Returns false, and expires nothing, if the return of a write may have raised that size.
   bool expire_recent_sizes(InodeId inode, uint64_t change_count);
@@ -142,11 +144,17 @@ class KernelInodes {
 
  private:
   enum class CopyStage : uint8_t { kNone, kStarting, kSizeValid };
+  /// A write that may return after the size has fallen, and then raises it to `end_offset` again.
+  struct TruncatedWrite {
+    uint64_t end_offset = 0;
+    uint64_t change_count = 0;  ///< Of that fall.
+  };
   struct State {
     KernelAttributes attributes;  ///< Of the last reply, and the writes since.
     uint64_t version = 0;         ///< Of the record behind `attributes`.
     uint64_t reference_count = 0;
-    uint64_t change_count = 0;  ///< Of `attributes`.
+    uint64_t change_count = 0;            ///< Of `attributes`.
+    uint64_t confirmed_change_count = 0;  ///< At the start of the last probe that matched.
     uint64_t min_size = 0;
     uint64_t written_size = 0;    ///< The highest end of the own writes since the last truncation.
     uint64_t newest_version = 0;  ///< Unlike `version`, a late reply does not lower it.
@@ -162,8 +170,8 @@ class KernelInodes {
     bool has_unapplied_resize = false;  ///< The last forced reply may not have been applied.
     CopyStage copy_stage = CopyStage::kNone;
     bool has_unapplied_write = false;  ///< The last one that raised the size may not have returned.
-    /// The size has fallen during such a write, which raises it again when it returns.
-    bool has_truncated_write = false;
+    uint64_t last_write_end = 0;       ///< 0 once it has moved to `truncated_write`.
+    TruncatedWrite truncated_write;
 
     std::span<const uint64_t> list_recent_sizes() const;
     void add_former_size(uint64_t size);

@@ -1,5 +1,5 @@
-// Preloaded into a mount, this delays two steps as a busy scheduler could: the handling of a long
-// gathered append, and the reply that gives a file the size 2000. Each appends one byte to the file
+// Preloaded into a mount, this delays three steps as a busy scheduler could: the handling of a long
+// gathered append, the reply that gives a file the size 2000, and that to a write of 7 bytes. Each appends one byte to the file
 // DELAY_LOCK_PATH, and waits until that file has no exclusive lock.
 #include <fcntl.h>
 #include <linux/fuse.h>
@@ -26,6 +26,10 @@ ssize_t writev(int descriptor, const struct iovec* parts, int count) {
   if (count == 2 && parts[0].iov_len == sizeof(struct fuse_out_header) &&
       parts[1].iov_len == sizeof(struct fuse_attr_out) &&
       ((const struct fuse_attr_out*)parts[1].iov_base)->attr.size == 2000)
+    wait_for_lock();
+  if (count == 2 && parts[0].iov_len == sizeof(struct fuse_out_header) &&
+      parts[1].iov_len == sizeof(struct fuse_write_out) &&
+      ((const struct fuse_write_out*)parts[1].iov_base)->size == 7)
     wait_for_lock();
   return syscall(SYS_writev, descriptor, parts, count);
 }

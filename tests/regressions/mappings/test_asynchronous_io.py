@@ -146,12 +146,9 @@ def get_ring(_process_id):
 
 
 def write_through_ring(descriptor, content, flags, offset=0):
-    """Repeats the write after EINTR, as os.write does."""
     buffer = ctypes.create_string_buffer(content)
     submission = make_submission(OP_WRITE, descriptor, buffer, len(content), offset, flags)
-    while (result := get_ring(os.getpid()).run_batch(submission)[0]) == -errno.EINTR:
-        pass
-    return result
+    return get_ring(os.getpid()).run_batch(submission)[0]
 
 
 def test_append_flag_replaces_no_synced_record(cluster):

@@ -7,6 +7,7 @@ import os
 import time
 from pathlib import Path
 
+from mappings.test_asynchronous_io import write_through_ring
 from preload import restart_with_library
 from support import (capture_error, check_precondition, libc, make_depot_option, start_workers,
                      wait_until)
@@ -62,3 +63,17 @@ def test_sendfile_returns_no_padding(cluster):
     wait_for_other_truncation()
     outcome = wait_for_copy(), os.pread(copy_descriptor, 4096, 0)
     assert outcome in [(["EIO"], b""), ([None], b"o" * 100), ([None], b"o" * 2000)]
+
+
+def test_write_that_returns_after_a_truncation_leaves_no_old_size(cluster):
+    """The return of a write raises the kernel's size to its end, without a request."""
+    paths, lock_file = create_shared_file(cluster)
+    descriptor = os.open(paths[0], os.O_RDWR | os.O_SYNC)
+    wait_for_write = start_delayed_call(lock_file, lambda: os.pwrite(descriptor, b"w" * 7, 10000))
+    time.sleep(0.3)  # The periodic check confirms the size 10007.
+    os.truncate(paths[1], 100)
+    fcntl.flock(lock_file, fcntl.LOCK_UN)
+    wait_for_write()
+    time.sleep(1)
+    assert write_through_ring(descriptor, b"AAAA", os.RWF_APPEND) == 4
+    assert paths[2].read_bytes() == b"o" * 100 + b"AAAA"

@@ -6,6 +6,8 @@ import multiprocessing
 import os
 import time
 
+import pytest
+
 from harness.cluster import get_released_program
 from support import MIB, make_depot_option, start_workers, wait_until
 
@@ -49,7 +51,7 @@ def test_counters_take_few_extents(cluster):
         return len(cluster.query_json("show", "file")["extents"])
 
     collect_counts = start_workers(count_extents, 1)
-    wait_for_blocked_fault(cluster)
+    assert wait_for_blocked_fault(cluster)
     upgrade_metadata_nodes(cluster)
     assert collect_counts()[0] <= 3 * MIB // PAGE_SIZE
     assert (cluster.mounts[1] / "file").read_bytes().count(1) == MIB // 8
@@ -87,6 +89,49 @@ def test_concurrent_commit_does_not_undo_a_truncation(cluster):
         return sizes
 
     collect_sizes = start_workers(list_sizes, 2)
-    wait_for_blocked_fault(cluster)
+    assert wait_for_blocked_fault(cluster)
     upgrade_metadata_nodes(cluster)
     assert not any(collect_sizes()[1])
+
+
+def test_interleaved_elements_are_saved(cluster):
+    descriptors = [os.open(path, os.O_RDWR) for path in create_file_on_old_servers(cluster)]
+    size, round_count, barrier = 65536, 5, multiprocessing.Barrier(2)
+
+    def store_elements(rank):
+        mapping = mmap.mmap(descriptors[rank], round_count * size)
+        for offset in range(0, len(mapping), size):
+            mapping[offset + 4 * rank:offset + size:8] = b"S" * (size // 8)
+            barrier.wait(60)
+            mapping.flush()
+
+    wait_for_stores = start_workers(store_elements, 2)
+    assert wait_for_blocked_fault(cluster)
+    upgrade_metadata_nodes(cluster)
+    wait_for_stores()
+    assert os.pread(descriptors[0], round_count * size, 0) == b"S\0\0\0" * (round_count * size // 4)
+
+
+@pytest.mark.parametrize("has_cached_page", [False, True])
+def test_no_store_precedes_the_upgrade(cluster, has_cached_page):
+    """The other tests rely on this, since their stores follow the upgrade."""
+    paths = create_file_on_old_servers(cluster)
+    reader = os.open(paths[0], os.O_RDONLY)
+    if has_cached_page:
+        os.sendfile(os.memfd_create("copy"), reader, 0, MIB)
+    has_stored = multiprocessing.Event()
+
+    def store_before_truncation(_):
+        descriptor = os.open(paths[0], os.O_RDWR)
+        mapping = mmap.mmap(descriptor, 0)
+        mapping[-1] = 1
+        has_stored.set()
+        os.pread(descriptor, 1, MIB - 1)  # Writes the page back.
+        os.truncate(paths[1], 0)
+        os.fsync(descriptor)
+
+    wait_for_store = start_workers(store_before_truncation, 1)
+    assert wait_for_blocked_fault(cluster) and not has_stored.wait(1)
+    upgrade_metadata_nodes(cluster)
+    wait_for_store()
+    assert paths[1].stat().st_size == 0

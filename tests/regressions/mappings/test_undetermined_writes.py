@@ -8,6 +8,7 @@ import os
 import signal
 import subprocess
 import time
+from errno import EINTR
 
 import pytest
 
@@ -31,7 +32,9 @@ def open_writer(cluster, caller):
         if caller == "untraceable":
             result = os.pwritev(descriptor, [content], offset, flags)
         else:
-            result = write_through_ring(descriptor, content, flags, offset)
+            # G5: a call that overlaps another mount's change. os.pwritev repeats it too.
+            while (result := write_through_ring(descriptor, content, flags, offset)) == -EINTR:
+                pass
         assert result == len(content), f"{result=}"
         os.fsync(descriptor)
         return result
@@ -44,8 +47,9 @@ def count_for_seconds(seconds):
     return itertools.takewhile(lambda _: time.monotonic() < deadline, itertools.count())
 
 
-@pytest.mark.xfail(reason="G9: the append can count as a plain write", strict=False)
-@pytest.mark.parametrize("caller", CALLERS)
+@pytest.mark.parametrize("caller", ["ring", "direct_ring", pytest.param(
+    "untraceable", marks=pytest.mark.xfail(
+        reason="G9: the append can count as a plain write", strict=False))])
 def test_appends_beside_truncations_leave_no_hole(cluster, caller):
     write_record, other_path = open_writer(cluster, caller)
     wait_for_appends = start_workers(lambda _: sum(
