@@ -13,5 +13,4 @@ replica itself, since that may hold the only metadata of files.
 
 **Cost:** None.
 
-**Untested lead:** The command accepts the rollback before a missing shard with running replicas returns. A repair in that gap
-might lower the link count of a file that has a name there. Three runs with similar timing did not show it.
+**Lead:** The command accepted the rollback before a missing shard returned. That was [QH3](QH03-returning-shard.md).

@@ -186,16 +186,25 @@ Status wait_for_founding(mount::ControlClient& client, ShardId shard) {
   return {};
 }
 
-/// Only its shard can release an allocation. So this founds the missing shards again, and accepts
-/// the rollbacks that the depots then report.
-Status abandon_missing_shards(mount::ControlClient& client, const ClusterView& cluster,
-                              std::set<ShardId>& resumed_shards) {
-  const std::set<ShardId> shards = list_missing_shards(cluster.get_map());
-  if (shards.empty()) return {};
+/// Only its shard can release an allocation, so this has the missing shards founded again. Returns
+/// them. No repair lowers a link count until they are in the map, as they may still have replicas.
+Result<std::set<ShardId>> request_missing_shards(mount::ControlClient& client,
+                                                 const ClusterView& cluster,
+                                                 uint32_t referenced_count) {
+  std::set<ShardId> shards = list_missing_shards(cluster.get_map());
+  if (referenced_count > cluster.get_shard_count()) shards.insert(referenced_count - 1);
+  if (shards.empty()) return shards;
   fmt::print(stderr, "Founding shards {} again, without files.\n", fmt::join(shards, ","));
   pb::SetShardCountRequest request;
   request.set_shard_count(std::max(*shards.rbegin() + 1, cluster.get_map().target_shard_count()));
   TRY(client.call(op::kSetShardCount, kRootShard, request));
+  return shards;
+}
+
+/// Waits for the founding of `shards`, and accepts the rollbacks that the depots then report.
+Status abandon_missing_shards(mount::ControlClient& client, const ClusterView& cluster,
+                              const std::set<ShardId>& shards, std::set<ShardId>& resumed_shards) {
+  if (shards.empty()) return {};
   for (ShardId shard = cluster.get_shard_count(); shard <= *shards.rbegin(); ++shard)
     TRY(wait_for_founding(client, shard));
   // No depot reports a shard that has returned with its replicas.
@@ -219,10 +228,12 @@ Status resume_reclamation(const ResumeOptions& options) {
                       "--abandon-missing-shards if their replicas are lost",
                       referenced_count, shard_count);
   }
+  std::set<ShardId> missing_shards;
+  if (options.abandons_missing_shards)
+    missing_shards = TRY(request_missing_shards(client, *cluster, referenced_count));
   std::set<ShardId> resumed_shards;
   TRY(accept_rollbacks(client, std::views::iota(ShardId{0}, shard_count), resumed_shards));
-  if (options.abandons_missing_shards)
-    TRY(abandon_missing_shards(client, *cluster, resumed_shards));
+  TRY(abandon_missing_shards(client, *cluster, missing_shards, resumed_shards));
   const uint32_t final_count = TRY(client.fetch_cluster())->get_shard_count();
   TRY(wait_for_namespace_repair(client, final_count));
   if (resumed_shards.empty()) {

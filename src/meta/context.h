@@ -45,6 +45,8 @@ struct Hooks {
   using List = std::vector<std::function<void(CommandContext&, Arguments...)>>;
 
   List<> on_shard_created;  ///< Runs once, before the shard's first command.
+  /// (previous version): the shard has reached `format_version` of the context.
+  List<uint32_t> on_format_raised;
   List<SessionId> on_session_opened;
   List<SessionId> on_session_closed;
   /// (directory, child, S_IFMT bits): a create, link or rename added an entry to a local directory.

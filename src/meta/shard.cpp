@@ -104,6 +104,8 @@ Result<pb::Empty> raise_shard_format(CommandContext& context, const pb::FormatVe
   CHECK(request.version() <= op::kFormatVersion);
   if (request.version() > context.format_version) {
     context.store.put(make_format_version_key(), std::to_string(request.version()));
+    const uint32_t previous_version = std::exchange(context.format_version, request.version());
+    for (const auto& hook : context.hooks.on_format_raised) hook(context, previous_version);
   }
   return pb::Empty();
 }

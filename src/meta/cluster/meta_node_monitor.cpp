@@ -38,7 +38,7 @@ void MetaNodeMonitor::list_lagging_replicas(const Caller& /*caller*/, pb::Empty 
                                             ReplyCallback<pb::LaggingReplicas> callback) {
   pb::LaggingReplicas reply;
   const pb::NamespaceRepairState repair = load_repair_state(*context_.get_snapshot());
-  reply.set_is_repairing_namespace(repair.is_frozen() || repair.is_cancelled());
+  reply.set_is_repairing_namespace(is_repair_due(repair, context_.get_cluster()->get_map()));
   reply.set_referenced_shard_count(repair.referenced_shard_count());
   for (const NodeId node : context_.list_lagging_replicas()) reply.add_nodes(node);
   for (const auto& [node, observation] : nodes_) {

@@ -2,6 +2,7 @@
 
 #include <google/protobuf/wrappers.pb.h>
 
+#include "common/recovery_rank.h"
 #include "exnode/lineage_position.h"
 #include "meta/layout/allocation_table.h"
 #include "meta/layout/keys.h"
@@ -144,9 +145,21 @@ Result<pb::RollbackState> get_rollback_state(QueryContext& context, const pb::Em
   return state;
 }
 
+/// Requests the repair that a forced recovery or a rollback could not request at
+/// `previous_version`.
+void request_deferred_repair(CommandContext& context, uint32_t previous_version) {
+  if (previous_version >= op::kRepairNamespace.format_version) return;
+  const pb::Lineage lineage = load_lineage(context.store);
+  if (lineage.is_rolled_back() || lineage.generation() != 0 ||
+      raft::get_recovery_rank(lineage.epoch().term()) != 0) {
+    request_namespace_repair(context);
+  }
+}
+
 }  // namespace
 
 void register_lineage(Registry& registry) {
+  registry.hooks.on_format_raised.emplace_back(request_deferred_repair);
   registry.add_command(op::kBeginEpoch, begin_epoch);
   registry.add_command(op::kRecordRollback, record_rollback);
   registry.add_command(op::kAcceptRollback, accept_rollback);

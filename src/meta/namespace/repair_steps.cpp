@@ -165,7 +165,7 @@ Result<pb::RepairNamespaceReply> run_repair_step(CommandContext& context, const 
       // Its holder was aborted, unless the freeze has ended already.
       if (state.is_frozen()) context.store.erase(make_key(NamespaceTable::kRenameLock));
       state.set_is_frozen(false);
-      state.clear_is_outdated();
+      if (!request.has_pending_shards()) state.clear_is_outdated();
       state.clear_has_missed_repair();
       state.set_referenced_shard_count(request.referenced_shard_count());
       break;
@@ -202,6 +202,11 @@ pb::NamespaceRepairState load_repair_state(const Reader& store) {
 
 bool can_cancel_freeze(const pb::NamespaceRepairState& state) {
   return state.is_frozen() && !state.is_outdated() && !state.has_missed_repair();
+}
+
+bool is_repair_due(const pb::NamespaceRepairState& state, const pb::ClusterMap& map) {
+  return state.is_frozen() || state.is_cancelled() ||
+         (state.is_outdated() && std::cmp_less_equal(map.target_shard_count(), map.shards_size()));
 }
 
 void request_namespace_repair(CommandContext& context) {

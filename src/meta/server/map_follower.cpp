@@ -196,6 +196,9 @@ Status MapFollower::update_members(const pb::ClusterMap& map, const pb::ShardInf
   }
   const bool is_new = &shard == &map.new_shard() && map.is_new_shard_founded();
   if (!is_new && shard.joining_node() == 0 && shard.leaving_node() == 0) return {};
+  // The map had lost this shard, so its links may disagree with those of the others.
+  if (is_new && replicas_.has_inodes(shard.id()) && !replicas_.try_freeze_links(shard.id()))
+    return {};
   // The status shows changes that are not yet committed; a repeated change succeeds once they are.
   auto committed = std::make_shared<std::promise<Status>>();
   auto result = committed->get_future();

@@ -85,20 +85,16 @@ bool has_missed_repair(const RepairStates& states, ShardId shard) {
 
 class RepairRun {
  public:
-  /// If `may_shards_return`, a rollback is not accepted yet, so the lost names and inodes may
-  /// return.
-  RepairRun(client::MetaClient& client, const std::stop_token& stop_token, RepairStates states,
-            bool may_shards_return, std::set<ShardId> outdated_shards)
+  RepairRun(client::MetaClient& client, const std::stop_token& stop_token, RepairStates states)
       : client_(client),
         options_{.timeout = kCallTimeout, .stop_token = stop_token},
         scanner_(client, options_),
         shard_count_(states.size()),
-        initial_states_(std::move(states)),
-        may_shards_return_(may_shards_return),
-        outdated_shards_(std::move(outdated_shards)) {}
+        initial_states_(std::move(states)) {}
 
   Status run() {
     TRY(end_transactions());
+    TRY(find_outdated_shards());
     // A restored name can close a cycle, which the next pass finds.
     for (uint64_t earlier_count = UINT64_MAX;
          std::exchange(earlier_count, change_count_) != change_count_;) {
@@ -111,6 +107,7 @@ class RepairRun {
     TRY(add_quota_records());
     Request finish;
     finish.set_referenced_shard_count(referenced_shard_count_);
+    finish.set_has_pending_shards(has_pending_shards_);
     TRY(run_step_on_all_shards(Request::STEP_FINISH, finish));
     spdlog::info("repaired the namespace with {} changes", change_count_);
     return {};
@@ -175,6 +172,21 @@ class RepairRun {
       spdlog::warn("namespace repair: aborting transactions: {}", status.error());
     }
     return run_step_on_all_shards(Request::STEP_ABORT_TRANSACTIONS, abort);
+  }
+
+  /// Must follow the freeze, after which a new request ends this run.
+  Status find_outdated_shards() {
+    const RepairStates states = TRY(fetch_repair_states(client_, options_));
+    for (ShardId shard = 0; shard < states.size(); ++shard) {
+      const bool is_rolled_back =
+          TRY(client_.call(op::kGetRollbackState, shard, {}, options_)).is_rolled_back();
+      may_shards_return_ |= is_rolled_back;
+      if (is_rolled_back || states[shard].is_outdated()) outdated_shards_.insert(shard);
+    }
+    const auto cluster = TRY(client_.refresh_cluster(kOutageTimeout));
+    has_pending_shards_ = cluster->get_map().target_shard_count() > shard_count_;
+    may_shards_return_ |= has_pending_shards_;
+    return {};
   }
 
   Status run_pass() {
@@ -284,6 +296,15 @@ class RepairRun {
   bool record_missing_shard(InodeId id) {
     referenced_shard_count_ = std::max(referenced_shard_count_, get_shard(id) + 1);
     return get_shard(id) >= shard_count_;
+  }
+
+  /// Returns whether the names that `inode` lacks may return with a shard.
+  bool may_names_return(const pb::Inode& inode) {
+    bool may_return = may_shards_return_;
+    if (!inode.is_link_name_removed()) may_return |= record_missing_shard(inode.link_directory());
+    for (const pb::Inode::LinkName& name : inode.other_link_names())
+      may_return |= record_missing_shard(name.directory());
+    return may_return;
   }
 
   Status remove_links(InodeId id, std::span<const Link> links) {
@@ -418,7 +439,7 @@ class RepairRun {
       TRY(remove_stale_links(inode, links));
       TRY(restore_lost_link(inode, links));
       if (links.size() == inode.link_count() ||
-          (may_shards_return_ && links.size() < inode.link_count()))
+          (links.size() < inode.link_count() && may_names_return(inode)))
         return {};
       return change_link(Request::STEP_SET_LINKS, inode.id(), links.front(), links.size());
     }
@@ -436,11 +457,11 @@ class RepairRun {
   Status restore_name(pb::Inode inode) {
     select_existing_name(inode);
     Link link{inode.link_directory(), inode.link_name(), inode.mode() & S_IFMT};
-    if (record_missing_shard(link.directory) && may_shards_return_) return {};
+    if (record_missing_shard(link.directory)) return {};
     if (inode.is_link_name_removed() || !TRY(try_add_link(inode.id(), link)))
       link = TRY(link_in_lost_and_found(inode.id(), link));
     return change_link(Request::STEP_SET_LINKS, inode.id(), link,
-                       may_shards_return_ ? inode.link_count() : 1);
+                       may_names_return(inode) ? inode.link_count() : 1);
   }
 
   Result<Link> link_in_lost_and_found(InodeId id, const Link& old_link) {
@@ -483,8 +504,10 @@ class RepairRun {
   client::NamespaceScanner scanner_;
   const uint32_t shard_count_;
   const RepairStates initial_states_;
-  const bool may_shards_return_;
-  const std::set<ShardId> outdated_shards_;  ///< Those that are known to have lost changes.
+  bool has_pending_shards_ = false;  ///< The map's `target_shard_count` exceeds `shard_count_`.
+  /// A rollback is not accepted yet or shards are pending, so lost names and inodes may return.
+  bool may_shards_return_ = false;
+  std::set<ShardId> outdated_shards_;  ///< Those that are known to have lost changes.
   const uint64_t run_id_ = generate_random_id();
   uint64_t change_count_ = 0;
   std::set<InodeId> locked_directories_;
@@ -493,13 +516,13 @@ class RepairRun {
 
 /// A shard that lacks a repair which it took part in has returned to other metadata. No depot
 /// reports that if the metadata is newer.
-bool needs_repair(std::span<const pb::NamespaceRepairState> states) {
+bool needs_repair(std::span<const pb::NamespaceRepairState> states, const pb::ClusterMap& map) {
   return std::ranges::any_of(states, [&](const pb::NamespaceRepairState& state) {
     const auto participants =
         states.first(std::min<size_t>(state.first_transaction_ids_size(), states.size()));
-    return state.is_frozen() || state.is_cancelled() ||
-           std::ranges::any_of(participants,
-                               [&](const auto& other) { return other.run_id() != state.run_id(); });
+    return is_repair_due(state, map) || std::ranges::any_of(participants, [&](const auto& other) {
+             return other.run_id() != state.run_id();
+           });
   });
 }
 
@@ -556,18 +579,9 @@ Status NamespaceRepairer::repair_if_requested(const std::stop_token& stop_token)
   const client::CallOptions options{.timeout = kPollInterval, .stop_token = stop_token};
   // No other shard is frozen for a repair that cannot finish.
   const RepairStates states = fetch_repair_states(client_, options).value_or(RepairStates());
-  if (!needs_repair(states)) return {};
+  if (!needs_repair(states, cluster->get_map())) return {};
   spdlog::warn("repairing the namespace, because a shard may have lost changes");
-  bool may_shards_return = false;
-  std::set<ShardId> outdated_shards;
-  for (ShardId shard = 0; shard < states.size(); ++shard) {
-    const bool is_rolled_back =
-        TRY(client_.call(op::kGetRollbackState, shard, {}, options)).is_rolled_back();
-    may_shards_return |= is_rolled_back;
-    if (is_rolled_back || states[shard].is_outdated()) outdated_shards.insert(shard);
-  }
-  return RepairRun(client_, stop_token, states, may_shards_return, std::move(outdated_shards))
-      .run();
+  return RepairRun(client_, stop_token, states).run();
 }
 
 }  // namespace exnode::meta

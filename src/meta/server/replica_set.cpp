@@ -71,6 +71,12 @@ std::map<ShardId, std::vector<std::filesystem::path>> ReplicaSet::list_table_fil
   return paths;
 }
 
+bool ReplicaSet::try_freeze_links(ShardId shard) const {
+  const std::shared_lock lock(mutex_);
+  const auto replica = replicas_.find(shard);
+  return replica != replicas_.end() && replica->second->try_freeze_links();
+}
+
 bool ReplicaSet::has_inodes(ShardId shard) const {
   const auto snapshot = find_snapshot(shard);
   if (!snapshot) return false;

@@ -23,6 +23,8 @@ class ReplicaSet final : public raft::StateMachineFactory {
   /// Returns whether a peer or a client has fenced the replica whose Raft status is `status`.
   bool is_fenced(ShardId shard, const raft::GroupStatus& status) const;
   bool has_inodes(ShardId shard) const;
+  /// See ShardReplica::try_freeze_links. Returns false if `shard` has no replica here.
+  bool try_freeze_links(ShardId shard) const;
   /// Returns null if `shard` has no store here.
   std::shared_ptr<const Snapshot> find_snapshot(ShardId shard) const;
   std::map<ShardId, std::vector<std::filesystem::path>> list_table_files() const;

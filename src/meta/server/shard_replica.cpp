@@ -7,6 +7,7 @@
 #include "common/metrics.h"
 #include "common/random.h"
 #include "meta/layout/lineage.h"
+#include "meta/namespace/repair_steps.h"
 #include "meta/store/system_keys.h"
 #include "raft/core/configuration.h"
 
@@ -187,6 +188,19 @@ void ShardReplica::propose_entry(const op::Descriptor& operation, std::string bo
   entry.set_time_ns(get_wall_time_ns());
   entry.set_body(std::move(body));
   group_->propose(Buffer::copy_from(entry.SerializeAsString()), nullptr, waiting_term_);
+}
+
+bool ShardReplica::try_freeze_links() {
+  const auto snapshot = store_->get_snapshot();
+  if (get_format_version(*snapshot) < op::kRepairNamespace.format_version ||
+      load_repair_state(*snapshot).has_missed_repair())
+    return true;
+  pb::RepairNamespaceRequest request;
+  request.set_step(pb::RepairNamespaceRequest::STEP_FREEZE);
+  request.set_run_id(generate_random_id());
+  request.set_has_missed_repair(true);
+  if (waiting_term_ != 0) propose_entry(op::kRepairNamespace, request.SerializeAsString());
+  return false;
 }
 
 void ShardReplica::propose_rollback_mark(const Snapshot& snapshot) {

@@ -19,6 +19,10 @@ class ShardReplica final : public raft::StateMachine {
   /// restarts, the replica serves in no term of a lower rank. Thread-safe.
   void report_recovery(uint64_t rank);
   bool is_term_superseded(raft::Term term) const;
+  /// For a leader that waits for a map that lists its shard: proposes a freeze that only a
+  /// namespace repair ends. Returns true once it is applied, and before format version 3.
+  /// Thread-safe.
+  bool try_freeze_links();
 
   void apply_entries(std::span<raft::CommittedEntry> entries) override;
   raft::Index get_durable_index() override { return store_->get_durable_index(); }

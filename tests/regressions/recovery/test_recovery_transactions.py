@@ -301,8 +301,7 @@ def test_second_recovery_restores_no_name_from_before_the_first(cluster):
 
 
 @pytest.mark.parametrize("link_count", [
-    pytest.param(1, marks=pytest.mark.xfail(
-        reason="H5: both names sometimes remain after a recovery during an upgrade", strict=False)),
+    1,
     pytest.param(2, marks=pytest.mark.xfail(
         reason="R24: an entry from before format version 3 has no link ID", strict=True))])
 def test_lost_rename_of_released_program_leaves_one_name(cluster, link_count):
@@ -312,6 +311,24 @@ def test_lost_rename_of_released_program_leaves_one_name(cluster, link_count):
     old_path.write_bytes(CONTENT)
     if link_count == 2:
         os.link(old_path, directories[0] / "other_link")
+    time.sleep(1)
+    cluster.stop_processes(SURVIVOR_NAME)
+    old_path.rename(new_path)
+    cluster.stop_all()
+    cluster.binary = current_binary
+    for name in ("meta3", "meta4"):
+        cluster.start_process(name)
+    lose_and_recover_shard(cluster)
+    assert old_path.exists() != new_path.exists()
+
+
+def test_upgrade_repairs_recovery_that_no_depot_reports(cluster):
+    """The recovery precedes format version 3, and no rollback mark requests a repair after it."""
+    current_binary, cluster.binary = cluster.binary, get_released_program(2)
+    directories = create_cluster(cluster)
+    old_path, new_path = directories[0] / "file", directories[2] / "file"
+    old_path.touch()
+    cluster.stop_processes("migrator0", "ssd-0", "ssd-1", "ssd-2")
     time.sleep(1)
     cluster.stop_processes(SURVIVOR_NAME)
     old_path.rename(new_path)
