@@ -3,21 +3,28 @@
 **Found by.** The documents already admitted it.
 
 **Symptom.** Past 4,032 waiting calls of one account, `write`, `fsync` and `close` gave `EAGAIN`. Past
-262,144 unreported losses, intact files report one.
+262,144 unreported losses, each intact file between two joined inode IDs reported one.
 
 **Cause.** Each waiting call held a thread, and each loss takes memory. The limits keep one user from
 taking all of either.
 
-**Fix.** Past the limit, `fsync` and `close` wait without a thread, and are repeated. A `write` is
-refused only if it would wait.
+**Fix.** Past the limit, `fsync`, `close` and blocking writes wait without a thread, and are repeated. A deferred
+write keeps a copy of its bytes and its position among the inode's writes. A refused `copy_file_range` falls back to the kernel's copy.
 
-**Still open.** Such a `write`, and the limit on losses. No fix was tried: a deferred write would keep
-up to 1 MiB, and its order is tied to its thread. Forgetting a loss would be worse than a false report.
+A Bloom filter of 16 MiB records the inode IDs that were joined. After 304,000 losses at a quota, `fsync` failed for
+all of 60,800 sampled files with a loss, and for none of 60,800 intact files between them.
 
-**Test.** `tests/regressions/data/test_many_waiting_calls.py`. It does not show the limit on losses.
+**Still open, with no further attempt.** `EAGAIN` remains once a user's copies fill a share of `dirty_limit`, as
+unbounded copies could get the mount killed. It also remains for asynchronous writes, which would fill the kernel's
+queue (K40, N21), and so for untraceable callers, whose calls may be asynchronous. By calculation, the filter reports one in 1,700 intact files
+after 8 million losses. It is not in the log, so a restart after 524,288 records makes whole ranges fail again, and
+a reported loss can return after a later join.
+
+**Test.** `tests/regressions/data/test_many_waiting_calls.py`, with an expected failure for the limit on copies;
+`UnreportedLossesTest`; `LossLogTest`. None shows the remaining false reports.
 
 At the default limit, its tests are skipped if `kernel.pid_max` is below 100,000: three at once exhausted 32,768.
-They also run with `write_waiter_limit = 256`, on every host.
+Deferred writes have run only with a `write_waiter_limit` of 64 and 256.
 
-**Cost.** A deferred call ends up to 0.5 s late. Each `fsync` and `close` takes two more allocations
+**Cost.** A deferred call ends up to 0.5 s late. Each `write`, `fsync` and `close` takes one or two more allocations
 (reasoned).

@@ -48,7 +48,10 @@ Status AppendJoiner::append_part(const AppendDetector::Write& write, std::string
       // The next request must not be taken for the first of this call. A longer call is never
       // joined.
       if (length <= kMaxRecordSize) next_thread_ = write.thread;
-      return append(bytes);
+      Status status = append(bytes);
+      // Nor must the repetition of this one.
+      if (!status && status.error().posix_errno == EAGAIN) next_offset_ = write.offset;
+      return status;
     }
     TRY(append(*record));
   }

@@ -1,15 +1,28 @@
 #include "mount/deferred_request.h"
 
+#include "mount/fuse_channel.h"
+#include "mount/system_call.h"
+
 namespace exnode::mount {
 namespace {
 
 constexpr Duration kRetryDelay = 500ms;
 
+bool requires_retry(const Status& status) {
+  return !status && status.error().posix_errno == EAGAIN;
+}
+
+bool is_blocked_in_write(pid_t thread, InodeId inode) {
+  const auto call = find_system_call(thread);
+  return call && call->is_blocking_write() &&
+         is_descriptor_of(thread, call->get_target_descriptor(), inode);
+}
+
 }  // namespace
 
 void serve_deferrable(std::unique_ptr<Request> request, DeferrableHandler handler) {
   const Status status = handler(*request);
-  if (status || status.error().posix_errno != EAGAIN) return request->finish(status);
+  if (!requires_retry(status)) return request->finish(status);
   MountState& mount = request->mount;
   TaskPool::Task retry = [request = std::move(request), handler = std::move(handler)]() mutable {
     serve_deferrable(std::move(request), std::move(handler));
@@ -17,6 +30,27 @@ void serve_deferrable(std::unique_ptr<Request> request, DeferrableHandler handle
   mount.timers.post_after(kRetryDelay, [&mount, retry = std::move(retry)]() mutable {
     mount.deferred_requests.post(std::move(retry));
   });
+}
+
+void serve_write(WriteHandler handler, fuse_req_t fuse_request, fuse_ino_t inode, const char* data,
+                 size_t size, off_t offset, fuse_file_info* info) {
+  auto request = std::make_unique<Request>(fuse_request);
+  const Status first_status = handler(*request, inode, data, size, offset, info);
+  std::shared_ptr<void> admission;
+  if (requires_retry(first_status) && is_blocked_in_write(request->caller.pid, inode))
+    admission = request->mount.deferred_writes.admit_write(request->caller.uid, inode, size);
+  if (!admission) return request->finish(first_status);
+  auto repeat_write = [handler, inode, offset, bytes = std::string(data, size), info = *info,
+                       position = detach_write(),
+                       admission = std::move(admission)](Request& deferred) mutable -> Status {
+    attach_write(position);
+    if (deferred.get_stop_token().stop_requested())
+      return make_error(ErrorCode::kCancelled, "write cancelled");
+    Status status = handler(deferred, inode, bytes.data(), bytes.size(), offset, &info);
+    if (requires_retry(status)) detach_write();
+    return status;
+  };
+  serve_deferrable(std::move(request), std::move(repeat_write));
 }
 
 }  // namespace exnode::mount

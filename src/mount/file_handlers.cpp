@@ -430,14 +430,17 @@ Status handle_copy_file_range(Request& request, fuse_ino_t /*source_inode*/, off
     const size_t chunk_size = std::min(kCopyChunkSize, length - copied_size);
     const BufferList chunk = TRY(source.read(source_offset + copied_size, chunk_size, stop_token));
     const uint64_t chunk_offset = target_offset + copied_size;
-    TRY(change_bytes(
+    const Status status = change_bytes(
         mount, inode, *target.contents, {chunk_offset, chunk_offset + chunk_size}, [&]() -> Status {
           for (const Buffer& buffer : chunk) {
             TRY(target.contents->write(target_offset + copied_size, buffer.get_view(), stop_token));
             copied_size += buffer.size();
           }
           return {};
-        }));
+        });
+    // The kernel then repeats the copy with WRITE requests, which can wait without a thread.
+    if (!status && status.error().posix_errno == EAGAIN) return make_posix_error(EOPNOTSUPP);
+    TRY(status);
     if (get_total_size(chunk) < chunk_size) break;
   }
   if (const auto cause = find_flush_cause(mount, target, target.is_synchronous))
@@ -456,7 +459,7 @@ void add_file_handlers(fuse_lowlevel_ops& operations) {
   operations.open = serve<handle_open>;
   operations.create = serve_inode<handle_create>;
   operations.read = serve<handle_read>;
-  operations.write = serve<handle_write>;
+  operations.write = [](auto... arguments) { serve_write(handle_write, arguments...); };
   operations.fsync = [](fuse_req_t fuse_request, fuse_ino_t inode, int is_data_only,
                         fuse_file_info* info) {
     serve_deferrable(std::make_unique<Request>(fuse_request),

@@ -173,6 +173,15 @@ void wait_for_earlier_page_writes() {
   page_write_sequencer.wait_for_predecessors(request_position);
 }
 
+WritePosition detach_write() {
+  return {std::exchange(request_append, {}).value(), std::exchange(request_position, {})};
+}
+
+void attach_write(const WritePosition& position) {
+  request_append = position.by_offset;
+  request_position = position.by_request_id;
+}
+
 ssize_t read_request(int descriptor, void* buffer, size_t size, void* /*user_data*/) {
   const auto& header = *static_cast<const fuse_in_header*>(buffer);
   ssize_t result = 0;

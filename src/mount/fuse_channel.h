@@ -8,6 +8,7 @@
 #include "common/clock.h"
 #include "common/error.h"
 #include "mount/kernel_features.h"
+#include "mount/request_sequencer.h"
 
 namespace exnode::mount {
 
@@ -36,6 +37,16 @@ bool wait_for_earlier_appends();
 /// Waits for the page writes to the inode of this thread's request that the kernel queued before
 /// it. Some kernels count a page as clean once its WRITE is queued, so that munmap does not wait.
 void wait_for_earlier_page_writes();
+
+/// Identifies a direct write, for which wait_for_earlier_appends waits until its reply.
+struct WritePosition {
+  RequestSequencer::Position by_offset;
+  RequestSequencer::Position by_request_id;
+};
+/// Requires that this thread's request is a direct write, and leaves the thread without a request.
+WritePosition detach_write();
+/// Makes that write the request of this thread, which must have none.
+void attach_write(const WritePosition& position);
 
 /// Receives one request, as read(2) does. SYNCFS, which libfuse lacks, becomes ACCESS, which the
 /// kernel never sends under default_permissions.

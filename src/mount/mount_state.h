@@ -10,6 +10,7 @@
 #include "client/namespace/open_inodes.h"
 #include "common/task_pool.h"
 #include "mount/cache_invalidator.h"
+#include "mount/deferred_write_limit.h"
 #include "mount/directory_moves.h"
 #include "mount/directory_pages.h"
 #include "mount/handles.h"
@@ -38,6 +39,8 @@ struct MountState {
   std::atomic<dev_t> device = 0;                 ///< The `st_dev` of its files, once it is mounted.
   /// Otherwise syncfs returns without a request, so each write is saved before it returns.
   bool receives_syncfs = false;
+  DeferredWriteLimit deferred_writes{
+      config.dirty_limit_bytes};  ///< Outlives the tasks of `timers`.
   rpc::Runtime timers{1, "timers"};
   client::NamespaceClient names;
   std::unique_ptr<client::FileIo> file_io;

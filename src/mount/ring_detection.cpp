@@ -18,10 +18,9 @@ constexpr std::array kOpenCalls{
 bool belongs_to_blocking_call(const AppendDetector::Write& write, bool is_append) {
   const auto call = find_system_call(write.thread);
   if (!call || !call->is_blocking_write()) return false;
-  const bool has_source_first = call->number == SYS_splice || call->number == SYS_copy_file_range;
-  if (is_append || has_source_first || call->number == SYS_sendfile) {
-    const auto descriptor = static_cast<int>(call->arguments[has_source_first ? 2 : 0]);
-    return is_descriptor_of(write.thread, descriptor, write.inode);
+  if (is_append || call->number == SYS_splice || call->number == SYS_copy_file_range ||
+      call->number == SYS_sendfile) {
+    return is_descriptor_of(write.thread, call->get_target_descriptor(), write.inode);
   }
   const auto start_offset = find_start_offset(write.thread, *call, write.inode);
   return start_offset && write.offset >= *start_offset &&

@@ -16,6 +16,11 @@ bool SystemCall::is_blocking_write() const {
   return !is_kernel_worker && std::ranges::count(kSynchronousCalls, number) > 0;
 }
 
+int SystemCall::get_target_descriptor() const {
+  const bool has_source_first = number == SYS_splice || number == SYS_copy_file_range;
+  return static_cast<int>(arguments[has_source_first ? 2 : 0]);
+}
+
 std::optional<SystemCall> find_system_call(pid_t thread, Duration timeout) {
   SystemCall call;
   for (const TimePoint deadline = Clock::now() + timeout;; std::this_thread::sleep_for(100us)) {

@@ -23,6 +23,8 @@ struct SystemCall {
 
   /// Returns whether this call sends WRITE requests and waits for all of their replies.
   bool is_blocking_write() const;
+  /// Requires is_blocking_write.
+  int get_target_descriptor() const;
 };
 
 /// Waits up to `timeout` for `thread` to sleep. Returns nullopt if this process may not trace it.
