@@ -29,4 +29,4 @@ write is read back once the file's lock has been free. By reading, a size could 
 `test_write_that_returns_after_a_truncation_leaves_no_old_size` in `test_calls_beside_truncation.py`.
 
 **Cost.** One commit for each `io_uring` request at the end of a file (not measured). A plain write there can get `EINTR`
-during another mount's truncation.
+during another mount's truncation. In the stress test on a loaded machine, the second fix lowered the truncations in 40 s from about 2,000 to 1,400.

@@ -19,14 +19,16 @@ std::optional<uint64_t> read_kernel_size(Request& request, InodeId inode) {
 }
 
 /// For a request that holds the inode's lock, so that no rollback is in progress. A later one asks
-/// for a size that the file has had since this call. Returns the record that the kernel holds.
-Result<pb::Inode> reset_recent_sizes(Request& request, InodeId inode) {
+/// for a size that the file has had since this call. Returns the oldest of those sizes.
+Result<uint64_t> reset_recent_sizes(Request& request, InodeId inode) {
   MountState& mount = request.mount;
   KernelInodes& kernel_inodes = mount.kernel_inodes;
   kernel_inodes.finish_forced_reply(inode);
   kernel_inodes.is_recent_size(inode, 0);  // Starts their tracking.
   for (int attempt = 1;; ++attempt) {
-    pb::Inode record = TRY(mount.names.get_inode(inode, request.get_stop_token()));
+    const pb::Inode record = TRY(mount.names.get_inode(inode, request.get_stop_token()));
+    pb::Inode overlaid_record = record;
+    const uint64_t size = mount.file_io->overlay_attributes(overlaid_record);
     mount.synchronizer.synchronize_attributes(record, request.get_stop_token(),
                                               /*waits_for_forced_reply=*/false);
     if (const auto change = kernel_inodes.find_recent_change(inode);
@@ -34,7 +36,7 @@ Result<pb::Inode> reset_recent_sizes(Request& request, InodeId inode) {
         read_kernel_size(request, inode) == kernel_inodes.list_possible_sizes(inode).back()) {
       kernel_inodes.expire_recent_sizes(inode, *change);
     }
-    if (!kernel_inodes.find_recent_change(inode) || attempt == kMaxExpiryAttempts) return record;
+    if (!kernel_inodes.find_recent_change(inode) || attempt == kMaxExpiryAttempts) return size;
   }
 }
 
@@ -54,9 +56,10 @@ Status prepare_capability_removal(Request& request, InodeId inode) {
   const pid_t thread = request.caller.pid;
   if (!mount.truncations.has_privilege_check(thread, inode) || find_own_call_number(thread, 0s))
     return {};
-  pb::Inode record = TRY(reset_recent_sizes(request, inode));
+  const uint64_t size = TRY(reset_recent_sizes(request, inode));
+  const pb::Inode record = TRY(mount.names.get_inode(inode, request.get_stop_token()));
   const bool has_capability = TRY(find_xattr(request, record, kCapabilityXattr)).has_value();
-  mount.truncations.record_removal(thread, inode, mount.file_io->overlay_attributes(record));
+  mount.truncations.record_removal(thread, inode, size);
   if (!has_capability) return make_posix_error(EOPNOTSUPP);
   return {};
 }

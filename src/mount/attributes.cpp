@@ -227,7 +227,7 @@ Status handle_getattr(Request& request, fuse_ino_t inode, fuse_file_info* info) 
       has_lost_size && info == nullptr && is_fstat_with_pending_loss(request, inode)
           ? unsaved_size
           : readable_size;
-  if (std::cmp_not_equal(size, attributes.st_size)) {
+  if (std::cmp_not_equal(size, attributes.st_size) && !request.is_internal()) {
     // After an invalidation, the kernel passes the reply to stat and keeps its own size.
     mount.pages.invalidate_attributes(inode);
     attributes.st_size = static_cast<off_t>(size);

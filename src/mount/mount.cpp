@@ -154,9 +154,13 @@ class Mount final : public Daemon {
       return make_system_error("stat", config_.mount_point.native());
     }
     device_ = root.st_dev;
+    const auto list_opening_threads = [&handles = state_->handles](InodeId inode) {
+      std::vector<pid_t> threads;
+      for (const auto& opening : handles.list_openings(inode)) threads.push_back(opening.thread);
+      return threads;
+    };
     state_->self_client.set_identity({std::filesystem::absolute(config_.mount_point), root.st_dev,
-                                      fuse_session_fd(session_.get()),
-                                      std::ranges::count(config_.restrictions, "ro") > 0});
+                                      fuse_session_fd(session_.get()), list_opening_threads});
     const KernelFeatures features = state_->kernel_features.get_future().get();
     TRY(features.check_requirements());
     if (!features.has_shared_mappings) {

@@ -3,8 +3,11 @@
 #include <sys/types.h>
 
 #include <filesystem>
+#include <functional>
+#include <vector>
 
 #include "common/file.h"
+#include "common/ids.h"
 
 namespace exnode::mount {
 
@@ -13,7 +16,8 @@ struct MountIdentity {
   std::filesystem::path mount_point;
   dev_t device = 0;
   int channel = -1;  ///< The main thread's descriptor of /dev/fuse.
-  bool is_read_only = false;
+  /// Returns the threads that have opened the present handles of a regular file.
+  std::function<std::vector<pid_t>(InodeId)> list_opening_threads;
 };
 
 struct OwnRoot {
@@ -24,5 +28,14 @@ struct OwnRoot {
 /// Returns the root directory. After a rename above the mount point, a lazy unmount, or an unmount
 /// that leaves a bind mount, this mounts the file system again, which only root may do.
 Result<OwnRoot> open_own_root(const MountIdentity& identity);
+
+struct OwnFile {
+  std::filesystem::path path;  ///< Valid on the calling thread. May be a link in /proc.
+  FileDescriptor reference;    ///< Keeps the file system from ending, so hold it briefly.
+};
+
+/// For a mount without a reachable root. Finds the regular file `inode` among the descriptors of
+/// the processes that this one may inspect.
+Result<OwnFile> open_through_descriptor(const MountIdentity& identity, InodeId inode);
 
 }  // namespace exnode::mount

@@ -54,17 +54,23 @@ void SelfClient::set_identity(MountIdentity identity) {
   identity_ = std::move(identity);
 }
 
-Result<OwnRoot> SelfClient::open_root() {
-  std::shared_lock lock(mutex_);
-  const std::optional<MountIdentity> identity = identity_;
-  lock.unlock();
-  if (!identity) return make_posix_error(ENOTCONN);
-  return open_own_root(*identity);
+Result<MountIdentity> SelfClient::get_identity() {
+  const std::shared_lock lock(mutex_);
+  if (!identity_) return make_posix_error(ENOTCONN);
+  return *identity_;
+}
+
+Result<OwnRoot> SelfClient::open_root() { return open_own_root(TRY(get_identity())); }
+
+Result<OwnFile> SelfClient::find_file(InodeId file) {
+  auto root = open_root();
+  if (!root) return open_through_descriptor(TRY(get_identity()), file);
+  return OwnFile{root->path / index_name_ / std::to_string(file), std::move(root->detached_mount)};
 }
 
 Result<FileDescriptor> SelfClient::open_inode(InodeId file) {
-  const OwnRoot root = TRY(open_root());
-  return open_file(root.path / index_name_ / std::to_string(file), O_RDONLY | O_NONBLOCK);
+  const OwnFile target = TRY(find_file(file));
+  return open_file(target.path, O_RDONLY | O_NONBLOCK);
 }
 
 bool SelfClient::is_own_thread(pid_t thread) {
@@ -95,9 +101,9 @@ void SelfClient::wait_for_file_lock(InodeId file, TaskPool::Task done) {
       posix_acl_xattr_header header{POSIX_ACL_XATTR_VERSION};
       posix_acl_xattr_entry entry{.e_tag = ACL_OTHER};
     } const acl;
-    if (const auto root = open_root()) {
-      const auto path = root->path / index_name_ / std::to_string(file);
-      lsetxattr(path.c_str(), kDefaultAclName.data(), &acl, sizeof acl, 0);  // NOLINT(*-data-usage)
+    if (const auto target = find_file(file)) {
+      // NOLINTNEXTLINE(*-data-usage)
+      setxattr(target->path.c_str(), kDefaultAclName.data(), &acl, sizeof acl, 0);
     }
     done();
   });
@@ -107,10 +113,9 @@ std::optional<Status> SelfClient::write_back_pages(InodeId file) {
   std::optional<int> close_errno;
   std::packaged_task<void()> task([&] {
     prepare_thread();
-    const auto root = open_root();
-    if (!root) return;
-    const auto path = root->path / index_name_ / std::to_string(file);
-    const int descriptor = open(path.c_str(), O_RDONLY | O_NONBLOCK | O_CLOEXEC);
+    const auto target = find_file(file);
+    if (!target) return;
+    const int descriptor = open(target->path.c_str(), O_RDONLY | O_NONBLOCK | O_CLOEXEC);
     if (descriptor < 0) return;
     // fuse_flush (fs/fuse/file.c) writes the pages back.
     close_errno = close(descriptor) == 0 ? 0 : errno;
@@ -176,9 +181,22 @@ void SelfClient::prepare_thread() {
   thread_ids_.insert(gettid());
 }
 
+std::optional<struct stat> SelfClient::refresh_file(InodeId file) {
+  const auto target = find_file(file);
+  struct stat status{};
+  for (const int sync_flag : {AT_STATX_FORCE_SYNC, AT_STATX_DONT_SYNC}) {
+    if (!target || fstatat(AT_FDCWD, target->path.c_str(), &status, sync_flag) != 0)
+      return std::nullopt;
+  }
+  return status;
+}
+
 std::optional<struct stat> SelfClient::read_cached_attributes(const Path& path) {
   const auto root = !path.empty() && path[0].starts_with('/') ? OwnRoot() : open_root();
-  if (!root) return std::nullopt;
+  if (!root) {
+    return path.size() == 2 && path[0] == index_name_ ? refresh_file(std::stoull(path[1]))
+                                                      : std::nullopt;
+  }
   std::filesystem::path remainder = root->path;
   bool is_found = true;
   for (const std::string& name : path) {

@@ -72,9 +72,13 @@ class SelfClient {
 
  private:
   void prepare_thread();
+  Result<MountIdentity> get_identity();
   Result<OwnRoot> open_root();
+  Result<OwnFile> find_file(InodeId file);
   Result<FileDescriptor> open_inode(InodeId file);
   std::optional<struct stat> read_cached_attributes(const Path& path);
+  /// As a walk of the index path of `file`, but with a GETATTR, which needs no root.
+  std::optional<struct stat> refresh_file(InodeId file);
 
   const std::string index_name_;
   std::shared_mutex mutex_;

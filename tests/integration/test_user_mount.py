@@ -17,6 +17,8 @@ from system_calls import call_libc
 
 USER = 65534  # fusermount3 needs a user that has a name.
 CLONE_NEWNS = 0x20000
+PR_SET_DUMPABLE = 4
+AT_EMPTY_PATH, AT_STATX_DONT_SYNC, STATX_SIZE = 0x1000, 0x4000, 0x200
 
 pytestmark = needs_root
 
@@ -89,11 +91,31 @@ def test_user_administers_an_own_cluster(run_script):
         exnode policy list""")
 
 
-@pytest.mark.xfail(reason="YM1: only root can reach a mount without its path", strict=True)
-def test_sendfile_follows_a_truncation_after_a_lazy_unmount(run_script):
+@pytest.mark.parametrize("is_dumpable", [1, pytest.param(0, marks=pytest.mark.xfail(
+    reason="YM1: only root can read the descriptors of such a process", strict=True))])
+def test_sendfile_follows_a_truncation_after_a_lazy_unmount(run_script, is_dumpable):
+    """Only a child of the process that opened the file keeps its descriptor."""
+    assert run_script(f"""
+        seq 500000 > cluster/mnt0/file
+        exec python3 -c 'if True:
+            import ctypes, os, subprocess
+            ctypes.CDLL(None).prctl({PR_SET_DUMPABLE}, ctypes.c_ulong({is_dumpable}))
+            if os.fork() == 0:
+                subprocess.run(["fusermount3", "-uz", "cluster/mnt1"], check=True)
+                os.truncate("cluster/mnt0/file", 4)
+                status = (ctypes.c_uint64 * 32)()
+                ctypes.CDLL(None).statx(3, b"", {AT_EMPTY_PATH | AT_STATX_DONT_SYNC},
+                                        {STATX_SIZE}, status)
+                print(status[5], flush=True)  # stx_size
+                os.sendfile(1, 3, 0, 1 << 20)' 3< cluster/mnt1/file""") == "4\n1\n2\n"
+
+
+def test_open_file_follows_a_truncation_after_a_rename_above_the_mount(run_script):
     assert run_script("""
         seq 500000 > cluster/mnt0/file
-        exec 3< cluster/mnt1/file
-        fusermount3 -uz cluster/mnt1
-        truncate --size 4 cluster/mnt0/file
-        python3 -c 'import os; os.sendfile(1, 3, 0, 1 << 20)'""") == "1\n2\n"
+        exec 3<> cluster/mnt1/file
+        mv cluster moved
+        trap 'mv moved cluster' EXIT
+        truncate --size 4 moved/mnt0/file
+        stat --cached=always --dereference --format %s /dev/fd/3
+        python3 -c 'import os; os.sendfile(1, 3, 0, 1 << 20)'""") == "4\n1\n2\n"
