@@ -49,6 +49,7 @@ class ErrorModel:
         self.size_changes = [call for call in operations if call.kind in ("write", "truncate")]
         self.appends = [call for call in operations if call.kind == "append"]
         self.quota_refusals = [call for call in operations if call.error == "EDQUOT"]
+        self.failed_creates = [call for call in operations if call.kind == "create" and call.error]
         self.losses: dict[str, list[Loss]] = defaultdict(list)  # by mount
         for write in operations:
             if write.kind in BUFFERED_KINDS and write.saved == math.inf and (
@@ -119,6 +120,15 @@ class ErrorModel:
             lost_begin = min(lost_begin, saved_size)
         return begin < lost_end and lost_begin < end
 
+    def reads_lost_create(self, lookup: Operation) -> bool:
+        """A create also writes its file, and a lookup that opens a file reads all of it. So it
+        gets the error of a loss on its mount that occurs after its open."""
+        return bool(lookup.values.get("opened")) and any(
+            (create.mount, create.error, create.values["group"], create.values["index"])
+            == (lookup.mount, lookup.error, lookup.values["group"], lookup.values["index"])
+            and create.overlaps_interval(lookup.start, lookup.end)
+            for create in self.failed_creates)
+
     def is_error_allowed(self, operation: Operation) -> bool:
         if operation.error == "ECANCELED" and "kill_delay" in operation.values:
             return True
@@ -133,6 +143,8 @@ class ErrorModel:
               or self.may_have_lost_handle(operation)
               or (is_write and self.may_refuse_write(operation, operation.end))):
             return True
+        if operation.kind == "lookup":
+            return self.reads_lost_create(operation)
         is_sync = operation.kind in ("fsync", "close") or operation.values.get("synchronous")
         is_read = operation.kind in ("read", "seek")
         return (is_write or is_read) and any(

@@ -483,6 +483,18 @@ def test_cached_lookup_follows_a_create(history, values, expected):
     assert history.find_broken_promises() == expected
 
 
+@pytest.mark.parametrize("values", [
+    {}, {"mount": "b"}, {"error": "EIO"}, {"group": "h"}, {"index": 1}, {"opened": False},
+    {"at": (8, 9)}], ids=str)
+def test_lookup_may_fail_only_with_the_create_whose_bytes_it_reads(history, values):
+    history.add_name_mutation("create", 0, at=(1, 6), error="ENOSPC")
+    history.add_operation("lookup", "names", **{
+        "at": (2, 7), "error": "ENOSPC", "group": "g", "index": 0, "opened": True, **values})
+    history.add_fault(errors="writes")
+    expected = {"availability"} if values else set()
+    assert history.find_broken_promises(allow_errors=False) == expected
+
+
 def test_repeated_name_in_a_listing_is_rejected(history):
     history.add_name_mutation("create", 0)
     history.add_operation("list", "names", "b", path="names/0", names=["g", "g"])
