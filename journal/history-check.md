@@ -492,7 +492,7 @@ All on one shared machine of 32 cores, beside compilers and other tests.
 | Near 5acece8 | Seed 8111, 55 minutes | Failed on a legal lookup; see the changed tests below. No healing took over 7.6 s |
 | 5f40695 | Seed 9202, 20 minutes | Failed: a size of 2^62 ([H3](bugs/H03-hidden-size-of-deleted-file.md)), and `EINTR` from 7 plain AIO writes at a former end of the file, presumably QC2 |
 | fb4aef0 | Seed 9202, 5 minutes | Passed |
-| 3a80340 | Seed 9202, 35 minutes | Failed (H4): during a full tier, a reader of a file that its own mount had created got `ENOSPC` after 4.9 s. Presumably its `fstat` waited for the unsaved bytes (ZM2), and it then read their lost range. Not reproduced, and the check is unchanged |
+| 3a80340 | Seed 9202, 35 minutes | Failed (H4): during a full tier, a reader of a file that its own mount had created got `ENOSPC` after 4.9 s. The error was [the checker's](bugs/H04-reader-on-full-tier.md) |
 | 5acece8 | Seed 8111, 55 minutes, 220 faults | No healing took over 7.6 s, so the 177 s remain unexplained. One namespace violation was the checker's: an `open` was paused for 6 s, during which the directory in its path was exchanged and removed, so its `ENOENT` is legal |
 
 ## Changed tests

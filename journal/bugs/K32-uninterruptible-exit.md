@@ -1,13 +1,13 @@
-# K32: an exit with unsaved bytes waits for an outage (partly open)
+# K32: an exit with unsaved bytes waits for an outage (open)
 
 **Found by.** It was already a documented limit.
 
-**Symptom.** A process that has begun to exit with unsaved bytes cannot be killed until they are saved or
+**Symptom.** A process that exits or closes a file with unsaved bytes cannot be killed until they are saved or
 lost.
 
-**Cause.** The kernel discards signals to an exiting process. The manual wrongly said the same of `close`: a
-fatal signal ends that, and the exit that follows; the save and the lock release go on in the background
-(R9). Since [YC1](YC01-write-of-dead-job.md), a killed process waits too if its writes cannot be made conditional.
+**Cause.** The kernel discards signals to an exiting process. For a time, a signal that came before the exit did end its
+wait, and the save went on in the background. That corrupted files in several successive versions ([YC1](YC01-write-of-dead-job.md),
+[QE2](QE02-inherited-handle.md), [UM2](UM02-growth-after-exit.md)), so `close` and a killed process wait too.
 
 **Given up:** `prepare_signal` drops the signal once `SIGNAL_GROUP_EXIT` is set. In a trial on Linux 7.3, a minimal
 FUSE server that held such a FLUSH got no INTERRUPT after SIGKILL, and `/proc` showed no pending signal. An exit

@@ -6,7 +6,7 @@
 
 **Cause.** K9's fix recorded only failed batches.
 
-**Fix.** The mount records its dirty files when it gives up. That is up to `write_timeout` after the
+**Fix.** The mount records its dirty files when it gives up. That is just after the
 unmount, so a successor that starts before this process has exited can still miss them (reasoned).
 
 **Test.** `tests/regressions/mount/test_ignored_close.py`.

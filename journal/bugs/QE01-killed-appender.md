@@ -11,3 +11,4 @@
 **Test.** `tests/regressions/mount/test_killed_writer.py`.
 
 **Cost.** Those waits; see [K32](K32-uninterruptible-exit.md).
+Since [UM2](UM02-growth-after-exit.md), a killed process waits for all its writes.

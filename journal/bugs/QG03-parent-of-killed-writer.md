@@ -7,8 +7,8 @@
 
 **Cause:** An abandoned write was lost like any other, and a loss failed all handles that were open at that time, for good.
 
-**Fix:** Such a loss fails no write. After a handle's first error, it counts as opened after the loss, so one `fsync` still reports it.
+**Fix:** The child's exit waits for its write, so nothing is dropped; see [UM2](UM02-growth-after-exit.md). An earlier fix, which reported the loss only once, went with that.
 
-**Test:** `test_parent_writes_after_loss_of_killed_child` in `tests/regressions/mount/test_killed_writer.py`.
+**Test:** `test_parent_writes_after_killed_child` in `tests/regressions/mount/test_killed_writer.py`.
 
-**Cost:** None.
+**Cost:** That wait.

@@ -20,3 +20,4 @@ FLUSH: a killed child would lose the writes of a parent that shares the handle.
 
 **Cost.** Those waits, which add to [K32](K32-uninterruptible-exit.md). One refused commit when another mount first changes an open file.
 A retest found [QE1](QE01-killed-appender.md) and [QE2](QE02-inherited-handle.md).
+[UM2](UM02-growth-after-exit.md) then replaced the rule for a killed process: its exit always waits. The rule for a killed mount stays.

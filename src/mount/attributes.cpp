@@ -6,6 +6,7 @@
 #include <thread>
 #include <utility>
 
+#include "client/meta/session_error.h"
 #include "mount/ambiguous_truncations.h"
 #include "mount/fuse_channel.h"
 #include "mount/page_transfers.h"
@@ -308,9 +309,10 @@ Status handle_setattr(Request& request, fuse_ino_t inode, struct stat* values, i
   const bool changes_size = fields & FUSE_SET_ATTR_SIZE;
   PageCache::Hold resize = changes_size ? mount.pages.start_resize(inode) : nullptr;
   PageCache::Hold truncation = changes_size ? mount.pages.start_truncation(inode) : nullptr;
-  const pb::Inode record =
-      TRY(change_attributes(request, inode, *values, fields, info,
-                            may_be_rollback && check ? check->size_at_removal : std::nullopt));
+  auto result = change_attributes(request, inode, *values, fields, info,
+                                  may_be_rollback && check ? check->size_at_removal : std::nullopt);
+  if (changes_size && info == nullptr) result = client::convert_session_error(std::move(result));
+  const pb::Inode record = TRY(std::move(result));
   mount.invalidator.update_other_nodes(request.node);
   // A later extension by another mount needs a drop, which this thread must not wait for.
   if (changes_size &&

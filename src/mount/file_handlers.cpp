@@ -5,6 +5,7 @@
 
 #include <climits>
 
+#include "client/meta/session_error.h"
 #include "mount/attributes.h"
 #include "mount/deferred_request.h"
 #include "mount/entry_handlers.h"
@@ -130,7 +131,7 @@ Status handle_create(Request& request, fuse_ino_t directory, const char* name, m
   Result<pb::Inode> record = make_posix_error(ESTALE);
   for (int attempt = 0;
        attempt < kMaxCreateAttempts && !record && record.error().posix_errno == ESTALE; ++attempt) {
-    record = create_or_open_file(request, entry, mode, *info);
+    record = client::convert_session_error(create_or_open_file(request, entry, mode, *info));
   }
   // The kernel then repeats the open, and follows the symbolic link or opens the special file.
   if (!record && record.error().posix_errno == EEXIST && (info->flags & O_EXCL) == 0)
@@ -196,18 +197,6 @@ Status prepare_write(Request& request, const OpenFile& file) {
   return clear_privileges(request, TRY(names.lease_inode(inode, request.get_stop_token())));
 }
 
-void record_writing_process(const Request& request, OpenFile& file) {
-  pid_t first_process = file.first_writing_process;
-  if (file.has_other_writing_process ||
-      (first_process != 0 && request.shares_process_with(first_process)))
-    return;
-  const pid_t thread = request.caller.pid;
-  const pid_t process = thread == file.opening_thread ? thread : get_process_id(thread);
-  if (first_process == 0)
-    file.first_writing_process.compare_exchange_strong(first_process, process);
-  if (process == 0 || process != file.first_writing_process) file.has_other_writing_process = true;
-}
-
 Status flush_file(Request& request, const OpenFile& file, FlushCause cause = FlushCause::kSync) {
   request.mount.kernel_inodes.finish_writes(file.identity.inode);
   // A child process closes the descriptors that it inherited without checking the result.
@@ -216,7 +205,10 @@ Status flush_file(Request& request, const OpenFile& file, FlushCause cause = Flu
             (request.is_implicit_close() || !request.shares_process_with(file.opening_thread))) ||
            request.is_caller_terminating();
   };
-  Status status = file.contents->flush(request.get_stop_token(), {cause, is_result_ignored});
+  // A killed process waits too, since its successor may start on another mount once it has exited.
+  const std::stop_token stop_token =
+      cause == FlushCause::kClose ? request.mount.shutdown.get_token() : request.get_stop_token();
+  Status status = file.contents->flush(stop_token, {cause, is_result_ignored});
   // The pages may hold bytes that were lost.
   if (!status) request.mount.pages.mark_outdated(file.identity.inode);
   return status;
@@ -281,7 +273,6 @@ Status handle_write(Request& request, fuse_ino_t inode, const char* data, size_t
   if (info->writepage) {
     TRY(write_pages(request, file, offset, {data, size}));
   } else {
-    record_writing_process(request, file);
     TRY(write_directly(request, inode, {data, size}, offset, *info));
   }
   fuse_reply_write(request.prepare_reply(), size);
@@ -296,20 +287,6 @@ Status handle_fsync(Request& request, fuse_ino_t inode, int /*is_data_only*/,
   return {};
 }
 
-/// Keeps the unsaved writes of the killed caller from replacing bytes that are saved after its
-/// exit.
-Status fence_killed_writer(Request& request, const OpenFile& file) {
-  const auto open_file =
-      request.mount.pages.find_open_file(file.identity.inode).value_or(PageCache::OpenFile());
-  const pid_t process = file.first_writing_process;
-  const bool has_written = process != 0 && request.shares_process_with(process);
-  // The kernel does not say which process has stored to a page.
-  const bool has_mixed_writes = file.has_other_writing_process || open_file.may_have_dirty_pages();
-  if (!has_written && !has_mixed_writes) return {};
-  return file.contents->fence_writes(!has_mixed_writes && open_file.writer_count == 1,
-                                     request.mount.shutdown.get_token());
-}
-
 Status handle_flush(Request& request, fuse_ino_t /*inode*/, fuse_file_info* info) {
   auto& file = get_handle<OpenFile>(info);
   if (request.is_internal()) {
@@ -320,8 +297,13 @@ Status handle_flush(Request& request, fuse_ino_t /*inode*/, fuse_file_info* info
   Status status = file.access.can_write ? flush_file(request, file, FlushCause::kClose) : Status();
   // serve_deferrable repeats the request, and the locks must outlast the unsaved bytes.
   if (!status && status.error().posix_errno == EAGAIN) return status;
-  if (!status && status.error().code == ErrorCode::kCancelled)
-    TRY(fence_killed_writer(request, file));
+  pb::FileLock unlock;
+  unlock.set_owner(info->lock_owner);
+  unlock.set_type(F_UNLCK);
+  if (request.mount.pages.may_have_dirty_pages(file.identity.inode) &&
+      request.mount.locks.is_release(file.identity, unlock)) {
+    save_related_files(request, file.identity.inode);
+  }
   Status released =
       request.mount.locks.release_owner(file.identity, info->lock_owner, request.get_stop_token());
   if (file.access.can_write) show_saved_size(request, file.identity.inode);
@@ -330,6 +312,7 @@ Status handle_flush(Request& request, fuse_ino_t /*inode*/, fuse_file_info* info
 
 Status handle_release(Request& request, fuse_ino_t inode, fuse_file_info* info) {
   const auto& file = get_handle<OpenFile>(info);
+  prepare_release(request.mount, file);
   Status status = request.mount.locks.release_handle(file.identity, request.get_stop_token());
   // A mapping outlives close, so its pages arrive after the last FLUSH. No caller sees an error.
   if (const Status saved =
@@ -409,7 +392,7 @@ Status handle_copy_file_range(Request& request, fuse_ino_t /*source_inode*/, off
                               off_t target_offset, fuse_file_info* target_info, size_t length,
                               int /*flags*/) {
   client::FileHandle& source = *get_handle<OpenFile>(source_info).contents;
-  auto& target = get_handle<OpenFile>(target_info);
+  const auto& target = get_handle<OpenFile>(target_info);
   const std::stop_token stop_token = request.get_stop_token();
   MountState& mount = request.mount;
   const InodeId inode = target.identity.inode;
@@ -417,7 +400,6 @@ Status handle_copy_file_range(Request& request, fuse_ino_t /*source_inode*/, off
   // After a copy, the kernel discards whole pages with their stores. After EOPNOTSUPP, it copies.
   if (mount.pages.may_have_dirty_pages(inode)) return make_posix_error(EOPNOTSUPP);
   TRY(prepare_write(request, target));
-  record_writing_process(request, target);
   const PageCache::Hold resize = mount.pages.start_resize(inode);
   const absl::Cleanup end_copy = [&] { mount.kernel_inodes.finish_copy(inode); };
   mount.synchronizer.start_copy(inode, stop_token);

@@ -37,8 +37,6 @@ struct OpenFile final : Handle {
   AppendJoiner append_joiner;
   UndeterminedWrites undetermined_writes;
   pid_t opening_thread = 0;
-  std::atomic<pid_t> first_writing_process = 0;
-  std::atomic<bool> has_other_writing_process = false;  ///< Or an unknown one.
   bool updates_atime = false;
   std::atomic<bool> has_closed_descriptor = false;
   std::atomic<bool> may_close_without_flush = false;  ///< So each write is saved before it returns.
@@ -152,6 +150,17 @@ class HandleTable {
         writer = file;
     }
     return writer != nullptr ? writer->contents : nullptr;
+  }
+  /// Returns whether a writable mapping of `inode` may have outlived its descriptors, so that no
+  /// FLUSH follows its stores.
+  bool may_have_closed_mapping(InodeId inode) {
+    const std::lock_guard lock(mutex_);
+    return std::any_of(files_.lower_bound({inode, nullptr}),
+                       files_.lower_bound({inode + 1, nullptr}), [](const auto& entry) {
+                         const OpenFile& file = *entry.second;
+                         return file.access.can_read && file.access.can_write &&
+                                file.has_closed_descriptor;
+                       });
   }
   /// Returns a handle of an ended session that may share writable pages with `file`, or null.
   std::shared_ptr<client::FileHandle> find_evicted_mapper(const OpenFile& file) {

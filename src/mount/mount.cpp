@@ -102,6 +102,8 @@ class Mount final : public Daemon {
     inode_pruner_ = {};
     if (workers_) write_back_mappings();
     if (state_) {
+      // A job that gets an error may run again on another mount, so no commit may follow.
+      state_->file_io->finish_write_back();
       state_->shutdown.request_stop();
       meta_->set_lease_listener(nullptr);
       state_->invalidator.stop();
@@ -206,8 +208,10 @@ class Mount final : public Daemon {
 
   /// Dropping pages makes the kernel write the dirty ones of shared mappings.
   void write_back_mappings() {
-    const rpc::Timer deadline = state_->timers.start_timer(
-        config_.write_timeout, [this] { state_->shutdown.request_stop(); });
+    const rpc::Timer deadline = state_->timers.start_timer(2 * config_.write_timeout, [this] {
+      state_->file_io->stop_commits();
+      state_->shutdown.request_stop();
+    });
     for (const auto& file : state_->pages.list_open_files()) state_->pages.drop_pages(file.inode);
   }
 

@@ -22,6 +22,8 @@ constexpr size_t kMaxAdmittedWriteCount = 4096;
 constexpr Duration kAdmissionTimeout = 1s;
 constexpr Duration kNotificationPollInterval = 5ms;
 constexpr size_t kMaxBackgroundNotificationCount = 128;  ///< For one file.
+/// For one file. Each takes a thread and one of the kernel's background requests.
+constexpr size_t kMaxDelayedWriteCount = 8;
 constexpr client::FileRange kWholeFile{0, INT64_MAX};
 
 /// A drop that waits for the write-back of a dirty page keeps it locked, so that no mapping shows
@@ -220,6 +222,28 @@ bool PageCache::run_repeatable_read(InodeId inode, client::FileRange range, Dura
   return !stripe.activities.extract(entry).mapped().is_skipped;
 }
 
+void PageCache::delay_page_write(InodeId inode, client::FileRange range,
+                                 std::stop_source stop_source, absl::FunctionRef<void()> wait) {
+  const Hold fill = start_activity(inode, Activity::kFill, range);
+  Stripe& stripe = get_stripe(inode);
+  std::unique_lock lock(stripe.mutex);
+  if (!stripe.skip_activities(inode, Activity::kInvalidation, range).empty()) return;
+  const auto own_entry = stripe.activities.emplace(
+      inode,
+      RunningActivity{Activity::kDelayedWrite, range, Clock::now(), false, std::move(stop_source)});
+  size_t write_count = stripe.count_activities(inode, Activity::kDelayedWrite);
+  for (auto entry = stripe.activities.lower_bound(inode); write_count > kMaxDelayedWriteCount;
+       ++entry) {
+    if (entry->second.activity != Activity::kDelayedWrite) continue;
+    entry->second.stop_source.request_stop();
+    --write_count;
+  }
+  lock.unlock();
+  wait();
+  lock.lock();
+  stripe.activities.erase(own_entry);
+}
+
 std::vector<client::FileRange> PageCache::run_notification(InodeId inode, client::FileRange range,
                                                            const std::function<void()>& notify) {
   const Hold hold = start_activity(inode, Activity::kNotification);
@@ -293,6 +317,7 @@ bool PageCache::drop_range(InodeId inode, client::FileRange range,
 }
 
 void PageCache::invalidate_range(InodeId inode, client::FileRange range) {
+  const Hold hold = start_activity(inode, Activity::kInvalidation, range);
   fuse_lowlevel_notify_inval_inode(session_, inode, static_cast<off_t>(range.begin),
                                    static_cast<off_t>(range.end - range.begin));
 }

@@ -12,6 +12,7 @@
 #include <memory>
 #include <mutex>
 #include <optional>
+#include <stop_token>
 #include <vector>
 
 #include "client/file/byte_map.h"
@@ -62,7 +63,9 @@ class PageCache {
   /// Ends an Activity.
   using Hold = std::shared_ptr<void>;
   enum class Activity : uint8_t {
-    kFill,                    ///< A READ that locks pages.
+    kFill,                    ///< A READ that locks pages, or a kDelayedWrite.
+    kDelayedWrite,            ///< See delay_page_write.
+    kInvalidation,            ///< A drop, until the kernel has finished it.
     kRepeatableRead,          ///< See run_repeatable_read.
     kBackgroundNotification,  ///< One for which no caller waits any more.
     kTruncation,              ///< A kResize during which the kernel writes no page back.
@@ -87,6 +90,11 @@ class PageCache {
   /// Returns false if one has passed them, so that the bytes must be read again.
   bool run_repeatable_read(InodeId inode, client::FileRange range, Duration delay,
                            absl::FunctionRef<void()> read);
+  /// Calls `wait` for the WRITE of the pages in `range`, unless a drop of them is in progress,
+  /// which writes one page at a time. Stops `stop_source` once many later WRITEs of the file are
+  /// waiting.
+  void delay_page_write(InodeId inode, client::FileRange range, std::stop_source stop_source,
+                        absl::FunctionRef<void()> wait);
   [[nodiscard]] Hold start_truncation(InodeId inode) {
     return start_activity(inode, Activity::kTruncation);
   }
@@ -146,6 +154,7 @@ class PageCache {
     client::FileRange range;
     TimePoint start_time;
     bool is_skipped = false;
+    std::stop_source stop_source{std::nostopstate};  ///< Of a kDelayedWrite.
   };
   struct alignas(64) Stripe {
     std::mutex mutex;

@@ -175,20 +175,18 @@ Status write_page_chunk(Request& request, const OpenFile& file, uint64_t offset,
   return mount.mapped_writes.write_pages(inode, offset, bytes, write);
 }
 
-/// Saves the other files that the caller's process has open, to which its stores may refer. SQLite
-/// locks its mapped index, and not the database or its log.
-void save_related_files(Request& request, InodeId inode) {
-  MountState& mount = request.mount;
-  for (const InodeId other : mount.file_io->list_dirty_inodes()) {
-    const bool is_related =
-        other != inode &&
-        std::ranges::any_of(mount.handles.list_openings(other), [&](const auto& opening) {
-          return request.shares_process_with(opening.thread);
-        });
-    // That file's own handles report a loss.
-    if (is_related)
-      std::ignore = mount.file_io->flush_inode(other, std::nullopt, request.get_stop_token());
-  }
+/// Without a FLUSH, munmap and exit wait only for the replies to the file's WRITE requests
+/// (fuse_vma_close in fs/fuse/file.c).
+void wait_for_closed_mapping(Request& request, const OpenFile& file, FileRange range) {
+  const InodeId inode = file.identity.inode;
+  if (!request.mount.handles.may_have_closed_mapping(inode)) return;
+  // fuse_file_mmap drops all pages, one at a time, and a commit for each would take minutes.
+  if (request.is_caller_in_mmap()) return;
+  std::stop_source stop_source;
+  const std::stop_callback forward_stop(request.get_stop_token(),
+                                        [&] { stop_source.request_stop(); });
+  request.mount.pages.delay_page_write(
+      inode, range, stop_source, [&] { file.contents->wait_for_stores(stop_source.get_token()); });
 }
 
 }  // namespace
@@ -268,6 +266,8 @@ Status write_pages(Request& request, const OpenFile& file, uint64_t offset,
     if (const Status status = write_page_chunk(request, file, range.begin, chunk); !status)
       file.contents->record_lost_stores(range, status.error());
   }
+  const uint64_t page_count = (bytes.size() + get_page_size() - 1) / get_page_size();
+  wait_for_closed_mapping(request, file, {offset, offset + page_count * get_page_size()});
   return {};
 }
 
@@ -339,6 +339,30 @@ Result<pb::Inode> finish_resize(Request& request, InodeId inode, Result<pb::Inod
   }
   mount.pages.mark_outdated(inode);  // The resize may have been applied.
   return record;
+}
+
+void prepare_release(MountState& mount, const OpenFile& file) {
+  const auto state =
+      mount.pages.find_open_file(file.identity.inode).value_or(PageCache::OpenFile());
+  // The drop at the lapse of the lease has left the unmapping no page to wait for.
+  if (file.access.can_read && file.access.can_write && state.read_write_count == 1 &&
+      state.may_have_dirty_pages() && state.lease_expiry < Clock::now()) {
+    file.contents->abandon_stores();
+  }
+}
+
+void save_related_files(Request& request, InodeId inode) {
+  MountState& mount = request.mount;
+  for (const InodeId other : mount.file_io->list_dirty_inodes()) {
+    const bool is_related =
+        other != inode &&
+        std::ranges::any_of(mount.handles.list_openings(other), [&](const auto& opening) {
+          return request.shares_process_with(opening.thread);
+        });
+    // That file's own handles report a loss.
+    if (is_related)
+      std::ignore = mount.file_io->flush_inode(other, std::nullopt, mount.shutdown.get_token());
+  }
 }
 
 Status prepare_unlock(Request& request, InodeId inode) {

@@ -18,6 +18,8 @@ namespace {
 constexpr Duration kSignalCheckInterval = 200ms;
 /// For a query whose caller has no thread ID, and so unknown signals. Longer than a failover.
 constexpr Duration kUnknownSignalDelay = 10s;
+/// For the sender of a background request, which need not wait for it.
+constexpr Duration kSleepTimeout = 1ms;
 constexpr std::array kImplicitCloseCalls{
 #ifdef SYS_dup2
     SYS_dup2,
@@ -30,6 +32,15 @@ bool is_terminating(pid_t thread) {
   std::string status;
   std::getline(file, status, '\0');
   return has_fatal_signal(status);
+}
+
+/// A thread has no code in exit, and none yet in execve. Its `stat` and `syscall` files would block
+/// until execve ends (exec_update_lock), which waits for its request.
+bool is_in_exit_or_execve(pid_t thread) {
+  std::ifstream memory(fmt::format("/proc/{}/statm", thread));
+  uint64_t unused = 0;
+  uint64_t code_page_count = 0;
+  return memory >> unused >> unused >> unused >> code_page_count && code_page_count == 0;
 }
 
 /// The kernel reports only a request's first signal, so later ones are found by polling.
@@ -101,15 +112,14 @@ bool Request::is_in_group(gid_t group) const {
 bool Request::is_caller_terminating() const { return is_terminating(caller.pid); }
 
 bool Request::is_implicit_close() const {
-  // A thread has no code in exit, and none yet in execve. Its `stat` and `syscall` files would
-  // block until execve ends (exec_update_lock), which waits for this request.
-  std::ifstream memory(fmt::format("/proc/{}/statm", caller.pid));
-  uint64_t unused = 0;
-  uint64_t code_page_count = 0;
-  if (!(memory >> unused >> unused >> unused >> code_page_count)) return false;
-  if (code_page_count == 0) return true;
+  if (is_in_exit_or_execve(caller.pid)) return true;
   const auto call = find_system_call(caller.pid);
   return call && std::ranges::count(kImplicitCloseCalls, call->number) > 0;
+}
+
+bool Request::is_caller_in_mmap() const {
+  return !is_in_exit_or_execve(caller.pid) &&
+         find_own_call_number(caller.pid, kSleepTimeout) == SYS_mmap;
 }
 
 bool is_thread_of_process(pid_t thread, pid_t process) {

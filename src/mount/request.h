@@ -31,6 +31,8 @@ class Request {
   /// Returns whether a FLUSH comes from exit, execve, dup2 or close_range, which discard its
   /// result. Reads /proc.
   bool is_implicit_close() const;
+  /// For a page's WRITE, whose caller older kernels do not name. Reads /proc.
+  bool is_caller_in_mmap() const;
   /// Returns whether `thread` belongs to the caller's process. May read /proc.
   bool shares_process_with(pid_t thread) const;
   fuse_req_t get_fuse_request() const { return request_; }

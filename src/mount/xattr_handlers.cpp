@@ -1,6 +1,7 @@
 // Extended attributes, POSIX ACLs and the policy attribute.
 #include <linux/capability.h>
 
+#include "client/meta/session_error.h"
 #include "client/operations/work.h"
 #include "exnode/posix_acl.h"
 #include "mount/ambiguous_truncations.h"
@@ -54,8 +55,9 @@ Status set_policy(Request& request, InodeId inode, std::string_view name) {
   pb::SetPolicyRequest change;
   change.set_inode(inode);
   change.set_policy(TRY(find_policy(request.mount.meta, name)).id());
-  const auto reply = set_explicit_policy(request.mount.meta, get_shard(inode), change,
-                                         make_user_call_options(request, op::kSetPolicy));
+  const auto reply = client::convert_session_error(
+      set_explicit_policy(request.mount.meta, get_shard(inode), change,
+                          make_user_call_options(request, op::kSetPolicy)));
   if (reply) return {};
   if (reply.error().code == ErrorCode::kPermissionDenied) return make_posix_error(EPERM);
   return std::unexpected(reply.error());

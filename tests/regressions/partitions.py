@@ -1,6 +1,7 @@
 """Network partitions of single processes, in a private network namespace."""
 
 import ipaddress
+import subprocess
 
 from support import check_precondition, libc, run_command
 
@@ -43,3 +44,8 @@ def start_partition(name, ports):
 
 def end_partitions():
     run_command("nft", "flush chain ip faults input")
+
+
+def schedule_end_of_partitions(seconds):
+    """Uses a process, since a blocked munmap can also block the other threads of this one."""
+    subprocess.Popen(["sh", "-c", f"sleep {seconds}; nft flush chain ip faults input"])

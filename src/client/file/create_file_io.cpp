@@ -52,6 +52,10 @@ class OpenFile final : public FileHandle {
     has_written_.store(true, std::memory_order_relaxed);
     return writer_->write_page(offset, bytes, base, stop_token);
   }
+  void wait_for_stores(std::stop_token stop_token) override {
+    writer_->wait_for_stores(stop_token);
+  }
+  void abandon_stores() override { writer_->abandon_stores(); }
   void record_lost_stores(FileRange range, Error cause) override {
     writer_->record_lost_stores(range, std::move(cause));
   }
@@ -83,11 +87,6 @@ class OpenFile final : public FileHandle {
   Status check_losses(uint64_t known_count) override {
     return writer_->get_losses().check_file(known_count);
   }
-  Status fence_writes(bool is_only_writer, std::stop_token stop_token) override {
-    if (!writer_->has_dirty_bytes() || (is_only_writer && writer_->abandon_writes())) return {};
-    TRY(writer_->check_waiter_limit());
-    return writer_->drain_writes(stop_token);
-  }
   Status check_waiter_limit() override { return writer_->check_waiter_limit(); }
   void hold_size() override { writer_->hold_size(); }
   void release_size() override { writer_->release_size(); }
@@ -102,8 +101,7 @@ class OpenFile final : public FileHandle {
     Status status = writer_->get_losses().check_file(exposure_.get_initial_count());
     if (options.cause == FlushCause::kImplicit) return status;
     const bool is_plain_write = options.cause == FlushCause::kPlainWrite;
-    if ((options.cause == FlushCause::kWrite || is_plain_write) && !status &&
-        exposure_.has_permanent_error())
+    if ((options.cause == FlushCause::kWrite || is_plain_write) && !status)
       return deliver_status(status);
     // The bytes that a later session's handles wrote were not drained.
     if (status) TRY(check_session(stop_token));
@@ -130,8 +128,7 @@ class OpenFile final : public FileHandle {
   Status write_bytes(std::optional<uint64_t> offset, std::string_view bytes,
                      const std::stop_token& stop_token,
                      const std::shared_ptr<ExclusiveWrite>& exclusive_write = {}) {
-    if (exposure_.has_permanent_error())
-      return deliver_status(check_losses(exposure_.get_initial_count()));
+    TRY(deliver_status(check_losses(exposure_.get_initial_count())));
     TRY(writer_->check_waiter_limit(/*needs_only_memory=*/true));
     has_written_.store(true, std::memory_order_relaxed);
     return writer_->write(offset, bytes, stop_token, exclusive_write);
@@ -168,7 +165,6 @@ class OpenFile final : public FileHandle {
   UnreportedLosses& unreported_losses_;
   LossHistory::Exposure exposure_;
   std::atomic<bool> has_written_ = false;
-  std::atomic<bool> has_fenced_writes_ = false;
   std::mutex mutex_;
   Status next_sync_status_;  ///< A loss that only a close has reported.
   FileReader reader_;
@@ -187,8 +183,8 @@ class FileTable final : public FileIo {
 
   ~FileTable() override {
     context_.meta.set_layout_handler({});
-    context_.scheduler.start_write_back(true);
-    if (!context_.dirty_memory.wait_until_unused(context_.outage_timeout)) {
+    finish_write_back();
+    if (context_.dirty_memory.get_total_usage() > 0) {
       spdlog::error("discarding {} bytes of dirty memory at shutdown",
                     context_.dirty_memory.get_total_usage());
       for (const auto& writer : context_.scheduler.list_files()) {
@@ -212,6 +208,16 @@ class FileTable final : public FileIo {
   Result<pb::Inode> resize(const pb::ResizeRequest& request, std::stop_token stop_token) override {
     return TRY(get_or_create_writer(request.inode(), stop_token))->resize(request, stop_token);
   }
+
+  void finish_write_back() override {
+    context_.accepts_writes = false;
+    if (!context_.allows_commits) return;
+    context_.scheduler.start_write_back(true);
+    context_.dirty_memory.wait_until_unused(context_.outage_timeout);
+    stop_commits();
+  }
+
+  void stop_commits() override { context_.allows_commits = false; }
 
   Status wait_for_abandoned_writes(InodeId inode, std::stop_token stop_token) override {
     const auto writer = find_writer(inode);

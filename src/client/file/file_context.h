@@ -60,6 +60,9 @@ struct FileContext {
   FairShare dirty_memory;
   static_assert(MountConfig::kMaxWriteWaiterLimit == kMaxWriteWaiterCount);
   FairShare waiting_threads;
+  // See FileIo::finish_write_back.
+  std::atomic<bool> accepts_writes = true;
+  std::atomic<bool> allows_commits = true;
   WriteBackScheduler scheduler;
 };
 

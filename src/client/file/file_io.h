@@ -65,8 +65,7 @@ struct FlushOptions {
 /// One open file description. It is bound to the session that was current when it was opened, and
 /// changes nothing after its end. If the file loses a write while the handle is open, every
 /// later write and flush fails, as does a read of the lost range. An earlier loss fails flushes
-/// until one counts as its report. The loss of an abandoned write fails no write, and counts as an
-/// earlier one after the handle's first error.
+/// until one counts as its report.
 class FileHandle {
  public:
   virtual ~FileHandle() = default;
@@ -87,6 +86,10 @@ class FileHandle {
   /// Only the bytes that differ from `base` take effect, and they never extend the file.
   virtual Status write_mapped(uint64_t offset, std::string_view bytes, std::stop_token stop_token,
                               const PageBase& base) = 0;
+  /// Waits until the earlier writes are committed or lost, or `stop_token` stops.
+  virtual void wait_for_stores(std::stop_token stop_token) = 0;
+  /// See WriteBack.
+  virtual void abandon_stores() = 0;
   /// Counts the stores in the pages of `range` as a lost write.
   virtual void record_lost_stores(FileRange range, Error cause) = 0;
   /// As write, unless at its commit the file has bytes in that range or, without `allows_hole`,
@@ -95,11 +98,6 @@ class FileHandle {
   virtual Status write_exclusive(uint64_t offset, std::string_view bytes,
                                  std::stop_token stop_token,
                                  const std::shared_ptr<ExclusiveWrite>& exclusive_write) = 0;
-  /// For the close of a killed process, whose unsaved writes must not replace what another client
-  /// saves after its exit. If `is_only_writer`, which says that all unsaved writes of the file are
-  /// that process's, tries WriteBack::abandon_writes. Otherwise waits for them; that fails as
-  /// check_waiter_limit does.
-  virtual Status fence_writes(bool is_only_writer, std::stop_token stop_token) = 0;
   /// As FileIo::resize.
   virtual Result<pb::Inode> resize(const pb::ResizeRequest& request,
                                    std::stop_token stop_token) = 0;
@@ -139,7 +137,12 @@ class FileIo {
   virtual ~FileIo() = default;
 
   virtual Result<std::shared_ptr<FileHandle>> open(const pb::Inode& inode) = 0;
-  /// Must precede open, so that the loss of a killed process's writes fails no later handle.
+  /// For a shutdown, before any caller gets an error. Blocks later writes until they are cancelled,
+  /// saves the dirty bytes within `write_timeout`, and calls stop_commits.
+  virtual void finish_write_back() = 0;
+  /// The bytes that are not being committed are then never saved. Does not block.
+  virtual void stop_commits() = 0;
+  /// Must precede open, so that the loss of abandoned stores fails no later handle.
   virtual Status wait_for_abandoned_writes(InodeId inode, std::stop_token stop_token) = 0;
   /// Saves the dirty bytes, except during a FileHandle::hold_size: their commit would show that
   /// size.

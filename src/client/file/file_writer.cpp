@@ -60,6 +60,8 @@ Status FileWriter::write(std::optional<uint64_t> offset, std::string_view bytes,
 
   Lock lock(mutex_);
   TRY(wait_for_memory(lock, stop_token));
+  if (!changed_.wait(lock, stop_token, [&] { return context_.accepts_writes.load(); }))
+    return make_cancellation();
   if (!std::exchange(is_registered_, true)) context_.scheduler.add_file(shared_from_this());
   state_.add_write(offset, bytes, std::move(copy), get_time(), exclusive_write);
   update_charge();
@@ -185,6 +187,17 @@ Status FileWriter::drain_writes(const std::stop_token& stop_token, bool skips_he
   return state_.has_drained(end_sequence) ? Status() : make_cancellation();
 }
 
+void FileWriter::wait_for_stores(const std::stop_token& stop_token) {
+  Lock lock(mutex_);
+  uint64_t end_sequence = state_.get_next_sequence();
+  const auto has_drained = [&] { return state_.has_drained(end_sequence); };
+  if (!changed_.wait(lock, stop_token, has_drained)) return;
+  if (state_.get_next_sequence() == end_sequence) state_.close_batch();
+  ++end_sequence;
+  schedule_upload();
+  changed_.wait(lock, stop_token, has_drained);
+}
+
 void FileWriter::schedule_upload() {
   const TimePoint upload_time = state_.get_next_upload_time();
   // A task under the file's former account may wait behind that account's stalled uploads.
@@ -278,7 +291,8 @@ void FileWriter::advance_pipeline(Lock& lock, const WriteBack::Effects& effects)
   }
   update_charge();
   schedule_upload();
-  std::optional<WriteBack::CommitTask> commit = state_.start_commit();
+  std::optional<WriteBack::CommitTask> commit =
+      context_.allows_commits ? state_.start_commit() : std::nullopt;
   lock.unlock();
   changed_.notify_all();
   if (commit) send_commit(std::move(*commit));
@@ -487,9 +501,9 @@ void FileWriter::release_size() {
   state_.release_size();
 }
 
-bool FileWriter::abandon_writes() {
+void FileWriter::abandon_stores() {
   const Lock lock(mutex_);
-  return state_.abandon_writes();
+  state_.abandon_stores();
 }
 
 bool FileWriter::has_abandoned_writes() {

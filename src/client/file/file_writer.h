@@ -39,6 +39,9 @@ class FileWriter : public std::enable_shared_from_this<FileWriter> {
   /// Fails with EAGAIN if the file's account has its share of threads waiting in those two calls.
   /// With `needs_only_memory`, it fails only if a write would wait.
   Status check_waiter_limit(bool needs_only_memory = false);
+  /// See FileHandle. Closes the open batch only after the earlier ones have drained, so that
+  /// concurrent callers share a commit.
+  void wait_for_stores(const std::stop_token& stop_token);
   /// Closes the open batch, if there is one, so that its commit sets `mtime_ns`.
   void close_with_mtime(int64_t mtime_ns);
   Result<pb::Inode> resize(const pb::ResizeRequest& request, const std::stop_token& stop_token);
@@ -65,8 +68,8 @@ class FileWriter : public std::enable_shared_from_this<FileWriter> {
   uint64_t skip_own_changes(uint64_t data_version, Duration timeout = 0s);
   void offer_policy(PolicyId policy);
   bool has_dirty_bytes();
-  bool abandon_writes();
   bool has_abandoned_writes();
+  void abandon_stores();
   void hold_size();
   void release_size();
 

@@ -25,7 +25,7 @@ std::vector<FileRange> join_ranges(std::vector<FileRange> ranges) {
 
 LossHistory::Exposure::Exposure(LossHistory& history) : history_(history) {
   const std::lock_guard lock(history_.mutex_);
-  initial_count_ = history_.count_.load();
+  initial_count_ = history_.count_;
   entry_ = history_.exposed_counts_.insert(initial_count_);
 }
 
@@ -38,7 +38,6 @@ void LossHistory::Exposure::record_error() {
   const std::lock_guard lock(history_.mutex_);
   history_.exposed_counts_.erase(entry_);
   entry_ = history_.exposed_counts_.insert(history_.count_);
-  if (!has_permanent_error()) initial_count_ = *entry_;
 }
 
 bool LossHistory::Exposure::has_pending_loss() const {
@@ -62,7 +61,6 @@ void LossHistory::add_loss(const LostWrite& loss) {
   }
   losses_.emplace_back(loss).ranges = join_ranges(loss.ranges);
   ++count_;
-  if (!loss.is_abandoned) permanent_count_ = count_.load();
 }
 
 Status LossHistory::check_file(uint64_t known_count) {

@@ -20,7 +20,6 @@ struct LostWrite {
   bool is_append = false;     ///< Its writer may expect the bytes at any offset after `range` too.
   uint64_t saved_size = 0;    ///< Of the file.
   uint64_t unsaved_size = 0;  ///< Of the file, had all accepted writes been saved.
-  bool is_abandoned = false;  ///< Its writer has exited, so no later write can depend on it.
 };
 
 /// The losses of one open file. A handle is concerned by those after the count at its opening,
@@ -38,16 +37,13 @@ class LossHistory {
     Exposure& operator=(const Exposure&) = delete;
 
     uint64_t get_initial_count() const { return initial_count_; }
-    /// Returns true if a loss after the initial count is not of an abandoned write.
-    bool has_permanent_error() const { return history_.permanent_count_ > initial_count_; }
-    /// Stops keeping the losses so far pending. Without has_permanent_error, the initial count then
-    /// includes them.
+    /// Stops keeping the losses so far pending.
     void record_error();
     bool has_pending_loss() const;
 
    private:
     LossHistory& history_;
-    std::atomic<uint64_t> initial_count_ = 0;
+    uint64_t initial_count_ = 0;
     std::multiset<uint64_t>::iterator entry_;
   };
 
@@ -76,8 +72,6 @@ class LossHistory {
   uint64_t add_lost_size(uint64_t size, uint64_t ignored_count) const;
 
   std::atomic<uint64_t> count_ = 0;
-  /// The value of `count_` after the last loss without `is_abandoned`.
-  std::atomic<uint64_t> permanent_count_ = 0;
   std::mutex mutex_;
   /// The last losses, with sorted and disjoint ranges. The first element also covers all earlier
   /// ones.

@@ -158,25 +158,6 @@ bool WriteBack::has_drained(uint64_t end_sequence) const {
   return closed_batches_.empty() || closed_batches_.front().sequence >= end_sequence;
 }
 
-bool WriteBack::abandon_writes() {
-  const uint64_t end_sequence = close_batch();
-  // An exit closes each descriptor of a handle.
-  if (end_sequence == fence_.end_sequence) return true;
-  // Other clients' appends to the same log would refuse these.
-  const bool has_appends = std::ranges::any_of(
-      closed_batches_, [](const ClosedBatch& batch) { return batch.writes->is_append(); });
-  if (is_contended_ || has_appends || !supports_conditions() || has_abandoned_writes())
-    return false;
-  fence_ = {end_sequence, record_.data_version()};
-  return true;
-}
-
-std::optional<uint64_t> WriteBack::find_expected_data_version() const {
-  if (has_abandoned_writes()) return skip_own_changes(fence_.data_version);
-  if (is_contended_ || !supports_conditions()) return std::nullopt;
-  return record_.data_version();
-}
-
 TimePoint WriteBack::get_next_upload_time() const {
   TimePoint time = TimePoint::max();
   if (std::countr_one(busy_streams_) == kMaxStreamCount) return time;
@@ -278,8 +259,9 @@ std::optional<WriteBack::CommitTask> WriteBack::start_commit() {
   base_data_version_ = record_.data_version();
   task.request = task.builder.make_request(inode_);
   if (supports_conditions()) task.builder.add_conditions(task.request);
-  if (const auto version = find_expected_data_version())
-    task.request.set_expected_data_version(*version);
+  // A commit that outlives this process must not replace what another client has saved since.
+  if (supports_conditions() && !is_contended_)
+    task.request.set_expected_data_version(record_.data_version());
   if (mtime_ns) {
     task.request.set_mtime_ns(*mtime_ns);
     task.request.set_is_mtime_explicit(true);
@@ -308,11 +290,6 @@ WriteBack::Effects WriteBack::finish_commit(const Result<pb::CommitWriteReply>& 
       batch->commits_alone = true;
     } else if (reply.error().posix_errno != op::kOutdatedStateErrno) {
       handle_commit_failure(*batch, reply.error(), effects);
-    } else if (batch->sequence < fence_.end_sequence) {
-      drop_batch(*batch,
-                 {ErrorCode::kIo, "another mount changed the file after its writer was killed"},
-                 effects);
-      effects.losses.back().is_abandoned = true;
     } else {
       batch->stage = Stage::kUploaded;
       is_contended_ = true;
@@ -335,7 +312,7 @@ void WriteBack::handle_commit_failure(ClosedBatch& batch, const Error& error, Ef
     effects.refused_uploads.push_back(std::move(upload));
     if (++batch.closed_reservation_count <= kMaxClosedReservationCount) return;
   } else if (error.code == ErrorCode::kConflict && batch.writes->get_conditions().keeps_size) {
-    return handle_page_conflict(batch);
+    return handle_page_conflict(batch, effects);
   } else if (error.code == ErrorCode::kConflict && !batch.writes->is_append() && byte_count > 1) {
     split_batch(batch, byte_count / 2);
     return;
@@ -376,18 +353,27 @@ void WriteBack::remove_batch(const ClosedBatch& batch) {
   closed_batches_.erase(std::ranges::find(closed_batches_, batch.writes, &ClosedBatch::writes));
 }
 
-void WriteBack::handle_page_conflict(ClosedBatch& batch) {
+void WriteBack::handle_page_conflict(ClosedBatch& batch, Effects& effects) {
   WriteBatch& writes = *batch.writes;
   // The next upload fetches the record, so a second conflict finds the size of a truncation.
   ByteMap remainder;
   remainder.copy_range(writes.get_bytes(), {0, record_.size()});
   const uint64_t byte_count = remainder.get_byte_count();
-  writes.split_after(byte_count);
+  const bool is_truncated = writes.split_after(byte_count)->get_bytes().get_byte_count() > 0;
   if (byte_count > kMaxConflictBytes) {
     split_batch(batch, byte_count / 2);
     return;
   }
-  if (writes.get_conditions().base_data_version) writes.remove_unchanged_bytes();
+  if (const auto version = writes.get_conditions().base_data_version) {
+    const bool is_abandoned = batch.sequence < abandoned_stores_end_sequence_;
+    if (is_abandoned && !is_truncated && writes.has_only_stores()) {
+      return drop_batch(
+          batch, {ErrorCode::kIo, "another mount changed these pages after they were unmapped"},
+          effects);
+    }
+    if (!writes.has_only_stores()) writes.remove_unchanged_bytes();
+    writes.get_conditions().base_data_version = is_abandoned ? version : std::nullopt;
+  }
   limit_piece_count(batch);
 }
 

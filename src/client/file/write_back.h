@@ -93,10 +93,11 @@ class WriteBack {
   void close_batch_for_memory(TimePoint now);
   /// Returns whether all writes before that call of close_batch are committed or lost.
   bool has_drained(uint64_t end_sequence) const;
-  /// The present writes are then lost, instead of sent again, if another client changes the file.
-  /// Returns false if a commit may be in flight without that condition, or if they include appends.
-  bool abandon_writes();
-  bool has_abandoned_writes() const { return !has_drained(fence_.end_sequence); }
+  /// The stores in the present pages are then lost if another client changes the same bytes.
+  void abandon_stores() { abandoned_stores_end_sequence_ = close_batch(); }
+  bool has_abandoned_writes() const { return !has_drained(abandoned_stores_end_sequence_); }
+  /// Returns the argument of has_drained for the batches that are already closed.
+  uint64_t get_next_sequence() const { return next_sequence_; }
 
   /// Returns from when start_upload has a task, or TimePoint::max() if that needs another input.
   TimePoint get_next_upload_time() const;
@@ -182,12 +183,6 @@ class WriteBack {
     std::optional<Error> quota_error;  ///< Set from the refusal until drop_hole_writes.
   };
 
-  struct Fence {
-    uint64_t end_sequence = 0;
-    uint64_t data_version = 0;
-  };
-
-  std::optional<uint64_t> find_expected_data_version() const;
   /// Closes the open batch, except for a trailing partial stripe, which later writes complete.
   void close_whole_stripes(TimePoint now);
   /// Returns the policy if it is an erasure code, else null.
@@ -196,7 +191,7 @@ class WriteBack {
                              Effects& effects);
   void handle_commit_failure(ClosedBatch& batch, const Error& error, Effects& effects);
   /// Reduces a batch of pages whose conditions have failed.
-  void handle_page_conflict(ClosedBatch& batch);
+  void handle_page_conflict(ClosedBatch& batch, Effects& effects);
   /// Moves the bytes after the first `length` to a new batch, which follows `batch`. Returns that.
   ClosedBatch& split_batch(ClosedBatch& batch, uint64_t length);
   /// Adds `writes`, which were split from `batch`, as its successor. Returns that.
@@ -225,7 +220,7 @@ class WriteBack {
   bool is_mutating_ = false;
   /// A commit has met another client's change, so later ones expect no data version.
   bool is_contended_ = false;
-  Fence fence_;  ///< Set by abandon_writes.
+  uint64_t abandoned_stores_end_sequence_ = 0;
   uint32_t size_hold_count_ = 0;
   uint64_t held_size_ = 0;
   // Of record_ when the commit in flight started.

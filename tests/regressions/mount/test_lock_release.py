@@ -66,8 +66,9 @@ def test_lock_ends_with_process(cluster):
     assert locked_count == 0, f"{locked_count} of {FILE_COUNT} files are still locked"
 
 
-def test_lock_ends_with_process_killed_during_outage(cluster):
-    """The holder exits at once; its bytes are saved and its lock ends after the outage."""
+@pytest.mark.parametrize("is_saved", [True, False])
+def test_lock_ends_with_process_killed_during_outage(cluster, is_saved):
+    """The holder exits once its bytes are saved, and its lock ends after the outage."""
     cluster.create("--no-throttle", make_depot_option(ssd=4), mount_count=2, lease_seconds=120)
     paths = [mount / "file" for mount in cluster.mounts]
     meta_pids = [process["pid"] for process in cluster.list_processes().values()
@@ -78,6 +79,8 @@ def test_lock_ends_with_process_killed_during_outage(cluster):
     def hold_lock():
         fcntl.lockf(descriptor, fcntl.LOCK_EX)
         os.write(descriptor, b"record")
+        if is_saved:
+            os.fsync(descriptor)
         is_ready.set()
         signal.pause()
 
@@ -87,12 +90,14 @@ def test_lock_ends_with_process_killed_during_outage(cluster):
     for pid in meta_pids:
         os.kill(pid, signal.SIGSTOP)
     holder.terminate()
-    holder.join(30)
-    assert holder.exitcode == -signal.SIGTERM
+    time.sleep(3)
+    assert not is_saved or wait_until(lambda: not holder.is_alive(), 30)
     for pid in meta_pids:
         os.kill(pid, signal.SIGCONT)
-    assert wait_until(lambda: not is_locked(paths[1]), 30)
+    holder.join(30)
+    assert holder.exitcode == -signal.SIGTERM
     assert paths[1].read_bytes() == b"record"
+    assert wait_until(lambda: not is_locked(paths[1]), 30)
 
 
 @needs_write_back

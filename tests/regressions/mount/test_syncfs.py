@@ -113,9 +113,10 @@ def test_unmount_waits_for_stores_of_closed_file(cluster):
         libc.mmap.restype = ctypes.c_void_p  # The module mmap would keep a descriptor.
         address = libc.mmap(None, 6, mmap.PROT_WRITE, mmap.MAP_SHARED, file.fileno(), None)
     ctypes.memmove(address, b"record", 6)
-    for pid in [process["pid"] for process in processes.values() if process["role"] == "depot"]:
-        os.kill(pid, signal.SIGSTOP)
-        threading.Timer(1, os.kill, [pid, signal.SIGCONT]).start()
+    pids = [str(process["pid"]) for process in processes.values() if process["role"] == "depot"]
+    run_command("kill", "-STOP", *pids)
+    # A blocked munmap can also block the other threads of this process.
+    subprocess.Popen(["sh", "-c", 'sleep 1; kill -CONT "$@"', "sh", *pids])
     libc.munmap(ctypes.c_void_p(address), 6)
     run_command("umount", "--lazy", "--no-canonicalize", cluster.mounts[0])
     with contextlib.suppress(ProcessLookupError):

@@ -1,0 +1,45 @@
+"""A mount is evicted while calls by path wait for the replies to their commands."""
+
+import os
+import time
+from concurrent.futures import ThreadPoolExecutor
+
+from partitions import (end_partitions, enter_network_namespace, list_ports,
+                        restart_with_source_address, start_partition)
+from support import capture_error, make_depot_option
+
+EVICTION_SECONDS = 25
+THREAD_COUNT = 16
+CALLS = {
+    "truncate": lambda path: os.truncate(path, 0),
+    "open": lambda path: capture_error(os.close, os.open(path, os.O_WRONLY | os.O_TRUNC)),
+    "policy": lambda path: os.setxattr(path, "user.exnode.policy", b"mirror"),
+}
+
+
+def test_pending_changes_fail_instead_of_being_repeated(cluster):
+    """After ESTALE, the kernel would repeat a call that may have taken effect."""
+    enter_network_namespace()
+    cluster.create("--no-throttle", make_depot_option(ssd=4))
+    restart_with_source_address(cluster, "mount0")
+    ports = list_ports(cluster, "meta")
+    is_running = True
+
+    def repeat_call(name, index):
+        path = cluster.mounts[0] / f"{name}{index}"
+        path.touch()
+        error = None
+        while is_running and not error:
+            error = capture_error(CALLS[name], path)
+        return name, error
+
+    with ThreadPoolExecutor(len(CALLS) * THREAD_COUNT) as executor:
+        results = [executor.submit(repeat_call, name, index)
+                   for name in CALLS for index in range(THREAD_COUNT)]
+        time.sleep(2)
+        start_partition("mount0", ports)
+        time.sleep(EVICTION_SECONDS)
+        is_running = False
+        end_partitions()
+    failures = {result.result() for result in results} - {(name, None) for name in CALLS}
+    assert failures == {(name, "EIO") for name in CALLS}
