@@ -117,6 +117,7 @@ void add_recover_command(CLI::App& command) {
                    "Use replicas from an old copy, and lose all changes that they lack");
   recover.add_flag("--accept-data-loss")
       ->description("Changes that only the lost nodes held are lost")
+      ->disable_flag_override()
       ->required();
   recover.footer(
       "Stop all mounts and migrators first, and run it on one survivor of each shard. It refuses "
@@ -253,6 +254,7 @@ void add_resume_command(CLI::App& command) {
                   "Found the shards that the cluster map has lost again, and delete their files");
   resume.add_flag("--accept-data-loss")
       ->description("Depots delete the data that only the lost metadata references")
+      ->disable_flag_override()
       ->required();
   resume.footer(
       "Run it only if the newer metadata cannot be restored.\n\n"
