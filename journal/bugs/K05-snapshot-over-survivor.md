@@ -25,9 +25,14 @@ which is part of the identity of its term's entries (`TermNonceTest`). Unlike a 
 entry. A node also writes a changed commit index at its next tick, as the survivor's last write had looked uncommitted
 (`IdleNodeStoresItsLastCommitIndex`). The cost is 9 bytes in each append, and at most one more log sync every 50 ms.
 
-A survivor that is killed within about 150 ms of the only change that the copy lacks has not recorded its commit. It
+**Still open:** A survivor that is killed within about 150 ms of the only change that the copy lacks has not recorded its commit. It
 drops that entry like any uncommitted one, and only the depots and mounts can then report the rollback. A restored
-majority is outside the promise of surviving a minority's faults.
+majority is outside the promise of surviving a minority's faults. The expected failure
+`test_restored_majority_does_not_overwrite_last_commit` shows it with a `mkdir`, and passed with 1 s before the kill.
+
+The two fixes above narrowed this case and did not close it. The survivor's disk is the same as if the others had never
+received the entry, and Raft must then drop it. Closing it needs a second log sync on every replica before each reply, which
+was not attempted.
 
 **Wrong guess:** that the merged history would show as the other one's attributes. Their commands name a session that
 the survivor lacks, so they had no effect, and the first test passed without a fix.

@@ -16,5 +16,8 @@ inline constexpr Operation<pb::Empty, pb::RollbackState> kAcceptRollback{
     {242, "accept_rollback", Kind::kCommand, kAdmin | kRootUser, 2}};
 inline constexpr Operation<pb::Empty, pb::RollbackState> kGetRollbackState{
     {243, "get_rollback_state", Kind::kQuery, kMeta | kMount | kAdmin}};
+/// Skips the inode IDs that a lost future of the shard may have issued ahead of the clock.
+inline constexpr Operation<pb::SkipInodeIdsRequest, pb::Empty> kSkipInodeIds{
+    {244, "skip_inode_ids", Kind::kIdempotentCommand, kInternal, 3}};
 
 }  // namespace exnode::op

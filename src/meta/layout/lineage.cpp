@@ -22,6 +22,8 @@ constexpr uint64_t kLongClockJump = uint64_t{1} << 40;
 constexpr uint64_t kMaxRandomJump = uint64_t{1} << 30;
 /// Covers the IDs that the lost metadata issued after the highest one of the reporting depot.
 constexpr uint64_t kRollbackIdMargin = uint64_t{1} << 32;
+/// The IDs of 268 million inodes. A skip is less than twice this.
+constexpr uint64_t kMinInodeIdSkip = uint64_t{1} << 34;
 
 uint64_t get_sequence(uint64_t id) { return id - make_id(get_shard(id), 0); }
 
@@ -107,15 +109,27 @@ Result<pb::Empty> record_rollback(CommandContext& context,
     epoch.set_term(lineage.epoch().term());
     // The next generation makes every position in the previous epoch obsolete.
     epoch.set_previous_last_index(UINT64_MAX);
+    // No witness knows of a skip in the last epoch of the lost metadata, or of the IDs after it.
+    const uint64_t skip_margin =
+        context.format_version >= op::kSkipInodeIds.format_version ? 3 * kMinInodeIdSkip : 0;
     append_epoch(context, lineage, epoch,
                  std::max({get_sequence(request.highest_id()), context.index,
                            get_inode_high_water_mark(context.store, context.shard)}) +
-                     kRollbackIdMargin);
+                     kRollbackIdMargin + skip_margin);
     request_namespace_repair(context);
   }
   lineage.set_is_rolled_back(true);
   lineage.set_reported_generation(std::max(lineage.reported_generation(), request.generation()));
   store_lineage(context.store, lineage);
+  return pb::Empty();
+}
+
+/// The random part separates two copies of one state that both skip.
+Result<pb::Empty> skip_inode_ids(CommandContext& context, const pb::SkipInodeIdsRequest& request) {
+  const uint64_t target =
+      std::max(context.index, get_inode_high_water_mark(context.store, context.shard)) +
+      kMinInodeIdSkip + request.nonce() % kMinInodeIdSkip;
+  raise_inode_high_water_mark(context, std::min(target, kMaxJumpTarget));
   return pb::Empty();
 }
 
@@ -163,6 +177,7 @@ void register_lineage(Registry& registry) {
   registry.add_command(op::kBeginEpoch, begin_epoch);
   registry.add_command(op::kRecordRollback, record_rollback);
   registry.add_command(op::kAcceptRollback, accept_rollback);
+  registry.add_command(op::kSkipInodeIds, skip_inode_ids);
   registry.add_query(op::kGetRollbackState, get_rollback_state);
 }
 

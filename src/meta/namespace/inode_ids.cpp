@@ -33,6 +33,10 @@ void store_number(Transaction& store, const Key& key, uint64_t number) {
   number == 0 ? store.erase(key) : store.store(key, record);
 }
 
+void raise_last_id(Transaction& store, InodeId id) {
+  store_number(store, make_last_id_key(), std::max(id, load_number(store, make_last_id_key())));
+}
+
 }  // namespace
 
 InodeId get_max_inode_id(ShardId shard, uint64_t index) {
@@ -46,6 +50,10 @@ InodeId get_max_inode_id(ShardId shard, uint64_t index) {
 uint64_t get_inode_high_water_mark(const Reader& store, ShardId shard) {
   const InodeId base = get_max_inode_id(shard, 0);
   return std::max(load_number(store, make_last_id_key()), base) - base;
+}
+
+void raise_inode_high_water_mark(CommandContext& context, uint64_t index) {
+  raise_last_id(context.store, get_max_inode_id(context.shard, index));
 }
 
 InodeId get_min_new_inode_id(const CommandContext& context) {
@@ -72,7 +80,7 @@ InodeId make_inode_id(const CommandContext& context) {
 
 void reserve_inode_id(CommandContext& context, InodeId id) {
   Transaction& store = context.store;
-  store_number(store, make_last_id_key(), std::max(id, load_number(store, make_last_id_key())));
+  raise_last_id(store, id);
   store_number(store, make_word_key(id), load_number(store, make_word_key(id)) | get_slot_mask(id));
 }
 

@@ -16,6 +16,7 @@ InodeId get_min_new_inode_id(const CommandContext& context);
 InodeId get_max_inode_id(ShardId shard, uint64_t index);
 /// Returns the least index at which an epoch may begin, given the inode IDs issued so far.
 uint64_t get_inode_high_water_mark(const Reader& store, ShardId shard);
+void raise_inode_high_water_mark(CommandContext& context, uint64_t index);
 
 void reserve_inode_id(CommandContext& context, InodeId id);
 /// Frees the slot of `id`, which reserve_inode_id has taken. The ID itself is never issued again.

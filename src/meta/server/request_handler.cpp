@@ -14,7 +14,11 @@ namespace exnode::meta {
 RequestHandler::RequestHandler(NodeId node_id, NodeContext& node, const ReplicaSet& replicas,
                                HeartbeatService& heartbeats, const raft::Host& host,
                                rpc::Server& server, RelayService& relay, WitnessTable& witnesses)
-    : node_id_(node_id), node_(node), replicas_(replicas), host_(host) {
+    : node_id_(node_id),
+      node_(node),
+      replicas_(replicas),
+      host_(host),
+      inode_id_guard_(replicas, witnesses) {
   const auto cluster = node_.maps->get_view();
   is_map_unconfirmed_ = cluster && !cluster->get_map().depots().empty();
   for (const auto& [id, handler] : node_.registry.handlers) {
@@ -115,9 +119,9 @@ void RequestHandler::execute_request(const rpc::Identity& peer, pb::MetaRequest 
   if (!handler) return responder.respond(make_reply(std::unexpected(handler.error())));
   const auto leader = replicas_.find_leader(request.shard());
   if (!leader) return responder.respond(make_reply(make_not_leader_error(request.shard())));
-  if (const Status status = check_registration(request); !status) {
-    return responder.respond(make_reply(std::unexpected(status.error())));
-  }
+  Status status = check_registration(request);
+  if (status) status = inode_id_guard_.check_request(request, *leader);
+  if (!status) return responder.respond(make_reply(std::unexpected(status.error())));
   const bool confirms_map =
       request.operation() == op::kRenewLeases.id && request.shard() == kRootShard;
   prometheus::Histogram* latency = latency_histograms_.at(request.operation());

@@ -3,6 +3,7 @@
 #include <prometheus/histogram.h>
 
 #include "meta/server/heartbeat_service.h"
+#include "meta/server/inode_id_guard.h"
 #include "meta/server/relay_service.h"
 #include "meta/server/witness_table.h"
 #include "proto/cluster.pb.h"
@@ -31,6 +32,7 @@ class RequestHandler {
   NodeContext& node_;
   const ReplicaSet& replicas_;
   const raft::Host& host_;
+  InodeIdGuard inode_id_guard_;
   absl::flat_hash_map<uint32_t, prometheus::Histogram*> latency_histograms_;  // By operation.
   /// The node started with depots in its map, and none has renewed with shard 0 here since. Such a
   /// renewal would reveal a rollback.

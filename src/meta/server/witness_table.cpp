@@ -65,4 +65,13 @@ std::optional<raft::EntryId> WitnessTable::find_witnessed_entry(ShardId shard) {
   return raft::EntryId{seen.term(), seen.index()};
 }
 
+bool WitnessTable::confirms_state(ShardId shard, const Snapshot& snapshot) {
+  std::unique_lock lock(mutex_);
+  if (depot_names_.empty() || !has_enough_reports()) return false;
+  const pb::LineagePosition seen = positions_[shard];
+  lock.unlock();
+  return descends_from(snapshot,
+                       make_lineage_position(load_lineage(snapshot), snapshot.get_index()), seen);
+}
+
 }  // namespace exnode::meta

@@ -20,6 +20,9 @@ class WitnessTable {
   uint64_t get_highest_map_version() const { return highest_map_version_; }
   /// A raft::WitnessLookup.
   std::optional<raft::EntryId> find_witnessed_entry(ShardId shard);
+  /// Returns whether the depots have reported, and `snapshot` of `shard` has passed through the
+  /// latest reported position.
+  bool confirms_state(ShardId shard, const Snapshot& snapshot);
 
  private:
   bool has_enough_reports() const;

@@ -14,7 +14,7 @@ constexpr JobId kMinJobIdJump = JobId{1} << 20;
 constexpr JobId kMaxRandomJobIdJump = JobId{1} << 23;
 /// Leaves half of the IDs however many rollbacks there are.
 constexpr JobId kMaxJobIdJumpTarget = JobId{1} << 30;
-/// One job ID for every 4 s, and 16,384 for each mark of a rollback.
+/// One job ID for every 4 s, and 212,992 for each mark of a rollback.
 constexpr int kIndexToJobIdShift = 18;
 
 /// From format version 3, accepting a rollback does not change the count.

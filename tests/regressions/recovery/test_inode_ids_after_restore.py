@@ -3,12 +3,9 @@
 import os
 import shutil
 
-import pytest
-
 from support import create_directory, make_depot_option, run_workers
 
 
-@pytest.mark.xfail(reason="QF2: over 1,000 creates a second outrun the clock", strict=False)
 def test_restore_repeats_no_inode_number(cluster):
     cluster.create("--no-throttle", "--meta-nodes=1", "--meta-shards=1", make_depot_option(ssd=3))
 

@@ -59,6 +59,33 @@ def reformat_cluster(cluster):
                            output_directory / "founding.map")
 
 
+def run_restored_majority(cluster, entry_count):
+    """The restored nodes log `entry_count` entries, and then meet meta2 on its own disk."""
+    cluster.stop_all()
+    restore_nodes(cluster, *MAJORITY_NAMES)
+    # The restored nodes elect a leader only if meta2 runs without its disk.
+    survivor_directory = cluster.get_data_directory("meta2")
+    survivor_directory.rename(survivor_directory.with_suffix(".backup"))
+    cluster.start_all()
+    for _ in range(entry_count):
+        os.setxattr(cluster.mounts[0], "user.padding", os.urandom(60 * KIB))
+    cluster.stop_all()
+    restore_nodes(cluster, "meta2")
+    start_processes(cluster, *MAJORITY_NAMES)
+    time.sleep(4)
+    start_processes(cluster, "meta2")
+    time.sleep(8)
+
+
+def recover_survivor(cluster):
+    cluster.stop_all()
+    for directory in map(cluster.get_data_directory, MAJORITY_NAMES):
+        shutil.rmtree(directory)
+        directory.mkdir(0o700)
+    recover_node(cluster, "meta2")
+    cluster.start_all(check=False)
+
+
 @pytest.mark.parametrize("entry_count, is_survivor_killed, repeats_term", [
     (LOG_ENTRY_COUNT, False, False), (100, True, False), (500, True, True)])
 def test_restored_majority_does_not_overwrite_survivor(cluster, entry_count, is_survivor_killed,
@@ -74,33 +101,33 @@ def test_restored_majority_does_not_overwrite_survivor(cluster, entry_count, is_
     time.sleep(1)
     if is_survivor_killed:
         cluster.kill_processes("meta2")
-    cluster.stop_all()
-    restore_nodes(cluster, *MAJORITY_NAMES)
-    # The restored nodes elect a leader only if meta2 runs without its disk.
-    survivor_directory = cluster.get_data_directory("meta2")
-    survivor_directory.rename(survivor_directory.with_suffix(".backup"))
-    cluster.start_all()
-    for _ in range(entry_count):
-        os.setxattr(cluster.mounts[0], "user.padding", os.urandom(60 * KIB))
-    cluster.stop_all()
-    restore_nodes(cluster, "meta2")
-    start_processes(cluster, *MAJORITY_NAMES)
-    time.sleep(4)
-    start_processes(cluster, "meta2")
-    time.sleep(8)
+    run_restored_majority(cluster, entry_count)
     if entry_count < LOG_ENTRY_COUNT:
         assert wait_until(lambda: "lacks entries that are committed" in cluster.read_logs("meta*"),
                           20), "the nodes have merged two histories whose logs overlap"
 
-    cluster.stop_all()
-    for directory in map(cluster.get_data_directory, MAJORITY_NAMES):
-        shutil.rmtree(directory)
-        directory.mkdir(0o700)
-    recover_node(cluster, "meta2")
-    cluster.start_all(check=False)
+    recover_survivor(cluster)
     result = read_file(cluster)
     assert result.stdout == "new", (
         f"after the recovery of meta2, a read gave {result.stdout!r}, {format_result(result)}")
+
+
+@pytest.mark.xfail(reason="K5: the survivor has not recorded the commit", strict=False)
+def test_restored_majority_does_not_overwrite_last_commit(cluster):
+    """The copy lacks only one mkdir, and all processes are killed as soon as that returns."""
+    cluster.create(*CLUSTER_OPTIONS, lease_seconds=120)
+    (cluster.mounts[0] / "file").touch()
+    time.sleep(2)
+    pids = {name: process["pid"] for name, process in cluster.list_processes().items()}
+    for name in MAJORITY_NAMES:
+        directory = cluster.get_data_directory(name)
+        run_command("cp", "-a", directory, directory.with_suffix(".backup"))
+    (cluster.mounts[0] / "directory").mkdir()
+    for name in ("meta2", *MAJORITY_NAMES, *CLIENT_NAMES):
+        os.kill(pids[name], signal.SIGKILL)
+    run_restored_majority(cluster, 100)
+    recover_survivor(cluster)
+    assert sorted(os.listdir(cluster.mounts[0])) == ["directory", "file"]
 
 
 @pytest.mark.parametrize("contact", ["none", "clients"])
