@@ -6,6 +6,7 @@
 
 #include "client/meta/entry_intents.h"
 #include "client/meta/observed_state.h"
+#include "client/meta/session_error.h"
 #include "client/operations/namespace.h"
 #include "client/operations/quota.h"
 #include "common/random.h"
@@ -24,16 +25,6 @@ Status check_name(std::string_view name) {
 
 bool is_stale(const Error& error) {
   return error.code == ErrorCode::kPosix && error.posix_errno == ESTALE;
-}
-
-/// A command may have been applied before its session ended, and after ESTALE the kernel would
-/// repeat the system call.
-template <typename T>
-Result<T> convert_session_error(Result<T> outcome) {
-  if (!outcome && outcome.error().code == ErrorCode::kSessionExpired) {
-    outcome.error().code = ErrorCode::kIo;
-  }
-  return outcome;
 }
 
 /// An older metadata node's lease does not cover a directory's times.
