@@ -39,3 +39,7 @@ every 262,144 files with several links.
 **Given up:** A rename from before format version 3 carries no ID. Comparing it with the inode's recorded name, as the
 second version did, works only for a file with one link whose name is on the inode's shard (RM3). Otherwise the
 released programs have stored the same records as for a half-lost `link` or `unlink`. An expected failure shows this.
+
+Both choices were tried for such files: keeping both names, in the first version, and keeping the recorded one, in the second,
+which removed a real link (V1). No repair runs while a metadata node has an older program, as that node would stop at the
+repair's log entries. Nothing was attempted for that period; the repair follows the upgrade (H5).

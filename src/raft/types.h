@@ -9,6 +9,7 @@
 
 #include "common/error.h"
 #include "common/ids.h"
+#include "common/recovery_rank.h"
 
 namespace exnode::raft {
 
@@ -26,6 +27,13 @@ struct EntryId {
 /// Returns the latest committed entry of a group that its clients have reported, with term 0 if
 /// they know only its index. Returns nothing while too few of them have reported.
 using WitnessLookup = std::function<std::optional<EntryId>(GroupId)>;
+
+/// Returns whether a log that ends with `last_entry` can be elected while a voter is absent.
+inline bool reaches_witnessed_entry(EntryId last_entry, EntryId witnessed) {
+  // A forced recovery gives up the entries that its replica lacks.
+  return get_recovery_rank(last_entry.term) > get_recovery_rank(witnessed.term) ||
+         (last_entry.term >= witnessed.term && last_entry.index >= witnessed.index);
+}
 
 /// Maps each metadata node to its "HOST:PORT".
 using AddressBook = std::map<NodeId, std::string>;

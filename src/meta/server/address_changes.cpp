@@ -86,11 +86,25 @@ Status record_address_change(const MetaConfig& config, const std::string& node_n
   AddressChanges changes(config);
   TRY(changes.load_file());
   for (const pb::MetaNodeInfo& other : map->meta_nodes()) {
-    if (other.id() != node->id() &&
-        (other.address() == address || changes.get_address(other) == address)) {
+    if (other.id() != node->id() && changes.get_address(other) == address) {
       return make_error(ErrorCode::kConflict, "address {} belongs to node '{}'", address,
                         other.name());
     }
+  }
+  // The map takes one move at a time, and each only once the address's previous node has moved.
+  const auto find_previous_node = [&](const std::string& target) {
+    return std::ranges::find(map->meta_nodes(), target, &pb::MetaNodeInfo::address);
+  };
+  auto previous = find_previous_node(address);
+  for (int count = 0; count < map->meta_nodes_size() && previous != map->meta_nodes().end();
+       ++count) {
+    if (previous == node && address != node->address()) {
+      return make_error(ErrorCode::kConflict,
+                        "moving node '{}' to {} would exchange addresses; move it to an unused "
+                        "address and start the nodes first",
+                        node_name, address);
+    }
+    previous = find_previous_node(changes.get_address(*previous));
   }
   return changes.add_change(*node, address);
 }

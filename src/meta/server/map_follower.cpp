@@ -88,7 +88,8 @@ Status MapFollower::commit_address_changes(const pb::ClusterMap& map) {
   if (!replicas_.find_leader(kRootShard)) return {};
   for (const pb::MetaNodeInfo& node : map.meta_nodes()) {
     const std::string address = address_changes_.get_address(node);
-    if (address == node.address()) continue;
+    // It has not moved, or another node must leave that address first.
+    if (std::ranges::count(map.meta_nodes(), address, &pb::MetaNodeInfo::address) != 0) continue;
     pb::MetaNodeInfo request;
     request.set_id(node.id());
     request.set_address(address);
@@ -256,10 +257,25 @@ Status MapFollower::check_replica_is_obsolete(const pb::ClusterMap& map, const p
       return make_error(ErrorCode::kConflict, "its leader {} has not reached index {}", node.name(),
                         own_status.commit_index);
     }
+    TRY(check_map_is_confirmed(map));
     TRY(check_not_rolled_back(kRootShard));
     return check_not_rolled_back(shard.id());
   }
   return make_error(ErrorCode::kUnavailable, "none of those nodes leads it");
+}
+
+Status MapFollower::check_map_is_confirmed(const pb::ClusterMap& map) const {
+  for (const pb::MetaNodeInfo& node : map.meta_nodes()) {
+    if (!is_assigned(map.shards(kRootShard), node.id()) || node.is_down()) continue;
+    const auto status = fetch_status(node);
+    const auto is_root_leader = [](const pb::NodeStatus::Replica& replica) {
+      return replica.shard() == kRootShard && replica.is_leader();
+    };
+    if (status && !status->is_map_unconfirmed() &&
+        std::ranges::any_of(status->replicas(), is_root_leader))
+      return {};
+  }
+  return make_error(ErrorCode::kUnavailable, "no depot has renewed with the leader of shard 0");
 }
 
 Status MapFollower::check_not_rolled_back(ShardId shard) const {
@@ -271,10 +287,13 @@ Status MapFollower::check_not_rolled_back(ShardId shard) const {
   return make_error(ErrorCode::kConflict, "the metadata of shard {} was rolled back", shard);
 }
 
+Result<pb::NodeStatus> MapFollower::fetch_status(const pb::MetaNodeInfo& node) const {
+  return client::fetch_node_status(*node_.runtime, credentials_, node.address(), kPeerTimeout);
+}
+
 Result<pb::NodeStatus::Replica> MapFollower::fetch_replica(const pb::MetaNodeInfo& node,
                                                            ShardId shard) const {
-  const pb::NodeStatus status =
-      TRY(client::fetch_node_status(*node_.runtime, credentials_, node.address(), kPeerTimeout));
+  const pb::NodeStatus status = TRY(fetch_status(node));
   const auto replica = std::ranges::find(status.replicas(), shard, &pb::NodeStatus::Replica::shard);
   return replica == status.replicas().end() ? pb::NodeStatus::Replica() : *replica;
 }

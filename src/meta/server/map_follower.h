@@ -36,7 +36,10 @@ class MapFollower {
   /// Fails unless the group of `shard` has removed this node and holds all that it has committed.
   Status check_replica_is_obsolete(const pb::ClusterMap& map, const pb::ShardInfo& shard,
                                    const raft::GroupStatus& own_status);
+  /// Fails while a depot's first renewal could still reveal a rollback of `map`.
+  Status check_map_is_confirmed(const pb::ClusterMap& map) const;
   Status check_not_rolled_back(ShardId shard) const;
+  Result<pb::NodeStatus> fetch_status(const pb::MetaNodeInfo& node) const;
   /// Returns an empty message if `node` has no replica of `shard`.
   Result<pb::NodeStatus::Replica> fetch_replica(const pb::MetaNodeInfo& node, ShardId shard) const;
   /// Returns whether `shard` has files already, because only the lost part of the map's history

@@ -85,6 +85,14 @@ Status check_peer_replica(const RecoverySurvey& survey, const Replica& own, Node
   return {};
 }
 
+/// Returns whether `voter` refuses its vote to all `candidates` while another voter is absent.
+bool refuses_all_candidates(const Replica& voter, const std::vector<Replica>& candidates) {
+  return std::ranges::none_of(candidates, [&](const Replica& candidate) {
+    return raft::reaches_witnessed_entry({candidate.last_term(), candidate.last_index()},
+                                         {voter.witnessed_term(), voter.witnessed_index()});
+  });
+}
+
 }  // namespace
 
 Replica describe_replica(NodeId node, ShardId shard, const raft::GroupStatus& status) {
@@ -149,6 +157,7 @@ Status check_recovery(const RecoverySurvey& survey, ShardId shard) {
   std::set<NodeId> living_voters;
   if (own.is_voter()) living_voters.insert(survey.node);
   const std::set<NodeId> restored_nodes = find_restored_majority(survey, shard, voters);
+  std::vector<Replica> candidates{own};
   Status result;
   for (const auto& [id, peer] : survey.peers) {
     const auto replica = std::ranges::find(peer.replicas(), shard, &Replica::shard);
@@ -158,9 +167,17 @@ Status check_recovery(const RecoverySurvey& survey, ShardId shard) {
     if (replica->is_voter() && voters.contains(id) &&
         raft::get_recovery_rank(replica->term()) == raft::get_recovery_rank(own.term())) {
       living_voters.insert(id);
+      candidates.push_back(*replica);
     }
   }
-  if (2 * living_voters.size() <= voters.size()) return result;
+  size_t vote_count = living_voters.size();
+  const auto is_absent = [&](NodeId id) { return id != survey.node && !survey.peers.contains(id); };
+  if (std::ranges::any_of(voters, is_absent)) {
+    vote_count -= std::ranges::count_if(candidates, [&](const Replica& voter) {
+      return refuses_all_candidates(voter, candidates);
+    });
+  }
+  if (2 * vote_count <= voters.size()) return result;
   return make_error(ErrorCode::kConflict,
                     "shard {} has not lost its majority: {} of its {} voters have their replicas "
                     "({}), and elect a leader once they all run",

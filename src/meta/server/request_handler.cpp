@@ -18,6 +18,7 @@ RequestHandler::RequestHandler(NodeId node_id, NodeContext& node, const ReplicaS
       node_(node),
       replicas_(replicas),
       host_(host),
+      witnesses_(witnesses),
       inode_id_guard_(replicas, witnesses) {
   const auto cluster = node_.maps->get_view();
   is_map_unconfirmed_ = cluster && !cluster->get_map().depots().empty();
@@ -154,6 +155,7 @@ pb::NodeStatus RequestHandler::get_node_status() const {
   pb::NodeStatus status;
   status.set_node(node_id_);
   status.set_map_version(node_.maps->get_version());
+  status.set_is_map_unconfirmed(is_map_unconfirmed_);
   for (const ShardId shard : host_.list_groups()) {
     const auto group = host_.find_group(shard);
     if (!group) continue;
@@ -163,6 +165,10 @@ pb::NodeStatus RequestHandler::get_node_status() const {
     replica.set_is_superseded(replicas_.is_fenced(shard, group_status));
     replica.set_has_inodes(replicas_.has_inodes(shard));
     replica.set_is_leader(group_status.role == raft::Role::kLeader && replicas_.find_leader(shard));
+    const raft::EntryId witnessed =
+        witnesses_.find_witnessed_entry(shard).value_or(raft::EntryId());
+    replica.set_witnessed_term(witnessed.term);
+    replica.set_witnessed_index(witnessed.index);
   }
   return status;
 }

@@ -32,6 +32,7 @@ class RequestHandler {
   NodeContext& node_;
   const ReplicaSet& replicas_;
   const raft::Host& host_;
+  WitnessTable& witnesses_;
   InodeIdGuard inode_id_guard_;
   absl::flat_hash_map<uint32_t, prometheus::Histogram*> latency_histograms_;  // By operation.
   /// The node started with depots in its map, and none has renewed with shard 0 here since. Such a

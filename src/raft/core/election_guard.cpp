@@ -32,11 +32,7 @@ Status ElectionGuard::check_witnesses(GroupId group, EntryId last_entry) const {
   const std::optional<EntryId> witnessed = find_witnessed_entry_(group);
   if (!witnessed)
     return make_error(ErrorCode::kUnavailable, "the depots have not reported what they have seen");
-  // A forced recovery gives up the entries that its replica lacks.
-  if (get_recovery_rank(last_entry.term) > get_recovery_rank(witnessed->term) ||
-      (last_entry.term >= witnessed->term && last_entry.index >= witnessed->index)) {
-    return {};
-  }
+  if (reaches_witnessed_entry(last_entry, *witnessed)) return {};
   return make_error(
       ErrorCode::kConflict,
       "a client has seen index {} of term {}, but the candidate's log ends at index {} of term {}",

@@ -131,3 +131,17 @@ def test_shard_that_returns_after_acceptance_is_repaired(cluster):
     assert wait_until(link.is_symlink, 60), cluster.query_json("fsck")["problems"]
     path.unlink()
     assert link.lstat().st_nlink == 1
+
+
+def test_recovered_map_deletes_no_replica_before_a_depot_renews(cluster):
+    """Replicas move back to the nodes of the old map, whose rollback no depot has reported yet."""
+    add_shard_without_survivor(cluster)
+    cluster.stop_all()
+    deletion_count = cluster.read_logs("meta*").count("deleting the replica")
+    cluster.run_exnode("meta", "recover", cluster.get_config_path("meta0"), "--shards", 0,
+                       "--accept-data-loss")
+    for name in ("meta0", "meta1", "meta2", *ADDED_NAMES):
+        cluster.start_process(name)
+    is_kept = wait_until(lambda: "no depot has renewed" in cluster.read_logs("meta*"), 30)
+    assert cluster.read_logs("meta*").count("deleting the replica") == deletion_count
+    assert is_kept

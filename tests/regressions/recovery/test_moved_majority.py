@@ -15,8 +15,8 @@ def find_free_address(host):
         return f"{host}:{listener.getsockname()[1]}"
 
 
-@pytest.mark.parametrize("moved_count", [2, 3])
-def test_moved_nodes_rejoin_after_meta_move(cluster, moved_count):
+@pytest.mark.parametrize("moved_count, reuses_addresses", [(2, False), (3, False), (3, True)])
+def test_moved_nodes_rejoin_after_meta_move(cluster, moved_count, reuses_addresses):
     """`meta move`, which the log of a moved node recommends, brings the service back."""
     cluster.create("--no-throttle", "--migrators", 0, make_depot_option(ssd=3))
     path = cluster.mounts[0] / "file"
@@ -29,11 +29,14 @@ def test_moved_nodes_rejoin_after_meta_move(cluster, moved_count):
         cluster.stop_all()
     config_paths = [cluster.directory / "cluster.json", *map(cluster.get_config_path, processes)]
     addresses = {processes[name]["address"] for name in META_NAMES}
+    vacated_address = None
     for moved_name in META_NAMES[-moved_count:]:
         address = old_address = processes[moved_name]["address"]
         while address in addresses:
             address = find_free_address(old_address.split(":")[0])
         addresses.add(address)
+        if reuses_addresses:
+            address, vacated_address = vacated_address or address, old_address
         for config_path in config_paths:
             config_path.write_text(config_path.read_text().replace(old_address, address))
         for name in META_NAMES:
@@ -64,3 +67,14 @@ def test_meta_move_refuses_invalid_input(cluster):
                                     address, check=False)
         assert result.returncode != 0 and expected_text in result.stderr, format_result(result)
         assert not (cluster.get_data_directory(node_name) / "address_changes").exists()
+
+
+def test_meta_move_refuses_exchange_through_unused_address(cluster):
+    cluster.create("--no-throttle", "--migrators", 0, make_depot_option(ssd=3))
+    addresses = [cluster.list_processes()[name]["address"] for name in META_NAMES]
+    cluster.stop_processes("meta0")
+    command = ("meta", "move", cluster.get_config_path("meta0"))
+    cluster.run_exnode(*command, "meta1", find_free_address(addresses[0].split(":")[0]))
+    cluster.run_exnode(*command, "meta2", addresses[1])
+    result = cluster.run_exnode(*command, "meta1", addresses[2], check=False)
+    assert result.returncode == 1 and "exchange" in result.stderr, format_result(result)

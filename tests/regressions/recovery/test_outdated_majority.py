@@ -130,6 +130,25 @@ def test_restored_majority_does_not_overwrite_last_commit(cluster):
     assert sorted(os.listdir(cluster.mounts[0])) == ["directory", "file"]
 
 
+def test_restored_majority_is_recoverable_without_third_node(cluster):
+    """The depots keep the restored nodes from voting, so `meta recover` must accept one of them."""
+    cluster.create(*CLUSTER_OPTIONS)
+    (cluster.mounts[0] / "file").write_text("old")
+    back_up_nodes(cluster, *MAJORITY_NAMES)
+    cluster.start_all()
+    (cluster.mounts[0] / "lost").write_text("new")
+    cluster.stop_all()
+    restore_nodes(cluster, *MAJORITY_NAMES)
+    start_processes(cluster, *MAJORITY_NAMES, *CLIENT_NAMES[:3])
+    check_precondition(wait_until(lambda: "a client has seen" in cluster.read_logs("meta1"), 60),
+                       "meta1 has not refused its vote")
+    cluster.stop_processes("meta0")
+    recover_node(cluster, "meta0")
+    for name in ("meta0", "mount0"):
+        cluster.start_process(name)
+    assert read_file(cluster).stdout == "old"
+
+
 @pytest.mark.parametrize("contact", ["none", "clients"])
 def test_old_majority_does_not_serve_after_recovery(cluster, contact):
     """After a restart of all daemons, nodes that a recovery left out serve no old content.
