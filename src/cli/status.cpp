@@ -109,8 +109,18 @@ void check_segments(ClusterStatus& status) {
   }
   if (total.is_health_unknown()) {
     status.problems.push_back(
-        {"a new shard leader is still counting its segments", "Repeat this command."});
+        {"a shard leader is still counting its segments", "Repeat this command."});
   }
+}
+
+/// diagnose_depots omits replaced and draining depots, so only the counts show their outage.
+bool has_uncounted_outage(const pb::WorkStatus& work, const pb::ClusterMap& map) {
+  if (!work.has_counted_outages()) return false;  // An older shard lacks the field.
+  return std::ranges::any_of(map.depots(), [&](const pb::DepotInfo& depot) {
+    return (depot.state() == pb::DEPOT_STATE_REPLACED ||
+            (depot.is_draining() && depot.state() != pb::DEPOT_STATE_UP)) &&
+           std::ranges::count(work.counted_outages().ids(), depot.id()) == 0;
+  });
 }
 
 void check_shards(mount::ControlClient& client, ClusterStatus& status) {
@@ -145,7 +155,8 @@ void check_shards(mount::ControlClient& client, ClusterStatus& status) {
     total.set_unavailable_segments(total.unavailable_segments() + work->unavailable_segments());
     total.set_draining_segments(total.draining_segments() + work->draining_segments());
     total.set_misplaced_segments(total.misplaced_segments() + work->misplaced_segments());
-    if (work->is_health_unknown()) total.set_is_health_unknown(true);
+    if (work->is_health_unknown() || has_uncounted_outage(*work, status.cluster->get_map()))
+      total.set_is_health_unknown(true);
     status.migrators.insert(work->migrators().begin(), work->migrators().end());
     if (!work->delay_reason().empty()) delay_reasons.insert(escape_text(work->delay_reason()));
     bottlenecks.add_wait(work->bottleneck());

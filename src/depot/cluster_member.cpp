@@ -87,6 +87,11 @@ ClusterMember::~ClusterMember() {
   service_.get_expected_fragments().stop_fetching();
 }
 
+void ClusterMember::wait_for_registration(Duration timeout) const {
+  const TimePoint deadline = Clock::now() + timeout;
+  while (!is_registered_ && Clock::now() < deadline) std::this_thread::sleep_for(5ms);
+}
+
 void ClusterMember::run(const std::stop_token& stop_token) {
   const auto take_step = [&]() -> Status {
     if (!meta_) TRY(connect());

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <atomic>
 #include <thread>
 
 #include "client/meta/meta_client.h"
@@ -19,6 +20,8 @@ class ClusterMember {
   ClusterMember(DepotConfig config, rpc::Credentials credentials, DiskIdentity identity,
                 DiskStore& store, DataService& service);
   ~ClusterMember();
+
+  void wait_for_registration(Duration timeout) const;
 
  private:
   void run(const std::stop_token& stop_token);
@@ -52,7 +55,7 @@ class ClusterMember {
   std::unique_ptr<client::MetaClient> meta_;
   std::shared_ptr<const ClusterView> published_cluster_;
   TimePoint connection_time_;
-  bool is_registered_ = false;
+  std::atomic<bool> is_registered_ = false;
   bool needs_check_ = false;  ///< The registration had DepotHealth.is_unchecked.
   bool has_seen_other_instance_ = false;
   std::string last_error_;

@@ -8,6 +8,9 @@
 namespace exnode::depot {
 namespace {
 
+/// Exceeds the silence after which a stopped depot counts as down.
+constexpr Duration kRegistrationTimeout = 3s;
+
 class Depot final : public Daemon {
  public:
   ~Depot() override {
@@ -34,6 +37,8 @@ class Depot final : public Daemon {
     service_.emplace(config, *store_, credentials);
     TRY(service_->listen(config.listen_address));
     member_.emplace(config, credentials, identity, *store_, *service_);
+    // Until then, the cluster map can list the disk that this one replaces as up.
+    if (identity.depot_id == 0) member_->wait_for_registration(kRegistrationTimeout);
     return {};
   }
 

@@ -44,7 +44,9 @@ bool RepairPlanner::continue_round() {
     round_ = Round{.start_time = context_.get_time()};
     candidates_.clear();
     next_round_time_ = context_.get_time() + kIdleRoundInterval;
+    auto& outages = *round_->counts.mutable_counted_outages();
     for (const pb::DepotInfo& depot : cluster_->get_map().depots()) {
+      if (depot.state() != pb::DEPOT_STATE_UP) outages.add_ids(depot.id());
       if (abnormal_depots_.contains(depot.id()) || audit_.is_suspect(depot.id())) {
         round_->depots.push_back(depot.id());
         round_->all_depots.insert(depot.id());
