@@ -127,6 +127,11 @@ std::optional<std::string> read_buffers(pid_t thread, std::span<const iovec> buf
   return bytes;
 }
 
+std::optional<std::string> read_memory(pid_t thread, uint64_t address, size_t length) {
+  const iovec buffer{reinterpret_cast<void*>(address), length};  // NOLINT(*-no-int-to-ptr)
+  return read_buffers(thread, {&buffer, 1});
+}
+
 std::vector<iocb> list_aio_requests(pid_t thread, const SystemCall& call) {
   const uint64_t count = call.arguments[1];
   if (call.is_kernel_worker || call.number != SYS_io_submit || count == 0 || count > IOV_MAX)

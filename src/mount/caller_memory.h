@@ -20,6 +20,7 @@ std::optional<uint64_t> find_start_offset(pid_t thread, const SystemCall& call, 
 uint64_t get_total_length(std::span<const iovec> buffers);
 /// Returns nullopt unless all of `buffers` is readable.
 std::optional<std::string> read_buffers(pid_t thread, std::span<const iovec> buffers);
+std::optional<std::string> read_memory(pid_t thread, uint64_t address, size_t length);
 
 /// Returns the requests of `call` if it is an io_submit of at most IOV_MAX.
 std::vector<iocb> list_aio_requests(pid_t thread, const SystemCall& call);

@@ -62,6 +62,7 @@ class ListingWriter {
         request_.mount.directory_nodes.find_directory({request_.node, name});
     if (known_directory != 0 && known_directory != cached_entry->inode) return;
     if (const auto cached = cache.find_inode(cached_entry->inode)) {
+      request_.mount.recent_lookups.add_name(key, cached_entry->inode);
       entry = make_entry(request_, key, *cached->record);
     }
   }

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <thread>
+#include <utility>
 
 #include "mount/system_call.h"
 
@@ -58,15 +59,26 @@ DirectoryNodes::Choice DirectoryMoves::acquire_node(InodeId directory, const Nod
   }
   const auto choice = nodes_.acquire_node(
       directory, entry, is_repeatable ? Lookup::kRepeatable : Lookup::kFinal, thread);
-  if (!choice.is_moving) return choice;
-  lock.lock();
+  if (choice.is_moving) record_move(thread, choice.node, entry);
+  return choice;
+}
+
+void DirectoryMoves::record_move(pid_t thread, NodeId node, const NodeEntry& entry) {
+  std::unique_lock lock(mutex_);
   if (moves_.get_generation_size() >= kMoveGenerationSize) moves_.start_generation();
-  moves_.find_or_insert(thread) = {choice.node, entry, Clock::now()};
+  moves_.find_or_insert(thread) = {node, entry, Clock::now()};
   last_move_time_ = Clock::now();
   lock.unlock();
   // The repeated walk of a relative name asks only for the attributes of its parent.
   pages_.invalidate_attributes(nodes_.get_inode(entry.parent));
-  return choice;
+}
+
+bool DirectoryMoves::take_refusal(pid_t thread, const NodeEntry& entry) {
+  if (Clock::now() >= last_move_time_.load() + kMaxRepeatDuration) return false;
+  const std::lock_guard lock(mutex_);
+  Move* move = moves_.find(thread);
+  return move != nullptr && move->node == 0 && move->entry == entry &&
+         !std::exchange(move->is_finished, true);
 }
 
 void DirectoryMoves::finish_move(pid_t thread, const NodeEntry& entry,

@@ -27,18 +27,24 @@ class DirectoryMoves {
   /// Must precede a reply that names `inode`, or nothing if that is 0, as `entry`. Moves the dentry
   /// of a directory that has left `entry`, as the reply would detach the mounts below it.
   void follow_departure(const NodeEntry& entry, InodeId inode, const std::stop_token& stop_token);
+  /// Records that the lookup of `entry` by `thread` gets ESTALE, which uses up the repetition.
+  void record_refusal(pid_t thread, const NodeEntry& entry) { record_move(thread, 0, entry); }
+  /// Returns true, once, if a lookup of `entry` directly follows that refusal. The refused one was
+  /// then a revalidation, whose error the kernel discards.
+  bool take_refusal(pid_t thread, const NodeEntry& entry);
   /// While this is true, attribute timeouts could let a repeated walk pass without a request.
   bool has_recent_move() const;
 
  private:
   /// The last one that a thread started, unless its lookup is known to have succeeded.
   struct Move {
-    NodeId node = 0;
+    NodeId node = 0;  ///< 0 for a refusal.
     NodeEntry entry;
     TimePoint start_time;
     bool is_finished = false;
   };
 
+  void record_move(pid_t thread, NodeId node, const NodeEntry& entry);
   void probe_move(InodeId directory, const std::stop_token& stop_token);
 
   DirectoryNodes& nodes_;

@@ -5,6 +5,7 @@
 
 #include "mount/attributes.h"
 #include "mount/entry_commands.h"
+#include "mount/rename_targets.h"
 #include "mount/root_squash.h"
 
 namespace exnode::mount {
@@ -52,6 +53,9 @@ Status handle_lookup(Request& request, fuse_ino_t directory, const char* name) {
   TRY(check_squashed_access(request, directory, X_OK));
   mount.directory_moves.finish_move(request.caller.pid, {request.node, name},
                                     request.get_stop_token());
+  if (mount.directory_moves.take_refusal(request.caller.pid, {request.node, name}))
+    return make_posix_error(ESTALE);
+  const TimePoint start_time = Clock::now();
   auto record = TRY(mount.names.look_up(entry, request.get_stop_token()));
   // The cache names a removed file until the reply to this mount's own removal, which can wait for
   // other mounts. Opening that file would fail.
@@ -60,6 +64,13 @@ Status handle_lookup(Request& request, fuse_ino_t directory, const char* name) {
     record = TRY(mount.names.look_up(entry, request.get_stop_token()));
   }
   if (!request.is_internal()) {
+    if (const auto substitute =
+            record ? TRY(find_substitute_target(request, entry, *record, start_time))
+                   : std::nullopt) {
+      fuse_reply_entry(request.prepare_reply(), &*substitute);
+      return {};
+    }
+    mount.recent_lookups.add_lookup(request.caller.pid, entry, record ? record->id() : 0);
     mount.directory_moves.follow_departure({request.node, name}, record ? record->id() : 0,
                                            request.get_stop_token());
   }
@@ -124,6 +135,7 @@ Status handle_link(Request& request, fuse_ino_t inode, NodeId parent, const char
   link.set_name(name);
   link.set_inode(inode);
   const pb::Inode record = TRY(send_link(request, std::move(link)));
+  request.mount.recent_lookups.add_name(entry, inode);
   request.mount.invalidator.update_other_nodes(parent, name);
   const ForcedReplyScope forced_reply(request, inode);
   fuse_entry_param reply = make_entry(request, entry, record);
@@ -154,6 +166,7 @@ Status handle_remove(Request& request, fuse_ino_t directory, const char* name) {
   const TimePoint start_time = Clock::now();
   const auto reply = TRY(send_removal(request, std::move(remove)));
   if (kIsDirectory) request.mount.directory_nodes.record_removal({request.node, name}, start_time);
+  request.mount.recent_lookups.remove_name({directory, name}, reply.inode().id());
   request.mount.removed_inodes.add_records(reply);
   request.mount.inode_count.invalidate_count();
   request.mount.invalidator.update_other_nodes(request.node, name);
@@ -193,6 +206,8 @@ Status handle_rename(Request& request, fuse_ino_t source_directory, const char* 
   const TimePoint start_time = Clock::now();
   const auto reply = TRY(send_rename(request, std::move(rename)));
   cross_shard_rename.reset();
+  mount.recent_lookups.remove_name(source, reply.inode().id());
+  mount.recent_lookups.add_name(target, reply.inode().id());
   if (flags == 0) mount.directory_nodes.record_removal({target_node, target_name}, start_time);
   mount.removed_inodes.add_records(reply);
   mount.inode_count.invalidate_count();
@@ -225,6 +240,7 @@ Result<pb::Inode> create_inode(Request& request, const LeaseKey& entry, pb::Crea
   details.set_uid(request.caller.uid);
   details.set_gid(request.caller.gid);
   pb::Inode record = TRY(send_creation(request, std::move(details)));
+  request.mount.recent_lookups.add_name(entry, record.id());
   request.mount.inode_count.invalidate_count();
   request.mount.invalidator.update_other_nodes(request.node, entry.name);
   return record;

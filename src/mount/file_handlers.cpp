@@ -112,8 +112,16 @@ Result<pb::Inode> create_or_open_file(Request& request, const LeaseKey& entry, m
                                       fuse_file_info& info) {
   pb::CreateRequest details;
   details.set_mode(mode);
+  auto creation = request.mount.open_inodes.start_creation(get_shard(entry.inode));
   auto created = create_inode(request, entry, details);
-  if (created) return open_handle(request, created->id(), info);
+  if (created) {
+    auto opened = open_handle(request, created->id(), info);
+    if (opened || get_errno(opened.error()) != ESTALE) return opened;
+    // After ESTALE, the call would be repeated, and create or truncate another file.
+    return make_error(ErrorCode::kIo, "cannot open the created inode {}: {}", created->id(),
+                      opened.error());
+  }
+  creation.reset();
   if (created.error().posix_errno != EEXIST || (info.flags & O_EXCL)) return created;
   const auto existing = TRY(request.mount.names.look_up(entry, request.get_stop_token()));
   if (!existing) return make_posix_error(ESTALE);

@@ -17,6 +17,7 @@
 #include "mount/inode_count_cache.h"
 #include "mount/kernel_features.h"
 #include "mount/mapped_write_filter.h"
+#include "mount/recent_lookups.h"
 #include "mount/removed_inodes.h"
 #include "mount/superblock_pin.h"
 #include "mount/truncation_filter.h"
@@ -49,6 +50,7 @@ struct MountState {
   client::LockClient locks;
   MappedWriteFilter mapped_writes;
   RemovedInodes removed_inodes;
+  RecentLookups recent_lookups;
   InodeCountCache inode_count;
   TruncationFilter truncations;
   KernelTimeouts timeouts;

@@ -3,10 +3,10 @@
 #include <fcntl.h>
 #include <sys/syscall.h>
 
-#include <climits>
 #include <cstring>
 
 #include "mount/caller_memory.h"
+#include "mount/caller_paths.h"
 #include "mount/root_squash.h"
 
 namespace exnode::mount {
@@ -81,40 +81,13 @@ constexpr std::array kPathCalls = std::to_array<PathCall>({
 constexpr std::array kSearchingCalls{SYS_chdir, SYS_fchdir, SYS_chroot};
 constexpr std::array kSocketCalls{SYS_connect, SYS_sendto, SYS_sendmsg, SYS_sendmmsg};
 
-std::optional<std::string> read_memory(pid_t thread, uint64_t address, size_t length) {
-  const iovec buffer{reinterpret_cast<void*>(address), length};  // NOLINT(*-no-int-to-ptr)
-  return read_buffers(thread, {&buffer, 1});
-}
-
-std::optional<std::string> read_path(pid_t thread, uint64_t address) {
-  std::string path;
-  while (path.size() < PATH_MAX) {
-    const uint64_t position = address + path.size();
-    const auto part = read_memory(thread, position, get_page_size() - position % get_page_size());
-    if (!part) break;
-    path += *part;
-    if (const size_t end = path.find('\0'); end != std::string::npos) return path.substr(0, end);
-  }
-  return std::nullopt;
-}
-
 /// Returns whether the path of `call` ends at `directory`, or nullopt if that is unknown.
 std::optional<bool> is_call_target(Request& request, const SystemCall& call,
                                    const PathCall& path_call, InodeId directory) {
-  const pid_t thread = request.caller.pid;
-  const size_t path_index = path_call.path_index;
-  const auto path = read_path(thread, call.arguments[path_index]);
-  // For this process, such a path would name its own descriptors and directories.
-  if (!path || path->starts_with("/proc/") || path->starts_with("/dev/fd/")) return std::nullopt;
-  const int descriptor =
-      path_call.follows_descriptor ? static_cast<int>(call.arguments[path_index - 1]) : AT_FDCWD;
-  const std::string start = path->starts_with('/')   ? "root"
-                            : descriptor == AT_FDCWD ? "cwd"
-                                                     : fmt::format("fd/{}", descriptor);
-  const std::string own_path = fmt::format("/proc/{}/{}/{}/.", thread, start, *path);
-  if (own_path.size() + request.mount.config.mount_point.native().size() + 1 >= PATH_MAX)
-    return std::nullopt;
-  const auto status = request.mount.self_client.walk_path({own_path}, request.get_stop_token());
+  const auto path =
+      find_caller_path(request, call, path_call.path_index, path_call.follows_descriptor);
+  if (!path) return std::nullopt;
+  const auto status = request.mount.self_client.walk_path({*path + "/."}, request.get_stop_token());
   return status && status->st_dev == request.mount.device && status->st_ino == directory;
 }
 

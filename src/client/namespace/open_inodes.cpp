@@ -10,6 +10,9 @@ namespace {
 
 constexpr Duration kCloseCheckInterval = 200ms;
 constexpr Duration kReportTimeout = 1s;
+/// The reply to a create precedes the removal of its file, but a retry may have to fetch it. A
+/// create that has exceeded a quota waits for the report instead.
+constexpr Duration kCreationTimeout = 500ms;
 constexpr size_t kReleasedGenerationSize = 65536;
 
 }  // namespace
@@ -48,6 +51,27 @@ void OpenInodes::release(InodeId inode) {
   if (entry->second.is_held) closed_inodes_.push_back(inode);
   references_.erase(entry);
   shrink_sparse_table(references_);
+}
+
+std::shared_ptr<void> OpenInodes::start_creation(ShardId shard) {
+  const std::lock_guard lock(mutex_);
+  return {nullptr, [this, creation = *creations_.emplace(shard, ++creation_count_).first](void*) {
+            const std::lock_guard guard(mutex_);
+            creations_.erase(creation);
+            creation_finished_.notify_one();
+          }};
+}
+
+void OpenInodes::wait_for_creations(ShardId shard, const std::stop_token& stop_token) {
+  std::unique_lock lock(mutex_);
+  const auto list_creations = [&, last_number = creation_count_] {
+    return std::ranges::subrange(creations_.lower_bound({shard, 0}),
+                                 creations_.upper_bound({shard, last_number}));
+  };
+  creation_finished_.wait_for(lock, stop_token, kCreationTimeout,
+                              [&] { return list_creations().empty(); });
+  const auto overdue = list_creations();
+  creations_.erase(overdue.begin(), overdue.end());
 }
 
 bool OpenInodes::is_released(InodeId inode) {
@@ -89,6 +113,7 @@ Status OpenInodes::report(ShardId shard, std::stop_token stop_token) {
     const auto reply = TRY(meta_.call(op::kReportUnlinked, shard, request, options));
     state.held_inodes.insert(reply.inodes().begin(), reply.inodes().end());
     state.unchecked_inodes.insert(reply.inodes().begin(), reply.inodes().end());
+    if (!reply.inodes().empty()) wait_for_creations(shard, options.stop_token);
     remove_closed_inodes(state);
     state.cursor = reply.cursor();
     if (reply.inodes().empty()) return {};
