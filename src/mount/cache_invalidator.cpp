@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <thread>
 
+#include "client/meta/reserved_lease_keys.h"
+
 namespace exnode::mount {
 namespace {
 
@@ -94,6 +96,11 @@ void CacheInvalidator::revoke(std::vector<LeaseKey> keys, std::function<void(siz
       return start_revocation(
           [whole = std::make_shared<RevocationHold>(key_hold)] { whole->reset(); }, part_deadline);
     };
+    if (key == client::make_intent_key(key.inode)) {
+      if (const TimePoint deadline = timeouts_.get_deadline({key.inode}); deadline > now)
+        expire_attributes(key.inode, hold_until(deadline));
+      continue;
+    }
     const TimePoint deadline = timeouts_.get_deadline(key);
     const bool suggests_sharing = keys.size() < kMinEvictionBatchSize || deadline > now;
     // The reply to this mount's own transaction waits for the revocation, and the kernel's
@@ -291,6 +298,15 @@ void CacheInvalidator::invalidate_attributes(InodeId inode, RevocationHold hold)
   // The kernel evicted the inode, or has yet to instantiate it from a recent reply.
   const Duration delay = timeouts_.get_delivery_deadline({inode}) - Clock::now();
   if (delay > 0s) timers_.post_after(delay, [this, invalidate] { tasks_.post(invalidate); });
+}
+
+void CacheInvalidator::expire_attributes(InodeId inode, RevocationHold hold) {
+  // The kernel ignores a reply that overlaps the invalidation, and then checks its old mode.
+  timers_.post_after(
+      timeouts_.get_delivery_deadline({inode}) - Clock::now(),
+      [this, inode, hold = std::move(hold)] {
+        tasks_.post([this, inode, hold] { synchronizer_.invalidate_attributes(inode); });
+      });
 }
 
 void CacheInvalidator::refresh_files(std::vector<InodeId> inodes, RevocationHold hold,

@@ -70,6 +70,8 @@ class CacheInvalidator final : public client::LeaseListener {
   void finish_call();
   void drop_pages(InodeId inode, RevocationHold hold);
   void invalidate_attributes(InodeId inode, RevocationHold hold);
+  /// Ends the timeout of attributes that have not changed.
+  void expire_attributes(InodeId inode, RevocationHold hold);
   /// Leases `inodes` of one shard again, and brings the kernel's pages and attributes up to date.
   void refresh_files(std::vector<InodeId> inodes, RevocationHold hold, int attempt = 1);
   /// Posts the tasks that bring the kernel up to `reply`, which lacks the records of failed

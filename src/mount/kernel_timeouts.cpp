@@ -53,7 +53,7 @@ Duration KernelTimeouts::grant_attributes(const pb::Inode& record) {
   const std::lock_guard lock(stripe.mutex);
   const auto cached = cache_.find_inode(record.id());
   if (!cached || cached->record->version() != record.version()) return 0s;
-  if (!list_walk_barriers(stripe, record.id()).empty()) return 0s;
+  if (cached->has_intent || !list_walk_barriers(stripe, record.id()).empty()) return 0s;
   return record_timeout(stripe, key, cached->remaining);
 }
 

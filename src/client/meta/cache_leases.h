@@ -61,6 +61,8 @@ class LeaseReceipt {
   /// recorded before the listener runs, so a cache is race-free if it calls this and stores the
   /// value under a lock that its listener also takes.
   virtual std::optional<Lease> accept(const LeaseKey& key) const = 0;
+  /// Returns whether the reply, or a revocation since, may have had make_intent_key of `inode`.
+  virtual bool may_have_intent(InodeId /*inode*/) const { return false; }
   /// See MetaReply.is_early.
   virtual bool is_early() const { return false; }
 };

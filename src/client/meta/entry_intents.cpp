@@ -53,8 +53,8 @@ Status run_with_intents(MetaClient& meta, std::span<const LeaseKey> entries,
 
 std::vector<LeaseKey> list_local_entries(const pb::Inode& record) {
   if (record.link_name().empty() || get_shard(record.link_directory()) != get_shard(record.id()))
-    return {};
-  return {{record.link_directory(), record.link_name()}};
+    return {{record.id()}};
+  return {{record.id()}, {record.link_directory(), record.link_name()}};
 }
 
 }  // namespace exnode::client

@@ -17,8 +17,8 @@ Status run_with_intents(MetaClient& meta, std::span<const LeaseKey> entries,
                         pb::ObservedState& state, const std::stop_token& stop_token,
                         absl::FunctionRef<Status()> send);
 
-/// Returns the entries for which a command on `record` can have an intent: its last name, if that
-/// is on the inode's shard.
+/// Returns the keys of the intent for a command on `record`: the record, and for mounts of older
+/// releases its last name, if that is on the inode's shard.
 std::vector<LeaseKey> list_local_entries(const pb::Inode& record);
 
 }  // namespace exnode::client

@@ -28,7 +28,7 @@ class HeldLeases::Receipt final : public LeaseReceipt {
         mark_(mark),
         index_(reply.index()),
         is_early_(reply.is_early()) {
-    if (reply.term() != mark.term) return;
+    if (reply.term() != mark.term) mark_.epoch = 0;
     granted_.reserve(reply.granted_size());
     for (const pb::LeaseKey& key : reply.granted()) granted_.insert({key.inode(), key.name()});
   }
@@ -42,6 +42,11 @@ class HeldLeases::Receipt final : public LeaseReceipt {
       return std::nullopt;
     }
     return Lease{leases_->shard_, mark_.epoch, mark_.send_time + kMaxGrantAge};
+  }
+  bool may_have_intent(InodeId inode) const override {
+    const LeaseKey key = make_intent_key(inode);
+    return granted_.contains(key) || leases_->buckets_[get_bucket_index(key)].may_be_revoked_after(
+                                         key.get_stable_hash(), mark_.revocation_position);
   }
   bool is_early() const override { return is_early_; }
 

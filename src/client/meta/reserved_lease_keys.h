@@ -14,6 +14,11 @@ inline LeaseKey make_listing_key(InodeId directory) { return {directory, "/"}; }
 /// it was before a change.
 inline LeaseKey make_all_entries_key(InodeId directory) { return {directory, "/entries"}; }
 
+/// Never leased. Its revocation, or its grant beside the record of `inode`, says that another
+/// session is about to change that record. A call must then ask the shard, although the lease
+/// remains.
+inline LeaseKey make_intent_key(InodeId inode) { return {inode, "/intent"}; }
+
 /// Its revocation asks the holder of the lock delegation on `inode` to return it.
 inline LeaseKey make_delegation_key(InodeId inode) { return {inode, "/locks"}; }
 

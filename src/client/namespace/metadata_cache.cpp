@@ -2,6 +2,7 @@
 
 #include <sys/stat.h>
 
+#include "client/meta/reserved_lease_keys.h"
 #include "common/buffer.h"
 
 namespace exnode::client {
@@ -26,7 +27,8 @@ std::optional<MetadataCache::CachedInode> MetadataCache::find_inode(InodeId inod
   if (S_ISDIR(slot->record->mode()) && Clock::now() - slot->store_time > kDirectoryRecordLifetime) {
     return std::nullopt;
   }
-  return CachedInode{slot->record, remaining, slot->is_own_change ? slot->store_time : TimePoint()};
+  return CachedInode{slot->record, remaining, slot->is_own_change ? slot->store_time : TimePoint(),
+                     slot->has_intent};
 }
 
 std::optional<MetadataCache::CachedEntry> MetadataCache::find_entry(const LeaseKey& key) {
@@ -60,7 +62,10 @@ void MetadataCache::store_inode(const pb::Inode& record, const LeaseReceipt& rec
       lease ? &stripe.inodes.find_or_insert(record.id()) : stripe.inodes.find(record.id());
   if (slot == nullptr) return;
   if (slot->record && slot->record->version() > record.version()) return;
-  if (lease) slot->lease = *lease;
+  if (lease) {
+    slot->lease = *lease;
+    slot->has_intent = receipt.may_have_intent(record.id());
+  }
   slot->record = std::move(shared_record);
   slot->store_time = Clock::now();
   slot->is_own_change = is_own_change;
@@ -85,6 +90,12 @@ void MetadataCache::store_xattrs(InodeId inode, Xattrs xattrs) {
 }
 
 void MetadataCache::erase(const LeaseKey& key) {
+  if (key == make_intent_key(key.inode)) {
+    Stripe& stripe = get_stripe(key.inode);
+    const std::lock_guard lock(stripe.mutex);
+    if (InodeSlot* slot = stripe.inodes.find(key.inode)) slot->has_intent = true;
+    return;
+  }
   if (!key.name.empty()) listings_.handle_change(key);
   Stripe& stripe = key.name.empty() ? get_stripe(key.inode) : get_stripe(key);
   const std::lock_guard lock(stripe.mutex);

@@ -32,6 +32,7 @@ class MetadataCache {
     /// When the reply to this client's command brought the record, or else the clock's epoch. No
     /// mount has an older record than such a one (I7).
     TimePoint own_change_time;
+    bool has_intent = false;  ///< See make_intent_key.
   };
   struct CachedEntry {
     InodeId inode;  ///< 0 if the name does not exist.
@@ -51,6 +52,7 @@ class MetadataCache {
   void store_entry(const LeaseKey& key, InodeId inode, const LeaseReceipt& receipt);
   void store_xattrs(InodeId inode, Xattrs xattrs);
 
+  /// A key from make_intent_key only sets `has_intent`.
   void erase(const LeaseKey& key);
 
   ListingCache& get_listings() { return listings_; }
@@ -62,6 +64,7 @@ class MetadataCache {
     Lease lease;
     TimePoint store_time;
     bool is_own_change = false;
+    bool has_intent = false;
   };
   struct EntrySlot {
     InodeId inode = 0;

@@ -37,7 +37,9 @@ bool has_current_ctime(const pb::Inode& record, int64_t now_ns) {
 template <typename Request>
 MetadataCache::InodeRecord find_unchanged_record(MetadataCache& cache, const Request& change) {
   const auto cached = cache.find_inode(change.inode());
-  if (!cached || Clock::now() - cached->own_change_time >= kChangeTimeGranularity) return nullptr;
+  if (!cached || cached->has_intent ||
+      Clock::now() - cached->own_change_time >= kChangeTimeGranularity)
+    return nullptr;
   return is_redundant(change, *cached->record, get_wall_time_ns()) ? cached->record : nullptr;
 }
 
@@ -68,7 +70,8 @@ NamespaceClient::NamespaceClient(MetaClient& meta)
       placement_(std::make_shared<DirectoryPlacement>(generate_random_id() >> 1)) {}
 
 Result<pb::Inode> NamespaceClient::get_inode(InodeId inode, std::stop_token stop_token) {
-  if (const auto cached = cache_.find_inode(inode)) return *cached->record;
+  if (const auto cached = cache_.find_inode(inode); cached && !cached->has_intent)
+    return *cached->record;
   return fetch_inode(inode, std::move(stop_token));
 }
 
@@ -86,7 +89,9 @@ Result<pb::Inode> NamespaceClient::fetch_inode(InodeId inode, std::stop_token st
 
 Result<pb::Inode> NamespaceClient::lease_inode(InodeId inode, std::stop_token stop_token) {
   for (int attempt = 1;; ++attempt) {
-    if (const auto cached = cache_.find_inode(inode)) return *cached->record;
+    if (const auto cached = cache_.find_inode(inode);
+        cached && (!cached->has_intent || attempt > 1))
+      return *cached->record;
     auto record = fetch_record(inode, {.stop_token = stop_token, .requires_leases = true});
     if (!record || attempt == kMaxLeaseAttempts) return record;
   }
@@ -95,6 +100,7 @@ Result<pb::Inode> NamespaceClient::lease_inode(InodeId inode, std::stop_token st
 Result<pb::Inode> NamespaceClient::fetch_record(InodeId inode, CallOptions options) {
   pb::GetInodesRequest request;
   request.add_inodes(inode);
+  request.set_waits_for_intents(true);
   Receipt receipt;
   options.receipt = &receipt;
   auto reply = TRY(meta_.call(op::kGetInodes, get_shard(inode), request, options));
@@ -159,7 +165,7 @@ Result<std::optional<pb::Inode>> NamespaceClient::look_up(const LeaseKey& entry,
     if (request.requests_listing())
       cache_.get_listings().store_listing(entry.inode, reply, *receipt);
     if (!reply.has_entry()) return std::nullopt;
-    if (reply.entry().has_record()) {
+    if (reply.entry().has_record() && !receipt->may_have_intent(reply.entry().inode())) {
       cache_.store_inode(reply.entry().record(), *receipt);
       return std::move(*reply.mutable_entry()->mutable_record());
     }

@@ -45,6 +45,11 @@ uint64_t claim_command_intent(pb::MetaRequest& request,
 
 std::optional<LeaseKey> find_read_entries(const pb::MetaRequest& request) {
   if (!request.wants_leases()) return std::nullopt;
+  if (pb::GetInodesRequest query; request.operation() == op::kGetInodes.id &&
+                                  query.ParseFromString(request.body()) &&
+                                  query.waits_for_intents() && !query.inodes().empty()) {
+    return LeaseKey{query.inodes(0)};
+  }
   if (pb::LookupRequest lookup;
       request.operation() == op::kLookup.id && lookup.ParseFromString(request.body())) {
     return LeaseKey{lookup.directory(), lookup.name()};

@@ -7,7 +7,7 @@
 
 namespace exnode::meta {
 
-/// Returns the entry or the directory's entries that `request` shows to an application, if any.
+/// Returns the record, entry or directory's entries that `request` shows to an application.
 std::optional<LeaseKey> find_read_entries(const pb::MetaRequest& request);
 
 /// Returns the first intent of the command `request` that `start_proposal` accepts, or 0. If the

@@ -50,7 +50,7 @@ std::vector<uint64_t> IntentTable::list_conflicts(const LeaseKey& key, SessionId
        position != ids_by_entry_.end(); ++position) {
     const auto& [directory, name, id] = *position;
     if (directory != key.inode || (!is_directory_key && name != key.name)) break;
-    if (intents_.at(id).session != session) ids.push_back(id);
+    if (name.empty() == key.name.empty() && intents_.at(id).session != session) ids.push_back(id);
   }
   return ids;
 }

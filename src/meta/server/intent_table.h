@@ -9,9 +9,9 @@
 
 namespace exnode::meta {
 
-/// The directory entries that mounts are about to change, as declared to one shard's leader in one
-/// term. A command may be proposed only while its intent exists, and other sessions' reads wait
-/// until that has ended. So a command that outlives its mount cannot take effect after a later
+/// The entries and inode records that mounts are about to change, as declared to one shard's leader
+/// in one term. A command may be proposed only while its intent exists, and other sessions' reads
+/// wait until that has ended. So a command that outlives its mount cannot take effect after a later
 /// read of its names. Performs no I/O, reads no clock and is not thread-safe.
 class IntentTable {
  public:
@@ -31,8 +31,8 @@ class IntentTable {
   /// Requires that the proposal has been applied, or never will be.
   void finish_proposal(uint64_t id);
 
-  /// Returns whether an intent of another session than `session` covers `key`, which is an entry
-  /// or stands for all entries of a directory.
+  /// Returns whether an intent of another session than `session` covers `key`, which is a record
+  /// or an entry, or stands for all entries of a directory.
   bool has_conflict(const LeaseKey& key, SessionId session) const;
   /// Schedules `task` once the intents that conflict with `key` and are active now have ended.
   void wait_for_intents(const LeaseKey& key, SessionId session, Task task);

@@ -231,6 +231,25 @@ void LeaseTable::revoke_entry(const LeaseKey& key, SessionId caller, uint32_t op
     revoke_from_others(leased, caller, operation, now, nullptr);
 }
 
+void LeaseTable::announce_intent(InodeId inode, SessionId caller, TimePoint now) {
+  const LeaseKey key{inode};
+  absl::btree_set<SessionId> sessions;
+  for (const Grants& grants : grants_) {
+    if (const auto grant = grants.find(key); grant != grants.end())
+      sessions.insert(grant->second.begin(), grant->second.end());
+  }
+  // These may not have received their revocation yet.
+  if (unsettled_keys_.contains(key)) {
+    for (const auto& [session, holder] : holders_) {
+      if (std::ranges::count(holder.revocations, key, &Revocation::key) > 0)
+        sessions.insert(session);
+    }
+  }
+  sessions.erase(caller);
+  for (const SessionId session : sessions)
+    revoke_lease(session, client::make_intent_key(inode), kNoOperation, now);
+}
+
 void LeaseTable::revoke_from_others(const LeaseKey& key, SessionId caller, uint32_t operation,
                                     TimePoint now, const RenamePointer& rename) {
   for (size_t generation = 0; generation < grants_.size(); ++generation) {

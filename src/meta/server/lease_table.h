@@ -57,6 +57,11 @@ class LeaseTable {
                        uint32_t operation, TimePoint now);
   /// Revokes the entry `key` and its directory's listing from all but `caller`, ahead of a change.
   void revoke_entry(const LeaseKey& key, SessionId caller, uint32_t operation, TimePoint now);
+  /// Revokes make_intent_key of `inode` from all but `caller` that may serve its record.
+  void announce_intent(InodeId inode, SessionId caller, TimePoint now);
+  bool may_have_changed(const LeaseKey& key, uint64_t index) {
+    return get_bucket(key).changed_index > index;
+  }
   /// If a transaction has just changed `key`, revokes its names from its caller, which serves their
   /// old values until its reply arrives. `reader` is about to learn the new value. A key from
   /// make_all_entries_key stands for each name in its directory.

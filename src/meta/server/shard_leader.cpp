@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "client/meta/lease_key_conversion.h"
+#include "client/meta/reserved_lease_keys.h"
 #include "client/operations/data_changes.h"
 #include "client/operations/layout.h"
 #include "client/operations/namespace.h"
@@ -432,12 +433,18 @@ void ShardLeader::declare_intent(const pb::MetaRequest& request, MetaCallback ca
           make_error(ErrorCode::kInvalidArgument, "cannot parse a DeclareIntentRequest")));
     });
   }
-  const std::vector<LeaseKey> entries = client::decode_lease_keys(declaration.entries());
+  std::vector<LeaseKey> entries = client::decode_lease_keys(declaration.entries());
   pb::Intent intent;
   intent.set_id(generate_random_id());
   intents_.add_intent(intent.id(), request.session(), entries);
-  for (const LeaseKey& entry : entries)
-    leases_.revoke_entry(entry, request.session(), request.operation(), Clock::now());
+  for (LeaseKey& key : entries) {
+    if (key.name.empty()) {
+      leases_.announce_intent(key.inode, request.session(), Clock::now());
+      key = client::make_intent_key(key.inode);
+    } else {
+      leases_.revoke_entry(key, request.session(), request.operation(), Clock::now());
+    }
+  }
   // The timeout includes the revocations, which may wait for the lease of this same mount.
   const TimePoint expiry = Clock::now() + std::chrono::milliseconds(declaration.timeout_ms());
   leases_.wait_for_revocations(entries, [weak = weak_from_this(), intent, expiry,
@@ -576,7 +583,13 @@ void ShardLeader::grant_leases(const pb::MetaRequest& request, std::span<const L
                                TimePoint now, pb::MetaReply& reply) {
   reply.set_term(term_);
   for (const LeaseKey& key : offers) {
-    if (!intents_.has_conflict(key, request.session()) &&
+    const bool has_intent = intents_.has_conflict(key, request.session());
+    const bool is_record = key.name.empty();
+    // An intent's command may also have been applied since the reply's snapshot.
+    if (is_record && (has_intent || leases_.may_have_changed(key, reply.index())))
+      client::append_lease_key(client::make_intent_key(key.inode), *reply.mutable_granted());
+    // An open file needs its lease, so that the change waits for its pages to be dropped.
+    if ((!has_intent || (is_record && request.requires_leases())) &&
         leases_.grant_lease(request.session(), key, reply.index(), now,
                             request.requires_leases())) {
       client::append_lease_key(key, *reply.mutable_granted());

@@ -101,8 +101,7 @@ def test_delayed_creation_does_not_follow_listing(cluster):
     assert os.listdir(second) == expected_names
 
 
-@pytest.mark.parametrize("name", ["link", pytest.param("file", marks=pytest.mark.xfail(
-    reason="RM5: an intent covers only the last name of a file", strict=False))])
+@pytest.mark.parametrize("name", ["link", "file"])
 def test_delayed_attribute_change_does_not_follow_read(cluster, name):
     first, second = start_cluster(cluster)
     (first / "file").touch()
@@ -112,6 +111,34 @@ def test_delayed_attribute_change_does_not_follow_read(cluster, name):
     expected_keys = os.listxattr(second / name)
     deliver_commands()
     assert os.listxattr(second / name) == expected_keys
+
+
+@pytest.mark.parametrize("flags", [None, os.O_RDONLY, os.O_PATH], ids=["name", "handle", "O_PATH"])
+def test_delayed_acl_change_does_not_follow_stat_of_moved_file(cluster, flags):
+    """The file's only name is on another shard, and mount 1 has cached its attributes."""
+    first, second = start_cluster(cluster)
+    (first / "file").touch()
+    path = (first / "file").rename(create_directory_on_shard(first, "directory", 1) / "file")
+    subject = second / "directory/file"
+    if flags is not None:
+        subject = os.open(subject, flags)
+    os.stat(subject)
+    acl = ",".join(f"u:{user}:rwx" for user in range(1, 100))
+    kill_mount_during_call(cluster, lambda: run_command("setfacl", "-m", acl, path, check=False))
+    expected_mode = os.stat(subject).st_mode
+    deliver_commands()
+    assert os.stat(subject).st_mode == expected_mode
+
+
+@pytest.mark.xfail(reason="RM5: the intent of a removal covers only its name", strict=False)
+def test_delayed_removal_does_not_follow_fstat(cluster):
+    first, second = start_cluster(cluster)
+    (first / NAME).touch()
+    descriptor = os.open(second / NAME, os.O_RDONLY)
+    kill_mount_during_call(cluster, os.unlink, first / NAME)
+    expected_link_count = os.fstat(descriptor).st_nlink
+    deliver_commands()
+    assert os.fstat(descriptor).st_nlink == expected_link_count
 
 
 def test_paused_mount_stalls_lookup_once(cluster):
