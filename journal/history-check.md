@@ -494,6 +494,7 @@ All on one shared machine of 32 cores, beside compilers and other tests.
 | fb4aef0 | Seed 9202, 5 minutes | Passed |
 | 3a80340 | Seed 9202, 35 minutes | Failed (H4): during a full tier, a reader of a file that its own mount had created got `ENOSPC` after 4.9 s. The error was [the checker's](bugs/H04-reader-on-full-tier.md) |
 | 5acece8 | Seed 8111, 55 minutes, 220 faults | No healing took over 7.6 s, so the 177 s remain unexplained. One namespace violation was the checker's: an `open` was paused for 6 s, during which the directory in its path was exchanged and removed, so its `ENOENT` is legal |
+| b2de45e | Seed 10301, 45 minutes, 238 faults | Failed on a depot's memory growth, an error of the checker (H6): two of its 19 processes had the same PID, 18 minutes apart, and counted as one. A sample's key now includes the start time |
 
 ## Changed tests
 

@@ -1,6 +1,7 @@
 """Samples the resources of a local cluster's processes, and checks and tabulates their trends.
 
-A `memory` event has `bytes` of anonymous memory, `threads` and `descriptors` for each "NAME/PID".
+A `memory` event has `bytes` of anonymous memory, `threads` and `descriptors` for each process.
+Its key is "NAME/PID/START_TICKS", since a restarted process can get an earlier PID again.
 For a process that reports the size of its buffers, `buffer_bytes` and `other_bytes` divide `bytes`.
 """
 
@@ -40,8 +41,10 @@ def sample_memory(cluster: Cluster, log: Log) -> Iterator[None]:
         while not stop.wait(SAMPLE_INTERVAL_SECONDS):
             sample: Json = {measure: {} for measure in MEASURES}
             for process in cluster.list_processes(running=True):
-                key, path = f"{process['name']}/{process['pid']}", Path(f"/proc/{process['pid']}")
+                path = Path(f"/proc/{process['pid']}")
                 with suppress(OSError, HTTPException):
+                    start_ticks = (path / "stat").read_text().rpartition(")")[2].split()[19]
+                    key = f"{process['name']}/{process['pid']}/{start_ticks}"
                     status = dict(re.findall(r"(\w+):\s+(\d+)", (path / "status").read_text()))
                     if "RssAnon" in status:  # absent from a zombie
                         sample["bytes"][key] = int(status["RssAnon"]) << 10
