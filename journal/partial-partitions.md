@@ -44,7 +44,7 @@ clocks that agree and an entry for each renewal (reasoned only).
 
 Not fixed. A thread that is inside an invalidation waits uninterruptibly for a kernel lock whose holder
 waits for the dead process, and it keeps `/dev/fuse` open, so the kernel does not abort the connection.
-These were reasoned only:
+The first option [was tried](bugs/K28-killed-watchdog.md); the others were reasoned only:
 
 | Option | Why not |
 |---|---|

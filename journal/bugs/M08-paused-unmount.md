@@ -15,6 +15,9 @@ mount. A lazy unmount of a mount with open files never waited.
 **Given up:** a paused mount may have unsaved bytes, and `fuse_sync_fs` skips its request only after an `ENOSYS`, which is
 permanent. Mounts that get no request show the result: [K8](K08-syncfs.md).
 
+**Failed attempt.** A build answered SYNCFS with `ENOSYS`. On Linux 7.3, `syncfs` of the paused mount then succeeded at once, and the
+write before it was lost when the mount was killed (one run).
+
 **Wrong guess.** That the first attempt with `fspick` had failed. Its test had found [M11](M11-unmount.md).
 
 **Test.** `tests/regressions/mount/test_open_limits.py`, with an expected failure for `syncfs`.
