@@ -12,10 +12,14 @@ kernel refuses it for direct handles. Each refused write or mapping is reported.
 **Given up:** the reservation of space. Even the strongest allocation fails: after 32 MiB of zeros were saved and
 other files had filled the tier, an overwrite of those zeros gave `ENOSPC` at `fsync`. So would glibc's emulation
 after an `EOPNOTSUPP`. That emulation reserves no quota either, as usage counts single bytes: its writes for 64 KiB
-were saved under a quota of 1 KiB, and the overwrite gave `EDQUOT`. Stored reservations of quota had no attempt,
-nor had exact quotas across shards: four shards each accept an inode under a quota of one
-(`tests/regressions/data/test_quota_enforcement.py`, an expected failure). For mappings, see
-[older kernels](../older-kernels.md).
+were saved under a quota of 1 KiB, and the overwrite gave `EDQUOT`. Stored reservations of quota had no attempt: they need
+a new record and a change to every commit's accounting. For mappings, see [older kernels](../older-kernels.md).
+
+**Failed attempt:** exact quotas. Four shards each accept an inode under a quota of one
+(`tests/regressions/data/test_quota_enforcement.py`, an expected failure). The attempt divided the remainder evenly, and
+after a refusal withdrew it from all shards and gave it to those that had refused. That test then passed. But of three
+concurrent files of 26, 26 and 45 KiB under a quota of 100 KiB, the last was lost with `EDQUOT` in five of five runs,
+against none before. A false refusal loses buffered writes, so it was dropped. A shard would have to request an amount.
 
 **Test.** `tests/regressions/mount/test_interrupted_calls.py`; an expected failure for `fallocate` in
 `test_open_limits.py`.

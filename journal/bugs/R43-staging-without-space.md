@@ -25,10 +25,15 @@ Without a migrator, that ended the burst at 64 MiB. But a task counts the span o
 the ends of a 40 MiB file made the second short file fail, with 21 MiB available. A false `ENOSPC` loses
 buffered writes, so the change was dropped. A fix needs an exact count of staged bytes.
 
-**Still open.** One of five runs of the final test left 80 MiB on a loaded machine; three later runs passed. The
-suspected cause is the end of the 10 s wait, after which nothing is limited; that was not confirmed.
+**Third failed attempt.** After that wait, a shard staged on the policy's own tier once its backlog exceeded the
+tier's space. Without a migrator, and with 249 MiB available, a burst of 312 MiB was still accepted. It put 491 instead of
+629 MiB on the staging tier, and its copies took 138 MiB of the space for coding.
 
-**Test.** `tests/regressions/data/test_staging_space.py`.
+**Still open.** Nothing is limited after the 10 s wait. With depots of 1 MB/s, it expired in two of seven bursts, both
+just before migration's reserve, and the other 100 files were then accepted at once. Why coding pauses there is unknown.
+
+**Test.** `tests/regressions/data/test_staging_space.py`; its burst is an expected failure. For a while that was
+weakened to one shard and a limit of 16 MiB. It again has the default shards and 3 MiB.
 
 **Cost.** Near the limit, short writes wait for coding, for up to 10 s at a time: with four shards, that
 burst of 62 MiB took 56 s.

@@ -42,12 +42,12 @@ def test_full_capacity_tier_does_not_fill_ssd_tier(cluster):
 
 @pytest.mark.xfail(reason="R43: a burst sometimes passes the staging limit", strict=False)
 def test_burst_of_short_files_leaves_staging_tier(cluster):
-    """A burst of 98 MiB to a tier for 60 MiB leaves only a few segments on `ssd`."""
-    cluster.create("--no-throttle", "--meta-shards=1", make_depot_option(ssd=4, capacity=3))
+    """A burst of 98 MiB stages no more on `ssd` than a tier for 60 MiB can take."""
+    cluster.create("--no-throttle", make_depot_option(ssd=4, capacity=3))
     cluster.add_setting([f"capacity-{index}" for index in range(3)], "capacity = '32MiB'")
     cluster.run_exnode("policy", "create", "small", "--coding", "2+1", "--tier", "capacity",
                        "--staging-tier", "ssd")
     cluster.run_exnode("policy", "set", ".", "small")
     error = capture_error(write_files, cluster.mounts[0] / "file", 250, 400 * KIB)
-    is_freed = wait_until(lambda: cluster.get_used_mib("ssd") < 16, 30)
+    is_freed = wait_until(lambda: cluster.get_used_mib("ssd") < 3, 30)
     assert is_freed, f"{cluster.get_used_mib('ssd')} MiB stay on ssd; the burst ended with {error=}"
