@@ -56,8 +56,7 @@ AppendDetector::Placement AppendDetector::find_placement(const Write& write,
   }
   // The kernel makes an append wait, so a thread in a blocking write has no other in progress.
   if (!call || !call->is_blocking_write()) {
-    const bool is_asynchronous = call && (call->is_kernel_worker || call->number == SYS_io_submit ||
-                                          call->number == SYS_io_uring_enter);
+    const bool is_asynchronous = call && call->submits_asynchronous_io();
     if (write.has_append_flag && (is_asynchronous || !call) &&
         std::ranges::count(kernel_inodes.list_possible_sizes(write.inode), write.offset) == 0) {
       return Placement::kUnsupported;

@@ -242,8 +242,10 @@ Status write_directly(Request& request, InodeId inode, std::string_view bytes, o
   if (placement == kUndetermined) {
     flush_cause = flush_cause.value_or(FlushCause::kPlainWrite);
     exclusive_write = std::make_shared<client::ExclusiveWrite>();
-    // An untraceable call may be a plain write(2), which a truncation must not fail.
-    exclusive_write->allows_hole = !find_system_call(write.thread, 0s);
+    // An untraceable or 32-bit call may be a plain write(2), which a truncation must not fail.
+    const auto call = find_system_call(write.thread, 100ms);
+    exclusive_write->allows_hole =
+        !call || (call->number != SystemCall::kRunning && !call->submits_asynchronous_io());
   }
   const auto write_record = [&](std::string_view record) -> Status {
     TRY(prepare_write(request, file));

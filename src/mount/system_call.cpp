@@ -16,6 +16,10 @@ bool SystemCall::is_blocking_write() const {
   return !is_kernel_worker && std::ranges::count(kSynchronousCalls, number) > 0;
 }
 
+bool SystemCall::submits_asynchronous_io() const {
+  return is_kernel_worker || number == SYS_io_submit || number == SYS_io_uring_enter;
+}
+
 int SystemCall::get_target_descriptor() const {
   const bool has_source_first = number == SYS_splice || number == SYS_copy_file_range;
   return static_cast<int>(arguments[has_source_first ? 2 : 0]);

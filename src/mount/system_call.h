@@ -23,6 +23,8 @@ struct SystemCall {
 
   /// Returns whether this call sends WRITE requests and waits for all of their replies.
   bool is_blocking_write() const;
+  /// Returns whether this call runs requests of AIO or io_uring.
+  bool submits_asynchronous_io() const;
   /// Requires is_blocking_write.
   int get_target_descriptor() const;
 };

@@ -9,6 +9,7 @@ import signal
 import subprocess
 import time
 from errno import EINTR
+from pathlib import Path
 
 import pytest
 
@@ -162,12 +163,20 @@ def test_overwrites_at_a_former_end_are_not_refused(cluster):
         assert ring.run_batch(submission) == [RECORD_SIZE]
 
 
-def test_untraceable_program_survives_truncations_of_its_output(cluster):
-    with open(create_contained_file(cluster, 1 << 40), "wb") as output:
-        process = subprocess.Popen(["seq", "inf"], stdout=output)
+@pytest.mark.parametrize("is_32_bit", [False, True])
+def test_untraceable_program_survives_truncations_of_its_output(cluster, is_32_bit):
+    paths = [create_contained_file(cluster, 1 << 40), cluster.mounts[1] / "file"]
+    command = ["seq", "inf"]
+    if is_32_bit:
+        paths.reverse()
+        command = [cluster.directory / "write_i386"]
+        run_command("cc", "-m32", "-static", "-nostdlib", "-fno-pie", "-o", *command,
+                    Path(__file__).with_name("write_i386.c"))
+    with open(paths[0], "wb") as output:
+        process = subprocess.Popen(command, stdout=output)
     for _ in range(20):
         time.sleep(0.05)
-        os.truncate(cluster.mounts[1] / "file", 0)
+        os.truncate(paths[1], 0)
     assert process.poll() is None
 
 
