@@ -129,12 +129,20 @@ Status MapFollower::found_new_shard(const pb::ClusterMap& map) {
 }
 
 Result<bool> MapFollower::is_shard_in_use(const pb::ClusterMap& map, ShardId shard) const {
+  int voter_count = 0;
+  int member_count = 0;
   for (const pb::MetaNodeInfo& node : map.meta_nodes()) {
     const auto replica = fetch_replica(node, shard);
-    if (replica && replica->has_inodes()) return true;
+    if (!replica) continue;
+    if (replica->has_inodes()) return true;
+    if (replica->is_voter()) ++voter_count;
+    member_count = std::max(member_count, replica->members_size());
   }
   // A map that was rolled back may lack every node of the shard.
-  TRY(check_not_rolled_back(kRootShard));
+  const Status status = check_not_rolled_back(kRootShard);
+  if (!status && status.error().code == ErrorCode::kConflict && 2 * voter_count > member_count)
+    return true;
+  TRY(status);
   return false;
 }
 

@@ -42,8 +42,8 @@ class MapFollower {
   Result<pb::NodeStatus> fetch_status(const pb::MetaNodeInfo& node) const;
   /// Returns an empty message if `node` has no replica of `shard`.
   Result<pb::NodeStatus::Replica> fetch_replica(const pb::MetaNodeInfo& node, ShardId shard) const;
-  /// Returns whether `shard` has files already, because only the lost part of the map's history
-  /// knew it.
+  /// Returns whether `shard` exists already, because only the lost part of the map's history
+  /// knew it: it has inodes or, while shard 0 is marked, a majority of its voters.
   Result<bool> is_shard_in_use(const pb::ClusterMap& map, ShardId shard) const;
   Status confirm_members(const pb::ShardInfo& shard);
 
