@@ -117,9 +117,9 @@ void check_pattern(RuleReader& reader, std::string_view key, const std::string& 
   const auto contains = [&](const char* expression) {
     return std::regex_search(operators, std::regex(expression));
   };
-  // Two words that each have a wildcard or an extension, or a word after `*.extension`.
-  const bool has_word_list =
-      contains(R"(([^ /]\*|\*[^ /]+) +[^ /]*\*|\.[A-Za-z]\w* +[^ /]*\.[A-Za-z]|\*\.\w+ +\w)");
+  // Matches `a* b*`, `*a *b`, `a.x b.y`, `*.x b` and a tab, but not the phrase `*a b*`.
+  const bool has_word_list = contains(R"([^ /]\* +[^ /]*\*|\*[^ /]+ +\*|\t)") ||
+                             contains(R"(\.[A-Za-z]\w* +[^ /*]*\.[A-Za-z]|\*\.\w+ +\w)");
   if (has_word_list || contains(R"(\{[^{}]*(,|\.\.)[^{}]*\}|\||[,;] *[*/]|\.\w+[ :]+\*|[ :]/)")) {
     reader.reject_key(key,
                       "write alternatives as an array, such as [\"*.h5\", \"*.nc\"], or a literal "

@@ -69,10 +69,12 @@ def test_other_lists_and_regular_expressions_are_refused(cluster):
 
     foreign_patterns = ["*.h5 *.nc", "*.h5;*.nc", "*.h5:*.nc", "a|b", "run{1..9}", "/a /b", "/a,/b",
                         "/a:/b", "^core", "h5$", r".*\.h5", "!*.h5", "*.!(h5)", "{," * 5000,
-                        "*.h5 ", "/a ", "core* tmp*", "*~ *.bak", "*.h5 core", "a.txt b.txt"]
+                        "*.h5 ", "/a ", "core* tmp*", "*~ *.bak", "*.h5 core", "a.txt b.txt",
+                        "*.h5\t*.nc"]
     valid_patterns = ["report *.pdf", "* *", "a[|]b", r"a\|b", r"\!*", "[!a]*", ".*", "~$*",
                       "*(1).pdf", "*;1", "*,v", "/my data/*", "/{a}", "core*[ ]tmp*",
-                      "v1.2 notes.txt", "* copy.txt", "/*/my data/*", "/run*/raw data*"]
+                      "v1.2 notes.txt", "* copy.txt", "/*/my data/*", "/run*/raw data*",
+                      "*Annual Report*", "/data/*raw data*", "example.com invoice*.pdf"]
     assert [pattern for pattern in foreign_patterns + valid_patterns
             if is_accepted(pattern)] == valid_patterns
 
