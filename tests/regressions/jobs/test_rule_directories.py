@@ -162,7 +162,8 @@ def test_unrecorded_hard_link_is_moved_if_every_name_has_that_result(cluster):
     rules_path.write_text(
         RULES.format(directory="/keep").replace("exclude = true", 'policy = "capacity"'))
     cluster.run_exnode("rules", "apply", rules_path)
-    wait_until(lambda: cluster.query_json("show", "work/file")["policy"] == "capacity", 20)
+    assert wait_until(
+        lambda: cluster.query_json("show", "work/file")["policy"] == "capacity", 20)
 
 
 @pytest.mark.xfail(reason="L5: an inode records at most nine of its names", strict=True)
