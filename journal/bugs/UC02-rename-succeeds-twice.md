@@ -1,6 +1,6 @@
 # UC2: the same rename succeeds on two mounts (fixed for traceable callers)
 
-**Found by.** An independent model-run test of the core.
+**Found by.** An independent model-run test of the core, and a retest of colliding renames (WB1).
 
 **Symptom.** Two workers renamed `queue/N` to `running/N`. Both succeeded for 21 to 193 of 1,000 jobs.
 

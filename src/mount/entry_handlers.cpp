@@ -2,6 +2,7 @@
 #include "mount/entry_handlers.h"
 
 #include <cstdio>
+#include <thread>
 
 #include "mount/attributes.h"
 #include "mount/entry_commands.h"
@@ -179,6 +180,15 @@ InodeId find_exchanged_inode(Request& request, const LeaseKey& entry) {
   return record && *record ? (*record)->id() : 0;
 }
 
+/// The kernel moves its `entry` with its timeout. If another mount had put `renamed_inode` there
+/// instead, that timeout must pass first.
+void wait_for_outdated_entry(KernelTimeouts& timeouts, const LeaseKey& entry,
+                             InodeId renamed_inode) {
+  const InodeId granted_inode = timeouts.get_granted_inode(entry);
+  if (timeouts.is_shared(entry.inode) && granted_inode != renamed_inode)
+    std::this_thread::sleep_until(timeouts.get_deadline(entry));
+}
+
 Status handle_rename(Request& request, fuse_ino_t source_directory, const char* source_name,
                      NodeId target_node, const char* target_name, unsigned flags) {
   MountState& mount = request.mount;
@@ -211,10 +221,13 @@ Status handle_rename(Request& request, fuse_ino_t source_directory, const char* 
   if (flags == 0) mount.directory_nodes.record_removal({target_node, target_name}, start_time);
   mount.removed_inodes.add_records(reply);
   mount.inode_count.invalidate_count();
-  mount.directory_nodes.record_rename(
-      {request.node, source_name}, {target_node, target_name}, reply.inode().id(),
-      (flags & RENAME_EXCHANGE) ? std::optional(find_exchanged_inode(request, source))
-                                : std::nullopt);
+  const auto exchanged_inode = (flags & RENAME_EXCHANGE)
+                                   ? std::optional(find_exchanged_inode(request, source))
+                                   : std::nullopt;
+  wait_for_outdated_entry(mount.timeouts, source, reply.inode().id());
+  if (exchanged_inode) wait_for_outdated_entry(mount.timeouts, target, *exchanged_inode);
+  mount.directory_nodes.record_rename({request.node, source_name}, {target_node, target_name},
+                                      reply.inode().id(), exchanged_inode);
   mount.invalidator.update_other_nodes(request.node, source_name);
   mount.invalidator.update_other_nodes(target_node, target_name);
 

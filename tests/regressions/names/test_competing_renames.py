@@ -4,6 +4,7 @@ import collections
 import multiprocessing
 import os
 import random
+import threading
 import time
 
 import pytest
@@ -68,3 +69,43 @@ def test_losing_mount_sees_rename_between_directories(cluster, target_shard):
         return outcomes
 
     assert sum(run_workers(claim_jobs, 2), []) == [[False, True]] * len(names)
+
+
+def test_rename_of_just_replaced_file_shows_replacement(cluster):
+    """Mount 1's kernel moves its entry of the old `job`, while the shard renames the new one."""
+    cluster.create("--no-throttle", "--meta-shards=1", make_depot_option(ssd=4), mount_count=2)
+    pair_count, round_count = 8, 50
+    barriers = [multiprocessing.Barrier(2) for _ in range(pair_count)]
+
+    def publish_job(directory, barrier):
+        create_directory(create_directory(directory) / "claimed")
+        (directory / "job").symlink_to("old")
+        (directory / "next").symlink_to("new")
+        barrier.wait()
+        barrier.wait()
+        os.rename(directory / "next", directory / "job")
+        barrier.wait()
+        return os.lstat(directory / "claimed/job").st_ino
+
+    def claim_job(directory, barrier):
+        source, target = f"{directory}/job", f"{directory}/claimed/job"
+        barrier.wait()
+        check_precondition(os.path.lexists(source) and not os.path.lexists(target), f"{source=}")
+        barrier.wait()
+        time.sleep(random.uniform(0, 0.005))
+        # This call takes the directory's lock next, and so delays the invalidation of `target`.
+        creator = threading.Timer(0.002, os.mknod, [f"{target}.other"])
+        creator.start()
+        os.rename(source, target)
+        inode = os.lstat(target).st_ino
+        creator.join()
+        barrier.wait()
+        return inode
+
+    def run_rounds(worker):
+        pair, mount = divmod(worker, 2)
+        return [(publish_job, claim_job)[mount](cluster.mounts[mount] / f"{pair}-{index}",
+                                                barriers[pair]) for index in range(round_count)]
+
+    inodes = run_workers(run_rounds, 2 * pair_count)
+    assert inodes[0::2] == inodes[1::2]
