@@ -16,4 +16,8 @@ and marked the first one bad. The later handle's `SEEK_END` was right, and AIO, 
 on the older handles. But so did their reads of saved bytes, and `fsync` and `close` gave `EIO` instead of `EDQUOT`. Any
 later open would so end all older readers, and it was undone. A second node ID, with both inodes kept coherent, was not built.
 
+**Third attempt.** A prototype gave the kernel the unsaved size back once the `SEEK_END` had returned. An older handle's AIO read
+failed as it should after 500 ms, but one that followed at once still ended early. And the later handle's next append left its offset
+at 8,296 in a file of 104 bytes, since the kernel takes that offset from the same size. It was undone.
+
 **Test.** Expected failures in `tests/regressions/mappings/test_kernel_state_after_loss.py`.

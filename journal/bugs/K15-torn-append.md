@@ -13,6 +13,7 @@ return unsaved bytes.
 **Given up:** records over 4 MiB, and asynchronous or untraceable callers. Without the limit the test passed, but one
 append of 256 MiB took 25 s on a loaded machine and raised the mount's memory to 802 MiB, so any user could exhaust it.
 A higher limit would only move the bug. For the other callers, `fuse_direct_io` gives no request the call's length.
+In a trial, an untraceable append of 2 MiB and two appends of 1 MiB sent requests with the same offsets, sizes, flags and lock owner.
 
 **Test.** `tests/regressions/mappings/test_two_mounts.py`, with one expected failure.
 

@@ -18,8 +18,11 @@ freeze that includes the watchdog.
 **Given up:** hiding the size beside writable handles passed the test. But after a metadata outage of 4.5 s, an
 `O_APPEND` handle had a file offset above 2^62, and an `io_uring` write with `RWF_APPEND` failed with `EIO`. Hiding it
 only for handles that have not appended yet was not built: the kernel would not raise its size for an asynchronous write
-that is in progress when the size returns. Nothing was tried for the other cases; [K20](K20-dead-watchdog.md) covers the
-freeze.
+that is in progress when the size returns. [K20](K20-dead-watchdog.md) covers the freeze.
+
+For a paused mount, a prototype's watchdog also raised the sizes to 2^62. That ended the false end of file. But after the pause,
+`sendfile` returned 60,000 bytes from a file of 10,001, and an append left its handle's offset above 2^62. It was undone. A version
+in which the mount learns of the raise was not built. Nothing was tried for idle files, or for the pages behind a blocked drop.
 
 **Test.** `tests/regressions/mappings/test_partitioned_mount.py` and `test_two_mounts.py`, each with an
 expected failure.

@@ -1,4 +1,4 @@
-# R10: bytes that `read` put into a mapping were lost
+# R10: bytes that `read` put into a mapping were lost (partly open)
 
 **Found by.** An independent model-run test of the mount.
 
@@ -30,8 +30,17 @@ a harmless write-back, so an `msync` during a read failed too, and the read's by
 trial, a pipe that held the detached page did show the late bytes. No event says when to release such a page, so that
 was not built. The kernel refuses long-term pins of these mappings: registering one with `io_uring` gave `EFAULT`.
 
+**Why no mount can prevent or report it.** In Linux 6.12, `invalidate_complete_folio2` keeps only a dirty page, and `fuse_launder_folio`
+sends no request for a clean one. In a trial, another file system's read pinned a page, `msync` cleaned it, and `mmap` returned while
+the mount was stopped with `SIGSTOP`. The bytes were lost in 3 of 3 runs, and saved in 3 of 3 without that `mmap`.
+FUSE passthrough would avoid this drop. It needs a local copy of each mapped file, and was not attempted.
+
+**Attempt for untraceable callers.** A prototype gave `EINTR` to their READ if any page was written during it. Beside a loop of `mmap`,
+it still lost 1 of 73,728 pages, against 4 of 71,680. By reasoning, that drop came between the pin and the request, or just before the
+reply. It was undone.
+
 **Test.** `tests/regressions/mappings/test_shared_mappings.py`; `test_read_into_mapping_*` in
-`test_mapped_array.py`, with one expected failure.
+`test_mapped_array.py`, with one expected failure, and the expected failure `test_pinned_page_survives_mmap_on_a_stopped_mount`.
 
 **Cost.** One more record for each commit but a file's first, in a ring of 262,144 for each shard (not
 measured). Measured in three alternating runs against 17f7a9b, on tmpfs without throttling, on 32 shared cores

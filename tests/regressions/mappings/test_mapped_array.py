@@ -4,11 +4,14 @@ import mmap
 import multiprocessing
 import os
 import random
+import signal
+import threading
 import time
 from pathlib import Path
 
 import pytest
 
+from mappings.test_kernel_state_after_loss import map_file
 from preload import restart_with_library
 from support import KIB, MIB, make_content, make_depot_option, run_workers, start_workers
 
@@ -218,3 +221,27 @@ def test_extension_beside_write_back_of_the_last_page(cluster):
     run_workers(store_records, worker_count)
     for collect_results in collectors:
         collect_results()
+
+
+@pytest.mark.xfail(reason="R10: mmap detaches a clean pinned page without a request", strict=False)
+def test_pinned_page_survives_mmap_on_a_stopped_mount(cluster):
+    paths = create_array(cluster, bytes(PAGE_SIZE), "--no-throttle")
+    (cluster.mounts[1] / "source").write_bytes(b"S" * PAGE_SIZE)
+    source = os.open(cluster.mounts[1] / "source", os.O_RDONLY)
+    descriptor = os.open(paths[0], os.O_RDWR)
+    mapping = mmap.mmap(descriptor, PAGE_SIZE)
+    target_pid, source_pid = (cluster.list_processes()[f"mount{index}"]["pid"] for index in (0, 1))
+    os.kill(source_pid, signal.SIGSTOP)
+    wait_for_read = start_workers(lambda _: os.preadv(source, [mapping], 0), 1)
+    time.sleep(0.5)
+    mapping.flush()
+    os.kill(target_pid, signal.SIGSTOP)
+    time.sleep(0.02)
+    timer = threading.Timer(0.2, os.kill, [target_pid, signal.SIGCONT])
+    timer.start()
+    map_file(descriptor, PAGE_SIZE)
+    timer.join()
+    os.kill(source_pid, signal.SIGCONT)
+    assert wait_for_read() == [PAGE_SIZE]
+    mapping.flush()
+    assert paths[1].read_bytes() == b"S" * PAGE_SIZE
