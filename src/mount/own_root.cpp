@@ -81,7 +81,7 @@ Result<OwnFile> open_through_descriptor(const MountIdentity& identity, InodeId i
       // The thread may have reused its descriptor meanwhile.
       if (file && is_descriptor_of(gettid(), file->get(), inode) &&
           is_on_device(get_descriptor_path(*file), identity.device)) {
-        return OwnFile{get_descriptor_path(*file), std::move(*file)};
+        return OwnFile{get_descriptor_path(*file), std::move(*file), /*is_proc_link=*/true};
       }
     }
   }

@@ -30,8 +30,9 @@ struct OwnRoot {
 Result<OwnRoot> open_own_root(const MountIdentity& identity);
 
 struct OwnFile {
-  std::filesystem::path path;  ///< Valid on the calling thread. May be a link in /proc.
+  std::filesystem::path path;  ///< Valid on the calling thread.
   FileDescriptor reference;    ///< Keeps the file system from ending, so hold it briefly.
+  bool is_proc_link = false;   ///< `path` is a link in /proc, which a call must follow.
 };
 
 /// For a mount without a reachable root. Finds the regular file `inode` among the descriptors of

@@ -102,8 +102,10 @@ void SelfClient::wait_for_file_lock(InodeId file, TaskPool::Task done) {
       posix_acl_xattr_entry entry{.e_tag = ACL_OTHER};
     } const acl;
     if (const auto target = find_file(file)) {
+      const auto set_attribute =
+          target->is_proc_link ? setxattr : lsetxattr;  // It may be a symlink.
       // NOLINTNEXTLINE(*-data-usage)
-      setxattr(target->path.c_str(), kDefaultAclName.data(), &acl, sizeof acl, 0);
+      set_attribute(target->path.c_str(), kDefaultAclName.data(), &acl, sizeof acl, 0);
     }
     done();
   });
