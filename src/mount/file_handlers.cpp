@@ -43,7 +43,6 @@ Result<pb::Inode> open_handle(Request& request, InodeId inode, fuse_file_info& i
       TRY(mount.meta.get_session(get_shard(inode), {.stop_token = stop_token}));
   const PageCache::Access access{.can_read = (info.flags & O_ACCMODE) != O_WRONLY,
                                  .can_write = (info.flags & O_ACCMODE) != O_RDONLY};
-  if (!request.is_internal()) TRY(mount.file_io->wait_for_abandoned_writes(inode, stop_token));
   // In this order, a revocation of the lease finds the file open.
   mount.pages.open_file(inode, access);
   absl::Cleanup close_file = [&] { mount.pages.close_file(inode, access); };
@@ -322,7 +321,6 @@ Status handle_flush(Request& request, fuse_ino_t /*inode*/, fuse_file_info* info
 
 Status handle_release(Request& request, fuse_ino_t inode, fuse_file_info* info) {
   const auto& file = get_handle<OpenFile>(info);
-  prepare_release(request.mount, file);
   Status status = request.mount.locks.release_handle(file.identity, request.get_stop_token());
   // A mapping outlives close, so its pages arrive after the last FLUSH. No caller sees an error.
   if (const Status saved =

@@ -82,6 +82,8 @@ void InodeSynchronizer::validate_pages(const pb::Inode& record, const std::stop_
     for (auto [begin, end] : changes.value_or(std::vector<client::FileRange>{{0, INT64_MAX}})) {
       begin = std::max(begin, dropped_end);
       if (begin >= end) continue;
+      // Another mount waits for this drop, and must not depend on this one's depots.
+      const PageCache::Hold hold = pages_.stop_delayed_writes(inode, {begin, end});
       const auto change = mapped_writes_.start_change(inode, {begin, end});
       pages_.drop_pages(inode, begin, changes ? end - begin : 0);
       dropped_end = (end + get_page_size() - 1) / get_page_size() * get_page_size();

@@ -244,6 +244,18 @@ void PageCache::delay_page_write(InodeId inode, client::FileRange range,
   stripe.activities.erase(own_entry);
 }
 
+PageCache::Hold PageCache::stop_delayed_writes(InodeId inode, client::FileRange range) {
+  Hold hold = start_activity(inode, Activity::kInvalidation, range);
+  Stripe& stripe = get_stripe(inode);
+  const std::lock_guard lock(stripe.mutex);
+  for (auto [entry, last] = stripe.activities.equal_range(inode); entry != last; ++entry) {
+    const RunningActivity& other = entry->second;
+    if (other.range.begin < range.end && range.begin < other.range.end)
+      other.stop_source.request_stop();
+  }
+  return hold;
+}
+
 std::vector<client::FileRange> PageCache::run_notification(InodeId inode, client::FileRange range,
                                                            const std::function<void()>& notify) {
   const Hold hold = start_activity(inode, Activity::kNotification);

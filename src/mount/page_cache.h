@@ -95,6 +95,8 @@ class PageCache {
   /// waiting.
   void delay_page_write(InodeId inode, client::FileRange range, std::stop_source stop_source,
                         absl::FunctionRef<void()> wait);
+  /// Ends the delays of the WRITEs that overlap `range`, and prevents new ones while it is held.
+  [[nodiscard]] Hold stop_delayed_writes(InodeId inode, client::FileRange range);
   [[nodiscard]] Hold start_truncation(InodeId inode) {
     return start_activity(inode, Activity::kTruncation);
   }

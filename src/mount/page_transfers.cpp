@@ -180,8 +180,8 @@ Status write_page_chunk(Request& request, const OpenFile& file, uint64_t offset,
 void wait_for_closed_mapping(Request& request, const OpenFile& file, FileRange range) {
   const InodeId inode = file.identity.inode;
   if (!request.mount.handles.may_have_closed_mapping(inode)) return;
-  // fuse_file_mmap drops all pages, one at a time, and a commit for each would take minutes.
-  if (request.is_caller_in_mmap()) return;
+  // mmap and ftruncate write one page at a time, and a commit for each would take minutes.
+  if (!request.may_be_unmapping()) return;
   std::stop_source stop_source;
   const std::stop_callback forward_stop(request.get_stop_token(),
                                         [&] { stop_source.request_stop(); });
@@ -339,16 +339,6 @@ Result<pb::Inode> finish_resize(Request& request, InodeId inode, Result<pb::Inod
   }
   mount.pages.mark_outdated(inode);  // The resize may have been applied.
   return record;
-}
-
-void prepare_release(MountState& mount, const OpenFile& file) {
-  const auto state =
-      mount.pages.find_open_file(file.identity.inode).value_or(PageCache::OpenFile());
-  // The drop at the lapse of the lease has left the unmapping no page to wait for.
-  if (file.access.can_read && file.access.can_write && state.read_write_count == 1 &&
-      state.may_have_dirty_pages() && state.lease_expiry < Clock::now()) {
-    file.contents->abandon_stores();
-  }
 }
 
 void save_related_files(Request& request, InodeId inode) {

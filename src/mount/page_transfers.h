@@ -30,8 +30,6 @@ void prepare_resize(Request& request, InodeId inode);
 /// Takes the result of a resize, and returns it once the other mounts see the change.
 Result<pb::Inode> finish_resize(Request& request, InodeId inode, Result<pb::Inode> record);
 
-/// Keeps the unsaved stores of the file's last mapping from replacing bytes that are saved later.
-void prepare_release(MountState& mount, const OpenFile& file);
 /// Saves the other files that the caller's process has open, to which its stores may refer. SQLite
 /// locks its mapped index, and not the database or its log. No signal ends this wait.
 void save_related_files(Request& request, InodeId inode);

@@ -20,6 +20,7 @@ constexpr Duration kSignalCheckInterval = 200ms;
 constexpr Duration kUnknownSignalDelay = 10s;
 /// For the sender of a background request, which need not wait for it.
 constexpr Duration kSleepTimeout = 1ms;
+constexpr Duration kCallQueryTimeout = 100ms;
 constexpr std::array kImplicitCloseCalls{
 #ifdef SYS_dup2
     SYS_dup2,
@@ -117,9 +118,16 @@ bool Request::is_implicit_close() const {
   return call && std::ranges::count(kImplicitCloseCalls, call->number) > 0;
 }
 
-bool Request::is_caller_in_mmap() const {
-  return !is_in_exit_or_execve(caller.pid) &&
-         find_own_call_number(caller.pid, kSleepTimeout) == SYS_mmap;
+bool Request::may_be_unmapping() const {
+  if (caller.pid == 0 || is_in_exit_or_execve(caller.pid)) return true;
+  // The caller may yet enter execve, so this thread must not read its `syscall` file.
+  std::packaged_task<std::optional<int64_t>()> task(
+      [thread = caller.pid] { return find_own_call_number(thread, kSleepTimeout); });
+  auto result = task.get_future();
+  mount.deferred_requests.post(std::move(task));
+  if (result.wait_for(kCallQueryTimeout) != std::future_status::ready) return true;
+  const int64_t number = result.get().value_or(SystemCall::kRunning);
+  return number < 0 || number == SYS_munmap || number == SYS_mremap || number == SYS_msync;
 }
 
 bool is_thread_of_process(pid_t thread, pid_t process) {

@@ -31,8 +31,9 @@ class Request {
   /// Returns whether a FLUSH comes from exit, execve, dup2 or close_range, which discard its
   /// result. Reads /proc.
   bool is_implicit_close() const;
-  /// For a page's WRITE, whose caller older kernels do not name. Reads /proc.
-  bool is_caller_in_mmap() const;
+  /// Returns false if a page's WRITE is known to come from a call other than an unmapping or msync.
+  /// Older kernels do not name its caller. Reads /proc.
+  bool may_be_unmapping() const;
   /// Returns whether `thread` belongs to the caller's process. May read /proc.
   bool shares_process_with(pid_t thread) const;
   fuse_req_t get_fuse_request() const { return request_; }

@@ -55,7 +55,6 @@ class OpenFile final : public FileHandle {
   void wait_for_stores(std::stop_token stop_token) override {
     writer_->wait_for_stores(stop_token);
   }
-  void abandon_stores() override { writer_->abandon_stores(); }
   void record_lost_stores(FileRange range, Error cause) override {
     writer_->record_lost_stores(range, std::move(cause));
   }
@@ -218,11 +217,6 @@ class FileTable final : public FileIo {
   }
 
   void stop_commits() override { context_.allows_commits = false; }
-
-  Status wait_for_abandoned_writes(InodeId inode, std::stop_token stop_token) override {
-    const auto writer = find_writer(inode);
-    return writer && writer->has_abandoned_writes() ? writer->drain_writes(stop_token) : Status();
-  }
 
   Status flush_for_stat(InodeId inode, std::stop_token stop_token) override {
     const auto writer = find_writer(inode);

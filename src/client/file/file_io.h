@@ -88,8 +88,6 @@ class FileHandle {
                               const PageBase& base) = 0;
   /// Waits until the earlier writes are committed or lost, or `stop_token` stops.
   virtual void wait_for_stores(std::stop_token stop_token) = 0;
-  /// See WriteBack.
-  virtual void abandon_stores() = 0;
   /// Counts the stores in the pages of `range` as a lost write.
   virtual void record_lost_stores(FileRange range, Error cause) = 0;
   /// As write, unless at its commit the file has bytes in that range or, without `allows_hole`,
@@ -142,8 +140,6 @@ class FileIo {
   virtual void finish_write_back() = 0;
   /// The bytes that are not being committed are then never saved. Does not block.
   virtual void stop_commits() = 0;
-  /// Must precede open, so that the loss of abandoned stores fails no later handle.
-  virtual Status wait_for_abandoned_writes(InodeId inode, std::stop_token stop_token) = 0;
   /// Saves the dirty bytes, except during a FileHandle::hold_size: their commit would show that
   /// size.
   virtual Status flush_for_stat(InodeId inode, std::stop_token stop_token) = 0;

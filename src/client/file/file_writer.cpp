@@ -60,8 +60,6 @@ Status FileWriter::write(std::optional<uint64_t> offset, std::string_view bytes,
 
   Lock lock(mutex_);
   TRY(wait_for_memory(lock, stop_token));
-  if (!changed_.wait(lock, stop_token, [&] { return context_.accepts_writes.load(); }))
-    return make_cancellation();
   if (!std::exchange(is_registered_, true)) context_.scheduler.add_file(shared_from_this());
   state_.add_write(offset, bytes, std::move(copy), get_time(), exclusive_write);
   update_charge();
@@ -120,6 +118,8 @@ Status FileWriter::wait_for_memory(Lock& lock, const std::stop_token& stop_token
     }
     lock.lock();
   }
+  if (!changed_.wait(lock, stop_token, [&] { return context_.accepts_writes.load(); }))
+    return make_cancellation();
   return {};
 }
 
@@ -499,16 +499,6 @@ void FileWriter::hold_size() {
 void FileWriter::release_size() {
   const Lock lock(mutex_);
   state_.release_size();
-}
-
-void FileWriter::abandon_stores() {
-  const Lock lock(mutex_);
-  state_.abandon_stores();
-}
-
-bool FileWriter::has_abandoned_writes() {
-  const Lock lock(mutex_);
-  return state_.has_abandoned_writes();
 }
 
 bool FileWriter::has_dirty_bytes() {

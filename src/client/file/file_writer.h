@@ -68,8 +68,6 @@ class FileWriter : public std::enable_shared_from_this<FileWriter> {
   uint64_t skip_own_changes(uint64_t data_version, Duration timeout = 0s);
   void offer_policy(PolicyId policy);
   bool has_dirty_bytes();
-  bool has_abandoned_writes();
-  void abandon_stores();
   void hold_size();
   void release_size();
 

@@ -312,7 +312,7 @@ void WriteBack::handle_commit_failure(ClosedBatch& batch, const Error& error, Ef
     effects.refused_uploads.push_back(std::move(upload));
     if (++batch.closed_reservation_count <= kMaxClosedReservationCount) return;
   } else if (error.code == ErrorCode::kConflict && batch.writes->get_conditions().keeps_size) {
-    return handle_page_conflict(batch, effects);
+    return handle_page_conflict(batch);
   } else if (error.code == ErrorCode::kConflict && !batch.writes->is_append() && byte_count > 1) {
     split_batch(batch, byte_count / 2);
     return;
@@ -353,27 +353,18 @@ void WriteBack::remove_batch(const ClosedBatch& batch) {
   closed_batches_.erase(std::ranges::find(closed_batches_, batch.writes, &ClosedBatch::writes));
 }
 
-void WriteBack::handle_page_conflict(ClosedBatch& batch, Effects& effects) {
+void WriteBack::handle_page_conflict(ClosedBatch& batch) {
   WriteBatch& writes = *batch.writes;
   // The next upload fetches the record, so a second conflict finds the size of a truncation.
   ByteMap remainder;
   remainder.copy_range(writes.get_bytes(), {0, record_.size()});
   const uint64_t byte_count = remainder.get_byte_count();
-  const bool is_truncated = writes.split_after(byte_count)->get_bytes().get_byte_count() > 0;
+  writes.split_after(byte_count);
   if (byte_count > kMaxConflictBytes) {
     split_batch(batch, byte_count / 2);
     return;
   }
-  if (const auto version = writes.get_conditions().base_data_version) {
-    const bool is_abandoned = batch.sequence < abandoned_stores_end_sequence_;
-    if (is_abandoned && !is_truncated && writes.has_only_stores()) {
-      return drop_batch(
-          batch, {ErrorCode::kIo, "another mount changed these pages after they were unmapped"},
-          effects);
-    }
-    if (!writes.has_only_stores()) writes.remove_unchanged_bytes();
-    writes.get_conditions().base_data_version = is_abandoned ? version : std::nullopt;
-  }
+  if (writes.get_conditions().base_data_version) writes.remove_unchanged_bytes();
   limit_piece_count(batch);
 }
 

@@ -93,9 +93,6 @@ class WriteBack {
   void close_batch_for_memory(TimePoint now);
   /// Returns whether all writes before that call of close_batch are committed or lost.
   bool has_drained(uint64_t end_sequence) const;
-  /// The stores in the present pages are then lost if another client changes the same bytes.
-  void abandon_stores() { abandoned_stores_end_sequence_ = close_batch(); }
-  bool has_abandoned_writes() const { return !has_drained(abandoned_stores_end_sequence_); }
   /// Returns the argument of has_drained for the batches that are already closed.
   uint64_t get_next_sequence() const { return next_sequence_; }
 
@@ -191,7 +188,7 @@ class WriteBack {
                              Effects& effects);
   void handle_commit_failure(ClosedBatch& batch, const Error& error, Effects& effects);
   /// Reduces a batch of pages whose conditions have failed.
-  void handle_page_conflict(ClosedBatch& batch, Effects& effects);
+  void handle_page_conflict(ClosedBatch& batch);
   /// Moves the bytes after the first `length` to a new batch, which follows `batch`. Returns that.
   ClosedBatch& split_batch(ClosedBatch& batch, uint64_t length);
   /// Adds `writes`, which were split from `batch`, as its successor. Returns that.
@@ -220,7 +217,6 @@ class WriteBack {
   bool is_mutating_ = false;
   /// A commit has met another client's change, so later ones expect no data version.
   bool is_contended_ = false;
-  uint64_t abandoned_stores_end_sequence_ = 0;
   uint32_t size_hold_count_ = 0;
   uint64_t held_size_ = 0;
   // Of record_ when the commit in flight started.

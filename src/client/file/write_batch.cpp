@@ -59,7 +59,6 @@ std::unique_ptr<WriteBatch> WriteBatch::split_after(uint64_t length) {
   const uint64_t split_offset = bytes_.get_end();
   tail->base_.copy_range(base_, {split_offset, tail->bytes_.get_end()});
   tail->conditions_ = conditions_;
-  tail->has_only_stores_ = has_only_stores_;
   for (FileRange& range : write_ranges_) {
     tail->record_write({std::max(range.begin, split_offset), range.end});
     range.end = std::min(range.end, split_offset);
@@ -97,7 +96,7 @@ std::unique_ptr<WriteBatch> WriteBatch::split_outside(std::span<const FileRange>
   for (const auto& [offset, piece] : all_bytes.get_pieces()) {
     for (const FileRange gap : bytes_.find_gaps({offset, offset + piece.size()})) {
       Buffer bytes = piece.get_slice(gap.begin - offset, gap.end - gap.begin);
-      const bool is_unchanged = conditions_.base_data_version && !has_only_stores_ &&
+      const bool is_unchanged = conditions_.base_data_version &&
                                 bytes.get_view() == join_to_string(base_.read_range(gap));
       if (!is_unchanged) others->bytes_.insert(gap.begin, std::move(bytes));
     }
@@ -123,7 +122,6 @@ void WriteBatch::remove_unchanged_bytes() {
   }
   bytes_ = std::move(stores);
   base_ = {};
-  has_only_stores_ = true;
   conditions_.base_data_version.reset();
 }
 

@@ -64,8 +64,6 @@ class WriteBatch {
   CommitConditions& get_conditions() { return conditions_; }
   const CommitConditions& get_conditions() const { return conditions_; }
   const ByteMap& get_bytes() const { return bytes_; }
-  /// Returns true after remove_unchanged_bytes.
-  bool has_only_stores() const { return has_only_stores_; }
   bool is_append() const { return is_append_; }
   bool is_exclusive() const { return conditions_.exclusive_write != nullptr; }
   /// Returns true if the last write ended at the highest offset.
@@ -87,7 +85,6 @@ class WriteBatch {
   ByteMap bytes_;
   std::vector<FileRange> write_ranges_;  ///< Of each write. Empty for appends and mapped stores.
   ByteMap base_;
-  bool has_only_stores_ = false;
   CommitConditions conditions_;
   Buffer arena_;
   size_t arena_used_ = 0;

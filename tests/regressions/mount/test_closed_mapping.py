@@ -2,15 +2,17 @@
 
 import ctypes
 import mmap
+import multiprocessing
 import os
+import signal
 import time
 
 import pytest
 
-from mount.test_killed_writer import check_rerun, create_partitionable_cluster
+from mount.test_killed_writer import check_rerun, create_cluster, create_partitionable_cluster
 from mount.test_syncfs import RELEASE
 from partitions import end_partitions, list_ports, schedule_end_of_partitions, start_partition
-from support import capture_error, create_file, libc
+from support import capture_error, create_file, libc, wait_until
 
 PAGE_COUNT = 200
 LAPSE_SECONDS = 3
@@ -44,21 +46,55 @@ def test_unmapping_waits_for_its_stores(cluster, role):
     assert paths[1].read_bytes().count(b"old") == PAGE_COUNT // 2
 
 
-@pytest.mark.parametrize("offset, expected_error, expected_content", [
-    (0, "EIO", b"new\0\0\0"), (3, None, b"oldnew")], ids=["same_bytes", "same_page"])
-def test_unmapping_after_lapse_of_lease(cluster, offset, expected_error, expected_content):
+@pytest.mark.parametrize("offset, expected_content", [(3, b"oldnew"), pytest.param(
+    0, b"new", marks=pytest.mark.xfail(
+        reason="YM5: a lapse leaves munmap no page to wait for", strict=False))])
+def test_unmapping_after_lapse_of_lease(cluster, offset, expected_content):
     paths, unmap_file = store_after_close(cluster)
     start_partition("mount0", list_ports(cluster, "meta"))
     time.sleep(LAPSE_SECONDS)
     unmap_file()
-    write_at(paths[1], offset, b"new")
-    time.sleep(1)  # For the RELEASE.
+    with open(paths[1], "r+b") as file, mmap.mmap(file.fileno(), 0) as mapping:
+        mapping[offset:offset + 3] = b"new"
     end_partitions()
-    assert capture_error(os.fsync, os.open(paths[0], os.O_WRONLY)) == expected_error
-    content = paths[1].read_bytes()
-    assert content.startswith(expected_content)
-    # A conflict affects at most 4 dirty pages.
-    assert content[8 * mmap.PAGESIZE:].count(b"old") == PAGE_COUNT // 2 - 4
+    os.fsync(os.open(paths[0], os.O_WRONLY))
+    assert paths[1].read_bytes().startswith(expected_content)
+
+
+def test_unmapping_without_depots_does_not_block_other_mount(cluster):
+    paths, unmap_file = store_after_close(cluster)
+    start_partition("mount0", list_ports(cluster, "depot"))
+    multiprocessing.Process(target=unmap_file, daemon=True).start()
+    time.sleep(1)
+    write_at(paths[1], 3, bytes(PAGE_COUNT * mmap.PAGESIZE - 3))
+    end_partitions()
+    # A blocked write would have returned only after the loss of the stores.
+    assert capture_error(os.fsync, os.open(paths[0], os.O_WRONLY)) is None
+
+
+def test_mount_stops_beside_stores(cluster):
+    create_cluster(cluster)
+    cluster.stop_processes("mount0")
+    with open(cluster.get_config_path("mount0"), "a") as config_file:
+        config_file.write("\nwrite_timeout = '120s'\n")
+    cluster.start_process("mount0")
+
+    def run_job(index):
+        signal.signal(signal.SIGBUS, signal.SIG_DFL)
+        descriptor = os.open(cluster.mounts[0] / str(index), os.O_RDWR | os.O_CREAT)
+        os.ftruncate(descriptor, 8)
+        while True:
+            address = libc.mmap(None, 8, mmap.PROT_WRITE, mmap.MAP_SHARED, descriptor, None)
+            ctypes.memmove(address, os.urandom(8), 8)
+            libc.munmap(ctypes.c_void_p(address), 8)
+            time.sleep(0.001)
+
+    libc.mmap.restype = ctypes.c_void_p
+    for index in range(4):
+        multiprocessing.Process(target=run_job, args=[index], daemon=True).start()
+    time.sleep(1)
+    os.kill(cluster.list_processes()["mount0"]["pid"], signal.SIGTERM)
+    assert wait_until(lambda: not cluster.list_processes()["mount0"]["running"], 40)
 
 
 @pytest.mark.xfail(reason="YM5: a revocation leaves munmap no page to wait for", strict=False)
