@@ -14,9 +14,16 @@ struct RenameCall {
   int64_t number;
   size_t source_index;
   size_t target_index;
+  bool has_flags = false;
 };
 constexpr std::array kRenameCalls = std::to_array<RenameCall>({
-    {SYS_renameat2, 1, 3},
+    {SYS_renameat2, 1, 3, true},
+#ifdef __x86_64__
+    // Those of 32-bit programs. No 64-bit call with these numbers looks a name up.
+    {38, 0, 1},
+    {302, 1, 3},
+    {353, 1, 3, true},
+#endif
 #ifdef SYS_renameat
     {SYS_renameat, 1, 3},
 #endif
@@ -59,7 +66,7 @@ std::optional<Rename> find_rename(Request& request, const std::string& target_na
     return path.native().contains("/" + target_name + "/");
   };
   return Rename{{directory->st_ino, source->filename()},
-                call->number == SYS_renameat2 && (call->arguments[4] & RENAME_EXCHANGE) != 0,
+                rename->has_flags && (call->arguments[4] & RENAME_EXCHANGE) != 0,
                 passes_target_name(*source) || passes_target_name(*target)};
 }
 

@@ -1,14 +1,16 @@
 """Calls by which the workers of a spool directory create and claim each job exactly once."""
 
+import ctypes
 import multiprocessing
 import os
 import signal
 import time
+from pathlib import Path
 
 import pytest
 
-from support import (capture_error, create_directory, libc, make_depot_option, run_workers,
-                     start_workers)
+from support import (capture_error, create_directory, libc, make_depot_option, run_command,
+                     run_workers, start_workers)
 
 AT_FDCWD, RENAME_EXCHANGE = -100, 2
 JOB_COUNT = 150
@@ -24,6 +26,23 @@ def create_linked_file(path):
     (os.mknod, "running/"), (create_linked_file, "running/"), (os.mkdir, "queue/running"),
     (os.mknod, "/proc/self/cwd/running/")], ids=["file", "hard_link", "directory", "unknown_path"])
 def test_equal_renames_succeed_on_one_mount(cluster, create_job, target_prefix):
+    check_equal_renames(cluster, create_job, target_prefix, os.rename)
+
+
+@pytest.mark.skipif(os.uname().machine != "x86_64", reason="needs the i386 system calls")
+def test_equal_32_bit_renames_succeed_on_one_mount(cluster, tmp_path):
+    run_command("cc", "-shared", "-fPIC", "-o", tmp_path / "rename.so",
+                Path(__file__).with_name("rename_i386.c"))
+    library = ctypes.CDLL(str(tmp_path / "rename.so"))
+
+    def rename_path(source, target):
+        if result := library.rename_i386(source.encode(), target.encode()):
+            raise OSError(-result, source)
+
+    check_equal_renames(cluster, os.mknod, "running/", rename_path)
+
+
+def check_equal_renames(cluster, create_job, target_prefix, rename_path):
     cluster.create("--no-throttle", make_depot_option(ssd=4), mount_count=2)
     create_directory(cluster.mounts[0] / "running")
     queue = create_directory(cluster.mounts[0] / "queue")
@@ -37,7 +56,7 @@ def test_equal_renames_succeed_on_one_mount(cluster, create_job, target_prefix):
         for index in range(JOB_COUNT):
             barrier.wait()
             time.sleep(worker * (index % 30) / 10000)
-            errors.append(capture_error(os.rename, f"queue/{index}", f"{target_prefix}{index}"))
+            errors.append(capture_error(rename_path, f"queue/{index}", f"{target_prefix}{index}"))
         return errors
 
     outcomes = zip(*run_workers(claim_jobs, 2))
