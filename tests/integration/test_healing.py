@@ -131,7 +131,10 @@ def test_drained_depot_can_be_removed(cluster):
     name = list_depots(path)[0]
 
     run_exnode("depot", "drain", name, cwd=cluster.mounts[0])
-    wait_until(lambda: name not in list_depots(path), 60, "the depot holds no fragment")
+    # An empty fragment of a short segment has no allocation, so a drain does not move it.
+    wait_until(lambda: all(fragment["depot"] != name or fragment["state"] == "empty"
+                           for segment in get_exnode(path)["segments"]
+                           for fragment in segment["fragments"]), 60, "the depot holds no fragment")
     cluster.kill_processes(find_processes(cluster, [name]))
 
     assert is_healthy(cluster)

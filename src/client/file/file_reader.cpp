@@ -142,6 +142,7 @@ Result<BufferList> FileReader::read(uint64_t offset, size_t length,
     const size_t failed_segment_count = attempt.failed_segments.size();
     Result<BufferList> bytes = try_read(range, attempt, read_options);
     if (bytes) return bytes;
+    if (std::exchange(attempt.has_old_size, false)) continue;
     const Error& error = bytes.error();
     const bool is_loss = error.code == ErrorCode::kNotFound || error.code == ErrorCode::kCorrupt;
     if (!is_loss && !is_stale_layout(error) && error.code != ErrorCode::kUnavailable) return bytes;
@@ -186,8 +187,7 @@ Result<BufferList> FileReader::try_read(FileRange range, Attempt& attempt,
   uint64_t size = inode.size();
   if (range.begin < size) {
     SegmentCache* cache = read_options.bypasses_cache ? nullptr : &context_.segments;
-    size = TRY(read_committed(inode, {range.begin, std::min(range.end, size)}, attempt, cache,
-                              dirty.bytes));
+    size = TRY(read_committed(inode, range, attempt, cache, dirty.bytes));
   }
   return dirty.bytes.read_range(
       {range.begin, std::min(range.end, std::max(size, dirty.end_offset))});
@@ -196,10 +196,19 @@ Result<BufferList> FileReader::try_read(FileRange range, Attempt& attempt,
 Result<uint64_t> FileReader::read_committed(const pb::Inode& inode, FileRange range,
                                             Attempt& attempt, SegmentCache* cache, ByteMap& bytes) {
   uint64_t size = inode.size();
+  const bool is_clipped = range.end > size;
+  range.end = std::min(range.end, size);
   std::vector<ExtentRead> reads;
   for (FileRange gap : bytes.find_gaps(range)) {
     while (gap.begin < gap.end) {
       const LayoutSlice slice = TRY(get_slice(inode, gap, attempt.options.stop_token));
+      if (is_clipped && slice.range.end == range.end && slice.file_size > inode.size() &&
+          TRY(get_current_inode(attempt.options.stop_token)).data_version() >
+              inode.data_version()) {
+        // The old size would cut the bytes of a newer version.
+        attempt.has_old_size = true;
+        return make_error(ErrorCode::kConflict, "inode {} has grown during the read", inode.id());
+      }
       size = std::min(size, slice.file_size);
       gap.begin = slice.range.end;
       std::ranges::move(read_ahead_.get_reads(slice.extents, cache, attempt.kind),

@@ -30,6 +30,7 @@ class FileReader {
     TransferOptions options;
     Transfer kind = Transfer::kRead;
     std::set<SegmentId> failed_segments;  ///< Those whose transfers have ended an attempt.
+    bool has_old_size = false;            ///< The file has grown, so the read is repeated at once.
   };
 
   Result<pb::Inode> get_current_inode(const std::stop_token& stop_token);
