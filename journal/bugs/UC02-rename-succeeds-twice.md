@@ -13,7 +13,11 @@ a rename from that name, it [substitutes the target](../../docs/internals/mount.
 **Failed attempt.** Answering only with `ESTALE` ended the double claims, but the kernel's one retry can meet the race again. With three
 mounts in a loop, 4% of exchanges and 0.3% of renames gave `ESTALE`.
 
-**What remains.** That answer, for a caller that the mount cannot trace and for paths through `/proc` or `/dev/fd`. Reasoned: such a rename
+**Mistakes,** from an independent model-run retest. The renames of 32-bit programs were not recognized (WD1, fixed). An untraceable `mkdir` or
+`symlink` at the new name, just after a lookup of the old one, now gives `ESTALE` instead of `EEXIST` (WD2, open, with an expected failure
+in `tests/regressions/mount/test_pid_namespace.py`). No fix of WD2 was attempted: its lookups equal those of a rename.
+
+**What remains.** `ESTALE`, for a caller that the mount cannot trace and for paths through `/proc` or `/dev/fd`. Reasoned: such a rename
 still succeeds falsely if its source came from the kernel's cache and it stalls until that entry has expired, or if its thread
 is outside the mount's PID namespace and another such thread makes a lookup meanwhile.
 

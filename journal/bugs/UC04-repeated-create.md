@@ -11,6 +11,9 @@
 
 **Option rejected by reasoning.** Waiting without a timeout: a create that exceeds a quota itself waits for those deletions.
 
-**Test.** `test_exclusive_create_of_paused_mount_applies_once` in `tests/regressions/names/test_job_claims.py`.
+**Mistake (WD3).** The first timeout was 0.5 s. An independent model-run retest got `EIO` from 6 of 12 creates whose replies waited for a third,
+paused mount. It is now 3.6 s, and 0.3 s only during this mount's quota refresh.
 
-**Cost.** Reasoned: a slow create delays its mount's reports once, by 0.5 s. If its file is deleted after that, the `open` gives `EIO`.
+**Test.** The two with a paused mount in `tests/regressions/names/test_job_claims.py`.
+
+**Cost.** Reasoned: a slow create delays its mount's reports once, for up to that timeout. If its file is deleted after that, the `open` gives `EIO`.

@@ -36,6 +36,7 @@ struct ClientContext {
   DeferringMutex mutex;     ///< Guards all the parts.
   bool is_closing = false;  ///< Only the calls that close sessions still run.
   bool is_closed = false;
+  size_t quota_refresh_count = 0;           ///< Of those in progress.
   absl::flat_hash_set<SessionId> sessions;  ///< The current one of each shard.
   std::stop_token abandonment_token;        ///< See MetaClient::set_abandonment_token.
   /// The sessions that have locks; see MetaClient::register_lock.

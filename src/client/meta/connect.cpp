@@ -183,6 +183,11 @@ class RemoteMetaClient final : public MetaClient {
     context_.abandonment_token = token;
   }
 
+  bool is_refreshing_quotas() override {
+    const std::lock_guard lock(context_.mutex);
+    return context_.quota_refresh_count > 0;
+  }
+
   bool has_leader(ShardId shard) override {
     const std::lock_guard lock(context_.mutex);
     const Route route = core_->monitor.find_route(shard);

@@ -85,6 +85,8 @@ class MetaClient {
   virtual void set_abandonment_token(const std::stop_token& /*token*/) {}
   /// Returns whether a node that answers this client has announced that it leads `shard`.
   virtual bool has_leader(ShardId /*shard*/) { return true; }
+  /// Returns whether a command that has got EDQUOT is waiting for pending deletions.
+  virtual bool is_refreshing_quotas() { return false; }
 
   /// Returns the latest state of `shard` that a reply to a mount or migrator has reflected.
   virtual pb::LineagePosition get_seen_position(ShardId /*shard*/) { return {}; }

@@ -236,8 +236,10 @@ void ShardClient::retry_call(CallId id, Call& call, const Error& cause, int grow
 }
 
 void ShardClient::retry_after_quota_refresh(CallId id, Call& call) {
+  ++context_.quota_refresh_count;
   start_call(op::kRefreshQuotas, {}, {.timeout = kQuotaRefreshTimeout},
              context_.make_locked([this, id, attempt = ++call.attempt](const Result<std::string>&) {
+               --context_.quota_refresh_count;
                const auto entry = calls_.find(id);
                if (entry == calls_.end() || entry->second->attempt != attempt) return;
                entry->second->has_refreshed_quotas = true;

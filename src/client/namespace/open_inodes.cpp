@@ -10,9 +10,10 @@ namespace {
 
 constexpr Duration kCloseCheckInterval = 200ms;
 constexpr Duration kReportTimeout = 1s;
-/// The reply to a create precedes the removal of its file, but a retry may have to fetch it. A
-/// create that has exceeded a quota waits for the report instead.
-constexpr Duration kCreationTimeout = 500ms;
+/// Outlasts the wait of a create's reply for a silent mount's lease.
+constexpr Duration kCreationTimeout = 3 * kCacheLeaseDuration;
+/// Applies instead during a quota refresh, since a create may then be waiting for the report.
+constexpr Duration kQuotaCreationTimeout = 300ms;
 constexpr size_t kReleasedGenerationSize = 65536;
 
 }  // namespace
@@ -68,8 +69,14 @@ void OpenInodes::wait_for_creations(ShardId shard, const std::stop_token& stop_t
     return std::ranges::subrange(creations_.lower_bound({shard, 0}),
                                  creations_.upper_bound({shard, last_number}));
   };
-  creation_finished_.wait_for(lock, stop_token, kCreationTimeout,
-                              [&] { return list_creations().empty(); });
+  const auto is_finished = [&] { return list_creations().empty() || stop_token.stop_requested(); };
+  for (Duration waited = 0s; waited < kCreationTimeout; waited += kQuotaCreationTimeout) {
+    if (creation_finished_.wait_for(lock, stop_token, kQuotaCreationTimeout, is_finished)) return;
+    lock.unlock();
+    const bool is_refreshing = meta_.is_refreshing_quotas();
+    lock.lock();
+    if (is_refreshing) break;
+  }
   const auto overdue = list_creations();
   creations_.erase(overdue.begin(), overdue.end());
 }

@@ -289,3 +289,12 @@ def test_squashed_root_is_refused_chdir_outside_pid_namespace(cluster):
                        "root was not squashed within 30 s")
     time.sleep(0.5)  # The kernel's timeouts from before the squash run out.
     assert capture_error(os.chdir, directory) == "EACCES"
+
+
+@pytest.mark.xfail(reason="WD2: this lookup could be that of a rename's target", strict=False)
+def test_mkdir_at_name_of_remotely_renamed_file_gives_eexist(cluster):
+    contained, other = create_cluster(cluster, has_pid_namespace=True)
+    (other / "old").touch()
+    (contained / "old").stat()
+    (other / "old").rename(other / "new")
+    assert capture_error(os.mkdir, contained / "new") == "EEXIST"

@@ -10,7 +10,7 @@ from pathlib import Path
 import pytest
 
 from support import (capture_error, create_directory, libc, make_depot_option, run_command,
-                     run_workers, start_workers)
+                     run_workers, start_workers, wait_until)
 
 AT_FDCWD, RENAME_EXCHANGE = -100, 2
 JOB_COUNT = 150
@@ -110,3 +110,22 @@ def test_exclusive_create_of_paused_mount_applies_once(cluster):
         os.kill(creator_pid, signal.SIGCONT)
         collect_results()
         assert list(filter(os.path.exists, removed_paths)) == []
+
+
+def test_create_that_waits_for_paused_mount_opens_its_removed_file(cluster):
+    cluster.create("--no-throttle", make_depot_option(ssd=4), mount_count=3)
+    for index in range(CREATOR_COUNT):
+        create_directory(cluster.mounts[0] / str(index))
+    for index in range(CREATOR_COUNT):
+        (cluster.mounts[2] / str(index)).stat()
+    os.kill(cluster.list_processes()["mount2"]["pid"], signal.SIGSTOP)
+
+    def create_or_remove_file(worker):
+        index, mount = divmod(worker, 2)
+        path = cluster.mounts[mount] / str(index) / "job"
+        if mount == 0:
+            return capture_error(lambda: open(path, "w").close())
+        wait_until(lambda: os.listdir(path.parent), 30, 0.002)
+        return capture_error(path.unlink)
+
+    assert set(run_workers(create_or_remove_file, 2 * CREATOR_COUNT)) == {None}

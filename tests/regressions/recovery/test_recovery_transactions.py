@@ -404,3 +404,22 @@ def test_removed_link_stays_removed(cluster):
     lose_and_recover_shard(cluster)
     assert not (directories[0] / "removed").exists()
     assert source.read_text() == "saved"
+
+
+@pytest.mark.parametrize("offset_seconds", [0, pytest.param(-3600, marks=pytest.mark.xfail(
+    reason="RM4: the repair orders a file's renames by wall time", strict=False))])
+def test_rename_lost_after_clock_change_leaves_one_name(cluster, monkeypatch, offset_seconds):
+    monkeypatch.setenv("LD_PRELOAD", str(cluster.binary.parent / "fault_shim.so"))
+    directories = create_cluster(cluster)
+    old_path, new_path = directories[2] / "second_link", directories[0] / "second_link"
+    (directories[0] / "first_link").write_bytes(CONTENT)
+    os.link(directories[0] / "first_link", directories[1] / "second_link")
+    (directories[1] / "second_link").rename(old_path)
+    for control_path in cluster.directory.glob("faults/meta*/control"):
+        with open(control_path, "r+b") as control_file:
+            control_file.write(offset_seconds.to_bytes(8, "little", signed=True))
+    time.sleep(1)
+    cluster.stop_processes(SURVIVOR_NAME)
+    old_path.rename(new_path)
+    lose_and_recover_shard(cluster)
+    assert old_path.exists() != new_path.exists()
