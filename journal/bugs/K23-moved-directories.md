@@ -10,8 +10,12 @@
 file gives the attributes that the kernel holds, with no links, if the mount can trace the caller.
 
 **What remains of `ESTALE`.** Reopening that descriptor or changing a deleted inode: the kernel reports no `O_PATH` open and no
-`chdir`, so the shard has deleted it. Keeping every inode that any kernel knows was not tried. The races of `mkdir` and `O_CREAT`
+`chdir`, so the shard has deleted it. The races of `mkdir` and `O_CREAT`
 in the manual are unchanged.
+
+**Tried and failed,** for the reopening: a mount reported each regular file that its kernel had looked up as open. The descriptor then
+reopened. But a removed file on which that mount had only called `stat` still existed after 30 s, instead of 0.4 s: a cached dentry
+and a descriptor look the same to the mount. Not attempted: also invalidating each name of such a file, which the mount does not record.
 
 **A lead that did not repeat.** `ESTALE` was once seen after a mount's partition of 33 s. Nine kinds of call by path, begun at
 two times in such a partition and two after it, all succeeded, with lease periods of 5 s and 2 min.

@@ -18,7 +18,7 @@ The mount cannot restart the call either: `fuse_dev_do_write` (`fs/fuse/dev.c`) 
 
 **Tried, and not adopted.** Saving the access time inside the first `read` made its test pass. Reading 300 small files took 0.71 s
 instead of 0.20 s, and a `read` at the start of a metadata outage waited for all 5 s of it. The trial ran through no mapping test,
-although a page fill would wait for other mounts while it locks its page. This fix remains to be completed.
+although a page fill would wait for other mounts while it locks its page. The fix was not completed.
 
 **Test.** `tests/regressions/names/test_stale_kernel_state.py`, with expected failures for the offset and the access time.
 

@@ -14,7 +14,7 @@ dentry.
 `rename`, `link`, `symlink`, `execve` and changes of extended attributes were added later, and have run only on Linux 7.3.
 
 **What remains.** Rarer calls, and callers that the mount cannot trace, are still refused in LOOKUP. Answering it would let root
-into an open directory below a private one. Refusing such a caller's GETATTR failed in the trial of K37.
+into an open directory below a private one. Refusing such a caller's GETATTR failed in the trial of K37. Adding the rarer calls was not attempted.
 
 **Test.** `tests/regressions/names/test_access_checks.py`. On Linux 6.1, `stat` passed, and `rename` failed before that addition.
 Its mark as an expected failure stays until it has run there again.

@@ -15,7 +15,7 @@ for a killed create, `PendingEntries` makes that mount's later calls on those na
 **Failed attempt.** Blocking only the same mount left other mounts exposed. Adding a wait of 15 s
 covered a failover, but another mount's file was still replaced after a longer outage.
 
-The case of a stopped, revoked or evicted mount is [T5](T05-stopped-mount.md).
+The case of a stopped, revoked or evicted mount is [T5](T05-stopped-mount.md). [RM5](RM05-late-inode-change.md) lists what remains.
 
 **Test.** `tests/regressions/names/test_interrupted_rename.py`, `test_abandoned_rename.py` beside it,
 and `tests/unit/meta_namespace/abandoned_command_test.cpp`.

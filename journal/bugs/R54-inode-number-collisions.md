@@ -16,7 +16,8 @@ the shard's inodes (`src/meta/namespace/inode_ids.h`). IDs still ascend, as recu
 inode numbers that commands print and that older mounts report.
 
 **What remains.** Existing files keep their numbers ([T6](T06-old-inode-numbers.md)), and a new file can meet one of them by
-chance. So can new files among themselves, beyond 64 shards or 50 million inodes on one.
+chance. So can new files among themselves, beyond 64 shards or 50 million inodes on one. No fix of these two cases was attempted,
+and no test shows them.
 
 **Test.** `tests/regressions/names/test_cpio_hard_links.py`, and `tests/unit/meta_namespace/inode_ids_test.cpp`, in which 9,000
 inodes have only 3,000 values without the bitmap.

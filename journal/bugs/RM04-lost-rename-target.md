@@ -1,4 +1,4 @@
-# RM4: a rename into a recovered shard left neither name
+# RM4: a rename into a recovered shard left neither name (partly fixed)
 
 **Found by:** an independent model-run test of the fix of R24.
 
@@ -29,3 +29,5 @@ never learns when its record is obsolete, so it keeps a ring of 262,144, about 2
 
 **Limits:** If the inode's shard has lost a rename that has left the ring, or that a clock dates before the file's previous
 one, only the first fix applies. So it does for renames from before metadata version 3.
+No fix of these was attempted. `test_rename_lost_after_clock_change_leaves_one_name` shows the clock's case, as an
+expected failure. The other two are reasoned.
