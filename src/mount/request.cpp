@@ -127,6 +127,10 @@ bool Request::may_be_unmapping() const {
   mount.deferred_requests.post(std::move(task));
   if (result.wait_for(kCallQueryTimeout) != std::future_status::ready) return true;
   const int64_t number = result.get().value_or(SystemCall::kRunning);
+#ifdef __x86_64__
+  // munmap, msync and mremap of 32-bit programs.
+  if (number == 91 || number == 144 || number == 163) return true;
+#endif
   return number < 0 || number == SYS_munmap || number == SYS_mremap || number == SYS_msync;
 }
 

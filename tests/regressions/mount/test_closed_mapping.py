@@ -6,29 +6,32 @@ import multiprocessing
 import os
 import signal
 import time
+from pathlib import Path
 
 import pytest
 
 from mount.test_killed_writer import check_rerun, create_cluster, create_partitionable_cluster
 from mount.test_syncfs import RELEASE
 from partitions import end_partitions, list_ports, schedule_end_of_partitions, start_partition
-from support import capture_error, create_file, libc, wait_until
+from support import capture_error, create_file, libc, run_command, wait_until
 
 PAGE_COUNT = 200
 LAPSE_SECONDS = 3
+MAP_FIXED = 0x10
+MAP_32BIT = 0x40
 
 
-def store_after_close(cluster):
+def store_after_close(cluster, unmap_range=libc.munmap, flags=mmap.MAP_SHARED):
     """Returns the file's paths, and a function that unmaps b"old" in every second page."""
     create_partitionable_cluster(cluster)
     paths = [mount / "file" for mount in cluster.mounts]
     size = PAGE_COUNT * mmap.PAGESIZE
     with open(create_file(paths[0], bytes(size), 0), "r+b") as file:
         libc.mmap.restype = ctypes.c_void_p  # The module mmap would keep a descriptor.
-        address = libc.mmap(None, size, mmap.PROT_WRITE, mmap.MAP_SHARED, file.fileno(), None)
+        address = libc.mmap(None, size, mmap.PROT_WRITE, flags, file.fileno(), None)
     for offset in range(0, size, 2 * mmap.PAGESIZE):
         ctypes.memmove(address + offset, b"old", 3)
-    return paths, lambda: libc.munmap(ctypes.c_void_p(address), size)
+    return paths, lambda: unmap_range(ctypes.c_void_p(address), size)
 
 
 def write_at(path, offset, content):
@@ -39,7 +42,28 @@ def write_at(path, offset, content):
 @pytest.mark.xfail(RELEASE < (6, 16), reason="YM5: munmap waits for no reply", strict=False)
 @pytest.mark.parametrize("role", ["depot", "meta"])
 def test_unmapping_waits_for_its_stores(cluster, role):
-    paths, unmap_file = store_after_close(cluster)
+    check_unmapping(cluster, role, *store_after_close(cluster))
+
+
+@pytest.mark.xfail(RELEASE < (6, 16), reason="YM5: munmap waits for no reply", strict=False)
+@pytest.mark.skipif(os.uname().machine != "x86_64", reason="needs the i386 system calls")
+def test_32_bit_unmapping_waits_for_its_stores(cluster, tmp_path):
+    run_command("cc", "-shared", "-fPIC", "-o", tmp_path / "munmap.so",
+                Path(__file__).with_name("munmap_i386.c"))
+    unmap_range = ctypes.CDLL(str(tmp_path / "munmap.so")).munmap_i386
+    check_unmapping(cluster, "depot",
+                    *store_after_close(cluster, unmap_range, mmap.MAP_SHARED | MAP_32BIT))
+
+
+@pytest.mark.xfail(reason="YM5: the page writes of mmap are not delayed", strict=False)
+def test_replaced_mapping_waits_for_its_stores(cluster):
+    def replace_range(address, size):
+        libc.mmap(address, size, 0, mmap.MAP_PRIVATE | mmap.MAP_ANONYMOUS | MAP_FIXED, -1, None)
+
+    check_unmapping(cluster, "depot", *store_after_close(cluster, replace_range))
+
+
+def check_unmapping(cluster, role, paths, unmap_file):
     start_partition("mount0", list_ports(cluster, role))
     schedule_end_of_partitions(3)
     unmap_file()
