@@ -122,14 +122,6 @@ bool is_parent_stopped(int status_file, const Buffer& buffer) {
   return status.contains("\nState:\tT") || status.contains("\nState:\tt");
 }
 
-/// A negative offset spares the pages, so this does not block.
-void drop_acls(int channel, const SharedInodeList& inodes) {
-  for (size_t index = 0; const auto inode = inodes.find_inode(index); ++index) {
-    send_notification(channel, FUSE_NOTIFY_INVAL_INODE,
-                      fuse_notify_inval_inode_out{.ino = *inode, .off = -1});
-  }
-}
-
 /// A drop blocks at a dirty or locked page until the parent continues.
 void drop_pages_of_stopped_parent(int channel, const SharedInodeList& files) {
   using Cursor = std::atomic<size_t>;
@@ -155,8 +147,7 @@ void drop_pages_of_stopped_parent(int channel, const SharedInodeList& files) {
 }
 
 [[noreturn]] void watch_parent(pid_t parent, int mount_namespace, int status_file, int abort_file,
-                               int channel, SharedInodeList& files,
-                               const SharedInodeList& acl_inodes, const Buffer& buffer) {
+                               int channel, SharedInodeList& files, const Buffer& buffer) {
   sigset_t signals;
   sigfillset(&signals);
   sigprocmask(SIG_SETMASK, &signals, nullptr);
@@ -180,7 +171,6 @@ void drop_pages_of_stopped_parent(int channel, const SharedInodeList& files) {
       drop_time = Clock::now() + kMaxStopDuration;
     } else if (Clock::now() >= drop_time) {
       drop_time = TimePoint::max();
-      drop_acls(channel, acl_inodes);
       drop_pages_of_stopped_parent(channel, files);
     }
     signal = sigtimedwait(&signals, nullptr, &kStatusCheckInterval);
@@ -193,8 +183,7 @@ void drop_pages_of_stopped_parent(int channel, const SharedInodeList& files) {
 }  // namespace
 
 Result<std::unique_ptr<AbortWatchdog>> AbortWatchdog::start(dev_t device, int channel,
-                                                            SharedInodeList& readable_files,
-                                                            const SharedInodeList& acl_inodes) {
+                                                            SharedInodeList& readable_files) {
   const FileDescriptor abort_file = TRY(open_abort_file(device));
   const FileDescriptor status_file = TRY(open_file("/proc/self/status", O_RDONLY));
   const FileDescriptor mount_namespace = TRY(pin_mount_namespace());
@@ -204,7 +193,7 @@ Result<std::unique_ptr<AbortWatchdog>> AbortWatchdog::start(dev_t device, int ch
   if (child < 0) return make_system_error("fork", "the abort watchdog");
   if (child == 0)
     watch_parent(parent, mount_namespace.get(), status_file.get(), abort_file.get(), channel,
-                 readable_files, acl_inodes, buffer);
+                 readable_files, buffer);
   // Exempts it from the OOM killer, even under memory.oom.group. A container may forbid that.
   std::ofstream(fmt::format("/proc/{}/oom_score_adj", child)) << OOM_SCORE_ADJ_MIN;
   return std::unique_ptr<AbortWatchdog>(new AbortWatchdog(child));

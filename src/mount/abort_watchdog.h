@@ -16,14 +16,13 @@ namespace exnode::mount {
 /// invalidation can wait for ever on a lock that an unanswered request holds; it keeps /dev/fuse
 /// open, so neither this process nor the mount's users ever return.
 ///
-/// It also drops the pages and ACLs while a signal or a debugger keeps this process stopped.
+/// It also drops the pages while a signal or a debugger keeps this process stopped.
 class AbortWatchdog {
  public:
   /// `device` is the mount's st_dev, and `channel` its non-blocking descriptor of /dev/fuse. The
   /// calling thread must outlive the result.
   static Result<std::unique_ptr<AbortWatchdog>> start(dev_t device, int channel,
-                                                      SharedInodeList& readable_files,
-                                                      const SharedInodeList& acl_inodes);
+                                                      SharedInodeList& readable_files);
 
   AbortWatchdog(const AbortWatchdog&) = delete;
   AbortWatchdog& operator=(const AbortWatchdog&) = delete;

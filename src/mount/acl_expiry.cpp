@@ -4,8 +4,7 @@ namespace exnode::mount {
 
 void AclExpiry::add_inode(InodeId inode) {
   const std::lock_guard lock(mutex_);
-  deadlines_[get_shard(inode)].try_emplace(
-      inode, Deadline{Clock::now() + kMaxKernelTimeout, inodes_.add_inode(inode)});
+  deadlines_[get_shard(inode)].try_emplace(inode, Clock::now() + kMaxKernelTimeout);
 }
 
 void AclExpiry::remove_inode(InodeId inode) {
@@ -25,18 +24,14 @@ void AclExpiry::expire_shard(ShardId shard, const std::shared_ptr<void>& hold) {
 
 void AclExpiry::post_drops(Deadlines& deadlines, TimePoint time,
                            const std::shared_ptr<void>& hold) {
-  Deadlines expired;
-  for (auto position = deadlines.begin(); position != deadlines.end();) {
-    if (const auto entry = position++; entry->second.time <= time)
-      expired.insert(deadlines.extract(entry));
-  }
-  if (expired.empty()) return;
-  tasks_.post([this, expired = std::move(expired), hold] {
-    // Without a lease, drop_acls may wait for the shard while another mount changes the ACLs.
-    for (const auto& [inode, deadline] : expired) {
-      if (!names_.get_cache().find_inode(inode)) synchronizer_.invalidate_attributes(inode);
-    }
-    for (const auto& [inode, deadline] : expired) drop_acls(inode);
+  std::vector<InodeId> inodes;
+  absl::erase_if(deadlines, [&](const auto& entry) {
+    if (entry.second <= time) inodes.push_back(entry.first);
+    return entry.second <= time;
+  });
+  if (inodes.empty()) return;
+  tasks_.post([this, inodes = std::move(inodes), hold] {
+    for (const InodeId inode : inodes) drop_acls(inode);
   });
 }
 

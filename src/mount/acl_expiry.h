@@ -7,7 +7,6 @@
 #include "common/task_pool.h"
 #include "mount/inode_synchronizer.h"
 #include "mount/kernel_timeouts.h"
-#include "mount/shared_inode_list.h"
 
 namespace exnode::mount {
 
@@ -31,15 +30,9 @@ class AclExpiry {
   void tick();
   /// Drops all ACLs of `shard`, and then releases `hold`.
   void expire_shard(ShardId shard, const std::shared_ptr<void>& hold);
-  /// The inodes whose ACLs have yet to be dropped, for the AbortWatchdog.
-  const SharedInodeList& get_inodes() const { return inodes_; }
 
  private:
-  struct Deadline {
-    TimePoint time;
-    SharedInodeList::Entry list_entry;
-  };
-  using Deadlines = absl::flat_hash_map<InodeId, Deadline>;
+  using Deadlines = absl::flat_hash_map<InodeId, TimePoint>;
 
   /// Requires `mutex_`.
   void post_drops(Deadlines& deadlines, TimePoint time, const std::shared_ptr<void>& hold);
@@ -50,7 +43,6 @@ class AclExpiry {
   InodeSynchronizer& synchronizer_;
   TaskPool& tasks_;
   const std::stop_token stop_token_;
-  SharedInodeList inodes_;
   std::mutex mutex_;
   absl::flat_hash_map<ShardId, Deadlines> deadlines_;
 };
