@@ -289,7 +289,7 @@ Result<pb::Inode> change_attributes(Request& request, InodeId inode, const struc
       // A later write-back of earlier stores would replace the time. A truncation blocks
       // write-back.
       if (!changes_size && mount.pages.may_have_dirty_pages(inode)) mount.pages.drop_pages(inode);
-      TRY(mount.file_io->flush_inode(inode, change.mtime_ns(), stop_token));
+      TRY(mount.file_io->flush_inode(inode, stop_token));
     }
     if (change.has_atime_ns()) TRY(mount.access_times.cancel_update(inode, stop_token));
     return mount.names.set_attributes(change, stop_token);

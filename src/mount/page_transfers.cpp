@@ -350,8 +350,7 @@ void save_related_files(Request& request, InodeId inode) {
           return request.shares_process_with(opening.thread);
         });
     // That file's own handles report a loss.
-    if (is_related)
-      std::ignore = mount.file_io->flush_inode(other, std::nullopt, mount.shutdown.get_token());
+    if (is_related) std::ignore = mount.file_io->flush_inode(other, mount.shutdown.get_token());
   }
 }
 

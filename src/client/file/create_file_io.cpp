@@ -225,12 +225,10 @@ class FileTable final : public FileIo {
     return writer->wait_for_visibility(stop_token);
   }
 
-  Status flush_inode(InodeId inode, std::optional<int64_t> mtime_ns,
-                     std::stop_token stop_token) override {
+  Status flush_inode(InodeId inode, std::stop_token stop_token) override {
     const auto writer = find_writer(inode);
     if (!writer) return {};
     const uint64_t loss_count = writer->get_losses().get_count();
-    if (mtime_ns) writer->close_with_mtime(*mtime_ns);
     TRY(writer->drain_writes(stop_token));
     TRY(writer->wait_for_visibility(stop_token));
     return writer->get_losses().check_file(loss_count);

@@ -159,11 +159,9 @@ class FileIo {
                                                                   Duration timeout) = 0;
   /// Includes every file with writes that other clients may not see yet.
   virtual std::vector<InodeId> list_dirty_inodes() = 0;
-  /// Saves the dirty bytes of `inode`, such as before its times are set or a lock is released. If
-  /// the caller is about to set `mtime_ns`, their commit may already do so. Fails for losses
-  /// during the call, which the next fsync or close reports again.
-  virtual Status flush_inode(InodeId inode, std::optional<int64_t> mtime_ns,
-                             std::stop_token stop_token) = 0;
+  /// Saves the dirty bytes of `inode`, such as before its times are set or a lock is released.
+  /// Fails for losses during the call, which the next fsync or close reports again.
+  virtual Status flush_inode(InodeId inode, std::stop_token stop_token) = 0;
   /// Saves the dirty bytes of all files. Fails if any file has lost a write since the last call
   /// that counted as a report, and leaves the reports to each file's own flushes pending.
   virtual Status flush_all(std::stop_token stop_token, const FlushOptions& options) = 0;

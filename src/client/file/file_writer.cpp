@@ -134,11 +134,6 @@ Status FileWriter::check_waiter_limit(bool needs_only_memory) {
                           account.owner, account.policy));
 }
 
-void FileWriter::close_with_mtime(int64_t mtime_ns) {
-  const Lock lock(mutex_);
-  state_.close_batch(mtime_ns);
-}
-
 void FileWriter::reclaim_memory(PolicyId policy) {
   const Lock lock(mutex_);
   if (policy != state_.get_policy()) return;

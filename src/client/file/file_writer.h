@@ -42,8 +42,6 @@ class FileWriter : public std::enable_shared_from_this<FileWriter> {
   /// See FileHandle. Closes the open batch only after the earlier ones have drained, so that
   /// concurrent callers share a commit.
   void wait_for_stores(const std::stop_token& stop_token);
-  /// Closes the open batch, if there is one, so that its commit sets `mtime_ns`.
-  void close_with_mtime(int64_t mtime_ns);
   Result<pb::Inode> resize(const pb::ResizeRequest& request, const std::stop_token& stop_token);
   /// Hands a worker the retries that are due, and the open batch if it is due or `is_urgent`. Does
   /// not block.

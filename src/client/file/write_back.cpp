@@ -119,9 +119,9 @@ std::shared_ptr<const pb::Policy> WriteBack::find_coded_policy() const {
   return {cluster, policy};
 }
 
-uint64_t WriteBack::close_batch(std::optional<int64_t> mtime_ns) {
+uint64_t WriteBack::close_batch() {
   if (open_batch_)
-    closed_batches_.push_back({std::move(open_batch_), next_sequence_++, mtime_ns, seen_version_});
+    closed_batches_.push_back({std::move(open_batch_), next_sequence_++, seen_version_});
   return next_sequence_;
 }
 
@@ -241,7 +241,6 @@ std::optional<WriteBack::CommitTask> WriteBack::start_commit() {
     return std::nullopt;
   }
   CommitTask task;
-  std::optional<int64_t> mtime_ns;
   uint64_t seen_version = 0;
   for (ClosedBatch& batch : closed_batches_) {
     // The shard would refuse a commit with two policies, whichever is current.
@@ -250,7 +249,6 @@ std::optional<WriteBack::CommitTask> WriteBack::start_commit() {
       break;
     }
     batch.stage = Stage::kCommitting;
-    mtime_ns = batch.explicit_mtime_ns;
     seen_version = batch.seen_version;
     if (batch.commits_alone) break;
   }
@@ -262,12 +260,7 @@ std::optional<WriteBack::CommitTask> WriteBack::start_commit() {
   // A commit that outlives this process must not replace what another client has saved since.
   if (supports_conditions() && !is_contended_)
     task.request.set_expected_data_version(record_.data_version());
-  if (mtime_ns) {
-    task.request.set_mtime_ns(*mtime_ns);
-    task.request.set_is_mtime_explicit(true);
-  } else {
-    task.request.set_seen_version(seen_version);
-  }
+  task.request.set_seen_version(seen_version);
   return task;
 }
 
@@ -344,9 +337,8 @@ WriteBack::ClosedBatch& WriteBack::split_batch(ClosedBatch& batch, uint64_t leng
 WriteBack::ClosedBatch& WriteBack::insert_batch(ClosedBatch& batch,
                                                 std::unique_ptr<WriteBatch> writes) {
   const auto position = std::ranges::find(closed_batches_, batch.writes, &ClosedBatch::writes);
-  return *closed_batches_.insert(
-      std::next(position),
-      {std::move(writes), batch.sequence, batch.explicit_mtime_ns, batch.seen_version});
+  return *closed_batches_.insert(std::next(position),
+                                 {std::move(writes), batch.sequence, batch.seen_version});
 }
 
 void WriteBack::remove_batch(const ClosedBatch& batch) {

@@ -84,9 +84,8 @@ class WriteBack {
   /// Adds the stores in a page of a mapping, up to the file's size. With a data version in `base`,
   /// it commits the whole page, which needs fewer extents, unless another client has changed it.
   void add_page(uint64_t offset, std::string_view bytes, const PageBase& base, Time now);
-  /// Closes the open batch, if there is one, so that its commit sets `mtime_ns`. Returns the
-  /// argument for has_drained.
-  uint64_t close_batch(std::optional<int64_t> mtime_ns = std::nullopt);
+  /// Closes the open batch, if there is one. Returns the argument for has_drained.
+  uint64_t close_batch();
   /// Closes the open batch if it is old enough.
   void close_due_batch(Time now);
   /// Closes the open batch to free its memory, unless closed batches are about to free theirs.
@@ -169,7 +168,6 @@ class WriteBack {
   struct ClosedBatch {
     std::unique_ptr<WriteBatch> writes;
     uint64_t sequence = 0;
-    std::optional<int64_t> explicit_mtime_ns;
     uint64_t seen_version = 0;
     Stage stage = Stage::kQueued;
     std::optional<PolicyId> policy;  ///< Of the last attempt.

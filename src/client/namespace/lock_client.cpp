@@ -94,7 +94,7 @@ Status LockClient::set_lock(const File& file, const pb::FileLock& lock,
   Status saved;
   if (holder && is_release(file, lock)) {
     saved = file.is_writable ? file.contents->flush(stop_token, {FlushCause::kImplicit})
-                             : file_io_.flush_inode(file.inode, std::nullopt, stop_token);
+                             : file_io_.flush_inode(file.inode, stop_token);
     if (saved) saved = check_locked_bytes(file, *holder);
   }
   if (!saved && (saved.error().code == ErrorCode::kCancelled || !is_unlock)) return saved;
@@ -242,7 +242,7 @@ Status LockClient::release_owner(const File& file, uint64_t owner, std::stop_tok
   TRY(status);
   // This may be the last close, and no caller receives the result of the RELEASE that follows it.
   if (has_description_locks && !file.is_writable) {
-    TRY(file_io_.flush_inode(file.inode, std::nullopt, stop_token));
+    TRY(file_io_.flush_inode(file.inode, stop_token));
   }
   for (const HolderPointer& holder : selected_holders) {
     // Another thread's close may be performing the release.
@@ -306,7 +306,7 @@ Status LockClient::send_release(const Holder& holder, const std::stop_token& sto
     return make_cancellation();
   }
   guard.unlock();
-  Status saved = file_io_.flush_inode(holder.inode, std::nullopt, stop_token);
+  Status saved = file_io_.flush_inode(holder.inode, stop_token);
   if (!saved && saved.error().code == ErrorCode::kCancelled) return saved;
   pb::FileLock lock;
   lock.set_owner(holder.owner);

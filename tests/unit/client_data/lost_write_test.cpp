@@ -23,7 +23,7 @@ class LostWriteTest : public FileTest {
   }
   /// Waits for the loss without reporting it.
   void lose_writes() {
-    std::ignore = client->flush_inode(inode.id(), std::nullopt, {});
+    std::ignore = client->flush_inode(inode.id(), {});
     ASSERT_FALSE(client->has_dirty_bytes(inode.id()));
   }
   void restore_policy() { cluster.set_policy(inode.id(), kMirrorPolicy); }
