@@ -495,6 +495,8 @@ All on one shared machine of 32 cores, beside compilers and other tests.
 | 3a80340 | Seed 9202, 35 minutes | Failed (H4): during a full tier, a reader of a file that its own mount had created got `ENOSPC` after 4.9 s. The error was [the checker's](bugs/H04-reader-on-full-tier.md) |
 | 5acece8 | Seed 8111, 55 minutes, 220 faults | No healing took over 7.6 s, so the 177 s remain unexplained. One namespace violation was the checker's: an `open` was paused for 6 s, during which the directory in its path was exchanged and removed, so its `ENOENT` is legal |
 | b2de45e | Seed 10301, 45 minutes, 238 faults | Failed on a depot's memory growth, an error of the checker (H6): two of its 19 processes had the same PID, 18 minutes apart, and counted as one. A sample's key now includes the start time |
+| c5d55d3 | Seed 10302, 25 minutes | Failed: a mount's memory grew from 485 to 626 MiB, against a limit of 622. Most of that was in its bounded buffers; the rest rose by about 30 MiB. It was not examined further |
+| c3c4b59 | Seeds 10411 and 10412, stopped after 14 minutes for a newer build | Passed |
 
 ## Changed tests
 

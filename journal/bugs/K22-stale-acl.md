@@ -14,8 +14,8 @@ invalidation and checks its old mode. So the mount first confirms that mode, und
 **What remains.** The ACL stays while the mount is paused, as a test shows. Reasoned: also while it has no lease, and if it
 cannot walk to an inode whose mode is unconfirmed.
 
-**Not tried.** An invalidation by the watchdog, or when the lease lapses. Reasoned: it would overlap each blocked GETATTR, so
-the kernel would check permissions against the old mode.
+**Failed attempt (02845a9).** An invalidation by the watchdog, and when the lease lapses, made `getxattr` right. It overlapped each blocked GETATTR, so
+the kernel checked permissions against the old mode ([WF1](WF01-old-mode-after-pause.md)). It was undone.
 
 **Test.** `tests/regressions/names/test_stale_kernel_state.py`, with an expected failure for the paused mount.
 

@@ -11,4 +11,5 @@ synced append in 7 of 1,643 rounds.
 
 **Test.** `test_rename_of_just_replaced_file_shows_replacement` in `tests/regressions/names/test_competing_renames.py`.
 
-**Cost.** Reasoned: such a rename takes up to 275 ms, as before the fix of RM6.
+**Cost.** In an independent model-run retest (WF4), such a rename took 240 ms instead of 10, and delayed the mount's other renames between
+directories: 400 claims of just-replaced files took 110 s instead of 16.

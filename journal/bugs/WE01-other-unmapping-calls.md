@@ -2,7 +2,7 @@
 
 **Found by:** an independent model-run retest of the fix for YM5.
 
-**How it showed:** Without a fault, an exited job's store replaced another mount's synced bytes in 1 or 2 of 20 runs.
+**How it showed:** Without a fault, an exited job's store replaced another mount's synced bytes in 1 or 2 of 20 runs, and with `MAP_FIXED` later in 8 of 20.
 
 **Cause:** The mount delays a page write only for calls that it recognizes as unmapping, and knew only the native numbers.
 

@@ -83,6 +83,7 @@ def test_unmapping_after_lapse_of_lease(cluster, offset, expected_content):
     end_partitions()
     os.fsync(os.open(paths[0], os.O_WRONLY))
     assert paths[1].read_bytes().startswith(expected_content)
+    assert paths[1].read_bytes().count(b"old", mmap.PAGESIZE) == PAGE_COUNT // 2 - 1
 
 
 def test_unmapping_without_depots_does_not_block_other_mount(cluster):

@@ -9,8 +9,8 @@ from pathlib import Path
 
 import pytest
 
-from support import (capture_error, create_directory, libc, make_depot_option, run_command,
-                     run_workers, start_workers, wait_until)
+from support import (USER_ID, capture_error, create_directory, libc, make_depot_option, run_command,
+                     run_workers, start_workers, switch_user, wait_until)
 
 AT_FDCWD, RENAME_EXCHANGE = -100, 2
 JOB_COUNT = 150
@@ -114,6 +114,30 @@ def test_exclusive_create_of_paused_mount_applies_once(cluster):
 
 def test_create_that_waits_for_paused_mount_opens_its_removed_file(cluster):
     cluster.create("--no-throttle", make_depot_option(ssd=4), mount_count=3)
+    check_creates_beside_paused_mount(cluster)
+
+
+@pytest.mark.xfail(reason="WF3: a quota refresh ends the wait for every create", strict=False)
+def test_create_beside_quota_refresh_opens_its_removed_file(cluster):
+    cluster.create("--no-throttle", make_depot_option(ssd=4), mount_count=3)
+    home = create_directory(cluster.mounts[0] / "home", USER_ID)
+    cluster.run_exnode("quota", "set", "--user", USER_ID, "--inodes", "2")
+
+    def exceed_quota(_):
+        switch_user(USER_ID)
+        for index in range(100):
+            capture_error(os.mknod, home / str(index))
+            time.sleep(0.05)
+
+    collect_results = start_workers(exceed_quota, 1)
+    time.sleep(1)
+    try:
+        check_creates_beside_paused_mount(cluster)
+    finally:
+        collect_results()
+
+
+def check_creates_beside_paused_mount(cluster):
     for index in range(CREATOR_COUNT):
         create_directory(cluster.mounts[0] / str(index))
     for index in range(CREATOR_COUNT):

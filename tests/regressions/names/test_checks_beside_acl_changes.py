@@ -1,0 +1,60 @@
+"""Permission checks that overlap an update of the kernel's mode or ACL."""
+
+import multiprocessing
+import os
+import signal
+import time
+
+import pytest
+
+from names.test_stale_kernel_state import ACL_NAME, start_cluster
+from support import (USER_ID, capture_error, create_directory, run_command, start_workers,
+                     switch_user)
+
+
+def test_paused_mount_denies_access_after_chmod(cluster):
+    directory, other_directory = (mount / "directory" for mount in start_cluster(cluster))
+    (create_directory(other_directory) / "file").write_text("content")
+    mount_pid = cluster.list_processes()["mount0"]["pid"]
+    barrier = multiprocessing.Barrier(2, timeout=60)
+    descriptor = os.open(directory, os.O_PATH)
+
+    def open_file(_):
+        switch_user(USER_ID)
+        barrier.wait()
+        return capture_error(lambda: os.open("file", os.O_RDONLY, dir_fd=descriptor))
+
+    collect_results = start_workers(open_file, 1)
+    time.sleep(0.7)
+    other_directory.chmod(0o700)
+    time.sleep(0.5)
+    capture_error(os.getxattr, f"/proc/self/fd/{descriptor}", ACL_NAME)
+    os.kill(mount_pid, signal.SIGSTOP)
+    time.sleep(0.05)
+    barrier.wait()
+    time.sleep(1.3)
+    os.kill(mount_pid, signal.SIGCONT)
+    assert collect_results() == ["EACCES"]
+
+
+@pytest.mark.xfail(reason="WF2: the kernel combines the old mode with the new ACL", strict=False)
+def test_user_whom_both_acls_deny_cannot_read(cluster):
+    root = start_cluster(cluster)[0]
+    for index in range(20):
+        path = root / str(index)
+        path.write_text("content")
+        run_command("setfacl", "--set", f"u::rw,u:{USER_ID}:-,g::r,o::r", path)
+        stop_event = multiprocessing.Event()
+
+        def read_file(_):
+            switch_user(USER_ID)
+            errors = set()
+            while not stop_event.wait(0.001):
+                errors.add(capture_error(path.read_text))
+            return errors
+
+        collect_results = start_workers(read_file, 2)
+        time.sleep(0.2)
+        run_command("setfacl", "--set", "u::rw,g::-,o::-", path)
+        stop_event.set()
+        assert set.union(*collect_results()) <= {"EACCES"}
