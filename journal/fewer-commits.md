@@ -45,7 +45,7 @@ over 256 entries gives none, to bound the query; a set that grew beyond that las
 ## Redundant attribute changes
 
 `tar` calls `futimens`, `fchown` and `fchmod` before `close`. The first saved the bytes and then
-committed the time; now the bytes' commit carries it. The `fchown` usually changes nothing but the
+committed the time; then the bytes' commit carried it, until [WE3](bugs/WE03-mtime-applied-twice.md) showed that it could apply twice. The `fchown` usually changes nothing but the
 ctime, which POSIX requires it to advance. It is skipped if this mount's own commit set that ctime
 less than 10 ms ago, which is the clock tick of a local Linux file system at 100 Hz. The record must
 come from that commit's reply: one from a query may still have older copies on other mounts.

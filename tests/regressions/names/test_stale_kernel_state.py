@@ -8,6 +8,8 @@ import time
 
 import pytest
 
+from partitions import (DEFAULT_LEASE_SECONDS, enter_network_namespace, list_ports,
+                        restart_with_source_address, start_partition)
 from support import (MNT_DETACH, capture_error, check_precondition, create_directory, libc,
                      make_depot_option, run_command, wait_until)
 
@@ -47,6 +49,35 @@ def test_acl_of_path_descriptor_is_current_on_paused_mount(cluster):
     acl = os.getxattr(descriptor_path, ACL_NAME)
     timer.join()
     assert acl == os.getxattr(paths[0], ACL_NAME)
+
+
+@pytest.mark.xfail(reason="K22: the kernel caches ACLs without a timeout", strict=False)
+def test_acl_of_path_descriptor_is_current_on_isolated_mount(cluster):
+    enter_network_namespace()
+    cluster.create("--no-throttle", make_depot_option(ssd=4), mount_count=2,
+                   lease_seconds=DEFAULT_LEASE_SECONDS)
+    restart_with_source_address(cluster, "mount0")
+    paths = [mount / "file" for mount in cluster.mounts]
+    paths[1].touch()
+    run_command("setfacl", "-m", "u:1:r", paths[1])
+    descriptor_path = f"/proc/self/fd/{os.open(paths[0], os.O_PATH)}"
+    acls = [os.getxattr(descriptor_path, ACL_NAME)]
+    is_changed = threading.Event()
+
+    def poll_acl():
+        while not is_changed.wait(0.01):
+            os.getxattr(descriptor_path, ACL_NAME)
+        acls.append(os.getxattr(descriptor_path, ACL_NAME))
+
+    poller = threading.Thread(target=poll_acl)
+    poller.start()
+    start_partition("mount0", list_ports(cluster, "meta"))
+    run_command("setfacl", "-m", "u:2:r", paths[1])
+    is_changed.set()
+    poller.join(0.5)
+    run_command("nft", "flush chain ip faults input")
+    poller.join()
+    assert acls[-1] == os.getxattr(paths[1], ACL_NAME)
 
 
 def wait_for_deletion(mount):
