@@ -24,6 +24,11 @@ bool allows_file_size(pid_t thread, uint64_t size) {
   return false;
 }
 
+bool is_in_call(pid_t thread, const SystemCall& expected) {
+  const auto call = find_system_call(thread);
+  return call && call->number == expected.number && call->arguments == expected.arguments;
+}
+
 }  // namespace
 
 Status AppendJoiner::append_part(const AppendDetector::Write& write, std::string_view bytes,
@@ -33,7 +38,10 @@ Status AppendJoiner::append_part(const AppendDetector::Write& write, std::string
       std::exchange(next_thread_, 0) == write.thread && next_offset_ == write.offset;
   next_offset_ = write.offset + bytes.size();
   std::optional<std::string> record = std::exchange(remainder_, {});
-  if (!may_continue || !record->starts_with(bytes)) {
+  // Another thread can change the buffers between two requests of one call.
+  const bool is_appended = may_continue && bytes.size() <= record->size() &&
+                           (record->starts_with(bytes) || is_in_call(write.thread, joined_call_));
+  if (!is_appended) {
     if (bytes.size() < kMinSplitSize) return append(bytes);
     const SystemCall call = find_system_call(write.thread).value_or(SystemCall());
     const std::vector<iovec> buffers = list_buffers(write.thread, call);
@@ -54,6 +62,7 @@ Status AppendJoiner::append_part(const AppendDetector::Write& write, std::string
       return status;
     }
     TRY(append(*record));
+    joined_call_ = call;
   }
   remainder_ = record->substr(bytes.size());
   if (!remainder_.empty()) next_thread_ = write.thread;

@@ -7,6 +7,7 @@
 
 #include "common/error.h"
 #include "mount/append_detector.h"
+#include "mount/system_call.h"
 
 namespace exnode::mount {
 
@@ -24,7 +25,8 @@ class AppendJoiner {
   // Of the request that would continue the last one. The thread is 0 if none can.
   pid_t next_thread_ = 0;
   uint64_t next_offset_ = 0;
-  std::string remainder_;  ///< Already appended.
+  std::string remainder_;   ///< Already appended.
+  SystemCall joined_call_;  ///< The call that `remainder_` belongs to.
 };
 
 }  // namespace exnode::mount

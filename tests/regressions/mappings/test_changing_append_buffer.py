@@ -1,0 +1,31 @@
+"""Appends of shared memory that another process changes during the call."""
+
+import mmap
+import os
+
+import pytest
+
+from support import MIB, make_depot_option, start_workers
+
+RECORD_SIZE = 3 * MIB
+RECORD_COUNT = 10
+
+
+@pytest.mark.parametrize("changing_offset", [8, RECORD_SIZE // 2, RECORD_SIZE - 8])
+def test_append_of_changing_buffer_is_stored_once(cluster, changing_offset):
+    cluster.create("--no-throttle", make_depot_option(ssd=3))
+    path = cluster.mounts[0] / "file"
+    memory = mmap.mmap(-1, RECORD_SIZE)
+
+    def change_memory(_):
+        while memory[0] < RECORD_COUNT:
+            memory[changing_offset:changing_offset + 8] = os.urandom(8)
+
+    collect_results = start_workers(change_memory, 1)
+    with open(path, "ab", buffering=0) as file:
+        for _ in range(RECORD_COUNT):
+            assert file.write(memory) == RECORD_SIZE
+            memory[0] += 1
+    collect_results()
+    assert path.stat().st_size == RECORD_COUNT * RECORD_SIZE
+    assert path.read_bytes()[::RECORD_SIZE] == bytes(range(RECORD_COUNT))
