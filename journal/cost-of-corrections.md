@@ -62,3 +62,22 @@ The same method, at 7769890. It adds the intent before each change of a name or 
 | chmod x16 | 12,453, 12,030, 12,597 | 6,761, 6,846, 6,739 |
 | rename x16 | 9,254, 9,233, 9,329 | 5,577, 5,694, 5,498 |
 | unlink x16 | 11,446, 11,162, 10,821 | 5,930, 6,051, 5,937 |
+
+## At the end
+
+The same method, at d873cb7; the costs are those of 7769890 within the spread. A comparison at c3c4b59 was discarded, as a busy
+host made one commit's runs differ up to threefold.
+
+| Row, a second | 17f7a9b | d873cb7 |
+|---|--:|--:|
+| append+fsync x1 | 916, 837, 942 | 628, 622, 678 |
+| append+fsync x16 | 5,063, 4,822, 4,944 | 3,852, 3,954, 3,716 |
+| create-write x1 | 512, 506, 513 | 377, 409, 371 |
+| create-write x16 | 3,401, 3,199, 3,255 | 2,298, 2,402, 2,166 |
+| cold open-read x16 | 11,845, 12,020, 11,642 | 12,663, 12,794, 12,238 |
+| create x16 | 10,581, 10,321, 9,986 | 6,173, 6,258, 6,335 |
+| shared create x16 | 1,487, 1,516, 1,331 | 1,088, 1,099, 1,043 |
+| stat x16 | 43,766, 44,238, 44,451 | 42,607, 42,658, 41,693 |
+| chmod x16 | 11,907, 13,099, 12,359 | 6,972, 7,073, 6,864 |
+| rename x16 | 8,951, 9,390, 9,294 | 5,720, 5,739, 5,790 |
+| unlink x16 | 11,258, 11,641, 11,272 | 6,486, 6,083, 6,461 |

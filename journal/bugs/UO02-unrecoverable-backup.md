@@ -14,3 +14,5 @@ every running candidate.
 **Test:** `test_restored_majority_is_recoverable_without_third_node` in `tests/regressions/recovery/test_outdated_majority.py`.
 
 **Cost:** None.
+
+**Mistake in the test:** It always recovered meta0. Under load, meta1's copy was once two entries ahead, and `meta recover` rightly refused. meta1 now stops first.

@@ -1,11 +1,13 @@
 """Appends of shared memory that another process changes during the call."""
 
+import ctypes
 import mmap
 import os
+import threading
 
 import pytest
 
-from support import MIB, make_depot_option, start_workers
+from support import MIB, libc, make_depot_option, start_workers
 
 RECORD_SIZE = 3 * MIB
 RECORD_COUNT = 10
@@ -29,3 +31,19 @@ def test_append_of_changing_buffer_is_stored_once(cluster, changing_offset):
     collect_results()
     assert path.stat().st_size == RECORD_COUNT * RECORD_SIZE
     assert path.read_bytes()[::RECORD_SIZE] == bytes(range(RECORD_COUNT))
+
+
+@pytest.mark.xfail(reason="WI1: the first request appends the whole record", strict=False)
+def test_short_append_stores_only_its_returned_bytes(cluster):
+    cluster.create("--no-throttle", make_depot_option(ssd=3))
+    memory = mmap.mmap(-1, RECORD_SIZE)
+    tail = ctypes.byref(ctypes.c_char.from_buffer(memory, RECORD_SIZE - MIB))
+    with open(cluster.mounts[0] / "file", "ab", buffering=0) as file:
+        for index in range(30):
+            timer = threading.Timer(0.001 + 0.0003 * index, libc.mprotect, [tail, MIB, 0])
+            timer.start()
+            byte_count = file.write(memory)
+            timer.join()
+            libc.mprotect(tail, MIB, mmap.PROT_READ)
+            assert os.fstat(file.fileno()).st_size == byte_count
+            file.truncate(0)

@@ -134,6 +134,9 @@ def test_restored_majority_is_recoverable_without_third_node(cluster):
     """The depots keep the restored nodes from voting, so `meta recover` must accept one of them."""
     cluster.create(*CLUSTER_OPTIONS)
     (cluster.mounts[0] / "file").write_text("old")
+    # Only the newest replica may be recovered, so that of meta1 must not be ahead of meta0's.
+    cluster.stop_processes("meta1")
+    (cluster.mounts[0] / "directory").mkdir()
     back_up_nodes(cluster, *MAJORITY_NAMES)
     cluster.start_all()
     (cluster.mounts[0] / "lost").write_text("new")
