@@ -497,6 +497,7 @@ All on one shared machine of 32 cores, beside compilers and other tests.
 | b2de45e | Seed 10301, 45 minutes, 238 faults | Failed on a depot's memory growth, an error of the checker (H6): two of its 19 processes had the same PID, 18 minutes apart, and counted as one. A sample's key now includes the start time |
 | c5d55d3 | Seed 10302, 25 minutes | Failed: a mount's memory grew from 485 to 626 MiB, against a limit of 622. Most of that was in its bounded buffers; the rest rose by about 30 MiB. It was not examined further |
 | c3c4b59 | Seeds 10411 and 10412, stopped after 14 minutes for a newer build | Passed |
+| 30251b0 | Seeds 10421 and 10422, 1 hour each, 281 and 282 faults | Passed |
 
 ## Changed tests
 
