@@ -26,7 +26,8 @@ include(cmake/modules.cmake)
 exnode_add_module(common exnode_proto fmt::fmt spdlog::spdlog absl::flat_hash_map
                   absl::flat_hash_set absl::btree absl::cleanup absl::strings PkgConfig::isal OpenSSL::Crypto
                   tomlplusplus::tomlplusplus prometheus-cpp::pull Threads::Threads)
-exnode_add_module(rpc exnode_common OpenSSL::SSL)
+exnode_add_module(pacing exnode_common)
+exnode_add_module(rpc exnode_pacing OpenSSL::SSL)
 # Asio 1.22 detects this only after a standard header, so its allocator would vary between files.
 target_compile_definitions(exnode_rpc PRIVATE ASIO_HAS_STD_ALIGNED_ALLOC)
 exnode_add_module(exnode exnode_common)
@@ -36,7 +37,8 @@ exnode_add_module(meta exnode_client exnode_raft PkgConfig::rocksdb)
 exnode_add_module(depot exnode_client)
 exnode_add_module(mount exnode_client PkgConfig::fuse3)
 exnode_add_module(migrator exnode_client)
-exnode_add_module(cli exnode_meta exnode_depot exnode_mount exnode_migrator CLI11::CLI11
+exnode_add_module(archiver exnode_meta)
+exnode_add_module(cli exnode_archiver exnode_depot exnode_mount exnode_migrator CLI11::CLI11
                   nlohmann_json::nlohmann_json absl::failure_signal_handler absl::symbolize
                   PkgConfig::systemd)
 target_compile_definitions(exnode_cli PRIVATE EXNODE_VERSION="${PROJECT_VERSION}")

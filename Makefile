@@ -1,10 +1,14 @@
 # Entry points. Each installs the Debian packages that it needs. PRESET is release, asan or tsan.
+SHELL := /bin/bash
+.SHELLFLAGS := -o pipefail -c
 PRESET ?= release
 BUILD := build/$(PRESET)
 PYTHON := /usr/bin/python3
 CORE_COUNT := $(shell nproc)
 # One integration test runs a cluster of about 40 processes.
 TEST_WORKER_COUNT ?= $(shell echo $$(( ($(CORE_COUNT) + 3) / 4 )))
+# Regression tests have smaller clusters and mostly wait, so more run at once.
+REGRESSION_WORKER_COUNT ?= $(shell echo $$(( ($(CORE_COUNT) + 1) / 2 )))
 SUDO := $(if $(filter 0,$(shell id -u)),,sudo)
 # Tests act as other users, and inject faults with network namespaces and mounts.
 ROOT_PYTHON = $(if $(SUDO),sudo EXNODE_BIN_DIR=$(EXNODE_BIN_DIR) PYTHONDONTWRITEBYTECODE=1) $(PYTHON)
@@ -24,41 +28,43 @@ demo: configure
 	cmake --build $(BUILD) -j $(CORE_COUNT) --target exnode workload
 	$(PYTHON) -m bench.demo
 
-test: unit-test integration-test regression-test
+test: unit-test integration-test regression-test upgrade-test
 
-.PHONY: test-programs
+.PHONY: test-programs cluster-programs quick-test regression-test releases upgrade-test
 test-programs: configure
 	cmake --build $(BUILD) -j $(CORE_COUNT)
+
+cluster-programs: test-programs
+	@scripts/install-packages test package
 
 unit-test: test-programs
 	ctest --test-dir $(BUILD) -j $(TEST_WORKER_COUNT) --output-on-failure
 
-integration-test: test-programs releases
-	@scripts/install-packages test package
-	$(ROOT_PYTHON) -m pytest -n $(TEST_WORKER_COUNT) $(PYTEST_ARGUMENTS)
+# `loadgroup` assigns tests singly; the default gives one worker a run of slow neighbours.
+PYTEST = $(ROOT_PYTHON) -m pytest --dist loadgroup
+integration-test: cluster-programs
+	$(PYTEST) -n $(TEST_WORKER_COUNT) -m "not upgrade" $(PYTEST_ARGUMENTS)
 
-# One test or more for each bug. Most of their time is spent waiting, so more run at once.
-# `loadgroup` assigns them singly; the default gives one worker a run of slow neighbours.
-REGRESSION_WORKER_COUNT ?= $(shell echo $$(( ($(CORE_COUNT) + 2) / 3 )))
-.PHONY: regression-test releases upgrade-test
-regression-test: configure releases
-	@scripts/install-packages test
-	cmake --build $(BUILD) -j $(CORE_COUNT) --target exnode fault_shim workload
-	$(ROOT_PYTHON) -m pytest -n $(REGRESSION_WORKER_COUNT) --dist loadgroup tests/regressions \
-	  $(PYTEST_ARGUMENTS)
+regression-test: cluster-programs
+	$(PYTEST) -n $(REGRESSION_WORKER_COUNT) -m "not upgrade" tests/regressions $(PYTEST_ARGUMENTS)
+
+# The tests of both suites that run a released program.
+upgrade-test: cluster-programs releases
+	$(PYTEST) -n $(TEST_WORKER_COUNT) -m upgrade $(PYTEST_ARGUMENTS)
+	$(PYTEST) -n $(TEST_WORKER_COUNT) -m upgrade tests/regressions $(PYTEST_ARGUMENTS)
+
+# Lints the files that differ from commit BASE, and runs the unit tests and short cluster tests.
+BASE ?= HEAD
+quick-test: cluster-programs
+	$(MAKE) lint LIST_FILES="scripts/list-changed-files $(BASE)"
+	$(ROOT_PYTHON) -m harness.quick_test $(AREA)
 
 # Builds the released programs from the git history.
-RELEASED_COMMITS := 6163211 17f7a9b
+RELEASED_COMMITS := 6163211 17f7a9b 1fbb2f0
 releases: $(RELEASED_COMMITS:%=build/releases/%/build/release/bin/exnode)
 build/releases/%/build/release/bin/exnode:
 	git archive --prefix=build/releases/$*/ $* | tar -x
-	$(MAKE) -C build/releases/$* PRESET=release
-
-# Upgrades a cluster of each release under load.
-upgrade-test: configure releases
-	@scripts/install-packages test
-	cmake --build $(BUILD) -j $(CORE_COUNT) --target exnode workload
-	$(ROOT_PYTHON) -m pytest -n $(TEST_WORKER_COUNT) -m upgrade
+	nice -n 19 $(MAKE) -C build/releases/$* PRESET=release
 
 # The mount's tests and the demo under Debian's own kernel, in a QEMU guest.
 KERNEL_TESTS ?= kernel_features kernel_state coherence posix posix_model directory_moves users \
@@ -104,20 +110,32 @@ program-test: all
 limit-test: all
 	$(PYTHON) -m bench.limits $(LIMIT_ARGUMENTS)
 
-lint: configure
+.PHONY: lint-style lint-tidy
+LIST_FILES ?= git ls-files -z
+lint: lint-style lint-tidy
+
+lint-style:
 	@scripts/install-packages test lint
-	git ls-files -z '*.cpp' '*.h' | xargs -0 clang-format-19 --dry-run --Werror
-	$(PYTHON) -m flake8
+	$(LIST_FILES) '*.cpp' '*.h' | xargs -0 -r -n 40 -P $(CORE_COUNT) clang-format-19 --dry-run --Werror
+	$(LIST_FILES) '*.py' | xargs -0 -r $(PYTHON) -m flake8
 	$(PYTHON) -m mypy
+
+# Older versions of clang-tidy also analyze the libraries' headers, which takes four times as long.
+lint-tidy: generated-sources
+	@scripts/install-packages lint
+	$(LIST_FILES) '*.cpp' | xargs -0 -r -n 1 -P $(CORE_COUNT) clang-tidy-22 -p $(BUILD) --quiet
+
+.PHONY: generated-sources
+generated-sources: configure
 	cmake --build $(BUILD) -j $(CORE_COUNT) --target exnode_proto
-	git ls-files -z '*.cpp' | xargs -0 -n 1 -P $(CORE_COUNT) clang-tidy-19 -p $(BUILD) --quiet
 
 bench: bench-posix bench-site
 	@scripts/install-packages bench
 	cmake --build $(BUILD) -j $(CORE_COUNT) --target exnode workload
 	$(PYTHON) -m bench.live_tiering $(BENCH_ARGUMENTS)
+	$(PYTHON) -m bench.small_files $(SMALL_FILE_ARGUMENTS)
 
-SITE_PROFILES ?= links iops seeks throttled uncapped
+SITE_PROFILES ?= seeks cores priority-links links
 .PHONY: bench-site
 bench-site: configure
 	@scripts/install-packages bench
@@ -130,6 +148,7 @@ bench-posix: configure
 	@scripts/install-packages bench
 	cmake --build $(BUILD) -j $(CORE_COUNT) --target exnode posix_load
 	$(PYTHON) -m bench.posix $(POSIX_ARGUMENTS)
+	$(PYTHON) -m bench.many_mounts $(MANY_MOUNTS_ARGUMENTS)
 
 # Apart from `lint`, because Debian's promtool comes with a Prometheus service.
 check-alerts:

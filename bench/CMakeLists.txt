@@ -6,8 +6,10 @@ foreach(entry ${entries})
   if(sources AND NOT TARGET ${name})
     add_executable(${name} ${sources})
     target_include_directories(${name} PRIVATE ${CMAKE_CURRENT_SOURCE_DIR} ../tests)
-    target_link_libraries(${name} PRIVATE exnode_meta exnode_depot CLI11::CLI11
-                                          nlohmann_json::nlohmann_json)
+    target_link_libraries(${name} PRIVATE exnode_common CLI11::CLI11 nlohmann_json::nlohmann_json)
+    if(NOT name MATCHES "^(workload|posix_load)$")  # These use only system calls.
+      target_link_libraries(${name} PRIVATE exnode_meta exnode_depot)
+    endif()
   endif()
 endforeach()
 

@@ -1,5 +1,5 @@
 // Computes the probability that simultaneous depot losses destroy some 6+3 segment on 600 depots,
-// for the real placement with several ring counts and for random placement.
+// for the real placement with several CopysetOptions and for random placement.
 #include <absl/container/flat_hash_set.h>
 
 #include <algorithm>
@@ -45,17 +45,18 @@ pb::ClusterMap make_map(int depot_count, double fill_spread) {
 }
 
 /// Returns the microseconds that one placement takes.
-double sample_copysets(pb::ClusterMap map, size_t ring_count, Copysets& copysets) {
-  const Placer placer(std::make_shared<ClusterView>(std::move(map)), ring_count);
+double sample_copysets(pb::ClusterMap map, CopysetOptions options, Copysets& copysets,
+                       int sample_count = kSampleCount) {
+  const Placer placer(std::make_shared<ClusterView>(std::move(map)), options);
   const pb::Policy policy = make_default_policies()[1];
   std::mt19937_64 random(1);
   const TimePoint start = Clock::now();
-  for (int sample = 0; sample < kSampleCount; ++sample) {
+  for (int sample = 0; sample < sample_count; ++sample) {
     std::vector<DepotId> depots = placer.place_segment(policy, {}, random).value();
     std::ranges::sort(depots);
     copysets.insert(std::move(depots));
   }
-  return 1e6 * get_seconds(Clock::now() - start) / kSampleCount;
+  return 1e6 * get_seconds(Clock::now() - start) / sample_count;
 }
 
 void print_row(std::string_view name, const Copysets& copysets, double microseconds) {
@@ -79,6 +80,28 @@ void print_row(std::string_view name, const Copysets& copysets, double microseco
              double(neighbors.size()) / kDepotCount - 1, microseconds);
 }
 
+void print_rows(CopysetOptions options) {
+  const std::string name = options.partition_count == 0
+                               ? fmt::format("{} rings", options.ring_count)
+                               : fmt::format("{} partitions", options.partition_count);
+  for (const double fill_spread : {0.0, 0.4}) {
+    Copysets copysets;
+    const double microseconds =
+        sample_copysets(make_map(kDepotCount, fill_spread), options, copysets);
+    print_row(fill_spread == 0 ? name : "  depots 50-90% full", copysets, microseconds);
+  }
+  for (const int step_count : {10, 300}) {
+    Copysets copysets;
+    double microseconds = 0;
+    for (int step = 0; step <= step_count; ++step) {
+      const int depot_count = kDepotCount / 2 + step * kDepotCount / 2 / step_count;
+      microseconds = sample_copysets(make_map(depot_count, 0), options, copysets,
+                                     3 * kSampleCount / step_count);
+    }
+    print_row(fmt::format("  grown from 300 in {} steps", step_count), copysets, microseconds);
+  }
+}
+
 void print_table() {
   fmt::print("{:<36} {:>9} {:>12} {:>14} {:>8}\n", "placement", "copysets", "P(loss | 4)",
              "scatter width", "us each");
@@ -86,20 +109,8 @@ void print_table() {
                                      count_combinations(kDepotCount, kFatalLossCount);
   fmt::print("{:<36} {:>9.1e} {:>12.2f} {:>14}\n", "random (closed form)", kSegmentCount,
              -std::expm1(kSegmentCount * std::log1p(-segment_probability)), kDepotCount - 1);
-  for (const size_t ring_count : {1, 2, 4, 8}) {
-    Copysets copysets;
-    const double microseconds = sample_copysets(make_map(kDepotCount, 0), ring_count, copysets);
-    print_row(fmt::format("{} rings", ring_count), copysets, microseconds);
-  }
-  Copysets uneven;
-  double microseconds =
-      sample_copysets(make_map(kDepotCount, 0.4), Placer::kDefaultRingCount, uneven);
-  print_row("default, depots 50-90% full", uneven, microseconds);
-  Copysets grown;
-  for (int depot_count = kDepotCount / 2; depot_count <= kDepotCount; depot_count += 30) {
-    microseconds = sample_copysets(make_map(depot_count, 0), Placer::kDefaultRingCount, grown);
-  }
-  print_row("default, grown from 300 in 10 steps", grown, microseconds);
+  for (const size_t count : {1, 4, 8}) print_rows({.partition_count = 0, .ring_count = count});
+  for (const size_t count : {8, 12, 16, 32}) print_rows({.partition_count = count});
 }
 
 }  // namespace

@@ -12,7 +12,8 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 from bench.jobs import DEFAULT_RATES, Workload
-from harness.cluster import Cluster, get_exnode, migrate_paths
+from harness.backup import destroy_metadata, wait_for_restore_point
+from harness.cluster import Cluster, get_exnode, migrate_paths, run_exnode
 
 THREAD_COUNT = 32
 # With fewer cores the jobs' rates shrink in proportion, as their queues would otherwise only grow.
@@ -66,7 +67,7 @@ def get_attributes(root: Path) -> dict[Path, tuple[int, ...]]:
 
 def check_equal(name: str, actual: object, expected: object) -> None:
     if actual != expected:
-        raise SystemExit(f"FAILED: {name} differ after migration")
+        raise SystemExit(f"FAILED: {name} have changed")
 
 
 def migrate_under_load(workload: Workload, root: Path) -> None:
@@ -105,7 +106,19 @@ def kill_servers(cluster: Cluster, large_file: Path) -> None:
     print_step(f"Killed {', '.join(names)}")
 
 
+def restore_metadata(cluster: Cluster) -> None:
+    wait_for_restore_point(cluster)
+    destroy_metadata(cluster)
+    run_exnode("cluster", "restore", cluster.directory)
+    cluster.start()
+    print_step("Killed every process, erased all metadata disks and restored the archiver's backup")
+
+
 def run_demo(cluster: Cluster, source: Path) -> None:
+    def check_tree() -> None:
+        check_equal("the tree's contents", hash_tree(roots[1] / "tree"), hash_tree(source))
+        check_equal("the tree's attributes", get_attributes(roots[1] / "tree"), attributes)
+
     roots = [mount / "project" for mount in cluster.mounts]
     roots[0].mkdir()
     copy_tree(source, roots[0] / "tree")
@@ -118,11 +131,13 @@ def run_demo(cluster: Cluster, source: Path) -> None:
         migrate_under_load(workload, roots[0])
         kill_servers(cluster, roots[0] / "large/d0/f0")
         # The second mount has never read the tree, so no cache can answer for the depots.
-        check_equal("the tree's contents", hash_tree(roots[1] / "tree"), hash_tree(source))
-        check_equal("the tree's attributes", get_attributes(roots[1] / "tree"), attributes)
+        check_tree()
         verified_bytes = workload.verify_files()
     print_step(f"Verified the tree and {verified_bytes / 1e6:.0f} MB of large files: every byte, "
                "inode number, path, mode, owner, size and mtime")
+    restore_metadata(cluster)
+    check_tree()
+    print_step("Verified the tree again")
 
 
 def main() -> None:
@@ -130,7 +145,7 @@ def main() -> None:
     parser.add_argument("--tree", type=Path, default=Path("/usr/include"), help="the tree to copy")
     arguments = parser.parse_args()
     with tempfile.TemporaryDirectory(prefix="exnode-demo-", dir="/var/tmp") as directory:
-        with Cluster(Path(directory), "--mounts", 2) as cluster:
+        with Cluster(Path(directory), "--mounts", 2, "--archiver") as cluster:
             print_step(f"Started {len(cluster.list_processes())} processes with throttled tiers")
             run_demo(cluster, arguments.tree)
     print_step("Stopped the cluster. PASSED")

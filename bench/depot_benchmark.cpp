@@ -5,9 +5,9 @@
 #include <random>
 #include <semaphore>
 
-#include "client/depot_protocol.h"
 #include "common/random.h"
 #include "depot/data_service.h"
+#include "protocol/depot_protocol.h"
 
 namespace exnode::depot {
 namespace {

@@ -3,12 +3,27 @@
 import json
 import secrets
 import subprocess
+import time
 from pathlib import Path
+from typing import NamedTuple
 
 from harness.cluster import BIN_DIRECTORY, Json
 
 # Operations per second. Rewrites and appends are 4 KiB with fsync; reads bypass the page cache.
 DEFAULT_RATES = {"read": 400.0, "rewrite": 100.0, "append": 100.0, "create": 100.0, "stat": 300.0}
+
+
+class Call(NamedTuple):
+    """One operation of a job. Times are in seconds, and `latency` counts from `scheduled_time`."""
+    class_name: str
+    scheduled_time: float
+    latency: float
+    thread_id: int
+
+
+def get_time() -> float:
+    """Read the clock of Call.scheduled_time."""
+    return time.clock_gettime(time.CLOCK_BOOTTIME)
 
 
 class Workload:
@@ -35,10 +50,11 @@ class Workload:
         return reply
 
     def write_files(self, file_count: int, total_bytes: int, is_heavy_tailed: bool = False,
-                    seed: int | None = None) -> None:
+                    seed: int | None = None, max_file_bytes: int = 0) -> None:
         """Write and sync the data set; without a seed its bytes are new on every run."""
         self.send_command("write", roots=[str(root) for root in self.roots], file_count=file_count,
                           total_bytes=total_bytes, is_heavy_tailed=is_heavy_tailed,
+                          max_file_bytes=max_file_bytes,
                           seed=secrets.randbits(48) if seed is None else seed)
 
     def start_jobs(self, rates: dict[str, float] = DEFAULT_RATES) -> None:
@@ -50,6 +66,10 @@ class Workload:
     def stop_jobs(self) -> Json:
         """Return {label: {class: latency summary}}, or raise the first wrong answer or error."""
         return self.send_command("stop")
+
+    def collect_calls(self) -> list[Call]:
+        """Stop the jobs and return every call, or raise the first wrong answer or error."""
+        return [Call(*fields) for fields in self.send_command("collect")["calls"]]
 
     def verify_files(self) -> int:
         """Check every byte and attribute through the last mount; return the byte count."""

@@ -1,4 +1,4 @@
-"""The benchmark of the main job. Prints its tables; fails on any wrong answer.
+"""Migrations on a local cluster. Prints its tables; fails on any wrong answer.
 
 It uses only the documented command line, so EXNODE_BIN_DIR may hold any version of `exnode`
 beside this version's `workload`.
@@ -10,7 +10,7 @@ import os
 import sys
 from pathlib import Path
 
-from bench.report import format_curve_plot, format_latency_tables, format_main_table
+from bench.report import format_latency_tables, format_main_table
 from bench.scenarios import SCENARIOS
 from harness.cluster import Json
 
@@ -22,28 +22,23 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("--directory", type=Path, default=Path("/var/tmp"), help="on the disk")
     parser.add_argument("--tmpfs", type=Path, default=Path("/dev/shm"), help="on a tmpfs")
     parser.add_argument("--throttle", action="store_true",
-                        help="throttle the tiers in `live`, `failure` and `curve`")
+                        help="throttle the tiers in `failure`")
     parser.add_argument("--mebibytes", type=int, default=4096,
                         help="size of a data set; twice that on tmpfs, a quarter in `hot`, "
                              "an eighth in `limit`")
     parser.add_argument("--transitions", type=int, choices=[1, 2, 3], default=3,
                         help="how far to go from mirror through 6+3 and 10+4 back to mirror")
     parser.add_argument("--small-files", type=int, default=100000, help="16 KiB files in `small`")
-    parser.add_argument("--swap-files", type=int, default=1000000, help="files in `swaps`")
-    parser.add_argument("--swap-seconds", type=float, default=60, help="minimum length of `swaps`")
     parser.add_argument("--idle-seconds", type=float, default=15, help="of each idle reference")
     parser.add_argument("--load", type=float, default=1, help="multiplies the jobs' rates")
     parser.add_argument("--cluster-option", action="append", default=[], metavar="OPTION",
                         help="for `exnode cluster up`, such as --cluster-option=--migrators=4")
     parser.add_argument("--depot-option", action="append", default=[], metavar="'KEY = VALUE'",
                         help="a line for the depots' configuration; repeatable")
-    parser.add_argument("--curve-option", action="append", metavar="'KEY = VALUE'",
-                        help="a point of `curve`, instead of its own; repeatable")
     parser.add_argument("--compare", action="append", default=[], type=Path, metavar="NAME.json",
                         help="adds a column: an --output file, or another file system's figures "
                              "by the paths in bench/report.py; repeatable")
     parser.add_argument("--output", type=Path, help="writes all figures as JSON")
-    parser.add_argument("--plot", type=Path, help="writes `curve` as SVG")
     return parser.parse_args()
 
 
@@ -56,8 +51,6 @@ def main() -> None:
         result[name] = SCENARIOS[name](arguments)
         if arguments.output:
             arguments.output.write_text(json.dumps(result, indent=1))
-    if arguments.plot and "curve" in result:
-        arguments.plot.write_text(format_curve_plot(result["curve"]))
     print(format_main_table({"exnode": result, **others}), *format_latency_tables(result),
           sep="\n\n")
 

@@ -10,13 +10,13 @@
 #include <nlohmann/json.hpp>
 #include <thread>
 
-#include "client/meta/connect.h"
+#include "client/fsck/namespace_scanner.h"
 #include "client/meta/map_cache.h"
-#include "client/namespace_scanner.h"
-#include "client/operations/layout.h"
-#include "client/operations/namespace.h"
+#include "client/meta/remote_meta_client.h"
 #include "common/random.h"
 #include "population.h"
+#include "protocol/operations/layout.h"
+#include "protocol/operations/namespace.h"
 
 namespace exnode::client {
 namespace {

@@ -8,14 +8,13 @@
 #include <CLI/CLI.hpp>
 #include <future>
 
-#include "client/operations/namespace.h"
-#include "client/operations/session.h"
 #include "common/random.h"
 #include "depot/allocation_file.h"
 #include "depot/index_log.h"
 #include "exnode/checksums.h"
 #include "exnode/placement.h"
 #include "exnode/segment_geometry.h"
+#include "meta/changes/module.h"
 #include "meta/layout/internal_operations.h"
 #include "meta/layout/lineage.h"
 #include "meta/layout/module.h"
@@ -27,6 +26,8 @@
 #include "meta/store/system_keys.h"
 #include "meta/work/module.h"
 #include "population.h"
+#include "protocol/operations/namespace.h"
+#include "protocol/operations/session.h"
 #include "raft/log/shared_log.h"
 #include "raft/options.h"
 
@@ -43,9 +44,13 @@ struct Options {
   /// That of 1.5 billion files in 40 PB of 6+3 segments with 64 MiB fragments.
   size_t files_per_segment = 14;
   bool stores_allocations = false;
+  bool records_changes = false;
+  std::string common_depot;      ///< If not empty, it has a fragment of every new segment.
+  uint64_t fragment_length = 0;  ///< If not 0, that of every fragment.
+  CopysetOptions copysets;
 };
 
-/// Creates allocations of less than one block of zeros, as sparse files. Thread-safe.
+/// Creates allocations of zeros, as sparse files. Thread-safe.
 class DepotDirectories {
  public:
   DepotDirectories(const path& cluster_directory, const pb::ClusterMap& map) {
@@ -64,10 +69,18 @@ class DepotDirectories {
         depot.directory / "allocations" / fmt::format("{:016x}", fragment.allocation());
     const FileDescriptor file = open_file(file_path, O_WRONLY | O_CREAT | O_EXCL).value();
     CHECK(ftruncate(file.get(), static_cast<off_t>(depot::get_min_file_size(length))) == 0);
+    const std::vector<uint32_t> checksums = checksummer.take_block_checksums();
+    for (uint64_t offset = 0; offset + kChecksumBlockSize <= length; offset += kChecksumGroupSize) {
+      const size_t count = std::min(length - offset, kChecksumGroupSize) / kChecksumBlockSize;
+      CHECK(write_at(file.get(),
+                     {reinterpret_cast<const char*>(checksums.data()), count * sizeof(uint32_t)},
+                     offset + offset / kChecksumGroupSize * kChecksumBlockSize));
+    }
     const std::lock_guard lock(depot.mutex);
-    depot.records.push_back({.id = fragment.allocation(),
-                             .length = length,
-                             .tail_checksum = checksummer.take_block_checksums().at(0)});
+    depot.records.push_back(
+        {.id = fragment.allocation(),
+         .length = length,
+         .tail_checksum = length % kChecksumBlockSize == 0 ? 0 : checksums.back()});
     return checksummer.get_fragment_checksum();
   }
 
@@ -93,8 +106,9 @@ class DepotDirectories {
 class ShardWriter {
  public:
   ShardWriter(RocksStore& store, InodeId top_directory, const Placer& placer,
-              DepotDirectories* depots)
-      : store_(store),
+              DepotDirectories* depots, const Options& options)
+      : options_(options),
+        store_(store),
         top_directory_(top_directory),
         placer_(placer),
         depots_(depots),
@@ -106,6 +120,7 @@ class ShardWriter {
     register_namespace(registry_);
     register_layout(registry_);
     register_work(registry_);
+    if (options.records_changes) register_change_feed(registry_);
   }
 
   /// Adds directories until the top directory has `directory_count`.
@@ -173,13 +188,20 @@ class ShardWriter {
     segment.set_data_count(policy.data_count());
     segment.set_parity_count(policy.parity_count());
     segment.set_cell_size(policy.cell_size());
-    const std::vector<DepotId> depots = placer_.place_segment(policy, {}, random_).value();
+    const auto is_common = [&](DepotId depot) {
+      return placer_.get_cluster().find_depot(depot)->name() == options_.common_depot;
+    };
+    std::vector<DepotId> depots;
+    do {
+      depots = placer_.place_segment(policy, {}, random_).value();
+    } while (!options_.common_depot.empty() && std::ranges::none_of(depots, is_common));
     for (const DepotId depot : depots) segment.add_fragments()->set_depot(depot);
     return run_command(op::kOpenSegments, request).segments(0);
   }
 
   /// Returns a log-uniform size.
-  uint64_t draw_file_size() {
+  uint64_t draw_file_size(const pb::Segment& segment) {
+    if (options_.fragment_length != 0) return options_.fragment_length * segment.data_count();
     const double limit = depots_ != nullptr ? kChecksumBlockSize - 1 : kMaxFileSize;
     return std::llround(std::pow(limit, std::uniform_real_distribution(0.3, 1.0)(random_)));
   }
@@ -190,7 +212,7 @@ class ShardWriter {
     for (size_t index = 0; index < files.size(); ++index) {
       commits[index].set_inode(files[index].id());
       pb::Extent& extent = *commits[index].add_extents();
-      extent.set_length(draw_file_size());
+      extent.set_length(draw_file_size(segment));
       extent.set_segment(segment.id());
       extent.set_segment_offset(segment.length());
       segment.set_length(segment.length() + extent.length());
@@ -214,12 +236,13 @@ class ShardWriter {
     run_command(op::kCloseReservations, closing);
   }
 
+  const Options& options_;
   RocksStore& store_;
   InodeId top_directory_;
   const Placer& placer_;
   DepotDirectories* depots_;
   Registry registry_;
-  std::shared_ptr<const Snapshot> snapshot_;
+  std::shared_ptr<const StoreSnapshot> snapshot_;
   std::optional<Overlay> overlay_;
   uint64_t index_;
   const uint64_t index_offset_ = load_lineage(*snapshot_).index_offset();
@@ -282,15 +305,19 @@ Status populate_cluster(const Options& options) {
   if (map.meta_nodes_size() != map.shards(0).nodes_size()) {
     return make_error(ErrorCode::kInvalidArgument, "every metadata node must hold every shard");
   }
+  if (!options.common_depot.empty() &&
+      std::ranges::count(map.depots(), options.common_depot, &pb::DepotInfo::name) == 0) {
+    return make_error(ErrorCode::kNotFound, "depot '{}' does not exist", options.common_depot);
+  }
   for (pb::DepotInfo& depot : *map.mutable_depots()) depot.set_state(pb::DEPOT_STATE_UP);
-  const Placer placer(std::make_shared<ClusterView>(map));
+  const Placer placer(std::make_shared<ClusterView>(map), options.copysets);
   DepotDirectories depots(options.directory, map);
 
   std::vector<std::future<void>> writers;
   for (const auto& [shard, directory] : TRY(find_top_directories(*root, map.shards_size()))) {
     if (!stores[shard]) stores[shard] = TRY(open_store(0, shard));
     writers.push_back(std::async(std::launch::async, [&, &store = *stores[shard], directory] {
-      ShardWriter(store, directory, placer, options.stores_allocations ? &depots : nullptr)
+      ShardWriter(store, directory, placer, options.stores_allocations ? &depots : nullptr, options)
           .write_directories(
               options.file_count / population::kFilesPerDirectory / map.shards_size(),
               options.stores_allocations ? 1 : options.files_per_segment);
@@ -325,8 +352,15 @@ int main(int argc, char** argv) {
                  "The total to reach, rounded down to whole directories")
       ->required();
   app.add_option("--files-per-segment", options.files_per_segment)->check(CLI::Range(1, 100000));
-  app.add_flag("--store-allocations", options.stores_allocations,
-               "Give each file one small segment of zeros, stored on the depots as sparse files");
+  const auto stores = app.add_flag(
+      "--store-allocations", options.stores_allocations,
+      "Give each file one small segment of zeros, stored on the depots as sparse files");
+  app.add_flag("--record-changes", options.records_changes, "Also fill the change feed");
+  app.add_option("--fragment-length", options.fragment_length, "In bytes")->needs(stores);
+  app.add_option("--common-depot", options.common_depot,
+                 "Keep only the placements that include this depot of the files' tier");
+  app.add_option("--partitions", options.copysets.partition_count, "See CopysetOptions");
+  app.add_option("--rings", options.copysets.ring_count)->check(CLI::Range(1, 64));
   CLI11_PARSE(app, argc, argv);
   const exnode::Status status = exnode::meta::populate_cluster(options);
   if (!status) spdlog::error("{}", status.error());

@@ -71,6 +71,8 @@ def measure_cluster(arguments: argparse.Namespace, policy: str) -> Results:
           Cluster(Path(directory), "--no-throttle", *arguments.cluster_options.split()) as cluster):
         if arguments.tls:
             enable_tls(cluster)
+        for setting in arguments.mount_setting:
+            cluster.add_setting(["mount0"], setting)
         rows = Rows(cluster.mounts[0] / "bench", lambda: drop_cluster_caches(cluster),
                     arguments.seconds)
         rows.root.mkdir()
@@ -139,6 +141,8 @@ def parse_arguments() -> argparse.Namespace:
     cluster.add_argument("--directory", default="/var/tmp", help="on the disk to measure")
     cluster.add_argument("--cluster-options", default="--depots archive=0",
                          help="for `exnode cluster up`")
+    cluster.add_argument("--mount-setting", action="append", default=[], metavar="LINE",
+                         help="such as 'kernel_read_cache = true'; may be repeated")
     cluster.add_argument("--tls", action="store_true", help="encrypt file data; needs root")
     parser.add_argument("--peer", nargs=3, action="append", default=[],
                         metavar=("NAME", "MOUNT", "DROP_CACHES_COMMAND"),

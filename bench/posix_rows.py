@@ -140,6 +140,14 @@ class Rows:
                                           threads=THREAD_COUNT, count=file_count,
                                           seconds=self.seconds)["min_count"]
 
+    def measure_changes(self) -> None:
+        """Time the changes of one thread, each of which waits for the previous one."""
+        file_count = 0
+        for operation in ("create", "chmod", "rename", "unlink"):
+            options = {"count": file_count} if file_count else {}
+            file_count = self.record_rate(f"{operation} x1 /s", operation, "changes",
+                                          seconds=self.seconds, **options)["min_count"]
+
     def measure_tools(self) -> None:
         with tempfile.TemporaryDirectory() as directory:
             source, archive = Path(directory, "source"), Path(directory, "source.tar")

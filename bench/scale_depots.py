@@ -20,7 +20,7 @@ def count_up_depots(cluster: Cluster) -> int:
 
 
 def count_transitions(cluster: Cluster, state: str) -> int:
-    return sum(cluster.read_log(node["name"]).count(f"becomes DEPOT_STATE_{state}")
+    return sum(cluster.read_logs(node["name"]).count(f"becomes DEPOT_STATE_{state}")
                for node in cluster.list_processes(role="meta"))
 
 

@@ -3,8 +3,6 @@
 import argparse
 import json
 import os
-import re
-import shutil
 import subprocess
 import tempfile
 import time
@@ -25,29 +23,21 @@ Arguments = argparse.Namespace
 TRANSITIONS = [("mirror", "capacity"), ("capacity", "archive"), ("archive", "mirror")]
 # Logical MB/s that the throttled tiers of a local cluster can take: depots x bandwidth / overhead.
 TIER_LIMITS = {"capacity": 12 * 250 / 1.5, "archive": 16 * 120 / 1.4}
-METADATA_RATES = {"rename": 100.0, "chmod": 100.0, "stat": 300.0, "list": 10.0}
 HOT_FILE_RATES = {"read": 400.0, "rewrite": 400.0, "append": 100.0}
-SWAP_FILE_BYTES = 256
-# Files a second. With a job's start and end, the mean rate is then about 50,000.
-SWAP_RATE_LIMIT = 55000
-CURVE_OPTIONS = [*(f'background_bandwidth = "{rate}MB/s"' for rate in [300, 800, 1400]),
-                 *(f"foreground_slowdown_percent = {percent}" for percent in [25, 100, 400]),
-                 'background_window = "64MiB"']
 
 
 @contextmanager
-def start_cluster(arguments: Arguments, directory: Path, is_throttled: bool = False,
-                  *extra_depot_options: str) -> Iterator[Cluster]:
-    depot_options = [*arguments.depot_option, *extra_depot_options]
+def start_cluster(arguments: Arguments, directory: Path,
+                  is_throttled: bool = False) -> Iterator[Cluster]:
     options = ["--mounts", "2", "--lease-period", "5s", *arguments.cluster_option]
     if not is_throttled:
         options.append("--no-throttle")
     with tempfile.TemporaryDirectory(prefix="exnode-bench-", dir=directory) as path:
         with Cluster(Path(path), *options) as cluster:
-            if depot_options:
+            if arguments.depot_option:
                 for depot in cluster.list_processes(role="depot"):
                     with open(depot["config"], "a") as config:
-                        print(*depot_options, sep="\n", file=config)
+                        print(*arguments.depot_option, sep="\n", file=config)
                 cluster.stop()
                 cluster.start()
             yield cluster
@@ -159,11 +149,9 @@ def connect_to_tier(mount: Path, policy: str) -> None:
         (directory / str(index) / "file").read_bytes()
 
 
-def measure_under_jobs(arguments: Arguments, migrate: Callable[[Cluster, Path], Json],
-                       *depot_options: str) -> Json:
+def measure_under_jobs(arguments: Arguments, migrate: Callable[[Cluster, Path], Json]) -> Json:
     """Time `migrate` from mirror to 6+3 on heavy-tailed files while jobs use them."""
-    with start_cluster(arguments, arguments.directory, arguments.throttle,
-                       *depot_options) as cluster:
+    with start_cluster(arguments, arguments.directory, arguments.throttle) as cluster:
         with write_data_set(cluster, arguments.mebibytes * 2, arguments.mebibytes << 20,
                             is_heavy_tailed=True) as workload:
             for mount in cluster.mounts:
@@ -177,26 +165,6 @@ def measure_under_jobs(arguments: Arguments, migrate: Callable[[Cluster, Path], 
             latencies = workload.stop_jobs()
     return {**result, **compare_latencies(latencies["migration"], latencies["source"],
                                           latencies["target"])}
-
-
-def migrate_to_capacity(cluster: Cluster, root: Path) -> Json:
-    return summarize_rates(time_migration(cluster, root, "capacity"))
-
-
-def measure_live_tiering(arguments: Arguments) -> Json:
-    with start_cluster(arguments, arguments.directory, arguments.throttle) as cluster:
-        with write_data_set(cluster, arguments.mebibytes * 2, arguments.mebibytes << 20,
-                            is_heavy_tailed=True) as workload:
-            prepare_measurement(cluster)
-            rate = migrate_to_capacity(cluster, workload.roots[0])["mb_per_s"]
-    result = measure_under_jobs(arguments, migrate_to_capacity)
-    return {**result, "mb_per_s_without_jobs": rate,
-            "percent_of_idle_rate": round(100 * result["mb_per_s"] / rate)}
-
-
-def measure_curve(arguments: Arguments) -> Json:
-    return {re.sub(r'[ "]', "", option): measure_under_jobs(arguments, migrate_to_capacity, option)
-            for option in arguments.curve_option or CURVE_OPTIONS}
 
 
 def migrate_with_depot_failure(cluster: Cluster, root: Path) -> Json:
@@ -246,58 +214,8 @@ def measure_hot_file(arguments: Arguments) -> Json:
             "ratio_to_idle_cluster": round(seconds["hot"] / seconds["alone"], 2)}
 
 
-@contextmanager
-def store_on_tmpfs(cluster: Cluster, tmpfs: Path) -> Iterator[None]:
-    """Keep the daemons' data on `tmpfs` meanwhile, which writes tiny files three times faster."""
-    data_directory = cluster.directory / "data"
-    with tempfile.TemporaryDirectory(prefix="exnode-bench-", dir=tmpfs) as path:
-        cluster.stop()
-        moved_directory = shutil.move(data_directory, path)
-        data_directory.symlink_to(moved_directory)
-        cluster.start()
-        yield
-        cluster.stop()
-        data_directory.unlink()
-        shutil.move(moved_directory, data_directory)
-    os.sync()
-    cluster.start()
-
-
-def measure_swaps(arguments: Arguments) -> Json:
-    """Migrate tiny files back and forth. Each swap also costs a policy stamp and a task."""
-    def migrate_repeatedly(seconds: float, *options: object) -> Json:
-        migrations: list[Json] = []
-        while sum(migration["seconds"] for migration in migrations) < seconds:
-            policies.reverse()
-            migrations.append(time_migration(cluster, workload.roots[0], policies[0], *options))
-        return summarize_rates(*migrations)
-
-    def record_idle_period(label: str) -> None:
-        workload.set_label("preparation")
-        time.sleep(5)  # Replaced segments are still being deleted.
-        workload.set_label(label)
-        time.sleep(arguments.idle_seconds)
-
-    policies = ["archive", "capacity"]
-    with (start_cluster(arguments, arguments.directory) as cluster,
-          Workload([mount / "data" for mount in cluster.mounts]) as workload):
-        with store_on_tmpfs(cluster, arguments.tmpfs):
-            workload.write_files(arguments.swap_files, arguments.swap_files * SWAP_FILE_BYTES)
-        unlimited = migrate_repeatedly(arguments.swap_seconds)
-        workload.start_jobs(METADATA_RATES)
-        record_idle_period("before")
-        workload.set_label("migration")
-        limited = migrate_repeatedly(arguments.idle_seconds, "--bandwidth-limit",
-                                     f"{SWAP_RATE_LIMIT * SWAP_FILE_BYTES}B/s")
-        record_idle_period("after")
-        latencies = workload.stop_jobs()
-        workload.verify_files()
-    comparison = compare_latencies(latencies["migration"], latencies["before"], latencies["after"])
-    return {"unlimited": unlimited, "limited": {**limited, **comparison}}
-
-
 SCENARIOS = {"large": measure_large_files, "tmpfs": measure_tmpfs,
-             "throttled": measure_throttled_tiers, "live": measure_live_tiering,
-             "hot": measure_hot_file, "small": measure_small_files, "swaps": measure_swaps,
-             "failure": measure_depot_failure, "curve": measure_curve,
+             "throttled": measure_throttled_tiers,
+             "hot": measure_hot_file, "small": measure_small_files,
+             "failure": measure_depot_failure,
              "writers": measure_archive_writers, "limit": measure_bandwidth_limit}

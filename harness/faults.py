@@ -24,17 +24,21 @@ from harness.cluster import BIN_DIRECTORY, Cluster, Json, wait_until
 CLONE_NEWNET = 0x40000000
 # The int64 fields of Control in fault_shim/shim.h.
 CONTROL_FIELDS = ("clock_offset_seconds", "is_sync_failing", "failed_sync_count", "is_power_lost",
-                  "awaits_data_sync")
-# Both sets hold (client address, server port). Packets are dropped on input, so senders get no
+                  "awaits_data_sync", "sync_delay_ms")
+# The sets hold (client address, server port). Packets are dropped on input, so senders get no
 # error, as in a real partition.
 PACKET_FILTER = """
 table ip faults {
   set to_server { type ipv4_addr . inet_service; }
   set to_client { type ipv4_addr . inet_service; }
+  set lossy_to_server { type ipv4_addr . inet_service; }
+  set lossy_to_client { type ipv4_addr . inet_service; }
   chain input {
     type filter hook input priority 0;
     ip saddr . tcp dport @to_server drop
     ip daddr . tcp sport @to_client drop
+    ip saddr . tcp dport @lossy_to_server numgen random mod 100 < 15 drop
+    ip daddr . tcp sport @lossy_to_client numgen random mod 100 < 15 drop
   }
 }
 """
@@ -76,6 +80,26 @@ def pause_processes(processes: Iterable[Json]) -> Iterator[None]:
             os.kill(pid, signal.SIGCONT)
 
 
+@contextmanager
+def stutter_processes(processes: Iterable[Json], period: float = 0.2) -> Iterator[None]:
+    """Keep `processes` stopped for nine tenths of each `period`, in seconds."""
+    targets = list(processes)
+    stop_event = threading.Event()
+
+    def toggle_processes() -> None:
+        while not stop_event.wait(period / 10):
+            with pause_processes(targets):
+                stop_event.wait(period * 9 / 10)
+
+    thread = threading.Thread(target=toggle_processes)
+    thread.start()
+    try:
+        yield
+    finally:
+        stop_event.set()
+        thread.join()
+
+
 def erase_disk(process: Json) -> None:
     """Empty the data_dir of a dead process."""
     for path in Path(process["data_dir"]).iterdir():
@@ -92,6 +116,25 @@ def restore_disk(process: Json, copy_path: Path) -> None:
     subprocess.run(["cp", "-aT", copy_path, process["data_dir"]], check=True)
 
 
+def wait_for_witnesses(cluster: Cluster) -> list[str]:
+    """Wait until shard 0 has three witnesses, and return their names."""
+    def list_full_set() -> list[str]:
+        names = sorted(cluster.query_json("status")["witnesses"][0])
+        return names if len(names) == 3 else []
+
+    return wait_until(list_full_set, 30, "shard 0 has three witnesses")
+
+
+def copy_witness_records(cluster: Cluster) -> dict[Path, bytes]:
+    return {path: path.read_bytes() for path in cluster.directory.glob("data/*/witness_records")}
+
+
+def restore_witness_records(copies: dict[Path, bytes]) -> None:
+    """Make stopped depots forget what they have witnessed since copy_witness_records."""
+    for path, contents in copies.items():
+        path.write_bytes(contents)
+
+
 class FaultyCluster(Cluster):
     """Use as a context manager, from the thread that entered it or threads started within it."""
 
@@ -103,6 +146,7 @@ class FaultyCluster(Cluster):
             **os.environ, "LD_PRELOAD": str(shim_path),
             "ASAN_OPTIONS": os.environ.get("ASAN_OPTIONS", "") + ":verify_asan_link_order=0"}
         self.blocked_links: list[list[tuple[Json, Json]]] = []
+        self.lossy_links: list[list[tuple[Json, Json]]] = []
         self.filter_lock = threading.Lock()
         with ExitStack() as stack:
             self.namespace_path = stack.enter_context(enter_new_network_namespace())
@@ -120,10 +164,13 @@ class FaultyCluster(Cluster):
                        text=True, check=True)
 
     def update_packet_filter(self) -> None:
-        """Replace both sets in one transaction. Requires filter_lock."""
-        links = list(itertools.chain(*self.blocked_links))
+        """Replace all sets in one transaction. Requires filter_lock."""
+        sets = {}
+        for prefix, groups in [("", self.blocked_links), ("lossy_", self.lossy_links)]:
+            links = sets[f"{prefix}to_server"] = list(itertools.chain(*groups))
+            sets[f"{prefix}to_client"] = [(b, a) for a, b in links]
         script = ""
-        for set_name, pairs in [("to_server", links), ("to_client", [(b, a) for a, b in links])]:
+        for set_name, pairs in sets.items():
             elements = {f"{get_source_address(client['name'])} . {server['address'].split(':')[1]}"
                         for client, server in pairs if server["address"]}
             script += f"flush set ip faults {set_name}\n"
@@ -133,11 +180,12 @@ class FaultyCluster(Cluster):
 
     @contextmanager
     def partition_network(self, side: Iterable[Json], other_side: Iterable[Json] | None = None,
-                          directions: str = "both") -> Iterator[None]:
+                          directions: str = "both", is_lossy: bool = False) -> Iterator[None]:
         """Drop packets between `side` and `other_side` (default: all other processes).
 
         `directions` is "both", "outgoing" or "incoming", as seen from `side`. Partitions may
-        overlap. The harness and its `exnode` commands still reach every process.
+        overlap. The harness and its `exnode` commands still reach every process. With `is_lossy`,
+        only 15% of the packets are dropped.
         """
         side = list(side)
         names = {process["name"] for process in side}
@@ -147,14 +195,15 @@ class FaultyCluster(Cluster):
         incoming = list(itertools.product(others, side))
         links = {"both": outgoing + incoming, "outgoing": outgoing,
                  "incoming": incoming}[directions]
+        groups = self.lossy_links if is_lossy else self.blocked_links
         try:
             with self.filter_lock:
-                self.blocked_links.append(links)
+                groups.append(links)
                 self.update_packet_filter()
             yield
         finally:
             with self.filter_lock:
-                self.blocked_links.remove(links)
+                groups.remove(links)
                 self.update_packet_filter()
 
     @contextmanager
@@ -200,6 +249,9 @@ class FaultyCluster(Cluster):
     def shift_clocks(self, processes: Iterable[Json], seconds: int) -> AbstractContextManager[None]:
         """Make the wall clock of `processes` jump by `seconds`, and back at the end."""
         return self.override_control(processes, "clock_offset_seconds", seconds)
+
+    def delay_syncs(self, processes: Iterable[Json], delay_ms: int) -> AbstractContextManager[None]:
+        return self.override_control(processes, "sync_delay_ms", delay_ms)
 
     def fail_syncs(self, processes: Iterable[Json]) -> AbstractContextManager[None]:
         """Make each sync fail with EIO and lose its bytes. A metadata node exits on that."""

@@ -8,12 +8,13 @@ add_custom_target(manual ALL DEPENDS exnode.1.gz)
 install(TARGETS exnode DESTINATION bin)
 # mount(8) searches /sbin, which is a link to /usr/sbin on Debian 12.
 install(PROGRAMS mount.exnode DESTINATION sbin)
-install(FILES exnode-meta.service exnode-depot@.service exnode-migrator.service
+install(FILES exnode-meta.service exnode-depot@.service exnode-migrator.service exnode-archiver.service
+              system-exnode.slice
         DESTINATION lib/systemd/system)
 install(FILES exnode.bash DESTINATION share/bash-completion/completions RENAME exnode)
 install(FILES ${CMAKE_CURRENT_BINARY_DIR}/exnode.1.gz DESTINATION share/man/man1)
 install(FILES exnode.logrotate DESTINATION /etc/logrotate.d RENAME exnode)
-install(FILES alerts.yml ../README.md DESTINATION share/doc/exnode)
+install(FILES alerts.yml grafana-dashboard.json incremental-rsync ../README.md DESTINATION share/doc/exnode)
 install(DIRECTORY ../docs DESTINATION share/doc/exnode)
 
 set(CPACK_GENERATOR DEB)

@@ -1,6 +1,6 @@
 # Example Prometheus rules. They expect one scrape job for each role: exnode-meta, exnode-depot,
-# exnode-migrator and exnode-mount. increase() misses events before a process's first scrape, so
-# the rules on counters also test the value of a young process.
+# exnode-migrator, exnode-archiver and exnode-mount. increase() misses events before a process's
+# first scrape, so the rules on counters also test the value of a young process.
 groups:
   - name: exnode
     rules:
@@ -58,6 +58,30 @@ groups:
         expr: max(exnode_depot_rolled_back_shards) > 0
         labels: {severity: critical}
         annotations: {summary: "Metadata was rolled back, so no space is freed; run `exnode status`"}
+      - alert: ExnodeNoBackup
+        expr: max(exnode_meta_backup_age_seconds) == 0
+        for: 1h
+        labels: {severity: warning}
+        annotations: {summary: "The metadata has no backup; run `exnode archiver`"}
+      - alert: ExnodeBackupLagging
+        expr: max(exnode_meta_backup_age_seconds) > 300
+        labels: {severity: warning}
+        annotations: {summary: "The metadata backup is over 5 minutes old; run `exnode status`"}
+      - alert: ExnodeBackupOutdated
+        expr: max(exnode_meta_backup_outdated) > 0
+        labels: {severity: critical}
+        annotations: {summary: "Restoring the metadata backup would lose files; start the archiver"}
+      - alert: ExnodeArchiveDamage
+        expr: >-
+          increase(exnode_archiver_damaged_shards_total[1h]) > 0
+          or (exnode_archiver_damaged_shards_total > 0 and time() - exnode_start_time_seconds < 3600)
+        labels: {severity: warning}
+        annotations: {summary: "{{ $labels.instance }} found its backup damaged; check its disk"}
+      - alert: ExnodeSnapshotsFailing
+        expr: increase(exnode_meta_snapshot_failures_total[5m]) > 0
+        for: 15m
+        labels: {severity: warning}
+        annotations: {summary: "Scheduled snapshots fail; the log of {{ $labels.instance }} says why"}
       - alert: ExnodeUnknownAllocations
         expr: exnode_depot_unknown_allocations > 0
         for: 5m

@@ -15,8 +15,18 @@ foreach(directory ${test_directories})
   target_include_directories(${name}_test PRIVATE ${CMAKE_CURRENT_SOURCE_DIR})
   target_link_libraries(${name}_test PRIVATE exnode_${module} GTest::gmock_main
                                              ${rapidcheck_library} logger_initialization)
-  add_test(NAME ${name} COMMAND ${name}_test)
-  set_tests_properties(${name} PROPERTIES TIMEOUT 600 ENVIRONMENT "RC_PARAMS=seed=1")
+  # The simulations take minutes of one core, so their tests are divided among several processes.
+  set(part_count 1)
+  if(name STREQUAL meta_simulation)
+    set(part_count 12)
+  endif()
+  foreach(part_number RANGE 1 ${part_count})
+    math(EXPR part_index "${part_number} - 1")
+    set(environment RC_PARAMS=seed=1 GTEST_TOTAL_SHARDS=${part_count} GTEST_SHARD_INDEX=${part_index})
+    add_test(NAME ${name}.${part_number} COMMAND ${name}_test)
+    set_tests_properties(${name}.${part_number} PROPERTIES TIMEOUT 600 COST ${part_count}
+                                                           ENVIRONMENT "${environment}")
+  endforeach()
 endforeach()
 
 # The data path is tested against the real shard state machine.

@@ -142,3 +142,43 @@ tests:
       - expr: count(ALERTS{alertname="ExnodeSlowMetadataDisk", alertstate="firing"})
         eval_time: 12m
         exp_samples: [{labels: '{}', value: 1}]
+  - interval: 1m
+    input_series:
+      - {series: 'exnode_meta_backup_age_seconds', values: '1 0x70'}
+    alert_rule_test: [{eval_time: 0m, alertname: ExnodeNoBackup}]
+    promql_expr_test:
+      - expr: count(ALERTS{alertname="ExnodeNoBackup", alertstate="firing"})
+        eval_time: 63m
+        exp_samples: [{labels: '{}', value: 1}]
+  - interval: 1m
+    input_series:
+      - {series: 'exnode_meta_backup_age_seconds', values: '1+60x60'}
+    alert_rule_test: [{eval_time: 0m, alertname: ExnodeBackupLagging}]
+    promql_expr_test:
+      - expr: count(ALERTS{alertname="ExnodeBackupLagging", alertstate="firing"})
+        eval_time: 6m
+        exp_samples: [{labels: '{}', value: 1}]
+  - interval: 1m
+    input_series:
+      - {series: 'exnode_meta_backup_outdated', values: '0 1x60'}
+    alert_rule_test: [{eval_time: 0m, alertname: ExnodeBackupOutdated}]
+    promql_expr_test:
+      - expr: count(ALERTS{alertname="ExnodeBackupOutdated", alertstate="firing"})
+        eval_time: 2m
+        exp_samples: [{labels: '{}', value: 1}]
+  - interval: 1m
+    input_series:
+      - {series: 'exnode_archiver_damaged_shards_total', values: '0 1x60'}
+    alert_rule_test: [{eval_time: 0m, alertname: ExnodeArchiveDamage}]
+    promql_expr_test:
+      - expr: count(ALERTS{alertname="ExnodeArchiveDamage", alertstate="firing"})
+        eval_time: 2m
+        exp_samples: [{labels: '{}', value: 1}]
+  - interval: 1m
+    input_series:
+      - {series: 'exnode_meta_snapshot_failures_total', values: '0+6x60'}
+    alert_rule_test: [{eval_time: 10m, alertname: ExnodeSnapshotsFailing}]
+    promql_expr_test:
+      - expr: count(ALERTS{alertname="ExnodeSnapshotsFailing", alertstate="firing"})
+        eval_time: 17m
+        exp_samples: [{labels: '{}', value: 1}]

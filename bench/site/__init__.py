@@ -1,1 +1,1 @@
-"""Live tiering on hosts that each have their own link, device and cores."""
+"""Measures what a migration costs jobs; docs/performance.md describes the method."""

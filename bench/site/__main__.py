@@ -1,82 +1,103 @@
-"""Runs bench.site.measure on a site that is emulated on this machine. Needs root.
+"""Measures live tiering on a site that is emulated on this machine's available cores.
 
-EXNODE_BIN_DIR may hold any version of `exnode` beside this version's `workload`.
+Needs root, and memory for six times --mebibytes. bench.site.host measures separate machines.
 """
 
 import argparse
+import dataclasses
 import os
 import shutil
+import signal
 import subprocess
 import sys
 from pathlib import Path
 
-from bench.site import measure
-from bench.site.emulation import Profile, Site, run_script
+from bench.site.emulation import Profile, Site, divide_cores, run_script
+from bench.site.host import run_coordinator
+from bench.site.options import POLICIES, add_options, parse_options
+from bench.site.trace import trace_migration
+from harness.cluster import BIN_DIRECTORY
 
 PROFILES = {
-    "links": Profile("every link at 400 Mbit/s", 300, 12288, link_mbit=400),
-    "iops": Profile("destination volumes with quotas of 200 IOPS and 150 MiB/s", 1258, 20480,
-                    slow_disk=f"quota 200 {150 << 20}"),
-    "seeks": Profile("destination disks with seeks of 5 ms, and 150 MiB/s", 1059, 20480,
-                     slow_disk=f"seek 200 {150 << 20}"),
-    "throttled": Profile("the throttled tiers of a local cluster", 2000, 20480, depot_keys={
-        tier: [f'bandwidth_limit = "{rate}MB/s"', f'added_latency = "{latency}ms"']
-        for tier, rate, latency in [("ssd", 2000, 0), ("capacity", 250, 4), ("archive", 120, 10)]}),
-    "uncapped": Profile("only the hosts' cores are scarce", 0, 20480),
+    "seeks": Profile("hard disks in every tier but `ssd`", disk_model="rotating"),
+    "cores": Profile("only the storage hosts' cores are scarce"),
+    "priority-links": Profile("links that serve DSCP LE and CS1 last", 400, has_priorities=True),
+    "links": Profile("links with one FIFO queue", 400),
+    "iops": Profile("volumes of 200 IOPS and 150 MiB/s in every tier but `ssd`",
+                    disk_model="quota"),
 }
 
 
-def run_clients(site: Site, link_mbit: int, options: list[str]) -> None:
-    clients = site.select_hosts("client")
-    options = [*options, "--site-directory", str(site.directory)]
-    if link_mbit:
-        options = [*options, "--before", site.format_link_command(link_mbit),
-                   "--after", site.format_link_command(0)]
-    processes = [subprocess.Popen(host.wrap_command(
-        sys.executable, "-m", "bench.site.measure", site.get_mount_point(host) / "run",
-        "--rank", rank, "--ranks", len(clients), *options)) for rank, host in enumerate(clients)]
-    pids = {process.pid for process in processes}
-    while pids:
-        pid, status = os.wait()  # As process 1, this also sees a daemon's exit.
-        if status != 0:
-            raise SystemExit(f"process {pid} ended with wait status {status}")
-        pids.discard(pid)
+def parse_arguments() -> argparse.Namespace:
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("--profile", choices=PROFILES, default="links", help="the scarce resource")
+    parser.add_argument("--exnode", type=Path, help="the program to measure, of any version")
+    parser.add_argument("--link-mbit", type=int, help="caps every link; 400 in the link profiles")
+    parser.add_argument("--depots-per-host", type=int, default=1, choices=range(1, 9))
+    parser.add_argument("--depot-option", action="append", default=[], metavar="'KEY = VALUE'")
+    parser.add_argument("--log-directory", type=Path, help="receives the daemons' logs")
+    parser.add_argument("--trace", type=Path, metavar="PATH",
+                        help="after the steps, trace one more migration with `perf`, and write "
+                             "each slow call's critical path as a line of JSON")
+    add_options(parser)
+    options = parse_options(parser)
+    for path in options.exnode, *(BIN_DIRECTORY / name for name in ["workload", "disk_shim.so"]):
+        if path and not path.is_file():
+            parser.error(f"{path} does not exist")
+    if options.trace and not shutil.which("perf"):
+        parser.error("--trace needs `perf`, from the package linux-perf")
+    return options
+
+
+def select_program(exnode: Path, directory: Path) -> None:
+    """Make BIN_DIRECTORY a copy with `exnode` in this mount namespace, which no build changes."""
+    directory.mkdir()
+    shutil.copy(exnode, directory / "exnode")
+    for name in "workload", "disk_shim.so":
+        shutil.copy(BIN_DIRECTORY / name, directory)
+    subprocess.run(["mount", "--bind", directory, BIN_DIRECTORY], check=True)
+
+
+def measure_site(site: Site, options: argparse.Namespace) -> None:
+    first_client = site.select_hosts("client")[0]
+    for host in site.hosts:
+        if host is not first_client:
+            subprocess.Popen(host.wrap_command(
+                sys.executable, "-m", "bench.site.host", site.deployment, host.address,
+                "--log-directory", site.directory))
+    first_client.enter_namespace()
+    coordinator = run_coordinator(site.deployment, site.directory, options, site.set_limits)
+    if options.trace:
+        print(trace_migration(site, coordinator, options.trace), flush=True)
+    coordinator.stop_agents()
+    site.check_daemons()
 
 
 def main() -> None:
-    site_parser = argparse.ArgumentParser(add_help=False, allow_abbrev=False)
-    site_parser.add_argument("--profile", choices=PROFILES, default="links")
-    site_parser.add_argument("--link-mbit", type=int, help="instead of the profile's")
-    site_parser.add_argument("--depots-per-host", type=int, default=1)
-    site_parser.add_argument("--shared-cores", action="store_true", help="pin no host to a core")
-    site_parser.add_argument("--depot-option", action="append", default=[], metavar="'KEY = VALUE'")
-    site_parser.add_argument("--log-directory", type=Path, help="receives the daemons' logs")
-    parser = argparse.ArgumentParser(description=__doc__, parents=[site_parser])
-    measure.add_options(parser)
-    arguments = parser.parse_args()
+    options = parse_arguments()
     if os.getpid() != 1:
         os.execvp("unshare", ["unshare", "--net", "--mount", "--pid", "--kill-child",
                               "--mount-proc", sys.executable, "-m", "bench.site", *sys.argv[1:]])
-
-    profile = PROFILES[arguments.profile]
-    tiers = ["ssd", "capacity", *(["archive"] if "archive" in arguments.policies else [])]
-    site = Site(Path("/mnt"), tiers, arguments.shared_cores)
+    signal.signal(signal.SIGTERM, lambda *_: sys.exit(1))  # Process 1 would ignore it.
+    profile = PROFILES[options.profile]
+    profile = dataclasses.replace(profile, link_mbit=options.link_mbit or profile.link_mbit)
+    tiers = [policy.tier for name, policy in POLICIES.items()
+             if name in ("mirror", options.source, options.target)]
+    site = Site(Path("/mnt"), tiers, profile)
+    print(f"{options.profile}, {options.source} -> {options.target}: {profile.description}; "
+          "{} client, {} metadata and {} storage cores".format(*map(len, divide_cores(site.cores))),
+          flush=True)
     run_script([f"mount -t tmpfs -o size=90% tmpfs {site.directory}"])
+    select_program(options.exnode or BIN_DIRECTORY / "exnode", site.directory / "bin")
     site.create_network()
-    print(f"Profile '{arguments.profile}': {profile.description}", flush=True)
-    if profile.roofline_mb_per_s and not arguments.link_mbit:
-        print(f"Roofline for mirror -> 6+3: {profile.roofline_mb_per_s} MB/s", flush=True)
     try:
-        site.start_cluster(arguments.depots_per_host, {
-            tier: profile.depot_keys.get(tier, []) + arguments.depot_option for tier in tiers},
-            profile.slow_disk)
-        run_clients(site, arguments.link_mbit or profile.link_mbit,
-                    ["--mebibytes", str(profile.mebibytes), *site_parser.parse_known_args()[1]])
+        site.start_cluster(options.depots_per_host, options.depot_option)
+        measure_site(site, options)
     finally:
-        if arguments.log_directory:
-            arguments.log_directory.mkdir(parents=True, exist_ok=True)
+        if options.log_directory:
+            options.log_directory.mkdir(parents=True, exist_ok=True)
             for path in site.directory.glob("*.log"):
-                shutil.copy(path, arguments.log_directory)
+                shutil.copy(path, options.log_directory)
 
 
 if __name__ == "__main__":

@@ -1,78 +1,56 @@
-"""Pools the clients' latencies, and compares a migration with its two idle references."""
-
-import itertools
-from collections import Counter
+"""Decides whether a result is valid, and formats it."""
 
 from harness.cluster import Json
 
-STREAM_CLASSES = ("scan", "checkpoint")
-STREAM_BYTES = 8 << 20
-PHASES = ("source", "migration", "target")
-QUANTILES = {"p50_ms": 0.5, "p99_ms": 0.99, "p99.9_ms": 0.999, "max_ms": 1.0}
+MAX_CONTROL = 1.1
+MAX_DEFERRED_DELETION_SHARE = 0.05
+MIN_DEPOT_READS_PER_READ = 0.9
+
+CLASS_HEADER = "class       paused p50/p99  running p50/p99  added ms  ratio [90%]  control samples"
+CLASS_FORMAT = ("{name:10} {paused_p50_ms:7.2f}/{paused_ms:<7.2f} {running_p50_ms:7.2f}/"
+                "{running_ms:<7.2f} {added_ms:+7.2f} {ratio:5.2f} [{interval[0]:.2f}-"
+                "{interval[1]:.2f}] {control:5.2f} {sample_count:7}")
+LONGEST_FORMAT = "longest call {longest_ms:.0f} ms, idle {idle_longest_ms:.0f} ms"
+RATIO_FORMAT = ("{ratio:.2f}x [{interval[0]:.2f}-{interval[1]:.2f}], {worst_class} "
+                "{added_ms:+.2f} ms; control {control:.2f}; " + LONGEST_FORMAT)
+POOLED_FORMAT = "In {cycle_count} windows: " + RATIO_FORMAT
+STEP_FORMATS = {
+    "windows": "In {cycle_count} windows: {mb_per_s:.0f} MB/s at " + RATIO_FORMAT
+               + "; {cpu_s_per_gb:.1f} CPU s/GB\n"
+               "{committed_share:.0%} of the copied bytes were committed, as a pause ends the "
+               "current copies; {abandoned_segment_count:.0f} segments resent\n"
+               "While paused: {paused_core_count:.1f} cores, {paused_mb_per_s:.0f} MB/s of "
+               "background writes, {deferred_deletion_share:.0%} of the deletion, "
+               "{depot_reads_per_read:.1f} depot reads for each read",
+    "uninterrupted": "Uninterrupted: {mb_per_s:.0f} MB/s for {seconds:.0f} s at {ratio:.2f}x "
+                     "(unpaired); " + LONGEST_FORMAT,
+    "alone": "Without jobs: {mb_per_s:.0f} MB/s for {seconds:.0f} s; {cpu_s_per_gb:.1f} CPU s/GB"}
 
 
-def summarize_samples(ranks: list[Json], labels: list[str], name: str) -> Json:
-    """`cost` is the figure to compare: the p99, or for a stream the mean time of a transfer."""
-    counts: Counter[int] = Counter()
-    for rank, label in itertools.product(ranks, labels):
-        counts.update(dict(rank.get(label, {}).get(name, {}).get("histogram_us", [])))
-    samples = sorted(counts.elements())
-    if not samples:
-        raise RuntimeError(f"class '{name}' has no sample in {labels}; lengthen the run")
-    summary: Json = {key: samples[min(int(quantile * len(samples)), len(samples) - 1)] / 1e3
-                     for key, quantile in QUANTILES.items()}
-    mean_ms = sum(samples) / len(samples) / 1e3
-    return {**summary, "count": len(samples),
-            "cost": mean_ms if name in STREAM_CLASSES else summary["p99_ms"]}
+def list_void_reasons(windows: Json) -> list[str]:
+    reasons = [f"{key}={windows[key]:.3f} exceeds {limit}" for key, limit in [
+        ("control", MAX_CONTROL), ("deferred_deletion_share", MAX_DEFERRED_DELETION_SHARE)]
+        if windows[key] > limit]
+    if windows["depot_reads_per_read"] < MIN_DEPOT_READS_PER_READ:
+        reasons.append(f"depot_reads_per_read={windows['depot_reads_per_read']:.2f} is below "
+                       f"{MIN_DEPOT_READS_PER_READ}")
+    return reasons
 
 
-def summarize_class(ranks: list[Json], index: int, name: str) -> Json:
-    labels = {"source": [f"idle{index}a", f"idle{index}b"], "migration": [f"migration{index}"],
-              "target": [f"idle{index + 1}a", f"idle{index + 1}b"]}
-    phases = {phase: summarize_samples(ranks, labels[phase], name) for phase in PHASES}
-    ratios = {phase: phases["migration"]["cost"] / phases[phase]["cost"]
-              for phase in ("source", "target")}
-    halves = [summarize_samples(ranks, [label], name)["cost"]
-              for label in labels[min(ratios, key=ratios.__getitem__)]]
-    tail_times = [time for rank in ranks
-                  for time in rank[f"migration{index}"].get(name, {}).get("tail_times_ms", [])]
-    return {**phases, "ratios": ratios, "noise": max(halves) / min(halves),
-            "tail_times_ms": sorted(tail_times)}
+def format_classes(windows: Json) -> list[str]:
+    return [CLASS_HEADER, *(CLASS_FORMAT.format(name=name, **row)
+                            for name, row in windows["classes"].items())]
 
 
-def summarize_run(migration: Json, ranks: list[Json], index: int) -> Json:
-    """Describe the migration with that `index`, from each rank's result of Workload.stop_jobs."""
-    classes = {name: summarize_class(ranks, index, name)
-               for name in sorted({name for rank in ranks
-                                   for name in rank.get(f"migration{index}", {})})}
-
-    def get_longest_call(*phases: str) -> float:
-        return max((float(summary[phase]["max_ms"]) for name, summary in classes.items()
-                    for phase in phases if name not in STREAM_CLASSES), default=0)
-
-    return {"mb_per_s": migration["bytes"] / migration["seconds"] / 1e6,
-            "seconds": migration["seconds"], "classes": classes,
-            "ratio": max((min(row["ratios"].values()) for row in classes.values()), default=1),
-            "stall_ms": get_longest_call("migration"),
-            "idle_stall_ms": get_longest_call("source", "target")}
-
-
-def format_phase(name: str, summary: Json) -> str:
-    if name in STREAM_CLASSES:
-        return f"{STREAM_BYTES / summary['cost'] / 1e3:.1f} MB/s"
-    return "/".join(f"{summary[key]:.3g}" for key in ("p50_ms", "p99_ms", "p99.9_ms"))
+def format_pooled_result(windows: Json) -> str:
+    lines = [*format_classes(windows), POOLED_FORMAT.format(**windows)]
+    if windows["control"] > MAX_CONTROL:
+        lines.append(f"VOID: control={windows['control']:.3f} exceeds {MAX_CONTROL}")
+    return "\n".join(lines)
 
 
 def format_result(result: Json) -> str:
-    row_format = "{:10} {:>17} {:>17} {:>17} {:>9} {:>5} {:>7}"
-    lines = ["p50/p99/p99.9 in ms; ratios to source/target; noise between an idle phase's halves",
-             row_format.format("class", *PHASES, "ratios", "noise", "samples")]
-    for name, row in result["classes"].items():
-        lines.append(row_format.format(
-            name, *(format_phase(name, row[phase]) for phase in PHASES),
-            "{source:.2f}/{target:.2f}".format(**row["ratios"]), f"{row['noise']:.2f}",
-            min(row[phase]["count"] for phase in PHASES)))
-    return "\n".join([*(lines if result["classes"] else []), (
-        "to {policy}: {mb_per_s:.0f} MB/s for {seconds:.0f} s at {ratio:.2f}x; longest call "
-        "{stall_ms:.0f} ms, idle {idle_stall_ms:.0f} ms; {verified_bytes} bytes verified"
-    ).format(**result)])
+    lines = format_classes(result["windows"]) if "windows" in result else []
+    lines += [text.format(**result[step]) for step, text in STEP_FORMATS.items() if step in result]
+    lines.append(f"{result['verified_bytes']:,} bytes verified")
+    return "\n".join(lines + [f"VOID: {reason}" for reason in result["void_reasons"]])

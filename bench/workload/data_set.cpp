@@ -108,7 +108,12 @@ DataSet::DataSet(const DataSetOptions& options) : files_(options.file_count) {
     // The cap keeps one outlier from being most of a small data set.
     for (double& weight : weights) weight = std::min(distribution(random), 30000.0);
   }
-  const double scale = options.total_bytes / std::reduce(weights.begin(), weights.end());
+  double scale = options.total_bytes / std::reduce(weights.begin(), weights.end());
+  if (options.max_file_bytes != 0) {
+    std::lognormal_distribution<double> small_distribution(0, 1.5);
+    for (double& weight : weights) weight = std::clamp(small_distribution(random), 0.01, 16.0);
+    scale = options.max_file_bytes / 16.0;
+  }
   const uint32_t directory_count = (options.file_count - 1) / kFilesPerDirectory + 1;
   for (uint32_t index = 0; index < options.file_count; ++index) {
     FileModel& file = files_[index];

@@ -45,6 +45,8 @@ struct DataSetOptions {
   uint64_t total_bytes = 0;
   /// Log-normal sizes, scaled to total_bytes: most files are small, and a few hold most bytes.
   bool is_heavy_tailed = false;
+  /// If not 0, replaces both: log-normal sizes up to this, whose median is a sixteenth of it.
+  uint64_t max_file_bytes = 0;
 };
 
 /// Files of fresh incompressible data, 1,000 to a directory.

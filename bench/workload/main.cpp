@@ -18,7 +18,9 @@ class Workload {
     if (name == "write") return write_files(command);
     if (name == "start" && data_set_) return start_jobs(command.at("rates"));
     if (name == "verify" && data_set_) return verify_files();
-    if (name == "stop" && open_loop_) return std::exchange(open_loop_, nullptr)->finish();
+    if (name == "stop" && open_loop_)
+      return std::exchange(open_loop_, nullptr)->collect_summaries();
+    if (name == "collect" && open_loop_) return std::exchange(open_loop_, nullptr)->collect_calls();
     if (name == "label" && open_loop_) {
       open_loop_->set_label(command.at("label"));
       return json::object();
@@ -31,7 +33,7 @@ class Workload {
     for (const std::string root : command.at("roots")) roots_.emplace_back(root);
     seed_ = command.at("seed");
     data_set_.emplace(DataSetOptions{seed_, command.at("file_count"), command.at("total_bytes"),
-                                     command.at("is_heavy_tailed")});
+                                     command.at("is_heavy_tailed"), command.at("max_file_bytes")});
     TRY(data_set_->write_files(roots_.at(0)));
     return json::object();
   }

@@ -1,17 +1,15 @@
 #include "workload/open_loop.h"
 
 #include <sys/prctl.h>
+#include <unistd.h>
 
-#include <bit>
 #include <condition_variable>
 #include <mutex>
-#include <ranges>
 
 namespace exnode::workload {
 namespace {
 
 constexpr size_t kWorkersPerClass = 16;
-constexpr int kHistogramBits = 8;  // Rounds a latency down by under 1%.
 
 /// The arrival times of one class, which its idle workers take in turn.
 class Schedule {
@@ -30,35 +28,16 @@ class Schedule {
   TimePoint next_time_ = Clock::now();
 };
 
-struct LabeledSample {
-  Duration latency;
-  Duration time_in_label;
-
-  auto operator<=>(const LabeledSample&) const = default;
-};
-
-nlohmann::json summarize_latencies(std::vector<LabeledSample>& samples) {
-  std::ranges::sort(samples);
-  const auto get_index = [&](double quantile) {
-    return static_cast<size_t>(std::ceil(quantile * samples.size())) - 1;
-  };
+nlohmann::json summarize_latencies(std::vector<Duration>& latencies) {
+  std::ranges::sort(latencies);
   const auto get_milliseconds = [&](double quantile) {
-    return std::round(get_seconds(samples[get_index(quantile)].latency) * 1e6) / 1e3;
+    const size_t index = static_cast<size_t>(std::ceil(quantile * latencies.size())) - 1;
+    return std::round(get_seconds(latencies[index]) * 1e6) / 1e3;
   };
-  std::vector<int64_t> tail_times_ms;
-  for (const LabeledSample& sample : samples | std::views::drop(get_index(0.99))) {
-    tail_times_ms.push_back(sample.time_in_label / 1ms);
-  }
-  std::ranges::sort(tail_times_ms);
-  std::map<int64_t, uint64_t> histogram;
-  for (const LabeledSample& sample : samples) {
-    const auto microseconds = static_cast<uint64_t>(sample.latency / 1us);
-    const int shift = std::max<int>(std::bit_width(microseconds), kHistogramBits) - kHistogramBits;
-    ++histogram[microseconds >> shift << shift];
-  }
-  return {{"count", samples.size()},         {"histogram_us", histogram},
-          {"p50_ms", get_milliseconds(0.5)}, {"p99_ms", get_milliseconds(0.99)},
-          {"max_ms", get_milliseconds(1)},   {"tail_times_ms", tail_times_ms}};
+  return {{"count", latencies.size()},
+          {"p50_ms", get_milliseconds(0.5)},
+          {"p99_ms", get_milliseconds(0.99)},
+          {"max_ms", get_milliseconds(1)}};
 }
 
 }  // namespace
@@ -73,6 +52,7 @@ OpenLoop::OpenLoop(JobOperations& operations, const std::map<std::string, double
       Worker& worker = workers_.emplace_back(class_name);
       worker.thread = std::jthread([&, schedule, operation, seed = ++seed](std::stop_token stop) {
         prctl(PR_SET_TIMERSLACK, 1);
+        worker.thread_id = gettid();
         JobOperations::Random random(seed);
         std::mutex mutex;
         std::unique_lock lock(mutex);
@@ -91,16 +71,34 @@ OpenLoop::OpenLoop(JobOperations& operations, const std::map<std::string, double
 
 void OpenLoop::set_label(const std::string& label) { labels_[Clock::now()] = label; }
 
-Result<nlohmann::json> OpenLoop::finish() {
+Status OpenLoop::stop_workers() {
   for (Worker& worker : workers_) worker.thread.request_stop();
-  std::map<std::string, std::map<std::string, std::vector<LabeledSample>>> latencies;
   for (Worker& worker : workers_) {
     worker.thread.join();
     TRY(worker.status);
+  }
+  return {};
+}
+
+Result<nlohmann::json> OpenLoop::collect_calls() {
+  TRY(stop_workers());
+  nlohmann::json calls = nlohmann::json::array();
+  for (const Worker& worker : workers_) {
     for (const Sample& sample : worker.samples) {
-      const auto& [start_time, label] = *std::prev(labels_.upper_bound(sample.scheduled_time));
-      latencies[label][worker.class_name].push_back(
-          {sample.latency, sample.scheduled_time - start_time});
+      calls.push_back({worker.class_name, get_seconds(sample.scheduled_time.time_since_epoch()),
+                       get_seconds(sample.latency), worker.thread_id});
+    }
+  }
+  return nlohmann::json{{"calls", std::move(calls)}};
+}
+
+Result<nlohmann::json> OpenLoop::collect_summaries() {
+  TRY(stop_workers());
+  std::map<std::string, std::map<std::string, std::vector<Duration>>> latencies;
+  for (const Worker& worker : workers_) {
+    for (const Sample& sample : worker.samples) {
+      const std::string& label = std::prev(labels_.upper_bound(sample.scheduled_time))->second;
+      latencies[label][worker.class_name].push_back(sample.latency);
     }
   }
   nlohmann::json report = nlohmann::json::object();

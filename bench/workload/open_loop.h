@@ -19,10 +19,11 @@ class OpenLoop {
   /// Files the operations that are scheduled from now on under `label`.
   void set_label(const std::string& label);
   /// Ends the load. Returns the first wrong answer or error, or else the latencies as
-  /// {label: {class: {count, p50_ms, p99_ms, max_ms, tail_times_ms}}}. tail_times_ms says when
-  /// the slowest 1% were scheduled, counted from the label's start. histogram_us has [latency,
-  /// count] pairs, from which several programs' samples can be pooled.
-  Result<nlohmann::json> finish();
+  /// {label: {class: {count, p50_ms, p99_ms, max_ms}}}.
+  Result<nlohmann::json> collect_summaries();
+  /// Ends the load likewise, but returns every call as [class, scheduled time, latency, thread ID].
+  /// Times are in seconds of CLOCK_BOOTTIME.
+  Result<nlohmann::json> collect_calls();
 
  private:
   struct Sample {
@@ -33,8 +34,11 @@ class OpenLoop {
     std::string class_name;
     std::vector<Sample> samples;
     Status status;
+    pid_t thread_id = 0;
     std::jthread thread;
   };
+
+  Status stop_workers();
 
   std::map<TimePoint, std::string> labels_;
   std::deque<Worker> workers_;

@@ -4,6 +4,7 @@
 #include <fcntl.h>
 #include <sys/stat.h>
 #include <sys/syscall.h>
+#include <sys/uio.h>
 #include <unistd.h>
 
 #include <algorithm>
@@ -12,7 +13,9 @@
 #include <mutex>
 #include <optional>
 #include <ranges>
+#include <span>
 #include <string>
+#include <thread>
 #include <vector>
 
 #include "shim.h"
@@ -152,6 +155,8 @@ int fail_with_io_error() {
 
 /// As on Linux, a failed sync loses the dirty pages, and the next one reports success.
 int sync_file(long system_call, int descriptor) {
+  if (current_process != nullptr)
+    std::this_thread::sleep_for(std::chrono::milliseconds(current_process->control.sync_delay_ms));
   const TrackedFile file(descriptor);
   if (file && inject_sync_failure(file)) {
     file.revert_writes(/*keeps_size=*/true);
@@ -222,6 +227,17 @@ ssize_t pwrite(int descriptor, const void* bytes, size_t size, off_t offset) {
 }
 
 [[gnu::alias("pwrite")]] ssize_t pwrite64(int descriptor, const void*, size_t, off_t);
+
+ssize_t pwritev(int descriptor, const iovec* parts, int part_count, off_t offset) {
+  ssize_t total_size = 0;
+  for (const iovec& part : std::span(parts, part_count)) {
+    const ssize_t size = pwrite(descriptor, part.iov_base, part.iov_len, offset + total_size);
+    if (size < 0) return total_size > 0 ? total_size : size;
+    total_size += size;
+    if (static_cast<size_t>(size) < part.iov_len) break;
+  }
+  return total_size;
+}
 
 int open(const char* path, int flags, ...) {
   va_list arguments;

@@ -16,6 +16,7 @@ struct Control {
   std::atomic<int64_t> is_power_lost;
   /// While set, only the sync of a depot's allocation or journal can fail, which clears it.
   std::atomic<int64_t> awaits_data_sync;
+  std::atomic<int64_t> sync_delay_ms;
 };
 
 struct Process {

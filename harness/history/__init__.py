@@ -13,6 +13,8 @@ PROMISES = {
     "P3": "inode number, size, mode, owner and times change only through a client's mutation",
     "P4": "segments match their policy, and no write succeeds while its policy cannot be met",
     "P5": "no referenced allocation is missing, and orphans go within one lease period",
+    "P7": "a tree comes back from the trash with the bytes that it had at its removal",
+    "P8": "a snapshot has the bytes that were saved before its creation, and no later ones",
     "integrity": "a read returns only bytes that were written at that offset of that file",
     "append": "an O_APPEND write is contiguous, applied once, and ordered after saved ones",
     "local-order": "a mount applies its own writes in order and reads them before they are saved",

@@ -10,6 +10,8 @@ import tempfile
 import time
 from pathlib import Path
 
+from harness.backup import destroy_metadata, wait_for_restore_point
+from harness.cluster import run_exnode
 from harness.faults import FaultyCluster
 from harness.history.checker import Report, check_history
 from harness.history.log import Log, Violation
@@ -42,7 +44,8 @@ def record_run(cluster: FaultyCluster, log_directory: Path, arguments: argparse.
     recorders = [start_recorder(cluster, index, log_directory, "--seed", arguments.seed,
                                 "--seconds", arguments.duration + RECORDER_TIMEOUT,
                                 "--epoch-seconds", min(20, arguments.duration / 6),
-                                "--rate", arguments.rate, *["--migrate"][index:])
+                                "--rate", arguments.rate, *["--migrate"][index:],
+                                *["--snapshots"] * (arguments.snapshots and index == 1))
                  for index in range(MOUNT_COUNT)]
     try:
         with sample_memory(cluster, Log(log_directory, "")):
@@ -52,13 +55,24 @@ def record_run(cluster: FaultyCluster, log_directory: Path, arguments: argparse.
     finally:
         for recorder in recorders:
             recorder.terminate()
-    wait_for_recorders(recorders)
+        # Also after an error: the cluster's shutdown would show as failed calls and short mappings.
+        wait_for_recorders(recorders)
     wait_for_recorders([start_recorder(cluster, 0, log_directory, "--audit", "--lease-period",
                                        LEASE_PERIOD)])
     with scheduler.record_fault("full restart", "power loss of all processes", "all", []):
         scheduler.restart_crashed_processes()
         cluster.cut_power(cluster.list_processes())
         cluster.start()
+    if arguments.archiver:
+        with scheduler.record_fault("restore", "loss of all metadata disks", "all", []):
+            wait_for_restore_point(cluster)
+            destroy_metadata(cluster)
+            for node in cluster.list_processes(role="meta"):
+                run_exnode("meta", "restore", node["config"], "--from",
+                           cluster.get_data_directory("archiver0"))
+            cluster.start()
+            run_exnode("meta", "resume-reclamation", "--accept-data-loss", "--mount",
+                       cluster.mounts[0])
     wait_for_recorders([start_recorder(cluster, index, log_directory, "--audit")
                         for index in range(MOUNT_COUNT)])
 
@@ -68,8 +82,12 @@ def run_fault_test(directory: Path, arguments: argparse.Namespace) -> Report:
     log_directory = directory / "history"
     violations = []
     with FaultyCluster(directory / "cluster", "--mounts", MOUNT_COUNT, "--lease-period",
-                       f"{LEASE_PERIOD}s", "--no-throttle") as cluster:
+                       f"{LEASE_PERIOD}s", "--no-throttle",
+                       *["--archiver"] * arguments.archiver) as cluster:
         try:
+            if arguments.segment_swaps:
+                cluster.add_setting([node["name"] for node in cluster.list_processes(role="meta")],
+                                    "segment_swap_min_files = 1")
             record_run(cluster, log_directory, arguments)
         except (OSError, RuntimeError, subprocess.TimeoutExpired) as error:
             violations.append(Violation("availability", f"the run ended early: {error!r}"))
@@ -93,6 +111,12 @@ def parse_arguments(words: list[str]) -> argparse.Namespace:
                         help="of an episode with several faults at once")
     parser.add_argument("--faults", type=lambda text: text.split(","), metavar="KIND,...",
                         help="only these kinds, such as 'kill,pause,room loss'")
+    parser.add_argument("--archiver", action="store_true",
+                        help="also run an archiver under faults, and end with a restore")
+    parser.add_argument("--snapshots", action="store_true",
+                        help="also create snapshots, and restore from them and from the trash")
+    parser.add_argument("--segment-swaps", action="store_true",
+                        help="migrate segments as a whole, however few files they have")
     parser.add_argument("--keep", action="store_true", help="keep the logs of a run that passes")
     return parser.parse_args(words)
 

@@ -22,7 +22,8 @@ POLICY_KINDS = ("migrate", "policy set", "policy attribute", "policy unset", "jo
 REACTION_PROMISES = {"recover": "availability", "detect": "health", "rebuild": "health",
                      "resume": "space"}
 CLUSTER_KINDS = ("fault", "kill", "outage", "exit", "memory", "fsck", "reclaim", "verify", "cancel",
-                 "rules", "quota", "grow", "account", *POLICY_KINDS, *REACTION_PROMISES)
+                 "rules", "quota", "grow", "account", "restore", "change_immutable", *POLICY_KINDS,
+                 *REACTION_PROMISES)
 
 
 class ClusterHistory:
@@ -62,6 +63,12 @@ class ClusterHistory:
         for verification in self.by_kind["verify"]:
             if verification.values["damaged_files"]:
                 yield Violation("P1", f"files changed while their tier was full: {verification}")
+        for restore in self.by_kind["restore"]:
+            yield from (Violation(promise, f"the restored files differ: {restore}")
+                        for promise in ("P7", "P8") if restore.values.get(promise) is False)
+        for change in self.by_kind["change_immutable"]:
+            if change.values.get("has_changed"):
+                yield Violation("P7", f"an immutable file has changed: {change}")
         for job in filter(Operation.has_succeeded, self.by_kind["cancel"]):
             state = job.values["state"]
             if state == "running" or (state != "cancelled" and not job.values.get("had_ended")):

@@ -13,7 +13,7 @@ from harness.history.log import Operation
 
 # The calls that store bytes, or that save them first and report their loss.
 WRITE_KINDS = (*BUFFERED_KINDS, *SYNC_KINDS, "invalid append", "truncate", "create", "grow")
-KERNEL_READ_METHODS = ("sendfile", "mmap", "aio", "copy_file_range")
+KERNEL_READ_METHODS = ("sendfile", "mmap", "aio", "io_uring", "copy_file_range")
 PAGE_CACHE_METHODS = ("sendfile", "mmap", "copy_file_range")
 CACHE_LEASE_SECONDS = 1.2
 MIN_EVICTION_SECONDS = 20

@@ -18,7 +18,8 @@ from harness.history.client import is_append_file
 from harness.history.content import HOLE_ID
 from harness.history.log import Operation, Violation
 
-BUFFERED_KINDS = ("write", "append", "punch")
+# A rewrite stores the bytes that an append file already has at that offset.
+BUFFERED_KINDS = ("write", "append", "punch", "rewrite")
 CONTENT_KINDS = (*BUFFERED_KINDS, "truncate")
 SYNC_KINDS = ("fsync", "close", "unlock")
 OBSERVATION_KINDS = ("read", "stat", "seek")

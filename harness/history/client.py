@@ -15,13 +15,15 @@ import math
 import os
 import random
 import time
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from contextlib import contextmanager, suppress
 from dataclasses import dataclass
+from functools import partial
 from multiprocessing.synchronize import Event
 from pathlib import Path
 
 from harness.history import content, system_calls
+from harness.history.async_queues import get_queue
 from harness.history.log import Json, Log
 from harness.history.system_calls import (READ_SIZE, Mapping, read_asynchronously, read_range,
                                           read_with_sendfile, write_fully)
@@ -43,7 +45,10 @@ WORKING_NAMES = ("a", "b", "c")  # near the root, so that some are not on their 
 XATTR_NAME = "user.history"
 MAPPING_SIZE = 1 << 36  # above the size of any append file
 POLICY_XATTR_NAME = "user.exnode.policy"
-WRITE_METHODS = {"pwrite": os.pwrite, "aio": system_calls.write_asynchronously}
+WRITE_METHODS: dict[str, Callable[[int, bytes, int], int]] = {
+    "pwrite": os.pwrite, "aio": system_calls.write_asynchronously,
+    "io_uring": lambda *arguments: get_queue("io_uring").write_bytes(*arguments),
+    "RWF_APPEND": partial(system_calls.write_with_flags, flags=os.RWF_APPEND)}
 QUOTA_USER = 3000
 QUOTA_FILE = "quota"  # the prefix of the names of that user's files
 QUOTA_PERMANENT_FILE_SIZE = 64 << 10
@@ -210,10 +215,14 @@ class Client:
             else:
                 data = read_range(handle.descriptor, offset, length, {
                     "pread": os.pread, "sendfile": read_with_sendfile, "aio": read_asynchronously,
+                    "io_uring": self.read_with_ring,
                     "copy_file_range": self.read_with_copy}[method])
             result["runs"] = decode(data, offset)
             if len(data) < length:
                 result["eof"] = offset + len(data)
+
+    def read_with_ring(self, descriptor: int, length: int, offset: int) -> bytes:
+        return get_queue("io_uring").read_bytes(descriptor, length, offset)
 
     def open_scratch_file(self) -> int:
         return os.open(f"staging/copy-{self.log.client_id:x}", os.O_RDWR | os.O_CREAT, 0o600,

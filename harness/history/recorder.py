@@ -24,12 +24,15 @@ from harness.history.client import (LOCK_RECORD_COUNT, LOCK_RECORD_SIZES, NAME_D
                                     TREE_DIRECTORIES, WORKING_NAMES, WORKING_PARENTS, Client,
                                     Options)
 from harness.history.control import AuditClient, FsckClient, MigrationClient
+from harness.history.copy_workload import CopyClient
 from harness.history.handle_workloads import KilledCallerClient, OldHandleClient
 from harness.history.lock_workload import LockClient
 from harness.history.mapping_workload import MappingClient
 from harness.history.name_workloads import (NameClient, QuietNameClient, TreeClient,
                                             WorkingDirectoryClient)
+from harness.history.overlap_workload import OverlapClient
 from harness.history.quota_workloads import QuotaClient, QuotaFileClient
+from harness.history.recovery_workload import RecoveryClient
 from harness.history.signal_workloads import SignalledFileClient, SignalledNameClient
 from harness.history.size_workload import SizeClient
 from harness.history.workloads import FileClient, StreamClient
@@ -63,7 +66,8 @@ def create_permanent_quota_file(root: Path) -> None:
         os.chown(path, QUOTA_USER, QUOTA_USER)
 
 
-def record_history(options: Options, client_count: int, migrate: bool) -> bool:
+def record_history(options: Options, client_count: int, migrate: bool,
+                   uses_snapshots: bool) -> bool:
     """Run the clients until the deadline or SIGTERM; return whether all ended normally."""
     create_tree(options.root)
     rate = options.operations_per_second
@@ -74,10 +78,11 @@ def record_history(options: Options, client_count: int, migrate: bool) -> bool:
              (SizeClient, rate), (WorkingDirectoryClient, rate / 4)]
     if migrate:
         create_permanent_quota_file(options.root)
-        plan.append((QuotaClient, rate))
+        plan += [(QuotaClient, rate), (CopyClient, 2)]
     plan += [(SignalledFileClient, rate / 2), (SignalledNameClient, rate / 4),
              (KilledCallerClient, rate / 20), (OldHandleClient, rate / 10),
-             *[(MappingClient, rate / 10)] * HAS_SHARED_MAPPINGS]
+             *[(MappingClient, rate / 10)] * HAS_SHARED_MAPPINGS, (OverlapClient, rate / 10),
+             *[(RecoveryClient, 2)] * uses_snapshots]
     stop = multiprocessing.Event()
     processes = [
         multiprocessing.Process(target=run_client, args=(client_type, replace(
@@ -106,6 +111,8 @@ def main() -> int:
                         help="how long a set of files is written; the same for all recorders")
     parser.add_argument("--migrate", action="store_true",
                         help="also change policies, rules and a quota, and delete old files")
+    parser.add_argument("--snapshots", action="store_true",
+                        help="also use snapshots and the trash; on at most one recorder")
     parser.add_argument("--audit", action="store_true", help="only read everything once")
     parser.add_argument("--lease-period", type=float, metavar="SECONDS",
                         help="with --audit: first clear the rules, and check that orphans go "
@@ -118,7 +125,8 @@ def main() -> int:
         seed=arguments.seed, deadline=time.time() + arguments.seconds,
         epoch_seconds=arguments.epoch_seconds, operations_per_second=arguments.rate)
     if not arguments.audit:
-        return 0 if record_history(options, arguments.clients, arguments.migrate) else 1
+        return int(not record_history(options, arguments.clients, arguments.migrate,
+                                      arguments.snapshots))
     auditor = AuditClient(options, final=True)
     if arguments.lease_period:
         auditor.clear_rules()

@@ -32,6 +32,7 @@ COMMON_KINDS = ("kill", "pause", "partition", "one-way partition", "flapping par
 KINDS = {"depot": (*COMMON_KINDS, *RESTARTING_KINDS),
          "meta": (*COMMON_KINDS, *RESTARTING_KINDS, "partial partition"),
          "migrator": ("kill", *COMMON_KINDS), "mount": ("kill", "pause", *COMMON_KINDS)}
+ARCHIVER_KINDS = (*COMMON_KINDS, "power loss", "empty disk", "old disk")
 CLIENT_ROLES = ("depot", "migrator", "mount")
 DESTRUCTIVE_KINDS = ("empty disk", "old disk", "bit flips", "failed sync")
 RECOVERY_TIMEOUT = 180
@@ -40,7 +41,9 @@ FLIPPED_FILE_COUNT = 200
 # Each follows the episodes whose number, divided by the interval, leaves the remainder.
 PERIODIC_KINDS = {"eviction": (15, 0), "long room loss": (20, 10), "planned restart": (18, 6),
                   "drain": (18, 12), "key rotation": (18, 0), "disk errors": (24, 5),
-                  "hung disk": (24, 13), "read-only disk": (24, 21), "full tier": (36, 8)}
+                  "hung disk": (24, 13), "read-only disk": (24, 21), "full tier": (36, 8),
+                  "room maintenance": (30, 17), "stutter": (12, 7), "packet loss": (12, 3),
+                  "overload": (24, 9)}
 WRITE_TIMEOUT = 20  # the default of a mount
 EVICTING_LEASE_PERIODS = 5  # a mount is evicted after four, and at least 20 s
 
@@ -117,6 +120,15 @@ class Scheduler:
                                 EVICTING_LEASE_PERIODS * self.lease_period)
             elif kind == "long room loss":
                 self.run_wide_fault("room loss", WRITE_TIMEOUT + 2)
+            elif kind in ("stutter", "packet loss"):
+                role = self.random.choice(list(KINDS))
+                name = self.random.choice([process["name"] for process in self.processes
+                                           if process["role"] == role])
+                self.run_faults([Fault(kind, role, name)], 2 * self.lease_period)
+            elif kind == "overload":
+                self.run_overload()
+            elif kind == "room maintenance":
+                self.run_room_maintenance()
             elif kind in storage_faults.DISK_KINDS:
                 self.run_disk_failure(kind)
             elif kind == "full tier":
@@ -124,6 +136,9 @@ class Scheduler:
                     storage_faults.run_full_tier(self.cluster, self.log)
             else:
                 self.run_maintenance(kind, seconds)
+        kind = self.random.choice(ARCHIVER_KINDS)
+        self.run_faults([Fault(kind, "archiver", process["name"]) for process in self.processes
+                         if process["role"] == "archiver" and self.is_enabled(kind)], seconds)
 
     def select_periodic_kinds(self) -> list[str]:
         return [kind for kind, (interval, remainder) in PERIODIC_KINDS.items()
@@ -163,6 +178,27 @@ class Scheduler:
                 os.kill(self.get_process(name)["pid"], signal.SIGTERM)
                 wait_until(lambda: not self.get_process(name)["running"], 30, f"{name} has exited")
                 self.cluster.start_processes([self.get_process(name)])
+
+    def run_overload(self) -> None:
+        """Make all servers stutter at once. No operation may fail."""
+        with self.record_fault("overload", "overload of all servers", "none", []):
+            self.restart_crashed_processes()
+            with faults.stutter_processes(process for process in self.cluster.list_processes()
+                                          if process["role"] in ("depot", "meta")):
+                time.sleep(2 * self.lease_period)
+
+    def run_room_maintenance(self) -> None:
+        """Stop the depots of room b within a maintenance window, for over the repair delay."""
+        mount_option = "--mount", self.cluster.mounts[0]
+        with self.record_fault("room maintenance", "room maintenance", "all", []):
+            self.restart_crashed_processes()
+            run_exnode("maintenance", "start", "--room", "b", "--for", "1h", *mount_option)
+            depots = [depot for depot in self.cluster.list_processes(role="depot", room="b")
+                      if depot["name"] not in LONG_LIVED_NAMES]
+            self.cluster.stop_processes(*(depot["name"] for depot in depots))
+            time.sleep(2 * self.lease_period)
+            self.cluster.start_processes(depots)
+            run_exnode("maintenance", "stop", *mount_option)
 
     @contextmanager
     def record_fault(self, label: str, description: str, errors: str, mounts: list[str],
@@ -223,6 +259,10 @@ class Scheduler:
         match kind:
             case "pause":
                 return faults.pause_processes([process])
+            case "stutter":
+                return faults.stutter_processes([process])
+            case "packet loss":
+                return cluster.partition_network([process], is_lossy=True)
             case "partition":
                 return cluster.partition_network([process])
             case "one-way partition":
@@ -323,7 +363,7 @@ class Scheduler:
         processes = self.cluster.list_processes(running=False)
         for process in processes:
             self.log.record_event("exit", process["name"],
-                                  log=self.cluster.read_log(process["name"])[-3000:])
+                                  log=self.cluster.read_logs(process["name"])[-3000:])
         return processes
 
     def restart_crashed_processes(self) -> None:

@@ -19,9 +19,11 @@ FALLOC_FL_KEEP_SIZE = 0x01
 FALLOC_FL_PUNCH_HOLE = 0x02
 FALLOC_FL_ZERO_RANGE = 0x10
 MS_SYNC = 4
+RWF_NOAPPEND = 0x20
 RENAME_EXCHANGE = 2
 UTIME_OMIT = (1 << 30) - 2
 IOCB_STRUCT = struct.Struct("16xHhIQQq16x")  # command, priority, descriptor, address, size, offset
+IOCB_FLAGS_OFFSET = 12
 IOCB_CMD_PREAD = 0
 IOCB_CMD_PWRITE = 1
 UNMAPPED_ADDRESS = 4096
@@ -99,17 +101,27 @@ def get_aio_context() -> int:
     return context.value
 
 
-def transfer_asynchronously(command: int, descriptor: int, address: int, length: int,
-                            offset: int) -> int:
-    """Submit one AIO request; return the number of bytes transferred, or the negated errno."""
+def submit_aio_request(command: int, descriptor: int, address: int, length: int, offset: int,
+                       flags: int = 0) -> None:
     request = ctypes.create_string_buffer(
         IOCB_STRUCT.pack(command, 0, descriptor, address, length, offset))
+    struct.pack_into("I", request, IOCB_FLAGS_OFFSET, flags)
     call_aio("io_submit", get_aio_context(), 1, struct.pack("P", ctypes.addressof(request)))
+
+
+def wait_for_aio_result() -> int:
+    """Return the number of bytes transferred, or the negated errno."""
     event = (ctypes.c_int64 * 4)()
     while True:
         with suppress(InterruptedError):  # On any file system, a signal ends this wait.
             call_aio("io_getevents", get_aio_context(), 1, 1, event, None)
             return int(event[2])
+
+
+def transfer_asynchronously(command: int, descriptor: int, address: int, length: int,
+                            offset: int) -> int:
+    submit_aio_request(command, descriptor, address, length, offset)
+    return wait_for_aio_result()
 
 
 def read_asynchronously(descriptor: int, length: int, offset: int) -> bytes:
@@ -130,6 +142,10 @@ def write_asynchronously(descriptor: int, data: bytes, offset: int) -> int:
     if count < 0:
         raise OSError(-count, f"AIO write of length={len(data)} at offset={offset} failed")
     return count
+
+
+def write_with_flags(descriptor: int, data: bytes, offset: int, flags: int) -> int:
+    return os.pwritev(descriptor, [data], offset, flags)
 
 
 def append_from_unmapped_address(descriptor: int) -> None:

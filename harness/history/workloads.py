@@ -14,7 +14,7 @@ from harness.history.system_calls import write_fully
 MAX_HANDLE_COUNT = 16
 LARGE_FILE_SIZE = 8 << 20
 SMALL_FILE_SIZE = 24 << 10
-MAX_APPEND_SIZE = 256 << 10  # below one FUSE request, the limit of atomicity
+MAX_APPEND_SIZE = 256 << 10  # below one FUSE request
 STREAM_CHUNK_SIZES = (128 << 10, 1_000_000, 1 << 20, 4 << 20)
 
 
@@ -102,11 +102,7 @@ class FileClient(Client):
         elif name in APPEND_FILES:
             length = (content.RECORD_HEADER.size + self.draw_size(MAX_APPEND_SIZE)
                       + self.random.randrange(content.WORD_SIZE))
-            data = content.encode_record(self.log.next_id, length)
-            with self.record_on_handle("append", handle, length=length, method=method,
-                                       synchronous=handle.is_synchronous()):
-                # O_APPEND overrides the offset on Linux.
-                write_fully(handle.descriptor, data, 0, WRITE_METHODS[method])
+            self.append_record(handle, length, method)
         elif choice < 0.08:
             self.truncate_file(handle, self.draw_offset(size_limit))
         else:
@@ -115,6 +111,13 @@ class FileClient(Client):
                       else self.draw_size(size_limit // 4))
             self.write_block(handle, self.draw_offset(size_limit - length), length, method)
         self.sync_file(handle, 0.7)
+
+    def append_record(self, handle: Handle, length: int, method: str) -> None:
+        data = content.encode_record(self.log.next_id, length)
+        with self.record_on_handle("append", handle, length=length, method=method,
+                                   synchronous=handle.is_synchronous()):
+            # O_APPEND overrides the offset on Linux.
+            write_fully(handle.descriptor, data, 0, WRITE_METHODS[method])
 
     def truncate_file(self, handle: Handle, size: int) -> None:
         with self.record_on_handle("truncate", handle, size=size):

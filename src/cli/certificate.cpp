@@ -1,8 +1,8 @@
 #include "cli/command.h"
 #include "cli/output.h"
-#include "client/operations/security.h"
 #include "common/text.h"
-#include "mount/control_client.h"
+#include "mount/control/control_client.h"
+#include "protocol/operations/security.h"
 #include "rpc/credentials.h"
 
 namespace exnode::cli {
@@ -130,7 +130,8 @@ void add_certificate_command(CLI::App& app) {
   issue.add_option("AUTHORITY_DIR", options->authority_directory, "From `exnode init`")->required();
   issue.add_option("OUTPUT_DIR", options->output_directory, "Receives three PEM files")->required();
   issue.add_option("--name", options->name, "The daemon's name")->required();
-  issue.add_option("--role", options->role, "meta, depot, migrator, mount or admin")->required();
+  issue.add_option("--role", options->role, "meta, depot, migrator, archiver, mount or admin")
+      ->required();
   issue.add_flag("--administer", options->can_administer,
                  "Let root on this mount administer the cluster");
   issue

@@ -1,8 +1,10 @@
 #include "cli/command.h"
 #include "cli/output.h"
-#include "client/operations/security.h"
 #include "common/text.h"
-#include "mount/control_client.h"
+#include "common/units.h"
+#include "mount/control/control_client.h"
+#include "protocol/operations/load.h"
+#include "protocol/operations/security.h"
 #include "rpc/credentials.h"
 
 namespace exnode::cli {
@@ -51,11 +53,44 @@ Status list_restrictions(const ClientOptions& options) {
   return {};
 }
 
+Status list_mounts(const ClientOptions& options) {
+  auto reply = TRY(TRY(mount::ControlClient::connect(options.mount_path))
+                       .call(op::kListMounts, kRootShard, pb::Empty()));
+  std::ranges::stable_sort(*reply.mutable_mounts(), {}, &pb::ListMountsReply::Mount::name);
+  Json documents = Json::array();
+  std::vector<Row> rows{
+      {"CLIENT", "HOST", "VERSION", "FORMAT", "KERNEL", "LAST REPORT", "MOUNT POINT"}};
+  for (const pb::ListMountsReply::Mount& mount : reply.mounts()) {
+    const std::string name = escape_text(mount.name());
+    if (!mount.has_description()) {
+      documents.push_back({{"name", name}, {"version", nullptr}});
+      rows.push_back({name, "-", "-", "-", "-", "none", "-"});
+      continue;
+    }
+    const pb::MountDescription& description = mount.description();
+    const Duration report_age = mount.report_age_ms() * 1ms;
+    const Json document{{"name", name},
+                        {"version", escape_text(description.version())},
+                        {"format_version", description.format_version()},
+                        {"host", escape_text(description.host())},
+                        {"kernel", escape_text(description.kernel_release())},
+                        {"mount_point", escape_text(description.mount_point())},
+                        {"report_age_seconds", get_seconds(report_age)}};
+    documents.push_back(document);
+    rows.push_back({name, document["host"], document["version"],
+                    std::to_string(description.format_version()), document["kernel"],
+                    format_duration(report_age) + " ago", document["mount_point"]});
+  }
+  options.is_json ? print_json({{"mounts", documents}}) : print_table(rows);
+  return {};
+}
+
 }  // namespace
 
 void add_client_command(CLI::App& app) {
   auto options = std::make_shared<ClientOptions>();
-  auto& command = *app.add_subcommand("client", "Revoke a client, or squash its root user");
+  auto& command =
+      *app.add_subcommand("client", "List mounts, revoke a client, or squash its root user");
   command.group("Operations")->require_subcommand(1);
   command.footer("Examples:\n  exnode client revoke node17\n  exnode client squash-root login1");
   const auto add_restriction = [&](const char* name, const char* help, bool is_revocation) {
@@ -70,6 +105,12 @@ void add_client_command(CLI::App& app) {
   };
   add_restriction("revoke", "End a client's connections and sessions, and refuse new ones", true);
   add_restriction("squash-root", "Treat root on a mount as nobody", false);
+
+  auto& connected =
+      *command.add_subcommand("connected", "List the mounts with their versions (root only)");
+  add_mount_option(connected, options->mount_path);
+  add_json_flag(connected, options->is_json);
+  set_action(connected, [options] { return list_mounts(*options); });
 
   auto& list = *command.add_subcommand("list", "List restricted clients and revoked certificates");
   add_mount_option(list, options->mount_path);

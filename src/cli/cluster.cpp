@@ -1,6 +1,4 @@
-#include <fcntl.h>
 #include <fmt/ranges.h>
-#include <sys/file.h>
 
 #include <future>
 #include <regex>
@@ -10,10 +8,11 @@
 #include "cli/local_cluster/creation.h"
 #include "cli/local_cluster/supervisor.h"
 #include "cli/output.h"
-#include "client/meta/connect.h"
-#include "client/operations/namespace.h"
+#include "cli/restore.h"
+#include "client/meta/remote_meta_client.h"
 #include "common/file.h"
 #include "common/units.h"
+#include "protocol/operations/namespace.h"
 #include "raft/core/configuration.h"
 
 namespace exnode::cli {
@@ -140,6 +139,7 @@ Result<Manifest> prepare_cluster(ClusterOptions options, const CLI::App& command
 Status stop_cluster(const Manifest& manifest) {
   // Clients go first, so that they can still save their data and close their sessions.
   Status client_status = stop_processes(manifest, manifest.select_processes({"mount", "migrator"}));
+  TRY(stop_processes(manifest, manifest.select_processes({"archiver"})));
   TRY(stop_processes(manifest, manifest.select_processes({"depot", "meta"})));
   return client_status;
 }
@@ -166,14 +166,13 @@ Status start_all_processes(const Manifest& manifest) {
   TRY(start_processes(manifest, manifest.select_processes({"depot"})));
   TRY(LeaderProbe(manifest, TRY(load_admin_credentials(manifest))).wait_for_leaders());
   TRY(assign_root_directory(manifest));
-  return start_processes(manifest, manifest.select_processes({"migrator", "mount"}));
+  return start_processes(manifest, manifest.select_processes({"archiver", "migrator", "mount"}));
 }
 
 Status start_cluster(ClusterOptions options, const CLI::App& command) {
   TRY(parse_depot_counts(options));
   TRY(exnode::create_directories(options.directory));
-  const FileDescriptor lock = TRY(open_file(options.directory, O_RDONLY | O_DIRECTORY));
-  if (flock(lock.get(), LOCK_EX) != 0) return make_system_error("lock", options.directory.native());
+  const FileDescriptor lock = TRY(lock_cluster_directory(options.directory));
   const Manifest manifest = TRY(prepare_cluster(options, command));
   const bool was_stopped = std::ranges::none_of(manifest.processes, [&](const Process& process) {
     return get_process_state(manifest, process).is_running;
@@ -282,10 +281,11 @@ void add_up_options(CLI::App& up, ClusterOptions& options) {
       ->delimiter(',')
       ->allow_extra_args(false)
       ->default_str("ssd=6,capacity=12,archive=16");
+  up.add_flag("--archiver", options.has_archiver, "Keep a continuous backup of the metadata");
   up.add_flag("--no-throttle", options.is_unthrottled, "Run every tier at the disk's own speed");
   add_bytes_option(up, "--depot-capacity", options.depot_capacity_bytes, parse_byte_count,
                    "Capacity of each depot; default: that of the local file system");
-  add_founding_options(up, options);
+  add_bootstrap_options(up, options);
 }
 
 }  // namespace
@@ -312,6 +312,8 @@ void add_cluster_command(CLI::App& app) {
   auto& start = add_subcommand("start", "Restart one dead process, also on an emptied data_dir");
   start.add_option("NAME", options->process_name, "From `exnode cluster status`")->required();
   set_action(start, [options] { return start_process(*options); });
+
+  add_cluster_restore_command(command);
 
   set_action(
       add_subcommand("down", "Unmount and stop everything, and keep the data"),

@@ -25,13 +25,19 @@ void add_json_flag(CLI::App& command, bool& is_json);
 void add_mount_option(CLI::App& command, std::string& mount_path);
 
 // Each of these is defined in the file of its name.
+void add_archiver_command(CLI::App& app);
 void add_certificate_command(CLI::App& app);
+void add_changes_command(CLI::App& app);
 void add_client_command(CLI::App& app);
 void add_cluster_command(CLI::App& app);
 void add_depot_command(CLI::App& app);
+void add_copy_commands(CLI::App& app);
 void add_fsck_command(CLI::App& app);
 void add_init_command(CLI::App& app);
 void add_job_command(CLI::App& app);
+void add_limit_command(CLI::App& app);
+void add_locks_command(CLI::App& app);
+void add_maintenance_command(CLI::App& app);
 void add_manual_commands(CLI::App& app);
 void add_key_command(CLI::App& app);
 void add_meta_command(CLI::App& app);
@@ -39,10 +45,14 @@ void add_migrate_command(CLI::App& app);
 void add_migrator_command(CLI::App& app);
 void add_mount_command(CLI::App& app);
 void add_policy_command(CLI::App& app);
+void add_project_command(CLI::App& app);
 void add_quota_command(CLI::App& app);
 void add_rules_command(CLI::App& app);
 void add_show_command(CLI::App& app);
+void add_snapshot_command(CLI::App& app);
+void add_trash_command(CLI::App& app);
 void add_usage_command(CLI::App& app);
 void add_status_command(CLI::App& app);
+void add_top_command(CLI::App& app);
 
 }  // namespace exnode::cli

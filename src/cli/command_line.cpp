@@ -8,7 +8,7 @@
 #include "cli/outage_watchdog.h"
 #include "common/logging.h"
 #include "common/text.h"
-#include "mount/control_client.h"
+#include "mount/control/control_client.h"
 
 namespace exnode::cli {
 namespace {
@@ -80,13 +80,22 @@ int run_command_line(int argument_count, char** arguments) {
   app.require_subcommand(1);
   add_migrate_command(app);
   add_policy_command(app);
+  add_copy_commands(app);
   add_show_command(app);
   add_job_command(app);
+  add_trash_command(app);
+  add_snapshot_command(app);
   add_usage_command(app);
   add_quota_command(app);
+  add_project_command(app);
+  add_locks_command(app);
   add_status_command(app);
   add_rules_command(app);
+  add_top_command(app);
+  add_limit_command(app);
+  add_changes_command(app);
   add_fsck_command(app);
+  add_maintenance_command(app);
   add_client_command(app);
   add_key_command(app);
   add_cluster_command(app);
@@ -95,6 +104,7 @@ int run_command_line(int argument_count, char** arguments) {
   add_meta_command(app);
   add_depot_command(app);
   add_migrator_command(app);
+  add_archiver_command(app);
   add_mount_command(app);
   add_manual_commands(app);
   normalize_option_values(app);

@@ -145,7 +145,10 @@ Status run_daemon(const DaemonOptions& options, const DaemonConfig& config,
   expand_descriptor_table();
   TRY(configure_logging(config.name, config.log_file));
   get_gauge("exnode_start_time_seconds", "When the process started").SetToCurrentTime();
-  const auto metrics_server = TRY(start_metrics_server(config.metrics_address));
+  auto metrics_server = TRY(start_metrics_server(config.metrics_address));
+  // Its destructor would delay the exit by up to 2 s, the timeout of CivetWeb's poll for
+  // connections.
+  [[maybe_unused]] static const auto* volatile const permanent_server = metrics_server.release();
 
   std::unique_ptr<Daemon> daemon =
       TRY(start_with_retries(start, stop_signals, options.ready_descriptor));

@@ -2,7 +2,10 @@
 
 #include <fmt/ranges.h>
 
+#include "cli/outage_preview.h"
 #include "common/text.h"
+#include "common/units.h"
+#include "exnode/maintenance.h"
 #include "exnode/segment_health.h"
 #include "exnode/space.h"
 
@@ -24,6 +27,11 @@ const char* get_action(const pb::DepotHealth& health) {
 }
 
 }  // namespace
+
+std::chrono::seconds get_remaining_time(const pb::MaintenanceWindow& window) {
+  return std::chrono::ceil<std::chrono::seconds>(
+      std::chrono::nanoseconds(std::max<int64_t>(window.end_time_ns() - get_wall_time_ns(), 0)));
+}
 
 std::set<ShardId> list_missing_shards(const pb::ClusterMap& map) {
   std::set<ShardId> shards;
@@ -54,12 +62,23 @@ std::vector<Diagnosis> diagnose_depots(const pb::ClusterMap& map) {
     } else if (depot.is_draining()) {
       continue;
     } else if (depot.state() != pb::DEPOT_STATE_UP) {
-      silent_names.push_back(depot.name());
+      if (depot.state() == pb::DEPOT_STATE_LOST || !is_in_maintenance(map, depot))
+        silent_names.push_back(depot.name());
     } else if (depot.free_bytes() <= get_reserved_bytes(depot, SpaceClass::kUser)) {
       full_names.push_back(depot.name());
     } else if (health.is_unchecked()) {
       unchecked_names.push_back(depot.name());
     }
+  }
+  for (const pb::MaintenanceWindow& window : map.maintenance_windows()) {
+    const auto down_count = std::ranges::count_if(map.depots(), [&](const pb::DepotInfo& depot) {
+      return is_in_scope(window.scope(), depot) && depot.state() != pb::DEPOT_STATE_UP;
+    });
+    diagnoses.push_back(
+        {fmt::format("{} is in maintenance for another {}, and {} of its depots are down",
+                     describe_scope(window.scope()), format_duration(get_remaining_time(window)),
+                     down_count),
+         "They are not rebuilt meanwhile. Run `exnode maintenance stop` once they are back."});
   }
   if (!unchecked_names.empty()) {
     diagnoses.push_back(

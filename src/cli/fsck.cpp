@@ -1,7 +1,7 @@
 #include "cli/command.h"
 #include "cli/output.h"
 #include "common/text.h"
-#include "mount/control_client.h"
+#include "mount/control/control_client.h"
 
 namespace exnode::cli {
 namespace {
@@ -16,6 +16,7 @@ Json convert_counts(const pb::FsckReport& report) {
           {"unreachable_allocations", report.unreachable_allocations()},
           {"orphan_allocations", report.orphan_allocations()},
           {"orphan_bytes", report.orphan_bytes()},
+          {"unreferenced_bytes", report.unreferenced_bytes()},
           {"degraded_segments", report.degraded_segments()},
           {"misplaced_segments", report.misplaced_segments()},
           {"namespace_errors", report.namespace_errors()},

@@ -1,11 +1,11 @@
-#include "cli/founding.h"
+#include "cli/bootstrap.h"
 #include "meta/server/map_file.h"
 #include "rpc/credentials.h"
 
 namespace exnode::cli {
 namespace {
 
-struct InitOptions : FoundingOptions {
+struct InitOptions : BootstrapOptions {
   std::filesystem::path authority_directory;
   std::vector<std::string> config_paths;
 };
@@ -19,7 +19,7 @@ Status initialize_cluster(const InitOptions& options) {
   std::vector<MetaConfig> nodes;
   nodes.reserve(options.config_paths.size());
   for (const auto& path : options.config_paths) nodes.push_back(TRY(load_meta_config(path)));
-  const pb::ClusterMap map = TRY(create_founding_map(options, nodes));
+  const pb::ClusterMap map = TRY(create_bootstrap_map(options, nodes));
   const rpc::KeyPair authority = TRY(rpc::create_authority());
   TRY(rpc::save_credentials(directory, authority, authority));
   const auto map_path = directory / "founding.map";
@@ -45,7 +45,7 @@ void add_init_command(CLI::App& app) {
       ->required()
       ->expected(3, 1024);
   options->lease_period = 2min;  // A host that reboots within 1.5 periods causes no rebuild.
-  add_founding_options(command, *options);
+  add_bootstrap_options(command, *options);
   set_action(command, [options] { return initialize_cluster(*options); });
 }
 

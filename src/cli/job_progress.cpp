@@ -7,9 +7,9 @@
 
 #include "cli/bottleneck.h"
 #include "cli/tree_walk.h"
-#include "client/operations/work.h"
 #include "common/text.h"
 #include "common/units.h"
+#include "protocol/operations/work.h"
 
 namespace exnode::cli {
 namespace {

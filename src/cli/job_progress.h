@@ -4,7 +4,7 @@
 #include <string>
 #include <vector>
 
-#include "mount/control_client.h"
+#include "mount/control/control_client.h"
 #include "proto/work.pb.h"
 
 namespace exnode::cli {

@@ -1,8 +1,8 @@
 #include <thread>
 
 #include "cli/command.h"
-#include "client/operations/security.h"
-#include "mount/control_client.h"
+#include "mount/control/control_client.h"
+#include "protocol/operations/security.h"
 
 namespace exnode::cli {
 namespace {

@@ -3,15 +3,17 @@
 #include <ranges>
 #include <thread>
 
+#include "cli/bootstrap.h"
 #include "cli/daemon_runner.h"
 #include "cli/depot_health.h"
-#include "cli/founding.h"
-#include "client/operations/cluster.h"
-#include "client/operations/lineage.h"
+#include "cli/restore.h"
+#include "common/units.h"
+#include "meta/recovery/shard_recovery.h"
 #include "meta/server/address_changes.h"
 #include "meta/server/meta_node.h"
-#include "meta/server/shard_recovery.h"
-#include "mount/control_client.h"
+#include "mount/control/control_client.h"
+#include "protocol/operations/cluster.h"
+#include "protocol/operations/lineage.h"
 
 namespace exnode::cli {
 namespace {
@@ -115,6 +117,12 @@ void add_recover_command(CLI::App& command) {
                    "Use replicas that an earlier recovery has fenced, and lose all changes since");
   recover.add_flag("--use-outdated", options->overrides.may_use_outdated,
                    "Use replicas from an old copy, and lose all changes that they lack");
+  recover
+      .add_option("--saved-replica", options->overrides.saved_replicas,
+                  "Return a shard to this saved replica from `exnode status`, and lose all its "
+                  "later changes; may be repeated")
+      ->type_name("DIRECTORY")
+      ->allow_extra_args(false);
   recover.add_flag("--accept-data-loss")
       ->description("Changes that only the lost nodes held are lost")
       ->disable_flag_override()
@@ -142,6 +150,7 @@ void add_recover_command(CLI::App& command) {
 struct ResumeOptions {
   std::string mount_path;
   bool abandons_missing_shards = false;
+  bool is_dry_run = false;
 };
 
 /// Returns the number of shards that the repaired namespace references, or less.
@@ -171,16 +180,16 @@ Status accept_rollbacks(mount::ControlClient& client, const auto& shards,
   return {};
 }
 
-Status wait_for_founding(mount::ControlClient& client, ShardId shard) {
-  constexpr auto kFoundingTimeout = 30s;
-  const TimePoint deadline = Clock::now() + kFoundingTimeout;
+Status wait_for_bootstrap(mount::ControlClient& client, ShardId shard) {
+  constexpr auto kBootstrapTimeout = 30s;
+  const TimePoint deadline = Clock::now() + kBootstrapTimeout;
   while (TRY(client.fetch_cluster())->get_shard_count() <= shard) {
     if (Clock::now() >= deadline) {
       return make_error(ErrorCode::kConflict,
                         "shard {0} was not founded within {1} s; start all metadata nodes, run "
                         "`exnode meta recover --shards {0}` on one that still has a replica of it, "
                         "and repeat this command",
-                        shard, kFoundingTimeout.count());
+                        shard, kBootstrapTimeout.count());
     }
     std::this_thread::sleep_for(kPollInterval);
   }
@@ -207,13 +216,32 @@ Status abandon_missing_shards(mount::ControlClient& client, const ClusterView& c
                               const std::set<ShardId>& shards, std::set<ShardId>& resumed_shards) {
   if (shards.empty()) return {};
   for (ShardId shard = cluster.get_shard_count(); shard <= *shards.rbegin(); ++shard)
-    TRY(wait_for_founding(client, shard));
+    TRY(wait_for_bootstrap(client, shard));
   // No depot reports a shard that has returned with its replicas.
   const TimePoint deadline = Clock::now() + 2 * cluster.get_lease_period();
   while (!std::ranges::includes(resumed_shards, shards) && Clock::now() < deadline) {
     std::this_thread::sleep_for(kPollInterval);
     TRY(accept_rollbacks(client, shards, resumed_shards));
   }
+  return {};
+}
+
+Status print_unreferenced_bytes(mount::ControlClient& client) {
+  const pb::FsckReport report = TRY(client.run_fsck());
+  fmt::print(
+      "Depots hold {} bytes ({}) that no file references; resuming reclamation deletes them.\n",
+      report.unreferenced_bytes(), format_byte_count(report.unreferenced_bytes()));
+  if (!report.unreachable_depots().empty()) {
+    fmt::print("That omits the depots that do not answer: {}.\n",
+               fmt::join(report.unreachable_depots(), ", "));
+  }
+  if (report.lost_segments() != 0) {
+    fmt::print(
+        "WARNING: {} segments are unreadable. If their files were migrated after this state of the "
+        "metadata, those bytes include their only copy.\n",
+        report.lost_segments());
+  }
+  std::fflush(stdout);
   return {};
 }
 
@@ -229,6 +257,10 @@ Status resume_reclamation(const ResumeOptions& options) {
                       "--abandon-missing-shards if their replicas are lost",
                       referenced_count, shard_count);
   }
+  const pb::MetadataHealth health = TRY(mount::ControlClient::probe_metadata(options.mount_path));
+  if (options.is_dry_run || options.abandons_missing_shards || !health.rolled_back_shards().empty())
+    TRY(print_unreferenced_bytes(client));
+  if (options.is_dry_run) return {};
   std::set<ShardId> missing_shards;
   if (options.abandons_missing_shards)
     missing_shards = TRY(request_missing_shards(client, *cluster, referenced_count));
@@ -252,10 +284,12 @@ void add_resume_command(CLI::App& command) {
   add_mount_option(resume, options->mount_path);
   resume.add_flag("--abandon-missing-shards", options->abandons_missing_shards,
                   "Found the shards that the cluster map has lost again, and delete their files");
-  resume.add_flag("--accept-data-loss")
+  auto& mode = *resume.add_option_group("Mode")->require_option(1);
+  mode.add_flag("--dry-run", options->is_dry_run, "Only print how many bytes depots would delete")
+      ->disable_flag_override();
+  mode.add_flag("--accept-data-loss")
       ->description("Depots delete the data that only the lost metadata references")
-      ->disable_flag_override()
-      ->required();
+      ->disable_flag_override();
   resume.footer(
       "Run it only if the newer metadata cannot be restored.\n\n"
       "Example:\n  exnode meta resume-reclamation --accept-data-loss");
@@ -266,7 +300,7 @@ void add_resume_command(CLI::App& command) {
 
 void add_meta_command(CLI::App& app) {
   struct Options : DaemonOptions {
-    std::string founding_map_path;
+    std::string bootstrap_map_path;
   };
   auto options = std::make_shared<Options>();
   auto& command =
@@ -274,20 +308,21 @@ void add_meta_command(CLI::App& app) {
   add_growth_commands(command);
   add_move_command(command);
   add_recover_command(command);
+  add_meta_restore_command(command);
   add_resume_command(command);
   command
-      .add_option("--format", options->founding_map_path,
+      .add_option("--format", options->bootstrap_map_path,
                   "Prepare data_dir from the founding map that `exnode init` wrote, and exit. Run "
                   "it once on each founding node, and never to replace a lost disk")
       ->type_name("FILE")
       ->needs("--config");
   set_action(command, [options, &command]() -> Status {
     if (!command.get_subcommands().empty()) return {};
-    if (options->founding_map_path.empty()) {
+    if (options->bootstrap_map_path.empty()) {
       return run_daemon(*options, load_meta_config, meta::start_meta_node);
     }
     return meta::format_meta_node(TRY(load_meta_config(options->config_path)),
-                                  TRY(load_founding_map(options->founding_map_path)));
+                                  TRY(load_bootstrap_map(options->bootstrap_map_path)));
   });
 }
 

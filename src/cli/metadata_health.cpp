@@ -16,6 +16,23 @@ std::string format_shards(const google::protobuf::RepeatedField<uint32_t>& shard
   return text;
 }
 
+/// Appends to `diagnosis` why the witnesses keep shards from electing a leader.
+Diagnosis add_witness_causes(Diagnosis diagnosis, const pb::MetadataHealth& health) {
+  if (!health.outdated_shards().empty()) {
+    diagnosis.summary +=
+        fmt::format("; the reachable replicas of {} lack changes that a witness knows of",
+                    format_shards(health.outdated_shards()));
+  }
+  if (health.unverified_shards().empty()) return diagnosis;
+  diagnosis.summary += fmt::format("; restarted replicas of {} wait for all of their nodes",
+                                   format_shards(health.unverified_shards()));
+  if (health.awaited_witnesses().empty()) return diagnosis;
+  diagnosis.summary += fmt::format(", or for a majority and the witness depots {}",
+                                   fmt::join(health.awaited_witnesses(), ", "));
+  diagnosis.action += " If a majority runs, starting the witness depots is enough.";
+  return diagnosis;
+}
+
 }  // namespace
 
 Diagnosis diagnose_unavailable_shards(const pb::MetadataHealth& health) {
@@ -26,14 +43,26 @@ Diagnosis diagnose_unavailable_shards(const pb::MetadataHealth& health) {
       "If a majority of the replicas is lost for good, see `exnode meta "
       "recover --help`.";
   if (health.unreachable_nodes().empty()) {
-    return {summary + "; the nodes are reachable, but no leader serves this mount",
-            fmt::format("Read the logs of the metadata nodes. A node that was restored from an old "
-                        "copy counts as lost. {}",
-                        last_resort)};
+    return add_witness_causes(
+        {summary + "; the nodes are reachable, but no leader serves this mount",
+         fmt::format("Read the logs of the metadata nodes. A node that was restored from an old "
+                     "copy counts as lost. {}",
+                     last_resort)},
+        health);
   }
-  return {fmt::format("{}; unreachable nodes: {}", summary,
-                      fmt::join(health.unreachable_nodes(), ", ")),
-          fmt::format("Start or reconnect these nodes. {}", last_resort)};
+  return add_witness_causes({fmt::format("{}; unreachable nodes: {}", summary,
+                                         fmt::join(health.unreachable_nodes(), ", ")),
+                             fmt::format("Start or reconnect these nodes. {}", last_resort)},
+                            health);
+}
+
+Diagnosis diagnose_unconfirmed_shards(const pb::MetadataHealth& health) {
+  return {
+      fmt::format("changes to metadata {} wait, as a replica is absent and the witness depots {} "
+                  "do not answer",
+                  format_shards(health.unconfirmed_shards()),
+                  fmt::join(health.awaited_witnesses(), ", ")),
+      "Start the absent metadata node or these depots. If they are all lost, replace the node."};
 }
 
 Diagnosis diagnose_rolled_back_shards(const pb::MetadataHealth& health) {

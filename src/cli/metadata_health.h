@@ -13,6 +13,8 @@ struct Diagnosis {
 
 /// Requires an unavailable shard in `health`.
 Diagnosis diagnose_unavailable_shards(const pb::MetadataHealth& health);
+/// Requires an unconfirmed shard in `health`.
+Diagnosis diagnose_unconfirmed_shards(const pb::MetadataHealth& health);
 /// Requires a rolled-back shard in `health`.
 Diagnosis diagnose_rolled_back_shards(const pb::MetadataHealth& health);
 

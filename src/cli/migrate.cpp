@@ -6,9 +6,9 @@
 #include "cli/job_progress.h"
 #include "cli/mount_access.h"
 #include "cli/output.h"
-#include "client/operations/work.h"
 #include "common/text.h"
 #include "common/units.h"
+#include "protocol/operations/work.h"
 
 namespace exnode::cli {
 namespace {

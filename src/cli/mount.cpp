@@ -9,6 +9,7 @@ namespace {
 
 struct MountOptions : DaemonOptions {
   std::string mount_point;
+  std::string snapshot_name;
   std::vector<std::string> restrictions;
   int start_lock_descriptor = -1;
 };
@@ -23,9 +24,11 @@ Status run_mount(const MountOptions& options) {
                       "{}: key 'mount_point' is required without --mount-point",
                       options.config_path);
   }
+  // The host's mount of the live file system has the same configuration file.
+  if (!options.snapshot_name.empty()) config.metrics_address.clear();
   config.restrictions = options.restrictions;
   return run_daemon(options, config, [&] {
-    auto daemon = mount::start_mount(config);
+    auto daemon = mount::start_mount(config, EXNODE_VERSION, options.snapshot_name);
     if (daemon && options.start_lock_descriptor >= 0) close(options.start_lock_descriptor);
     return daemon;
   });
@@ -38,6 +41,9 @@ void add_mount_command(CLI::App& app) {
   auto& command = add_daemon_command(app, "mount", "Mount the file system with FUSE", *options);
   command.get_option("--config")->required();
   command.add_option("--mount-point", options->mount_point, "Overrides the file's mount_point");
+  command.add_option("--snapshot", options->snapshot_name, "Mount this snapshot, read-only")
+      ->needs("--mount-point")
+      ->check([](const std::string& name) { return name.empty() ? "the name is empty" : ""; });
   command.add_option("--restriction", options->restrictions, "A mount option; may be repeated")
       ->check(CLI::IsMember({"ro", "noexec", "nosuid", "nodev"}));
   command.add_option("--start-lock-fd", options->start_lock_descriptor,

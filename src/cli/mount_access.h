@@ -2,7 +2,7 @@
 
 #include <string>
 
-#include "mount/control_client.h"
+#include "mount/control/control_client.h"
 
 namespace exnode::cli {
 

@@ -3,7 +3,7 @@
 #include <thread>
 
 #include "cli/metadata_health.h"
-#include "mount/control_client.h"
+#include "mount/control/control_client.h"
 
 namespace exnode::cli {
 namespace {

@@ -1,11 +1,16 @@
 #include "cli/output.h"
 
+#include <fmt/chrono.h>
 #include <fmt/format.h>
 
 namespace exnode::cli {
 
 void print_json(const Json& document) {
   fmt::print("{}\n", document.dump(-1, ' ', false, Json::error_handler_t::replace));
+}
+
+std::string format_time(int64_t time_ns) {
+  return fmt::format("{:%F %T}", fmt::localtime(time_ns / 1'000'000'000));
 }
 
 void print_table(const std::vector<Row>& rows) {

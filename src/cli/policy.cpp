@@ -7,10 +7,10 @@
 #include "cli/mount_access.h"
 #include "cli/output.h"
 #include "cli/tree_walk.h"
-#include "client/operations/cluster.h"
-#include "client/operations/rules.h"
-#include "client/operations/work.h"
 #include "exnode/placement.h"
+#include "protocol/operations/cluster.h"
+#include "protocol/operations/rules.h"
+#include "protocol/operations/work.h"
 
 namespace exnode::cli {
 namespace {

@@ -1,4 +1,10 @@
+#include <absl/strings/match.h>
+#include <fmt/ranges.h>
+
+#include <set>
+
 #include "cli/quota_subjects.h"
+#include "common/text.h"
 #include "common/units.h"
 
 namespace exnode::cli {
@@ -7,6 +13,7 @@ namespace {
 struct QuotaOptions {
   std::string mount_path;
   SubjectOptions subject;
+  std::optional<std::string> tier;
   uint64_t byte_limit = 0;
   uint64_t inode_limit = 0;
   bool is_json = false;
@@ -22,7 +29,7 @@ Result<std::vector<pb::Quota>> fetch_quotas(mount::ControlClient& client,
     const auto page = TRY(client.call(op::kListQuotas, kRootShard, request));
     for (const pb::Quota& quota : page.quotas()) {
       if (subject && quota.subject() != *subject) continue;
-      if (quota.limits().has_bytes() || quota.limits().has_inodes()) quotas.push_back(quota);
+      if (quota.limits().ByteSizeLong() != 0) quotas.push_back(quota);
     }
     if (subject || !page.has_next_start()) return quotas;
     request.set_start(page.next_start());
@@ -30,9 +37,10 @@ Result<std::vector<pb::Quota>> fetch_quotas(mount::ControlClient& client,
 }
 
 Status list_quotas(const QuotaOptions& options) {
-  const auto selected = TRY(resolve_subject(options.subject));
   auto client = TRY(mount::ControlClient::connect(options.mount_path));
+  const auto selected = TRY(resolve_subject(client, options.subject));
   const auto cluster = TRY(client.fetch_cluster());
+  const auto projects = TRY(fetch_projects(client, *cluster));
   auto usages = TRY(fetch_usage(client, *cluster, selected));
   const auto quotas = TRY(fetch_quotas(client, selected));
   Json documents = Json::array();
@@ -40,7 +48,8 @@ Status list_quotas(const QuotaOptions& options) {
   for (const pb::Quota& quota : quotas) {
     const pb::PolicyUsage used = sum_usage(usages[quota.subject()]);
     const pb::QuotaLimits& limits = quota.limits();
-    Json document = describe_subject(quota.subject());
+    Json document = describe_subject(quota.subject(), projects);
+    if (document.is_null()) continue;
     document.update({{"bytes", used.bytes()},
                      {"byte_limit", limits.has_bytes() ? Json(limits.bytes()) : Json()},
                      {"inodes", used.inodes()},
@@ -49,23 +58,58 @@ Status list_quotas(const QuotaOptions& options) {
                     limits.has_bytes() ? format_byte_count(limits.bytes()) : "-",
                     std::to_string(used.inodes()),
                     limits.has_inodes() ? std::to_string(limits.inodes()) : "-"});
+    for (const pb::TierLimit& limit : limits.tiers()) {
+      const uint64_t used_bytes = sum_tier_bytes(usages[quota.subject()], limit.tier(), *cluster);
+      const std::string tier = escape_text(limit.tier());
+      document["tiers"][tier] = {{"bytes", used_bytes}, {"byte_limit", limit.bytes()}};
+      rows.push_back(
+          {"", "on tier " + tier, format_byte_count(used_bytes), format_byte_count(limit.bytes())});
+    }
     documents.push_back(std::move(document));
   }
   options.is_json ? print_json({{"quotas", documents}}) : print_table(rows);
   return {};
 }
 
-/// Applies `edit` to the subject's current limits, and prints the result.
+/// Returns the name of a tier that a policy uses, for `name` in any letter case.
+Result<std::string> resolve_tier(const ClusterView& cluster, const std::string& name) {
+  std::set<std::string> tiers;
+  for (const pb::Policy& policy : cluster.get_map().policies()) tiers.insert(policy.tier());
+  if (tiers.contains(name)) return name;
+  for (const std::string& tier : tiers) {
+    if (absl::EqualsIgnoreCase(tier, name)) return tier;
+  }
+  return make_error(ErrorCode::kInvalidArgument, "no tier is named '{}'; the tiers are {}",
+                    escape_text(name), fmt::join(tiers, ", "));
+}
+
+/// Applies `edit` to the subject's current limits, and prints the result. With --tier, it gets that
+/// tier's byte limit alone.
 Status update_quota(const QuotaOptions& options,
                     const std::function<void(pb::QuotaLimits&)>& edit) {
-  const QuotaSubject subject = TRY(resolve_subject(options.subject)).value();
   auto client = TRY(mount::ControlClient::connect(options.mount_path));
+  const QuotaSubject subject = TRY(resolve_subject(client, options.subject)).value();
   const auto existing = TRY(fetch_quotas(client, subject));
   pb::Quota quota = existing.empty() ? pb::Quota() : existing.front();
   quota.set_subject(subject);
-  edit(*quota.mutable_limits());
+  if (options.tier) {
+    const std::string tier = TRY(resolve_tier(*TRY(client.fetch_cluster()), *options.tier));
+    auto& tiers = *quota.mutable_limits()->mutable_tiers();
+    tiers.erase(std::remove_if(tiers.begin(), tiers.end(),
+                               [&](const pb::TierLimit& limit) { return limit.tier() == tier; }),
+                tiers.end());
+    pb::QuotaLimits tier_limits;
+    edit(tier_limits);
+    if (tier_limits.has_bytes()) {
+      pb::TierLimit& limit = *tiers.Add();
+      limit.set_tier(tier);
+      limit.set_bytes(tier_limits.bytes());
+    }
+  } else {
+    edit(*quota.mutable_limits());
+  }
   TRY(client.call(op::kSetQuota, kRootShard, quota));
-  // An older mount or metadata node refuses this; the next periodic refresh then applies it.
+  // If this fails, the next periodic refresh applies the quota.
   std::ignore = client.call(op::kRefreshQuotas, kRootShard, pb::Empty());
   return list_quotas(options);
 }
@@ -74,24 +118,29 @@ Status update_quota(const QuotaOptions& options,
 
 void add_quota_command(CLI::App& app) {
   auto options = std::make_shared<QuotaOptions>();
-  auto& command = *app.add_subcommand("quota", "Limit the logical bytes and inodes of an owner");
+  auto& command =
+      *app.add_subcommand("quota", "Limit the logical bytes and inodes of an owner or project");
   command.group("Files")->require_subcommand(1);
   command.footer(
       "A change takes effect before the command returns.\n"
       "Examples:\n  exnode quota set --user alice --bytes 10TB --inodes 1000000\n"
-      "  exnode quota list");
+      "  exnode quota set --project genomics --tier ssd --bytes 20TB\n  exnode quota list");
   const auto add_subcommand = [&](const char* name, const char* help) -> CLI::App& {
     auto& subcommand = *command.add_subcommand(name, help);
     add_subject_options(subcommand, options->subject, subcommand.get_name() != "list");
+    if (subcommand.get_name() != "list")
+      subcommand.add_option("--tier", options->tier,
+                            "Only the byte limit of the files with a policy on this tier");
     add_mount_option(subcommand, options->mount_path);
     add_json_flag(subcommand, options->is_json);
     return subcommand;
   };
   set_action(add_subcommand("list", "Show quotas with their usage; root sees those of all users"),
              [options] { return list_quotas(*options); });
-  set_action(add_subcommand("remove", "Remove both limits (root only)"), [options] {
-    return update_quota(*options, [](pb::QuotaLimits& limits) { limits.Clear(); });
-  });
+  set_action(add_subcommand("remove", "Remove all limits, or that of one tier (root only)"),
+             [options] {
+               return update_quota(*options, [](pb::QuotaLimits& limits) { limits.Clear(); });
+             });
 
   auto& set = add_subcommand("set", "Set one limit or both (root only)");
   auto& limit_options = *set.add_option_group("Limits");
@@ -100,7 +149,8 @@ void add_quota_command(CLI::App& app) {
                                        parse_byte_count, "Logical bytes, such as 10TB");
   const auto* inodes =
       limit_options.add_option("--inodes", options->inode_limit, "Files, directories and symlinks")
-          ->check(CLI::NonNegativeNumber);
+          ->check(CLI::NonNegativeNumber)
+          ->excludes(set.get_option("--tier"));
   set_action(set, [=] {
     return update_quota(*options, [&](pb::QuotaLimits& limits) {
       if (*bytes) limits.set_bytes(options->byte_limit);

@@ -4,8 +4,9 @@
 
 #include "cli/command.h"
 #include "cli/output.h"
-#include "client/operations/quota.h"
-#include "mount/control_client.h"
+#include "mount/control/control_client.h"
+#include "protocol/operations/project.h"
+#include "protocol/operations/quota.h"
 
 namespace exnode::cli {
 
@@ -13,16 +14,31 @@ namespace exnode::cli {
 struct SubjectOptions {
   std::optional<std::string> user;
   std::optional<std::string> group;
+  std::optional<std::string> project;
 };
 
-/// Adds --user and --group, which exclude each other.
+/// Adds --user, --group and --project, which exclude each other.
 void add_subject_options(CLI::App& command, SubjectOptions& options, bool is_required);
 
-/// Returns nothing if neither option is set.
-Result<std::optional<QuotaSubject>> resolve_subject(const SubjectOptions& options);
+/// Returns the ID of the user with the name or the number `text`.
+Result<uint32_t> resolve_user(const std::string& text);
+Result<uint32_t> resolve_group(const std::string& text);
+/// Returns the number if this host knows no name.
+std::string get_user_name(uint32_t uid);
 
-/// Returns the fields "type", "id" and "name". The name is the number if this host knows no other.
-Json describe_subject(QuotaSubject subject);
+/// Ignores letter case.
+Result<pb::Project> find_project(mount::ControlClient& client, const std::string& name);
+
+/// Returns nothing if no option is set.
+Result<std::optional<QuotaSubject>> resolve_subject(mount::ControlClient& client,
+                                                    const SubjectOptions& options);
+
+/// Returns no projects for a cluster that is too old to have any.
+Result<pb::ListProjectsReply> fetch_projects(mount::ControlClient& client,
+                                             const ClusterView& cluster);
+
+/// Returns the fields "type", "id" and "name", or null for a project that is not in `projects`.
+Json describe_subject(QuotaSubject subject, const pb::ListProjectsReply& projects);
 
 /// Returns the usage of `subject`, or of every subject that the caller may see, over all shards.
 /// Each policy occurs once in a pb::Usage.

@@ -10,10 +10,11 @@
 #include "cli/command.h"
 #include "cli/mount_access.h"
 #include "cli/output.h"
+#include "cli/rule_report.h"
 #include "cli/rules_file.h"
-#include "client/operations/rules.h"
 #include "common/text.h"
 #include "common/units.h"
+#include "protocol/operations/rules.h"
 
 namespace exnode::cli {
 namespace {
@@ -64,6 +65,12 @@ void print_actions(const pb::RuleSet& rules, const ClusterView& cluster,
   };
   for (const pb::Rule& rule : rules.rules()) {
     add_action("rules", rule.name(), rule.policy(), {{"name", rule.name()}});
+    if (rule.cache_for_ns() == 0) continue;
+    const Duration duration(rule.cache_for_ns());
+    lists["rules"].back()["cache_for_seconds"] = get_seconds(duration);
+    std::string& action = rows.back()[1];
+    const std::string caching = fmt::format("(cache for {})", format_duration(duration));
+    action = rule.policy() != 0 ? fmt::format("{} {}", action, caching) : caching;
   }
   for (const pb::Watermark& watermark : rules.watermarks()) {
     const TierSpace space = get_tier_space(cluster, watermark.tier());
@@ -320,6 +327,7 @@ void add_rules_command(CLI::App& app) {
       ->excludes("--json");
   add_subcommand("show", "Print the applied file", show_rules);
   add_subcommand("status", "Show what each rule has moved, and any delay", print_rule_status);
+  add_explain_command(command);
   add_subcommand("clear", "Remove all rules; files keep their policies (root only)", clear_rules);
 }
 

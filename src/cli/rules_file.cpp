@@ -15,7 +15,9 @@
 #include "common/text.h"
 #include "common/toml_reader.h"
 #include "common/units.h"
+#include "exnode/file_ages.h"
 #include "exnode/rules.h"
+#include "protocol/operations/copies.h"
 
 namespace exnode::cli {
 namespace {
@@ -23,6 +25,7 @@ namespace {
 constexpr uint32_t kDefaultScanRate = 500'000;
 constexpr Duration kMaxDefaultScanInterval = 10min;
 constexpr Duration kMaxDefaultResidence = 24h;
+constexpr Duration kMaxDefaultCopyDuration = 4h;
 constexpr Duration kMinAge = 1s;
 /// Passes and access time updates are this much more frequent than the shortest age.
 constexpr int kAgeDivisor = 4;
@@ -69,10 +72,9 @@ class RuleReader : public TomlReader {
   void read_ids(std::string_view key, bool is_group,
                 google::protobuf::RepeatedField<uint32_t>& ids) {
     for (const std::string& name : read_list(key)) {
-      const auto subject =
-          resolve_subject(is_group ? SubjectOptions{.group = name} : SubjectOptions{.user = name});
-      if (!subject) return reject_key(key, subject.error().message);
-      ids.Add(static_cast<uint32_t>(subject->value_or(0)));
+      const auto id = is_group ? resolve_group(name) : resolve_user(name);
+      if (!id) return reject_key(key, id.error().message);
+      ids.Add(*id);
     }
   }
 
@@ -82,6 +84,23 @@ class RuleReader : public TomlReader {
       reject_key(key, fmt::format("expected {} to 100 years", format_duration(minimum)));
     }
     return value.count();
+  }
+
+  int64_t read_copy_duration(std::string_view key, Duration minimum, Duration value = {}) {
+    const int64_t duration_ns = read_bounded_duration(key, minimum, value);
+    const Status format = op::check_copy_format(cluster_);
+    if (has_key(key) && !format) reject_key(key, format.error().message);
+    if (duration_ns > op::kMaxCopyDuration.count())
+      reject_key(key, fmt::format("expected at most {}", format_duration(op::kMaxCopyDuration)));
+    return format ? duration_ns : 0;
+  }
+
+  /// Returns whether `rule` can move a file off the cache tier although it is being read.
+  bool can_cool_read_file(const pb::Rule& rule) const {
+    const auto is_cached = [&](PolicyId policy) { return is_on_cache_tier(policy, cluster_); };
+    return rule.policy() != 0 && !is_cached(rule.policy()) && rule.unaccessed_for_ns() == 0 &&
+           rule.timestamps_older_than_ns() == 0 &&
+           (rule.from_policies().empty() || std::ranges::any_of(rule.from_policies(), is_cached));
   }
 
   /// Accepts 85, 85.5 or "85%". A number up to 1 could be a fraction, and is refused.
@@ -166,6 +185,7 @@ void read_ranges(RuleReader& reader, pb::Rule& rule) {
   rule.set_modified_within_ns(reader.read_bounded_duration("modified_within", kMinAge));
   rule.set_unaccessed_for_ns(reader.read_bounded_duration("unaccessed_for", kMinAge));
   rule.set_accessed_within_ns(reader.read_bounded_duration("accessed_within", kMinAge));
+  rule.set_timestamps_older_than_ns(reader.read_bounded_duration("timestamps_older_than", kMinAge));
   if (rule.modified_within_ns() != 0 &&
       rule.modified_within_ns() <= std::max(rule.unmodified_for_ns(), rule.unaccessed_for_ns())) {
     reader.reject_key("modified_within",
@@ -190,8 +210,16 @@ Status add_rule(const toml::table& table, const ClusterView& cluster, pb::RuleSe
   bool is_exclusion = false;
   reader.read_bool("exclude", is_exclusion);
   rule.set_policy(reader.read_policy());
-  if (is_exclusion == reader.has_key("policy")) {
-    reader.reject_key("policy", "a rule needs either `policy` or `exclude = true`");
+  rule.set_cache_for_ns(reader.read_copy_duration("cache_for", kMinAge));
+  if (is_exclusion == (reader.has_key("policy") || reader.has_key("cache_for"))) {
+    reader.reject_key("policy",
+                      "a rule needs either `policy` or `exclude = true`; `cache_for` may replace "
+                      "or accompany `policy`");
+  }
+  if (rule.cache_for_ns() != 0 && is_on_cache_tier(rule.policy(), cluster)) {
+    reader.reject_key(
+        "cache_for",
+        fmt::format("a file whose policy is on tier '{}' needs no cached copy", kCacheTier));
   }
   for (const std::string& name : reader.read_list("from_policy")) {
     rule.add_from_policies(reader.find_policy("from_policy", name));
@@ -200,6 +228,12 @@ Status add_rule(const toml::table& table, const ClusterView& cluster, pb::RuleSe
   reader.read_ids("group", /*is_group=*/true, *rule.mutable_groups());
   read_names(reader, rule);
   read_ranges(reader, rule);
+  // An older metadata node would ignore the condition, and move every file.
+  if (rule.timestamps_older_than_ns() != 0 &&
+      cluster.get_map().format_version() < kLastAccessFormatVersion) {
+    reader.reject_key("timestamps_older_than",
+                      "needs metadata version 4; upgrade all metadata nodes first");
+  }
   *rules.add_rules() = std::move(rule);
   return reader.finish();
 }
@@ -249,6 +283,8 @@ void read_settings(RuleReader& reader, pb::RuleSet& rules) {
     lower(shortest_age, rule.modified_within_ns());
     lower(shortest_access_age, rule.unaccessed_for_ns());
     lower(shortest_access_age, rule.accessed_within_ns());
+    lower(shortest_access_age, rule.timestamps_older_than_ns());
+    lower(shortest_access_age, rule.cache_for_ns());
   }
   shortest_age = std::min(shortest_age, shortest_access_age);
   rules.set_scan_interval_ns(
@@ -256,6 +292,14 @@ void read_settings(RuleReader& reader, pb::RuleSet& rules) {
                                    std::min(shortest_age / kAgeDivisor, kMaxDefaultScanInterval)));
   rules.set_min_residence_ns(reader.read_bounded_duration(
       "min_residence", {}, std::min(shortest_age, kMaxDefaultResidence)));
+  const bool cools_read_files = std::ranges::any_of(
+      rules.rules(), [&](const pb::Rule& rule) { return reader.can_cool_read_file(rule); });
+  rules.set_keep_copy_for_ns(reader.read_copy_duration(
+      "keep_copy_for", {},
+      cools_read_files ? std::min(shortest_age, kMaxDefaultCopyDuration) : Duration()));
+  if (rules.keep_copy_for_ns() != 0 && rules.keep_copy_for_ns() < kMinAge.count())
+    reader.reject_key("keep_copy_for", "expected 0, or at least 1s");
+  lower(shortest_access_age, rules.keep_copy_for_ns());
   // Watermarks rank files by access time, so they need it finer than relatime's day.
   if (!rules.watermarks().empty()) lower(shortest_access_age, Duration(kAgeDivisor * 1h).count());
   if (shortest_access_age != Duration::max()) {
@@ -264,6 +308,7 @@ void read_settings(RuleReader& reader, pb::RuleSet& rules) {
   uint32_t scan_rate = kDefaultScanRate;
   reader.read_count("scan_rate", scan_rate, kMinScanRate, kMaxScanRate);
   rules.set_scan_rate(scan_rate);
+  rules.set_max_fill(reader.read_percentage("max_fill"));
 }
 
 }  // namespace

@@ -2,14 +2,15 @@
 #include <sys/stat.h>
 
 #include "cli/command.h"
+#include "cli/copies.h"
 #include "cli/mount_access.h"
 #include "cli/output.h"
-#include "client/operations/layout.h"
-#include "client/operations/work.h"
 #include "common/text.h"
 #include "common/units.h"
 #include "exnode/policy.h"
 #include "exnode/segment_health.h"
+#include "protocol/operations/layout.h"
+#include "protocol/operations/work.h"
 
 namespace exnode::cli {
 namespace {
@@ -25,6 +26,7 @@ struct ShowOptions {
 struct Exnode {
   pb::Inode inode;
   std::optional<pb::FileWork> work;  ///< Empty if a daemon is too old to tell.
+  pb::CopyStatus copy;
   std::vector<pb::Extent> extents;
   absl::btree_map<SegmentId, pb::Segment> segments;
   std::shared_ptr<const ClusterView> cluster;
@@ -56,9 +58,17 @@ Result<Exnode> fetch_exnode(const std::string& path) {
   work_request.set_inode(request.inode());
   if (auto work = client.call(op::kGetFileWork, get_shard(request.inode()), work_request, 5s))
     exnode.work = std::move(*work);
+  const auto entry = resolve_entry(client, path);
+  // This fails in a cluster that is too old to have copies, and for a file that cannot be read.
+  if (entry) exnode.copy = fetch_copy_status(client, *entry).value_or(pb::CopyStatus());
   while (request.offset() != UINT64_MAX) {
     request.set_length(UINT64_MAX - request.offset());
-    auto page = TRY(client.call(op::kGetLayout, get_shard(request.inode()), request));
+    auto reply = client.call(op::kGetLayout, get_shard(request.inode()), request);
+    if (!reply && reply.error().code == ErrorCode::kPermissionDenied && entry) {
+      if (auto readable = fetch_readable_layout(client, *entry, request))
+        reply = std::move(readable);
+    }
+    auto page = TRY(std::move(reply));
     exnode.inode = page.inode();
     for (pb::Extent& extent : *page.mutable_extents()) {
       const uint64_t start = std::max(extent.offset(), request.offset());
@@ -131,6 +141,43 @@ std::string describe_compliance(const Exnode& exnode) {
   return "no: " + describe_migration(exnode).second;
 }
 
+Duration get_remaining_duration(const pb::CachedFile& record) {
+  return std::chrono::seconds(
+      Duration(std::max<int64_t>(record.expiry_ns() - get_wall_time_ns(), 0)) / 1s);
+}
+
+std::vector<std::string> list_copy_depots(const Exnode& exnode) {
+  std::vector<std::string> names;
+  for (const DepotId id : exnode.copy.depots()) {
+    if (const pb::DepotInfo* depot = exnode.cluster->find_depot(id)) names.push_back(depot->name());
+  }
+  return names;
+}
+
+Json convert_copy(const Exnode& exnode) {
+  const pb::CopyStatus& copy = exnode.copy;
+  if (!copy.has_record()) return nullptr;
+  const std::string& failure = copy.record().failure();
+  return {{"bytes", copy.cached_bytes()},
+          {"complete", copy.cached_bytes() >= exnode.inode.mapped_bytes()},
+          {"pending", copy.is_pending()},
+          {"expires_in_seconds", get_remaining_duration(copy.record()) / 1s},
+          {"depots", list_copy_depots(exnode)},
+          {"failure", failure.empty() ? Json() : Json(escape_text(failure))}};
+}
+
+std::string describe_copy(const Exnode& exnode) {
+  const pb::CopyStatus& copy = exnode.copy;
+  std::string text =
+      fmt::format("{} of {} on {} depot(s), for another {}", format_byte_count(copy.cached_bytes()),
+                  format_byte_count(exnode.inode.mapped_bytes()), copy.depots_size(),
+                  format_duration(get_remaining_duration(copy.record())));
+  if (copy.is_pending()) return text + "; prefetching";
+  if (!copy.record().failure().empty())
+    text += "; the prefetch failed: " + escape_text(copy.record().failure());
+  return text;
+}
+
 Json convert_segment(const Exnode& exnode, const pb::Segment& segment) {
   Json fragments = Json::array();
   const SegmentHealth& health = exnode.health.at(segment.id());
@@ -185,6 +232,7 @@ void print_document(const Exnode& exnode) {
        {"readable", exnode.is_readable()},
        {"survives", std::move(survives)},
        {"metadata_survives_room_loss", does_metadata_survive_room_loss(exnode.cluster->get_map())},
+       {"cached_copy", convert_copy(exnode)},
        {"extents", std::move(extents)},
        {"segments", std::move(segments)}});
 }
@@ -195,7 +243,7 @@ char get_symbol(const Exnode& exnode, const pb::Segment& segment) {
   return segment.is_staged() ? 's' : '#';
 }
 
-/// Draws the file as a bar in which each column shows the least settled bytes that it covers.
+/// Draws the file as a bar in which each column shows the least migrated bytes that it covers.
 std::string draw_layout(const Exnode& exnode) {
   constexpr std::string_view kPrecedence = ".#s!X";
   std::string bar(64, '.');
@@ -266,6 +314,7 @@ Status show_exnode(const ShowOptions& options) {
     }
     rows.push_back({"data survives", std::move(text)});
   }
+  if (exnode.copy.has_record()) rows.push_back({"cached copy", describe_copy(exnode)});
   print_table(rows);
   if (exnode.extents.empty() || inode.size() == 0) return {};
   fmt::print("\n[{}]\n # in policy   s staged   ! to be migrated   . hole{}\n\n",

@@ -4,14 +4,13 @@
 #include <set>
 #include <thread>
 
+#include "cli/backup_health.h"
 #include "cli/bottleneck.h"
 #include "cli/command.h"
 #include "cli/depot_health.h"
 #include "cli/metadata_health.h"
 #include "cli/output.h"
-#include "client/operations/cluster.h"
-#include "client/operations/quota.h"
-#include "client/operations/work.h"
+#include "cli/rule_report.h"
 #include "common/text.h"
 #include "common/units.h"
 #include "exnode/capacity.h"
@@ -19,7 +18,10 @@
 #include "exnode/policy.h"
 #include "exnode/segment_health.h"
 #include "exnode/wait_profile.h"
-#include "mount/control_client.h"
+#include "mount/control/control_client.h"
+#include "protocol/operations/cluster.h"
+#include "protocol/operations/quota.h"
+#include "protocol/operations/work.h"
 
 namespace exnode::cli {
 namespace {
@@ -50,6 +52,7 @@ struct ClusterStatus {
   pb::MetadataHealth metadata;
   std::vector<pb::DepotInfo> depots;  ///< Without replaced disks.
   std::map<std::string, TierUsage> tiers;
+  RuleBacklogReport rule_backlog;
   pb::WorkStatus work;  ///< Summed over the shards that answered.
   uint64_t unfinished_file_count = 0;
   uint64_t underprotected_file_count = 0;  ///< Of the unfinished ones.
@@ -58,7 +61,9 @@ struct ClusterStatus {
   std::map<NodeId, std::vector<ShardId>> lagging_shards;
   std::map<NodeId, std::vector<ShardId>> fenced_shards;
   std::map<NodeId, std::vector<ShardId>> corrupt_shards;
+  std::set<NodeId> slow_nodes;
   bool is_repairing_namespace = false;
+  BackupHealth backup;
   std::vector<Problem> problems;
 };
 
@@ -84,6 +89,7 @@ std::vector<Problem> list_metadata_problems(const pb::MetadataHealth& metadata) 
     problems.push_back({diagnosis.summary, diagnosis.action, true});
   };
   if (!metadata.unavailable_shards().empty()) add_problem(diagnose_unavailable_shards(metadata));
+  if (!metadata.unconfirmed_shards().empty()) add_problem(diagnose_unconfirmed_shards(metadata));
   if (!metadata.rolled_back_shards().empty()) add_problem(diagnose_rolled_back_shards(metadata));
   return problems;
 }
@@ -115,7 +121,7 @@ void check_segments(ClusterStatus& status) {
 
 /// diagnose_depots omits replaced and draining depots, so only the counts show their outage.
 bool has_uncounted_outage(const pb::WorkStatus& work, const pb::ClusterMap& map) {
-  if (!work.has_counted_outages()) return false;  // An older shard lacks the field.
+  if (!work.has_counted_outages()) return false;  // The shard has not counted yet.
   return std::ranges::any_of(map.depots(), [&](const pb::DepotInfo& depot) {
     return (depot.state() == pb::DEPOT_STATE_REPLACED ||
             (depot.is_draining() && depot.state() != pb::DEPOT_STATE_UP)) &&
@@ -140,6 +146,7 @@ void check_shards(mount::ControlClient& client, ClusterStatus& status) {
       continue;
     }
     for (const NodeId node : lagging->nodes()) status.lagging_shards[node].push_back(shard.id());
+    status.slow_nodes.insert(lagging->slow_nodes().begin(), lagging->slow_nodes().end());
     status.is_repairing_namespace |= lagging->is_repairing_namespace();
     for (const auto& corrupt : lagging->corrupt_nodes()) {
       status.corrupt_shards[corrupt.node()].assign(corrupt.shards().begin(),
@@ -162,6 +169,8 @@ void check_shards(mount::ControlClient& client, ClusterStatus& status) {
     bottlenecks.add_wait(work->bottleneck());
   }
   if (auto bottleneck = bottlenecks.find_bottleneck()) *total.mutable_bottleneck() = *bottleneck;
+  if (status.metadata.unavailable_shards().empty())
+    status.rule_backlog = fetch_rule_backlog(client, *status.cluster);
   check_segments(status);
   if (status.migrators.empty()) {
     status.problems.push_back(
@@ -181,7 +190,7 @@ void count_unfinished_files(mount::ControlClient& client, ClusterStatus& status)
     pb::UnfinishedFileCount page;
     do {
       const auto reply = client.call(op::kCountUnfinishedFiles, shard.id(), page.next(), 2s);
-      if (!reply) return;  // An older mount or shard lacks the operation.
+      if (!reply) return;  // The count stays inexact.
       page = *reply;
       status.unfinished_file_count += page.file_count();
       status.underprotected_file_count += page.underprotected_count();
@@ -273,12 +282,29 @@ void check_meta_nodes(ClusterStatus& status) {
            "Stop the node, move its data_dir away (it may hold changes that the recovery lost), "
            "and "
            "start it on an empty one. Do so for one node at a time."});
+    } else if (status.slow_nodes.contains(node.id())) {
+      status.problems.push_back(
+          {fmt::format("metadata node {} is slow: it answers much later than its peers",
+                       node.name()),
+           "Its peers take over its shards. Check its host's CPU load, memory, disk and network."});
     } else if (status.lagging_shards.contains(node.id())) {
       status.problems.push_back(
           {fmt::format("metadata node {} has not caught up on shards {}", node.name(),
                        fmt::join(status.lagging_shards.at(node.id()), ", ")),
            "Wait, and stop no other metadata node meanwhile."});
     }
+  }
+}
+
+void check_clients(mount::ControlClient& client, ClusterStatus& status) {
+  // check_shards reports an unavailable shard, and an older program lacks the operation.
+  const auto reply = client.call(op::kListFaultyClients, kRootShard, {}, 2s);
+  if (!reply) return;
+  for (const auto& faulty : reply->clients()) {
+    status.problems.push_back(
+        {fmt::format("client {}: {}", escape_text(faulty.name()), escape_text(faulty.cause())),
+         "Check that host's network, CPU load and memory. It delays changes to the files that it "
+         "uses."});
   }
 }
 
@@ -375,6 +401,7 @@ void add_problems(const std::vector<Problem>& problems, const pb::MetadataHealth
                   Json& document) {
   document["unavailable_shards"] = metadata.unavailable_shards();
   document["rolled_back_shards"] = metadata.rolled_back_shards();
+  document["saved_replicas"] = metadata.saved_replicas();
   document["problems"] = Json::array();
   for (const Problem& problem : problems) {
     document["problems"].push_back({{"summary", problem.summary},
@@ -387,8 +414,10 @@ Json convert_status(const ClusterStatus& status) {
   Json document{{"health", get_health(status)},
                 {"shards", status.cluster->get_shard_count()},
                 {"migrators", status.migrators},
+                {"backup", convert_backup(status.backup)},
                 {"pending_files", status.work.pending_files()},
                 {"pending_bytes", status.work.pending_bytes()},
+                {"rule_backlog", status.rule_backlog.document},
                 {"staged_files", status.work.staged_files()},
                 {"unfinished_files", status.unfinished_file_count},
                 {"unfinished_files_exact", status.is_unfinished_count_exact},
@@ -430,6 +459,21 @@ Json convert_status(const ClusterStatus& status) {
                                   {"used_bytes", depot.used_bytes()},
                                   {"free_bytes", depot.free_bytes()}});
   }
+  document["maintenance"] = Json::array();
+  for (const auto& window : status.cluster->get_map().maintenance_windows()) {
+    const pb::MaintenanceScope& scope = window.scope();
+    document["maintenance"].push_back(
+        {{scope.room().empty() ? "host" : "room", scope.room() + scope.host()},
+         {"remaining_seconds", get_remaining_time(window).count()}});
+  }
+  document["witnesses"] = Json::array();
+  for (const pb::WitnessSet& set : status.metadata.witnesses()) {
+    Json& names = document["witnesses"].emplace_back(Json::array());
+    for (const DepotId id : set.members()) {
+      if (const pb::DepotInfo* depot = status.cluster->find_depot(id))
+        names.push_back(depot->name());
+    }
+  }
   return document;
 }
 
@@ -441,13 +485,17 @@ void print_summary(const ClusterStatus& status) {
       {{"health", get_health(status)},
        {"metadata", fmt::format("{} shards on {}", status.cluster->get_shard_count(),
                                 fmt::join(node_names, ", "))},
+       {"backup", describe_backup(status.backup)},
        {"migrators", std::to_string(status.migrators.size())},
        {"backlog", fmt::format("{} files ({}), {} staged files, {} segments to drain",
                                work.pending_files(), format_byte_count(work.pending_bytes()),
                                work.staged_files(), work.draining_segments())},
+       {"rules", status.rule_backlog.text},
        {"unfinished", describe_unfinished_files(status)},
        {"limited by", work.has_bottleneck() ? describe_bottleneck(work.bottleneck()) : "-"},
        {"degraded", fmt::format("{} segments", work.degraded_segments())}});
+  for (const std::string& replica : status.metadata.saved_replicas())
+    fmt::print("saved replica, of use only after the restore of a majority: {}\n", replica);
   std::vector<Row> rows{{}, {"TIER", "DEPOTS UP", "CAPACITY", "USED", "FREE", "AVAILABLE"}};
   for (const auto& [name, tier] : status.tiers) {
     rows.push_back({name, fmt::format("{}/{}", tier.up_count, tier.depot_count),
@@ -530,6 +578,10 @@ Status print_status(const StatusOptions& options) {
          "Run `exnode migrate` again, to either policy, on the paths in `exnode job list`."});
   }
   check_meta_nodes(status);
+  check_clients(client, status);
+  status.backup = fetch_backup_health(client, status.cluster->get_shard_count(), metadata);
+  if (const auto diagnosis = diagnose_backup(status.backup))
+    status.problems.push_back({diagnosis->summary, diagnosis->action});
   if (options.is_json) {
     print_json(convert_status(status));
   } else {

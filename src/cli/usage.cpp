@@ -1,3 +1,5 @@
+#include "cli/directory_usage.h"
+#include "cli/mount_access.h"
 #include "cli/quota_subjects.h"
 #include "common/text.h"
 #include "common/units.h"
@@ -7,6 +9,7 @@ namespace {
 
 struct UsageOptions {
   std::string mount_path;
+  std::optional<std::string> directory;
   SubjectOptions subject;
   bool is_json = false;
 };
@@ -25,23 +28,13 @@ TierUsages group_by_policy_tier(const ClusterView& cluster, const pb::Usage& usa
   return tiers;
 }
 
-/// Returns no entries for a shard, or through a mount, that runs a version without the query.
 Result<std::vector<pb::GetDisplacedBytesReply::Entry>> fetch_displaced_bytes(
     mount::ControlClient& client, ShardId shard, std::optional<QuotaSubject> subject) {
   std::vector<pb::GetDisplacedBytesReply::Entry> entries;
   pb::GetDisplacedBytesRequest request;
   if (subject) request.set_subject(*subject);
   while (true) {
-    auto reply = client.call(op::kGetDisplacedBytes, shard, request);
-    if (!reply && (reply.error().code == ErrorCode::kUnsupportedVersion ||
-                   reply.error().code == ErrorCode::kPermissionDenied)) {
-      fmt::print(stderr,
-                 "until the upgrade is complete, the bytes of shard {} count toward the tier of "
-                 "their policy: {}\n",
-                 shard, reply.error());
-      return entries;
-    }
-    const auto page = TRY(std::move(reply));
+    const auto page = TRY(client.call(op::kGetDisplacedBytes, shard, request));
     entries.insert(entries.end(), page.entries().begin(), page.entries().end());
     if (!page.has_next_inode()) return entries;
     request.set_start_inode(page.next_inode());
@@ -58,30 +51,44 @@ void move_displaced_bytes(const pb::GetDisplacedBytesReply::Entry& entry, TierUs
   target.set_bytes(target.bytes() + byte_count);
 }
 
-Status print_usage(const UsageOptions& options) {
-  const auto selected = TRY(resolve_subject(options.subject));
-  auto client = TRY(mount::ControlClient::connect(options.mount_path));
-  const auto cluster = TRY(client.fetch_cluster());
-  const auto usages = TRY(fetch_usage(client, *cluster, selected));
+/// Returns the tiers of each subject of `usages`.
+Result<std::map<QuotaSubject, TierUsages>> fetch_tier_usages(
+    mount::ControlClient& client, const ClusterView& cluster,
+    const std::map<QuotaSubject, pb::Usage>& usages, std::optional<QuotaSubject> selected) {
   std::map<QuotaSubject, TierUsages> tiers;
-  for (const auto& [subject, usage] : usages)
-    tiers[subject] = group_by_policy_tier(*cluster, usage);
-  for (ShardId shard = 0; shard < cluster->get_shard_count(); ++shard) {
+  for (const auto& [subject, usage] : usages) tiers[subject] = group_by_policy_tier(cluster, usage);
+  for (ShardId shard = 0; shard < cluster.get_shard_count(); ++shard) {
     const auto entries = TRY(fetch_displaced_bytes(client, shard, selected));
     for (const auto& entry : entries) move_displaced_bytes(entry, tiers[entry.subject()]);
   }
+  return tiers;
+}
+
+/// Appends a row of `labels` and the counts to `rows`, and returns the counts.
+Json add_usage_row(Row labels, const pb::PolicyUsage& sum, std::vector<Row>& rows) {
+  labels.insert(labels.end(), {format_byte_count(sum.bytes()), std::to_string(sum.inodes())});
+  rows.push_back(std::move(labels));
+  return {{"bytes", sum.bytes()}, {"inodes", sum.inodes()}};
+}
+
+Status print_subject_usage(const UsageOptions& options) {
+  auto client = TRY(mount::ControlClient::connect(options.mount_path));
+  const auto selected = TRY(resolve_subject(client, options.subject));
+  const auto cluster = TRY(client.fetch_cluster());
+  const auto projects = TRY(fetch_projects(client, *cluster));
+  const auto usages = TRY(fetch_usage(client, *cluster, selected));
+  const auto tiers = TRY(fetch_tier_usages(client, *cluster, usages, selected));
   Json documents = Json::array();
   std::vector<Row> rows{{"TYPE", "NAME", "TIER", "BYTES", "INODES"}};
   for (const auto& [subject, usage] : usages) {
-    Json document = describe_subject(subject);
-    const auto add_row = [&](const std::string& tier, const pb::PolicyUsage& sum) {
-      rows.push_back({document["type"], document["name"], tier, format_byte_count(sum.bytes()),
-                      std::to_string(sum.inodes())});
-      return Json{{"bytes", sum.bytes()}, {"inodes", sum.inodes()}};
-    };
-    document.update(add_row("(all)", sum_usage(usage)));
+    Json document = describe_subject(subject, projects);
+    if (document.is_null()) continue;
+    const std::string type = document["type"];
+    const std::string name = document["name"];
+    document.update(add_usage_row({type, name, "(all)"}, sum_usage(usage), rows));
     for (const auto& [tier, tier_usage] : tiers.at(subject)) {
-      document["tiers"][escape_text(tier)] = add_row(escape_text(tier), tier_usage);
+      document["tiers"][escape_text(tier)] =
+          add_usage_row({type, name, escape_text(tier)}, tier_usage, rows);
     }
     documents.push_back(std::move(document));
   }
@@ -89,15 +96,67 @@ Status print_usage(const UsageOptions& options) {
   return {};
 }
 
+/// The root of a project has counters. Any other directory is walked.
+Status print_directory_usage(const std::string& directory, bool is_json) {
+  auto client = TRY(mount::ControlClient::connect(directory));
+  const InodeId root = TRY(client.resolve_inode(directory));
+  if (std::error_code error; !std::filesystem::is_directory(directory, error))
+    return make_error(ErrorCode::kInvalidArgument,
+                      "{} is not a directory; `exnode show` describes a file",
+                      escape_text(directory));
+  const auto cluster = TRY(client.fetch_cluster());
+  const auto projects = TRY(fetch_projects(client, *cluster));
+  const auto project = std::ranges::find(projects.projects(), root, &pb::Project::root);
+  Json document{{"path", escape_text(directory)}, {"project", nullptr}, {"complete", true}};
+  pb::Usage usage;
+  TierUsages tiers;
+  if (project == projects.projects().end()) {
+    usage = TRY(measure_tree_usage(directory, *cluster));
+    tiers = group_by_policy_tier(*cluster, usage);
+  } else {
+    const QuotaSubject subject = make_project_subject(project->id());
+    auto usages = TRY(fetch_usage(client, *cluster, subject));
+    usage = usages[subject];
+    tiers = TRY(fetch_tier_usages(client, *cluster, usages, subject))[subject];
+    document["project"] = project->name();
+    if (is_being_assigned(projects.state(), project->id())) {
+      document["complete"] = false;
+      fmt::print(stderr,
+                 "exnode: the scan of project {} has not ended, so the counts are provisional\n",
+                 project->name());
+    }
+  }
+  std::vector<Row> rows{{"BY", "NAME", "BYTES", "INODES"}};
+  document.update(add_usage_row({"total", document["project"].is_null() ? "-" : project->name()},
+                                sum_usage(usage), rows));
+  for (const auto& [tier, sum] : tiers)
+    document["tiers"][escape_text(tier)] = add_usage_row({"tier", escape_text(tier)}, sum, rows);
+  for (const pb::PolicyUsage& sum : usage.policies()) {
+    const std::string name =
+        sum.policy() == 0 ? "unknown" : get_policy_name(*cluster, sum.policy());
+    document["policies"][name] = add_usage_row({"policy", name}, sum, rows);
+  }
+  is_json ? print_json(document) : print_table(rows);
+  return {};
+}
+
+Status print_usage(const UsageOptions& options) {
+  if (!options.directory) return print_subject_usage(options);
+  if (options.subject.user || options.subject.group || options.subject.project)
+    return make_error(ErrorCode::kInvalidArgument, "DIR excludes --user, --group and --project");
+  return print_directory_usage(*options.directory, options.is_json);
+}
+
 }  // namespace
 
 void add_usage_command(CLI::App& app) {
   auto options = std::make_shared<UsageOptions>();
-  auto& command =
-      *app.add_subcommand("usage", "Show logical bytes and inodes per user, group and tier");
+  auto& command = *app.add_subcommand(
+      "usage", "Show logical bytes and inodes of owners, projects or a directory");
   command.group("Files")->footer(
       "Users other than root see their own usage and that of groups.\n"
-      "Example:\n  exnode usage --user alice");
+      "Examples:\n  exnode usage --user alice\n  exnode usage labs/genomics");
+  command.add_option("DIR", options->directory, "A directory; instant for the root of a project");
   add_subject_options(command, options->subject, false);
   add_mount_option(command, options->mount_path);
   add_json_flag(command, options->is_json);

@@ -5,7 +5,7 @@
 namespace exnode::client {
 namespace {
 
-uint8_t get_caller_bits(rpc::Role role) {
+uint16_t get_caller_bits(rpc::Role role) {
   switch (role) {
     case rpc::Role::kMeta:
       return op::kMeta;
@@ -17,6 +17,8 @@ uint8_t get_caller_bits(rpc::Role role) {
       return op::kMount;
     case rpc::Role::kAdmin:
       return op::kAdmin | op::kUser | op::kRootUser;
+    case rpc::Role::kArchiver:
+      return op::kArchiver;
   }
   return 0;
 }

@@ -3,8 +3,8 @@
 
 #include <optional>
 
-#include "client/operations/operation.h"
 #include "proto/meta.pb.h"
+#include "protocol/operations/operation.h"
 #include "rpc/credentials.h"
 
 namespace exnode::client {

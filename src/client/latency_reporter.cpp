@@ -2,14 +2,14 @@
 
 #include <mutex>
 
-#include "client/operations/pace.h"
 #include "common/latency_histogram.h"
+#include "protocol/operations/pace.h"
 
 namespace exnode::client {
 namespace {
 
 const CallOptions kCallOptions{.timeout = 2s};
-/// Metadata nodes of the first release refuse every report.
+/// Follows a report that has failed.
 constexpr Duration kRetryDelay = 2s;
 
 struct LatencyLog {

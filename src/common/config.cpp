@@ -65,6 +65,7 @@ void read_role_keys(TomlReader& reader, MetaConfig& config) {
   reader.require_keys({"node_id"});
   reader.read_count("node_id", config.node_id, 1, 65535);
   reader.read_byte_count("cache_size", config.cache_bytes);
+  reader.read_count("segment_swap_min_files", config.min_packed_file_count, 1, 1'000'000);
   reader.read_path("pacing_state_file", config.pacing_state_file);
 }
 
@@ -80,6 +81,13 @@ void read_role_keys(TomlReader& reader, DepotConfig& config) {
                     PacingConfig::kUnlimitedSlowdownPercent);
   reader.read_byte_count("background_window", config.pacing.fixed_window);
   reader.read_byte_rate("background_bandwidth", config.pacing.fixed_bandwidth);
+  std::string device = "auto";
+  reader.read_string("device", device);
+  if (device == "disk" || device == "flash") {
+    config.pacing.is_seeking = device == "disk";
+  } else if (device != "auto") {
+    reader.reject_key("device", R"(expected "auto", "disk" or "flash")");
+  }
   reader.read_bool("direct_io", config.pacing.uses_direct_io);
   if (config.pacing.fixed_window != 0 && config.pacing.fixed_bandwidth != 0) {
     reader.reject_key("background_window", "cannot be combined with background_bandwidth");
@@ -92,6 +100,16 @@ void read_role_keys(TomlReader& reader, MigratorConfig& config) {
   if (!config.host.empty()) read_label(reader, "host", config.host);
 }
 
+void read_role_keys(TomlReader& reader, ArchiverConfig& config) {
+  reader.require_keys({"data_dir"});
+  reader.read_path("data_dir", config.data_dir);
+  reader.read_duration("hold_limit", config.hold_limit);
+  if (config.hold_limit < 5s) reader.reject_key("hold_limit", "must be at least 5s");
+  reader.read_byte_count("change_log_limit", config.change_log_limit_bytes);
+  if (config.change_log_limit_bytes < 1 << 20)
+    reader.reject_key("change_log_limit", "must be at least 1MiB");
+}
+
 void read_role_keys(TomlReader& reader, MountConfig& config) {
   reader.read_path("mount_point", config.mount_point);
   reader.read_byte_count("dirty_limit", config.dirty_limit_bytes);
@@ -101,6 +119,8 @@ void read_role_keys(TomlReader& reader, MountConfig& config) {
                     MountConfig::kMaxWriteWaiterLimit);
   reader.read_byte_count("read_cache", config.read_cache_bytes);
   reader.read_duration("write_timeout", config.write_timeout);
+  reader.read_bool("kernel_read_cache", config.kernel_read_cache);
+  reader.read_bool("buffer_without_syncfs", config.buffer_without_syncfs);
   reader.read_bool("allow_suid", config.allow_suid);
   reader.read_bool("allow_devices", config.allow_devices);
 }
@@ -136,6 +156,10 @@ Result<DepotConfig> load_depot_config(const std::filesystem::path& path) {
 
 Result<MigratorConfig> load_migrator_config(const std::filesystem::path& path) {
   return load_config<MigratorConfig>(path);
+}
+
+Result<ArchiverConfig> load_archiver_config(const std::filesystem::path& path) {
+  return load_config<ArchiverConfig>(path);
 }
 
 Result<MountConfig> load_mount_config(const std::filesystem::path& path) {

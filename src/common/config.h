@@ -2,6 +2,7 @@
 
 #include <cstdint>
 #include <filesystem>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -35,11 +36,13 @@ struct ServerConfig : DaemonConfig {
 struct MetaConfig : ServerConfig {
   NodeId node_id = 0;
   uint64_t cache_bytes = uint64_t{1} << 30;
+  uint32_t min_packed_file_count = 0;  ///< 0 selects meta::kMinPackedFileCount.
   /// That of the depots on the same device, whose background I/O then yields to log writes.
   std::filesystem::path pacing_state_file;
 };
 
-/// How a depot limits repair, migration, scrub and deletion; journal/pacing.md has the comparisons.
+/// How a depot schedules repair, migration, scrub and deletion; journal/device-priority.md has the
+/// comparisons.
 struct PacingConfig {
   static constexpr uint32_t kUnlimitedSlowdownPercent = 100000;
 
@@ -47,10 +50,12 @@ struct PacingConfig {
   std::filesystem::path state_file;
   /// How much background work may add to the latency of foreground requests.
   uint32_t slowdown_percent = 25;
-  /// Either replaces the feedback by a constant: the device's background bytes in flight, or per
-  /// second. Off, because a constant suits only one load; set one where the rate must be known.
+  /// The device's background bytes in flight, and a limit on its background bytes per second. 0
+  /// selects the default window and no limit; set one where the load must be known.
   uint64_t fixed_window = 0;
   uint64_t fixed_bandwidth = 0;
+  /// Whether the device is a disk that seeks. Measured if unset, except on a shared device.
+  std::optional<bool> is_seeking;
   /// False leaves large appends in the page cache, which costs CPU time and evicts jobs' data. It
   /// may pay where files are read right after they are written (journal/pacing.md).
   bool uses_direct_io = true;
@@ -69,6 +74,14 @@ struct MigratorConfig : DaemonConfig {
   std::string host;           ///< That of the depots on the same machine, if any.
 };
 
+struct ArchiverConfig : DaemonConfig {
+  std::filesystem::path data_dir;
+  /// The age of the restore point at which shards stop holding released allocations for it.
+  Duration hold_limit = 24h;
+  /// The size of the unarchived changes at which a shard discards them.
+  uint64_t change_log_limit_bytes = uint64_t{4} << 30;
+};
+
 struct MountConfig : DaemonConfig {
   static constexpr uint32_t kMaxWriteWaiterLimit = 6144;
 
@@ -77,6 +90,15 @@ struct MountConfig : DaemonConfig {
   /// The number of threads that may wait for write-back.
   uint32_t write_waiter_limit = kMaxWriteWaiterLimit;
   uint64_t read_cache_bytes = uint64_t{2} << 30;
+  /// Serves read-only handles from the kernel's page cache, which makes warm small reads about 25
+  /// times faster. Off because such a read can return zeros if its mount appends to the file while
+  /// another mount truncates it (CR1). Turn it on for mounts whose jobs read unchanging files in
+  /// small pieces (journal/cached-reads.md).
+  bool kernel_read_cache = false;
+  /// Buffers writes also on a mount to which the kernel does not pass syncfs, which makes them up
+  /// to 30 times faster there. Off because syncfs and sync then succeed without saving them. Turn
+  /// it on if programs rely only on fsync and close (journal/writes-without-syncfs.md).
+  bool buffer_without_syncfs = false;
   /// How long a write waits for its policy to become placeable before it fails.
   Duration write_timeout = 20s;
   /// Off by default, because root on any other mount can create such files. Each needs root.
@@ -93,6 +115,7 @@ bool is_valid_address(std::string_view address);
 Result<MetaConfig> load_meta_config(const std::filesystem::path& path);
 Result<DepotConfig> load_depot_config(const std::filesystem::path& path);
 Result<MigratorConfig> load_migrator_config(const std::filesystem::path& path);
+Result<ArchiverConfig> load_archiver_config(const std::filesystem::path& path);
 Result<MountConfig> load_mount_config(const std::filesystem::path& path);
 
 }  // namespace exnode

@@ -31,6 +31,10 @@ enum class ErrorCode : uint8_t {
   kConflict = 17,  ///< A precondition of the request no longer holds.
   kCancelled = 18,
   kUnsupportedVersion = 19,
+  // A shard has refused a command without effect, and its mount prepares the command again.
+  kOutdatedPermissions = 20,  ///< The command's pb::Preconditions do not hold.
+  kOutdatedState = 21,        ///< Its pb::ObservedState or its commit conditions do not hold.
+  kExpiredIntent = 22,        ///< Its pb::Intent has ended.
 };
 
 struct Error {
@@ -38,6 +42,12 @@ struct Error {
   std::string message;
   int posix_errno = 0;  ///< Set only for kPosix.
 };
+
+/// Returns whether `error` asks a mount to prepare its command again.
+inline bool is_outdated_command(const Error& error) {
+  return error.code == ErrorCode::kOutdatedPermissions || error.code == ErrorCode::kOutdatedState ||
+         error.code == ErrorCode::kExpiredIntent;
+}
 
 /// std::expected that the compiler does not let a caller ignore.
 template <typename T>

@@ -6,6 +6,7 @@
 
 #include "common/buffer.h"
 #include "common/clock.h"
+#include "common/inheriting_mutex.h"
 
 namespace exnode {
 
@@ -39,9 +40,9 @@ class HugePagePool {
   Buffer allocate_chunk(size_t size);
 
   std::atomic<bool> needs_huge_pages_ = true;
-  std::mutex remainder_mutex_;
+  InheritingMutex remainder_mutex_;
   Buffer remainder_;  // The unused end of the latest chunk.
-  std::mutex chunk_mutex_;
+  InheritingMutex chunk_mutex_;
   std::vector<Chunk> free_chunks_;  // The most recently used is last.
   size_t allocation_count_ = 0;     // Since the last trim().
 };

@@ -9,7 +9,9 @@
 namespace exnode {
 
 std::string escape_text(std::string_view bytes) {
-  std::string text;
+  const auto is_plain = [](char byte) { return byte >= ' ' && byte <= '~' && byte != '\\'; };
+  std::string text(bytes.begin(), std::ranges::find_if_not(bytes, is_plain));
+  bytes.remove_prefix(text.size());
   while (!bytes.empty()) {
     const auto first = static_cast<unsigned char>(bytes[0]);
     const auto character = bytes.substr(0, std::max(1, std::countl_one(first)));

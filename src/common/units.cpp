@@ -94,6 +94,7 @@ Result<Duration> parse_duration(std::string_view text) {
   if (normalized == "0") return Duration::zero();
   std::string_view rest = normalized;
   long double tick_count = 0;
+  Duration previous_unit{};
   do {
     const auto quantity = consume_quantity(rest);
     const auto unit = quantity ? find_time_unit(quantity->unit) : std::nullopt;
@@ -103,6 +104,16 @@ Result<Duration> parse_duration(std::string_view text) {
                         "(minutes), h, d, w or y, such as 20s",
                         text);
     }
+    // Other tools read the last unit of "6M" and of "1y6m" as months.
+    const size_t unit_offset =
+        text.find_first_not_of(" \t\n\v\f\r") + (quantity->unit.data() - normalized.data());
+    if (quantity->unit == "m" && previous_unit != 1h &&
+        (text[unit_offset] == 'M' || previous_unit == 365 * 24h)) {
+      return make_error(ErrorCode::kInvalidArgument,
+                        "'{}' is ambiguous; write minutes as min, and months as days, such as 180d",
+                        text);
+    }
+    previous_unit = *unit;
     tick_count += quantity->number * unit->count();
   } while (!rest.empty());
   if (tick_count > Duration(100 * 365 * 24h).count()) {

@@ -79,8 +79,8 @@ Result<std::shared_ptr<AllocationFile>> AllocationDirectory::open_allocation(All
   const std::filesystem::path path = get_path(id);
   FileDescriptor descriptor = TRY(open_descriptor(path, should_create));
   FileDescriptor background_descriptor = TRY(open_descriptor(path, false));
-  auto file = std::make_shared<AllocationFile>(id, path, std::move(descriptor),
-                                               std::move(background_descriptor), pacer_);
+  auto file = std::make_shared<AllocationFile>(
+      id, path, std::move(descriptor), std::move(background_descriptor), device_, checksum_cache_);
   LruList evicted;  // Closed after the lock is released.
   const std::lock_guard lock(mutex_);
   // A cached descriptor of a file that was just removed would keep its space allocated.
@@ -107,7 +107,7 @@ Status AllocationDirectory::remove_allocation(AllocationId id, TimePoint pacing_
     }
   }
   // Closing the file frees whatever this leaves.
-  if (file) std::ignore = (*file)->free_blocks(pacing_deadline);
+  if (file) (*file)->free_blocks(pacing_deadline);
   return {};
 }
 

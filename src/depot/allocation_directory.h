@@ -8,6 +8,7 @@
 #include <mutex>
 
 #include "common/ids.h"
+#include "common/inheriting_mutex.h"
 #include "depot/allocation_file.h"
 
 namespace exnode::depot {
@@ -15,8 +16,8 @@ namespace exnode::depot {
 /// The directory of allocation files, with a bounded cache of open ones. Thread-safe.
 class AllocationDirectory {
  public:
-  AllocationDirectory(std::filesystem::path path, DevicePacer& pacer)
-      : path_(std::move(path)), pacer_(pacer) {}
+  AllocationDirectory(std::filesystem::path path, DeviceScheduler& device)
+      : path_(std::move(path)), device_(device) {}
 
   /// Creates the directory if it is absent. Returns the IDs of its files in ascending order.
   Result<std::vector<AllocationId>> scan() const;
@@ -41,8 +42,9 @@ class AllocationDirectory {
   using LruList = std::list<std::pair<AllocationId, std::shared_ptr<AllocationFile>>>;
 
   std::filesystem::path path_;
-  DevicePacer& pacer_;
-  std::mutex mutex_;
+  DeviceScheduler& device_;
+  ChecksumCache checksum_cache_;
+  InheritingMutex mutex_;
   LruList open_files_;  // Most recently used first.
   absl::flat_hash_map<AllocationId, LruList::iterator> positions_;
   std::atomic<uint64_t> removal_count_ = 0;

@@ -5,10 +5,11 @@
 #include <vector>
 
 #include "common/buffer.h"
-#include "common/device_pacer.h"
 #include "common/file.h"
 #include "common/ids.h"
+#include "depot/checksum_cache.h"
 #include "exnode/checksums.h"
+#include "pacing/device_scheduler.h"
 
 namespace exnode::depot {
 
@@ -56,18 +57,20 @@ struct BlockRange {
 enum class CacheMode : uint8_t {
   kBuffered,    ///< The bytes stay dirty in the page cache.
   kStream,      ///< They go to the device in pieces that yield to small requests.
-  kBackground,  ///< They go to the device in paced pieces.
-  kRepair,      ///< Like kBackground, at the rate of repair.
+  kBackground,  ///< They go to the device in pieces that yield to all requests.
+  kRepair,      ///< Like kBackground, in the class of repair.
 };
 
 enum class ReadMode : uint8_t {
   kBlocking,
   kCachedOnly,  ///< Fails with kBusy where it would block.
-  kBackground,  ///< Reads from the device in paced pieces.
-  /// Like kBackground, but leaves the checksums to the receiver, which checks them anyway. After
-  /// direct I/O, a check here is the only access of this CPU to the bytes.
+  /// Reads in background pieces, and takes no byte or checksum from the page cache, which would
+  /// hide corruption on the device.
+  kScrub,
+  /// Reads in background pieces, and leaves the checksums to the receiver, which checks them
+  /// anyway. After direct I/O, a check here is the only access of this CPU to the bytes.
   kBackgroundUnverified,
-  kRepairUnverified,  ///< Like kBackgroundUnverified, at the rate of repair.
+  kRepairUnverified,  ///< Like kBackgroundUnverified, in the class of repair.
 };
 
 /// The file of one allocation: groups of one block of checksums followed by the 1024 blocks that
@@ -77,11 +80,12 @@ class AllocationFile {
  public:
   /// `background_file` is a second descriptor of the same file.
   AllocationFile(AllocationId id, std::filesystem::path path, FileDescriptor file,
-                 FileDescriptor background_file, DevicePacer& pacer);
+                 FileDescriptor background_file, DeviceScheduler& device,
+                 ChecksumCache& checksum_cache);
 
-  /// Writes `bytes` at `end` and returns the new end. `checksums` is the result of
-  /// compute_block_checksums().
-  Result<AllocationEnd> append(AllocationEnd end, std::string_view bytes,
+  /// Writes the concatenation of `parts` at `end` and returns the new end. `checksums` is the
+  /// result of compute_block_checksums(). All parts but the last end at the end of a block.
+  Result<AllocationEnd> append(AllocationEnd end, std::span<const std::string_view> parts,
                                std::span<const uint32_t> checksums, CacheMode mode);
 
   /// Reads the blocks that cover a range within `end`. Fails with kCorrupt if they are incomplete
@@ -92,16 +96,16 @@ class AllocationFile {
   /// Returns whether the stored block checksums, or else the bytes, are those of `expected`.
   Result<bool> holds_fragment(ExpectedFragment expected, AllocationEnd end, ReadMode mode) const;
 
-  /// Writes a cached range to the device in paced pieces, so that a following sync() is short.
-  Status write_back(uint64_t offset, uint64_t size) const;
+  /// As sync(), but as background work that first writes the given cached range in pieces.
+  Status sync_in_background(uint64_t offset, uint64_t size) const;
 
   Status sync() const;
   /// Removes what the file holds past the first `length` bytes of the allocation.
   Status remove_tail(uint64_t length) const;
-  /// Frees the blocks of an unlinked file in paced steps. A file system that discards freed blocks
-  /// would otherwise occupy the device for about as long as writing them took. Starts no step
-  /// after `deadline`.
-  Status free_blocks(TimePoint deadline) const;
+  /// Frees the blocks of an unlinked file in background steps. A file system that discards freed
+  /// blocks would otherwise occupy the device for about as long as writing them took. Starts no
+  /// step after `deadline`.
+  void free_blocks(TimePoint deadline) const;
 
  private:
   /// Returns Fragment.checksum of the first `length` bytes, from the stored block checksums.
@@ -111,17 +115,34 @@ class AllocationFile {
   /// Reads the checksums of complete blocks of one group, starting with the block at `offset`.
   Status read_checksums(std::span<uint32_t> checksums, uint64_t offset, bool is_bound,
                         ReadMode mode) const;
+  /// Returns whether append_sequentially() applies.
+  bool is_sequential(AllocationEnd end, std::span<const std::string_view> parts,
+                     CacheMode mode) const;
+  /// Writes the bytes and the checksum blocks between them as one direct transfer, so that a disk
+  /// seeks once. Pads a partial last block with zeros. Only a group that began before `end` needs
+  /// its checksums written separately.
+  Status append_sequentially(AllocationEnd end, std::span<const std::string_view> parts,
+                             std::span<const uint32_t> stored_checksums, CacheMode mode);
+  Status append_by_group(AllocationEnd end, std::span<const std::string_view> parts,
+                         std::span<const uint32_t> stored_checksums, CacheMode mode);
+  /// Writes checksums of one group to the page cache, starting with the block at `offset`.
+  Status write_checksums(std::span<const uint32_t> stored_checksums, uint64_t offset);
   Status write_data(std::string_view bytes, uint64_t file_offset, CacheMode mode);
   Status write_piece(std::string_view bytes, uint64_t file_offset);
   Status write_back_piece(uint64_t file_offset, size_t size) const;
-  Status read_data(std::span<char> output, uint64_t file_offset, ReadMode mode) const;
+  /// Calls `prepare` first. In a background mode, its I/O is a part of the first piece.
+  Status read_data(std::span<char> output, uint64_t file_offset, ReadMode mode,
+                   absl::FunctionRef<Status()> prepare) const;
   Status read_exactly(std::span<char> output, uint64_t file_offset, ReadMode mode) const;
+  /// As read_at, but from the device, at any alignment.
+  Result<size_t> read_uncached(std::span<char> output, uint64_t file_offset) const;
 
   AllocationId id_;
   std::filesystem::path path_;
   FileDescriptor file_;
   FileDescriptor background_file_;
-  DevicePacer& pacer_;
+  DeviceScheduler& device_;
+  ChecksumCache& checksum_cache_;
   /// The last pair of a stored and a different expected fragment checksum whose bytes were right.
   mutable std::atomic<uint64_t> accepted_mismatch_ = 0;
 };

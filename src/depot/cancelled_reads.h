@@ -4,6 +4,7 @@
 #include <variant>
 
 #include "client/namespace/generational_map.h"
+#include "common/inheriting_mutex.h"
 
 namespace exnode::depot {
 
@@ -26,7 +27,7 @@ class CancelledReads {
  private:
   static constexpr size_t kGenerationSize = 16384;
 
-  std::mutex mutex_;
+  InheritingMutex mutex_;
   client::GenerationalMap<uint64_t, std::monostate> ids_;
 };
 

@@ -4,12 +4,12 @@
 
 #include <condition_variable>
 
-#include "client/depot_protocol.h"
-#include "client/meta/connect.h"
-#include "client/meta/protocol.h"
-#include "client/operations/cluster.h"
+#include "client/meta/remote_meta_client.h"
 #include "exnode/client_report.h"
 #include "exnode/segment_health.h"
+#include "protocol/depot_protocol.h"
+#include "protocol/meta_protocol.h"
+#include "protocol/operations/cluster.h"
 
 namespace exnode::depot {
 namespace {
@@ -332,7 +332,8 @@ Status ClusterMember::send_heartbeat(const std::stop_token& stop_token) {
   StoreUsage usage = last_usage_;
   if (health.condition() == pb::DepotHealth::CONDITION_FULL) usage.free_bytes = 0;
   export_usage(usage);
-  // Silence takes the depot out of service instead. No client would then disprove a failed ping.
+  // A missing heartbeat takes the depot out of service instead. No client would then disprove a
+  // failed ping.
   if (!understands_health(*meta_->get_cluster()) && is_out_of_service(health) &&
       health.condition() != pb::DepotHealth::CONDITION_UNREACHABLE) {
     return {};

@@ -2,10 +2,10 @@
 
 #include <spdlog/spdlog.h>
 
-#include "client/depot_protocol.h"
 #include "client/restrictions.h"
 #include "common/background_thread.h"
 #include "common/huge_page_pool.h"
+#include "protocol/depot_protocol.h"
 
 namespace exnode::depot {
 namespace {
@@ -14,8 +14,6 @@ constexpr size_t kForegroundThreadCount = 2;
 constexpr size_t kMaxListingSize = 16384;
 // Copying this much from the page cache costs the I/O thread less than waking a worker.
 constexpr size_t kMaxInlineReadSize = 128 * kKiB;
-constexpr std::array<CacheMode, kPriorityCount> kLargeAppendModes{
-    CacheMode::kStream, CacheMode::kRepair, CacheMode::kBackground};
 
 constexpr Duration kCheckpointRetryDelay = 1s;
 
@@ -30,11 +28,6 @@ ExpectedFragment get_expected_fragment(const pb::ReadRequest& request) {
   return {request.fragment_length(), request.fragment_checksum()};
 }
 
-void set_expected_fragment(pb::ReadRequest& request, ExpectedFragment fragment) {
-  request.set_fragment_length(fragment.length);
-  request.set_fragment_checksum(fragment.checksum);
-}
-
 }  // namespace
 
 /// Sends one request's reply when the throttle allows, and records its metrics.
@@ -47,10 +40,11 @@ class DataService::Completion {
         metrics_(metrics[priority]),
         priority_(priority),
         size_(size),
-        responder_(std::move(responder)) {}
+        responder_(std::move(responder)) {
+    if (priority == pb::PRIORITY_REPAIR) urgency_ = std::make_unique<UrgentWorkScope>();
+  }
 
   bool is_connected() const { return responder_.is_connected(); }
-  Duration get_age() const { return Clock::now() - arrival_time_; }
 
   void report_cancellation() && {
     responder_.respond(make_error(ErrorCode::kCancelled, "the client cancelled the request"));
@@ -85,15 +79,18 @@ class DataService::Completion {
   size_t size_;
   TimePoint arrival_time_ = Clock::now();
   rpc::Responder<Reply> responder_;
+  std::unique_ptr<UrgentWorkScope> urgency_;
 };
 
 DataService::DataService(const DepotConfig& config, DiskStore& store, rpc::Credentials credentials)
     : store_(store),
-      pacer_(store.get_pacer()),
+      device_(store.get_device()),
       added_latency_(config.added_latency),
+      witness_file_(config.data_dir),
       scrubber_(store, config.data_dir, std::bind_front(&DataService::start_fragment_check, this)),
       foreground_runtime_(kForegroundThreadCount, "io"),
       background_runtime_(1, "background-io"),
+      appends_(store, config.bandwidth_bytes_per_second != 0),
       scheduler_(config.bandwidth_bytes_per_second, [this] { finish_job(); }),
       server_(foreground_runtime_, std::move(credentials),
               {.is_data_channel = true,
@@ -138,6 +135,20 @@ DataService::DataService(const DepotConfig& config, DiskStore& store, rpc::Crede
                                    return responder.respond(std::unexpected(status.error()));
                                  responder.respond(pb::Empty());
                                });
+        };
+        scheduler_.submit(std::move(job));
+      });
+  server_.add_handler(
+      client::kDepotUpdateWitness,
+      [this](const rpc::Identity&, const pb::WitnessRequest& request, const Buffer&,
+             rpc::Responder<pb::WitnessRecord> responder) {
+        if (const auto membership = check_depot_id(request.witness(), /*is_from_client=*/false);
+            !membership) {
+          return responder.respond(std::unexpected(membership.error()));
+        }
+        Job job{.is_urgent = true, .is_measured = false};
+        job.run = [this, request, responder = std::move(responder)](TimePoint) mutable {
+          responder.respond(witness_file_.update_record(request));
         };
         scheduler_.submit(std::move(job));
       });
@@ -254,39 +265,21 @@ void DataService::handle_append(const rpc::Identity& /*peer*/, pb::AppendRequest
   }
   Job job{request.priority(), size, request.allocation()};
   Completion completion(*this, append_metrics_, job.priority, size, std::move(responder));
-  job.run = [this, request = std::move(request), payload = std::move(payload),
-             completion = std::move(completion)](TimePoint transfer_end) mutable {
-    const bool is_foreground = request.priority() == pb::PRIORITY_FOREGROUND;
-    const bool is_large = payload.size() > kMaxJournaledSize;
-    std::optional<DevicePacer::Sample> sample;
-    if (is_foreground && (is_large || request.sync())) {
-      sample = pacer_.start_request(
-          is_large ? RequestClass::kLargeAppend : RequestClass::kSmallAppend, completion.get_age());
-    }
-    auto complete = [this, sample, transfer_end,
-                     completion = std::move(completion)](Status status) mutable {
-      pb::AppendReply reply;
-      reply.set_slowdown_percent(pacer_.get_slowdown_percent());
-      std::move(completion)
-          .complete(transfer_end,
-                    status ? Result<pb::AppendReply>(reply) : std::unexpected(status.error()));
-      if (sample) pacer_.finish_request(*sample);
-    };
-    const Status status = reserve_.admit_append(request, payload.size(), [&] {
-      return store_.append(request.allocation(), request.offset(), payload,
-                           {request.checksums().data(), size_t(request.checksums_size())},
-                           is_large ? kLargeAppendModes[request.priority()] : CacheMode::kBuffered,
-                           ignores_capacity(request));
-    });
-    if (!status || !request.sync()) return complete(status);
-    if (is_foreground)
-      return store_.sync(request.allocation(), std::move(complete), request.seen_position());
-    const auto sync = [&](size_t /*offset*/, size_t /*size*/) {
-      store_.sync(request.allocation(), std::move(complete), request.seen_position());
-      return Status();
-    };
-    std::ignore = pacer_.run_transfer(0, sync, BackgroundWork::kMaintenance);
+  auto complete = [this, completion = std::move(completion)](TimePoint transfer_end,
+                                                             const Status& status) mutable {
+    pb::AppendReply reply;
+    reply.set_slowdown_percent(device_.get_slowdown_percent());
+    reply.set_preferred_window(appends_.get_preferred_window());
+    std::move(completion)
+        .complete(transfer_end,
+                  status ? Result<pb::AppendReply>(reply) : std::unexpected(status.error()));
   };
+  const auto append =
+      appends_.add_append({std::move(request), std::move(payload), std::move(complete)});
+  job.run = [this, append](TimePoint transfer_end) {
+    appends_.execute_append(append, transfer_end);
+  };
+  job.is_obsolete = [append] { return append->is_merged; };
   scheduler_.submit(std::move(job));
 }
 
@@ -296,34 +289,20 @@ void DataService::handle_read(const rpc::Identity& /*peer*/, pb::ReadRequest req
   if (const Status status = check_request(request, CapabilityRight::kRead, size); !status) {
     return responder.respond(std::unexpected(status.error()));
   }
+  if (request.fragment_length() == 0 && size != 0 &&
+      store_.has_unbound_checksums(request.allocation())) {
+    return responder.respond(make_error(ErrorCode::kInvalidArgument,
+                                        "a read of allocation {:#x} needs fragment_length",
+                                        request.allocation()));
+  }
   responder.reserve_reply_size(size);
-  const AllocationId id = request.allocation();
-  if (request.fragment_length() != 0 || size == 0 || !store_.has_unbound_checksums(id)) {
-    return start_read(std::move(request), std::move(responder));
-  }
-  // The client is of an older release, and sends no fragment checksum.
-  if (const auto fragment = expected_fragments_.find_fragment(id, request.offset() + size)) {
-    set_expected_fragment(request, *fragment);
-    return start_read(std::move(request), std::move(responder));
-  }
-  const pb::Priority priority = request.priority();
-  expected_fragments_.fetch_fragment(
-      id, priority,
-      [this, request = std::move(request),
-       responder = std::move(responder)](const Result<ExpectedFragment>& fragment) mutable {
-        if (!fragment) return responder.respond(std::unexpected(fragment.error()));
-        set_expected_fragment(request, *fragment);
-        start_read(std::move(request), std::move(responder));
-      });
-}
-
-void DataService::start_read(pb::ReadRequest request, rpc::Responder<pb::ReadReply> responder) {
-  const size_t size = request.length();
   Job job{.priority = request.priority(), .size = size, .is_urgent = request.is_urgent()};
   Completion completion(*this, read_metrics_, job.priority, size, std::move(responder));
-  const auto send_range = [](auto& completion, TimePoint transfer_end, Result<BlockRange> range) {
+  const auto send_range = [this](auto& completion, TimePoint transfer_end,
+                                 Result<BlockRange> range) {
     if (!range) return std::move(completion).complete(transfer_end, std::unexpected(range.error()));
     pb::ReadReply reply;
+    reply.set_preferred_window(appends_.get_preferred_window());
     reply.mutable_checksums()->Add(range->checksums.begin(), range->checksums.end());
     std::move(completion).complete(transfer_end, std::move(reply), std::move(range->bytes));
   };
@@ -341,12 +320,12 @@ void DataService::start_read(pb::ReadRequest request, rpc::Responder<pb::ReadRep
              completion = std::move(completion)](TimePoint transfer_end) mutable {
     if (!completion.is_connected()) return;
     if (is_cancelled()) return std::move(completion).report_cancellation();
-    send_range(completion, transfer_end, read_range(request, completion.get_age()));
+    send_range(completion, transfer_end, read_range(request));
   };
   scheduler_.submit(std::move(job));
 }
 
-Result<BlockRange> DataService::read_range(const pb::ReadRequest& request, Duration queue_delay) {
+Result<BlockRange> DataService::read_range(const pb::ReadRequest& request) {
   const AllocationId id = request.allocation();
   const ExpectedFragment expected = get_expected_fragment(request);
   const bool is_small = request.length() <= kMaxInlineReadSize;
@@ -360,11 +339,11 @@ Result<BlockRange> DataService::read_range(const pb::ReadRequest& request, Durat
                                                                  : ReadMode::kBackgroundUnverified,
                        expected);
   }
-  const DevicePacer::Sample sample = pacer_.start_request(
-      is_small ? RequestClass::kSmallRead : RequestClass::kLargeRead, queue_delay);
+  const DeviceScheduler::Request marker =
+      device_.start_request(is_small ? RequestClass::kSmall : RequestClass::kLarge);
   Result<BlockRange> range =
       store_.read(id, request.offset(), request.length(), ReadMode::kBlocking, expected);
-  pacer_.finish_request(sample);
+  device_.finish_request(marker);
   return range;
 }
 

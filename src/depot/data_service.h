@@ -4,15 +4,17 @@
 #include <memory>
 
 #include "common/config.h"
+#include "common/inheriting_mutex.h"
 #include "common/metrics.h"
 #include "common/random.h"
+#include "depot/append_executor.h"
 #include "depot/cancelled_reads.h"
 #include "depot/disk_store.h"
 #include "depot/expected_fragments.h"
 #include "depot/scheduler.h"
 #include "depot/scrubber.h"
 #include "depot/shard_clocks.h"
-#include "depot/space_reserve.h"
+#include "depot/witness_file.h"
 #include "exnode/capability.h"
 #include "proto/depot.pb.h"
 #include "rpc/server.h"
@@ -71,8 +73,7 @@ class DataService {
                      rpc::Responder<pb::AppendReply> responder);
   void handle_read(const rpc::Identity& peer, pb::ReadRequest request, Buffer payload,
                    rpc::Responder<pb::ReadReply> responder);
-  void start_read(pb::ReadRequest request, rpc::Responder<pb::ReadReply> responder);
-  Result<BlockRange> read_range(const pb::ReadRequest& request, Duration queue_delay);
+  Result<BlockRange> read_range(const pb::ReadRequest& request);
   Result<pb::ListAllocationsReply> list_allocations(const pb::ListAllocationsRequest& request);
   void finish_job();
   void schedule_scrub(Duration delay);
@@ -80,11 +81,10 @@ class DataService {
   void start_fragment_check(AllocationId id);
 
   DiskStore& store_;
-  SpaceReserve reserve_{store_};
-  DevicePacer& pacer_;
+  DeviceScheduler& device_;
   Duration added_latency_;
   const uint64_t instance_id_ = generate_random_id();
-  std::mutex membership_mutex_;
+  InheritingMutex membership_mutex_;
   std::shared_ptr<const Membership> membership_;
   uint64_t request_count_ = 0;  // Also under membership_mutex_.
   ShardClocks shard_clocks_;
@@ -92,10 +92,12 @@ class DataService {
   CancelledReads cancelled_reads_;
   MetricsByPriority append_metrics_ = create_metrics("append");
   MetricsByPriority read_metrics_ = create_metrics("read");
+  WitnessFile witness_file_;
   Scrubber scrubber_;
   std::atomic<bool> is_checkpointing_ = false;
   rpc::Runtime foreground_runtime_;
   rpc::Runtime background_runtime_;  // Serves migrators, whose transfers would delay the others.
+  AppendExecutor appends_;
   Scheduler scheduler_;
   rpc::Server server_;
   rpc::Timer trim_timer_;

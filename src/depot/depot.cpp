@@ -8,14 +8,14 @@
 namespace exnode::depot {
 namespace {
 
-/// Exceeds the silence after which a stopped depot counts as down.
+/// Exceeds the heartbeat age after which a stopped depot counts as down.
 constexpr Duration kRegistrationTimeout = 3s;
 
 class Depot final : public Daemon {
  public:
   ~Depot() override {
     if (!store_) return;
-    store_->get_pacer().set_bypassed(true);
+    store_->get_device().set_bypassed(true);
     member_.reset();
     service_.reset();
     if (const Status status = store_->checkpoint_all(); !status) {

@@ -101,9 +101,10 @@ void DiskProbe::begin_step(std::string_view subject, Condition hang_condition) {
 Status DiskProbe::check_reading() {
   const FileDescriptor file = TRY(open_uncached_file(directory_ / kIdentityFileName, O_RDONLY));
   std::ranges::fill(block_.get_span(), 0);
-  if (pread(file.get(), block_.data(), block_.size(), 0) < 0) {
+  TRY(store_.get_device().run_small_operation([&]() -> Status {
+    if (pread(file.get(), block_.data(), block_.size(), 0) >= 0) return {};
     return make_system_error("read from", directory_.native());
-  }
+  }));
   return store_.check_paths();
 }
 
@@ -111,7 +112,8 @@ Status DiskProbe::check_reading() {
 Status DiskProbe::check_writing() {
   const FileDescriptor file =
       TRY(open_uncached_file(directory_ / "probe", O_WRONLY | O_CREAT | O_DSYNC));
-  TRY(write_at(file.get(), block_.get_view(), 0));
+  TRY(store_.get_device().run_small_operation(
+      [&] { return write_at(file.get(), block_.get_view(), 0); }));
   return check_file_creation();
 }
 
@@ -139,7 +141,11 @@ void DiskProbe::sample_allocations() {
 bool DiskProbe::detect_damage(const AllocationInfo& allocation) {
   if (store_.detect_damage(allocation)) return true;
   if (Clock::now() - start_time_ < kFirstBlockReadDelay) return false;
-  if (allocation.length == 0 || store_.read(allocation.id, 0, 1)) return false;
+  const auto read_block = [&]() -> Status {
+    TRY(store_.read(allocation.id, 0, 1));
+    return {};
+  };
+  if (allocation.length == 0 || store_.get_device().run_small_operation(read_block)) return false;
   // The read also fails after a release, and for lack of descriptors.
   const auto current = store_.find_allocation(allocation.id);
   return current && current->is_damaged;

@@ -36,11 +36,11 @@ prometheus::Counter& get_damage_counter() {
 }  // namespace
 
 DiskStore::DiskStore(const std::filesystem::path& directory, const StoreOptions& options,
-                     std::unique_ptr<DevicePacer> pacer)
+                     std::unique_ptr<DeviceScheduler> device)
     : path_(directory),
       options_(options),
-      pacer_(std::move(pacer)),
-      directory_(directory / "allocations", *pacer_),
+      device_(std::move(device)),
+      directory_(directory / "allocations", *device_),
       index_log_(directory / "index"),
       journal_(directory, options.journal_file_size,
                std::bind_front(&DiskStore::has_spare_space, this)) {
@@ -79,9 +79,9 @@ Result<std::shared_ptr<AllocationFile>> DiskStore::open_existing_file(Allocation
   return file;
 }
 
-Status DiskStore::append(AllocationId id, uint64_t offset, const Buffer& bytes,
-                         std::span<const uint32_t> checksums, CacheMode mode,
-                         bool ignores_capacity) {
+Status DiskStore::append_buffers(AllocationId id, uint64_t offset, std::span<const Buffer> buffers,
+                                 std::span<const uint32_t> checksums, CacheMode mode,
+                                 bool ignores_capacity) {
   TRY(check_recovered());
   Entry entry = get_entry(id).value_or(Entry());
   TRY(entry.check_writable(id));
@@ -90,17 +90,27 @@ Status DiskStore::append(AllocationId id, uint64_t offset, const Buffer& bytes,
     return make_error(ErrorCode::kConflict, "append at offset {} to allocation {:#x} of length {}",
                       offset, id, entry.get_end().length);
   }
-  if (!std::ranges::equal(checksums, compute_block_checksums(entry.get_end(), bytes.get_view()))) {
+  std::vector<std::string_view> parts;
+  std::vector<uint32_t> expected_checksums;
+  uint64_t length = offset;
+  for (const Buffer& buffer : buffers) {
+    CHECK(parts.empty() || length % kBlockSize == 0);
+    const AllocationEnd end = length == offset ? entry.get_end() : AllocationEnd{length};
+    std::ranges::copy(compute_block_checksums(end, parts.emplace_back(buffer.get_view())),
+                      std::back_inserter(expected_checksums));
+    length += buffer.size();
+  }
+  if (!std::ranges::equal(checksums, expected_checksums)) {
     return make_error(ErrorCode::kCorrupt,
                       "the checksums of the append at offset {} to allocation {:#x} do not match",
                       offset, id);
   }
-  const uint64_t added_size = get_stored_size(offset + bytes.size()) - get_stored_size(offset);
+  const uint64_t added_size = get_stored_size(length) - get_stored_size(offset);
   TRY(begin_append(id, offset, added_size, ignores_capacity));
   const auto write = [&]() -> Result<AllocationEnd> {
     const auto file =
         TRY(offset == 0 ? directory_.open_allocation(id, true) : open_existing_file(id));
-    auto end = file->append(entry.get_end(), bytes.get_view(), checksums, mode);
+    auto end = file->append(entry.get_end(), parts, checksums, mode);
     // A writeback error may cover earlier bytes, and a sync on a reopened file would not report it.
     if (!end && end.error().code == ErrorCode::kIo) seal_allocation(id);
     return end;
@@ -175,26 +185,30 @@ void DiskStore::sync_position(ShardId shard, const pb::LineagePosition& position
   add_position_record(shard, position, std::move(callback));
 }
 
-void DiskStore::sync(AllocationId id, SyncCallback callback,
-                     const pb::LineagePosition& writer_position) {
-  const Result<Entry> entry = get_writable_entry(id);
-  if (!entry) return callback(std::unexpected(entry.error()));
-  const auto file = open_existing_file(id);
-  if (!file) return callback(std::unexpected(file.error()));
-  Result<Buffer> bytes = prepare_sync(id, *entry, **file);
+Result<JournalRecord> DiskStore::sync_file(AllocationId id) {
+  const Entry entry = TRY(get_writable_entry(id));
+  const auto file = TRY(open_existing_file(id));
+  Result<Buffer> bytes = prepare_sync(id, entry, *file);
   if (!bytes) {
     if (bytes.error().code != ErrorCode::kCorrupt) record_disk_error(bytes.error());
     mark_damaged(id, bytes.error());
-    return callback(std::unexpected(bytes.error()));
+    return std::unexpected(bytes.error());
   }
+  const IndexRecord state{.id = id,
+                          .length = entry.length,
+                          .is_bound = entry.is_bound,
+                          .tail_checksum = entry.tail_checksum};
+  return JournalRecord{state, std::move(*bytes)};
+}
+
+void DiskStore::add_sync_record(Result<JournalRecord> record, SyncCallback callback,
+                                const pb::LineagePosition& writer_position) {
+  if (!record) return callback(std::unexpected(record.error()));
+  const AllocationId id = record->state.id;
   if (writer_position.index() != 0) {
     add_position_record(get_shard(id), writer_position, [](const Status&) {});
   }
-  const IndexRecord state{.id = id,
-                          .length = entry->length,
-                          .is_bound = entry->is_bound,
-                          .tail_checksum = entry->tail_checksum};
-  journal_.add_record({state, std::move(*bytes)},
+  journal_.add_record(std::move(*record),
                       [this, id, callback = std::move(callback)](const Status& status) mutable {
                         if (status) {
                           ++device_write_count_;
@@ -297,7 +311,7 @@ bool DiskStore::has_unbound_checksums(AllocationId id) const {
 }
 
 void DiskStore::detect_wrong_fragment(AllocationId id, ExpectedFragment expected) {
-  const Result<BlockRange> range = read(id, 0, 1, ReadMode::kBackground, expected);
+  const Result<BlockRange> range = read(id, 0, 1, ReadMode::kScrub, expected);
   if (!range && range.error().code == ErrorCode::kCorrupt) mark_damaged(id, range.error());
 }
 
@@ -307,7 +321,8 @@ void DiskStore::detect_tail(AllocationId id) {
   const std::lock_guard lock(mutex_);
   const auto position = entries_.find(id);
   if (error || position == entries_.end() || position->second.is_appending ||
-      size <= get_min_file_size(position->second.length)) {
+      size <= get_min_file_size(position->second.length) ||
+      size == get_stored_size(position->second.length)) {  // The last block may be padded.
     return;
   }
   position->second.has_tail = true;

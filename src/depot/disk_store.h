@@ -6,6 +6,7 @@
 #include <memory>
 #include <mutex>
 
+#include "common/inheriting_mutex.h"
 #include "depot/allocation_directory.h"
 #include "depot/allocation_store.h"
 #include "depot/journal.h"
@@ -50,13 +51,24 @@ class DiskStore final : public AllocationStore {
   /// Offset 0 creates the allocation. `checksums` is as in pb::AppendRequest. After a failure the
   /// allocation is unchanged.
   Status append(AllocationId id, uint64_t offset, const Buffer& bytes,
-                std::span<const uint32_t> checksums, CacheMode mode, bool ignores_capacity = false);
+                std::span<const uint32_t> checksums, CacheMode mode) {
+    return append_buffers(id, offset, {&bytes, 1}, checksums, mode, /*ignores_capacity=*/false);
+  }
+  /// As append(), for the concatenation of `buffers`. All but the last end at the end of a block.
+  Status append_buffers(AllocationId id, uint64_t offset, std::span<const Buffer> buffers,
+                        std::span<const uint32_t> checksums, CacheMode mode, bool ignores_capacity);
 
   /// Starts making all of the allocation durable; a following flush() completes that. After a
   /// failure the allocation refuses appends and syncs; it is damaged if its own file failed.
   /// `writer_position` is as in pb::AppendRequest.
   void sync(AllocationId id, SyncCallback callback,
-            const pb::LineagePosition& writer_position = {});
+            const pb::LineagePosition& writer_position = {}) {
+    add_sync_record(sync_file(id), std::move(callback), writer_position);
+  }
+  /// The two halves of sync(), for a caller that syncs several files before it adds their records.
+  Result<JournalRecord> sync_file(AllocationId id);
+  void add_sync_record(Result<JournalRecord> record, SyncCallback callback,
+                       const pb::LineagePosition& writer_position);
   /// Like sync(), for a writer's position alone.
   void sync_position(ShardId shard, const pb::LineagePosition& position, SyncCallback callback);
   /// Commits the pending syncs of all threads together, and runs their callbacks.
@@ -105,7 +117,7 @@ class DiskStore final : public AllocationStore {
   /// Returns the first failure of a write, a sync or an open since the previous call.
   std::optional<Error> take_disk_error();
 
-  DevicePacer& get_pacer() { return *pacer_; }
+  DeviceScheduler& get_device() { return *device_; }
   Result<StoreUsage> get_usage() const;
   /// Returns the allocation with the lowest ID that is at least `start`.
   std::optional<AllocationInfo> find_next_allocation(AllocationId start) const;
@@ -140,7 +152,7 @@ class DiskStore final : public AllocationStore {
   };
 
   DiskStore(const std::filesystem::path& directory, const StoreOptions& options,
-            std::unique_ptr<DevicePacer> pacer);
+            std::unique_ptr<DeviceScheduler> device);
 
   /// Returns the ID, which no allocation has, of the journal records that hold a writer's position.
   static AllocationId get_position_record_id(ShardId shard) { return make_id(shard + 1, 0) - 1; }
@@ -170,7 +182,7 @@ class DiskStore final : public AllocationStore {
   std::filesystem::path path_;
   StoreOptions options_;
   uint64_t file_system_id_ = 0;
-  std::unique_ptr<DevicePacer> pacer_;
+  std::unique_ptr<DeviceScheduler> device_;
   AllocationDirectory directory_;
   IndexLog index_log_;
   Journal journal_;
@@ -180,7 +192,7 @@ class DiskStore final : public AllocationStore {
   std::atomic<bool> is_recovered_ = false;
   std::atomic<bool> binds_checksums_ = false;
 
-  mutable std::mutex mutex_;
+  mutable InheritingMutex mutex_;
   absl::btree_map<AllocationId, Entry> entries_;
   absl::btree_set<AllocationId> changed_ids_;
   std::vector<AllocationId> created_ids_;  // Since the last sync_names().

@@ -8,9 +8,9 @@ namespace exnode::depot {
 
 Result<std::unique_ptr<DiskStore>> DiskStore::open(const std::filesystem::path& directory,
                                                    const StoreOptions& options) {
-  auto pacer = TRY(DevicePacer::open(options.pacing));
-  std::unique_ptr<DiskStore> store(new DiskStore(directory, options, std::move(pacer)));
-  store->pacer_->set_bypassed(true);
+  auto device = TRY(DeviceScheduler::open(options.pacing));
+  std::unique_ptr<DiskStore> store(new DiskStore(directory, options, std::move(device)));
+  store->device_->set_bypassed(true);
   TRY(store->load_index());
   TRY(store->writer_positions_.load_file(directory));
   store->file_system_id_ = TRY(get_file_system_id(directory));
@@ -26,7 +26,7 @@ Result<std::unique_ptr<DiskStore>> DiskStore::open(const std::filesystem::path& 
     store->used_bytes_ += get_stored_size(entry.length);
   }
   store->changed_ids_.clear();
-  store->pacer_->set_bypassed(false);
+  store->device_->set_bypassed(false);
   return store;
 }
 
@@ -92,7 +92,8 @@ Status DiskStore::replay_appends(AllocationId id) {
     const auto file = TRY(directory_.open_allocation(id, true));
     for (const auto& [end, buffer] : unreplayed_appends_.at(id)) {
       const std::string_view bytes = buffer.get_view();
-      TRY(file->append(end, bytes, compute_block_checksums(end, bytes), CacheMode::kBuffered));
+      TRY(file->append(end, {&bytes, 1}, compute_block_checksums(end, bytes),
+                       CacheMode::kBuffered));
     }
   }
   std::unique_lock lock(mutex_);
@@ -127,11 +128,9 @@ Status DiskStore::check_recovered() const {
 /// A checkpoint is background work, until commits start to depend on it.
 Status DiskStore::sync_journaled_bytes(const AllocationFile& file,
                                        const Journal::Summary& summary) {
-  if (is_recovered_ && !journal_.is_full()) {
-    const uint64_t size = std::min(summary.byte_count, summary.state.length);
-    TRY(file.write_back(summary.state.length - size, size));
-  }
-  return file.sync();
+  if (!is_recovered_ || journal_.is_full()) return file.sync();
+  const uint64_t size = std::min(summary.byte_count, summary.state.length);
+  return file.sync_in_background(summary.state.length - size, size);
 }
 
 Status DiskStore::write_checkpoint(const Journal::Summaries& summaries) {

@@ -1,11 +1,10 @@
 #include "depot/expected_fragments.h"
 
-#include "client/operations/layout.h"
+#include "protocol/operations/layout.h"
 
 namespace exnode::depot {
 namespace {
 
-constexpr size_t kMaxCacheSize = 16384;
 constexpr Duration kFetchTimeout = 10s;
 
 }  // namespace
@@ -21,20 +20,6 @@ void ExpectedFragments::stop_fetching() {
   is_stopped_ = true;
 }
 
-std::optional<ExpectedFragment> ExpectedFragments::find_fragment(AllocationId id,
-                                                                 uint64_t min_length) {
-  const std::lock_guard lock(cache_mutex_);
-  const auto entry = cache_.find(id);
-  if (entry == cache_.end() || entry->second.length < min_length) return std::nullopt;
-  return entry->second;
-}
-
-void ExpectedFragments::add_fragment(AllocationId id, ExpectedFragment fragment) {
-  const std::lock_guard lock(cache_mutex_);
-  if (cache_.size() >= kMaxCacheSize) cache_.clear();
-  cache_[id] = fragment;
-}
-
 void ExpectedFragments::fetch_fragment(AllocationId id, pb::Priority priority, Callback callback) {
   std::unique_lock lock(client_mutex_);
   if (is_stopped_) {
@@ -48,16 +33,14 @@ void ExpectedFragments::fetch_fragment(AllocationId id, pb::Priority priority, C
   pb::GetExpectedFragmentRequest request;
   request.set_depot(depot_);
   request.set_allocation(id);
-  auto handle_reply = [this, id, callback = std::move(callback)](
+  auto handle_reply = [id, callback = std::move(callback)](
                           const Result<pb::GetExpectedFragmentReply>& reply) mutable {
     if (!reply) {
       const bool is_released = reply.error().code == ErrorCode::kNotFound;
       return callback(make_error(is_released ? ErrorCode::kNotFound : ErrorCode::kUnavailable,
                                  "cannot verify allocation {:#x}: {}", id, reply.error()));
     }
-    const ExpectedFragment fragment{reply->length(), reply->checksum()};
-    add_fragment(id, fragment);
-    callback(fragment);
+    callback(ExpectedFragment{reply->length(), reply->checksum()});
   };
   meta_->call_async(op::kGetExpectedFragment, get_shard(id), request,
                     {.priority = priority, .timeout = kFetchTimeout}, std::move(handle_reply));

@@ -1,7 +1,5 @@
 #pragma once
 
-#include <absl/container/flat_hash_map.h>
-
 #include <mutex>
 
 #include "client/meta/meta_client.h"
@@ -9,8 +7,7 @@
 
 namespace exnode::depot {
 
-/// Fetches the committed length and checksum of allocations from their shards, and caches them. A
-/// result stays true, since an allocation only grows. Thread-safe.
+/// Fetches the committed length and checksum of allocations from their shards. Thread-safe.
 class ExpectedFragments {
  public:
   using Callback = std::move_only_function<void(Result<ExpectedFragment>)>;
@@ -20,21 +17,15 @@ class ExpectedFragments {
   /// Makes later fetches fail with kUnavailable.
   void stop_fetching();
 
-  /// Returns a cached fragment that has at least `min_length` bytes.
-  std::optional<ExpectedFragment> find_fragment(AllocationId id, uint64_t min_length);
   /// Yields length 0 without a client, and before metadata version 3. Fails with kNotFound if no
   /// segment names `id`, and with kUnavailable if its shard does not answer. Does not block.
   void fetch_fragment(AllocationId id, pb::Priority priority, Callback callback);
 
  private:
-  void add_fragment(AllocationId id, ExpectedFragment fragment);
-
   std::mutex client_mutex_;
   client::MetaClient* meta_ = nullptr;
   DepotId depot_ = 0;
   bool is_stopped_ = false;
-  std::mutex cache_mutex_;
-  absl::flat_hash_map<AllocationId, ExpectedFragment> cache_;
 };
 
 }  // namespace exnode::depot

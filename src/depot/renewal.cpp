@@ -8,13 +8,13 @@
 #include <mutex>
 #include <random>
 
-#include "client/operations/layout.h"
 #include "common/metrics.h"
 #include "common/random.h"
 #include "depot/renewal_state.h"
 #include "exnode/lineage_position.h"
 #include "exnode/renewal_interval.h"
-#include "rpc/write_batch.h"
+#include "protocol/operations/layout.h"
+#include "rpc/send_batch.h"
 
 namespace exnode::depot {
 namespace {
@@ -23,6 +23,7 @@ constexpr Duration kCallTimeout = 10s;
 /// A starting depot deletes nothing for this long. Depots that start with it may have seen later
 /// metadata, and report that first.
 constexpr Duration kStartReleaseDelay = kMinRenewalInterval + 500ms;
+constexpr Duration kReleaseLogInterval = 1min;
 
 /// Passes replies from I/O threads to the renewal thread. Outlives that thread.
 class Mailbox {
@@ -93,6 +94,7 @@ class RenewalLoop {
       if (clocks_.take_expiry()) next_round_time_ = now;
     }
     if (now < next_round_time_) return std::min(next_round_time_, next_expiry_check_time_);
+    log_releases(now);
     const auto cluster = meta_.get_cluster();
     const Duration interval = get_renewal_interval(*cluster);
     next_round_time_ = now + interval - draw_duration(interval / 4);
@@ -100,9 +102,12 @@ class RenewalLoop {
       schedules_.emplace_back();
       table_.get_leases(shard).set_position(positions_.get_position(shard));
     }
-    if (std::exchange(has_new_data_, false)) log_position_error(positions_.sync());
+    if (std::exchange(has_new_data_, false)) {
+      log_position_error(
+          store_.get_device().run_small_operation([&] { return positions_.sync(); }));
+    }
     table_.collect_changes();
-    rpc::WriteBatch batch;
+    rpc::SendBatch batch;
     for (ShardId shard = 0; shard < schedules_.size(); ++shard) {
       for (const auto& position : store_.get_writer_positions().list_positions(shard)) {
         seen_positions_.add_position(cluster_id_, shard, position);
@@ -111,6 +116,15 @@ class RenewalLoop {
       send_renewal(shard, table_.get_leases(shard).start_round());
     }
     return std::min(next_round_time_, next_expiry_check_time_);
+  }
+
+  void log_releases(TimePoint now) {
+    const uint64_t release_count = store_.get_release_count();
+    if (release_count == logged_release_count_ || now < next_release_log_time_) return;
+    spdlog::info("deleted released allocations: count={} total_since_start={}",
+                 release_count - logged_release_count_, release_count);
+    logged_release_count_ = release_count;
+    next_release_log_time_ = now + kReleaseLogInterval;
   }
 
   Duration draw_duration(Duration limit) {
@@ -156,7 +170,9 @@ class RenewalLoop {
     if (stored == released.end() || leases.indicates_rollback(reply)) return {};
     pb::LineagePosition position = leases.get_position();
     advance_position(position, reply.position());
-    return positions_.commit_position(shard, position, store_.get_allocation_path(*stored));
+    return store_.get_device().run_small_operation([&] {
+      return positions_.commit_position(shard, position, store_.get_allocation_path(*stored));
+    });
   }
 
   /// Removes the releases that must wait. The digests make a later round find them again.
@@ -248,6 +264,8 @@ class RenewalLoop {
   std::minstd_rand random_{generate_random_id()};
   TimePoint next_round_time_ = Clock::now() + draw_duration(kMinRenewalInterval);
   TimePoint next_expiry_check_time_;
+  uint64_t logged_release_count_ = 0;
+  TimePoint next_release_log_time_;
   const TimePoint first_release_time_ = Clock::now() + kStartReleaseDelay;
 
   prometheus::Counter& request_count_ =

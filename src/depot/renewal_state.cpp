@@ -2,9 +2,10 @@
 
 #include <absl/container/flat_hash_set.h>
 
-#include "client/operations/layout.h"
+#include "common/background_thread.h"
 #include "exnode/allocation_digest.h"
 #include "exnode/lineage_position.h"
+#include "protocol/operations/layout.h"
 
 namespace exnode::depot {
 namespace {
@@ -167,7 +168,11 @@ Status ShardLeases::apply_statuses(const pb::AllocationStatuses& statuses) {
   if (statuses.released().empty()) return {};
   // They stay unconfirmed if the deletion fails, so the next round asks again.
   for (const AllocationId allocation : statuses.released()) mark_changed(allocation);
-  TRY(store_.release_allocations({statuses.released().data(), size_t(statuses.released_size())}));
+  set_background_thread(true);
+  const Status status =
+      store_.release_allocations({statuses.released().data(), size_t(statuses.released_size())});
+  set_background_thread(false);
+  TRY(status);
   for (const AllocationId allocation : statuses.released()) {
     unconfirmed_.erase(allocation);
     unknown_.erase(allocation);

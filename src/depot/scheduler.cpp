@@ -50,7 +50,7 @@ Scheduler::Delay Scheduler::measure_delay(pb::Priority priority) {
   const std::lock_guard lock(mutex_);
   const TimePoint now = Clock::now();
   Delay delay;
-  TimePoint due_time = running_counts_[priority] > 0 ? TimePoint() : now;
+  TimePoint due_time = measured_counts_[priority] > 0 ? TimePoint() : now;
   if (!queues_[priority].empty()) {
     const auto& [job, queue_time] = queues_[priority].front();
     delay.queue_delay = now - queue_time;
@@ -94,6 +94,9 @@ bool Scheduler::request_worker() {
   ++idle_count_;
   const auto position = threads_.emplace(threads_.end());
   *position = std::thread(&Scheduler::run_worker, this, position);
+  // It would inherit the idle class of a background caller, and may be needed for the foreground.
+  const sched_param parameters{};
+  pthread_setschedparam(position->native_handle(), SCHED_OTHER, &parameters);
   return false;
 }
 
@@ -124,7 +127,7 @@ void Scheduler::run_worker(ThreadList::iterator self) {
 }
 
 /// One worker at a time polls, and only for an application's small requests.
-void Scheduler::wait_for_job(std::unique_lock<std::mutex>& lock, TimePoint deadline) {
+void Scheduler::wait_for_job(std::unique_lock<InheritingMutex>& lock, TimePoint deadline) {
   const AdaptiveWait wait;
   if (!has_poller_ && has_application_requests() && wait.should_poll()) {
     has_poller_ = true;
@@ -137,7 +140,7 @@ void Scheduler::wait_for_job(std::unique_lock<std::mutex>& lock, TimePoint deadl
   wake_up_.wait_until(lock, deadline);
 }
 
-void Scheduler::run_job(size_t priority, TimePoint now, std::unique_lock<std::mutex>& lock) {
+void Scheduler::run_job(size_t priority, TimePoint now, std::unique_lock<InheritingMutex>& lock) {
   const auto unlock_and_delegate = [&] {
     const bool should_notify = request_worker();
     lock.unlock();
@@ -147,7 +150,8 @@ void Scheduler::run_job(size_t priority, TimePoint now, std::unique_lock<std::mu
   queues_[priority].pop_front();
   if (job.is_cancelled && job.is_cancelled()) job.size = 0;
   const TimePoint transfer_end = throttle_.start_transfer(job.priority, job.size, now);
-  if (running_counts_[priority]++ == 0) progress_times_[priority] = now;
+  ++running_counts_[priority];
+  if (job.is_measured && measured_counts_[priority]++ == 0) progress_times_[priority] = now;
   if (--idle_count_ == 0) saturation_time_ = now;
   unlock_and_delegate();
   set_background_thread(job.priority != pb::PRIORITY_FOREGROUND);
@@ -156,7 +160,10 @@ void Scheduler::run_job(size_t priority, TimePoint now, std::unique_lock<std::mu
 
   lock.lock();
   --running_counts_[priority];
-  progress_times_[priority] = Clock::now();
+  if (job.is_measured) {
+    --measured_counts_[priority];
+    progress_times_[priority] = Clock::now();
+  }
   if (job.exclusive_allocation) finish_exclusive_job(*job.exclusive_allocation);
   unlock_and_delegate();
   after_job_();
@@ -167,6 +174,9 @@ void Scheduler::run_job(size_t priority, TimePoint now, std::unique_lock<std::mu
 void Scheduler::finish_exclusive_job(AllocationId allocation) {
   const auto position = blocked_jobs_.find(allocation);
   std::list<Job>& blocked = position->second;
+  while (!blocked.empty() && blocked.front().is_obsolete && blocked.front().is_obsolete()) {
+    blocked.pop_front();
+  }
   if (blocked.empty()) return blocked_jobs_.erase(position);
   auto& queue = queues_[blocked.front().priority];
   queue.push_back({std::move(blocked.front()), Clock::now()});

@@ -3,7 +3,6 @@
 #include <absl/container/flat_hash_map.h>
 
 #include <atomic>
-#include <condition_variable>
 #include <deque>
 #include <functional>
 #include <list>
@@ -12,6 +11,7 @@
 #include <thread>
 
 #include "common/ids.h"
+#include "common/inheriting_mutex.h"
 #include "depot/throttle.h"
 
 namespace exnode::depot {
@@ -24,8 +24,13 @@ struct Job {
   /// Receives the time at which the throttled transfer would end.
   std::move_only_function<void(TimePoint)> run;
   bool is_urgent = false;  ///< It precedes the other queued jobs of its priority.
+  /// False for a periodic job that may need no I/O, whose end would hide another job's stall.
+  bool is_measured = true;
   /// Optional. If it returns true at the job's start, `size` does not count. Must not block.
   std::function<bool()> is_cancelled;
+  /// Optional. If it returns true when the allocation's previous job ends, this one is dropped, and
+  /// does not pass through the queue ahead of its successors. Must not block.
+  std::function<bool()> is_obsolete;
 };
 
 /// Runs blocking disk work by priority, under the throttle. Each class has its own concurrency
@@ -70,17 +75,18 @@ class Scheduler {
   Selection select_job(TimePoint now) const;
   bool request_worker();
   void run_worker(ThreadList::iterator self);
-  void wait_for_job(std::unique_lock<std::mutex>& lock, TimePoint deadline);
-  void run_job(size_t priority, TimePoint now, std::unique_lock<std::mutex>& lock);
+  void wait_for_job(std::unique_lock<InheritingMutex>& lock, TimePoint deadline);
+  void run_job(size_t priority, TimePoint now, std::unique_lock<InheritingMutex>& lock);
   void finish_exclusive_job(AllocationId allocation);
 
   std::function<void()> after_job_;
   const Duration idle_timeout_;
-  std::mutex mutex_;
-  std::condition_variable wake_up_;
+  InheritingMutex mutex_;
+  FutexCondition wake_up_;
   Throttle throttle_;
   std::array<std::deque<QueuedJob>, kPriorityCount> queues_;
   std::array<size_t, kPriorityCount> running_counts_{};
+  std::array<size_t, kPriorityCount> measured_counts_{};  ///< The running jobs with `is_measured`.
   // When a job of the class last ended, or started while no other ran.
   std::array<TimePoint, kPriorityCount> progress_times_;
   // Has a key while a job of that allocation is queued or running, and holds the jobs behind it.

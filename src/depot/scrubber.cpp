@@ -52,7 +52,7 @@ bool Scrubber::scrub_bytes(uint64_t size) {
     const uint64_t length = std::min(remaining, kMaxReadSize);
     const bool is_intact =
         !allocation->is_damaged &&
-        store_.read(position_.id, position_.offset, length, ReadMode::kBackground).has_value();
+        store_.read(position_.id, position_.offset, length, ReadMode::kScrub).has_value();
     if (is_intact) scrubbed_bytes.Increment(static_cast<double>(length));
     if (is_intact && length == remaining) {
       store_.detect_tail(allocation->id);

@@ -2,8 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
-#include "client/depot_protocol.h"
 #include "exnode/client_report.h"
+#include "protocol/depot_protocol.h"
 
 namespace exnode::depot {
 namespace {
@@ -18,7 +18,7 @@ constexpr Duration kRequestEvidenceLifetime = 3s;
 constexpr Duration kClientContactTimeout = 7s;
 /// A new connection also tests the listener and the certificate, but costs a TLS handshake.
 constexpr Duration kReconnectionInterval = 2min;
-/// Background requests also wait for the pacer and the throttle.
+/// Background requests also wait for the device and the throttle.
 constexpr Duration kBackgroundHangTimeout = 30s;
 
 }  // namespace

@@ -8,6 +8,7 @@
 
 #include "common/clock.h"
 #include "common/ids.h"
+#include "common/inheriting_mutex.h"
 
 namespace exnode::depot {
 
@@ -44,7 +45,7 @@ class ShardClocks {
   };
 
   std::atomic<bool> has_expiry_ = false;
-  mutable std::mutex mutex_;
+  mutable InheritingMutex mutex_;
   absl::flat_hash_map<ShardId, Reading> readings_;
 };
 

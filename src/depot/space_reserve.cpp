@@ -11,6 +11,7 @@ SpaceClass get_space_class(const pb::AppendRequest& request) {
   if (request.reserve_access() == pb::RESERVE_ACCESS_COMPACTION || ignores_capacity(request)) {
     return SpaceClass::kCompaction;
   }
+  if (request.reserve_access() == pb::RESERVE_ACCESS_MIGRATION) return SpaceClass::kMigration;
   if (request.reserve_access() == pb::RESERVE_ACCESS_RECOVERY ||
       request.priority() == pb::PRIORITY_REPAIR) {
     return SpaceClass::kRecovery;

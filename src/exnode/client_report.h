@@ -13,12 +13,29 @@
 namespace exnode {
 
 inline constexpr std::string_view kClientReportPrefix = "it does not answer client ";
+inline constexpr std::string_view kLatencyReportPrefix = "it answers client ";
 
 inline pb::DepotHealth make_client_report(std::string_view client_name) {
   pb::DepotHealth health;
   health.set_condition(pb::DepotHealth::CONDITION_IMPAIRED);
   health.set_cause(fmt::format("{}'{}'", kClientReportPrefix, client_name));
   return health;
+}
+
+inline pb::DepotHealth make_latency_report(std::string_view client_name) {
+  pb::DepotHealth health;
+  health.set_condition(pb::DepotHealth::CONDITION_IMPAIRED);
+  health.set_cause(fmt::format("{}'{}' much later than the rest of its tier", kLatencyReportPrefix,
+                               client_name));
+  return health;
+}
+
+/// Returns whether the placement for all clients avoids a depot in this health. It does not for a
+/// report that may describe the reporter's own link, as that client excludes the depot itself.
+inline bool is_avoided_by_all(const pb::DepotHealth& health) {
+  return health.condition() == pb::DepotHealth::CONDITION_IMPAIRED &&
+         !health.cause().starts_with(kClientReportPrefix) &&
+         (health.is_slow() || !health.cause().starts_with(kLatencyReportPrefix));
 }
 
 /// Returns whether clients must show that they reach a depot in this health.

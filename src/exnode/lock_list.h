@@ -1,6 +1,6 @@
 #pragma once
 
-// The semantics of fcntl and flock locks, for a shard and for a mount that holds a delegation.
+// The semantics of fcntl and flock locks.
 
 #include <limits>
 #include <vector>

@@ -1,11 +1,14 @@
 #include "exnode/placement.h"
 
+#include <absl/functional/function_ref.h>
+
 #include <algorithm>
 #include <map>
 
 #include "common/buffer.h"
 #include "common/crc32c.h"
 #include "common/hash.h"
+#include "exnode/client_report.h"
 #include "exnode/policy.h"
 
 namespace exnode {
@@ -13,20 +16,15 @@ namespace {
 
 /// A depot with less than this share of its tier's mean free space is skipped in proportion.
 constexpr double kBalancedFreeShare = 0.8;
+/// A tier is large for a layout if it has this many depots for each fragment. On a smaller one,
+/// the copyset that wraps around a ring's end would load its depots noticeably more.
+constexpr size_t kMinPartitionSize = 8;
 
 bool is_usable(const pb::DepotInfo& depot, const PlacementOptions& options) {
   return accepts_fragments(depot) && std::ranges::count(options.excluded_depots, depot.id()) == 0;
 }
 
-bool has_space(const pb::DepotInfo& depot, const PlacementOptions& options) {
-  const uint64_t free_bytes =
-      options.ignores_capacity ? depot.file_system().free_bytes() : depot.free_bytes();
-  return free_bytes > get_reserved_bytes(depot, options.space_class) + options.fragment_length;
-}
-
-bool is_impaired(const pb::DepotInfo& depot) {
-  return depot.health().condition() == pb::DepotHealth::CONDITION_IMPAIRED;
-}
+bool is_impaired(const pb::DepotInfo& depot) { return is_avoided_by_all(depot.health()); }
 
 /// The depots chosen for one segment, under the host and room rules.
 class Selection {
@@ -43,6 +41,8 @@ class Selection {
     return std::ranges::count(hosts_, depot.host()) == 0 &&
            std::ranges::count(rooms_, depot.room()) < room_limit_;
   }
+
+  uint32_t count_fragments(std::string_view room) const { return std::ranges::count(rooms_, room); }
 
   void add_if_allowed(const pb::DepotInfo& depot) {
     if (!is_complete() && can_add(depot)) add_fragment(&depot, nullptr);
@@ -180,9 +180,12 @@ Arc find_covering_arc(const Ring& ring, std::span<const FragmentLocation> fragme
   return shortest;
 }
 
+using DepotFilter = absl::FunctionRef<bool(const pb::DepotInfo&)>;
+
 class Tier {
  public:
-  Tier(std::vector<const pb::DepotInfo*> depots, size_t ring_count) : depots_(std::move(depots)) {
+  Tier(std::vector<const pb::DepotInfo*> depots, CopysetOptions options)
+      : depots_(std::move(depots)), options_(options) {
     double total_free_bytes = 0;
     size_t usable_count = 0;
     absl::flat_hash_map<std::string_view, uint64_t> spare_bytes_by_host;
@@ -203,27 +206,32 @@ class Tier {
     std::ranges::sort(hosts_, std::greater{});
     balanced_free_bytes_ =
         kBalancedFreeShare * total_free_bytes / double(std::max<size_t>(usable_count, 1));
+    const size_t ring_count =
+        std::max(options.ring_count, is_partitioned(1) ? options.partition_count : 0);
     for (size_t index = 0; index < ring_count; ++index)
       rings_.push_back(build_ring(depots_, index));
   }
 
-  /// Returns `count` consecutive copysets, or none. The first starts at a depot drawn in proportion
-  /// to its free space.
+  /// Returns `count` consecutive copysets, or none. The first has a depot drawn in proportion to
+  /// its free space.
   std::vector<std::vector<DepotId>> select_copysets(const Selection& empty_selection,
                                                     const PlacementOptions& options, size_t count,
                                                     std::mt19937_64& random) const {
-    const Ring& ring = rings_[random() % rings_.size()];
+    const size_t width = empty_selection.get_complete_size();
+    const bool is_aligned = is_partitioned(width);
+    const Ring& ring = rings_[random() % count_rings(width)];
     const double point = draw_fraction(random) * cumulative_free_bytes_.back();
     const size_t index =
         std::ranges::lower_bound(cumulative_free_bytes_, point) - cumulative_free_bytes_.begin();
-    const auto required_hosts = list_required_hosts(empty_selection.get_complete_size());
+    const auto required_hosts = list_required_hosts(width);
     std::vector<std::vector<DepotId>> copysets;
     for (size_t start = ring.positions.at(depots_[index]->id()); copysets.size() < count;) {
+      if (is_aligned) start = start < depots_.size() ? start - start % width : 0;
       Selection selection = empty_selection;
       add_hosts(required_hosts, ring, start, selection, options);
       walk_ring(ring, start, selection, options, random);
       if (!selection.is_complete()) return {};
-      start = ring.positions.at(selection.get_depots().back()) + 1;
+      start = is_aligned ? start + width : ring.positions.at(selection.get_depots().back()) + 1;
       copysets.push_back(selection.get_depots());
     }
     return copysets;
@@ -237,14 +245,34 @@ class Tier {
 
   /// Completes `selection` from the copyset that `fragments` came from.
   void complete_copyset(std::span<const FragmentLocation> fragments, Selection& selection,
-                        const PlacementOptions& options, std::mt19937_64& random) const {
+                        const PlacementOptions& options, std::mt19937_64& random,
+                        DepotFilter is_eligible) const {
+    if (selection.is_complete()) return;
+    const size_t width = selection.get_complete_size();
     const Ring& ring = *std::ranges::min_element(
-        rings_, {}, [&](const Ring& other) { return find_covering_arc(other, fragments).length; });
-    walk_ring(ring, find_covering_arc(ring, fragments).start, selection, options, random);
+        std::span(rings_).first(count_rings(width)), {},
+        [&](const Ring& other) { return find_covering_arc(other, fragments).length; });
+    const Arc arc = find_covering_arc(ring, fragments);
+    // A single depot behind each partition's copyset would limit the rate of a rebuild.
+    if (is_partitioned(width) && random() % 2 == 0) {
+      return walk_ring(ring, arc.start + arc.length, selection, options, random, is_eligible,
+                       Direction::kBackward);
+    }
+    walk_ring(ring, arc.start, selection, options, random, is_eligible);
   }
 
  private:
   using HostSpace = std::pair<uint64_t, std::string_view>;
+  enum class Direction : uint8_t { kForward, kBackward };
+
+  /// Returns whether copysets of `width` depots start only at multiples of `width`.
+  bool is_partitioned(size_t width) const {
+    return options_.partition_count > 0 && depots_.size() >= kMinPartitionSize * width;
+  }
+
+  size_t count_rings(size_t width) const {
+    return is_partitioned(width) ? options_.partition_count : options_.ring_count;
+  }
 
   /// Returns the hosts whose space outlasts that of the others even if they hold a fragment of
   /// every segment. A segment that omits one of them wastes capacity.
@@ -278,11 +306,14 @@ class Tier {
   /// The first lap skips depots with little free space at random, and only the third accepts
   /// impaired depots.
   void walk_ring(const Ring& ring, size_t start, Selection& selection,
-                 const PlacementOptions& options, std::mt19937_64& random) const {
+                 const PlacementOptions& options, std::mt19937_64& random,
+                 DepotFilter is_eligible = accepts_fragments,
+                 Direction direction = Direction::kForward) const {
     const size_t size = ring.depots.size();
+    const size_t stride = direction == Direction::kForward ? 1 : size - 1;
     for (size_t step = 0; step < 3 * size && !selection.is_complete(); ++step) {
-      const pb::DepotInfo& depot = *ring.depots[(start + step) % size];
-      if (!is_usable(depot, options) || !has_space(depot, options)) continue;
+      const pb::DepotInfo& depot = *ring.depots[(start + step * stride) % size];
+      if (!is_usable(depot, options) || !has_space(depot, options) || !is_eligible(depot)) continue;
       if (step < 2 * size && is_impaired(depot)) continue;
       if (step < size &&
           double(depot.free_bytes()) < draw_fraction(random) * balanced_free_bytes_) {
@@ -293,6 +324,7 @@ class Tier {
   }
 
   std::vector<const pb::DepotInfo*> depots_;
+  CopysetOptions options_;
   std::vector<double> cumulative_free_bytes_;
   double balanced_free_bytes_ = 0;
   std::vector<HostSpace> hosts_;  ///< By descending bytes that users may add.
@@ -316,6 +348,31 @@ bool accepts_fragments(const pb::DepotInfo& depot) {
   return depot.state() == pb::DEPOT_STATE_UP && !depot.is_draining();
 }
 
+bool has_space(const pb::DepotInfo& depot, const PlacementOptions& options) {
+  const uint64_t free_bytes =
+      options.ignores_capacity ? depot.file_system().free_bytes() : depot.free_bytes();
+  const auto headroom_bytes =
+      uint64_t(options.headroom_fraction * double(depot.used_bytes() + free_bytes));
+  return free_bytes >
+         get_reserved_bytes(depot, options.space_class) + headroom_bytes + options.fragment_length;
+}
+
+absl::flat_hash_map<std::string_view, uint32_t> compute_room_shares(const ClusterView& cluster,
+                                                                    std::string_view tier,
+                                                                    uint32_t fragment_count) {
+  absl::flat_hash_map<std::string_view, uint32_t> shares;
+  uint32_t depot_count = 0;
+  for (const pb::DepotInfo& depot : cluster.get_map().depots()) {
+    if (depot.tier() != tier || depot.state() == pb::DEPOT_STATE_REPLACED || depot.is_draining())
+      continue;
+    ++shares[depot.room()];
+    ++depot_count;
+  }
+  for (auto& [room, share] : shares)
+    share = (share * fragment_count + depot_count - 1) / depot_count;
+  return shares;
+}
+
 absl::InlinedVector<std::string_view, 2> list_tiers(const pb::Policy& policy, bool is_staged) {
   if (is_staged && !policy.staging_tier().empty() && policy.staging_tier() != policy.tier()) {
     return {policy.staging_tier(), policy.tier()};
@@ -332,7 +389,7 @@ struct Placer::Tiers {
   std::map<std::string_view, Tier> by_name;
 };
 
-Placer::Placer(std::shared_ptr<const ClusterView> cluster, size_t ring_count)
+Placer::Placer(std::shared_ptr<const ClusterView> cluster, CopysetOptions options)
     : cluster_(std::move(cluster)) {
   absl::flat_hash_map<std::string_view, std::vector<const pb::DepotInfo*>> depots_by_tier;
   for (const auto& depot : cluster_->get_map().depots()) {
@@ -340,7 +397,7 @@ Placer::Placer(std::shared_ptr<const ClusterView> cluster, size_t ring_count)
   }
   auto tiers = std::make_unique<Tiers>();
   for (auto& [name, depots] : depots_by_tier) {
-    tiers->by_name.try_emplace(name, std::move(depots), ring_count);
+    tiers->by_name.try_emplace(name, std::move(depots), options);
   }
   tiers_ = std::move(tiers);
 }
@@ -411,8 +468,14 @@ Result<DepotId> Placer::place_replacement(const pb::Policy& policy, const Placem
   for (const std::string_view name : list_tiers(policy, options.is_staged)) {
     const auto tier = tiers_->by_name.find(name);
     if (tier == tiers_->by_name.end()) continue;
+    const auto shares = compute_room_shares(*cluster_, name, remaining.get_complete_size());
+    const auto is_below_share = [&](const pb::DepotInfo& depot) {
+      const auto share = shares.find(depot.room());
+      return share != shares.end() && remaining.count_fragments(depot.room()) < share->second;
+    };
     Selection selection = remaining;
-    tier->second.complete_copyset(fragments, selection, options, random);
+    tier->second.complete_copyset(fragments, selection, options, random, is_below_share);
+    tier->second.complete_copyset(fragments, selection, options, random, accepts_fragments);
     if (selection.is_complete()) return selection.get_depots().back();
   }
   return std::unexpected(explain_failure(policy, *cluster_, options, remaining));

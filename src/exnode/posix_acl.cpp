@@ -54,6 +54,14 @@ Result<PosixAcl> PosixAcl::parse(std::string_view value) {
   return acl;
 }
 
+PosixAcl PosixAcl::create_minimal(uint32_t mode) {
+  PosixAcl acl;
+  for (const uint16_t tag : {ACL_USER_OBJ, ACL_GROUP_OBJ, ACL_OTHER})
+    acl.entries_.push_back({.e_tag = tag, .e_id = static_cast<uint32_t>(ACL_UNDEFINED_ID)});
+  acl.set_permissions(mode);
+  return acl;
+}
+
 std::string PosixAcl::serialize() const {
   const posix_acl_xattr_header header{POSIX_ACL_XATTR_VERSION};
   std::string value(reinterpret_cast<const char*>(&header), kHeaderSize);

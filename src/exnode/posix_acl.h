@@ -17,6 +17,8 @@ class PosixAcl {
  public:
   /// Parses Linux's extended attribute format. Fails as setxattr does.
   static Result<PosixAcl> parse(std::string_view value);
+  /// Returns the list that is equivalent to `mode`.
+  static PosixAcl create_minimal(uint32_t mode);
   std::string serialize() const;
 
   bool is_empty() const { return entries_.empty(); }

@@ -6,6 +6,7 @@
 #include <cmath>
 
 #include "exnode/capacity.h"
+#include "exnode/file_ages.h"
 
 namespace exnode {
 namespace {
@@ -54,17 +55,22 @@ Status validate_rule_set(const pb::RuleSet& rules, const ClusterView& cluster) {
   }
   if (rules.scan_interval_ns() < kMinScanInterval.count() || rules.scan_rate() < kMinScanRate ||
       rules.scan_rate() > kMaxScanRate ||
-      !std::ranges::all_of(
-          std::array{rules.scan_interval_ns(), rules.min_residence_ns(), rules.atime_interval_ns()},
-          is_valid_duration)) {
+      !std::ranges::all_of(std::array{rules.scan_interval_ns(), rules.min_residence_ns(),
+                                      rules.atime_interval_ns(), rules.keep_copy_for_ns()},
+                           is_valid_duration)) {
     return make_error(ErrorCode::kInvalidArgument, "an interval or the scan rate is out of range");
+  }
+  if (!(rules.max_fill() >= 0 && rules.max_fill() <= 1)) {
+    return make_error(ErrorCode::kInvalidArgument, "max_fill is {}; expected 0 to 1",
+                      rules.max_fill());
   }
   for (const pb::Rule& rule : rules.rules()) {
     if (rule.policy() != 0 && cluster.find_policy(rule.policy()) == nullptr) {
       return make_error(ErrorCode::kInvalidArgument, "no policy has ID {}", rule.policy());
     }
     if (!std::ranges::all_of(std::array{rule.unmodified_for_ns(), rule.modified_within_ns(),
-                                        rule.unaccessed_for_ns(), rule.accessed_within_ns()},
+                                        rule.unaccessed_for_ns(), rule.accessed_within_ns(),
+                                        rule.timestamps_older_than_ns(), rule.cache_for_ns()},
                              is_valid_duration)) {
       return make_error(ErrorCode::kInvalidArgument, "an age of rule '{}' is out of range",
                         rule.name());
@@ -81,9 +87,11 @@ bool matches_file(const pb::Rule& rule, const pb::Inode& file, int64_t now_ns) {
     return file.is_link_name_removed() ||
            fnmatch(pattern.c_str(), file.link_name().c_str(), 0) == 0;
   };
-  return matches_age(file.mtime_ns(), now_ns, rule.unmodified_for_ns(),
+  return matches_age(get_modification_time_ns(file), now_ns, rule.unmodified_for_ns(),
                      rule.modified_within_ns()) &&
-         matches_age(get_access_time_ns(file), now_ns, rule.unaccessed_for_ns(),
+         matches_age(get_newest_timestamp_ns(file, now_ns), now_ns, rule.timestamps_older_than_ns(),
+                     0) &&
+         matches_age(get_access_time_ns(file, now_ns), now_ns, rule.unaccessed_for_ns(),
                      rule.accessed_within_ns()) &&
          file.size() >= rule.min_size() &&
          (!rule.has_max_size() || file.size() <= rule.max_size()) &&

@@ -18,20 +18,25 @@ inline constexpr Duration kMinScanInterval = 100ms;
 inline constexpr Duration kMaxRuleDuration = 24h * 365 * 100;
 inline constexpr uint32_t kMinScanRate = 100;
 inline constexpr uint32_t kMaxScanRate = 100'000'000;
+/// Leaves space for the writes to the files that rules have moved to a tier.
+inline constexpr double kDefaultMaxFill = 0.9;
 
 /// The rules whose `directories` cover one directory.
 using DirectoryMask = uint64_t;
 
-inline bool has_rules(const pb::RuleSet& rules) {
-  return rules.rules_size() + rules.watermarks_size() > 0;
-}
-
 /// Checks the limits, and that every policy exists and every watermark leads off its tier.
 Status validate_rule_set(const pb::RuleSet& rules, const ClusterView& cluster);
 
-/// A write counts as an access.
-inline int64_t get_access_time_ns(const pb::Inode& file) {
-  return std::max(file.atime_ns(), file.mtime_ns());
+inline int get_action_count(const pb::RuleSet& rules) {
+  return rules.rules_size() + rules.watermarks_size();
+}
+
+inline bool has_rules(const pb::RuleSet& rules) { return get_action_count(rules) > 0; }
+
+/// Returns the policy that a rule or watermark moves files to, or 0 for an exclusion.
+inline PolicyId get_action_policy(const pb::RuleSet& rules, int action) {
+  return action < rules.rules_size() ? rules.rules(action).policy()
+                                     : rules.watermarks(action - rules.rules_size()).policy();
 }
 
 /// Checks every condition of `rule` but its directories. Every pattern accepts an unknown name.

@@ -7,16 +7,17 @@
 #include <vector>
 
 #include "client/meta/cache_leases.h"
-#include "client/operations/operation.h"
 #include "exnode/cluster_view.h"
 #include "meta/store/store.h"
 #include "proto/inode.pb.h"
 #include "proto/meta.pb.h"
+#include "protocol/operations/operation.h"
 
 namespace exnode::meta {
 
 using client::LeaseKey;
 struct CommandContext;
+struct Mutation;
 
 /// A forced recovery may lose log entries. IDs derive from an index that jumps then, so that those
 /// which the lost entries issued are not issued again (I1).
@@ -49,12 +50,8 @@ struct Hooks {
   List<uint32_t> on_format_raised;
   List<SessionId> on_session_opened;
   List<SessionId> on_session_closed;
-  /// (directory, child, S_IFMT bits): a create, link or rename added an entry to a local directory.
-  List<InodeId, InodeId, uint32_t> on_entry_added;
-  /// The same for an entry that an unlink, rmdir or rename removed or replaced.
-  List<InodeId, InodeId, uint32_t> on_entry_removed;
+  List<const Mutation&> on_mutation;  ///< See meta/mutation.h.
   List<pb::Inode&> on_inode_created;  ///< Runs before the inode is stored.
-  List<const pb::Inode&> on_inode_deleted;
   /// (file, offset, length): a write mapped staged bytes within that range.
   List<const pb::Inode&, uint64_t, uint64_t> on_bytes_staged;
 };
@@ -107,9 +104,9 @@ struct QueryContext {
   Caller caller;
   std::vector<LeaseKey> lease_offers;
   /// A reply with lease offers waits until no client can serve an older value of this key.
-  std::optional<LeaseKey> settled_key;
-  bool has_unlogged_rollback = false;  ///< See ShardLeader.
-  uint64_t replicated_index = 0;       ///< Set only for op::kGetReplicatedIndex.
+  std::optional<LeaseKey> awaited_key;
+  bool has_unlogged_rollback = false;     ///< See ShardLeader.
+  std::optional<uint64_t> awaited_index;  ///< Set by op::kConfirmIndex.
 };
 
 /// Returns the version that the shard's next command is applied under.
@@ -120,7 +117,7 @@ std::vector<SessionId> list_sessions(const Reader& store);
 /// Returns true if `session` is open and a mount's. Migrators and the CLI have sessions too.
 bool is_mount_session(const Reader& store, SessionId session);
 std::vector<SessionId> list_mount_sessions(const Reader& store);
-pb::SessionSilence load_silence(const Reader& store, SessionId session);
+pb::SessionHeartbeatAge load_heartbeat_age(const Reader& store, SessionId session);
 bool is_session_open(const Reader& store, SessionId session);
 
 }  // namespace exnode::meta

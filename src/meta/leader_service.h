@@ -4,14 +4,18 @@
 #include <functional>
 #include <memory>
 
-#include "client/operations/operation.h"
 #include "meta/context.h"
 #include "proto/exnode.pb.h"
+#include "protocol/operations/operation.h"
 
 namespace exnode::meta {
 
 template <typename Reply>
 using ReplyCallback = std::move_only_function<void(Result<Reply>)>;
+
+/// A segment with fewer files is not swapped as a whole, because packing its files with others
+/// saves more allocations than that saves record writes (journal/segment-swap.md).
+inline constexpr size_t kMinPackedFileCount = 512;
 
 /// A leader service's only access to the world, so that a simulator can supply it. Callbacks run on
 /// the service's strand, never within the call that took them and never after the service's end.
@@ -21,7 +25,7 @@ class LeaderContext {
 
   virtual ShardId get_shard_id() const = 0;
   /// Monotonic time that does not count periods in which this process was paused, so that a peer's
-  /// silence is never inferred from our own.
+  /// heartbeat age never includes our own stalls.
   virtual TimePoint get_time() const = 0;
   virtual int64_t get_wall_time_ns() const = 0;
   virtual uint64_t generate_random() = 0;
@@ -37,6 +41,8 @@ class LeaderContext {
   virtual bool has_foreground() const { return false; }
   /// Returns whether a rollback is proven, although the shard's format cannot log the mark yet.
   virtual bool has_unlogged_rollback() const { return false; }
+  /// A simulation lowers this, so that its few files reach the segment swap.
+  virtual size_t get_min_packed_file_count() const { return kMinPackedFileCount; }
   /// Sends `signal` to `session` with its next heartbeat reply; may be lost.
   virtual void signal_session(SessionId session, op::Signal signal) = 0;
   /// Runs `function` on the strand after the work that is already queued.

@@ -3,9 +3,12 @@
 #include <absl/strings/numbers.h>
 #include <spdlog/spdlog.h>
 
-#include "client/meta/lease_key_conversion.h"
-#include "client/operations/session.h"
+#include "meta/backup/change_log.h"
+#include "meta/refusal_event.h"
+#include "meta/snapshots/snapshot_pause.h"
 #include "meta/store/system_keys.h"
+#include "protocol/lease_key_conversion.h"
+#include "protocol/operations/session.h"
 #include "rpc/error_conversion.h"
 
 namespace exnode::meta {
@@ -158,25 +161,24 @@ Result<pb::Empty> suspend_session(CommandContext& context,
   return pb::Empty();
 }
 
-Result<pb::Empty> record_silence(CommandContext& context, const pb::SessionSilence& request) {
+Result<pb::Empty> record_heartbeat_age(CommandContext& context,
+                                       const pb::SessionHeartbeatAge& request) {
   const Key key = make_session_key(request.session());
   auto record = context.store.load<pb::Session>(key);
-  if (record && request.revision() > record->silence().revision()) {
-    pb::SessionSilence& silence = *record->mutable_silence();
-    silence.set_revision(request.revision());
-    silence.set_duration_ms(request.duration_ms());
+  if (record && request.revision() > record->heartbeat_age().revision()) {
+    pb::SessionHeartbeatAge& heartbeat_age = *record->mutable_heartbeat_age();
+    heartbeat_age.set_revision(request.revision());
+    heartbeat_age.set_duration_ms(request.duration_ms());
     if (request.has_unseen_entry_count())
-      silence.set_seen_index(context.index - 1 - request.unseen_entry_count());
+      heartbeat_age.set_seen_index(context.index - 1 - request.unseen_entry_count());
     context.store.store(key, *record);
   }
   return pb::Empty();
 }
 
-Result<pb::ReplicatedIndex> get_replicated_index(QueryContext& context,
-                                                 const pb::Empty& /*request*/) {
-  pb::ReplicatedIndex reply;
-  reply.set_index(context.replicated_index);
-  return reply;
+Result<pb::ConfirmedIndex> confirm_index(QueryContext& context, const pb::ConfirmedIndex& request) {
+  context.awaited_index = request.index();
+  return request;
 }
 
 template <typename Context>
@@ -193,10 +195,10 @@ void register_sessions(Registry& registry) {
   registry.add_command(op::kCloseSession, close_session);
   registry.add_command(op::kEvictSession, evict_session);
   registry.add_command(op::kSuspendSession, suspend_session);
-  registry.add_command(op::kRecordSilence, record_silence);
+  registry.add_command(op::kRecordHeartbeatAge, record_heartbeat_age);
   registry.add_command(op::kFenceCommands, do_nothing<CommandContext>);
   registry.add_query(op::kCheckSession, do_nothing<QueryContext>);
-  registry.add_query(op::kGetReplicatedIndex, get_replicated_index);
+  registry.add_query(op::kConfirmIndex, confirm_index);
 }
 
 bool is_shard_initialized(const Reader& store) {
@@ -231,16 +233,18 @@ std::vector<SessionId> list_mount_sessions(const Reader& store) {
   return sessions;
 }
 
-pb::SessionSilence load_silence(const Reader& store, SessionId session) {
-  return store.load<pb::Session>(make_session_key(session)).value_or(pb::Session()).silence();
+pb::SessionHeartbeatAge load_heartbeat_age(const Reader& store, SessionId session) {
+  return store.load<pb::Session>(make_session_key(session)).value_or(pb::Session()).heartbeat_age();
 }
 
 bool is_session_open(const Reader& store, SessionId session) {
   return store.get(make_session_key(session)).has_value();
 }
 
-CommandOutcome apply_command(const Registry& registry, ShardId shard, Overlay& store,
-                             uint64_t index, const pb::LogEntry& entry) {
+namespace {
+
+CommandOutcome run_command_once(const Registry& registry, ShardId shard, Overlay& store,
+                                uint64_t index, const pb::LogEntry& entry) {
   const Registry::Handler& handler = get_command_handler(registry, entry.operation());
   const bool has_slot = entry.session() != 0 && entry.sequence() != 0;
   if (entry.session() != 0) {
@@ -266,18 +270,32 @@ CommandOutcome apply_command(const Registry& registry, ShardId shard, Overlay& s
     context.caller.rights = entry.user_rights();
   }
   store.set_savepoint();
-  CommandOutcome outcome{{handler.apply(context, entry.body())}};
+  const Status pause = check_snapshot_pause(context, handler.descriptor);
+  CommandOutcome outcome{
+      {pause ? handler.apply(context, entry.body()) : std::unexpected(pause.error())}};
   if (outcome.reply.body) {
     outcome.is_deferred = context.is_reply_deferred && has_slot;
     outcome.reply.invalidated = std::move(context.invalidated);
     outcome.lease_offers = std::move(context.lease_offers);
-    outcome.events = std::move(context.events);
   } else {
     store.roll_back();
     context.completed_replies.clear();
+    std::erase_if(context.events,
+                  [](const std::any& event) { return event.type() != typeid(RefusalEvent); });
   }
+  outcome.events = std::move(context.events);
   if (has_slot) store_outcome(store, entry, outcome);
   complete_deferred_replies(context, outcome);
+  return outcome;
+}
+
+}  // namespace
+
+CommandOutcome apply_command(const Registry& registry, ShardId shard, Overlay& store,
+                             uint64_t index, const pb::LogEntry& entry) {
+  store.begin_command();
+  CommandOutcome outcome = run_command_once(registry, shard, store, index, entry);
+  log_command_changes(store, index, entry.time_ns());
   return outcome;
 }
 

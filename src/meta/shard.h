@@ -35,7 +35,7 @@ inline std::unexpected<Error> make_session_error(SessionId session) {
   return make_error(ErrorCode::kSessionExpired, "session {:#x} has ended", session);
 }
 
-/// Adds the operations of client/operations/session.h.
+/// Adds the operations of protocol/operations/session.h.
 void register_sessions(Registry& registry);
 
 /// Returns whether kInitializeShard has been applied.

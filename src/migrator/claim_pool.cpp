@@ -4,8 +4,8 @@
 
 #include <cstdlib>
 
-#include "client/operations/work.h"
 #include "migrator/core_load.h"
+#include "protocol/operations/work.h"
 
 namespace exnode::migrator {
 namespace {

@@ -4,9 +4,10 @@
 #include <future>
 
 #include "client/data/segment_writer.h"
-#include "client/operations/work.h"
 #include "common/metrics.h"
+#include "migrator/segment_swap.h"
 #include "migrator/source_stream.h"
+#include "protocol/operations/work.h"
 
 namespace exnode::migrator {
 namespace {
@@ -191,23 +192,26 @@ Result<std::shared_ptr<client::Reservation>> reserve_target(client::ReservationP
 
 Result<UnreadableFiles> execute_copy(const Services& services, const ClaimContext& claim,
                                      const pb::CopyOrder& order) {
-  WaitMeter meter(services.waits, services.depots, services.host, claim.shard, order.queue());
+  WaitMeter meter(services.waits, services.depots, services.probe, services.host, claim.shard,
+                  order.queue());
   const auto step_bytes = get_step_bytes(order, *services.meta.get_cluster());
   const auto time_per_byte =
       order.duration_ms() * 1.0ms / std::max<uint64_t>(get_order_length(order), 1);
   const bool is_paced = claim.priority == pb::PRIORITY_MIGRATION;
   const bool is_limited = is_paced && services.pace.is_limited(claim.stop_token);
-  const auto wait_for_turn = [&, deadline =
-                                     Pace::get_deadline(get_order_length(order))](uint64_t cost) {
-    if (!is_paced) return;
-    const TimePoint wait_time = Clock::now();
-    if (services.pace.wait_for_turn(cost, deadline, claim.stop_token)) {
-      meter.record_limit_wait(pb::ResourceWait::RESOURCE_JOB_LATENCY, wait_time);
-    }
-  };
+  const auto acquire_tokens =
+      [&, deadline = MigrationRateLimiter::get_deadline(get_order_length(order))](uint64_t cost) {
+        if (!is_paced) return;
+        const TimePoint wait_time = Clock::now();
+        if (services.pace.acquire_tokens(cost, deadline, claim.stop_token)) {
+          meter.record_limit_wait(pb::ResourceWait::RESOURCE_JOB_LATENCY, wait_time);
+        }
+      };
   // The first reads overlap the reservation.
-  SourceStream source(services.depots, order, claim,
-                      is_limited ? step_bytes.value_or(kBatchBytes) : step_bytes, wait_for_turn);
+  SourceStream source(
+      services.depots, order, claim,
+      is_limited ? step_bytes.value_or(choose_batch_bytes(services.depots, order)) : step_bytes,
+      acquire_tokens);
   const TimePoint start_time = Clock::now();
   const auto reservation = TRY(reserve_target(services.reservations, claim, order));
   meter.record_shard_wait(start_time);
@@ -223,6 +227,10 @@ Result<UnreadableFiles> execute_copy(const Services& services, const ClaimContex
       meter.record_limit_wait(pb::ResourceWait::RESOURCE_BANDWIDTH_LIMIT, sleep_time);
     }
     const SourceStream::Chunk chunk = TRY(source.read_chunk());
+    // The shard then plans the files one by one, which spares those whose bytes are readable.
+    if (order.prepared_swap() != 0 && !chunk.unreadable_ranges.empty()) {
+      return std::unexpected(chunk.unreadable_ranges.front().second);
+    }
     record_unreadable_ranges(order, chunk, unreadable);
     if (chunk.pieces.empty()) continue;
     swaps.add_chunk(chunk, TRY(writer.append(chunk.bytes, claim.stop_token)));
@@ -231,7 +239,12 @@ Result<UnreadableFiles> execute_copy(const Services& services, const ClaimContex
   if (writer.get_length() == 0) return unreadable;
   const pb::SegmentProgress progress = TRY(writer.finish(claim.stop_token));
   const TimePoint swap_time = Clock::now();
-  TRY(send_swaps(services.meta, claim, swaps.take_requests(progress)));
+  if (order.prepared_swap() == 0) {
+    TRY(send_swaps(services.meta, claim, swaps.take_requests(progress)));
+  } else {
+    const uint64_t byte_count = TRY(swap_segment(services.meta, claim, order, progress));
+    get_metrics().swapped_bytes.Increment(static_cast<double>(byte_count));
+  }
   meter.record_shard_wait(swap_time);
   return unreadable;
 }

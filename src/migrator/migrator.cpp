@@ -6,7 +6,7 @@
 
 #include <future>
 
-#include "client/meta/connect.h"
+#include "client/meta/remote_meta_client.h"
 #include "common/background_thread.h"
 #include "common/huge_page_pool.h"
 #include "common/polling.h"
@@ -42,13 +42,15 @@ class Migrator : public Daemon {
   Migrator(const MigratorConfig& config, std::unique_ptr<rpc::Runtime> runtime,
            std::unique_ptr<client::MetaClient> meta, const rpc::Credentials& credentials)
       : runtime_(std::move(runtime)),
+        transfer_runtime_(std::max(get_worker_count(config) / 2, 1U), "background-io"),
         meta_(std::move(meta)),
-        depots_(*meta_, *runtime_, credentials, config.encrypt_remote_data, config.host),
+        probe_(*runtime_, credentials, config.encrypt_remote_data),
+        depots_(*meta_, transfer_runtime_, credentials, config.encrypt_remote_data, config.host),
         reservations_(*meta_, depots_, *runtime_, pb::PRIORITY_MIGRATION),
         host_(get_host_name(config)),
         claims_(*meta_, waits_, config.host) {
     register_copy_metrics();
-    runtime_->lower_priority();
+    transfer_runtime_.lower_priority();
     for (uint32_t count = get_worker_count(config); count > 0; --count) {
       workers_.emplace_back([this] { run_worker(); });
     }
@@ -80,6 +82,8 @@ class Migrator : public Daemon {
   }
 
   void run_claim(const ClaimPool::Assignment& assignment) {
+    std::optional<UrgentWorkScope> urgency;
+    if (assignment.context.priority == pb::PRIORITY_REPAIR) urgency.emplace();
     set_background_thread(true);
     const ClaimContext& context = assignment.context;
     pb::ClaimResult result;
@@ -92,11 +96,12 @@ class Migrator : public Daemon {
       }
       *result.mutable_error() = rpc::encode_error(status.error());
     }
+    set_background_thread(false);  // The heartbeats need the lock of `claims_`.
     claims_.finish_claim(context.shard, std::move(result));
   }
 
   Status execute_claim(const ClaimPool::Assignment& assignment, pb::ClaimResult& result) {
-    const Services services{*meta_, depots_, reservations_, pace_, waits_, host_};
+    const Services services{*meta_, depots_, reservations_, pace_, waits_, probe_, host_};
     const auto& [context, claim] = assignment;
     if (claim.has_repair()) return execute_repair(services, context, claim.repair());
     if (!claim.has_copy()) {
@@ -111,12 +116,14 @@ class Migrator : public Daemon {
     return std::unexpected(unreadable.first_error);
   }
 
-  const std::unique_ptr<rpc::Runtime> runtime_;
+  const std::unique_ptr<rpc::Runtime> runtime_;  // For heartbeats and probes, at normal priority.
+  rpc::Runtime transfer_runtime_;
   const std::unique_ptr<client::MetaClient> meta_;
+  QueueProbe probe_;
   client::DepotPool depots_;
   client::ReservationPool reservations_;
   const std::string host_;
-  Pace pace_{*meta_, *runtime_};
+  MigrationRateLimiter pace_{*meta_, *runtime_};
   WaitLog waits_;
   ClaimPool claims_;
   rpc::Timer trim_timer_ = runtime_->start_periodic_timer(
@@ -131,7 +138,7 @@ class Migrator : public Daemon {
 
 Result<std::unique_ptr<Daemon>> start_migrator(const MigratorConfig& config) {
   const rpc::Credentials credentials = TRY(rpc::Credentials::load(config.credentials_dir));
-  auto runtime = std::make_unique<rpc::Runtime>(std::max(get_worker_count(config) / 2, 1U));
+  auto runtime = std::make_unique<rpc::Runtime>();
   auto meta =
       TRY(client::connect_meta_client(config, *runtime, credentials, client::kStartAttemptTimeout));
   return std::make_unique<Migrator>(config, std::move(runtime), std::move(meta), credentials);

@@ -1,9 +1,9 @@
 #include "migrator/repair.h"
 
 #include "client/data/fragment_rebuilder.h"
-#include "client/operations/layout.h"
 #include "common/metrics.h"
 #include "exnode/segment_geometry.h"
+#include "protocol/operations/layout.h"
 
 namespace exnode::migrator {
 namespace {

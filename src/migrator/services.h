@@ -3,7 +3,7 @@
 #include "client/data/depot_pool.h"
 #include "client/data/reservation_pool.h"
 #include "client/meta/meta_client.h"
-#include "migrator/pace.h"
+#include "migrator/migration_rate_limiter.h"
 #include "migrator/wait_meter.h"
 
 namespace exnode::migrator {
@@ -13,8 +13,9 @@ struct Services {
   client::MetaClient& meta;
   client::DepotPool& depots;
   client::ReservationPool& reservations;
-  Pace& pace;
+  MigrationRateLimiter& pace;
   WaitLog& waits;
+  QueueProbe& probe;
   std::string host;  ///< Names the migrator's machine in `waits`.
 };
 

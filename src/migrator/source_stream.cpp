@@ -6,6 +6,7 @@ namespace exnode::migrator {
 namespace {
 
 constexpr size_t kMaxPendingBatchCount = 3;
+constexpr uint64_t kMaxBatchBytes = 40 * kMiB;
 /// Short, because the shard plans an unreadable file again and the worker has other files to copy.
 constexpr Duration kReadRetryTimeout = 2s;
 // What a request, and the metadata of a range, count against the pace.
@@ -41,14 +42,28 @@ void add_piece(const ReadBatch::Piece& piece, const Result<BufferList>& bytes, u
 
 }  // namespace
 
+uint64_t choose_batch_bytes(client::DepotPool& depots, const pb::CopyOrder& order) {
+  uint64_t size = has_foreground_activity() ? kBatchBytes / 2 : kBatchBytes;
+  for (const pb::Segment& segment : order.segments()) {
+    const bool has_seeks = std::ranges::any_of(segment.fragments(), [&](const auto& fragment) {
+      return depots.get_connection(fragment.depot())->get_preferred_window() != 0;
+    });
+    // Each read of a disk pays a seek, so each fragment's share must be large.
+    if (has_seeks)
+      return std::min(kBatchBytes * std::max(segment.data_count(), 1U), kMaxBatchBytes);
+    if (segment.data_count() > 1) size = kBatchBytes;
+  }
+  return size;
+}
+
 SourceStream::SourceStream(client::DepotPool& depots, const pb::CopyOrder& order,
                            const ClaimContext& claim, std::optional<uint64_t> step_bytes,
-                           std::function<void(uint64_t)> wait_for_turn)
+                           std::function<void(uint64_t)> acquire_tokens)
     : depots_(depots),
       claim_(claim),
-      batches_(plan_reads(order, step_bytes.value_or(kBatchBytes))),
+      batches_(plan_reads(order, step_bytes.value_or(choose_batch_bytes(depots, order)))),
       max_pending_count_(step_bytes ? 1 : kMaxPendingBatchCount),
-      wait_for_turn_(std::move(wait_for_turn)) {
+      acquire_tokens_(std::move(acquire_tokens)) {
   for (const pb::Segment& segment : order.segments()) {
     sources_[segment.id()].segment = std::make_shared<const pb::Segment>(segment);
   }
@@ -61,8 +76,8 @@ void SourceStream::send_requests() {
     std::vector<client::SegmentRead>& requests = pending_batches_.emplace_back();
     const ReadBatch& batch = batches_[index];
     for (const ReadBatch::Read& read : batch.reads) {
-      wait_for_turn_(read.length + kReadCostBytes +
-                     kPieceCostBytes * batch.pieces.size() / batch.reads.size());
+      acquire_tokens_(read.length + kReadCostBytes +
+                      kPieceCostBytes * batch.pieces.size() / batch.reads.size());
       requests.emplace_back(depots_, sources_.at(read.segment).segment, read.offset, read.length,
                             claim_.priority);
       yield_to_foreground();

@@ -10,6 +10,10 @@
 
 namespace exnode::migrator {
 
+/// Returns less beside jobs, whose memory and caches the bytes in flight occupy, and more for a
+/// coded source on disks that seek.
+uint64_t choose_batch_bytes(client::DepotPool& depots, const pb::CopyOrder& order);
+
 /// Reads the ranges of an order in sequence, a few batches ahead of the caller.
 class SourceStream {
  public:
@@ -26,9 +30,9 @@ class SourceStream {
 
   /// Sends the first requests. `order` must outlive the stream. With `step_bytes`, chunks have
   /// that size and only one is read ahead, so that the reads follow the caller's pace.
-  /// `wait_for_turn` precedes each read, and receives its cost in bytes.
+  /// `acquire_tokens` precedes each read, and receives its cost in bytes.
   SourceStream(client::DepotPool& depots, const pb::CopyOrder& order, const ClaimContext& claim,
-               std::optional<uint64_t> step_bytes, std::function<void(uint64_t)> wait_for_turn);
+               std::optional<uint64_t> step_bytes, std::function<void(uint64_t)> acquire_tokens);
 
   bool is_at_end() const { return pending_batches_.empty(); }
   /// Fails only with kCancelled.
@@ -48,7 +52,7 @@ class SourceStream {
   absl::flat_hash_map<SegmentId, Source> sources_;
   const std::vector<ReadBatch> batches_;
   const size_t max_pending_count_;
-  const std::function<void(uint64_t)> wait_for_turn_;
+  const std::function<void(uint64_t)> acquire_tokens_;
   size_t finished_batch_count_ = 0;
   std::deque<std::vector<client::SegmentRead>> pending_batches_;
 };

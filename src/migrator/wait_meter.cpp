@@ -44,7 +44,9 @@ void WaitMeter::record_depot_wait(client::Transfer transfer, std::span<const Dep
     const double transit_seconds =
         seconds * connection->get_transit_share(transfer, pb::PRIORITY_MIGRATION);
     waits.push_back(make_wait(resource, depot->name(), depot->tier(), seconds - transit_seconds));
-    if (is_saturated || depots_.is_local(id) || connection->get_address().starts_with("127.")) {
+    const bool is_local = depots_.is_local(id) || connection->get_address().starts_with("127.");
+    if (!is_local) probe_.add_candidate(id, connection->get_address());
+    if (is_saturated || is_local) {
       waits.push_back(make_wait(Wait::RESOURCE_MIGRATOR_CORES, host_, {}, transit_seconds));
       continue;
     }

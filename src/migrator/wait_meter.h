@@ -6,6 +6,7 @@
 #include "client/data/depot_pool.h"
 #include "client/data/wait_observer.h"
 #include "exnode/wait_profile.h"
+#include "migrator/queue_probe.h"
 #include "proto/work_claims.pb.h"
 
 namespace exnode::migrator {
@@ -27,9 +28,14 @@ class WaitLog {
 class WaitMeter final : public client::WaitObserver {
  public:
   /// `host` is that of the migrator.
-  WaitMeter(WaitLog& log, client::DepotPool& depots, std::string host, ShardId shard,
-            uint64_t queue)
-      : log_(log), depots_(depots), host_(std::move(host)), shard_(shard), queue_(queue) {}
+  WaitMeter(WaitLog& log, client::DepotPool& depots, QueueProbe& probe, std::string host,
+            ShardId shard, uint64_t queue)
+      : log_(log),
+        depots_(depots),
+        probe_(probe),
+        host_(std::move(host)),
+        shard_(shard),
+        queue_(queue) {}
 
   // Each records a wait from `start_time` until now.
   void record_depot_wait(client::Transfer transfer, std::span<const DepotId> depots,
@@ -43,6 +49,7 @@ class WaitMeter final : public client::WaitObserver {
 
   WaitLog& log_;
   client::DepotPool& depots_;
+  QueueProbe& probe_;
   const std::string host_;
   const ShardId shard_;
   const uint64_t queue_;

@@ -13,11 +13,11 @@
 #include "client/file/fair_share.h"
 #include "client/namespace/lock_client.h"
 #include "common/hash_tables.h"
-#include "mount/append_detector.h"
-#include "mount/append_joiner.h"
-#include "mount/page_cache.h"
-#include "mount/shared_inode_list.h"
-#include "mount/undetermined_writes.h"
+#include "mount/cache/append_detector.h"
+#include "mount/cache/page_cache.h"
+#include "mount/fuse/shared_inode_list.h"
+#include "mount/handlers/synchronous_appends.h"
+#include "mount/handlers/undetermined_writes.h"
 
 namespace exnode::mount {
 
@@ -34,10 +34,11 @@ struct OpenFile final : Handle {
   PageCache::Access access;
   SharedInodeList::Entry watchdog_entry;
   AppendDetector appends;
-  AppendJoiner append_joiner;
+  SynchronousAppends synchronous_appends;
   UndeterminedWrites undetermined_writes;
   pid_t opening_thread = 0;
   bool updates_atime = false;
+  bool uses_page_cache = false;  ///< The handle has no FOPEN_DIRECT_IO.
   std::atomic<bool> has_closed_descriptor = false;
   std::atomic<bool> may_close_without_flush = false;  ///< So each write is saved before it returns.
   bool is_synchronous =

@@ -7,17 +7,18 @@
 #include <csignal>
 #include <fstream>
 
-#include "client/file/create_file_io.h"
+#include "client/file/file_table.h"
 #include "client/latency_reporter.h"
-#include "client/meta/connect.h"
+#include "client/meta/remote_meta_client.h"
 #include "common/process.h"
-#include "mount/abort_watchdog.h"
-#include "mount/block_device_mount.h"
-#include "mount/fuse_channel.h"
-#include "mount/inode_pruner.h"
-#include "mount/namespace_pin.h"
+#include "mount/cache/inode_pruner.h"
+#include "mount/fuse/abort_watchdog.h"
+#include "mount/fuse/block_device_mount.h"
+#include "mount/fuse/fuse_channel.h"
+#include "mount/fuse/namespace_pin.h"
+#include "mount/fuse/worker_pool.h"
 #include "mount/request.h"
-#include "mount/worker_pool.h"
+#include "protocol/operations/snapshots.h"
 
 namespace exnode::mount {
 namespace {
@@ -34,11 +35,20 @@ void configure_connection(void* state, fuse_conn_info* connection) {
   mount.kernel_features.set_value(features);
   // Omitted: WRITEBACK_CACHE breaks P2 and O_APPEND; with ATOMIC_O_TRUNC or HANDLE_KILLPRIV the
   // kernel would not clear setuid bits.
-  connection->want = connection->capable &
-                     (FUSE_CAP_ASYNC_READ | FUSE_CAP_POSIX_LOCKS | FUSE_CAP_FLOCK_LOCKS |
-                      FUSE_CAP_DONT_MASK | FUSE_CAP_IOCTL_DIR | FUSE_CAP_EXPLICIT_INVAL_DATA |
-                      FUSE_CAP_READDIRPLUS | FUSE_CAP_READDIRPLUS_AUTO | FUSE_CAP_ASYNC_DIO |
-                      FUSE_CAP_PARALLEL_DIROPS | FUSE_CAP_POSIX_ACL | FUSE_CAP_CACHE_SYMLINKS);
+  connection->want =
+      connection->capable &
+      (FUSE_CAP_ASYNC_READ | FUSE_CAP_POSIX_LOCKS | FUSE_CAP_FLOCK_LOCKS | FUSE_CAP_DONT_MASK |
+       FUSE_CAP_IOCTL_DIR | FUSE_CAP_EXPLICIT_INVAL_DATA | FUSE_CAP_READDIRPLUS |
+       FUSE_CAP_READDIRPLUS_AUTO | FUSE_CAP_ASYNC_DIO | FUSE_CAP_PARALLEL_DIROPS |
+       FUSE_CAP_POSIX_ACL | FUSE_CAP_CACHE_SYMLINKS | FUSE_CAP_EXPORT_SUPPORT);
+  // The kernel then keeps locks by itself, so that they do not conflict with those on live files.
+  if (mount.is_snapshot) connection->want &= ~(FUSE_CAP_POSIX_LOCKS | FUSE_CAP_FLOCK_LOCKS);
+  // Only with AUTO_INVAL_DATA does a cached read below the kernel's size check the attribute
+  // timeout.
+  if (mount.config.kernel_read_cache) {
+    connection->want &= ~FUSE_CAP_EXPLICIT_INVAL_DATA;
+    connection->want |= FUSE_CAP_AUTO_INVAL_DATA;
+  }
   connection->max_background = kMaxBackgroundRequests;
 }
 
@@ -119,21 +129,25 @@ class Mount final : public Daemon {
     session_.reset();  // Its destroy handler reads state_.
   }
 
-  Status start() {
+  Status start(std::string_view version, const std::string& snapshot_name) {
     runtime_.enable_polling();
     TRY(prepare_mount_point(config_.mount_point));
     meta_ = TRY(
         client::connect_meta_client(config_, runtime_, credentials_, client::kStartAttemptTimeout));
     TRY(meta_->refresh_cluster(client::kStartAttemptTimeout));  // Requires a majority.
+    if (!snapshot_name.empty()) TRY(select_snapshot(snapshot_name));
     latency_reporter_.emplace(*meta_, runtime_);
     mount_namespace_ = TRY(pin_mount_namespace());
     const Result<BlockDeviceMount> block_device = BlockDeviceMount::prepare();
     if (!block_device) {
-      spdlog::info("each write is synchronous, since syncfs does not reach this mount: {}",
+      spdlog::info("{}, since syncfs does not reach this mount: {}",
+                   config_.buffer_without_syncfs ? "only fsync and close confirm a write"
+                                                 : "each write is synchronous",
                    block_device.error());
     }
     TRY(create_session(block_device.has_value()));
     state_ = std::make_unique<MountState>(config_, runtime_, credentials_, *meta_, session_.get());
+    state_->is_snapshot = live_meta_ != nullptr;
     state_->receives_syncfs = block_device.has_value();
     meta_->set_lease_listener(&state_->invalidator);
     TRY(state_->names.get_inode(kRootInode, {}));
@@ -147,7 +161,8 @@ class Mount final : public Daemon {
                         config_.mount_point.native());
     }
     TRY(install_channel(session_.get()));
-    workers_ = std::make_unique<WorkerPool>(session_.get(), [] {
+    load_monitor_.emplace(*meta_, runtime_, version, config_.mount_point);
+    workers_ = std::make_unique<FuseWorkerPool>(session_.get(), *load_monitor_, [] {
       spdlog::info("the file system was unmounted");
       kill(getpid(), SIGTERM);
     });
@@ -185,6 +200,17 @@ class Mount final : public Daemon {
   }
 
  private:
+  Status select_snapshot(const std::string& name) {
+    op::Operation list_snapshots = op::kListSnapshots;
+    list_snapshots.properties.session_use = op::SessionUse::kNever;
+    const auto catalog =
+        TRY(meta_->call(list_snapshots, kRootShard, {}, {.timeout = client::kStartAttemptTimeout}));
+    const uint64_t snapshot = TRY(client::find_snapshot(catalog, name)).id();
+    live_meta_ = std::move(meta_);
+    meta_ = client::create_snapshot_client(*live_meta_, snapshot);
+    return {};
+  }
+
   /// A bind mount keeps the session alive after an unmount, and a successor may have the path.
   bool has_lost_mount_point() const {
     struct stat root{};
@@ -218,12 +244,14 @@ class Mount final : public Daemon {
   const MountConfig config_;
   const rpc::Credentials credentials_;
   rpc::Runtime runtime_{std::clamp(std::thread::hardware_concurrency() / 4, 4U, 8U)};
+  std::unique_ptr<client::MetaClient> live_meta_;  ///< Set only if `meta_` reads a snapshot.
   std::unique_ptr<client::MetaClient> meta_;
   std::optional<client::LatencyReporter> latency_reporter_;
+  std::optional<LoadMonitor> load_monitor_;
   FileDescriptor mount_namespace_;
   std::unique_ptr<fuse_session, void (*)(fuse_session*)> session_{nullptr, fuse_session_destroy};
   std::unique_ptr<MountState> state_;  ///< Its address is the session's user data.
-  std::unique_ptr<WorkerPool> workers_;
+  std::unique_ptr<FuseWorkerPool> workers_;
   std::unique_ptr<AbortWatchdog> watchdog_;
   std::optional<dev_t> device_;
   std::jthread inode_pruner_;
@@ -248,12 +276,16 @@ MountState::MountState(const MountConfig& config, rpc::Runtime& runtime,
       pages(session, directory_nodes),
       synchronizer(names, *file_io, pages, mapped_writes, kernel_inodes, self_client),
       directory_moves(directory_nodes, pages, synchronizer),
-      invalidator(session, meta, names, timeouts, directory_nodes, pages, synchronizer, timers,
+      late_replies(session, names, pending_grants, timeouts, directory_nodes, directory_moves,
+                   synchronizer, shutdown.get_token()),
+      invalidator(meta, names, timeouts, directory_nodes, pages, synchronizer, late_replies, timers,
                   shutdown.get_token()) {}
 
-Result<std::unique_ptr<Daemon>> start_mount(const MountConfig& config) {
+Result<std::unique_ptr<Daemon>> start_mount(MountConfig config, std::string_view version,
+                                            const std::string& snapshot_name) {
+  if (!snapshot_name.empty()) config.restrictions.emplace_back("ro");
   auto mount = std::make_unique<Mount>(config, TRY(rpc::Credentials::load(config.credentials_dir)));
-  TRY(mount->start());
+  TRY(mount->start(version, snapshot_name));
   return mount;
 }
 

@@ -8,19 +8,23 @@
 #include "client/namespace/access_times.h"
 #include "client/namespace/lock_client.h"
 #include "client/namespace/open_inodes.h"
+#include "client/namespace/trash_periods.h"
+#include "client/snapshot/snapshot_views.h"
 #include "common/task_pool.h"
-#include "mount/cache_invalidator.h"
-#include "mount/deferred_write_limit.h"
-#include "mount/directory_moves.h"
-#include "mount/directory_pages.h"
+#include "mount/cache/cache_invalidator.h"
+#include "mount/cache/directory_moves.h"
+#include "mount/cache/directory_pages.h"
+#include "mount/cache/inode_count_cache.h"
+#include "mount/cache/mapped_write_filter.h"
+#include "mount/cache/recent_lookups.h"
+#include "mount/cache/removed_inodes.h"
+#include "mount/cache/truncation_filter.h"
+#include "mount/fuse/kernel_features.h"
+#include "mount/fuse/superblock_pin.h"
+#include "mount/handlers/append_buffer.h"
+#include "mount/handlers/deferred_write_limit.h"
 #include "mount/handles.h"
-#include "mount/inode_count_cache.h"
-#include "mount/kernel_features.h"
-#include "mount/mapped_write_filter.h"
-#include "mount/recent_lookups.h"
-#include "mount/removed_inodes.h"
-#include "mount/superblock_pin.h"
-#include "mount/truncation_filter.h"
+#include "mount/permissions/former_modes.h"
 #include "rpc/credentials.h"
 
 namespace exnode::mount {
@@ -40,16 +44,20 @@ struct MountState {
   std::atomic<dev_t> device = 0;                 ///< The `st_dev` of its files, once it is mounted.
   /// Otherwise syncfs returns without a request, so each write is saved before it returns.
   bool receives_syncfs = false;
+  bool is_snapshot = false;
   DeferredWriteLimit deferred_writes{
       config.dirty_limit_bytes};  ///< Outlives the tasks of `timers`.
   rpc::Runtime timers{1, "timers"};
   client::NamespaceClient names;
+  client::TrashPeriods trash_periods{meta, names};
   std::unique_ptr<client::FileIo> file_io;
+  client::SnapshotViews snapshot_views{meta, config, runtime, credentials};
   client::OpenInodes open_inodes;
   client::AccessTimes access_times;
   client::LockClient locks;
   MappedWriteFilter mapped_writes;
   RemovedInodes removed_inodes;
+  FormerModes former_modes;
   RecentLookups recent_lookups;
   InodeCountCache inode_count;
   TruncationFilter truncations;
@@ -60,11 +68,14 @@ struct MountState {
   SelfClient self_client;
   InodeSynchronizer synchronizer;
   DirectoryMoves directory_moves;
+  PendingGrants pending_grants;
+  LateReplies late_replies;
   CacheInvalidator invalidator;
   SharedInodeList readable_files;  ///< One entry for each such handle, for the AbortWatchdog.
   DirectoryPages directory_pages;
   SuperblockPin superblock_pin;
   HandleTable handles;
+  AppendBuffer append_buffer{*this, config.dirty_limit_bytes};
   /// Runs the requests that serve_deferrable repeats. It has more threads than can be waiting.
   TaskPool deferred_requests{client::kMaxWriteWaiterCount + 64, "deferred"};
 };

@@ -5,6 +5,7 @@
 #include <stop_token>
 
 #include "mount/mount_state.h"
+#include "mount/process/caller_inspector.h"
 
 namespace exnode::mount {
 
@@ -26,16 +27,9 @@ class Request {
   bool is_in_group(gid_t group) const;
   /// Returns whether the caller is this mount's SelfClient.
   bool is_internal() const { return mount.self_client.is_own_thread(caller.pid); }
-  /// Returns whether a signal will end the caller before it can see the reply. Reads /proc.
-  bool is_caller_terminating() const;
-  /// Returns whether a FLUSH comes from exit, execve, dup2 or close_range, which discard its
-  /// result. Reads /proc.
-  bool is_implicit_close() const;
-  /// Returns false if a page's WRITE is known to come from a call other than an unmapping or msync.
-  /// Older kernels do not name its caller. Reads /proc.
-  bool may_be_unmapping() const;
-  /// Returns whether `thread` belongs to the caller's process. May read /proc.
-  bool shares_process_with(pid_t thread) const;
+  /// See CallerInspector::is_waiting_for_reply. Call it after `inspector` has found a call.
+  bool is_caller_waiting() const;
+  bool has_later_request() const { return inspector.has_sent_request_after(id_); }
   fuse_req_t get_fuse_request() const { return request_; }
   /// Returns the argument for a fuse_reply function, which the handler must then call.
   fuse_req_t prepare_reply();
@@ -45,7 +39,9 @@ class Request {
   MountState& mount;
   const bool is_squashed;  ///< The caller is root, and `caller` says nobody.
   const fuse_ctx caller;
-  NodeId node = 0;  ///< That the request addresses; for an entry, its parent.
+  const CallerInspector inspector;
+  NodeId node = 0;                    ///< That the request addresses; for an entry, its parent.
+  std::shared_ptr<void> reply_token;  ///< See PendingGrant.
 
  private:
   struct ForwardStop {
@@ -57,6 +53,7 @@ class Request {
   std::vector<gid_t> get_supplementary_groups() const;
 
   fuse_req_t request_;
+  const uint64_t id_;
   const bool is_query_;
   std::stop_source stop_source_;
   std::stop_source signal_source_{std::nostopstate};
@@ -88,8 +85,5 @@ void add_file_handlers(fuse_lowlevel_ops& operations);
 void add_lock_handlers(fuse_lowlevel_ops& operations);
 void add_syncfs_handler(fuse_lowlevel_ops& operations);
 void add_xattr_handlers(fuse_lowlevel_ops& operations);
-
-/// `process` is the ID of any of its threads.
-bool is_thread_of_process(pid_t thread, pid_t process);
 
 }  // namespace exnode::mount

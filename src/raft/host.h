@@ -12,6 +12,7 @@
 #include "proto/raft.pb.h"
 #include "raft/options.h"
 #include "raft/state_machine.h"
+#include "raft/witness_provider.h"
 #include "rpc/channel.h"
 #include "rpc/server.h"
 
@@ -40,10 +41,19 @@ class Group {
   /// always follows handle_leadership_gain(). Fails with kNotLeader or kBusy.
   virtual void confirm_leadership(Completion done) = 0;
 
+  /// Succeeds once the committed entry at `index` would survive the return of a minority to old
+  /// disks: every member has it, or a witness knows of it. Fails with kNotLeader, or with kBusy
+  /// after about a second. Without `writes_to_witnesses`, it only waits.
+  virtual void confirm_entry(Index index, bool writes_to_witnesses, Completion done) = 0;
+
   /// Returns the last known leader, or 0. Lock-free.
   virtual NodeId get_leader_hint() const = 0;
 
   virtual GroupStatus get_status() const = 0;
+
+  /// Returns the last index up to `limit` whose entry has at most `term`. If the log no longer
+  /// holds that entry, returns the highest index that it can have.
+  virtual Index find_term_end(Term term, Index limit) const = 0;
 
   /// Succeeds once the change is committed, or if it is already in effect; a later promotion shows
   /// in get_status(). The target creates its replica by itself. Fails with kNotLeader, with kBusy
@@ -87,7 +97,8 @@ struct HostOptions {
   /// May change an incoming envelope, or return false to drop it.
   std::function<bool(const rpc::Identity&, pb::RaftEnvelope&)> admit_envelope =
       [](const rpc::Identity&, pb::RaftEnvelope&) { return true; };
-  WitnessLookup find_witnessed_entry;  ///< Runs under the Host's lock. May be empty.
+  SeenEntryLookup find_seen_entry;              ///< Runs under the Host's lock. May be empty.
+  WitnessProvider* witness_provider = nullptr;  ///< May be null. Must outlive the Host.
 };
 
 /// Runs all Raft groups of one metadata node over one transport and one log. Thread-safe.
@@ -110,6 +121,10 @@ class Host {
   static Status force_single_voter(const std::filesystem::path& directory, NodeId node_id,
                                    const std::vector<GroupId>& groups = {});
 
+  /// On a stopped node: replaces a replica's log with `saved_log`; see raft/host/saved_replicas.h.
+  static Status restore_saved_log(const std::filesystem::path& directory,
+                                  const pb::RaftReplicaUpdate& saved_log);
+
   /// Recovers the log, opens every replica and registers the Raft methods with `server`, which
   /// must not be serving yet. `factory`, `server` and `runtime` must outlive the Host.
   static Result<std::unique_ptr<Host>> open(HostOptions options, StateMachineFactory& factory,
@@ -126,6 +141,8 @@ class Host {
   /// Returns null if this node has no replica of `id`.
   virtual std::shared_ptr<Group> find_group(GroupId id) const = 0;
   virtual std::vector<GroupId> list_groups() const = 0;
+  /// Returns their directories; see raft/host/saved_replicas.h.
+  virtual std::vector<std::filesystem::path> list_saved_replicas() const = 0;
 
   /// Durably creates a new group with this node as its only voter; add the others with
   /// change_membership(). Succeeds at once if a replica exists. Blocks. Must never be called for a

@@ -16,7 +16,8 @@ struct Options {
   Duration election_timeout = 500ms;
   /// A leader steps down after this long without a majority.
   Duration quorum_timeout = 1500ms;
-  /// A leader whose log write takes this long steps down, if another voter could lead.
+  /// A leader whose log write takes this long steps down, if another voter could lead. It does
+  /// after election_timeout if that voter's disk is known to be fast.
   Duration disk_stall_timeout = 10s;
   /// A restarted node waits this long for all peers before it proceeds on a majority.
   Duration disk_verification_timeout = 1500ms;

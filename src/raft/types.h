@@ -10,10 +10,12 @@
 #include "common/error.h"
 #include "common/ids.h"
 #include "common/recovery_rank.h"
+#include "proto/witness.pb.h"
 
 namespace exnode::raft {
 
 using GroupId = ShardId;
+using WitnessId = DepotId;
 using Term = uint64_t;
 using Index = uint64_t;  ///< A position in a group's log; the first entry has index 1.
 
@@ -26,13 +28,13 @@ struct EntryId {
 
 /// Returns the latest committed entry of a group that its clients have reported, with term 0 if
 /// they know only its index. Returns nothing while too few of them have reported.
-using WitnessLookup = std::function<std::optional<EntryId>(GroupId)>;
+using SeenEntryLookup = std::function<std::optional<EntryId>(GroupId)>;
 
 /// Returns whether a log that ends with `last_entry` can be elected while a voter is absent.
-inline bool reaches_witnessed_entry(EntryId last_entry, EntryId witnessed) {
+inline bool reaches_seen_entry(EntryId last_entry, EntryId seen) {
   // A forced recovery gives up the entries that its replica lacks.
-  return get_recovery_rank(last_entry.term) > get_recovery_rank(witnessed.term) ||
-         (last_entry.term >= witnessed.term && last_entry.index >= witnessed.index);
+  return get_recovery_rank(last_entry.term) > get_recovery_rank(seen.term) ||
+         (last_entry.term >= seen.term && last_entry.index >= seen.index);
 }
 
 /// Maps each metadata node to its "HOST:PORT".
@@ -74,7 +76,9 @@ struct GroupStatus {
   Term last_term = 0;                 ///< Of the entry at `last_index`.
   /// A forced recovery has fenced this replica, which keeps its data and handles no message.
   bool is_superseded = false;
-  uint64_t founding_id = 0;  ///< See pb::RaftConfiguration.
+  uint64_t bootstrap_id = 0;  ///< See pb::RaftConfiguration.
+  pb::WitnessStatus witnesses;
+  bool is_node_slow = false;  ///< The node stalls much more than a peer.
 };
 
 }  // namespace exnode::raft

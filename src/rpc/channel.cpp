@@ -56,6 +56,11 @@ class ChannelCore {
     return connection_ ? connection_->sample_activity() : Activity();
   }
 
+  void record_shared_queue() {
+    const std::lock_guard lock(mutex_);
+    if (connection_) connection_->record_shared_queue();
+  }
+
   EventLoop& get_loop() const { return *loop_; }
   const std::string& get_address() const { return target_->address; }
 
@@ -101,6 +106,8 @@ size_t Channel::get_queued_bytes() const { return core_->get_queued_bytes(); }
 TimePoint Channel::get_progress_time() const { return core_->get_progress_time(); }
 
 Activity Channel::sample_activity() const { return core_->sample_activity(); }
+
+void Channel::record_shared_queue() { core_->record_shared_queue(); }
 
 void Channel::call_raw(const MethodInfo& method, const google::protobuf::MessageLite& request,
                        BufferList payload, Duration timeout, RawCallback callback) {

@@ -25,14 +25,14 @@ struct ChannelOptions {
   /// See ServerOptions.
   bool is_data_channel = false;
   bool encrypt_remote_data = true;
-  /// Makes traffic to another host yield to jobs on both links. No call times out while a payload
-  /// advances.
+  /// Marks traffic to another host as background, and paces it if the network ignores the mark. No
+  /// call times out while a payload advances.
   bool is_background = false;
   /// While more bytes than this await transmission, calls fail with kBusy and send() drops.
   size_t max_queued_bytes = 256 * kMiB;
   /// A connection with outstanding requests is pinged when it is silent, and closed (its calls fail
   /// with kUnavailable) once the peer has been silent for this long. Also bounds the handshake.
-  Duration silence_timeout = 5s;
+  Duration liveness_timeout = 5s;
 };
 
 /// A thread-safe, multiplexed connection to one server. It connects on first use and again after a
@@ -107,6 +107,9 @@ class Channel {
   TimePoint get_progress_time() const;
   /// Covers any payload, paced or not, that is incomplete at the time of some call.
   Activity sample_activity() const;
+  /// Reports that this channel's requests have waited behind background traffic, which the host's
+  /// link paces from then on. Does nothing unless the channel is connected to another host.
+  void record_shared_queue();
 
   /// The message view is valid only during the callback.
   using RawCallback = std::move_only_function<void(Result<std::string_view>, Buffer)>;

@@ -145,7 +145,7 @@ void ClientConnection::handle_timer() {
   }
   expire_calls(now);
   if (now >= liveness_check_time_) {
-    liveness_check_time_ = now + target_->options.silence_timeout / kLivenessChecksPerTimeout;
+    liveness_check_time_ = now + target_->options.liveness_timeout / kLivenessChecksPerTimeout;
     if (const Status status = check_liveness(now); !status) return close(status.error());
   }
   schedule_sweep();
@@ -154,7 +154,7 @@ void ClientConnection::handle_timer() {
 void ClientConnection::expire_calls(TimePoint now) {
   std::vector<std::pair<uint64_t, PendingCall>> expired_calls;
   // Pacing may delay a call for any time, and repeating the call would only add to its queue.
-  const TimePoint min_deadline = get_progress_time() + target_->options.silence_timeout;
+  const TimePoint min_deadline = get_progress_time() + target_->options.liveness_timeout;
   {
     const std::lock_guard lock(calls_mutex_);
     for (auto& [id, call] : calls_) {
@@ -171,7 +171,7 @@ void ClientConnection::expire_calls(TimePoint now) {
 }
 
 Status ClientConnection::check_liveness(TimePoint now) {
-  const Duration timeout = target_->options.silence_timeout;
+  const Duration timeout = target_->options.liveness_timeout;
   if (!is_established()) {
     if (now - *connect_time_ < timeout) return {};
     return make_error(ErrorCode::kUnavailable, "no handshake within {} s", get_seconds(timeout));
@@ -200,7 +200,7 @@ void ClientConnection::schedule_sweep() {
     return;
   }
   if (liveness_check_time_ < now) {  // The connection was idle.
-    liveness_check_time_ = now + target_->options.silence_timeout / kLivenessChecksPerTimeout;
+    liveness_check_time_ = now + target_->options.liveness_timeout / kLivenessChecksPerTimeout;
   }
   sweep_time_ = liveness_check_time_;
   for (const auto& [id, call] : calls_) sweep_time_ = std::min(sweep_time_, call.deadline);

@@ -96,6 +96,10 @@ asio::ip::address get_socket_address(int socket, decltype(getsockname) get_name)
   return endpoint.address();
 }
 
+bool has_remote_peer(int socket) {
+  return get_socket_address(socket, getsockname) != get_socket_address(socket, getpeername);
+}
+
 bool allows_plaintext(bool is_data_channel, bool encrypt_remote_data, const asio::ip::address& peer,
                       bool is_own_address) {
   const bool is_mapped_loopback =
@@ -111,7 +115,7 @@ void select_congestion_control(int socket, const asio::ip::address& address) {
   setsockopt(socket, IPPROTO_TCP, TCP_CONGESTION, kAlgorithm.data(), kAlgorithm.size());
 }
 
-WriteBatch::~WriteBatch() {
+SendBatch::~SendBatch() {
   current_ = nullptr;
   for (const auto& connection : connections_) connection->write_frames();
 }
@@ -197,14 +201,22 @@ void Connection::attach_link() {
   if (!transport_->is_paced() && !serves_jobs()) return;
   const int socket = transport_->get_descriptor();
   const asio::ip::address address = get_socket_address(socket, getsockname);
-  const asio::ip::address peer_address = get_socket_address(socket, getpeername);
   if (transport_->is_paced()) {
+    transport_->mark_as_background();
     Link& link = Link::open(address);
     const std::lock_guard lock(mutex_);
-    paced_stream_.emplace(link, std::hash<asio::ip::address>()(peer_address));
-  } else if (!address.is_loopback() && address != peer_address) {
+    paced_stream_.emplace(link,
+                          std::hash<asio::ip::address>()(get_socket_address(socket, getpeername)));
+  } else if (!address.is_loopback() && has_remote_peer(socket)) {
     job_link_ = &Link::open(address);
   }
+}
+
+void Connection::record_shared_queue() {
+  const std::lock_guard lock(mutex_);
+  if (!transport_ || !has_remote_peer(transport_->get_descriptor())) return;
+  Link::open(get_socket_address(transport_->get_descriptor(), getsockname))
+      .record_shared_queue(Clock::now());
 }
 
 void Connection::record_job_traffic(LinkController Link::* direction, size_t size) {
@@ -349,7 +361,7 @@ void Connection::read_frames() {
 }
 
 Result<bool> Connection::dispatch_frames(std::string_view input) {
-  std::optional<WriteBatch> batch;
+  std::optional<SendBatch> batch;
   TimePoint yield_time;
   while (std::optional<IncomingFrame> frame = TRY(decoder_.decode(input))) {
     if (!input.empty() && !batch) {
@@ -393,8 +405,8 @@ void Connection::request_write(std::unique_lock<std::mutex> lock) {
   has_write_request_ = true;
   if (std::exchange(is_writing_, true)) return;
   lock.unlock();
-  if (WriteBatch::current_ == nullptr) return write_frames();
-  WriteBatch::current_->connections_.push_back(shared_from_this());
+  if (SendBatch::current_ == nullptr) return write_frames();
+  SendBatch::current_->connections_.push_back(shared_from_this());
 }
 
 void Connection::write_frames() {

@@ -12,8 +12,8 @@
 #include "rpc/event_loop.h"
 #include "rpc/frame.h"
 #include "rpc/paced_stream.h"
+#include "rpc/send_batch.h"
 #include "rpc/transport.h"
-#include "rpc/write_batch.h"
 #include "rpc/zero_copy_tracker.h"
 
 namespace exnode::rpc {
@@ -24,6 +24,9 @@ bool allows_plaintext(bool is_data_channel, bool encrypt_remote_data, const asio
 
 /// `get_name` is getsockname or getpeername. Returns the unspecified address if it fails.
 asio::ip::address get_socket_address(int socket, decltype(getsockname) get_name);
+
+/// Returns whether the two ends of `socket` have different addresses.
+bool has_remote_peer(int socket);
 
 /// Call before `socket` connects to or listens on `address`. Loopback has no congestion, and a
 /// pacing algorithm such as BBR would cost it a timer for each packet.
@@ -48,6 +51,7 @@ class Connection : public LoopResource, public std::enable_shared_from_this<Conn
   TimePoint get_progress_time();
   /// Samples the socket, so it misses a payload that starts and ends between two calls.
   Activity sample_activity();
+  void record_shared_queue();
 
  protected:
   /// Starts the handshake on `socket`, which is connected.
@@ -85,7 +89,7 @@ class Connection : public LoopResource, public std::enable_shared_from_this<Conn
   virtual void handle_bytes_dequeued(size_t /*size*/) {}
 
  private:
-  friend class WriteBatch;
+  friend class SendBatch;
 
   bool attach_transport(std::shared_ptr<Transport> transport);
   void start_frames();

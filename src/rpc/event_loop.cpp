@@ -5,7 +5,6 @@
 #include <asio/post.hpp>
 #include <future>
 
-#include "common/background_thread.h"
 #include "common/error.h"
 #include "common/polling.h"
 
@@ -28,7 +27,6 @@ EventLoop::EventLoop(const std::string& thread_name)
           if (!wait.poll_until([&] { return context_.poll_one() > 0 || context_.stopped(); })) {
             context_.run_one();
           }
-          yield_to_foreground();
         }
       }) {}
 

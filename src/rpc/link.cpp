@@ -16,7 +16,16 @@ namespace exnode::rpc {
 namespace {
 
 /// Part of the file's name, so that programs with different layouts of Link share nothing.
-constexpr int kLayoutVersion = 1;
+constexpr int kLayoutVersion = 3;
+/// Pacing removes the queue that called for it, so only its end can show that it is still needed.
+/// That delays jobs for about 0.1 s. The first period is short, as its cause may have been another.
+constexpr Duration kFirstPacingDuration = 60s;
+constexpr Duration kPacingDuration = 10min;
+/// Reports within this time describe one queue.
+constexpr Duration kMaxQueueDuration = 1s;
+/// Less traffic in a period builds no queue on any link, so its probes prove nothing.
+constexpr double kMinTestedRate = 2e6;
+constexpr Duration kTrafficPeriod = 1s;
 
 Result<Link*> map_shared_link(const std::string& address) {
   struct stat status{};
@@ -40,6 +49,28 @@ Result<Link*> map_shared_link(const std::string& address) {
 }
 
 }  // namespace
+
+void Link::record_shared_queue(TimePoint now) {
+  const Duration interval = now - shared_queue_time.load();
+  if (interval < kMaxQueueDuration) return;
+  const bool is_repeated =
+      shared_queue_time.exchange(now) != TimePoint() && interval < 2 * kPacingDuration;
+  shared_queue_end_time = now + (is_repeated ? kPacingDuration : kFirstPacingDuration);
+}
+
+void Link::adapt_to_probes(size_t piece_size, TimePoint now) {
+  period_bytes += piece_size;
+  TimePoint start_time = period_start_time;
+  const bool was_quiet = now >= start_time + kTrafficPeriod &&
+                         period_start_time.compare_exchange_strong(start_time, now) &&
+                         static_cast<double>(period_bytes.exchange(0)) <
+                             kMinTestedRate * get_seconds(now - start_time);
+  const bool is_suspected = is_queue_suspected(now);
+  for (LinkController* controller : {&outgoing, &incoming}) {
+    if (is_suspected ? controller->is_unlimited() : was_quiet) controller->reset_rate();
+    if (!is_suspected) controller->raise_rate(now);
+  }
+}
 
 Link& Link::open(const asio::ip::address& address) {
   static std::mutex mutex;

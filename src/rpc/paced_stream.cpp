@@ -65,11 +65,15 @@ std::optional<PieceHeader> PacedStream::start_piece(size_t pending_size, TimePoi
   if (size == 0 && grant == 0 && delayed_size_ == 0 && !has_changed) return std::nullopt;
   sent_size_ += size;
   granted_size_ += grant;
-  if (size > kMaxUnpacedSize) progress_time_ = now;
+  if (size > kMaxUnpacedSize) {
+    progress_time_ = now;
+    link_.adapt_to_probes(size, now);
+  }
   const auto delayed_kibibytes = static_cast<uint16_t>(std::exchange(delayed_size_, 0) / kKiB);
   uint16_t flags = std::exchange(has_prompt_piece_, false) ? PieceHeader::kSawPromptPiece : 0;
   if (is_contended) flags |= PieceHeader::kRequiresCredit;
   if (link_.has_foreground(now)) flags |= PieceHeader::kHasForeground;
+  if (link_.has_shared_queue(now)) flags |= PieceHeader::kHasSharedQueue;
   return PieceHeader{static_cast<uint32_t>(size), flags,
                      delayed_kibibytes,           granted_size_,
                      get_timestamp(now),          base_delay_.value_or(0)};
@@ -125,6 +129,9 @@ void PacedStream::handle_header(const PieceHeader& header, TimePoint now) {
   if ((header.flags & PieceHeader::kHasForeground) != 0) {
     link_.peer_foreground_end_time = now + Link::kContentionTimeout;
   }
+  if ((header.flags & PieceHeader::kHasSharedQueue) != 0) {
+    link_.peer_shared_queue_end_time = now + Link::kPeerQueueTimeout;
+  }
 
   const uint32_t delay = get_timestamp(now) - header.send_time;
   const auto drift = (now - base_time_) / kDriftDivisor / 1us;
@@ -135,7 +142,9 @@ void PacedStream::handle_header(const PieceHeader& header, TimePoint now) {
 
   const bool is_contended = link_.is_contended(now);
   if ((header.flags & PieceHeader::kSawPromptPiece) != 0) link_.outgoing.record_prompt_piece(now);
-  if (is_contended && header.delayed_kibibytes != 0) {
+  // A queue that probes do not meet is harmless, and may be that of an idle-class thread.
+  const bool is_queue_suspected = link_.is_queue_suspected(now);
+  if (is_contended && is_queue_suspected && header.delayed_kibibytes != 0) {
     link_.outgoing.record_delayed_piece(header.delayed_kibibytes * kKiB, peer_, now);
   }
   if (header.base_delay != 0) {  // The clock offsets of the two directions cancel.
@@ -144,12 +153,13 @@ void PacedStream::handle_header(const PieceHeader& header, TimePoint now) {
   }
   if (header.size <= kMaxUnpacedSize) return;
   progress_time_ = now;
+  link_.adapt_to_probes(header.size, now);
   if (!is_contended) return;
   link_.incoming.record_background(header.size, now);
   // On a longer path, jobs notice a queue less, and delays vary more without one.
   if (queue_delay > std::max(kMinQueueDelay, round_trip_time_)) {
     delayed_size_ += header.size;
-    link_.incoming.record_delayed_piece(header.size, peer_, now);
+    if (is_queue_suspected) link_.incoming.record_delayed_piece(header.size, peer_, now);
   } else {
     has_prompt_piece_ = true;
     delayed_size_ = 0;

@@ -16,6 +16,7 @@ struct PieceHeader {
     kRequiresCredit = 1,  ///< The peer must observe `credit_limit`.
     kHasForeground = 2,   ///< Jobs use the sender's host.
     kSawPromptPiece = 4,  ///< Since the last header, a piece of the peer met no queue.
+    kHasSharedQueue = 8,  ///< See Link::has_shared_queue.
   };
 
   uint32_t size = 0;

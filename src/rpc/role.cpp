@@ -6,7 +6,8 @@
 namespace exnode::rpc {
 namespace {
 
-constexpr std::array<std::string_view, 5> kRoleNames{"meta", "depot", "migrator", "mount", "admin"};
+constexpr std::array<std::string_view, 6> kRoleNames{"meta",  "depot", "migrator",
+                                                     "mount", "admin", "archiver"};
 
 }  // namespace
 

@@ -9,9 +9,9 @@
 namespace exnode::rpc {
 
 /// The role that a certificate grants.
-enum class Role : uint8_t { kMeta, kDepot, kMigrator, kMount, kAdmin };
+enum class Role : uint8_t { kMeta, kDepot, kMigrator, kMount, kAdmin, kArchiver };
 
-/// Returns "meta", "depot", "migrator", "mount" or "admin".
+/// Returns "meta", "depot", "migrator", "mount", "admin" or "archiver".
 std::string_view get_role_name(Role role);
 Result<Role> parse_role(std::string_view name);
 
@@ -28,7 +28,7 @@ class RoleSet {
   uint32_t bits_ = 0;
 };
 
-inline constexpr RoleSet kAllRoles{Role::kMeta, Role::kDepot, Role::kMigrator, Role::kMount,
-                                   Role::kAdmin};
+inline constexpr RoleSet kAllRoles{Role::kMeta,  Role::kDepot, Role::kMigrator,
+                                   Role::kMount, Role::kAdmin, Role::kArchiver};
 
 }  // namespace exnode::rpc

@@ -61,11 +61,11 @@ class ServerCore final : public LoopResource, public std::enable_shared_from_thi
     tcp::endpoint endpoint = TRY(resolve_endpoint(loop_->get_context(), address));
     FileDescriptor listener(
         socket(endpoint.protocol().family(), SOCK_STREAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0));
+    if (listener.get() < 0) return make_system_error("listen on", address);
     select_congestion_control(listener.get(), endpoint.address());
     const int enabled = 1;
     socklen_t size = endpoint.size();
-    if (listener.get() < 0 ||
-        setsockopt(listener.get(), SOL_SOCKET, SO_REUSEADDR, &enabled, sizeof enabled) != 0 ||
+    if (setsockopt(listener.get(), SOL_SOCKET, SO_REUSEADDR, &enabled, sizeof enabled) != 0 ||
         bind(listener.get(), endpoint.data(), size) != 0 ||
         ::listen(listener.get(), SOMAXCONN) != 0 ||
         getsockname(listener.get(), endpoint.data(), &size) != 0) {

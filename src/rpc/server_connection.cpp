@@ -60,6 +60,8 @@ void ServerConnection::start(FileDescriptor socket, std::shared_ptr<void> handsh
 bool ServerConnection::hand_over(const std::shared_ptr<Transport>& transport) {
   Runtime* runtime = server_->options.migrator_runtime;
   if (runtime == nullptr || get_peer().role != Role::kMigrator) return false;
+  // Such a connection carries probes, which must be answered as promptly as jobs.
+  if (!transport->is_paced() && has_remote_peer(transport->get_descriptor())) return false;
   const auto successor =
       std::make_shared<ServerConnection>(runtime->select_loop(), server_, peer_address_);
   successor->register_and_run([successor, transport, peer = get_peer()] {

@@ -1,6 +1,7 @@
 #include "rpc/transport.h"
 
 #include <fcntl.h>
+#include <linux/pkt_sched.h>
 #include <netinet/in.h>
 #include <netinet/tcp.h>
 #include <sys/socket.h>
@@ -20,6 +21,11 @@ constexpr size_t kTlsReadAheadSize = 64 * kKiB;
 constexpr size_t kMinWakeUpSize = 128 * kKiB;
 constexpr size_t kMaxWakeUpSize = kMiB;
 constexpr int kPipeSize = kMiB;  // The default of fs.pipe-max-size.
+/// DSCP 1 (RFC 8622). Unlike CS1, it does not outrank unmarked packets where only precedence
+/// counts.
+constexpr int kLowerEffortTrafficClass = 1 << 2;
+/// The kernel sends such bytes from interrupts, which preempt jobs.
+constexpr int kMaxBackgroundUnsentSize = 256 * kKiB;
 
 std::unexpected<Error> make_socket_error(int error_number) {
   return make_error(ErrorCode::kUnavailable, "{}",
@@ -85,6 +91,14 @@ void Transport::request_pacing() {
   CHECK(SSL_set_alpn_protos(tls_.get(),
                             reinterpret_cast<const unsigned char*>(kPacedProtocolList.data()),
                             kPacedProtocolList.size()) == 0);
+}
+
+void Transport::mark_as_background() {
+  set_socket_option(socket_.get(), IPPROTO_IP, IP_TOS, kLowerEffortTrafficClass);
+  set_socket_option(socket_.get(), IPPROTO_IPV6, IPV6_TCLASS, kLowerEffortTrafficClass);
+  // After IP_TOS, which resets it.
+  set_socket_option(socket_.get(), SOL_SOCKET, SO_PRIORITY, TC_PRIO_BULK);
+  set_socket_option(socket_.get(), IPPROTO_TCP, TCP_NOTSENT_LOWAT, kMaxBackgroundUnsentSize);
 }
 
 Status Transport::check_tls_result(int result) {

@@ -30,6 +30,8 @@ class Transport {
   /// Asks the server, by ALPN, for a PacedStream. One that predates pacing ignores that.
   void request_pacing();
   bool is_paced() const { return is_paced_; }
+  /// Asks the network to serve this connection's packets last, and bounds its unsent bytes.
+  void mark_as_background();
 
   /// Advances the TLS handshake. Returns the peer's identity once it is complete.
   Result<std::optional<Identity>> continue_handshake();

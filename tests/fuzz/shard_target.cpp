@@ -1,12 +1,12 @@
 #include <spdlog/spdlog.h>
 #include <sys/stat.h>
 
-#include "client/operations/layout.h"
-#include "client/operations/namespace.h"
-#include "client/operations/work.h"
 #include "exnode/extent_map.h"
 #include "fuzz/targets.h"
 #include "meta/namespace/transactions.h"
+#include "protocol/operations/layout.h"
+#include "protocol/operations/namespace.h"
+#include "protocol/operations/work.h"
 #include "support/file_system_registry.h"
 #include "support/test_shards.h"
 

@@ -16,19 +16,10 @@ CRASH_PATTERN = re.compile(r".*(CHECK\(.*\) failed|Sanitizer|runtime error:|term
                            r"\*\*\* SIG\w+ received).*")
 
 
-def pytest_collection_modifyitems(items):
-    """Spread the long upgrade tests, which one worker would otherwise run in turn at the end."""
-    upgrades = [item for item in items if item.get_closest_marker("upgrade")]
-    interval = len(items) // (len(upgrades) + 1)
-    for index, item in enumerate(upgrades):
-        items.remove(item)
-        items.insert(index * interval, item)
-
-
 @contextmanager
-def run_cluster(*options, cluster_type=Cluster):
-    """Run a cluster under TMPDIR; EXNODE_KEEP_CLUSTERS=1 keeps its directory afterwards."""
-    directory = Path(tempfile.mkdtemp(prefix="exnode-test-"))
+def run_cluster(*options, cluster_type=Cluster, parent=None):
+    """Run a cluster under `parent` or TMPDIR; EXNODE_KEEP_CLUSTERS=1 keeps its directory."""
+    directory = Path(tempfile.mkdtemp(prefix="exnode-test-", dir=parent))
     directory.chmod(0o755)
     try:
         with cluster_type(directory, *options) as running_cluster:
@@ -47,10 +38,11 @@ def run_cluster(*options, cluster_type=Cluster):
 
 
 @pytest.fixture
-def start_cluster():
+def start_cluster(request):
     """Return a function that starts a private cluster with the given `cluster up` options."""
+    parent = "/dev/shm" if request.node.get_closest_marker("in_memory") else None
     with ExitStack() as stack:
-        yield lambda *options: stack.enter_context(run_cluster(*options))
+        yield lambda *options: stack.enter_context(run_cluster(*options, parent=parent))
 
 
 @pytest.fixture

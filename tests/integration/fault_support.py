@@ -48,7 +48,7 @@ def run_load(cluster, **options):
         time.sleep(1)
     wait_until_healed(cluster)
     for node in cluster.list_processes(role="meta"):
-        assert "was rolled back" not in cluster.read_log(node["name"]), "false rollback alert"
+        assert "was rolled back" not in cluster.read_logs(node["name"]), "false rollback alert"
 
 
 @contextmanager

@@ -112,3 +112,23 @@ def list_allocations(cluster, tier):
     return {int(name, 16) for depot in cluster.list_processes(tier=tier)
             for _, _, names in os.walk(os.path.join(depot["data_dir"], "allocations"))
             for name in names}
+
+
+def write_small_files(directory, file_count=1500):
+    """Write files concurrently, so that they share a segment. Return each path's bytes."""
+    directory.mkdir()
+    files = {directory / f"file{index}": generate_bytes(100 + index % 7 * 500, index)
+             for index in range(file_count)}
+    with ThreadPoolExecutor(16) as executor:
+        list(executor.map(lambda path: path.write_bytes(files[path]), files))
+    return files
+
+
+def check_small_files(files):
+    with ThreadPoolExecutor(16) as executor:
+        for path, data in zip(files, executor.map(lambda path: path.read_bytes(), files)):
+            assert data == files[path], path
+
+
+def list_segment_ids(paths):
+    return {segment["id"] for path in paths for segment in get_exnode(path)["segments"]}

@@ -72,7 +72,13 @@ def test_root_without_capabilities_manages_only_its_own_files(small_cluster):
         (tree / name).write_bytes(b"data")
         (tree / name).chmod(0o666)
         os.chown(tree / name, owner, owner)
-    for arguments in (["policy", "set", "tree/foreign", "capacity"], ["show", "tree/foreign"],
+    private_path = small_cluster.mounts[0] / "private"
+    private_path.touch(0o600)
+    os.chown(private_path, USER, USER)
+    for path, expected_code in ("tree/foreign", 0), ("private", 1):
+        result = run_restricted(small_cluster, 0, WITHOUT_CAPABILITIES, "show", path)
+        assert result.returncode == expected_code, result.stderr
+    for arguments in (["policy", "set", "tree/foreign", "capacity"],
                       ["migrate", "tree/foreign", "--policy", "capacity", "--wait"]):
         assert run_restricted(small_cluster, 0, WITHOUT_CAPABILITIES, *arguments).returncode == 1
     assert subprocess.run(["setpriv", *WITHOUT_CAPABILITIES, "setfattr", "-n", "user.exnode.policy",

@@ -154,7 +154,7 @@ def test_overloaded_depot_is_reported_but_not_rebuilt(start_cluster):
     with ThreadPoolExecutor(12) as executor:
         executor.map(read_part, range(12))
         wait_for_causes(cluster, {name: "overloaded"})
-    assert "condition=failed" not in cluster.read_log(name)
+    assert "condition=failed" not in cluster.read_logs(name)
     assert cluster.sum_metric(REBUILT_BYTES, role="migrator") == 0
 
 
@@ -172,7 +172,7 @@ def test_depot_that_only_its_own_host_cannot_reach_stays_in_service(start_faulty
     cluster.blocked_links.append([(depot, depot)])
     with keep_killed(cluster, [depot]):
         cluster.update_packet_filter()
-    wait_until(lambda: "it is not probed again" in cluster.read_log("ssd-0"), 60,
+    wait_until(lambda: "it is not probed again" in cluster.read_logs("ssd-0"), 60,
                "the depot has noticed that clients reach it")
     wait_for_health(cluster, "ok")
 
@@ -186,7 +186,7 @@ def test_depot_that_a_client_cannot_reach_is_reported(start_faulty_cluster):
             wait_for_causes(cluster, {depot["name"]: "does not answer client 'mount1'"})
             time.sleep(2 * LEASE_PERIOD)
     wait_for_health(cluster, "ok")
-    assert "condition=unreachable" not in cluster.read_log(depot["name"])
+    assert "condition=unreachable" not in cluster.read_logs(depot["name"])
 
 
 def test_idle_depot_that_no_client_reaches_is_rebuilt_and_returns(start_faulty_cluster):

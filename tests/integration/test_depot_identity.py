@@ -42,7 +42,7 @@ def test_original_does_not_serve_after_its_copy_took_over(start_cluster):
         restore_disk(spare, Path(original["data_dir"]))
         cluster.start_processes([spare])
         wait_until(lambda: "ssd-3" in list_used_depots(path), 30, "the copy has registered")
-    wait_until(lambda: "running depot 'ssd-3'" in cluster.read_log("ssd-0"), 30,
+    wait_until(lambda: "running depot 'ssd-3'" in cluster.read_logs("ssd-0"), 30,
                "the original has withdrawn")
     with keep_killed(cluster, [find_process(cluster, name) for name in ("ssd-1", "ssd-2")]):
         assert (cluster.mounts[1] / "file").read_bytes() == DATA

@@ -66,5 +66,5 @@ def test_newer_protocol_version_is_refused(start_cluster):
                         version=NEWER_VERSION) as connection:
             with pytest.raises(OSError):
                 connection.call_method(202, b"")
-        wait_until(lambda: f"protocol version {NEWER_VERSION}" in cluster.read_log(server["name"]),
+        wait_until(lambda: f"protocol version {NEWER_VERSION}" in cluster.read_logs(server["name"]),
                    30, "the server has logged the peer's version")

@@ -2,6 +2,8 @@
 
 from collections import Counter
 
+import pytest
+
 from harness.cluster import run_exnode, wait_until
 
 SHARD_SHIFT = 48
@@ -26,6 +28,7 @@ def test_replicas_and_leaders_spread_over_added_nodes_and_shards(start_cluster):
     assert (cluster.mounts[0] / "file").read_bytes() == b"written before the growth"
 
 
+@pytest.mark.in_memory
 def test_new_directories_prefer_an_added_shard(start_cluster):
     cluster = start_cluster("--meta-shards", 1, "--meta-nodes", 1, "--depots", "ssd=3")
     root = cluster.mounts[0]

@@ -199,7 +199,7 @@ def test_tree_twice_the_free_space_is_recoded_on_its_tier(start_cluster):
         (directory / str(index)).write_bytes(data)
 
     user_path, _ = write_file(cluster, "user", "capacity", 3 * MIB)
-    log_length = len(cluster.read_log("mount0"))
+    log_length = len(cluster.read_logs("mount0"))
     migration = start_migration("wide", directory)
     deadline = time.monotonic() + 120
     while migration.poll() is None and time.monotonic() < deadline:
@@ -207,7 +207,7 @@ def test_tree_twice_the_free_space_is_recoded_on_its_tier(start_cluster):
         time.sleep(0.5)
     migration.kill()
     assert migration.wait() == 0, migration.stderr.read()
-    assert "the depot is full" not in cluster.read_log("mount0")[log_length:]
+    assert "the depot is full" not in cluster.read_logs("mount0")[log_length:]
 
     for index, data in enumerate(contents):
         assert get_codings(directory / str(index)) == {(8, 3)}

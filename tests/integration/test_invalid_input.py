@@ -222,7 +222,7 @@ def test_malformed_messages_get_an_answer(shared_cluster, server):
 
 
 def test_recovery_rank_without_the_cluster_id_fences_no_replica(shared_cluster):
-    heartbeat = encode_message({5: encode_message({1: 0, 2: 2**16 + 1})})
+    heartbeat = encode_message({5: encode_message({1: 0, 2: 2**16 + 1}), 20: b""})
     for node in shared_cluster.list_processes(role="meta"):
         with connect_as(shared_cluster, "mount", node["address"]) as connection:
             connection.call_method(HEARTBEAT, heartbeat)

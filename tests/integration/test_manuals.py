@@ -40,6 +40,10 @@ def test_user_guide_commands_work(directories):
     assert "10+4" in output and "succeeded" in output
 
 
+def test_snapshot_commands_work(cluster):
+    assert run_shell_blocks("snapshots.md", cluster.mounts[0]).endswith("first draft\n")
+
+
 @pytest.mark.skipif(os.geteuid() != 0, reason="the runbook's commands need root")
 def test_runbook_commands_work(cluster):
     assert "draining" in run_shell_blocks("operations.md", cluster.mounts[0])

@@ -26,6 +26,7 @@ def test_idle_mount_returns_the_memory_of_its_writes(start_cluster):
 
 
 @pytest.mark.skipif(RELEASE < (6, 18), reason="needs FUSE_NOTIFY_PRUNE")
+@pytest.mark.in_memory
 def test_mount_forgets_the_files_that_another_deleted(cluster):
     file_count, max_retained_count = 5000, 4000
     directory, other_directory = (mount / "files" for mount in cluster.mounts)

@@ -98,7 +98,7 @@ def test_mount_and_migrator_wait_for_the_metadata_nodes(start_cluster):
     cluster.kill_processes(nodes + clients)
     with ThreadPoolExecutor() as executor:
         starts = [executor.submit(cluster.start_processes, [client]) for client in clients]
-        wait_until(lambda: all("waiting for the cluster" in cluster.read_log(client["name"])
+        wait_until(lambda: all("waiting for the cluster" in cluster.read_logs(client["name"])
                                for client in clients), 30, "the first attempts have timed out")
         cluster.start_processes(nodes)
         for start in starts:

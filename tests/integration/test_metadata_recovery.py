@@ -10,7 +10,8 @@ import pytest
 from fault_support import find_process, get_allocation_path, list_fragments, save_file
 
 from harness.cluster import run_exnode, run_exnode_json, wait_until
-from harness.faults import copy_disk, erase_disk, pause_processes, restore_disk
+from harness.faults import (copy_disk, copy_witness_records, erase_disk, pause_processes,
+                            restore_disk, restore_witness_records, wait_for_witnesses)
 
 CLUSTER_OPTIONS = ("--lease-period", "5s", "--no-throttle", "--migrators", 0,
                    "--depots", "ssd=3,capacity=0,archive=0")
@@ -61,7 +62,7 @@ def test_shards_with_a_stopped_majority_are_not_taken_over(start_cluster):
     wait_until(lambda: count_led_shards(cluster) == shard_count, 10, "each shard has one leader")
     assert ([node["voter_of"] for node in cluster.list_processes(role="meta")]
             == [node["voter_of"] for node in nodes])
-    assert "cancelled the recovery of shard" in cluster.read_log("meta0")
+    assert "cancelled the recovery of shard" in cluster.read_logs("meta0")
     assert (cluster.mounts[0] / "file").read_bytes() == b"saved"
 
 
@@ -100,6 +101,8 @@ def test_survivor_recovers_after_a_backup_is_restored_on_the_majority(start_clus
                                                                       has_restored_leader):
     cluster = start_cluster(*CLUSTER_OPTIONS, "--meta-shards", 1)
     survivor, *restored_nodes = cluster.list_processes(role="meta")
+    wait_for_witnesses(cluster)
+    witness_records = copy_witness_records(cluster)
     with pause_processes(restored_nodes):
         for node in restored_nodes:
             copy_disk(node, tmp_path / node["name"])
@@ -111,10 +114,13 @@ def test_survivor_recovers_after_a_backup_is_restored_on_the_majority(start_clus
     cluster.stop()
     for node in restored_nodes:
         restore_disk(node, tmp_path / node["name"])
+    restore_witness_records(witness_records)  # Otherwise the old copy elects no leader.
     # Each election raises the term of the restored log, in the end above the survivor's.
     with unmount_disk(survivor, tmp_path / "survivor"):
         for _ in range(6 if has_restored_leader else 0):
-            cluster.start_processes([survivor, *restored_nodes])
+            # Without the survivor's vote, the election needs the witnesses.
+            cluster.start_processes([survivor, *restored_nodes,
+                                     *cluster.list_processes(role="depot")])
             wait_until(lambda: cluster.list_processes(leader_of=[0]), 30, "the old copy serves")
             cluster.stop()
     cluster.start_processes([survivor, *restored_nodes])
@@ -140,6 +146,8 @@ def test_survivor_does_not_follow_a_majority_whose_restore_is_undetected(start_c
     cluster = start_cluster(*CLUSTER_OPTIONS, "--meta-shards", 1)
     survivor, *restored_nodes = cluster.list_processes(role="meta")
     root = cluster.mounts[0]
+    wait_for_witnesses(cluster)
+    witness_records = copy_witness_records(cluster)
     with pause_processes(restored_nodes):
         for node in restored_nodes:
             copy_disk(node, tmp_path / node["name"])
@@ -148,6 +156,7 @@ def test_survivor_does_not_follow_a_majority_whose_restore_is_undetected(start_c
     cluster.stop()
     for node in restored_nodes:
         restore_disk(node, tmp_path / node["name"])
+    restore_witness_records(witness_records)  # Otherwise the old copy elects no leader.
     with unmount_disk(survivor, tmp_path / "survivor"):
         cluster.start()
         for index in range(200):  # The sync counts pass those that the survivor has observed.
@@ -155,7 +164,7 @@ def test_survivor_does_not_follow_a_majority_whose_restore_is_undetected(start_c
         cluster.stop()
 
     cluster.start()
-    wait_until(lambda: "lacks entries that are committed" in cluster.read_log(survivor["name"]),
+    wait_until(lambda: "lacks entries that are committed" in cluster.read_logs(survivor["name"]),
                30, "the survivor detects the other history")
     cluster.stop()
     for node in restored_nodes:
@@ -232,7 +241,7 @@ def test_clients_fence_an_old_majority_that_never_meets_the_recovered_replica(st
     with ThreadPoolExecutor() as executor:
         creation = executor.submit((root / "directory").mkdir)
         try:
-            wait_until(lambda: creation.done() or any("a client has seen" in cluster.read_log(
+            wait_until(lambda: creation.done() or any("a client has seen" in cluster.read_logs(
                 node["name"]) for node in old_nodes), 30, "the old majority has tried to lead")
             assert not wait([creation], timeout=1).done
             assert count_led_shards(cluster) == 0
@@ -246,19 +255,21 @@ def test_clients_fence_an_old_majority_that_never_meets_the_recovered_replica(st
 
 
 def test_old_majority_frees_nothing_once_a_client_has_fenced_it(start_faulty_cluster):
-    cluster = start_faulty_cluster(*CLUSTER_OPTIONS, "--meta-shards", 1)
+    cluster = start_faulty_cluster(*CLUSTER_OPTIONS, "--meta-shards", 1, "--depots", "ssd=4")
     path = cluster.mounts[0] / "file"
     save_file(path, bytes(4 << 20))
     fragment_paths = [get_allocation_path(cluster, row) for row in list_fragments(path)]
-    survivor, witness = find_process(cluster, "meta0"), cluster.list_processes(role="depot")[0]
+    survivor, witness_names = find_process(cluster, "meta0"), wait_for_witnesses(cluster)
+    [client] = [row for row in cluster.list_processes(role="depot")
+                if row["name"] not in witness_names]
     old_side = [row for row in cluster.list_processes()
-                if row["name"] not in (survivor["name"], witness["name"])]
+                if row["name"] not in (survivor["name"], client["name"])]
     cluster.stop()
     assert recover_node(survivor).returncode == 0
     with cluster.partition_network([survivor], old_side):
         cluster.start_processes([*old_side, survivor])
         wait_until(lambda: count_led_shards(cluster) == 2, 30, "both groups serve")
-        cluster.start_processes([witness])
+        cluster.start_processes([client])
         wait_until(lambda: [row["name"] for row in cluster.list_processes(leader_of=[0])]
                    == ["meta0"], 30, "the old leader has stopped serving")
         cluster.stop()

@@ -72,7 +72,7 @@ def wait_until_deleted(fragment_paths):
 
 
 def count_replica_deletions(cluster):
-    return sum(cluster.read_log(node["name"]).count("deleting the replica")
+    return sum(cluster.read_logs(node["name"]).count("deleting the replica")
                for node in cluster.list_processes(role="meta"))
 
 
@@ -235,10 +235,10 @@ def test_rollback_under_running_depots_and_mounts(start_cluster, tmp_path):
     save_file(cluster.mounts[1] / path.relative_to(cluster.mounts[0]), new_data)
     with pytest.raises(OSError, match="Input/output error"):
         path.read_bytes()
-    assert "restart the mount" in cluster.read_log("mount0")
+    assert "restart the mount" in cluster.read_logs("mount0")
     wait_until(lambda: not cluster.list_processes(pid=migrator["pid"], running=True), 30,
                "the migrator exits")
-    assert "restart the mount or migrator" in cluster.read_log("migrator0")
+    assert "restart the mount or migrator" in cluster.read_logs("migrator0")
     check_rollback_is_reported(cluster, fragment_paths)
     restart_processes(cluster, name="mount0")
     assert path.read_bytes() == new_data

@@ -191,7 +191,7 @@ def test_too_few_depots_fail_writes_and_delay_migration(cluster):
     with pytest.raises(OSError) as error:
         (directory / "refused").write_bytes(b"short")
     assert error.value.errno in (errno.EIO, errno.ENOSPC)
-    assert "requires 14 depots" in cluster.read_log("mount0")
+    assert "requires 14 depots" in cluster.read_logs("mount0")
     assert migration.poll() is None
     assert not get_exnode(path)["compliant"]
     assert (cluster.mounts[1] / "file").read_bytes() == data

@@ -64,6 +64,7 @@ def read_mount_status(cluster, field):
 
 
 @pytest.mark.parametrize("fault", ["none", "failover", "paused mount"])
+@pytest.mark.in_memory
 def test_idle_files_follow_changes_by_another_mount(cluster, stack, descriptors, fault):
     """copy_file_range uses the kernel's size, and a mapping its pages, without a request."""
     def save_bytes(index, data):
@@ -103,6 +104,7 @@ def test_idle_files_follow_changes_by_another_mount(cluster, stack, descriptors,
         assert is_current(index), f"file {index} is outdated"
 
 
+@pytest.mark.in_memory
 def test_unlinked_files_remain_while_open_through_a_failover(cluster, descriptors):
     sample = descriptors[::500]
     for descriptor in sample:

@@ -56,7 +56,7 @@ def test_copied_depot_configuration_does_not_replace_the_original(small_cluster,
     (small_cluster.mounts[0] / "file").write_bytes(b"x")
     with subprocess.Popen([BIN_DIRECTORY / "exnode", "depot", "--config", config]) as process:
         try:
-            wait_until(lambda: "belongs to the running depot" in small_cluster.read_log("ssd-0"),
+            wait_until(lambda: "belongs to the running depot" in small_cluster.read_logs("ssd-0"),
                        30, "the copy is refused")
         finally:
             process.terminate()

@@ -37,8 +37,9 @@ def test_installed_package_runs_the_main_job(installed_root, tmp_path):
                    "EXNODE_MOUNT_LOG": str(tmp_path / "mount.log")}
     network = f"127.{random.randrange(1, 255)}.{random.randrange(256)}"
     hosts = [f"{network}.{index + 1}" for index in range(9)]
-    mount_point = tmp_path / "mount"
+    mount_point, snapshot_point = tmp_path / "mount", tmp_path / "snapshot"
     mount_point.mkdir()
+    snapshot_point.mkdir()
 
     def run_deployment(*arguments):
         run_command(sys.executable, "-m", "harness.deployment", tmp_path / "hosts", *arguments,
@@ -62,6 +63,9 @@ def test_installed_package_runs_the_main_job(installed_root, tmp_path):
                     env=environment)
         assert "6+3" in run_command("exnode", "show", mount_point / "file", env=environment)
         assert (mount_point / "file").read_bytes() == data
+        run_command("exnode", "snapshot", "create", "first", "--mount", mount_point,
+                    env=environment)
+        (mount_point / "later").touch()
         os.kill(int(run_command("pgrep", "--oldest", "--full", f"mount --config {mount_config}")),
                 signal.SIGKILL)
         wait_until(lambda: subprocess.run(["stat", "--file-system", mount_point]).returncode, 30,
@@ -70,14 +74,20 @@ def test_installed_package_runs_the_main_job(installed_root, tmp_path):
         assert (mount_point / "file").read_bytes() == data
         with expect_errno(errno.EROFS):
             (mount_point / "file").unlink()
+        run_command(helper_command[0], mount_config, snapshot_point, "-o", "snapshot=first",
+                    env=environment)
+        assert os.listdir(snapshot_point) == ["file"]
+        assert (snapshot_point / "file").read_bytes() == data
     finally:
-        subprocess.run(["umount", "--force", "--lazy", mount_point], timeout=30)
+        for path in mount_point, snapshot_point:
+            subprocess.run(["umount", "--force", "--lazy", path], timeout=30)
         for host in hosts:
             run_deployment("kill", host, "--log-directory", tmp_path)
 
     manual = gzip.decompress((installed_root / "usr/share/man/man1/exnode.1.gz").read_bytes())
     assert b".SS exnode policy explain" in manual
-    assert len(list(installed_root.glob("usr/lib/systemd/system/exnode-*.service"))) == 3
+    assert {path.stem for path in installed_root.glob("usr/lib/systemd/system/*.service")} == {
+        "exnode-archiver", "exnode-depot@", "exnode-meta", "exnode-migrator"}
     script = installed_root / "usr/share/bash-completion/completions/exnode"
     assert run_command("bash", "-c", f"source {script}; COMP_WORDS=(exnode migrate --rec); "
                        "COMP_CWORD=2; _complete_exnode; echo $COMPREPLY",

@@ -224,27 +224,32 @@ def test_a_watermark_evicts_the_coldest_files_which_then_stay_away(start_cluster
     cluster = start_cluster("--lease-period", "5s", "--no-throttle", "--depot-capacity", "256MiB")
     root = cluster.mounts[0]
     run_exnode("policy", "set", root, "capacity")
-    pinned = create_file(root / "pinned", 2 * MIB, age=1000 * 86400)
-    paths = [create_file(root / f"d{index}/file", 2 * MIB, age=3600 * 1.5 ** (11 - index))
+    pinned = create_file(root / "pinned", 2 * MIB)
+    # Neither the restored times nor the order of creation are the order of the accesses.
+    paths = [create_file(root / f"d{index}/file", 2 * MIB, age=3600 * 1.5 ** index)
              for index in range(12)]
     for path in paths + [pinned]:
         migrate_paths("mirror", path)  # Gives each file a segment of its own.
     for path in paths:
         run_exnode("policy", "unset", path)
+    cold_paths, hot_paths = paths[3:10], paths[:3] + paths[10:]
+    for path in hot_paths:
+        os.utime(path)
+        os.utime(path, (0, 0))
     file_bytes = 3 * 2 * MIB
     text = ('scan_interval = "200ms"\nmin_residence = 0\n'
             '[[rule]]\nname = "all"\npolicy = "mirror"\n' +
             format_watermark(cluster, 12.5 * file_bytes, 6.5 * file_bytes))
     assert apply_rules(cluster, text, "--dry-run")["watermarks"][0]["would_move"]["files"] == 7
     apply_rules(cluster, text)
-    wait_for_policy(paths[:7], "capacity")
+    wait_for_policy(cold_paths, "capacity")
     wait_until(lambda: get_ssd_tier(cluster)["used_bytes"] < 6.5 * file_bytes, 60,
                "the space is freed")
 
-    assert paths[0].read_bytes() == generate_bytes(2 * MIB, "file")
-    wait_for_policy(paths[:1], "mirror")
-    assert all(is_stored_as(path, "capacity") for path in paths[1:7])
-    assert all(is_stored_as(path, "mirror") for path in paths[7:] + [pinned])
+    assert cold_paths[0].read_bytes() == generate_bytes(2 * MIB, "file")
+    wait_for_policy(cold_paths[:1], "mirror")
+    assert all(is_stored_as(path, "capacity") for path in cold_paths[1:])
+    assert all(is_stored_as(path, "mirror") for path in hot_paths + [pinned])
     status = run_rules(cluster, "status")
     assert status["rules"][0]["moved"]["files"] == 1
     assert status["watermarks"][0]["moved"]["files"] == 7
@@ -252,8 +257,12 @@ def test_a_watermark_evicts_the_coldest_files_which_then_stay_away(start_cluster
 
 def test_a_watermark_frees_space_although_files_share_segments(start_cluster):
     cluster = start_cluster("--lease-period", "5s", "--no-throttle", "--depot-capacity", "256MiB")
-    paths = [create_file(cluster.mounts[0] / str(index), MIB // 4, age=3600 * (1 + index * 7 % 40))
-             for index in range(40)]
+    paths = [create_file(cluster.mounts[0] / str(index), MIB // 4) for index in range(40)]
+    for index in sorted(range(40), key=lambda index: index * 7 % 40, reverse=True):
+        os.utime(paths[index])
+        time.sleep(0.05)
+    time.sleep(4)  # Keeps paths[0] in an age bucket of its own, which is 4.4% of its age wide.
+    os.utime(paths[0])
     high_bytes = 3 * 9 * MIB
     apply_rules(cluster, 'scan_interval = "200ms"\n' +
                 format_watermark(cluster, high_bytes, 3 * 6.5 * MIB))

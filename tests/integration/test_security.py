@@ -72,7 +72,7 @@ def test_certificates_and_their_authority_rotate_under_load(cluster):
         for serial in old_serials:
             run_exnode("certificate", "revoke", serial, cwd=cluster.mounts[0])
         wait_until(lambda: all(f"serial={get_serial(cluster, process['name'])}" in
-                               cluster.read_log(process["name"]) for process in processes),
+                               cluster.read_logs(process["name"]) for process in processes),
                    60, "every process has loaded its certificate", 0.5)
         wait_for_migrations(load)
     assert [row["pid"] for row in cluster.list_processes(running=True)] == [
@@ -88,7 +88,7 @@ def test_a_daemon_keeps_its_credentials_while_the_files_are_unusable(cluster):
     depot = cluster.list_processes(tier="ssd")[0]
     cluster.kill_processes([depot])
     cluster.start_processes([depot])
-    wait_until(lambda: "keeping the previous credentials" in cluster.read_log(node["name"]), 30,
+    wait_until(lambda: "keeping the previous credentials" in cluster.read_logs(node["name"]), 30,
                "the node reports the key")
     wait_until(lambda: poll_status(cluster.mounts[0])["health"] == "ok", 30,
                "the cluster is healthy")
@@ -151,7 +151,7 @@ def test_a_revoked_mount_loses_its_connections_sessions_and_locks(cluster):
         wait_until(lambda: get_errno(take_lock) == 0, 60, "the revoked mount's lock is released")
         assert get_errno(lambda: (revoked / "data").read_bytes()) == errno.EIO
         assert get_errno(lambda: (revoked / "new").touch()) == errno.EIO
-        wait_until(lambda: any(f"of '{name}' is revoked" in cluster.read_log(depot["name"])
+        wait_until(lambda: any(f"of '{name}' is revoked" in cluster.read_logs(depot["name"])
                                for depot in cluster.list_processes(tier="ssd")),
                    30, "a depot has closed the mount's connection")
         get_errno(lambda: os.close(holder))

@@ -10,7 +10,7 @@ import tempfile
 
 import pytest
 
-from harness.cluster import BIN_DIRECTORY, get_exnode
+from harness.cluster import BIN_DIRECTORY, get_exnode, migrate_paths, run_exnode
 from support import (CODINGS, act_as, expect_errno, generate_bytes, get_codings, needs_root,
                      start_python)
 from system_calls import allocate_range, encode_acl_entries
@@ -52,11 +52,36 @@ def test_user_manages_an_own_file(home, run_as_user):
 
 def test_user_cannot_manage_a_foreign_file(home, run_as_user):
     path = home / "foreign"
-    for command in (["show", path], ["policy", "set", path, "archive"], ["fsck", home],
+    for command in (["policy", "set", path, "archive"], ["fsck", home],
                     ["migrate", path, "--policy", "archive", "--wait"]):
         result = run_as_user(*command)
         assert result.returncode == 1 and result.stderr, command
     assert get_exnode(path)["policy"] == "mirror"
+
+
+def test_whoever_may_read_a_file_may_show_and_prefetch_it(home, run_as_user):
+    path = home / "foreign"
+    migrate_paths("capacity", path)
+    path.chmod(0o600)
+    for command in "show", "prefetch":
+        result = run_as_user(command, path)
+        assert result.returncode == 1 and "denied" in result.stderr.lower(), command
+    assert get_exnode(path)["cached_copy"] is None
+    path.chmod(0o604)
+    assert run_as_user("prefetch", path, "--wait").returncode == 0
+    assert json.loads(run_as_user("show", path, "--json").stdout)["cached_copy"]["complete"]
+    assert run_as_user("evict", path).returncode == 0
+    assert get_exnode(path)["cached_copy"] is None
+
+
+def test_user_cannot_evict_a_copy_that_another_user_keeps(home, run_as_user):
+    path = home / "foreign"
+    migrate_paths("capacity", path)
+    run_exnode("prefetch", path, "--for", "2h", "--wait")
+    assert run_as_user("prefetch", path, "--for", "1s", "--wait").returncode == 0
+    result = run_as_user("evict", path)
+    assert result.returncode == 1 and "permission denied" in result.stderr
+    assert get_exnode(path)["cached_copy"]["expires_in_seconds"] > 3600
 
 
 def test_recursive_migration_skips_foreign_files(home, run_as_user):

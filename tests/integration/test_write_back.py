@@ -4,10 +4,12 @@ import errno
 import itertools
 import mmap
 import os
+import random
 import subprocess
 import sys
 import tempfile
 import time
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack, contextmanager, suppress
 from pathlib import Path
 
@@ -332,3 +334,26 @@ def test_writes_finish_while_writers_under_an_unplaceable_policy_wait(cluster):
     assert {writer.wait(60) for writer in writers} == {0}
     assert (cluster.mounts[1] / "mirrored").read_bytes() == 40 * content
     assert all(path.read_bytes() == content for path in (cluster.mounts[1] / "archived").iterdir())
+
+
+@needs_write_back
+def test_scattered_commits_of_two_mounts_survive_a_failover(cluster):
+    """Commits of many extents wait in the leader's queue, which a failover discards."""
+    block_size, block_count = 512, 40000
+    data = generate_bytes(block_size * block_count, 1)
+    indexes = random.Random(1).sample(range(block_count), block_count)
+    (cluster.mounts[0] / "file").touch()
+    leader = cluster.find_leader(0)
+
+    def write_blocks(mount_index):
+        with open(cluster.mounts[mount_index] / "file", "r+b", buffering=0) as file:
+            for count, index in enumerate(indexes[mount_index::2]):
+                offset = index * block_size
+                os.pwrite(file.fileno(), data[offset:offset + block_size], offset)
+                if (mount_index, count) == (0, block_count // 4):
+                    cluster.kill_processes([leader])
+            os.fsync(file.fileno())
+
+    with ThreadPoolExecutor() as executor:
+        list(executor.map(write_blocks, range(2)))
+    assert (cluster.mounts[1] / "file").read_bytes() == data

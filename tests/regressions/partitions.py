@@ -32,7 +32,7 @@ def get_source_address(name):
 
 def list_ports(cluster, *roles):
     return [process["address"].rpartition(":")[2]
-            for process in cluster.list_processes().values() if process["role"] in roles]
+            for process in cluster.get_processes().values() if process["role"] in roles]
 
 
 def start_partition(name, ports):

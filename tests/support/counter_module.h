@@ -7,13 +7,16 @@
 namespace exnode::meta::counter {
 
 inline constexpr uint8_t kCallers = op::kMount | op::kMigrator | op::kMeta;
+inline constexpr op::Properties kCommandProperties{.intent = op::Intent::kNone,
+                                                   .confirmation = op::Confirmation::kNone};
 using CounterOperation = op::Operation<pb::Inode, pb::Inode>;
 
 /// Adds 1. Then fails with the errno in `mode`, if that is nonzero.
-inline constexpr CounterOperation kIncrement{{901, "increment", op::Kind::kCommand, kCallers}};
+inline constexpr CounterOperation kIncrement{{901, "increment", op::Kind::kCommand, kCallers},
+                                             kCommandProperties};
 /// Defers its reply until the leader's service has added 1.
 inline constexpr CounterOperation kIncrementLater{
-    {902, "increment_later", op::Kind::kCommand, kCallers}};
+    {902, "increment_later", op::Kind::kCommand, kCallers}, kCommandProperties};
 /// `parent` and `version` hold the deferred command's session and sequence.
 inline constexpr CounterOperation kComplete{
     {903, "complete", op::Kind::kIdempotentCommand, op::kInternal}};

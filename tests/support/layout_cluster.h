@@ -2,7 +2,6 @@
 
 #include <sys/stat.h>
 
-#include "client/operations/layout.h"
 #include "depot/renewal_state.h"
 #include "exnode/extent_map.h"
 #include "exnode/segment_geometry.h"
@@ -11,6 +10,7 @@
 #include "meta/layout/segment_table.h"
 #include "meta/namespace/inode_table.h"
 #include "meta/namespace/usage.h"
+#include "protocol/operations/layout.h"
 #include "support/memory_depot.h"
 #include "support/test_shards.h"
 
@@ -67,9 +67,8 @@ class LayoutCluster {
   /// Runs the deletion hooks; the inode record stays.
   void delete_file(InodeId id) {
     const pb::Inode inode = get_inode(id);
-    shards.run_command(kShard, [&](CommandContext& context) {
-      for (const auto& hook : context.hooks.on_inode_deleted) hook(context, inode);
-    });
+    shards.run_command(
+        kShard, [&](CommandContext& context) { publish_mutation(context, InodeDeleted{inode}); });
   }
 
   pb::Segment reserve_segment(PolicyId policy = kMirror, bool is_staged = false) {

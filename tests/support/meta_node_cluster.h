@@ -1,6 +1,6 @@
 #pragma once
 
-#include "client/meta/connect.h"
+#include "client/meta/remote_meta_client.h"
 #include "meta/server/meta_node.h"
 #include "rpc/channel.h"
 #include "rpc/server.h"
@@ -67,6 +67,16 @@ class MetaNodeCluster {
                                                   addresses_.at(node), 5s);
     if (!status) return -1;
     return std::ranges::count(status->replicas(), true, &pb::NodeStatus::Replica::is_voter);
+  }
+
+  /// Counts the replicas that have applied their whole log, up to an entry of an elected leader.
+  int count_following_replicas(NodeId node) {
+    const auto status = client::fetch_node_status(runtime_, issue_credentials(rpc::Role::kAdmin),
+                                                  addresses_.at(node), 5s);
+    if (!status) return -1;
+    return std::ranges::count_if(status->replicas(), [](const pb::NodeStatus::Replica& replica) {
+      return replica.last_term() >= 2 && replica.applied_index() == replica.last_index();
+    });
   }
 
   /// Unlike a MetaClient, a channel repeats no request.

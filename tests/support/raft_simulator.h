@@ -17,6 +17,8 @@ class SimulatedStores {
   /// Opens what is durable. A crash destroys the StateMachine, which must then lose the rest.
   virtual std::unique_ptr<StateMachine> open_store(NodeId node, GroupId group) = 0;
   virtual void destroy_store(NodeId node, GroupId group) = 0;
+  /// Returns that of the node's new process. Without one, the groups have no witnesses.
+  virtual WitnessProvider* get_witness_provider(NodeId /*node*/) { return nullptr; }
 };
 
 /// Upper bounds of random delays, and fault rates. They may change during a run.
@@ -28,6 +30,7 @@ struct SimulatedConditions {
   int duplicate_percent = 0;
   int straggler_percent = 0;                      ///< Delayed by up to kStragglerDelay.
   std::set<std::pair<NodeId, NodeId>> cut_links;  ///< (sender, recipient)
+  std::map<NodeId, Duration> additional_send_delays;
   std::map<NodeId, Duration> additional_sync_delays;
   std::map<NodeId, Duration> additional_apply_delays;
 
@@ -50,6 +53,7 @@ class Simulator {
     uint64_t boot_count = 0;  ///< Invalidates the events of an earlier process.
     int64_t clock_permille = 1000;
     TimePoint resume_time;
+    WitnessProvider* witness_provider = nullptr;
   };
 
   /// State machines get checkpoint directory names below `checkpoint_root`.
@@ -89,6 +93,8 @@ class Simulator {
       node.machines[group] = stores_.open_store(id, group);
       node.engine->restore_replica(group, replica, node.machines[group]->get_durable_index());
     }
+    node.witness_provider = stores_.get_witness_provider(id);
+    node.engine->set_witness_provider(node.witness_provider);
     node.engine->start();
     schedule_tick(id);
   }
@@ -211,6 +217,8 @@ class Simulator {
     }
     if (!node.write && node.engine->has_log_write()) start_write(id);
     for (pb::RaftEnvelope& envelope : node.engine->flush()) send_envelope(std::move(envelope));
+    for (const pb::WitnessRequest& request : node.engine->take_witness_requests())
+      send_witness_request(id, request);
     for (const auto& [group, machine] : node.machines) {
       if (node.engine->find_driver(group)->has_task() &&
           node.applying_groups.insert(group).second) {
@@ -218,6 +226,15 @@ class Simulator {
       }
     }
     observe_node(id);
+  }
+
+  void send_witness_request(NodeId id, const pb::WitnessRequest& request) {
+    const Node& node = nodes_.at(id);
+    node.witness_provider->send_request(request, [this, id, request, boot_count = node.boot_count](
+                                                     const Result<pb::WitnessRecord>& reply) {
+      if (nodes_.at(id).boot_count != boot_count) return;
+      schedule_input(id, {}, [=](Engine& engine) { engine.handle_witness_reply(request, reply); });
+    });
   }
 
   void start_write(NodeId id) {
@@ -241,7 +258,12 @@ class Simulator {
     if (!filter_envelope(envelope) || !is_delivered(envelope.sender(), recipient)) return;
     const auto shared = std::make_shared<pb::RaftEnvelope>(std::move(envelope));
     do {
-      deliver_input(recipient, draw_network_delay(),
+      Duration delay = draw_network_delay();
+      if (const auto entry = conditions.additional_send_delays.find(shared->sender());
+          entry != conditions.additional_send_delays.end()) {
+        delay += draw_duration(entry->second);
+      }
+      deliver_input(recipient, delay,
                     [shared](Engine& engine) { engine.handle_envelope(*shared); });
     } while (draw_percent(conditions.duplicate_percent));
   }

@@ -5,9 +5,9 @@
 #include <map>
 #include <random>
 
-#include "client/operations/session.h"
 #include "meta/shard.h"
 #include "meta/store/memory_store.h"
+#include "protocol/operations/session.h"
 
 namespace exnode::meta {
 

@@ -72,6 +72,7 @@ std::vector<Process> list_expected_processes(const LocalClusterOptions& options)
   for (uint32_t index = 0; index < options.migrator_count; ++index) {
     processes.push_back({fmt::format("migrator{}", index), "migrator"});
   }
+  if (options.has_archiver) processes.push_back({"archiver0", "archiver"});
   for (uint32_t index = 0; index < options.mount_count; ++index) {
     processes.push_back({.name = fmt::format("mount{}", index),
                          .role = "mount",
@@ -111,6 +112,7 @@ std::string format_config(const Manifest& manifest, const Process& process,
     table.insert("room", process.room);
     table.insert("pacing_state_file", "../../data/pacing");  // All servers share one device.
   }
+  if (process.role == "archiver") table.insert("data_dir", "../../data/" + process.name);
   if (process.role == "depot") add_depot_keys(table, process, options);
   if (process.role == "mount") table.insert("mount_point", "../../" + process.mount_point);
   return (std::ostringstream() << table << '\n').str();
@@ -180,7 +182,7 @@ Result<Manifest> create_local_cluster(const std::filesystem::path& directory,
   for (const Process& process : manifest.select_processes({"meta"})) {
     nodes.push_back(TRY(load_meta_config(manifest.get_config_path(process))));
   }
-  const pb::ClusterMap map = TRY(create_founding_map(options, nodes));
+  const pb::ClusterMap map = TRY(create_bootstrap_map(options, nodes));
   TRY(run_concurrently(nodes, [&](const auto& node) { return meta::format_meta_node(node, map); }));
   TRY(manifest.save());
   return manifest;

@@ -2,7 +2,7 @@
 
 #include <map>
 
-#include "cli/founding.h"
+#include "cli/bootstrap.h"
 #include "cli/local_cluster/manifest.h"
 
 namespace exnode::cli {
@@ -10,11 +10,12 @@ namespace exnode::cli {
 /// The name under which a local cluster keeps its admin credentials.
 inline constexpr const char* kAdminName = "admin";
 
-struct LocalClusterOptions : FoundingOptions {
+struct LocalClusterOptions : BootstrapOptions {
   uint32_t mount_count = 1;
   uint32_t meta_node_count = 3;
   uint32_t migrator_count = 2;
   std::map<std::string, uint32_t> depot_counts{{"ssd", 6}, {"capacity", 12}, {"archive", 16}};
+  bool has_archiver = false;
   bool is_unthrottled = false;
   uint64_t depot_capacity_bytes = 0;
 };

@@ -3,6 +3,7 @@
 #include <fcntl.h>
 #include <poll.h>
 #include <spawn.h>
+#include <sys/file.h>
 #include <sys/wait.h>
 #include <unistd.h>
 
@@ -35,7 +36,7 @@ void detach_mount(const Manifest& manifest, const Process& process) {
 Result<FileDescriptor> spawn_daemon(const Manifest& manifest, const Process& process) {
   const auto pid_path = manifest.get_pid_path(process);
   const FileDescriptor pid_file = TRY(open_file(pid_path, O_RDWR | O_CREAT, 0644));
-  const flock lock{.l_type = F_WRLCK};
+  const struct flock lock{.l_type = F_WRLCK};
   if (fcntl(pid_file.get(), F_OFD_SETLK, &lock) != 0 || ftruncate(pid_file.get(), 0) != 0) {
     return make_system_error("lock", pid_path.native());
   }
@@ -106,11 +107,17 @@ ProcessState get_process_state(const Manifest& manifest, const Process& process)
   ProcessState state;
   const auto file = open_file(manifest.get_pid_path(process), O_RDONLY);
   if (!file) return state;
-  flock lock{.l_type = F_RDLCK};
+  struct flock lock{.l_type = F_RDLCK};
   state.is_running = fcntl(file->get(), F_OFD_GETLK, &lock) == 0 && lock.l_type != F_UNLCK;
   std::array<char, 16> text{};
   std::from_chars(text.data(), text.data() + read_at(file->get(), text, 0).value_or(0), state.pid);
   return state;
+}
+
+Result<FileDescriptor> lock_cluster_directory(const std::filesystem::path& directory) {
+  FileDescriptor lock = TRY(open_file(directory, O_RDONLY | O_DIRECTORY));
+  if (flock(lock.get(), LOCK_EX) != 0) return make_system_error("lock", directory.native());
+  return lock;
 }
 
 Status start_processes(const Manifest& manifest, std::span<const Process> processes) {

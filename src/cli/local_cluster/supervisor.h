@@ -5,6 +5,7 @@
 #include <span>
 
 #include "cli/local_cluster/manifest.h"
+#include "common/file.h"
 
 namespace exnode::cli {
 
@@ -16,6 +17,10 @@ struct ProcessState {
 };
 
 ProcessState get_process_state(const Manifest& manifest, const Process& process);
+
+/// Waits until no other command starts or restores the cluster, and excludes them while the result
+/// exists.
+Result<FileDescriptor> lock_cluster_directory(const std::filesystem::path& directory);
 
 /// Starts those of `processes` that are not running, and waits until each serves.
 Status start_processes(const Manifest& manifest, std::span<const Process> processes);

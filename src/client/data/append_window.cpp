@@ -1,6 +1,7 @@
 #include "client/data/append_window.h"
 
 #include "client/data/wait_observer.h"
+#include "common/background_thread.h"
 #include "common/metrics.h"
 
 namespace exnode::client {
@@ -12,8 +13,10 @@ constexpr size_t kMaxBackgroundBatchCount = 2;
 /// These bound the memory of a stream: no batch is sent while kMaxPendingSize bytes are in flight.
 constexpr size_t kMaxBatchSize = 36 * kMiB;
 constexpr size_t kMaxPendingSize = 32 * kMiB;
+/// The limit where disks ask for more. Those bytes wait in the depots' memory, not in this one.
+constexpr size_t kMaxPreferredSize = 256 * kMiB;
 /// Added to the stall timeout of a batch that no depot has acknowledged.
-constexpr Duration kFirstReplyAllowance = 2s;
+constexpr Duration kFirstReplyTimeout = 2s;
 /// A depot that answers probes is given up only after this multiple of its peers' latency.
 constexpr int kStragglerFactor = 4;
 /// One whose channel advances must also lag by this many stall check intervals.
@@ -104,6 +107,11 @@ Status AppendWindow::wait_until(std::unique_lock<std::mutex>& lock,
 
 size_t AppendWindow::get_append_size() const {
   if (transfer_ == Transfer::kSmallAppend) return AppendSizer::kMinSize;
+  // Each byte in flight occupies memory and caches, which jobs need (journal/idle-class.md).
+  if (priority_ != pb::PRIORITY_FOREGROUND && has_foreground_activity() &&
+      connections_.front()->get_preferred_window() == 0) {
+    return AppendSizer::kMinSize;
+  }
   size_t size = std::bit_floor(kMaxBatchSize / connections_.size());
   for (const auto& connection : connections_) {
     size = std::min(size, connection->get_append_size(transfer_, priority_));
@@ -115,12 +123,17 @@ Status AppendWindow::wait_for_capacity(const std::stop_token& stop_token) {
   std::unique_lock lock(mutex_);
   const size_t limit =
       priority_ == pb::PRIORITY_FOREGROUND ? kMaxBatchCount : kMaxBackgroundBatchCount;
+  size_t preferred_size = 0;
+  for (const auto& connection : connections_) preferred_size += connection->get_preferred_window();
+  if (priority_ == pb::PRIORITY_FOREGROUND) preferred_size = 0;
   const auto has_backlog = [&](const auto& connection) {
     return connection->has_send_backlog(transfer_, priority_);
   };
   // An empty window never waits, because only a pending batch reveals a stall.
   return wait_until(lock, stop_token, [&] {
-    return !error_ && batches_.size() < limit && pending_size_ < kMaxPendingSize &&
+    const bool has_room = (batches_.size() < limit && pending_size_ < kMaxPendingSize) ||
+                          pending_size_ < std::min(preferred_size, kMaxPreferredSize);
+    return !error_ && has_room &&
            (batches_.empty() || std::ranges::none_of(connections_, has_backlog));
   });
 }
@@ -158,7 +171,7 @@ void AppendWindow::send_batch(std::vector<FragmentAppend> appends,
   {
     const std::lock_guard lock(mutex_);
     batch = &batches_.emplace_back(
-        Batch{fragments, Clock::now() + kFirstReplyAllowance, std::move(progress), size});
+        Batch{fragments, Clock::now() + kFirstReplyTimeout, std::move(progress), size});
     pending_size_ += size;
   }
   pb::AppendRequest request;

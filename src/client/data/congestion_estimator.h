@@ -7,18 +7,18 @@
 
 namespace exnode::client {
 
-/// The longest recent silence of any depot that then replied. A bulk stream moves to other depots
+/// The longest recent reply gap of any depot that then replied. A bulk stream moves to other depots
 /// with each segment, so one channel's history says too little about a congested network, and each
 /// false stall adds to the congestion (journal/stall-detection.md). Thread-safe.
 class CongestionEstimator {
  public:
   static constexpr std::chrono::duration<double> kHalfLife = 10s;
 
-  /// Ignores a `silence` far above `stall_timeout`, which is an outage of that depot.
-  void record_silence(Duration silence, Duration stall_timeout, TimePoint now) {
-    if (silence > kSafetyFactor * stall_timeout) return;
+  /// Ignores a `reply_gap` far above `stall_timeout`, which is an outage of that depot.
+  void record_reply_gap(Duration reply_gap, Duration stall_timeout, TimePoint now) {
+    if (reply_gap > kSafetyFactor * stall_timeout) return;
     const std::lock_guard lock(mutex_);
-    peak_ = std::max(silence, get_peak(now));
+    peak_ = std::max(reply_gap, get_peak(now));
     update_time_ = now;
   }
 

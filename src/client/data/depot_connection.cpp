@@ -42,8 +42,12 @@ Duration DepotConnection::Lane::get_stall_timeout() const {
 
 DepotConnection::DepotConnection(rpc::Runtime& runtime, const rpc::Credentials& credentials,
                                  DepotId id, const std::string& address, bool encrypt_remote_data,
-                                 std::shared_ptr<AppendCongestion> congestion)
-    : id_(id), address_(address), congestion_(std::move(congestion)) {
+                                 std::shared_ptr<AppendCongestion> congestion,
+                                 std::shared_ptr<SlowDepotDetector> detector)
+    : id_(id),
+      address_(address),
+      congestion_(std::move(congestion)),
+      detector_(std::move(detector)) {
   // Channels get I/O threads in turn. In a fixed order, one thread could get all depots' reads.
   for (size_t position = 0; position < lanes_.size(); ++position) {
     const size_t index = (position + id) % lanes_.size();
@@ -77,12 +81,13 @@ void DepotConnection::record_reply(Lane& lane, const Result<Reply>& reply, TimeP
   --lane.pending_count;
   lane.is_disconnected = is_connection_failure(reply);
   if (reply) {
-    const Duration silence = now - lane.last_activity_time;
+    const Duration reply_gap = now - lane.last_activity_time;
     const Duration stall_timeout = lane.get_stall_timeout();
-    if (lane.congestion) lane.congestion->record_silence(silence, stall_timeout, now);
-    lane.append_sizer.record_reply(appended_size, silence, now);
+    if (reply_gap >= SlowDepotDetector::kLateLatency) detector_->record_reply_gap(id_, reply_gap);
+    if (lane.congestion) lane.congestion->record_reply_gap(reply_gap, stall_timeout, now);
+    lane.append_sizer.record_reply(appended_size, reply_gap, now);
     // The cap keeps one long pause from delaying the detection of the next.
-    const Duration sample = std::min(silence, stall_timeout);
+    const Duration sample = std::min(reply_gap, stall_timeout);
     lane.reply_interval += (sample - lane.reply_interval) / (sample > lane.reply_interval ? 3 : 8);
     const Duration latency = now - start_time;
     const Duration service_time = reply->has_service_us() ? reply->service_us() * 1us : latency;
@@ -109,6 +114,7 @@ void DepotConnection::start_read(const pb::ReadRequest& request, ReadCallback ca
       [self = shared_from_this(), &lane, start_time = Clock::now(), callback = std::move(callback)](
           Result<pb::ReadReply> reply, Buffer payload) mutable {
         self->record_reply(lane, reply, start_time);
+        if (reply) self->preferred_window_ = reply->preferred_window();
         callback(std::move(reply), std::move(payload));
       });
 }
@@ -130,6 +136,7 @@ void DepotConnection::start_append(Transfer transfer, const pb::AppendRequest& r
                            [self = shared_from_this(), &lane, size, start_time = Clock::now(),
                             callback = std::move(callback)](Result<pb::AppendReply> reply) mutable {
                              self->record_reply(lane, reply, start_time, size);
+                             if (reply) self->preferred_window_ = reply->preferred_window();
                              if (reply && reply->has_slowdown_percent())
                                last_slowdown_percent = reply->slowdown_percent();
                              callback(reply ? Status() : std::unexpected(std::move(reply.error())));
@@ -143,6 +150,15 @@ void DepotConnection::start_position_sync(const pb::AppendRequest& request, Dura
                            [self = shared_from_this(),
                             callback = std::move(callback)](Result<pb::Empty> reply) mutable {
                              callback(reply ? Status() : std::unexpected(std::move(reply.error())));
+                           });
+}
+
+void DepotConnection::start_probe(const SlowDepotDetector::Probe& probe) {
+  get_lane(Transfer::kUrgentRead, pb::PRIORITY_FOREGROUND)
+      .channel->call_async(kDepotRead, make_probe_request(id_), kMaxStallTimeout,
+                           [detector = detector_, probe](const Result<pb::ReadReply>& reply) {
+                             if (!is_connection_failure(reply))
+                               detector->record_reply(probe, Clock::now());
                            });
 }
 
@@ -173,15 +189,15 @@ Stall DepotConnection::detect_stall(Transfer transfer, pb::Priority priority, Ti
   const Duration timeout = is_unresponsive_ ? kStallCheckInterval : lane.get_stall_timeout();
   const Duration idle_duration =
       now - std::max({due_time, lane.last_activity_time, activity.payload_time});
-  const Duration silence = std::min(idle_duration, now - activity.contact_time);
+  const Duration reply_gap = std::min(idle_duration, now - activity.contact_time);
   if (lane.probe_time) {
-    if (silence > timeout && now - *lane.probe_time > timeout / 2) return Stall::kSilent;
-  } else if (silence > lane.min_stall_timeout / 3) {
+    if (reply_gap > timeout && now - *lane.probe_time > timeout / 2) return Stall::kSilent;
+  } else if (reply_gap > lane.min_stall_timeout / 3) {
     lane.probe_time = now;
     lock.unlock();
     probe_lane(lane);
   }
-  return idle_duration > timeout && silence < idle_duration ? Stall::kQueued : Stall::kNone;
+  return idle_duration > timeout && reply_gap < idle_duration ? Stall::kQueued : Stall::kNone;
 }
 
 bool DepotConnection::is_disconnected(Transfer transfer, pb::Priority priority) {
@@ -221,7 +237,7 @@ bool DepotConnection::is_unresponsive() {
 }
 
 bool DepotConnection::is_excluded() {
-  if (is_unresponsive() || exclusion_token_.use_count() > 1) return true;
+  if (is_unresponsive() || is_slow_ || exclusion_token_.use_count() > 1) return true;
   const std::lock_guard lock(mutex_);
   return Clock::now() < exclusion_end_time_;
 }

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <array>
+#include <atomic>
 #include <functional>
 #include <memory>
 #include <mutex>
@@ -10,9 +11,10 @@
 #include "client/data/append_sizer.h"
 #include "client/data/congestion_estimator.h"
 #include "client/data/latency_window.h"
-#include "client/depot_protocol.h"
+#include "client/data/slow_depot_detector.h"
 #include "common/clock.h"
 #include "common/ids.h"
+#include "protocol/depot_protocol.h"
 
 namespace exnode::client {
 
@@ -52,7 +54,8 @@ class DepotConnection : public std::enable_shared_from_this<DepotConnection> {
 
   DepotConnection(rpc::Runtime& runtime, const rpc::Credentials& credentials, DepotId id,
                   const std::string& address, bool encrypt_remote_data,
-                  std::shared_ptr<AppendCongestion> congestion);
+                  std::shared_ptr<AppendCongestion> congestion,
+                  std::shared_ptr<SlowDepotDetector> detector);
 
   void start_read(const pb::ReadRequest& request, ReadCallback callback);
   /// Asks the depot to fail the background reads with `cancellation_id`. It may still serve them.
@@ -61,6 +64,8 @@ class DepotConnection : public std::enable_shared_from_this<DepotConnection> {
                     AppendCallback callback);
   void start_position_sync(const pb::AppendRequest& request, Duration timeout,
                            AppendCallback callback);
+  /// Sends a probe of the SlowDepotDetector, and passes the reply to it.
+  void start_probe(const SlowDepotDetector::Probe& probe);
   /// Cancels all requests and waits for their callbacks.
   void close();
 
@@ -75,8 +80,10 @@ class DepotConnection : public std::enable_shared_from_this<DepotConnection> {
   void mark_unresponsive();
   /// While it returns true, calling it probes the depot periodically.
   bool is_unresponsive();
-  /// Returns true if the depot is unresponsive or recently failed or stalled an append.
+  /// Returns true if the depot is unresponsive or slow, or recently failed or stalled an append.
   bool is_excluded();
+  bool is_slow() const { return is_slow_; }
+  void set_slow(bool is_slow) { is_slow_ = is_slow; }
   void exclude_for(Duration duration);
   /// Excludes the depot for the lifetime of the result.
   std::shared_ptr<void> hold_exclusion() const { return exclusion_token_; }
@@ -85,6 +92,8 @@ class DepotConnection : public std::enable_shared_from_this<DepotConnection> {
   uint64_t get_read_cost(pb::Priority priority);
   /// Returns the size that suits the next append.
   size_t get_append_size(Transfer transfer, pb::Priority priority);
+  /// Returns the `preferred_window` of the last reply.
+  size_t get_preferred_window() const { return preferred_window_; }
   /// Returns the share of recent requests' latency that passed outside the depot, from 0 to 1. It
   /// is 0 for a depot that does not report its own time.
   double get_transit_share(Transfer transfer, pb::Priority priority);
@@ -122,8 +131,11 @@ class DepotConnection : public std::enable_shared_from_this<DepotConnection> {
   const DepotId id_;
   const std::string address_;
   const std::shared_ptr<AppendCongestion> congestion_;
+  const std::shared_ptr<SlowDepotDetector> detector_;
+  std::atomic<bool> is_slow_ = false;
   std::mutex mutex_;
   std::array<Lane, 6> lanes_;
+  std::atomic<uint32_t> preferred_window_ = 0;
   bool is_unresponsive_ = false;
   TimePoint unresponsive_time_;  ///< When is_unresponsive_ was last set.
   bool is_probing_ = false;

@@ -6,9 +6,9 @@
 #include <map>
 #include <mutex>
 
-#include "client/operations/layout.h"
 #include "common/metrics.h"
 #include "exnode/segment_health.h"
+#include "protocol/operations/layout.h"
 
 namespace exnode::client {
 namespace {
@@ -47,8 +47,9 @@ std::shared_ptr<DepotConnection> DepotPool::get_connection(DepotId depot) {
   const std::lock_guard lock(mutex_);
   auto& connection = connections_[depot];
   if (!connection || connection->get_address() != address) {
-    connection = std::make_shared<DepotConnection>(
-        runtime_, credentials_, depot, std::string(address), encrypt_remote_data_, congestion_);
+    connection =
+        std::make_shared<DepotConnection>(runtime_, credentials_, depot, std::string(address),
+                                          encrypt_remote_data_, congestion_, detector_);
   }
   return connection;
 }
@@ -78,6 +79,32 @@ bool DepotPool::is_unresponsive(DepotId depot) {
   return !is_up(depot) || get_connection(depot)->is_unresponsive();
 }
 
+bool DepotPool::is_slow(DepotId depot) {
+  const auto cluster = get_cluster();
+  const pb::DepotInfo* info = cluster->find_depot(depot);
+  return (info != nullptr && info->health().is_slow()) || get_connection(depot)->is_slow();
+}
+
+void DepotPool::check_slow_depots() {
+  const auto list_peers = [this](DepotId suspect) {
+    const auto cluster = get_cluster();
+    const pb::DepotInfo* info = cluster->find_depot(suspect);
+    std::vector<DepotId> depots;
+    for (const pb::DepotInfo& depot : cluster->get_map().depots()) {
+      if (info != nullptr && depot.tier() == info->tier() && depot.state() == pb::DEPOT_STATE_UP)
+        depots.push_back(depot.id());
+    }
+    return depots;
+  };
+  for (const auto& probe : detector_->tick(Clock::now(), list_peers))
+    get_connection(probe.depot)->start_probe(probe);
+  const std::vector<DepotId> previous = std::exchange(slow_depots_, detector_->list_slow_depots(1));
+  for (const DepotId depot : previous) {
+    if (!std::ranges::binary_search(slow_depots_, depot)) get_connection(depot)->set_slow(false);
+  }
+  for (const DepotId depot : slow_depots_) get_connection(depot)->set_slow(true);
+}
+
 bool DepotPool::is_local(DepotId depot) const {
   if (host_.empty()) return false;
   const auto cluster = get_cluster();
@@ -94,7 +121,8 @@ std::vector<DepotId> DepotPool::get_excluded_depots() {
   return depots;
 }
 
-std::vector<DepotId> DepotPool::list_slow_depots() {
+std::vector<DepotId> DepotPool::list_slow_depots(int round_count) {
+  std::vector<DepotId> depots = detector_->list_slow_depots(round_count);
   const auto cluster = get_cluster();
   std::map<std::string_view, std::vector<std::pair<Duration, DepotId>>> tiers;
   const std::shared_lock lock(mutex_);
@@ -103,13 +131,12 @@ std::vector<DepotId> DepotPool::list_slow_depots() {
     const auto latency = connection->find_min_append_latency();
     if (info != nullptr && latency) tiers[info->tier()].emplace_back(*latency, depot);
   }
-  std::vector<DepotId> depots;
   for (auto& [tier, latencies] : tiers) {
     std::ranges::sort(latencies);
     const Duration median = latencies[(latencies.size() - 1) / 2].first;
     const Duration limit = std::max(kSlowLatencyFactor * median, median + kSlowLatencyMargin);
     for (const auto& [latency, depot] : latencies) {
-      if (latency > limit) depots.push_back(depot);
+      if (latency > limit && std::ranges::count(depots, depot) == 0) depots.push_back(depot);
     }
   }
   return depots;
@@ -145,7 +172,7 @@ bool DepotPool::should_avoid(const pb::Segment& segment) {
         info->free_bytes() <= get_reserved_bytes(*info, SpaceClass::kUser)) {
       return true;
     }
-    return get_connection(fragment.depot())->is_excluded() &&
+    return (info->health().is_slow() || get_connection(fragment.depot())->is_excluded()) &&
            has_alternative(segment, fragment.depot());
   });
 }

@@ -30,12 +30,18 @@ class DepotPool {
 
   /// Returns true if the cluster map or a recent request says that `depot` does not answer.
   bool is_unresponsive(DepotId depot);
+  /// Returns true if the cluster map or this process finds `depot` much slower than its peers.
+  bool is_slow(DepotId depot);
   /// Returns true if `depot` is on the host that the constructor received.
   bool is_local(DepotId depot) const;
   /// Returns the depots that recently failed or stalled, for ReserveRequest.excluded_depots.
   std::vector<DepotId> get_excluded_depots();
-  /// Returns the depots whose small appends all take much longer than is typical of their tier.
-  std::vector<DepotId> list_slow_depots();
+  /// Returns the depots whose small appends all take much longer than is typical of their tier, and
+  /// those that were slow in `round_count` consecutive rounds of probes.
+  std::vector<DepotId> list_slow_depots(int round_count);
+  /// Sends the probes that are due, and updates is_slow(). Call it every
+  /// SlowDepotDetector::kTickInterval.
+  void check_slow_depots();
   /// Returns true if a segment of this layout can be placed without the excluded depots and
   /// `depot`.
   bool has_alternative(const pb::Segment& segment, DepotId depot);
@@ -65,6 +71,8 @@ class DepotPool {
   bool encrypt_remote_data_;
   std::string host_;
   const std::shared_ptr<AppendCongestion> congestion_ = std::make_shared<AppendCongestion>();
+  const std::shared_ptr<SlowDepotDetector> detector_ = std::make_shared<SlowDepotDetector>();
+  std::vector<DepotId> slow_depots_;  ///< Only check_slow_depots() uses it.
   HedgeLimiter hedge_limiter_;
   std::shared_mutex mutex_;
   absl::flat_hash_map<DepotId, std::shared_ptr<DepotConnection>> connections_;

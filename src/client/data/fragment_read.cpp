@@ -11,6 +11,7 @@
 #include "common/metrics.h"
 #include "common/polling.h"
 #include "common/random.h"
+#include "exnode/cached_copies.h"
 #include "exnode/checksums.h"
 #include "exnode/erasure_code.h"
 
@@ -25,6 +26,8 @@ constexpr int kStaleLayoutTimeoutDivisor = 3;
 /// kStragglerFactor times as long as the slowest of its peers.
 constexpr Duration kMinStragglerLatency = 300ms;
 constexpr int kStragglerFactor = 4;
+/// A request counts as queued like its peers until it has taken this many times as long.
+constexpr int kQueueFactor = 2;
 /// Any foreground request may be hedged at this age, as its depot may be behind a slow link.
 constexpr Duration kSlowReadAge = 400ms;
 /// Consecutive reads prefer one copy of a mirror for this many bytes, for the depot's read-ahead.
@@ -33,6 +36,23 @@ constexpr uint64_t kCopyAffinityLength = 16 * kMiB;
 bool is_transient(const Error& error) {
   return error.code == ErrorCode::kUnavailable || error.code == ErrorCode::kTimeout ||
          error.code == ErrorCode::kBusy || error.code == ErrorCode::kCancelled;
+}
+
+/// Decoding multiplies the bytes read, so it would deepen an overload that slows several depots.
+bool is_only_slow_depot(DepotPool& depots, const pb::Segment& segment, DepotId depot) {
+  return depots.is_slow(depot) &&
+         std::ranges::count_if(segment.fragments(), [&](const pb::Fragment& fragment) {
+           return depots.is_slow(fragment.depot());
+         }) == 1;
+}
+
+/// Returns a permit that the caller holds until its read ends, or null.
+std::shared_ptr<void> try_acquire_permit(HedgeLimiter& limiter, uint64_t size) {
+  const TimePoint start_time = Clock::now();
+  if (!limiter.try_start_hedge(size, start_time)) return nullptr;
+  return {&limiter, [size, start_time](HedgeLimiter* owner) {
+            owner->finish_hedge(size, start_time, Clock::now());
+          }};
 }
 
 /// Returns the bytes of `range` if all the blocks that hold them are intact.
@@ -92,7 +112,8 @@ FragmentRead::FragmentRead(DepotPool& depots, std::shared_ptr<const pb::Segment>
   const TimePoint start_time = Clock::now();
   const bool is_direct =
       !geometry_.is_mirror() && std::ranges::none_of(ranges_, [&](const FragmentRange& range) {
-        return depots.is_unresponsive(segment_->fragments(range.index).depot());
+        const DepotId depot = segment_->fragments(range.index).depot();
+        return depots.is_unresponsive(depot) || is_only_slow_depot(depots, *segment_, depot);
       });
   if (is_direct) {
     for (const FragmentRange& range : ranges_) start_attempt(range);
@@ -180,7 +201,7 @@ bool FragmentRead::start_decoding_attempts() {
   if (sources.size() >= geometry_.data_count) return true;
   const uint32_t fragment_count = geometry_.get_fragment_count();
   const uint64_t rotation = segment_->id() / kMaxFragmentCount + begin_ / kCopyAffinityLength;
-  std::vector<std::tuple<bool, bool, uint64_t, uint64_t, uint32_t>> candidates;
+  std::vector<std::tuple<bool, bool, bool, uint64_t, uint64_t, uint32_t>> candidates;
   for (uint32_t index = 0; index < fragment_count; ++index) {
     const bool is_unusable = std::ranges::any_of(attempts_, [&](const auto& attempt) {
       return attempt->range.index == index &&
@@ -189,7 +210,7 @@ bool FragmentRead::start_decoding_attempts() {
     if (is_unusable || std::ranges::binary_search(sources, index)) continue;
     const DepotId depot = segment_->fragments(index).depot();
     candidates.emplace_back(
-        depots_->is_unresponsive(depot), !is_requested(index),
+        depots_->is_unresponsive(depot), depots_->is_slow(depot), !is_requested(index),
         depots_->is_local(depot) ? 0 : depots_->get_connection(depot)->get_read_cost(priority_),
         (index + rotation) % fragment_count, index);
   }
@@ -198,7 +219,7 @@ bool FragmentRead::start_decoding_attempts() {
   std::ranges::sort(candidates);
   candidates.resize(std::min(candidates.size(), missing_count));
   for (const auto& candidate : candidates)
-    start_attempt(get_decoding_range(std::get<4>(candidate)));
+    start_attempt(get_decoding_range(std::get<5>(candidate)));
   return is_decodable;
 }
 
@@ -266,7 +287,15 @@ void FragmentRead::mark_late_attempts(std::shared_ptr<void>& hedge_permit) {
     if (stall == Stall::kSilent) {
       attempt->connection->mark_unresponsive();
     } else if (!hedge_permit && expects_reply(*attempt)) {
-      hedge_permit = depots_->get_hedge_limiter().try_acquire_permit();
+      // In an overload of all depots, the hedge would only join the same queues.
+      if (priority_ == pb::PRIORITY_FOREGROUND && !geometry_.is_mirror() &&
+          (pending_count > geometry_.parity_count ||
+           age < kQueueFactor * peer_latency.value_or(0s))) {
+        continue;
+      }
+      // Decoding reads the whole span from the other fragments, and a mirror from one.
+      const uint64_t size = (end_ - begin_) * geometry_.data_count;
+      hedge_permit = try_acquire_permit(depots_->get_hedge_limiter(), size);
       if (!hedge_permit) continue;
     }
     attempt->is_late = true;
@@ -329,6 +358,7 @@ Result<BufferList> FragmentRead::wait_for_buffers(const TransferOptions& options
         depots_->record_latency(RequestKind::kRead, *segment_, (end_ - begin_) * ranges_.size(),
                                 send_duration_ + Clock::now() - start_time);
       }
+      depots_->get_hedge_limiter().record_read((end_ - begin_) * ranges_.size());
       return assemble_buffers();
     }
     if (options.stop_token.stop_requested()) {
@@ -336,6 +366,11 @@ Result<BufferList> FragmentRead::wait_for_buffers(const TransferOptions& options
     }
     mark_late_attempts(hedge_permit);
     if (has_direct_attempts(true) || start_decoding_attempts()) continue;
+    if (holds_copies(*segment_)) {  // The caller reads the protected layout instead.
+      if (attempts_.back()->has_failed()) return std::unexpected(attempts_.back()->result->error());
+      return make_error(ErrorCode::kUnavailable, "the read of cached segment {} is overdue",
+                        segment_->id());
+    }
 
     const TimePoint now = Clock::now();
     if (std::ranges::any_of(attempts_, [&](const auto& entry) { return expects_reply(*entry); })) {

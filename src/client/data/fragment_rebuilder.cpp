@@ -8,8 +8,13 @@
 namespace exnode::client {
 namespace {
 
-constexpr uint64_t kChunkLength = kMiB;
-constexpr size_t kPipelineDepth = 3;
+struct Pipeline {
+  uint64_t chunk_length;
+  size_t depth;
+};
+constexpr Pipeline kFlashPipeline{kMiB, 3};
+/// Each read costs a disk a seek, which takes as long as reading 3 MiB.
+constexpr Pipeline kDiskPipeline{kMaxDepotTransferSize, 2};
 
 /// Describes `fragment` as a segment with one copy, so that a SegmentWriter can fill it.
 pb::Segment make_single_fragment_segment(const pb::Segment& segment, const pb::Fragment& fragment) {
@@ -17,6 +22,7 @@ pb::Segment make_single_fragment_segment(const pb::Segment& segment, const pb::F
   target.set_id(segment.id());
   target.set_data_count(1);
   target.set_cell_size(segment.cell_size());
+  target.set_reserve_access(segment.reserve_access());
   *target.add_fragments() = fragment;
   return target;
 }
@@ -31,8 +37,11 @@ Status rebuild_fragment(DepotPool& depots, std::shared_ptr<const pb::Segment> se
                        options.priority);
   std::deque<FragmentRead> reads;
   for (uint64_t offset = 0; writer.get_length() < length; reads.pop_front()) {
-    for (; offset < length && reads.size() < kPipelineDepth; offset += kChunkLength) {
-      const FragmentRange range{index, offset, std::min(length, offset + kChunkLength)};
+    // The sources are in the replacement's tier, and a depot's first reply tells whether it seeks.
+    const bool is_disk = depots.get_connection(replacement.depot())->get_preferred_window() != 0;
+    const auto [chunk_length, depth] = is_disk ? kDiskPipeline : kFlashPipeline;
+    for (; offset < length && reads.size() < depth; offset += chunk_length) {
+      const FragmentRange range{index, offset, std::min(length, offset + chunk_length)};
       reads.emplace_back(depots, segment, std::vector{range}, options.priority);
     }
     const BufferList bytes = TRY(reads.front().wait_for_buffers(options));

@@ -1,45 +1,37 @@
 #pragma once
 
-#include <algorithm>
-#include <memory>
+#include <atomic>
 #include <mutex>
 
+#include "common/buffer.h"
 #include "common/clock.h"
 
 namespace exnode::client {
 
-/// Bounds the hedges of reads whose depots answer but are slow. Such a hedge helps only if other
-/// depots have spare bandwidth, and multiplies the overload otherwise. Thread-safe.
+/// Bounds the bytes of the hedges of reads whose depots answer but are slow. Such a hedge helps
+/// only if other depots have spare bandwidth, and multiplies the overload otherwise. A hedge that
+/// ends quickly returns its bytes to the budget. Those of any other return only as a fraction of
+/// the bytes that later reads deliver, or after a long pause. Reads no clock. Thread-safe.
 class HedgeLimiter {
  public:
-  /// Returns a permit that the caller holds until its read ends, or null.
-  std::shared_ptr<void> try_acquire_permit() {
-    const std::lock_guard lock(mutex_);
-    const TimePoint now = Clock::now();
-    if (permit_count_ == kMaxPermitCount || now < suspension_end_time_) return nullptr;
-    ++permit_count_;
-    return {this, [now](HedgeLimiter* limiter) { limiter->release_permit(now); }};
-  }
-
- private:
-  static constexpr int kMaxPermitCount = 4;
+  static constexpr uint64_t kMaxBudget = 24 * kMiB;
+  /// A smaller hedge is charged this much, as it costs a disk a seek.
+  static constexpr uint64_t kMinCost = 256 * kKiB;
+  /// The budget grows by one byte for this many delivered ones.
+  static constexpr uint64_t kReadBytesPerHedgeByte = 10;
   /// A longer hedge met a queue too. It suspends hedging for a multiple of its duration.
   static constexpr Duration kMaxUsefulDuration = 500ms;
-  static constexpr int kSuspensionFactor = 10;
-  static constexpr Duration kMaxSuspension = 30s;
 
-  void release_permit(TimePoint start_time) {
-    const std::lock_guard lock(mutex_);
-    --permit_count_;
-    const TimePoint now = Clock::now();
-    if (now - start_time <= kMaxUsefulDuration) return;
-    suspension_end_time_ =
-        std::max(suspension_end_time_,
-                 now + std::min(kSuspensionFactor * (now - start_time), kMaxSuspension));
-  }
+  /// Returns whether a hedge of `size` bytes may start. If so, the caller must call finish_hedge.
+  bool try_start_hedge(uint64_t size, TimePoint now);
+  void finish_hedge(uint64_t size, TimePoint start_time, TimePoint now);
+  /// Records a finished read of `size` bytes.
+  void record_read(uint64_t size);
 
+ private:
   std::mutex mutex_;
-  int permit_count_ = 0;
+  uint64_t pending_bytes_ = 0;
+  std::atomic<uint64_t> wasted_bytes_ = 0;  ///< Changes only under `mutex_`.
   TimePoint suspension_end_time_;
 };
 

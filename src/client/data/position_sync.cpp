@@ -1,28 +1,36 @@
 #include "client/data/position_sync.h"
 
-#include <future>
-
-#include "common/random.h"
+#include "protocol/operations/session.h"
 
 namespace exnode::client {
 namespace {
 
-constexpr size_t kWitnessCount = 3;
-// The timeouts of the first attempts. They double, so that slow disks get through.
+/// The timeout of the first attempt. It doubles, so that slow disks get through.
 constexpr Duration kCommitTimeout = 2s;
-constexpr Duration kChangeTimeout = 400ms;
 constexpr int kMaxDoublingCount = 4;
 constexpr Duration kCommitRetryDelay = 200ms;
 
-Duration get_attempt_timeout(Duration first_timeout, int attempt_index) {
-  return first_timeout * (1 << std::min(attempt_index, kMaxDoublingCount));
-}
+/// Runs `done` after two calls of finish_part(), with a failure if either had one.
+struct CallbackJoin {
+  void finish_part(const Status& status) {
+    std::unique_lock lock(mutex);
+    if (outcome) outcome = status;
+    if (--pending_count != 0) return;
+    lock.unlock();
+    std::exchange(done, {})(outcome);
+  }
+
+  PositionSync::Callback done;
+  Status outcome;
+  int pending_count = 2;
+  std::mutex mutex;
+};
 
 }  // namespace
 
 /// One request to each depot of `quorums`.
 struct PositionSync::Attempt {
-  void count_witness(DepotId depot) {
+  void count_depot(DepotId depot) {
     for (Quorum& quorum : quorums) {
       if (std::ranges::count(quorum.depots, depot) != 0) --quorum.required_count;
     }
@@ -31,9 +39,8 @@ struct PositionSync::Attempt {
 
   void handle_reply(DepotId depot, const Status& status) {
     std::unique_lock lock(mutex);
-    // An older program lacks the method, and must not stop writes during an upgrade.
-    if (status || status.error().code == ErrorCode::kUnsupportedVersion) {
-      count_witness(depot);
+    if (status) {
+      count_depot(depot);
     } else if (status.error().code == ErrorCode::kNoSpace) {
       full_depots.push_back(depot);
     } else {
@@ -43,7 +50,7 @@ struct PositionSync::Attempt {
     // Deleting must work on full disks. Such a depot keeps the position in memory, so it counts if
     // no other has stored it.
     if (--pending_count == 0) {
-      for (const DepotId full_depot : full_depots) count_witness(full_depot);
+      for (const DepotId full_depot : full_depots) count_depot(full_depot);
     }
     if ((pending_count != 0 && !quorums.empty()) || !done) return;
     const Status outcome = quorums.empty() ? Status() : failure;
@@ -68,16 +75,6 @@ struct PositionSync::CommitSync {
   Callback done;
   int attempt_index = 0;
 };
-
-PositionSync::PositionSync(MetaClient& meta, DepotPool& depots, rpc::Runtime& runtime)
-    : meta_(meta),
-      depots_(depots),
-      runtime_(runtime),
-      first_depot_index_(static_cast<uint32_t>(generate_random_id())) {
-  meta_.set_witness_handler(std::bind_front(&PositionSync::sync_change, this));
-}
-
-PositionSync::~PositionSync() { meta_.set_witness_handler({}); }
 
 void PositionSync::send_position(ShardId shard, std::vector<Quorum> quorums, Duration timeout,
                                  Callback done) {
@@ -107,14 +104,24 @@ void PositionSync::sync_commit(ShardId shard,
     Quorum& quorum = quorums.emplace_back(Quorum{.required_count = segment->data_count()});
     for (const auto& fragment : segment->fragments()) quorum.depots.push_back(fragment.depot());
   }
+  const auto finish_part =
+      std::bind_front(&CallbackJoin::finish_part, std::make_shared<CallbackJoin>(std::move(done)));
+  pb::ConfirmedIndex request;
+  request.set_index(meta_.get_seen_position(shard).index());
   attempt_commit_sync(std::make_unique<CommitSync>(
-      shard, std::move(quorums), Clock::now() + timeout, stop_token, std::move(done)));
+      shard, std::move(quorums), Clock::now() + timeout, stop_token, finish_part));
+  if (request.index() == 0) return finish_part(Status());
+  meta_.call_async(op::kConfirmIndex, shard, request, {.stop_token = stop_token},
+                   [finish_part](const Result<pb::ConfirmedIndex>& reply) {
+                     finish_part(reply ? Status() : std::unexpected(reply.error()));
+                   });
 }
 
 void PositionSync::attempt_commit_sync(std::unique_ptr<CommitSync> sync) {
   const ShardId shard = sync->shard;
   std::vector<Quorum> quorums = sync->quorums;
-  const Duration timeout = get_attempt_timeout(kCommitTimeout, sync->attempt_index++);
+  const Duration timeout =
+      kCommitTimeout * (1 << std::min(sync->attempt_index++, kMaxDoublingCount));
   auto handle_outcome = [this, sync = std::move(sync)](const Status& status) mutable {
     if (status || sync->stop_token.stop_requested() || Clock::now() >= sync->deadline)
       return sync->done(status);
@@ -123,38 +130,6 @@ void PositionSync::attempt_commit_sync(std::unique_ptr<CommitSync> sync) {
     });
   };
   send_position(shard, std::move(quorums), timeout, std::move(handle_outcome));
-}
-
-std::vector<DepotId> PositionSync::select_witnesses(bool is_retry) const {
-  const auto cluster = depots_.get_cluster();
-  const pb::ClusterMap& map = cluster->get_map();
-  const int64_t first_index =
-      is_retry ? static_cast<uint32_t>(generate_random_id()) : first_depot_index_;
-  std::vector<DepotId> witnesses;
-  // Staging tiers sync fastest, so the first attempt prefers their depots.
-  for (const bool selects_preferred_depots : {true, false}) {
-    for (int offset = 0; offset < map.depots_size() && witnesses.size() < kWitnessCount; ++offset) {
-      const pb::DepotInfo& depot =
-          map.depots(static_cast<int>((first_index + offset) % map.depots_size()));
-      const bool is_preferred = is_retry || std::ranges::count(map.policies(), depot.tier(),
-                                                               &pb::Policy::staging_tier) != 0;
-      if (is_preferred == selects_preferred_depots && !depots_.is_unresponsive(depot.id()))
-        witnesses.push_back(depot.id());
-    }
-  }
-  return witnesses;
-}
-
-bool PositionSync::sync_change(ShardId shard, int attempt_index) {
-  std::vector<DepotId> witnesses = select_witnesses(attempt_index > 0);
-  if (witnesses.empty()) return depots_.get_cluster()->get_map().depots().empty();
-  std::promise<bool> promise;
-  std::future<bool> is_stored = promise.get_future();
-  send_position(shard, {{std::move(witnesses)}}, get_attempt_timeout(kChangeTimeout, attempt_index),
-                [promise = std::move(promise)](const Status& status) mutable {
-                  promise.set_value(status.has_value());
-                });
-  return is_stored.get();
 }
 
 }  // namespace exnode::client

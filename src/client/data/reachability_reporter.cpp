@@ -3,16 +3,19 @@
 #include <set>
 
 #include "client/data/depot_pool.h"
-#include "client/operations/cluster.h"
 #include "common/random.h"
 #include "exnode/client_report.h"
+#include "protocol/operations/cluster.h"
 
 namespace exnode::client {
 namespace {
 
 constexpr Duration kInterval = 1s;
 /// Exceeds the time in which the cluster map shows a dead depot as down.
-constexpr Duration kMinSilence = 4s;
+constexpr Duration kMinUnreachableDuration = 4s;
+/// This client avoids a depot after one round of late probes, and reports it after this many.
+constexpr int kMinSlowRoundCount = 2;
+constexpr uint32_t kMinStallPercent = 50;
 constexpr int kIntervalsPerRound = 4;
 /// Bounds the connections of a large cluster. Each round shifts the probed range by one depot.
 constexpr int kMaxProbeCount = 64;
@@ -26,13 +29,22 @@ ReachabilityReporter::ReachabilityReporter(DepotPool& depots, MetaClient& meta,
       runtime_(runtime),
       credentials_(std::move(credentials)),
       interval_number_(generate_random_id()),
-      timer_(runtime.start_periodic_timer(kInterval, [this] {
-        const auto cluster = meta_.get_cluster();
-        if (cluster->get_map().format_version() < 2) return;
-        report_silent_depots(*cluster);
-        contact_doubted_depots(*cluster);
-        if (credentials_.get_identity().role == rpc::Role::kMigrator) probe_depots(*cluster);
-      })) {}
+      next_interval_time_(Clock::now() + kInterval),
+      timer_(runtime.start_periodic_timer(SlowDepotDetector::kTickInterval, [this] { tick(); })) {}
+
+void ReachabilityReporter::tick() {
+  const TimePoint now = Clock::now();
+  stalls_.record_stall(now - std::exchange(tick_time_, now) - SlowDepotDetector::kTickInterval,
+                       now);
+  depots_.check_slow_depots();
+  if (now < next_interval_time_) return;
+  next_interval_time_ = now + kInterval;
+  const auto cluster = meta_.get_cluster();
+  if (cluster->get_map().format_version() < 2) return;
+  report_silent_depots(*cluster);
+  contact_doubted_depots(*cluster);
+  if (credentials_.get_identity().role == rpc::Role::kMigrator) probe_depots(*cluster);
+}
 
 void ReachabilityReporter::report_silent_depots(const ClusterView& cluster) {
   const TimePoint now = Clock::now();
@@ -48,10 +60,15 @@ void ReachabilityReporter::report_silent_depots(const ClusterView& cluster) {
     const pb::DepotInfo* depot = cluster.find_depot(id);
     if (depot == nullptr || depot->state() != pb::DEPOT_STATE_UP) continue;
     silent_since_[id] = previous.try_emplace(id, now).first->second;
-    if (now - silent_since_[id] >= kMinSilence) request.add_depots(id);
+    if (now - silent_since_[id] >= kMinUnreachableDuration) request.add_depots(id);
   }
-  for (const DepotId id : depots_.list_slow_depots()) request.add_slow_depots(id);
-  if (request.depots().empty() && request.slow_depots().empty()) return;
+  for (const DepotId id : depots_.list_slow_depots(kMinSlowRoundCount)) {
+    request.add_slow_depots(id);
+    depots_.get_connection(id)->exclude_for(2 * kInterval);
+  }
+  if (const uint32_t percent = stalls_.get_recurring_percent(); percent >= kMinStallPercent)
+    request.set_stall_percent(percent);
+  if (request.ByteSizeLong() == 0) return;
   meta_.call_async(op::kReportUnreachableDepots, kRootShard, request, {.timeout = kInterval},
                    [](const Result<pb::Empty>&) {});
 }
@@ -99,7 +116,8 @@ void ReachabilityReporter::contact_depot(DepotId depot) {
   auto token = std::make_shared<char>();
   contact = token;
   pb::ReadRequest request = make_probe_request(depot);
-  request.set_is_urgent(true);  // A wait behind this client's reads would pass for silence.
+  request.set_is_urgent(
+      true);  // A wait behind this client's reads would look like an unreachable depot.
   depots_.get_connection(depot)->start_read(request, [token = std::move(token)](auto, auto) {});
 }
 

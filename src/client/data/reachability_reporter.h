@@ -4,6 +4,7 @@
 #include <map>
 
 #include "client/meta/meta_client.h"
+#include "common/stall_meter.h"
 #include "rpc/channel.h"
 #include "rpc/credentials.h"
 #include "rpc/runtime.h"
@@ -26,8 +27,9 @@ class ReachabilityReporter {
     std::future<bool> has_reply;
   };
 
-  /// Reports the depots that are up but do not answer this client, as behind a firewall, and
-  /// those that are slow.
+  void tick();
+  /// Reports the depots that are up but do not answer this client, as behind a firewall, those
+  /// that are slow, and the stalls of this process.
   void report_silent_depots(const ClusterView& cluster);
   /// Contacts each depot that another client cannot reach, or that cannot reach its own address.
   void contact_doubted_depots(const ClusterView& cluster);
@@ -45,6 +47,9 @@ class ReachabilityReporter {
   std::map<DepotId, std::weak_ptr<void>> contacts_;
   std::map<std::pair<DepotId, std::string>, Probe> probes_;  ///< By depot and address.
   uint64_t interval_number_;  ///< Starts at random, so that migrators probe different depots.
+  StallMeter stalls_;
+  TimePoint tick_time_ = Clock::now();
+  TimePoint next_interval_time_;
   rpc::Timer timer_;
 };
 

@@ -5,8 +5,8 @@
 #include <mutex>
 
 #include "client/data/reservation_registry.h"
-#include "client/operations/layout.h"
 #include "exnode/placement.h"
+#include "protocol/operations/layout.h"
 
 namespace exnode::client {
 namespace {

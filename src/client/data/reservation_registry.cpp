@@ -2,7 +2,7 @@
 
 #include <future>
 
-#include "client/operations/layout.h"
+#include "protocol/operations/layout.h"
 
 namespace exnode::client {
 namespace {

@@ -16,6 +16,11 @@ void add_zeros(uint64_t length, BufferList& output) {
 
 }  // namespace
 
+void append_offset(std::vector<FileRange>& ranges, uint64_t offset) {
+  if (ranges.empty() || ranges.back().end != offset) ranges.push_back({offset, offset});
+  ++ranges.back().end;
+}
+
 std::string join_to_string(const BufferList& buffers) {
   std::string bytes;
   for (const Buffer& buffer : buffers) bytes += buffer.get_view();

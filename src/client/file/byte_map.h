@@ -20,6 +20,8 @@ struct FileRange {
 };
 
 std::string join_to_string(const BufferList& buffers);
+/// Adds `offset`, which must follow all of `ranges`, to the last range or as a new one.
+void append_offset(std::vector<FileRange>& ranges, uint64_t offset);
 
 /// Disjoint pieces of a file's contents, which share the storage of immutable buffers.
 class ByteMap {

@@ -3,7 +3,7 @@
 #include <algorithm>
 
 #include "client/file/segment_uploader.h"
-#include "client/operations/layout.h"
+#include "protocol/operations/layout.h"
 
 namespace exnode::client {
 
@@ -23,8 +23,10 @@ bool CommitBuilder::try_add_batch(const WriteBatch& batch, const Upload& upload)
                             batch.is_exclusive() || conditions_.is_exclusive()))
     return false;
   conditions_.set_keeps_size(conditions.keeps_size);
-  if (conditions.base_data_version)
+  if (conditions.base_data_version) {
     conditions_.set_base_data_version(*conditions.base_data_version);
+    conditions_.set_has_only_stores(!conditions.has_whole_pages);
+  }
   conditions_.set_is_exclusive(batch.is_exclusive());
   if (batch.is_exclusive()) conditions_.set_allows_hole(conditions.exclusive_write->allows_hole);
   is_append_ = batch.is_append();

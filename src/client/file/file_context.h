@@ -10,6 +10,7 @@
 #include "client/file/unreported_losses.h"
 #include "client/file/write_back.h"
 #include "client/file/write_back_scheduler.h"
+#include "exnode/cached_copies.h"
 
 namespace exnode::client {
 
@@ -53,7 +54,9 @@ struct FileContext {
   DepotPool depots;
   PositionSync positions;
   SegmentUploader uploader;
-  LayoutCache layouts{kLayoutCacheBytes};
+  LayoutCache layouts{kLayoutCacheBytes, [this](PolicyId policy) {
+                        return !is_on_cache_tier(policy, *meta.get_cluster());
+                      }};
   SegmentCache segments;
   WriteBack::Environment write_back;
   UnreportedLosses unreported_losses;

@@ -122,7 +122,7 @@ class FileHandle {
   /// Must precede a reply that gives the kernel the saved pages or end of file in `range` for this
   /// handle. Returns true if a pending loss overlaps `range` and does not fail this handle's reads;
   /// overlay_attributes then gives the readable size.
-  virtual bool reveal_range(FileRange range) = 0;
+  virtual bool mark_loss_reported(FileRange range) = 0;
   /// `whence` is SEEK_DATA or SEEK_HOLE.
   virtual Result<uint64_t> seek(uint64_t offset, int whence, std::stop_token stop_token) = 0;
 };

@@ -1,12 +1,15 @@
 #include "client/file/file_reader.h"
 
+#include <absl/cleanup/cleanup.h>
 #include <spdlog/spdlog.h>
 #include <unistd.h>
 
 #include <algorithm>
 #include <thread>
 
-#include "client/operations/layout.h"
+#include "client/data/read_channels.h"
+#include "exnode/cached_copies.h"
+#include "protocol/operations/layout.h"
 
 namespace exnode::client {
 namespace {
@@ -44,6 +47,7 @@ pb::GetLayoutRequest make_layout_request(InodeId inode, FileRange range, uint64_
   request.set_inode(inode);
   request.set_offset(range.begin);
   request.set_length(std::max(range.end - range.begin, min_length));
+  request.set_uses_copies(true);
   return request;
 }
 
@@ -75,6 +79,10 @@ void fetch_layout_pages(FileContext& context, std::shared_ptr<FileWriter> writer
                           [&context, writer = std::move(writer), range,
                            min_length](Result<pb::GetLayoutReply> reply) mutable {
                             if (!reply) return;
+                            if (min_length == 0) {  // After a swap, the depots may be new.
+                              for (const pb::Segment& segment : reply->segments())
+                                open_read_channels(context.depots, segment);
+                            }
                             const FileRange remainder{reply->end_offset(), range.end};
                             if (remainder.begin < remainder.end)
                               fetch_layout_pages(context, writer, remainder, min_length);
@@ -106,14 +114,15 @@ Result<pb::Inode> FileReader::get_current_inode(const std::stop_token& stop_toke
 }
 
 Result<LayoutSlice> FileReader::get_slice(const pb::Inode& inode, FileRange range,
-                                          const std::stop_token& stop_token) {
-  if (auto slice = context_.layouts.find_slice(inode, range);
+                                          const std::stop_token& stop_token, bool avoids_copies) {
+  if (auto slice = avoids_copies ? std::nullopt : context_.layouts.find_slice(inode, range);
       slice && trim_to_sectors(*slice, range))
     return std::move(*slice);
-  const pb::GetLayoutRequest request =
-      make_layout_request(inode.id(), range, kMinLayoutFetchLength);
+  pb::GetLayoutRequest request = make_layout_request(inode.id(), range, kMinLayoutFetchLength);
+  request.set_uses_copies(!avoids_copies);
   auto reply = TRY(context_.call_shard(op::kGetLayout, request, writer_.get_session(), stop_token));
-  const LayoutUpdate update = TRY(parse_layout(range.begin, std::move(reply)));
+  LayoutUpdate update = TRY(parse_layout(range.begin, std::move(reply)));
+  update.is_fallback = avoids_copies;
   context_.layouts.apply_update(update);
 
   // Built from the reply, because a concurrent update may already have replaced the cached entry.
@@ -144,6 +153,14 @@ Result<BufferList> FileReader::read(uint64_t offset, size_t length,
     if (bytes) return bytes;
     if (std::exchange(attempt.has_old_size, false)) continue;
     const Error& error = bytes.error();
+    if (std::exchange(attempt.has_failed_copy, false) && !stop_token.stop_requested()) {
+      // An outdated layout says nothing about the file's current copies.
+      attempt.avoids_copies =
+          !std::exchange(options.is_layout_cached, false) || !is_stale_layout(error);
+      context_.layouts.discard_extents(writer_.get_inode());
+      read_ahead_.discard_prefetched();
+      continue;
+    }
     const bool is_loss = error.code == ErrorCode::kNotFound || error.code == ErrorCode::kCorrupt;
     if (!is_loss && !is_stale_layout(error) && error.code != ErrorCode::kUnavailable) return bytes;
 
@@ -165,6 +182,23 @@ Result<BufferList> FileReader::read(uint64_t offset, size_t length,
     options.retry_timeout = std::min(2 * options.retry_timeout, remaining_timeout);
     std::this_thread::sleep_for(kRetryDelay);
   }
+}
+
+Result<BufferList> FileReader::read_saved_range(const pb::Inode& inode, FileRange range,
+                                                const std::stop_token& stop_token) {
+  ByteMap bytes;
+  if (range.begin >= inode.size()) return bytes.read_range(range);
+  Attempt attempt{{.retry_timeout = kFirstAttemptTimeout, .stop_token = stop_token}};
+  const FileRange saved_range{range.begin, std::min(range.end, inode.size())};
+  auto size = read_committed(inode, saved_range, attempt, /*cache=*/nullptr, bytes);
+  if (attempt.has_failed_copy) {
+    attempt.avoids_copies = true;
+    bytes = {};
+    size = read_committed(inode, saved_range, attempt, /*cache=*/nullptr, bytes);
+  }
+  if (size) return bytes.read_range(range);
+  context_.layouts.discard_extents(inode.id());  // A swap or a repair may have moved the bytes.
+  return std::unexpected(size.error());
 }
 
 Result<BufferList> FileReader::try_read(FileRange range, Attempt& attempt,
@@ -199,9 +233,11 @@ Result<uint64_t> FileReader::read_committed(const pb::Inode& inode, FileRange ra
   const bool is_clipped = range.end > size;
   range.end = std::min(range.end, size);
   std::vector<ExtentRead> reads;
+  std::map<SegmentId, std::shared_ptr<const pb::Segment>> segments;
   for (FileRange gap : bytes.find_gaps(range)) {
     while (gap.begin < gap.end) {
-      const LayoutSlice slice = TRY(get_slice(inode, gap, attempt.options.stop_token));
+      const LayoutSlice slice =
+          TRY(get_slice(inode, gap, attempt.options.stop_token, attempt.avoids_copies));
       if (is_clipped && slice.range.end == range.end && slice.file_size > inode.size() &&
           TRY(get_current_inode(attempt.options.stop_token)).data_version() >
               inode.data_version()) {
@@ -211,15 +247,30 @@ Result<uint64_t> FileReader::read_committed(const pb::Inode& inode, FileRange ra
       }
       size = std::min(size, slice.file_size);
       gap.begin = slice.range.end;
+      for (const auto& [extent, segment] : slice.extents) {
+        segments.try_emplace(extent.segment, segment);
+      }
       std::ranges::move(read_ahead_.get_reads(slice.extents, cache, attempt.kind),
                         std::back_inserter(reads));
     }
   }
   prefetch_layout(read_ahead_.record_read(inode, range, cache));
+  const TimePoint start_time = Clock::now();
+  read_ahead_.start_wait();
+  const absl::Cleanup finish_wait = [&] { read_ahead_.finish_wait(); };
   for (const ExtentRead& read : reads) {
     const Status status = read.wait_for_bytes(attempt.options, bytes);
-    if (!status) attempt.failed_segments.insert(read.extent.segment);
-    TRY(status);
+    if (status) continue;
+    const pb::Segment& segment = *segments.at(read.extent.segment);
+    attempt.has_failed_copy = holds_copies(segment);
+    // A segment swap moves the bytes but keeps the segment's ID, so its fragments identify it.
+    attempt.failed_segments.insert(segment.fragments(0).allocation());
+    return std::unexpected(status.error());
+  }
+  if (cache == nullptr) return size;
+  if (const auto region = read_ahead_.record_wait(inode, range, Clock::now() - start_time);
+      region && get_slice(inode, *region, attempt.options.stop_token)) {
+    read_ahead_.prefetch_region(inode, *region, *cache);
   }
   return size;
 }

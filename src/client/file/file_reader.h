@@ -24,6 +24,10 @@ class FileReader {
   Result<BufferList> read(uint64_t offset, size_t length, const std::stop_token& stop_token,
                           const ReadOptions& read_options);
   Result<uint64_t> seek(uint64_t offset, int whence, const std::stop_token& stop_token);
+  /// Makes one attempt to read the committed bytes of `range`, at least as new as `inode`. They are
+  /// zeros beyond the end of the file. Waits for no commit.
+  Result<BufferList> read_saved_range(const pb::Inode& inode, FileRange range,
+                                      const std::stop_token& stop_token);
 
  private:
   struct Attempt {
@@ -31,12 +35,14 @@ class FileReader {
     Transfer kind = Transfer::kRead;
     std::set<SegmentId> failed_segments;  ///< Those whose transfers have ended an attempt.
     bool has_old_size = false;            ///< The file has grown, so the read is repeated at once.
+    bool has_failed_copy = false;         ///< The attempt has ended at a cached copy.
+    bool avoids_copies = false;
   };
 
   Result<pb::Inode> get_current_inode(const std::stop_token& stop_token);
   /// Returns the layout of a nonempty prefix of `range`, at least as new as `inode`.
   Result<LayoutSlice> get_slice(const pb::Inode& inode, FileRange range,
-                                const std::stop_token& stop_token);
+                                const std::stop_token& stop_token, bool avoids_copies = false);
   /// Starts to fetch the layout of `range` into the cache, unless an earlier call still does.
   void prefetch_layout(FileRange range);
   Result<BufferList> try_read(FileRange range, Attempt& attempt, const ReadOptions& read_options);

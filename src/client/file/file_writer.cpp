@@ -3,15 +3,14 @@
 #include <absl/cleanup/cleanup.h>
 #include <spdlog/spdlog.h>
 
-#include <thread>
-
 #include "client/file/loss_counter.h"
 #include "client/file/mapped_ranges.h"
-#include "client/meta/entry_intents.h"
-#include "client/meta/observed_state.h"
-#include "client/operations/data_changes.h"
-#include "client/operations/layout.h"
+#include "client/file/store_merge.h"
+#include "client/meta/command_runner.h"
 #include "common/metrics.h"
+#include "protocol/operations/data_changes.h"
+#include "protocol/operations/layout.h"
+#include "protocol/reserved_lease_keys.h"
 
 namespace exnode::client {
 namespace {
@@ -26,6 +25,11 @@ WriteBack::Time get_time() { return {Clock::now(), get_wall_time_ns()}; }
 
 std::unexpected<Error> make_cancellation() {
   return make_error(ErrorCode::kCancelled, "write cancelled");
+}
+
+uint64_t get_min_size_after(const pb::ResizeRequest& request) {
+  if (request.mode() != pb::ResizeRequest::MODE_PUNCH_HOLE) return request.offset();
+  return request.raises_size() ? request.offset() + request.length() : 0;
 }
 
 }  // namespace
@@ -53,13 +57,15 @@ std::vector<std::shared_ptr<FileWriter>> FileWriter::list_predecessors() const {
 
 Status FileWriter::write(std::optional<uint64_t> offset, std::string_view bytes,
                          const std::stop_token& stop_token,
-                         const std::shared_ptr<ExclusiveWrite>& exclusive_write) {
+                         const std::shared_ptr<ExclusiveWrite>& exclusive_write,
+                         const std::function<Status()>& check_losses) {
   if (offset.value_or(0) > kMaxFileSize - bytes.size()) return make_posix_error(EFBIG);
   if (bytes.empty()) return {};
   Buffer copy = bytes.size() >= WriteBatch::kMinSeparateSize ? Buffer::copy_from(bytes) : Buffer();
 
   Lock lock(mutex_);
   TRY(wait_for_memory(lock, stop_token));
+  TRY(check_losses());
   if (!std::exchange(is_registered_, true)) context_.scheduler.add_file(shared_from_this());
   state_.add_write(offset, bytes, std::move(copy), get_time(), exclusive_write);
   update_charge();
@@ -213,6 +219,7 @@ void FileWriter::upload_batch(Lock& lock, const std::stop_token& stop_token) {
   const auto task = state_.start_upload(Clock::now());
   if (!task) return;
   schedule_upload();
+  if (task->merge) return merge_stores(lock, *task, stop_token);
   if (task->is_over_quota) return drop_hole_writes(lock, *task, stop_token);
   lock.unlock();
   Result<Upload> upload = send_batch(*task, stop_token);
@@ -244,6 +251,18 @@ void FileWriter::drop_hole_writes(Lock& lock, const WriteBack::UploadTask& task,
   advance_pipeline(
       lock, ranges ? state_.drop_hole_writes(task, *ranges)
                    : state_.finish_upload(task, std::unexpected(ranges.error()), Clock::now()));
+  lock.lock();
+}
+
+void FileWriter::merge_stores(Lock& lock, const WriteBack::UploadTask& task,
+                              const std::stop_token& stop_token) {
+  lock.unlock();
+  const auto stores = find_overwritten_stores(context_, *this, *task.merge, stop_token);
+  lock.lock();
+  state_.finish_sending(task);
+  advance_pipeline(
+      lock, stores ? state_.finish_merge(task, *stores)
+                   : state_.finish_upload(task, std::unexpected(stores.error()), Clock::now()));
   lock.lock();
 }
 
@@ -319,8 +338,12 @@ void FileWriter::send_commit(WriteBack::CommitTask task) {
       advance_pipeline(lock,
                        state_.finish_commit(status ? reply : std::unexpected(status.error())));
     };
-    context_.positions.sync_commit(get_shard(inode_), segments, context_.outage_timeout,
-                                   context_.scheduler.get_stop_token(), std::move(finish_commit));
+    if (reply) {
+      context_.positions.sync_commit(get_shard(inode_), segments, context_.outage_timeout,
+                                     context_.scheduler.get_stop_token(), std::move(finish_commit));
+    } else {
+      finish_commit({});
+    }
     call.reset();  // It uses the context, which `self` keeps alive.
   };
   context_.meta.call_async(op::kCommitWrite, get_shard(inode_), task.request, options,
@@ -342,11 +365,7 @@ void FileWriter::request_visibility(uint64_t count) {
     if (reply || reply.error().code != ErrorCode::kTimeout) {
       visible_reply_count_ = count;
       visibility_status_ = {};
-      if (!reply && reply.error().code == ErrorCode::kUnsupportedVersion) {
-        visibility_time_ = Clock::now() + kCacheLeaseDuration * 11 / 10;
-      } else if (!reply) {
-        visibility_status_ = std::unexpected(reply.error());
-      }
+      if (!reply) visibility_status_ = std::unexpected(reply.error());
     }
     const uint64_t next_count = early_reply_count_;
     const bool is_complete = visible_reply_count_ == next_count;
@@ -373,15 +392,12 @@ Status FileWriter::wait_for_visibility(const std::stop_token& stop_token,
     if (stop_token.stop_requested()) return make_cancellation();
     return make_error(ErrorCode::kTimeout, "another mount still caches inode {}", inode_);
   }
-  TRY(Status(visibility_status_));
-  const Duration delay = visibility_time_ - Clock::now();
-  lock.unlock();
-  std::this_thread::sleep_for(delay);
-  return {};
+  return visibility_status_;
 }
 
 Result<pb::Inode> FileWriter::resize(const pb::ResizeRequest& request,
-                                     const std::stop_token& stop_token) {
+                                     const std::stop_token& stop_token,
+                                     const std::function<Status(FileRange)>& check_added_range) {
   TRY(drain_writes(stop_token));
   const auto predecessors = list_predecessors();
   Lock lock(mutex_);
@@ -389,6 +405,7 @@ Result<pb::Inode> FileWriter::resize(const pb::ResizeRequest& request,
     return make_cancellation();
   }
   const uint64_t loss_count = losses_.get_count();
+  const FileRange added_range{state_.get_saved_size(), get_min_size_after(request)};
   lock.unlock();
   // An extension to 0 bytes is a truncation to the present size that keeps a concurrent append.
   const bool is_truncation =
@@ -408,28 +425,26 @@ Result<pb::Inode> FileWriter::resize(const pb::ResizeRequest& request,
     state_.finish_resize(reply.inode());
     advance_pipeline(lock, {});
   };
+  if (check_added_range && added_range.begin < added_range.end) TRY(check_added_range(added_range));
   while (!reply.is_complete()) {
     std::unique_ptr<LeaseReceipt> receipt;
-    std::vector<LeaseKey> entries;
-    const auto observe = [&](pb::ObservedState& state, bool) -> Status {
+    const auto observe = [&](bool) -> Result<CommandScope> {
       const pb::Inode record = TRY(context_.inodes.get_inode(inode_, stop_token));
-      add_observed_inode(state, record);
-      entries = list_local_entries(record);
+      CommandScope scope = make_inode_scope(record);
+      if (request.mode() != pb::ResizeRequest::MODE_EXTEND && request.offset() < record.size())
+        scope.keys.push_back(make_truncation_key(inode_));
+      return scope;
+    };
+    const auto send = [&](const pb::ObservedState& state, CallOptions options) -> Status {
+      pb::ResizeRequest command = request;
+      *command.mutable_observed_state() = state;
+      options.required_session = session_;
+      options.receipt = &receipt;
+      options.allows_early_reply = true;
+      reply = TRY(context_.meta.call(op::kResize, get_shard(inode_), command, options));
       return {};
     };
-    pb::ResizeRequest command = request;
-    const auto send_command = [&]() -> Status {
-      reply = TRY(context_.meta.call(op::kResize, get_shard(inode_), command,
-                                     {.stop_token = stop_token,
-                                      .required_session = session_,
-                                      .receipt = &receipt,
-                                      .allows_early_reply = true}));
-      return {};
-    };
-    TRY(run_with_observed_state(context_.meta, stop_token, observe, [&](const auto& state) {
-      pb::ObservedState& sent_state = *command.mutable_observed_state() = state;
-      return run_with_intents(context_.meta, entries, sent_state, stop_token, send_command);
-    }));
+    TRY(run_command(context_.meta, {[] { return Status(); }, observe, send}, stop_token));
     context_.inodes.update_inode(reply.inode(), *receipt);
     track_visibility(*receipt);
     context_.layouts.apply_update({reply.inode()});
@@ -457,10 +472,11 @@ void FileWriter::merge_record(pb::Inode& inode) {
   state_.merge_record(inode);
 }
 
-bool FileWriter::reveal_range(uint64_t known_count, FileRange range) {
-  bool has_pending_loss = losses_.reveal_range(known_count, range);
+bool FileWriter::mark_loss_reported(uint64_t known_count, FileRange range) {
+  bool has_pending_loss = losses_.mark_loss_reported(known_count, range);
   for (const auto& predecessor : list_predecessors()) {
-    has_pending_loss |= predecessor->losses_.reveal_range(predecessor->losses_.get_count(), range);
+    has_pending_loss |=
+        predecessor->losses_.mark_loss_reported(predecessor->losses_.get_count(), range);
   }
   return has_pending_loss;
 }

@@ -22,9 +22,11 @@ class FileWriter : public std::enable_shared_from_this<FileWriter> {
   ~FileWriter();
 
   /// Appends if `offset` is absent. Blocks while this file or its account has too many dirty bytes.
+  /// Fails if `check_losses` does. No loss can occur between that call and the queuing of `bytes`.
   Status write(std::optional<uint64_t> offset, std::string_view bytes,
                const std::stop_token& stop_token,
-               const std::shared_ptr<ExclusiveWrite>& exclusive_write = {});
+               const std::shared_ptr<ExclusiveWrite>& exclusive_write,
+               const std::function<Status()>& check_losses);
   /// As write, for WriteBack::add_page.
   Status write_page(uint64_t offset, std::string_view bytes, const PageBase& base,
                     const std::stop_token& stop_token);
@@ -42,7 +44,9 @@ class FileWriter : public std::enable_shared_from_this<FileWriter> {
   /// See FileHandle. Closes the open batch only after the earlier ones have drained, so that
   /// concurrent callers share a commit.
   void wait_for_stores(const std::stop_token& stop_token);
-  Result<pb::Inode> resize(const pb::ResizeRequest& request, const std::stop_token& stop_token);
+  /// Fails if `check_added_range` does for the offsets that `request` would add to the file.
+  Result<pb::Inode> resize(const pb::ResizeRequest& request, const std::stop_token& stop_token,
+                           const std::function<Status(FileRange)>& check_added_range = {});
   /// Hands a worker the retries that are due, and the open batch if it is due or `is_urgent`. Does
   /// not block.
   void start_write_back(bool is_urgent);
@@ -52,7 +56,7 @@ class FileWriter : public std::enable_shared_from_this<FileWriter> {
   LossHistory& get_losses() { return losses_; }
   bool has_predecessors() const { return !predecessors_.empty(); }
   /// See LossHistory. Includes the losses under earlier sessions.
-  bool reveal_range(uint64_t known_count, FileRange range);
+  bool mark_loss_reported(uint64_t known_count, FileRange range);
   /// See FileIo.
   uint64_t overlay_attributes(pb::Inode& inode);
 
@@ -84,6 +88,8 @@ class FileWriter : public std::enable_shared_from_this<FileWriter> {
   Result<Upload> send_batch(const WriteBack::UploadTask& task, const std::stop_token& stop_token);
   void drop_hole_writes(Lock& lock, const WriteBack::UploadTask& task,
                         const std::stop_token& stop_token);
+  void merge_stores(Lock& lock, const WriteBack::UploadTask& task,
+                    const std::stop_token& stop_token);
   void send_commit(WriteBack::CommitTask task);
   /// For the reply to each commit and resize.
   void track_visibility(const LeaseReceipt& receipt);
@@ -116,8 +122,6 @@ class FileWriter : public std::enable_shared_from_this<FileWriter> {
   // A call of request_visibility is in progress while these two differ.
   uint64_t early_reply_count_ = 0;
   uint64_t visible_reply_count_ = 0;
-  /// By then, a leader of an older release has ended the leases of its predecessor.
-  TimePoint visibility_time_;
   Status visibility_status_;                  ///< Fails once the session has ended.
   bool is_registered_ = false;                ///< With the scheduler.
   std::optional<Account> scheduled_account_;  ///< Of the task that waits for a worker.

@@ -14,6 +14,10 @@ constexpr size_t kMinEntryCount = 4;
 constexpr size_t kMaxSliceExtents = 1024;
 /// Keeps the layouts of deleted files from filling the cache.
 constexpr Duration kMaxIdleTime = 5min;
+/// Of extents that cached copies may supersede. A shard announces new copies only within about this
+/// time of a mount's last request, and a change of leader loses its announcements.
+constexpr Duration kMaxSupersedableLifetime = 60s;
+constexpr Duration kFallbackLifetime = 10s;
 
 }  // namespace
 
@@ -21,14 +25,17 @@ void LayoutCache::Entry::clear_extents() {
   known_ranges.clear();
   extents.clear();
   segments.clear();
+  expiry_time = TimePoint::max();
 }
 
 LayoutCache::Entry* LayoutCache::find_entry(InodeId inode) {
   const auto position = entries_by_inode_.find(inode);
   if (position == entries_by_inode_.end()) return nullptr;
   entries_.splice(entries_.begin(), entries_, position->second);
-  entries_.front().use_time = Clock::now();
-  return &entries_.front();
+  Entry& entry = entries_.front();
+  entry.use_time = Clock::now();
+  if (entry.use_time >= entry.expiry_time) entry.clear_extents();
+  return &entry;
 }
 
 void LayoutCache::update_cost(Entry& entry) {
@@ -89,6 +96,7 @@ std::vector<FileRange> LayoutCache::list_read_ranges(InodeId inode, FileRange ra
 }
 
 void LayoutCache::apply_update(const LayoutUpdate& update) {
+  const bool can_have_copies = can_have_copies_(update.inode.policy());
   const std::lock_guard lock(mutex_);
   Entry* entry = find_entry(update.inode.id());
   if (entry == nullptr) {
@@ -103,6 +111,10 @@ void LayoutCache::apply_update(const LayoutUpdate& update) {
     entry->clear_extents();
   }
   if (update.inode.version() >= entry->inode.version()) entry->inode = update.inode;
+  if (can_have_copies) {
+    const Duration lifetime = update.is_fallback ? kFallbackLifetime : kMaxSupersedableLifetime;
+    entry->expiry_time = std::min(entry->expiry_time, entry->use_time + lifetime);
+  }
 
   for (const FileRange& range : update.ranges) {
     entry->extents.erase(range.begin, range.end);

@@ -2,6 +2,7 @@
 
 #include <absl/container/flat_hash_map.h>
 
+#include <functional>
 #include <list>
 #include <memory>
 #include <mutex>
@@ -37,6 +38,9 @@ struct LayoutUpdate {
   SegmentTable segments;
   /// The update is this client's own commit, which changed nothing outside `ranges`.
   bool is_commit = false;
+  /// The update ignores cached copies because one has failed. It expires, so that they are tried
+  /// again.
+  bool is_fallback = false;
 };
 
 /// Parts of the exnodes of recently used files, evicted in LRU order. An entry stays correct while
@@ -44,7 +48,10 @@ struct LayoutUpdate {
 /// Thread-safe.
 class LayoutCache {
  public:
-  explicit LayoutCache(size_t capacity_bytes) : capacity_bytes_(capacity_bytes) {}
+  /// `can_have_copies` tells whether files of a policy can gain cached copies. Their extents stay
+  /// correct but may become slow, so they expire.
+  LayoutCache(size_t capacity_bytes, std::function<bool(PolicyId)> can_have_copies)
+      : capacity_bytes_(capacity_bytes), can_have_copies_(std::move(can_have_copies)) {}
 
   /// Returns the longest known prefix of `range`, up to a bounded number of extents, if the entry
   /// is at least as new as `inode`.
@@ -68,6 +75,7 @@ class LayoutCache {
     size_t cost_bytes = 0;
     bool was_read = false;
     TimePoint use_time = Clock::now();
+    TimePoint expiry_time = TimePoint::max();  ///< Of extents that cached copies may supersede.
 
     void clear_extents();
   };
@@ -77,6 +85,7 @@ class LayoutCache {
   void update_cost(Entry& entry);
 
   const size_t capacity_bytes_;
+  const std::function<bool(PolicyId)> can_have_copies_;
   std::mutex mutex_;
   std::list<Entry> entries_;  ///< The most recently used first.
   absl::flat_hash_map<InodeId, std::list<Entry>::iterator> entries_by_inode_;

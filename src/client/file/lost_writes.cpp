@@ -81,12 +81,12 @@ Status LossHistory::check_range(uint64_t known_count, FileRange range, bool has_
   return {};
 }
 
-bool LossHistory::reveal_range(uint64_t known_count, FileRange range) {
+bool LossHistory::mark_loss_reported(uint64_t known_count, FileRange range) {
   if (count_ == 0) return false;
   std::unique_lock lock(mutex_);
-  const uint64_t settled_count = count_settled_losses();
+  const uint64_t resolved_count = count_resolved_losses();
   lock.unlock();
-  if (check_range(settled_count, range, /*has_written=*/false)) return false;
+  if (check_range(resolved_count, range, /*has_written=*/false)) return false;
   lock.lock();
   revealed_count_ = std::max(revealed_count_, known_count);
   return true;
@@ -95,19 +95,19 @@ bool LossHistory::reveal_range(uint64_t known_count, FileRange range) {
 uint64_t LossHistory::get_pending_size(uint64_t size) {
   if (count_ == 0) return size;
   const std::lock_guard lock(mutex_);
-  return add_lost_size(size, std::max(size_settled_count_, revealed_count_));
+  return add_lost_size(size, std::max(size_resolved_count_, revealed_count_));
 }
 
 uint64_t LossHistory::get_unsaved_size(uint64_t size) {
   if (count_ == 0) return size;
   const std::lock_guard lock(mutex_);
-  return add_lost_size(size, size_settled_count_);
+  return add_lost_size(size, size_resolved_count_);
 }
 
 uint64_t LossHistory::add_lost_size(uint64_t size, uint64_t ignored_count) const {
   uint64_t pending_size = size;
-  const uint64_t settled_count = std::max(count_settled_losses(), ignored_count);
-  for (const LostWrite& loss : list_losses_after(settled_count)) {
+  const uint64_t resolved_count = std::max(count_resolved_losses(), ignored_count);
+  for (const LostWrite& loss : list_losses_after(resolved_count)) {
     // Otherwise another mount has truncated the file.
     if (size >= loss.saved_size) pending_size = std::max(pending_size, loss.unsaved_size);
   }
@@ -116,14 +116,14 @@ uint64_t LossHistory::add_lost_size(uint64_t size, uint64_t ignored_count) const
 
 void LossHistory::end_pending_size(uint64_t known_count) {
   const std::lock_guard lock(mutex_);
-  size_settled_count_ = std::max(size_settled_count_, known_count);
+  size_resolved_count_ = std::max(size_resolved_count_, known_count);
 }
 
 std::span<const LostWrite> LossHistory::list_losses_after(uint64_t known_count) const {
   return std::span(losses_).last(std::min<uint64_t>(count_ - known_count, losses_.size()));
 }
 
-uint64_t LossHistory::count_settled_losses() const {
+uint64_t LossHistory::count_resolved_losses() const {
   return exposed_counts_.empty() ? count_.load() : *exposed_counts_.begin();
 }
 

@@ -57,10 +57,10 @@ class LossHistory {
 
   /// If a pending loss overlaps `range`, makes get_pending_size ignore the first `known_count`
   /// losses, and returns true.
-  bool reveal_range(uint64_t known_count, FileRange range);
+  bool mark_loss_reported(uint64_t known_count, FileRange range);
   /// Returns the size that a file of `size` would have without its pending losses.
   uint64_t get_pending_size(uint64_t size);
-  /// The same, but including the losses that reveal_range has shown to the kernel.
+  /// The same, but including the losses that mark_loss_reported has shown to the kernel.
   uint64_t get_unsaved_size(uint64_t size);
   /// Makes both ignore the first `known_count` losses, which a truncation has superseded.
   void end_pending_size(uint64_t known_count);
@@ -68,7 +68,7 @@ class LossHistory {
  private:
   // These require `mutex_`.
   std::span<const LostWrite> list_losses_after(uint64_t known_count) const;
-  uint64_t count_settled_losses() const;
+  uint64_t count_resolved_losses() const;
   uint64_t add_lost_size(uint64_t size, uint64_t ignored_count) const;
 
   std::atomic<uint64_t> count_ = 0;
@@ -78,7 +78,7 @@ class LossHistory {
   std::vector<LostWrite> losses_;
   std::multiset<uint64_t> exposed_counts_;
   uint64_t revealed_count_ = 0;
-  uint64_t size_settled_count_ = 0;  ///< The highest argument of end_pending_size.
+  uint64_t size_resolved_count_ = 0;  ///< The highest argument of end_pending_size.
 };
 
 }  // namespace exnode::client

@@ -1,6 +1,6 @@
 #include "client/file/mapped_ranges.h"
 
-#include "client/operations/layout.h"
+#include "protocol/operations/layout.h"
 
 namespace exnode::client {
 

@@ -3,6 +3,7 @@
 #include "client/data/buffer_queue.h"
 #include "common/metrics.h"
 #include "exnode/placement.h"
+#include "exnode/rule_choice.h"
 #include "exnode/space.h"
 
 namespace exnode::client {
@@ -54,7 +55,18 @@ Result<pb::Policy> SegmentUploader::get_placeable_policy(PolicyId policy_id) {
 
 Result<Upload> SegmentUploader::start_upload(StreamId stream, Account account, const ByteMap& bytes,
                                              const std::stop_token& stop_token) {
-  const pb::Policy policy = TRY(get_placeable_policy(account.policy));
+  Result<pb::Policy> placeable_policy = get_placeable_policy(account.policy);
+  if (!placeable_policy && placeable_policy.error().code == ErrorCode::kNoSpace) {
+    // Only the shard knows whether a watermark is freeing space, or has just done so.
+    const auto cluster = meta_.get_cluster();
+    const pb::Policy* full_policy = cluster->find_policy(account.policy);
+    if (full_policy != nullptr &&
+        find_watermark(cluster->get_map().rule_set(), *full_policy) >= 0) {
+      TRY(reservations_.acquire({get_shard(stream.inode), account.policy, false}, stop_token));
+      placeable_policy = *full_policy;
+    }
+  }
+  const pb::Policy policy = TRY(std::move(placeable_policy));
   const SegmentGeometry geometry{policy.data_count(), policy.parity_count(), policy.cell_size()};
   const uint64_t unit = geometry.is_mirror() ? 1 : geometry.get_stripe_size();
   const uint64_t length = bytes.get_byte_count();
@@ -174,11 +186,11 @@ Result<UploadPart> SegmentUploader::claim_part(SlotKey key, const pb::Policy& po
       (max_length < kMinUnsharedLength || !unshared_segments_.has_capacity(account))) {
     key.first = kSharedOwner;
   }
-  const auto is_settled = [&] {
+  const auto can_proceed = [&] {
     const auto slot = slots_.find(key);
     return slot == slots_.end() || slot->second.segment != nullptr;
   };
-  if (!segment_opened_.wait(lock, stop_token, is_settled)) {
+  if (!segment_opened_.wait(lock, stop_token, can_proceed)) {
     return make_error(ErrorCode::kCancelled, "write cancelled");
   }
   Slot& slot = slots_[key];

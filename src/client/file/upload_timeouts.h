@@ -25,6 +25,10 @@ class UploadTimeouts {
   void record_success(PolicyId policy);
   /// Ends the outages that an earlier `cluster` confirmed and this one does not.
   void record_cluster(const ClusterView& cluster);
+  /// Returns whether an upload under a policy of the cache tier has lacked space since `time`.
+  bool has_found_cache_tier_full(const ClusterView& cluster, TimePoint time);
+  /// Lets such uploads wait until the shards have dropped the cached copies that exist `now`.
+  void record_cached_copies(const ClusterView& cluster, TimePoint now);
 
  private:
   struct Outage {
@@ -33,9 +37,16 @@ class UploadTimeouts {
     bool is_in_map = false;
   };
 
+  struct FullTier {
+    TimePoint last_failure_time;
+    TimePoint copy_time;  ///< When cached copies last took some of its space.
+    Duration copy_timeout{};
+  };
+
   const Duration write_timeout_;
   std::mutex mutex_;
   absl::flat_hash_map<PolicyId, Outage> outages_;
+  absl::flat_hash_map<PolicyId, FullTier> full_tiers_;
 };
 
 }  // namespace exnode::client

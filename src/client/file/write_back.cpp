@@ -2,11 +2,13 @@
 
 #include <algorithm>
 #include <bit>
+#include <ranges>
 
-#include "client/operations/data_changes.h"
-#include "client/operations/layout.h"
-#include "client/operations/namespace.h"
+#include "exnode/pending_space.h"
 #include "exnode/write_times.h"
+#include "protocol/operations/data_changes.h"
+#include "protocol/operations/layout.h"
+#include "protocol/operations/namespace.h"
 
 namespace exnode::client {
 namespace {
@@ -56,7 +58,8 @@ WriteBatch& WriteBack::prepare_batch(bool is_append, const CommitConditions& con
     const CommitConditions& current = open_batch_->get_conditions();
     if (open_batch_->is_append() != is_append || current.keeps_size != conditions.keeps_size ||
         current.exclusive_write != conditions.exclusive_write ||
-        current.base_data_version.has_value() != conditions.base_data_version.has_value()) {
+        current.base_data_version.has_value() != conditions.base_data_version.has_value() ||
+        current.has_whole_pages != conditions.has_whole_pages) {
       close_batch();
     }
   }
@@ -76,16 +79,34 @@ WriteBatch& WriteBack::prepare_batch(bool is_append, const CommitConditions& con
 void WriteBack::add_page(uint64_t offset, std::string_view bytes, const PageBase& base, Time now) {
   bytes = bytes.substr(0, std::max(get_unsaved_size(), offset) - offset);
   if (base.bytes.get_view().starts_with(bytes)) return;
+  // Without a base, a merge could not tell whether another client's page has changed these bytes.
+  // Their call is still in progress, so they are ordered as a write is.
+  if (base.bytes.empty()) {
+    prepare_batch(false, {.keeps_size = true}, now.monotonic).add_bytes(offset, bytes, now.wall_ns);
+    return close_full_batch(now.monotonic);
+  }
+  const StoreOrder order{std::max(base.order.data_version, record_.data_version()),
+                         base.order.evidence};
+  // A batch has one order for each page, and the earlier stores must not move past a change.
+  if (const auto previous = open_batch_ ? open_batch_->find_order(offset) : std::nullopt;
+      previous && (skip_own_changes(previous->data_version) != order.data_version ||
+                   previous->evidence != order.evidence)) {
+    close_batch();
+  }
+  const std::optional version =
+      skip_own_changes(std::min(base.data_version.value_or(UINT64_MAX), order.data_version));
+  WriteBatch& batch = prepare_batch(false,
+                                    {.keeps_size = true,
+                                     .base_data_version = version,
+                                     .has_whole_pages = base.data_version.has_value()},
+                                    now.monotonic);
+  auto& batch_version = batch.get_conditions().base_data_version;
+  batch_version = std::min(batch_version, version);
+  batch.add_base({offset, offset + bytes.size()}, base.bytes, order);
   if (base.data_version) {
-    const std::optional version = skip_own_changes(*base.data_version);
-    WriteBatch& batch = prepare_batch(false, {true, version}, now.monotonic);
-    auto& batch_version = batch.get_conditions().base_data_version;
-    batch_version = std::min(batch_version, version);
-    batch.add_base(offset, base.bytes);
     batch.add_bytes(offset, bytes, now.wall_ns);
     return close_full_batch(now.monotonic);
   }
-  WriteBatch& batch = prepare_batch(false, {.keeps_size = true}, now.monotonic);
   for (const auto& [begin, end] : find_differences(bytes, base.bytes.get_view()))
     batch.add_bytes(offset + begin, bytes.substr(begin, end - begin), now.wall_ns);
   close_full_batch(now.monotonic);
@@ -158,10 +179,19 @@ bool WriteBack::has_drained(uint64_t end_sequence) const {
   return closed_batches_.empty() || closed_batches_.front().sequence >= end_sequence;
 }
 
+size_t WriteBack::count_uploadable_batches() const {
+  size_t batch_count = 0;
+  for (const ClosedBatch& batch : closed_batches_) {
+    ++batch_count;
+    if (batch.quota_error) break;
+  }
+  return batch_count;
+}
+
 TimePoint WriteBack::get_next_upload_time() const {
   TimePoint time = TimePoint::max();
   if (std::countr_one(busy_streams_) == kMaxStreamCount) return time;
-  for (const ClosedBatch& batch : closed_batches_) {
+  for (const ClosedBatch& batch : std::views::take(closed_batches_, count_uploadable_batches())) {
     if (batch.stage == Stage::kQueued) time = std::min(time, batch.failures.retry_time);
   }
   return time;
@@ -174,14 +204,16 @@ uint64_t WriteBack::get_next_upload_length() const {
 
 std::optional<WriteBack::UploadTask> WriteBack::start_upload(TimePoint now) {
   const uint32_t stream_index = std::countr_one(busy_streams_);
-  const auto batch = std::ranges::find_if(closed_batches_, [&](const ClosedBatch& candidate) {
+  const auto end = std::next(closed_batches_.begin(), count_uploadable_batches());
+  const auto batch = std::find_if(closed_batches_.begin(), end, [&](const ClosedBatch& candidate) {
     return candidate.stage == Stage::kQueued && candidate.failures.retry_time <= now;
   });
-  if (stream_index == kMaxStreamCount || batch == closed_batches_.end()) return std::nullopt;
+  if (stream_index == kMaxStreamCount || batch == end) return std::nullopt;
   busy_streams_ |= 1U << stream_index;
   batch->stage = Stage::kUploading;
   UploadTask task{&*batch, &batch->writes->get_bytes(), stream_index, get_owner()};
   task.is_over_quota = batch->quota_error.has_value();
+  if (batch->needs_merge) task.merge = {batch->writes->list_stores(), batch->was_merged};
   // Only the first attempt relies on the hint, so a stale one costs one upload and loses nothing.
   if (!batch->policy) task.policy = batch->policy = record_.policy();
   return task;
@@ -198,10 +230,11 @@ Result<PolicyId> WriteBack::resolve_policy(const UploadTask& task, const pb::Ino
 WriteBack::Effects WriteBack::finish_upload(const UploadTask& task, Result<Upload> upload,
                                             TimePoint now) {
   Effects effects;
+  if (free_dropped_batch(task)) return effects;
   ClosedBatch& batch = *task.batch;
-  batch.stage = upload ? Stage::kUploaded : Stage::kQueued;
+  batch.stage = upload && !batch.quota_error ? Stage::kUploaded : Stage::kQueued;
   if (upload) {
-    batch.upload = std::move(*upload);
+    if (!batch.quota_error) batch.upload = std::move(*upload);
     batch.failures = {};
     environment_.timeouts.record_success(*batch.policy);
   } else if (upload.error().code != ErrorCode::kCancelled) {
@@ -222,12 +255,13 @@ void WriteBack::handle_upload_failure(ClosedBatch& batch, const Error& error, Ti
   if (error.code == ErrorCode::kUnavailable) {
     failures.busy_duration += std::max(now - failures.last_time - kMaxDisconnectionDelay, {});
   }
+  if (is_space_pending(error)) failures.busy_duration = now - failures.first_time;
   failures.last_time = now;
   const TimePoint start_time = failures.first_time + (is_busy ? 0s : failures.busy_duration);
   if (failures.count <= kImmediateRetryCount) return;
   if (failures.final_error || error.code == ErrorCode::kSessionExpired ||
       error.code == ErrorCode::kPosix) {
-    drop_batch(batch, error, effects);
+    drop_batch_and_successors(batch, error, effects);
   } else if (environment_.timeouts.should_retry(*batch.policy, error, start_time, now)) {
     failures.retry_time = now + kRetryDelay;
   } else {
@@ -273,15 +307,16 @@ WriteBack::Effects WriteBack::finish_commit(const Result<pb::CommitWriteReply>& 
       !reply && reply.error().posix_errno == EDQUOT &&
       std::ranges::count(closed_batches_, Stage::kCommitting, &ClosedBatch::stage) > 1 &&
       !closed_batches_.front().writes->is_append();
-  for (auto next = closed_batches_.begin();
-       next != closed_batches_.end() && next->stage == Stage::kCommitting;) {
-    const auto batch = next++;
+  while (true) {
+    // The failure of one batch can remove the next ones.
+    const auto batch = std::ranges::find(closed_batches_, Stage::kCommitting, &ClosedBatch::stage);
+    if (batch == closed_batches_.end()) break;
     if (reply) {
       closed_batches_.erase(batch);
     } else if (should_separate) {
       batch->stage = Stage::kUploaded;
       batch->commits_alone = true;
-    } else if (reply.error().posix_errno != op::kOutdatedStateErrno) {
+    } else if (reply.error().code != ErrorCode::kOutdatedState) {
       handle_commit_failure(*batch, reply.error(), effects);
     } else {
       batch->stage = Stage::kUploaded;
@@ -313,19 +348,22 @@ void WriteBack::handle_commit_failure(ClosedBatch& batch, const Error& error, Ef
     batch.quota_error = error;
     return;
   }
-  drop_batch(batch, error, effects);
+  drop_batch_and_successors(batch, error, effects);
 }
 
 WriteBack::Effects WriteBack::drop_hole_writes(const UploadTask& task,
                                                std::span<const FileRange> mapped_ranges) {
   Effects effects;
+  if (free_dropped_batch(task)) return effects;
   ClosedBatch& batch = *task.batch;
   batch.stage = Stage::kQueued;
   const Error error = *std::exchange(batch.quota_error, std::nullopt);
-  auto hole_writes = batch.writes->split_outside(mapped_ranges);
+  auto hole_writes = batch.writes->split_outside(mapped_ranges, refused_end_offsets_);
   if (hole_writes->get_bytes().get_byte_count() > 0) {
-    drop_batch(insert_batch(batch, std::move(hole_writes)), error, effects);
+    drop_batch_and_successors(insert_batch(batch, std::move(hole_writes)), error, effects);
   }
+  const auto is_over_quota = [](const ClosedBatch& other) { return other.quota_error.has_value(); };
+  if (std::ranges::none_of(closed_batches_, is_over_quota)) refused_end_offsets_.clear();
   limit_piece_count(batch);
   return effects;
 }
@@ -342,7 +380,16 @@ WriteBack::ClosedBatch& WriteBack::insert_batch(ClosedBatch& batch,
 }
 
 void WriteBack::remove_batch(const ClosedBatch& batch) {
-  closed_batches_.erase(std::ranges::find(closed_batches_, batch.writes, &ClosedBatch::writes));
+  const auto position = std::ranges::find(closed_batches_, batch.writes, &ClosedBatch::writes);
+  if (batch.stage == Stage::kUploading) {
+    dropped_batches_.splice(dropped_batches_.end(), closed_batches_, position);
+  } else {
+    closed_batches_.erase(position);
+  }
+}
+
+bool WriteBack::free_dropped_batch(const UploadTask& task) {
+  return dropped_batches_.remove_if([&](const auto& batch) { return &batch == task.batch; }) > 0;
 }
 
 void WriteBack::handle_page_conflict(ClosedBatch& batch) {
@@ -356,8 +403,33 @@ void WriteBack::handle_page_conflict(ClosedBatch& batch) {
     split_batch(batch, byte_count / 2);
     return;
   }
-  if (writes.get_conditions().base_data_version) writes.remove_unchanged_bytes();
+  if (writes.get_conditions().has_whole_pages) writes.remove_unchanged_bytes();
+  if (writes.get_bytes().get_byte_count() == 0) return remove_batch(batch);
+  batch.needs_merge = writes.get_conditions().base_data_version.has_value();
+  if (!batch.needs_merge) limit_piece_count(batch);
+}
+
+WriteBack::Effects WriteBack::finish_merge(const UploadTask& task,
+                                           const OverwrittenStores& stores) {
+  Effects effects;
+  ClosedBatch& batch = *task.batch;
+  batch.stage = Stage::kQueued;
+  batch.failures = {};
+  batch.needs_merge = false;
+  batch.was_merged = true;
+  auto overwritten_stores = batch.writes->extract_stores(stores.ranges);
+  batch.writes->get_conditions().base_data_version = stores.data_version;
+  if (stores.has_unknown_order) {
+    drop_batch(insert_batch(batch, std::move(overwritten_stores)),
+               make_error(ErrorCode::kIo,
+                          "cannot tell whether stores to inode {} without a cache lease precede "
+                          "another mount's writes to the same bytes",
+                          inode_)
+                   .error(),
+               effects);
+  }
   limit_piece_count(batch);
+  return effects;
 }
 
 void WriteBack::limit_piece_count(ClosedBatch& batch) {
@@ -397,6 +469,26 @@ uint64_t WriteBack::get_unsaved_size() const {
   return open_batch_ ? get_size_after(*open_batch_, size) : size;
 }
 
+void WriteBack::drop_batch_and_successors(ClosedBatch& batch, const Error& cause,
+                                          Effects& effects) {
+  // Mapped stores have no order, and never extend the file.
+  if (batch.writes->get_conditions().keeps_size) return drop_batch(batch, cause, effects);
+  close_batch();
+  auto next = std::next(std::ranges::find(closed_batches_, batch.writes, &ClosedBatch::writes));
+  drop_batch(batch, cause, effects);
+  while (next != closed_batches_.end()) {
+    ClosedBatch& successor = *next++;
+    if (successor.writes->get_conditions().keeps_size) continue;
+    if (cause.posix_errno != EDQUOT || successor.writes->is_append()) {
+      drop_batch(successor, cause, effects);
+      continue;
+    }
+    successor.quota_error = cause;
+    successor.upload = {};
+    if (successor.stage != Stage::kUploading) successor.stage = Stage::kQueued;
+  }
+}
+
 void WriteBack::drop_batch(ClosedBatch& batch, Error cause, Effects& effects) {
   if (cause.code == ErrorCode::kCancelled) cause.code = ErrorCode::kIo;
   const ByteMap& bytes = batch.writes->get_bytes();
@@ -428,8 +520,9 @@ void WriteBack::finish_resize(const pb::Inode& record) {
 
 void WriteBack::offer_record(const pb::Inode& record) {
   if (record.id() != inode_) return;
-  // Without a stamp_job, the epoch is of format version 1 and says nothing about order.
-  const bool has_newer_policy = record.version() == record_.version() && record.has_stamp_job() &&
+  // Without a policy_job_id, the epoch is of format version 1 and says nothing about order.
+  const bool has_newer_policy = record.version() == record_.version() &&
+                                record.has_policy_job_id() &&
                                 record.policy_epoch() > record_.policy_epoch();
   if (record_.id() == 0 || record.version() > record_.version() || has_newer_policy) {
     record_ = record;
@@ -513,6 +606,7 @@ bool WriteBack::is_full() const {
 uint64_t WriteBack::get_charged_bytes() const {
   uint64_t byte_count = open_batch_ ? open_batch_->get_charged_bytes() : 0;
   for (const ClosedBatch& batch : closed_batches_) byte_count += batch.writes->get_charged_bytes();
+  for (const ClosedBatch& batch : dropped_batches_) byte_count += batch.writes->get_charged_bytes();
   return byte_count;
 }
 

@@ -4,6 +4,7 @@
 #include <list>
 #include <memory>
 #include <optional>
+#include <set>
 #include <utility>
 #include <vector>
 
@@ -32,7 +33,8 @@ pb::GetLayoutRequest make_record_request(InodeId inode);
 
 /// The write-back state machine of one inode. Writes collect in an open batch. Closed batches
 /// upload concurrently and commit strictly in order, one mutation at a time, and each keeps its
-/// bytes until then, so every failure is answered by uploading the batch again.
+/// bytes until then, so every failure is answered by uploading the batch again. If a batch is lost,
+/// the writes after it are dropped too, so a sequential writer's file is a prefix of its writes.
 ///
 /// It performs no I/O and reads no clock. After each input, and at get_next_upload_time, the caller
 /// executes what start_upload and start_commit return, and reports the results. Not thread-safe.
@@ -62,6 +64,9 @@ class WriteBack {
     /// If set, the caller uploads nothing. It reads the extents under `bytes` from the shard and
     /// calls drop_hole_writes, or finish_upload with the error.
     bool is_over_quota = false;
+    /// If set, the caller uploads nothing either. It calls find_overwritten_stores, and then
+    /// finish_merge, or finish_upload with the error.
+    std::optional<StoreMerge> merge;
   };
 
   struct CommitTask {
@@ -109,6 +114,8 @@ class WriteBack {
   /// Keeps only the overwrites of a batch that a quota has refused. Follows finish_sending.
   [[nodiscard]] Effects drop_hole_writes(const UploadTask& task,
                                          std::span<const FileRange> mapped_ranges);
+  /// Removes `stores` from the batch of `task`. Follows finish_sending.
+  [[nodiscard]] Effects finish_merge(const UploadTask& task, const OverwrittenStores& stores);
 
   std::optional<CommitTask> start_commit();
   [[nodiscard]] Effects finish_commit(const Result<pb::CommitWriteReply>& reply);
@@ -138,6 +145,7 @@ class WriteBack {
 
   PolicyId get_policy() const { return record_.policy(); }
   uint32_t get_owner() const { return record_.uid(); }
+  uint64_t get_saved_size() const { return record_.size(); }
   bool has_dirty_bytes() const { return open_batch_ || !closed_batches_.empty(); }
   bool is_size_held() const { return size_hold_count_ > 0; }
   bool has_closed_batches() const { return !closed_batches_.empty(); }
@@ -175,7 +183,10 @@ class WriteBack {
     Failures failures;
     uint32_t closed_reservation_count = 0;
     bool commits_alone = false;
-    std::optional<Error> quota_error;  ///< Set from the refusal until drop_hole_writes.
+    bool needs_merge = false;  ///< Set from a conflict of mapped stores until finish_merge.
+    bool was_merged = false;
+    /// Set from the refusal of this batch, or of an earlier one, until drop_hole_writes.
+    std::optional<Error> quota_error;
   };
 
   /// Closes the open batch, except for a trailing partial stripe, which later writes complete.
@@ -201,7 +212,15 @@ class WriteBack {
   void record_own_change(const pb::Inode& record);
   /// Returns the file's size once all batches have committed.
   uint64_t get_unsaved_size() const;
+  /// Returns how many of the first closed batches may start an upload. Those after a batch with a
+  /// `quota_error` wait, because its lost writes decide which of theirs are kept.
+  size_t count_uploadable_batches() const;
+  /// Drops `batch` and the later writes, except for mapped stores. If `cause` is a quota, the later
+  /// overwrites are left to drop_hole_writes.
+  void drop_batch_and_successors(ClosedBatch& batch, const Error& cause, Effects& effects);
   void drop_batch(ClosedBatch& batch, Error cause, Effects& effects);
+  /// If the batch of `task` was dropped during the task, frees it and returns true.
+  bool free_dropped_batch(const UploadTask& task);
 
   const InodeId inode_;
   Environment& environment_;
@@ -210,6 +229,9 @@ class WriteBack {
   TimePoint open_batch_time_;
   uint64_t seen_version_ = 0;  ///< Of record_, at the last write.
   std::list<ClosedBatch> closed_batches_;
+  std::list<ClosedBatch> dropped_batches_;  ///< Lost, but still referenced by an UploadTask.
+  /// The end offsets of the writes that a quota has refused, while any batch has a `quota_error`.
+  std::set<uint64_t> refused_end_offsets_;
   uint64_t next_sequence_ = 0;
   uint32_t busy_streams_ = 0;  ///< A bit for each stream index to which a batch is being sent.
   bool is_mutating_ = false;

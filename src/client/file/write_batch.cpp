@@ -58,6 +58,10 @@ std::unique_ptr<WriteBatch> WriteBatch::split_after(uint64_t length) {
   tail->mtime_ns_ = mtime_ns_;
   const uint64_t split_offset = bytes_.get_end();
   tail->base_.copy_range(base_, {split_offset, tail->bytes_.get_end()});
+  for (const auto& entry : pages_) {
+    if (entry.second.end_offset > split_offset) tail->pages_.insert(tail->pages_.end(), entry);
+  }
+  pages_.erase(pages_.lower_bound(split_offset), pages_.end());
   tail->conditions_ = conditions_;
   for (FileRange& range : write_ranges_) {
     tail->record_write({std::max(range.begin, split_offset), range.end});
@@ -76,8 +80,14 @@ std::unique_ptr<WriteBatch> WriteBatch::split_for_commit(uint64_t length) {
   return split_after(head.get_byte_count() != 0 ? head.get_byte_count() : length);
 }
 
-void WriteBatch::remove_incomplete_writes() {
-  std::erase_if(write_ranges_, [&](FileRange range) { return !bytes_.find_gaps(range).empty(); });
+void WriteBatch::remove_refused_writes(std::set<uint64_t>& refused_end_offsets) {
+  for (const FileRange range : std::exchange(write_ranges_, {})) {
+    if (refused_end_offsets.contains(range.begin) || !bytes_.find_gaps(range).empty()) {
+      refused_end_offsets.insert(range.end);
+    } else {
+      write_ranges_.push_back(range);
+    }
+  }
   std::ranges::sort(write_ranges_, {}, &FileRange::begin);
   const ByteMap all_bytes = std::exchange(bytes_, {});
   FileRange run{};
@@ -88,16 +98,17 @@ void WriteBatch::remove_incomplete_writes() {
   bytes_.copy_range(all_bytes, run);
 }
 
-std::unique_ptr<WriteBatch> WriteBatch::split_outside(std::span<const FileRange> ranges) {
+std::unique_ptr<WriteBatch> WriteBatch::split_outside(std::span<const FileRange> ranges,
+                                                      std::set<uint64_t>& refused_end_offsets) {
   const ByteMap all_bytes = std::exchange(bytes_, {});
   for (const FileRange range : ranges) bytes_.copy_range(all_bytes, range);
-  if (!conditions_.keeps_size) remove_incomplete_writes();
+  if (!conditions_.keeps_size) remove_refused_writes(refused_end_offsets);
   auto others = std::make_unique<WriteBatch>(is_append_, parity_ratio_);
   for (const auto& [offset, piece] : all_bytes.get_pieces()) {
     for (const FileRange gap : bytes_.find_gaps({offset, offset + piece.size()})) {
       Buffer bytes = piece.get_slice(gap.begin - offset, gap.end - gap.begin);
-      const bool is_unchanged = conditions_.base_data_version &&
-                                bytes.get_view() == join_to_string(base_.read_range(gap));
+      const bool is_unchanged =
+          conditions_.has_whole_pages && bytes.get_view() == join_to_string(base_.read_range(gap));
       if (!is_unchanged) others->bytes_.insert(gap.begin, std::move(bytes));
     }
   }
@@ -105,11 +116,20 @@ std::unique_ptr<WriteBatch> WriteBatch::split_outside(std::span<const FileRange>
   return others;
 }
 
-void WriteBatch::add_base(uint64_t offset, const Buffer& bytes) {
+void WriteBatch::add_base(FileRange range, const Buffer& bytes, StoreOrder order) {
+  const uint64_t offset = range.begin;
+  Page& page = pages_[offset];
+  page = {std::max(range.end, page.end_offset), order};
   for (const auto& [begin, end] : base_.find_gaps({offset, offset + bytes.size()})) {
     base_.insert(begin, bytes.get_slice(begin - offset, end - begin));
     charged_bytes_ += end - begin;
   }
+}
+
+std::optional<StoreOrder> WriteBatch::find_order(uint64_t offset) const {
+  const auto page = pages_.find(offset);
+  if (page == pages_.end()) return std::nullopt;
+  return page->second.order;
 }
 
 void WriteBatch::remove_unchanged_bytes() {
@@ -121,16 +141,41 @@ void WriteBatch::remove_unchanged_bytes() {
     }
   }
   bytes_ = std::move(stores);
-  base_ = {};
-  conditions_.base_data_version.reset();
+  conditions_.has_whole_pages = false;
+}
+
+std::vector<PageStores> WriteBatch::list_stores() const {
+  std::vector<PageStores> pages;
+  for (const auto& [page_offset, page] : pages_) {
+    ByteMap bytes;
+    bytes.copy_range(bytes_, {page_offset, page.end_offset});
+    if (bytes.get_byte_count() == 0) continue;
+    PageStores& entry = pages.emplace_back();
+    for (const auto& [offset, piece] : bytes.get_pieces())
+      entry.stores.push_back({offset, offset + piece.size()});
+    entry.range = {entry.stores.front().begin, entry.stores.back().end};
+    entry.base = join_to_string(base_.read_range(entry.range));
+    entry.order = {std::max(page.order.data_version, conditions_.base_data_version.value_or(0)),
+                   page.order.evidence};
+  }
+  return pages;
+}
+
+std::unique_ptr<WriteBatch> WriteBatch::extract_stores(std::span<const FileRange> ranges) {
+  auto extracted = std::make_unique<WriteBatch>(is_append_, parity_ratio_);
+  extracted->conditions_ = conditions_;
+  for (const FileRange range : ranges) extracted->bytes_.copy_range(bytes_, range);
+  const ByteMap all_bytes = std::exchange(bytes_, {});
+  for (const FileRange gap : extracted->bytes_.find_gaps({0, all_bytes.get_end()}))
+    bytes_.copy_range(all_bytes, gap);
+  return extracted;
 }
 
 std::vector<FileRange> find_differences(std::string_view bytes, std::string_view base) {
   std::vector<FileRange> ranges;
   for (size_t index = 0; index < bytes.size(); ++index) {
     if (index < base.size() && bytes[index] == base[index]) continue;
-    if (ranges.empty() || ranges.back().end != index) ranges.push_back({index, index});
-    ++ranges.back().end;
+    append_offset(ranges, index);
   }
   return ranges;
 }

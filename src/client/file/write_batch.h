@@ -3,10 +3,11 @@
 #include <atomic>
 #include <memory>
 #include <optional>
+#include <set>
 #include <span>
 #include <string_view>
 
-#include "client/file/byte_map.h"
+#include "client/file/mapped_stores.h"
 
 namespace exnode::client {
 
@@ -20,15 +21,9 @@ struct ExclusiveWrite {
 struct CommitConditions {
   bool keeps_size = false;
   std::optional<uint64_t> base_data_version;
+  bool has_whole_pages = false;
   std::shared_ptr<ExclusiveWrite>
       exclusive_write;  ///< Set for an exclusive write, which has a batch of its own.
-};
-
-/// What a page of a mapping held before its stores.
-struct PageBase {
-  Buffer bytes;  ///< If empty, every byte of the page counts as stored.
-  /// Set if the file had those bytes at this data version, with this client's earlier writes.
-  std::optional<uint64_t> data_version;
 };
 
 /// Writes to one file that commit together. Bytes are never overwritten in memory, so readers and
@@ -54,12 +49,21 @@ class WriteBatch {
   std::unique_ptr<WriteBatch> split_for_commit(uint64_t length);
   /// Keeps the mapped stores within `ranges`, and the writes that lie wholly within them. Returns a
   /// batch with the other bytes, to report their loss, without the parts of pages that equal their
-  /// base.
-  std::unique_ptr<WriteBatch> split_outside(std::span<const FileRange> ranges);
-  /// Records what a page held before its first store in this batch.
-  void add_base(uint64_t offset, const Buffer& bytes);
-  /// Keeps only the bytes that differ from their base, and so needs no `base_data_version`.
+  /// base. A write that starts at one of `refused_end_offsets` continues a refused write, and is
+  /// not kept either. Adds the end of each write that is not kept to that set.
+  std::unique_ptr<WriteBatch> split_outside(std::span<const FileRange> ranges,
+                                            std::set<uint64_t>& refused_end_offsets);
+  /// Records the `order` of the page at `range`, and what it held before its first store in this
+  /// batch.
+  void add_base(FileRange range, const Buffer& bytes, StoreOrder order);
+  /// Returns the order that add_base has recorded for the page at `offset`.
+  std::optional<StoreOrder> find_order(uint64_t offset) const;
+  /// Reduces whole pages to the bytes that differ from their base.
   void remove_unchanged_bytes();
+  /// Requires that the batch has no whole pages. No order precedes `base_data_version`.
+  std::vector<PageStores> list_stores() const;
+  /// Moves the bytes within the sorted `ranges` to a new batch, and returns that.
+  std::unique_ptr<WriteBatch> extract_stores(std::span<const FileRange> ranges);
 
   CommitConditions& get_conditions() { return conditions_; }
   const CommitConditions& get_conditions() const { return conditions_; }
@@ -75,16 +79,22 @@ class WriteBatch {
   int64_t get_mtime_ns() const { return mtime_ns_; }
 
  private:
+  struct Page {
+    uint64_t end_offset = 0;
+    StoreOrder order;
+  };
+
   void charge_memory(uint64_t byte_count);
   void record_write(FileRange range);
-  /// Keeps only the bytes of those `write_ranges_` in which `bytes_` has no gap.
-  void remove_incomplete_writes();
+  /// Keeps only the bytes of those `write_ranges_` in which `bytes_` has no gap; see split_outside.
+  void remove_refused_writes(std::set<uint64_t>& refused_end_offsets);
 
   const bool is_append_;
   const double parity_ratio_;
   ByteMap bytes_;
   std::vector<FileRange> write_ranges_;  ///< Of each write. Empty for appends and mapped stores.
   ByteMap base_;
+  absl::btree_map<uint64_t, Page> pages_;  ///< By offset.
   CommitConditions conditions_;
   Buffer arena_;
   size_t arena_used_ = 0;

@@ -1,37 +1,23 @@
 #pragma once
 
-#include <shared_mutex>
-
 #include "client/meta/meta_client.h"
 
+// A change is confirmed once it would survive the restore of one metadata node while another is
+// down: once every replica of the shard has it, or a witness of the shard knows of it.
 namespace exnode::client {
 
-/// Waits until a change would survive the restore of one metadata node while another is down: until
-/// every replica of the shard has it, or a depot has stored the shard's position. Thread-safe.
-class ChangeConfirmer {
- public:
-  explicit ChangeConfirmer(MetaClient& meta) : meta_(meta) {}
+/// Starts a call of op::kConfirmIndex with the given body on a shard.
+using ConfirmationSender = std::function<void(ShardId, std::string, MetaClient::RawCallback)>;
 
-  void set_witness_handler(const MetaClient::WitnessHandler& handler);
+/// Returns whether the caller of `operation` is an application or an administrator that changes
+/// something lasting.
+bool needs_confirmation(const op::Descriptor& operation, const CallOptions& options);
 
-  /// Returns whether the caller of `operation` is an application or an administrator that changes
-  /// something lasting.
-  static bool needs_confirmation(const op::Descriptor& operation, const CallOptions& options);
-  /// `reply` is the one that `shard` has just given to `operation`. Confirms nothing without a
-  /// witness handler. Uses only the timeout and the stop token of `options`.
-  Status confirm_change(const op::Descriptor& operation, ShardId shard, const std::string& reply,
-                        const CallOptions& options);
-
- private:
-  /// Without `index`, confirms all that the shard has applied.
-  Status confirm_index(ShardId shard, std::optional<uint64_t> index, TimePoint deadline,
-                       const std::stop_token& stop_token);
-  bool has_witness_handler();
-  bool store_position(ShardId shard, int attempt_index);
-
-  MetaClient& meta_;
-  std::shared_mutex mutex_;
-  MetaClient::WitnessHandler witness_handler_;
-};
+/// `shard` has just given `reply` to `operation`, at or before `index`; see pb::ConfirmedIndex.
+/// `index` is nullopt if the reply had is_confirmed.
+/// Passes `reply` to `callback` once every shard involved has confirmed the change.
+void confirm_change(const ConfirmationSender& send, const op::Descriptor& operation, ShardId shard,
+                    std::optional<uint64_t> index, std::string reply,
+                    MetaClient::RawCallback callback);
 
 }  // namespace exnode::client

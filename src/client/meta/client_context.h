@@ -3,13 +3,15 @@
 #include <absl/container/flat_hash_map.h>
 #include <absl/container/flat_hash_set.h>
 
+#include <set>
 #include <shared_mutex>
 #include <stop_token>
+#include <thread>
 
 #include "client/meta/cache_leases.h"
 #include "client/meta/deferring_mutex.h"
 #include "client/meta/map_cache.h"
-#include "client/operations/operation.h"
+#include "protocol/operations/operation.h"
 #include "rpc/credentials.h"
 #include "rpc/runtime.h"
 
@@ -36,7 +38,8 @@ struct ClientContext {
   DeferringMutex mutex;     ///< Guards all the parts.
   bool is_closing = false;  ///< Only the calls that close sessions still run.
   bool is_closed = false;
-  size_t quota_refresh_count = 0;           ///< Of those in progress.
+  /// The threads that have started the commands which now wait for a quota refresh.
+  std::multiset<std::thread::id> quota_waiters;
   absl::flat_hash_set<SessionId> sessions;  ///< The current one of each shard.
   std::stop_token abandonment_token;        ///< See MetaClient::set_abandonment_token.
   /// The sessions that have locks; see MetaClient::register_lock.

@@ -4,7 +4,7 @@
 #include <map>
 #include <vector>
 
-#include "client/operations/session.h"
+#include "protocol/operations/session.h"
 
 namespace exnode::client {
 

@@ -2,8 +2,8 @@
 
 #include <absl/container/flat_hash_set.h>
 
-#include "client/meta/lease_key_conversion.h"
-#include "client/meta/reserved_lease_keys.h"
+#include "protocol/lease_key_conversion.h"
+#include "protocol/reserved_lease_keys.h"
 
 namespace exnode::client {
 

@@ -37,6 +37,7 @@ class HeldLeases : public std::enable_shared_from_this<HeldLeases> {
   explicit HeldLeases(ShardId shard) : shard_(shard) {}
 
   uint64_t get_term() const { return term_; }
+  uint64_t get_received_revocation() const { return received_revocation_; }
   Duration get_remaining(const Lease& lease, TimePoint now) const;
   RequestMark mark_request(TimePoint now) const;
   std::unique_ptr<LeaseReceipt> make_receipt(const RequestMark& mark,

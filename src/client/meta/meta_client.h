@@ -5,13 +5,14 @@
 #include <optional>
 #include <stop_token>
 #include <string>
+#include <thread>
 
 #include "client/meta/cache_leases.h"
-#include "client/operations/operation.h"
 #include "common/config.h"
 #include "common/error.h"
 #include "exnode/cluster_view.h"
 #include "proto/meta.pb.h"
+#include "protocol/operations/operation.h"
 
 namespace exnode::client {
 
@@ -32,6 +33,8 @@ struct CallOptions {
   std::unique_ptr<LeaseReceipt>* receipt = nullptr;
   bool requires_leases = false;     ///< With `receipt`: grants even contended keys.
   bool allows_early_reply = false;  ///< With `receipt`: see LeaseReceipt::is_early.
+  bool has_intents = false;         ///< Set by run_command.
+  pb::IntentClaim intent_claim;     ///< Likewise; sent if it has keys.
 };
 
 /// Sends operations to shard leaders, retrying through failover and kBusy, with each kCommand
@@ -81,21 +84,20 @@ class MetaClient {
   /// Until `token` stops, no timeout or stop_token ends a command that removes or replaces names,
   /// bytes or attributes while the shard may have received it. Such a command could otherwise undo
   /// what another client saves after the call has returned. Nor does a call without a timeout
-  /// time out, so that file operations and unsaved bytes outlast any outage.
+  /// time out, so that file operations and unsaved bytes outlast any outage. A client with a token
+  /// serves applications, so it refuses to send a command without the intents that it requires.
   virtual void set_abandonment_token(const std::stop_token& /*token*/) {}
   /// Returns whether a node that answers this client has announced that it leads `shard`.
   virtual bool has_leader(ShardId /*shard*/) { return true; }
-  /// Returns whether a command that has got EDQUOT is waiting for pending deletions.
-  virtual bool is_refreshing_quotas() { return false; }
+  /// Returns whether a command to `shard` should carry a pb::IntentClaim. Unlike a declaration, it
+  /// may be impossible to cancel, so this is true only just after a reply of the shard's leader.
+  virtual bool can_claim_intents(ShardId /*shard*/) { return false; }
+  /// Returns whether a command of `thread` was refused with EDQUOT, and waits for the quota refresh
+  /// that precedes its retry.
+  virtual bool is_refreshing_quotas(std::thread::id /*thread*/) { return false; }
 
   /// Returns the latest state of `shard` that a reply to a mount or migrator has reflected.
   virtual pb::LineagePosition get_seen_position(ShardId /*shard*/) { return {}; }
-
-  /// Returns whether a depot has stored the seen position of the shard. May block.
-  using WitnessHandler = std::function<bool(ShardId, int attempt_index)>;
-  /// While a handler is set, blocking calls wait for a ChangeConfirmer. An empty one detaches; no
-  /// call to it is in progress on return.
-  virtual void set_witness_handler(const WitnessHandler& /*handler*/) {}
 
   /// Returns how long `lease` remains valid without a further heartbeat, or zero. Lock-free.
   virtual Duration get_remaining(const Lease& lease) const = 0;

@@ -3,7 +3,7 @@
 #include <map>
 
 #include "client/meta/client_context.h"
-#include "client/meta/protocol.h"
+#include "protocol/meta_protocol.h"
 #include "rpc/channel.h"
 
 namespace exnode::client {

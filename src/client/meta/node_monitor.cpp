@@ -66,7 +66,7 @@ void NodeMonitor::probe_paths(const std::shared_ptr<NodeLink>& node, TimePoint n
   }
   if (peers.empty()) return;
   node->next_relay_probe_time = now + kProbeInterval;
-  // The current relay goes first, since the silence may be that of a slow request.
+  // The current relay goes first, since the reply may only be slow.
   const auto relay = std::ranges::find(peers, node->relay);
   send_probe(node, relay != peers.end() && now < node->reply_deadline + kProbeInterval
                        ? *relay

@@ -4,14 +4,13 @@
 
 #include <bit>
 
-#include "client/meta/lease_key_conversion.h"
-#include "client/meta/protocol.h"
-#include "client/operations/cluster.h"
-#include "client/operations/layout.h"
-#include "client/operations/namespace.h"
-#include "client/operations/quota.h"
+#include "client/meta/command_runner.h"
 #include "common/random.h"
 #include "exnode/lineage_position.h"
+#include "protocol/lease_key_conversion.h"
+#include "protocol/meta_protocol.h"
+#include "protocol/operations/namespace.h"
+#include "protocol/operations/quota.h"
 #include "rpc/error_conversion.h"
 
 namespace exnode::client {
@@ -32,19 +31,23 @@ constexpr Duration kPartialReportDelay = 5ms;
 /// Bounds the delay of EDQUOT while another shard is unavailable.
 constexpr Duration kQuotaRefreshTimeout = 2s;
 constexpr Duration kCloseTimeout = 10s;
+constexpr Duration kMaxMarkAge = 250ms;
 
 bool is_retryable(ErrorCode code) {
   return code == ErrorCode::kBusy || code == ErrorCode::kNotLeader ||
          code == ErrorCode::kUnavailable || code == ErrorCode::kTimeout;
 }
 
-}  // namespace
-
-bool is_destructive(const op::Descriptor& operation) {
-  return operation.id == op::kRemove.id || operation.id == op::kRename.id ||
-         operation.id == op::kResize.id || operation.id == op::kSetAttributes.id ||
-         operation.id == op::kSetXattr.id;
+/// Returns 0 unless `request` is one for which SessionUpdate.refreshes stands.
+InodeId find_followed_inode(const pb::MetaRequest& request) {
+  pb::GetInodesRequest query;
+  const bool is_match = request.operation() == op::kGetInodes.id && request.wants_leases() &&
+                        request.requires_leases() && query.ParseFromString(request.body()) &&
+                        query.inodes_size() == 1 && !query.waits_for_intents();
+  return is_match ? query.inodes(0) : 0;
 }
+
+}  // namespace
 
 ShardClient::ShardClient(ClientContext& context, NodeMonitor& monitor, ShardId shard)
     : context_(context),
@@ -54,7 +57,8 @@ ShardClient::ShardClient(ClientContext& context, NodeMonitor& monitor, ShardId s
       leases_(std::make_shared<HeldLeases>(shard)) {}
 
 void ShardClient::start_call(const op::Descriptor& operation, std::string body,
-                             const CallOptions& options, MetaClient::RawCallback callback) {
+                             const CallOptions& options, MetaClient::RawCallback callback,
+                             std::shared_ptr<bool> is_confirmed) {
   auto call = std::make_unique<Call>(operation, options, std::move(callback), Clock::now());
   pb::MetaRequest& request = call->request;
   request.set_shard(shard_);
@@ -64,6 +68,11 @@ void ShardClient::start_call(const op::Descriptor& operation, std::string body,
   request.set_wants_leases(options.receipt != nullptr);
   request.set_requires_leases(options.requires_leases);
   request.set_allows_early_reply(options.allows_early_reply);
+  request.set_wants_confirmation(is_confirmed != nullptr);
+  call->is_confirmed = std::move(is_confirmed);
+  call->followed_inode = find_followed_inode(request);
+  if (!options.intent_claim.keys().empty())
+    request.mutable_intent_claim()->Swap(&call->options.intent_claim);
   if (options.user) {
     request.set_user(*options.user);
     *request.mutable_user_rights() = options.user_rights;
@@ -74,15 +83,36 @@ void ShardClient::start_call(const op::Descriptor& operation, std::string body,
     return fail_call(id, make_error(ErrorCode::kBusy, "over {} calls to shard {} are outstanding",
                                     kMaxCallCount, shard_));
   }
-  dispatch_call(id);
+  if (operation.properties.intent == op::Intent::kRequired && !options.has_intents &&
+      context_.abandonment_token.stop_possible()) {
+    return fail_call(
+        id, make_error(ErrorCode::kInvalidArgument, "{} requires intents; send it with run_command",
+                       operation.name));
+  }
+  if (!try_answer_with_refresh(id, *calls_.at(id))) dispatch_call(id);
+}
+
+bool ShardClient::try_answer_with_refresh(CallId id, Call& call) {
+  if (call.followed_inode == 0) return false;
+  auto refresh = followed_inodes_.take_refresh(call.followed_inode, Clock::now());
+  if (!refresh) return false;
+  call.mark = refresh->mark;
+  *call.request.mutable_seen_position() = position_;
+  record_position(call.request, refresh->reply);
+  // The callback must run on an I/O thread.
+  context_.runtime.post(context_.make_locked([this, id, reply = std::move(refresh->reply)] {
+    const auto entry = calls_.find(id);
+    if (entry != calls_.end() && entry->second->attempt == 0) finish_call(id, reply.body(), reply);
+  }));
+  return true;
 }
 
 bool ShardClient::needs_session(const op::Descriptor& operation) const {
-  if (operation.id == op::kOpenSession.id || operation.id == op::kGetMapVersion.id) return false;
+  const op::SessionUse use = operation.properties.session_use;
+  if (use != op::SessionUse::kDefault) return use == op::SessionUse::kAlways;
   const rpc::Role role = context_.credentials.get_identity().role;
   return role == rpc::Role::kMount || role == rpc::Role::kMigrator ||
-         operation.kind == op::Kind::kCommand || operation.id == op::kCloseSession.id ||
-         operation.id == op::kCheckSession.id;
+         operation.kind == op::Kind::kCommand;
 }
 
 void ShardClient::dispatch_call(CallId id) {
@@ -95,8 +125,7 @@ void ShardClient::dispatch_call(CallId id) {
                                     required_session, call.operation.name));
   }
   if ((context_.close_times.contains(session_) && call.operation.id != op::kCloseSession.id) ||
-      ((call.operation.id == op::kCommitWrite.id || call.operation.id == op::kResize.id) &&
-       may_have_lost_lock())) {
+      (call.operation.properties.changes_file_data && may_have_lost_lock())) {
     return retry_call(id, call, {ErrorCode::kUnavailable, "a lock of this client may have ended"});
   }
   const bool has_session = needs_session(call.operation);
@@ -153,6 +182,8 @@ void ShardClient::send_call(CallId id, Call& call) {
       role == rpc::Role::kMount || role == rpc::Role::kMigrator) {
     *call.request.mutable_seen_position() = position_;
   }
+  if (call.request.has_intent_claim())
+    *call.request.mutable_intent_claim()->mutable_mark() = observation_mark_;
   if (call.request.session() != 0) window_.list_abandoned_sequences(call.request);
   if (call.operation.kind == op::Kind::kCommand) ++call.unresolved_attempt_count;
   const TimePoint now = Clock::now();
@@ -180,6 +211,9 @@ void ShardClient::handle_reply(CallId id, uint64_t attempt, Result<pb::MetaReply
     return fail_call(id, std::unexpected(std::move(reply.error())));
   }
   if (route_.node) route_.node->record_reply();
+  if (reply->has_observation_mark()) record_mark(reply->observation_mark());
+  if (reply->declared_intent() != 0) return use_declared_intent(id, call, *reply);
+  if (call.request.has_intent_claim()) call.request.mutable_intent_claim()->clear_intent();
   if (call.request.has_seen_position()) record_position(call.request, *reply);
   const bool is_command = call.operation.kind == op::Kind::kCommand;
   std::optional<Error> error;
@@ -199,13 +233,16 @@ void ShardClient::handle_reply(CallId id, uint64_t attempt, Result<pb::MetaReply
     release_sequence(call);
   }
   if (!error) {
+    if (call.is_confirmed) *call.is_confirmed = reply->is_confirmed();
+    if (call.followed_inode != 0 && reply->term() == call.mark.term)
+      followed_inodes_.follow_inode(call.followed_inode, call.mark);
     finish_call(id, std::move(*reply->mutable_body()), *reply);
   } else if (error->code == ErrorCode::kBusy) {
     // A deferred command that aborted may have changed something on its way.
     if (reply->invalidated_size() > 0) forget_own_changes(*reply);
     // A slow rename may have held the rename lock, which others then get for as long.
     if (const Duration duration = Clock::now() - call.mark.send_time;
-        call.operation.id == op::kRename.id && duration > kSlowRenameDuration) {
+        call.operation.properties.takes_rename_lock && duration > kSlowRenameDuration) {
       call.backoff = kSlowRenameDuration;
     }
     retry_call(id, call, *error, kLockBackoffGrowthPercent);
@@ -216,6 +253,31 @@ void ShardClient::handle_reply(CallId id, uint64_t attempt, Result<pb::MetaReply
     finish_call(id, std::unexpected(std::move(*error)), *reply);
   }
   dispatch_slot_waiters();
+}
+
+void ShardClient::record_mark(const pb::ObservationMark& mark) {
+  if (mark.table_nonce() != observation_mark_.table_nonce() ||
+      mark.count() > observation_mark_.count()) {
+    observation_mark_ = mark;
+  }
+  mark_expiry_ = Clock::now() + kMaxMarkAge;
+}
+
+bool ShardClient::has_recent_mark() const { return Clock::now() < mark_expiry_; }
+
+void ShardClient::use_declared_intent(CallId id, Call& call, const pb::MetaReply& reply) {
+  // The sequence stays, since an earlier attempt may have been logged.
+  if (--call.unresolved_attempt_count == 0 && call.options.stop_token.stop_requested()) {
+    fail_call(id, make_error(ErrorCode::kCancelled, "{} was cancelled", call.operation.name));
+    return dispatch_slot_waiters();
+  }
+  pb::IntentClaim& claim = *call.request.mutable_intent_claim();
+  if (claim.intent() != 0 && claim.mark().table_nonce() == reply.observation_mark().table_nonce()) {
+    claim.set_timeout_ms(extend_intent_timeout(std::chrono::milliseconds(claim.timeout_ms())) /
+                         1ms);
+  }
+  claim.set_intent(reply.declared_intent());
+  dispatch_call(id);
 }
 
 void ShardClient::record_position(const pb::MetaRequest& request, const pb::MetaReply& reply) {
@@ -236,15 +298,16 @@ void ShardClient::retry_call(CallId id, Call& call, const Error& cause, int grow
 }
 
 void ShardClient::retry_after_quota_refresh(CallId id, Call& call) {
-  ++context_.quota_refresh_count;
+  const auto waiter = context_.quota_waiters.insert(call.thread);
   start_call(op::kRefreshQuotas, {}, {.timeout = kQuotaRefreshTimeout},
-             context_.make_locked([this, id, attempt = ++call.attempt](const Result<std::string>&) {
-               --context_.quota_refresh_count;
-               const auto entry = calls_.find(id);
-               if (entry == calls_.end() || entry->second->attempt != attempt) return;
-               entry->second->has_refreshed_quotas = true;
-               dispatch_call(id);
-             }));
+             context_.make_locked(
+                 [this, id, waiter, attempt = ++call.attempt](const Result<std::string>&) {
+                   context_.quota_waiters.erase(waiter);
+                   const auto entry = calls_.find(id);
+                   if (entry == calls_.end() || entry->second->attempt != attempt) return;
+                   entry->second->has_refreshed_quotas = true;
+                   dispatch_call(id);
+                 }));
 }
 
 void ShardClient::forget_own_changes(const pb::MetaReply& reply) {
@@ -297,7 +360,7 @@ void ShardClient::tick(TimePoint now) {
     const bool can_wait =
         context_.abandonment_token.stop_possible() && !context_.abandonment_token.stop_requested();
     const bool needs_outcome =
-        call->unresolved_attempt_count > 0 && is_destructive(call->operation) && can_wait;
+        call->unresolved_attempt_count > 0 && call->operation.properties.is_destructive && can_wait;
     if (needs_outcome && !is_refused) continue;
     if (call->options.stop_token.stop_requested()) {
       failures.emplace_back(id, make_error(ErrorCode::kCancelled, "{} was cancelled", name));
@@ -321,7 +384,7 @@ void ShardClient::tick(TimePoint now) {
   if (const auto entry = context_.close_times.find(session_);
       entry != context_.close_times.end() && now >= entry->second) {
     entry->second = TimePoint::max();
-    // After a timeout, the shard evicts the session for its silence.
+    // After a timeout, the shard evicts the session for its missing heartbeats.
     start_call(
         op::kCloseSession, {}, {.timeout = kCloseTimeout, .required_session = session_},
         context_.make_locked([this, session = session_](const auto&) { expire_session(session); }));
@@ -395,7 +458,9 @@ void ShardClient::expire_session(SessionId session) {
 }
 
 void ShardClient::postpone_eviction(TimePoint send_time) {
-  const Duration timeout = op::get_session_timeout(context_.maps->get_view()->get_lease_period());
+  // A session can open before the first map arrives. The shortest timeout then applies.
+  const auto view = context_.maps->get_view();
+  const Duration timeout = op::get_session_timeout(view ? view->get_lease_period() : Duration());
   context_.eviction_times[session_] = send_time + timeout * 9 / 10;  // Clock rates may differ.
 }
 
@@ -450,13 +515,16 @@ void ShardClient::add_session(const NodeLink& node, pb::HeartbeatRequest& reques
   pb::SessionHeartbeat& heartbeat = *request.add_sessions();
   heartbeat.set_session(session_);
   leases_->fill_heartbeat(heartbeat);
+  followed_inodes_.fill_heartbeat(heartbeat, Clock::now());
 }
 
 void ShardClient::handle_session_update(const pb::SessionUpdate& update, TimePoint send_time) {
   if (update.session() != session_ || update.term() != leases_->get_term()) return;
   if (update.is_expired()) return expire_session(session_);
   HeldLeases::Ticket ticket;
-  if (auto keys = leases_->record_revocations(update, ticket); !keys.empty()) {
+  std::vector<LeaseKey> keys = leases_->record_revocations(update, ticket);
+  followed_inodes_.record_refreshes(update, send_time);
+  if (!keys.empty()) {
     for (LeaseKey& key : keys) {
       if (!context_.sessions.contains(key.origin_session)) key.origin_session = 0;
     }

@@ -6,14 +6,12 @@
 #include <random>
 
 #include "client/meta/command_window.h"
+#include "client/meta/followed_inodes.h"
 #include "client/meta/held_leases.h"
 #include "client/meta/meta_client.h"
 #include "client/meta/node_monitor.h"
 
 namespace exnode::client {
-
-/// Returns whether MetaClient::set_abandonment_token applies to `operation`.
-bool is_destructive(const op::Descriptor& operation);
 
 /// A client's calls, session and cache leases on one shard. Guarded by the context's mutex, except
 /// for get_leases().
@@ -21,8 +19,10 @@ class ShardClient {
  public:
   ShardClient(ClientContext& context, NodeMonitor& monitor, ShardId shard);
 
+  /// `is_confirmed`, if not null, asks for MetaReply.is_confirmed and receives it before
+  /// `callback`.
   void start_call(const op::Descriptor& operation, std::string body, const CallOptions& options,
-                  MetaClient::RawCallback callback);
+                  MetaClient::RawCallback callback, std::shared_ptr<bool> is_confirmed = nullptr);
   /// Times out and cancels calls, and detects a lapse of the leases.
   void tick(TimePoint now);
   /// Sends all outstanding calls again if the shard has a new leader, or a new path to it.
@@ -34,6 +34,8 @@ class ShardClient {
 
   SessionId get_session() const { return session_; }
   const pb::LineagePosition& get_position() const { return position_; }
+  /// See MetaClient::can_claim_intents.
+  bool has_recent_mark() const;
   const HeldLeases& get_leases() const { return *leases_; }
 
  private:
@@ -44,6 +46,7 @@ class ShardClient {
     MetaClient::RawCallback callback;
     TimePoint start_time;
     pb::MetaRequest request;
+    std::thread::id thread = std::this_thread::get_id();  ///< That has started the call.
     HeldLeases::RequestMark mark;
     uint64_t attempt = 0;  ///< Replies and timers of other attempts are ignored.
     /// Attempts under the current sequence that may have been applied.
@@ -51,9 +54,12 @@ class ShardClient {
     Duration backoff = 1ms;
     std::string last_failure;
     bool has_refreshed_quotas = false;
+    std::shared_ptr<bool> is_confirmed;
+    InodeId followed_inode = 0;  ///< Nonzero if a refresh of that inode can answer the call.
   };
 
   bool needs_session(const op::Descriptor& operation) const;
+  bool try_answer_with_refresh(CallId id, Call& call);
   void dispatch_call(CallId id);
   void dispatch_calls(bool includes_sent_calls);
   bool assign_sequence(CallId id, Call& call);
@@ -61,6 +67,9 @@ class ShardClient {
   void send_call(CallId id, Call& call);
   void handle_reply(CallId id, uint64_t attempt, Result<pb::MetaReply> reply);
   void record_position(const pb::MetaRequest& request, const pb::MetaReply& reply);
+  void record_mark(const pb::ObservationMark& mark);
+  /// Sends `call` again, after a reply that has only declared its intent.
+  void use_declared_intent(CallId id, Call& call, const pb::MetaReply& reply);
   void retry_call(CallId id, Call& call, const Error& cause, int growth_percent = 100);
   /// The usage that refused `call` may include files that are already removed or truncated.
   void retry_after_quota_refresh(CallId id, Call& call);
@@ -92,6 +101,8 @@ class ShardClient {
 
   SessionId session_ = 0;
   pb::LineagePosition position_;
+  pb::ObservationMark observation_mark_;  ///< The newest that a reply has had.
+  TimePoint mark_expiry_;
   bool is_opening_session_ = false;
   bool has_lost_session_ = false;
   bool is_fencing_ = false;
@@ -99,6 +110,7 @@ class ShardClient {
   bool is_report_scheduled_ = false;
   CommandWindow window_;
   const std::shared_ptr<HeldLeases> leases_;
+  FollowedInodes followed_inodes_{*leases_};
 };
 
 }  // namespace exnode::client

@@ -4,6 +4,7 @@
 #include <sys/stat.h>
 
 #include "common/hash_tables.h"
+#include "exnode/file_ages.h"
 
 namespace exnode::client {
 namespace {
@@ -34,8 +35,14 @@ void AccessTimes::record_access(const pb::Inode& inode) {
   int64_t interval_ns = rule_interval_ns_;
   if (interval_ns == 0 || interval_ns > kRelatimeIntervalNs || !S_ISREG(inode.mode()))
     interval_ns = kRelatimeIntervalNs;
-  if (inode.atime_ns() > change_time_ns && inode.atime_ns() > now_ns - interval_ns) return;
-  if (inode.atime_ns() >= now_ns) return;
+  if (inode.atime_ns() >= now_ns) {
+    // The atime stays, so only rules need the update.
+    if (!is_used_by_rules() || !S_ISREG(inode.mode()) ||
+        get_access_time_ns(inode, now_ns) > now_ns - interval_ns)
+      return;
+  } else if (inode.atime_ns() > change_time_ns && inode.atime_ns() > now_ns - interval_ns) {
+    return;
+  }
   const std::lock_guard lock(mutex_);
   if (updates_.size() >= kMaxPendingUpdates) return;
   const auto [entry, is_new] = updates_.try_emplace(inode.id(), Update{now_ns});
@@ -46,14 +53,14 @@ void AccessTimes::record_access(const pb::Inode& inode) {
 
 void AccessTimes::add_handle(InodeId inode, bool updates_atime) {
   const std::lock_guard lock(mutex_);
-  OpenFile& file = open_files_[inode];
+  HandleCounts& file = open_files_[inode];
   ++file.handle_count;
   if (updates_atime) ++file.updating_handle_count;
 }
 
 void AccessTimes::remove_handle(InodeId inode, bool updates_atime) {
   const std::lock_guard lock(mutex_);
-  OpenFile& file = open_files_.at(inode);
+  HandleCounts& file = open_files_.at(inode);
   if (updates_atime) --file.updating_handle_count;
   if (--file.handle_count == 0) open_files_.erase(inode);
   shrink_sparse_table(open_files_);

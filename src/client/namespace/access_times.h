@@ -40,7 +40,7 @@ class AccessTimes {
     bool is_in_flight = false;
   };
 
-  struct OpenFile {
+  struct HandleCounts {
     uint32_t handle_count = 0;
     uint32_t updating_handle_count = 0;
     bool has_pages = false;
@@ -56,7 +56,7 @@ class AccessTimes {
   std::mutex mutex_;
   std::condition_variable_any changed_;
   absl::flat_hash_map<InodeId, Update> updates_;
-  absl::flat_hash_map<InodeId, OpenFile> open_files_;
+  absl::flat_hash_map<InodeId, HandleCounts> open_files_;
   TimePoint page_read_time_;  ///< Of the last updates for `open_files_`.
   std::atomic<bool> has_updates_ = false;
   bool is_closing_ = false;

@@ -1,6 +1,6 @@
 #include "client/namespace/listing_cache.h"
 
-#include "client/meta/reserved_lease_keys.h"
+#include "protocol/reserved_lease_keys.h"
 
 namespace exnode::client {
 namespace {

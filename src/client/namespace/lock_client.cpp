@@ -2,7 +2,7 @@
 
 #include <fcntl.h>
 
-#include "client/operations/namespace.h"
+#include "protocol/operations/namespace.h"
 
 namespace exnode::client {
 namespace {
@@ -13,6 +13,7 @@ constexpr int kMaxReleaseWaits = 16;
 constexpr Duration kReleaseRetryInterval = 100ms;
 constexpr Duration kWaitReportInterval = 500ms;
 constexpr Duration kWaitReportTimeout = 2s;
+constexpr Duration kContentionPeriod = 10s;
 
 pb::LockRequest make_request(InodeId inode, const pb::FileLock& lock) {
   pb::LockRequest request;
@@ -35,7 +36,8 @@ Result<std::optional<pb::FileLock>> LockClient::test_lock(const File& file,
                                                           const pb::FileLock& lock,
                                                           std::stop_token stop_token) {
   const auto send = [&] {
-    return router_.test_lock(make_request(file.inode, lock), make_options(file, stop_token));
+    return meta_.call(op::kTestLock, get_shard(file.inode), make_request(file.inode, lock),
+                      make_options(file, stop_token));
   };
   return find_conflict(send, file, stop_token);
 }
@@ -130,7 +132,8 @@ Result<pb::LockReply> LockClient::execute_request(const File& file, pb::FileLock
   SessionId& newest_session = sessions_[get_shard(file.inode)];
   newest_session = std::max(newest_session, file.session);
   guard.unlock();
-  auto reply = router_.set_lock(make_request(file.inode, lock), make_options(file, stop_token));
+  auto reply = meta_.call(op::kSetLock, get_shard(file.inode), make_request(file.inode, lock),
+                          make_options(file, stop_token));
   guard.lock();
   holder->has_request = false;
   holder_changed_.notify_all();
@@ -179,26 +182,48 @@ Status LockClient::wait_for_lock(const File& file, const pb::FileLock& lock, uin
   const FairShare::Charge charge(waiters_, {.owner = user}, can_wait ? 1 : 0);
   const uint64_t wait_id = ++last_wait_id_;
   const auto is_deadlocked = std::make_shared<std::atomic<bool>>();
-  TimePoint report_time = Clock::now() + kWaitReportInterval;
-  while (true) {
-    Status status = set_lock(file, lock, stop_token);
-    if (status || status.error().posix_errno != EAGAIN) return status;
+  const TimePoint start_time = Clock::now();
+  TimePoint report_time = start_time + kWaitReportInterval;
+  for (bool is_blocked = can_wait && should_queue(file, lock);;) {
+    if (!is_blocked || *is_deadlocked) {
+      Status status = set_lock(file, lock, stop_token);
+      if (status || status.error().posix_errno != EAGAIN) return status;
+    }
     if (!can_wait) return make_posix_error(ENOLCK);
     if (*is_deadlocked) return make_posix_error(EDEADLK);
     if (!lock.is_flock() && Clock::now() >= report_time) {
       TRY(report_wait(file, lock, wait_id, is_deadlocked, wait_stop_token));
       report_time = Clock::now() + kWaitReportInterval;
     }
-    TRY(router_.wait_for_lock(make_request(file.inode, lock), make_options(file, wait_stop_token)));
+    pb::LockRequest request = make_request(file.inode, lock);
+    request.set_waited_us((Clock::now() - start_time) / 1us);
+    const pb::LockWaitReply reply = TRY(meta_.call(op::kWaitForLock, get_shard(file.inode), request,
+                                                   make_options(file, wait_stop_token)));
+    if (reply.has_waited() || !is_blocked) record_contention(file.inode);
+    is_blocked = reply.is_blocked();
   }
+}
+
+bool LockClient::should_queue(const File& file, const pb::FileLock& lock) {
+  const std::lock_guard guard(mutex_);
+  // An owner that has locks may be releasing one, or blocking the owner whose turn it is.
+  const HolderPointer holder = find_holder(file, lock);
+  return lock.type() != F_UNLCK && (!holder || holder->locks.empty()) &&
+         Clock::now() < contention_expiries_[file.inode % contention_expiries_.size()];
+}
+
+void LockClient::record_contention(InodeId inode) {
+  const std::lock_guard guard(mutex_);
+  contention_expiries_[inode % contention_expiries_.size()] = Clock::now() + kContentionPeriod;
 }
 
 Status LockClient::report_wait(const File& file, const pb::FileLock& lock, uint64_t wait_id,
                                std::shared_ptr<std::atomic<bool>> is_deadlocked,
                                const std::stop_token& stop_token) {
   const auto reply =
-      TRY(router_.test_lock(make_request(file.inode, lock), make_options(file, stop_token)));
-  if (reply.blockers().empty() || reply.conflict().is_delegation()) return {};
+      TRY(meta_.call(op::kTestLock, get_shard(file.inode), make_request(file.inode, lock),
+                     make_options(file, stop_token)));
+  if (reply.blockers().empty()) return {};
   pb::LockWaitReport report;
   report.set_wait_id(wait_id);
   report.set_owner(lock.owner());
@@ -246,11 +271,11 @@ Status LockClient::release_owner(const File& file, uint64_t owner, std::stop_tok
   }
   for (const HolderPointer& holder : selected_holders) {
     // Another thread's close may be performing the release.
-    const auto is_settled = [&] {
+    const auto can_proceed = [&] {
       return !is_owner(holder) || std::ranges::count(list_holders(file.inode), holder) == 0;
     };
     guard.lock();
-    if (!holder_changed_.wait(guard, stop_token, is_settled)) return make_cancellation();
+    if (!holder_changed_.wait(guard, stop_token, can_proceed)) return make_cancellation();
     guard.unlock();
     if (status) status = check_locked_bytes(file, *holder);
   }
@@ -314,8 +339,8 @@ Status LockClient::send_release(const Holder& holder, const std::stop_token& sto
   lock.set_type(F_UNLCK);
   lock.set_end(INT64_MAX);
   const auto reply =
-      router_.set_lock(make_request(holder.inode, lock),
-                       {.stop_token = stop_token, .required_session = holder.session});
+      meta_.call(op::kSetLock, get_shard(holder.inode), make_request(holder.inode, lock),
+                 {.stop_token = stop_token, .required_session = holder.session});
   // The locks of an ended session or a deleted inode are gone already.
   if (!reply && get_errno(reply.error()) != ESTALE) return std::unexpected(reply.error());
   return {};

@@ -3,6 +3,7 @@
 #include <absl/container/flat_hash_map.h>
 #include <absl/functional/function_ref.h>
 
+#include <array>
 #include <atomic>
 #include <condition_variable>
 #include <memory>
@@ -13,7 +14,7 @@
 
 #include "client/file/fair_share.h"
 #include "client/file/file_io.h"
-#include "client/namespace/lock_router.h"
+#include "client/meta/meta_client.h"
 #include "common/task_pool.h"
 #include "exnode/lock_list.h"
 
@@ -36,7 +37,7 @@ class LockClient {
   /// 2,100, fails with ENOLCK.
   static constexpr size_t kMaxWaiterCount = 3200;
 
-  LockClient(MetaClient& meta, FileIo& file_io) : meta_(meta), router_(meta), file_io_(file_io) {}
+  LockClient(MetaClient& meta, FileIo& file_io) : meta_(meta), file_io_(file_io) {}
   ~LockClient() { shutdown_.request_stop(); }
 
   /// Returns a lock that conflicts with `lock`, if any.
@@ -99,6 +100,9 @@ class LockClient {
   /// Executes the request `lock` after its holder's earlier ones, and records the outcome.
   Result<pb::LockReply> execute_request(const File& file, pb::FileLock lock,
                                         const std::stop_token& stop_token);
+  /// Returns whether a blocking request should wait for its turn before it tries `lock`.
+  bool should_queue(const File& file, const pb::FileLock& lock);
+  void record_contention(InodeId inode);
   /// Tells shard 0 which owners block the call `wait_id`, without waiting for that shard. Sets
   /// `is_deadlocked` later if the call must fail.
   Status report_wait(const File& file, const pb::FileLock& lock, uint64_t wait_id,
@@ -115,12 +119,13 @@ class LockClient {
   HolderPointer find_holder(const File& file, const pb::FileLock& lock) const;
 
   MetaClient& meta_;
-  LockRouter router_;
   FileIo& file_io_;
   std::mutex mutex_;
   std::condition_variable_any holder_changed_;
   absl::flat_hash_map<InodeId, std::vector<HolderPointer>> holders_;
   absl::flat_hash_map<ShardId, SessionId> sessions_;  ///< The newest with a lock request.
+  /// Until when the files count as contended, by inode number. A collision costs a request.
+  std::array<TimePoint, 251> contention_expiries_{};
   std::atomic<uint64_t> last_wait_id_ = 0;
   FairShare waiters_{kMaxWaiterCount};
   std::stop_source shutdown_;

@@ -1,9 +1,7 @@
 #include "client/namespace/metadata_cache.h"
 
-#include <sys/stat.h>
-
-#include "client/meta/reserved_lease_keys.h"
 #include "common/buffer.h"
+#include "protocol/reserved_lease_keys.h"
 
 namespace exnode::client {
 namespace {
@@ -24,9 +22,6 @@ std::optional<MetadataCache::CachedInode> MetadataCache::find_inode(InodeId inod
   if (slot == nullptr) return std::nullopt;
   const Duration remaining = get_remaining_(slot->lease);
   if (remaining <= 0s) return std::nullopt;
-  if (S_ISDIR(slot->record->mode()) && Clock::now() - slot->store_time > kDirectoryRecordLifetime) {
-    return std::nullopt;
-  }
   return CachedInode{slot->record, remaining, slot->is_own_change ? slot->store_time : TimePoint(),
                      slot->has_intent};
 }

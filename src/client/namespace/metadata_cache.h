@@ -14,9 +14,6 @@
 
 namespace exnode::client {
 
-/// A metadata node of an older release revokes no lease on a directory for a change of its entries.
-inline constexpr Duration kDirectoryRecordLifetime = 1s;
-
 /// Inode records, directory entries and extended attributes, each served only under a valid lease.
 /// Bounded and thread-safe; performs no I/O.
 class MetadataCache {

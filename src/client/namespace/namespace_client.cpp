@@ -4,13 +4,11 @@
 
 #include <future>
 
-#include "client/meta/entry_intents.h"
-#include "client/meta/observed_state.h"
-#include "client/meta/session_error.h"
-#include "client/operations/namespace.h"
-#include "client/operations/quota.h"
 #include "common/random.h"
 #include "exnode/posix_acl.h"
+#include "protocol/operations/namespace.h"
+#include "protocol/operations/quota.h"
+#include "protocol/session_error.h"
 
 namespace exnode::client {
 namespace {
@@ -27,28 +25,47 @@ bool is_stale(const Error& error) {
   return error.code == ErrorCode::kPosix && error.posix_errno == ESTALE;
 }
 
-/// An older metadata node's lease does not cover a directory's times.
 bool has_current_ctime(const pb::Inode& record, int64_t now_ns) {
   const std::chrono::nanoseconds age(now_ns - record.ctime_ns());
-  return !S_ISDIR(record.mode()) && std::chrono::abs(age) < kChangeTimeGranularity;
+  return std::chrono::abs(age) < kChangeTimeGranularity;
 }
 
 /// Returns the record if `change` needs no commit, or else null.
 template <typename Request>
 MetadataCache::InodeRecord find_unchanged_record(MetadataCache& cache, const Request& change) {
   const auto cached = cache.find_inode(change.inode());
-  if (!cached || cached->has_intent ||
+  if (!cached || cached->has_intent || cached->record->flags() != 0 ||
       Clock::now() - cached->own_change_time >= kChangeTimeGranularity)
     return nullptr;
   return is_redundant(change, *cached->record, get_wall_time_ns()) ? cached->record : nullptr;
+}
+
+/// Returns the file whose link count `request` changes in the observed `state`, or 0.
+template <typename Request>
+InodeId find_link_count_inode(const Request& request, const pb::ObservedState& state) {
+  if constexpr (std::is_same_v<Request, pb::LinkRequest>) return request.inode();
+  if constexpr (std::is_same_v<Request, pb::RenameRequest>) {
+    if (request.flags() != 0 || state.entries(0).inode() == state.entries(1).inode()) return 0;
+  }
+  if (state.entries().empty()) return 0;
+  const InodeId removed_inode = state.entries().rbegin()->inode();
+  // The state has no versions of directories.
+  return std::ranges::count(state.inodes(), removed_inode, &pb::InodeVersion::inode) > 0
+             ? removed_inode
+             : 0;
+}
+
+template <typename Request>
+auto bind_authorizer(const Authorizer<Request>& authorizer, Request& request) {
+  return [&] { return authorizer ? authorizer(request) : Status(); };
 }
 
 }  // namespace
 
 bool is_redundant(const pb::SetAttributesRequest& change, const pb::Inode& record, int64_t now_ns) {
   // A lease does not cover the access time.
-  return has_current_ctime(record, now_ns) && !change.has_atime_ns() &&
-         (!change.has_uid() || change.uid() == record.uid()) &&
+  return has_current_ctime(record, now_ns) && !change.has_atime_ns() && !change.has_flags() &&
+         !change.has_trash_period_ms() && (!change.has_uid() || change.uid() == record.uid()) &&
          (!change.has_gid() || change.gid() == record.gid()) &&
          (!change.has_mode() || change.mode() == (record.mode() & ALLPERMS)) &&
          (!change.has_mtime_ns() || change.mtime_ns() == record.mtime_ns());
@@ -232,10 +249,10 @@ Result<MetadataCache::Xattrs> NamespaceClient::get_xattrs(InodeId inode,
 template <typename Request>
 Result<pb::MutationReply> NamespaceClient::mutate(
     const op::Operation<Request, pb::MutationReply>& operation, InodeId subject,
-    const Request& request, std::stop_token stop_token, Receipt& receipt) {
-  auto reply = TRY(convert_session_error(
-      meta_.call(operation, get_shard(subject), request,
-                 {.stop_token = std::move(stop_token), .receipt = &receipt})));
+    const Request& request, CallOptions options, Receipt& receipt) {
+  options.receipt = &receipt;
+  auto reply =
+      TRY(convert_session_error(meta_.call(operation, get_shard(subject), request, options)));
   if (reply.has_inode()) update_changed_inode(reply.inode(), *receipt);
   for (const auto& record : reply.changed_inodes()) cache_.store_inode(record, *receipt);
   return reply;
@@ -244,25 +261,39 @@ Result<pb::MutationReply> NamespaceClient::mutate(
 template <typename Request>
 Result<pb::MutationReply> NamespaceClient::mutate_entries(
     const op::Operation<Request, pb::MutationReply>& operation,
-    const std::vector<LeaseKey>& entries, Request request, const std::stop_token& stop_token,
-    Receipt& receipt) {
-  for (const LeaseKey& entry : entries) {
-    TRY(convert_session_error(pending_entries_.wait_for_abandoned_command(entry, stop_token)));
-  }
+    const std::vector<LeaseKey>& entries, Request& request, const Authorizer<Request>& authorizer,
+    const std::stop_token& stop_token, Receipt& receipt) {
+  const auto observe = [&](bool bypasses_cache) -> Result<CommandScope> {
+    CommandScope scope{.keys = entries};
+    for (const LeaseKey& entry : entries) {
+      TRY(pending_entries_.wait_for_abandoned_command(entry, stop_token));
+      if (operation.properties.is_destructive)
+        TRY(observe_entry(scope, entry, bypasses_cache, stop_token));
+    }
+    // Below version 4, a leader may leave the intent of a deciding hop to its timeout.
+    if (const InodeId inode = find_link_count_inode(request, scope.state);
+        inode != 0 && meta_.get_cluster()->get_map().format_version() >= 4) {
+      scope.state.set_link_count_inode(inode);
+      scope.keys.push_back({inode});
+    }
+    return scope;
+  };
   pb::MutationReply reply;
-  pb::ObservedState& state = *request.mutable_preconditions()->mutable_observed_state();
-  const auto send = [&]() -> Status {
+  const auto send = [&](const pb::ObservedState& state, CallOptions options) -> Status {
+    *request.mutable_preconditions()->mutable_observed_state() = state;
     const auto command = pending_entries_.start_command(entries);
-    auto result = mutate(operation, entries.front().inode, request, stop_token, receipt);
-    pending_entries_.finish_command(command, result || result.error().code == ErrorCode::kPosix);
+    auto result = mutate(operation, entries.front().inode, request, std::move(options), receipt);
+    pending_entries_.finish_command(command, result || result.error().code == ErrorCode::kPosix ||
+                                                 is_outdated_command(result.error()));
     reply = TRY(std::move(result));
     return {};
   };
-  TRY(convert_session_error(run_with_intents(meta_, entries, state, stop_token, send)));
+  TRY(convert_session_error(
+      run_command(meta_, {bind_authorizer(authorizer, request), observe, send}, stop_token)));
   return reply;
 }
 
-Status NamespaceClient::observe_entry(pb::ObservedState& state, const LeaseKey& entry,
+Status NamespaceClient::observe_entry(CommandScope& scope, const LeaseKey& entry,
                                       bool bypasses_cache, const std::stop_token& stop_token) {
   pb::DirectoryEntry found;
   if (const auto cached = cache_.find_entry(entry); cached && !bypasses_cache) {
@@ -277,7 +308,7 @@ Status NamespaceClient::observe_entry(pb::ObservedState& state, const LeaseKey& 
     // The command itself reports a deleted directory.
     if (reply || !is_stale(reply.error())) found = TRY(std::move(reply)).entry();
   }
-  pb::EntryPrecondition& observed = *state.add_entries();
+  pb::EntryPrecondition& observed = *scope.state.add_entries();
   observed.set_directory(entry.inode);
   observed.set_name(entry.name);
   observed.set_inode(found.inode());
@@ -289,56 +320,34 @@ Status NamespaceClient::observe_entry(pb::ObservedState& state, const LeaseKey& 
     *found.mutable_record() = TRY(std::move(record));
   }
   // A directory is removed or replaced only while it is empty.
-  if (!S_ISDIR(found.record().mode())) add_observed_inode(state, found.record());
+  if (!S_ISDIR(found.record().mode())) scope.add_observed_inode(found.record());
   return {};
 }
 
 template <typename Request>
-Result<pb::MutationReply> NamespaceClient::mutate_observed_entries(
-    const op::Operation<Request, pb::MutationReply>& operation,
-    const std::vector<LeaseKey>& entries, Request request, const std::stop_token& stop_token,
-    Receipt& receipt) {
-  const auto observe = [&](pb::ObservedState& state, bool is_retry) -> Status {
-    for (const LeaseKey& entry : entries) TRY(observe_entry(state, entry, is_retry, stop_token));
-    return {};
-  };
-  return convert_session_error(
-      run_with_observed_state(meta_, stop_token, observe, [&](const pb::ObservedState& state) {
-        *request.mutable_preconditions()->mutable_observed_state() = state;
-        return mutate_entries(operation, entries, request, stop_token, receipt);
-      }));
-}
-
-template <typename Request>
-Result<pb::MutationReply> NamespaceClient::mutate_observed_inode(
-    const op::Operation<Request, pb::MutationReply>& operation, Request request,
-    const std::stop_token& stop_token) {
+Result<pb::Inode> NamespaceClient::mutate_inode(
+    const op::Operation<Request, pb::MutationReply>& operation, Request& request,
+    const Authorizer<Request>& authorizer, const std::stop_token& stop_token) {
   const InodeId inode = request.inode();
-  std::vector<LeaseKey> entries;
-  const auto observe = [&](pb::ObservedState& state, bool is_retry) -> Status {
-    const pb::Inode record =
-        TRY(is_retry ? fetch_inode(inode, stop_token) : get_inode(inode, stop_token));
-    add_observed_inode(state, record);
-    entries = list_local_entries(record);
+  pb::Inode record;
+  const auto observe = [&](bool bypasses_cache) -> Result<CommandScope> {
+    if (bypasses_cache) return make_inode_scope(TRY(fetch_inode(inode, stop_token)));
+    if (const auto unchanged_record = find_unchanged_record(cache_, request)) {
+      record = *unchanged_record;
+      return CommandScope();
+    }
+    return make_inode_scope(TRY(get_inode(inode, stop_token)));
+  };
+  const auto send = [&](const pb::ObservedState& state, CallOptions options) -> Status {
+    *request.mutable_preconditions()->mutable_observed_state() = state;
+    Receipt receipt;
+    auto reply = TRY(mutate(operation, inode, request, std::move(options), receipt));
+    record = std::move(*reply.mutable_inode());
     return {};
   };
-  pb::MutationReply reply;
-  const auto send = [&](const pb::ObservedState& state) {
-    auto& sent_state = *request.mutable_preconditions()->mutable_observed_state() = state;
-    return run_with_intents(meta_, entries, sent_state, stop_token, [&]() -> Status {
-      Receipt receipt;
-      reply = TRY(mutate(operation, inode, request, stop_token, receipt));
-      return {};
-    });
-  };
-  TRY(convert_session_error(run_with_observed_state(meta_, stop_token, observe, send)));
-  return reply;
-}
-
-void NamespaceClient::erase_unless_reported(InodeId directory, const pb::MutationReply& reply) {
-  if (std::ranges::count(reply.changed_inodes(), directory, &pb::Inode::id) == 0) {
-    cache_.erase({directory});
-  }
+  TRY(convert_session_error(
+      run_command(meta_, {bind_authorizer(authorizer, request), observe, send}, stop_token)));
+  return record;
 }
 
 void NamespaceClient::refresh_inode_counts() {
@@ -371,7 +380,9 @@ Result<ShardId> NamespaceClient::choose_directory_shard(InodeId parent,
   return meta_.has_leader(shard) ? shard : get_shard(parent);
 }
 
-Result<pb::Inode> NamespaceClient::create(pb::CreateRequest request, std::stop_token stop_token) {
+Result<pb::Inode> NamespaceClient::create(pb::CreateRequest request,
+                                          const std::stop_token& stop_token,
+                                          const Authorizer<pb::CreateRequest>& authorizer) {
   TRY(check_name(request.name()));
   ShardId shard = get_shard(request.directory());
   if (S_ISDIR(request.mode())) {
@@ -382,77 +393,77 @@ Result<pb::Inode> NamespaceClient::create(pb::CreateRequest request, std::stop_t
   request.set_target_shard(shard);
   const LeaseKey entry{request.directory(), request.name()};
   Receipt receipt;
-  auto reply = mutate_entries(op::kCreate, {entry}, request, stop_token, receipt);
+  const TimePoint start_time = Clock::now();
+  auto reply = mutate_entries(op::kCreate, {entry}, request, authorizer, stop_token, receipt);
   if (!reply) {
     // After EEXIST, the revocation of a cached absence may still be on its way.
     cache_.erase(entry);
     return std::unexpected(std::move(reply.error()));
   }
   cache_.store_entry(entry, reply->inode().id(), *receipt);
-  erase_unless_reported(entry.inode, *reply);
   placement_->record_creation(shard);
+  if (const TimePoint now = Clock::now(); !S_ISDIR(request.mode()))
+    placement_->record_latency(shard, now - start_time, now);
   cache_.get_listings().record_addition(entry.inode);
   if (S_ISDIR(request.mode())) cache_.get_listings().record_addition(reply->inode().id());
   return std::move(*reply->mutable_inode());
 }
 
-Result<pb::Inode> NamespaceClient::link(const pb::LinkRequest& request,
-                                        std::stop_token stop_token) {
+Result<pb::Inode> NamespaceClient::link(pb::LinkRequest request, const std::stop_token& stop_token,
+                                        const Authorizer<pb::LinkRequest>& authorizer) {
   TRY(check_name(request.name()));
   Receipt receipt;
   auto reply = TRY(mutate_entries(op::kLink, {{request.directory(), request.name()}}, request,
-                                  stop_token, receipt));
+                                  authorizer, stop_token, receipt));
   cache_.store_entry({request.directory(), request.name()}, request.inode(), *receipt);
   cache_.get_listings().record_addition(request.directory());
-  erase_unless_reported(request.directory(), reply);
   return std::move(*reply.mutable_inode());
 }
 
-Result<pb::MutationReply> NamespaceClient::remove(const pb::RemoveRequest& request,
-                                                  std::stop_token stop_token) {
+Result<pb::MutationReply> NamespaceClient::remove(pb::RemoveRequest request,
+                                                  const std::stop_token& stop_token,
+                                                  const Authorizer<pb::RemoveRequest>& authorizer) {
   Receipt receipt;
-  auto reply = TRY(mutate_observed_entries(op::kRemove, {{request.directory(), request.name()}},
-                                           request, stop_token, receipt));
+  auto reply = TRY(mutate_entries(op::kRemove, {{request.directory(), request.name()}}, request,
+                                  authorizer, stop_token, receipt));
   cache_.store_entry({request.directory(), request.name()}, 0, *receipt);
-  erase_unless_reported(request.directory(), reply);
   return reply;
 }
 
-Result<pb::MutationReply> NamespaceClient::rename(const pb::RenameRequest& request,
-                                                  std::stop_token stop_token) {
+Result<pb::MutationReply> NamespaceClient::rename(pb::RenameRequest request,
+                                                  const std::stop_token& stop_token,
+                                                  const Authorizer<pb::RenameRequest>& authorizer) {
   TRY(check_name(request.target_name()));
   Receipt receipt;
-  auto reply = TRY(mutate_observed_entries(op::kRename,
-                                           {{request.source_directory(), request.source_name()},
-                                            {request.target_directory(), request.target_name()}},
-                                           request, stop_token, receipt));
+  auto reply = TRY(mutate_entries(op::kRename,
+                                  {{request.source_directory(), request.source_name()},
+                                   {request.target_directory(), request.target_name()}},
+                                  request, authorizer, stop_token, receipt));
   if (reply.has_inode()) {
     cache_.store_entry({request.target_directory(), request.target_name()}, reply.inode().id(),
                        *receipt);
   }
   cache_.get_listings().record_addition(request.target_directory());
-  erase_unless_reported(request.source_directory(), reply);
-  erase_unless_reported(request.target_directory(), reply);
   return reply;
 }
 
-Result<pb::Inode> NamespaceClient::set_attributes(const pb::SetAttributesRequest& request,
-                                                  std::stop_token stop_token) {
-  if (const auto record = find_unchanged_record(cache_, request)) return *record;
-  auto reply = TRY(mutate_observed_inode(op::kSetAttributes, request, stop_token));
-  return std::move(*reply.mutable_inode());
+Result<pb::Inode> NamespaceClient::set_attributes(
+    pb::SetAttributesRequest request, const std::stop_token& stop_token,
+    const Authorizer<pb::SetAttributesRequest>& authorizer) {
+  return mutate_inode(op::kSetAttributes, request, authorizer, stop_token);
 }
 
-Status NamespaceClient::set_xattr(const pb::SetXattrRequest& request, std::stop_token stop_token) {
-  if (find_unchanged_record(cache_, request)) return {};
-  TRY(mutate_observed_inode(op::kSetXattr, request, stop_token));
+Status NamespaceClient::set_xattr(pb::SetXattrRequest request, const std::stop_token& stop_token,
+                                  const Authorizer<pb::SetXattrRequest>& authorizer) {
+  TRY(mutate_inode(op::kSetXattr, request, authorizer, stop_token));
   return {};
 }
 
 Status NamespaceClient::update_access_times(const pb::UpdateAccessTimesRequest& request,
                                             std::stop_token stop_token) {
   Receipt receipt;
-  TRY(mutate(op::kUpdateAccessTimes, request.inodes(0), request, stop_token, receipt));
+  TRY(mutate(op::kUpdateAccessTimes, request.inodes(0), request,
+             {.stop_token = std::move(stop_token)}, receipt));
   return {};
 }
 

@@ -6,7 +6,7 @@
 #include <stop_token>
 
 #include "client/file/file_io.h"
-#include "client/meta/meta_client.h"
+#include "client/meta/command_runner.h"
 #include "client/namespace/directory_placement.h"
 #include "client/namespace/metadata_cache.h"
 #include "client/namespace/pending_entries.h"
@@ -19,6 +19,11 @@ inline constexpr Duration kChangeTimeGranularity = 10ms;
 /// Returns whether `change` would only advance the ctime of `record`, by less than its granularity.
 bool is_redundant(const pb::SetAttributesRequest& change, const pb::Inode& record, int64_t now_ns);
 bool is_redundant(const pb::SetXattrRequest& change, const pb::Inode& record, int64_t now_ns);
+
+/// Checks the caller's permission for a command, and stores in it the preconditions of that check.
+/// Runs again whenever a shard finds that they no longer hold. An empty one permits everything.
+template <typename Request>
+using Authorizer = std::function<Status(Request&)>;
 
 /// Namespace operations through a coherent cache. Its owner must pass every revoked key to
 /// `get_cache().erase`. Thread-safe and blocking. A deleted inode gives ESTALE.
@@ -54,13 +59,19 @@ class NamespaceClient final : public InodeSource {
   Result<MetadataCache::Xattrs> get_xattrs(InodeId inode, std::stop_token stop_token);
 
   /// Chooses `request.target_shard`.
-  Result<pb::Inode> create(pb::CreateRequest request, std::stop_token stop_token);
-  Result<pb::Inode> link(const pb::LinkRequest& request, std::stop_token stop_token);
-  Result<pb::MutationReply> remove(const pb::RemoveRequest& request, std::stop_token stop_token);
-  Result<pb::MutationReply> rename(const pb::RenameRequest& request, std::stop_token stop_token);
-  Result<pb::Inode> set_attributes(const pb::SetAttributesRequest& request,
-                                   std::stop_token stop_token);
-  Status set_xattr(const pb::SetXattrRequest& request, std::stop_token stop_token);
+  Result<pb::Inode> create(pb::CreateRequest request, const std::stop_token& stop_token,
+                           const Authorizer<pb::CreateRequest>& authorizer = {});
+  Result<pb::Inode> link(pb::LinkRequest request, const std::stop_token& stop_token,
+                         const Authorizer<pb::LinkRequest>& authorizer = {});
+  Result<pb::MutationReply> remove(pb::RemoveRequest request, const std::stop_token& stop_token,
+                                   const Authorizer<pb::RemoveRequest>& authorizer = {});
+  Result<pb::MutationReply> rename(pb::RenameRequest request, const std::stop_token& stop_token,
+                                   const Authorizer<pb::RenameRequest>& authorizer = {});
+  Result<pb::Inode> set_attributes(pb::SetAttributesRequest request,
+                                   const std::stop_token& stop_token,
+                                   const Authorizer<pb::SetAttributesRequest>& authorizer = {});
+  Status set_xattr(pb::SetXattrRequest request, const std::stop_token& stop_token,
+                   const Authorizer<pb::SetXattrRequest>& authorizer = {});
   Status update_access_times(const pb::UpdateAccessTimesRequest& request,
                              std::stop_token stop_token);
 
@@ -72,30 +83,22 @@ class NamespaceClient final : public InodeSource {
   /// Runs a command and caches the records in its reply.
   template <typename Request>
   Result<pb::MutationReply> mutate(const op::Operation<Request, pb::MutationReply>& operation,
-                                   InodeId subject, const Request& request,
-                                   std::stop_token stop_token, Receipt& receipt);
-  /// As mutate, for a command that changes `entries` and goes to the shard of the first.
+                                   InodeId subject, const Request& request, CallOptions options,
+                                   Receipt& receipt);
+  /// Runs a command that changes `entries`, on the shard of the first.
   template <typename Request>
   Result<pb::MutationReply> mutate_entries(
       const op::Operation<Request, pb::MutationReply>& operation,
-      const std::vector<LeaseKey>& entries, Request request, const std::stop_token& stop_token,
-      Receipt& receipt);
-  /// Adds `entry`, and the version of its file, to `state`. Waits for no revocation of the entry.
-  Status observe_entry(pb::ObservedState& state, const LeaseKey& entry, bool bypasses_cache,
+      const std::vector<LeaseKey>& entries, Request& request, const Authorizer<Request>& authorizer,
+      const std::stop_token& stop_token, Receipt& receipt);
+  /// Runs a command that changes `request.inode`, unless it is redundant. Returns the new record.
+  template <typename Request>
+  Result<pb::Inode> mutate_inode(const op::Operation<Request, pb::MutationReply>& operation,
+                                 Request& request, const Authorizer<Request>& authorizer,
+                                 const std::stop_token& stop_token);
+  /// Adds `entry`, and the version of its file, to `scope`. Waits for no revocation of the entry.
+  Status observe_entry(CommandScope& scope, const LeaseKey& entry, bool bypasses_cache,
                        const std::stop_token& stop_token);
-  /// As mutate_entries, with the observed state of `entries`.
-  template <typename Request>
-  Result<pb::MutationReply> mutate_observed_entries(
-      const op::Operation<Request, pb::MutationReply>& operation,
-      const std::vector<LeaseKey>& entries, Request request, const std::stop_token& stop_token,
-      Receipt& receipt);
-  /// As mutate, with the observed state of `request.inode`.
-  template <typename Request>
-  Result<pb::MutationReply> mutate_observed_inode(
-      const op::Operation<Request, pb::MutationReply>& operation, Request request,
-      const std::stop_token& stop_token);
-  /// An older metadata node's reply does not list the directory of an entry as invalidated.
-  void erase_unless_reported(InodeId directory, const pb::MutationReply& reply);
   Result<pb::Inode> fetch_record(InodeId inode, CallOptions options);
   void fetch_remote_records(const pb::ReadDirectoryReply& page, std::stop_token stop_token);
   /// Does not wait for the replies.

@@ -2,8 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
-#include "client/operations/namespace.h"
 #include "common/hash_tables.h"
+#include "protocol/operations/namespace.h"
 
 namespace exnode::client {
 namespace {
@@ -12,8 +12,7 @@ constexpr Duration kCloseCheckInterval = 200ms;
 constexpr Duration kReportTimeout = 1s;
 /// Outlasts the wait of a create's reply for a silent mount's lease.
 constexpr Duration kCreationTimeout = 3 * kCacheLeaseDuration;
-/// Applies instead during a quota refresh, since a create may then be waiting for the report.
-constexpr Duration kQuotaCreationTimeout = 300ms;
+constexpr Duration kQuotaPollInterval = 20ms;
 constexpr size_t kReleasedGenerationSize = 65536;
 
 }  // namespace
@@ -56,7 +55,9 @@ void OpenInodes::release(InodeId inode) {
 
 std::shared_ptr<void> OpenInodes::start_creation(ShardId shard) {
   const std::lock_guard lock(mutex_);
-  return {nullptr, [this, creation = *creations_.emplace(shard, ++creation_count_).first](void*) {
+  const std::pair creation(shard, ++creation_count_);
+  creations_.emplace(creation, std::this_thread::get_id());
+  return {nullptr, [this, creation](void*) {
             const std::lock_guard guard(mutex_);
             creations_.erase(creation);
             creation_finished_.notify_one();
@@ -65,20 +66,21 @@ std::shared_ptr<void> OpenInodes::start_creation(ShardId shard) {
 
 void OpenInodes::wait_for_creations(ShardId shard, const std::stop_token& stop_token) {
   std::unique_lock lock(mutex_);
-  const auto list_creations = [&, last_number = creation_count_] {
-    return std::ranges::subrange(creations_.lower_bound({shard, 0}),
-                                 creations_.upper_bound({shard, last_number}));
+  decltype(creations_) awaited(creations_.lower_bound({shard, 0}),
+                               creations_.upper_bound({shard, creation_count_}));
+  const auto is_finished = [&] {
+    std::erase_if(awaited,
+                  [&](const auto& creation) { return !creations_.contains(creation.first); });
+    return awaited.empty() || stop_token.stop_requested();
   };
-  const auto is_finished = [&] { return list_creations().empty() || stop_token.stop_requested(); };
-  for (Duration waited = 0s; waited < kCreationTimeout; waited += kQuotaCreationTimeout) {
-    if (creation_finished_.wait_for(lock, stop_token, kQuotaCreationTimeout, is_finished)) return;
+  for (Duration waited = 0s; waited < kCreationTimeout; waited += kQuotaPollInterval) {
+    if (creation_finished_.wait_for(lock, stop_token, kQuotaPollInterval, is_finished)) return;
     lock.unlock();
-    const bool is_refreshing = meta_.is_refreshing_quotas();
+    std::erase_if(
+        awaited, [&](const auto& creation) { return meta_.is_refreshing_quotas(creation.second); });
     lock.lock();
-    if (is_refreshing) break;
   }
-  const auto overdue = list_creations();
-  creations_.erase(overdue.begin(), overdue.end());
+  for (const auto& [creation, thread] : awaited) creations_.erase(creation);
 }
 
 bool OpenInodes::is_released(InodeId inode) {

@@ -4,8 +4,8 @@
 #include <absl/container/flat_hash_set.h>
 
 #include <condition_variable>
+#include <map>
 #include <mutex>
-#include <set>
 #include <thread>
 #include <variant>
 
@@ -24,8 +24,9 @@ class OpenInodes {
   /// ESTALE if this client has allowed its deletion.
   Result<pb::Inode> acquire(InodeId inode, std::stop_token stop_token);
   void release(InodeId inode);
-  /// Must span a command that creates a file on `shard`, and its acquire. Until the result is
-  /// destroyed, reports to that shard wait briefly, as another client may have unlinked the file.
+  /// Must span a command that creates a file on `shard`, and its acquire, on this thread. Until the
+  /// result is destroyed, reports to that shard wait briefly, as another client may have unlinked
+  /// the file.
   [[nodiscard]] std::shared_ptr<void> start_creation(ShardId shard);
   /// Returns whether this client has allowed the deletion of `inode`.
   bool is_released(InodeId inode);
@@ -46,7 +47,8 @@ class OpenInodes {
 
   void run(std::stop_token stop_token);
   Status report(ShardId shard, std::stop_token stop_token);
-  /// Waits for the creations on `shard` that have started, and for each of them only once.
+  /// Waits for the creations on `shard` that have started, and for each of them only once. Skips
+  /// one that waits for a quota refresh: it has no file yet, and the refresh waits for the report.
   void wait_for_creations(ShardId shard, const std::stop_token& stop_token);
   /// Removes the inodes that are no longer in use; returns whether there were any.
   bool remove_closed_inodes(ShardState& state);
@@ -61,7 +63,8 @@ class OpenInodes {
   /// Recently reported as closed. An open follows its lookup closely, so older ones do not matter.
   GenerationalMap<InodeId, std::monostate> released_inodes_;
   absl::flat_hash_set<ShardId> signalled_shards_;
-  std::set<std::pair<ShardId, uint64_t>> creations_;  ///< The number of each one in progress.
+  /// The thread of each one in progress, by its shard and number.
+  std::map<std::pair<ShardId, uint64_t>, std::thread::id> creations_;
   uint64_t creation_count_ = 0;
   std::condition_variable_any creation_finished_;
   absl::flat_hash_map<ShardId, ShardState> shards_;  ///< Used only by `thread_`.

@@ -2,8 +2,8 @@
 
 #include <algorithm>
 
-#include "client/operations/namespace.h"
-#include "client/operations/session.h"
+#include "protocol/operations/namespace.h"
+#include "protocol/operations/session.h"
 
 namespace exnode::client {
 

@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "exnode/client_report.h"
+#include "exnode/maintenance.h"
 #include "exnode/segment_health.h"
 #include "meta/store/system_keys.h"
 
@@ -18,6 +19,9 @@ constexpr uint64_t kUrgentSpaceDivisor = 8;
 /// Bounds the rate of maps in which only the health of depots changes.
 constexpr Duration kHealthInterval = 1s;
 constexpr Duration kReportLifetime = 3s;
+/// A client that cannot reach more depots than this, and than a quarter of all, is itself suspect.
+constexpr int64_t kMaxCredibleDepotCount = 2;
+constexpr int64_t kCredibleDepotDivisor = 4;
 constexpr size_t kMaxCauseSize = 400;
 /// Two outages are routine, as when a repaired host is restarted once more.
 constexpr int kMinFlappingOutageCount = 3;
@@ -36,14 +40,6 @@ const pb::DepotHealth& get_flapping_health() {
   return kHealth;
 }
 
-pb::DepotHealth make_latency_report(std::string_view client_name) {
-  pb::DepotHealth health;
-  health.set_condition(pb::DepotHealth::CONDITION_IMPAIRED);
-  health.set_cause(
-      fmt::format("it answers client '{}' much later than the rest of its tier", client_name));
-  return health;
-}
-
 Duration get_published_outage(const pb::DepotInfo& depot) {
   if (depot.state() != pb::DEPOT_STATE_DOWN) return {};
   // Before format version 3, the field keeps whatever a registration has stated.
@@ -59,10 +55,16 @@ bool has_space_changed(const pb::DepotInfo& published, const pb::DepotHeartbeatR
 
 }  // namespace
 
-void DepotMonitor::Report::update_health(const pb::DepotHealth& new_health, TimePoint now) {
-  if (end_time <= now || health.cause() == new_health.cause()) {
-    *this = {new_health, now + kReportLifetime};
+void DepotMonitor::Report::update_health(const pb::DepotHealth& new_health, TimePoint now,
+                                         bool is_sender_suspect) {
+  if (now < end_time && health.cause() != new_health.cause()) {
+    confirmation_end_time = now + kReportLifetime;
+    return;
   }
+  if (end_time <= now) confirmation_end_time = {};
+  health = new_health;
+  end_time = now + kReportLifetime;
+  needs_confirmation = is_sender_suspect;
 }
 
 DepotMonitor::DepotMonitor(LeaderContext& context)
@@ -127,26 +129,70 @@ void DepotMonitor::handle_heartbeat(const Caller& /*caller*/, pb::DepotHeartbeat
 void DepotMonitor::handle_client_report(const Caller& caller,
                                         pb::ReportUnreachableDepotsRequest request,
                                         ReplyCallback<pb::Empty> callback) {
+  if (!map_) return callback(pb::Empty());  // No depot is known yet, and clients repeat reports.
   const TimePoint now = context_.get_time();
-  const auto record_reports = [&](const auto& ids, Report Observation::* member,
-                                  const pb::DepotHealth& health) {
-    for (const DepotId id : ids) {
-      const auto depot = depots_.find(id);
-      if (depot != depots_.end()) (depot->second.*member).update_health(health, now);
-    }
-  };
-  record_reports(request.depots(), &Observation::client_report, make_client_report(caller.name));
-  record_reports(request.slow_depots(), &Observation::latency_report,
-                 make_latency_report(caller.name));
+  const auto up_count =
+      std::ranges::count(map_->depots(), pb::DEPOT_STATE_UP, &pb::DepotInfo::state);
+  const auto max_count = std::max(kMaxCredibleDepotCount, up_count / kCredibleDepotDivisor);
+  const bool is_suspect = request.depots_size() > max_count;
+  int64_t unconfirmed_count = 0;
+  for (const DepotId id : request.depots()) {
+    const auto depot = depots_.find(id);
+    if (depot == depots_.end()) continue;
+    Report& report = depot->second.client_report;
+    report.update_health(make_client_report(caller.name), now, is_suspect);
+    if (!report.is_confirmed(now)) ++unconfirmed_count;
+  }
+  for (const DepotId id : request.slow_depots()) {
+    if (const auto depot = depots_.find(id); depot != depots_.end())
+      depot->second.latency_report.update_health(make_latency_report(caller.name), now);
+  }
+  std::erase_if(faulty_clients_, [&](const auto& entry) { return entry.second.first <= now; });
+  if (unconfirmed_count > max_count) {
+    faulty_clients_[caller.name] = {
+        now + kReportLifetime,
+        fmt::format("it cannot reach {} of {} depots, which no other client reports",
+                    unconfirmed_count, up_count)};
+  } else if (request.stall_percent() != 0) {
+    faulty_clients_[caller.name] = {
+        now + kReportLifetime,
+        fmt::format("its process stalls {}% of the time", request.stall_percent())};
+  }
   callback(pb::Empty());
+}
+
+void DepotMonitor::list_faulty_clients(const Caller& /*caller*/, pb::Empty /*request*/,
+                                       ReplyCallback<pb::FaultyClients> callback) {
+  pb::FaultyClients reply;
+  for (const auto& [name, fault] : faulty_clients_) {
+    if (fault.first <= context_.get_time()) continue;
+    pb::FaultyClients::Client& client = *reply.add_clients();
+    client.set_name(name);
+    client.set_cause(fault.second);
+  }
+  callback(std::move(reply));
 }
 
 Duration DepotMonitor::get_repair_delay() const {
   return std::chrono::milliseconds(map_->lease_period_ms() * 3 / 2);
 }
 
+bool DepotMonitor::is_outage_planned(const Observation& depot, TimePoint now) const {
+  const auto condition = depot.heartbeat && now - depot.silent_since < kDownTimeout
+                             ? depot.heartbeat->health().condition()
+                             : pb::DepotHealth::CONDITION_OK;
+  return condition != pb::DepotHealth::CONDITION_FAILED &&
+         condition != pb::DepotHealth::CONDITION_UNWRITABLE &&
+         is_in_maintenance(*map_, *depot.published);
+}
+
 void DepotMonitor::update_outages(Observation& depot, TimePoint now) const {
   OutageHistory& outages = depot.outages;
+  if (is_outage_planned(depot, now)) {
+    depot.out_of_service_since = now;
+    outages = {};
+    return;
+  }
   const bool is_in_outage = depot.published->state() != pb::DEPOT_STATE_UP;
   if (outages.is_in_outage) {
     outages.total_duration += now - std::exchange(outages.end_time, now);
@@ -166,9 +212,9 @@ bool DepotMonitor::is_flapping(const Observation& depot) const {
 
 pb::DepotState DepotMonitor::infer_state(const Observation& depot, TimePoint now) const {
   const pb::DepotState published = depot.published->state();
-  const Duration silence = now - depot.silent_since;
+  const Duration heartbeat_age = now - depot.silent_since;
   if (published == pb::DEPOT_STATE_REPLACED) return published;
-  if (silence < kDownTimeout) {
+  if (heartbeat_age < kDownTimeout) {
     if (!depot.heartbeat) return published;
     if (!is_out_of_service(depot.heartbeat->health())) return pb::DEPOT_STATE_UP;
   }
@@ -177,17 +223,21 @@ pb::DepotState DepotMonitor::infer_state(const Observation& depot, TimePoint now
   return is_lost ? pb::DEPOT_STATE_LOST : pb::DEPOT_STATE_DOWN;
 }
 
-const pb::DepotHealth& DepotMonitor::infer_health(const Observation& depot, TimePoint now) const {
+pb::DepotHealth DepotMonitor::infer_health(const Observation& depot, TimePoint now) const {
   if (now - depot.silent_since >= kDownTimeout) {
     return (now < depot.refusal.end_time ? depot.refusal : depot.duplicate).get_health(now);
   }
   if (!depot.heartbeat) return depot.published->health();
   const pb::DepotHealth& own_health = depot.heartbeat->health();
   if (own_health.condition() != pb::DepotHealth::CONDITION_OK) return own_health;
-  if (now < depot.client_report.end_time) return depot.client_report.health;
+  if (depot.client_report.is_credible(now)) return depot.client_report.health;
   const bool has_recent_outage = now - depot.outages.end_time < get_repair_delay();
   if (has_recent_outage && is_flapping(depot)) return get_flapping_health();
-  if (now < depot.latency_report.end_time) return depot.latency_report.health;
+  if (depot.latency_report.is_credible(now)) {
+    pb::DepotHealth health = depot.latency_report.health;
+    health.set_is_slow(depot.latency_report.is_confirmed(now));
+    return health;
+  }
   return now < depot.duplicate.end_time && !own_health.is_unchecked() ? depot.duplicate.health
                                                                       : own_health;
 }
@@ -220,10 +270,11 @@ void DepotMonitor::tick() {
     const pb::DepotInfo& published = *depot.published;
     const pb::DepotState state = infer_state(depot, now);
     const bool has_new_space = depot.heartbeat && has_space_changed(published, *depot.heartbeat);
-    const pb::DepotHealth& health = infer_health(depot, now);
+    const pb::DepotHealth health = infer_health(depot, now);
     const bool has_new_health =
         health.condition() != published.health().condition() ||
         health.cause() != published.health().cause() ||
+        health.is_slow() != published.health().is_slow() ||
         health.is_unchecked() != published.health().is_unchecked() ||
         !std::ranges::equal(health.missing_shards(), published.health().missing_shards());
     const Duration outage = state == pb::DEPOT_STATE_DOWN ? now - depot.out_of_service_since : 0s;

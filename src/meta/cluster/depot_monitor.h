@@ -2,8 +2,8 @@
 
 #include <map>
 
-#include "client/operations/cluster.h"
 #include "meta/leader_service.h"
+#include "protocol/operations/cluster.h"
 
 namespace exnode::meta {
 
@@ -35,15 +35,25 @@ class DepotMonitor final : public LeaderService {
   /// One client's own link may be at fault, so its report makes depots impaired, never down.
   void handle_client_report(const Caller& caller, pb::ReportUnreachableDepotsRequest request,
                             ReplyCallback<pb::Empty> callback);
+  void list_faulty_clients(const Caller& caller, pb::Empty request,
+                           ReplyCallback<pb::FaultyClients> callback);
 
  private:
   /// What a process other than the registered one says about a depot.
   struct Report {
     pb::DepotHealth health;
     TimePoint end_time;
+    TimePoint confirmation_end_time;  ///< Until then, a second sender agrees.
+    bool needs_confirmation = false;  ///< The sender reports so many depots that it is suspect.
+
+    bool is_confirmed(TimePoint now) const { return now < confirmation_end_time; }
+    bool is_credible(TimePoint now) const {
+      return now < end_time && (!needs_confirmation || is_confirmed(now));
+    }
 
     /// The first sender stays named while it reports, as each change makes a new map.
-    void update_health(const pb::DepotHealth& new_health, TimePoint now);
+    void update_health(const pb::DepotHealth& new_health, TimePoint now,
+                       bool is_sender_suspect = false);
     const pb::DepotHealth& get_health(TimePoint now) const {
       return now < end_time ? health : pb::DepotHealth::default_instance();
     }
@@ -57,9 +67,10 @@ class DepotMonitor final : public LeaderService {
   };
   struct Observation {
     const pb::DepotInfo* published = nullptr;
-    /// Silence counts from this leader's start at the earliest.
+    /// The heartbeat age counts from this leader's start at the earliest.
     TimePoint silent_since;
-    TimePoint out_of_service_since;  ///< Likewise; silence also counts as being out of service.
+    TimePoint out_of_service_since;  ///< Likewise; time without heartbeats also counts as being out
+                                     ///< of service.
     std::optional<pb::DepotHeartbeatRequest> heartbeat;
     /// From a process that could not register under the depot's name.
     Report refusal;
@@ -71,8 +82,10 @@ class DepotMonitor final : public LeaderService {
 
   void set_map(std::shared_ptr<const pb::ClusterMap> map);
   pb::DepotState infer_state(const Observation& depot, TimePoint now) const;
-  const pb::DepotHealth& infer_health(const Observation& depot, TimePoint now) const;
+  pb::DepotHealth infer_health(const Observation& depot, TimePoint now) const;
   Duration get_repair_delay() const;
+  /// Returns whether the depot is in maintenance, and does not report a failure of its disk.
+  bool is_outage_planned(const Observation& depot, TimePoint now) const;
   void update_outages(Observation& depot, TimePoint now) const;
   /// Returns whether repeated outages have added up to the repair delay.
   bool is_flapping(const Observation& depot) const;
@@ -81,6 +94,8 @@ class DepotMonitor final : public LeaderService {
   LeaderContext& context_;
   std::shared_ptr<const pb::ClusterMap> map_;
   std::map<DepotId, Observation> depots_;
+  std::map<std::string, std::pair<TimePoint, std::string>>
+      faulty_clients_;  ///< End time and cause.
   const TimePoint start_time_ = context_.get_time();
   TimePoint space_update_time_;
   TimePoint health_update_time_;

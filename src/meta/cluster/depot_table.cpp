@@ -6,6 +6,7 @@
 #include "meta/cluster/map_table.h"
 #include "meta/layout/lineage.h"
 #include "meta/store/system_keys.h"
+#include "protocol/operations/maintenance.h"
 
 namespace exnode::meta {
 namespace {
@@ -149,6 +150,19 @@ Result<pb::Empty> set_depot_draining(CommandContext& context,
   return store_map(context, std::move(map));
 }
 
+/// The entry stays, as IDs are dense. If the disk ever registers again, it is still draining.
+Result<pb::Empty> remove_depot(CommandContext& context, const pb::RemoveDepotRequest& request) {
+  pb::ClusterMap map = TRY(load_map(context.store));
+  pb::DepotInfo& depot = *TRY(find_depot(map, request.depot()));
+  if (!depot.is_draining() || depot.state() == pb::DEPOT_STATE_UP) {
+    return make_error(ErrorCode::kConflict, "depot {} {}", depot.name(),
+                      depot.is_draining() ? "is running; stop it first"
+                                          : "is in service; run `exnode depot drain` first");
+  }
+  depot.set_state(pb::DEPOT_STATE_REPLACED);
+  return store_map(context, std::move(map));
+}
+
 }  // namespace
 
 bool reserve_depot_ids(pb::ClusterMap& map, DepotId last_id) {
@@ -165,6 +179,7 @@ void register_depot_table(Registry& registry) {
   registry.add_command(op::kRegisterDepot, register_depot);
   registry.add_command(op::kUpdateDepots, update_depots);
   registry.add_command(op::kSetDepotDraining, set_depot_draining);
+  registry.add_command(op::kRemoveDepot, remove_depot);
 }
 
 }  // namespace exnode::meta

@@ -3,11 +3,11 @@
 #include <map>
 #include <set>
 
-#include "client/operations/security.h"
 #include "common/recovery_rank.h"
 #include "meta/cluster/depot_table.h"
 #include "meta/cluster/map_table.h"
 #include "meta/layout/lineage.h"
+#include "protocol/operations/security.h"
 
 namespace exnode::meta {
 namespace {

@@ -2,8 +2,8 @@
 
 #include <spdlog/spdlog.h>
 
-#include "client/operations/session.h"
 #include "meta/namespace/repair_steps.h"
+#include "protocol/operations/session.h"
 
 namespace exnode::meta {
 namespace {
@@ -30,7 +30,8 @@ void MetaNodeMonitor::handle_heartbeat(const Caller& caller, pb::MetaNodeHeartbe
                             true,
                             request.format_version(),
                             {request.fenced_shards().begin(), request.fenced_shards().end()},
-                            {request.corrupt_shards().begin(), request.corrupt_shards().end()}};
+                            {request.corrupt_shards().begin(), request.corrupt_shards().end()},
+                            request.is_slow()};
   callback(pb::Empty());
 }
 
@@ -44,6 +45,7 @@ void MetaNodeMonitor::list_lagging_replicas(const Caller& /*caller*/, pb::Empty 
   for (const auto& [node, observation] : nodes_) {
     add_node_shards(node, observation.fenced_shards, *reply.mutable_fenced_nodes());
     add_node_shards(node, observation.corrupt_shards, *reply.mutable_corrupt_nodes());
+    if (observation.is_slow) reply.add_slow_nodes(node);
   }
   callback(std::move(reply));
 }

@@ -2,8 +2,8 @@
 
 #include <map>
 
-#include "client/operations/cluster.h"
 #include "meta/leader_service.h"
+#include "protocol/operations/cluster.h"
 
 namespace exnode::meta {
 
@@ -29,6 +29,7 @@ class MetaNodeMonitor final : public LeaderService {
     uint32_t format_version = 0;
     std::vector<ShardId> fenced_shards;
     std::vector<ShardId> corrupt_shards;
+    bool is_slow = false;
   };
 
   void update_down_nodes(const pb::ClusterMap& map);

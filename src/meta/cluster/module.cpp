@@ -3,10 +3,10 @@
 #include <algorithm>
 #include <set>
 
-#include "client/meta/protocol.h"
 #include "exnode/policy.h"
 #include "meta/cluster/depot_monitor.h"
 #include "meta/cluster/depot_table.h"
+#include "meta/cluster/maintenance.h"
 #include "meta/cluster/map_settings.h"
 #include "meta/cluster/map_table.h"
 #include "meta/cluster/meta_node_monitor.h"
@@ -14,6 +14,7 @@
 #include "meta/cluster/security.h"
 #include "meta/cluster/shard_placement.h"
 #include "meta/store/system_keys.h"
+#include "protocol/meta_protocol.h"
 #include "rpc/address.h"
 
 namespace exnode::meta {
@@ -209,6 +210,7 @@ void register_cluster(Registry& registry) {
   register_security(registry);
   register_map_settings(registry);
   register_depot_table(registry);
+  register_maintenance(registry);
   registry.add_command(op::kCreatePolicy, create_policy);
   registry.add_command(op::kAddMetaNode, add_meta_node);
   registry.add_command(op::kMoveMetaNode, move_meta_node);
@@ -225,6 +227,7 @@ void register_cluster(Registry& registry) {
   registry.add_service<DepotMonitor, MapChanged>();
   registry.add_leader_call(op::kDepotHeartbeat, &DepotMonitor::handle_heartbeat);
   registry.add_leader_call(op::kReportUnreachableDepots, &DepotMonitor::handle_client_report);
+  registry.add_leader_call(op::kListFaultyClients, &DepotMonitor::list_faulty_clients);
 }
 
 }  // namespace exnode::meta

@@ -4,7 +4,7 @@
 
 namespace exnode::meta {
 
-/// Adds the operations of client/operations/cluster.h, which shard 0 serves.
+/// Adds the operations of protocol/operations/cluster.h, which shard 0 serves.
 void register_cluster(Registry& registry);
 
 /// Checks the map of a new cluster, and fills in its version and counts where they are unset.

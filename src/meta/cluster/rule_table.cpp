@@ -1,9 +1,9 @@
 #include "meta/cluster/rule_table.h"
 
-#include "client/operations/rules.h"
 #include "exnode/rules.h"
 #include "meta/cluster/map_table.h"
 #include "meta/store/system_keys.h"
+#include "protocol/operations/rules.h"
 
 namespace exnode::meta {
 namespace {

@@ -2,14 +2,14 @@
 
 #include <algorithm>
 
-#include "client/operations/cluster.h"
-#include "client/operations/security.h"
 #include "common/text.h"
 #include "exnode/capability.h"
 #include "meta/cluster/map_settings.h"
 #include "meta/cluster/map_table.h"
 #include "meta/store/system_keys.h"
 #include "proto/meta.pb.h"
+#include "protocol/operations/cluster.h"
+#include "protocol/operations/security.h"
 
 namespace exnode::meta {
 namespace {

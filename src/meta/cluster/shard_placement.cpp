@@ -46,7 +46,7 @@ class Planner {
       plan_discarding_step(shard);
       if (shard.leaving_node() != 0) return;
     }
-    const uint32_t node_count = map_.is_new_shard_founded() ? map_.replica_count() : 1;
+    const uint32_t node_count = map_.is_new_shard_bootstrapped() ? map_.replica_count() : 1;
     while (uint32_t(shard.nodes_size()) < node_count) {
       const auto node = select_node(shard, 0);
       if (!node) return;
@@ -61,7 +61,7 @@ class Planner {
     const auto is_removed = [&](NodeId node) { return is_draining(map_, node); };
     nodes.erase(std::remove_if(nodes.begin(), nodes.end(), is_removed), nodes.end());
     shard.set_leaving_node(nodes.empty() ? 0 : nodes[0]);
-    if (nodes.empty()) map_.set_is_new_shard_founded(false);
+    if (nodes.empty()) map_.set_is_new_shard_bootstrapped(false);
   }
 
   void add_replicas(NodeId node, int count) {
@@ -187,7 +187,7 @@ void plan_shard_placement(pb::ClusterMap& map) {
 }
 
 bool start_discarding_new_shard(pb::ClusterMap& map, const pb::ShardInfo& shard) {
-  if (!map.is_new_shard_founded() ||
+  if (!map.is_new_shard_bootstrapped() ||
       map.new_shard().SerializeAsString() != shard.SerializeAsString()) {
     return false;
   }
@@ -209,12 +209,12 @@ bool complete_placement_step(pb::ClusterMap& map, const pb::ShardInfo& confirmed
   } else if (confirmed.leaving_node() != 0) {
     const std::vector<NodeId> nodes = list_target_nodes(confirmed);
     map.mutable_new_shard()->mutable_nodes()->Assign(nodes.begin(), nodes.end());
-  } else if (map.is_new_shard_founded()) {
+  } else if (map.is_new_shard_bootstrapped()) {
     *map.add_shards() = confirmed;
     map.clear_new_shard();
-    map.set_is_new_shard_founded(false);
+    map.set_is_new_shard_bootstrapped(false);
   } else {
-    map.set_is_new_shard_founded(true);
+    map.set_is_new_shard_bootstrapped(true);
   }
   return true;
 }

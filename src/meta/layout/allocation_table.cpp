@@ -1,27 +1,16 @@
 #include "meta/layout/allocation_table.h"
 
-#include <google/protobuf/wrappers.pb.h>
-
 #include "exnode/allocation_digest.h"
 #include "meta/layout/keys.h"
 #include "meta/layout/lineage.h"
+#include "meta/layout/number_record.h"
+#include "meta/layout/release_holds.h"
+#include "proto/backup.pb.h"
 
 namespace exnode::meta {
 namespace {
 
-using NumberRecord = google::protobuf::UInt64Value;
-
-uint64_t load_number(const Reader& store, const Key& key) {
-  const auto record = store.load<NumberRecord>(key);
-  return record ? record->value() : 0;
-}
-
-void store_number(Transaction& store, const Key& key, uint64_t number) {
-  if (number == 0) return store.erase(key);
-  NumberRecord record;
-  record.set_value(number);
-  store.store(key, record);
-}
+constexpr size_t kHeldAllocationsPerRecord = 256;
 
 Key make_allocation_key(const pb::Fragment& fragment) {
   return make_layout_key(LayoutTable::kAllocations, fragment.depot(), fragment.allocation());
@@ -134,22 +123,46 @@ void AllocationEditor::open(const pb::Fragment& fragment, SegmentId segment, boo
 void AllocationEditor::close(const pb::Fragment& fragment, SegmentId segment, uint64_t length) {
   if (!lineage_) lineage_ = load_lineage(context_.store);
   record_recovered_length(context_.store, *lineage_, fragment.allocation(), length);
-  if (length == 0) return context_.store.erase(make_allocation_key(fragment));
+  if (length == 0) return dropped_.push_back({fragment.depot(), fragment.allocation(), 0});
+  reassign(fragment, segment, length);
+  add_to_digests(fragment.depot(), fragment.allocation(),
+                 hash_allocation(fragment.allocation(), length));
+}
+
+void AllocationEditor::reassign(const pb::Fragment& fragment, SegmentId segment, uint64_t length) {
+  if (length == 0) return;  // An empty fragment has no record.
   pb::AllocationRecord record;
   record.set_segment(segment);
   record.set_length(length);
   context_.store.store(make_allocation_key(fragment), record);
-  add_to_digests(fragment, hash_allocation(fragment.allocation(), length));
 }
 
-void AllocationEditor::release(const pb::Fragment& fragment, uint64_t length) {
-  if (length == 0) return;
-  context_.store.erase(make_allocation_key(fragment));
-  add_to_digests(fragment, -hash_allocation(fragment.allocation(), length));
-  released_.allocations.emplace_back(fragment.depot(), fragment.allocation());
+void AllocationEditor::drop(const pb::Fragment& fragment, uint64_t length) {
+  if (length != 0) dropped_.push_back({fragment.depot(), fragment.allocation(), length});
+}
+
+size_t AllocationEditor::release_held(uint64_t log_index, AllocationId first_allocation) {
+  const Key key = make_layout_key(LayoutTable::kHeldAllocations, log_index, first_allocation);
+  const auto held = context_.store.load<pb::HeldAllocations>(key).value_or(pb::HeldAllocations());
+  for (const auto& entry : held.entries()) {
+    release({entry.depot(), entry.allocation(), entry.length()});
+    held_byte_deltas_[entry.depot()] -= entry.length();
+  }
+  context_.store.erase(key);
+  return held.entries_size();
 }
 
 void AllocationEditor::flush() {
+  if (!dropped_.empty() && is_release_held(context_.store, context_.index)) {
+    hold_dropped_allocations();
+  } else {
+    for (const Dropped& dropped : dropped_) release(dropped);
+  }
+  dropped_.clear();
+  for (const auto& [depot, delta] : std::exchange(held_byte_deltas_, {})) {
+    const Key key = make_layout_key(LayoutTable::kHeldBytes, depot);
+    store_number(context_.store, key, load_number(context_.store, key) + delta);
+  }
   for (const auto& [bucket, delta] : digest_deltas_) {
     const auto [depot, level, start] = bucket;
     const Key key = make_layout_key(LayoutTable::kDigests, depot, level, start);
@@ -158,10 +171,38 @@ void AllocationEditor::flush() {
   if (!released_.allocations.empty()) context_.events.emplace_back(std::move(released_));
 }
 
-void AllocationEditor::add_to_digests(const pb::Fragment& fragment, uint64_t delta) {
+void AllocationEditor::hold_dropped_allocations() {
+  for (std::span<const Dropped> remaining = dropped_; !remaining.empty();) {
+    const auto group = remaining.first(std::min(remaining.size(), kHeldAllocationsPerRecord));
+    remaining = remaining.subspan(group.size());
+    pb::HeldAllocations held;
+    for (const auto& [depot, allocation, length] : group) {
+      pb::AllocationRecord record;
+      record.set_length(length);
+      context_.store.store(make_layout_key(LayoutTable::kAllocations, depot, allocation), record);
+      held_byte_deltas_[depot] += length;
+      pb::HeldAllocations::Entry& entry = *held.add_entries();
+      entry.set_depot(depot);
+      entry.set_allocation(allocation);
+      entry.set_length(length);
+    }
+    context_.store.store(
+        make_layout_key(LayoutTable::kHeldAllocations, context_.index, group[0].allocation), held);
+  }
+  context_.events.emplace_back(GarbageQueued{});
+}
+
+void AllocationEditor::release(const Dropped& dropped) {
+  const auto [depot, allocation, length] = dropped;
+  context_.store.erase(make_layout_key(LayoutTable::kAllocations, depot, allocation));
+  if (length == 0) return;  // It is in no digest, and its depot asks about it in each renewal.
+  add_to_digests(depot, allocation, -hash_allocation(allocation, length));
+  released_.allocations.emplace_back(depot, allocation);
+}
+
+void AllocationEditor::add_to_digests(DepotId depot, AllocationId allocation, uint64_t delta) {
   for (uint32_t level = kRootLevel; level <= kLeafLevel; ++level) {
-    digest_deltas_[{fragment.depot(), level, get_bucket_start(level, fragment.allocation())}] +=
-        delta;
+    digest_deltas_[{depot, level, get_bucket_start(level, allocation)}] += delta;
   }
 }
 

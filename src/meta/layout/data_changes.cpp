@@ -1,10 +1,10 @@
 #include "meta/layout/data_changes.h"
 
-#include "client/operations/data_changes.h"
-#include "client/operations/namespace.h"
 #include "meta/layout/exnode_table.h"
 #include "meta/layout/keys.h"
 #include "meta/namespace/inode_table.h"
+#include "protocol/operations/data_changes.h"
+#include "protocol/operations/namespace.h"
 
 namespace exnode::meta {
 namespace {
@@ -14,10 +14,22 @@ constexpr uint64_t kSlotCount = uint64_t{1} << 18;
 /// Bounds one traversal. A range costs 1.
 constexpr size_t kMaxTraversalCost = size_t{1} << 18;
 constexpr size_t kRecordCost = 64;
+/// Files that share a slot replace each other's marks, which their clients then repeat.
+constexpr uint64_t kSharedRangeSlotCount = 4093;
+/// A mark lasts for this many changes of its file.
+constexpr uint64_t kSharedRangeChangeCount = 1024;
 
 Key make_change_key(uint32_t slot) { return make_layout_key(LayoutTable::kDataChanges, slot); }
 
-void record_change(CommandContext& context, pb::Inode& inode, SessionId session,
+Key make_shared_range_key(InodeId inode) {
+  return make_layout_key(LayoutTable::kSharedRanges, inode % kSharedRangeSlotCount);
+}
+
+bool has_whole_pages(const pb::CommitWriteRequest& request) {
+  return request.has_base_data_version() && !request.has_only_stores();
+}
+
+void record_change(CommandContext& context, pb::Inode& inode, SessionId session, bool is_exact,
                    std::span<const Extent> extents) {
   // At data version 0 a file is empty, and so has no page.
   if (context.format_version < op::kDataChangesFormatVersion || inode.data_version() == 0) return;
@@ -26,6 +38,7 @@ void record_change(CommandContext& context, pb::Inode& inode, SessionId session,
   change.set_data_version(inode.data_version() + 1);
   change.set_previous_slot(inode.change_slot());
   change.set_session(session);
+  change.set_is_exact(is_exact && context.format_version >= op::kExactChangesFormatVersion);
   uint64_t position = 0;
   for (const Extent& extent : extents) {
     change.add_ranges(extent.offset - std::exchange(position, extent.get_end()));
@@ -39,7 +52,7 @@ void record_change(CommandContext& context, pb::Inode& inode, SessionId session,
 /// false if `visitor` does, or if some changes are unknown.
 bool visit_changes(const Reader& store, const pb::Inode& inode, uint64_t data_version,
                    SessionId session,
-                   absl::FunctionRef<bool(uint64_t begin, uint64_t end)> visitor) {
+                   absl::FunctionRef<bool(uint64_t begin, uint64_t end, bool is_exact)> visitor) {
   uint32_t slot = inode.change_slot();
   size_t cost = 0;
   for (uint64_t version = inode.data_version(); version > data_version; --version) {
@@ -53,7 +66,7 @@ bool visit_changes(const Reader& store, const pb::Inode& inode, uint64_t data_ve
     for (int index = 0; index < change->ranges_size(); index += 2) {
       const uint64_t begin = end + change->ranges(index);
       end = begin + change->ranges(index + 1);
-      if (!visitor(begin, end)) return false;
+      if (!visitor(begin, end, change->is_exact() || change->session() == 0)) return false;
     }
   }
   return true;
@@ -67,42 +80,84 @@ std::span<const Extent> find_overlaps(std::span<const Extent> extents, uint64_t 
           std::ranges::lower_bound(extents, end, {}, &Extent::offset)};
 }
 
-Result<pb::ListDataChangesReply> list_data_changes(QueryContext& context,
-                                                   const pb::ListDataChangesRequest& request) {
-  const pb::Inode inode = TRY(load_inode(context.store, request.inode()));
-  ExtentMap ranges;  // Maps each changed offset to itself.
-  pb::ListDataChangesReply reply;
-  reply.set_data_version(inode.data_version());
-  reply.set_is_complete(visit_changes(context.store, inode, request.data_version(),
-                                      context.caller.session, [&](uint64_t begin, uint64_t end) {
-                                        ranges.insert({begin, end - begin, 0, begin});
-                                        return true;
-                                      }));
-  if (!reply.is_complete()) return reply;
-  ranges.visit(0, kEndOfOffsets, [&](const Extent& extent) {
-    pb::ByteRange& range = *reply.add_ranges();
+void add_ranges(const ExtentMap& source,
+                google::protobuf::RepeatedPtrField<pb::ByteRange>& ranges) {
+  source.visit(0, kEndOfOffsets, [&](const Extent& extent) {
+    pb::ByteRange& range = *ranges.Add();
     range.set_begin(extent.offset);
     range.set_end(extent.get_end());
   });
+}
+
+Result<pb::ListDataChangesReply> list_data_changes(QueryContext& context,
+                                                   const pb::ListDataChangesRequest& request) {
+  const pb::Inode inode = TRY(load_inode(context.store, request.inode()));
+  // These map each changed offset to itself.
+  ExtentMap ranges;
+  ExtentMap exact_ranges;
+  const auto add_change = [&](uint64_t begin, uint64_t end, bool is_exact) {
+    if (request.has_range()) {
+      begin = std::max(begin, request.range().begin());
+      end = std::min(end, request.range().end());
+    }
+    if (begin >= end) return true;
+    ranges.insert({begin, end - begin, 0, begin});
+    if (is_exact && request.has_range()) exact_ranges.insert({begin, end - begin, 0, begin});
+    return true;
+  };
+  pb::ListDataChangesReply reply;
+  reply.set_data_version(inode.data_version());
+  reply.set_is_complete(visit_changes(context.store, inode, request.data_version(),
+                                      context.caller.session, add_change));
+  if (reply.is_complete()) add_ranges(ranges, *reply.mutable_ranges());
+  add_ranges(exact_ranges, *reply.mutable_exact_ranges());
   return reply;
+}
+
+/// Returns the marked range of `inode`, which is empty if it has no mark in effect.
+pb::ByteRange load_shared_range(const Reader& store, const pb::Inode& inode) {
+  const auto mark = store.load<pb::SharedRange>(make_shared_range_key(inode.id()));
+  const bool is_in_effect =
+      mark && mark->inode() == inode.id() && inode.data_version() < mark->end_data_version();
+  return is_in_effect ? mark->range() : pb::ByteRange();
+}
+
+Result<pb::Empty> mark_shared_range(CommandContext& context,
+                                    const pb::MarkSharedRangeRequest& request) {
+  if (request.range().begin() >= request.range().end()) {
+    return make_error(ErrorCode::kInvalidArgument, "the shared range [{}, {}) is empty",
+                      request.range().begin(), request.range().end());
+  }
+  const pb::Inode inode = TRY(load_inode(context.store, request.inode()));
+  pb::SharedRange mark;
+  mark.set_inode(inode.id());
+  mark.set_end_data_version(inode.data_version() + kSharedRangeChangeCount);
+  pb::ByteRange& range = *mark.mutable_range() = request.range();
+  if (const pb::ByteRange previous = load_shared_range(context.store, inode); previous.end() != 0) {
+    range.set_begin(std::min(range.begin(), previous.begin()));
+    range.set_end(std::max(range.end(), previous.end()));
+  }
+  context.store.store(make_shared_range_key(inode.id()), mark);
+  return pb::Empty();
 }
 
 /// The ShardLeader delays the reply.
 Result<pb::Empty> wait_for_revocations(QueryContext& context,
                                        const pb::WaitForRevocationsRequest& request) {
-  context.settled_key = {request.inode()};
+  context.awaited_key = {request.inode()};
   return pb::Empty();
 }
 
 }  // namespace
 
-void record_commit(CommandContext& context, pb::Inode& inode, std::span<const Extent> extents) {
-  record_change(context, inode, context.caller.session, extents);
+void record_commit(CommandContext& context, pb::Inode& inode, const pb::CommitWriteRequest& request,
+                   std::span<const Extent> extents) {
+  record_change(context, inode, context.caller.session, !has_whole_pages(request), extents);
 }
 
 void record_removal(CommandContext& context, pb::Inode& inode, uint64_t begin, uint64_t end) {
   const Extent range{begin, end - begin};
-  record_change(context, inode, /*session=*/0, {&range, begin < end ? 1U : 0U});
+  record_change(context, inode, /*session=*/0, /*is_exact=*/true, {&range, begin < end ? 1U : 0U});
 }
 
 Status check_commit_conditions(CommandContext& context, const pb::Inode& inode,
@@ -110,9 +165,8 @@ Status check_commit_conditions(CommandContext& context, const pb::Inode& inode,
                                std::span<const Extent> extents) {
   if (request.has_expected_data_version() &&
       request.expected_data_version() != inode.data_version()) {
-    return make_posix_error(op::kOutdatedStateErrno,
-                            fmt::format("inode {} no longer has data version {}", inode.id(),
-                                        request.expected_data_version()));
+    return make_error(ErrorCode::kOutdatedState, "inode {} no longer has data version {}",
+                      inode.id(), request.expected_data_version());
   }
   if (request.keeps_size() && !extents.empty() && extents.back().get_end() > inode.size()) {
     return make_error(ErrorCode::kConflict, "inode {} was truncated to {} bytes", inode.id(),
@@ -120,11 +174,18 @@ Status check_commit_conditions(CommandContext& context, const pb::Inode& inode,
   }
   if (request.has_base_data_version() &&
       !visit_changes(context.store, inode, request.base_data_version(), context.caller.session,
-                     [&](uint64_t begin, uint64_t end) {
+                     [&](uint64_t begin, uint64_t end, bool /*is_exact*/) {
                        return find_overlaps(extents, begin, end).empty();
                      })) {
     return make_error(ErrorCode::kConflict, "inode {} has changed since data version {}",
                       inode.id(), request.base_data_version());
+  }
+  if (context.format_version >= op::kExactChangesFormatVersion && has_whole_pages(request)) {
+    const pb::ByteRange range = load_shared_range(context.store, inode);
+    if (!find_overlaps(extents, range.begin(), range.end()).empty()) {
+      return make_error(ErrorCode::kConflict, "several clients store to [{}, {}) of inode {}",
+                        range.begin(), range.end(), inode.id());
+    }
   }
   if (!request.is_exclusive() || extents.empty()) return {};
   const uint64_t offset = extents.front().offset;
@@ -140,6 +201,7 @@ Status check_commit_conditions(CommandContext& context, const pb::Inode& inode,
 
 void register_data_changes(Registry& registry) {
   registry.add_long_query(op::kListDataChanges, list_data_changes);
+  registry.add_command(op::kMarkSharedRange, mark_shared_range);
   registry.add_query(op::kWaitForRevocations, wait_for_revocations);
 }
 

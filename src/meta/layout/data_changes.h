@@ -11,7 +11,8 @@
 namespace exnode::meta {
 
 /// These precede the increment of the data version, and the caller stores `inode`.
-void record_commit(CommandContext& context, pb::Inode& inode, std::span<const Extent> extents);
+void record_commit(CommandContext& context, pb::Inode& inode, const pb::CommitWriteRequest& request,
+                   std::span<const Extent> extents);
 /// For every resize; [begin, end) may be empty.
 void record_removal(CommandContext& context, pb::Inode& inode, uint64_t begin, uint64_t end);
 

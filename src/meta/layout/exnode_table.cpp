@@ -13,10 +13,6 @@ constexpr size_t kTargetPageExtents = 96;
 constexpr size_t kMinPageExtents = 32;
 constexpr int kFieldsPerExtent = 4;
 
-Key make_page_key(InodeId inode, uint64_t end_offset) {
-  return make_layout_key(LayoutTable::kExtentPages, inode, end_offset);
-}
-
 /// Returns false if `visitor` did.
 bool decode_extents(const pb::ExtentPage& record, InodeId inode,
                     absl::FunctionRef<bool(const Extent&)> visitor) {
@@ -47,16 +43,18 @@ pb::ExtentPage encode_page(uint64_t start_offset, std::span<const Extent> extent
 }
 
 /// A file without extents has no record, which reads as one empty page.
-pb::ExtentPage load_page_record(const Reader& store, InodeId inode, uint64_t end_offset) {
-  auto record = store.load<pb::ExtentPage>(make_page_key(inode, end_offset));
+pb::ExtentPage load_page_record(const Reader& store, LayoutTable table, InodeId inode,
+                                uint64_t end_offset) {
+  auto record = store.load<pb::ExtentPage>(make_layout_key(table, inode, end_offset));
   CHECK(record || end_offset == kEndOfOffsets);
   return std::move(record).value_or(pb::ExtentPage{});
 }
 
 /// Returns the end offset and record of the stored page that holds `offset`.
-std::pair<uint64_t, pb::ExtentPage> seek_page(const Reader& store, InodeId inode, uint64_t offset) {
+std::pair<uint64_t, pb::ExtentPage> seek_page(const Reader& store, LayoutTable table, InodeId inode,
+                                              uint64_t offset) {
   std::pair<uint64_t, pb::ExtentPage> page;
-  store.scan(make_layout_key(LayoutTable::kExtentPages, inode), make_page_key(inode, offset + 1),
+  store.scan(make_layout_key(table, inode), make_layout_key(table, inode, offset + 1),
              [&](std::string_view key, std::string_view value) {
                page = {get_key_number(key, 1), parse_record<pb::ExtentPage>(value)};
                return false;
@@ -66,35 +64,35 @@ std::pair<uint64_t, pb::ExtentPage> seek_page(const Reader& store, InodeId inode
 }
 
 /// Stores `page`, as several pages if it is too large.
-void store_page(Transaction& store, InodeId inode, const ExtentPage& page) {
+void store_page(Transaction& store, LayoutTable table, InodeId inode, const ExtentPage& page) {
   const std::vector<Extent> extents = page.extents.query();
   if (extents.empty() && page.start_offset == 0 && page.end_offset == kEndOfOffsets) {
-    store.erase(make_page_key(inode, kEndOfOffsets));
+    store.erase(make_layout_key(table, inode, kEndOfOffsets));
     return;
   }
   std::span<const Extent> remaining = extents;
   uint64_t start_offset = page.start_offset;
   while (remaining.size() > kMaxPageExtents) {
     const uint64_t end_offset = remaining[kTargetPageExtents].offset;
-    store.store(make_page_key(inode, end_offset),
+    store.store(make_layout_key(table, inode, end_offset),
                 encode_page(start_offset, remaining.first(kTargetPageExtents)));
     remaining = remaining.subspan(kTargetPageExtents);
     start_offset = end_offset;
   }
-  store.store(make_page_key(inode, page.end_offset), encode_page(start_offset, remaining));
+  store.store(make_layout_key(table, inode, page.end_offset), encode_page(start_offset, remaining));
 }
 
 }  // namespace
 
 void scan_extents(const Reader& store, InodeId inode, uint64_t begin, uint64_t end,
-                  absl::FunctionRef<bool(const Extent&)> visitor) {
+                  absl::FunctionRef<bool(const Extent&)> visitor, LayoutTable table) {
   if (begin >= end) return;
   const auto visit_clipped = [&](const Extent& extent) {
     return extent.get_end() <= begin || (extent.offset < end && visitor(extent.clip(begin, end)));
   };
-  const pb::ExtentPage last_page = load_page_record(store, inode, kEndOfOffsets);
+  const pb::ExtentPage last_page = load_page_record(store, table, inode, kEndOfOffsets);
   for (uint64_t position = begin; position < last_page.start_offset();) {
-    const auto [end_offset, page] = seek_page(store, inode, position);
+    const auto [end_offset, page] = seek_page(store, table, inode, position);
     if (!decode_extents(page, inode, visit_clipped) || end_offset >= end) return;
     position = end_offset;
   }
@@ -145,7 +143,7 @@ std::vector<ExnodeFragmented> ExnodeEditor::flush() {
   std::vector<ExnodeFragmented> split_ranges;
   for (const auto& [end_offset, page] : pages_) {
     if (!page.is_changed) continue;
-    store_page(store_, inode_, page);
+    store_page(store_, table_, inode_, page);
     if (page.extents.size() > kMaxPageExtents) {
       const std::vector<Extent> extents = page.extents.query();
       split_ranges.push_back(
@@ -163,9 +161,9 @@ ExnodeEditor::CachedPage& ExnodeEditor::load_page(uint64_t offset) {
   uint64_t end_offset = next == pages_.end() ? kEndOfOffsets : next->second.start_offset;
   pb::ExtentPage record;
   if (next == pages_.end() || end_offset == offset + 1) {
-    record = load_page_record(store_, inode_, end_offset);
+    record = load_page_record(store_, table_, inode_, end_offset);
   } else {
-    std::tie(end_offset, record) = seek_page(store_, inode_, offset);
+    std::tie(end_offset, record) = seek_page(store_, table_, inode_, offset);
   }
   CachedPage& page = pages_[end_offset];
   page.start_offset = record.start_offset();
@@ -187,7 +185,7 @@ void ExnodeEditor::merge_with_previous(CachedPage& page) {
                      [&](const Extent& extent) { previous.extents.insert(extent); });
   page.extents = std::move(previous.extents);
   const uint64_t previous_end = std::exchange(page.start_offset, previous.start_offset);
-  store_.erase(make_page_key(inode_, previous_end));
+  store_.erase(make_layout_key(table_, inode_, previous_end));
   pages_.erase(previous_end);
 }
 

@@ -5,14 +5,15 @@
 #include <map>
 
 #include "exnode/extent_map.h"
-#include "meta/store/store.h"
+#include "meta/layout/keys.h"
 
 namespace exnode::meta {
 
 /// Visits the extents of `inode` that overlap [begin, end), clipped to that range, in order, until
 /// `visitor` returns false. Costs one get for a small exnode. `visitor` may read the store.
 void scan_extents(const Reader& store, InodeId inode, uint64_t begin, uint64_t end,
-                  absl::FunctionRef<bool(const Extent&)> visitor);
+                  absl::FunctionRef<bool(const Extent&)> visitor,
+                  LayoutTable table = LayoutTable::kExtentPages);
 
 /// A command event: a write split a page, so [offset, offset + length) has many extents.
 struct ExnodeFragmented {
@@ -33,7 +34,8 @@ struct ExtentPage {
 /// the segments' live bytes.
 class ExnodeEditor {
  public:
-  ExnodeEditor(Transaction& store, InodeId inode) : store_(store), inode_(inode) {}
+  ExnodeEditor(Transaction& store, InodeId inode, LayoutTable table = LayoutTable::kExtentPages)
+      : store_(store), inode_(inode), table_(table) {}
 
   /// Visits the extents that overlap [begin, end), clipped, until `visitor` returns false.
   void visit(uint64_t begin, uint64_t end, absl::FunctionRef<bool(const Extent&)> visitor);
@@ -58,6 +60,7 @@ class ExnodeEditor {
 
   Transaction& store_;
   InodeId inode_;
+  LayoutTable table_;
   std::map<uint64_t, CachedPage> pages_;  ///< By end_offset.
 };
 

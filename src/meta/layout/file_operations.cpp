@@ -5,9 +5,11 @@
 
 #include <cerrno>
 
-#include "client/operations/layout.h"
+#include "exnode/cached_copies.h"
+#include "exnode/inode_flags.h"
 #include "exnode/write_times.h"
 #include "meta/layout/capabilities.h"
+#include "meta/layout/copy_table.h"
 #include "meta/layout/data_changes.h"
 #include "meta/layout/exnode_table.h"
 #include "meta/layout/segment_editor.h"
@@ -15,6 +17,7 @@
 #include "meta/namespace/inode_table.h"
 #include "meta/namespace/preconditions.h"
 #include "meta/namespace/usage.h"
+#include "protocol/operations/layout.h"
 
 namespace exnode::meta {
 namespace {
@@ -142,6 +145,7 @@ uint64_t unmap_range(CommandContext& context, pb::Inode& inode, uint64_t begin, 
   if (begin >= end) return begin;
   SegmentEditor segments(context);
   ExnodeEditor exnode(context.store, inode.id());
+  publish_mutation(context, RangeReplaced{inode.id(), begin, end, segments});
   const size_t page_limit = context.format_version >= 3 ? SIZE_MAX : kResizePageLimit;
   const uint64_t start = exnode.unmap_backward(begin, end, page_limit, [&](const Extent& removed) {
     segments.remove_reference(removed);
@@ -170,6 +174,7 @@ Result<pb::CommitWriteReply> commit_write(CommandContext& context,
       TRY(load_regular_file(context.store, request.inode()));
   const std::vector<Extent> extents = TRY(resolve_extents(request, inode.size()));
   TRY(check_commit_conditions(context, inode, request, extents));
+  TRY(check_inode_flags(inode, extents.empty() || extents.front().offset >= inode.size()));
 
   SegmentEditor segments(context);
   for (const pb::SegmentProgress& progress : request.progress()) {
@@ -182,6 +187,7 @@ Result<pb::CommitWriteReply> commit_write(CommandContext& context,
   for (const Extent& extent : extents) {
     TRY(check_writable(segments, extent.segment, inode, context.caller.session));
     TRY(segments.add_reference(extent, inode.id()));
+    publish_mutation(context, RangeReplaced{inode.id(), extent.offset, extent.get_end(), segments});
     exnode.map(extent, [&](const Extent& removed) {
       segments.remove_reference(removed);
       inode.set_mapped_bytes(inode.mapped_bytes() - removed.length);
@@ -190,11 +196,11 @@ Result<pb::CommitWriteReply> commit_write(CommandContext& context,
     inode.set_size(std::max(inode.size(), extent.get_end()));
   }
   if (inode.mapped_bytes() > old_mapped_bytes) {
-    TRY(check_quota(context.store, inode, inode.mapped_bytes() - old_mapped_bytes));
+    TRY(check_quota(context, inode, inode.mapped_bytes() - old_mapped_bytes));
   }
   for (const ExnodeFragmented& event : exnode.flush()) context.events.emplace_back(event);
   segments.flush();
-  record_commit(context, inode, extents);
+  record_commit(context, inode, request, extents);
   set_commit_times(context, request, inode);
   store_data_change(context, inode);
   announce_staged_bytes(context, inode, extents, segments);
@@ -208,6 +214,7 @@ Result<pb::ResizeReply> resize_file(CommandContext& context, const pb::ResizeReq
       TRY(load_regular_file(context.store, request.inode()));
   const uint64_t offset = request.offset();
   TRY(check_file_range(offset, request.length()));
+  TRY(check_inode_flags(inode, request.mode() == pb::ResizeRequest::MODE_EXTEND));
   const uint64_t old_size = inode.size();
   switch (request.mode()) {
     case pb::ResizeRequest::MODE_TRUNCATE:
@@ -240,33 +247,44 @@ Result<pb::ResizeReply> resize_file(CommandContext& context, const pb::ResizeReq
 }
 
 Result<pb::GetLayoutReply> get_layout(QueryContext& context, const pb::GetLayoutRequest& request) {
-  pb::GetLayoutReply reply;
-  const pb::Inode& inode = *reply.mutable_inode() = TRY(load_inode(context.store, request.inode()));
+  const pb::Inode inode = TRY(load_inode(context.store, request.inode()));
   context.lease_offers.push_back({inode.id(), {}});
+  return build_layout(context, request, inode, [&](absl::FunctionRef<bool(const Extent&)> visitor) {
+    if (request.uses_copies() && !is_on_cache_tier(inode.policy(), context.cluster)) {
+      return scan_fastest_extents(context.store, context.cluster, inode.id(), request.offset(),
+                                  visitor);
+    }
+    scan_extents(context.store, inode.id(), request.offset(), kEndOfOffsets, visitor);
+  });
+}
+
+pb::GetLayoutReply build_layout(const QueryContext& context, const pb::GetLayoutRequest& request,
+                                const pb::Inode& inode, ExtentScan scan_file) {
+  pb::GetLayoutReply reply;
+  *reply.mutable_inode() = inode;
   reply.set_end_offset(kEndOfOffsets);
   if (inode.mapped_bytes() == 0) return reply;
 
   absl::flat_hash_set<SegmentId> listed_segments;
-  scan_extents(context.store, inode.id(), request.offset(), kEndOfOffsets,
-               [&](const Extent& extent) {
-                 const ReplyLimits& limits = extent.offset - request.offset() < request.length()
-                                                 ? kRequestedRangeLimits
-                                                 : kPrefetchLimits;
-                 const bool is_new_segment = listed_segments.insert(extent.segment).second;
-                 if (reply.extents_size() >= limits.extent_count ||
-                     (is_new_segment && reply.segments_size() >= limits.segment_count)) {
-                   reply.set_end_offset(extent.offset);
-                   return false;
-                 }
-                 *reply.add_extents() = to_proto(extent);
-                 if (is_new_segment) {
-                   auto record = find_segment(context.store, extent.segment);
-                   CHECK(record);
-                   record->mutable_segment()->set_damaged_fragments(record->damaged_fragments());
-                   reply.mutable_segments()->AddAllocated(record->release_segment());
-                 }
-                 return true;
-               });
+  scan_file([&](const Extent& extent) {
+    const ReplyLimits& limits = extent.offset - request.offset() < request.length()
+                                    ? kRequestedRangeLimits
+                                    : kPrefetchLimits;
+    const bool is_new_segment = listed_segments.insert(extent.segment).second;
+    if (reply.extents_size() >= limits.extent_count ||
+        (is_new_segment && reply.segments_size() >= limits.segment_count)) {
+      reply.set_end_offset(extent.offset);
+      return false;
+    }
+    *reply.add_extents() = to_proto(extent);
+    if (is_new_segment) {
+      auto record = find_segment(context.store, extent.segment);
+      CHECK(record);
+      record->mutable_segment()->set_damaged_fragments(record->damaged_fragments());
+      reply.mutable_segments()->AddAllocated(record->release_segment());
+    }
+    return true;
+  });
   for (pb::Segment& segment : *reply.mutable_segments()) {
     if (context.caller.user) {
       // The checksums of a shared segment cover the bytes of other users.

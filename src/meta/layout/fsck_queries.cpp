@@ -1,10 +1,11 @@
 #include "meta/layout/fsck_queries.h"
 
-#include "client/operations/layout.h"
+#include "exnode/cached_copies.h"
 #include "exnode/segment_geometry.h"
 #include "meta/layout/allocation_table.h"
 #include "meta/layout/exnode_table.h"
 #include "meta/layout/segment_table.h"
+#include "protocol/operations/layout.h"
 
 namespace exnode::meta {
 namespace {
@@ -36,12 +37,14 @@ Result<pb::ListExpectedAllocationsReply> list_expected_allocations(
     QueryContext& context, const pb::ListExpectedAllocationsRequest& request) {
   pb::ListExpectedAllocationsReply reply;
   reply.set_end(kEndOfOffsets);
+  int visited_count = 0;
   scan_allocations(context.store, request.depot(), request.start(),
                    [&](AllocationId allocation, const pb::AllocationRecord& record) {
-                     if (reply.allocations_size() == kAllocationPageSize) {
+                     if (++visited_count > kAllocationPageSize) {
                        reply.set_end(allocation);
                        return false;
                      }
+                     if (is_held(record)) return true;
                      pb::ExpectedAllocation& expected = *reply.add_allocations();
                      expected.set_allocation(allocation);
                      expected.set_length(get_committed_length(context.store, allocation, record));
@@ -77,7 +80,7 @@ Result<pb::ListSegmentsReply> list_segments(QueryContext& context,
       reply.set_end(record.segment().id());
       return false;
     }
-    if (record.live_bytes() == 0) return true;
+    if (record.live_bytes() == 0 || holds_copies(record.segment())) return true;
     pb::Segment& segment = *reply.add_segments() = record.segment();
     segment.set_damaged_fragments(record.damaged_fragments());
     return true;

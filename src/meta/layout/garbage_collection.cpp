@@ -1,6 +1,7 @@
 #include "meta/layout/garbage_collection.h"
 
 #include "meta/layout/exnode_table.h"
+#include "meta/layout/release_holds.h"
 #include "meta/layout/segment_editor.h"
 
 namespace exnode::meta {
@@ -9,6 +10,7 @@ namespace {
 constexpr size_t kPurgePageLimit = 16;
 constexpr size_t kExnodesPerPurge = 4;
 constexpr int kBatchSize = 64;
+constexpr size_t kAllocationsPerRelease = 512;
 constexpr size_t kWindowSize = 32768;
 constexpr Duration kMaxGracePeriod = 2s;
 
@@ -62,6 +64,22 @@ Result<pb::CollectGarbageReply> drop_segments(CommandContext& context,
   return reply;
 }
 
+Result<pb::CollectGarbageReply> release_held_allocations(CommandContext& context,
+                                                         const pb::CollectGarbageRequest& request) {
+  AllocationEditor allocations(context);
+  pb::CollectGarbageReply reply;
+  size_t allocation_count = 0;
+  for (const auto& entry : request.entries()) {
+    if (allocation_count >= kAllocationsPerRelease ||
+        is_release_held(context.store, entry.log_index()))
+      break;
+    allocation_count += allocations.release_held(entry.log_index(), entry.id());
+    reply.set_finished_count(reply.finished_count() + 1);
+  }
+  allocations.flush();
+  return reply;
+}
+
 void GarbageService::tick() {
   for (Queue& queue : queues_) {
     read_entries(queue);
@@ -90,6 +108,10 @@ void GarbageService::read_entries(Queue& queue) {
 
 void GarbageService::propose_batch(Queue& queue) {
   if (queue.is_proposing || queue.entries.empty()) return;
+  if (queue.table == LayoutTable::kHeldAllocations &&
+      is_release_held(*context_.get_snapshot(), queue.entries.front().log_index)) {
+    return;
+  }
   const Duration grace_period =
       queue.has_grace_period
           ? std::min(context_.get_cluster()->get_lease_period() / 10, kMaxGracePeriod)

@@ -15,9 +15,12 @@ Result<pb::CollectGarbageReply> purge_exnodes(CommandContext& context,
                                               const pb::CollectGarbageRequest& request);
 Result<pb::CollectGarbageReply> drop_segments(CommandContext& context,
                                               const pb::CollectGarbageRequest& request);
+Result<pb::CollectGarbageReply> release_held_allocations(CommandContext& context,
+                                                         const pb::CollectGarbageRequest& request);
 
-/// Proposes the bounded commands that purge deleted exnodes, and that drop dead segments after a
-/// grace period in which readers with a stale exnode can finish.
+/// Proposes the bounded commands that purge deleted exnodes, that drop dead segments after a grace
+/// period in which readers with a stale exnode can finish, and that release allocations whose hold
+/// has ended.
 class GarbageService : public LeaderService {
  public:
   explicit GarbageService(LeaderContext& context) : context_(context) {}
@@ -46,8 +49,9 @@ class GarbageService : public LeaderService {
   void propose_batch(Queue& queue);
 
   LeaderContext& context_;
-  std::array<Queue, 2> queues_{{{LayoutTable::kDeletedExnodes, op::kPurgeExnodes, false},
-                                {LayoutTable::kDeadSegments, op::kDropSegments, true}}};
+  std::array<Queue, 3> queues_{{{LayoutTable::kDeletedExnodes, op::kPurgeExnodes, false},
+                                {LayoutTable::kDeadSegments, op::kDropSegments, true},
+                                {LayoutTable::kHeldAllocations, op::kReleaseHeld, false}}};
 };
 
 }  // namespace exnode::meta

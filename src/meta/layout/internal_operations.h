@@ -1,7 +1,7 @@
 #pragma once
 
-#include "client/operations/layout.h"
 #include "proto/layout_records.pb.h"
+#include "protocol/operations/layout.h"
 
 /// The commands that a shard's layout services propose.
 namespace exnode::op {
@@ -16,5 +16,7 @@ inline constexpr Operation<pb::CollectGarbageRequest, pb::CollectGarbageReply> k
     {253, "drop_segments", Kind::kIdempotentCommand, kInternal}};
 inline constexpr Operation<pb::CollectGarbageRequest, pb::CollectGarbageReply> kPurgeExnodes{
     {254, "purge_exnodes", Kind::kIdempotentCommand, kInternal}};
+inline constexpr Operation<pb::CollectGarbageRequest, pb::CollectGarbageReply> kReleaseHeld{
+    {1309, "release_held", Kind::kIdempotentCommand, kInternal, 4}};
 
 }  // namespace exnode::op

@@ -25,6 +25,10 @@ constexpr uint64_t kRollbackIdMargin = uint64_t{1} << 32;
 /// The IDs of 268 million inodes. A skip is less than twice this.
 constexpr uint64_t kMinInodeIdSkip = uint64_t{1} << 34;
 
+/// The `previous_last_index` of a rollback mark's epoch. The leader keeps giving its clients
+/// positions in the previous epoch, so that one ends only with the term.
+constexpr uint64_t kEndOfTerm = UINT64_MAX;
+
 uint64_t get_sequence(uint64_t id) { return id - make_id(get_shard(id), 0); }
 
 Key make_epoch_key(uint64_t first_id) { return make_layout_key(LayoutTable::kEpochs, first_id); }
@@ -107,8 +111,7 @@ Result<pb::Empty> record_rollback(CommandContext& context,
     pb::BeginEpochRequest epoch;
     epoch.set_nonce(request.nonce());
     epoch.set_term(lineage.epoch().term());
-    // The next generation makes every position in the previous epoch obsolete.
-    epoch.set_previous_last_index(UINT64_MAX);
+    epoch.set_previous_last_index(kEndOfTerm);
     // No witness knows of a skip in the last epoch of the lost metadata, or of the IDs after it.
     const uint64_t skip_margin =
         context.format_version >= op::kSkipInodeIds.format_version ? 3 * kMinInodeIdSkip : 0;
@@ -214,7 +217,12 @@ bool descends_from(const Reader& store, const pb::LineagePosition& current,
   } else if (seen.epoch_nonce() == kUnloggedRollbackNonce) {
     return false;
   }
-  const auto next_epoch = find_next_epoch(store, seen.epoch_first_id());
+  auto next_epoch = find_next_epoch(store, seen.epoch_first_id());
+  while (next_epoch && next_epoch->previous_last_index() == kEndOfTerm &&
+         get_format_version(store) >= 4) {
+    next_epoch = find_next_epoch(store, next_epoch->first_id());
+    if (!next_epoch) return true;
+  }
   return next_epoch && seen.index() <= next_epoch->previous_last_index();
 }
 

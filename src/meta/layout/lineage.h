@@ -1,7 +1,7 @@
 #pragma once
 
-#include "client/operations/lineage.h"
 #include "meta/registry.h"
+#include "protocol/operations/lineage.h"
 
 // A shard's lineage is the sequence of its epochs: each leader begins one before it serves. It lets
 // the shard tell whether it descends from a state that a depot has seen (I6). IDs jump with the

@@ -11,6 +11,7 @@
 #include "meta/layout/segment_editor.h"
 #include "meta/layout/swap.h"
 #include "meta/layout/target_checks.h"
+#include "meta/mutation.h"
 
 namespace exnode::meta {
 
@@ -37,7 +38,11 @@ void register_layout(Registry& registry) {
   registry.add_service<GarbageService, GarbageQueued>();
   registry.add_command(op::kPurgeExnodes, purge_exnodes);
   registry.add_command(op::kDropSegments, drop_segments);
-  registry.hooks.on_inode_deleted.emplace_back(delete_exnode);
+  registry.add_command(op::kReleaseHeld, release_held_allocations);
+  subscribe_to_mutation<InodeDeleted>(registry.hooks,
+                                      [](CommandContext& context, const InodeDeleted& deleted) {
+                                        delete_exnode(context, deleted.inode);
+                                      });
 
   registry.add_service<RenewalService, AllocationsReleased>();
   registry.add_leader_call(op::kRenewLeases, &RenewalService::renew_leases);

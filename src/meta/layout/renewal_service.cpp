@@ -2,12 +2,12 @@
 
 #include <spdlog/spdlog.h>
 
-#include "client/operations/layout.h"
 #include "exnode/allocation_digest.h"
 #include "meta/layout/allocation_table.h"
 #include "meta/layout/internal_operations.h"
 #include "meta/layout/lineage.h"
 #include "meta/layout/segment_table.h"
+#include "protocol/operations/layout.h"
 
 namespace exnode::meta {
 namespace {
@@ -20,7 +20,6 @@ std::optional<std::string> find_lost_commit(const Reader& snapshot, const pb::Li
   for (int index = 0; index < request.unconfirmed_size(); ++index) {
     const auto committed_length =
         find_recovered_length(snapshot, lineage, request.unconfirmed(index));
-    // An older program reports no length.
     if (!committed_length || (index < request.unconfirmed_lengths_size() &&
                               request.unconfirmed_lengths(index) <= *committed_length)) {
       continue;
@@ -74,7 +73,9 @@ pb::CloseReservationsRequest list_unreported_lengths(const Reader& snapshot,
     const uint64_t stored_length = stored_lengths[expected.allocation()];
     if (stored_length <= expected.length()) continue;
     const auto record = find_segment(snapshot, get_reservation(expected.allocation()));
-    if (!record || record->is_open() || record->live_bytes() == 0) continue;
+    // After a segment swap, the allocation that has the segment's ID is no longer its fragment.
+    if (!record || record->is_open() || record->live_bytes() == 0 || record->last_swap() != 0)
+      continue;
     const uint64_t written_length = stored_length * record->segment().data_count();
     if (written_length <= get_written_length(*record)) continue;
     command.add_reservations(record->segment().id());

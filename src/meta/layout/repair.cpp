@@ -2,10 +2,10 @@
 
 #include <algorithm>
 
-#include "client/operations/layout.h"
 #include "exnode/segment_geometry.h"
 #include "meta/layout/segment_editor.h"
 #include "meta/layout/target_checks.h"
+#include "protocol/operations/layout.h"
 
 namespace exnode::meta {
 namespace {
@@ -85,10 +85,11 @@ Result<pb::Empty> report_damage(CommandContext& context, const pb::ReportDamageR
   SegmentEditor segments(context);
   for (const AllocationId allocation : request.allocations()) {
     const auto record = find_allocation(context.store, request.depot(), allocation);
-    if (!record) continue;
+    if (!record || is_held(*record)) continue;
     segments.close_reservation(get_reservation(allocation));
-    // Closing releases an unfinished replacement and a fragment without a committed byte.
-    if (find_allocation(context.store, request.depot(), allocation)) {
+    // Closing drops an unfinished replacement and a fragment without a committed byte.
+    const auto closed = find_allocation(context.store, request.depot(), allocation);
+    if (closed && closed->length() != 0) {
       segments.mark_damaged(record->segment(), allocation % kMaxFragmentCount);
     }
   }

@@ -2,7 +2,9 @@
 
 #include <algorithm>
 
+#include "exnode/cached_copies.h"
 #include "exnode/renewal_interval.h"
+#include "exnode/repair_space.h"
 #include "exnode/segment_geometry.h"
 #include "exnode/segment_health.h"
 #include "meta/layout/capabilities.h"
@@ -102,7 +104,7 @@ ReservationService::ReservationService(LeaderContext& context)
   const auto snapshot = context_.get_snapshot();
   for (auto& [id, reservation] : open_reservations_) {
     reservation.heartbeat_time -=
-        std::chrono::milliseconds(load_silence(*snapshot, reservation.session).duration_ms());
+        std::chrono::milliseconds(load_heartbeat_age(*snapshot, reservation.session).duration_ms());
   }
 }
 
@@ -189,13 +191,15 @@ void ReservationService::reserve_fragment(const Caller& caller, pb::ReserveFragm
       reserve_fragment(caller, std::move(request), std::move(callback));
     });
   }
-  auto command = plan_replacement(record ? &*record : nullptr, request);
-  if (!command) return callback(std::unexpected(command.error()));
-  command->set_session(caller.session);
+  auto plan = plan_replacement(record ? &*record : nullptr, request);
+  if (!plan) return callback(std::unexpected(plan.error()));
+  plan->command.set_session(caller.session);
   context_.propose(
-      op::kOpenReplacement, *command, pb::PRIORITY_FOREGROUND,
-      [this, callback = std::move(callback)](Result<pb::ReserveFragmentReply> reply) mutable {
+      op::kOpenReplacement, plan->command, pb::PRIORITY_FOREGROUND,
+      [this, reserve_access = plan->reserve_access,
+       callback = std::move(callback)](Result<pb::ReserveFragmentReply> reply) mutable {
         if (!reply) return callback(std::move(reply));
+        reply->mutable_segment()->set_reserve_access(reserve_access);
         const auto cluster = context_.get_cluster();
         const int64_t time_ns = context_.get_wall_time_ns();
         attach_capabilities(*reply->mutable_segment(), CapabilityRight::kRead, *cluster, time_ns);
@@ -305,6 +309,25 @@ Result<ReservationService::Plan> ReservationService::place_compaction(const pb::
   return make_plan();
 }
 
+Result<ReservationService::Plan> ReservationService::place_copy_segment(
+    const pb::ReserveRequest& request) {
+  const ClusterView& cluster = get_placer().get_cluster();
+  const CacheSpace space(cluster);
+  TRY(space.check_admission());
+  const auto failed_depots = TRY(get_excluded_depots(request.excluded_depots()));
+  std::vector<DepotId> excluded_depots(failed_depots.begin(), failed_depots.end());
+  for (const pb::DepotInfo& depot : cluster.get_map().depots()) {
+    if (depot.tier() == kCacheTier && !space.admits_copies(depot))
+      excluded_depots.push_back(depot.id());
+  }
+  const auto depots = TRY(placer_->place_segment(
+      get_copy_policy(),
+      {.space_class = SpaceClass::kMigration, .excluded_depots = excluded_depots}, random_));
+  Plan plan{.reserve_access = pb::RESERVE_ACCESS_MIGRATION};
+  *plan.command.add_segments() = make_segment(get_copy_policy(), /*is_staged=*/false, depots);
+  return plan;
+}
+
 Result<ReservationService::Plan> ReservationService::plan_segments(
     SessionId session, const pb::ReserveRequest& request) {
   const auto held = session_reservation_counts_.find(session);
@@ -312,6 +335,7 @@ Result<ReservationService::Plan> ReservationService::plan_segments(
     return make_error(ErrorCode::kBusy, "session {:x} has {} open reservations", session,
                       held->second);
   }
+  if (request.policy() == kCopyPolicy) return place_copy_segment(request);
   if (request.compaction_length() != 0) return place_segments(request, 1, SpaceClass::kCompaction);
   const uint32_t count = std::clamp(request.count(), 1U, kMaxReserveCount);
   auto plan = place_segments(
@@ -322,10 +346,14 @@ Result<ReservationService::Plan> ReservationService::plan_segments(
     next_recovery_grant_time_ = context_.get_time() + kRecoveryGrantInterval;
     return place_segments(request, 1, SpaceClass::kRecovery);
   }
+  if (!plan && plan.error().code == ErrorCode::kNoSpace &&
+      request.priority() == pb::PRIORITY_FOREGROUND) {
+    TRY(evictions_.check_full_tier(*TRY(find_policy(request.policy()))));
+  }
   return plan;
 }
 
-Result<pb::OpenReplacementRequest> ReservationService::plan_replacement(
+Result<ReservationService::ReplacementPlan> ReservationService::plan_replacement(
     const pb::SegmentRecord* record, const pb::ReserveFragmentRequest& request) {
   const uint32_t index =
       TRY(find_replaceable_fragment(record, request.segment(), request.allocation()));
@@ -336,18 +364,36 @@ Result<pb::OpenReplacementRequest> ReservationService::plan_replacement(
   for (const pb::Fragment& replacement : record->replacements()) {
     locations[replacement.allocation() % kMaxFragmentCount].pending_depot = replacement.depot();
   }
-  const PlacementOptions options{
-      .is_staged = segment.is_staged(),
-      .space_class = request.priority() == pb::PRIORITY_MIGRATION ? SpaceClass::kMigration
-                                                                  : SpaceClass::kRecovery,
-      .excluded_depots = TRY(get_excluded_depots(request.excluded_depots()))};
-  pb::OpenReplacementRequest command;
+  ReplacementPlan plan;
+  PlacementOptions options{.space_class = SpaceClass::kMigration};
+  if (request.priority() != pb::PRIORITY_MIGRATION) {
+    const ClusterView& cluster = placer_->get_cluster();
+    const SegmentHealth health =
+        assess_segment(segment, cluster, {.damaged_mask = record->damaged_fragments()});
+    if (request.priority() == pb::PRIORITY_REPAIR &&
+        std::ranges::count(health.allocations_to_replace, request.allocation()) == 0) {
+      return make_error(ErrorCode::kConflict, "the depot of allocation {:x} has returned",
+                        request.allocation());
+    }
+    // The replacement of a damaged fragment frees as much space as it takes.
+    if (is_endangered(health) || health.fragments[index] == FragmentState::kDamaged) {
+      options.space_class = SpaceClass::kRecovery;
+    } else {
+      const pb::DepotInfo* depot = cluster.find_depot(segment.fragments(int(index)).depot());
+      options = get_deferrable_rebuild_limits(
+          cluster, segment.is_staged() && depot != nullptr ? depot->tier() : policy.tier());
+      plan.reserve_access = pb::RESERVE_ACCESS_MIGRATION;
+    }
+  }
+  options.is_staged = segment.is_staged();
+  options.excluded_depots = TRY(get_excluded_depots(request.excluded_depots()));
+  pb::OpenReplacementRequest& command = plan.command;
   command.set_segment(request.segment());
   command.set_allocation(request.allocation());
   command.set_depot(TRY(placer_->place_replacement(policy, options, locations, index, random_)));
   command.set_depot_instance(placer_->get_cluster().find_depot(command.depot())->instance_id());
   command.set_placement_version(record->placement_version());
-  return command;
+  return plan;
 }
 
 void ReservationService::seal_segment(SegmentId segment,

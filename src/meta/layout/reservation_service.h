@@ -8,6 +8,7 @@
 #include "exnode/placement.h"
 #include "meta/layout/staging_limit.h"
 #include "meta/leader_service.h"
+#include "meta/rules/eviction_monitor.h"
 #include "proto/layout.pb.h"
 #include "proto/layout_records.pb.h"
 
@@ -50,6 +51,10 @@ class ReservationService : public LeaderService {
     pb::OpenSegmentsRequest command;
     pb::ReserveAccess reserve_access = pb::RESERVE_ACCESS_NONE;
   };
+  struct ReplacementPlan {
+    pb::OpenReplacementRequest command;
+    pb::ReserveAccess reserve_access = pb::RESERVE_ACCESS_NONE;
+  };
 
   /// A period in which no compaction of one layout has found space.
   struct CompactionStall {
@@ -64,9 +69,11 @@ class ReservationService : public LeaderService {
   /// Once the layout's tier has lacked its reserve for a while, uses other tiers, or else exceeds
   /// the depots' configured capacity (I11).
   Result<Plan> place_compaction(const pb::Policy& policy, PlacementOptions options);
+  /// Places one segment, as a reservation made in advance would evade the cache tier's limit.
+  Result<Plan> place_copy_segment(const pb::ReserveRequest& request);
   Result<Plan> plan_segments(SessionId session, const pb::ReserveRequest& request);
-  Result<pb::OpenReplacementRequest> plan_replacement(const pb::SegmentRecord* record,
-                                                      const pb::ReserveFragmentRequest& request);
+  Result<ReplacementPlan> plan_replacement(const pb::SegmentRecord* record,
+                                           const pb::ReserveFragmentRequest& request);
   void seal_segment(SegmentId segment, std::move_only_function<void(Status)> callback);
   void track_reservation(ReservationId reservation, SessionId session);
   void forget_reservation(ReservationId reservation);
@@ -85,6 +92,7 @@ class ReservationService : public LeaderService {
   /// By policy and is_staged.
   absl::flat_hash_map<std::pair<PolicyId, bool>, CompactionStall> compaction_stalls_;
   StagingLimit staging_limit_{context_};
+  EvictionMonitor evictions_{context_};
   bool is_closing_ = false;
   TimePoint next_expiry_check_time_;
   TimePoint next_recovery_grant_time_;

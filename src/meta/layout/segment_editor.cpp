@@ -2,8 +2,10 @@
 
 #include <algorithm>
 
+#include "exnode/cached_copies.h"
 #include "exnode/segment_geometry.h"
 #include "meta/layout/keys.h"
+#include "meta/layout/number_record.h"
 #include "meta/layout/segment_table.h"
 
 namespace exnode::meta {
@@ -90,12 +92,16 @@ Status SegmentEditor::add_reference(const Extent& extent, InodeId inode) {
                       "{} bytes at offset {} of segment {:x} exceed its durable length {}",
                       extent.length, extent.segment_offset, extent.segment, length);
   }
+  duplicate_reference(extent, inode);
+  return {};
+}
+
+void SegmentEditor::duplicate_reference(const Extent& extent, InodeId inode) {
   pb::SegmentRecord& record = edit(extent.segment);
   record.set_live_bytes(record.live_bytes() + extent.length);
   const auto& inodes = record.recent_inodes();
   const auto newest = inodes.end() - std::min(inodes.size(), kMaxRecentInodes);
   if (std::find(newest, inodes.end(), inode) == inodes.end()) record.add_recent_inodes(inode);
-  return {};
 }
 
 void SegmentEditor::remove_reference(const Extent& extent) {
@@ -160,7 +166,7 @@ void SegmentEditor::install_replacement(SegmentId id, uint32_t fragment_index) {
   CHECK(replacement);
   const uint64_t length = get_fragment_length(record.segment(), fragment_index);
   pb::Fragment& fragment = *record.mutable_segment()->mutable_fragments(int(fragment_index));
-  allocations_.release(fragment, length);
+  allocations_.drop(fragment, length);
   fragment = *replacement;
   allocations_.close(fragment, id, length);
   record.set_damaged_fragments(record.damaged_fragments() & ~(uint64_t{1} << fragment_index));
@@ -173,12 +179,44 @@ void SegmentEditor::mark_damaged(SegmentId id, uint32_t fragment_index) {
   record.set_damaged_fragments(mask);
 }
 
+void SegmentEditor::exchange_fragments(SegmentId id, SegmentId copy_id, uint64_t prepared_swap) {
+  pb::SegmentRecord& record = edit(id);
+  pb::SegmentRecord& copy = edit(copy_id);
+  CHECK(!record.is_open() && copy.is_open() && copy.live_bytes() == 0);
+  cancel_replacements(record);
+  close_reservation(copy_id);
+  record.mutable_segment()->Swap(copy.mutable_segment());
+  record.mutable_segment()->set_id(id);
+  copy.mutable_segment()->set_id(copy_id);
+  for (const pb::Segment* segment : {&record.segment(), &copy.segment()}) {
+    for (int index = 0; index < segment->fragments_size(); ++index) {
+      allocations_.reassign(segment->fragments(index), segment->id(),
+                            get_fragment_length(*segment, index));
+    }
+  }
+  record.clear_damaged_fragments();
+  record.clear_uncommitted_bytes();
+  record.set_placement_version(record.placement_version() + 1);
+  record.set_last_swap(prepared_swap);
+}
+
+void SegmentEditor::discard_copies(SegmentId id) {
+  pb::SegmentRecord& record = edit(id);
+  CHECK(holds_copies(record.segment()) && !record.is_open());
+  record.clear_live_bytes();
+}
+
 void SegmentEditor::drop_segment(SegmentId id) {
   const pb::SegmentRecord& record = edit(id);
   CHECK(get_membership(record).is_dead && record.replacements().empty());
   const pb::Segment& segment = record.segment();
   for (int index = 0; index < segment.fragments_size(); ++index) {
-    allocations_.release(segment.fragments(index), get_fragment_length(segment, index));
+    const uint64_t length = get_fragment_length(segment, index);
+    if (holds_copies(segment)) {
+      allocations_.discard(segment.fragments(index), length);
+    } else {
+      allocations_.drop(segment.fragments(index), length);
+    }
   }
   for (uint32_t index = 0; index < record.inode_list_count(); ++index) {
     context_.store.erase(make_layout_key(LayoutTable::kInodeLists, id, index));
@@ -197,6 +235,7 @@ void SegmentEditor::flush() {
 SegmentEditor::Membership SegmentEditor::get_membership(const pb::SegmentRecord& record) {
   if (record.is_open()) return {};
   if (record.live_bytes() == 0) return {.is_dead = true};
+  if (holds_copies(record.segment())) return {.cached_bytes = get_written_length(record)};
   return {.is_sparse = 2 * record.live_bytes() < get_written_length(record),
           .is_damaged = record.damaged_fragments() != 0};
 }
@@ -241,6 +280,12 @@ void SegmentEditor::cancel_replacement(pb::SegmentRecord& record, uint32_t fragm
   }
 }
 
+void SegmentEditor::cancel_replacements(pb::SegmentRecord& record) {
+  while (!record.replacements().empty()) {
+    cancel_replacement(record, get_fragment_index(record.replacements(0)));
+  }
+}
+
 void SegmentEditor::erase_reservation(ReservationId reservation) {
   context_.store.erase(make_layout_key(LayoutTable::kReservations, reservation));
   context_.events.emplace_back(ReservationClosed{reservation});
@@ -266,9 +311,7 @@ void SegmentEditor::store_entry(Entry& entry) {
   const Membership before = entry.stored_membership;
   const Membership after = get_membership(record);
   if (after.is_dead && !before.is_dead) {
-    while (!record.replacements().empty()) {
-      cancel_replacement(record, get_fragment_index(record.replacements(0)));
-    }
+    cancel_replacements(record);
     context_.store.put(make_layout_key(LayoutTable::kDeadSegments, context_.index, id), {});
     context_.events.emplace_back(GarbageQueued{});
   }
@@ -277,6 +320,13 @@ void SegmentEditor::store_entry(Entry& entry) {
                after.is_sparse);
   update_index(context_.store, make_layout_key(LayoutTable::kDamagedSegments, id),
                before.is_damaged, after.is_damaged);
+  if (after.cached_bytes != before.cached_bytes) {
+    update_index(context_.store, make_layout_key(LayoutTable::kCopySegments, id),
+                 before.cached_bytes != 0, after.cached_bytes != 0);
+    const Key key = make_layout_key(LayoutTable::kCachedBytes);
+    store_number(context_.store, key,
+                 load_number(context_.store, key) + after.cached_bytes - before.cached_bytes);
+  }
   if (record.recent_inodes_size() > kMaxRecentInodes) spill_inodes(record);
   context_.store.store(make_layout_key(LayoutTable::kSegments, id), record);
 }

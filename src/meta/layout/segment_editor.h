@@ -15,8 +15,6 @@ struct ReservationOpened {
 struct ReservationClosed {
   ReservationId reservation;
 };
-/// The queue of dead segments or of deleted exnodes has a new entry.
-struct GarbageQueued {};
 
 /// Changes segment records and reservations within a command. It writes each changed record once,
 /// however many files the command touches, and keeps the indexes in step.
@@ -33,6 +31,9 @@ class SegmentEditor {
   Status apply_progress(const pb::SegmentProgress& progress);
   /// Accounts for a new extent in an open segment, and checks that its bytes are durable (I2).
   Status add_reference(const Extent& extent, InodeId inode);
+  /// Accounts for a second mapping of `extent`, whose first one the command is about to remove. So
+  /// the segment may be closed.
+  void duplicate_reference(const Extent& extent, InodeId inode);
   void remove_reference(const Extent& extent);
   /// Closes the reservation of a segment or of a replacement fragment, if it is open.
   /// `written_length` is what the writer appended to the segment, or 0 if that is unknown.
@@ -46,7 +47,12 @@ class SegmentEditor {
   /// Puts the open replacement of a fragment in the segment, and releases the old allocation.
   void install_replacement(SegmentId id, uint32_t fragment_index);
   void mark_damaged(SegmentId id, uint32_t fragment_index);
+  /// Gives the closed segment `id` the layout and fragments of `copy_id`, an open and unreferenced
+  /// copy of it. The copy is closed, and holds the old fragments until it is dropped.
+  void exchange_fragments(SegmentId id, SegmentId copy_id, uint64_t prepared_swap);
   void mark_unmigrated(SegmentId id) { edit(id).set_has_unmigrated_bytes(true); }
+  /// Makes a closed segment of cached copies dead. Extents may still name it; see copy_table.h.
+  void discard_copies(SegmentId id);
   /// Deletes a dead segment and releases its allocations.
   void drop_segment(SegmentId id);
 
@@ -59,6 +65,7 @@ class SegmentEditor {
     bool is_sparse = false;
     bool is_damaged = false;
     bool is_dead = false;
+    uint64_t cached_bytes = 0;  ///< Not 0 for a member of LayoutTable::kCopySegments.
   };
   struct Entry {
     pb::SegmentRecord record;
@@ -75,6 +82,7 @@ class SegmentEditor {
   /// Removes and returns the open replacement of a fragment, if any, and ends its reservation.
   std::optional<pb::Fragment> take_replacement(pb::SegmentRecord& record, uint32_t fragment_index);
   void cancel_replacement(pb::SegmentRecord& record, uint32_t fragment_index);
+  void cancel_replacements(pb::SegmentRecord& record);
   void erase_reservation(ReservationId reservation);
   void spill_inodes(pb::SegmentRecord& record);
   void store_entry(Entry& entry);

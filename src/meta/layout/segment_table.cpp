@@ -46,10 +46,10 @@ void scan_segments(const Reader& store, SegmentId start,
 
 void scan_depot_fragments(const Reader& store, DepotId depot, AllocationId start,
                           absl::FunctionRef<bool(AllocationId, SegmentId)> visitor) {
-  scan_allocations(store, depot, start,
-                   [&](AllocationId allocation, const pb::AllocationRecord& record) {
-                     return record.is_replacement() || visitor(allocation, record.segment());
-                   });
+  scan_allocations(
+      store, depot, start, [&](AllocationId allocation, const pb::AllocationRecord& record) {
+        return record.is_replacement() || is_held(record) || visitor(allocation, record.segment());
+      });
 }
 
 void scan_sparse_segments(const Reader& store, SegmentId start, SegmentVisitor visitor) {

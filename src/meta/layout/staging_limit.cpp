@@ -1,8 +1,8 @@
 #include "meta/layout/staging_limit.h"
 
 #include "exnode/placement.h"
-#include "meta/work/space_budget.h"
-#include "meta/work/task_queue.h"
+#include "meta/work/queues/space_budget.h"
+#include "meta/work/queues/task_queue.h"
 
 namespace exnode::meta {
 namespace {

@@ -1,12 +1,15 @@
 #include "meta/layout/swap.h"
 
-#include "client/operations/layout.h"
+#include "exnode/cached_copies.h"
+#include "meta/layout/copy_table.h"
 #include "meta/layout/exnode_table.h"
 #include "meta/layout/file_operations.h"
+#include "meta/layout/prepared_swaps.h"
 #include "meta/layout/segment_editor.h"
 #include "meta/layout/segment_table.h"
 #include "meta/layout_changes.h"
-#include "meta/namespace/inode_table.h"
+#include "meta/namespace/inode_reader.h"
+#include "protocol/operations/layout.h"
 
 namespace exnode::meta {
 namespace {
@@ -36,8 +39,8 @@ class Swapper {
       : context_(context), segments_(segments), is_compaction_(is_compaction) {}
 
   Status swap_file(const pb::FileSwap& file, pb::FileSwapResult& result) {
-    const std::optional<pb::Inode> inode = find_inode(context_.store, file.inode());
-    if (!inode) {
+    const pb::Inode* inode = inodes_.find_inode(file.inode());
+    if (inode == nullptr) {
       result.set_outcome(pb::FileSwapResult::OUTCOME_DELETED);
       return {};
     }
@@ -65,18 +68,20 @@ class Swapper {
 
     const pb::SegmentRecord* record = segments_.find(range.target_segment());
     if (record == nullptr) return make_closed_error(range.target_segment());
+    const Extent target{source.offset, source.length, range.target_segment(),
+                        range.target_offset()};
+    if (holds_copies(record->segment())) return install_copies(inode.id(), target, result);
     if (is_compaction_ && !is_in_policy_layout(record->segment(), inode.policy()) &&
         has_layout_of(record->segment(), source.segment)) {
       segments_.mark_unmigrated(range.target_segment());
-    } else if (record->segment().is_staged()) {
+      prepared_swaps_.cancel_segment(source.segment);
+    } else if (record->segment().is_staged() && !is_compaction_of_swapped_segment(source)) {
       return make_error(ErrorCode::kInvalidArgument, "the target segment {:x} of a swap is staged",
                         range.target_segment());
-    } else if (record->segment().policy() != inode.policy()) {
+    } else if (!is_in_policy_layout(record->segment(), inode.policy())) {
       result.set_outcome(pb::FileSwapResult::OUTCOME_POLICY_CHANGED);
       return {};
     }
-    const Extent target{source.offset, source.length, range.target_segment(),
-                        range.target_offset()};
     for (const Extent& part : unchanged_parts_) {
       const Extent replacement = target.clip(part.offset, part.get_end());
       TRY(segments_.add_reference(replacement, inode.id()));
@@ -84,6 +89,23 @@ class Swapper {
       result.set_swapped_bytes(result.swapped_bytes() + part.length);
     }
     return {};
+  }
+
+  /// Adds the unchanged parts of `target` as cached copies, beside the protected extents.
+  Status install_copies(InodeId inode, const Extent& target, pb::FileSwapResult& result) {
+    if (!is_cached_file(context_.store, inode)) return {};
+    CopyEditor copies(context_.store, segments_, inode);
+    for (const Extent& part : unchanged_parts_) {
+      if (TRY(copies.install_copy(target.clip(part.offset, part.get_end()))))
+        result.set_swapped_bytes(result.swapped_bytes() + part.length);
+    }
+    copies.flush();
+    return {};
+  }
+
+  /// Such a source may have been staged when the compaction was planned.
+  bool is_compaction_of_swapped_segment(const Extent& source) {
+    return is_compaction_ && segments_.find(source.segment)->last_swap() != 0;
   }
 
   bool has_layout_of(const pb::Segment& segment, SegmentId other_id) {
@@ -113,6 +135,8 @@ class Swapper {
   CommandContext& context_;
   SegmentEditor& segments_;
   const bool is_compaction_;
+  InodeReader inodes_{context_.store};
+  PreparedSwapEditor prepared_swaps_{context_};
   std::vector<Extent> unchanged_parts_;
   size_t visited_count_ = 0;
 };

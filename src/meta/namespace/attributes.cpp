@@ -3,23 +3,61 @@
 #include <absl/numeric/int128.h>
 #include <sys/stat.h>
 
-#include "client/meta/reserved_lease_keys.h"
-#include "client/operations/namespace.h"
+#include "exnode/file_ages.h"
+#include "exnode/inode_flags.h"
 #include "exnode/privilege_bits.h"
 #include "meta/namespace/inode_table.h"
 #include "meta/namespace/preconditions.h"
 #include "meta/namespace/usage.h"
 #include "meta/namespace/xattrs.h"
+#include "protocol/operations/namespace.h"
+#include "protocol/operations/trash.h"
+#include "protocol/reserved_lease_keys.h"
 
 namespace exnode::meta {
 namespace {
 
 constexpr int64_t kConcurrentAccessNs = 1'000'000'000;
 
+/// Must precede a change of the atime or mtime to `time_ns`. So `touch` counts as an access, and a
+/// restored time does not hide one.
+void raise_last_access_time(const CommandContext& context, pb::Inode& inode, int64_t time_ns) {
+  if (context.format_version < kLastAccessFormatVersion || !S_ISREG(inode.mode())) return;
+  inode.set_last_access_time_ns(
+      std::min(std::max(get_access_time_ns(inode, context.time_ns), time_ns), context.time_ns));
+}
+
+Status apply_flags_and_trash_period(const CommandContext& context,
+                                    const pb::SetAttributesRequest& request, pb::Inode& inode) {
+  if (!request.has_flags() && !request.has_trash_period_ms()) {
+    // An append clears the setuid and setgid bits.
+    return check_inode_flags(inode, /*is_append=*/request.has_cleared_mode_bits() &&
+                                        !request.has_uid() && !request.has_gid());
+  }
+  if (context.format_version < kInodeFlagsFormatVersion) {
+    return make_error(ErrorCode::kBusy, "shard {} has format version {}; expected {}",
+                      context.shard, context.format_version, kInodeFlagsFormatVersion);
+  }
+  if ((request.flags() & ~kSupportedInodeFlags) != 0) return make_posix_error(EOPNOTSUPP);
+  if (request.has_flags()) inode.set_flags(request.flags());
+  if (!request.has_trash_period_ms()) return {};
+  TRY(check_inode_flags(inode));
+  if (!S_ISDIR(inode.mode())) return make_posix_error(ENOTDIR);
+  if (std::cmp_greater(request.trash_period_ms(), op::kMaxTrashPeriod / 1ms)) {
+    return make_error(ErrorCode::kInvalidArgument, "trash_period_ms is {}; the limit is {}",
+                      request.trash_period_ms(), op::kMaxTrashPeriod / 1ms);
+  }
+  inode.set_trash_period_ms(request.trash_period_ms());
+  return {};
+}
+
 Result<pb::MutationReply> set_attributes(CommandContext& context,
                                          const pb::SetAttributesRequest& request) {
   pb::MutationReply reply;
   pb::Inode& inode = *reply.mutable_inode() = TRY(load_inode(context.store, request.inode()));
+  TRY(apply_flags_and_trash_period(context, request, inode));
+  if (request.has_atime_ns()) raise_last_access_time(context, inode, request.atime_ns());
+  if (request.has_mtime_ns()) raise_last_access_time(context, inode, request.mtime_ns());
   bool sets_mode = request.has_mode();
   if (context.format_version >= 3) {
     TRY(check_inode_preconditions(context, request.preconditions()));
@@ -31,13 +69,13 @@ Result<pb::MutationReply> set_attributes(CommandContext& context,
     if (request.has_mtime_ns()) inode.set_explicit_mtime_version(inode.version() + 1);
   }
   if (request.has_uid() && request.uid() != inode.uid()) {
-    TRY(check_subject_quota(context.store, make_user_subject(request.uid()), inode.mapped_bytes(),
-                            1));
+    TRY(check_subject_quota(context, make_user_subject(request.uid()), inode.policy(),
+                            inode.mapped_bytes(), 1));
     inode.set_uid(request.uid());
   }
   if (request.has_gid() && request.gid() != inode.gid()) {
-    TRY(check_subject_quota(context.store, make_group_subject(request.gid()), inode.mapped_bytes(),
-                            1));
+    TRY(check_subject_quota(context, make_group_subject(request.gid()), inode.policy(),
+                            inode.mapped_bytes(), 1));
     inode.set_gid(request.gid());
   }
   if (sets_mode) {
@@ -65,7 +103,11 @@ Result<pb::MutationReply> update_access_times(CommandContext& context,
   pb::MutationReply reply;
   for (int index = 0; index < request.inodes_size(); ++index) {
     auto inode = find_inode(context.store, request.inodes(index));
-    if (!inode || inode->atime_ns() >= request.atime_ns(index)) continue;
+    if (!inode) continue;
+    // An atime in the future stays, but must not hide the read from rules.
+    const bool has_future_atime =
+        context.format_version >= kLastAccessFormatVersion && inode->atime_ns() > context.time_ns;
+    if (inode->atime_ns() >= request.atime_ns(index) && !has_future_atime) continue;
     if (index < request.seen_versions_size() &&
         request.seen_versions(index) < inode->explicit_atime_version()) {
       continue;
@@ -74,8 +116,10 @@ Result<pb::MutationReply> update_access_times(CommandContext& context,
     const bool repeats_update =
         inode->atime_ns() > inode->ctime_ns() &&
         absl::int128(request.atime_ns(index)) - inode->atime_ns() < kConcurrentAccessNs;
-    inode->set_atime_ns(request.atime_ns(index));
-    store_inode_links(context, *inode, context.format_version >= 3 && !repeats_update);
+    raise_last_access_time(context, *inode, context.time_ns);
+    inode->set_atime_ns(std::max(inode->atime_ns(), request.atime_ns(index)));
+    store_inode_links(context, *inode, context.format_version >= 3 && !repeats_update,
+                      InodeChange::kAccessTime);
     *reply.add_changed_inodes() = std::move(*inode);
   }
   return reply;

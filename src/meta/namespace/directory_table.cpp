@@ -7,6 +7,7 @@
 #include <algorithm>
 
 #include "meta/namespace/keys.h"
+#include "meta/namespace/old_records.h"
 
 namespace exnode::meta {
 namespace {
@@ -130,6 +131,7 @@ void EntryBucket::flush(Transaction& store) {
   const auto is_unused = [](const auto& entry) { return entry.inode() == 0 && !entry.has_lock(); };
   entries.erase(std::remove_if(entries.begin(), entries.end(), is_unused), entries.end());
   const Key key = make_bucket_key(directory_, name_hash_);
+  preserve_record(store, key);
   if (entries.empty()) {
     store.erase(key);
   } else {

@@ -9,7 +9,7 @@ namespace exnode::meta {
 
 /// Visits the entries of `directory` whose cookie exceeds `cookie` (0 starts), in cookie order,
 /// until `visitor` returns false. An entry keeps its cookie for as long as its name exists. A name
-/// that a cross-shard transaction has locked shows its old state; Hooks::on_entry_added follows.
+/// that a cross-shard transaction has locked shows its old state; EntryAdded follows.
 void scan_entries(const Reader& store, InodeId directory, uint64_t cookie,
                   absl::FunctionRef<bool(const pb::DirectoryEntry&)> visitor);
 

@@ -6,14 +6,16 @@
 #include <algorithm>
 #include <cerrno>
 #include <map>
+#include <set>
 #include <span>
 
-#include "client/meta/reserved_lease_keys.h"
-#include "client/operations/namespace.h"
 #include "exnode/lock_list.h"
 #include "meta/namespace/inode_table.h"
 #include "meta/namespace/keys.h"
+#include "meta/namespace/retired_operations.h"
+#include "meta/store/system_keys.h"
 #include "proto/namespace_store.pb.h"
+#include "protocol/operations/load.h"
 
 namespace exnode::meta {
 namespace {
@@ -23,10 +25,14 @@ constexpr size_t kMaxWaiterCount = 65536;
 constexpr size_t kMaxSearchedOwners = 64;
 constexpr size_t kMaxBlockerCount = 256;
 constexpr Duration kMaxWait = 800ms;
+/// How long the later waiters leave a free range to one that has been woken.
+constexpr Duration kTurnTimeout = 100ms;
 
 /// The event of a change that may have freed a range of `inode`.
 struct LocksChanged {
   InodeId inode;
+  SessionId session;
+  uint64_t owner;
 };
 
 Key make_lock_key(InodeId inode) { return make_key(NamespaceTable::kFileLocks, inode); }
@@ -57,11 +63,8 @@ bool is_delegated_to(const LockList& locks, SessionId session) {
   return !locks.empty() && locks.front().is_delegation() && locks.front().session() == session;
 }
 
-/// A wait for a delegation's end names no range. Any other wait ends when a delegation starts, so
-/// that its caller recalls that.
 bool is_blocked(const LockList& locks, const pb::FileLock& request) {
-  const pb::FileLock* conflict = find_conflict(locks, request);
-  return conflict != nullptr && conflict->is_delegation() == request.is_delegation();
+  return find_conflict(locks, request) != nullptr;
 }
 
 Result<pb::LockReply> set_lock(CommandContext& context, const pb::LockRequest& request) {
@@ -72,7 +75,7 @@ Result<pb::LockReply> set_lock(CommandContext& context, const pb::LockRequest& r
   if (reply.has_conflict() && !lock.is_flock()) return reply;
   store_locks(context.store, request.inode(), std::move(locks));
   if (lock.type() != F_WRLCK || reply.has_conflict()) {
-    context.events.emplace_back(LocksChanged{request.inode()});
+    context.events.emplace_back(LocksChanged{request.inode(), lock.session(), lock.owner()});
   }
   return reply;
 }
@@ -95,13 +98,11 @@ Result<pb::LockDelegation> delegate_locks(CommandContext& context,
   delegation.set_type(F_WRLCK);
   delegation.set_end(kMaxLockOffset);
   store_locks(context.store, request.inode(), std::move(locks));
-  context.lease_offers.push_back(client::make_delegation_key(request.inode()));
-  context.events.emplace_back(LocksChanged{request.inode()});
   return reply;
 }
 
 Result<pb::Empty> recall_locks(CommandContext& context, const pb::LockDelegation& request) {
-  context.invalidated.push_back(client::make_delegation_key(request.inode()));
+  context.invalidated.push_back({request.inode(), "/locks"});  // Part of the stored reply.
   return pb::Empty();
 }
 
@@ -114,7 +115,6 @@ Result<pb::Empty> return_locks(CommandContext& context, const pb::LockDelegation
     locks.push_back(TRY(normalize_lock(lock, context.caller.session)));
   }
   store_locks(context.store, request.inode(), std::move(locks));
-  context.events.emplace_back(LocksChanged{request.inode()});
   return pb::Empty();
 }
 
@@ -132,27 +132,44 @@ Result<pb::LockReply> test_lock(QueryContext& context, const pb::LockRequest& re
   return reply;
 }
 
+Result<pb::ListLocksReply> list_locks(QueryContext& context, const pb::ListLocksRequest& request) {
+  pb::ListLocksReply reply;
+  for (const pb::FileLock& lock : load_locks(context.store, request.inode())) {
+    if (lock.is_delegation()) continue;
+    pb::ListLocksReply::Holder& holder = *reply.add_holders();
+    (*holder.mutable_lock() = lock).clear_owner();
+    holder.set_client_name(
+        context.store.load<pb::Session>(system_keys::make_session_key(lock.session()))
+            .value()
+            .client_name());
+  }
+  return reply;
+}
+
 /// Answers a WaitForLock call once its lock has no conflict, or after kMaxWait. The timeout also
-/// covers a holder whose session closed. A wait that closes a cycle of fcntl locks on this shard
-/// fails with EDEADLK.
+/// covers a holder whose session closed. Of the waiters that conflict with each other, only the
+/// oldest gets a turn. Turns order waiters and grant nothing, so losing them is safe. A wait that
+/// closes a cycle of fcntl locks on this shard fails with EDEADLK.
 class LockWaitService : public LeaderService {
  public:
   explicit LockWaitService(LeaderContext& context) : context_(context) {}
 
   void wait_for_lock(const Caller& caller, pb::LockRequest request,
-                     ReplyCallback<pb::Empty> callback) {
+                     ReplyCallback<pb::LockWaitReply> callback) {
     auto lock = normalize_lock(request.lock(), caller.session);
     if (!lock) return callback(std::unexpected(lock.error()));
-    lock->set_is_delegation(request.lock().is_delegation());
-    if (!is_blocked(load_locks(*context_.get_snapshot(), request.inode()), *lock)) {
-      return callback(pb::Empty());
-    }
+    const InodeId inode = request.inode();
+    if (end_turns(inode, get_owner(*lock))) wake_waiters(inode);
+    if (try_start_turn(inode, load_locks(*context_.get_snapshot(), inode), *lock))
+      return callback(pb::LockWaitReply());
     if (waiters_.size() >= kMaxWaiterCount) {
       return callback(make_error(ErrorCode::kBusy, "{} lock waits are pending", waiters_.size()));
     }
-    const auto waiter =
-        waiters_.emplace(request.inode(), Waiter{std::move(*lock), context_.get_time() + kMaxWait,
-                                                 std::move(callback), ++last_sequence_});
+    const TimePoint now = context_.get_time();
+    const std::chrono::microseconds age(std::min<uint64_t>(request.waited_us(), kMaxAge / 1us));
+    const auto waiter = waiters_.emplace(
+        QueuePosition{inode, now - age},
+        Waiter{std::move(*lock), now + kMaxWait, std::move(callback), ++last_sequence_});
     if (waiter->second.lock.is_flock()) return;
     waiters_by_owner_.emplace(get_waiter_key(waiter), waiter);
     resolve_deadlock(waiter);
@@ -160,41 +177,88 @@ class LockWaitService : public LeaderService {
 
   void tick() override {
     const TimePoint now = context_.get_time();
+    std::set<InodeId> inodes;
+    std::erase_if(turns_, [&](const auto& entry) {
+      if (entry.second.deadline <= now) inodes.insert(entry.first);
+      return entry.second.deadline <= now;
+    });
+    for (const InodeId inode : inodes) wake_waiters(inode);
     for (auto waiter = waiters_.begin(); waiter != waiters_.end();) {
-      waiter = waiter->second.deadline <= now ? wake_waiter(waiter) : std::next(waiter);
+      waiter = waiter->second.deadline <= now ? end_wait(waiter, make_reply(/*is_blocked=*/true))
+                                              : std::next(waiter);
     }
   }
 
   void handle_event(const std::any& event) override {
-    const InodeId inode = std::any_cast<LocksChanged>(event).inode;
-    if (!waiters_.contains(inode)) return;
-    const LockList locks = load_locks(*context_.get_snapshot(), inode);
-    auto waiter = waiters_.lower_bound(inode);
-    while (waiter != waiters_.end() && waiter->first == inode) {
-      waiter = is_blocked(locks, waiter->second.lock) ? std::next(waiter) : wake_waiter(waiter);
-    }
+    const auto change = std::any_cast<LocksChanged>(event);
+    end_turns(change.inode, {change.session, change.owner});
+    wake_waiters(change.inode);
   }
 
  private:
   struct Waiter {
     pb::FileLock lock;
     TimePoint deadline;
-    ReplyCallback<pb::Empty> callback;
+    ReplyCallback<pb::LockWaitReply> callback;
     uint64_t sequence = 0;
     bool has_closed_cycle = false;
   };
-  using WaiterMap = std::multimap<InodeId, Waiter>;
+  struct Turn {
+    pb::FileLock lock;
+    TimePoint deadline;
+  };
+  using QueuePosition = std::pair<InodeId, TimePoint>;  ///< With the start of the waiter's call.
+  using WaiterMap = std::multimap<QueuePosition, Waiter>;
   using WaiterPath = std::vector<WaiterMap::iterator>;
   using Owner = std::pair<SessionId, uint64_t>;
   using WaiterKey = std::pair<Owner, uint64_t>;  ///< With the waiter's sequence.
+
+  static constexpr Duration kMaxAge = std::chrono::years(1);
 
   static Owner get_owner(const pb::FileLock& lock) { return {lock.session(), lock.owner()}; }
   static WaiterKey get_waiter_key(WaiterMap::iterator waiter) {
     return {get_owner(waiter->second.lock), waiter->second.sequence};
   }
+  static pb::LockWaitReply make_reply(bool is_blocked) {
+    pb::LockWaitReply reply;
+    reply.set_is_blocked(is_blocked);
+    reply.set_has_waited(true);
+    return reply;
+  }
 
-  WaiterMap::iterator wake_waiter(WaiterMap::iterator waiter,
-                                  Result<pb::Empty> reply = pb::Empty()) {
+  /// Fails if `lock` conflicts with one of `locks`, or with another owner's turn.
+  bool try_start_turn(InodeId inode, const LockList& locks, const pb::FileLock& lock) {
+    const auto [first, last] = turns_.equal_range(inode);
+    if (is_blocked(locks, lock) || std::any_of(first, last, [&](const auto& entry) {
+          return is_conflicting(entry.second.lock, lock);
+        })) {
+      return false;
+    }
+    turns_.emplace(inode, Turn{lock, context_.get_time() + kTurnTimeout});
+    return true;
+  }
+
+  /// Returns whether `owner` had a turn.
+  bool end_turns(InodeId inode, Owner owner) {
+    const size_t previous_count = turns_.size();
+    for (auto [turn, last] = turns_.equal_range(inode); turn != last;)
+      turn = get_owner(turn->second.lock) == owner ? turns_.erase(turn) : std::next(turn);
+    return turns_.size() < previous_count;
+  }
+
+  void wake_waiters(InodeId inode) {
+    auto waiter = waiters_.lower_bound({inode, TimePoint::min()});
+    const auto last = waiters_.upper_bound({inode, TimePoint::max()});
+    if (waiter == last) return;
+    const LockList locks = load_locks(*context_.get_snapshot(), inode);
+    while (waiter != last) {
+      waiter = try_start_turn(inode, locks, waiter->second.lock)
+                   ? end_wait(waiter, make_reply(/*is_blocked=*/false))
+                   : std::next(waiter);
+    }
+  }
+
+  WaiterMap::iterator end_wait(WaiterMap::iterator waiter, Result<pb::LockWaitReply> reply) {
     waiters_by_owner_.erase(get_waiter_key(waiter));
     waiter->second.callback(std::move(reply));
     return waiters_.erase(waiter);
@@ -209,19 +273,20 @@ class LockWaitService : public LeaderService {
     const auto oldest =
         std::ranges::min(cycle, {}, [](auto waiter) { return waiter->second.sequence; });
     if (oldest->second.has_closed_cycle) {
-      wake_waiter(oldest, make_posix_error(EDEADLK));
+      end_wait(oldest, make_posix_error(EDEADLK));
       return;
     }
     newest->second.has_closed_cycle = true;
-    for (const auto waiter : std::span(cycle).subspan(1)) wake_waiter(waiter);
+    for (const auto waiter : std::span(cycle).subspan(1))
+      end_wait(waiter, make_reply(/*is_blocked=*/true));
   }
 
   /// Extends `path`, in which each waiter is blocked by the next one's owner, until its last waiter
   /// is blocked by its first one's owner. Leaves it unchanged if that is impossible.
   bool extend_to_cycle(const Reader& store, WaiterPath& path,
                        absl::flat_hash_set<Owner>& visited_owners) const {
-    const auto& [inode, waiter] = *path.back();
-    for (const pb::FileLock& lock : load_locks(store, inode)) {
+    const auto& [position, waiter] = *path.back();
+    for (const pb::FileLock& lock : load_locks(store, position.first)) {
       if (lock.is_delegation()) return false;
       if (!is_conflicting(lock, waiter.lock)) continue;
       const Owner holder = get_owner(lock);
@@ -240,6 +305,7 @@ class LockWaitService : public LeaderService {
 
   LeaderContext& context_;
   WaiterMap waiters_;
+  std::multimap<InodeId, Turn> turns_;
   std::map<WaiterKey, WaiterMap::iterator> waiters_by_owner_;  ///< Without flock waiters.
   uint64_t last_sequence_ = 0;
 };
@@ -257,6 +323,7 @@ void register_file_locks(Registry& registry) {
   registry.add_command(op::kRecallLocks, recall_locks);
   registry.add_command(op::kReturnLocks, return_locks);
   registry.add_query(op::kTestLock, test_lock);
+  registry.add_long_query(op::kListLocks, list_locks);
   registry.add_service<LockWaitService, LocksChanged>();
   registry.add_leader_call(op::kWaitForLock, &LockWaitService::wait_for_lock);
 }

@@ -2,6 +2,7 @@
 
 #include <google/protobuf/wrappers.pb.h>
 
+#include "meta/inode_pages.h"
 #include "meta/namespace/keys.h"
 #include "meta/namespace/usage.h"
 
@@ -10,7 +11,7 @@ namespace {
 
 using google::protobuf::UInt64Value;
 
-constexpr uint64_t kIdsPerSlot = 64;
+constexpr uint64_t kIdsPerSlot = kInodeIdStride;
 constexpr uint64_t kSlotCount = (uint64_t{1} << 32) / kIdsPerSlot;
 constexpr uint64_t kSlotsPerWord = 64;
 /// With more inodes, the search for free slots would use up the shard's IDs, so slots are shared.

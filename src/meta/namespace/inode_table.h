@@ -1,6 +1,6 @@
 #pragma once
 
-#include "meta/context.h"
+#include "meta/mutation.h"
 #include "meta/namespace/inode_ids.h"
 #include "proto/inode.pb.h"
 
@@ -23,7 +23,8 @@ void store_inode_policy(CommandContext& context, const pb::Inode& inode);
 
 /// As store_inode, for a change that leaves the owner, policy and mapped bytes alone. Without
 /// `invalidates_leases`, other mounts may serve the old record until their leases expire.
-void store_inode_links(CommandContext& context, pb::Inode& inode, bool invalidates_leases);
+void store_inode_links(CommandContext& context, pb::Inode& inode, bool invalidates_leases,
+                       InodeChange change = InodeChange::kLinks);
 
 /// As store_inode, for an inode that does not exist yet.
 void insert_inode(CommandContext& context, pb::Inode& inode);
@@ -33,5 +34,9 @@ void erase_inode(CommandContext& context, const pb::Inode& inode);
 /// Visits the inodes from `start` on, in ID order, until `visitor` returns false.
 void scan_inodes(const Reader& store, InodeId start,
                  absl::FunctionRef<bool(const pb::Inode&)> visitor);
+/// As scan_inodes, for a bulk read that must not displace cached records. `visitor` may move from
+/// its argument.
+void scan_inodes_uncached(const Reader& store, InodeId start,
+                          absl::FunctionRef<bool(pb::Inode&)> visitor);
 
 }  // namespace exnode::meta

@@ -8,7 +8,7 @@
 #include <tuple>
 #include <vector>
 
-#include "client/operations/namespace.h"
+#include "protocol/operations/namespace.h"
 
 namespace exnode::meta {
 namespace {

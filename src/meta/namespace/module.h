@@ -4,7 +4,7 @@
 
 namespace exnode::meta {
 
-/// Adds the operations of client/operations/namespace.h, with their services and hooks.
+/// Adds the operations of protocol/operations/namespace.h, with their services and hooks.
 void register_namespace(Registry& registry);
 
 }  // namespace exnode::meta

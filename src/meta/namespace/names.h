@@ -2,8 +2,8 @@
 
 #include <cerrno>
 
-#include "client/operations/namespace.h"
 #include "common/error.h"
+#include "protocol/operations/namespace.h"
 
 namespace exnode::meta {
 
@@ -15,15 +15,6 @@ inline Status validate_name(std::string_view name) {
     return make_posix_error(EINVAL, "a name cannot be '.' or '..', or contain '/' or NUL");
   }
   return {};
-}
-
-/// Replaces a removed name in this copy of the record by the newest one that is known to remain.
-inline void select_existing_name(pb::Inode& file) {
-  if (!file.is_link_name_removed() || file.other_link_names().empty()) return;
-  const pb::Inode::LinkName& other = *file.other_link_names().rbegin();
-  file.set_link_directory(other.directory());
-  file.set_link_name(other.name());
-  file.clear_is_link_name_removed();
 }
 
 }  // namespace exnode::meta

@@ -2,10 +2,10 @@
 
 #include <absl/numeric/int128.h>
 
-#include "client/operations/namespace.h"
 #include "meta/layout/lineage.h"
 #include "meta/namespace/inode_table.h"
 #include "meta/namespace/xattrs.h"
+#include "protocol/operations/namespace.h"
 
 namespace exnode::meta {
 namespace {
@@ -20,13 +20,13 @@ bool is_logged_within(const CommandContext& context, const pb::ObservedState& st
 }
 
 Status compare_entry(const pb::EntryPrecondition& expected, const LeaseKey& key, InodeId inode,
-                     int mismatch_errno) {
+                     ErrorCode mismatch_code) {
   if (expected.directory() != key.inode || expected.name() != key.name ||
       expected.inode() == inode) {
     return {};
   }
-  return make_posix_error(mismatch_errno, fmt::format("the entry names inode {}; expected {}",
-                                                      inode, expected.inode()));
+  return make_error(mismatch_code, "the entry names inode {}; expected {}", inode,
+                    expected.inode());
 }
 
 }  // namespace
@@ -39,20 +39,21 @@ Result<pb::LeaderTime> get_leader_time(QueryContext& context, const pb::Empty& /
   return time;
 }
 
+Status check_intent(const CommandContext& context, const pb::ObservedState& state) {
+  if (!state.is_intent_expired()) return {};
+  return make_error(ErrorCode::kExpiredIntent, "the command's intent has ended on shard {}",
+                    context.shard);
+}
+
 Status check_observed_inodes(const CommandContext& context, const pb::ObservedState& state) {
-  if (state.is_intent_expired()) {
-    return make_posix_error(
-        op::kExpiredIntentErrno,
-        fmt::format("the command's intent has ended on shard {}", context.shard));
-  }
+  TRY(check_intent(context, state));
   if (is_logged_within(context, state, state.tolerance_ns())) return {};
   for (const pb::InodeVersion& expected : state.inodes()) {
     if (get_shard(expected.inode()) != context.shard) continue;
     const auto inode = find_inode(context.store, expected.inode());
     if (inode && inode->version() != expected.version()) {
-      return make_posix_error(op::kOutdatedStateErrno,
-                              fmt::format("inode {} has version {}; expected {}", inode->id(),
-                                          inode->version(), expected.version()));
+      return make_error(ErrorCode::kOutdatedState, "inode {} has version {}; expected {}",
+                        inode->id(), inode->version(), expected.version());
     }
   }
   return {};
@@ -69,9 +70,8 @@ Status check_inode_preconditions(const CommandContext& context,
         expected.mode() != (inode->mode() & expected.mode_mask()) ||
         (expected.has_access_acl() &&
          expected.access_acl() != load_access_acl(context.store, *inode))) {
-      return make_posix_error(
-          op::kPreconditionErrno,
-          fmt::format("inode {} has changed since the permission check", inode->id()));
+      return make_error(ErrorCode::kOutdatedPermissions,
+                        "inode {} has changed since the permission check", inode->id());
     }
   }
   return check_observed_inodes(context, preconditions.observed_state());
@@ -80,12 +80,12 @@ Status check_inode_preconditions(const CommandContext& context,
 Status check_entry_precondition(const CommandContext& context, const LeaseKey& key, InodeId inode,
                                 const pb::Preconditions& preconditions) {
   for (const pb::EntryPrecondition& expected : preconditions.entries()) {
-    TRY(compare_entry(expected, key, inode, op::kPreconditionErrno));
+    TRY(compare_entry(expected, key, inode, ErrorCode::kOutdatedPermissions));
   }
   const pb::ObservedState& state = preconditions.observed_state();
   if (is_logged_within(context, state, state.tolerance_ns())) return {};
   for (const pb::EntryPrecondition& expected : state.entries()) {
-    TRY(compare_entry(expected, key, inode, op::kOutdatedStateErrno));
+    TRY(compare_entry(expected, key, inode, ErrorCode::kOutdatedState));
   }
   return {};
 }

@@ -7,10 +7,13 @@ namespace exnode::meta {
 
 Result<pb::LeaderTime> get_leader_time(QueryContext& context, const pb::Empty& request);
 
-/// Fails with op::kOutdatedStateErrno if an inode of this shard differs from `state`.
+/// Fails with kExpiredIntent if the leader has found none of the intents of `state`.
+Status check_intent(const CommandContext& context, const pb::ObservedState& state);
+
+/// Also fails with kOutdatedState if an inode of this shard differs from `state`.
 Status check_observed_inodes(const CommandContext& context, const pb::ObservedState& state);
 
-/// Fails with op::kPreconditionErrno if an inode of this shard differs from its precondition. One
+/// Fails with kOutdatedPermissions if an inode of this shard differs from its precondition. One
 /// that does not exist passes, so that the command reports its own error. Also checks the observed
 /// state.
 Status check_inode_preconditions(const CommandContext& context,

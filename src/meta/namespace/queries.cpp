@@ -5,13 +5,13 @@
 #include <algorithm>
 
 #include "client/meta/inode_watch.h"
-#include "client/meta/reserved_lease_keys.h"
-#include "client/operations/inode_watch.h"
-#include "client/operations/namespace_internal.h"
 #include "meta/namespace/directory_table.h"
 #include "meta/namespace/inode_table.h"
 #include "meta/namespace/names.h"
 #include "meta/namespace/preconditions.h"
+#include "protocol/operations/inode_watch.h"
+#include "protocol/operations/namespace_internal.h"
+#include "protocol/reserved_lease_keys.h"
 
 namespace exnode::meta {
 namespace {
@@ -59,7 +59,7 @@ Result<pb::LookupReply> look_up_name(QueryContext& context, const pb::LookupRequ
   const pb::StoredEntry* stored = bucket.find_entry(request.name());
   if (stored && stored->lock().blocks_readers()) return make_locked_error(*stored);
   // Otherwise a caller could save a file under a name that other mounts do not yet see (P2).
-  context.settled_key = {directory, request.name()};
+  context.awaited_key = {directory, request.name()};
   pb::LookupReply reply;
   if (stored && stored->inode() != 0) {
     *reply.mutable_entry() = make_directory_entry(*stored, bucket.get_cookie(*stored));
@@ -126,7 +126,7 @@ Result<pb::ReadDirectoryReply> read_directory(QueryContext& context,
                         return true;
                       });
   TRY(status);
-  context.settled_key = client::make_all_entries_key(request.directory());
+  context.awaited_key = client::make_all_entries_key(request.directory());
   if (reply.entries().empty()) TRY(check_directory(context.store, request.directory()));
   if (request.include_records()) {
     // Neighboring records are cheapest to read in ascending order.

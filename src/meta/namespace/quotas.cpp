@@ -6,8 +6,11 @@
 #include <list>
 #include <map>
 
+#include "common/text.h"
 #include "meta/namespace/keys.h"
+#include "meta/namespace/project_keys.h"
 #include "meta/namespace/usage.h"
+#include "protocol/operations/project.h"
 
 namespace exnode::meta {
 namespace {
@@ -17,14 +20,50 @@ constexpr Duration kRefreshInterval = 500ms;
 
 Key make_quota_key(QuotaSubject subject) { return make_key(NamespaceTable::kQuotas, subject); }
 
-/// A removed quota stays as a record without limits, which also corrects a late allowance.
+void store_empty_quota(Transaction& store, QuotaSubject subject) {
+  pb::Quota quota;
+  quota.set_subject(subject);
+  store.store(make_quota_key(subject), quota);
+}
+
+/// A removed quota stays as a record without limits, which also corrects a late shard limit.
 Result<pb::Empty> set_quota(CommandContext& context, const pb::Quota& quota) {
-  if (context.shard != kRootShard || quota.subject() >> 33 != 0) {
+  const bool is_project = quota.subject() >= make_project_subject(0);
+  if (context.shard != kRootShard ||
+      (is_project &&
+       (context.format_version < op::kProjectFormatVersion || !is_valid_subject(quota.subject()) ||
+        !context.store.get(
+            make_project_key(ProjectTable::kProjects, {get_subject_id(quota.subject())}))))) {
     return make_error(ErrorCode::kInvalidArgument, "cannot set a quota for subject {} on shard {}",
                       quota.subject(), context.shard);
   }
-  context.store.store(make_quota_key(quota.subject()), quota);
+  pb::Quota stored = quota;
+  if (stored.has_limits()) stored.mutable_limits()->clear_version();
+  if (is_project && stored.limits().ByteSizeLong() != 0)
+    stored.mutable_limits()->set_version(context.index);
+  context.store.store(make_quota_key(quota.subject()), stored);
   return pb::Empty();
+}
+
+Status check_tier_limits(const ClusterView& cluster, const pb::Quota& quota) {
+  const auto& limits = quota.limits().tiers();
+  if (!limits.empty() && cluster.get_map().format_version() < op::kProjectFormatVersion) {
+    return make_error(ErrorCode::kUnsupportedVersion,
+                      "a tier's quota needs format version {}; upgrade every metadata node",
+                      op::kProjectFormatVersion);
+  }
+  for (const pb::TierLimit& limit : limits) {
+    if (std::ranges::count(cluster.get_map().policies(), limit.tier(), &pb::Policy::tier) == 0 ||
+        std::ranges::count(limits, limit.tier(), &pb::TierLimit::tier) > 1) {
+      return make_error(ErrorCode::kInvalidArgument, "tier '{}' has no policy, or has two limits",
+                        escape_text(limit.tier()));
+    }
+  }
+  return {};
+}
+
+Result<pb::Quota> get_quota(QueryContext& context, const pb::Quota& request) {
+  return load_quota(context.store, request.subject());
 }
 
 pb::ListQuotasReply load_quota_page(const Reader& store, QuotaSubject start, const Caller& caller) {
@@ -48,21 +87,46 @@ Result<pb::ListQuotasReply> list_quotas(QueryContext& context,
   return load_quota_page(context.store, request.start(), context.caller);
 }
 
+/// Usage by the resource that a limit applies to.
 struct Amount {
+  Amount& operator+=(const Amount& other) {
+    bytes += other.bytes;
+    inodes += other.inodes;
+    for (const auto& [tier, byte_count] : other.tier_bytes) tier_bytes[tier] += byte_count;
+    return *this;
+  }
+  uint64_t get_tier_bytes(const std::string& tier) const {
+    const auto entry = tier_bytes.find(tier);
+    return entry == tier_bytes.end() ? 0 : entry->second;
+  }
+
   uint64_t bytes = 0;
   uint64_t inodes = 0;
+  std::map<std::string, uint64_t> tier_bytes;  ///< Only of the tiers with a limit.
 };
 
 uint64_t subtract(uint64_t limit, uint64_t used) { return limit - std::min(limit, used); }
 
 /// Returns what `limits` leave for a shard that holds `local` of `total`.
-pb::QuotaLimits compute_allowance(const pb::QuotaLimits& limits, Amount total, Amount local) {
-  pb::QuotaLimits allowance;
-  if (limits.has_bytes()) allowance.set_bytes(subtract(limits.bytes(), total.bytes - local.bytes));
+pb::QuotaLimits compute_shard_quota_limit(const pb::QuotaLimits& limits, const Amount& total,
+                                          const Amount& local, const ClusterView& cluster) {
+  pb::QuotaLimits shard_limit;
+  shard_limit.set_version(limits.version());
+  if (limits.has_bytes())
+    shard_limit.set_bytes(subtract(limits.bytes(), total.bytes - local.bytes));
   if (limits.has_inodes()) {
-    allowance.set_inodes(subtract(limits.inodes(), total.inodes - local.inodes));
+    shard_limit.set_inodes(subtract(limits.inodes(), total.inodes - local.inodes));
   }
-  return allowance;
+  for (const pb::TierLimit& limit : limits.tiers()) {
+    pb::TierLimit& tier_shard_limit = *shard_limit.add_tiers();
+    tier_shard_limit.set_tier(limit.tier());
+    tier_shard_limit.set_bytes(subtract(
+        limit.bytes(), total.get_tier_bytes(limit.tier()) - local.get_tier_bytes(limit.tier())));
+    for (const pb::Policy& policy : cluster.get_map().policies()) {
+      if (policy.tier() == limit.tier()) tier_shard_limit.add_policies(policy.id());
+    }
+  }
+  return shard_limit;
 }
 
 /// What a leader knows of one subject's usage.
@@ -71,8 +135,8 @@ struct SubjectUsage {
   std::optional<Amount> unread_amount;  ///< The estimate for the shards without a last amount.
 };
 
-/// Runs on shard 0. For each page of quotas, reads every shard's usage and corrects the allowances
-/// that differ. An unavailable shard counts with its last usage, or else with an estimate.
+/// Runs on shard 0. For each page of quotas, reads every shard's usage and corrects the shard
+/// limits that differ. An unavailable shard counts with its last usage, or else with an estimate.
 class QuotaService : public LeaderService {
  public:
   explicit QuotaService(LeaderContext& context) : context_(context) {}
@@ -85,14 +149,19 @@ class QuotaService : public LeaderService {
     wait_for_deletions();
   }
 
+  void refresh_project_quotas(const Caller&, pb::Empty, ReplyCallback<pb::Empty> callback) {
+    has_project_growth_ = true;
+    tick();
+    callback(pb::Empty());
+  }
+
   void tick() override {
-    if (context_.get_shard_id() != kRootShard || pending_call_count_ != 0 ||
-        (context_.get_time() < next_refresh_time_ && next_pass_waiters_.empty())) {
-      return;
-    }
+    if (context_.get_shard_id() != kRootShard || pending_call_count_ != 0) return;
+    is_full_pass_ = context_.get_time() >= next_refresh_time_ || !next_pass_waiters_.empty();
+    if (!std::exchange(has_project_growth_, false) && !is_full_pass_) return;
     pass_waiters_.splice(pass_waiters_.end(), next_pass_waiters_);
-    probe_unavailable_shards();
-    read_usage(0);
+    if (is_full_pass_) probe_unavailable_shards();
+    read_usage(is_full_pass_ ? 0 : make_project_subject(0));
   }
 
  private:
@@ -150,35 +219,49 @@ class QuotaService : public LeaderService {
                           [this, shard](Result<pb::GetUsageReply> reply) {
                             if (reply) usages_[shard] = std::move(*reply);
                             if (!reply) mark_unavailable(shard);
-                            if (--pending_call_count_ == 0) send_allowances();
+                            if (--pending_call_count_ == 0) send_shard_quota_limits();
                           });
     }
   }
 
   void record_usages() {
     for (ShardId shard = 0; shard < usages_.size(); ++shard) {
-      for (const pb::Usage& usage : usages_[shard].usages()) {
+      for (int index = 0; index < usages_[shard].usages_size(); ++index) {
+        const pb::Usage& usage = usages_[shard].usages(index);
         auto& amounts = subjects_[usage.subject()].last_amounts;
         amounts.resize(usages_.size());
         const pb::PolicyUsage sum = sum_usage(usage);
-        amounts[shard] = {sum.bytes(), sum.inodes()};
+        amounts[shard] = Amount{sum.bytes(), sum.inodes()};
+        for (const pb::TierLimit& limit : page_.quotas(index).limits().tiers())
+          amounts[shard]->tier_bytes[limit.tier()] =
+              sum_tier_bytes(usage, limit.tier(), *context_.get_cluster());
       }
     }
   }
 
-  /// Returns the usage beyond `known_total` that the allowances of the page's quota `index` imply.
-  Amount estimate_unread_amount(int index, Amount known_total, const SubjectUsage& subject) const {
+  /// Returns the usage beyond `known_total` that the shard limits of the page's quota `index`
+  /// imply.
+  Amount estimate_unread_amount(int index, const Amount& known_total,
+                                const SubjectUsage& subject) const {
     Amount amount;
     for (ShardId shard = 0; shard < usages_.size(); ++shard) {
       if (usages_[shard].usages().empty()) continue;
-      const pb::QuotaLimits& current = usages_[shard].usages(index).allowance();
-      const pb::QuotaLimits highest = compute_allowance(page_.quotas(index).limits(), known_total,
-                                                        *subject.last_amounts[shard]);
+      const pb::QuotaLimits& current = usages_[shard].usages(index).shard_limit();
+      const pb::QuotaLimits highest =
+          compute_shard_quota_limit(page_.quotas(index).limits(), known_total,
+                                    *subject.last_amounts[shard], *context_.get_cluster());
       if (current.has_bytes()) {
         amount.bytes = std::max(amount.bytes, subtract(highest.bytes(), current.bytes()));
       }
       if (current.has_inodes()) {
         amount.inodes = std::max(amount.inodes, subtract(highest.inodes(), current.inodes()));
+      }
+      for (const pb::TierLimit& limit : highest.tiers()) {
+        const auto current_limit =
+            std::ranges::find(current.tiers(), limit.tier(), &pb::TierLimit::tier);
+        if (current_limit == current.tiers().end()) continue;
+        uint64_t& byte_count = amount.tier_bytes[limit.tier()];
+        byte_count = std::max(byte_count, subtract(limit.bytes(), current_limit->bytes()));
       }
     }
     return amount;
@@ -189,18 +272,17 @@ class QuotaService : public LeaderService {
     bool is_complete = true;
     for (const std::optional<Amount>& amount : subject.last_amounts) {
       is_complete &= amount.has_value();
-      if (amount) total = {total.bytes + amount->bytes, total.inodes + amount->inodes};
+      if (amount) total += *amount;
     }
     if (is_complete) return total;
     // Only once, as a later deletion on one shard would pass for usage on the unread ones.
     if (!subject.unread_amount)
       subject.unread_amount = estimate_unread_amount(index, total, subject);
-    return {total.bytes + subject.unread_amount->bytes,
-            total.inodes + subject.unread_amount->inodes};
+    return total += *subject.unread_amount;
   }
 
-  std::vector<pb::SetAllowancesRequest> compute_corrections() {
-    std::vector<pb::SetAllowancesRequest> requests(usages_.size());
+  std::vector<pb::SetShardQuotaLimitsRequest> compute_corrections() {
+    std::vector<pb::SetShardQuotaLimitsRequest> requests(usages_.size());
     for (int index = 0; index < page_.quotas_size(); ++index) {
       const pb::Quota& quota = page_.quotas(index);
       const auto subject = subjects_.find(quota.subject());
@@ -209,34 +291,36 @@ class QuotaService : public LeaderService {
       for (ShardId shard = 0; shard < usages_.size(); ++shard) {
         if (usages_[shard].usages().empty()) continue;
         const pb::Usage& usage = usages_[shard].usages(index);
-        const auto allowance =
-            compute_allowance(quota.limits(), total, *subject->second.last_amounts[shard]);
-        if (allowance.SerializeAsString() == usage.allowance().SerializeAsString()) continue;
-        pb::Quota& correction = *requests[shard].add_allowances();
+        const auto shard_limit = compute_shard_quota_limit(
+            quota.limits(), total, *subject->second.last_amounts[shard], *context_.get_cluster());
+        if (shard_limit.SerializeAsString() == usage.shard_limit().SerializeAsString()) continue;
+        pb::Quota& correction = *requests[shard].add_shard_limits();
         correction.set_subject(usage.subject());
-        *correction.mutable_limits() = allowance;
+        *correction.mutable_limits() = shard_limit;
       }
     }
     return requests;
   }
 
-  void send_allowances() {
+  void send_shard_quota_limits() {
     record_usages();
     const auto requests = compute_corrections();
     for (ShardId shard = 0; shard < requests.size(); ++shard) {
-      if (requests[shard].allowances().empty()) continue;
+      if (requests[shard].shard_limits().empty()) continue;
       ++pending_call_count_;
-      context_.call_shard(op::kSetAllowances, shard, requests[shard], [this](Result<pb::Empty>) {
-        if (--pending_call_count_ == 0) finish_page();
-      });
+      context_.call_shard(op::kSetShardQuotaLimits, shard, requests[shard],
+                          [this](Result<pb::Empty>) {
+                            if (--pending_call_count_ == 0) finish_page();
+                          });
     }
     if (pending_call_count_ == 0) finish_page();
   }
 
   void finish_page() {
     if (page_.has_next_start()) return read_usage(page_.next_start());
-    next_refresh_time_ = context_.get_time() + kRefreshInterval;
+    if (is_full_pass_) next_refresh_time_ = context_.get_time() + kRefreshInterval;
     for (auto& callback : std::exchange(pass_waiters_, {})) callback(pb::Empty());
+    if (has_project_growth_) tick();
   }
 
   LeaderContext& context_;
@@ -246,6 +330,8 @@ class QuotaService : public LeaderService {
   std::map<ShardId, bool> unavailable_shards_;  ///< The value is true during a probe.
   size_t pending_call_count_ = 0;
   TimePoint next_refresh_time_;
+  bool is_full_pass_ = false;  ///< Otherwise the pass covers only the projects.
+  bool has_project_growth_ = false;
   /// A call of refresh_quotas moves through these lists in order.
   std::list<ReplyCallback<pb::Empty>> new_waiters_, deletion_waiters_, next_pass_waiters_,
       pass_waiters_;
@@ -254,18 +340,25 @@ class QuotaService : public LeaderService {
 
 }  // namespace
 
+pb::Quota load_quota(const Reader& store, uint64_t subject) {
+  return store.load<pb::Quota>(make_quota_key(subject)).value_or(pb::Quota());
+}
+
 void add_quota_record(Transaction& store, uint64_t subject) {
-  if (store.get(make_quota_key(subject))) return;
-  pb::Quota quota;
-  quota.set_subject(subject);
-  store.store(make_quota_key(subject), quota);
+  if (!store.get(make_quota_key(subject))) store_empty_quota(store, subject);
+}
+
+void clear_quota(Transaction& store, uint64_t subject) {
+  if (store.get(make_quota_key(subject))) store_empty_quota(store, subject);
 }
 
 void register_quotas(Registry& registry) {
-  registry.add_command(op::kSetQuota, set_quota);
+  registry.add_command(op::kSetQuota, set_quota, check_tier_limits);
+  registry.add_query(op::kGetQuota, get_quota);
   registry.add_query(op::kListQuotas, list_quotas);
   registry.add_service<QuotaService>();
   registry.add_leader_call(op::kRefreshQuotas, &QuotaService::refresh_quotas);
+  registry.add_leader_call(op::kRefreshProjectQuotas, &QuotaService::refresh_project_quotas);
 }
 
 }  // namespace exnode::meta

@@ -62,10 +62,9 @@ Status change_entry(CommandContext& context, const Request& request, bool is_add
   directory.set_mtime_ns(std::max(context.time_ns, directory.mtime_ns()));
   directory.set_ctime_ns(std::max(context.time_ns, directory.ctime_ns()));
   editor.flush();
-  for (const auto& hook :
-       is_added ? context.hooks.on_entry_added : context.hooks.on_entry_removed) {
-    hook(context, request.directory(), request.inode(), request.type());
-  }
+  const EntryChange change{request.directory(), request.name(), request.inode(), request.type(),
+                           nullptr};
+  publish_mutation(context, is_added ? Mutation(EntryAdded{change}) : EntryRemoved{change});
   return {};
 }
 
@@ -140,6 +139,8 @@ Result<pb::RepairNamespaceReply> run_repair_step(CommandContext& context, const 
       break;
     case Request::STEP_ABORT_TRANSACTIONS:
       *state.mutable_first_transaction_ids() = request.first_transaction_ids();
+      if (context.format_version >= kOrderedMovesFormatVersion)
+        state.set_generation(std::max(state.generation(), request.generation()));
       abort_transactions(context);
       break;
     case Request::STEP_UNLOCK_DIRECTORY:
@@ -155,6 +156,12 @@ Result<pb::RepairNamespaceReply> run_repair_step(CommandContext& context, const 
     case Request::STEP_ERASE_LINK_MOVE:
       erase_latest_link_move(context.store, request.inode(), request.link().id());
       break;
+    case Request::STEP_STORE_LINK_MOVE: {
+      pb::Inode inode = TRY(load_inode(context.store, request.inode()));
+      store_latest_link_move(context.store, inode, request.move());
+      store_inode_links(context, inode, /*invalidates_leases=*/false);
+      break;
+    }
     case Request::STEP_CREATE_LOST_AND_FOUND:
       reply.set_id(TRY(create_lost_and_found(context)));
       break;

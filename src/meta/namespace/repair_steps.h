@@ -1,7 +1,7 @@
 #pragma once
 
-#include "client/operations/namespace_repair.h"
 #include "meta/registry.h"
+#include "protocol/operations/namespace_repair.h"
 
 // A shard that has lost changes disagrees with the others about the transactions that spanned them.
 // It freezes its links until NamespaceRepairer has made all shards consistent with these steps.

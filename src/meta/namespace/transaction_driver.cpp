@@ -6,9 +6,10 @@
 #include <cerrno>
 #include <map>
 
-#include "client/operations/namespace_internal.h"
+#include "meta/namespace/transaction_lookups.h"
 #include "meta/namespace/transaction_stages.h"
 #include "meta/namespace/transactions.h"
+#include "protocol/operations/namespace_internal.h"
 
 namespace exnode::meta {
 namespace {
@@ -18,8 +19,6 @@ using Record = pb::NamespaceTransaction;
 /// A lock is normally held for a few log commits, and each attempt takes one. Later attempts wait
 /// for a tick.
 constexpr int kImmediateRetryCount = 32;
-/// Ends a cycle check on damaged parent links.
-constexpr size_t kMaxDirectoryDepth = 1 << 20;
 
 /// Passes each transaction to the shard of its next stage. It decides nothing and keeps no state of
 /// its own, so a new leader simply repeats the hops after the last one that the coordinator stored.
@@ -68,6 +67,8 @@ class TransactionDriver : public LeaderService {
 
   void advance(Progress& progress) {
     const Record& record = progress.record;
+    if (needs_lookups(record))
+      return run_lookups(context_, progress.record, [this, &progress] { advance(progress); });
     if (!needs_cycle_check(record)) return send(progress, std::nullopt);
     std::vector<AncestorSearch> searches;
     if (S_ISDIR(record.source().type())) {

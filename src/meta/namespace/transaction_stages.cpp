@@ -6,23 +6,25 @@
 #include <cerrno>
 #include <cstdio>
 
-#include "client/operations/namespace.h"
+#include "exnode/inode_flags.h"
 #include "meta/namespace/inode_table.h"
 #include "meta/namespace/keys.h"
 #include "meta/namespace/link_moves.h"
+#include "meta/namespace/link_names.h"
 #include "meta/namespace/namespace_editor.h"
 #include "meta/namespace/preconditions.h"
+#include "meta/namespace/project_boundary.h"
 #include "meta/namespace/repair_steps.h"
+#include "meta/namespace/transaction_lookups.h"
+#include "meta/namespace/trash_stages.h"
 #include "meta/namespace/unlinked_inodes.h"
 #include "meta/namespace/usage.h"
 #include "meta/namespace/xattrs.h"
+#include "protocol/operations/namespace.h"
 #include "rpc/error_conversion.h"
 
 namespace exnode::meta {
 namespace {
-
-/// Bounds the size of an inode record.
-constexpr int kMaxOtherLinkNameCount = 8;
 
 using Record = pb::NamespaceTransaction;
 
@@ -33,16 +35,25 @@ bool moves_directory(const Record& record) {
          (S_ISDIR(record.source().type()) || S_ISDIR(record.target().type()));
 }
 
-/// Returns the entry whose inode loses a link, or null.
-const pb::TransactionEntry* find_removed_entry(const Record& record) {
-  if (!record.has_target()) return &record.source();
-  return record.target().inode() != 0 && !is_exchange(record) ? &record.target() : nullptr;
+/// Returns whether the next hop adds the entry of a directory that another shard has created. Until
+/// then, its lock lets readers see the name as absent.
+bool publishes_directory(const Record& record) {
+  return record.kind() == Record::KIND_CREATE && record.stage() == Record::STAGE_FINISH &&
+         record.is_committed() && record.target().is_locked();
 }
 
-pb::LinkIdentity make_renamed_link(const pb::LinkIdentity& link) {
+/// Returns the identity that the link in `old_entry` has after the transaction.
+pb::LinkIdentity make_renamed_link(const Record& record, const pb::TransactionEntry& old_entry) {
+  const pb::LinkIdentity& link = old_entry.link();
+  const ShardId inode_shard = get_shard(old_entry.inode());
+  const bool spans_shards = get_shard(record.source().directory()) != inode_shard ||
+                            get_shard(record.target().directory()) != inode_shard;
   pb::LinkIdentity renamed;
   renamed.set_id(link.id());
-  renamed.set_rename_count(link.rename_count() + 1);
+  renamed.set_rename_count(std::max(link.rename_count() + 1, record.min_rename_count()));
+  renamed.set_has_move_record(
+      link.has_move_record() ||
+      (record.min_rename_count() != 0 && spans_shards && &old_entry != find_removed_entry(record)));
   return renamed;
 }
 
@@ -103,17 +114,11 @@ class StageRunner {
   }
 
  private:
-  struct ChangedEntry {
-    InodeId directory;
-    InodeId inode;
-    uint32_t type;
-  };
-
   bool is_local(uint64_t id) const { return get_shard(id) == context_.shard; }
 
   bool can_run_stage() const {
     if (record_.stage() == Record::STAGE_DONE) return false;
-    if (needs_cycle_check(record_) && !cycle_errno_) return false;
+    if (needs_lookups(record_) || (needs_cycle_check(record_) && !cycle_errno_)) return false;
     if (record_.stage() == Record::STAGE_FINISH &&
         std::ranges::count(record_.unfinished_shards(), context_.shard) != 0) {
       return true;
@@ -139,6 +144,7 @@ class StageRunner {
         }
         break;
       case Record::STAGE_LOCK_RENAMES:
+        record_.set_needs_lookups(record_.needs_lookups() && has_lookups(context_.store, record_));
         if (!moves_directory(record_)) break;
         // The holder waits for no other lock, so waiting here cannot deadlock.
         if (context_.store.get(rename_lock_key)) {
@@ -153,6 +159,7 @@ class StageRunner {
         return {};
       case Record::STAGE_FINISH:
         if (record_.unfinished_shards().empty()) break;
+        abort_late_directory();
         finish_shard();
         return {};
       case Record::STAGE_UNLOCK_RENAMES:
@@ -189,6 +196,10 @@ class StageRunner {
     }
     TRY(check_entry_precondition(context_, {entry.directory(), entry.name()}, entry.inode(),
                                  record_.preconditions()));
+    if (record_.has_source())
+      record_.set_min_rename_count(
+          std::max(record_.min_rename_count(), get_min_rename_count(context_)));
+    entry.set_project(directory->project());
     entry.set_is_resolved(true);
     return {};
   }
@@ -206,6 +217,7 @@ class StageRunner {
     pb::TransactionEntry& source = *record_.mutable_source();
     TRY(resolve_entry(source));
     if (source.inode() == 0) return make_posix_error(ENOENT);
+    TRY(check_flags());
     if (is_rename(record_)) return {};
     return check_removable_type(source, record_.kind() == Record::KIND_REMOVE_DIRECTORY);
   }
@@ -214,14 +226,30 @@ class StageRunner {
     pb::TransactionEntry& target = *record_.mutable_target();
     const pb::TransactionEntry& source = record_.source();
     TRY(resolve_entry(target));
-    if (is_exchange(record_)) return target.inode() == 0 ? make_posix_error(ENOENT) : Status();
+    if (is_rename(record_)) TRY(check_same_project(source.project(), target.project()));
+    if (is_exchange(record_)) return target.inode() == 0 ? make_posix_error(ENOENT) : check_flags();
     if (target.inode() != 0 && (!is_rename(record_) || record_.rename_flags() & RENAME_NOREPLACE)) {
       return make_posix_error(EEXIST);
     }
+    TRY(check_flags());
     if (record_.kind() == Record::KIND_CREATE) inherit_attributes();
     if (target.inode() == 0) return {};
     if (target.inode() == source.directory()) return make_posix_error(ENOTEMPTY);
     return check_removable_type(target, S_ISDIR(source.type()));
+  }
+
+  /// Applies the flags of the local directories and inodes of the resolved entries.
+  Status check_flags() {
+    const auto check_inode = [&](InodeId id, bool is_append) {
+      const pb::Inode* inode = id != 0 && is_local(id) ? editor_.find_inode(id) : nullptr;
+      return inode != nullptr ? check_inode_flags(*inode, is_append) : Status();
+    };
+    for (const auto* entry : {&record_.source(), &record_.target()}) {
+      if (!entry->is_resolved()) continue;
+      TRY(check_inode(entry->directory(), /*is_append=*/entry->inode() == 0));
+      TRY(check_inode(entry->inode(), /*is_append=*/false));
+    }
+    return {};
   }
 
   static Status check_removable_type(const pb::TransactionEntry& entry, bool expects_directory) {
@@ -232,6 +260,7 @@ class StageRunner {
   void inherit_attributes() {
     const pb::Inode& directory = *editor_.find_inode(record_.target().directory());
     pb::Inode& inode = *record_.mutable_inode();
+    inode.set_project(directory.project());
     inode.set_policy(directory.policy());
     inode.set_is_policy_explicit(directory.is_policy_explicit());
     inode.set_last_job_before_policy(directory.last_job_before_policy());
@@ -239,8 +268,9 @@ class StageRunner {
     // The stamp of a recursive job covers new subdirectories. Either field may hold it.
     if (S_ISDIR(inode.mode())) {
       inode.set_policy_epoch(directory.policy_epoch());
-      if (directory.has_stamp_job()) inode.set_stamp_job(directory.stamp_job());
+      if (directory.has_policy_job_id()) inode.set_policy_job_id(directory.policy_job_id());
     }
+    forward_trash_use(context_, record_);
     if (directory.mode() & S_ISGID) {
       inode.set_gid(directory.gid());
       if (S_ISDIR(inode.mode())) inode.set_mode(inode.mode() | S_ISGID);
@@ -249,7 +279,7 @@ class StageRunner {
         inherit_acls(context_.store, directory, record_.umask(), inode);
   }
 
-  /// The last check. Once it passes, nothing can refuse the transaction.
+  /// The last check. Once it passes, only abort_late_directory can refuse the transaction.
   Status decide() {
     TRY(check_not_frozen());
     if (record_.kind() == Record::KIND_CREATE) return create_inode();
@@ -258,13 +288,26 @@ class StageRunner {
       return make_error(ErrorCode::kConflict, "the shard of an ancestor is unavailable");
     }
     if (record_.holds_rename_lock() && *cycle_errno_ != 0) return make_posix_error(*cycle_errno_);
+    if (record_.has_lookup_error())
+      return std::unexpected(rpc::decode_error(record_.lookup_error()));
+    TRY(check_flags());
     const auto* removed = find_removed_entry(record_);
+    if (removed) decide_trash_expiry(record_, editor_.find_inode(removed->inode()));
     return removed && S_ISDIR(removed->type()) ? check_empty(removed->inode()) : Status();
+  }
+
+  /// A transaction must not hold its locks while it waits for a part of a quota.
+  template <typename Value>
+  static Result<Value> abort_if_busy(Result<Value> result) {
+    if (!result && result.error().code == ErrorCode::kBusy)
+      result.error().code = ErrorCode::kConflict;
+    return result;
   }
 
   Status create_inode() {
     pb::Inode& inode = *record_.mutable_inode();
-    TRY(check_quota(context_.store, inode, 0, 1));
+    TRY(abort_if_busy(check_quota(context_, inode, 0, 1)));
+    adopt_trash_use(context_, record_);
     inode.set_id(make_inode_id(context_));
     inode.set_link_directory(record_.target().directory());
     inode.set_link_name(record_.target().name());
@@ -280,11 +323,17 @@ class StageRunner {
 
   Status add_link() {
     const pb::Inode* inode = editor_.find_inode(record_.inode().id());
+    const auto trash_entry = TRY(find_restored_entry(context_.store, record_, inode));
     if (!inode) return make_posix_error(ESTALE);
-    if (S_ISDIR(inode->mode())) return make_posix_error(EPERM);
-    if (inode->link_count() == 0) return make_posix_error(ENOENT);
+    if (!trash_entry && S_ISDIR(inode->mode())) return make_posix_error(EPERM);
+    if (!trash_entry && inode->link_count() == 0) return make_posix_error(ENOENT);
     if (inode->link_count() >= op::kMaxLinkCount) return make_posix_error(EMLINK);
+    TRY(check_inode_flags(*inode));
+    const ProjectId project =
+        TRY(abort_if_busy(select_link_project(context_, *inode, record_.target().project())));
     pb::Inode& linked = touch_inode(inode->id());
+    set_inode_project(context_.store, linked, project);
+    if (trash_entry) take_from_trash(context_, record_, *trash_entry, linked);
     linked.set_link_count(linked.link_count() + 1);
     record_name(linked, record_.target());
     *record_.mutable_inode() = *inode;
@@ -318,6 +367,18 @@ class StageRunner {
                                   [&](ShardId shard) { return shard != get_shard(record_.id()); });
   }
 
+  /// Reverses the decision of a mkdir whose intent has ended, since a reader may have seen its name
+  /// as absent after its mount died. No name has ever led to the new inode.
+  void abort_late_directory() {
+    if (context_.format_version < 4 || !publishes_directory(record_)) return;
+    const Status status = check_intent(context_, record_.preconditions().observed_state());
+    if (status) return;
+    *record_.mutable_error() = rpc::encode_error(status.error());
+    record_.set_is_committed(false);
+    record_.set_discards_inode(true);
+    record_.add_unfinished_shards(get_shard(record_.inode().id()));
+  }
+
   void finish_shard() {
     auto& shards = *record_.mutable_unfinished_shards();
     shards.erase(std::ranges::find(shards, context_.shard));
@@ -325,6 +386,11 @@ class StageRunner {
     const pb::TransactionEntry& target = record_.target();
     unlock_entry(source);
     unlock_entry(target);
+    if (record_.discards_inode()) {
+      pb::TransactionEntry unpublished_entry = target;
+      unpublished_entry.set_inode(record_.inode().id());
+      remove_link(unpublished_entry);
+    }
     if (!record_.is_committed()) return;
     if (is_rename(record_)) {
       const bool exchanges = is_exchange(record_);
@@ -379,7 +445,7 @@ class StageRunner {
     // A restored shard repeats transaction IDs, but not their start times.
     if (record_.kind() == Record::KIND_LINK)
       stored.mutable_link()->set_id(record_.id() ^ static_cast<uint64_t>(record_.start_time_ns()));
-    if (old_entry.has_link()) *stored.mutable_link() = make_renamed_link(old_entry.link());
+    if (old_entry.has_link()) *stored.mutable_link() = make_renamed_link(record_, old_entry);
   }
 
   /// Points a local `entry` at `inode`, or removes it if `inode` is 0.
@@ -394,13 +460,16 @@ class StageRunner {
     context_.invalidated.push_back({entry.directory(), entry.name()});
     context_.lease_offers.push_back({entry.directory(), entry.name(), S_ISDIR(type)});
     if (entry.inode() != 0)
-      removed_entries_.push_back({entry.directory(), entry.inode(), entry.type()});
-    if (inode != 0) added_entries_.push_back({entry.directory(), inode, type});
+      removed_entries_.push_back(
+          {entry.directory(), entry.name(), entry.inode(), entry.type(), &record_});
+    if (inode != 0)
+      added_entries_.push_back({entry.directory(), entry.name(), inode, type, &record_});
 
     const int added_links = int{S_ISDIR(type)} - int{S_ISDIR(entry.type())};
     pb::Inode& directory = editor_.edit_inode(entry.directory(), true);
     directory.set_link_count(directory.link_count() + added_links);
     directory.set_entry_count(directory.entry_count() + (inode != 0) - (entry.inode() != 0));
+    if (&entry == find_removed_entry(record_)) record_trash_entry(record_, directory);
     directory.set_mtime_ns(context_.time_ns);
     directory.set_ctime_ns(context_.time_ns);
   }
@@ -411,42 +480,8 @@ class StageRunner {
     return inode;
   }
 
-  static void erase_other_name(pb::Inode& inode, const pb::TransactionEntry& entry) {
-    auto& names = *inode.mutable_other_link_names();
-    const auto name = std::ranges::find_if(names, [&](const pb::Inode::LinkName& other) {
-      return other.directory() == entry.directory() && other.name() == entry.name();
-    });
-    if (name != names.end()) names.erase(name);
-  }
-
-  /// Keeps a name for rules, which use it once the newer names are removed. `has_recorded_name`
-  /// says whether the inode's own fields will account for one link.
-  void add_other_name(pb::Inode& inode, InodeId directory, const std::string& name,
-                      bool has_recorded_name) const {
-    const int name_count = inode.other_link_names_size();
-    if (context_.format_version < 3 || !S_ISREG(inode.mode()) ||
-        name_count >= kMaxOtherLinkNameCount ||
-        std::cmp_greater_equal(name_count + int{has_recorded_name}, inode.link_count()))
-      return;
-    pb::Inode::LinkName& other = *inode.add_other_link_names();
-    other.set_directory(directory);
-    other.set_name(name);
-  }
-
-  /// A later rename may have reached the inode's shard first.
   void record_name(pb::Inode& inode, const pb::TransactionEntry& entry) const {
-    const pb::TransactionEntry& old_entry = get_other_entry(entry);
-    const bool replaces_recorded_name =
-        inode.link_directory() == old_entry.directory() && inode.link_name() == old_entry.name();
-    erase_other_name(inode, old_entry);
-    if (!replaces_recorded_name && record_.start_time_ns() < inode.link_time_ns())
-      return add_other_name(inode, entry.directory(), entry.name(), !inode.is_link_name_removed());
-    if (!replaces_recorded_name && !inode.is_link_name_removed())
-      add_other_name(inode, inode.link_directory(), inode.link_name(), /*has_recorded_name=*/true);
-    inode.set_link_directory(entry.directory());
-    inode.set_link_name(entry.name());
-    inode.clear_is_link_name_removed();
-    inode.set_link_time_ns(record_.start_time_ns());
+    record_link_name(context_, inode, entry, get_other_entry(entry), record_.start_time_ns());
   }
 
   void move_inode(InodeId id, const pb::TransactionEntry& entry) {
@@ -465,8 +500,9 @@ class StageRunner {
     if (context_.format_version < 3 || !old_entry.has_link() || S_ISDIR(old_entry.type())) return;
     pb::LinkMove move;
     move.set_inode(old_entry.inode());
-    *move.mutable_link() = make_renamed_link(old_entry.link());
+    *move.mutable_link() = make_renamed_link(record_, old_entry);
     move.set_start_time_ns(record_.start_time_ns());
+    if (move.link().has_move_record()) move.set_transaction(record_.id());
     move.set_source_directory(old_entry.directory());
     move.set_source_name(old_entry.name());
     move.set_target_directory(new_entry.directory());
@@ -479,10 +515,10 @@ class StageRunner {
     }
     const pb::Inode* inode = editor_.find_inode(move.inode());
     if (!inode || inode->link_count() == 0) return;
-    touch_inode(move.inode())
-        .set_link_move_time_ns(std::max(inode->link_move_time_ns(), move.start_time_ns()));
-    if (is_removal) return erase_latest_link_move(context_.store, move.inode(), move.link().id());
-    store_latest_link_move(context_.store, move);
+    pb::Inode& changed_inode = touch_inode(move.inode());
+    store_latest_link_move(context_.store, changed_inode, move);
+    if (is_removal && changed_inode.link_count() == 1)
+      erase_removed_links(context_.store, changed_inode);
   }
 
   void remove_link(const pb::TransactionEntry& entry) {
@@ -491,12 +527,9 @@ class StageRunner {
     pb::Inode& inode = touch_inode(id);
     if (inode.link_count() == 0) return;  // The entry was dangling.
     inode.set_link_count(S_ISDIR(inode.mode()) ? 0 : inode.link_count() - 1);
-    if (inode.link_count() == 0) return add_unlinked_inode(context_, id);
-    erase_other_name(inode, entry);
-    if (context_.format_version >= 3 && inode.link_directory() == entry.directory() &&
-        inode.link_name() == entry.name()) {
-      inode.set_is_link_name_removed(true);
-    }
+    remove_link_name(context_, inode, entry);
+    move_to_trash(context_, record_, entry, inode);
+    if (inode.link_count() == 0 && inode.trash_entry_count() == 0) add_unlinked_inode(context_, id);
   }
 
   std::vector<pb::Inode> flush() {
@@ -507,16 +540,10 @@ class StageRunner {
       *record_.mutable_inode() = std::move(*changed);
       changed_inodes.erase(changed);
     }
-    run_hooks(context_.hooks.on_entry_removed, removed_entries_);
-    run_hooks(context_.hooks.on_entry_added, added_entries_);
+    for (const EntryChange& entry : removed_entries_)
+      publish_mutation(context_, EntryRemoved{entry});
+    for (const EntryChange& entry : added_entries_) publish_mutation(context_, EntryAdded{entry});
     return changed_inodes;
-  }
-
-  void run_hooks(const Hooks::List<InodeId, InodeId, uint32_t>& hooks,
-                 const std::vector<ChangedEntry>& entries) {
-    for (const ChangedEntry& entry : entries) {
-      for (const auto& hook : hooks) hook(context_, entry.directory, entry.inode, entry.type);
-    }
   }
 
   CommandContext& context_;
@@ -524,16 +551,41 @@ class StageRunner {
   std::optional<int> cycle_errno_;
   NamespaceEditor editor_;
   bool has_checked_inodes_ = false;
-  std::vector<ChangedEntry> added_entries_;
-  std::vector<ChangedEntry> removed_entries_;
+  std::vector<EntryChange> added_entries_;
+  std::vector<EntryChange> removed_entries_;
 };
 
 }  // namespace
 
-ShardId get_next_shard(const Record& transaction) { return find_stage_shard(transaction).value(); }
+ShardId get_next_shard(const Record& transaction) {
+  return find_stage_shard(transaction).value_or(get_shard(transaction.id()));
+}
+
+const pb::TransactionEntry* find_removed_entry(const Record& transaction) {
+  if (!transaction.has_target()) return &transaction.source();
+  const pb::TransactionEntry& target = transaction.target();
+  return target.inode() != 0 && !is_exchange(transaction) ? &target : nullptr;
+}
+
+bool needs_lookups(const Record& transaction) {
+  return transaction.stage() == Record::STAGE_DECIDE && transaction.needs_lookups();
+}
 
 bool needs_cycle_check(const Record& transaction) {
   return transaction.stage() == Record::STAGE_DECIDE && transaction.holds_rename_lock();
+}
+
+bool needs_intent(const Record& transaction, ShardId shard) {
+  const InodeId declared_inode = transaction.preconditions().observed_state().link_count_inode();
+  switch (transaction.stage()) {
+    case Record::STAGE_RESOLVE_TARGET:  // Afterward, the locks make the readers of the names wait.
+      return true;
+    case Record::STAGE_DECIDE:  // Changes the link count.
+      return declared_inode != 0 && get_shard(declared_inode) == shard &&
+             !transaction.holds_rename_lock();
+    default:
+      return publishes_directory(transaction);
+  }
 }
 
 bool is_exchange(const Record& transaction) {

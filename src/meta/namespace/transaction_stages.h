@@ -7,6 +7,15 @@
 
 namespace exnode::meta {
 
+/// Ends a search among ancestors on damaged parent links.
+inline constexpr size_t kMaxDirectoryDepth = 1 << 20;
+
+/// Returns the entry whose inode loses a link, or null.
+const pb::TransactionEntry* find_removed_entry(const pb::NamespaceTransaction& transaction);
+
+/// Returns whether run_lookups must precede the next stage.
+bool needs_lookups(const pb::NamespaceTransaction& transaction);
+
 /// The result of a cycle check that could not reach a shard. Only a coordinator at format version 3
 /// sends it.
 inline constexpr int kIncompleteCycleCheck = EAGAIN;
@@ -16,6 +25,9 @@ ShardId get_next_shard(const pb::NamespaceTransaction& transaction);
 
 /// Returns true if the current stage needs the result of a cycle check.
 bool needs_cycle_check(const pb::NamespaceTransaction& transaction);
+
+/// Returns whether the next hop, on `shard`, may take effect only under the intent of its mount.
+bool needs_intent(const pb::NamespaceTransaction& transaction, ShardId shard);
 
 bool is_exchange(const pb::NamespaceTransaction& transaction);
 

@@ -7,13 +7,17 @@
 #include <cstdio>
 #include <set>
 
-#include "client/operations/namespace_internal.h"
+#include "meta/backup/change_log.h"
 #include "meta/namespace/directory_table.h"
 #include "meta/namespace/inode_table.h"
 #include "meta/namespace/keys.h"
 #include "meta/namespace/names.h"
 #include "meta/namespace/repair_steps.h"
 #include "meta/namespace/transaction_stages.h"
+#include "meta/namespace/trash_table.h"
+#include "meta/snapshots/snapshot_pause.h"
+#include "protocol/operations/namespace_internal.h"
+#include "protocol/operations/trash.h"
 #include "rpc/error_conversion.h"
 
 namespace exnode::meta {
@@ -109,8 +113,10 @@ Result<pb::MutationReply> begin_transaction(CommandContext& context, Record& rec
   annotate_invalidations(context, record);
   if (record.stage() == Record::STAGE_DONE) return make_reply(record, std::move(changed_inodes));
 
+  TRY(check_snapshot_drain(context));
   record.set_slot(TRY(allocate_slot(context.store)));
   record.set_hop(1);
+  record.set_cut_number(merge_cut_number(context, 0));
   const DeferredReply deferred = context.defer_reply();
   record.set_session(deferred.session);
   record.set_sequence(deferred.sequence);
@@ -168,11 +174,26 @@ Result<pb::MutationReply> create_file(CommandContext& context, const pb::CreateR
   return begin_transaction(context, record, request.preconditions());
 }
 
+template <typename Request>
+Status copy_trash_options(const CommandContext& context, const Request& request, Record& record) {
+  if (context.format_version < op::kTrashFormatVersion) return {};
+  if (!request.has_trash()) {
+    record.set_needs_lookups(record.has_source());
+    return {};
+  }
+  *record.mutable_trash() = request.trash();
+  const bool may_remove_name = record.has_source() && record.rename_flags() == 0;
+  if (!may_remove_name || request.trash().has_period_ms() || !is_trash_in_use(context.store))
+    return {};
+  return make_error(ErrorCode::kOutdatedPermissions, "the removal lacks its trash period");
+}
+
 Result<pb::MutationReply> link_file(CommandContext& context, const pb::LinkRequest& request) {
   Record record;
   record.set_kind(Record::KIND_LINK);
   TRY(set_entry(*record.mutable_target(), request.directory(), request.name()));
   record.mutable_inode()->set_id(request.inode());
+  TRY(copy_trash_options(context, request, record));
   return begin_transaction(context, record, request.preconditions());
 }
 
@@ -180,6 +201,7 @@ Result<pb::MutationReply> remove_file(CommandContext& context, const pb::RemoveR
   Record record;
   record.set_kind(request.is_directory() ? Record::KIND_REMOVE_DIRECTORY : Record::KIND_UNLINK);
   TRY(set_entry(*record.mutable_source(), request.directory(), request.name()));
+  TRY(copy_trash_options(context, request, record));
   return begin_transaction(context, record, request.preconditions());
 }
 
@@ -194,6 +216,7 @@ Result<pb::MutationReply> rename_file(CommandContext& context, const pb::RenameR
   if (context.format_version >= 3) record.set_target_session(request.target_session());
   TRY(set_entry(*record.mutable_source(), request.source_directory(), request.source_name()));
   TRY(set_entry(*record.mutable_target(), request.target_directory(), request.target_name()));
+  TRY(copy_trash_options(context, request, record));
   return begin_transaction(context, record, request.preconditions());
 }
 
@@ -284,10 +307,12 @@ Result<Record> advance_transaction(CommandContext& context,
   auto changed_inodes = TRY(run_stages(context, record, cycle_errno));
   annotate_invalidations(context, record);
   record.set_hop(record.hop() + 1);
+  record.set_cut_number(merge_cut_number(context, record.cut_number()));
   context.store.store(key, record);
   if (record.stage() != Record::STAGE_DONE) return record;
 
   toggle_slot(context.store, load_slot_bitmap(context.store), record.slot());
+  continue_snapshot_drain(context);
   auto reply = make_reply(record, std::move(changed_inodes));
   if (reply && context.format_version >= 3) add_other_shards(record, *reply);
   context.complete_reply(

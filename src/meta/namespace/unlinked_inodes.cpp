@@ -2,21 +2,25 @@
 
 #include <absl/container/btree_map.h>
 #include <absl/container/flat_hash_set.h>
+#include <google/protobuf/wrappers.pb.h>
 
 #include <algorithm>
 #include <deque>
 
-#include "client/operations/namespace.h"
-#include "client/operations/namespace_internal.h"
-#include "client/operations/quota.h"
 #include "meta/namespace/file_locks.h"
 #include "meta/namespace/inode_table.h"
 #include "meta/namespace/keys.h"
 #include "meta/namespace/repair_steps.h"
 #include "meta/namespace/xattrs.h"
+#include "protocol/operations/namespace.h"
+#include "protocol/operations/namespace_internal.h"
+#include "protocol/operations/quota.h"
+#include "protocol/operations/trash.h"
 
 namespace exnode::meta {
 namespace {
+
+using google::protobuf::UInt64Value;
 
 constexpr int kMaxDeleteBatch = 128;
 constexpr int kMaxReplySize = 4096;
@@ -32,6 +36,18 @@ struct InodeUnlinked {};
 
 Key make_unlinked_key(uint64_t index) { return make_key(NamespaceTable::kUnlinkedInodes, index); }
 
+/// Returns the log index, unless commands that add several elements have made the list run ahead.
+uint64_t allocate_list_index(CommandContext& context) {
+  if (context.format_version < op::kTrashFormatVersion) return context.index;
+  const Key key = make_key(NamespaceTable::kNextUnlinkedIndex);
+  auto next_index = context.store.load<UInt64Value>(key).value_or(UInt64Value());
+  uint64_t index = std::max(context.index, next_index.value());
+  if (context.store.get(make_unlinked_key(index))) ++index;
+  next_index.set_value(index + 1);
+  if (index > context.index) context.store.store(key, next_index);
+  return index;
+}
+
 Result<pb::Empty> delete_unlinked(CommandContext& context,
                                   const pb::DeleteUnlinkedRequest& request) {
   if (load_repair_state(context.store).is_frozen()) {
@@ -44,10 +60,10 @@ Result<pb::Empty> delete_unlinked(CommandContext& context,
     if (!unlinked) continue;
     context.store.erase(key);
     pb::Inode inode = find_inode(context.store, unlinked->inode()).value();
+    publish_mutation(context, InodeDeleted{inode});
     store_xattrs(context.store, inode, {});
     erase_file_locks(context.store, inode.id());
     erase_inode(context, inode);
-    for (const auto& hook : context.hooks.on_inode_deleted) hook(context, inode);
   }
   return pb::Empty();
 }
@@ -147,8 +163,9 @@ class UnlinkedInodeService : public LeaderService {
       const Report& report = open_reports[session] = std::move(reports_[session]);
       const auto& open_inodes = report.content.open_inodes();
       const uint64_t cursor = report.content.cursor();
-      if (const auto silence = load_silence(snapshot, session); silence.duration_ms() != 0) {
-        silent_mounts.emplace_back(cursor, silence.seen_index());
+      if (const auto heartbeat_age = load_heartbeat_age(snapshot, session);
+          heartbeat_age.duration_ms() != 0) {
+        silent_mounts.emplace_back(cursor, heartbeat_age.seen_index());
       } else {
         reported_index_ = std::min(reported_index_, cursor);
         if (!open_inodes.empty()) holder_report_time_ = std::min(holder_report_time_, report.time);
@@ -213,7 +230,7 @@ void add_unlinked_inode(CommandContext& context, InodeId inode) {
   unlinked.set_inode(inode);
   if (const auto record = find_inode(context.store, inode))
     unlinked.set_creation_index(record->creation_index());
-  context.store.store(make_unlinked_key(context.index), unlinked);
+  context.store.store(make_unlinked_key(allocate_list_index(context)), unlinked);
   context.events.emplace_back(InodeUnlinked{});
 }
 

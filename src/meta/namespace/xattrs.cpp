@@ -7,12 +7,14 @@
 #include <algorithm>
 #include <cerrno>
 
-#include "client/meta/reserved_lease_keys.h"
-#include "client/operations/namespace.h"
+#include "exnode/inode_flags.h"
 #include "exnode/posix_acl.h"
 #include "meta/namespace/inode_table.h"
 #include "meta/namespace/keys.h"
+#include "meta/namespace/old_records.h"
 #include "meta/namespace/preconditions.h"
+#include "protocol/operations/namespace.h"
+#include "protocol/reserved_lease_keys.h"
 
 namespace exnode::meta {
 namespace {
@@ -106,13 +108,14 @@ Result<pb::MutationReply> set_xattr(CommandContext& context, const pb::SetXattrR
   pb::MutationReply reply;
   pb::Inode& inode = *reply.mutable_inode() = TRY(load_inode(context.store, request.inode()));
   if (context.format_version >= 3) TRY(check_inode_preconditions(context, request.preconditions()));
+  TRY(check_inode_flags(inode));
   XattrList xattrs = load_xattrs(context.store, inode);
   const bool is_acl = request.name() == kAccessAclName || request.name() == kDefaultAclName;
   TRY(is_acl ? change_acl(xattrs, inode, request) : change_xattr(xattrs, inode, request));
   if (request.has_value()) TRY(check_total_size(xattrs));
   store_xattrs(context.store, inode, std::move(xattrs));
   inode.set_ctime_ns(context.time_ns);
-  store_inode_links(context, inode, true);
+  store_inode_links(context, inode, true, InodeChange::kAttributes);
   if (S_ISREG(inode.mode()))
     context.invalidated.push_back(client::make_permissions_key(inode.id()));
   return reply;
@@ -131,6 +134,7 @@ Result<pb::GetXattrsReply> get_xattrs(QueryContext& context, const pb::GetXattrs
 void store_xattrs(Transaction& store, pb::Inode& inode, XattrList xattrs) {
   if (xattrs.empty() && !inode.has_xattrs()) return;
   const Key key = make_key(NamespaceTable::kXattrs, inode.id());
+  preserve_record(store, key);
   inode.set_has_xattrs(!xattrs.empty());
   if (xattrs.empty()) return store.erase(key);
   pb::GetXattrsReply record;

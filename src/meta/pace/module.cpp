@@ -1,9 +1,9 @@
 #include "meta/pace/module.h"
 
-#include "client/operations/pace.h"
 #include "common/config.h"
 #include "common/metrics.h"
-#include "meta/pace/pace_controller.h"
+#include "pacing/pace_controller.h"
+#include "protocol/operations/pace.h"
 
 namespace exnode::meta {
 namespace {

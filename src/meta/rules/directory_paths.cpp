@@ -4,8 +4,8 @@
 
 #include <set>
 
-#include "client/operations/rules.h"
 #include "meta/namespace/inode_table.h"
+#include "protocol/operations/rules.h"
 
 namespace exnode::meta {
 namespace {

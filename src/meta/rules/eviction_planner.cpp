@@ -1,7 +1,8 @@
 #include "meta/rules/eviction_planner.h"
 
-#include "client/operations/rules.h"
+#include "exnode/cached_copies.h"
 #include "exnode/policy.h"
+#include "protocol/operations/rules.h"
 
 namespace exnode::meta {
 namespace {
@@ -13,27 +14,18 @@ constexpr double kCompletionFraction = 0.1;
 /// Replaced bytes are freed within this many lease periods.
 constexpr int kWindowLeasePeriods = 3;
 
-/// Returns whether a rule moves files into a tier that has a watermark.
-bool fills_limited_tier(const pb::RuleSet& rules, const ClusterView& cluster) {
-  return std::ranges::any_of(rules.rules(), [&](const pb::Rule& rule) {
-    const pb::Policy* policy = cluster.find_policy(rule.policy());
-    return policy != nullptr &&
-           std::ranges::count(rules.watermarks(), policy->tier(), &pb::Watermark::tier) != 0;
-  });
-}
-
 }  // namespace
 
 void EvictionPlanner::sum_foreign_bytes(const pb::RuleSet& rules) {
-  foreign_bytes_.assign(rules.watermarks_size(), 0);
+  foreign_bytes_.assign(get_action_count(rules), 0);
   for (ShardId shard = 0; shard < statuses_.size(); ++shard) {
     if (shard == context_.get_shard_id()) continue;
     const pb::RuleStatus& status = statuses_[shard];
     if (status.rules_version() != rules.version() ||
-        status.incoming_bytes_size() != rules.watermarks_size()) {
+        status.incoming_bytes_size() != get_action_count(rules)) {
       return foreign_bytes_.clear();
     }
-    for (int index = 0; index < rules.watermarks_size(); ++index) {
+    for (int index = 0; index < status.incoming_bytes_size(); ++index) {
       foreign_bytes_[index] += status.incoming_bytes(index);
     }
   }
@@ -59,7 +51,6 @@ bool EvictionPlanner::check_watermarks(const pb::RuleSet& rules, const ClusterVi
 
 void EvictionPlanner::plan_evictions(
     const pb::RuleSet& rules, std::move_only_function<void(std::vector<EvictionPlan>)> done) {
-  if (!is_evicting() && !fills_limited_tier(rules, *context_.get_cluster())) return done({});
   done_ = std::move(done);
   // This node's map may not list a new shard yet.
   pending_call_count_ =
@@ -103,7 +94,21 @@ void EvictionPlanner::update_overhead(Eviction& eviction, const std::string& tie
   eviction.window_start_time = context_.get_time();
 }
 
+bool EvictionPlanner::must_evict_files(const pb::Watermark& watermark, int index) {
+  Eviction& eviction = evictions_[index];
+  if (eviction.is_needed || watermark.tier() != kCacheTier) return true;
+  uint64_t cached_bytes = 0;
+  for (const pb::RuleStatus& status : statuses_) cached_bytes += status.cached_bytes();
+  if (cached_bytes == 0 && !eviction.has_awaited_copies) return eviction.is_needed = true;
+  eviction.has_awaited_copies = true;
+  TierSpace space = get_tier_space(*context_.get_cluster(), watermark.tier());
+  is_evicting_[index] = space.has_reached(watermark.high());
+  space.used_bytes -= std::min(space.used_bytes, cached_bytes);
+  return eviction.is_needed = space.has_reached(watermark.high());
+}
+
 EvictionPlan EvictionPlanner::plan_watermark(const pb::RuleSet& rules, int index) {
+  if (!must_evict_files(rules.watermarks(index), index)) return {};
   std::vector<pb::TierHistogram> histograms(statuses_.size());
   bool is_complete = true;
   for (size_t shard = 0; shard < statuses_.size(); ++shard) {

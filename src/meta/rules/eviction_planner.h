@@ -32,10 +32,14 @@ class EvictionPlanner {
     uint64_t overhead_bytes = 0;
     uint64_t window_minimum = UINT64_MAX;
     TimePoint window_start_time;
+    bool has_awaited_copies = false;  ///< The tier had reached `high` only with its cached copies.
+    bool is_needed = false;           ///< It has reached `high` without them.
   };
 
   void update_overhead(Eviction& eviction, const std::string& tier, uint64_t unaccounted_bytes);
   void sum_foreign_bytes(const pb::RuleSet& rules);
+  /// Returns false while dropping cached copies may suffice, and ends the eviction once it has.
+  bool must_evict_files(const pb::Watermark& watermark, int index);
   EvictionPlan plan_watermark(const pb::RuleSet& rules, int index);
 
   LeaderContext& context_;

@@ -1,10 +1,12 @@
 #include "meta/rules/module.h"
 
-#include "client/operations/rules.h"
 #include "meta/namespace/inode_table.h"
+#include "meta/rules/link_name_scan.h"
 #include "meta/rules/rule_engine.h"
 #include "meta/rules/rule_preview.h"
-#include "meta/work/policy_editor.h"
+#include "meta/rules/rule_report.h"
+#include "meta/work/jobs/policy_editor.h"
+#include "protocol/operations/rules.h"
 
 namespace exnode::meta {
 namespace {
@@ -48,6 +50,8 @@ void register_rules(Registry& registry) {
   registry.add_query(op::kGetDirectoryNames, get_directory_names);
   registry.add_service<RuleEngine>();
   registry.add_leader_call(op::kGetRuleStatus, &RuleEngine::get_status);
+  register_rule_report(registry);
+  register_link_name_scan(registry);
   registry.add_service<RulePreview>();
   registry.add_leader_call(op::kPreviewRules, &RulePreview::preview_rules);
 }

@@ -1,9 +1,9 @@
 #include "meta/rules/rule_engine.h"
 
-#include "client/operations/rules.h"
 #include "common/metrics.h"
 #include "meta/namespace/inode_table.h"
-#include "meta/work/policy_editor.h"
+#include "meta/work/jobs/policy_editor.h"
+#include "protocol/operations/rules.h"
 
 namespace exnode::meta {
 namespace {
@@ -12,6 +12,14 @@ namespace {
 constexpr Duration kCheckpointInterval = 5s;
 /// Replaces a longer scan interval while a tier is full or a move is deferred.
 constexpr Duration kUrgentScanInterval = 30s;
+/// While a move waits for a cached copy, the pause is this many times as long as the pass.
+constexpr int kCopyWaitFactor = 4;
+constexpr Duration kMinCopyWaitInterval = 500ms;
+/// While a tier is full, the pause after a pass is at most this multiple of its duration, so that
+/// the eviction follows the writers. Each pass begins with a request to every shard.
+constexpr int kEvictionPauseFactor = 2;
+constexpr Duration kMinEvictionPause = 1s;
+constexpr Duration kMinEvictionPausePerShard = 50ms;
 
 pb::RuleProgress load_progress(const Reader& store) {
   return store.load<pb::RuleProgress>(make_work_key(WorkTable::kRuleProgress))
@@ -22,12 +30,13 @@ pb::RuleProgress load_progress(const Reader& store) {
 
 void RuleEngine::tick() {
   inode_budget_ = rules_.scan_rate() / (1s / kTickInterval);
+  copy_space_.take_sample();
   if (is_busy_) return;
   const auto cluster = context_.get_cluster();
   const pb::RuleSet& rules = cluster->get_map().rule_set();
   if (rules.version() != rules_.version()) return adopt_rules(rules);
   if (!has_rules(rules_)) return;
-  gate_.refresh_state();
+  admission_.refresh_state();
   has_new_eviction_ |= planner_.check_watermarks(rules_, *cluster);
   if (pass_) return continue_pass();
   if (!std::exchange(has_new_eviction_, false) && context_.get_time() < next_pass_time_) return;
@@ -40,6 +49,7 @@ void RuleEngine::adopt_rules(const pb::RuleSet& rules) {
   moves_.clear();
   rules_ = rules;
   planner_.reset_state(rules_);
+  copies_.adopt_rules(rules_);
   const pb::RuleProgress progress = load_progress(*context_.get_snapshot());
   stored_cursor_ = progress.rules_version() == rules_.version() ? progress.cursor() : 0;
   next_pass_time_ = context_.get_time();
@@ -50,18 +60,21 @@ void RuleEngine::adopt_rules(const pb::RuleSet& rules) {
 
 void RuleEngine::start_pass(std::vector<EvictionPlan> plans) {
   is_resumed_ = stored_cursor_ != 0;
-  gate_.start_pass(planner_.get_foreign_bytes());
+  admission_.start_pass(planner_.get_foreign_bytes());
+  copies_.start_pass();
   checkpoint_time_ = context_.get_time();
-  pass_.emplace(context_, rules_,
-                RulePass::Options{.cursor = stored_cursor_,
-                                  .plans = std::move(plans),
-                                  .accept_move = std::bind_front(&RuleEngine::accept_move, this)});
+  pass_.emplace(
+      context_, rules_,
+      RulePass::Options{.cursor = stored_cursor_,
+                        .plans = std::move(plans),
+                        .accept_move = std::bind_front(&RuleEngine::accept_move, this),
+                        .update_copy = std::bind_front(&RuleCopies::update_copy, &copies_)});
   continue_pass();
 }
 
 bool RuleEngine::accept_move(const RulePass::Move& move) {
-  if (!gate_.accept_move(move, rules_, planner_.get_evicting_flags())) return false;
-  pb::ApplyMovesRequest::Move& entry = moves_.emplace_back();
+  if (!admission_.accept_move(move, rules_, planner_.get_evicting_flags())) return false;
+  pb::ApplyMovesRequest::Move& entry = moves_.emplace_back(summarize_file(move.file)).move;
   entry.set_inode(move.file.id());
   entry.set_policy_epoch(move.file.policy_epoch());
   entry.set_policy(move.policy);
@@ -73,12 +86,14 @@ bool RuleEngine::accept_move(const RulePass::Move& move) {
 void RuleEngine::continue_pass() {
   is_busy_ = context_.get_cluster()->get_map().rule_set().version() == rules_.version();
   if (!is_busy_) return;
+  copies_.propose_requests();
   const bool is_finished = pass_->is_finished();
   const bool needs_checkpoint = is_finished
                                     ? stored_cursor_ != 0
                                     : context_.get_time() >= checkpoint_time_ + kCheckpointInterval;
   if (!moves_.empty() || needs_checkpoint) return propose_moves();
-  if (!is_finished && inode_budget_ > 0 && !gate_.must_wait(planner_.get_evicting_flags()))
+  if (!is_finished && inode_budget_ > 0 && !copies_.is_saturated() &&
+      !admission_.must_wait(planner_.get_evicting_flags()))
     return run_step();
   if (is_finished) finish_pass();
   is_busy_ = false;
@@ -88,7 +103,7 @@ void RuleEngine::run_step() {
   const auto inode_limit = std::min<int64_t>(inode_budget_, RulePass::kMaxStepInodeCount);
   inode_budget_ -= inode_limit;
   pass_->run_step(static_cast<int>(inode_limit), [this](const Status& status) {
-    error_ = status ? "" : "cannot read a directory's name: " + status.error().message;
+    error_ = status ? "" : status.error().message;
     if (!status) inode_budget_ = 0;
     continue_pass();
   });
@@ -109,14 +124,19 @@ void RuleEngine::propose_moves() {
   };
   auto next = moves_.begin();
   do {
-    const auto end = next + std::min<ptrdiff_t>(moves_.end() - next, op::kMaxInodesPerCommand);
+    const auto end =
+        next + std::min<ptrdiff_t>(moves_.end() - next, op::kMaxPolicyChangesPerCommand);
     pb::ApplyMovesRequest request;
     request.set_rules_version(rules_.version());
-    request.mutable_moves()->Add(next, end);
+    FileSummaryWriter summaries(pass_->get_read_index());
+    for (; next != end; ++next) {
+      *request.add_moves() = next->move;
+      summaries.add_file(next->summary);
+    }
+    request.set_file_summaries(summaries.serialize_summaries());
     request.set_cursor(end == moves_.end() ? cursor : stored_cursor_);
     ++pending_command_count_;
     context_.propose(op::kApplyMoves, request, pb::PRIORITY_MIGRATION, handle_reply);
-    next = end;
   } while (next != moves_.end());
 }
 
@@ -127,16 +147,26 @@ void RuleEngine::finish_pass() {
       get_counter("exnode_meta_rule_selected_files_total", "Files that rule passes chose to move");
   last_pass_ = pass_->build_result();
   pass_.reset();
-  gate_.finish_pass();
+  admission_.finish_pass();
   ++pass_count_;
   evaluated_files.Increment(static_cast<double>(last_pass_.file_count()));
   for (const pb::FileCount& count : last_pass_.selected()) {
     selected_files.Increment(static_cast<double>(count.files()));
   }
-  last_pass_.set_delay_reason(gate_.take_delay_reason());
+  last_pass_.set_delay_reason(admission_.take_delay_reason());
   Duration interval(rules_.scan_interval_ns());
   if (planner_.is_evicting() || !last_pass_.deferred().empty()) {
     interval = std::min(interval, kUrgentScanInterval);
+  }
+  if (copies_.has_waiting_move()) {
+    const Duration duration(last_pass_.end_time_ns() - last_pass_.start_time_ns());
+    interval = std::min(interval, std::max(kCopyWaitFactor * duration, kMinCopyWaitInterval));
+  }
+  if (planner_.is_evicting()) {
+    const Duration duration(last_pass_.end_time_ns() - last_pass_.start_time_ns());
+    const uint32_t shard_count = context_.get_cluster()->get_shard_count();
+    interval = std::min(interval, std::max({kEvictionPauseFactor * duration, kMinEvictionPause,
+                                            kMinEvictionPausePerShard * shard_count}));
   }
   if (is_resumed_) {
     last_pass_.clear_histograms();
@@ -150,6 +180,7 @@ void RuleEngine::get_status(const Caller& /*caller*/, pb::Empty /*request*/,
   pb::RuleStatus status;
   status.set_rules_version(rules_.version());
   status.set_pass_count(pass_count_);
+  status.set_cached_bytes(copy_space_.get_byte_count());
   *status.mutable_last_pass() = last_pass_;
   if (!error_.empty()) status.mutable_last_pass()->set_delay_reason(error_);
   const auto snapshot = context_.get_snapshot();
@@ -159,8 +190,11 @@ void RuleEngine::get_status(const Caller& /*caller*/, pb::Empty /*request*/,
     if (get_queue_kind(queue.id()) != QueueKind::kPolicy) continue;
     add_count(*status.mutable_backlog(), queue.task_count(), queue.task_bytes());
   }
-  for (const pb::Watermark& watermark : rules_.watermarks()) {
-    status.add_incoming_bytes(gate_.get_incoming_bytes(watermark.tier()));
+  const auto cluster = context_.get_cluster();
+  for (int action = 0; action < get_action_count(rules_); ++action) {
+    const pb::Policy* policy = cluster->find_policy(get_action_policy(rules_, action));
+    status.add_incoming_bytes(policy != nullptr ? admission_.get_incoming_bytes(policy->tier())
+                                                : 0);
   }
   callback(std::move(status));
 }
@@ -175,9 +209,9 @@ Result<pb::Empty> apply_moves(CommandContext& context, const pb::ApplyMovesReque
   if (request.rules_version() > progress.rules_version()) progress.Clear();
   progress.set_rules_version(request.rules_version());
   progress.set_cursor(request.cursor());
-  PolicyEditor editor(context);
+  PolicyEditor editor(context, request.file_summaries());
   for (const pb::ApplyMovesRequest::Move& move : request.moves()) {
-    auto inode = find_inode(context.store, move.inode());
+    auto inode = editor.find_inode(move.inode());
     if (!inode || inode->is_policy_explicit() || inode->policy_epoch() != move.policy_epoch() ||
         editor.is_inode_held(*inode)) {
       continue;

@@ -1,7 +1,9 @@
 #pragma once
 
+#include "meta/copies/copy_space_meter.h"
+#include "meta/copies/rule_copies.h"
 #include "meta/rules/eviction_planner.h"
-#include "meta/rules/move_gate.h"
+#include "meta/rules/migration_admission.h"
 
 namespace exnode::meta {
 
@@ -9,12 +11,17 @@ namespace exnode::meta {
 class RuleEngine : public LeaderService {
  public:
   explicit RuleEngine(LeaderContext& context)
-      : context_(context), gate_(context), planner_(context) {}
+      : context_(context), admission_(context), planner_(context) {}
 
   void tick() override;
   void get_status(const Caller& caller, pb::Empty request, ReplyCallback<pb::RuleStatus> callback);
 
  private:
+  struct AcceptedMove {
+    pb::Inode summary;
+    pb::ApplyMovesRequest::Move move;
+  };
+
   void adopt_rules(const pb::RuleSet& rules);
   void start_pass(std::vector<EvictionPlan> plans);
   bool accept_move(const RulePass::Move& move);
@@ -26,13 +33,15 @@ class RuleEngine : public LeaderService {
 
   LeaderContext& context_;
   pb::RuleSet rules_;
-  MoveGate gate_;
+  MigrationAdmission admission_;
   EvictionPlanner planner_;
+  RuleCopies copies_{context_};
+  CopySpaceMeter copy_space_{context_};
   std::optional<RulePass> pass_;
-  std::vector<pb::ApplyMovesRequest::Move> moves_;  ///< Accepted, and not yet applied.
-  bool has_new_eviction_ = false;  ///< A tier has reached `high` since the last pass began.
-  bool is_busy_ = false;           ///< A callback is outstanding.
-  bool is_resumed_ = false;        ///< This pass began at a stored cursor.
+  std::vector<AcceptedMove> moves_;  ///< Of the pass's last step, until they are applied.
+  bool has_new_eviction_ = false;    ///< A tier has reached `high` since the last pass began.
+  bool is_busy_ = false;             ///< A callback is outstanding.
+  bool is_resumed_ = false;          ///< This pass began at a stored cursor.
   int pending_command_count_ = 0;
   bool has_failed_command_ = false;
   InodeId stored_cursor_ = 0;

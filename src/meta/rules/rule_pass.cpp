@@ -5,9 +5,12 @@
 #include <cmath>
 #include <thread>
 
+#include "exnode/file_ages.h"
+#include "exnode/link_names.h"
 #include "exnode/policy.h"
-#include "meta/namespace/keys.h"
-#include "meta/namespace/names.h"
+#include "exnode/rule_choice.h"
+#include "meta/namespace/inode_table.h"
+#include "meta/rules/link_name_scan.h"
 
 namespace exnode::meta {
 namespace {
@@ -33,6 +36,12 @@ int64_t get_newest_time_ns(int bucket, int64_t reference_ns) {
          static_cast<int64_t>((std::exp2(1.0 * bucket / kBucketsPerOctave) - 1) * kAgeUnitNs);
 }
 
+bool matches_names(const pb::RuleSet& rules) {
+  return std::ranges::any_of(rules.rules(), [](const pb::Rule& rule) {
+    return !rule.patterns().empty() || !rule.directories().empty();
+  });
+}
+
 }  // namespace
 
 RulePass::RulePass(LeaderContext& context, pb::RuleSet rules, Options options)
@@ -46,14 +55,19 @@ RulePass::RulePass(LeaderContext& context, pb::RuleSet rules, Options options)
   for (const pb::Policy& policy : cluster->get_map().policies()) {
     PolicyFacts& facts = facts_[policy.id()];
     facts.space_factor = 1.0 * get_fragment_count(policy) / policy.data_count();
-    for (int index = 0; index < rules_.watermarks_size(); ++index) {
-      if (rules_.watermarks(index).tier() == policy.tier()) facts.watermark = index;
-    }
+    facts.watermark = find_watermark(rules_, policy);
   }
+  for (const pb::Rule& rule : rules_.rules())
+    max_cache_for_ns_ = std::max(max_cache_for_ns_, rule.cache_for_ns());
   result_.set_start_time_ns(context.get_wall_time_ns());
 }
 
 void RulePass::run_step(int inode_limit, std::move_only_function<void(Status)> done) {
+  if (matches_names(rules_) && !are_link_names_complete(*context_.get_snapshot())) {
+    return context_.post([done = std::move(done)]() mutable {
+      done(make_error(ErrorCode::kBusy, "the files' names are being checked after an upgrade"));
+    });
+  }
   now_ns_ = context_.get_wall_time_ns();
   held_jobs_ = list_held_jobs(load_shard_jobs(*context_.get_snapshot()));
   has_current_paths_ = false;
@@ -73,62 +87,55 @@ void RulePass::resolve_files(std::move_only_function<void(Status)> done) {
                                                          Status status) mutable {
     std::erase_if(unresolved_files_, [&](const pb::Inode& file) { return evaluate_file(file); });
     if (status && needs_current_paths_) return resolve_files(std::move(done));
+    if (!status) status.error().message.insert(0, "cannot read a directory's name: ");
     done(std::move(status));
   });
 }
 
 void RulePass::scan_inodes(int inode_limit) {
-  pb::Inode inode;
   has_reached_end_ = true;
-  context_.get_snapshot()->scan_uncached(
-      make_key(NamespaceTable::kInodes), make_key(NamespaceTable::kInodes, options_.cursor),
-      [&](std::string_view, std::string_view value) {
-        CHECK(inode.ParseFromArray(value.data(), static_cast<int>(value.size())));
-        options_.cursor = inode.id() + 1;
-        if (S_ISREG(inode.mode()) && inode.link_count() > 0) {
-          result_.set_file_count(result_.file_count() + 1);
-          select_existing_name(inode);
-          if (!evaluate_file(inode)) unresolved_files_.push_back(std::move(inode));
-        }
-        if (inode_limit % kInodesPerYield == 0) std::this_thread::yield();
-        has_reached_end_ = --inode_limit > 0;
-        return has_reached_end_;
-      });
+  read_index_ = context_.get_applied_index();
+  scan_inodes_uncached(*context_.get_snapshot(), options_.cursor, [&](pb::Inode& inode) {
+    options_.cursor = inode.id() + 1;
+    if (S_ISREG(inode.mode()) &&
+        (inode.link_count() > 0 || inode.trash_entry_count() > 0 || inode.snapshot_file() != 0)) {
+      result_.set_file_count(result_.file_count() + 1);
+      select_existing_name(inode);
+      if (!evaluate_file(inode)) unresolved_files_.push_back(std::move(inode));
+    }
+    if (inode_limit % kInodesPerYield == 0) std::this_thread::yield();
+    has_reached_end_ = --inode_limit > 0;
+    return has_reached_end_;
+  });
 }
 
 bool RulePass::evaluate_file(const pb::Inode& file) {
+  const auto find_mask = [&] {
+    const auto* directory = find_directory(file);
+    return directory != nullptr ? std::optional(directory->mask) : std::nullopt;
+  };
   if (file.is_policy_explicit()) {
+    // A cached copy changes no policy, so it does not override the user's choice.
+    if (file.last_access_time_ns() > now_ns_ - max_cache_for_ns_ && max_cache_for_ns_ != 0) {
+      const auto choice = choose_rule(rules_, file, now_ns_, find_mask);
+      if (!choice) return false;
+      update_copy(file, choice->rule_index, file.policy());
+    }
     result_.set_explicit_file_count(result_.explicit_file_count() + 1);
     count_file(file, file.policy(), /*is_evictable=*/false);
     return true;
   }
-  int index = 0;
-  bool depends_on_path = false;
-  std::vector<PolicyId> possible_policies;  // Of the rules that an unknown name might match.
-  for (; index < rules_.rules_size(); ++index) {
-    const pb::Rule& rule = rules_.rules(index);
-    if (!matches_file(rule, file, now_ns_)) continue;
-    if (file.is_link_name_removed() && !(rule.patterns().empty() && rule.directories().empty())) {
-      possible_policies.push_back(rule.policy());
-      continue;
-    }
-    if (rule.directories().empty()) break;
-    const auto* directory = find_directory(file);
-    if (directory == nullptr) return false;
-    depends_on_path = true;
-    if ((directory->mask >> index & 1) != 0) break;
-  }
-  PolicyId policy = index < rules_.rules_size() ? rules_.rules(index).policy() : file.policy();
-  for (const PolicyId possible_policy : possible_policies) {
-    // A possible exclusion (policy 0) holds. Between other results, the file keeps its policy.
-    if (policy != 0 && possible_policy != policy) policy = possible_policy == 0 ? 0 : file.policy();
-  }
+  const auto choice = choose_rule(rules_, file, now_ns_, find_mask);
+  if (!choice) return false;
+  auto [index, policy, depends_on_path] = *choice;
   // A watermark evicts other files instead of held ones.
   const bool is_evictable = policy != 0 && find_held_job(file) == 0;
-  const bool has_rule_move = policy != 0 && is_move_due(file, policy);
+  const bool has_rule_move = is_move_due(rules_, file, policy, now_ns_,
+                                         [&](PolicyId id) { return get_facts(id).watermark; });
   const bool has_eviction = is_evictable && is_eviction_due(file);
   if (depends_on_path && (has_rule_move || has_eviction) && !require_current_paths()) return false;
-  if (has_rule_move) {
+  const bool can_move = update_copy(file, index, has_rule_move ? policy : file.policy());
+  if (has_rule_move && can_move) {
     if (options_.resolves_paths && find_directory(file) == nullptr) return false;
     if (offer_move(file, policy, index)) {
       count_file(file, policy, is_evictable);
@@ -140,7 +147,7 @@ bool RulePass::evaluate_file(const pb::Inode& file) {
     const int watermark = get_facts(policy).watermark;
     if (offer_move(file, rules_.watermarks(watermark).policy(), rules_.rules_size() + watermark)) {
       EvictionPlan& plan = options_.plans[watermark];
-      if (get_access_time_ns(file) > plan.cutoff_ns) {
+      if (get_access_time_ns(file, now_ns_) > plan.cutoff_ns) {
         plan.partial_bytes -= std::min(plan.partial_bytes, get_stored_bytes(file, policy));
       }
       policy = rules_.watermarks(watermark).policy();
@@ -148,6 +155,12 @@ bool RulePass::evaluate_file(const pb::Inode& file) {
   }
   count_file(file, policy, is_evictable);
   return true;
+}
+
+bool RulePass::update_copy(const pb::Inode& file, int rule_index, PolicyId policy) const {
+  if (!options_.update_copy || !file.has_last_access_time_ns()) return true;
+  const bool has_rule = rule_index < rules_.rules_size();
+  return options_.update_copy(file, has_rule ? rules_.rules(rule_index).cache_for_ns() : 0, policy);
 }
 
 bool RulePass::require_current_paths() {
@@ -176,22 +189,11 @@ uint64_t RulePass::get_stored_bytes(const pb::Inode& file, PolicyId policy) cons
                                get_facts(policy).space_factor);
 }
 
-bool RulePass::is_move_due(const pb::Inode& file, PolicyId policy) const {
-  if (policy == file.policy()) return false;
-  if (file.rule_time_ns() != 0 && file.rule_time_ns() > now_ns_ - rules_.min_residence_ns()) {
-    return false;
-  }
-  // Only a new access brings an evicted file to another tier that may evict it.
-  const int watermark = get_facts(policy).watermark;
-  return !file.is_evicted() || watermark < 0 || watermark == get_facts(file.policy()).watermark ||
-         get_access_time_ns(file) > file.rule_time_ns();
-}
-
 bool RulePass::is_eviction_due(const pb::Inode& file) const {
   const int watermark = get_facts(file.policy()).watermark;
   if (watermark < 0 || file.mapped_bytes() == 0) return false;
   const EvictionPlan& plan = options_.plans[watermark];
-  const int64_t time_ns = get_access_time_ns(file);
+  const int64_t time_ns = get_access_time_ns(file, now_ns_);
   return time_ns <= plan.cutoff_ns || (time_ns <= plan.partial_cutoff_ns && plan.partial_bytes > 0);
 }
 
@@ -212,7 +214,7 @@ void RulePass::count_file(const pb::Inode& file, PolicyId policy, bool is_evicta
   histogram.stored_bytes += stored_bytes;
   if (!is_evictable) return;
   AgeBucket& bucket =
-      histogram.buckets[get_age_bucket(get_access_time_ns(file), result_.start_time_ns())];
+      histogram.buckets[get_age_bucket(get_access_time_ns(file, now_ns_), result_.start_time_ns())];
   bucket.stored_bytes += stored_bytes;
   bucket.logical_bytes += file.mapped_bytes();
   ++bucket.file_count;

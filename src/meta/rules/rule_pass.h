@@ -1,7 +1,7 @@
 #pragma once
 
 #include "meta/rules/directory_paths.h"
-#include "meta/work/policy_editor.h"
+#include "meta/work/jobs/policy_editor.h"
 
 namespace exnode::meta {
 
@@ -25,6 +25,8 @@ class RulePass {
     bool resolves_paths = false;
     /// Receives each move that is due. Returns false if it must be deferred.
     std::function<bool(const Move&)> accept_move;
+    /// As RuleCopies::update_copy. May be empty.
+    std::function<bool(const pb::Inode&, int64_t cache_for_ns, PolicyId)> update_copy;
   };
 
   RulePass(LeaderContext& context, pb::RuleSet rules, Options options);
@@ -35,6 +37,8 @@ class RulePass {
 
   const pb::RuleSet& get_rules() const { return rules_; }
   InodeId get_cursor() const { return options_.cursor; }
+  /// Returns a Raft index that the files of the last step reflect.
+  uint64_t get_read_index() const { return read_index_; }
   bool is_finished() const { return has_reached_end_ && unresolved_files_.empty(); }
   pb::RulePassResult build_result() const;
 
@@ -59,13 +63,13 @@ class RulePass {
   /// Returns false, with no effect, if it needs a directory that is not cached, or if it would
   /// move the file by a path that was cached before this step.
   bool evaluate_file(const pb::Inode& file);
+  bool update_copy(const pb::Inode& file, int rule_index, PolicyId policy) const;
   /// Returns whether the cached paths are from this step. If not, has them read again.
   bool require_current_paths();
   const DirectoryPaths::Directory* find_directory(const pb::Inode& file);
   JobId find_held_job(const pb::Inode& file) const;
   PolicyFacts get_facts(PolicyId policy) const;
   uint64_t get_stored_bytes(const pb::Inode& file, PolicyId policy) const;
-  bool is_move_due(const pb::Inode& file, PolicyId policy) const;
   bool is_eviction_due(const pb::Inode& file) const;
   bool offer_move(const pb::Inode& file, PolicyId policy, int action);
   void count_file(const pb::Inode& file, PolicyId policy, bool is_evictable);
@@ -80,6 +84,8 @@ class RulePass {
   std::vector<pb::JobSpec> held_jobs_;
   pb::RulePassResult result_;
   int64_t now_ns_ = 0;
+  int64_t max_cache_for_ns_ = 0;
+  uint64_t read_index_ = 0;
   bool has_reached_end_ = false;
   bool has_current_paths_ = false;
   bool needs_current_paths_ = false;

@@ -1,8 +1,8 @@
 #include "meta/server/heartbeat_service.h"
 
-#include "client/meta/protocol.h"
 #include "common/metrics.h"
 #include "common/random.h"
+#include "protocol/meta_protocol.h"
 
 namespace exnode::meta {
 

@@ -2,9 +2,9 @@
 
 #include <sstream>
 
-#include "client/operations/operation.h"
 #include "common/crc32c.h"
 #include "common/file.h"
+#include "protocol/operations/operation.h"
 
 namespace exnode::meta {
 namespace {

@@ -13,6 +13,7 @@ namespace exnode::meta {
 
 inline constexpr const char* kMapFileName = "cluster_map";
 inline constexpr const char* kRaftDirectory = "raft";
+inline constexpr const char* kShardsDirectory = "shards";
 /// The `node_id` of the founding map, which is such a file too.
 inline constexpr NodeId kNoNode = 0;
 

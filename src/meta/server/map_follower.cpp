@@ -5,13 +5,13 @@
 #include <condition_variable>
 #include <future>
 
-#include "client/meta/connect.h"
-#include "client/operations/cluster.h"
-#include "client/operations/lineage.h"
-#include "client/operations/security.h"
+#include "client/meta/remote_meta_client.h"
 #include "meta/cluster/map_table.h"
 #include "meta/cluster/shard_placement.h"
 #include "meta/server/map_file.h"
+#include "protocol/operations/cluster.h"
+#include "protocol/operations/lineage.h"
+#include "protocol/operations/security.h"
 
 namespace exnode::meta {
 namespace {
@@ -27,15 +27,15 @@ constexpr Duration kNewShardLeaderTimeout = 5s;
 
 MapFollower::MapFollower(NodeId node_id, std::filesystem::path data_directory, NodeContext& node,
                          raft::Host& host, const ReplicaSet& replicas, SettingsWitness& witness,
-                         const WitnessTable& witness_table, AddressChanges& address_changes,
-                         rpc::Credentials credentials)
+                         const SeenPositionTable& seen_position_table,
+                         AddressChanges& address_changes, rpc::Credentials credentials)
     : node_id_(node_id),
       data_directory_(std::move(data_directory)),
       node_(node),
       host_(host),
       replicas_(replicas),
       witness_(witness),
-      witness_table_(witness_table),
+      seen_position_table_(seen_position_table),
       address_changes_(address_changes),
       credentials_(std::move(credentials)),
       thread_([this](const std::stop_token& stop_token) { run(stop_token); }) {}
@@ -101,7 +101,7 @@ Status MapFollower::commit_address_changes(const pb::ClusterMap& map) {
 Status MapFollower::raise_map_version() {
   const auto snapshot =
       replicas_.find_leader(kRootShard) ? replicas_.find_snapshot(kRootShard) : nullptr;
-  const uint64_t version = witness_table_.get_highest_map_version();
+  const uint64_t version = seen_position_table_.get_highest_map_version();
   if (!snapshot || version == reached_version_ || get_format_version(*snapshot) < 3) return {};
   if (TRY(load_map(*snapshot)).version() < version) {
     pb::ClusterMap request;
@@ -115,7 +115,7 @@ Status MapFollower::raise_map_version() {
 
 Status MapFollower::found_new_shard(const pb::ClusterMap& map) {
   const auto is_founder = [&](const pb::ClusterMap& candidate) {
-    return candidate.has_new_shard() && !candidate.is_new_shard_founded() &&
+    return candidate.has_new_shard() && !candidate.is_new_shard_bootstrapped() &&
            is_assigned(candidate.new_shard(), node_id_);
   };
   if (!is_founder(map)) return {};
@@ -149,7 +149,7 @@ Result<bool> MapFollower::is_shard_in_use(const pb::ClusterMap& map, ShardId sha
 Status MapFollower::check_new_shard_leader(const pb::ClusterMap& map) {
   const pb::ShardInfo& shard = map.new_shard();
   const bool is_founder =
-      map.is_new_shard_founded() && shard.leaving_node() == 0 && shard.nodes(0) == node_id_;
+      map.is_new_shard_bootstrapped() && shard.leaving_node() == 0 && shard.nodes(0) == node_id_;
   const auto group = is_founder ? host_.find_group(shard.id()) : nullptr;
   if (!is_founder || (group && group->get_leader_hint() != 0)) {
     new_shard_deadline_.reset();
@@ -203,7 +203,7 @@ Status MapFollower::update_members(const pb::ClusterMap& map, const pb::ShardInf
       return change_membership(raft::MembershipChange::kRemove, member.node);
     }
   }
-  const bool is_new = &shard == &map.new_shard() && map.is_new_shard_founded();
+  const bool is_new = &shard == &map.new_shard() && map.is_new_shard_bootstrapped();
   if (!is_new && shard.joining_node() == 0 && shard.leaving_node() == 0) return {};
   // The map had lost this shard, so its links may disagree with those of the others.
   if (is_new && replicas_.has_inodes(shard.id()) && !replicas_.try_freeze_links(shard.id()))
@@ -256,7 +256,7 @@ Status MapFollower::check_replica_is_obsolete(const pb::ClusterMap& map, const p
     if (std::ranges::count(replica->members(), node_id_) != 0) {
       return make_error(ErrorCode::kBusy, "this node is still a member of its group");
     }
-    if (replica->has_founding_id() && replica->founding_id() != own_status.founding_id &&
+    if (replica->has_bootstrap_id() && replica->bootstrap_id() != own_status.bootstrap_id &&
         replicas_.has_inodes(shard.id())) {
       return make_error(ErrorCode::kConflict, "the group of its leader {} was founded separately",
                         node.name());
@@ -287,10 +287,9 @@ Status MapFollower::check_map_is_confirmed(const pb::ClusterMap& map) const {
 }
 
 Status MapFollower::check_not_rolled_back(ShardId shard) const {
+  if (!node_.registry.handlers.contains(op::kGetRollbackState.id)) return {};
   const auto state =
       node_.client->call(op::kGetRollbackState, shard, {}, {.timeout = kRootShardTimeout});
-  // A leader that runs an older program refuses the query.
-  if (!state && state.error().code == ErrorCode::kUnsupportedVersion) return {};
   if (!TRY(state).is_rolled_back()) return {};
   return make_error(ErrorCode::kConflict, "the metadata of shard {} was rolled back", shard);
 }

@@ -2,11 +2,11 @@
 
 #include <thread>
 
+#include "meta/recovery/seen_position_table.h"
+#include "meta/recovery/settings_witness.h"
 #include "meta/server/address_changes.h"
 #include "meta/server/node_context.h"
 #include "meta/server/replica_set.h"
-#include "meta/server/settings_witness.h"
-#include "meta/server/witness_table.h"
 #include "proto/cluster.pb.h"
 #include "raft/host.h"
 
@@ -19,7 +19,7 @@ class MapFollower {
  public:
   MapFollower(NodeId node_id, std::filesystem::path data_directory, NodeContext& node,
               raft::Host& host, const ReplicaSet& replicas, SettingsWitness& witness,
-              const WitnessTable& witness_table, AddressChanges& address_changes,
+              const SeenPositionTable& seen_position_table, AddressChanges& address_changes,
               rpc::Credentials credentials);
 
  private:
@@ -53,7 +53,7 @@ class MapFollower {
   raft::Host& host_;
   const ReplicaSet& replicas_;
   SettingsWitness& witness_;
-  const WitnessTable& witness_table_;
+  const SeenPositionTable& seen_position_table_;
   AddressChanges& address_changes_;
   rpc::Credentials credentials_;
   std::map<ShardId, std::string> logged_retention_causes_;

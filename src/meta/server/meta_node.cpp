@@ -2,18 +2,20 @@
 
 #include <spdlog/spdlog.h>
 
-#include "client/meta/connect.h"
+#include "client/meta/remote_meta_client.h"
 #include "common/data_directory.h"
+#include "meta/backup/outdated_marker.h"
 #include "meta/cluster/meta_node_monitor.h"
 #include "meta/cluster/module.h"
 #include "meta/cluster/shard_placement.h"
+#include "meta/recovery/depot_witnesses.h"
+#include "meta/recovery/namespace_repairer.h"
+#include "meta/recovery/shard_recovery.h"
 #include "meta/server/file_system_modules.h"
 #include "meta/server/map_file.h"
 #include "meta/server/map_follower.h"
-#include "meta/server/namespace_repairer.h"
 #include "meta/server/peer_filter.h"
 #include "meta/server/request_handler.h"
-#include "meta/server/shard_recovery.h"
 #include "meta/server/store_scrubber.h"
 
 namespace exnode::meta {
@@ -22,7 +24,6 @@ namespace {
 constexpr Duration kNodeTickInterval = 50ms;
 /// Adds to the wait for a silent mount's cache leases.
 constexpr Duration kReplicaTickInterval = 10ms;
-constexpr const char* kShardsDirectory = "shards";
 
 size_t get_thread_count() { return std::clamp(std::thread::hardware_concurrency() / 2, 2U, 8U); }
 
@@ -59,13 +60,20 @@ class MetaNode final : public Daemon {
         address_changes_(config),
         peer_filter_(config.node_id, credentials_.get_identity().name, *context_.maps,
                      address_changes_),
-        witness_table_(*context_.maps, replicas_),
+        seen_position_table_(*context_.maps, replicas_),
         heartbeats_(*context_.maps, replicas_),
         relay_(*context_.maps, server_, runtime_, credentials_) {
+    if (config.min_packed_file_count != 0)
+      context_.min_packed_file_count = config.min_packed_file_count;
     register_sessions(context_.registry);
     register_cluster(context_.registry);
     context_.announce_leadership = [this](ShardId shard, uint64_t term) {
       heartbeats_.announce_leadership(shard, term);
+    };
+    context_.record_outdated_backup = [this](ShardId shard, uint64_t index, const Reader& store) {
+      const Status status =
+          save_outdated_marker(config_, context_.maps->get_cluster_id(), shard, index, store);
+      if (!status) spdlog::error("cannot record that the backup is outdated: {}", status.error());
     };
   }
 
@@ -101,11 +109,12 @@ class MetaNode final : public Daemon {
         .pacing_state_file = config_.pacing_state_file,
         .prepare_envelope = std::bind_front(&PeerFilter::prepare_envelope, &peer_filter_),
         .admit_envelope = std::bind_front(&PeerFilter::admit_envelope, &peer_filter_),
-        .find_witnessed_entry =
-            std::bind_front(&WitnessTable::find_witnessed_entry, &witness_table_)};
+        .find_seen_entry =
+            std::bind_front(&SeenPositionTable::find_seen_entry, &seen_position_table_),
+        .witness_provider = &depot_witnesses_};
     host_ = TRY(raft::Host::open(std::move(options), replicas_, server_, runtime_, credentials_));
     request_handler_.emplace(config_.node_id, context_, replicas_, heartbeats_, *host_, server_,
-                             relay_, witness_table_);
+                             relay_, seen_position_table_);
     timer_ = runtime_.start_periodic_timer(kNodeTickInterval, [this] {
       context_.active_clock.get_time();
       heartbeats_.tick();
@@ -119,8 +128,11 @@ class MetaNode final : public Daemon {
       request.set_format_version(op::kFormatVersion);
       for (const ShardId shard : host_->list_groups()) {
         const auto group = host_->find_group(shard);
-        if (group && replicas_.is_fenced(shard, group->get_status()))
-          request.add_fenced_shards(shard);
+        if (!group) continue;
+        const raft::GroupStatus status = group->get_status();
+        if (replicas_.is_fenced(shard, status)) request.add_fenced_shards(shard);
+        if (status.is_node_slow) request.set_is_slow(true);
+        depot_witnesses_.log_wait(shard, status);
       }
       for (const ShardId shard : scrubber_->list_corrupt_shards())
         request.add_corrupt_shards(shard);
@@ -128,7 +140,7 @@ class MetaNode final : public Daemon {
                           {.timeout = MetaNodeMonitor::kHeartbeatInterval}, [](auto) {});
     });
     map_follower_.emplace(config_.node_id, config_.data_dir, context_, *host_, replicas_, *witness_,
-                          witness_table_, address_changes_, credentials_);
+                          seen_position_table_, address_changes_, credentials_);
     repairer_.emplace(*client_, replicas_);
     spdlog::info("metadata node {} listens on {}", config_.node_id, server_.get_address());
     return {};
@@ -168,7 +180,8 @@ class MetaNode final : public Daemon {
   std::optional<StoreScrubber> scrubber_;
   AddressChanges address_changes_;
   PeerFilter peer_filter_;
-  WitnessTable witness_table_;
+  SeenPositionTable seen_position_table_;
+  DepotWitnesses depot_witnesses_{*context_.maps, runtime_, credentials_};
   HeartbeatService heartbeats_;
   RelayService relay_;
   std::unique_ptr<client::MetaClient> client_;

@@ -4,8 +4,8 @@
 #include "client/meta/meta_client.h"
 #include "meta/registry.h"
 #include "meta/server/active_clock.h"
-#include "meta/server/share_controller.h"
 #include "meta/server/worker_pool.h"
+#include "pacing/share_controller.h"
 #include "proto/meta.pb.h"
 #include "rpc/error_conversion.h"
 #include "rpc/runtime.h"
@@ -21,10 +21,13 @@ struct NodeContext {
   /// Of the last user's command on any shard, as all of them share the depots.
   std::atomic<TimePoint> foreground_time;
   ShareController share_controller;
+  size_t min_packed_file_count = kMinPackedFileCount;
   client::MetaClient* client = nullptr;
   rpc::Runtime* runtime = nullptr;
   /// Called with the term when a replica starts to serve as leader, and with 0 when it stops.
   std::function<void(ShardId, uint64_t)> announce_leadership;
+  /// See save_outdated_marker(). Runs on the apply thread, before the command's writes are visible.
+  std::function<void(ShardId, uint64_t command_index, const Reader&)> record_outdated_backup;
 };
 
 /// Runs once, on any thread.

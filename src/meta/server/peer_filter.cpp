@@ -2,7 +2,7 @@
 
 #include <spdlog/spdlog.h>
 
-#include "client/meta/protocol.h"
+#include "protocol/meta_protocol.h"
 
 namespace exnode::meta {
 namespace {

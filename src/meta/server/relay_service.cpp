@@ -2,8 +2,8 @@
 
 #include <algorithm>
 
-#include "client/meta/protocol.h"
 #include "common/metrics.h"
+#include "protocol/meta_protocol.h"
 
 namespace exnode::meta {
 namespace {

@@ -56,7 +56,7 @@ bool ReplicaSet::is_fenced(ShardId shard, const raft::GroupStatus& status) const
          replica->second->is_term_superseded(status.term);
 }
 
-std::shared_ptr<const Snapshot> ReplicaSet::find_snapshot(ShardId shard) const {
+std::shared_ptr<const StoreSnapshot> ReplicaSet::find_snapshot(ShardId shard) const {
   const std::shared_lock lock(mutex_);
   const auto entry = stores_.find(shard);
   return entry == stores_.end() || !entry->second ? nullptr : entry->second->get_snapshot();

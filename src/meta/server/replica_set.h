@@ -26,7 +26,7 @@ class ReplicaSet final : public raft::StateMachineFactory {
   /// See ShardReplica::try_freeze_links. Returns false if `shard` has no replica here.
   bool try_freeze_links(ShardId shard) const;
   /// Returns null if `shard` has no store here.
-  std::shared_ptr<const Snapshot> find_snapshot(ShardId shard) const;
+  std::shared_ptr<const StoreSnapshot> find_snapshot(ShardId shard) const;
   std::map<ShardId, std::vector<std::filesystem::path>> list_table_files() const;
   void tick();
 

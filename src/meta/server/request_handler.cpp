@@ -1,25 +1,42 @@
 #include "meta/server/request_handler.h"
 
 #include "client/access.h"
-#include "client/meta/protocol.h"
-#include "client/operations/cluster.h"
-#include "client/operations/layout.h"
 #include "client/restrictions.h"
 #include "common/metrics.h"
 #include "common/polling.h"
-#include "meta/server/recovery_check.h"
+#include "meta/recovery/recovery_check.h"
+#include "protocol/meta_protocol.h"
+#include "protocol/operations/cluster.h"
+#include "protocol/operations/layout.h"
 
 namespace exnode::meta {
+namespace {
+
+/// Refuses the programs before release 1fbb2f0, which send neither of these fields. Without a reply
+/// to its heartbeat, a client learns of no leader and holds no lease.
+Status check_client_release(const pb::HeartbeatRequest& request) {
+  if ((request.leadership_version() != 0 || request.has_seen_positions()) &&
+      std::ranges::all_of(request.sessions(), &pb::SessionHeartbeat::confirms_inode_revocations)) {
+    return {};
+  }
+  // Those programs retry after any other code.
+  return make_error(ErrorCode::kPermissionDenied,
+                    "this program is older than release 1fbb2f0, the oldest that the cluster "
+                    "accepts; upgrade it");
+}
+
+}  // namespace
 
 RequestHandler::RequestHandler(NodeId node_id, NodeContext& node, const ReplicaSet& replicas,
                                HeartbeatService& heartbeats, const raft::Host& host,
-                               rpc::Server& server, RelayService& relay, WitnessTable& witnesses)
+                               rpc::Server& server, RelayService& relay,
+                               SeenPositionTable& seen_positions)
     : node_id_(node_id),
       node_(node),
       replicas_(replicas),
       host_(host),
-      witnesses_(witnesses),
-      inode_id_guard_(replicas, witnesses) {
+      seen_positions_(seen_positions),
+      inode_id_guard_(replicas, seen_positions) {
   const auto cluster = node_.maps->get_view();
   is_map_unconfirmed_ = cluster && !cluster->get_map().depots().empty();
   for (const auto& [id, handler] : node_.registry.handlers) {
@@ -32,14 +49,16 @@ RequestHandler::RequestHandler(NodeId node_id, NodeContext& node, const ReplicaS
                     [this](const rpc::Identity& peer, auto request, auto, auto responder) {
                       execute_request(peer, std::move(request), std::move(responder));
                     });
-  relay.add_handler(meta_protocol::kHeartbeat, [this, &heartbeats, &witnesses](
+  relay.add_handler(meta_protocol::kHeartbeat, [this, &heartbeats, &seen_positions](
                                                    const rpc::Identity& peer, auto request, auto,
                                                    auto responder) {
-    const Status status = check_cluster_id(request.cluster_id());
+    Status status = check_cluster_id(request.cluster_id());
+    if (status) status = check_client_release(request);
     if (!status) return responder.respond(std::unexpected(status.error()));
-    if (request.leadership_version() == 0) witnesses.add_report(peer, request.seen_positions());
+    if (request.leadership_version() == 0)
+      seen_positions.add_report(peer, request.seen_positions());
     if (request.has_seen_positions() && request.cluster_id() == node_.maps->get_cluster_id()) {
-      witnesses.add_map_version(request.seen_positions().map_version());
+      seen_positions.add_map_version(request.seen_positions().map_version());
     }
     heartbeats.handle_heartbeat(std::move(request), std::move(responder));
   });
@@ -156,6 +175,7 @@ pb::NodeStatus RequestHandler::get_node_status() const {
   status.set_node(node_id_);
   status.set_map_version(node_.maps->get_version());
   status.set_is_map_unconfirmed(is_map_unconfirmed_);
+  for (const auto& path : host_.list_saved_replicas()) status.add_saved_replicas(path.native());
   for (const ShardId shard : host_.list_groups()) {
     const auto group = host_.find_group(shard);
     if (!group) continue;
@@ -165,10 +185,9 @@ pb::NodeStatus RequestHandler::get_node_status() const {
     replica.set_is_superseded(replicas_.is_fenced(shard, group_status));
     replica.set_has_inodes(replicas_.has_inodes(shard));
     replica.set_is_leader(group_status.role == raft::Role::kLeader && replicas_.find_leader(shard));
-    const raft::EntryId witnessed =
-        witnesses_.find_witnessed_entry(shard).value_or(raft::EntryId());
-    replica.set_witnessed_term(witnessed.term);
-    replica.set_witnessed_index(witnessed.index);
+    const raft::EntryId seen = seen_positions_.find_seen_entry(shard).value_or(raft::EntryId());
+    replica.set_seen_term(seen.term);
+    replica.set_seen_index(seen.index);
   }
   return status;
 }

@@ -2,10 +2,10 @@
 
 #include <prometheus/histogram.h>
 
+#include "meta/recovery/inode_id_guard.h"
+#include "meta/recovery/seen_position_table.h"
 #include "meta/server/heartbeat_service.h"
-#include "meta/server/inode_id_guard.h"
 #include "meta/server/relay_service.h"
-#include "meta/server/witness_table.h"
 #include "proto/cluster.pb.h"
 
 namespace exnode::meta {
@@ -15,7 +15,7 @@ class RequestHandler {
  public:
   RequestHandler(NodeId node_id, NodeContext& node, const ReplicaSet& replicas,
                  HeartbeatService& heartbeats, const raft::Host& host, rpc::Server& server,
-                 RelayService& relay, WitnessTable& witnesses);
+                 RelayService& relay, SeenPositionTable& seen_positions);
 
  private:
   Status check_cluster_id(uint64_t cluster_id) const;
@@ -32,7 +32,7 @@ class RequestHandler {
   NodeContext& node_;
   const ReplicaSet& replicas_;
   const raft::Host& host_;
-  WitnessTable& witnesses_;
+  SeenPositionTable& seen_positions_;
   InodeIdGuard inode_id_guard_;
   absl::flat_hash_map<uint32_t, prometheus::Histogram*> latency_histograms_;  // By operation.
   /// The node started with depots in its map, and none has renewed with shard 0 here since. Such a

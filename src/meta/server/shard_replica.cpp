@@ -2,13 +2,14 @@
 
 #include <spdlog/spdlog.h>
 
-#include "client/operations/security.h"
-#include "client/operations/session.h"
 #include "common/metrics.h"
 #include "common/random.h"
 #include "meta/layout/lineage.h"
 #include "meta/namespace/repair_steps.h"
 #include "meta/store/system_keys.h"
+#include "protocol/operations/backup.h"
+#include "protocol/operations/security.h"
+#include "protocol/operations/session.h"
 #include "raft/core/configuration.h"
 
 namespace exnode::meta {
@@ -90,9 +91,13 @@ size_t ShardReplica::apply_batch(std::span<raft::CommittedEntry> entries) {
     if (committed.data.empty()) continue;
     CHECK(entry.ParseFromArray(committed.data.data(), static_cast<int>(committed.data.size())));
     const uint64_t epoch = committed.term >> raft::kRecoveryEpochShift;
-    CommandOutcome outcome =
-        apply_command(node_.registry, shard_, overlay,
-                      committed.index + (epoch << kEpochIndexShift) + index_offset_, entry);
+    const uint64_t command_index = committed.index + (epoch << kEpochIndexShift) + index_offset_;
+    CommandOutcome outcome = apply_command(node_.registry, shard_, overlay, command_index, entry);
+    if ((entry.operation() == op::kExpireBackup.id ||
+         entry.operation() == op::kDetachArchiver.id) &&
+        node_.record_outdated_backup) {
+      node_.record_outdated_backup(shard_, command_index, overlay);
+    }
     if (entry.operation() == op::kBeginEpoch.id || entry.operation() == op::kRecordRollback.id) {
       index_offset_ = load_lineage(overlay).index_offset();
     }
@@ -109,7 +114,7 @@ size_t ShardReplica::apply_batch(std::span<raft::CommittedEntry> entries) {
   }
   if (!commands.empty()) leader->announce_batch(entries[entry_count - 1].index);
   store_->write_changes(overlay, entries[entry_count - 1].index);
-  // After a crash, WitnessTable reads the mark before any leader can commit its entry again.
+  // After a crash, SeenPositionTable reads the mark before any leader can commit its entry again.
   if (changes_rollback_mark) store_->request_flush();
   const Key map_key = system_keys::make_cluster_map_key();
   if (overlay.get_changes(map_key.get_family()).contains(map_key.get_bytes())) publish_map();
@@ -203,7 +208,7 @@ bool ShardReplica::try_freeze_links() {
   return false;
 }
 
-void ShardReplica::propose_rollback_mark(const Snapshot& snapshot) {
+void ShardReplica::propose_rollback_mark(const StoreSnapshot& snapshot) {
   if (std::exchange(logged_superseded_term_, waiting_term_) != waiting_term_) {
     spdlog::error(
         "not serving shard {}: a client has seen a forced recovery without this replica; to use "
@@ -220,7 +225,7 @@ void ShardReplica::propose_rollback_mark(const Snapshot& snapshot) {
   propose_entry(op::kRecordRollback, request.SerializeAsString());
 }
 
-void ShardReplica::propose_first_entries(const Snapshot& snapshot, const pb::ClusterMap& map) {
+void ShardReplica::propose_first_entries(const StoreSnapshot& snapshot, const pb::ClusterMap& map) {
   pb::FormatVersion format;
   format.set_version(get_format_version(snapshot));
   if (!is_shard_initialized(snapshot)) {
@@ -232,8 +237,11 @@ void ShardReplica::propose_first_entries(const Snapshot& snapshot, const pb::Clu
   pb::BeginEpochRequest epoch;
   epoch.set_nonce(generate_random_id());
   epoch.set_term(waiting_term_);
-  // The snapshot includes this term's first entry, which no earlier leader has served.
-  epoch.set_previous_last_index(snapshot.get_index() - 1);
+  // The snapshot includes Raft's own entries of later terms, which no leader has served. Their
+  // indexes may be those of lost commands. Before the first epoch, every leader has served.
+  const raft::Term previous_term = load_lineage(snapshot).epoch().term();
+  epoch.set_previous_last_index(group_->find_term_end(
+      previous_term == 0 ? waiting_term_ - 1 : previous_term, snapshot.get_index() - 1));
   epoch.set_follows_forced_recovery(
       (waiting_term_ >> raft::kRecoveryEpochShift) >
       (load_lineage(snapshot).epoch().term() >> raft::kRecoveryEpochShift));

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "meta/server/shard_leader.h"
+#include "meta/leader/shard_leader.h"
 
 namespace exnode::meta {
 
@@ -46,9 +46,9 @@ class ShardReplica final : public raft::StateMachine {
   bool needs_epoch(const Reader& snapshot, uint32_t format_version) const;
   void propose_entry(const op::Descriptor& operation, std::string body);
   /// Marks the shard as rolled back, so that this group frees nothing after a restart either.
-  void propose_rollback_mark(const Snapshot& snapshot);
+  void propose_rollback_mark(const StoreSnapshot& snapshot);
   /// Proposes what must be applied before this leader serves.
-  void propose_first_entries(const Snapshot& snapshot, const pb::ClusterMap& map);
+  void propose_first_entries(const StoreSnapshot& snapshot, const pb::ClusterMap& map);
   void start_leader_if_ready();
   void stop_leader();
 

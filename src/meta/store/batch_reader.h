@@ -12,18 +12,18 @@ namespace exnode::meta {
 
 /// Answers runs of ascending gets in a table by stepping an iterator, which costs a fraction of a
 /// lookup (journal/swap-throughput.md). Not thread-safe.
-class BatchReader final : public Snapshot {
+class BatchReader final : public StoreSnapshot {
  public:
   /// An iterator must fail rather than step over more deletion markers and old versions.
   static constexpr uint64_t kMaxSkippedVersionCount = 64;
   using IteratorFactory = std::function<std::unique_ptr<rocksdb::Iterator>(Family)>;
 
   /// `create_iterator` iterates over the same view as `base`.
-  BatchReader(std::shared_ptr<const Snapshot> base, IteratorFactory create_iterator)
+  BatchReader(std::shared_ptr<const StoreSnapshot> base, IteratorFactory create_iterator)
       : base_(std::move(base)), create_iterator_(std::move(create_iterator)) {}
 
   uint64_t get_index() const override { return base_->get_index(); }
-  std::shared_ptr<const Snapshot> create_batch_reader() const override {
+  std::shared_ptr<const StoreSnapshot> create_batch_reader() const override {
     return base_->create_batch_reader();
   }
   std::optional<std::string> get(const Key& key) const override;
@@ -32,6 +32,9 @@ class BatchReader final : public Snapshot {
   }
   void scan_uncached(const Key& prefix, const Key& start, Visitor visitor) const override {
     base_->scan_uncached(prefix, start, visitor);
+  }
+  bool is_unchanged_since(const Key& key, uint64_t index) const override {
+    return base_->is_unchanged_since(key, index);
   }
 
  private:
@@ -49,7 +52,7 @@ class BatchReader final : public Snapshot {
   /// Returns whether the iterator of `cursor` is now at the first record from `key` on.
   bool advance_cursor(Cursor& cursor, const Key& key) const;
 
-  const std::shared_ptr<const Snapshot> base_;
+  const std::shared_ptr<const StoreSnapshot> base_;
   const IteratorFactory create_iterator_;
   mutable absl::flat_hash_map<std::pair<Family, char>, Cursor> cursors_;
 };

@@ -32,6 +32,11 @@ void Overlay::scan(const Key& prefix, const Key& start, Visitor visitor) const {
   merge_changes(cursor, [&](Visitor merge) { base_.scan(prefix, start, merge); }, visitor);
 }
 
+bool Overlay::is_unchanged_since(const Key& key, uint64_t index) const {
+  return !get_changes(key.get_family()).contains(key.get_bytes()) &&
+         base_.is_unchanged_since(key, index);
+}
+
 void Overlay::set_value(const Key& key, std::optional<std::string> value) {
   Changes& changes = changes_[static_cast<size_t>(key.get_family())];
   const auto [entry, was_inserted] = changes.try_emplace(std::string(key.get_bytes()));
@@ -39,8 +44,16 @@ void Overlay::set_value(const Key& key, std::optional<std::string> value) {
       {&changes, entry, was_inserted, std::exchange(entry->second, std::move(value))});
 }
 
+void Overlay::visit_command_changes(
+    absl::FunctionRef<void(Family, const KeyChange&)> visitor) const {
+  for (const Undo& undo : undo_log_) {
+    visitor(static_cast<Family>(undo.changes - changes_.data()),
+            {undo.entry->first, undo.entry->second});
+  }
+}
+
 void Overlay::roll_back() {
-  for (; !undo_log_.empty(); undo_log_.pop_back()) {
+  for (; undo_log_.size() > savepoint_; undo_log_.pop_back()) {
     Undo& undo = undo_log_.back();
     if (undo.was_inserted) {
       undo.changes->erase(undo.entry);

@@ -4,7 +4,7 @@
 #include <map>
 #include <vector>
 
-#include "meta/store/store.h"
+#include "meta/store/merge_changes.h"
 
 namespace exnode::meta {
 
@@ -19,10 +19,20 @@ class Overlay final : public Transaction {
 
   std::optional<std::string> get(const Key& key) const override;
   void scan(const Key& prefix, const Key& start, Visitor visitor) const override;
+  bool is_unchanged_since(const Key& key, uint64_t index) const override;
   void put(const Key& key, std::string value) override { set_value(key, std::move(value)); }
   void erase(const Key& key) override { set_value(key, std::nullopt); }
 
-  void set_savepoint() { undo_log_.clear(); }
+  /// Sets a savepoint, and forgets which keys were written before it.
+  void begin_command() {
+    undo_log_.clear();
+    savepoint_ = 0;
+  }
+  /// Visits the current value of each key that was written since begin_command(), once for each
+  /// write.
+  void visit_command_changes(absl::FunctionRef<void(Family, const KeyChange&)> visitor) const;
+
+  void set_savepoint() { savepoint_ = undo_log_.size(); }
   /// Undoes the writes since the last savepoint.
   void roll_back();
 
@@ -41,6 +51,7 @@ class Overlay final : public Transaction {
   const Reader& base_;
   std::array<Changes, kFamilyCount> changes_;
   std::vector<Undo> undo_log_;
+  size_t savepoint_ = 0;  ///< An index of `undo_log_`.
 };
 
 }  // namespace exnode::meta

@@ -1,5 +1,6 @@
 #include "meta/store/rocks_store.h"
 
+#include <fcntl.h>
 #include <pthread.h>
 #include <rocksdb/convenience.h>
 #include <rocksdb/db.h>
@@ -12,15 +13,16 @@
 
 #include <charconv>
 
-#include "client/operations/operation.h"
 #include "common/buffer.h"
 #include "common/clock.h"
 #include "common/file.h"
 #include "meta/store/batch_reader.h"
 #include "meta/store/buffered_snapshot.h"
+#include "meta/store/cached_read_scope.h"
 #include "meta/store/rocks_environment.h"
 #include "meta/store/store_memory.h"
 #include "meta/store/system_keys.h"
+#include "protocol/operations/operation.h"
 
 namespace exnode::meta {
 
@@ -59,6 +61,7 @@ constexpr std::array<const char*, kFamilyCount> kFamilyNames{"default", "namespa
 
 void check_status(const rocksdb::Status& status, const Database& database) {
   if (status.ok()) return;
+  if (status.IsIncomplete() && CachedReadScope::is_active()) throw UncachedRead();
   exit_on_storage_failure(
       fmt::format("store {} failed: {}", database.directory.string(), status.ToString()));
 }
@@ -77,6 +80,8 @@ std::optional<std::string> read_value(const Database& database, const rocksdb::R
       database.rocks->Get(options, database.get_family(key.get_family()), key.get_bytes(), &value);
   if (status.IsNotFound()) return std::nullopt;
   check_status(status, database);
+  // RocksDB can report a record that it could not read from memory as an empty one.
+  if (value.empty() && CachedReadScope::is_active()) throw UncachedRead();
   return value;
 }
 
@@ -99,7 +104,8 @@ std::string get_prefix_end(std::string_view prefix) {
   return end;
 }
 
-class RocksSnapshot final : public Snapshot, public std::enable_shared_from_this<RocksSnapshot> {
+class RocksSnapshot final : public StoreSnapshot,
+                            public std::enable_shared_from_this<RocksSnapshot> {
  public:
   RocksSnapshot(std::shared_ptr<Database> database, uint64_t index)
       : database_(std::move(database)), index_(index) {
@@ -109,7 +115,7 @@ class RocksSnapshot final : public Snapshot, public std::enable_shared_from_this
 
   uint64_t get_index() const override { return index_; }
 
-  std::shared_ptr<const Snapshot> create_batch_reader() const override {
+  std::shared_ptr<const StoreSnapshot> create_batch_reader() const override {
     return std::make_shared<BatchReader>(shared_from_this(), [this](Family family) {
       rocksdb::ReadOptions options = options_;
       options.max_skippable_internal_keys = BatchReader::kMaxSkippedVersionCount;
@@ -119,20 +125,30 @@ class RocksSnapshot final : public Snapshot, public std::enable_shared_from_this
   }
 
   std::optional<std::string> get(const Key& key) const override {
-    return read_value(*database_, options_, key);
+    return read_value(*database_, get_options(), key);
   }
 
   void scan(const Key& prefix, const Key& start, Visitor visitor) const override {
-    scan_range(options_, prefix, start, visitor);
+    scan_range(get_options(), prefix, start, visitor);
   }
 
   void scan_uncached(const Key& prefix, const Key& start, Visitor visitor) const override {
-    rocksdb::ReadOptions options = options_;
+    rocksdb::ReadOptions options = get_options();
     options.fill_cache = false;
     scan_range(options, prefix, start, visitor);
   }
 
+  bool is_unchanged_since(const Key& /*key*/, uint64_t index) const override {
+    return index_ <= index;
+  }
+
  private:
+  rocksdb::ReadOptions get_options() const {
+    rocksdb::ReadOptions options = options_;
+    if (CachedReadScope::is_active()) options.read_tier = rocksdb::kBlockCacheTier;
+    return options;
+  }
+
   void scan_range(rocksdb::ReadOptions options, const Key& prefix, const Key& start,
                   Visitor visitor) const {
     const std::string end = get_prefix_end(prefix.get_bytes());
@@ -294,8 +310,7 @@ RocksStore::RocksStore(std::filesystem::path directory, std::shared_ptr<StoreMem
 }
 
 RocksStore::~RocksStore() {
-  start_flush();
-  wait_for_flush();
+  flush();
   memory_->update_table_bytes(table_bytes_, 0);
   memory_->remove_store();
 }
@@ -319,7 +334,7 @@ Status RocksStore::open_generation(uint64_t generation) {
   generation_ = generation;
   update_table_bytes();
   const uint64_t index = read_number(*database_, system_keys::make_applied_index_key());
-  std::shared_ptr<const Snapshot> old_snapshot;
+  std::shared_ptr<const StoreSnapshot> old_snapshot;
   const std::lock_guard lock(snapshot_mutex_);
   base_ = std::make_shared<RocksSnapshot>(database_, index);
   buffer_ = nullptr;
@@ -327,12 +342,12 @@ Status RocksStore::open_generation(uint64_t generation) {
   return {};
 }
 
-std::shared_ptr<const Snapshot> RocksStore::get_snapshot() const {
+std::shared_ptr<const StoreSnapshot> RocksStore::get_snapshot() const {
   const std::lock_guard lock(snapshot_mutex_);
   return snapshot_;
 }
 
-std::shared_ptr<const Snapshot> RocksStore::publish_snapshot() {
+std::shared_ptr<const StoreSnapshot> RocksStore::publish_snapshot() {
   return std::exchange(snapshot_, buffer_ ? std::make_shared<BufferedSnapshot>(
                                                 base_, buffer_, buffer_version_, applied_index_)
                                           : base_);
@@ -346,7 +361,7 @@ void RocksStore::update_table_bytes() {
 void RocksStore::write_changes(const Overlay& overlay, uint64_t index) {
   const size_t limit = memory_->get_buffer_limit();
   const auto buffer = buffer_ ? buffer_ : std::make_shared<WriteBuffer>(limit);
-  const uint64_t version = buffer->add_version(overlay);
+  const uint64_t version = buffer->add_version(overlay, index);
   std::unique_lock lock(snapshot_mutex_);
   buffer_ = buffer;
   buffer_version_ = version;
@@ -372,8 +387,8 @@ void RocksStore::start_flush() {
     pthread_setname_np(pthread_self(), "store-flush");
     flush_buffer(*database_, *buffer, index);
     update_table_bytes();
-    std::shared_ptr<const Snapshot> base = std::make_shared<RocksSnapshot>(database_, index);
-    std::shared_ptr<const Snapshot> old_snapshot;
+    std::shared_ptr<const StoreSnapshot> base = std::make_shared<RocksSnapshot>(database_, index);
+    std::shared_ptr<const StoreSnapshot> old_snapshot;
     const std::lock_guard flush_lock(snapshot_mutex_);
     base_.swap(base);
     old_snapshot = publish_snapshot();
@@ -394,9 +409,27 @@ void RocksStore::request_flush() {
     start_flush();
 }
 
-Status RocksStore::create_checkpoint(const std::filesystem::path& directory) {
+void RocksStore::flush() {
   start_flush();
   wait_for_flush();
+}
+
+bool RocksStore::is_compacting() const {
+  const auto get_count = [&](const std::string& property) {
+    uint64_t count = 0;
+    database_->rocks->GetAggregatedIntProperty(property, &count);
+    return count;
+  };
+  using Properties = rocksdb::DB::Properties;
+  // No compaction starts after an error.
+  return get_count(Properties::kBackgroundErrors) == 0 &&
+         get_count(Properties::kCompactionPending) +
+                 get_count(Properties::kNumRunningCompactions) !=
+             0;
+}
+
+Status RocksStore::create_checkpoint(const std::filesystem::path& directory) {
+  flush();
   rocksdb::Checkpoint* created = nullptr;
   check_status(rocksdb::Checkpoint::Create(database_->rocks.get(), &created), *database_);
   const std::unique_ptr<rocksdb::Checkpoint> checkpoint(created);
@@ -409,7 +442,7 @@ Status RocksStore::verify_checkpoint(const std::filesystem::path& directory) con
                         directory_);
 }
 
-Result<std::shared_ptr<const Snapshot>> RocksStore::open_checkpoint(
+Result<std::shared_ptr<const StoreSnapshot>> RocksStore::open_checkpoint(
     const std::filesystem::path& directory) const {
   const auto database = TRY(open_read_only(directory, *memory_, kFamilyCount));
   return std::make_shared<RocksSnapshot>(
@@ -429,7 +462,12 @@ std::vector<std::filesystem::path> RocksStore::list_table_files() const {
 }
 
 Status RocksStore::verify_table_file(const std::filesystem::path& path) {
-  const rocksdb::Status status = rocksdb::VerifySstFileChecksum({}, {}, path);
+  // The page cache would hide corruption on the disk. Direct reads also leave it unchanged.
+  rocksdb::EnvOptions options;
+  options.use_direct_reads = open_file(path, O_RDONLY | O_DIRECT).has_value();
+  if (const auto file = open_file(path, O_RDONLY); file && !options.use_direct_reads)
+    posix_fadvise(file->get(), 0, 0, POSIX_FADV_DONTNEED);
+  const rocksdb::Status status = rocksdb::VerifySstFileChecksum({}, options, path);
   if (!status.ok() && access(path.c_str(), F_OK) != 0 && errno == ENOENT) return {};
   return convert_status(status, "verify", path);
 }

@@ -16,13 +16,13 @@ class Database;
 class WriteBuffer;
 
 /// An immutable view of a store. It stays readable after the store is closed or replaced.
-class Snapshot : public Reader {
+class StoreSnapshot : public Reader {
  public:
   /// Returns the last log entry that the view reflects.
   virtual uint64_t get_index() const = 0;
   /// Returns a reader of this view for one thread and one batch of work. It is several times faster
   /// for gets of neighboring keys in ascending order, and pins memory while it exists.
-  virtual std::shared_ptr<const Snapshot> create_batch_reader() const = 0;
+  virtual std::shared_ptr<const StoreSnapshot> create_batch_reader() const = 0;
 };
 
 /// One shard's state in RocksDB, below a write buffer that another thread flushes. There is no
@@ -37,18 +37,22 @@ class RocksStore {
   ~RocksStore();
 
   /// Returns the state after the last write; cheap.
-  std::shared_ptr<const Snapshot> get_snapshot() const;
+  std::shared_ptr<const StoreSnapshot> get_snapshot() const;
   /// Atomically writes `overlay` as the state at log index `index`.
   void write_changes(const Overlay& overlay, uint64_t index);
 
   uint64_t get_durable_index() const;
   /// Starts to make all writes durable, unless a flush is in progress, and returns at once.
   void request_flush();
+  /// Makes all writes durable.
+  void flush();
+  /// Returns whether a compaction is running or due.
+  bool is_compacting() const;
   Status create_checkpoint(const std::filesystem::path& directory);
   /// Checks every block of a checkpoint; kCorrupt if one is damaged. Thread-safe.
   Status verify_checkpoint(const std::filesystem::path& directory) const;
   /// Returns the state in a verified checkpoint, and changes no file. Thread-safe.
-  Result<std::shared_ptr<const Snapshot>> open_checkpoint(
+  Result<std::shared_ptr<const StoreSnapshot>> open_checkpoint(
       const std::filesystem::path& directory) const;
   /// Returns the paths of the live table files. Thread-safe.
   std::vector<std::filesystem::path> list_table_files() const;
@@ -69,7 +73,7 @@ class RocksStore {
   void start_flush();
   void wait_for_flush() const;
   /// Requires `snapshot_mutex_`. Returns the old snapshot, to be released without the mutex.
-  std::shared_ptr<const Snapshot> publish_snapshot();
+  std::shared_ptr<const StoreSnapshot> publish_snapshot();
 
   std::filesystem::path directory_;
   std::shared_ptr<StoreMemory> memory_;
@@ -78,12 +82,13 @@ class RocksStore {
   std::future<void> flush_;
   size_t table_bytes_ = 0;
 
-  mutable std::mutex snapshot_mutex_;     // For the members below.
-  std::shared_ptr<const Snapshot> base_;  // The database, and the buffer that is being flushed.
-  std::shared_ptr<WriteBuffer> buffer_;   // Null while no write is newer than `base_`.
+  mutable std::mutex snapshot_mutex_;  // For the members below.
+  std::shared_ptr<const StoreSnapshot>
+      base_;                             // The database, and the buffer that is being flushed.
+  std::shared_ptr<WriteBuffer> buffer_;  // Null while no write is newer than `base_`.
   uint64_t buffer_version_ = 0;
   uint64_t applied_index_ = 0;
-  std::shared_ptr<const Snapshot> snapshot_;
+  std::shared_ptr<const StoreSnapshot> snapshot_;
 };
 
 }  // namespace exnode::meta

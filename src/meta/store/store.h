@@ -73,6 +73,9 @@ class Reader {
   virtual void scan_uncached(const Key& prefix, const Key& start, Visitor visitor) const {
     scan(prefix, start, visitor);
   }
+  /// Returns true only if no log entry after `index` has written `key`. Far cheaper than get. It
+  /// may return false at any time, so a command's effect must not depend on the result.
+  virtual bool is_unchanged_since(const Key& /*key*/, uint64_t /*index*/) const { return false; }
 
   template <typename Record>
   std::optional<Record> load(const Key& key) const {

@@ -202,13 +202,15 @@ void WriteBuffer::index_records(std::span<const Record* const> records) {
   }
 }
 
-uint64_t WriteBuffer::add_version(const Overlay& overlay) {
+uint64_t WriteBuffer::add_version(const Overlay& overlay, uint64_t log_index) {
   ++version_;
   const size_t old_bytes = memory_bytes_;
   std::vector<const Record*> new_records;
   for (size_t index = 0; index < kFamilyCount; ++index) {
     const auto family = static_cast<Family>(index);
     for (const auto& [key, value] : overlay.get_changes(family)) {
+      change_indexes_[hash_key(key) % change_indexes_.size()].store(log_index,
+                                                                    std::memory_order_relaxed);
       if (const Record* record = add_change(family, key, value)) new_records.push_back(record);
     }
   }
@@ -222,6 +224,11 @@ std::optional<WriteBuffer::Value> WriteBuffer::find_change(const Key& key, uint6
   const Change* change = record == nullptr ? nullptr : record->find_change(version);
   if (change == nullptr) return std::nullopt;
   return std::optional<Value>(std::in_place, change->get_value());
+}
+
+uint64_t WriteBuffer::get_change_index_bound(const Key& key) const {
+  return change_indexes_[hash_key(key.get_bytes()) % change_indexes_.size()].load(
+      std::memory_order_relaxed);
 }
 
 void WriteBuffer::scan(const Key& prefix, const Key& start, uint64_t version, BaseScan scan_base,

@@ -25,13 +25,17 @@ class WriteBuffer {
   explicit WriteBuffer(size_t expected_bytes);
   ~WriteBuffer();
 
-  /// Adds the changes of `overlay` as one version, and returns its number.
-  uint64_t add_version(const Overlay& overlay);
+  /// Adds the changes of `overlay` as one version, and returns its number. `log_index` is that of
+  /// the last entry that made them.
+  uint64_t add_version(const Overlay& overlay, uint64_t log_index);
   /// Must not run concurrently with add_version.
   size_t get_memory_bytes() const { return memory_bytes_; }
 
   /// Returns the last change of `key` up to `version`, if there is one.
   std::optional<Value> find_change(const Key& key, uint64_t version) const;
+  /// Returns at least the `log_index` of each change of `key`. It reads no record, which would cost
+  /// several cache misses.
+  uint64_t get_change_index_bound(const Key& key) const;
   /// Applies the changes up to `version` to the scan that `scan_base` performs.
   void scan(const Key& prefix, const Key& start, uint64_t version, BaseScan scan_base,
             Reader::Visitor visitor) const;
@@ -69,6 +73,7 @@ class WriteBuffer {
   /// The address of a chain's first record, below a Bloom filter of the chain's keys, which spares
   /// most lookups of absent keys a cache miss.
   mutable std::vector<std::atomic<uint64_t>> buckets_;
+  std::array<std::atomic<uint64_t>, 4096> change_indexes_{};  ///< The last one for each key hash.
   uint64_t version_ = 0;
   size_t memory_bytes_ = 0;
   mutable std::mutex index_mutex_;

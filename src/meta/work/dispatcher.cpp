@@ -1,8 +1,11 @@
 #include "meta/work/dispatcher.h"
 
+#include <ranges>
+
+#include "meta/copies/cached_files.h"
 #include "meta/layout/swap.h"
-#include "meta/work/job_admission.h"
-#include "meta/work/locality.h"
+#include "meta/work/queues/job_admission.h"
+#include "meta/work/queues/locality.h"
 #include "rpc/error_conversion.h"
 
 namespace exnode::meta {
@@ -12,18 +15,21 @@ constexpr Duration kExportInterval = 1s;
 constexpr Duration kMinPollTimeout = 800ms;
 /// Bounds the rate at which idle migrators repeat their polls on one shard.
 constexpr Duration kPollTimeoutPerMigrator = 50ms;
-constexpr Duration kOfferTimeout = 10s;
+constexpr Duration kAssignmentTimeout = 10s;
 /// A migrator is silent towards a shard while other shards occupy all its workers.
 constexpr Duration kHostTimeout = 10s;
 /// How long a queue without any claim waits for a migrator on a source host.
 constexpr Duration kMaxLocalWait = 500ms;
-constexpr size_t kMaxOfferCount = 16;
+constexpr size_t kMaxUnassignedCount = 16;
 /// Bounds the planning ahead for small files, whose limit is not the network.
 constexpr int kMaxRangesForLocality = 256;
 constexpr size_t kMaxPollCount = 4096;
 constexpr size_t kMaxWakeCount = 16;
-/// While both have work, copies get one claim in this many and repairs get the rest.
+/// While both have work, copies get one claim in this many at least.
 constexpr uint64_t kClaimsPerCopy = 4;
+/// Rebalancing precedes copies for one claim in this many, and has at most kMaxMoveCount at once.
+constexpr uint64_t kClaimsPerMove = 8;
+constexpr int kMaxMoveCount = 4;
 
 /// Returns whether `queue` no longer allows a copy that was planned under `planned_limit`.
 bool must_end_copy(const pb::WorkQueue& queue, uint64_t planned_limit) {
@@ -47,13 +53,15 @@ Dispatcher::Dispatcher(LeaderContext& context)
       last_claim_id_(context.generate_random() >> 1) {}
 
 template <typename Predicate>
-void Dispatcher::withdraw_offers(Predicate should_withdraw) {
-  offers_.remove_if([&](const Offer& offer) {
-    const ActiveClaim& active = offer.active;
+void Dispatcher::withdraw_orders(Predicate should_withdraw) {
+  unassigned_orders_.remove_if([&](const UnassignedOrder& unassigned) {
+    const ActiveClaim& active = unassigned.active;
     if (!should_withdraw(active)) return false;
     release_sources(active);
     if (active.compaction) {
       compactor_.finish_order(*active.compaction, {});
+    } else if (active.prefetch) {
+      prefetches_.finish_order(*active.prefetch, nullptr);
     } else if (active.segment == 0) {
       queues_.withdraw_copy(active.queue, active.ranges, active.byte_count);
     } else {
@@ -75,7 +83,7 @@ void Dispatcher::tick() {
   compactor_.tick();
   rewriter_.tick(queues_.count_tasks(QueueKind::kRewrite));
   rebalancing_.tick();
-  withdraw_offers([&](const ActiveClaim& active) { return active.deadline <= now; });
+  withdraw_orders([&](const ActiveClaim& active) { return active.deadline <= now; });
   // The migrators that were woken may have found work on other shards.
   is_announcement_due_ = true;
   dispatch();
@@ -95,7 +103,7 @@ void Dispatcher::handle_event(const std::any& event) {
     queues_.update_queue(*change);
     if (change->queue.spec().is_paused() ||
         change->queue.state() == pb::WorkQueue::STATE_CANCELLED) {
-      withdraw_offers(
+      withdraw_orders(
           [&](const ActiveClaim& active) { return active.queue == change->queue.id(); });
     }
     // New staged bytes are hot, and a tick finds them once they have cooled.
@@ -109,6 +117,9 @@ void Dispatcher::handle_event(const std::any& event) {
     rewriter_.note_fragmented_file(*fragmentation);
   } else if (const auto* compaction = std::any_cast<CompactionSwapped>(&event)) {
     repairs_.check_placement(compaction->segment);
+  } else if (event.type() == typeid(PrefetchQueued)) {
+    prefetches_.note_new_prefetch();
+    request_dispatch();
   } else {
     compactor_.note_sparse_segment();
   }
@@ -124,44 +135,44 @@ void Dispatcher::request_dispatch() {
 
 void Dispatcher::dispatch() {
   if (repairs_.continue_round()) request_dispatch();
-  if (!polls_.empty() && offers_.empty()) plan_offer();
-  if (!polls_.empty() && !offers_.empty() && is_announcement_due_) announce_offers();
+  if (!polls_.empty() && unassigned_orders_.empty()) plan_order();
+  if (!polls_.empty() && !unassigned_orders_.empty() && is_announcement_due_) announce_orders();
   queues_.finish_idle_tasks();
 }
 
-bool Dispatcher::plan_offer() {
-  if (offers_.size() >= kMaxOfferCount) return false;
-  Offer offer{.active = {.deadline = context_.get_time() + kOfferTimeout}};
-  std::optional<pb::Claim> claim = plan_claim(offer.active);
+bool Dispatcher::plan_order() {
+  if (unassigned_orders_.size() >= kMaxUnassignedCount) return false;
+  UnassignedOrder unassigned{.active = {.deadline = context_.get_time() + kAssignmentTimeout}};
+  std::optional<pb::Claim> claim = plan_claim(unassigned.active);
   if (!claim) {
-    if (!offers_.empty()) return false;
+    if (!unassigned_orders_.empty()) return false;
     wake_count_ = 1;
     queues_.record_refusals();
     return false;
   }
-  offer.active.segment = claim->repair().segment();
+  unassigned.active.segment = claim->repair().segment();
   if (claim->copy().ranges_size() <= kMaxRangesForLocality) {
-    offer.source_hosts = find_source_hosts(claim->copy(), *context_.get_cluster());
+    unassigned.source_hosts = find_source_hosts(claim->copy(), *context_.get_cluster());
   }
   const auto has_migrator = [&](const std::string& host) { return migrator_hosts_.contains(host); };
-  offer.has_local_workers =
-      offer.active.queue != 0 && std::ranges::any_of(offer.source_hosts, has_migrator) &&
+  unassigned.has_local_workers =
+      unassigned.active.queue != 0 && std::ranges::any_of(unassigned.source_hosts, has_migrator) &&
       can_sources_saturate(claim->copy(), *context_.get_cluster(), has_migrator);
-  offer.claim = std::move(*claim);
-  offers_.push_back(std::move(offer));
-  ++planned_offer_count_;
+  unassigned.claim = std::move(*claim);
+  unassigned_orders_.push_back(std::move(unassigned));
+  ++planned_order_count_;
   is_announcement_due_ = true;
   return true;
 }
 
-bool Dispatcher::is_local(const Offer& offer, const std::string& host) {
-  return host.empty() || offer.source_hosts.empty() ||
-         std::ranges::count(offer.source_hosts, host) > 0;
+bool Dispatcher::is_local(const UnassignedOrder& unassigned, const std::string& host) {
+  return host.empty() || unassigned.source_hosts.empty() ||
+         std::ranges::count(unassigned.source_hosts, host) > 0;
 }
 
-bool Dispatcher::allows_remote_reads(const Offer& offer, bool has_busy_cores) const {
-  if (!offer.has_local_workers) return true;
-  const auto demand = remote_demands_.find(offer.active.queue);
+bool Dispatcher::allows_remote_reads(const UnassignedOrder& unassigned, bool has_busy_cores) const {
+  if (!unassigned.has_local_workers) return true;
+  const auto demand = remote_demands_.find(unassigned.active.queue);
   return demand != remote_demands_.end() &&
          (demand->second != RemoteDemand::kIdleCores || !has_busy_cores);
 }
@@ -169,13 +180,13 @@ bool Dispatcher::allows_remote_reads(const Offer& offer, bool has_busy_cores) co
 void Dispatcher::update_locality() {
   remote_demands_.clear();
   absl::flat_hash_set<QueueId> queues;
-  for (const Offer& offer : offers_) {
-    const QueueId queue = offer.active.queue;
-    if (!offer.has_local_workers || !queues.insert(queue).second) continue;
+  for (const UnassignedOrder& unassigned : unassigned_orders_) {
+    const QueueId queue = unassigned.active.queue;
+    if (!unassigned.has_local_workers || !queues.insert(queue).second) continue;
     const Resource resource =
         queues_.find_bottleneck(queue).value_or(pb::ResourceWait()).resource();
     const bool is_stalled =
-        context_.get_time() - (offer.active.deadline - kOfferTimeout) > kMaxLocalWait &&
+        context_.get_time() - (unassigned.active.deadline - kAssignmentTimeout) > kMaxLocalWait &&
         std::ranges::none_of(claims_,
                              [&](const auto& entry) { return entry.second.queue == queue; });
     if (!is_stalled && !queues_.is_host_bound(queue)) continue;
@@ -192,25 +203,28 @@ void Dispatcher::update_locality() {
   });
 }
 
-std::list<Dispatcher::Offer>::iterator Dispatcher::find_offer(const std::string& host) {
-  const auto is_suitable = [&](const Offer& offer) { return is_local(offer, host); };
-  auto offer = std::ranges::find_if(offers_, is_suitable);
-  while (offer == offers_.end() && plan_offer()) {
-    if (is_suitable(offers_.back())) offer = std::prev(offers_.end());
+std::list<Dispatcher::UnassignedOrder>::iterator Dispatcher::find_order(const std::string& host) {
+  const auto is_suitable = [&](const UnassignedOrder& unassigned) {
+    return is_local(unassigned, host);
+  };
+  auto unassigned = std::ranges::find_if(unassigned_orders_, is_suitable);
+  while (unassigned == unassigned_orders_.end() && plan_order()) {
+    if (is_suitable(unassigned_orders_.back())) unassigned = std::prev(unassigned_orders_.end());
   }
-  return offer;
+  return unassigned;
 }
 
-void Dispatcher::announce_offers() {
+void Dispatcher::announce_orders() {
   is_announcement_due_ = false;
   absl::flat_hash_set<std::string_view> source_hosts{""};  // An unknown host may be any.
-  bool has_open_offer = false;
-  for (const Offer& offer : offers_) {
-    source_hosts.insert(offer.source_hosts.begin(), offer.source_hosts.end());
-    has_open_offer |= allows_remote_reads(offer, /*has_busy_cores=*/false);
+  bool has_open_order = false;
+  for (const UnassignedOrder& unassigned : unassigned_orders_) {
+    source_hosts.insert(unassigned.source_hosts.begin(), unassigned.source_hosts.end());
+    has_open_order |= allows_remote_reads(unassigned, /*has_busy_cores=*/false);
   }
-  const bool has_preference =
-      std::ranges::none_of(offers_, [](const Offer& offer) { return offer.source_hosts.empty(); });
+  const bool has_preference = std::ranges::none_of(
+      unassigned_orders_,
+      [](const UnassignedOrder& unassigned) { return unassigned.source_hosts.empty(); });
   // Polls time out and return in a stable order, so serving the oldest would starve the migrators
   // at the back whenever claims are scarce.
   const auto get_rank = [&](const Poll& poll) {
@@ -222,7 +236,7 @@ void Dispatcher::announce_offers() {
   reply.set_has_work(true);
   for (size_t count = std::min(wake_count_, polls_.size()); count > 0; --count) {
     const auto poll = std::ranges::min_element(polls_, {}, get_rank);
-    if (!has_open_offer && get_rank(*poll).first) break;
+    if (!has_open_order && get_rank(*poll).first) break;
     poll->callback(reply);
     polls_.erase(poll);
   }
@@ -231,13 +245,33 @@ void Dispatcher::announce_offers() {
 
 std::optional<pb::Claim> Dispatcher::plan_claim(ActiveClaim& active) {
   std::optional<pb::Claim> claim;
-  const uint64_t turn = planned_offer_count_ % kClaimsPerCopy;
-  // Draining is not urgent, so it takes precedence on one turn only.
-  if (turn != 0) claim = repairs_.plan_repair(/*only_degraded=*/turn != 1);
+  const uint64_t turn = planned_order_count_ % kClaimsPerCopy;
+  // Draining is not urgent, so it takes precedence on one turn only. A rebuild can take much longer
+  // than a copy, so turns alone would give it nearly all workers.
+  using enum RepairPlanner::Scope;
+  const bool holds_half = 2 * repairs_.count_claims() > claims_.size() + unassigned_orders_.size();
+  if (turn != 0)
+    claim = repairs_.plan_repair(holds_half ? kEndangered : turn == 1 ? kAll : kDegraded);
+  if (!claim && planned_order_count_ % kClaimsPerMove == 2) claim = plan_move(active);
+  // Prefetches and the other copies alternate, also on the turns that repairs leave them.
+  if (!claim && !was_last_copy_prefetch_) claim = plan_prefetch(active);
   if (!claim) claim = plan_copy(active);
-  if (!claim) claim = repairs_.plan_repair(/*only_degraded=*/false);
-  if (claim || !claims_.empty() || !offers_.empty()) return claim;
-  claim = rebalancing_.take_move();
+  if (!claim && was_last_copy_prefetch_) claim = plan_prefetch(active);
+  if (claim && claim->has_copy()) was_last_copy_prefetch_ = active.prefetch.has_value();
+  if (!claim) claim = repairs_.plan_repair(kAll);
+  return claim ? claim : plan_move(active);
+}
+
+std::optional<pb::Claim> Dispatcher::plan_move(ActiveClaim& active) {
+  // A move would hold a degraded segment at migration's priority, or load a rebuild's sources.
+  if (repairs_.has_rebuilds()) return std::nullopt;
+  const auto move_count =
+      std::ranges::count(claims_ | std::views::values, true, &ActiveClaim::is_rebalancing) +
+      std::ranges::count_if(unassigned_orders_, [](const auto& unassigned) {
+        return unassigned.active.is_rebalancing;
+      });
+  if (move_count >= kMaxMoveCount) return std::nullopt;
+  auto claim = rebalancing_.take_move();
   if (!claim || !repairs_.claim_segment(claim->repair().segment())) return std::nullopt;
   active.is_rebalancing = true;
   return claim;
@@ -254,6 +288,13 @@ std::optional<pb::Claim> Dispatcher::plan_compaction(ActiveClaim& active) {
   auto plan = compactor_.plan_order();
   if (!plan) return std::nullopt;
   active.compaction = std::move(plan->sources);
+  return std::move(plan->claim);
+}
+
+std::optional<pb::Claim> Dispatcher::plan_prefetch(ActiveClaim& active) {
+  auto plan = prefetches_.plan_order();
+  if (!plan) return std::nullopt;
+  active.prefetch = std::move(plan->contents);
   return std::move(plan->claim);
 }
 
@@ -284,6 +325,8 @@ void Dispatcher::finish_claim(const pb::ClaimResult& result) {
   release_sources(active);
   if (active.compaction) {
     compactor_.finish_order(*active.compaction, result);
+  } else if (active.prefetch) {
+    prefetches_.finish_order(*active.prefetch, &result);
   } else if (active.segment != 0) {
     finish_repair(active, result);
   } else {
@@ -351,32 +394,35 @@ void Dispatcher::take_claim(const Caller& caller, pb::TakeClaimRequest request,
   Migrator& migrator = migrators_[caller.name];
   migrator.contact_time = context_.get_time();
   record_host(migrator, request.host());
-  auto position = find_offer(request.host());
-  const auto open_position = std::ranges::find_if(offers_, [&](const Offer& offer) {
-    return allows_remote_reads(offer, request.has_busy_cores());
-  });
-  if (position == offers_.end() && !request.requires_locality()) position = open_position;
-  if (position != offers_.end() && position->claim.priority() == pb::PRIORITY_MIGRATION &&
+  auto position = find_order(request.host());
+  const auto open_position =
+      std::ranges::find_if(unassigned_orders_, [&](const UnassignedOrder& unassigned) {
+        return allows_remote_reads(unassigned, request.has_busy_cores());
+      });
+  if (position == unassigned_orders_.end() && !request.requires_locality())
+    position = open_position;
+  if (position != unassigned_orders_.end() &&
+      position->claim.priority() == pb::PRIORITY_MIGRATION &&
       !slow_start_.admit_claim(claims_.size(), context_.has_foreground())) {
     return callback(pb::Claim());
   }
-  if (position == offers_.end()) {
+  if (position == unassigned_orders_.end()) {
     pb::Claim reply;
-    reply.set_is_declined(open_position != offers_.end());
+    reply.set_is_declined(open_position != unassigned_orders_.end());
     return callback(std::move(reply));
   }
-  Offer offer = std::move(*position);
-  offers_.erase(position);
-  if (const auto demand = remote_demands_.find(offer.active.queue);
+  UnassignedOrder unassigned = std::move(*position);
+  unassigned_orders_.erase(position);
+  if (const auto demand = remote_demands_.find(unassigned.active.queue);
       demand != remote_demands_.end() && demand->second == RemoteDemand::kOneClaim) {
     remote_demands_.erase(demand);
   }
   is_announcement_due_ = true;
   migrator.last_claim_id = ++last_claim_id_;
-  offer.claim.set_id(last_claim_id_);
-  offer.active.deadline = context_.get_time() + kClaimTimeout;
-  claims_[last_claim_id_] = std::move(offer.active);
-  callback(std::move(offer.claim));
+  unassigned.claim.set_id(last_claim_id_);
+  unassigned.active.deadline = context_.get_time() + kClaimTimeout;
+  claims_[last_claim_id_] = std::move(unassigned.active);
+  callback(std::move(unassigned.claim));
   request_dispatch();
 }
 
@@ -456,7 +502,7 @@ pb::WorkStatus Dispatcher::collect_status() const {
   repairs_.fill_status(status);
   const bool needs_repair =
       status.degraded_segments() + status.misplaced_segments() + status.draining_segments() > 0;
-  if (needs_repair) status.set_delay_reason(last_repair_error_);
+  if (needs_repair && status.delay_reason().empty()) status.set_delay_reason(last_repair_error_);
   queues_.fill_status(status);
   if (status.delay_reason().empty()) status.set_delay_reason(compactor_.get_delay_reason());
   if (status.delay_reason().empty() &&

@@ -2,13 +2,14 @@
 
 #include <list>
 
-#include "meta/work/compactor.h"
-#include "meta/work/queue_scheduler.h"
-#include "meta/work/rebalance_planner.h"
-#include "meta/work/repair_planner.h"
-#include "meta/work/rewriter.h"
-#include "meta/work/slow_start.h"
+#include "meta/copies/prefetch_planner.h"
+#include "meta/work/compaction/compactor.h"
+#include "meta/work/migration/queue_scheduler.h"
+#include "meta/work/repair/rebalance_planner.h"
+#include "meta/work/repair/repair_planner.h"
+#include "meta/work/repair/rewriter.h"
 #include "meta/work/work_gauges.h"
+#include "pacing/slow_start.h"
 
 namespace exnode::meta {
 
@@ -54,10 +55,11 @@ class Dispatcher : public LeaderService {
     SegmentId segment = 0;         ///< For a repair.
     bool is_rebalancing = false;
     std::optional<Compactor::Sources> compaction;
+    std::optional<PrefetchPlanner::Contents> prefetch;
   };
   /// A claim that is planned but not taken yet. It shows that waking a migrator is useful, and
   /// several give a migrator the choice of one whose source is on its host.
-  struct Offer {
+  struct UnassignedOrder {
     pb::Claim claim;
     ActiveClaim active;
     std::vector<std::string> source_hosts;  ///< Empty if every migrator suits it equally.
@@ -74,22 +76,24 @@ class Dispatcher : public LeaderService {
   void request_dispatch();
   void dispatch();
   /// Returns false if there is no more work, or enough is planned.
-  bool plan_offer();
-  /// Returns the oldest offer that `host` can read as well as any other, planning more if
+  bool plan_order();
+  /// Returns the oldest order that `host` can read as well as any other, planning more if
   /// necessary.
-  std::list<Offer>::iterator find_offer(const std::string& host);
-  static bool is_local(const Offer& offer, const std::string& host);
-  /// Returns false if the offer waits for a migrator on one of its source hosts.
-  bool allows_remote_reads(const Offer& offer, bool has_busy_cores) const;
+  std::list<UnassignedOrder>::iterator find_order(const std::string& host);
+  static bool is_local(const UnassignedOrder& unassigned, const std::string& host);
+  /// Returns false if the order waits for a migrator on one of its source hosts.
+  bool allows_remote_reads(const UnassignedOrder& unassigned, bool has_busy_cores) const;
   void update_locality();
-  void announce_offers();
+  void announce_orders();
   template <typename Predicate>
-  void withdraw_offers(Predicate should_withdraw);
+  void withdraw_orders(Predicate should_withdraw);
   std::optional<pb::Claim> plan_claim(ActiveClaim& active);
+  std::optional<pb::Claim> plan_move(ActiveClaim& active);
   /// Alternates between compaction and the queues.
   std::optional<pb::Claim> plan_copy(ActiveClaim& active);
   std::optional<pb::Claim> plan_task_copy(ActiveClaim& active);
   std::optional<pb::Claim> plan_compaction(ActiveClaim& active);
+  std::optional<pb::Claim> plan_prefetch(ActiveClaim& active);
   void finish_claim(const pb::ClaimResult& result);
   void release_sources(const ActiveClaim& active);
   void finish_repair(const ActiveClaim& active, const pb::ClaimResult& result);
@@ -109,15 +113,17 @@ class Dispatcher : public LeaderService {
   RebalancePlanner rebalancing_;
   Rewriter rewriter_;
   Compactor compactor_;
+  PrefetchPlanner prefetches_{context_};
   bool was_last_copy_compaction_ = false;
+  bool was_last_copy_prefetch_ = false;
   SlowStart slow_start_;
   WorkGauges gauges_;
   TimePoint next_export_time_;
   std::list<Poll> polls_;
-  std::list<Offer> offers_;
-  uint64_t planned_offer_count_ = 0;
+  std::list<UnassignedOrder> unassigned_orders_;
+  uint64_t planned_order_count_ = 0;
   bool is_announcement_due_ = true;
-  size_t wake_count_ = 1;  ///< Polls to answer for the next offer; doubles while work remains.
+  size_t wake_count_ = 1;  ///< Polls to answer for the next order; doubles while work remains.
   std::map<uint64_t, ActiveClaim> claims_;
   uint64_t last_claim_id_;
   std::list<JobWaiter> job_waiters_;

@@ -8,6 +8,7 @@ namespace exnode::meta {
 enum class WorkTable : char {
   kQueues = 'q',              ///< (queue)
   kTasks = 't',               ///< (queue, inode)
+  kTaskPages = '\xa2',        ///< (queue, page start)
   kShardJobs = 'a',           ///< ()
   kScans = 'd',               ///< (job, FIFO position)
   kForwards = 'f',            ///< (job, FIFO position)
@@ -18,6 +19,7 @@ enum class WorkTable : char {
   kJobs = 'J',                ///< (job), on shard 0
   kJobHistory = 'H',          ///< (), on shard 0
   kRuleProgress = 'r',        ///< ()
+  kLinkNameScan = '\xa3',     ///< ()
   kAbandonedFiles = 'u',      ///< (inode)
   kHasAbandonedFiles = 'U',   ///< (): present once that table has had a record.
   kHasScannedVersion1 = 'V',  ///< (): present once that table has the files of format version 1.

@@ -1,18 +1,21 @@
 #include "meta/work/module.h"
 
 #include "exnode/policy.h"
+#include "meta/copies/cached_files.h"
+#include "meta/layout/prepared_swaps.h"
 #include "meta/layout/swap.h"
 #include "meta/layout/target_checks.h"
-#include "meta/work/abandoned_file_scanner.h"
 #include "meta/work/dispatcher.h"
-#include "meta/work/displaced_bytes.h"
-#include "meta/work/file_work.h"
-#include "meta/work/job_coordinator.h"
-#include "meta/work/job_discovery.h"
-#include "meta/work/job_scanner.h"
-#include "meta/work/job_table.h"
-#include "meta/work/policy_editor.h"
-#include "meta/work/removal_log.h"
+#include "meta/work/jobs/abandoned_file_scanner.h"
+#include "meta/work/jobs/job_coordinator.h"
+#include "meta/work/jobs/job_discovery.h"
+#include "meta/work/jobs/job_scanner.h"
+#include "meta/work/jobs/job_table.h"
+#include "meta/work/jobs/policy_editor.h"
+#include "meta/work/jobs/removal_log.h"
+#include "meta/work/queues/displaced_bytes.h"
+#include "meta/work/queues/file_work.h"
+#include "meta/work/repair/outage_assessment.h"
 
 namespace exnode::meta {
 namespace {
@@ -35,6 +38,13 @@ Status check_claim_targets(const Reader& store, const ClusterView& cluster,
   return check_swap_targets(store, cluster, request.swap());
 }
 
+Status check_segment_swap_target(const Reader& store, const ClusterView& cluster,
+                                 const pb::SwapSegmentRequest& request) {
+  pb::SwapRequest swap;
+  *swap.add_progress() = request.progress();
+  return check_swap_targets(store, cluster, swap);
+}
+
 void register_jobs(Registry& registry) {
   registry.add_command(op::kStartJob, start_job, check_policy_exists<pb::StartJobRequest>);
   registry.add_query(op::kGetLastJob, get_last_job);
@@ -43,7 +53,7 @@ void register_jobs(Registry& registry) {
   registry.add_command(op::kMarkJobDiscovered, mark_job_discovered);
   registry.add_command(op::kEndJob, end_job);
   registry.add_command(op::kSetJobStage, set_job_stage);
-  registry.add_command(op::kSettleJob, settle_job);
+  registry.add_command(op::kFinalizeJob, finalize_job);
   registry.add_command(op::kSkipLostJobs, skip_lost_jobs);
   registry.add_command(op::kRaiseLastJob, raise_last_job);
   registry.add_service<JobCoordinator, JobChanged>();
@@ -58,22 +68,24 @@ void register_jobs(Registry& registry) {
   registry.add_command(op::kPurgeJob, purge_job);
   registry.add_query(op::kGetJobProgress, get_job_progress);
   registry.add_service<JobScanner, QueueChanged>();
-  registry.hooks.on_entry_added.emplace_back(visit_added_entry);
-  registry.hooks.on_entry_removed.emplace_back(log_removed_entry);
+  subscribe_to_mutation<EntryAdded>(registry.hooks, visit_added_entry);
+  subscribe_to_mutation<EntryRemoved>(registry.hooks, log_removed_entry);
   registry.hooks.on_inode_created.emplace_back(drop_unknown_stamp);
-  registry.hooks.on_inode_deleted.emplace_back(preserve_directory_stamps);
+  subscribe_to_mutation<InodeDeleted>(registry.hooks, preserve_directory_stamps);
 }
 
 void register_tasks(Registry& registry) {
   registry.add_command(op::kSetPolicy, set_policy, check_policy_exists<pb::SetPolicyRequest>);
   registry.add_command(op::kSwapClaim, swap_claim, check_claim_targets);
+  registry.add_command(op::kPrepareSegmentSwap, prepare_segment_swap);
+  registry.add_command(op::kSwapSegment, swap_segment, check_segment_swap_target);
   registry.add_command(op::kCompleteTasks, complete_tasks);
   registry.add_command(op::kAddRewriteTasks, add_rewrite_tasks);
   registry.add_query(op::kGetFileWork, get_file_work);
   registry.hooks.on_bytes_staged.emplace_back(add_staged_task);
 
   registry.add_service<Dispatcher, QueueChanged, SegmentDamaged, SegmentBecameSparse,
-                       ExnodeFragmented, CompactionSwapped>();
+                       ExnodeFragmented, CompactionSwapped, PrefetchQueued>();
   registry.add_leader_call(op::kWaitForWork, &Dispatcher::wait_for_work);
   registry.add_leader_call(op::kTakeClaim, &Dispatcher::take_claim);
   registry.add_leader_call(op::kReportClaims, &Dispatcher::report_claims);
@@ -88,6 +100,7 @@ void register_work(Registry& registry) {
   register_abandoned_file_scanner(registry);
   register_tasks(registry);
   register_displaced_bytes(registry);
+  register_outage_assessment(registry);
 }
 
 }  // namespace exnode::meta

@@ -8,7 +8,7 @@
 
 #include "proto/raft.pb.h"
 #include "raft/options.h"
-#include "raft/types.h"
+#include "raft/witness_provider.h"
 
 namespace exnode::raft {
 
@@ -66,6 +66,10 @@ struct Context {
   bool is_stopping = false;  ///< The node no longer campaigns.
   // See ElectionGuard.
   std::function<bool(GroupId, EntryId)> is_electable = [](GroupId, EntryId) { return true; };
+  /// If null, any majority elects a leader and every committed entry is confirmed.
+  WitnessProvider* witness_provider = nullptr;
+  std::vector<pb::WitnessRequest> witness_requests;  ///< To be sent.
+  uint64_t last_witness_round = 0;
 
   Duration draw_duration(Duration limit) { return Duration(random() % limit.count()); }
   /// The top bit keeps it apart from 0 and from kInitialIncarnation.

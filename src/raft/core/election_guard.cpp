@@ -28,22 +28,22 @@ bool ElectionGuard::has_silent_voter(const Replica& replica) const {
                              });
 }
 
-Status ElectionGuard::check_witnesses(GroupId group, EntryId last_entry) const {
-  const std::optional<EntryId> witnessed = find_witnessed_entry_(group);
-  if (!witnessed)
+Status ElectionGuard::check_seen_entry(GroupId group, EntryId last_entry) const {
+  const std::optional<EntryId> seen = find_seen_entry_(group);
+  if (!seen)
     return make_error(ErrorCode::kUnavailable, "the depots have not reported what they have seen");
-  if (reaches_witnessed_entry(last_entry, *witnessed)) return {};
+  if (reaches_seen_entry(last_entry, *seen)) return {};
   return make_error(
       ErrorCode::kConflict,
       "a client has seen index {} of term {}, but the candidate's log ends at index {} of term {}",
-      witnessed->index, witnessed->term, last_entry.index, last_entry.term);
+      seen->index, seen->term, last_entry.index, last_entry.term);
 }
 
 bool ElectionGuard::is_electable(GroupId group, const Replica& replica, EntryId last_entry) {
   GroupState& state = groups_[group];
   if (context_.now < state.peer_entry_expiry && last_entry < state.latest_peer_entry) return false;
-  if (!find_witnessed_entry_ || !has_silent_voter(replica)) return true;
-  const Status status = check_witnesses(group, last_entry);
+  if (!find_seen_entry_ || !has_silent_voter(replica)) return true;
+  const Status status = check_seen_entry(group, last_entry);
   if (!status && context_.now >= state.next_warning_time) {
     state.next_warning_time = context_.now + kWarningInterval;
     spdlog::warn(

@@ -14,7 +14,7 @@ class ElectionGuard {
   ElectionGuard(const Context& context, const PeerTable& peers)
       : context_(context), peers_(peers) {}
 
-  void set_witness_lookup(WitnessLookup lookup) { find_witnessed_entry_ = std::move(lookup); }
+  void set_seen_entry_lookup(SeenEntryLookup lookup) { find_seen_entry_ = std::move(lookup); }
   /// `envelope` must be its sender's first answer to this node's probe.
   void record_answer(const pb::RaftEnvelope& envelope);
   /// Returns whether `replica` may vote for a log that ends with `last_entry`, its own included.
@@ -29,11 +29,11 @@ class ElectionGuard {
 
   /// Returns whether a voter has not answered since this node started.
   bool has_silent_voter(const Replica& replica) const;
-  Status check_witnesses(GroupId group, EntryId last_entry) const;
+  Status check_seen_entry(GroupId group, EntryId last_entry) const;
 
   const Context& context_;
   const PeerTable& peers_;
-  WitnessLookup find_witnessed_entry_;
+  SeenEntryLookup find_seen_entry_;
   std::map<GroupId, GroupState> groups_;
 };
 

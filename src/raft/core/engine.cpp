@@ -7,6 +7,18 @@ namespace {
 
 /// For a follower that catches up from a snapshot, the log may grow to this multiple of its limit.
 constexpr size_t kCatchUpRetentionFactor = 8;
+/// A node is slow if it stalls for this share of the time, and kSlowFactor times as much as a peer.
+constexpr uint32_t kMinSlowPercent = 30;
+constexpr uint32_t kSlowFactor = 4;
+/// Among nodes that are all slow, one often seems fast, by chance or because it was idle.
+constexpr int kMinFasterPeerCount = 2;
+/// A peer that stalls for more gets a leadership only if no other can take it.
+constexpr uint32_t kMaxHealthyPercent = kMinSlowPercent / kSlowFactor;
+/// A link is slow from this round-trip time, and kSlowFactor times that of other nodes' links.
+constexpr Duration kMinSlowRoundTripTime = 30ms;
+/// A link that recovers once its node leads nothing may have been slow from a leader's load, which
+/// would pass each leadership around for ever. It is then trusted for this long.
+constexpr Duration kLinkCheckSuspension = 1min;
 
 }  // namespace
 
@@ -52,6 +64,9 @@ GroupStatus Engine::get_status(GroupId group) const {
   const Slot& slot = slots_.at(group);
   GroupStatus status = slot.driver->get_replica().get_status();
   status.is_verifying_disk = !slot.is_verified;
+  status.is_node_slow = std::ranges::count_if(status.members, [&](const MemberStatus& member) {
+                          return is_slower_than(member.node);
+                        }) >= kMinFasterPeerCount;
   return status;
 }
 
@@ -79,7 +94,7 @@ void Engine::record_later_configurations(const pb::RaftEnvelope& answer) {
     const auto slot = slots_.find(group);
     if (slot == slots_.end() || !answer.configurations().contains(group)) continue;
     const ReplicaLog& log = slot->second.driver->get_replica().get_log();
-    if (EntryId{entry.term(), entry.index()} > EntryId{log.get_last_term(), log.get_last_index()})
+    if (EntryId{entry.term(), entry.index()} > log.get_last_entry())
       slot->second.later_configurations.push_back(answer.configurations().at(group));
   }
 }
@@ -146,15 +161,25 @@ bool Engine::handle_snapshot(NodeId sender, const pb::RaftMessage& message) {
   return driver->get_replica().has_pending_snapshot();
 }
 
+void Engine::handle_witness_reply(const pb::WitnessRequest& request,
+                                  const Result<pb::WitnessRecord>& reply) {
+  ReplicaDriver* driver = find_driver(request.group());
+  if (driver == nullptr) return;
+  driver->get_replica().handle_witness_reply(request, reply);
+  driver->update();
+}
+
 void Engine::handle_tick() {
   const Options& options = context_.options;
   const Duration elapsed = context_.now - std::exchange(last_tick_time_, context_.now);
   const Duration stalled_time = std::max(elapsed - options.tick_interval * 3 / 2, Duration{});
+  stalls_.record_stall(elapsed - options.tick_interval, context_.now);
   // All groups beat together, so that a pair of nodes exchanges one envelope for all of them.
   const bool is_heartbeat_due = context_.now >= next_heartbeat_time_;
   if (is_heartbeat_due) {
     next_heartbeat_time_ = context_.now + options.heartbeat_interval - options.tick_interval / 2;
     peers_.handle_heartbeat();
+    check_links();
   }
   request_peer_write();
   update_verification();
@@ -176,7 +201,8 @@ std::vector<pb::RaftEnvelope> Engine::flush() {
     slot.driver->update();
   }
   constexpr uint32_t kOverloadedLeaderCount = 1 << 20;  // Above any real count.
-  auto envelopes = peers_.take_envelopes(is_overloaded_ ? kOverloadedLeaderCount : count_leaders());
+  auto envelopes = peers_.take_envelopes(is_overloaded_ ? kOverloadedLeaderCount : count_leaders(),
+                                         stalls_.get_stall_percent(get_write_duration()));
   for (pb::RaftEnvelope& envelope : envelopes) {
     if (envelope.answered_nonce() != 0 || envelope.probe_nonce() != 0)
       add_recovered_terms(envelope);
@@ -209,14 +235,15 @@ uint32_t Engine::count_leaders() const {
   });
 }
 
-/// Returns an eligible voter, or 0: one without an apply backlog, on the node that leads the
-/// fewest.
+/// Returns an eligible voter, or 0: one without an apply backlog, stalls or a slow link, on the
+/// node that leads the fewest.
 NodeId Engine::select_successor(const Replica& replica) const {
   NodeId successor = 0;
-  std::pair lowest_rank{true, UINT32_MAX};
+  std::tuple lowest_rank{true, true, UINT32_MAX};
   for (const NodeId candidate : replica.list_transfer_candidates()) {
     const PeerTable::Peer& peer = peers_.get_peers().at(candidate);
-    const std::pair rank{replica.has_apply_backlog(candidate), peer.leader_count};
+    const std::tuple rank{replica.has_apply_backlog(candidate), !is_healthy(peer),
+                          peer.leader_count};
     if (peer.is_stopping || rank >= lowest_rank) continue;
     successor = candidate;
     lowest_rank = rank;
@@ -291,17 +318,68 @@ bool Engine::has_handover_in_progress() const {
   });
 }
 
-/// Heartbeats do not wait for the disk, so a leader whose disk hangs would otherwise lead forever.
-void Engine::leave_stalled_leaderships() {
-  if (!write_start_time_ ||
-      context_.now < *write_start_time_ + context_.options.disk_stall_timeout) {
+bool Engine::is_slower_than(NodeId peer) const {
+  const uint32_t own_percent = stalls_.get_recurring_percent();
+  if (!peers_.has_answered(peer)) return false;
+  const PeerTable::Peer& other = peers_.get_peers().at(peer);
+  return own_percent >= std::max(kMinSlowPercent, kSlowFactor * other.stall_percent) ||
+         (has_slow_link_ && is_link_slower_than(other) && is_healthy(other));
+}
+
+bool Engine::is_link_slower_than(const PeerTable::Peer& peer) const {
+  return peer.round_trip_time != 0s &&
+         peers_.get_recurring_round_trip_time() >=
+             std::max(kMinSlowRoundTripTime, kSlowFactor * peer.round_trip_time);
+}
+
+bool Engine::is_healthy(const PeerTable::Peer& peer) const {
+  // Half of what makes a link slow, so that a node near that limit gets no leadership back.
+  const Duration max_round_trip_time =
+      std::max(kMinSlowRoundTripTime, kSlowFactor * peers_.get_round_trip_time()) / 2;
+  return peer.stall_percent <= kMaxHealthyPercent && peer.round_trip_time <= max_round_trip_time;
+}
+
+/// A node that is far from all its peers cannot tell whose links are slow. So followers exchange
+/// envelopes too, and each node announces the round-trip time to its nearest peer.
+void Engine::check_links() {
+  for (const auto& [group, slot] : slots_) {
+    const Configuration& configuration = slot.driver->get_replica().get_log().get_configuration();
+    for (const pb::RaftMember& member : configuration.members())
+      peers_.request_envelope(member.node());
+  }
+  peers_.update_round_trip_times();
+  if (context_.now < next_link_check_time_) return;
+  if (has_slow_link_) {
+    has_slow_link_ = peers_.get_round_trip_time() > kMinSlowRoundTripTime / 2;
+    if (!has_slow_link_) next_link_check_time_ = context_.now + kLinkCheckSuspension;
     return;
   }
+  has_slow_link_ = std::ranges::count_if(peers_.get_peers(), [&](const auto& entry) {
+                     return is_link_slower_than(entry.second);
+                   }) >= kMinFasterPeerCount;
+  if (has_slow_link_) {
+    spdlog::warn("raft: the round-trip time to the nearest peer is {} ms",
+                 peers_.get_recurring_round_trip_time() / 1ms);
+  }
+}
+
+/// Heartbeats do not wait for the disk, so a leader whose disk hangs would otherwise lead forever.
+/// It waits for disk_stall_timeout only while its peers' disks may be as slow.
+void Engine::leave_stalled_leaderships() {
+  if (get_write_duration() < context_.options.election_timeout) return;
   for (auto& [group, slot] : slots_) {
     Replica& replica = slot.driver->get_replica();
     if (select_successor(replica) == 0) continue;
+    const auto faster_count =
+        std::ranges::count_if(replica.list_transfer_candidates(), [&](NodeId peer) {
+          return replica.is_ahead_on_disk(peer) &&
+                 peers_.get_peers().at(peer).stall_percent <= kMaxHealthyPercent;
+        });
+    if (faster_count < kMinFasterPeerCount &&
+        get_write_duration() < context_.options.disk_stall_timeout)
+      continue;
     spdlog::error("raft group {}: the leader's log write has stalled", group);
-    replica.step_down();
+    replica.resign_leadership(select_successor(replica));
     slot.driver->update();
   }
 }
@@ -309,7 +387,14 @@ void Engine::leave_stalled_leaderships() {
 void Engine::start_handovers() {
   for (auto& [group, slot] : slots_) {
     const Replica& replica = slot.driver->get_replica();
-    if (!replica.is_leader() || (!context_.is_stopping && replica.is_own_voter())) continue;
+    if (!replica.is_leader()) continue;
+    if (!context_.is_stopping && replica.is_own_voter()) {
+      if (stalls_.get_recurring_percent() < kMinSlowPercent && !has_slow_link_) continue;
+      const auto faster_count = std::ranges::count_if(
+          replica.list_transfer_candidates(),
+          [&](NodeId peer) { return is_slower_than(peer) && !replica.has_apply_backlog(peer); });
+      if (faster_count < kMinFasterPeerCount) continue;
+    }
     Completion none;
     std::ignore = transfer_leadership(group, 0, none);  // The next tick tries again.
   }
@@ -329,6 +414,7 @@ void Engine::rebalance_leaders() {
     if (is_new_term || has_transferred) continue;
     const NodeId successor = select_successor(replica);
     if (successor == 0 || replica.has_apply_backlog(successor) ||
+        !is_healthy(peers_.get_peers().at(successor)) ||
         peers_.get_peers().at(successor).leader_count + 2 > own_count) {
       continue;
     }
@@ -398,6 +484,7 @@ LogWrite Engine::start_log_write(bool starts_file) {
 }
 
 void Engine::finish_log_write(LogPosition position) {
+  stalls_.record_stall(get_write_duration(), context_.now);
   write_start_time_.reset();
   last_file_ = position.file;
   for (auto& [group, slot] : slots_) {

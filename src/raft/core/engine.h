@@ -2,6 +2,7 @@
 
 #include <set>
 
+#include "common/stall_meter.h"
 #include "raft/core/election_guard.h"
 #include "raft/core/peer_table.h"
 #include "raft/core/replica_driver.h"
@@ -22,9 +23,11 @@ class Engine {
   /// Replicas are then added one by one. `last_file` is the log's newest file.
   Engine(Context context, const StoredNode& stored, const std::string& address, uint64_t last_file);
 
-  void set_witness_lookup(WitnessLookup lookup) {
-    election_guard_.set_witness_lookup(std::move(lookup));
+  void set_seen_entry_lookup(SeenEntryLookup lookup) {
+    election_guard_.set_seen_entry_lookup(std::move(lookup));
   }
+  /// `provider` must outlive the Engine. Its requests come from take_witness_requests().
+  void set_witness_provider(WitnessProvider* provider) { context_.witness_provider = provider; }
   /// Begins the verification of the disk. Call it once all replicas are restored.
   void start();
   void set_time(TimePoint now) { context_.now = now; }
@@ -45,12 +48,18 @@ class Engine {
   /// Returns whether the replica now waits to install the checkpoint that came with `message`.
   /// Otherwise its files are not needed.
   bool handle_snapshot(NodeId sender, const pb::RaftMessage& message);
+  void handle_witness_reply(const pb::WitnessRequest& request,
+                            const Result<pb::WitnessRecord>& reply);
   /// Call once per Options::tick_interval.
   void handle_tick();
   /// While set, peers transfer a leadership here only if they have no other successor.
   void set_overloaded(bool is_overloaded) { is_overloaded_ = is_overloaded; }
   /// Returns the envelopes to send, in order.
   std::vector<pb::RaftEnvelope> flush();
+  /// Each request must lead to one call of handle_witness_reply().
+  std::vector<pb::WitnessRequest> take_witness_requests() {
+    return std::exchange(context_.witness_requests, {});
+  }
 
   // Like the ReplicaDriver's methods, with choices that need to know the other nodes.
   Status transfer_leadership(GroupId group, NodeId target, Completion& done);
@@ -88,6 +97,15 @@ class Engine {
   void add_last_entries(pb::RaftEnvelope& envelope) const;
   uint32_t count_leaders() const;
   NodeId select_successor(const Replica& replica) const;
+  Duration get_write_duration() const {
+    return context_.now - write_start_time_.value_or(context_.now);
+  }
+  /// Returns whether this node stalls much more than `peer`, or has a much slower link.
+  bool is_slower_than(NodeId peer) const;
+  bool is_link_slower_than(const PeerTable::Peer& peer) const;
+  /// Returns false if `peer` should lead only when no other node can.
+  bool is_healthy(const PeerTable::Peer& peer) const;
+  void check_links();
   void leave_stalled_leaderships();
   void start_handovers();
   void rebalance_leaders();
@@ -105,6 +123,9 @@ class Engine {
   TimePoint next_heartbeat_time_;
   TimePoint next_rebalance_time_;
   bool is_overloaded_ = false;
+  StallMeter stalls_;  ///< Late ticks and slow log writes.
+  bool has_slow_link_ = false;
+  TimePoint next_link_check_time_;
   std::optional<TimePoint> write_start_time_;
   uint64_t last_file_;
   bool has_unverified_replicas_ = false;

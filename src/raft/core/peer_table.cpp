@@ -94,6 +94,9 @@ bool PeerTable::handle_envelope(const pb::RaftEnvelope& envelope) {
   }
   Peer& peer = peers_[envelope.sender()];
   peer.leader_count = envelope.leader_count();
+  peer.stall_percent = envelope.stall_percent();
+  peer.round_trip_time = envelope.round_trip_us() * 1us;
+  peer.link.record_envelope(envelope, context_.now);
   peer.is_stopping = envelope.is_stopping();
   record_counts(peer, envelope);
   if (envelope.probe_nonce() != 0) {
@@ -129,7 +132,28 @@ void PeerTable::request_announcement() {
   for (auto& [node, peer] : peers_) peer.is_envelope_due = true;
 }
 
-std::vector<pb::RaftEnvelope> PeerTable::take_envelopes(uint32_t leader_count) {
+void PeerTable::request_envelope(NodeId peer) {
+  if (const auto entry = peers_.find(peer); entry != peers_.end())
+    entry->second.is_envelope_due = true;
+}
+
+void PeerTable::update_round_trip_times() {
+  Duration mean_time{}, recurring_time{};
+  const auto keep_minimum = [](Duration& minimum, std::optional<Duration> time) {
+    if (time && (minimum == 0s || *time < minimum)) minimum = std::max<Duration>(*time, 1us);
+  };
+  for (const auto& [node, peer] : peers_) {
+    keep_minimum(mean_time, peer.link.find_mean_time(context_.now));
+    keep_minimum(recurring_time, peer.link.find_recurring_time(context_.now));
+  }
+  // A very lossy link yields too few samples, and must not then pass for a healthy one.
+  if (mean_time == 0s) return;
+  round_trip_time_ = mean_time;
+  recurring_round_trip_time_ = recurring_time;
+}
+
+std::vector<pb::RaftEnvelope> PeerTable::take_envelopes(uint32_t leader_count,
+                                                        uint32_t stall_percent) {
   std::vector<pb::RaftEnvelope> output;
   for (auto& [node, peer] : peers_) {
     std::vector<pb::RaftEnvelope> envelopes = context_.outbox.take_envelopes(node);
@@ -137,6 +161,7 @@ std::vector<pb::RaftEnvelope> PeerTable::take_envelopes(uint32_t leader_count) {
     if (std::exchange(peer.is_envelope_due, false) && envelopes.empty()) envelopes.emplace_back();
     for (pb::RaftEnvelope& envelope : envelopes) {
       envelope.set_leader_count(leader_count);
+      envelope.set_stall_percent(stall_percent);
       fill_header(node, peer, envelope);
       output.push_back(std::move(envelope));
     }
@@ -152,6 +177,8 @@ void PeerTable::fill_header(NodeId node, Peer& peer, pb::RaftEnvelope& envelope)
   envelope.set_observed_count(peer.observed_count);
   *envelope.mutable_observed_disks() = peer.observed_disks;
   envelope.set_is_stopping(context_.is_stopping);
+  envelope.set_round_trip_us(static_cast<uint32_t>(round_trip_time_ / 1us));
+  peer.link.fill_envelope(envelope, context_.now);
   if (peer.has_answered) {
     *envelope.mutable_disk() = make_disk_count(peer.announced_count = durable_count_);
     envelope.set_sync_count(get_durable_count());

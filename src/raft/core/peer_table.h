@@ -1,5 +1,6 @@
 #pragma once
 
+#include "raft/core/link_meter.h"
 #include "raft/core/stored_node.h"
 
 namespace exnode::raft {
@@ -21,6 +22,9 @@ class PeerTable {
     pb::RaftDiskCounts observed_disks;  ///< Empty if the peer runs an older program.
     bool has_answered = false;
     uint32_t leader_count = 0;
+    uint32_t stall_percent = 0;
+    Duration round_trip_time{};  ///< To its nearest peer, as it has announced; 0 if unknown.
+    LinkMeter link;
     bool is_stopping = false;
     uint64_t announced_count = 0;
     uint64_t unanswered_nonce = 0;
@@ -44,8 +48,15 @@ class PeerTable {
   void handle_heartbeat();
   /// Schedules an envelope to every peer.
   void request_announcement();
+  void request_envelope(NodeId peer);
+  /// Recomputes the following two, which are 0 while they are unknown.
+  void update_round_trip_times();
+  /// The least LinkMeter::find_mean_time() of any peer, which envelopes announce.
+  Duration get_round_trip_time() const { return round_trip_time_; }
+  /// The least LinkMeter::find_recurring_time() of any peer.
+  Duration get_recurring_round_trip_time() const { return recurring_round_trip_time_; }
   /// Drains the Context's outbox.
-  std::vector<pb::RaftEnvelope> take_envelopes(uint32_t leader_count);
+  std::vector<pb::RaftEnvelope> take_envelopes(uint32_t leader_count, uint32_t stall_percent);
 
   /// Returns whether addresses or observed counts await a write. Neither is urgent.
   bool has_unwritten_changes() const { return are_addresses_dirty_ || are_counts_dirty_; }
@@ -73,6 +84,8 @@ class PeerTable {
   uint64_t writing_count_;
   uint64_t durable_count_;
   uint64_t count_offset_;
+  Duration round_trip_time_{};
+  Duration recurring_round_trip_time_{};
   bool are_addresses_dirty_ = false;
   bool are_counts_dirty_ = false;
 };

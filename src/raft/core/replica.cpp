@@ -33,7 +33,9 @@ Replica::Replica(Context& context, GroupId group, const StoredReplica& stored, I
   if (incarnation_ == 0) {
     incarnation_ = context_.draw_identity();
     is_state_dirty_ = true;
+    is_caught_up_ = true;  // This incarnation has acknowledged nothing.
   }
+  reset_witnesses();
   schedule_first_election();
 }
 
@@ -50,17 +52,17 @@ pb::RaftMessage& Replica::send_message(NodeId recipient, Message::Type type, siz
   message.set_type(type);
   message.set_term(term_);
   message.set_incarnation(incarnation_);
-  if (log_.get_last_index() != 0) message.set_founding_id(log_.get_configuration().founding_id());
+  if (log_.get_last_index() != 0) message.set_bootstrap_id(log_.get_configuration().bootstrap_id());
   return message;
 }
 
 /// The terms and indexes of two groups that were founded separately say nothing about each other.
-bool Replica::is_other_founding(NodeId sender, const Message& message) {
-  if (!message.has_founding_id() || log_.get_last_index() == 0 ||
-      message.founding_id() == log_.get_configuration().founding_id()) {
+bool Replica::is_other_bootstrap(NodeId sender, const Message& message) {
+  if (!message.has_bootstrap_id() || log_.get_last_index() == 0 ||
+      message.bootstrap_id() == log_.get_configuration().bootstrap_id()) {
     return false;
   }
-  if (!std::exchange(has_logged_other_founding_, true)) {
+  if (!std::exchange(has_logged_other_bootstrap_, true)) {
     spdlog::error(
         "raft group {}: ignoring node {}, whose group was founded separately; this replica keeps "
         "its data",
@@ -70,7 +72,7 @@ bool Replica::is_other_founding(NodeId sender, const Message& message) {
 }
 
 void Replica::handle_message(NodeId sender, const Message& message) {
-  if (is_other_founding(sender, message)) return;
+  if (is_other_bootstrap(sender, message)) return;
   check_recovery(sender, message.term());
   if (is_excluded() || !update_term(sender, message)) return;
   switch (message.type()) {
@@ -87,11 +89,12 @@ void Replica::handle_message(NodeId sender, const Message& message) {
       return handle_vote(sender, message);
     case Message::PRE_VOTE_GRANTED:
       if (role_ == Role::kPreCandidate && message.term() == term_ + 1) {
-        count_vote(sender, message.incarnation());
+        count_vote(sender, message.incarnation(), !message.may_lack_entries());
       }
       return;
     case Message::VOTE_GRANTED:
-      if (role_ == Role::kCandidate) count_vote(sender, message.incarnation());
+      if (role_ == Role::kCandidate)
+        count_vote(sender, message.incarnation(), !message.may_lack_entries());
       return;
     case Message::TIMEOUT_NOW:
       if (can_campaign()) start_election(/*is_transfer=*/true);
@@ -139,13 +142,14 @@ void Replica::become_follower(Term term, NodeId leader) {
     progress_.clear();
     snapshot_requests_.clear();
     transfer_target_ = 0;
+    reset_witnesses();
   }
   if (term > term_) {
     term_ = term;
     has_voted_ = false;
     is_state_dirty_ = true;
     unsent_vote_ = 0;
-    verified_index_ = acknowledged_index_ = 0;
+    verified_index_ = acknowledged_index_ = catch_up_index_ = 0;
     leader_sent_time_ = 0;
     leader_read_round_ = 0;
   }
@@ -161,6 +165,7 @@ void Replica::follow_leader(NodeId sender) {
   is_awaiting_successor_ = false;
   vote_block_expiry_ = context_.now + context_.options.election_timeout;
   postpone_election();
+  reset_witnesses();
   // The leader of this term holds every entry that is committed here.
   verified_index_ = std::max(verified_index_, commit_index_);
 }
@@ -193,7 +198,10 @@ void Replica::handle_append(NodeId sender, const Message& message) {
   follow_leader(sender);
   leader_sent_time_ = std::max(leader_sent_time_, message.sent_time());
   leader_read_round_ = std::max(leader_read_round_, message.read_round());
-  if (pending_snapshot_) return send_acceptance();
+  if (catch_up_index_ == 0)
+    catch_up_index_ = std::max(message.leader_last_index(), message.commit_index());
+  // A rejection would make the leader probe and resend at once, for as long as the replica waits.
+  if (pending_snapshot_ || is_save_due_) return send_acceptance();
   if (message.index() > commit_index_ &&
       !log_.contains(message.index(), message.log_term(), message.log_term_nonce())) {
     // If only the nonce differs, no entry of that term matches.
@@ -207,24 +215,51 @@ void Replica::handle_append(NodeId sender, const Message& message) {
     response.set_log_term(log_.get_term(hint));
     return;
   }
-  append_entries(message);
+  if (!append_entries(message)) return send_acceptance();
   verified_index_ = std::max(verified_index_, message.index() + message.entries_size());
   // Entries beyond verified_index_ may be an old leader's.
   commit_index_ = std::max(commit_index_, std::min(message.commit_index(), verified_index_));
+  update_catch_up();
   // finish_write() acknowledges new entries. A heartbeat never waits for the disk.
   if (message.entries().empty() || verified_index_ <= log_.get_durable_index()) send_acceptance();
 }
 
-void Replica::append_entries(const Message& message) {
+bool Replica::prepare_truncation(Index first) {
+  is_save_due_ |= has_unsaved_entries_ && log_.has_commands(first);
+  return !is_save_due_;
+}
+
+pb::RaftReplicaUpdate Replica::make_saved_log() const {
+  pb::RaftReplicaUpdate update;
+  update.set_group(group_);
+  update.set_discards_entries(true);
+  update.mutable_state()->set_incarnation(incarnation_);
+  *update.mutable_state()->mutable_base() = log_.describe_prefix(applied_index_);
+  update.set_first_index(applied_index_ + 1);
+  log_.copy_entries(applied_index_ + 1, log_.get_last_index(), *update.mutable_entries());
+  return update;
+}
+
+bool Replica::append_entries(const Message& message) {
   Index index = message.index();
   for (const pb::RaftEntry& entry : message.entries()) {
     ++index;
     if (index <= log_.get_base_index() || log_.contains(index, entry.term(), entry.term_nonce()))
       continue;
     CHECK(index > commit_index_);
+    if (!prepare_truncation(index)) return false;
     if (index <= log_.get_last_index()) log_.truncate_suffix(index);
     log_.append_entry(entry);
+    has_unsaved_entries_ = false;
   }
+  return true;
+}
+
+/// The leader may still count what this replica acknowledged before it restarted, up to its last
+/// index. A committed entry of its term shows that a majority has followed it.
+void Replica::update_catch_up() {
+  if (is_caught_up_ || catch_up_index_ == 0) return;
+  is_caught_up_ = verified_index_ >= catch_up_index_ && log_.get_term(commit_index_) == term_;
 }
 
 pb::RaftMessage& Replica::send_append_response(Message::Type type) {
@@ -250,12 +285,13 @@ void Replica::handle_snapshot(NodeId sender, const pb::RaftSnapshot& snapshot) {
     commit_index_ = snapshot.index();
     return;
   }
+  prepare_truncation(commit_index_ + 1);
   pending_snapshot_ = snapshot;
   is_state_dirty_ = true;
 }
 
 const pb::RaftSnapshot* Replica::get_installable_snapshot() const {
-  return pending_snapshot_ && is_state_durable() ? &*pending_snapshot_ : nullptr;
+  return pending_snapshot_ && is_state_durable() && !is_save_due_ ? &*pending_snapshot_ : nullptr;
 }
 
 void Replica::finish_snapshot_install() {
@@ -272,6 +308,7 @@ Index Replica::get_applicable_index() const {
 }
 
 void Replica::handle_tick(Duration stalled_time, bool is_heartbeat_due) {
+  handle_witness_tick();
   if (is_leader()) return handle_leader_tick(is_heartbeat_due);
   if (leader_ != 0) {
     election_deadline_ += std::min(stalled_time, context_.options.election_timeout);
@@ -296,7 +333,7 @@ void Replica::renew_incarnation() {
 void Replica::start_new_group() {
   CHECK(log_.get_last_index() == 0);
   Configuration configuration;
-  configuration.set_founding_id(context_.draw_identity());
+  configuration.set_bootstrap_id(context_.draw_identity());
   set_member(configuration, context_.node, pb::RaftMember::VOTER, incarnation_);
   become_follower(1, 0);
   log_.append_configuration(term_, configuration);
@@ -348,7 +385,8 @@ GroupStatus Replica::get_status() const {
       commit_index_, applied_index_};
   status.last_term = log_.get_last_term();
   status.is_superseded = superseding_term_ != 0;
-  status.founding_id = log_.get_configuration().founding_id();
+  status.bootstrap_id = log_.get_configuration().bootstrap_id();
+  status.witnesses = get_witness_status();
   for (const pb::RaftMember& member : log_.get_configuration().members()) {
     MemberStatus entry{member.node(), is_voter(member), member.state() == pb::RaftMember::JOINING};
     uint64_t incarnation = 0;

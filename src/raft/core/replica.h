@@ -6,12 +6,14 @@
 
 #include "common/error.h"
 #include "raft/core/replica_log.h"
+#include "raft/core/witness_tracker.h"
 
 namespace exnode::raft {
 
 /// The Raft algorithm for one member of one group. Inputs are method calls; outputs are messages in
 /// the Context's outbox and updates for the node's log. The methods are defined in replica.cpp
-/// (follower and storage), replica_election.cpp, replica_leader.cpp and replica_membership.cpp.
+/// (follower and storage), replica_election.cpp, replica_leader.cpp, replica_membership.cpp and
+/// replica_witnesses.cpp.
 class Replica {
  public:
   /// `applied_index` is the durable index of the state machine's store; see matches_store().
@@ -22,8 +24,10 @@ class Replica {
 
   // Inputs.
   void handle_message(NodeId sender, const pb::RaftMessage& message);
-  /// `stalled_time` is how late this tick is, which does not count as silence of the leader.
+  /// `stalled_time` is how late this tick is, which does not count toward the election timeout.
   void handle_tick(Duration stalled_time, bool is_heartbeat_due);
+  void handle_witness_reply(const pb::WitnessRequest& request,
+                            const Result<pb::WitnessRecord>& reply);
   /// Sends the appends that calls since the last flush have made possible.
   void flush_appends();
   /// Excludes this replica from every configuration, because its disk was rolled back.
@@ -52,6 +56,12 @@ class Replica {
   const pb::RaftSnapshot* get_installable_snapshot() const;
   bool has_pending_snapshot() const { return pending_snapshot_.has_value(); }
   void finish_snapshot_install();
+  /// Returns whether the replica waits to be saved, before it drops entries that it had at its
+  /// start.
+  bool is_save_due() const { return is_save_due_ && applied_index_ == commit_index_; }
+  /// Returns an update that recreates this replica's log for a store at the applied index.
+  pb::RaftReplicaUpdate make_saved_log() const;
+  void finish_save() { is_save_due_ = has_unsaved_entries_ = false; }
 
   // These require the role kLeader.
   Index append_command(Buffer command);
@@ -60,15 +70,26 @@ class Replica {
   /// Returns a round that get_confirmed_read_round() reaches after a majority's response.
   uint64_t request_read_round();
   uint64_t get_confirmed_read_round() const;
+  /// Returns the last entry that survives the return of a minority to old disks.
+  Index get_confirmed_index() const;
+  /// Makes get_confirmed_index() reach `index`. It and an entry of this term must be committed.
+  void request_confirmation(Index index);
   /// Returns the reachable voters other than this one that can catch up quickly.
   std::vector<NodeId> list_transfer_candidates() const;
   /// Returns true if `follower`, as a new leader, would first have many entries to apply.
   bool has_apply_backlog(NodeId follower) const {
     return is_apply_backlog(progress_.at(follower).applied_index);
   }
+  /// Returns true if `follower` has made entries durable that this replica has not.
+  bool is_ahead_on_disk(NodeId follower) const {
+    return progress_.at(follower).match_index > log_.get_durable_index();
+  }
   /// The caller must append nothing until the role changes or cancel_transfer() is called.
   void start_transfer(NodeId target) { transfer_target_ = target; }
   void step_down() { become_follower(term_, 0); }
+  /// Steps down, and makes a voter campaign at once: `successor`, unless another has more entries.
+  /// Unlike a transfer, it waits for nothing, so open proposals fail.
+  void resign_leadership(NodeId successor);
   void cancel_transfer() { transfer_target_ = 0; }
   Index get_term_start_index() const { return term_start_index_; }
 
@@ -121,6 +142,12 @@ class Replica {
     std::optional<Index> snapshot_index;  ///< Set from a snapshot until it has caught up.
   };
 
+  /// An index that the witnesses have stored, and that is confirmed once `read_round` is.
+  struct UnverifiedWrite {
+    Index index;
+    uint64_t read_round;
+  };
+
   // replica.cpp
   Message& send_message(NodeId recipient, Message::Type type, size_t entry_bytes = 0);
   bool is_state_durable() const { return !is_state_dirty_ && !is_state_writing_; }
@@ -128,13 +155,17 @@ class Replica {
     return commit_index_ > applied_index + context_.options.max_successor_backlog;
   }
   bool is_term_durable() const { return durable_term_ == term_; }
-  bool is_other_founding(NodeId sender, const Message& message);
+  bool is_other_bootstrap(NodeId sender, const Message& message);
   bool update_term(NodeId sender, const Message& message);
   void become_follower(Term term, NodeId leader);
   void follow_leader(NodeId sender);
   void handle_append(NodeId sender, const Message& message);
   bool contradicts_committed_entry(const Message& message) const;
-  void append_entries(const Message& message);
+  /// Returns false, and appends nothing, if the replica must be saved first.
+  bool append_entries(const Message& message);
+  /// Returns whether the entries from `first` on may be dropped now. If not, requests the save.
+  bool prepare_truncation(Index first);
+  void update_catch_up();
   void handle_snapshot(NodeId sender, const pb::RaftSnapshot& snapshot);
   Message& send_append_response(Message::Type type);
   void send_acceptance();
@@ -146,15 +177,22 @@ class Replica {
   bool is_vote_blocked() const;
   bool is_log_current(const Message& request) const;
   void start_pre_vote();
-  void start_election(bool is_transfer);
+  void start_election(bool is_transfer, bool needs_witnesses = false);
   void request_votes(Message::Type type, Term term);
   void handle_pre_vote(NodeId sender, const Message& request);
   void handle_vote(NodeId sender, const Message& request);
-  void count_vote(NodeId voter, uint64_t incarnation);
+  /// See pb::RaftMessage.may_lack_entries.
+  bool may_lack_entries() const;
+  void count_vote(NodeId voter, uint64_t incarnation, bool is_caught_up);
+  /// Returns whether the votes alone prove that this log holds every confirmed entry.
+  bool has_conclusive_votes() const;
+  void evaluate_votes();
   void send_durable_votes();
 
   // replica_leader.cpp
   void become_leader();
+  /// Returns false, after stepping down, if no majority has responded for Options::quorum_timeout.
+  bool check_quorum();
   void handle_leader_tick(bool is_heartbeat_due);
   void handle_append_response(NodeId sender, const Message& response);
   void handle_acceptance(Progress& progress, const Message& response);
@@ -176,6 +214,18 @@ class Replica {
   void repair_membership();
   void complete_transfer();
 
+  // replica_witnesses.cpp
+  void reset_witnesses();
+  uint64_t start_witness_round(Term term, EntryId entry);
+  void handle_witness_tick();
+  void advance_witnessed_index();
+  void prepare_witness_change();
+  void continue_witness_change();
+  /// For a replica with a majority of votes or pre-votes: returns whether all witnesses have
+  /// answered, and know of no entry that its log lacks. Asks them if necessary.
+  bool has_witness_approval();
+  pb::WitnessStatus get_witness_status() const;
+
   Context& context_;
   GroupId group_;
   ReplicaLog log_;
@@ -188,7 +238,7 @@ class Replica {
   Term superseding_term_;
   /// A leader lacks a committed entry. The replica keeps its data and is idle until it restarts.
   bool has_diverged_ = false;
-  bool has_logged_other_founding_ = false;
+  bool has_logged_other_bootstrap_ = false;
   bool is_state_dirty_ = false;
   bool is_state_writing_ = false;
   Term writing_term_;
@@ -205,6 +255,13 @@ class Replica {
   Index acknowledged_index_ = 0;
   int64_t leader_sent_time_ = 0;
   uint64_t leader_read_round_ = 0;
+  /// The log is known to hold all that this replica has ever acknowledged. False after a restart.
+  bool is_caught_up_ = false;
+  /// The leader's last index in its first message of this term; 0 before that.
+  Index catch_up_index_ = 0;
+  /// The log ends as it did at the start, so its end may have been committed without a record.
+  bool has_unsaved_entries_ = true;
+  bool is_save_due_ = false;
 
   // Election.
   TimePoint election_deadline_;
@@ -215,7 +272,18 @@ class Replica {
   bool is_transfer_election_ = false;
   bool has_known_leader_ = false;  ///< Since the node started.
   bool is_awaiting_successor_ = false;
-  std::set<NodeId> votes_;
+  std::map<NodeId, bool> votes_;     ///< Whether each voter has caught up.
+  bool has_skipped_terms_ = false;   ///< At the start of this candidacy.
+  uint64_t vote_witness_round_ = 0;  ///< Started when this candidacy had a majority; 0 before.
+
+  // Witnesses.
+  WitnessTracker witnesses_{context_, group_};
+  TimePoint witness_reset_time_;
+  TimePoint next_witness_round_time_;
+  Index witnessed_index_ = 0;
+  std::optional<UnverifiedWrite> unverified_write_;
+  pb::WitnessSet prepared_witnesses_;  ///< The next set, until all its members have a record.
+  std::map<WitnessId, TimePoint> witness_exclusions_;  ///< With their expiry times.
 
   // Leader.
   std::map<NodeId, Progress> progress_;

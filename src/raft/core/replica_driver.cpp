@@ -5,6 +5,7 @@ namespace {
 
 constexpr size_t kMaxWaiterCount = size_t{1} << 16;
 constexpr Duration kTransferPreparationTimeout = 5s;
+constexpr Duration kConfirmationTimeout = 1s;
 constexpr Duration kFlushRetryInterval = 1s;
 
 }  // namespace
@@ -76,6 +77,36 @@ Status ReplicaDriver::confirm_leadership(Completion& done) {
   return {};
 }
 
+Result<bool> ReplicaDriver::confirm_entry(Index index, bool writes_to_witnesses, Completion& done) {
+  TRY(check_leader());
+  if (!has_gain_started_ || index > replica_.get_commit_index()) {
+    return make_error(ErrorCode::kNotLeader, "group {} has not committed index {} in term {}",
+                      group_, index, led_term_);
+  }
+  if (index <= replica_.get_confirmed_index()) return true;
+  if (confirmations_.size() >= kMaxWaiterCount) {
+    return make_error(ErrorCode::kBusy, "group {} has too many waiting confirmations", group_);
+  }
+  if (writes_to_witnesses) replica_.request_confirmation(index);
+  confirmations_.emplace(index, Confirmation{context_.now + kConfirmationTimeout, std::move(done)});
+  return false;
+}
+
+void ReplicaDriver::complete_confirmations() {
+  while (!confirmations_.empty()) {
+    auto& [index, confirmation] = *confirmations_.begin();
+    Status status;
+    if (index > replica_.get_confirmed_index()) {
+      if (context_.now < confirmation.deadline) return;
+      status = make_error(ErrorCode::kBusy,
+                          "a replica of group {} lacks index {}, and no witness has stored it",
+                          group_, index);
+    }
+    next_task_.completions.emplace_back(std::move(confirmation.done), std::move(status));
+    confirmations_.erase(confirmations_.begin());
+  }
+}
+
 Status ReplicaDriver::change_membership(MembershipChange change, NodeId node, Completion& done) {
   TRY(check_leader());
   if (changes_.size() >= kMaxWaiterCount) {
@@ -125,6 +156,7 @@ void ReplicaDriver::update() {
     end_leadership();
     led_term_ = term;
   }
+  complete_confirmations();
   if (transfer_ && context_.now > transfer_->deadline) {
     abort_transfer(make_error(ErrorCode::kTimeout, "node {} was not ready to lead group {} in time",
                               transfer_->target, group_));
@@ -146,6 +178,9 @@ void ReplicaDriver::end_leadership() {
     for (Waiter& waiter : std::exchange(*waiters, {})) {
       next_task_.completions.emplace_back(std::move(waiter.done), error);
     }
+  }
+  for (auto& [index, confirmation] : std::exchange(confirmations_, {})) {
+    next_task_.completions.emplace_back(std::move(confirmation.done), error);
   }
   if (transfer_) end_transfer(replica_.get_leader() == transfer_->target ? Status{} : error);
   next_task_.loses_leadership |= has_gain_started_;
@@ -189,12 +224,17 @@ bool ReplicaDriver::has_urgent_task() const {
          (count_applicable_entries() >= (replica_.is_leader() ? 1 : kFollowerBatchSize) ||
           is_gain_due() || is_complete(reads_) || is_complete(changes_) || flush_index_ != 0 ||
           (transfer_ && transfer_->phase == Transfer::Phase::kRequested) ||
-          replica_.get_installable_snapshot() != nullptr || replica_.has_snapshot_request());
+          replica_.get_installable_snapshot() != nullptr || replica_.has_snapshot_request() ||
+          replica_.is_save_due());
 }
 
 ApplyTask ReplicaDriver::take_task() {
   ApplyTask task = std::exchange(next_task_, {});
   if (is_closed_ || task.loses_leadership) return task;
+  if (replica_.is_save_due()) {
+    task.saved_log = replica_.make_saved_log();
+    return task;
+  }
   if (const pb::RaftSnapshot* snapshot = replica_.get_installable_snapshot()) {
     task.install_index = snapshot->index();
     return task;
@@ -238,6 +278,7 @@ void ReplicaDriver::collect_entries(ApplyTask& task) {
 }
 
 void ReplicaDriver::finish_task(const ApplyTask& task) {
+  if (task.saved_log) replica_.finish_save();
   if (task.install_index) {
     replica_.finish_snapshot_install();
     store_index_ = *task.install_index;

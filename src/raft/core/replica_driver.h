@@ -15,9 +15,10 @@ struct SnapshotSend {
 
 /// Calls to a state machine and its clients, prepared under the node's lock and run without it.
 struct ApplyTask {
-  /// The caller handles these two, before run(), because they need directories.
+  /// The caller handles these three, before run(), because they need directories.
   std::optional<SnapshotSend> snapshot_send;
   std::optional<Index> install_index;
+  std::optional<pb::RaftReplicaUpdate> saved_log;  ///< To be saved with a checkpoint.
 
   std::vector<std::unique_ptr<Proposal>> failed_proposals;
   bool loses_leadership = false;
@@ -43,6 +44,8 @@ class ReplicaDriver {
 
   Status propose(Buffer command, std::unique_ptr<Proposal>& proposal, Term expected_term);
   Status confirm_leadership(Completion& done);
+  /// Returns true, and leaves `done` untouched, if the entry at `index` is confirmed already.
+  Result<bool> confirm_entry(Index index, bool writes_to_witnesses, Completion& done);
   Status change_membership(MembershipChange change, NodeId node, Completion& done);
   /// `done` may be empty.
   Status transfer_leadership(NodeId target, Completion& done);
@@ -78,6 +81,10 @@ class ReplicaDriver {
     Index index;
     Completion done;
   };
+  struct Confirmation {
+    TimePoint deadline;
+    Completion done;
+  };
   struct Transfer {
     enum class Phase : uint8_t { kRequested, kPreparing, kStarted };
     NodeId target;
@@ -89,6 +96,7 @@ class ReplicaDriver {
 
   Status check_leader() const;
   void end_leadership();
+  void complete_confirmations();
   void abort_transfer(Status status);
   void end_transfer(Status status);
   bool is_gain_due() const;
@@ -106,6 +114,7 @@ class ReplicaDriver {
   std::deque<std::pair<Index, std::unique_ptr<Proposal>>> proposals_;
   std::deque<Waiter> reads_;
   std::deque<Waiter> changes_;
+  std::multimap<Index, Confirmation> confirmations_;
   std::optional<Transfer> transfer_;
   uint64_t last_transfer_id_ = 0;
   ApplyTask next_task_;  ///< Collects failures and the leadership loss.

@@ -35,15 +35,14 @@ bool Replica::can_campaign() const {
   const bool has_vote =
       is_own_voter() || (index > commit_index_ && has_voter(log_.get_configuration_at(index - 1),
                                                             context_.node, incarnation_));
-  return has_vote && context_.is_electable(group_, {log_.get_last_term(), log_.get_last_index()});
+  return has_vote && context_.is_electable(group_, log_.get_last_entry());
 }
 
 bool Replica::is_vote_blocked() const { return is_leader() || context_.now < vote_block_expiry_; }
 
 bool Replica::is_log_current(const Message& request) const {
   const EntryId last_entry{request.log_term(), request.index()};
-  return last_entry >= EntryId{log_.get_last_term(), log_.get_last_index()} &&
-         context_.is_electable(group_, last_entry);
+  return last_entry >= log_.get_last_entry() && context_.is_electable(group_, last_entry);
 }
 
 void Replica::start_pre_vote() {
@@ -55,12 +54,17 @@ void Replica::start_pre_vote() {
   request_votes(Message::PRE_VOTE, term_ + 1);
 }
 
-void Replica::start_election(bool is_transfer) {
-  // A disk that was rolled back may have led the next term before. Votes and programs
-  // without term nonces cannot tell two histories with equal terms apart.
-  constexpr Term kMaxTermJump = 4096;
-  const bool may_repeat_term = term_ > 1 && !has_known_leader_;
-  become_follower(term_ + 1 + (may_repeat_term ? context_.random() % kMaxTermJump : 0), 0);
+void Replica::start_election(bool is_transfer, bool needs_witnesses) {
+  // A disk that was rolled back has forgotten its votes in later terms. The new term must exceed
+  // those, or a leader of one could return with a log that seems more recent. The witnesses miss
+  // only terms that ended within seconds, and the random part separates two restored histories.
+  constexpr Term kMinTermJump = 1024;
+  constexpr Term kRandomTermJump = 4096;
+  has_skipped_terms_ = needs_witnesses || (term_ > 1 && !has_known_leader_);
+  Term term = needs_witnesses ? std::max(term_, witnesses_.merge_answers().term()) : term_;
+  if (has_skipped_terms_) term += kMinTermJump + context_.random() % kRandomTermJump;
+  become_follower(term + 1, 0);
+  vote_witness_round_ = 0;
   role_ = Role::kCandidate;
   has_voted_ = true;
   is_transfer_election_ = is_transfer;
@@ -73,7 +77,7 @@ void Replica::send_durable_votes() {
   const NodeId candidate = std::exchange(unsent_vote_, 0);
   if (candidate == 0) return;
   if (candidate != context_.node) {
-    send_message(candidate, Message::VOTE_GRANTED);
+    send_message(candidate, Message::VOTE_GRANTED).set_may_lack_entries(may_lack_entries());
   } else if (role_ == Role::kCandidate) {
     // Short after a split vote, and growing in case the voters' disks are slow.
     const Duration timeout =
@@ -93,7 +97,7 @@ void Replica::request_votes(Message::Type type, Term term) {
     request.set_is_transfer(type == Message::VOTE && is_transfer_election_);
   }
   votes_.clear();
-  count_vote(context_.node, incarnation_);
+  count_vote(context_.node, incarnation_, !may_lack_entries());
 }
 
 // A replica answers whatever its own configuration says, because it may not yet know of its
@@ -102,7 +106,9 @@ void Replica::handle_pre_vote(NodeId sender, const Message& request) {
   if (request.term() == term_) {
     send_message(sender, Message::STALE_TERM);
   } else if (!is_vote_blocked() && is_log_current(request)) {
-    send_message(sender, Message::PRE_VOTE_GRANTED).set_term(request.term());
+    Message& response = send_message(sender, Message::PRE_VOTE_GRANTED);
+    response.set_term(request.term());
+    response.set_may_lack_entries(may_lack_entries());
   }
 }
 
@@ -115,18 +121,47 @@ void Replica::handle_vote(NodeId sender, const Message& request) {
   postpone_election();
 }
 
-void Replica::count_vote(NodeId voter, uint64_t incarnation) {
+bool Replica::may_lack_entries() const {
+  const WitnessProvider* provider = context_.witness_provider;
+  return !is_caught_up_ && provider != nullptr &&
+         (log_.get_configuration().has_witnesses() || !provider->is_upgrade_pending());
+}
+
+void Replica::count_vote(NodeId voter, uint64_t incarnation, bool is_caught_up) {
   if (!has_voter(log_.get_configuration(), voter, incarnation)) return;
-  votes_.insert(voter);
+  votes_[voter] = is_caught_up;
+  evaluate_votes();
+}
+
+bool Replica::has_conclusive_votes() const {
+  // The log of a new or restored group has never had a leader, so it names no witness yet.
+  const Term last_term = log_.get_last_term();
+  if (last_term == 1 || last_term == get_recovery_rank(last_term) << kRecoveryNodeShift)
+    return true;
+  const Configuration& configuration = log_.get_configuration();
+  const auto is_caught_up = [&](const pb::RaftMember& member) {
+    return votes_.contains(member.node()) && votes_.at(member.node());
+  };
+  return get_quorum_value(configuration, is_caught_up) ||
+         std::ranges::all_of(configuration.members(), [&](const pb::RaftMember& member) {
+           return !is_voter(member) || votes_.contains(member.node());
+         });
+}
+
+void Replica::evaluate_votes() {
   const bool has_majority = get_quorum_value(
       log_.get_configuration(),
       [&](const pb::RaftMember& member) { return votes_.contains(member.node()); });
   if (!has_majority) return;
+  const bool needs_witnesses = !has_conclusive_votes();
   if (role_ == Role::kPreCandidate) {
-    start_election(/*is_transfer=*/false);
-  } else {
-    become_leader();
+    if (!needs_witnesses || has_witness_approval())
+      start_election(/*is_transfer=*/false, needs_witnesses);
+    return;
   }
+  // During a pause of this process, a voter may have followed another leader and been restored.
+  if (context_.now > election_deadline_ + context_.options.election_timeout) return;
+  if (!needs_witnesses || (has_skipped_terms_ && has_witness_approval())) become_leader();
 }
 
 }  // namespace exnode::raft

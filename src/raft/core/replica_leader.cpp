@@ -20,7 +20,9 @@ void Replica::become_leader() {
   spdlog::info("raft group {}: node {} leads term {}", group_, context_.node, term_);
   role_ = Role::kLeader;
   leader_ = context_.node;
-  has_known_leader_ = true;
+  has_known_leader_ = is_caught_up_ = true;
+  has_unsaved_entries_ = is_save_due_ = false;
+  reset_witnesses();
   election_count_ = pre_vote_count_ = 0;
   term_start_time_ = context_.now;
   update_progress_members();
@@ -34,12 +36,17 @@ Index Replica::append_command(Buffer command) {
   return log_.get_last_index();
 }
 
+bool Replica::check_quorum() {
+  if (context_.now <=
+      std::max(get_quorum_time(), term_start_time_) + context_.options.quorum_timeout)
+    return true;
+  spdlog::warn("raft group {}: no majority has responded to the leader", group_);
+  become_follower(term_, 0);
+  return false;
+}
+
 void Replica::handle_leader_tick(bool is_heartbeat_due) {
-  if (context_.now >
-      std::max(get_quorum_time(), term_start_time_) + context_.options.quorum_timeout) {
-    spdlog::warn("raft group {}: no majority has responded to the leader", group_);
-    return become_follower(term_, 0);
-  }
+  if (!check_quorum()) return;
   for (auto& [follower, progress] : progress_) progress.is_append_due |= is_heartbeat_due;
   repair_membership();
 }
@@ -93,6 +100,7 @@ void Replica::send_append(NodeId follower, Progress& progress, Index last_index)
   message.set_log_term(log_.get_term(previous));
   message.set_log_term_nonce(log_.get_term_nonce(previous));
   message.set_commit_index(commit_index_);
+  message.set_leader_last_index(log_.get_last_index());
   message.set_sent_time(context_.now.time_since_epoch().count());
   message.set_read_round(read_round_);
   log_.copy_entries(previous + 1, last_index, *message.mutable_entries());
@@ -101,7 +109,11 @@ void Replica::send_append(NodeId follower, Progress& progress, Index last_index)
 
 void Replica::handle_append_response(NodeId sender, const Message& response) {
   auto found = progress_.find(sender);
-  if (found == progress_.end()) return;
+  // After a pause, a follower on an old disk must not revive a term that has been superseded.
+  if (found == progress_.end() || !check_quorum()) return;
+  // The sender has committed entries that a restore has lost, so it follows another history.
+  if (response.type() == Message::APPEND_ACCEPTED && response.index() > log_.get_last_index())
+    return;
   Progress& progress = found->second;
   const TimePoint sent_time{Duration(response.sent_time())};
   if (response.incarnation() != progress.incarnation) {
@@ -117,11 +129,12 @@ void Replica::handle_append_response(NodeId sender, const Message& response) {
   } else {
     handle_rejection(sender, progress, response);
   }
+  if (unverified_write_) advance_witnessed_index();
   repair_membership();
+  continue_witness_change();
 }
 
 void Replica::handle_acceptance(Progress& progress, const Message& response) {
-  CHECK(response.index() <= log_.get_last_index());
   progress.applied_index = response.applied_index();
   if (progress.mode != Progress::Mode::kSnapshot && response.index() + 1 >= progress.next_index) {
     progress.mode = Progress::Mode::kReplicate;
@@ -203,7 +216,7 @@ pb::RaftMessage Replica::make_snapshot_message() const {
   message.set_type(Message::SNAPSHOT);
   message.set_term(term_);
   message.set_incarnation(incarnation_);
-  message.set_founding_id(log_.get_configuration().founding_id());
+  message.set_bootstrap_id(log_.get_configuration().bootstrap_id());
   *message.mutable_snapshot() = log_.describe_prefix(applied_index_);
   return message;
 }

@@ -56,6 +56,11 @@ size_t ReplicaLog::count_bytes(Index after, Index last) const {
   return last <= after ? 0 : get_end_bytes(last) - get_end_bytes(after);
 }
 
+bool ReplicaLog::has_commands(Index first) const {
+  const Index last = get_last_index();
+  return first <= last && count_bytes(first - 1, last) > (last - first + 1) * kEntryOverheadBytes;
+}
+
 Index ReplicaLog::find_batch_end(Index first, Index limit) const {
   if (!is_cached(first)) {
     limit = std::min(limit, find_last_before_file(get_entry(first).position.file + 1));

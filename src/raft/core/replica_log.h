@@ -41,6 +41,7 @@ class ReplicaLog {
   /// Returns the last index that a started or finished write covers.
   Index get_submitted_index() const { return std::max(durable_index_, writing_last_); }
   Term get_last_term() const { return get_term(get_last_index()); }
+  EntryId get_last_entry() const { return {get_last_term(), get_last_index()}; }
   /// `index` must be from the base index to the last index.
   Term get_term(Index index) const;
   /// Returns pb::RaftEntry.term_nonce for the term of `index`, or 0 if that is unknown.
@@ -51,6 +52,8 @@ class ReplicaLog {
   Index find_possible_match(Index limit, Term term) const;
   /// Returns the size of the entries in (`after`, `last`], with a fixed overhead for each.
   size_t count_bytes(Index after, Index last) const;
+  /// Returns whether an entry from `first` on is a command.
+  bool has_commands(Index first) const;
   /// Returns the end of the longest range from `first`, up to `limit`, that fits in one message.
   /// It needs at most one log file to be read, which bounds the time under the node's lock.
   Index find_batch_end(Index first, Index limit) const;

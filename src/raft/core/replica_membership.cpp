@@ -114,9 +114,17 @@ void Replica::complete_transfer() {
       applied_index_ < log_.get_last_index()) {
     return;
   }
-  send_message(target, Message::TIMEOUT_NOW);
+  resign_leadership(target);
+}
+
+void Replica::resign_leadership(NodeId successor) {
+  for (const NodeId candidate : list_transfer_candidates()) {
+    if (progress_.at(candidate).match_index > progress_.at(successor).match_index)
+      successor = candidate;
+  }
+  send_message(successor, Message::TIMEOUT_NOW);
   // The message may arrive at any later time, so no lease is safe in this term any more.
-  become_follower(term_, target);
+  become_follower(term_, successor);
   is_awaiting_successor_ = true;
 }
 

@@ -67,7 +67,7 @@ GroupStatus get_stored_status(NodeId node, const StoredReplica& replica) {
   GroupStatus status{.term = state.term(), .is_superseded = state.superseding_term() != 0};
   if (state.has_pending_snapshot()) return status;  // The store may not match the log.
   status.last_index = replica.get_last_index();
-  status.founding_id = replica.get_configuration().founding_id();
+  status.bootstrap_id = replica.get_configuration().bootstrap_id();
   status.last_term = replica.entries.empty() ? state.base().term() : replica.entries.back().term;
   for (const pb::RaftMember& member : replica.get_configuration().members()) {
     const bool is_replaced = member.node() == node && member.incarnation() != state.incarnation();
@@ -105,6 +105,23 @@ pb::RaftLogBatch make_bootstrap_batch(NodeId node, const AddressBook& peers,
 
 namespace {
 
+/// Returns a batch with the durable state of `stored` that belongs to no replica.
+pb::RaftLogBatch make_next_batch(const StoredNode& stored) {
+  pb::RaftLogBatch batch;
+  batch.set_node(stored.node);
+  batch.set_sync_count(stored.sync_count + 1);
+  if (stored.disk) {
+    *batch.mutable_disk() = *stored.disk;
+    batch.mutable_disk()->set_sync_count(stored.disk->sync_count() + 1);
+  }
+  batch.mutable_observed_disks()->insert(stored.observed_disks.begin(),
+                                         stored.observed_disks.end());
+  batch.mutable_addresses()->insert(stored.addresses.begin(), stored.addresses.end());
+  batch.mutable_observed_counts()->insert(stored.observed_counts.begin(),
+                                          stored.observed_counts.end());
+  return batch;
+}
+
 Status add_forced_configuration(NodeId node, const StoredReplica& replica,
                                 pb::RaftReplicaUpdate& update) {
   if (replica.state.has_pending_snapshot() || replica.get_last_index() == 0) {
@@ -138,18 +155,7 @@ Result<pb::RaftLogBatch> make_recovery_batch(const StoredNode& stored,
                         group);
     }
   }
-  pb::RaftLogBatch batch;
-  batch.set_node(stored.node);
-  batch.set_sync_count(stored.sync_count + 1);
-  if (stored.disk) {
-    *batch.mutable_disk() = *stored.disk;
-    batch.mutable_disk()->set_sync_count(stored.disk->sync_count() + 1);
-  }
-  batch.mutable_observed_disks()->insert(stored.observed_disks.begin(),
-                                         stored.observed_disks.end());
-  batch.mutable_addresses()->insert(stored.addresses.begin(), stored.addresses.end());
-  batch.mutable_observed_counts()->insert(stored.observed_counts.begin(),
-                                          stored.observed_counts.end());
+  pb::RaftLogBatch batch = make_next_batch(stored);
   for (const auto& [group, replica] : stored.replicas) {
     pb::RaftReplicaUpdate& update = *batch.add_updates();
     update.set_group(group);
@@ -157,6 +163,25 @@ Result<pb::RaftLogBatch> make_recovery_batch(const StoredNode& stored,
     if (groups.empty() || std::ranges::find(groups, group) != groups.end()) {
       TRY(add_forced_configuration(stored.node, replica, update));
     }
+  }
+  return batch;
+}
+
+pb::RaftLogBatch make_replacement_batch(const StoredNode& stored,
+                                        const pb::RaftReplicaUpdate& saved_log) {
+  pb::RaftLogBatch batch = make_next_batch(stored);
+  pb::RaftReplicaUpdate& removal = *batch.add_updates();
+  removal.set_group(saved_log.group());
+  removal.set_is_removed(true);
+  for (const auto& [group, replica] : stored.replicas) {
+    pb::RaftReplicaUpdate& update = *batch.add_updates();
+    if (group == saved_log.group()) update = saved_log;
+    update.set_group(group);
+    *update.mutable_state() = replica.state;
+    if (group != saved_log.group()) continue;
+    update.mutable_state()->set_incarnation(saved_log.state().incarnation());
+    update.mutable_state()->clear_pending_snapshot();
+    *update.mutable_state()->mutable_base() = saved_log.state().base();
   }
   return batch;
 }

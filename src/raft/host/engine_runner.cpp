@@ -37,7 +37,7 @@ EngineRunner::EngineRunner(HostOptions options, rpc::Runtime& runtime, rpc::Cred
 
 Result<StoredNode> EngineRunner::recover() {
   const size_t file_bytes = options_.tuning.log_file_bytes;
-  pacer_ = TRY(DevicePacer::open({.state_file = options_.pacing_state_file}));
+  pacer_ = TRY(DeviceScheduler::open({.state_file = options_.pacing_state_file}));
   device_ = TRY(open_log_directory(options_.directory / "log", file_bytes));
   log_ = std::make_unique<SharedLog>(*device_, file_bytes, generate_random_id());
   StoredNode stored = TRY(log_->recover());
@@ -53,7 +53,8 @@ Result<StoredNode> EngineRunner::recover() {
   engine_ = std::make_unique<Engine>(Context{options_.node_id, options_.tuning, load_batch,
                                              std::mt19937_64(generate_random_id()), Clock::now()},
                                      stored, options_.advertised_address, log_->get_last_file());
-  engine_->set_witness_lookup(options_.find_witnessed_entry);
+  engine_->set_seen_entry_lookup(options_.find_seen_entry);
+  engine_->set_witness_provider(options_.witness_provider);
   return stored;
 }
 
@@ -127,13 +128,27 @@ void EngineRunner::dispatch(Lock& lock) {
     wake_apply_thread(*signals);
   }
   if (engine_->has_log_write()) wake_log_thread();
+  std::ranges::move(engine_->take_witness_requests(), std::back_inserter(unsent_witness_requests_));
   if (!is_sending_) send_envelopes(lock);
   dispatched_.notify_all();
 }
 
+void EngineRunner::send_witness_request(const pb::WitnessRequest& request) {
+  options_.witness_provider->send_request(
+      request, [weak = weak_from_this(), request](const Result<pb::WitnessRecord>& reply) {
+        const auto self = weak.lock();
+        if (!self) return;
+        Lock lock = self->lock_engine();
+        if (!self->is_running_) return;
+        self->engine_->handle_witness_reply(request, reply);
+        self->dispatch(lock);
+      });
+}
+
 void EngineRunner::send_envelopes(Lock& lock) {
   is_sending_ = true;
-  while (!unsent_envelopes_.empty()) {
+  while (!unsent_envelopes_.empty() || !unsent_witness_requests_.empty()) {
+    const auto witness_requests = std::exchange(unsent_witness_requests_, {});
     std::vector<pb::RaftEnvelope> envelopes = std::exchange(unsent_envelopes_, {});
     absl::InlinedVector<rpc::Channel*, 8> channels;
     for (const pb::RaftEnvelope& envelope : envelopes) {
@@ -146,6 +161,7 @@ void EngineRunner::send_envelopes(Lock& lock) {
       if (channels[index] != nullptr) channels[index]->send(kEnvelopeMethod, envelopes[index]);
     }
     envelopes.clear();
+    for (const pb::WitnessRequest& request : witness_requests) send_witness_request(request);
     lock.lock();
   }
   is_sending_ = false;
@@ -197,9 +213,9 @@ void EngineRunner::write_log(Lock& lock) {
   dispatch(lock);  // The followers write the new entries while this node does.
   lock.unlock();
   const TimePoint start_time = Clock::now();
-  const DevicePacer::Sample sample = pacer_->start_request(RequestClass::kLogWrite);
+  const DeviceScheduler::Request request = pacer_->start_request(RequestClass::kLogWrite);
   const Result<LogPosition> position = log_->append_batch(write.batch);
-  pacer_->finish_request(sample);
+  pacer_->finish_request(request);
   if (!position) exit_on_error(std::unexpected(position.error()), "write the log");
   sync_latency.Observe(get_seconds(Clock::now() - start_time));
   lock = lock_engine();

@@ -5,8 +5,8 @@
 #include <mutex>
 #include <thread>
 
-#include "common/device_pacer.h"
 #include "common/polling.h"
+#include "pacing/device_scheduler.h"
 #include "raft/core/engine.h"
 #include "raft/host.h"
 #include "raft/log/shared_log.h"
@@ -30,7 +30,7 @@ struct GroupSignals {
 
 /// Runs an Engine on real threads, sockets and files. Whichever thread has an input takes the lock,
 /// gives it to the Engine and calls dispatch(), so only the log write needs a thread of its own.
-class EngineRunner {
+class EngineRunner : public std::enable_shared_from_this<EngineRunner> {
  public:
   using Lock = std::unique_lock<std::mutex>;
 
@@ -72,12 +72,13 @@ class EngineRunner {
   void run_log_thread();
   void write_log(Lock& lock);
   void send_envelopes(Lock& lock);
+  void send_witness_request(const pb::WitnessRequest& request);
   rpc::Channel* get_channel(NodeId node);
 
   const HostOptions options_;
   rpc::Runtime& runtime_;
   const rpc::Credentials credentials_;
-  std::unique_ptr<DevicePacer> pacer_;
+  std::unique_ptr<DeviceScheduler> pacer_;
   std::unique_ptr<LogDevice> device_;
   std::unique_ptr<SharedLog> log_;
   std::thread log_thread_;
@@ -93,6 +94,7 @@ class EngineRunner {
   uint64_t started_write_count_ = 0;
   uint64_t finished_write_count_ = 0;
   std::vector<pb::RaftEnvelope> unsent_envelopes_;
+  std::vector<pb::WitnessRequest> unsent_witness_requests_;
   bool is_sending_ = false;  ///< One thread sends for all, which keeps envelopes in order.
   std::map<NodeId, std::unique_ptr<rpc::Channel>> channels_;  ///< Belongs to the sending thread.
 };

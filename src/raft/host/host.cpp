@@ -13,7 +13,7 @@ namespace {
 constexpr Duration kHandoverTimeout = 3s;
 /// Outlasts the messages that a leader sent before it removed the replica.
 constexpr Duration kRecreationDelay = 1s;
-constexpr Duration kReceptionExpiryInterval = 30s;
+constexpr Duration kExpiryInterval = 30s;
 
 class NodeHost final : public Host {
  public:
@@ -26,6 +26,7 @@ class NodeHost final : public Host {
   Status start(rpc::Server& server, rpc::Runtime& runtime) {
     const StoredNode stored = TRY(runner_->recover());
     TRY(snapshots_->prepare_directory());
+    saved_replicas_.remove_expired_replicas();
     for (const auto& [id, replica] : stored.replicas) TRY(restore_group(id, replica));
     server.add_handler(kEnvelopeMethod,
                        [runner = runner_](const rpc::Identity& peer, pb::RaftEnvelope envelope,
@@ -45,8 +46,10 @@ class NodeHost final : public Host {
                      if (joining_groups_.insert(id).second)
                        joiner_.post([this, id] { join_group(id); });
                    });
-    expiry_timer_ = runtime.start_periodic_timer(kReceptionExpiryInterval,
-                                                 [this] { snapshots_->expire_receptions(); });
+    expiry_timer_ = runtime.start_periodic_timer(kExpiryInterval, [this] {
+      snapshots_->expire_receptions();
+      joiner_.post([this] { saved_replicas_.remove_expired_replicas(); });
+    });
     return {};
   }
 
@@ -75,6 +78,10 @@ class NodeHost final : public Host {
     ids.reserve(groups_.size());
     for (const auto& [id, group] : groups_) ids.push_back(id);
     return ids;
+  }
+
+  std::vector<std::filesystem::path> list_saved_replicas() const override {
+    return saved_replicas_.list_directories();
   }
 
   Status create_group(GroupId id) override {
@@ -163,7 +170,7 @@ class NodeHost final : public Host {
   /// Requires the runner's lock.
   void add_group(GroupId id, const std::shared_ptr<HostedGroup>& group,
                  std::shared_ptr<StateMachine> machine) {
-    group->open(std::move(machine), *snapshots_);
+    group->open(std::move(machine), *snapshots_, saved_replicas_);
     const std::lock_guard lock(groups_mutex_);
     groups_[id] = group;
   }
@@ -188,6 +195,7 @@ class NodeHost final : public Host {
 
   const std::shared_ptr<EngineRunner> runner_;
   const std::shared_ptr<SnapshotTransfer> snapshots_;
+  SavedReplicas saved_replicas_{runner_->get_options().directory};
   StateMachineFactory& factory_;
   rpc::Timer expiry_timer_;
   std::set<GroupId> joining_groups_;  ///< Guarded by the runner's lock.

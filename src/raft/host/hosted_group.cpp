@@ -5,11 +5,13 @@
 
 namespace exnode::raft {
 
-void HostedGroup::open(std::shared_ptr<StateMachine> machine, SnapshotTransfer& snapshots) {
+void HostedGroup::open(std::shared_ptr<StateMachine> machine, SnapshotTransfer& snapshots,
+                       SavedReplicas& saved_replicas) {
   machine_ = std::move(machine);
   signals_.machine = machine_;
   runner_->attach_group(id_, signals_);
-  apply_thread_ = std::thread([this, &snapshots] { run_apply_thread(snapshots); });
+  apply_thread_ = std::thread(
+      [this, &snapshots, &saved_replicas] { run_apply_thread(snapshots, saved_replicas); });
   pthread_setname_np(apply_thread_.native_handle(), fmt::format("apply-{}", id_).c_str());
 }
 
@@ -62,6 +64,19 @@ void HostedGroup::confirm_leadership(Completion done) {
   submit_request(done, [&] { return signals_.driver->confirm_leadership(done); });
 }
 
+void HostedGroup::confirm_entry(Index index, bool writes_to_witnesses, Completion done) {
+  EngineRunner::Lock lock = runner_->lock_engine();
+  Status status = check_open();
+  if (status) {
+    const Result<bool> is_confirmed =
+        signals_.driver->confirm_entry(index, writes_to_witnesses, done);
+    if (is_confirmed && !*is_confirmed) return runner_->dispatch(lock);
+    if (!is_confirmed) status = std::unexpected(is_confirmed.error());
+  }
+  lock.unlock();
+  done(std::move(status));
+}
+
 void HostedGroup::change_membership(MembershipChange change, NodeId node, Completion done) {
   submit_request(done,
                  [&] { return runner_->get_engine().change_membership(id_, change, node, done); });
@@ -91,7 +106,13 @@ GroupStatus HostedGroup::get_status() const {
   return check_open() ? runner_->get_engine().get_status(id_) : GroupStatus{};
 }
 
-void HostedGroup::run_apply_thread(SnapshotTransfer& snapshots) {
+Index HostedGroup::find_term_end(Term term, Index limit) const {
+  const EngineRunner::Lock lock = runner_->lock_engine();
+  if (!check_open()) return limit;
+  return signals_.driver->get_replica().get_log().find_possible_match(limit, term);
+}
+
+void HostedGroup::run_apply_thread(SnapshotTransfer& snapshots, SavedReplicas& saved_replicas) {
   const std::function<void(uint64_t)> start_transfer = [self = shared_from_this()](uint64_t id) {
     self->start_prepared_transfer(id);
   };
@@ -108,6 +129,8 @@ void HostedGroup::run_apply_thread(SnapshotTransfer& snapshots) {
     std::filesystem::path install_directory;
     if (task.install_index) std::swap(install_directory, signals_.install_directory);
     lock.unlock();
+    if (task.saved_log)
+      exit_on_error(saved_replicas.save_replica(*machine_, *task.saved_log), "save a replica");
     if (task.install_index) install_snapshot(install_directory, *task.install_index);
     if (task.snapshot_send) snapshots.start_send(machine_, std::move(*task.snapshot_send));
     task.run(*machine_, start_transfer);

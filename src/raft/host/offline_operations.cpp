@@ -68,4 +68,11 @@ Status Host::force_single_voter(const std::filesystem::path& directory, NodeId n
   });
 }
 
+Status Host::restore_saved_log(const std::filesystem::path& directory,
+                               const pb::RaftReplicaUpdate& saved_log) {
+  return append_to_log(directory, [&](const StoredNode& stored) {
+    return make_replacement_batch(stored, saved_log);
+  });
+}
+
 }  // namespace exnode::raft

@@ -19,7 +19,7 @@ def test_fsck_lists_no_readable_file_as_unreadable(cluster, outage_count):
     for index in range(8):
         directory = create_directory(cluster.mounts[0] / f"directory{index}")
         (directory / "file").write_bytes(make_content(index, MIB))
-    pids = [cluster.list_processes()[f"ssd-{index}"]["pid"] for index in range(3)]
+    pids = [cluster.get_processes()[f"ssd-{index}"]["pid"] for index in range(3)]
     with ThreadPoolExecutor(1) as executor:
         os.kill(pids[0], signal.SIGSTOP)
         future = executor.submit(cluster.query_json, "fsck")

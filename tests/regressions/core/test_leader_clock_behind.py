@@ -25,7 +25,7 @@ def test_read_after_failover(cluster, monkeypatch, offset_seconds):
                    lease_seconds=DEFAULT_LEASE_SECONDS)
     content = make_content("file", 64 * KIB)
     (cluster.mounts[0] / "file").write_bytes(content)
-    nodes = [process for process in cluster.list_processes().values() if process["role"] == "meta"]
+    nodes = [process for process in cluster.get_processes().values() if process["role"] == "meta"]
     leader_name, = [node["name"] for node in nodes if 0 in node["leader_of"]]
     for node in nodes:
         if node["name"] != leader_name:  # Either follower may win the election.

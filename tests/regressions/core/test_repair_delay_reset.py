@@ -11,7 +11,7 @@ RESTART_INTERVAL_SECONDS = 6
 
 
 def find_leader_name(cluster):
-    return next((name for name, process in cluster.list_processes().items()
+    return next((name for name, process in cluster.get_processes().items()
                  if 0 in process["leader_of"]), None)
 
 
@@ -22,7 +22,7 @@ def test_dead_depot_is_rebuilt(cluster, restarts_leader):
                    lease_seconds=LEASE_SECONDS)
     (cluster.mounts[0] / "file").write_bytes(make_content("file", 64 * KIB))
     dead_name = cluster.list_fragment_depots("file")[0]
-    cluster.kill_processes(dead_name)
+    cluster.kill_by_name(dead_name)
     for _ in range(4):
         time.sleep(RESTART_INTERVAL_SECONDS)
         leader_name = find_leader_name(cluster)

@@ -49,11 +49,11 @@ def test_intact_files_are_rebuilt(cluster, corrupt_count):
     corrupt_content(cluster, [survivor][:corrupt_count],
                     make_content(deleted_path.name, FILE_SIZE)[32 * KIB:][:32])
 
-    cluster.kill_processes(*lost_names)
+    cluster.kill_by_name(*lost_names)
     wait_until(lambda: not set(lost_names) & set(cluster.list_fragment_depots(paths[0])),
                4 * LEASE_SECONDS)
     status = cluster.run_exnode("status", check=False).stdout
-    cluster.kill_processes(survivor)
+    cluster.kill_by_name(survivor)
     error = find_read_error(cluster.mounts[1] / "file19", make_content("file19", FILE_SIZE))
     assert error is None, f"{error=}; status before the third loss:\n{status}"
 
@@ -68,7 +68,7 @@ def test_read_ignores_overwritten_block(cluster, corrupt_count):
     survivor, *lost_names = cluster.list_fragment_depots(path)
     corrupt_content(cluster, [survivor][:corrupt_count], content[32 * KIB:][:32])
     content = overwrite_block(path, content, 32 * KIB)
-    cluster.kill_processes(*lost_names)
+    cluster.kill_by_name(*lost_names)
 
     start_time = time.monotonic()
     error = find_read_error(cluster.mounts[1] / "file", content)

@@ -8,7 +8,7 @@ def test_limited_job_leaves_the_only_worker_to_a_drain(cluster):
     """An order of the job has at least one stripe, which takes 157 s at its limit."""
     cluster.create("--no-throttle", "--meta-shards=1", "--migrators=1",
                    make_depot_option(ssd=4, capacity=9, archive=2))
-    migrator, = (name for name, process in cluster.list_processes().items()
+    migrator, = (name for name, process in cluster.get_processes().items()
                  if process["role"] == "migrator")
     cluster.add_setting([migrator], "worker_count = 1")
     cluster.run_exnode("policy", "create", "single", "--copies=1", "--tier=archive")

@@ -27,7 +27,7 @@ def run_copied_daemon(cluster, source_name, **settings):
 
     The copy has its own address, host, certificate, log and empty data_dir.
     """
-    source = cluster.list_processes()[source_name]
+    source = cluster.get_processes()[source_name]
     config_path = cluster.get_config_path("copy")
     run_command(cluster.binary, "certificate", "issue", cluster.directory / "authority",
                 config_path.parent, "--name", settings["name"], "--role", source["role"])
@@ -76,7 +76,7 @@ def test_duplicate_depot_name_does_not_replace_paused_depot(cluster):
     with run_copied_daemon(cluster, "ssd-0", name="ssd-0"):
         time.sleep(5)
         health_before_pause = cluster.get_health()
-        pid = cluster.list_processes()["ssd-0"]["pid"]
+        pid = cluster.get_processes()["ssd-0"]["pid"]
         os.kill(pid, signal.SIGSTOP)
         time.sleep(4)
         os.kill(pid, signal.SIGCONT)

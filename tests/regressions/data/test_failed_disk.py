@@ -24,4 +24,4 @@ def test_depot_does_not_abort_on_a_failed_disk(cluster):
     (cluster.directory / "stop").touch()
     for name in set(sum(collect_names(), [])):
         assert (directory / name).read_bytes() == make_content(name, MIB)
-    assert cluster.list_processes()["ssd-0"]["running"], cluster.read_logs("ssd-0")[-1000:]
+    assert cluster.get_processes()["ssd-0"]["running"], cluster.read_logs("ssd-0")[-1000:]

@@ -12,8 +12,8 @@ JOB_TIMEOUT_SECONDS = 150
 
 def set_background_bandwidth(cluster, tier, rate):
     """Gives each depot of `tier` its own `rate`, as on hosts that share no device."""
-    names = [name for name in cluster.list_processes() if name.startswith(f"{tier}-")]
-    cluster.stop_all()
+    names = [name for name in cluster.get_processes() if name.startswith(f"{tier}-")]
+    cluster.stop()
     for name in names:
         path = cluster.get_config_path(name)
         config = re.sub(r"pacing_state_file.*", "", path.read_text())

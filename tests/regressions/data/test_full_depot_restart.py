@@ -34,7 +34,7 @@ def test_full_depots_restart_after_sigkill(cluster):
     results = [cluster.start_all(check=False) for _ in range(3)]
     assert results[-1].returncode == 0, (
         f"third start: {format_result(results[-1])}; "
-        f"running={[name for name in DEPOT_NAMES if cluster.list_processes()[name]['running']]}")
+        f"running={[name for name in DEPOT_NAMES if cluster.get_processes()[name]['running']]}")
     assert find_read_error(cluster.mounts[1] / "file", content) is None
 
 
@@ -49,7 +49,7 @@ def test_depots_start_after_power_loss_on_externally_filled_disks(cluster):
                       for path in (cluster.get_disk(name) / "allocations").iterdir()]
     (cluster.mounts[0] / "large").write_bytes(contents["large"])
 
-    cluster.kill_processes(*DEPOT_NAMES)
+    cluster.kill_by_name(*DEPOT_NAMES)
     for path in unsynced_paths:
         path.unlink()
     for name in DEPOT_NAMES:

@@ -42,7 +42,7 @@ def test_isolated_migrator_takes_no_depot_out_of_service(cluster):
         cluster.run_exnode("policy", "set", policy, policy)
     drop_packets(get_source_address("migrator0"),
                  [process["address"].rpartition(":")[2]
-                  for process in cluster.list_processes().values()
+                  for process in cluster.get_processes().values()
                   if process["role"] == "depot"])
 
     def list_down_depots():

@@ -27,7 +27,7 @@ def save_files_during_outage(cluster, waiter_limit, save_file):
     cluster.add_setting(["mount0"], f"write_timeout = '180s'\nwrite_waiter_limit = {waiter_limit}")
     set_descriptor_limit(8192)
     # A child process would wait in its close of each inherited descriptor.
-    depot_pid = cluster.list_processes()["ssd-0"]["pid"]
+    depot_pid = cluster.get_processes()["ssd-0"]["pid"]
     descriptors = open_new_files(cluster.mounts[0], call_count)
     check_precondition(len(descriptors) == call_count, f"opened {len(descriptors)} files")
     errors = set()
@@ -93,7 +93,7 @@ def exhaust_waiter_limit(cluster, depot_pid):
 
 
 def get_depot_pid(cluster):
-    return cluster.list_processes()["ssd-0"]["pid"]
+    return cluster.get_processes()["ssd-0"]["pid"]
 
 
 def test_deferred_appends_and_copies_take_effect_once(cluster):

@@ -25,10 +25,10 @@ def start_two_shards(cluster):
 
 
 def kill_voters_of_shard_1(cluster):
-    voters = [process for process in cluster.list_processes().values() if 1 in process["voter_of"]]
+    voters = [process for process in cluster.get_processes().values() if 1 in process["voter_of"]]
     voters = sorted(voters, key=lambda process: len(process["voter_of"]))[:2]
     check_precondition(voters[0]["voter_of"] == [1], "both shards have the same voters")
-    cluster.kill_processes(*(process["name"] for process in voters))
+    cluster.kill_by_name(*(process["name"] for process in voters))
 
 
 def set_inode_quota(cluster, directory, inode_count, expected_error):

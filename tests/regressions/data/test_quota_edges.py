@@ -90,7 +90,7 @@ def test_removal_frees_quota_beside_dead_mount(cluster, is_killed):
     (cluster.mounts[1] / "unrelated").touch()
     set_group_quota(cluster, "--inodes", 1)
     if is_killed:
-        cluster.kill_processes("mount1")
+        cluster.kill_by_name("mount1")
     path.unlink()
     time.sleep(12 if is_killed else 1)
     assert capture_error(create_file, path, b"a", USER_ID) is None

@@ -23,7 +23,7 @@ def test_other_shard_frees_space(cluster):
         if directory.stat().st_ino >> 48 not in shards[first] & shards[second]:
             break
     descriptor = os.open(directory, os.O_RDONLY)
-    cluster.kill_processes(first, second)
+    cluster.kill_by_name(first, second)
     for name in DEPOT_NAMES:
         cluster.stop_processes(name)
         cluster.start_process(name, check=False)

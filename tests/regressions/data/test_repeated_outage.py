@@ -16,7 +16,7 @@ def test_write_waits_in_second_outage(cluster):
         return "cannot be placed" not in cluster.run_exnode("policy", "explain", "mirror").stdout
 
     def start_outage():
-        cluster.kill_processes("ssd-0")
+        cluster.kill_by_name("ssd-0")
         check_precondition(wait_until(lambda: not is_placeable(), 20), "mirror is still placeable")
 
     def end_short_outage(_):

@@ -13,7 +13,7 @@ def test_health_is_ok_only_after_restored_depot_is_repaired(cluster):
     """Once `status` reports ok after a depot's restore, a mirror survives two other depots."""
     cluster.create("--no-throttle", "--migrators", 1, "--depot-capacity", "200MiB",
                    make_depot_option(ssd=3), mount_count=4, lease_seconds=120)
-    cluster.stop_all()
+    cluster.stop()
     for directory in map(cluster.get_data_directory, DEPOT_NAMES):
         run_command("cp", "-a", directory, directory.with_suffix(".backup"))
     cluster.start_all()
@@ -35,7 +35,7 @@ def test_health_is_ok_only_after_restored_depot_is_repaired(cluster):
                            f"health is not ok after the restore of {name}")
 
         other_names = [other_name for other_name in DEPOT_NAMES if other_name != name]
-        cluster.kill_processes(*other_names)
+        cluster.kill_by_name(*other_names)
         error = find_read_error(mount / "file", content)
         assert error is None, f"health was ok, but a read without {other_names} gave {error}"
         cluster.start_all()

@@ -22,7 +22,7 @@ def test_page_fault_beside_blocked_reads_of_another_user(cluster, blocked_count)
     cluster.run_exnode("policy", "set", create_directory(writer / "cold"), "single")
     write_files(writer / "cold/file", blocked_count, 4096)
     (writer / "healthy").write_bytes(b"x" * 4096)
-    depot_pid = cluster.list_processes()["capacity-0"]["pid"]
+    depot_pid = cluster.get_processes()["capacity-0"]["pid"]
     device, control = reader.stat().st_dev, create_directory(cluster.directory / "control")
     run_command("unshare", "--mount", "sh", "-c",
                 f"mount -t fusectl none {control} && echo {QUEUE_LENGTH} > "

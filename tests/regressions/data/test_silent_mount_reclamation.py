@@ -15,7 +15,7 @@ def write_and_unlink_files(cluster, are_known_to_dead_mount):
     cluster.create("--no-throttle", "--migrators", 1, "--meta-shards", 1, "--depot-capacity",
                    "200MiB", make_depot_option(ssd=3), mount_count=2)
     write_files(cluster.mounts[1] / ("file" if are_known_to_dead_mount else "other"), FILE_COUNT, 0)
-    cluster.kill_processes("mount1")
+    cluster.kill_by_name("mount1")
     # The dead mount's last index is logged as an upper bound, which may cover a few more entries.
     write_files(cluster.mounts[0] / "empty", 32, 0)
     write_files(cluster.mounts[0] / "file", FILE_COUNT, 8 * MIB)
@@ -26,7 +26,7 @@ def write_and_unlink_files(cluster, are_known_to_dead_mount):
 
 
 def list_leaders(cluster):
-    return [name for name, process in cluster.list_processes().items() if process["leader_of"]]
+    return [name for name, process in cluster.get_processes().items() if process["leader_of"]]
 
 
 def test_dead_mount_does_not_delay_reclamation(cluster):
@@ -53,8 +53,8 @@ def test_paused_mount_keeps_its_unlinked_files(cluster):
     """A mount keeps a file that it opened just before a pause, and one that it opens after it."""
     cluster.create("--no-throttle", "--meta-shards", 1, make_depot_option(ssd=3), mount_count=2,
                    lease_seconds=20)
-    pid = cluster.list_processes()["mount1"]["pid"]
-    leader_pid = cluster.list_processes()[list_leaders(cluster)[0]]["pid"]
+    pid = cluster.get_processes()["mount1"]["pid"]
+    leader_pid = cluster.get_processes()[list_leaders(cluster)[0]]["pid"]
     content = os.urandom(4 * MIB)
     (cluster.mounts[0] / "old").write_bytes(content)
     descriptors = [os.open(cluster.mounts[1] / "old", os.O_RDONLY)]

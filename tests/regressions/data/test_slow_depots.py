@@ -27,7 +27,7 @@ def create_cluster(cluster):
 
 def limit_link_rate(cluster, name, rate):
     """Limits each direction of the traffic of depot `name` to `rate`."""
-    port = cluster.list_processes()[name]["address"].split(":")[1]
+    port = cluster.get_processes()[name]["address"].split(":")[1]
     run_command("tc", "qdisc", "add", "dev", "lo", "root", "handle", "1:", "htb")
     for class_id, field in (("1:1", "sport"), ("1:2", "dport")):
         run_command("sh", "-ec", f"""

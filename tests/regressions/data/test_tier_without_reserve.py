@@ -14,7 +14,7 @@ def test_only_tier_without_its_reserve_is_compacted(cluster):
     cluster.create("--no-throttle", make_depot_option(ssd=3))
     write_files(cluster.mounts[0] / "file", 500, 64 * KIB)
     contents = {path.name: path.read_bytes()[:16 * KIB] for path in cluster.mounts[0].iterdir()}
-    cluster.stop_all()
+    cluster.stop()
     for name in DEPOT_NAMES:
         with cluster.get_config_path(name).open("a") as config_file:
             config_file.write("\ncapacity = '31MiB'\n")

@@ -19,7 +19,7 @@ def get_stored_mib(cluster):
 def test_uncommitted_bytes_are_reclaimed(cluster):
     """A segment with 1 MiB of committed and 3 MiB of uncommitted bytes is compacted."""
     cluster.create("--no-throttle", make_depot_option(3), mount_count=2, lease_seconds=20)
-    mount_pid = cluster.list_processes()["mount1"]["pid"]
+    mount_pid = cluster.get_processes()["mount1"]["pid"]
     # The quota ensures that the second write is appended, but not committed.
     cluster.run_exnode("quota", "set", "--user", USER_ID, "--bytes", MIB)
     time.sleep(2)
@@ -40,7 +40,7 @@ def test_unsynced_bytes_of_crashed_depot_are_reclaimed(cluster):
     cluster.create("--no-throttle", make_depot_option(3))
     content = os.urandom(MIB)
     (cluster.mounts[0] / "file").write_bytes(content)
-    cluster.kill_processes("ssd-0")
+    cluster.kill_by_name("ssd-0")
     paths = (cluster.get_data_directory("ssd-0") / "allocations").iterdir()
     with max(paths, key=os.path.getsize).open("ab") as file:
         file.write(os.urandom(3 * MIB))

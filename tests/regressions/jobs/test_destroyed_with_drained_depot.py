@@ -40,7 +40,7 @@ def test_job_fails_on_destroyed_file(cluster, fault):
         shutil.rmtree(cluster.get_data_directory("ssd-2"))
         cluster.start_process("ssd-2")
     else:
-        cluster.kill_processes("ssd-2")
+        cluster.kill_by_name("ssd-2")
         check_precondition(wait_until(lambda: any(
             depot["state"] == "lost" for depot in cluster.query_json("status")["depots"]), 20),
             "ssd-2 is not lost")

@@ -31,7 +31,7 @@ def start_job(cluster, directory):
 def recover_shard(cluster, survivor=SURVIVOR, lost_names=LOST_NAMES, shard=3):
     """Follows docs/operations.md for a lost majority, then for a rollback."""
     cluster.stop_processes("mount0", "migrator0")
-    cluster.kill_processes(*lost_names)
+    cluster.kill_by_name(*lost_names)
     cluster.stop_processes(survivor)
     cluster.run_exnode("meta", "recover", cluster.get_config_path(survivor), "--shards", shard,
                        "--accept-data-loss")

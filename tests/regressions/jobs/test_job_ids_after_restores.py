@@ -14,7 +14,7 @@ def test_job_ids_keep_rising(cluster, case):
     """Shards that were not restored refuse a job whose ID is below that of a file's last job."""
     cluster.create("--no-throttle", "--meta-shards=1", make_depot_option(ssd=3))
     directories = [cluster.get_data_directory(f"meta{index}") for index in range(3)]
-    cluster.stop_all()
+    cluster.stop()
     for directory in directories:
         run_command("cp", "-a", directory, directory.with_suffix(".backup"))
     cluster.start_all()
@@ -25,7 +25,7 @@ def test_job_ids_keep_rising(cluster, case):
 
     for _ in range(RESTORE_COUNT):
         (cluster.mounts[0] / "lost").write_bytes(b"lost")
-        cluster.stop_all()
+        cluster.stop()
         for directory in directories:
             shutil.rmtree(directory)
             run_command("cp", "-a", directory.with_suffix(".backup"), directory)

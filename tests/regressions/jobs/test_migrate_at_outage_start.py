@@ -19,7 +19,7 @@ def test_migrate_waits_for_the_start_of_its_job(cluster):
     # The tier of this policy has no depots, so the jobs stay active.
     jobs = [cluster.query_json("migrate", index, "--policy", "archive", user=USER_ID)["jobs"][0]
             for index in range(JOB_SLOT_COUNT)]
-    pids = [process["pid"] for name, process in cluster.list_processes().items()
+    pids = [process["pid"] for name, process in cluster.get_processes().items()
             if name.startswith("meta")]
     command = subprocess.Popen(
         [cluster.binary, "migrate", cluster.mounts[0] / str(JOB_SLOT_COUNT), "--policy", "mirror",

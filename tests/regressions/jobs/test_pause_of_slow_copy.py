@@ -54,7 +54,7 @@ def test_pause_ends_current_copies(cluster):
 def test_pause_ends_reads_on_source_depot(cluster):
     """The depot counts a read when it starts to serve it."""
     create_slow_file(cluster)
-    address = cluster.list_processes()["capacity-0"]["metrics_address"]
+    address = cluster.get_processes()["capacity-0"]["metrics_address"]
 
     def count_served_bytes():
         return sum_samples(fetch_metrics(address), "exnode_depot_bytes_total")

@@ -29,7 +29,7 @@ def test_room_tolerance_outlasts_tier_growth(cluster, added_depot_count):
         cluster.run_exnode("migrate", path, "--policy", "safe", "--wait")
     health = cluster.get_health()
 
-    cluster.kill_processes(*list_room_depots(cluster, "a"))
+    cluster.kill_by_name(*list_room_depots(cluster, "a"))
     check_precondition(wait_until(lambda: cluster.get_health() != "ok", 20), "no depot is down")
     time.sleep(3)
     unreadable_paths = [path for path in contents

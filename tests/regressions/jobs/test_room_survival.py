@@ -12,7 +12,7 @@ FILE_COUNT = 24
 
 
 def list_room_depots(cluster, room):
-    return [name for name, process in cluster.list_processes().items()
+    return [name for name, process in cluster.get_processes().items()
             if process["role"] == "depot" and process["room"] == room]
 
 
@@ -52,7 +52,7 @@ def test_policy_survives_room_after_growth(cluster, room_options):
     cluster.start_all()
     wait_for_health(cluster)
 
-    cluster.kill_processes(*list_room_depots(cluster, "a"))
+    cluster.kill_by_name(*list_room_depots(cluster, "a"))
     for path, content in contents.items():
         error = find_read_error(cluster.mounts[1] / "data" / path.name, content)
         assert error is None, (

@@ -1,11 +1,14 @@
 """The `directory` key of a rule."""
 
 import os
+import random
 import time
 from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
 
 import pytest
 
+from harness.cluster import get_released_program
 from support import check_precondition, create_directory_on_shard, make_depot_option, wait_until
 
 RULES = """
@@ -166,7 +169,48 @@ def test_unrecorded_hard_link_is_moved_if_every_name_has_that_result(cluster):
         lambda: cluster.query_json("show", "work/file")["policy"] == "capacity", 20)
 
 
-@pytest.mark.xfail(reason="L5: an inode records at most nine of its names", strict=True)
 def test_unrecorded_hard_link_decides(cluster):
     create_file_with_unrecorded_name(cluster, "work", "keep")
     assert "/work/file" in list_moves(cluster)
+
+
+def test_last_of_many_renamed_hard_links_decides(cluster):
+    cluster.create("--no-throttle", make_depot_option(ssd=4, capacity=9))
+    root = cluster.mounts[0]
+    for name in ["work", "keep"]:
+        (root / name).mkdir()
+    generator = random.Random(1)
+    for file_index in range(8):
+        links = [root / f"keep/{file_index}-{index}" for index in range(40)]
+        links[0].touch()
+        for link in links[1:]:
+            link.hardlink_to(links[0])
+        links = [link.rename(f"{link}-renamed") if generator.random() < 0.5 else link
+                 for link in links]
+        generator.shuffle(links)
+        links.pop().rename(root / f"work/file{file_index}")
+        for link in links[20:]:
+            link.rename(f"{link}-last")
+        for link in links[:20] + [Path(f"{link}-last") for link in links[20:]]:
+            link.unlink()
+    moves = list_moves(cluster)
+    assert [index for index in range(8) if f"/work/file{index}" not in moves] == []
+
+
+@pytest.mark.upgrade
+@pytest.mark.parametrize("format_version", [2, 3])
+def test_names_that_an_earlier_format_version_did_not_record_decide(cluster, format_version):
+    new_binary, cluster.binary = cluster.binary, get_released_program(format_version)
+    create_file_with_unrecorded_name(cluster, "keep", "work")
+    root = cluster.mounts[0]
+    links = [root / f"keep/link{index}" for index in range(10)]
+    links[0].touch()
+    for link in [*links[1:-1], root / "work/moved", links[-1]]:
+        link.hardlink_to(links[0])
+    for link in links:
+        link.unlink()
+    cluster.stop()
+    cluster.binary = new_binary
+    cluster.start_all()
+    wait_until(lambda: "/work/moved" in list_moves(cluster), 60)
+    assert "/link" not in list_moves(cluster)

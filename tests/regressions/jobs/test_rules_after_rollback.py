@@ -40,7 +40,7 @@ def test_rules_move_files_on_all_shards_after_recovery(cluster):
 
     # docs/operations.md: "A metadata majority is lost", then "Metadata was rolled back".
     cluster.stop_processes(*CLIENT_NAMES)
-    cluster.kill_processes(*lost_names)
+    cluster.kill_by_name(*lost_names)
     cluster.run_exnode("meta", "recover", cluster.get_config_path(survivor), "--shards", 0,
                        "--accept-data-loss")
     cluster.start_process(survivor)

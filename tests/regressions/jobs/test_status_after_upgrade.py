@@ -2,10 +2,13 @@
 
 import time
 
+import pytest
+
 from harness.cluster import get_released_program
 from support import MIB, check_precondition, make_depot_option, wait_until, write_files
 
 
+@pytest.mark.upgrade
 def test_status_counts_files_of_job_cancelled_before_upgrade(cluster):
     new_binary, cluster.binary = cluster.binary, get_released_program(1)
     cluster.create("--no-throttle", "--migrators", 1, make_depot_option(ssd=4))
@@ -18,7 +21,7 @@ def test_status_counts_files_of_job_cancelled_before_upgrade(cluster):
         "the job has not reached all files")
     cluster.run_exnode("job", "cancel", job)
     time.sleep(2)
-    cluster.stop_all()
+    cluster.stop()
     cluster.binary = new_binary
     cluster.start_all()
     expected_count = sum(cluster.query_json("show", f"file{index}")["health"] == "underprotected"

@@ -57,7 +57,7 @@ def test_eviction_does_not_delay_other_watermark(cluster, capacity_high):
     cluster.run_exnode("migrate", "old", "--recursive", "--policy", "capacity", "--wait")
     cluster.run_exnode("policy", "unset", "old", "--recursive")
     # These settings make the copy of 40,000 files last as long as that of a large tree would.
-    cluster.stop_all()
+    cluster.stop()
     settings = {f"archive-{index}": "background_bandwidth = '64kB/s'" for index in range(14)}
     for name, setting in {**settings, "migrator0": "worker_count = 1"}.items():
         path = cluster.get_config_path(name)

@@ -33,7 +33,7 @@ def test_append_leaves_no_hole(cluster, cause):
     if cause == "quota":
         cluster.run_exnode("quota", "set", "--group", USER_ID, "--bytes", 100)
         time.sleep(2.5)
-    pid = cluster.list_processes()["mount0"]["pid"]
+    pid = cluster.get_processes()["mount0"]["pid"]
     reader = os.open(path, os.O_RDONLY)
     first = os.open(path, os.O_RDWR)
     append_with_aio(first, b"b" * 200)

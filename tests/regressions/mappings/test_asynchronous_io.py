@@ -93,7 +93,7 @@ def write_records(descriptor, queue_depth):
 def test_aio_writes_beside_mapping_complete(cluster, queue_depth):
     """AIO writes and a page fault of one file complete after the mount was paused for 0.4 s."""
     cluster.create(make_depot_option(4), "--no-throttle")
-    mount_pid = cluster.list_processes()["mount0"]["pid"]
+    mount_pid = cluster.get_processes()["mount0"]["pid"]
     path = cluster.mounts[0] / "file"
     path.write_bytes(bytes(MIB))
     run_command("cp", "/bin/true", cluster.mounts[0])
@@ -123,7 +123,7 @@ def test_aio_writes_beside_mapping_complete(cluster, queue_depth):
 def test_close_saves_bytes(cluster, file_index):
     """The bytes survive a kill of the mount once IORING_OP_CLOSE has completed with 0."""
     cluster.create(make_depot_option(4), mount_count=2)
-    mount_pid = cluster.list_processes()["mount1"]["pid"]
+    mount_pid = cluster.get_processes()["mount1"]["pid"]
     ring = Ring(8)
     ring.register_file_slot()
     path = ctypes.create_string_buffer(bytes(cluster.mounts[1] / "file"))
@@ -136,7 +136,7 @@ def test_close_saves_bytes(cluster, file_index):
     results += ring.run_batch(make_submission(OP_CLOSE, descriptor, file_index=file_index))
     os.kill(mount_pid, signal.SIGKILL)
     check_precondition(results == [FILE_SIZE, 0], f"write and close gave results={results}")
-    cluster.kill_processes("mount1")
+    cluster.kill_by_name("mount1")
     assert len((cluster.mounts[0] / "file").read_bytes()) == FILE_SIZE
 
 

@@ -86,7 +86,7 @@ def test_page_fault_after_own_append_waits_for_no_revocation(cluster):
     descriptor = os.open(paths[0], os.O_RDWR | os.O_APPEND)
     mapping = mmap.mmap(descriptor, 0, prot=mmap.PROT_READ)
     reader = os.open(paths[1], os.O_RDONLY)
-    pid = cluster.list_processes()["mount1"]["pid"]
+    pid = cluster.get_processes()["mount1"]["pid"]
     for _ in range(5):
         os.pread(reader, 1, 0)
         time.sleep(1)  # For the renewal of that mount's lease.

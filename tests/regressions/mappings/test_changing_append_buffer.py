@@ -33,12 +33,14 @@ def test_append_of_changing_buffer_is_stored_once(cluster, changing_offset):
     assert path.read_bytes()[::RECORD_SIZE] == bytes(range(RECORD_COUNT))
 
 
-@pytest.mark.xfail(reason="WI1: the first request appends the whole record", strict=False)
-def test_short_append_stores_only_its_returned_bytes(cluster):
+@pytest.mark.parametrize("flags", [0, pytest.param(os.O_SYNC, marks=pytest.mark.xfail(
+    reason="WI1: the first request of a synchronous append stores all of it", strict=False))])
+def test_short_append_stores_only_its_returned_bytes(cluster, flags):
     cluster.create("--no-throttle", make_depot_option(ssd=3))
     memory = mmap.mmap(-1, RECORD_SIZE)
     tail = ctypes.byref(ctypes.c_char.from_buffer(memory, RECORD_SIZE - MIB))
-    with open(cluster.mounts[0] / "file", "ab", buffering=0) as file:
+    descriptor = os.open(cluster.mounts[0] / "file", os.O_WRONLY | os.O_CREAT | os.O_APPEND | flags)
+    with open(descriptor, "ab", buffering=0) as file:
         for index in range(30):
             timer = threading.Timer(0.001 + 0.0003 * index, libc.mprotect, [tail, MIB, 0])
             timer.start()

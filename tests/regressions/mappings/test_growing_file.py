@@ -94,7 +94,7 @@ def test_reads_beside_failovers(cluster):
     create_log(cluster)
 
     def restart_metadata_nodes(saved_size):
-        for name in 2 * [name for name in cluster.list_processes() if name.startswith("meta")]:
+        for name in 2 * [name for name in cluster.get_processes() if name.startswith("meta")]:
             cluster.stop_processes(name, signal_number=signal.SIGKILL)
             old_size = saved_size.value
             assert wait_until(lambda: saved_size.value > old_size + 10 * PAGE_SIZE, 60)

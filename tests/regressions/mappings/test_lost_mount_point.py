@@ -39,7 +39,7 @@ def test_open_file_follows_a_truncation(cluster, has_block_device, trigger):
     os.close(descriptor)
     if trigger == "bind_mount":
         run_command("umount", directory)
-    assert wait_until(lambda: not cluster.list_processes()["mount0"]["running"], 30)
+    assert wait_until(lambda: not cluster.get_processes()["mount0"]["running"], 30)
 
 
 def test_open_file_follows_a_truncation_after_a_remount(cluster, has_block_device):

@@ -46,7 +46,7 @@ def test_mapping_beyond_dirty_limit_keeps_remote_bytes(cluster):
     with open(cluster.get_config_path("mount0"), "a") as config_file:
         config_file.write("\ndirty_limit = '32MiB'\n")
     cluster.start_process("mount0")
-    pid = cluster.list_processes()["mount0"]["pid"]
+    pid = cluster.get_processes()["mount0"]["pid"]
     os.truncate(paths[1], size)
     initial_memory = get_peak_memory(pid)
     expected = bytearray(b"\1\0\0\0\0\0\0\0" * (size // 8))
@@ -159,7 +159,8 @@ def test_read_into_mapping_beside_mmap(cluster, source_mount, has_mapping_query)
             time.sleep(0.005)
 
     start_workers(map_repeatedly, 1)
-    source = open(cluster.mounts[source_mount] / "source", "rb", buffering=0)
+    # Without O_DIRECT, a read from the page cache pins no destination page.
+    source = open(os.open(cluster.mounts[source_mount] / "source", os.O_DIRECT), "rb", buffering=0)
     mapping = mmap.mmap(os.open(paths[0], os.O_RDWR), size)
     for index, offset in enumerate(range(0, size, chunk_size)):
         view = memoryview(mapping)[offset:offset + chunk_size]
@@ -227,10 +228,10 @@ def test_extension_beside_write_back_of_the_last_page(cluster):
 def test_pinned_page_survives_mmap_on_a_stopped_mount(cluster):
     paths = create_array(cluster, bytes(PAGE_SIZE), "--no-throttle")
     (cluster.mounts[1] / "source").write_bytes(b"S" * PAGE_SIZE)
-    source = os.open(cluster.mounts[1] / "source", os.O_RDONLY)
+    source = os.open(cluster.mounts[1] / "source", os.O_RDONLY | os.O_DIRECT)
     descriptor = os.open(paths[0], os.O_RDWR)
     mapping = mmap.mmap(descriptor, PAGE_SIZE)
-    target_pid, source_pid = (cluster.list_processes()[f"mount{index}"]["pid"] for index in (0, 1))
+    target_pid, source_pid = (cluster.get_processes()[f"mount{index}"]["pid"] for index in (0, 1))
     os.kill(source_pid, signal.SIGSTOP)
     wait_for_read = start_workers(lambda _: os.preadv(source, [mapping], 0), 1)
     time.sleep(0.5)

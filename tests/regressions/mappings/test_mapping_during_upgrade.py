@@ -1,4 +1,4 @@
-"""Mappings on mounts that were upgraded before the metadata nodes."""
+"""Mappings while a metadata node that is down keeps an upgraded cluster at format version 2."""
 
 import faulthandler
 import mmap
@@ -11,17 +11,20 @@ import pytest
 from harness.cluster import get_released_program
 from support import MIB, make_depot_option, start_workers, wait_until
 
+pytestmark = pytest.mark.upgrade
+
 PAGE_SIZE = mmap.PAGESIZE
 
 
-def create_file_on_old_servers(cluster):
+def create_file_at_version_2(cluster):
     """Returns the paths of one file on two upgraded mounts."""
     binary, cluster.binary = cluster.binary, get_released_program(2)
     cluster.create("--no-throttle", make_depot_option(ssd=4), mount_count=2)
+    cluster.stop()
     cluster.binary = binary
-    for name in "mount0", "mount1":
-        cluster.stop_processes(name)
-        cluster.start_process(name)
+    for name in cluster.get_processes():
+        if name != "meta2":
+            cluster.start_process(name)
     (cluster.mounts[0] / "file").write_bytes(bytes(MIB))
     return [mount / "file" for mount in cluster.mounts]
 
@@ -30,11 +33,8 @@ def wait_for_blocked_fault(cluster):
     return wait_until(lambda: "upgrade every metadata node" in cluster.read_logs("mount0"), 20)
 
 
-def upgrade_metadata_nodes(cluster):
-    for name in cluster.list_processes():
-        if name.startswith("meta"):
-            cluster.stop_processes(name)
-            cluster.start_process(name)
+def raise_format_version(cluster):
+    cluster.start_process("meta2")
 
 
 def store_counters(path):
@@ -44,7 +44,7 @@ def store_counters(path):
 
 
 def test_counters_take_few_extents(cluster):
-    path = create_file_on_old_servers(cluster)[0]
+    path = create_file_at_version_2(cluster)[0]
 
     def count_extents(_):
         store_counters(path)
@@ -52,13 +52,13 @@ def test_counters_take_few_extents(cluster):
 
     collect_counts = start_workers(count_extents, 1)
     assert wait_for_blocked_fault(cluster)
-    upgrade_metadata_nodes(cluster)
+    raise_format_version(cluster)
     assert collect_counts()[0] <= 3 * MIB // PAGE_SIZE
     assert (cluster.mounts[1] / "file").read_bytes().count(1) == MIB // 8
 
 
 def test_blocked_fault_holds_neither_other_mounts_nor_a_stop(cluster):
-    paths = create_file_on_old_servers(cluster)
+    paths = create_file_at_version_2(cluster)
     faulthandler.disable()  # The stop ends the worker with SIGBUS.
     start_workers(lambda _: store_counters(paths[0]), 1)
     assert wait_for_blocked_fault(cluster)
@@ -70,7 +70,7 @@ def test_blocked_fault_holds_neither_other_mounts_nor_a_stop(cluster):
 
 
 def test_concurrent_commit_does_not_undo_a_truncation(cluster):
-    descriptors = [os.open(path, os.O_RDWR) for path in create_file_on_old_servers(cluster)]
+    descriptors = [os.open(path, os.O_RDWR) for path in create_file_at_version_2(cluster)]
     barrier = multiprocessing.Barrier(2)
 
     def list_sizes(rank):
@@ -90,12 +90,12 @@ def test_concurrent_commit_does_not_undo_a_truncation(cluster):
 
     collect_sizes = start_workers(list_sizes, 2)
     assert wait_for_blocked_fault(cluster)
-    upgrade_metadata_nodes(cluster)
+    raise_format_version(cluster)
     assert not any(collect_sizes()[1])
 
 
 def test_interleaved_elements_are_saved(cluster):
-    descriptors = [os.open(path, os.O_RDWR) for path in create_file_on_old_servers(cluster)]
+    descriptors = [os.open(path, os.O_RDWR) for path in create_file_at_version_2(cluster)]
     size, round_count, barrier = 65536, 5, multiprocessing.Barrier(2)
 
     def store_elements(rank):
@@ -107,7 +107,7 @@ def test_interleaved_elements_are_saved(cluster):
 
     wait_for_stores = start_workers(store_elements, 2)
     assert wait_for_blocked_fault(cluster)
-    upgrade_metadata_nodes(cluster)
+    raise_format_version(cluster)
     wait_for_stores()
     assert os.pread(descriptors[0], round_count * size, 0) == b"S\0\0\0" * (round_count * size // 4)
 
@@ -115,7 +115,7 @@ def test_interleaved_elements_are_saved(cluster):
 @pytest.mark.parametrize("has_cached_page", [False, True])
 def test_no_store_precedes_the_upgrade(cluster, has_cached_page):
     """The other tests rely on this, since their stores follow the upgrade."""
-    paths = create_file_on_old_servers(cluster)
+    paths = create_file_at_version_2(cluster)
     reader = os.open(paths[0], os.O_RDONLY)
     if has_cached_page:
         os.sendfile(os.memfd_create("copy"), reader, 0, MIB)
@@ -132,6 +132,6 @@ def test_no_store_precedes_the_upgrade(cluster, has_cached_page):
 
     wait_for_store = start_workers(store_before_truncation, 1)
     assert wait_for_blocked_fault(cluster) and not has_stored.wait(1)
-    upgrade_metadata_nodes(cluster)
+    raise_format_version(cluster)
     wait_for_store()
     assert paths[1].stat().st_size == 0

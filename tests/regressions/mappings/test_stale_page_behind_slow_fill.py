@@ -29,7 +29,7 @@ def test_mapping_is_current_while_another_page_is_filled(cluster):
     paths = [mount / "file" for mount in cluster.mounts]
     paths[1].write_bytes(b"A" * FILE_SIZE)
     (cluster.mounts[1] / "input").write_bytes(bytes(READER_COUNT * MIB))
-    cluster.stop_all()
+    cluster.stop()
     for index in range(DEPOT_COUNT):
         with open(cluster.get_config_path(f"ssd-{index}"), "a") as config_file:
             config_file.write("\nbandwidth_limit = '10MB/s'\n")

@@ -100,7 +100,7 @@ def test_append_flag_after_plain_write_keeps_synced_record(cluster):
 def test_mapping_on_paused_mount_is_not_stale(cluster):
     """A load after another mount's fsync gives the new byte, waits or fails (P2)."""
     paths = create_shared_file(cluster, b"A" * 4 * KIB)
-    pid = cluster.list_processes()["mount0"]["pid"]
+    pid = cluster.get_processes()["mount0"]["pid"]
     mapping = mmap.mmap(os.open(paths[0], os.O_RDONLY), 4 * KIB, prot=mmap.PROT_READ)
     check_precondition(mapping[:1] == b"A", "the first load gave a wrong byte")
     os.kill(pid, signal.SIGSTOP)
@@ -114,9 +114,9 @@ def test_mapping_on_paused_mount_is_not_stale(cluster):
 
 
 @pytest.mark.parametrize("segment_size, record_count", [
-    (8, 200), (8 * KIB, 10),
-    pytest.param(16 * KIB, 5, marks=pytest.mark.xfail(
-        reason="K15: an append of over 4 MiB is not joined", strict=False))])
+    (8, 200), (8 * KIB, 10), (16 * KIB, 5),
+    pytest.param(64 * KIB, 2, marks=pytest.mark.xfail(
+        reason="K15: an append of over 16 MiB is not joined", strict=False))])
 def test_gathered_append_is_atomic(cluster, segment_size, record_count):
     """A writev of 300 segments with O_APPEND is not torn by another mount's append."""
     paths = create_shared_file(cluster, b"")
@@ -149,7 +149,7 @@ def test_copy_after_lazy_unmount_is_complete(cluster):
 
 
 def test_long_append_respects_the_file_size_limit(cluster):
-    """The mount takes a long record from the caller's memory only if the kernel sends all of it."""
+    """The kernel shortens such a call, and so sends fewer requests than its length implies."""
     paths = create_shared_file(cluster, b"")
     descriptor = os.open(paths[0], os.O_WRONLY | os.O_APPEND)
     record = bytes(3072 * KIB)
@@ -166,7 +166,7 @@ def test_long_append_respects_the_file_size_limit(cluster):
         reason="K18, K21: a program can run before the mount and its watchdog", strict=True))])
 def test_mapping_is_not_stale_without_watchdog(cluster, signal_number):
     paths = create_shared_file(cluster, b"A" * 4 * KIB)
-    pid = cluster.list_processes()["mount0"]["pid"]
+    pid = cluster.get_processes()["mount0"]["pid"]
     watchdog_pid = int(run_command("pgrep", "--parent", pid, "abort-watchdog").stdout)
     mapping = mmap.mmap(os.open(paths[0], os.O_RDONLY), 4 * KIB, prot=mmap.PROT_READ)
     check_precondition(mapping[:1] == b"A", "the first load gave a wrong byte")

@@ -96,7 +96,7 @@ def test_long_first_append_replaces_no_saved_bytes(cluster, caller):
     """The append waits in a paused mount's queue while the other mount's append commits."""
     write_record, other_path = open_writer(cluster, caller)
     descriptor = os.open(other_path, os.O_WRONLY | os.O_APPEND | os.O_SYNC)
-    pid = cluster.list_processes()["mount1"]["pid"]
+    pid = cluster.get_processes()["mount1"]["pid"]
     os.kill(pid, signal.SIGSTOP)
     collect_results = start_workers(lambda rank: (
         os.write(descriptor, b"B" * 3 * MIB) if rank
@@ -183,7 +183,7 @@ def test_untraceable_program_survives_truncations_of_its_output(cluster, is_32_b
 def test_queued_append_leaves_no_hole_after_a_truncation(cluster):
     write_record, other_path = open_writer(cluster, "ring")
     write_record(b"header")
-    pid = cluster.list_processes()["mount1"]["pid"]
+    pid = cluster.get_processes()["mount1"]["pid"]
     os.kill(pid, signal.SIGSTOP)
     wait_for_append = start_workers(lambda _: write_record(b"AAAA", os.RWF_APPEND), 1)
     os.truncate(other_path, 0)

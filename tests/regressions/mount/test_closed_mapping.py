@@ -13,6 +13,7 @@ import pytest
 from mount.test_killed_writer import check_rerun, create_cluster, create_partitionable_cluster
 from mount.test_syncfs import RELEASE
 from partitions import end_partitions, list_ports, schedule_end_of_partitions, start_partition
+from preload import restart_with_library
 from support import capture_error, create_file, libc, run_command, wait_until
 
 PAGE_COUNT = 200
@@ -55,7 +56,7 @@ def test_32_bit_unmapping_waits_for_its_stores(cluster, tmp_path):
                     *store_after_close(cluster, unmap_range, mmap.MAP_SHARED | MAP_32BIT))
 
 
-@pytest.mark.xfail(reason="YM5: the page writes of mmap are not delayed", strict=False)
+@pytest.mark.xfail(RELEASE < (6, 16), reason="YM5: munmap waits for no reply", strict=False)
 def test_replaced_mapping_waits_for_its_stores(cluster):
     def replace_range(address, size):
         libc.mmap(address, size, 0, mmap.MAP_PRIVATE | mmap.MAP_ANONYMOUS | MAP_FIXED, -1, None)
@@ -70,9 +71,7 @@ def check_unmapping(cluster, role, paths, unmap_file):
     assert paths[1].read_bytes().count(b"old") == PAGE_COUNT // 2
 
 
-@pytest.mark.parametrize("offset, expected_content", [(3, b"oldnew"), pytest.param(
-    0, b"new", marks=pytest.mark.xfail(
-        reason="YM5: a lapse leaves munmap no page to wait for", strict=False))])
+@pytest.mark.parametrize("offset, expected_content", [(3, b"oldnew"), (0, b"new")])
 def test_unmapping_after_lapse_of_lease(cluster, offset, expected_content):
     paths, unmap_file = store_after_close(cluster)
     start_partition("mount0", list_ports(cluster, "meta"))
@@ -84,6 +83,46 @@ def test_unmapping_after_lapse_of_lease(cluster, offset, expected_content):
     os.fsync(os.open(paths[0], os.O_WRONLY))
     assert paths[1].read_bytes().startswith(expected_content)
     assert paths[1].read_bytes().count(b"old", mmap.PAGESIZE) == PAGE_COUNT // 2 - 1
+
+
+def store_at(path, offset, content):
+    with open(path, "r+b") as file, mmap.mmap(file.fileno(), 0) as mapping:
+        mapping[offset:offset + len(content)] = content
+
+
+@pytest.mark.parametrize("write_content", [write_at, pytest.param(store_at, marks=pytest.mark.xfail(
+    reason="YM5: the kernel does not report a store that leaves a byte unchanged", strict=False))])
+def test_later_write_of_old_value_replaces_unsaved_store(cluster, write_content):
+    paths, unmap_file = store_after_close(cluster)
+    start_partition("mount0", list_ports(cluster, "meta"))
+    time.sleep(LAPSE_SECONDS)
+    unmap_file()
+    write_content(paths[1], 0, b"n\0w")
+    end_partitions()
+    os.fsync(os.open(paths[0], os.O_WRONLY))
+    assert [path.read_bytes()[:3] for path in paths] == [b"n\0w"] * 2
+
+
+def count_commits(cluster):
+    return cluster.sum_metric('exnode_meta_request_seconds_count{.*operation="commit_write".*}',
+                              role="meta")
+
+
+def test_page_writes_without_pid_share_commits(cluster):
+    """`mmap` writes each dirty page separately, and waits for each reply."""
+    create_cluster(cluster)
+    restart_with_library(cluster, Path(__file__).with_name("omit_page_write_pid.c"))
+    page_count = 4096
+    size = page_count * mmap.PAGESIZE
+    descriptor = os.open(create_file(cluster.mounts[0] / "file", bytes(size), 0), os.O_RDWR)
+    os.close(os.dup(descriptor))
+    initial_count = count_commits(cluster)  # Its subprocess would flush the stores.
+    mapping = mmap.mmap(descriptor, size)
+    mapping[::mmap.PAGESIZE] = b"s" * page_count
+    mmap.mmap(descriptor, size).flush()
+    assert wait_until(lambda: count_commits(cluster) > initial_count, 10)
+    assert count_commits(cluster) - initial_count < page_count // 8
+    assert (cluster.mounts[1] / "file").read_bytes().count(b"s") == page_count
 
 
 def test_unmapping_without_depots_does_not_block_other_mount(cluster):
@@ -118,11 +157,10 @@ def test_mount_stops_beside_stores(cluster):
     for index in range(4):
         multiprocessing.Process(target=run_job, args=[index], daemon=True).start()
     time.sleep(1)
-    os.kill(cluster.list_processes()["mount0"]["pid"], signal.SIGTERM)
-    assert wait_until(lambda: not cluster.list_processes()["mount0"]["running"], 40)
+    os.kill(cluster.get_processes()["mount0"]["pid"], signal.SIGTERM)
+    assert wait_until(lambda: not cluster.get_processes()["mount0"]["running"], 40)
 
 
-@pytest.mark.xfail(reason="YM5: a revocation leaves munmap no page to wait for", strict=False)
 def test_unmapping_after_change_by_other_mount(cluster):
     paths, unmap_file = store_after_close(cluster)
     start_partition("mount0", list_ports(cluster, "depot"))

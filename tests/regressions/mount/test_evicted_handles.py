@@ -30,7 +30,7 @@ def test_evicted_handles_change_and_confirm_nothing(cluster):
     def try_lock():
         return capture_error(fcntl.flock, descriptor, fcntl.LOCK_EX | fcntl.LOCK_NB) is None
 
-    mount_pid = cluster.list_processes()["mount0"]["pid"]
+    mount_pid = cluster.get_processes()["mount0"]["pid"]
     os.kill(mount_pid, signal.SIGSTOP)
     try:
         check_precondition(wait_until(try_lock, 60), "mount0 was not evicted within 60 s")

@@ -16,7 +16,7 @@ def test_locked_store_is_saved_beside_evicted_handle(cluster):
     evicted_descriptor = os.open(paths[0], os.O_RDWR)
     fcntl.flock(evicted_descriptor, fcntl.LOCK_EX)
     descriptor = os.open(paths[1], os.O_RDWR)
-    mount_pid = cluster.list_processes()["mount0"]["pid"]
+    mount_pid = cluster.get_processes()["mount0"]["pid"]
     os.kill(mount_pid, signal.SIGSTOP)
     try:
         fcntl.flock(descriptor, fcntl.LOCK_EX)
@@ -43,7 +43,7 @@ def test_evicted_mapping_keeps_next_holders_bytes(cluster):
     fcntl.flock(evicted_descriptor, fcntl.LOCK_EX)
     evicted_mapping = mmap.mmap(evicted_descriptor, 8192)
     descriptor = os.open(paths[1], os.O_RDWR)
-    mount_pid = cluster.list_processes()["mount0"]["pid"]
+    mount_pid = cluster.get_processes()["mount0"]["pid"]
     os.kill(mount_pid, signal.SIGSTOP)
     try:
         fcntl.flock(descriptor, fcntl.LOCK_EX)

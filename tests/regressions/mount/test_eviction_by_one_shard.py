@@ -18,7 +18,7 @@ def create_lock_holder(cluster):
     restart_with_source_address(cluster, "mount0")
 
     def list_leaders():
-        return [process for process in cluster.list_processes().values() if process["leader_of"]]
+        return [process for process in cluster.get_processes().values() if process["leader_of"]]
 
     check_precondition(wait_until(lambda: len(list_leaders()) == 3, 30), "a node leads no shard")
     lock_leader, data_leader = list_leaders()[:2]

@@ -37,7 +37,7 @@ def test_sync_reports_line_lost_before_second_redirection(cluster, shell, loss_c
         return "cannot be placed" not in cluster.run_exnode("policy", "explain", "mirror").stdout
 
     if loss_cause == "outage":
-        cluster.kill_processes("ssd-0")
+        cluster.kill_by_name("ssd-0")
     results = [append_line(lines[0])]
     if loss_cause == "outage":
         cluster.start_process("ssd-0")
@@ -75,7 +75,7 @@ def test_fsync_reports_bytes_that_a_stopping_mount_discarded(cluster):
     with open(cluster.get_config_path("mount0"), "a") as config_file:
         config_file.write("\nwrite_timeout = '2s'\n")
     cluster.start_process("mount0")
-    pids = {name: process["pid"] for name, process in cluster.list_processes().items()}
+    pids = {name: process["pid"] for name, process in cluster.get_processes().items()}
     descriptor = os.open(paths[0], os.O_WRONLY)
     os.write(descriptor, b"record")
     for name in "meta0", "meta1", "ssd-1":

@@ -22,7 +22,7 @@ def create_cluster_with_slow_tier(cluster):
     """Starts a healthy cluster that takes about 20 s to save SLOW_WRITE_SIZE bytes."""
     cluster.create("--no-throttle", make_depot_option(ssd=DEPOT_COUNT), mount_count=2,
                    lease_seconds=120)
-    cluster.stop_all()
+    cluster.stop()
     for index in range(DEPOT_COUNT):
         with open(cluster.get_config_path(f"ssd-{index}"), "a") as config_file:
             config_file.write("\nbandwidth_limit = '4MB/s'\n")
@@ -40,7 +40,7 @@ def schedule_handled_signal(signal_number):
 
 
 def get_root_leader_pid(cluster):
-    return next(process["pid"] for process in cluster.list_processes().values()
+    return next(process["pid"] for process in cluster.get_processes().values()
                 if 0 in process["leader_of"])
 
 
@@ -93,7 +93,7 @@ def test_write_from_valid_mapping_gives_no_efault(cluster):
 def test_fatal_signal_ends_blocked_call_after_handled_signal(cluster, signal_number):
     """During an outage, a handled signal leaves the call waiting, and a fatal one ends it."""
     cluster.create("--no-throttle", make_depot_option(ssd=DEPOT_COUNT))
-    cluster.kill_processes("meta0", "meta1")
+    cluster.kill_by_name("meta0", "meta1")
 
     def create_blocked_directory():
         signal.signal(signal.SIGQUIT, signal.SIG_DFL)  # A shell's background jobs ignore it.

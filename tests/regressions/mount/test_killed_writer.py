@@ -56,7 +56,7 @@ def check_rerun(paths):
 
 def test_write_of_dead_mount_does_not_replace_later_write(cluster):
     job, paths = start_blocked_job(cluster)
-    cluster.kill_processes("mount0")
+    cluster.kill_by_name("mount0")
     assert wait_until(lambda: not job.is_alive(), 30)
     check_rerun(paths)
 
@@ -65,7 +65,7 @@ def test_write_of_dead_mount_does_not_replace_later_write(cluster):
 @pytest.mark.parametrize("victim", ["caller", "mount"])
 def test_terminated_job_exits_after_its_write(cluster, victim, role):
     job, paths = start_blocked_job(cluster, role=role)
-    os.kill(job.pid if victim == "caller" else cluster.list_processes()["mount0"]["pid"],
+    os.kill(job.pid if victim == "caller" else cluster.get_processes()["mount0"]["pid"],
             signal.SIGTERM)
     schedule_end_of_partitions(3)
     job.join()
@@ -88,7 +88,7 @@ def test_job_beside_other_writer_exits_after_its_write(cluster):
 
 
 def pause_depots(cluster, seconds=2):
-    for process in cluster.list_processes().values():
+    for process in cluster.get_processes().values():
         if process["role"] == "depot":
             os.kill(process["pid"], signal.SIGSTOP)
             threading.Timer(seconds, os.kill, [process["pid"], signal.SIGCONT]).start()

@@ -71,7 +71,7 @@ def test_lock_ends_with_process_killed_during_outage(cluster, is_saved):
     """The holder exits once its bytes are saved, and its lock ends after the outage."""
     cluster.create("--no-throttle", make_depot_option(ssd=4), mount_count=2, lease_seconds=120)
     paths = [mount / "file" for mount in cluster.mounts]
-    meta_pids = [process["pid"] for process in cluster.list_processes().values()
+    meta_pids = [process["pid"] for process in cluster.get_processes().values()
                  if process["role"] == "meta"]
     descriptor = os.open(paths[0], os.O_RDWR | os.O_CREAT)
     is_ready = multiprocessing.Event()

@@ -21,7 +21,7 @@ def test_calls_and_unsaved_bytes_outlast_outage(cluster):
     # A child that inherited the descriptors below would block when it closes them.
     def run_outage(_):
         assert wait_until(trigger_path.exists, 60)
-        cluster.kill_processes("meta0", "meta1")
+        cluster.kill_by_name("meta0", "meta1")
         trigger_path.unlink()
         for seconds in OUTAGE_SECONDS // 2, OUTAGE_SECONDS:
             time.sleep(3)

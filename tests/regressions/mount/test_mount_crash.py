@@ -27,12 +27,12 @@ def test_calls_fail_after_crash(cluster, signal_number):
         process.start()
     assert wait_until((cluster.mounts[0] / "file").exists, 20)
     time.sleep(1)
-    os.kill(cluster.list_processes()["mount0"]["pid"], signal_number)
+    os.kill(cluster.get_processes()["mount0"]["pid"], signal_number)
     have_exited = wait_until(lambda: not any(process.is_alive() for process in processes), 20)
     result = run_command("stat", "--file-system", cluster.mounts[0], timeout=10, check=False)
     is_statfs_blocked = result.returncode == TIMEOUT_EXIT_CODE
     assert have_exited and not is_statfs_blocked, (
         f"have_exited={have_exited}, is_statfs_blocked={is_statfs_blocked}")
-    assert wait_until(lambda: not cluster.list_processes()["mount0"]["running"], 20)
+    assert wait_until(lambda: not cluster.get_processes()["mount0"]["running"], 20)
     cluster.start_process("mount0")
     assert os.listdir(cluster.mounts[0]) == ["file"]

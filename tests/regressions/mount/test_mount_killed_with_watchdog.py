@@ -28,7 +28,7 @@ def test_calls_fail_and_mount_restarts(cluster):
                    "--meta-shards=1", "--migrators=0", mount_count=2, lease_seconds=20)
     paths = [mount / "file" for mount in cluster.mounts]
     paths[1].write_bytes(b"A" * MIB)
-    pid = cluster.list_processes()["mount0"]["pid"]
+    pid = cluster.get_processes()["mount0"]["pid"]
 
     def load_first_byte(_):
         signal.signal(signal.SIGBUS, signal.SIG_DFL)
@@ -44,7 +44,7 @@ def test_calls_fail_and_mount_restarts(cluster):
         with contextlib.suppress(ProcessLookupError):
             os.kill(member, signal.SIGKILL)
 
-    has_exited = wait_until(lambda: not cluster.list_processes()["mount0"]["running"], 15, 1)
+    has_exited = wait_until(lambda: not cluster.get_processes()["mount0"]["running"], 15, 1)
     result = run_command("ls", cluster.mounts[0], timeout=5, check=False)
     is_blocked = result.returncode == TIMEOUT_EXIT_CODE
     cluster.start_process("mount0", check=False)

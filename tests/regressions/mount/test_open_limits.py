@@ -24,7 +24,7 @@ def test_directory_lock_excludes_other_mount(cluster):
 @pytest.mark.xfail(reason="K32: the kernel discards signals to an exiting process", strict=False)
 def test_sigkill_ends_exit_that_waits_for_outage(cluster):
     cluster.create("--no-throttle", make_depot_option(ssd=4))
-    meta_pids = [process["pid"] for process in cluster.list_processes().values()
+    meta_pids = [process["pid"] for process in cluster.get_processes().values()
                  if process["role"] == "meta"]
 
     def write_and_exit():
@@ -60,7 +60,7 @@ def test_write_into_allocated_range_succeeds(cluster):
         reason="M8: a paused mount cannot say whether it has unsaved bytes", strict=True))])
 def test_command_does_not_wait_for_paused_mount(cluster, command):
     create_private_cluster(cluster)
-    pid = cluster.list_processes()["mount0"]["pid"]
+    pid = cluster.get_processes()["mount0"]["pid"]
     (cluster.mounts[0] / "file").write_bytes(b"record")
     time.sleep(2)
     os.kill(pid, signal.SIGSTOP)

@@ -149,7 +149,7 @@ def test_sync_reports_lost_shell_redirection(cluster, trigger):
     time.sleep(2)
     exit_codes = [run_command("bash", "-c", 'echo new >> "$0"', paths[0], check=False).returncode]
     if trigger != "pid_namespace":
-        (cluster.kill_processes if trigger == "mount_kill" else cluster.stop_processes)("mount0")
+        (cluster.kill_by_name if trigger == "mount_kill" else cluster.stop_processes)("mount0")
         cluster.start_process("mount0")
     exit_codes.append(run_command("sync", paths[0], check=False).returncode)
     content = paths[1].read_bytes()
@@ -202,7 +202,7 @@ def test_sigkill_ends_call_during_outage(cluster, is_query):
     process = multiprocessing.Process(target=make_blocked_call, daemon=True)
     process.start()
     check_precondition(is_ready.wait(30), "the caller did not open its file within 30 s")
-    cluster.kill_processes("meta0", "meta1", "meta2")
+    cluster.kill_by_name("meta0", "meta1", "meta2")
     has_outage.set()
     time.sleep(1)
     process.kill()

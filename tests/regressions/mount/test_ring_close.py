@@ -57,7 +57,7 @@ def test_close_saves_file_that_a_linked_request_opened(cluster):
         make_submission(OP_OPENAT, AT_FDCWD, name, operation_flags=os.O_WRONLY, file_index=1)
     ], start_linked_open)
     ring.run_batch(make_write())
-    cluster.kill_processes("mount0")  # The close sends no request that it waits for.
+    cluster.kill_by_name("mount0")  # The close sends no request that it waits for.
     close_slot(ring)
     assert paths[1].read_bytes().count(b"x") == len(RECORD)
 
@@ -69,13 +69,13 @@ def test_close_saves_write_beside_blocking_write(cluster):
     ring.register_file_slot(descriptor)
     select.select([], [descriptor], [])  # A mount's first poll waits for a reply.
     os.close(descriptor)
-    pid = cluster.list_processes()["mount0"]["pid"]
+    pid = cluster.get_processes()["mount0"]["pid"]
     os.kill(pid, signal.SIGSTOP)
     threading.Timer(0.5, os.kill, [pid, signal.SIGCONT]).start()
     threading.Timer(0.55, os.read, [reader, MIB]).start()
     time.sleep(0.1)
     run_beside_call(ring, [make_write()], lambda: os.write(writer, b"x"))
-    cluster.kill_processes("mount0")
+    cluster.kill_by_name("mount0")
     close_slot(ring)
     assert paths[1].read_bytes().count(b"x") == len(RECORD)
 

@@ -32,7 +32,7 @@ def call_syncfs(descriptor):
 @needs_syncfs_request
 def test_syncfs_saves_writes_and_stores(cluster):
     cluster.create("--no-throttle", make_depot_option(ssd=4), mount_count=2)
-    pid = cluster.list_processes()["mount0"]["pid"]
+    pid = cluster.get_processes()["mount0"]["pid"]
     (cluster.mounts[0] / "mapped").write_bytes(bytes(6))
     mapping = mmap.mmap(os.open(cluster.mounts[0] / "mapped", os.O_RDWR), 6)
     mapping[:] = b"record"
@@ -76,13 +76,15 @@ def test_unmount_ends_process_and_source_is_exnode(cluster):
     name = f"{os.major(device)}:{os.minor(device)}{'-fuseblk' if os.major(device) else ''}"
     assert Path("/sys/class/bdi", name, "read_ahead_kb").read_text() == "2048\n"
     run_command("umount", cluster.mounts[0])
-    assert wait_until(lambda: not cluster.list_processes()["mount0"]["running"], 20)
+    assert wait_until(lambda: not cluster.get_processes()["mount0"]["running"], 20)
 
 
-def create_cluster_without_block_device(cluster):
-    """Returns the process of the first mount."""
+def create_cluster_without_block_device(cluster, settings=""):
+    """Returns the process of the first mount, whose configuration file gets `settings`."""
     cluster.create("--no-throttle", make_depot_option(ssd=4), mount_count=2)
     cluster.stop_processes("mount0")
+    with open(cluster.get_config_path("mount0"), "a") as config_file:
+        config_file.write(f"\n{settings}\n")
     process = subprocess.Popen(
         ["setpriv", "--bounding-set=-mknod", "--inh-caps=-mknod", cluster.binary, "mount",
          "--config", cluster.get_config_path("mount0"), "--ready-fd", "1"], stdout=subprocess.PIPE)
@@ -105,10 +107,24 @@ def test_syncfs_saves_writes_without_block_device(cluster, is_mapped):
     assert error or (cluster.mounts[1] / "file").read_bytes() == b"record"
 
 
+@pytest.mark.parametrize("save_file", [os.fsync, os.close])
+def test_buffered_writes_without_block_device_share_commits(cluster, save_file):
+    write_count = 1000
+    process = create_cluster_without_block_device(cluster, "buffer_without_syncfs = true")
+    descriptor = os.open(cluster.mounts[0] / "file", os.O_WRONLY | os.O_CREAT)
+    for _ in range(write_count):
+        os.write(descriptor, b"record")
+    save_file(descriptor)
+    process.kill()
+    assert (cluster.mounts[1] / "file").read_bytes() == b"record" * write_count
+    assert cluster.sum_metric('exnode_meta_request_seconds_count{.*operation="commit_write".*}',
+                              role="meta") < write_count // 10
+
+
 @needs_syncfs_request
 def test_unmount_waits_for_stores_of_closed_file(cluster):
     create_private_cluster(cluster, mount_count=2)
-    processes = cluster.list_processes()
+    processes = cluster.get_processes()
     with open(create_file(cluster.mounts[0] / "file", bytes(6), 0), "r+b") as file:
         libc.mmap.restype = ctypes.c_void_p  # The module mmap would keep a descriptor.
         address = libc.mmap(None, 6, mmap.PROT_WRITE, mmap.MAP_SHARED, file.fileno(), None)
@@ -139,7 +155,7 @@ def test_saved_write_without_block_device_ignores_earlier_loss(cluster):
 def test_syncfs_saves_stores_while_request_queue_is_congested(cluster):
     """The kernel's own write-back for syncfs skips files then."""
     cluster.create("--no-throttle", make_depot_option(ssd=4), mount_count=2)
-    pid = cluster.list_processes()["mount0"]["pid"]
+    pid = cluster.get_processes()["mount0"]["pid"]
     device = cluster.mounts[0].stat().st_dev
     control_directory = cluster.directory / "fusectl"
     control_directory.mkdir()

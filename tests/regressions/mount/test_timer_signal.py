@@ -35,7 +35,7 @@ def test_handled_signal_does_not_abort_mount(cluster):
     [(record_count, error, elapsed_seconds)] = run_workers(append_records, 1)
     if error is not None:
         time.sleep(1)
-    is_running = cluster.list_processes()["mount0"]["running"]
+    is_running = cluster.get_processes()["mount0"]["running"]
     assert error is None and is_running, (
         f"error={error} after record_count={record_count} and {elapsed_seconds:.2f} s; "
         f"mount is_running={is_running}; log={cluster.read_logs('mount0')[-300:]!r}")

@@ -35,7 +35,7 @@ def create_cluster(cluster):
     paths = [create_directory(cluster.mounts[0] / str(index)) for index in range(4 * SHARD_COUNT)]
     directories = {path.stat().st_ino >> SHARD_SHIFT: path for path in paths}
     time.sleep(5)  # The leaders are rebalanced.
-    nodes = cluster.list_processes().values()
+    nodes = cluster.get_processes().values()
     followers = {shard: [node for node in nodes
                          if shard in node["voter_of"] and shard not in node["leader_of"]]
                  for shard in directories}
@@ -105,7 +105,6 @@ def test_rename_of_killed_mount_does_not_follow_open_after_short_outage(cluster)
     assert target.read_bytes() == b"later"
 
 
-@pytest.mark.xfail(reason="RM5: a pending mkdir between shards reads as absent", strict=False)
 def test_mkdir_of_killed_mount_does_not_follow_listing(cluster):
     _, pids, mount_pid = create_cluster(cluster)
     for pid in pids:

@@ -1,5 +1,6 @@
 """Permission checks that overlap an update of the kernel's mode or ACL."""
 
+import errno
 import multiprocessing
 import os
 import signal
@@ -7,6 +8,7 @@ import time
 
 import pytest
 
+from mount.test_pid_namespace import create_cluster
 from names.test_stale_kernel_state import ACL_NAME, start_cluster
 from support import (USER_ID, capture_error, create_directory, run_command, start_workers,
                      switch_user)
@@ -15,7 +17,7 @@ from support import (USER_ID, capture_error, create_directory, run_command, star
 def test_paused_mount_denies_access_after_chmod(cluster):
     directory, other_directory = (mount / "directory" for mount in start_cluster(cluster))
     (create_directory(other_directory) / "file").write_text("content")
-    mount_pid = cluster.list_processes()["mount0"]["pid"]
+    mount_pid = cluster.get_processes()["mount0"]["pid"]
     barrier = multiprocessing.Barrier(2, timeout=60)
     descriptor = os.open(directory, os.O_PATH)
 
@@ -37,7 +39,6 @@ def test_paused_mount_denies_access_after_chmod(cluster):
     assert collect_results() == ["EACCES"]
 
 
-@pytest.mark.xfail(reason="WF2: the kernel combines the old mode with the new ACL", strict=False)
 def test_user_whom_both_acls_deny_cannot_read(cluster):
     root = start_cluster(cluster)[0]
     for index in range(20):
@@ -58,3 +59,44 @@ def test_user_whom_both_acls_deny_cannot_read(cluster):
         run_command("setfacl", "--set", "u::rw,g::-,o::-", path)
         stop_event.set()
         assert set.union(*collect_results()) <= {"EACCES"}
+
+
+def check_read_access(name):
+    if not os.access(name, os.R_OK):
+        raise PermissionError(errno.EACCES, name)
+
+
+DIRECTORY_CALLS = {
+    "access": check_read_access,
+    "search": lambda name: os.stat(f"{name}/file"),
+    "opendir": os.listdir,
+}
+
+
+@pytest.mark.parametrize("changing_mount", [0, 1])
+@pytest.mark.parametrize("has_pid_namespace", [False, True])
+def test_user_whom_both_acls_deny_cannot_use_directory(cluster, has_pid_namespace, changing_mount):
+    mounts = create_cluster(cluster, has_pid_namespace)
+    os.chdir(mounts[0])
+    permitted_calls = []
+    for index, call_name in enumerate(10 * list(DIRECTORY_CALLS)):
+        path = create_directory(mounts[changing_mount] / str(index))
+        (path / "file").touch()
+        run_command("setfacl", "--set", f"u::rwx,u:{USER_ID}:-,g::rx,o::rx", path)
+        barrier, stop_event = multiprocessing.Barrier(3), multiprocessing.Event()
+
+        def repeat_call(_):
+            switch_user(USER_ID)
+            errors = {capture_error(DIRECTORY_CALLS[call_name], path.name)}
+            barrier.wait()
+            while not stop_event.is_set():
+                errors.add(capture_error(DIRECTORY_CALLS[call_name], path.name))
+            return errors
+
+        collect_results = start_workers(repeat_call, 2)
+        barrier.wait()
+        run_command("setfacl", "--set", "u::rwx,g::-,o::-", path)
+        stop_event.set()
+        if set.union(*collect_results()) != {"EACCES"}:
+            permitted_calls.append(call_name)
+    assert permitted_calls == [], permitted_calls

@@ -10,8 +10,8 @@ DIRECTORY_COUNT, FILE_COUNT = 8, 50
 
 @pytest.mark.parametrize("predates_upgrade", [
     pytest.param(False, id="new_files"),
-    pytest.param(True, id="old_files", marks=pytest.mark.xfail(
-        reason="R54: existing files keep their inode numbers", strict=False))])
+    pytest.param(True, id="old_files", marks=[pytest.mark.upgrade, pytest.mark.xfail(
+        reason="R54: existing files keep their inode numbers", strict=False)])])
 def test_cpio_restores_hard_linked_tree(cluster, predates_upgrade):
     """`cpio -H newc` restores each file of a tree and of its `cp -al` snapshot with its bytes."""
     current_binary = cluster.binary
@@ -25,7 +25,7 @@ def test_cpio_restores_hard_linked_tree(cluster, predates_upgrade):
         (mount / "tree" / name).parent.mkdir(parents=True, exist_ok=True)
         (mount / "tree" / name).write_text(name)
     if predates_upgrade:
-        cluster.stop_all()
+        cluster.stop()
         cluster.binary = current_binary
         cluster.start_all()
     run_command("cp", "-al", "tree", "snapshot", cwd=mount)

@@ -1,7 +1,10 @@
 """Commands that the network delivers after their mount has been killed."""
 
+import mmap
 import os
 import signal
+import struct
+import subprocess
 import threading
 import time
 from pathlib import Path
@@ -18,6 +21,7 @@ SYS_PIDFD_GETFD = 438
 # A command carries the name twice, and each request that precedes it at most once.
 NAME = "n" * 255
 MIN_COMMAND_PACKET_SIZE = 600
+ACL_NAME = "system.posix_acl_access"
 
 CALLS = {
     "unlink": lambda source, target: os.unlink(target),
@@ -45,21 +49,30 @@ def duplicate_sockets(pid):
                                f"cannot duplicate {path}")
 
 
-def kill_mount_during_call(cluster, function, *arguments, min_size=MIN_COMMAND_PACKET_SIZE):
-    """Kills mount 0 while the command of `function(*arguments)` is in its socket."""
+def kill_mount_during_call(cluster, function, *arguments, min_size=MIN_COMMAND_PACKET_SIZE,
+                           read_state=lambda: None):
+    """Kills mount 0 while the command of `function(*arguments)` is in its socket.
+
+    Calls `read_state` just before the call and just after the mount's last instruction, and returns
+    the second result.
+    """
     address = get_source_address("mount0")
-    mount_pid = cluster.list_processes()["mount0"]["pid"]
+    mount_pid = cluster.get_processes()["mount0"]["pid"]
     run_command("nft", f"add rule ip faults input ip saddr {address} "
                 f"meta length >= {min_size} counter drop")
     caller = threading.Thread(target=capture_error, args=(function, *arguments))
+    read_state()
     caller.start()
     check_precondition(
         wait_until(lambda: "packets 0 " not in run_command("nft", "list ruleset").stdout, 20, 0.01),
         "mount 0 sent no command within 20 s")
+    os.kill(mount_pid, signal.SIGSTOP)
+    state = read_state()
     start_partition("mount0", list_ports(cluster, "meta"))
     duplicate_sockets(mount_pid)
-    cluster.kill_processes("mount0")
+    cluster.kill_by_name("mount0")
     caller.join()
+    return state
 
 
 def deliver_commands():
@@ -130,21 +143,81 @@ def test_delayed_acl_change_does_not_follow_stat_of_moved_file(cluster, flags):
     assert os.stat(subject).st_mode == expected_mode
 
 
-@pytest.mark.xfail(reason="RM5: the intent of a removal covers only its name", strict=False)
-def test_delayed_removal_does_not_follow_fstat(cluster):
+def make_acl(user_count):
+    entries = [(0x01, 6, -1), *((0x02, 7, user) for user in range(1, user_count + 1)),
+               (0x04, 4, -1), (0x10, 7, -1), (0x20, 4, -1)]
+    return struct.pack("I", 2) + b"".join(struct.pack("HHi", *entry) for entry in entries)
+
+
+def test_delayed_acl_change_does_not_follow_read_of_cached_acl(cluster):
+    """The kernel of mount 1 holds the ACL, but its attributes have timed out."""
     first, second = start_cluster(cluster)
-    (first / NAME).touch()
+    (first / "file").touch()
+    os.setxattr(first / "file", ACL_NAME, make_acl(1))
+    descriptor = os.open(second / "file", os.O_RDONLY)
+    time.sleep(1.5)
+    expected_acl = kill_mount_during_call(
+        cluster, os.setxattr, first / "file", ACL_NAME, make_acl(100),
+        read_state=lambda: os.getxattr(descriptor, ACL_NAME))
+    deliver_commands()
+    assert os.getxattr(descriptor, ACL_NAME) == expected_acl
+
+
+@pytest.mark.parametrize("call, inode_shard", [
+    ("unlink", 0), ("unlink", 1), ("rename", 0), ("rename", 1)])
+def test_delayed_removal_does_not_follow_fstat(cluster, call, inode_shard):
+    first, second = start_cluster(cluster)
+    path = create_directory_on_shard(first, "directory", inode_shard) / "file"
+    path.touch()
+    path.rename(first / NAME)
+    (first / "source").touch()
     descriptor = os.open(second / NAME, os.O_RDONLY)
-    kill_mount_during_call(cluster, os.unlink, first / NAME)
+    kill_mount_during_call(cluster, CALLS[call], first / "source", first / NAME)
     expected_link_count = os.fstat(descriptor).st_nlink
     deliver_commands()
     assert os.fstat(descriptor).st_nlink == expected_link_count
 
 
+@pytest.mark.xfail(reason="RM5: no intent covers the directory's record", strict=False)
+def test_delayed_creation_does_not_follow_stat_of_directory(cluster):
+    first, second = start_cluster(cluster)
+    kill_mount_during_call(cluster, os.symlink, NAME * 3, first / "link")
+    expected_mtime_ns = second.stat().st_mtime_ns
+    deliver_commands()
+    assert second.stat().st_mtime_ns == expected_mtime_ns
+
+
+@pytest.mark.parametrize("flags", [os.O_RDONLY, pytest.param(os.O_RDWR, marks=pytest.mark.xfail(
+    reason="RM5: an intent drops no pages that may be dirty", strict=False))])
+def test_logged_truncation_does_not_follow_read_of_mapping(cluster, flags):
+    """The leader holds the command until its followers resume, well within the cache lease."""
+    cluster.create("--no-throttle", "--meta-shards=1", make_depot_option(ssd=4), mount_count=2)
+    first, second = (mount / "file" for mount in cluster.mounts)
+    first.write_bytes(b"earlier")
+    processes = cluster.get_processes()
+    follower_pids = [process["pid"] for process in processes.values()
+                     if process["voter_of"] and not process["leader_of"]]
+    descriptor = os.open(first, os.O_WRONLY)
+    mapping = mmap.mmap(os.open(second, flags), 0, prot=mmap.PROT_READ)
+    assert mapping[:] == b"earlier"
+    for pid in follower_pids:
+        os.kill(pid, signal.SIGSTOP)
+    # A timer thread could not run while a page fault holds the interpreter's lock.
+    with subprocess.Popen(["sh", "-c", 'sleep 0.4; kill -CONT "$@"', "sh",
+                           *map(str, follower_pids)]):
+        time.sleep(0.02)
+        threading.Thread(target=capture_error, args=(os.ftruncate, descriptor, 1)).start()
+        time.sleep(0.1)
+        os.kill(processes["mount0"]["pid"], signal.SIGKILL)
+        expected_content = mapping[:]
+    (second.parent / "barrier").touch()
+    assert second.read_bytes() == expected_content.rstrip(b"\0")
+
+
 def test_paused_mount_stalls_lookup_once(cluster):
     """An intent that has waited for a paused mount's lease has no time left to delay lookups."""
     cluster.create("--no-throttle", make_depot_option(ssd=4), mount_count=3)
-    processes = cluster.list_processes()
+    processes = cluster.get_processes()
     changer_pid, holder_pid = (processes[name]["pid"] for name in ("mount0", "mount1"))
     durations = []
     for index in range(3):

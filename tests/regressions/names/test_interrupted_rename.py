@@ -19,9 +19,9 @@ def test_rename_does_not_follow_later_write(cluster, writer_index):
     cluster.create("--no-throttle", f"--meta-shards={SHARD_COUNT}", make_depot_option(ssd=4),
                    mount_count=2)
     cluster.replace_disk("meta2", cluster.create_loop_device("meta2", "ext4"))
-    check_precondition(wait_until(lambda: cluster.list_processes()["meta2"]["leader_of"], 20),
+    check_precondition(wait_until(lambda: cluster.get_processes()["meta2"]["leader_of"], 20),
                        "meta2 did not lead a shard within 20 s")
-    source_shard = cluster.list_processes()["meta2"]["leader_of"][0]
+    source_shard = cluster.get_processes()["meta2"]["leader_of"][0]
     paths = [create_directory(cluster.mounts[0] / str(index)) for index in range(SHARD_COUNT)]
     directories = {path.stat().st_ino >> SHARD_SHIFT: path for path in paths}
     source = directories[source_shard] / "source"

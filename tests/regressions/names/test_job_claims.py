@@ -84,7 +84,7 @@ def test_each_concurrent_exchange_takes_effect(cluster, prefix):
 def test_exclusive_create_of_paused_mount_applies_once(cluster):
     cluster.create("--no-throttle", make_depot_option(ssd=4), mount_count=2)
     creator, remover = cluster.mounts
-    creator_pid = cluster.list_processes()["mount0"]["pid"]
+    creator_pid = cluster.get_processes()["mount0"]["pid"]
     for worker in range(CREATOR_COUNT):
         create_directory(creator / str(worker))
     stop_event = multiprocessing.Event()
@@ -117,7 +117,6 @@ def test_create_that_waits_for_paused_mount_opens_its_removed_file(cluster):
     check_creates_beside_paused_mount(cluster)
 
 
-@pytest.mark.xfail(reason="WF3: a quota refresh ends the wait for every create", strict=False)
 def test_create_beside_quota_refresh_opens_its_removed_file(cluster):
     cluster.create("--no-throttle", make_depot_option(ssd=4), mount_count=3)
     home = create_directory(cluster.mounts[0] / "home", USER_ID)
@@ -142,7 +141,7 @@ def check_creates_beside_paused_mount(cluster):
         create_directory(cluster.mounts[0] / str(index))
     for index in range(CREATOR_COUNT):
         (cluster.mounts[2] / str(index)).stat()
-    os.kill(cluster.list_processes()["mount2"]["pid"], signal.SIGSTOP)
+    os.kill(cluster.get_processes()["mount2"]["pid"], signal.SIGSTOP)
 
     def create_or_remove_file(worker):
         index, mount = divmod(worker, 2)

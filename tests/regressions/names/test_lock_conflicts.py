@@ -16,7 +16,7 @@ SHARD_SHIFT = 48
 
 def test_stopped_mount_blocks_only_its_locked_ranges(cluster):
     cluster.create("--no-throttle", make_depot_option(ssd=4), mount_count=2)
-    mount_pid = cluster.list_processes()["mount0"]["pid"]
+    mount_pid = cluster.get_processes()["mount0"]["pid"]
     first, second = (os.open(mount / "file", os.O_RDWR | os.O_CREAT) for mount in cluster.mounts)
     for _ in range(200):
         fcntl.lockf(first, fcntl.LOCK_EX, 1)

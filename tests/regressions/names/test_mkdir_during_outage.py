@@ -19,10 +19,10 @@ def open_directory_of_shard_1(cluster):
 
 def kill_voters_of_shard_0(cluster):
     """Kills two voters of shard 0, and leaves shard 1 its majority."""
-    voters = [process for process in cluster.list_processes().values() if 0 in process["voter_of"]]
+    voters = [process for process in cluster.get_processes().values() if 0 in process["voter_of"]]
     voters = sorted(voters, key=lambda process: len(process["voter_of"]))[:2]
     check_precondition(voters[0]["voter_of"] == [0], "both shards have the same voters")
-    cluster.kill_processes(*(process["name"] for process in voters))
+    cluster.kill_by_name(*(process["name"] for process in voters))
     time.sleep(4)
 
 

@@ -18,10 +18,10 @@ def create_directory_on_shard(parent, shard):
 
 
 def kill_majority(cluster, shard):
-    voters = sorted((process for process in cluster.list_processes().values()
+    voters = sorted((process for process in cluster.get_processes().values()
                      if shard in process["voter_of"]), key=lambda process: len(process["voter_of"]))
     check_precondition(voters[0]["voter_of"] == [shard], "both shards have the same voters")
-    cluster.kill_processes(*(process["name"] for process in voters[:2]))
+    cluster.kill_by_name(*(process["name"] for process in voters[:2]))
 
 
 def move_directory(parent_descriptor, timeout):

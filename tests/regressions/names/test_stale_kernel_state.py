@@ -28,8 +28,8 @@ def test_acl_of_path_descriptor_is_current_after_failover(cluster):
     run_command("setfacl", "-m", "u:1:r", paths[0])
     descriptor_path = f"/proc/self/fd/{os.open(paths[1], os.O_PATH)}"
     os.getxattr(descriptor_path, ACL_NAME)
-    cluster.kill_processes(*(name for name, process in cluster.list_processes().items()
-                             if 0 in process["leader_of"]))
+    cluster.kill_by_name(*(name for name, process in cluster.get_processes().items()
+                           if 0 in process["leader_of"]))
     run_command("setfacl", "-m", "u:2:r", paths[0])
     assert os.getxattr(descriptor_path, ACL_NAME) == os.getxattr(paths[0], ACL_NAME)
 
@@ -39,7 +39,7 @@ def test_acl_of_path_descriptor_is_current_on_paused_mount(cluster):
     paths = [mount / "file" for mount in start_cluster(cluster)]
     paths[0].touch()
     run_command("setfacl", "-m", "u:1:r", paths[0])
-    mount_pid = cluster.list_processes()["mount1"]["pid"]
+    mount_pid = cluster.get_processes()["mount1"]["pid"]
     descriptor_path = f"/proc/self/fd/{os.open(paths[1], os.O_PATH)}"
     os.getxattr(descriptor_path, ACL_NAME)
     os.kill(mount_pid, signal.SIGSTOP)

@@ -30,8 +30,8 @@ def test_close_keeps_ctime_of_new_file_after_failover(cluster):
     cluster.create("--no-throttle", make_depot_option(ssd=4), mount_count=2)
     for mount in cluster.mounts:
         (mount / "session").touch()
-    cluster.kill_processes(*(name for name, process in cluster.list_processes().items()
-                             if 0 in process["leader_of"]))
+    cluster.kill_by_name(*(name for name, process in cluster.get_processes().items()
+                           if 0 in process["leader_of"]))
     assert get_ctime_change(cluster.mounts[0] / "file", lambda: time.sleep(0.1)) == 0
 
 

@@ -3,6 +3,8 @@
 import shutil
 import time
 
+import pytest
+
 from harness.cluster import get_released_program
 from support import make_depot_option, run_command
 
@@ -10,12 +12,13 @@ META_NAMES = ("meta0", "meta1", "meta2")
 DEPOT_COUNT = 5
 
 
+@pytest.mark.upgrade
 def test_added_depots_register_after_restore(cluster):
     """Every added depot returns under its stored ID if one metadata node starts late."""
     new_binary = cluster.binary
     cluster.binary = get_released_program(1)
     cluster.create("--no-throttle", "--migrators", 1, make_depot_option(ssd=3))
-    cluster.stop_all()
+    cluster.stop()
     for name in META_NAMES:
         run_command("cp", "-a", cluster.get_data_directory(name),
                     cluster.get_data_directory(f"{name}.backup"))
@@ -24,7 +27,7 @@ def test_added_depots_register_after_restore(cluster):
     for depot_count in range(4, DEPOT_COUNT + 1):
         cluster.start_all(make_depot_option(ssd=depot_count))
 
-    cluster.stop_all()
+    cluster.stop()
     for name in META_NAMES:
         shutil.rmtree(cluster.get_data_directory(name))
         cluster.get_data_directory(f"{name}.backup").rename(cluster.get_data_directory(name))

@@ -13,7 +13,7 @@ def test_majority_serves_after_crash_during_rollback(cluster):
     cluster.create("--no-throttle", "--meta-shards", 1, "--migrators", 0, make_depot_option(ssd=3))
     path = cluster.mounts[0] / "file"
     path.write_text("saved")
-    cluster.stop_all()
+    cluster.stop()
     directories = [cluster.get_data_directory(name) for name in META_NAMES]
     for directory in directories:
         run_command("cp", "-a", directory, directory.with_suffix(".backup"))
@@ -21,7 +21,7 @@ def test_majority_serves_after_crash_during_rollback(cluster):
     for index in range(300):
         (cluster.mounts[0] / f"lost{index}").touch()
     time.sleep(2)
-    cluster.stop_all()
+    cluster.stop()
     for directory in directories:
         shutil.rmtree(directory)
         directory.with_suffix(".backup").rename(directory)
@@ -30,7 +30,7 @@ def test_majority_serves_after_crash_during_rollback(cluster):
                        "the rollback was not reported")
     time.sleep(3)
 
-    cluster.kill_processes(*META_NAMES)
+    cluster.kill_by_name(*META_NAMES)
     for name in META_NAMES[:2]:
         cluster.run_exnode("cluster", "start", cluster.directory, name, timeout=10, check=False)
     result = run_command("cat", path, timeout=20, check=False)

@@ -17,14 +17,14 @@ def test_new_disk_does_not_take_the_id_of_a_lost_depot(cluster):
     """The depot that registered after the backup returns to service."""
     cluster.create("--no-throttle", "--migrators", 1, "--meta-shards", 1, make_depot_option(ssd=4),
                    lease_seconds=60)
-    cluster.stop_all()
+    cluster.stop()
     for directory in map(cluster.get_data_directory, META_NAMES):
         run_command("cp", "-a", directory, directory.with_suffix(".backup"))
     erase_disk(cluster, "ssd-0")
     cluster.start_all()
     check_precondition(wait_until(lambda: cluster.get_health() == "ok", 30), "health is not ok")
     time.sleep(4)  # ssd-0 gets a new ID, and then the other depots renew their leases.
-    cluster.stop_all()
+    cluster.stop()
     for directory in map(cluster.get_data_directory, META_NAMES):
         shutil.rmtree(directory)
         directory.with_suffix(".backup").rename(directory)

@@ -20,7 +20,7 @@ def test_returning_node_votes_with_a_new_member(cluster):
     check_precondition(wait_until(is_replaced, 60), "meta0 is still listed")
     cluster.stop_processes("meta0")
     (mount / "later_file").touch()
-    cluster.kill_processes("meta1")
+    cluster.kill_by_name("meta1")
     cluster.start_process("meta2")
     result = run_command("mv", mount / "file", mount / "moved", timeout=60, check=False)
     assert result.returncode == 0, format_result(result)

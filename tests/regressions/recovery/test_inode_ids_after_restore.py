@@ -19,11 +19,11 @@ def test_restore_repeats_no_inode_number(cluster):
         return set().union(*run_workers(run_worker, 16))
 
     data_directory = cluster.get_data_directory("meta0")
-    cluster.stop_all()
+    cluster.stop()
     backup = shutil.copytree(data_directory, data_directory.with_suffix(".backup"))
     cluster.start_all()
     lost_numbers = create_files(2000)
-    cluster.stop_all()
+    cluster.stop()
     shutil.rmtree(data_directory)
     backup.rename(data_directory)
     for name in ["meta0", "mount0"]:

@@ -36,7 +36,7 @@ def test_run_on_live_copy_deletes_no_saved_bytes(cluster, depot_fault):
     cluster.add_setting(["mount0"], 'write_timeout = "2m"')
     path = cluster.mounts[0] / "file"
     content = make_content("file", STRIPE_SIZE)
-    pids = {name: process["pid"] for name, process in cluster.list_processes().items()}
+    pids = {name: process["pid"] for name, process in cluster.get_processes().items()}
     depot_names = [name for name in pids if name.startswith(("ssd", "capacity"))]
     depot_pids = [pids[name] for name in depot_names]
     meta_pids = [pids[name] for name in META_NAMES]
@@ -60,12 +60,12 @@ def test_run_on_live_copy_deletes_no_saved_bytes(cluster, depot_fault):
         cluster.start_all()
     assert writer.wait() == 0
     if depot_fault == "crash_before_commit":
-        cluster.kill_processes(*depot_names)
+        cluster.kill_by_name(*depot_names)
     else:
         signal_processes(depot_pids, signal.SIGKILL)
     late_names = cluster.list_fragment_depots(path)[:3] if depot_fault == "late_start" else []
     signal_processes([pid for pid in pids.values() if pid not in depot_pids][::-1], signal.SIGKILL)
-    cluster.stop_all()
+    cluster.stop()
 
     exchange_metadata(cluster, ".current", ".copy")
     for name in pids:
@@ -73,7 +73,7 @@ def test_run_on_live_copy_deletes_no_saved_bytes(cluster, depot_fault):
             cluster.run_exnode("cluster", "start", cluster.directory, name, timeout=10, check=False)
     time.sleep(2 * LEASE_SECONDS)
     health = cluster.get_health()
-    cluster.stop_all()
+    cluster.stop()
     exchange_metadata(cluster, ".copy", ".current")
     cluster.start_all()
     error = find_read_error(path, content)
@@ -85,7 +85,7 @@ def test_commit_without_witness_fails_after_write_timeout(cluster):
     cluster.create("--no-throttle", "--meta-shards", 1, make_depot_option(ssd=3))
     cluster.add_setting(["mount0"], 'write_timeout = "2s"')
     (cluster.mounts[0] / "earlier").write_bytes(b"earlier")
-    processes = cluster.list_processes()
+    processes = cluster.get_processes()
     meta_pids = [processes[name]["pid"] for name in META_NAMES]
     descriptor = os.open(cluster.mounts[0] / "file", os.O_WRONLY | os.O_CREAT)
     os.pwrite(descriptor, b"content", 0)

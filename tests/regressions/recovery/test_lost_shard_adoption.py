@@ -30,7 +30,7 @@ def add_shards(cluster):
 
 
 def list_voters(cluster, shard):
-    return tuple(name for name, process in cluster.list_processes().items()
+    return tuple(name for name, process in cluster.get_processes().items()
                  if shard in process["voter_of"])
 
 
@@ -56,7 +56,7 @@ def add_shard_without_survivor(cluster):
     parent = create_directory_on_shard(cluster.mounts[0], [3])
     cluster.start_all("--meta-nodes", 6)
     time.sleep(1)
-    cluster.kill_processes("meta0")
+    cluster.kill_by_name("meta0")
     time.sleep(4)
     add_nodes(cluster)
     add_shards(cluster)
@@ -66,10 +66,10 @@ def add_shard_without_survivor(cluster):
 
 def recover_survivor(cluster):
     time.sleep(2)
-    cluster.stop_all()
+    cluster.stop()
     cluster.run_exnode("meta", "recover", cluster.get_config_path("meta0"), "--shards", 0,
                        "--accept-data-loss")
-    for name in cluster.list_processes():
+    for name in cluster.get_processes():
         if name not in ADDED_NAMES:  # As in the runbook, a node starts after its `meta add`.
             cluster.start_process(name)
     check_precondition(wait_until(lambda: cluster.query_json("status")["rolled_back_shards"], 20),
@@ -91,7 +91,7 @@ def test_added_shard_returns_with_its_files(cluster, steps):
     run_meta_command(cluster, "resume-reclamation", "--accept-data-loss")
 
     result = run_command("cat", path, timeout=20, check=False)
-    exited_names = [name for name, process in cluster.list_processes().items()
+    exited_names = [name for name, process in cluster.get_processes().items()
                     if process["role"] == "meta" and not process["running"]]
     allocation_count = len(list(cluster.directory.glob("data/ssd-*/allocations/*")))
     assert result.stdout == "content" and not exited_names, (
@@ -136,7 +136,7 @@ def test_shard_that_returns_after_acceptance_is_repaired(cluster):
 def test_recovered_map_deletes_no_replica_before_a_depot_renews(cluster):
     """Replicas move back to the nodes of the old map, whose rollback no depot has reported yet."""
     add_shard_without_survivor(cluster)
-    cluster.stop_all()
+    cluster.stop()
     deletion_count = cluster.read_logs("meta*").count("deleting the replica")
     cluster.run_exnode("meta", "recover", cluster.get_config_path("meta0"), "--shards", 0,
                        "--accept-data-loss")

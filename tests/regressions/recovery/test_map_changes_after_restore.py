@@ -11,7 +11,7 @@ META_NAMES = ("meta0", "meta1", "meta2")
 
 def create_cluster_with_backup(cluster):
     cluster.create("--no-throttle", "--meta-shards", 1, "--migrators", 1, make_depot_option(ssd=5))
-    cluster.stop_all()
+    cluster.stop()
     for directory in map(cluster.get_data_directory, META_NAMES):
         run_command("cp", "-a", directory, directory.with_suffix(".backup"))
     cluster.start_all()
@@ -27,7 +27,7 @@ def accept_rollback(cluster, *options):
 
 
 def restore_backup(cluster):
-    cluster.stop_all()
+    cluster.stop()
     for directory in map(cluster.get_data_directory, META_NAMES):
         shutil.rmtree(directory)
         directory.with_suffix(".backup").rename(directory)

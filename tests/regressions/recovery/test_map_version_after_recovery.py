@@ -24,9 +24,9 @@ def test_running_depots_follow_recovered_map(cluster):
     path.write_bytes(content)
     time.sleep(2)
     cluster.stop_processes("mount0", "migrator0")
-    cluster.kill_processes("meta0")
+    cluster.kill_by_name("meta0")
     time.sleep(5)  # The survivor misses only the map that lists it as down.
-    cluster.kill_processes(*META_NAMES)
+    cluster.kill_by_name(*META_NAMES)
 
     cluster.run_exnode("meta", "recover", cluster.get_config_path("meta0"), "--accept-data-loss")
     cluster.start_process("meta0")
@@ -35,7 +35,7 @@ def test_running_depots_follow_recovered_map(cluster):
     cluster.start_all()
     time.sleep(2)
     cluster.run_exnode("meta", "resume-reclamation", "--accept-data-loss", cwd=cluster.mounts[0])
-    check_precondition(cluster.list_processes()["meta0"]["leader_of"], "meta0 is not the leader")
+    check_precondition(cluster.get_processes()["meta0"]["leader_of"], "meta0 is not the leader")
     cluster.run_exnode("key", "rotate", "--grace-period", "1s")
 
     health = cluster.get_health()

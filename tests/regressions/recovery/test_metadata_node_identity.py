@@ -11,7 +11,8 @@ from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
-from support import (KIB, Cluster, create_directory, format_result, make_content,
+from harness.cluster import Cluster
+from support import (KIB, create_directory, format_result, make_content,
                      make_depot_option, run_command, wait_until)
 
 CLUSTER_OPTIONS = ("--no-throttle", "--migrators", 1, make_depot_option(ssd=3))
@@ -36,12 +37,12 @@ def check_tree_is_usable(cluster, phase):
 
 def copy_foreign_data_directory(cluster, name, output_directory):
     """Copies the data_dir of node `name` from a stopped cluster that has its own ID and CA."""
-    other_cluster = Cluster(cluster.binary, cluster.directory)
+    other_cluster = Cluster.make_temporary(cluster.directory)
     try:
         other_cluster.create(*CLUSTER_OPTIONS)
         for index in range(3000):
             (other_cluster.mounts[0] / f"foreign{index}").touch()
-        other_cluster.stop_all()
+        other_cluster.stop()
         run_command("cp", "-a", other_cluster.get_data_directory(name), output_directory)
     finally:
         other_cluster.destroy()
@@ -72,7 +73,7 @@ def test_foreign_data_directory_on_one_node_leaves_majority_in_service(cluster):
 
 def change_address(cluster, name):
     """Writes a free address into the configuration of `name`, and returns that file's path."""
-    old_address = cluster.list_processes()[name]["address"]
+    old_address = cluster.get_processes()[name]["address"]
     new_address = find_free_address(old_address.split(":")[0])
     config_path = cluster.get_config_path(name)
     config_path.write_text(config_path.read_text().replace(old_address, new_address))
@@ -120,7 +121,7 @@ def test_intact_disks_serve_after_a_start_without_them(cluster):
     missing_names = ("meta0", "meta1")
     cluster.create(*CLUSTER_OPTIONS)
     create_tree(cluster)
-    cluster.stop_all()
+    cluster.stop()
     directories = [cluster.get_data_directory(name) for name in missing_names]
     for directory in directories:
         directory.rename(directory.with_suffix(".unmounted"))
@@ -134,7 +135,7 @@ def test_intact_disks_serve_after_a_start_without_them(cluster):
         cluster.start_process(name)
 
     def list_led_shards():
-        return [shard for process in cluster.list_processes().values()
+        return [shard for process in cluster.get_processes().values()
                 for shard in process["leader_of"]]
 
     assert wait_until(list_led_shards, 30), "no shard has a leader 30 s after all disks returned"
@@ -154,7 +155,7 @@ def run_copied_daemon(cluster, source_name, **settings):
 
     The copy has its own address, host, certificate, log and empty data_dir.
     """
-    source = cluster.list_processes()[source_name]
+    source = cluster.get_processes()[source_name]
     config_path = cluster.get_config_path("copy")
     run_command(cluster.binary, "certificate", "issue", cluster.directory / "authority",
                 config_path.parent, "--name", settings["name"], "--role", source["role"])
@@ -178,7 +179,7 @@ def test_duplicate_node_id_leaves_majority_in_service(cluster, copy_name):
     """Two intact nodes serve after the replacement of the third ran with one of their IDs."""
     cluster.create(*CLUSTER_OPTIONS)
     create_tree(cluster)
-    cluster.kill_processes("meta0")
+    cluster.kill_by_name("meta0")
     time.sleep(3)
     with run_copied_daemon(cluster, "meta2", name=copy_name, node_id=3):
         time.sleep(3)

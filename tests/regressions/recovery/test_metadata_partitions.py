@@ -18,7 +18,7 @@ def create_isolated_cluster(cluster, *options):
     os.environ["LD_PRELOAD"] = str(cluster.binary.with_name("fault_shim.so"))
     cluster.create("--no-throttle", "--migrators", 0, make_depot_option(ssd=3), *options,
                    mount_count=2, lease_seconds=120)
-    return {name: process["address"] for name, process in cluster.list_processes().items()}
+    return {name: process["address"] for name, process in cluster.get_processes().items()}
 
 
 def partition_network(addresses, side, other_side):

@@ -20,8 +20,8 @@ def kill_room(cluster, room):
     wait_until_healthy(cluster)
     nodes = cluster.query_json("status")["meta_nodes"]
     check_precondition({node["room"] for node in nodes} == set("abc"), f"meta_nodes={nodes}")
-    cluster.kill_processes(*(name for name, process in cluster.list_processes().items()
-                             if process["room"] == room))
+    cluster.kill_by_name(*(name for name, process in cluster.get_processes().items()
+                           if process["room"] == room))
     time.sleep(5)
     return {node["name"]: (node["room"], node["shards"]) for node in nodes}
 

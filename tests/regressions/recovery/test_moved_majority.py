@@ -21,12 +21,12 @@ def test_moved_nodes_rejoin_after_meta_move(cluster, moved_count, reuses_address
     cluster.create("--no-throttle", "--migrators", 0, make_depot_option(ssd=3))
     path = cluster.mounts[0] / "file"
     path.write_text("saved")
-    processes = cluster.list_processes()
+    processes = cluster.get_processes()
     # Clients that still reach one node need no restart.
     if moved_count < len(META_NAMES):
         cluster.stop_processes(*META_NAMES)
     else:
-        cluster.stop_all()
+        cluster.stop()
     config_paths = [cluster.directory / "cluster.json", *map(cluster.get_config_path, processes)]
     addresses = {processes[name]["address"] for name in META_NAMES}
     vacated_address = None
@@ -48,14 +48,14 @@ def test_moved_nodes_rejoin_after_meta_move(cluster, moved_count, reuses_address
 
     change_paths = [cluster.get_data_directory(name) / "address_changes" for name in META_NAMES]
     assert wait_until(lambda: not any(path.read_text() for path in change_paths), 30)
-    cluster.stop_all()
+    cluster.stop()
     cluster.start_all()
     assert path.with_name("new_file").read_text() == "new"
 
 
 def test_meta_move_refuses_invalid_input(cluster):
     cluster.create("--no-throttle", "--migrators", 0, make_depot_option(ssd=3))
-    used_address = cluster.list_processes()["meta2"]["address"]
+    used_address = cluster.get_processes()["meta2"]["address"]
     free_address = find_free_address(used_address.split(":")[0])
     cluster.stop_processes("meta0")
     for node_name, moved_name, address, expected_text in [
@@ -71,7 +71,7 @@ def test_meta_move_refuses_invalid_input(cluster):
 
 def test_meta_move_refuses_exchange_through_unused_address(cluster):
     cluster.create("--no-throttle", "--migrators", 0, make_depot_option(ssd=3))
-    addresses = [cluster.list_processes()[name]["address"] for name in META_NAMES]
+    addresses = [cluster.get_processes()[name]["address"] for name in META_NAMES]
     cluster.stop_processes("meta0")
     command = ("meta", "move", cluster.get_config_path("meta0"))
     cluster.run_exnode(*command, "meta1", find_free_address(addresses[0].split(":")[0]))

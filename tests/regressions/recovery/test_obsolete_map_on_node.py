@@ -11,7 +11,7 @@ ADDED_NAMES = ("meta3", "meta4", "meta5")
 
 
 def update_meta_addresses(cluster, names):
-    processes = cluster.list_processes()
+    processes = cluster.get_processes()
     line = f"meta_addresses = {[processes[name]['address'] for name in names]}"
     for path in map(cluster.get_config_path, processes):
         path.write_text(re.sub(r"meta_addresses = \[[^\]]*\]", line, path.read_text()))
@@ -37,7 +37,7 @@ def test_returning_node_follows_current_map(cluster):
     check_precondition(shards and 0 not in shards, f"meta0 has {shards=}")
 
     cluster.start_process("meta0")
-    wait_until(lambda: cluster.list_processes()["meta0"]["leader_of"], 15)
+    wait_until(lambda: cluster.get_processes()["meta0"]["leader_of"], 15)
     time.sleep(2)
     problems = [problem["summary"] for problem in cluster.query_json("status")["problems"]]
     result = run_command("sh", "-c", "for path in */file; do cat $path || exit; done",

@@ -34,16 +34,16 @@ def interrupt_repair(cluster, failing_name, stopped_names):
     for index in range(LOST_DIRECTORY_COUNT):
         (cluster.mounts[0] / f"lost{index}").mkdir()
     cluster.stop_processes(*stopped_names)
-    cluster.kill_processes(*LOST_NAMES)
+    cluster.kill_by_name(*LOST_NAMES)
     cluster.run_exnode("meta", "recover", cluster.get_config_path(SURVIVOR_NAME), "--shards", 0,
                        "--accept-data-loss")
 
     with ThreadPoolExecutor() as executor:
         executor.submit(cluster.start_process, SURVIVOR_NAME)
         check_precondition(
-            wait_until(lambda: cluster.list_processes()[failing_name]["running"], 30),
+            wait_until(lambda: cluster.get_processes()[failing_name]["running"], 30),
             f"{failing_name} is not running")
-        failing_pid = cluster.list_processes()[failing_name]["pid"]
+        failing_pid = cluster.get_processes()[failing_name]["pid"]
         check_precondition(
             wait_until(lambda: "repair: STEP_" in cluster.read_logs(SURVIVOR_NAME), 60, 0.005),
             "the repair made no change")

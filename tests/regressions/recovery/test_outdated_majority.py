@@ -8,6 +8,7 @@ from concurrent.futures import ThreadPoolExecutor, wait
 
 import pytest
 
+from harness.faults import copy_witness_records, restore_witness_records, wait_for_witnesses
 from support import (KIB, check_precondition, create_directory_on_shard, format_result,
                      make_depot_option, run_command, wait_until)
 
@@ -26,7 +27,7 @@ def start_processes(cluster, *names):
 
 
 def back_up_nodes(cluster, *names):
-    cluster.stop_all()
+    cluster.stop()
     for directory in map(cluster.get_data_directory, names):
         run_command("cp", "-a", directory, directory.with_suffix(".backup"))
 
@@ -37,8 +38,14 @@ def restore_nodes(cluster, *names):
         directory.with_suffix(".backup").rename(directory)
 
 
-def recover_node(cluster, name):
-    cluster.run_exnode("meta", "recover", cluster.get_config_path(name), "--accept-data-loss")
+def create_cluster(cluster, **options):
+    cluster.create(*CLUSTER_OPTIONS, **options)
+    wait_for_witnesses(cluster)
+
+
+def recover_node(cluster, name, *options):
+    cluster.run_exnode("meta", "recover", cluster.get_config_path(name), "--accept-data-loss",
+                       *options)
 
 
 def read_file(cluster):
@@ -47,7 +54,7 @@ def read_file(cluster):
 
 def reformat_cluster(cluster):
     """Leaves the metadata nodes in term 1, from which every history continues with term 2."""
-    cluster.stop_all()
+    cluster.stop()
     for name in (*MAJORITY_NAMES, "meta2", *CLIENT_NAMES[:3]):
         shutil.rmtree(cluster.get_data_directory(name))
         cluster.get_data_directory(name).mkdir(0o700)
@@ -59,30 +66,33 @@ def reformat_cluster(cluster):
                            output_directory / "founding.map")
 
 
-def run_restored_majority(cluster, entry_count):
+def run_restored_majority(cluster, entry_count, witness_records):
     """The restored nodes log `entry_count` entries, and then meet meta2 on its own disk."""
-    cluster.stop_all()
+    cluster.stop()
     restore_nodes(cluster, *MAJORITY_NAMES)
-    # The restored nodes elect a leader only if meta2 runs without its disk.
+    # The restored nodes elect a leader only if meta2 runs without its disk, and no witness knows
+    # of a later entry.
+    restore_witness_records(witness_records)
     survivor_directory = cluster.get_data_directory("meta2")
     survivor_directory.rename(survivor_directory.with_suffix(".backup"))
     cluster.start_all()
     for _ in range(entry_count):
         os.setxattr(cluster.mounts[0], "user.padding", os.urandom(60 * KIB))
-    cluster.stop_all()
+    cluster.stop()
     restore_nodes(cluster, "meta2")
     start_processes(cluster, *MAJORITY_NAMES)
     time.sleep(4)
-    start_processes(cluster, "meta2")
+    # Their history has replaced the disk of meta2, so their election needs the witnesses.
+    start_processes(cluster, "meta2", *CLIENT_NAMES[:3])
     time.sleep(8)
 
 
-def recover_survivor(cluster):
-    cluster.stop_all()
+def recover_survivor(cluster, *options):
+    cluster.stop()
     for directory in map(cluster.get_data_directory, MAJORITY_NAMES):
         shutil.rmtree(directory)
         directory.mkdir(0o700)
-    recover_node(cluster, "meta2")
+    recover_node(cluster, "meta2", *options)
     cluster.start_all(check=False)
 
 
@@ -91,17 +101,18 @@ def recover_survivor(cluster):
 def test_restored_majority_does_not_overwrite_survivor(cluster, entry_count, is_survivor_killed,
                                                        repeats_term):
     """The node that kept its disk can be recovered after it met two restored nodes."""
-    cluster.create(*CLUSTER_OPTIONS)
+    create_cluster(cluster)
     (cluster.mounts[0] / "file").write_text("old")
     if repeats_term:
         reformat_cluster(cluster)
     back_up_nodes(cluster, *MAJORITY_NAMES)
+    witness_records = copy_witness_records(cluster)
     cluster.start_all()
     (cluster.mounts[0] / "file").write_text("new")
     time.sleep(1)
     if is_survivor_killed:
-        cluster.kill_processes("meta2")
-    run_restored_majority(cluster, entry_count)
+        cluster.kill_by_name("meta2")
+    run_restored_majority(cluster, entry_count, witness_records)
     if entry_count < LOG_ENTRY_COUNT:
         assert wait_until(lambda: "lacks entries that are committed" in cluster.read_logs("meta*"),
                           20), "the nodes have merged two histories whose logs overlap"
@@ -112,27 +123,50 @@ def test_restored_majority_does_not_overwrite_survivor(cluster, entry_count, is_
         f"after the recovery of meta2, a read gave {result.stdout!r}, {format_result(result)}")
 
 
-@pytest.mark.xfail(reason="K5: the survivor has not recorded the commit", strict=False)
-def test_restored_majority_does_not_overwrite_last_commit(cluster):
-    """The copy lacks only one mkdir, and all processes are killed as soon as that returns."""
-    cluster.create(*CLUSTER_OPTIONS, lease_seconds=120)
-    (cluster.mounts[0] / "file").touch()
-    time.sleep(2)
-    pids = {name: process["pid"] for name, process in cluster.list_processes().items()}
+def run_copy_without_last_commit(cluster, directory_name):
+    """Kills all processes as soon as a mkdir returns, and runs a majority that lacks only that."""
+    processes = cluster.get_processes()
+    # Without this follower, the entry cannot commit before meta2 has it.
+    paused_name = next(name for name in MAJORITY_NAMES if not processes[name]["leader_of"])
+    witness_records = copy_witness_records(cluster)
     for name in MAJORITY_NAMES:
         directory = cluster.get_data_directory(name)
         run_command("cp", "-a", directory, directory.with_suffix(".backup"))
-    (cluster.mounts[0] / "directory").mkdir()
+    os.kill(processes[paused_name]["pid"], signal.SIGSTOP)
+    (cluster.mounts[0] / directory_name).mkdir()
     for name in ("meta2", *MAJORITY_NAMES, *CLIENT_NAMES):
-        os.kill(pids[name], signal.SIGKILL)
-    run_restored_majority(cluster, 100)
-    recover_survivor(cluster)
-    assert sorted(os.listdir(cluster.mounts[0])) == ["directory", "file"]
+        os.kill(processes[name]["pid"], signal.SIGKILL)
+    run_restored_majority(cluster, 100, witness_records)
+
+
+def test_restored_majority_does_not_overwrite_last_commit(cluster):
+    """The survivor has not recorded a commit and drops its entry, but saves it for the runbook."""
+    # A tick between the commit and the kill records it, and the survivor then drops nothing.
+    # Each attempt has a new cluster, since no attempt after a recovery has reached that state.
+    for _ in range(5):
+        create_cluster(cluster, lease_seconds=120)
+        (cluster.mounts[0] / "file").touch()
+        time.sleep(2)
+        run_copy_without_last_commit(cluster, "directory")
+        saved_replicas = []
+        if "saved this replica" in cluster.read_logs("meta2"):
+            cluster.start_all()
+            assert "directory" not in os.listdir(cluster.mounts[0])
+            saved_replicas = [entry.removeprefix("meta2:")
+                              for entry in cluster.query_json("status")["saved_replicas"]
+                              if entry.startswith("meta2:")]
+        recover_survivor(cluster, *(f"--saved-replica={path}" for path in saved_replicas))
+        assert set(os.listdir(cluster.mounts[0])) == {"file", "directory"}
+        if saved_replicas:
+            return
+        cluster.destroy()
+        cluster.directory.mkdir(0o755)
+    pytest.fail("meta2 has saved no replica in 5 attempts")
 
 
 def test_restored_majority_is_recoverable_without_third_node(cluster):
     """The depots keep the restored nodes from voting, so `meta recover` must accept one of them."""
-    cluster.create(*CLUSTER_OPTIONS)
+    create_cluster(cluster)
     (cluster.mounts[0] / "file").write_text("old")
     # Only the newest replica may be recovered, so that of meta1 must not be ahead of meta0's.
     cluster.stop_processes("meta1")
@@ -140,7 +174,7 @@ def test_restored_majority_is_recoverable_without_third_node(cluster):
     back_up_nodes(cluster, *MAJORITY_NAMES)
     cluster.start_all()
     (cluster.mounts[0] / "lost").write_text("new")
-    cluster.stop_all()
+    cluster.stop()
     restore_nodes(cluster, *MAJORITY_NAMES)
     start_processes(cluster, *MAJORITY_NAMES, *CLIENT_NAMES[:3])
     check_precondition(wait_until(lambda: "a client has seen" in cluster.read_logs("meta1"), 60),
@@ -158,11 +192,11 @@ def test_old_majority_does_not_serve_after_recovery(cluster, contact):
 
     The depots have seen the recovered shard. `contact` names what the old nodes met earlier.
     """
-    cluster.create(*CLUSTER_OPTIONS)
+    create_cluster(cluster)
     path = cluster.mounts[0] / "file"
     path.write_text("old")
     time.sleep(1)
-    cluster.stop_all()
+    cluster.stop()
     recover_node(cluster, "meta2")
     start_processes(cluster, "meta2", *CLIENT_NAMES)
     check_precondition(cluster.mounts[0].is_mount(), "mount0 did not start")
@@ -173,11 +207,11 @@ def test_old_majority_does_not_serve_after_recovery(cluster, contact):
     if contact != "none":
         start_processes(cluster, *MAJORITY_NAMES)
         check_precondition(
-            wait_until(lambda: all(cluster.list_processes()[name]["fenced_shards"]
+            wait_until(lambda: all(cluster.get_processes()[name]["fenced_shards"]
                                    for name in MAJORITY_NAMES), 20),
             f"{MAJORITY_NAMES} are not fenced")
         time.sleep(3)
-    cluster.stop_all()
+    cluster.stop()
 
     start_processes(cluster, *MAJORITY_NAMES, *CLIENT_NAMES)
     time.sleep(3)
@@ -186,7 +220,7 @@ def test_old_majority_does_not_serve_after_recovery(cluster, contact):
     is_saved = run_command("sh", "-c", script, path, timeout=5, check=False).returncode == 0
     start_processes(cluster, "meta2")
     time.sleep(3)
-    cluster.stop_all()
+    cluster.stop()
     start_processes(cluster, "meta2", *CLIENT_NAMES)
     final_content = read_file(cluster).stdout
     summary = f"early_content={early_read.stdout!r}, {is_saved=}, {final_content=}"
@@ -196,7 +230,7 @@ def test_old_majority_does_not_serve_after_recovery(cluster, contact):
 
 def test_one_restored_node_loses_no_saved_write(cluster):
     """A write that two nodes stored survives the restore of one, if the other starts late."""
-    cluster.create(*CLUSTER_OPTIONS)
+    create_cluster(cluster)
     path = cluster.mounts[0] / "file"
     path.write_text("old")
     back_up_nodes(cluster, "meta0")
@@ -205,7 +239,7 @@ def test_one_restored_node_loses_no_saved_write(cluster):
     with open(path, "a") as file:
         file.write(" new")
     time.sleep(1)
-    cluster.stop_all()
+    cluster.stop()
     restore_nodes(cluster, "meta0")
     start_processes(cluster, "meta0", "meta2", *CLIENT_NAMES)
     early_read = read_file(cluster)
@@ -214,7 +248,7 @@ def test_one_restored_node_loses_no_saved_write(cluster):
     start_processes(cluster, "meta1")
     time.sleep(5)
 
-    cluster.stop_all()
+    cluster.stop()
     cluster.start_all(check=False)
     final_read = read_file(cluster)
     summary = (f"early_content={early_read.stdout!r}; with all nodes running, a read gave "
@@ -231,7 +265,7 @@ def test_one_restored_node_loses_no_recent_rename(cluster, target_shard):
     old_path = cluster.mounts[0] / "old"
     new_path = create_directory_on_shard(cluster.mounts[0], "target", target_shard) / "new"
     old_path.write_text("saved")
-    pids = {name: process["pid"] for name, process in cluster.list_processes().items()}
+    pids = {name: process["pid"] for name, process in cluster.get_processes().items()}
     cluster.stop_processes("meta2")
     time.sleep(3)
     directory = cluster.get_data_directory("meta0")
@@ -241,7 +275,7 @@ def test_one_restored_node_loses_no_recent_rename(cluster, target_shard):
     old_path.rename(new_path)
     for name in (*CLIENT_NAMES, *MAJORITY_NAMES):
         os.kill(pids[name], signal.SIGKILL)
-    cluster.stop_all()
+    cluster.stop()
     restore_nodes(cluster, "meta0")
     start_processes(cluster, "meta0", "meta2", *CLIENT_NAMES[:3])
     time.sleep(6)
@@ -259,44 +293,53 @@ def create_directory_until_confirmed(cluster):
 
 
 def test_one_restored_node_loses_no_change_of_depot_outage(cluster):
-    """A mkdir while no depot runs survives the restore of one of the two nodes that have it."""
-    cluster.create(*CLUSTER_OPTIONS, lease_seconds=120)
+    """A mkdir while no depot runs survives the restore of one of the two nodes that have it.
+
+    The other two nodes do not serve without it, whether its only witness is down or up.
+    """
+    create_cluster(cluster, lease_seconds=120)
     cluster.stop_processes(*CLIENT_NAMES[:3])
     run_command("mkdir", cluster.mounts[0] / "on_all_replicas", timeout=30)
     cluster.stop_processes("meta2")
-    cluster.stop_processes("meta0")
     directory = cluster.get_data_directory("meta0")
+    pid = cluster.get_processes()["meta0"]["pid"]
+    os.kill(pid, signal.SIGSTOP)
     run_command("cp", "-a", directory, directory.with_suffix(".backup"))
-    cluster.start_process("meta0")
+    os.kill(pid, signal.SIGCONT)
     create_directory_until_confirmed(cluster)
-    cluster.stop_all()
+    cluster.stop()
     restore_nodes(cluster, "meta0")
-    start_processes(cluster, "meta0", "meta2", *CLIENT_NAMES)
-    assert not cluster.mounts[0].is_mount() or (cluster.mounts[0] / "directory").exists()
+    for names in (("meta0", "meta2", *CLIENT_NAMES[1:]), (CLIENT_NAMES[0], "mount0")):
+        start_processes(cluster, *names)
+        assert not cluster.mounts[0].is_mount() or (cluster.mounts[0] / "directory").exists()
+    assert wait_until(lambda: "a witness knows of that entry" in cluster.read_logs("meta2"), 30)
+    assert not any(process["leader_of"] for process in cluster.list_processes(role="meta"))
+    cluster.stop()
+    cluster.start_all()
+    assert sorted(os.listdir(cluster.mounts[0])) == ["directory", "on_all_replicas"]
 
 
 def test_old_majority_does_not_serve_after_recovery_during_depot_outage(cluster):
     """Nodes that a recovery left out serve no old names, although no depot ran at the recovery."""
-    cluster.create(*CLUSTER_OPTIONS, lease_seconds=120)
-    cluster.stop_all()
+    create_cluster(cluster, lease_seconds=120)
+    cluster.stop()
     recover_node(cluster, "meta2")
     for name in ("meta2", "mount0"):
         cluster.start_process(name)
     create_directory_until_confirmed(cluster)
-    cluster.stop_all()
+    cluster.stop()
     start_processes(cluster, *MAJORITY_NAMES, *CLIENT_NAMES)
     assert not cluster.mounts[0].is_mount() or (cluster.mounts[0] / "directory").exists()
 
 
-@pytest.mark.xfail(reason="K6, K7: no running process knows of the change", strict=False)
 def test_old_majority_does_not_serve_without_its_witnesses(cluster):
     """Nodes that a recovery left out serve no old names, although the only witness stays down."""
-    cluster.create(*CLUSTER_OPTIONS, lease_seconds=120)
-    cluster.stop_all()
+    create_cluster(cluster, lease_seconds=120)
+    cluster.stop()
     recover_node(cluster, "meta2")
     for name in ("meta2", CLIENT_NAMES[0], "mount0"):
         cluster.start_process(name)
     (cluster.mounts[0] / "directory").mkdir()
-    cluster.stop_all()
+    cluster.stop()
     start_processes(cluster, *MAJORITY_NAMES, *CLIENT_NAMES[1:])
     assert not cluster.mounts[0].is_mount() or (cluster.mounts[0] / "directory").exists()

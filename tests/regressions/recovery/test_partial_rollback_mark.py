@@ -22,7 +22,7 @@ def create_directory_on_shard(parent, shard):
 
 def create_snapshots(cluster):
     """Copies every metadata node's data_dir as of one instant, like a storage snapshot."""
-    pids = [cluster.list_processes()[name]["pid"] for name in META_NAMES]
+    pids = [cluster.get_processes()[name]["pid"] for name in META_NAMES]
     for pid in pids:
         os.kill(pid, signal.SIGSTOP)
     for name in META_NAMES:
@@ -33,7 +33,7 @@ def create_snapshots(cluster):
 
 
 def exchange_metadata(cluster, saved_suffix, restored_suffix):
-    cluster.stop_all()
+    cluster.stop()
     for name in META_NAMES:
         data_directory = cluster.get_data_directory(name)
         data_directory.rename(data_directory.with_suffix(saved_suffix))

@@ -37,7 +37,7 @@ def create_cluster(cluster, mount_count=1):
 def lose_and_recover_shard(cluster, run_before_acceptance=lambda: None):
     """Destroys LOST_NAMES, then follows "A metadata majority is lost" in docs/operations.md."""
     cluster.stop_processes("migrator0", *(f"mount{index}" for index in range(len(cluster.mounts))))
-    cluster.kill_processes(*LOST_NAMES)
+    cluster.kill_by_name(*LOST_NAMES)
     cluster.run_exnode("meta", "recover", cluster.get_config_path(SURVIVOR_NAME), "--shards", 0,
                        "--accept-data-loss")
     cluster.start_process(SURVIVOR_NAME)
@@ -73,7 +73,7 @@ def test_recovery_leaves_no_name_locked(cluster):
 
     collect_results = start_workers(move_directory_repeatedly, RENAMING_MOUNT_COUNT)
     time.sleep(3)
-    cluster.kill_processes(SURVIVOR_NAME)
+    cluster.kill_by_name(SURVIVOR_NAME)
     time.sleep(3)
     stop_event.set()
     collect_results()
@@ -304,6 +304,7 @@ def test_second_recovery_restores_no_name_from_before_the_first(cluster):
     1,
     pytest.param(2, marks=pytest.mark.xfail(
         reason="R24: an entry from before format version 3 has no link ID", strict=True))])
+@pytest.mark.upgrade
 def test_lost_rename_of_released_program_leaves_one_name(cluster, link_count):
     current_binary, cluster.binary = cluster.binary, get_released_program(2)
     directories = create_cluster(cluster)
@@ -314,7 +315,7 @@ def test_lost_rename_of_released_program_leaves_one_name(cluster, link_count):
     time.sleep(1)
     cluster.stop_processes(SURVIVOR_NAME)
     old_path.rename(new_path)
-    cluster.stop_all()
+    cluster.stop()
     cluster.binary = current_binary
     for name in ("meta3", "meta4"):
         cluster.start_process(name)
@@ -322,6 +323,7 @@ def test_lost_rename_of_released_program_leaves_one_name(cluster, link_count):
     assert old_path.exists() != new_path.exists()
 
 
+@pytest.mark.upgrade
 def test_upgrade_repairs_recovery_that_no_depot_reports(cluster):
     """The recovery precedes format version 3, and no rollback mark requests a repair after it."""
     current_binary, cluster.binary = cluster.binary, get_released_program(2)
@@ -332,7 +334,7 @@ def test_upgrade_repairs_recovery_that_no_depot_reports(cluster):
     time.sleep(1)
     cluster.stop_processes(SURVIVOR_NAME)
     old_path.rename(new_path)
-    cluster.stop_all()
+    cluster.stop()
     cluster.binary = current_binary
     for name in ("meta3", "meta4"):
         cluster.start_process(name)
@@ -406,20 +408,54 @@ def test_removed_link_stays_removed(cluster):
     assert source.read_text() == "saved"
 
 
-@pytest.mark.parametrize("offset_seconds", [0, pytest.param(-3600, marks=pytest.mark.xfail(
-    reason="RM4: the repair orders a file's renames by wall time", strict=False))])
-def test_rename_lost_after_clock_change_leaves_one_name(cluster, monkeypatch, offset_seconds):
+@pytest.mark.parametrize("removed_link_count", [3, 256])
+def test_rename_lost_after_clock_change_leaves_one_name(cluster, monkeypatch, removed_link_count):
+    """The repair restores the lost rename, but not the renames of links that were removed."""
+    offset_seconds = -3600
     monkeypatch.setenv("LD_PRELOAD", str(cluster.binary.parent / "fault_shim.so"))
     directories = create_cluster(cluster)
     old_path, new_path = directories[2] / "second_link", directories[0] / "second_link"
     (directories[0] / "first_link").write_bytes(CONTENT)
+    for index in range(removed_link_count):
+        os.link(directories[0] / "first_link", directories[1] / "removed")
+        (directories[1] / "removed").rename(directories[0] / f"removed{index}").unlink()
     os.link(directories[0] / "first_link", directories[1] / "second_link")
     (directories[1] / "second_link").rename(old_path)
+    os.link(directories[0] / "first_link", directories[2] / "third_link")
     for control_path in cluster.directory.glob("faults/meta*/control"):
         with open(control_path, "r+b") as control_file:
             control_file.write(offset_seconds.to_bytes(8, "little", signed=True))
     time.sleep(1)
     cluster.stop_processes(SURVIVOR_NAME)
     old_path.rename(new_path)
+    (directories[2] / "third_link").rename(directories[0] / "third_link")
     lose_and_recover_shard(cluster)
     assert old_path.exists() != new_path.exists()
+    assert len(list(cluster.mounts[0].glob("*/third_link"))) == 1
+    assert not list(cluster.mounts[0].rglob("*removed*"))
+
+
+def test_recovery_keeps_the_snapshots_that_the_survivor_has(cluster, tmp_path):
+    """Shard 0 loses the second snapshot, whose cuts remain on the other shards."""
+    paths = [directory / "file" for directory in create_cluster(cluster).values()]
+
+    def create_snapshot(name):
+        for path in paths:
+            path.write_text(name)
+        cluster.run_exnode("snapshot", "create", name, "--mount", cluster.mounts[0])
+
+    create_snapshot("first")
+    for path in paths:
+        path.write_text("overwritten")
+    time.sleep(1)
+    cluster.stop_processes(SURVIVOR_NAME)
+    create_snapshot("lost")
+    lose_and_recover_shard(cluster)
+    create_snapshot("later")
+    names = [row["name"] for row in cluster.query_json("snapshot", "list")["snapshots"]]
+    assert names == ["first", "later"]
+    for name in names:
+        for index, path in enumerate(paths):
+            copy = tmp_path / f"{name}{index}"
+            cluster.run_exnode("snapshot", "restore", name, path, "--to", copy)
+            assert copy.read_text() == name

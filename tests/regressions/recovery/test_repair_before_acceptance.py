@@ -10,12 +10,12 @@ CONTENT = b"saved"
 
 
 def list_voters(cluster, shard):
-    return {name for name, process in cluster.list_processes().items()
+    return {name for name, process in cluster.get_processes().items()
             if shard in process["voter_of"]}
 
 
 def exchange_metadata(cluster, names, saved_suffix, restored_suffix, write_count):
-    cluster.stop_all()
+    cluster.stop()
     for directory in map(cluster.get_data_directory, names):
         directory.rename(directory.with_suffix(saved_suffix))
         directory.with_suffix(restored_suffix).rename(directory)
@@ -24,7 +24,7 @@ def exchange_metadata(cluster, names, saved_suffix, restored_suffix, write_count
         cluster.start_process(name)
     for _ in range(write_count):
         os.setxattr(cluster.mounts[0], "user.padding", b"x")
-    cluster.stop_all()
+    cluster.stop()
     cluster.start_all()
 
 
@@ -43,7 +43,7 @@ def test_return_to_newer_metadata_keeps_all_files(cluster):
     intact = create_directory_on_shard(cluster.mounts[0], "intact", 1)
     (intact / "first_link").write_bytes(CONTENT)
     (restored / "original").write_bytes(CONTENT)
-    cluster.stop_all()
+    cluster.stop()
     for directory in map(cluster.get_data_directory, names):
         run_command("cp", "-a", directory, directory.with_suffix(".backup"))
     cluster.start_all()

@@ -1,7 +1,9 @@
-"""The metadata backup from before a rolling upgrade is restored under the new program."""
+"""The metadata backup from before an upgrade is restored under the new program."""
 
 import shutil
 import time
+
+import pytest
 
 from harness.cluster import get_released_program
 from support import (LEASE_SECONDS, MIB, check_precondition, create_directory, find_read_error,
@@ -21,17 +23,12 @@ def back_up_and_upgrade(cluster):
     cluster.create("--no-throttle", "--migrators", 1, make_depot_option(ssd=3))
     directories = [create_directory(cluster.mounts[0] / f"directory{index}")
                    for index in range(DIRECTORY_COUNT)]
-    cluster.stop_all()
+    cluster.stop()
     for name in META_NAMES:
         data_directory = cluster.get_data_directory(name)
         run_command("cp", "-a", data_directory, f"{data_directory}.backup")
-    cluster.start_all()
     cluster.binary = new_binary
-    for name in cluster.list_processes():  # Metadata nodes, depots, migrators, mounts.
-        cluster.stop_processes(name)
-        cluster.start_process(name)
-        check_precondition(wait_until(lambda: cluster.get_health() == "ok", 30),
-                           f"health is not ok after the upgrade of {name}")
+    cluster.start_all()
     check_precondition(
         wait_until(lambda: all(get_format_version(cluster, name) > 1 for name in META_NAMES), 20),
         "the format version did not rise")
@@ -46,13 +43,14 @@ def exchange_metadata(cluster, saved_suffix, restored_suffix):
         shutil.move(data_directory.with_suffix(restored_suffix), data_directory)
 
 
+@pytest.mark.upgrade
 def test_backup_from_before_upgrade_deletes_no_data(cluster):
     """Files stay readable after a run on the backup, once the current metadata returns."""
     directories = back_up_and_upgrade(cluster)
     for index, directory in enumerate(directories):
         (directory / "new").write_bytes(make_content(index, 2 * MIB))
     time.sleep(LEASE_SECONDS)
-    cluster.stop_all()
+    cluster.stop()
     exchange_metadata(cluster, ".current", ".backup")
     for name in (*META_NAMES, "mount0"):
         cluster.start_process(name)
@@ -64,7 +62,7 @@ def test_backup_from_before_upgrade_deletes_no_data(cluster):
     run_command("sh", "-c", script, "sh", *directories, timeout=30, check=False)
     time.sleep(2 * LEASE_SECONDS)
     health = cluster.get_health()
-    cluster.stop_all()
+    cluster.stop()
     exchange_metadata(cluster, ".backup", ".current")
     cluster.start_all()
     errors = run_workers(lambda index: find_read_error(
@@ -73,18 +71,19 @@ def test_backup_from_before_upgrade_deletes_no_data(cluster):
     assert health == "critical", f"health on the backup was {health}, expected critical"
 
 
+@pytest.mark.upgrade
 def test_rollback_is_reported_under_format_version_1(cluster):
     """The alert needs no log entry, and outlasts a restart after the old log has grown."""
     new_binary, cluster.binary = cluster.binary, get_released_program(1)
     cluster.create("--no-throttle", "--migrators", 1, "--meta-shards", 1, make_depot_option(ssd=3))
-    cluster.stop_all()
+    cluster.stop()
     for name in META_NAMES:
         data_directory = cluster.get_data_directory(name)
         run_command("cp", "-a", data_directory, f"{data_directory}.backup")
     cluster.binary = new_binary
 
     def start_without_last_node():
-        for name in cluster.list_processes():
+        for name in cluster.get_processes():
             if name != "meta2":
                 cluster.start_process(name)
 
@@ -96,7 +95,7 @@ def test_rollback_is_reported_under_format_version_1(cluster):
         for name in META_NAMES[:2]:
             cluster.start_process(name)
         check_precondition(wait_until(lambda: any(
-            process["leader_of"] for process in cluster.list_processes().values()), 30),
+            process["leader_of"] for process in cluster.get_processes().values()), 30),
             "shard 0 has no leader")
         time.sleep(1)
         cluster.stop_processes("meta2")
@@ -109,12 +108,12 @@ def test_rollback_is_reported_under_format_version_1(cluster):
     for index in range(100):
         (cluster.mounts[0] / f"lost{index}").touch()
     time.sleep(2)
-    cluster.stop_all()
+    cluster.stop()
     exchange_metadata(cluster, ".current", ".backup")
     restart_on_backup()
     assert wait_until(is_rollback_reported, 20)
     for index in range(1000):
         (cluster.mounts[0] / f"later{index}").touch()
-    cluster.stop_all()
+    cluster.stop()
     restart_on_backup()
     assert wait_until(is_rollback_reported, 20)

@@ -14,7 +14,7 @@ LONG_OUTAGE_COMMAND_COUNT = 5200
 
 
 def find_leader(cluster, shard):
-    processes = cluster.list_processes()
+    processes = cluster.get_processes()
     return next((name for name in NODE_NAMES if shard in processes[name]["leader_of"]), None)
 
 
@@ -58,7 +58,7 @@ def create_idle_store(cluster):
             (idle_directory / make_content(index, 100).hex()).write_bytes(b"x")
 
     run_workers(create_files, 8)
-    cluster.stop_all()  # Writes the table files, and empties all caches.
+    cluster.stop()  # Writes the table files, and empties all caches.
     cluster.start_all()
     check_precondition(wait_until(lambda: cluster.get_health() == "ok", 30), "health is not ok")
     return idle_directory, busy_directory
@@ -72,7 +72,7 @@ def test_corruption_stays_on_one_node(cluster):
     flip_table_bit(cluster, corrupt_name)
 
     def has_caught_up():
-        if not cluster.list_processes()[corrupt_name]["running"]:
+        if not cluster.get_processes()[corrupt_name]["running"]:
             replace_data_directory(cluster, corrupt_name)
         return cluster.get_health() == "ok"
 
@@ -87,7 +87,7 @@ def test_corruption_stays_on_one_node(cluster):
 
     result = run_command("find", idle_directory, "-type", "f", "-exec", "cat", "{}", "+",
                          timeout=30, check=False)
-    processes = cluster.list_processes()
+    processes = cluster.get_processes()
     dead_names = [name for name in NODE_NAMES if not processes[name]["running"]]
     errors = [line for line in cluster.read_logs("meta*").splitlines() if "Corruption" in line]
     assert not dead_names, f"dead_names={dead_names}, corrupt_name={corrupt_name}, errors={errors}"
@@ -104,7 +104,7 @@ def test_scrub_reports_corrupt_store(cluster):
     def is_reported():
         # A node that reads the block for another reason exits instead.
         return ("meta1 has a corrupt store of shards 0" in str(cluster.query_json("status"))
-                or not cluster.list_processes()["meta1"]["running"])
+                or not cluster.get_processes()["meta1"]["running"])
 
     assert wait_until(is_reported, 30), f"status={cluster.query_json('status')}"
     assert "Corruption" in cluster.read_logs("meta1")

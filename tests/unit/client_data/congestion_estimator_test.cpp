@@ -9,8 +9,8 @@ TEST(CongestionEstimatorTest, LateReplyRaisesTimeoutUntilItDecays) {
   CongestionEstimator estimator;
   const TimePoint now = Clock::now();
 
-  estimator.record_silence(400ms, 250ms, now);
-  estimator.record_silence(10ms, 800ms, now);
+  estimator.record_reply_gap(400ms, 250ms, now);
+  estimator.record_reply_gap(10ms, 800ms, now);
 
   EXPECT_EQ(estimator.get_min_stall_timeout(now), 800ms);
   EXPECT_EQ(estimator.get_min_stall_timeout(now + 20s), 200ms);
@@ -20,7 +20,7 @@ TEST(CongestionEstimatorTest, OutageOfOneDepotLeavesTimeout) {
   CongestionEstimator estimator;
   const TimePoint now = Clock::now();
 
-  estimator.record_silence(1s, 250ms, now);
+  estimator.record_reply_gap(1s, 250ms, now);
 
   EXPECT_EQ(estimator.get_min_stall_timeout(now), 0s);
 }

@@ -6,10 +6,10 @@
 #include <map>
 #include <mutex>
 
-#include "client/depot_protocol.h"
 #include "common/crc32c.h"
 #include "common/ids.h"
 #include "exnode/checksums.h"
+#include "protocol/depot_protocol.h"
 #include "rpc/server.h"
 
 namespace exnode::client {
@@ -48,6 +48,9 @@ class FakeDepot {
             responder.respond(reply, {payload});
           });
         });
+    server_.add_handler(kDepotSyncPosition, [](const rpc::Identity&, auto, Buffer, auto responder) {
+      responder.respond(pb::Empty());
+    });
     CHECK(server_.listen("127.0.0.1:0"));
   }
   ~FakeDepot() { server_.stop(); }

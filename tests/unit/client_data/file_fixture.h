@@ -1,6 +1,6 @@
 #pragma once
 
-#include "client/file/create_file_io.h"
+#include "client/file/file_table.h"
 #include "test_cluster.h"
 
 namespace exnode::client {

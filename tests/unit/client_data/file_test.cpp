@@ -369,6 +369,33 @@ TEST_F(FileTest, SequentialReadsAreServedByFewLargeRequestsAndSeeLaterWrites) {
             expected.size() / kReadLength / 4);
 }
 
+TEST_F(FileTest, StreamKeepsItsPrefetchedBytesWhileItsReadWaits) {
+  constexpr size_t kReadLength = 256 * kKiB;
+  cluster.update_map([](pb::ClusterMap& map) { map.mutable_policies(0)->set_parity_count(0); });
+  const std::string expected = generate_bytes(4 * kMiB, 1);
+  const auto set_paused = [&](bool is_paused) {
+    for (DepotId depot = 1; depot <= kTestDepotCount; ++depot)
+      cluster.get_depot(depot).set_paused(is_paused);
+  };
+  const auto count_requests = [&](Duration pause) {
+    const pb::Inode inode = cluster.create_file(kMirrorPolicy);
+    const auto writer = client->open(inode).value();
+    write_stream(*writer, expected);
+    EXPECT_TRUE(writer->flush({}));
+    const size_t initial_count = cluster.get_depot_total(&FakeDepot::State::read_count);
+    set_paused(true);
+    const std::jthread resumer([&] {
+      std::this_thread::sleep_for(pause);
+      set_paused(false);
+    });
+    const auto reader = other_client->open(inode).value();
+    for (size_t offset = 0; offset < expected.size(); offset += kReadLength)
+      EXPECT_TRUE(read_range(*reader, offset, kReadLength) == expected.substr(offset, kReadLength));
+    return cluster.get_depot_total(&FakeDepot::State::read_count) - initial_count;
+  };
+  EXPECT_LE(count_requests(3s), count_requests(0s));
+}
+
 TEST_F(FileTest, FragmentedFileIsReadWithFewRequests) {
   constexpr size_t kPieceCount = 600;
   constexpr size_t kPieceLength = 1000;

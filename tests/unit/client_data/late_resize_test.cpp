@@ -1,5 +1,5 @@
-#include "client/operations/layout.h"
 #include "file_fixture.h"
+#include "protocol/operations/layout.h"
 
 namespace exnode::client {
 namespace {

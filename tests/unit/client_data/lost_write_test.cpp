@@ -175,13 +175,13 @@ TEST_F(LostWriteTest, KernelGetsNoOlderSizeUntilEachOpenHandleHasFailed) {
   ASSERT_TRUE(writer->write(8, "lost", {}));
   ASSERT_FALSE(writer->flush({}));
   EXPECT_FALSE(reader->read(0, 4096, {}, {.fills_pages = true}));
-  EXPECT_FALSE(reader->reveal_range({0, 4096}));
+  EXPECT_FALSE(reader->mark_loss_reported({0, 4096}));
   EXPECT_EQ(get_visible_size(inode), 12);
 
   ASSERT_FALSE(reader->read(0, 20, {}));
 
   EXPECT_EQ(get_visible_size(inode), 10);
-  EXPECT_FALSE(open_file()->reveal_range({0, 4096}));
+  EXPECT_FALSE(open_file()->mark_loss_reported({0, 4096}));
 }
 
 TEST_F(LostWriteTest, NewHandleGetsSavedPagesAndSizeWhileTheLossIsPending) {
@@ -189,7 +189,7 @@ TEST_F(LostWriteTest, NewHandleGetsSavedPagesAndSizeWhileTheLossIsPending) {
   ASSERT_TRUE(writer->write(8, "lost", {}));
   lose_writes();
   const auto reader = open_file();
-  EXPECT_FALSE(reader->reveal_range({0, 8}));
+  EXPECT_FALSE(reader->mark_loss_reported({0, 8}));
   pb::Inode record = cluster.get_record(inode.id());
   EXPECT_EQ(client->overlay_attributes(record), 10);
   EXPECT_EQ(record.size(), 12);
@@ -197,7 +197,7 @@ TEST_F(LostWriteTest, NewHandleGetsSavedPagesAndSizeWhileTheLossIsPending) {
   const auto pages = reader->read(0, 4096, {}, {.fills_pages = true});
 
   EXPECT_EQ(get_total_size(pages.value()), 10);
-  EXPECT_TRUE(reader->reveal_range({0, 4096}));
+  EXPECT_TRUE(reader->mark_loss_reported({0, 4096}));
   EXPECT_EQ(get_visible_size(inode), 10);
   EXPECT_FALSE(writer->read(8, 1, {}));
 }
@@ -210,7 +210,7 @@ TEST_F(LostWriteTest, LossUnderAnEvictedSessionStaysPendingBesideNewHandles) {
   const auto reader = open_file();
   EXPECT_TRUE(reader->was_opened_after_loss());
   EXPECT_EQ(get_visible_size(inode), 14);
-  EXPECT_TRUE(reader->reveal_range({0, 4096}));
+  EXPECT_TRUE(reader->mark_loss_reported({0, 4096}));
   EXPECT_EQ(get_visible_size(inode), 10);
 }
 
@@ -227,6 +227,25 @@ TEST_F(LostWriteTest, TruncationEndsAPendingSize) {
   ASSERT_TRUE(writer->append("lost", {}));
   truncate_file(11);
   EXPECT_EQ(get_visible_size(inode), 11);
+}
+
+TEST_F(LostWriteTest, HandleCannotExtendTheFileOverItsLostBytes) {
+  const auto writer = open_file();
+  ASSERT_TRUE(writer->write(10, "lost", {}));
+  pb::ResizeRequest request;
+  request.set_inode(inode.id());
+  request.set_offset(20);
+  EXPECT_FALSE(writer->resize(request, {}));
+  EXPECT_EQ(read_saved(inode), "0123456789");
+  request.set_offset(5);
+  EXPECT_TRUE(writer->resize(request, {}));
+}
+
+TEST_F(LostWriteTest, WriteThatWaitsForMemoryDuringALossFails) {
+  client = create_client(/*write_timeout=*/300ms, /*dirty_limit_bytes=*/kMiB);
+  const auto writer = open_file();
+  ASSERT_TRUE(writer->write(10, std::string(2 * kMiB, 'x'), {}));
+  EXPECT_FALSE(writer->write(10 + 2 * kMiB, "next", {}));
 }
 
 TEST_F(LostWriteTest, FirstLossIsRememberedAfterManyOthers) {

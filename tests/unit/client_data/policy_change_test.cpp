@@ -1,10 +1,10 @@
 #include <sys/stat.h>
 
-#include "client/operations/namespace.h"
-#include "client/operations/rules.h"
-#include "client/operations/work.h"
 #include "file_fixture.h"
-#include "meta/work/policy_editor.h"
+#include "meta/work/jobs/policy_editor.h"
+#include "protocol/operations/namespace.h"
+#include "protocol/operations/rules.h"
+#include "protocol/operations/work.h"
 
 namespace exnode::client {
 namespace {
@@ -147,11 +147,11 @@ TEST_P(PolicyChangeTest, StampStillNamesItsJobOnceTheFormatIsRaised) {
   const uint64_t job = start_job(get_next_policy());
   EXPECT_EQ(cluster.get_record(inode.id()).policy_epoch(), GetParam() == 1 ? (1U << 31) + job : 1);
   cluster.update_map([](pb::ClusterMap& map) { map.set_format_version(2); });
-  EXPECT_EQ(meta::get_stamp_job(cluster.get_record(inode.id())), job);
+  EXPECT_EQ(meta::get_policy_job_id(cluster.get_record(inode.id())), job);
 
   change_by_command(get_next_policy());
 
-  EXPECT_EQ(meta::get_stamp_job(cluster.get_record(inode.id())), 0);
+  EXPECT_EQ(meta::get_policy_job_id(cluster.get_record(inode.id())), 0);
   pb::GetJobRequest request;
   request.set_job(job);
   request.set_wait_ms(5000);

@@ -4,14 +4,14 @@
 
 #include <thread>
 
-#include "client/operations/cluster.h"
-#include "client/operations/namespace.h"
-#include "client/operations/work.h"
 #include "exnode/segment_geometry.h"
 #include "meta/layout/exnode_table.h"
 #include "meta/layout/segment_table.h"
 #include "meta/namespace/inode_table.h"
 #include "meta/server/file_system_modules.h"
+#include "protocol/operations/cluster.h"
+#include "protocol/operations/namespace.h"
+#include "protocol/operations/work.h"
 
 namespace exnode::client {
 namespace {

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <absl/cleanup/cleanup.h>
+
 #include <functional>
 #include <map>
 #include <random>
@@ -7,10 +9,10 @@
 
 #include "client/file/byte_map.h"
 #include "client/file/file_io.h"
-#include "client/operations/layout.h"
 #include "exnode/extent_map.h"
 #include "fake_depot.h"
 #include "proto/layout_records.pb.h"
+#include "protocol/operations/layout.h"
 #include "support/test_shards.h"
 
 namespace exnode::client {
@@ -78,6 +80,15 @@ class TestCluster final : public MetaClient, public InodeSource {
   pb::Inode create_file(PolicyId policy, uint32_t owner = 0);
   void set_policy(InodeId inode, PolicyId policy);
   void evict_session();
+  /// Returns the result of `function`, whose calls to this object use a second session.
+  template <typename Function>
+  auto run_in_other_session(Function function) {
+    const std::lock_guard lock(mutex_);
+    if (other_session_ == 0) other_session_ = shards_.open_session(kRootShard);
+    const absl::Cleanup restore_session = [this, session = session_] { session_ = session; };
+    session_ = other_session_;
+    return function();
+  }
   void close_reservations(const std::set<SegmentId>& ids);
 
   // These read the shard's store.
@@ -127,6 +138,7 @@ class TestCluster final : public MetaClient, public InodeSource {
   std::recursive_mutex mutex_;
   meta::TestShards shards_;
   SessionId session_ = shards_.open_session(kRootShard);
+  SessionId other_session_ = 0;
   std::map<InodeId, pb::Inode> cached_records_;
   State state_;
   std::vector<rpc::Task> held_replies_;

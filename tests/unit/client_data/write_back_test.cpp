@@ -2,6 +2,8 @@
 
 #include <gtest/gtest.h>
 
+#include "exnode/policy.h"
+
 namespace exnode::client {
 namespace {
 
@@ -71,6 +73,29 @@ TEST_F(WriteBackTest, OverloadDoesNotUseUpTheTimeoutOfAnotherError) {
   EXPECT_EQ(now - error_time, kTimeout);
 }
 
+TEST(UploadTimeoutsTest, FullTierWaitsLongerOnlyWhileCachedCopiesTakeItsSpace) {
+  pb::ClusterMap map;
+  for (const pb::Policy& policy : make_default_policies()) *map.add_policies() = policy;
+  const ClusterView cluster(map);
+  const Error error{ErrorCode::kNoSpace, "the tier is full"};
+  constexpr PolicyId kCapacityPolicy = 2;
+  UploadTimeouts timeouts(20s);
+  const TimePoint start_time{1h};
+  const auto should_retry = [&](PolicyId policy, Duration age) {
+    return timeouts.should_retry(policy, error, start_time, start_time + age);
+  };
+  EXPECT_TRUE(should_retry(kCapacityPolicy, 0s));
+  EXPECT_FALSE(timeouts.has_found_cache_tier_full(cluster, start_time));
+  EXPECT_FALSE(should_retry(kDefaultPolicy, 6s));
+  EXPECT_TRUE(timeouts.has_found_cache_tier_full(cluster, start_time));
+  timeouts.record_cached_copies(cluster, start_time + 6s);
+  EXPECT_FALSE(should_retry(kCapacityPolicy, 7s));
+  EXPECT_TRUE(should_retry(kDefaultPolicy, 25s));
+  EXPECT_FALSE(should_retry(kDefaultPolicy, 27s));
+  timeouts.record_cached_copies(cluster, start_time + 40s);
+  EXPECT_FALSE(should_retry(kDefaultPolicy, 41s));
+}
+
 TEST_F(WriteBackTest, PolicyChangeDuringTheLastAttemptRestartsTheTimeout) {
   use_up_timeout();
   const TimePoint change_time = now;
@@ -83,7 +108,7 @@ TEST_F(WriteBackTest, OnlyAMonotonicEpochOrdersRecordsOfOneVersion) {
   state.offer_record(make_record(1, (1U << 31) + 4));
   EXPECT_EQ(state.get_policy(), 2);
   pb::Inode record = make_record(3, 6);
-  record.set_stamp_job(0);
+  record.set_policy_job_id(0);
   state.offer_record(record);
   EXPECT_EQ(state.get_policy(), 3);
 }

@@ -39,6 +39,33 @@ TEST(DirectoryPlacementTest, MovesOneDirectoryOffABusyShard) {
   EXPECT_EQ(place_directories(placement, kDeep, 0), (std::set<ShardId>{0, kParentShard}));
 }
 
+void create_files(DirectoryPlacement& placement, ShardId shard, Duration latency, TimePoint now) {
+  for (uint32_t count = 0; count < DirectoryPlacement::kMinLatencySampleCount; ++count) {
+    placement.record_creation(shard);
+    placement.record_latency(shard, count % 100 == 0 ? 1s : latency, now);
+  }
+}
+
+TEST(DirectoryPlacementTest, MovesDeepDirectoriesOffAShardThatIsSlowerThanAnother) {
+  DirectoryPlacement placement(0);
+  create_files(placement, 1, 1ms, Clock::now());
+  create_files(placement, kParentShard, 10ms, Clock::now());
+  EXPECT_EQ(place_directories(placement, kDeep, 0), (std::set<ShardId>{0, kParentShard}));
+  std::array<int, kShardCount> directory_counts{};
+  for (int index = 0; index < 130; ++index)
+    ++directory_counts.at(placement.choose_shard({}, 1, kShardCount));
+  EXPECT_EQ(directory_counts, (std::array{40, 40, 10, 40}));
+}
+
+TEST(DirectoryPlacementTest, KeepsDeepDirectoriesUnlessAnotherShardIsKnownToBeFaster) {
+  for (const auto& [latency, age] : {std::pair(8ms, 0min), std::pair(1ms, 2min)}) {
+    DirectoryPlacement placement(0);
+    create_files(placement, 1, latency, Clock::now() - age);
+    create_files(placement, kParentShard, 10ms, Clock::now());
+    EXPECT_EQ(place_directories(placement, kDeep, 0), std::set{kParentShard});
+  }
+}
+
 TEST(DirectoryPlacementTest, PrefersSmallShardsWithoutExcludingLargeOnes) {
   DirectoryPlacement placement(0);
   placement.set_inode_count(0, 2'000'000);

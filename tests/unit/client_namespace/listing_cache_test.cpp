@@ -1,7 +1,7 @@
 #include <gtest/gtest.h>
 
-#include "client/meta/reserved_lease_keys.h"
 #include "client/namespace/metadata_cache.h"
+#include "protocol/reserved_lease_keys.h"
 #include "support/fake_lease_receipt.h"
 
 namespace exnode::client {

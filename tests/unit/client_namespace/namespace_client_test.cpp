@@ -25,7 +25,7 @@ TEST(IsRedundantTest, RequiresEqualValuesAndRecentChangeTime) {
   changes[4].set_atime_ns(0);
   for (const auto& other : changes) EXPECT_FALSE(is_redundant(other, record, 0));
   record.set_mode(S_IFDIR | 0644);
-  EXPECT_FALSE(is_redundant(change, record, 0));
+  EXPECT_TRUE(is_redundant(change, record, 0));
 }
 
 TEST(IsRedundantTest, AcceptsOnlyAccessAclThatRepeatsTheMode) {

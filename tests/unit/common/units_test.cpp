@@ -26,6 +26,10 @@ TEST(UnitsTest, ParsesDurationsAsPeopleSpellThem) {
   EXPECT_EQ(parse_duration("30 Days").value(), 720h);
   EXPECT_EQ(parse_duration("1h 30m").value(), 90min);
   EXPECT_EQ(parse_duration("0").value(), 0s);
+  for (const char* text : {"90m", " 90 MIN", "1H30M"})
+    EXPECT_EQ(parse_duration(text).value(), 90min) << text;
+  for (const char* text : {"6M", " 6 M ", "1y6m", "6M 2d"})
+    EXPECT_TRUE(parse_duration(text).error().message.contains("ambiguous")) << text;
   for (const char* text : {"", "20", "-5s", "3 months", "1000y"}) {
     EXPECT_FALSE(parse_duration(text)) << text;
   }

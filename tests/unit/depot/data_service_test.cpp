@@ -2,7 +2,7 @@
 
 #include <latch>
 
-#include "client/depot_protocol.h"
+#include "protocol/depot_protocol.h"
 #include "unit/depot/store_fixture.h"
 
 namespace exnode::depot {
@@ -26,6 +26,7 @@ class DataServiceTest : public StoreFixture {
  protected:
   void start_service(rpc::Role client_role = rpc::Role::kMount) {
     config_.data_dir = get_directory();
+    store_->enable_bound_checksums();
     service_.emplace(config_, *store_,
                      rpc::Credentials::issue(authority_, "depot", rpc::Role::kDepot).value());
     ASSERT_TRUE(service_->listen("127.0.0.1:0"));
@@ -166,6 +167,14 @@ TEST_F(DataServiceTest, ListsAllocationsInPages) {
   EXPECT_FALSE(reply.has_more());
   ASSERT_EQ(reply.allocations_size(), 1);
   EXPECT_EQ(reply.allocations(0).length(), 3);
+}
+
+TEST_F(DataServiceTest, RefusesToReadUnboundChecksumsWithoutFragmentLength) {
+  ASSERT_TRUE(append_and_sync(1, 0, 100));
+  start_service();
+  const auto reply = channel_->call(kDepotRead, make_read(1, 0, 100), kTimeout);
+  ASSERT_FALSE(reply);
+  EXPECT_EQ(reply.error().code, ErrorCode::kInvalidArgument);
 }
 
 TEST_F(DataServiceTest, ThrottleDelaysReplies) {

@@ -5,6 +5,7 @@
 #include "common/data_directory.h"
 #include "depot/identity.h"
 #include "depot/scrubber.h"
+#include "support/device_reads.h"
 #include "unit/depot/store_fixture.h"
 
 namespace exnode::depot {
@@ -200,6 +201,21 @@ TEST_F(DiskStoreTest, ScrubMarksCorruptTruncatedAndDeletedAllocations) {
   EXPECT_TRUE(store_->read(1, 0, 100));
   EXPECT_EQ(store_->read(1, 0, kLength).error().code, ErrorCode::kCorrupt);
   expect_contents(4, kLength);
+}
+
+TEST_F(DiskStoreTest, ScrubReadsCachedChecksumsAndPartialBlocksFromTheDevice) {
+  if (is_on_tmpfs(get_directory())) GTEST_SKIP() << "tmpfs has no device";
+  ASSERT_TRUE(append_and_sync(1, 0, kBlockSize + 5));
+  for (const bool uses_direct_io : {true, false}) {
+    options_.pacing.uses_direct_io = uses_direct_io;
+    reopen_store();
+    ASSERT_EQ(fsync(open_file(get_file_path(1), O_RDONLY)->get()), 0);
+    ASSERT_TRUE(store_->read(1, 0, kBlockSize + 5));
+    const auto initial_bytes = get_device_read_bytes();
+    Scrubber(*store_, get_directory(), [](AllocationId) {}).scrub_bytes(kMiB);
+    EXPECT_GE(get_device_read_bytes() - initial_bytes, 3 * kBlockSize) << uses_direct_io;
+    EXPECT_FALSE(store_->find_allocation(1)->is_damaged);
+  }
 }
 
 TEST_F(DiskStoreTest, CorruptIndexRecordAffectsOneAllocationAndDeletesNothing) {

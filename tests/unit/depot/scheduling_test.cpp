@@ -64,6 +64,24 @@ TEST(SchedulerTest, BlockedBackgroundJobsDoNotDelayTheForeground) {
   background_done.wait();
 }
 
+TEST(SchedulerTest, DropsAnAllocationsObsoleteJobs) {
+  Scheduler scheduler(0, [] {});
+  std::latch are_submitted(1);
+  std::latch has_ended(1);
+  bool is_obsolete = false;
+  scheduler.submit({.exclusive_allocation = 1, .run = [&](TimePoint) {
+                      are_submitted.wait();
+                      is_obsolete = true;
+                    }});
+  scheduler.submit({.exclusive_allocation = 1,
+                    .run = [](TimePoint) { ADD_FAILURE() << "an obsolete job ran"; },
+                    .is_obsolete = [&] { return is_obsolete; }});
+  scheduler.submit({.exclusive_allocation = 1, .run = [&](TimePoint) { has_ended.count_down(); }});
+  are_submitted.count_down();
+  has_ended.wait();
+  scheduler.stop();
+}
+
 TEST(SchedulerTest, ThreadsOfABurstExitUnderLightLoad) {
   constexpr int kThreadCount = 16;
   std::atomic<int> live_count = 0;

@@ -41,7 +41,7 @@ class StoreFixture : public testing::Test {
 
   std::filesystem::path get_directory() const { return directory_.get_path(); }
   std::filesystem::path get_file_path(AllocationId id) const {
-    return AllocationDirectory(get_directory() / "allocations", *DevicePacer::open({}).value())
+    return AllocationDirectory(get_directory() / "allocations", *DeviceScheduler::open({}).value())
         .get_path(id);
   }
 
@@ -70,7 +70,7 @@ class StoreFixture : public testing::Test {
     ASSERT_TRUE(range) << range.error().message;
     EXPECT_TRUE(range->bytes.get_view() == contents_.get_view().substr(0, length));
     EXPECT_EQ(range->checksums, get_append_checksums(contents_, 0, length));
-    const auto background_range = store_->read(id, 0, length, ReadMode::kBackground);
+    const auto background_range = store_->read(id, 0, length, ReadMode::kScrub);
     ASSERT_TRUE(background_range) << background_range.error().message;
     EXPECT_TRUE(background_range->bytes.get_view() == range->bytes.get_view());
   }

@@ -155,7 +155,42 @@ TEST_F(PlacementTest, UsesFewCopysetsAlsoForReplacements) {
     }
     copysets.emplace(depots.begin(), depots.end());
   }
-  EXPECT_LE(copysets.size(), 600 * Placer::kDefaultRingCount);
+  // 67 on each ring, and two for the replacements in each of the lost depot's.
+  EXPECT_LE(copysets.size(), (67 + 2) * CopysetOptions().partition_count);
+}
+
+TEST_F(PlacementTest, SpreadsARebuildEvenlyOverManyDepotsOfALargeTier) {
+  add_depots("capacity", 600);
+  const Placer placer = make_placer();
+  get_depot(1).set_state(pb::DEPOT_STATE_LOST);
+  const Placer degraded_placer = make_placer();
+  std::map<DepotId, int> fragment_counts, source_counts, target_counts;
+  for (int trial = 0; trial < 30'000; ++trial) {
+    const auto copysets = placer.place_segments(capacity_, {}, 4, random_).value();
+    for (const std::vector<DepotId>& depots : copysets) {
+      for (const DepotId depot : depots) ++fragment_counts[depot];
+      const auto lost = std::ranges::find(depots, 1U);
+      if (lost == depots.end()) continue;
+      std::vector<FragmentLocation> fragments;
+      for (const DepotId depot : depots) {
+        fragments.push_back({depot});
+        if (depot != 1) ++source_counts[depot];
+      }
+      ++target_counts[degraded_placer
+                          .place_replacement(capacity_, {}, fragments, lost - depots.begin(),
+                                             random_)
+                          .value()];
+    }
+  }
+  const auto has_counts = [](auto matcher) {
+    return testing::Each(testing::Pair(testing::_, matcher));
+  };
+  const int mean_count = 30'000 * 4 * 9 / 600;
+  EXPECT_THAT(fragment_counts, has_counts(testing::AllOf(testing::Gt(0.85 * mean_count),
+                                                         testing::Lt(1.2 * mean_count))));
+  EXPECT_GT(source_counts.size(), 100);
+  EXPECT_THAT(source_counts, has_counts(testing::Lt(fragment_counts[1] / 4)));
+  EXPECT_THAT(target_counts, has_counts(testing::Lt(fragment_counts[1] / 10)));
 }
 
 TEST_F(PlacementTest, PrefersDepotsWithMoreFreeSpace) {

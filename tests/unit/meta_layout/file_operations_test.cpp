@@ -1,6 +1,7 @@
 #include <gmock/gmock.h>
 
 #include "exnode/capability.h"
+#include "meta/layout/exnode_table.h"
 #include "support/layout_cluster.h"
 
 namespace exnode::meta {
@@ -170,6 +171,31 @@ TEST_F(FileOperationsTest, MergesPagesWhenAFragmentedFileIsOverwritten) {
   write_fragmented_file(inode, 5000);
   const SegmentId id = write_range(inode, 0, 10'000).id();
   EXPECT_THAT(read_extents(inode), ElementsAre(Extent{0, 10'000, id, 0}));
+}
+
+TEST(MutationTest, PublishesAWriteWhileTheOldExtentsAndInodeAreStored) {
+  std::vector<Extent> replaced_extents;
+  std::vector<std::pair<uint64_t, uint64_t>> sizes;
+  Registry registry;
+  subscribe_to_mutation<RangeReplaced>(
+      registry.hooks, [&](CommandContext& context, const RangeReplaced& range) {
+        scan_extents(context.store, range.inode, range.begin, range.end, [&](const Extent& extent) {
+          replaced_extents.push_back(extent);
+          return true;
+        });
+      });
+  subscribe_to_mutation<InodeStored>(registry.hooks, [&](CommandContext& context,
+                                                         const InodeStored& stored) {
+    if (stored.change != InodeChange::kData) return;
+    sizes.emplace_back(find_inode(context.store, stored.inode.id())->size(), stored.inode.size());
+  });
+  LayoutCluster cluster(std::move(registry));
+  const InodeId inode = cluster.create_file(kMirror);
+  const SegmentId first_segment = cluster.write_range(inode, 0, 100).id();
+  cluster.write_range(inode, 60, 100);
+
+  EXPECT_THAT(replaced_extents, ElementsAre(Extent{60, 40, first_segment, 60}));
+  EXPECT_THAT(sizes, ElementsAre(testing::Pair(0, 100), testing::Pair(100, 160)));
 }
 
 TEST(StagingHookTest, ReportsTheFinalRangeOfStagedBytes) {

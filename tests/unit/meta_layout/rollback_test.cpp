@@ -76,6 +76,29 @@ class History : public LayoutCluster {
   bool is_rolled_back() { return call(op::kGetRollbackState, {}).value().is_rolled_back(); }
 };
 
+TEST(RollbackTest, DetectsALossInTheTermOfAnEarlierRollbackMark) {
+  History history;
+  history.elect_leader(1);
+  // The leader gives its clients positions in this epoch, also after the marks.
+  const pb::Lineage served_lineage = load_lineage(history.get_store());
+  const auto is_kept = [&](uint64_t index) {
+    const auto current = make_lineage_position(load_lineage(history.get_store()), UINT32_MAX);
+    pb::LineagePosition seen = make_lineage_position(served_lineage, index);
+    seen.set_generation(current.generation());  // As for a mount.
+    return descends_from(history.get_store(), current, seen);
+  };
+  for (int count = 0; count < 2; ++count) {
+    ASSERT_TRUE(history.call(op::kRecordRollback, {}));
+    ASSERT_TRUE(history.call(op::kAcceptRollback, {}));
+  }
+  EXPECT_TRUE(is_kept(UINT32_MAX));
+
+  history.elect_leader(2);
+  const uint64_t last_index = load_lineage(history.get_store()).epoch().previous_last_index();
+  EXPECT_TRUE(is_kept(last_index));
+  EXPECT_FALSE(is_kept(last_index + 1));
+}
+
 TEST(RollbackTest, KeepsEverythingUntilAcceptedWhereverTheHistoriesDiverge) {
   for (uint64_t seed = 0; seed < 60; ++seed) {
     SCOPED_TRACE(seed);

@@ -1,5 +1,6 @@
 #include <fcntl.h>
 
+#include "meta/namespace/retired_operations.h"
 #include "namespace_fixture.h"
 
 namespace exnode::meta {
@@ -22,11 +23,13 @@ class FileLocksTest : public NamespaceFixture {
   }
 
   /// Starts a wait, whose errno value (0 for a wake-up) later appears in `outcomes`.
-  void start_wait(SessionId session, uint64_t byte) {
+  void start_wait(SessionId session, uint64_t byte, uint64_t waited_us = 0) {
     outcomes.erase(session);
-    shards.call_async(
-        op::kWaitForLock, 0, make_request(F_WRLCK, byte, byte), {session},
-        [this, session](auto reply) { outcomes[session] = reply ? 0 : reply.error().posix_errno; });
+    pb::LockRequest request = make_request(F_WRLCK, byte, byte);
+    request.set_waited_us(waited_us);
+    shards.call_async(op::kWaitForLock, 0, request, {session}, [this, session](auto reply) {
+      outcomes[session] = reply ? 0 : reply.error().posix_errno;
+    });
     shards.advance_time(1ms);
   }
 
@@ -98,7 +101,7 @@ TEST_F(FileLocksTest, UnusedDelegationKeepsLocksAndEndsWithSession) {
   start_wait(other, 0);
   ASSERT_TRUE(delegate_locks(holder).has_locks());
   shards.advance_time(1ms);
-  EXPECT_TRUE(outcomes.contains(other));  // The waiter must recall the delegation.
+  EXPECT_FALSE(outcomes.contains(other));
   ASSERT_TRUE(shards.call(op::kReturnLocks, 0, make_delegation(), {holder}));
   EXPECT_FALSE(try_lock(other, make_request(F_RDLCK, 0, 0)));
   ASSERT_TRUE(delegate_locks(holder).has_locks());
@@ -126,6 +129,30 @@ TEST_F(FileLocksTest, WakesWaiterOnReleaseOrTimeout) {
   EXPECT_EQ(wake_count, 1);
   shards.advance_time(700ms);
   EXPECT_EQ(wake_count, 2);
+}
+
+TEST_F(FileLocksTest, WakesConflictingWaitersOneAtATimeByAge) {
+  const std::array sessions{other, shards.open_session(0), shards.open_session(0)};
+  ASSERT_TRUE(try_lock(holder, make_request(F_WRLCK, 0, 0)));
+  start_wait(sessions[1], 0);
+  start_wait(sessions[2], 0);
+  start_wait(sessions[0], 0, /*waited_us=*/900'000);
+  SessionId previous_session = holder;
+  for (const SessionId session : sessions) {
+    ASSERT_TRUE(try_lock(previous_session, make_request(F_UNLCK, 0, 0)));
+    if (previous_session == holder) start_wait(holder, 0);  // The range is free, but not its turn.
+    EXPECT_EQ(std::exchange(outcomes, {}), (std::map<SessionId, int>{{session, 0}}));
+    ASSERT_TRUE(try_lock(session, make_request(F_WRLCK, 0, 0)));
+    previous_session = session;
+  }
+}
+
+TEST_F(FileLocksTest, UnusedTurnPassesToTheNextWaiter) {
+  start_wait(holder, 0);
+  start_wait(other, 0);
+  EXPECT_FALSE(outcomes.contains(other));
+  shards.advance_time(250ms);
+  EXPECT_TRUE(outcomes.contains(other));
 }
 
 TEST_F(FileLocksTest, FailsTheWaitThatClosesACycle) {

@@ -3,12 +3,14 @@
 #include <gmock/gmock.h>
 #include <sys/stat.h>
 
-#include "client/namespace_check.h"
-#include "client/operations/namespace.h"
-#include "client/operations/namespace_internal.h"
+#include "client/fsck/namespace_check.h"
+#include "meta/mutation.h"
 #include "meta/namespace/inode_table.h"
 #include "meta/namespace/module.h"
 #include "meta/namespace/transactions.h"
+#include "meta/trash/module.h"
+#include "protocol/operations/namespace.h"
+#include "protocol/operations/namespace_internal.h"
 #include "support/test_shards.h"
 
 namespace exnode::meta {
@@ -103,7 +105,10 @@ class TestNamespace {
  public:
   static constexpr ShardId kShardCount = 5;
 
-  TestNamespace() {
+  TestNamespace() : TestNamespace(nullptr) {}
+  /// `register_modules` adds the modules under test, if they are not the namespace's.
+  explicit TestNamespace(void (*register_modules)(Registry&))
+      : registry_(make_registry(register_modules)) {
     for (ShardId shard = 0; shard < kShardCount; ++shard) {
       sessions.push_back(shards.open_session(shard));
     }
@@ -190,19 +195,23 @@ class TestNamespace {
   std::vector<std::pair<InodeId, InodeId>> added_entries;
 
  private:
-  Registry make_registry() {
+  Registry make_registry(void (*register_modules)(Registry&)) {
     Registry registry;
     register_namespace(registry);
-    registry.hooks.on_inode_deleted.emplace_back(
-        [this](CommandContext&, const pb::Inode& inode) { deleted_inodes.push_back(inode.id()); });
-    registry.hooks.on_entry_added.emplace_back(
-        [this](CommandContext&, InodeId directory, InodeId child, uint32_t) {
-          added_entries.emplace_back(directory, child);
-        });
+    register_trash(registry);
+    subscribe_to_mutation<InodeDeleted>(registry.hooks,
+                                        [this](CommandContext&, const InodeDeleted& deleted) {
+                                          deleted_inodes.push_back(deleted.inode.id());
+                                        });
+    subscribe_to_mutation<EntryAdded>(registry.hooks,
+                                      [this](CommandContext&, const EntryAdded& entry) {
+                                        added_entries.emplace_back(entry.directory, entry.child);
+                                      });
+    if (register_modules != nullptr) register_modules(registry);
     return registry;
   }
 
-  Registry registry_ = make_registry();
+  Registry registry_;
 
  public:
   TestShards shards{registry_, make_test_map(kShardCount)};

@@ -1,5 +1,3 @@
-#include "client/meta/observed_state.h"
-
 #include "client/namespace/namespace_client.h"
 #include "namespace_fixture.h"
 
@@ -107,15 +105,15 @@ TEST_F(ObservedStateTest, LateRetryKeepsChangedFile) {
 TEST_F(ObservedStateTest, ToleranceAppliesOnlyToItsLeader) {
   auto request = make_remove_request(kRootInode, "file", false);
   pb::ObservedState& state = *request.mutable_preconditions()->mutable_observed_state();
-  client::add_observed_inode(state, get_inode(file_));
+  state = client::make_inode_scope(get_inode(file_)).state;
   state.set_tolerance_ns(1'000'000'000);
   ASSERT_TRUE(client::add_leader_times(meta_, state, {}));
   extend_file();
   auto foreign_request = request;
   auto& foreign_state = *foreign_request.mutable_preconditions()->mutable_observed_state();
   foreign_state.mutable_leader_times(0)->set_epoch_nonce(1);
-  EXPECT_EQ(shards.call(op::kRemove, kRootShard, foreign_request).error().posix_errno,
-            op::kOutdatedStateErrno);
+  EXPECT_EQ(shards.call(op::kRemove, kRootShard, foreign_request).error().code,
+            ErrorCode::kOutdatedState);
   EXPECT_TRUE(shards.call(op::kRemove, kRootShard, request));
 }
 

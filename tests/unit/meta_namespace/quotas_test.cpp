@@ -91,12 +91,18 @@ TEST_F(QuotasTest, ByteQuotaRefusesOnlyGrowth) {
   const pb::Inode file = create_owned_file(kRootInode).value();
   edit_inode(file.id(), [](pb::Inode& inode) { inode.set_mapped_bytes(700); });
   set_quota(make_user_subject(kUid), 1000, std::nullopt);
+  const auto check_growth = [&](ShardId shard, uint64_t byte_count) {
+    Status status;
+    shards.run_command(
+        shard, [&](CommandContext& context) { status = check_quota(context, file, byte_count); });
+    return status;
+  };
   for (const ShardId shard : {0, 1}) {
-    EXPECT_TRUE(check_quota(shards.get_store(shard), file, 300));
-    EXPECT_EQ(get_outcome(check_quota(shards.get_store(shard), file, 301)), EDQUOT);
+    EXPECT_TRUE(check_growth(shard, 300));
+    EXPECT_EQ(get_outcome(check_growth(shard, 301)), EDQUOT);
   }
   set_quota(make_user_subject(kUid), 10, std::nullopt);
-  EXPECT_TRUE(check_quota(shards.get_store(0), file, 0));
+  EXPECT_TRUE(check_growth(0, 0));
 }
 
 TEST_F(QuotasTest, HidesOtherUsersAndGroups) {

@@ -1,9 +1,9 @@
 #include <gtest/gtest.h>
 
 #include "client/access.h"
-#include "client/operations/cluster.h"
-#include "client/operations/session.h"
-#include "meta/server/admission_queue.h"
+#include "meta/leader/admission_queue.h"
+#include "protocol/operations/cluster.h"
+#include "protocol/operations/session.h"
 
 namespace exnode::meta {
 namespace {

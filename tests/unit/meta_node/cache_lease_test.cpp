@@ -4,9 +4,9 @@
 #include <set>
 
 #include "client/meta/held_leases.h"
-#include "client/meta/lease_key_conversion.h"
-#include "client/meta/reserved_lease_keys.h"
-#include "meta/server/lease_table.h"
+#include "meta/leader/lease_table.h"
+#include "protocol/lease_key_conversion.h"
+#include "protocol/reserved_lease_keys.h"
 
 namespace exnode::meta {
 namespace {
@@ -59,7 +59,7 @@ TEST_F(LeaseTableTest, ChangeAndItsRetryWaitForHolder) {
   const auto retry = change_key(kWriter);
   EXPECT_EQ(send_heartbeat(kReader).revoked_size(), 1);
   EXPECT_FALSE(*first || *retry);
-  EXPECT_EQ(table_.list_unsettled_keys(kOperation), std::vector{key_});
+  EXPECT_EQ(table_.list_revoking_keys(kOperation), std::vector{key_});
   send_heartbeat(kReader, 1);
   EXPECT_TRUE(*first && *retry);
 }
@@ -168,7 +168,7 @@ TEST_F(LeaseTableTest, ChangeWaitsForRevocationOfOlderValue) {
   EXPECT_TRUE(*first && *second);
 }
 
-TEST_F(LeaseTableTest, RangeBeyondSentRevocationsDoesNotSettleLaterOnes) {
+TEST_F(LeaseTableTest, RangeBeyondSentRevocationsDoesNotCompleteLaterOnes) {
   pb::SessionHeartbeat heartbeat;
   heartbeat.set_session(kReader);
   heartbeat.add_completed_ranges()->set_last(UINT64_MAX);
@@ -306,7 +306,7 @@ TEST_F(LeaseTableTest, FullTableRevokesOldGrantsToMakeRoom) {
   table_.invalidate_keys({&evicted, 1}, kWriter, ++index_, kOperation, now_);
   table_.wait_for_revocations({&evicted, 1}, [&] { is_acknowledged = true; });
   EXPECT_FALSE(is_acknowledged);
-  EXPECT_EQ(table_.list_unsettled_keys(kOperation), std::vector{evicted});
+  EXPECT_EQ(table_.list_revoking_keys(kOperation), std::vector{evicted});
   send_heartbeat(kReader, update.revoked_size());
   EXPECT_TRUE(is_acknowledged);
 }
@@ -333,6 +333,82 @@ TEST_F(LeaseTableTest, EvictionsSpareADirectoryEntryUntilItsGrantHasExpired) {
   advance_time(client::kMaxGrantAge);
   evict_all_grants();
   EXPECT_EQ(send_heartbeat(kReader, 1).revoked_size(), 1);
+}
+
+TEST_F(LeaseTableTest, TwoThousandSessionsShareKeysWithoutEvictions) {
+  constexpr SessionId kFirstSession = 10;
+  constexpr SessionId kEndSession = kFirstSession + 2000;
+  constexpr InodeId kInodeCount = 300;  // One grant for each session would overflow the table.
+  for (SessionId session = kFirstSession; session < kEndSession; ++session) {
+    table_.add_session(session, false);
+    send_heartbeat(session);
+    for (InodeId inode = 1; inode <= kInodeCount; ++inode)
+      ASSERT_TRUE(table_.grant_lease(session, {inode}, index_, now_));
+    ASSERT_TRUE(session % 3 != 0 || grant_lease(session));
+  }
+  advance_time(50ms);
+  const auto is_acknowledged = change_key(kWriter);
+  for (SessionId session = kFirstSession; session < kEndSession; ++session)
+    ASSERT_EQ(send_heartbeat(session).revoked_size(), session % 3 == 0 ? 1 : 0);
+  EXPECT_FALSE(*is_acknowledged);
+  for (SessionId session = kFirstSession; session < kEndSession; ++session)
+    send_heartbeat(session, 1);
+  EXPECT_TRUE(*is_acknowledged);
+}
+
+TEST_F(LeaseTableTest, NewSessionInheritsNoGrantOfAnEndedOne) {
+  constexpr SessionId kSuccessor = 3;
+  ASSERT_TRUE(grant_lease(kReader));
+  table_.remove_session(kReader);
+  table_.add_session(kSuccessor, false);
+  send_heartbeat(kSuccessor);
+  ASSERT_TRUE(table_.grant_lease(kSuccessor, {9}, index_, now_));
+  EXPECT_TRUE(*change_key(kWriter));
+}
+
+TEST_F(LeaseTableTest, OnlyAnotherSessionsReadAfterTheMarkIsAnObservation) {
+  ObservationTable& observations = table_.get_observations();
+  for (const LeaseKey& read_key : {key_, client::make_all_entries_key(key_.inode)}) {
+    observations.record_observation(read_key, kReader);
+    const pb::ObservationMark mark = observations.get_mark();
+    observations.record_observation(read_key, kWriter);
+    EXPECT_FALSE(table_.may_be_observed(key_, kWriter, mark));
+    observations.record_observation(read_key, kReader);
+    observations.record_observation(read_key, kWriter);
+    EXPECT_TRUE(table_.may_be_observed(key_, kWriter, mark));
+  }
+  EXPECT_TRUE(table_.may_be_observed({99}, kWriter, ObservationTable().get_mark()));
+}
+
+TEST_F(LeaseTableTest, LeaseIsAnObservationUntilItsRevocationHasCompleted) {
+  const auto get_mark = [&] { return table_.get_observations().get_mark(); };
+  uint64_t revocation_count = 0;
+  for (const LeaseKey& leased_key : {key_, client::make_listing_key(key_.inode)}) {
+    ASSERT_TRUE(table_.grant_lease(kReader, leased_key, index_, now_, /*is_required=*/true));
+    EXPECT_FALSE(table_.may_be_observed(key_, kReader, get_mark()));
+    EXPECT_TRUE(table_.may_be_observed(key_, kWriter, get_mark()));
+    change_key(kWriter);
+    const pb::ObservationMark mark = get_mark();
+    EXPECT_TRUE(table_.may_be_observed(key_, kWriter, mark));
+    send_heartbeat(kReader, ++revocation_count);
+    EXPECT_TRUE(table_.may_be_observed(key_, kWriter, mark));
+    EXPECT_FALSE(table_.may_be_observed(key_, kWriter, get_mark()));
+  }
+}
+
+TEST_F(LeaseTableTest, ForgottenLeasesAreObservations) {
+  ASSERT_TRUE(grant_lease(kReader));
+  pb::ObservationMark mark = table_.get_observations().get_mark();
+  for (int count = 0; count < 2; ++count) advance_time(2 * client::kMaxGrantAge);
+  EXPECT_TRUE(table_.may_be_observed(key_, kWriter, mark));
+
+  constexpr SessionId kEarlierHolder = 3;
+  table_.add_session(kEarlierHolder, /*may_hold_earlier_leases=*/true);
+  mark = table_.get_observations().get_mark();
+  EXPECT_TRUE(table_.may_be_observed(key_, kWriter, mark));
+  send_heartbeat(kEarlierHolder);
+  EXPECT_TRUE(table_.may_be_observed(key_, kWriter, mark));
+  EXPECT_FALSE(table_.may_be_observed(key_, kWriter, table_.get_observations().get_mark()));
 }
 
 /// A leader and its clients, whose messages are delayed, reordered and lost. A key's value is the

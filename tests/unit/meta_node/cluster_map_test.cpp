@@ -108,7 +108,7 @@ TEST_F(ClusterMapTest, SilentDepotGoesDownThenLostAndReturns) {
   EXPECT_EQ(get_state(depot), pb::DEPOT_STATE_UP);
 }
 
-TEST_F(ClusterMapTest, NewLeaderCountsSilenceAfreshAndRevivesNoDepot) {
+TEST_F(ClusterMapTest, NewLeaderCountsHeartbeatAgeAfreshAndRevivesNoDepot) {
   const DepotId silent_depot = register_depot(11, "a");
   shards_.advance_time(29s);
   const DepotId recent_depot = register_depot(12, "b");

@@ -1,6 +1,6 @@
 #include <gtest/gtest.h>
 
-#include "meta/server/lease_table.h"
+#include "meta/leader/lease_table.h"
 
 namespace exnode::meta {
 namespace {
@@ -52,7 +52,7 @@ TEST_F(ConfirmedRevocationTest, RecordWaitsWhileItsHolderRenewsButLaterEntryDoes
   start_wait();
   renew_for_ten_seconds();
   EXPECT_FALSE(is_visible_);
-  EXPECT_TRUE(table_.is_settled({kInode + 1, "name"}));
+  EXPECT_TRUE(table_.is_revocation_complete({kInode + 1, "name"}));
   table_.tick(now_ + kLeaderLeaseDuration);
   EXPECT_TRUE(is_visible_);
 }
@@ -72,7 +72,7 @@ TEST_F(ConfirmedRevocationTest, HolderThatIsLateAfterAFailoverMustConfirmEachFil
   add_sessions(true);
   renew_for_ten_seconds();
   ASSERT_FALSE(table_.has_earlier_leases());
-  EXPECT_FALSE(table_.is_settled({kInode}));
+  EXPECT_FALSE(table_.is_revocation_complete({kInode}));
   start_wait();
   renew_for_ten_seconds();
   EXPECT_FALSE(is_visible_);

@@ -4,8 +4,8 @@
 
 #include <random>
 
-#include "client/meta/lease_key_conversion.h"
-#include "meta/server/lease_table.h"
+#include "meta/leader/lease_table.h"
+#include "protocol/lease_key_conversion.h"
 
 namespace exnode::meta {
 namespace {

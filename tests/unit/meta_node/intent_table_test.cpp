@@ -1,8 +1,8 @@
-#include "meta/server/intent_table.h"
+#include "meta/leader/intent_table.h"
 
 #include <gtest/gtest.h>
 
-#include "client/meta/reserved_lease_keys.h"
+#include "protocol/reserved_lease_keys.h"
 
 namespace exnode::meta {
 namespace {

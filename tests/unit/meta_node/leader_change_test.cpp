@@ -4,7 +4,7 @@
 #include <future>
 #include <thread>
 
-#include "client/meta/protocol.h"
+#include "protocol/meta_protocol.h"
 #include "rpc/error_conversion.h"
 #include "support/counter_module.h"
 #include "support/meta_node_cluster.h"

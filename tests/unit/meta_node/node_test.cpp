@@ -2,7 +2,7 @@
 
 #include <thread>
 
-#include "client/operations/cluster.h"
+#include "protocol/operations/cluster.h"
 #include "support/counter_module.h"
 #include "support/meta_node_cluster.h"
 
@@ -66,6 +66,13 @@ class CounterCache final : public client::LeaseListener {
 class NodeTest : public testing::Test, protected MetaNodeCluster {
  protected:
   NodeTest() : MetaNodeCluster(counter::make_registry(), 2) {}
+
+  /// Without depots there is no witness, so a node that has never heard of a shard's leader waits
+  /// for all of the shard's nodes.
+  void SetUp() override {
+    for (const NodeId node : {1, 2, 3})
+      ASSERT_TRUE(wait_until([&] { return count_following_replicas(node) == 2; }));
+  }
 
   static Result<pb::Inode> increment_counter(MetaClient& client, InodeId inode = kInode,
                                              const client::CallOptions& options = {}) {

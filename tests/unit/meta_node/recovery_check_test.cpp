@@ -1,4 +1,4 @@
-#include "meta/server/recovery_check.h"
+#include "meta/recovery/recovery_check.h"
 
 #include <gmock/gmock.h>
 

@@ -1,4 +1,4 @@
-#include "meta/server/share_controller.h"
+#include "pacing/share_controller.h"
 
 #include <gtest/gtest.h>
 
@@ -49,7 +49,7 @@ TEST_F(ShareControllerTest, UnusedShareDoesNotGrow) {
   EXPECT_LE(run_requests(60s, 0, /*has_backlog=*/false), ShareController::kInitialShare);
 }
 
-TEST_F(ShareControllerTest, SettlesAtTheAllowedSlowdownAlthoughQueriesStayFast) {
+TEST_F(ShareControllerTest, CompletesAtTheAllowedSlowdownAlthoughQueriesStayFast) {
   run_requests(10s, 0, /*has_backlog=*/false);
   run_requests(30s, 2);
   EXPECT_NEAR(1 + 2 * run_requests(120s, 2), ShareController::kAllowedSlowdown, 0.08);

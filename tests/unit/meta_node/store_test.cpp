@@ -8,10 +8,12 @@
 #include "common/clock.h"
 #include "common/file.h"
 #include "meta/server/map_file.h"
+#include "meta/store/cached_read_scope.h"
 #include "meta/store/memory_store.h"
 #include "meta/store/rocks_store.h"
 #include "meta/store/store_memory.h"
 #include "meta/store/system_keys.h"
+#include "support/device_reads.h"
 #include "support/temporary_directory.h"
 
 namespace exnode::meta {
@@ -47,6 +49,71 @@ class StoreTest : public testing::Test {
   std::shared_ptr<StoreMemory> memory_ = create_store_memory(64 * kMiB);
   const Key key_ = make_key(Family::kLayout, "k");
 };
+
+TEST_F(StoreTest, KeyIsUnchangedOnlyIfNoLaterEntryWroteIt) {
+  const auto store = open_store("store").value();
+  std::mt19937_64 random(1);
+  std::array<uint64_t, 8> write_indexes{};
+  uint64_t flush_index = 0;
+  size_t exact_count = 0;
+  for (uint64_t index = 1; index <= 200; ++index) {
+    const size_t written_number = random() % write_indexes.size();
+    write_value(*store, make_key(Family::kLayout, std::to_string(written_number)), "v", index);
+    write_indexes[written_number] = index;
+    if (random() % 20 == 0) {
+      store->request_flush();
+      flush_index = index;
+    }
+    const auto reader = store->get_snapshot()->create_batch_reader();
+    Overlay overlay(*reader);
+    for (size_t number = 0; number < write_indexes.size(); ++number) {
+      const Key key = make_key(Family::kLayout, std::to_string(number));
+      const uint64_t write_index = write_indexes[number];
+      EXPECT_TRUE(write_index == 0 || !overlay.is_unchanged_since(key, write_index - 1));
+      EXPECT_TRUE(overlay.is_unchanged_since(key, index));
+      exact_count += overlay.is_unchanged_since(key, std::max(write_index, flush_index)) ? 1 : 0;
+      overlay.erase(key);
+      EXPECT_FALSE(overlay.is_unchanged_since(key, index));
+    }
+  }
+  EXPECT_GT(exact_count, 200 * write_indexes.size() / 2) << "few keys may share a hash";
+}
+
+TEST_F(StoreTest, CachedReadReturnsTheStoredValueOrThrows) {
+  constexpr int kRecordCount = 20000;
+  const auto make_record_key = [](int number) {
+    return make_key(Family::kLayout, fmt::format("{:06}", number));
+  };
+  auto store = open_store("store").value();
+  for (int number = 0; number < kRecordCount; number += 2)
+    write_value(*store, make_record_key(number), std::string(100, 'v'), 1 + number);
+  store.reset();
+  store = open_store("store").value();
+  const auto snapshot = store->get_snapshot();
+  const Key prefix = make_key(Family::kLayout, "");
+  {
+    const CachedReadScope scope;
+    EXPECT_THROW(scan_records(*snapshot, prefix, prefix, SIZE_MAX), UncachedRead);
+  }
+
+  int uncached_count = 0;
+  for (int number = 0; number < kRecordCount; ++number) {
+    std::optional<std::string> value;
+    try {
+      const CachedReadScope scope;
+      value = snapshot->get(make_record_key(number));
+    } catch (const UncachedRead&) {
+      ++uncached_count;
+      value = snapshot->get(make_record_key(number));
+    }
+    ASSERT_EQ(value, number % 2 == 0 ? std::optional(std::string(100, 'v')) : std::nullopt);
+  }
+
+  EXPECT_GT(uncached_count, 0);
+  EXPECT_LT(uncached_count, kRecordCount / 10);
+  const CachedReadScope scope;
+  EXPECT_EQ(scan_records(*snapshot, prefix, prefix, SIZE_MAX).size(), kRecordCount / 2);
+}
 
 TEST_F(StoreTest, BlockCacheHoldsAllLiveBlocksAndFewDeadOnes) {
   constexpr size_t kRecordCount = 512;
@@ -228,6 +295,23 @@ TEST_F(StoreTest, CheckpointReplacesStateButNotOpenSnapshots) {
   EXPECT_FALSE(std::filesystem::exists(directory_.get_path() / "target/1"));
   target.reset();
   EXPECT_EQ(open_store("target").value()->get_snapshot()->get(key_), "new");
+}
+
+TEST_F(StoreTest, VerificationReadsACachedTableFileFromTheDevice) {
+  if (is_on_tmpfs(directory_.get_path())) GTEST_SKIP() << "tmpfs has no device";
+  write_value(*open_store("a").value(), key_, "value", 1);
+  // A store that is open may replace its table files, so the test reads a link to one.
+  const std::filesystem::path checkpoint = directory_.get_path() / "checkpoint";
+  ASSERT_TRUE(open_store("a").value()->create_checkpoint(checkpoint));
+  std::filesystem::path path;
+  for (const auto& entry : std::filesystem::directory_iterator(checkpoint)) {
+    if (entry.path().extension() == ".sst") path = entry.path();
+  }
+  const size_t file_size = read_file(path).value().size();
+  ASSERT_TRUE(RocksStore::verify_table_file(path));  // Loads the library's code.
+  const uint64_t initial_bytes = get_device_read_bytes();
+  ASSERT_TRUE(RocksStore::verify_table_file(path));
+  EXPECT_GE(get_device_read_bytes() - initial_bytes, file_size);
 }
 
 TEST_F(StoreTest, RefusesNewerFormat) {

@@ -1,6 +1,6 @@
 #include "unit/meta_simulation/meta_process.h"
 
-#include "client/meta/connect.h"
+#include "client/meta/remote_meta_client.h"
 #include "meta/cluster/meta_node_monitor.h"
 #include "support/file_system_registry.h"
 #include "unit/meta_simulation/simulated_store.h"
@@ -31,6 +31,15 @@ class SimulatedGroup final : public raft::Group {
     if (!status) done(status);
   }
 
+  void confirm_entry(raft::Index index, bool writes_to_witnesses, Completion done) override {
+    bool is_confirmed = false;
+    const Status status = call_driver([&](auto& driver) -> Status {
+      is_confirmed = TRY(driver.confirm_entry(index, writes_to_witnesses, done));
+      return {};
+    });
+    if (!status || is_confirmed) done(status);
+  }
+
   std::optional<TimePoint> get_lease_expiry() const override {
     const TimePoint expiry = get_driver().get_lease_expiry();
     return Clock::now() < expiry ? std::optional(expiry) : std::nullopt;
@@ -39,6 +48,9 @@ class SimulatedGroup final : public raft::Group {
   NodeId get_leader_hint() const override { return get_status().leader; }
   raft::GroupStatus get_status() const override {
     return world_.get_simulator().get_nodes().at(process_.host).engine->get_status(shard_);
+  }
+  raft::Index find_term_end(raft::Term term, raft::Index limit) const override {
+    return get_driver().get_replica().get_log().find_possible_match(limit, term);
   }
   void change_membership(raft::MembershipChange, NodeId, Completion done) override {
     done(make_unsupported_error());
@@ -74,15 +86,16 @@ class EmptyHost final : public raft::Host {
   void stop() override {}
   std::shared_ptr<raft::Group> find_group(raft::GroupId) const override { return nullptr; }
   std::vector<raft::GroupId> list_groups() const override { return {}; }
+  std::vector<std::filesystem::path> list_saved_replicas() const override { return {}; }
   Status create_group(raft::GroupId) override { return make_unsupported_error(); }
   Status remove_group(raft::GroupId) override { return make_unsupported_error(); }
   void update_peers(const raft::AddressBook&) override {}
 };
 
-/// Shows the oracle what a replica applies, and the state that results.
+/// Shows the oracle, if there is one, what a replica applies, and the state that results.
 class ObservedReplica final : public raft::StateMachine {
  public:
-  ObservedReplica(Oracle& oracle, NodeId node, ShardId shard, std::filesystem::path directory,
+  ObservedReplica(Oracle* oracle, NodeId node, ShardId shard, std::filesystem::path directory,
                   std::shared_ptr<raft::StateMachine> replica)
       : oracle_(oracle),
         node_(node),
@@ -94,7 +107,8 @@ class ObservedReplica final : public raft::StateMachine {
 
   void apply_entries(std::span<raft::CommittedEntry> entries) override {
     for (const raft::CommittedEntry& entry : entries) {
-      oracle_.record_committed_entry(shard_, entry.index, entry.data.get_view());
+      if (oracle_ != nullptr)
+        oracle_->record_committed_entry(shard_, entry.index, entry.data.get_view());
     }
     replica_->apply_entries(entries);
     if (!entries.empty()) check_state(entries.back().index);
@@ -102,13 +116,13 @@ class ObservedReplica final : public raft::StateMachine {
 
   Status install_checkpoint(const std::filesystem::path& directory, raft::Index index) override {
     TRY(replica_->install_checkpoint(directory, index));
-    oracle_.count_event("installed snapshots");
+    if (oracle_ != nullptr) oracle_->count_event("installed snapshots");
     check_state(index);
     return {};
   }
 
   void handle_leadership_gain(raft::Term term) override {
-    oracle_.count_event("leaders");
+    if (oracle_ != nullptr) oracle_->count_event("leaders");
     replica_->handle_leadership_gain(term);
   }
 
@@ -125,10 +139,11 @@ class ObservedReplica final : public raft::StateMachine {
 
  private:
   void check_state(raft::Index index) {
-    oracle_.check_replica(node_, shard_, index, get_store_digest(directory_));
+    if (oracle_ != nullptr)
+      oracle_->check_replica(node_, shard_, index, get_store_digest(directory_));
   }
 
-  Oracle& oracle_;
+  Oracle* oracle_;
   NodeId node_;
   ShardId shard_;
   std::filesystem::path directory_;
@@ -137,7 +152,7 @@ class ObservedReplica final : public raft::StateMachine {
 
 }  // namespace
 
-MetaProcess::MetaProcess(World& world, Oracle& oracle, NodeId node, const pb::ClusterMap& map)
+MetaProcess::MetaProcess(World& world, Oracle* oracle, NodeId node, const pb::ClusterMap& map)
     : world_(world),
       oracle_(oracle),
       process_(world.start_process(node, rpc::Role::kMeta)),
@@ -149,7 +164,7 @@ MetaProcess::MetaProcess(World& world, Oracle& oracle, NodeId node, const pb::Cl
       host_(std::make_unique<EmptyHost>()),
       relay_(*context_.maps, server_, runtime_, process_.credentials),
       request_handler_(node, context_, replicas_, heartbeats_, *host_, server_, relay_,
-                       witnesses_) {
+                       seen_positions_) {
   context_.maps->offer_map(map);
   context_.announce_leadership = [this](ShardId shard, uint64_t term) {
     heartbeats_.announce_leadership(shard, term);
@@ -185,7 +200,7 @@ std::unique_ptr<raft::StateMachine> MetaProcess::open_replica(ShardId shard) {
   world_.enter_process(process_);
   const auto group = std::make_shared<SimulatedGroup>(world_, process_, shard);
   return std::make_unique<ObservedReplica>(oracle_, process_.host, shard,
-                                           directory_ / std::to_string(shard),
+                                           get_store_directory(shard),
                                            replicas_.open_state_machine(shard, group).value());
 }
 

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "meta/recovery/depot_witnesses.h"
 #include "meta/server/request_handler.h"
 #include "unit/meta_simulation/oracle.h"
 #include "unit/meta_simulation/world.h"
@@ -9,16 +10,25 @@ namespace exnode::simulation {
 /// The real parts of a metadata node, wired as in meta_node.cpp, above the simulator's Raft engine.
 class MetaProcess {
  public:
-  MetaProcess(World& world, Oracle& oracle, NodeId node, const pb::ClusterMap& map);
+  /// `oracle` may be null.
+  MetaProcess(World& world, Oracle* oracle, NodeId node, const pb::ClusterMap& map);
   ~MetaProcess();
 
   /// Starts the node's own client and timers; all metadata hosts must have a process by then.
   void start(const std::vector<std::string>& meta_addresses, uint32_t format_version);
   std::unique_ptr<raft::StateMachine> open_replica(ShardId shard);
+  void set_min_packed_file_count(size_t count) { context_.min_packed_file_count = count; }
+  raft::WitnessProvider& get_witness_provider() { return depot_witnesses_; }
+  std::shared_ptr<const meta::StoreSnapshot> find_snapshot(ShardId shard) const {
+    return replicas_.find_snapshot(shard);
+  }
+  std::filesystem::path get_store_directory(ShardId shard) const {
+    return directory_ / std::to_string(shard);
+  }
 
  private:
   World& world_;
-  Oracle& oracle_;
+  Oracle* oracle_;
   Process& process_;
   const std::filesystem::path directory_;
   meta::NodeContext context_;
@@ -28,7 +38,8 @@ class MetaProcess {
   meta::HeartbeatService heartbeats_;
   std::unique_ptr<raft::Host> host_;
   meta::RelayService relay_;
-  meta::WitnessTable witnesses_{*context_.maps, replicas_};
+  meta::SeenPositionTable seen_positions_{*context_.maps, replicas_};
+  meta::DepotWitnesses depot_witnesses_{*context_.maps, runtime_, process_.credentials};
   meta::RequestHandler request_handler_;
   std::unique_ptr<client::MetaClient> client_;
   rpc::Timer timer_;

@@ -1,9 +1,10 @@
 #include "unit/meta_simulation/model_client.h"
 
-#include "client/meta/connect.h"
 #include "client/meta/map_cache.h"
-#include "client/operations/layout.h"
+#include "client/meta/remote_meta_client.h"
 #include "exnode/segment_geometry.h"
+#include "protocol/operations/layout.h"
+#include "protocol/operations/namespace.h"
 
 namespace exnode::simulation {
 
@@ -16,6 +17,18 @@ ModelClient::ModelClient(Environment& environment, NodeId host, rpc::Role role)
   maps->offer_map(environment.initial_map);
   meta_ =
       client::create_meta_client(environment.meta_addresses, runtime_, process_.credentials, maps);
+}
+
+void ModelClient::release_unlinked_inodes() {
+  meta_->set_signal_handler([this](ShardId shard, op::Signal) { report_unlinked(shard, 0); });
+}
+
+void ModelClient::report_unlinked(ShardId shard, uint64_t cursor) {
+  pb::ReportUnlinkedRequest request;
+  request.set_cursor(cursor);
+  call_shard(op::kReportUnlinked, shard, request, [this, shard](auto reply) {
+    if (reply && !reply->inodes().empty()) report_unlinked(shard, reply->cursor());
+  });
 }
 
 ModelWriter::ModelWriter(Environment& environment, NodeId host, rpc::Role role)

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "unit/meta_simulation/model_cache.h"
+#include "unit/meta_simulation/model_witness.h"
 
 namespace exnode::simulation {
 
@@ -16,10 +17,13 @@ struct Environment {
   pb::ClusterMap initial_map;
   std::vector<std::string> meta_addresses;
   std::map<DepotId, std::unique_ptr<depot::MemoryDepot>> disks;
+  std::map<DepotId, WitnessRecords> witness_records;
   std::map<NodeId, const ModelCache*> caches;  ///< By host.
   uint32_t next_byte_value = 1;
   bool is_settling = false;              ///< No operation or fault starts any more.
   bool orders_records_by_epoch = false;  ///< See ScenarioOptions.
+  bool uses_trash = false;
+  bool uses_snapshots = false;
 };
 
 /// A model daemon, which talks to the shards through the real metadata client.
@@ -50,6 +54,9 @@ class ModelClient {
                       });
   }
 
+  /// From now on, tells each shard that asks that this mount holds no unlinked inode open.
+  void release_unlinked_inodes();
+
   Environment& environment_;
   World& world_;
   Oracle& oracle_;
@@ -58,6 +65,8 @@ class ModelClient {
   std::unique_ptr<client::MetaClient> meta_;
 
  private:
+  void report_unlinked(ShardId shard, uint64_t cursor);
+
   std::vector<rpc::Timer> timers_;
 };
 

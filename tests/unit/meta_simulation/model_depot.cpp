@@ -1,6 +1,6 @@
-#include "client/operations/cluster.h"
-#include "client/operations/layout.h"
 #include "depot/renewal_state.h"
+#include "protocol/operations/cluster.h"
+#include "protocol/operations/layout.h"
 #include "unit/meta_simulation/model_client.h"
 
 namespace exnode::simulation {
@@ -27,6 +27,7 @@ class ModelDepot final : public ModelClient {
       : ModelClient(environment, get_depot_host(id), rpc::Role::kDepot),
         leases_(*environment.disks.at(id), environment.initial_map.cluster_id(), id) {
     environment.disks.at(id)->take_changed_allocations();
+    serve_witness_records(server_, environment.witness_records[id]);
     const pb::DepotInfo& info = *meta_->get_cluster()->find_depot(id);
     pb::DepotHeartbeatRequest heartbeat;
     heartbeat.set_depot(id);
@@ -64,6 +65,7 @@ class ModelDepot final : public ModelClient {
   }
 
   depot::LeaseTable leases_;
+  rpc::Server server_{runtime_, process_.credentials};
 };
 
 }  // namespace

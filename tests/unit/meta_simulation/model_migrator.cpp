@@ -1,6 +1,6 @@
-#include "client/operations/layout.h"
-#include "client/operations/work.h"
 #include "exnode/segment_geometry.h"
+#include "protocol/operations/layout.h"
+#include "protocol/operations/work.h"
 #include "rpc/error_conversion.h"
 #include "unit/meta_simulation/model_client.h"
 
@@ -74,11 +74,26 @@ class ModelMigrator final : public ModelWriter {
       const auto swap = store_copy(claim.message.copy(), *target);
       if (!swap) return finish(false);
       delay_commit(target->id(), [=, this] {
+        if (claim.message.copy().prepared_swap() != 0) {
+          return swap_segment(claim, swap->swap().progress(0), finish);
+        }
         call_shard(
             op::kSwapClaim, claim.shard, *swap,
             [finish](auto reply) { finish(reply && !is_partial(*reply)); }, claim.get_options());
       });
     });
+  }
+
+  void swap_segment(const Claim& claim, const pb::SegmentProgress& progress,
+                    const std::function<void(bool)>& finish) {
+    pb::SwapSegmentRequest request;
+    request.set_queue(claim.message.copy().queue());
+    request.set_segment(claim.message.copy().segments(0).id());
+    request.set_prepared_swap(claim.message.copy().prepared_swap());
+    *request.mutable_progress() = progress;
+    call_shard(
+        op::kSwapSegment, claim.shard, request, [finish](auto reply) { finish(reply.has_value()); },
+        claim.get_options());
   }
 
   std::optional<pb::SwapClaimRequest> store_copy(const pb::CopyOrder& order,

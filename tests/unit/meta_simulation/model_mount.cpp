@@ -3,13 +3,18 @@
 #include <cstdio>
 #include <numeric>
 
-#include "client/operations/layout.h"
-#include "client/operations/namespace.h"
-#include "client/operations/rules.h"
-#include "client/operations/work.h"
 #include "exnode/extent_map.h"
+#include "exnode/inode_flags.h"
 #include "exnode/rules.h"
 #include "meta/namespace/inode_table.h"
+#include "meta/namespace/trash_table.h"
+#include "meta/snapshots/snapshot_catalog.h"
+#include "protocol/operations/layout.h"
+#include "protocol/operations/namespace.h"
+#include "protocol/operations/rules.h"
+#include "protocol/operations/snapshots.h"
+#include "protocol/operations/trash.h"
+#include "protocol/operations/work.h"
 #include "unit/meta_simulation/model_write_back.h"
 
 namespace exnode::simulation {
@@ -24,7 +29,7 @@ class ModelMount final : public ModelWriteBack {
   ModelMount(Environment& environment, NodeId host)
       : ModelWriteBack(environment, host), cache_(world_, oracle_, *meta_) {
     environment.caches[host] = &cache_;
-    meta_->set_signal_handler([this](ShardId shard, op::Signal) { report_unlinked(shard, 0); });
+    release_unlinked_inodes();
     schedule_operation();
     if (world_.draw_percent(30)) schedule_open_file_operation();
   }
@@ -156,7 +161,25 @@ class ModelMount final : public ModelWriteBack {
     cache_.insert_value(key, oracle_.check_read(key, hash_leased_attributes(inode), 0), receipt);
   }
 
+  void change_snapshots() {
+    const auto catalog = meta::load_snapshot_catalog(oracle_.get_store(kRootShard));
+    if (world_.draw_number(4) + 1 < static_cast<uint64_t>(catalog.snapshots_size())) {
+      const auto index = static_cast<int>(world_.draw_number(catalog.snapshots_size()));
+      return call_shard(op::kDeleteSnapshot, kRootShard, catalog.snapshots(index),
+                        [this](const auto&) { finish_operation(); }, {.timeout = 10s, .user = 0});
+    }
+    pb::SnapshotInfo request;
+    request.set_nonce(world_.draw_number(UINT64_MAX));
+    request.set_name(std::to_string(request.nonce()));
+    call_shard(op::kCreateSnapshot, kRootShard, request,
+               [this](const auto&) { finish_operation(); }, {.timeout = 10s, .user = 0});
+  }
+
   void change_namespace() {
+    if (environment_.uses_snapshots && world_.draw_percent(15)) return change_snapshots();
+    if (environment_.uses_trash && world_.draw_percent(30)) return change_trash();
+    if (environment_.uses_trash && !oracle_.files.empty() && world_.draw_percent(5))
+      return change_flags();
     const uint64_t choice = world_.draw_number(100);
     const CacheKey entry = draw_entry();
     if (choice < 40) return create_inode(entry, choice < 16 ? S_IFDIR : S_IFREG);
@@ -186,6 +209,7 @@ class ModelMount final : public ModelWriteBack {
     request.set_target_directory(target.first);
     request.set_target_name(target.second);
     request.set_flags(std::array{0, 0, RENAME_NOREPLACE, RENAME_EXCHANGE}[world_.draw_number(4)]);
+    set_trash_period(request);
     send_command(op::kRename, source.first, request);
   }
 
@@ -194,7 +218,51 @@ class ModelMount final : public ModelWriteBack {
     request.set_directory(entry.first);
     request.set_name(entry.second);
     request.set_is_directory(world_.draw_percent(50));
+    set_trash_period(request);
     send_command(op::kRemove, entry.first, request);
+  }
+
+  template <typename Request>
+  void set_trash_period(Request& request) {
+    // Without options, as from a mount of release 1fbb2f0, the shard looks up the period.
+    if (environment_.uses_trash && world_.draw_percent(90))
+      request.mutable_trash()->set_period_ms(world_.draw_percent(20) ? 0
+                                                                     : world_.draw_number(2000));
+  }
+
+  void change_flags() {
+    pb::SetAttributesRequest request;
+    request.set_inode(draw_element(oracle_.files));
+    request.set_flags(std::array{0U, 0U, kImmutableFlag, kAppendOnlyFlag}[world_.draw_number(4)]);
+    send_command(op::kSetAttributes, request.inode(), request);
+  }
+
+  /// Removes an existing name, or restores or purges an entry of the trash.
+  void change_trash() {
+    std::vector<pb::TrashEntry> entries;
+    meta::scan_trash_entries(oracle_.get_store(world_.draw_number(oracle_.get_shard_count())),
+                             std::nullopt, {}, [&](const pb::TrashEntry& entry) {
+                               entries.push_back(entry);
+                               return true;
+                             });
+    if (entries.empty() || world_.draw_percent(30)) {
+      const pb::Inode inode = get_current_inode(draw_inode());
+      return remove_entry({inode.link_directory(), inode.link_name()});
+    }
+    const pb::TrashEntry& entry = entries[world_.draw_number(entries.size())];
+    if (world_.draw_percent(15)) {
+      pb::PurgeTrashRequest request;
+      *request.add_keys() = entry.key();
+      return send_command(op::kPurgeTrash, entry.inode(), request);
+    }
+    const CacheKey target =
+        world_.draw_percent(50) ? draw_entry() : CacheKey{entry.directory(), entry.name()};
+    pb::LinkRequest request;
+    request.set_directory(target.first);
+    request.set_name(target.second);
+    request.set_inode(entry.inode());
+    *request.mutable_trash()->mutable_restored_entry() = entry.key();
+    send_command(op::kLink, target.first, request);
   }
 
   void link_file(const CacheKey& entry) {
@@ -335,14 +403,6 @@ class ModelMount final : public ModelWriteBack {
   }
 
   /// Holds no file open.
-  void report_unlinked(ShardId shard, uint64_t cursor) {
-    pb::ReportUnlinkedRequest request;
-    request.set_cursor(cursor);
-    call_shard(op::kReportUnlinked, shard, request, [this, shard](auto reply) {
-      if (reply && !reply->inodes().empty()) report_unlinked(shard, reply->cursor());
-    });
-  }
-
   ModelCache cache_;
   pb::Inode open_file_record_;  ///< As in a cache, it may be stale.
   int operation_count_ = 0;

@@ -2,7 +2,7 @@
 
 #include <cerrno>
 
-#include "client/operations/layout.h"
+#include "protocol/operations/layout.h"
 
 namespace exnode::simulation {
 namespace {
@@ -124,7 +124,10 @@ void ModelWriteBack::finish_upload(File& file, const UploadTask& task,
 
 void ModelWriteBack::finish_commit(File& file, const pb::CommitWriteRequest& request,
                                    const Result<pb::CommitWriteReply>& reply) {
-  check_losses(file, file.state.finish_commit(reply), !reply && is_file_gone(reply.error()));
+  const bool is_protected =
+      !reply && reply.error().posix_errno == EPERM && oracle_.flagged_inodes.contains(file.inode);
+  check_losses(file, file.state.finish_commit(reply),
+               is_protected || (!reply && is_file_gone(reply.error())));
   if (!reply && reply.error().code == ErrorCode::kPolicyChanged) {
     check_policy_refusal(file, request.progress(0).segment());
   } else {

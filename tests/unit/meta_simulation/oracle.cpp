@@ -5,13 +5,13 @@
 
 #include <cstring>
 
-#include "client/operations/namespace_internal.h"
 #include "common/hash.h"
 #include "meta/layout/lineage.h"
 #include "meta/namespace/directory_table.h"
 #include "meta/namespace/inode_table.h"
 #include "meta/namespace/keys.h"
 #include "meta/namespace/transactions.h"
+#include "protocol/operations/namespace_internal.h"
 #include "support/file_system_registry.h"
 #include "unit/meta_simulation/simulated_store.h"
 
@@ -77,9 +77,11 @@ void Oracle::record_committed_entry(ShardId id, uint64_t index, std::string_view
   check_single_execution(step, tag);
   record_namespace_changes(step, tag);
   check_layout_changes(step);
+  check_cut_order(id, step, tag);
   shard.digests.back() += compute_digest_change(shard.store, overlay);
   shard.store.write_changes(overlay);
   check_jobs(entry, outcome);
+  check_snapshots(id, entry, outcome.reply.body.has_value());
 }
 
 void Oracle::check_replica(NodeId node, ShardId shard, uint64_t index, uint64_t digest) {
@@ -166,13 +168,19 @@ void Oracle::record_namespace_changes(const Step& step, Tag tag) {
 
 void Oracle::record_inode(const Step& step, InodeId id, Tag tag) {
   const auto inode = meta::find_inode(step.after, id);
+  check_trash(step, id);
   record_value({id, ""}, inode ? hash_leased_attributes(*inode) : 0, tag);
   if (!inode) {
     std::erase(directories, id);
     std::erase(files, id);
+    std::erase(version_inodes, id);
   } else if (!meta::find_inode(step.before, id)) {
     expect(issued_inodes_.insert(id).second, "I1: inode ID {:x} was reused", id);
-    (S_ISDIR(inode->mode()) ? directories : files).push_back(id);
+    if (inode->snapshot_file() != 0) count_event("version inodes");
+    (S_ISDIR(inode->mode())        ? directories
+     : inode->snapshot_file() != 0 ? version_inodes
+                                   : files)
+        .push_back(id);
   }
 }
 
@@ -198,7 +206,8 @@ std::optional<std::string> Oracle::find_unfinished_work() const {
   }
   for (const auto* inodes : {&directories, &files}) {
     for (const InodeId id : *inodes) {
-      if (meta::find_inode(get_store(get_shard(id)), id)->link_count() == 0) {
+      const pb::Inode inode = *meta::find_inode(get_store(get_shard(id)), id);
+      if (inode.link_count() == 0 && inode.trash_entry_count() == 0) {
         return fmt::format("unlinked inode {:x} still exists", id);
       }
     }
@@ -225,7 +234,9 @@ void Oracle::check_namespace() {
     meta::scan_stored_entries(get_store(get_shard(directory)), directory, 0, visit_entry);
   }
   for (const InodeId id : directories) {
-    expect(name_counts[id] == 1, "namespace: directory {:x} is unreachable", id);
+    const bool is_in_trash = meta::find_inode(get_store(get_shard(id)), id)->link_count() == 0;
+    expect(name_counts[id] == (is_in_trash ? 0 : 1), "namespace: directory {:x} has {} names", id,
+           name_counts[id]);
   }
   for (const InodeId id : files) {
     const uint32_t link_count = meta::find_inode(get_store(get_shard(id)), id)->link_count();

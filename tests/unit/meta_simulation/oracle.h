@@ -5,6 +5,7 @@
 #include <set>
 
 #include "meta/shard.h"
+#include "meta/snapshots/snapshot_reader.h"
 #include "meta/store/memory_store.h"
 #include "proto/layout.pb.h"
 #include "support/memory_depot.h"
@@ -35,6 +36,10 @@ class Oracle {
   Tag issue_tag() { return commands_.emplace_back(), commands_.size(); }
   /// Records that the command of `tag` returned `result` to its caller.
   void record_reply(Tag tag, const Result<std::string>& result);
+  /// Returns each key that the command of `tag` has changed, with the resulting version.
+  const std::vector<std::pair<CacheKey, size_t>>& get_created_versions(Tag tag) const {
+    return commands_.at(tag - 1).created_versions;
+  }
 
   /// A key's versions count its changes. Returns the last one that a caller has seen succeed.
   size_t get_acknowledged_version(const CacheKey& key) { return keys_[key].acknowledged_version; }
@@ -63,6 +68,8 @@ class Oracle {
   // The inodes that exist.
   std::vector<InodeId> directories;
   std::vector<InodeId> files;
+  std::vector<InodeId> version_inodes;
+  std::set<InodeId> flagged_inodes;  ///< That have ever been immutable or append-only.
   /// How often a file's policy had changed at the first commit that named the segment.
   std::map<SegmentId, uint64_t> policy_change_counts_at_commit;
   // What the models have stored, and what faults have destroyed.
@@ -118,9 +125,21 @@ class Oracle {
   void check_issued_segments(const Step& step);
   void check_segment_change(const Step& step, SegmentId id);
   void check_swap(const Step& step);
+  void check_segment_swap(const Step& step);
   InodeId apply_to_file_model(const Step& step);
   void check_file(const Step& step, InodeId id);
+  std::vector<InodeId> list_files_and_versions() const;
   std::optional<std::string> find_unfinished_layout_work(ShardId shard) const;
+
+  // oracle_snapshots.cpp
+  using ShardImage = std::map<InodeId, std::pair<std::string, Bytes>>;
+  ShardImage make_image(ShardId shard, const meta::SnapshotReader* snapshot,
+                        const std::vector<InodeId>& inodes) const;
+  void check_cut_order(ShardId shard, const Step& step, Tag tag);
+  void check_snapshots(ShardId shard, const pb::LogEntry& entry, bool has_succeeded);
+
+  // oracle_trash.cpp
+  void check_trash(const Step& step, InodeId id);
 
   // oracle_jobs.cpp
   void check_jobs(const pb::LogEntry& entry, const meta::CommandOutcome& outcome);
@@ -137,6 +156,10 @@ class Oracle {
   std::map<InodeId, uint64_t> policy_change_counts_;
   std::set<uint64_t> cancelled_jobs_;  ///< Their files may keep bytes of an earlier policy.
   std::map<uint64_t, Job> active_jobs_;
+  std::map<std::pair<uint64_t, ShardId>, ShardImage> snapshot_images_;
+  std::map<uint64_t, Tag> last_tags_at_first_cut_;  ///< By snapshot ID.
+  /// These have a part of a transaction, or a change that began after their first cut.
+  std::set<uint64_t> torn_snapshots_;
 };
 
 }  // namespace exnode::simulation

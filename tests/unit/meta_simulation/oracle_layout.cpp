@@ -1,7 +1,5 @@
 // The oracle's checks of I1 to I6.
 
-#include "client/operations/layout.h"
-#include "client/operations/work.h"
 #include "exnode/segment_geometry.h"
 #include "meta/layout/allocation_table.h"
 #include "meta/layout/exnode_table.h"
@@ -10,7 +8,9 @@
 #include "meta/layout/segment_table.h"
 #include "meta/namespace/inode_table.h"
 #include "meta/namespace/keys.h"
-#include "meta/work/policy_editor.h"
+#include "meta/work/jobs/policy_editor.h"
+#include "protocol/operations/layout.h"
+#include "protocol/operations/work.h"
 #include "support/file_system_registry.h"
 #include "unit/meta_simulation/oracle.h"
 
@@ -76,6 +76,7 @@ bool is_stored(const Oracle& oracle, const pb::Fragment& fragment, uint64_t leng
 void Oracle::check_layout_changes(const Step& step) {
   if (step.entry.operation() == op::kOpenSegments.id) check_issued_segments(step);
   if (is_swap(step.entry)) check_swap(step);
+  if (step.entry.operation() == op::kSwapSegment.id) check_segment_swap(step);
   check_policy_changes(step);
   std::set<InodeId> changed_files{apply_to_file_model(step)};
   for (const auto& [key, value] : step.after.get_changes(Family::kLayout)) {
@@ -89,7 +90,10 @@ void Oracle::check_layout_changes(const Step& step) {
 }
 
 void Oracle::check_policy_changes(const Step& step) {
-  if (step.entry.operation() == op::kCommitWrite.id) {
+  // A shard that is paused for a snapshot does not examine the commit, which its client repeats.
+  const Result<std::string>& body = step.outcome.reply.body;
+  const bool is_delayed = !body && body.error().code == ErrorCode::kBusy;
+  if (step.entry.operation() == op::kCommitWrite.id && !is_delayed) {
     const auto request = parse_record<pb::CommitWriteRequest>(step.entry.body());
     policy_change_counts_at_commit.try_emplace(request.progress(0).segment(),
                                                policy_change_counts_[request.inode()]);
@@ -100,12 +104,14 @@ void Oracle::check_policy_changes(const Step& step) {
   }
   if (step.entry.operation() == op::kSetPolicy.id && step.outcome.reply.body && step.has_effect()) {
     const InodeId id = parse_record<pb::SetPolicyRequest>(step.entry.body()).inode();
-    expect(meta::get_stamp_job(*meta::find_inode(step.after, id)) == 0,
+    expect(meta::get_policy_job_id(*meta::find_inode(step.after, id)) == 0,
            "policy: inode {:x} keeps the stamp of a job after set_policy", id);
   }
-  for (const auto& [key, value] : step.after.get_changes(Family::kNamespace)) {
-    if (static_cast<meta::NamespaceTable>(key.front()) != meta::NamespaceTable::kInodes) continue;
-    const InodeId id = meta::get_key_number(key, 0);
+  if (!step.has_changed(Family::kNamespace)) return;
+  // A policy page changes a file's policy without its record.
+  std::vector<InodeId> inodes = files;
+  inodes.insert(inodes.end(), directories.begin(), directories.end());
+  for (const InodeId id : inodes) {
     const auto before = meta::find_inode(step.before, id);
     const auto after = meta::find_inode(step.after, id);
     if (!before || !after || before->policy() == after->policy()) continue;
@@ -145,6 +151,34 @@ void Oracle::check_segment_change(const Step& step, SegmentId id) {
         fragment.allocation());
     expect(used_depots.insert(fragment.depot()).second,
            "I3: segment {:x} has two fragments on depot {}", id, fragment.depot());
+  }
+}
+
+void Oracle::check_segment_swap(const Step& step) {
+  expect(!step.has_changed(Family::kNamespace) && step.outcome.reply.invalidated.empty(),
+         "I5: a segment swap changed the namespace or revoked a cache lease");
+  const Result<std::string>& body = step.outcome.reply.body;
+  if (!body) {
+    const ErrorCode code = body.error().code;
+    if (code == ErrorCode::kConflict) return count_event("cancelled segment swaps");
+    return expect(code == ErrorCode::kReservationClosed || code == ErrorCode::kSessionExpired,
+                  "I4: a segment swap failed: {}", body.error());
+  }
+  if (!step.has_changed(Family::kLayout)) return;
+  count_event("swapped segments");
+  const auto request = parse_record<pb::SwapSegmentRequest>(step.entry.body());
+  const pb::Segment segment = find_segment(step.after, request.segment())->segment();
+  const Bytes& copy = segment_bytes.at(request.progress().segment());
+  expect(copy.size() == segment.length() &&
+             std::equal(copy.begin(), copy.end(), segment_bytes.at(segment.id()).begin()),
+         "I1: a segment swap changed the bytes of segment {:x}", segment.id());
+  for (const InodeId id : list_files_and_versions()) {
+    if (std::ranges::count(list_extents(step.after, id), segment.id(), &Extent::segment) == 0)
+      continue;
+    const PolicyId policy = meta::find_inode(step.after, id)->policy();
+    expect(meta::is_in_policy_layout(segment, policy),
+           "I3: inode {:x} with policy {} gained bytes of policy {} by a segment swap", id, policy,
+           segment.policy());
   }
 }
 
@@ -198,6 +232,19 @@ InodeId Oracle::apply_to_file_model(const Step& step) {
 void Oracle::check_file(const Step& step, InodeId id) {
   const auto inode = meta::find_inode(step.after, id);
   if (!inode) return;
+  const auto check_policy = [&](const Extent& extent) {
+    const pb::Segment segment = find_segment(step.after, extent.segment).value().segment();
+    expect(segment.policy() == inode->policy() || is_mapped(step.before, id, extent) ||
+               (is_compaction(step.entry) && has_layout(step.before, id, extent, segment)),
+           "I3: inode {:x} with policy {} gained bytes of policy {}", id, inode->policy(),
+           segment.policy());
+  };
+  if (inode->snapshot_file() != 0) {  // check_snapshots compares its bytes.
+    if (!is_swap(step.entry)) return;
+    count_event("swapped versions");
+    for (const Extent& extent : list_extents(step.after, id)) check_policy(extent);
+    return;
+  }
   Bytes actual(inode->size());
   for (const Extent& extent : list_extents(step.after, id)) {
     const auto record = find_segment(step.after, extent.segment);
@@ -207,14 +254,16 @@ void Oracle::check_file(const Step& step, InodeId id) {
     }
     std::copy_n(&segment_bytes.at(extent.segment).at(extent.segment_offset), extent.length,
                 &actual[extent.offset]);
-    expect(
-        record->segment().policy() == inode->policy() || is_mapped(step.before, id, extent) ||
-            (is_compaction(step.entry) && has_layout(step.before, id, extent, record->segment())),
-        "I3: inode {:x} with policy {} gained bytes of policy {}", id, inode->policy(),
-        record->segment().policy());
+    check_policy(extent);
   }
   expect(actual == file_bytes_[id], "{}: inode {:x} has other bytes than were written",
          is_swap(step.entry) ? "I4" : "I2", id);
+}
+
+std::vector<InodeId> Oracle::list_files_and_versions() const {
+  std::vector<InodeId> inodes = files;
+  inodes.insert(inodes.end(), version_inodes.begin(), version_inodes.end());
+  return inodes;
 }
 
 void Oracle::check_release(DepotId depot, AllocationId allocation) {
@@ -225,7 +274,7 @@ void Oracle::check_release(DepotId depot, AllocationId allocation) {
              !meta::find_allocation(store, depot, allocation),
          "I6: depot {} frees allocation {:x}, which no committed entry released", depot,
          allocation);
-  for (const InodeId id : files) {
+  for (const InodeId id : list_files_and_versions()) {
     for (const Extent& extent : list_extents(store, id)) {
       const auto record = find_segment(store, extent.segment);
       expect(record && std::ranges::count(record->segment().fragments(), allocation,
@@ -239,12 +288,12 @@ void Oracle::check_release(DepotId depot, AllocationId allocation) {
 std::optional<std::string> Oracle::find_unfinished_layout_work(ShardId shard) const {
   const meta::Reader& store = get_store(shard);
   std::set<AllocationId> referenced;
-  for (const InodeId id : files) {
+  for (const InodeId id : list_files_and_versions()) {
     for (const Extent& extent : list_extents(store, id)) {
       const auto record = find_segment(store, extent.segment);
       const pb::Inode inode = *meta::find_inode(store, id);
       if (!record || (record->segment().policy() != inode.policy() &&
-                      !cancelled_jobs_.contains(meta::get_stamp_job(inode)))) {
+                      !cancelled_jobs_.contains(meta::get_policy_job_id(inode)))) {
         return fmt::format("inode {:x} has bytes outside its policy", id);
       }
       for (const auto& [fragment, length] : list_used_fragments(record->segment())) {

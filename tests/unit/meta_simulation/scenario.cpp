@@ -3,7 +3,10 @@
 #include <spdlog/spdlog.h>
 
 #include "meta/layout/allocation_table.h"
+#include "meta/layout/segment_table.h"
+#include "unit/meta_simulation/command_workload.h"
 #include "unit/meta_simulation/meta_process.h"
+#include "unit/meta_simulation/model_archiver.h"
 #include "unit/meta_simulation/model_client.h"
 #include "unit/meta_simulation/simulated_store.h"
 
@@ -12,66 +15,18 @@ namespace {
 
 // The hosts of each role follow those of the metadata nodes.
 constexpr NodeId kFirstDepot = get_depot_host(1);
-constexpr NodeId kDepotCount = 5;
 constexpr NodeId kFirstMigrator = kFirstDepot + kDepotCount;
 constexpr NodeId kFirstMount = kFirstMigrator + 2;
 constexpr NodeId kLastHost = kFirstMount + 2;
 
 /// Outlasts the timeout after which a shard evicts a silent session.
 constexpr Duration kLongFaultPeriod = 30s;
-constexpr Duration kSettleTimeout = 120s;
+constexpr Duration kCommandFaultPeriod = 15s;
+constexpr Duration kRecoveryTimeout = 120s;
 
 /// Most runs are short, which buys more distinct schedules for the same CPU time.
 Duration get_fault_period(uint64_t seed) {
   return seed % 97 == 15 ? kLongFaultPeriod : seed % 11 == 1 ? 8s : 2500ms;
-}
-
-raft::Options make_raft_options(uint64_t seed) {
-  raft::Options options;
-  options.max_append_bytes = seed % 2 == 0 ? 256 : 8 * kKiB;
-  options.max_inflight_bytes = 4 * options.max_append_bytes;
-  options.entry_cache_bytes = 8 * kKiB;
-  options.log_file_bytes = 64 * kKiB;
-  options.retained_log_file_count = seed % 5 < 3 ? 2 : 16;
-  return options;
-}
-
-pb::ClusterMap make_cluster_map(uint32_t shard_count, std::optional<uint32_t> format_version) {
-  pb::ClusterMap map;
-  // Otherwise the shards start at version 1, and rise at some time during the run.
-  if (format_version) map.set_format_version(*format_version);
-  map.set_version(1);
-  map.set_cluster_id(1);
-  map.set_lease_period_ms(kLeasePeriod / 1ms);
-  map.set_replica_count(World::kMetaNodeCount);
-  map.set_target_shard_count(shard_count);
-  map.add_capability_keys()->set_secret(std::string(32, 'k'));
-  for (ShardId shard = 0; shard < shard_count; ++shard) map.add_shards()->set_id(shard);
-  for (NodeId id = 1; id <= World::kMetaNodeCount; ++id) {
-    pb::MetaNodeInfo& node = *map.add_meta_nodes();
-    node.set_id(id);
-    node.set_address(std::to_string(id));
-    for (pb::ShardInfo& shard : *map.mutable_shards()) shard.add_nodes(id);
-  }
-  for (PolicyId id = 1; id <= kPolicyCount; ++id) {
-    pb::Policy& policy = *map.add_policies();
-    policy.set_id(id);
-    policy.set_name(fmt::format("{}+1", id));
-    policy.set_data_count(id);
-    policy.set_parity_count(1);
-    policy.set_cell_size(16);  // Lets a small file reach every fragment.
-    policy.set_tier("disk");
-  }
-  for (DepotId id = 1; id <= kDepotCount; ++id) {
-    pb::DepotInfo& depot = *map.add_depots();
-    depot.set_id(id);
-    depot.set_name(std::to_string(id));
-    depot.set_host(depot.name());
-    depot.set_tier("disk");
-    depot.set_capacity_bytes(1024 * kGiB);
-    depot.set_free_bytes(depot.capacity_bytes());
-  }
-  return map;
 }
 
 class Scenario final : public raft::SimulatedStores {
@@ -82,12 +37,20 @@ class Scenario final : public raft::SimulatedStores {
         simulator_(world_.get_simulator()),
         environment_{world_, oracle_,
                      make_cluster_map(oracle_.get_shard_count(), options.format_version)},
-        fault_period_(get_fault_period(seed)),
+        has_archiver_(options.has_archiver),
+        fault_period_(options.command_workload ? kCommandFaultPeriod : get_fault_period(seed)),
         format_version_(options.format_version.value_or(seed % 7 == 3 ? 1 : op::kFormatVersion)) {
     environment_.orders_records_by_epoch = options.orders_records_by_epoch;
+    if (options.swaps_segments) min_packed_file_count_ = 1;
+    environment_.uses_trash = options.uses_trash;
+    environment_.uses_snapshots = options.uses_snapshots;
     // Otherwise the run starts at version 1 and upgrades.
     if (options.format_version)
       environment_.initial_map.set_format_version(*options.format_version);
+    if (options.command_workload) {
+      commands_.emplace(environment_, *options.command_workload,
+                        std::bind_front(&Scenario::crash_host, this));
+    }
   }
 
   ~Scenario() override {
@@ -103,7 +66,8 @@ class Scenario final : public raft::SimulatedStores {
     schedule_fault();
     if (is_long_) simulator_.schedule(2s, [this] { crash_host(kLastHost, 1s); });  // An eviction.
     const auto has_failed = [this] { return oracle_.violation.has_value(); };
-    if (!simulator_.run_until(has_failed, fault_period_)) settle();
+    if (!simulator_.run_until(has_failed, fault_period_)) wait_for_recovery();
+    if (commands_) commands_->check_late_commands();
     return {oracle_.violation, world_.get_trace_hash(), oracle_.event_counts};
   }
 
@@ -111,6 +75,9 @@ class Scenario final : public raft::SimulatedStores {
     return current_meta_processes_.at(node)->open_replica(group);
   }
   void destroy_store(NodeId, raft::GroupId) override { CHECK(!"no node loses its log"); }
+  raft::WitnessProvider* get_witness_provider(NodeId node) override {
+    return &current_meta_processes_.at(node)->get_witness_provider();
+  }
 
  private:
   void start_cluster() {
@@ -128,14 +95,16 @@ class Scenario final : public raft::SimulatedStores {
       oracle_.depots[id] = (environment_.disks[id] = create_depot_disk(oracle_, id)).get();
     }
     for (NodeId host = kFirstDepot; host <= kLastHost; ++host) start_host(host);
+    if (has_archiver_) clients_.push_back(start_model_archiver(environment_, kLastHost + 1));
   }
 
   void create_meta_process(NodeId node) {
     current_meta_processes_[node] =
-        &meta_processes_.emplace_back(world_, oracle_, node, environment_.initial_map);
+        &meta_processes_.emplace_back(world_, &oracle_, node, environment_.initial_map);
   }
 
   void start_meta_process(NodeId node) {
+    current_meta_processes_[node]->set_min_packed_file_count(min_packed_file_count_);
     current_meta_processes_[node]->start(environment_.meta_addresses, format_version_);
     simulator_.start_node(node);
   }
@@ -145,6 +114,7 @@ class Scenario final : public raft::SimulatedStores {
       create_meta_process(host);
       return start_meta_process(host);
     }
+    if (commands_ && host >= kFirstMount) return clients_.push_back(commands_->start_mount(host));
     const auto start = host < kFirstMigrator ? start_model_depot
                        : host < kFirstMount  ? start_model_migrator
                                              : start_model_mount;
@@ -247,10 +217,19 @@ class Scenario final : public raft::SimulatedStores {
     const AllocationId id = std::next(disk.allocations.begin(), index)->first;
     const auto record = meta::find_allocation(oracle_.get_store(get_shard(id)), depot, id);
     if (!record || !damaged_segments_.insert(record->segment()).second) return;
+    // A segment swap moves fragments to a segment with another ID.
+    if (min_packed_file_count_ == 1 && has_destroyed_sibling(record->segment())) return;
     oracle_.destroyed_allocations.insert(id);
     if (world_.draw_percent(50)) return disk.mark_damaged(id);
     disk.allocations.erase(id);  // As on an old disk, which the depot reads at its start.
     crash_host(get_depot_host(depot), 100ms);
+  }
+
+  bool has_destroyed_sibling(SegmentId id) const {
+    const auto record = meta::find_segment(oracle_.get_store(get_shard(id)), id);
+    return record && std::ranges::any_of(record->segment().fragments(), [&](const auto& fragment) {
+             return oracle_.destroyed_allocations.contains(fragment.allocation());
+           });
   }
 
   std::optional<std::string> find_unfinished_work() const {
@@ -260,10 +239,10 @@ class Scenario final : public raft::SimulatedStores {
     return oracle_.find_unfinished_work();
   }
 
-  void settle() {
+  void wait_for_recovery() {
     environment_.is_settling = true;
     simulator_.conditions = {};
-    const TimePoint deadline = simulator_.get_time() + kSettleTimeout;
+    const TimePoint deadline = simulator_.get_time() + kRecoveryTimeout;
     while (const auto work = find_unfinished_work()) {
       oracle_.expect(simulator_.get_time() < deadline, "liveness: {}", *work);
       if (oracle_.violation) return;
@@ -276,21 +255,76 @@ class Scenario final : public raft::SimulatedStores {
   World world_;
   raft::Simulator& simulator_;
   Environment environment_;
+  const bool has_archiver_;
   const Duration fault_period_;
   const uint32_t format_version_;
   const bool is_long_ = fault_period_ == kLongFaultPeriod;
+  std::optional<CommandWorkload> commands_;
   // The objects of dead processes stay until the end, as queued events refer to them.
   std::deque<MetaProcess> meta_processes_;
   std::vector<std::unique_ptr<ModelClient>> clients_;
   std::map<NodeId, MetaProcess*> current_meta_processes_;
   std::set<SegmentId> damaged_segments_;
+  size_t min_packed_file_count_ = meta::kMinPackedFileCount;
 };
 
 }  // namespace
 
+raft::Options make_raft_options(uint64_t seed) {
+  raft::Options options;
+  options.max_append_bytes = seed % 2 == 0 ? 256 : 8 * kKiB;
+  options.max_inflight_bytes = 4 * options.max_append_bytes;
+  options.entry_cache_bytes = 8 * kKiB;
+  options.log_file_bytes = 64 * kKiB;
+  options.retained_log_file_count = seed % 5 < 3 ? 2 : 16;
+  return options;
+}
+
+pb::ClusterMap make_cluster_map(uint32_t shard_count, std::optional<uint32_t> format_version) {
+  pb::ClusterMap map;
+  // Otherwise the shards start at version 1, and rise at some time during the run.
+  if (format_version) map.set_format_version(*format_version);
+  map.set_version(1);
+  map.set_cluster_id(1);
+  map.set_lease_period_ms(kLeasePeriod / 1ms);
+  map.set_replica_count(World::kMetaNodeCount);
+  map.set_target_shard_count(shard_count);
+  map.add_capability_keys()->set_secret(std::string(32, 'k'));
+  for (ShardId shard = 0; shard < shard_count; ++shard) map.add_shards()->set_id(shard);
+  for (NodeId id = 1; id <= World::kMetaNodeCount; ++id) {
+    pb::MetaNodeInfo& node = *map.add_meta_nodes();
+    node.set_id(id);
+    node.set_address(std::to_string(id));
+    for (pb::ShardInfo& shard : *map.mutable_shards()) shard.add_nodes(id);
+  }
+  for (PolicyId id = 1; id <= kPolicyCount; ++id) {
+    pb::Policy& policy = *map.add_policies();
+    policy.set_id(id);
+    policy.set_name(fmt::format("{}+1", id));
+    policy.set_data_count(id);
+    policy.set_parity_count(1);
+    policy.set_cell_size(16);  // Lets a small file reach every fragment.
+    policy.set_tier("disk");
+  }
+  for (DepotId id = 1; id <= kDepotCount; ++id) {
+    pb::DepotInfo& depot = *map.add_depots();
+    depot.set_id(id);
+    depot.set_name(std::to_string(id));
+    depot.set_address(std::to_string(get_depot_host(id)));
+    depot.set_host(depot.name());
+    depot.set_tier("disk");
+    depot.set_capacity_bytes(1024 * kGiB);
+    depot.set_free_bytes(depot.capacity_bytes());
+  }
+  return map;
+}
+
 RunResult run_scenario(uint64_t seed, const ScenarioOptions& options) {
   spdlog::set_pattern(fmt::format("seed {} %M:%S.%e %v", seed));
-  return Scenario(seed, options).run();
+  ScenarioOptions complete_options = options;
+  if (options.command_workload && !options.format_version)
+    complete_options.format_version = op::kFormatVersion;
+  return Scenario(seed, complete_options).run();
 }
 
 }  // namespace exnode::simulation

@@ -27,7 +27,7 @@ class ChannelCore {
  public:
   Process& client;
   std::string address;
-  Duration silence_timeout;
+  Duration liveness_timeout;
 };
 
 /// One call.
@@ -108,7 +108,7 @@ Timer Runtime::start_periodic_timer(Duration period, Task task) {
 Channel::Channel(Runtime& /*runtime*/, Credentials /*credentials*/, std::string address,
                  ChannelOptions options)
     : core_(std::make_shared<ChannelCore>(get_world().get_current_process(), std::move(address),
-                                          options.silence_timeout)) {}
+                                          options.liveness_timeout)) {}
 Channel::~Channel() = default;
 void Channel::close() {}
 TimePoint Channel::get_progress_time() const { return {}; }
@@ -121,7 +121,7 @@ void Channel::call_raw(const MethodInfo& method, const google::protobuf::Message
   Process& client = core_->client;
   Process& server = get_world().get_process(std::stoul(core_->address));
   const auto call = std::make_shared<ServerConnection>(client, server, std::move(callback));
-  call->fail_after(std::min(timeout, core_->silence_timeout));
+  call->fail_after(std::min(timeout, core_->liveness_timeout));
   for (const Duration delay : call->draw_deliveries(client, server)) {
     get_world().schedule(
         server, delay,

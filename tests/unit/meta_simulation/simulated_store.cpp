@@ -20,10 +20,10 @@ class Database {
 
 namespace {
 
-struct VersionedSnapshot final : Snapshot {
+struct VersionedSnapshot final : StoreSnapshot {
   uint64_t get_index() const override { return index; }
 
-  std::shared_ptr<const Snapshot> create_batch_reader() const override {
+  std::shared_ptr<const StoreSnapshot> create_batch_reader() const override {
     return std::make_shared<VersionedSnapshot>(*this);
   }
 
@@ -41,6 +41,13 @@ struct VersionedSnapshot final : Snapshot {
       const std::string* value = find_value(record->second);
       if (value && !visitor(record->first, *value)) return;
     }
+  }
+
+  bool is_unchanged_since(const Key& key, uint64_t read_index) const override {
+    const auto& records = database->families[static_cast<size_t>(key.get_family())];
+    const auto record = records.find(key.get_bytes());
+    // A checkpoint does not keep the erasures before it.
+    return record != records.end() && record->second.back().first <= read_index;
   }
 
   const std::string* find_value(const Database::Versions& versions) const {
@@ -92,7 +99,7 @@ RocksStore::RocksStore(std::filesystem::path directory, std::shared_ptr<StoreMem
 
 RocksStore::~RocksStore() = default;
 
-std::shared_ptr<const Snapshot> RocksStore::get_snapshot() const { return snapshot_; }
+std::shared_ptr<const StoreSnapshot> RocksStore::get_snapshot() const { return snapshot_; }
 
 void RocksStore::write_changes(const Overlay& overlay, uint64_t index) {
   VersionedSnapshot& current = directories.at(directory_).current;
@@ -123,7 +130,7 @@ Status RocksStore::verify_checkpoint(const std::filesystem::path& /*directory*/)
   return {};
 }
 
-Result<std::shared_ptr<const Snapshot>> RocksStore::open_checkpoint(
+Result<std::shared_ptr<const StoreSnapshot>> RocksStore::open_checkpoint(
     const std::filesystem::path& directory) const {
   return std::make_shared<VersionedSnapshot>(directories.at(directory).durable);
 }
@@ -164,6 +171,10 @@ uint64_t compute_digest_change(const meta::Reader& base, const meta::Overlay& ov
 
 uint64_t get_store_digest(const std::filesystem::path& directory) {
   return meta::directories.at(directory).current.digest;
+}
+
+void copy_store(const std::filesystem::path& source, const std::filesystem::path& target) {
+  meta::directories[target].durable = meta::directories.at(source).durable.clone_database();
 }
 
 void erase_stores() { meta::directories.clear(); }

@@ -15,6 +15,9 @@ uint64_t compute_digest_change(const meta::Reader& base, const meta::Overlay& ov
 /// Returns the digest of the RocksStore that is open in `directory`.
 uint64_t get_store_digest(const std::filesystem::path& directory);
 
+/// Replaces what is durable of the store in `target` with what is durable in `source`.
+void copy_store(const std::filesystem::path& source, const std::filesystem::path& target);
+
 /// Deletes all stores and checkpoints.
 void erase_stores();
 

@@ -1,10 +1,13 @@
 #include "unit/meta_simulation/world.h"
 
 #include <openssl/rand.h>
+#include <pthread.h>
 
+#include <array>
 #include <ctime>
 
 #include "common/hash.h"
+#include "common/starvation_watchdog.h"
 
 namespace exnode::simulation {
 namespace {
@@ -17,7 +20,7 @@ std::map<rpc::Role, rpc::Credentials> issue_credentials() {
   using enum rpc::Role;
   const rpc::KeyPair authority = rpc::create_authority().value();
   std::map<rpc::Role, rpc::Credentials> credentials;
-  for (const rpc::Role role : {kMeta, kDepot, kMigrator, kMount}) {
+  for (const rpc::Role role : {kMeta, kDepot, kMigrator, kMount, kArchiver}) {
     const std::string name(rpc::get_role_name(role));
     credentials.emplace(role, rpc::Credentials::issue(authority, name, role).value());
   }
@@ -27,6 +30,16 @@ std::map<rpc::Role, rpc::Credentials> issue_credentials() {
 const rpc::Credentials& get_credentials(rpc::Role role) {
   static const auto credentials = issue_credentials();
   return credentials.at(role);
+}
+
+/// The StarvationWatchdog's thread runs beside the simulation, so it must not read its state.
+bool is_watchdog_thread() {
+  thread_local const bool is_watchdog = [] {
+    std::array<char, 16> name{};
+    pthread_getname_np(pthread_self(), name.data(), name.size());
+    return std::string_view(name.data()) == "watchdog";
+  }();
+  return is_watchdog;
 }
 
 Duration read_host_clock(clockid_t clock) {
@@ -39,7 +52,8 @@ Duration read_host_clock(clockid_t clock) {
 
 World::World(uint64_t seed, const raft::Options& options, raft::SimulatedStores& stores)
     : random_(mix_bits(seed)), simulator_(std::in_place, seed, options, stores, "checkpoints") {
-  get_credentials(rpc::Role::kMeta);  // Issuing them must not draw from `random_`.
+  get_credentials(rpc::Role::kMeta);    // Issuing them must not draw from `random_`.
+  StarvationWatchdog::find_instance();  // Nor must its construction.
   CHECK(std::exchange(instance, this) == nullptr);
   simulator_->enter_node = [this](NodeId node) { enter_process(get_process(node)); };
 }
@@ -108,7 +122,8 @@ void World::add_to_trace(std::string_view bytes) {
 
 exnode::TimePoint exnode::Clock::now() noexcept {
   using namespace exnode::simulation;
-  return instance ? instance->get_process_time() : time_point(read_host_clock(kId));
+  return !is_watchdog_thread() && instance ? instance->get_process_time()
+                                           : time_point(read_host_clock(kId));
 }
 
 std::chrono::steady_clock::time_point std::chrono::steady_clock::now() noexcept {

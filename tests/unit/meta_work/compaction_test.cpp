@@ -1,4 +1,7 @@
+#include <set>
+
 #include "exnode/space.h"
+#include "meta/work/compaction/small_segment_scan.h"
 #include "rpc/error_conversion.h"
 #include "work_fixture.h"
 
@@ -66,6 +69,34 @@ TEST_F(CompactionTest, RequiresFewerDeadBytesAsTierFills) {
     }
   }
   EXPECT_EQ(copied_bytes_, kSegmentLength / 100 * (40 + 65 + 95));
+}
+
+TEST_F(CompactionTest, MergesSmallSegmentsOfOneLayoutOnce) {
+  constexpr size_t kSmallFileCount = SmallSegmentScan::kMaxGroupSize + 40;
+  std::vector<InodeId> small_files;
+  small_files.reserve(kSmallFileCount);
+  for (size_t index = 0; index < kSmallFileCount; ++index)
+    small_files.push_back(create_file(kRootInode, std::to_string(index), 100));
+  std::vector kept_files{create_file(kRootInode, "large", SmallSegmentScan::kMaxLiveBytes)};
+  ASSERT_TRUE(set_policy(kRootInode, kCapacity));
+  for (size_t index = 1; index < SmallSegmentScan::kMinGroupSize; ++index)
+    kept_files.push_back(create_file(kRootInode, fmt::format("coded{}", index), 100));
+  const auto collect_segments = [&](const std::vector<InodeId>& files) {
+    std::set<SegmentId> segments;
+    for (const InodeId file : files) segments.insert(get_file_segment(file).id());
+    return segments;
+  };
+  const std::set<SegmentId> kept_segments = collect_segments(kept_files);
+
+  for (int count = 0; count < 2; ++count) {
+    shards_.advance_time(SmallSegmentScan::kScanPause - 5s);
+    run_migrator_for(20s);
+  }
+
+  EXPECT_EQ(collect_segments(small_files).size(), 2);
+  EXPECT_TRUE(is_migrated(small_files.back(), kMirror));
+  EXPECT_EQ(collect_segments(kept_files), kept_segments);
+  EXPECT_EQ(copied_bytes_, 100 * kSmallFileCount);
 }
 
 TEST_F(CompactionTest, OrderHoldsWholeSegmentsEmptiestFirst) {

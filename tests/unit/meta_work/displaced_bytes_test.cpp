@@ -1,4 +1,4 @@
-#include "client/operations/quota.h"
+#include "protocol/operations/quota.h"
 #include "work_fixture.h"
 
 namespace exnode::meta {
@@ -47,7 +47,7 @@ TEST_F(DisplacedBytesTest, CountsFilesOfCancelledJobUntilMigrationOrDeletion) {
   create_file(kRootInode, "deleted", 20);
   set_job_state(start_job(kRootInode, kCapacity), pb::Job::STATE_CANCELLED);
   shards_.advance_time(2s);
-  ASSERT_EQ(count_records(0, WorkTable::kTasks), 0);
+  ASSERT_EQ(count_records(0, WorkTable::kTasks) + count_records(0, WorkTable::kTaskPages), 0);
   EXPECT_THAT(count_bytes(0), ElementsAre(Pair("ssd>capacity", 120)));
 
   ASSERT_TRUE(set_policy(migrated_file, kCapacity));

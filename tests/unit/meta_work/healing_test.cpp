@@ -104,6 +104,63 @@ TEST_F(HealingTest, ReturningDepotsCauseNoCopyAfterFailedRepairs) {
   EXPECT_EQ(get_status(0).degraded_segments(), 0);
 }
 
+class RebuildShareTest : public HealingTest {
+ protected:
+  /// Damages `damaged_count` fragments of each new segment, all on the same depots.
+  void create_degraded_segments(int segment_count, DepotId damaged_count) {
+    for (int index = 0, count = 0; count < segment_count; ++index) {
+      const pb::Segment segment = create_segment(fmt::format("degraded{}", index));
+      const auto is_damaged = [&](const pb::Fragment& fragment) {
+        return fragment.depot() >= 7 && fragment.depot() < 7 + damaged_count;
+      };
+      if (std::ranges::count_if(segment.fragments(), is_damaged) < damaged_count) continue;
+      for (const pb::Fragment& fragment : segment.fragments()) {
+        if (is_damaged(fragment)) report_damage(fragment);
+      }
+      ++count;
+    }
+  }
+  void start_migration() {
+    const InodeId file = create_file(kRootInode, "migrating", 0);
+    for (uint64_t index = 0; index < 64; ++index) write_range(file, index * 96 * kMiB, 96 * kMiB);
+    CHECK(set_policy(file, kArchive));
+  }
+  /// Returns the repairs that `worker_count` workers hold once they have finished many copies and
+  /// no repair.
+  int count_held_repairs(int worker_count) {
+    shards_.advance_time(1500ms);
+    std::deque<pb::Claim> copies;
+    int repair_count = 0;
+    for (int step = 0; step < 3 * worker_count && repair_count < worker_count; ++step) {
+      if (repair_count + std::ssize(copies) == worker_count) {
+        execute_claim(0, copies.front());
+        copies.pop_front();
+      }
+      const pb::Claim claim = call(op::kTakeClaim, 0, pb::TakeClaimRequest());
+      if (claim.has_copy()) copies.push_back(claim);
+      repair_count += claim.has_repair() ? 1 : 0;
+    }
+    return repair_count;
+  }
+};
+
+TEST_F(RebuildShareTest, SlowRebuildsLeaveAboutHalfOfTheWorkersToMigration) {
+  create_degraded_segments(20, 1);
+  start_migration();
+  EXPECT_THAT(count_held_repairs(16), testing::AllOf(testing::Ge(8), testing::Le(9)));
+}
+
+TEST_F(RebuildShareTest, EndangeredSegmentsMayTakeAllWorkers) {
+  create_degraded_segments(20, 3);
+  start_migration();
+  EXPECT_EQ(count_held_repairs(16), 16);
+}
+
+TEST_F(RebuildShareTest, OneDepotTakesNoMoreWorkersThanItsSourcesCanSupply) {
+  create_degraded_segments(100, 1);
+  EXPECT_EQ(count_held_repairs(100), 256 / kShardCount);
+}
+
 TEST_F(HealingTest, DrainsDepot) {
   const pb::Segment segment = create_segment("file");
   const DepotId depot = segment.fragments(0).depot();
@@ -130,6 +187,29 @@ TEST_F(HealingTest, RebalancesOntoEmptyDepot) {
     if (claim.id() != 0) execute_claim(0, claim);
   }
   EXPECT_TRUE(uses_depot(segment.id(), kNewDepot));
+}
+
+TEST_F(HealingTest, RebalancingWaitsForARebuild) {
+  constexpr DepotId kNewDepot = 18;
+  set_depot_state(kNewDepot, pb::DEPOT_STATE_DOWN);
+  const pb::Segment intact = create_segment("intact");
+  report_damage(create_segment("degraded").fragments(0));
+  for (DepotId depot = 7; depot < kNewDepot; ++depot) {
+    edit_depot(depot, [](pb::DepotInfo& info) { info.set_used_bytes(kGiB); });
+  }
+  set_depot_state(kNewDepot, pb::DEPOT_STATE_UP);
+  const pb::Claim rebuild = poll_claim(0);
+  ASSERT_EQ(rebuild.priority(), pb::PRIORITY_REPAIR);
+
+  pb::ReportClaimsRequest heartbeat;
+  heartbeat.add_active(rebuild.id());
+  for (int count = 0; count < 40; ++count) {
+    ASSERT_EQ(poll_claim(0).id(), 0);
+    call(op::kReportClaims, 0, heartbeat);
+  }
+  execute_claim(0, rebuild);
+  run_migrator_for(30s);
+  EXPECT_TRUE(uses_depot(intact.id(), kNewDepot));
 }
 
 TEST_F(HealingTest, RebalancingSkipsSegmentThatHasFragmentOnTarget) {

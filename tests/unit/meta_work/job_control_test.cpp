@@ -1,6 +1,6 @@
 // Job slots, fair shares, administrators' holds, the history, and the figures of jobs.
 
-#include "client/operations/rules.h"
+#include "protocol/operations/rules.h"
 #include "work_fixture.h"
 
 namespace exnode::meta {

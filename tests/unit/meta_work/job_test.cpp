@@ -1,10 +1,10 @@
 #include <cstdio>
 
-#include "client/operations/namespace_internal.h"
 #include "meta/namespace/directory_table.h"
 #include "meta/namespace/inode_table.h"
-#include "meta/work/job_discovery.h"
-#include "meta/work/scan_round.h"
+#include "meta/work/jobs/job_discovery.h"
+#include "meta/work/jobs/scan_round.h"
+#include "protocol/operations/namespace_internal.h"
 #include "work_fixture.h"
 
 namespace exnode::meta {
@@ -60,8 +60,8 @@ class JobTest : public WorkTest {
   void expect_no_leftover_records() {
     run_migrator_for(2s);
     for (ShardId shard = 0; shard < kShardCount; ++shard) {
-      for (const WorkTable table : {WorkTable::kQueues, WorkTable::kTasks, WorkTable::kScans,
-                                    WorkTable::kForwards, WorkTable::kStamps}) {
+      for (const WorkTable table : {WorkTable::kQueues, WorkTable::kTasks, WorkTable::kTaskPages,
+                                    WorkTable::kScans, WorkTable::kForwards, WorkTable::kStamps}) {
         EXPECT_EQ(count_records(shard, table), 0) << shard << " " << static_cast<char>(table);
       }
     }

@@ -1,4 +1,4 @@
-#include "meta/work/locality.h"
+#include "meta/work/queues/locality.h"
 
 #include "exnode/wait_profile.h"
 #include "work_fixture.h"

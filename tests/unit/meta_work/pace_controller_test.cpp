@@ -1,4 +1,4 @@
-#include "meta/pace/pace_controller.h"
+#include "pacing/pace_controller.h"
 
 #include <gtest/gtest.h>
 
@@ -34,7 +34,8 @@ struct Site {
     samples.set_kind(pb::LatencySamples::KIND_READ);
     samples.set_tier(tier);
     for (int count = 0; count < reads_per_interval; ++count) {
-      Duration latency = duration_cast<Duration>(1ms * distribution(random)) + added_latency;
+      Duration latency =
+          duration_cast<Duration>(median_latency * distribution(random)) + added_latency;
       if (std::bernoulli_distribution(std::min(1.0, rate / harmful_rate / 100))(random))
         latency += 5ms;
       ++(*samples.mutable_counts())[LatencyHistogram::get_bucket_index(latency)];
@@ -46,6 +47,7 @@ struct Site {
   int mount_count = 4;
   int reads_per_interval = 20;
   std::string tier = "ssd";
+  Duration median_latency = 1ms;
   Duration added_latency{};
   double max_rate = 0;         ///< What the hardware allows; 0 without a job.
   double harmful_rate = 1e12;  ///< Delays 1% of the reads.
@@ -55,7 +57,7 @@ struct Site {
   std::lognormal_distribution<double> distribution{0, 0.3};
 };
 
-TEST(PaceControllerTest, SettlesBelowTheHarmfulRateWithAnyNumberOfMounts) {
+TEST(PaceControllerTest, FinalizesBelowTheHarmfulRateWithAnyNumberOfMounts) {
   for (const auto& [mount_count, read_count] : {std::pair(1, 16), {4, 20}, {2000, 1}}) {
     Site site{.mount_count = mount_count, .reads_per_interval = read_count, .harmful_rate = 100e6};
     const Duration idle_p99 = site.run_for(30s).p99;
@@ -122,6 +124,27 @@ TEST(PaceControllerTest, JudgesATierWithoutBaselineByTheTailOfAnother) {
     EXPECT_LT(rate, harmful_rate);
     EXPECT_GT(rate, std::min(harmful_rate, site.max_rate) / 2);
   }
+}
+
+TEST(PaceControllerTest, DoesNotTakeTheFirstReadsOfADiskTierForAnOverload) {
+  Site site;
+  site.run_for(30s);
+  site.max_rate = 100e6;
+  site.run_for(2s);
+  site.tier = "capacity";
+  site.median_latency = 12ms;
+  EXPECT_GT(site.run_for(10s).mean_rate, 0.9 * site.max_rate);
+}
+
+TEST(PaceControllerTest, KeepsItsLimitWhileNothingMigrates) {
+  Site site{.harmful_rate = 100e6};
+  site.run_for(30s);
+  site.max_rate = 1000e6;
+  site.run_for(60s);
+  site.max_rate = 0;
+  site.run_for(60s);
+  site.max_rate = 1000e6;
+  EXPECT_LT(site.run_for(4s).mean_rate, site.harmful_rate);
 }
 
 TEST(PaceControllerTest, FindsABaselineIfTheMigrationCameFirst) {

@@ -1,6 +1,6 @@
 // The later explicit choice of a policy wins, whatever the order of the scans.
 
-#include "client/operations/rules.h"
+#include "protocol/operations/rules.h"
 #include "work_fixture.h"
 
 namespace exnode::meta {

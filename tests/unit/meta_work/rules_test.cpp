@@ -1,7 +1,7 @@
 #include "exnode/rules.h"
 
-#include "client/operations/rules.h"
-#include "meta/rules/move_gate.h"
+#include "meta/rules/migration_admission.h"
+#include "protocol/operations/rules.h"
 #include "work_fixture.h"
 
 namespace exnode::meta {
@@ -146,7 +146,7 @@ TEST_F(RulesTest, FullBacklogDefersOnePolicyButNotAnother) {
   shards_.run_command(kRootShard, [](CommandContext& context) {
     pb::WorkQueue queue;
     queue.set_id(make_queue_id(QueueKind::kPolicy, kCapacity));
-    queue.set_task_count(MoveGate::kMaxBacklogFiles);
+    queue.set_task_count(MigrationAdmission::kMaxBacklogFiles);
     context.store.store(make_work_key(WorkTable::kQueues, {queue.id()}), queue);
   });
   insert_files(10'000);
@@ -154,12 +154,33 @@ TEST_F(RulesTest, FullBacklogDefersOnePolicyButNotAnother) {
   std::vector rules{make_rule(kArchive), make_rule(kCapacity)};
   rules[0].add_patterns("oth*");
   apply_rules(rules);
-  shards_.advance_time(MoveGate::kStallTimeout + 3s);
+  shards_.advance_time(MigrationAdmission::kStallTimeout + 3s);
   const pb::RuleStatus status = get_rule_status();
   EXPECT_LE(status.moved(1).files(), RulePass::kMaxStepInodeCount);
   EXPECT_EQ(status.moved(1).files() + status.last_pass().deferred(1).files(), 10'000);
   EXPECT_EQ(status.last_pass().delay_reason(), "the backlog of policy 'capacity' is full");
   EXPECT_EQ(get_inode(other).policy(), kArchive);
+}
+
+TEST_F(RulesTest, TierWithoutWatermarkIsFilledOnlyToMaxFill) {
+  const InodeId file = create_file(kRootInode, "file", 100);
+  const auto set_fill_percent = [&](uint64_t percent) {
+    const pb::ClusterMap map = shards_.get_cluster().get_map();
+    for (const pb::DepotInfo& depot : map.depots()) {
+      edit_depot(depot.id(), [&](pb::DepotInfo& info) {
+        info.set_used_bytes(info.capacity_bytes() / 100 * percent);
+        info.set_free_bytes(info.capacity_bytes() - info.used_bytes());
+      });
+    }
+  };
+  set_fill_percent(91);
+  apply_rules({make_rule(kCapacity)});
+  shards_.advance_time(3s);
+  EXPECT_EQ(get_inode(file).policy(), kMirror);
+  EXPECT_THAT(get_rule_status().last_pass().delay_reason(), testing::EndsWith("below max_fill"));
+  set_fill_percent(89);
+  shards_.advance_time(3s);
+  EXPECT_EQ(get_inode(file).policy(), kCapacity);
 }
 
 TEST_F(RulesTest, ShardsRefuseAnUnknownPolicy) {

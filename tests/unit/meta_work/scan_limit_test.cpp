@@ -16,10 +16,10 @@ TEST_F(ScanLimitTest, ScanSlowsAheadOfBandwidthLimitButEnds) {
   call(op::kStartJob, 0, request);
 
   shards_.advance_time(3 * kTickInterval);
-  EXPECT_GT(count_records(0, WorkTable::kTasks), kFileCount / 2);
-  EXPECT_LT(count_records(0, WorkTable::kTasks), kFileCount);
+  EXPECT_GT(count_tasks(0), kFileCount / 2);
+  EXPECT_LT(count_tasks(0), kFileCount);
   shards_.advance_time(3s);
-  EXPECT_EQ(count_records(0, WorkTable::kTasks), kFileCount);
+  EXPECT_EQ(count_tasks(0), kFileCount);
 }
 
 }  // namespace

@@ -20,7 +20,7 @@ TEST_F(TaskTest, SetPolicyMigratesFileWithoutChangingAttributes) {
   EXPECT_NE(after.policy_epoch(), before.policy_epoch());
   EXPECT_EQ(after.version(), before.version());
   EXPECT_EQ(after.ctime_ns(), before.ctime_ns());
-  EXPECT_EQ(count_records(0, WorkTable::kTasks), 0);
+  EXPECT_EQ(count_records(0, WorkTable::kTasks) + count_records(0, WorkTable::kTaskPages), 0);
   EXPECT_EQ(count_records(0, WorkTable::kQueues), 0);
 }
 
@@ -207,7 +207,7 @@ TEST_F(TaskTest, PolicyChangeDuringCopyResetsTask) {
   run_migrator_for(1s);
 
   EXPECT_TRUE(is_migrated(file, kCapacity));
-  EXPECT_EQ(count_records(0, WorkTable::kTasks), 0);
+  EXPECT_EQ(count_records(0, WorkTable::kTasks) + count_records(0, WorkTable::kTaskPages), 0);
 }
 
 TEST_F(TaskTest, UnreadableFileDelaysOnlyItself) {

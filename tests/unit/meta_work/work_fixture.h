@@ -3,16 +3,16 @@
 #include <gmock/gmock.h>
 #include <sys/stat.h>
 
-#include "client/operations/layout.h"
-#include "client/operations/namespace.h"
-#include "client/operations/work.h"
 #include "common/buffer.h"
 #include "exnode/policy.h"
 #include "meta/layout/exnode_table.h"
 #include "meta/layout/segment_table.h"
 #include "meta/namespace/inode_table.h"
 #include "meta/server/file_system_modules.h"
-#include "meta/work/job_table.h"
+#include "meta/work/jobs/job_table.h"
+#include "protocol/operations/layout.h"
+#include "protocol/operations/namespace.h"
+#include "protocol/operations/work.h"
 #include "support/test_shards.h"
 
 namespace exnode::meta {
@@ -26,10 +26,17 @@ class WorkTest : public testing::Test {
  protected:
   static constexpr uint32_t kShardCount = 3;
 
-  WorkTest() {
+  explicit WorkTest(uint32_t format_version = op::kFormatVersion)
+      : shards_(make_file_system_modules(), make_map(format_version)) {
     for (ShardId shard = 0; shard < kShardCount; ++shard) {
       sessions_.push_back(shards_.open_session(shard, /*is_mount=*/false));
     }
+  }
+
+  static pb::ClusterMap make_map(uint32_t format_version) {
+    pb::ClusterMap map = make_test_map(kShardCount);
+    map.set_format_version(format_version);
+    return map;
   }
 
   Caller get_caller(ShardId shard) const { return {.session = sessions_[shard], .name = "client"}; }
@@ -202,6 +209,18 @@ class WorkTest : public testing::Test {
     copied_bytes_ += length;
     return call(op::kSwapClaim, shard, request);
   }
+  /// Copies the whole segment of `order`, and returns the request that swaps it.
+  pb::SwapSegmentRequest copy_segment(ShardId shard, const pb::CopyOrder& order) {
+    pb::SwapSegmentRequest request;
+    request.set_queue(order.queue());
+    request.set_segment(order.segments(0).id());
+    request.set_prepared_swap(order.prepared_swap());
+    *request.mutable_progress() =
+        make_progress(reserve_segment(shard, order.policy()), order.segments(0).length());
+    copied_bytes_ += order.segments(0).length();
+    return request;
+  }
+
   void execute_repair(ShardId shard, const pb::RepairOrder& order) {
     for (const AllocationId allocation : order.allocations()) {
       pb::ReserveFragmentRequest reservation;
@@ -216,7 +235,11 @@ class WorkTest : public testing::Test {
     }
   }
   void execute_claim(ShardId shard, const pb::Claim& claim) {
-    if (claim.has_copy()) execute_copy(shard, claim.copy());
+    if (claim.copy().prepared_swap() != 0) {
+      call(op::kSwapSegment, shard, copy_segment(shard, claim.copy()));
+    } else if (claim.has_copy()) {
+      execute_copy(shard, claim.copy());
+    }
     if (claim.has_repair()) execute_repair(shard, claim.repair());
     pb::ClaimResult result;
     result.set_claim(claim.id());
@@ -269,12 +292,22 @@ class WorkTest : public testing::Test {
     return count;
   }
 
+  size_t count_tasks(ShardId shard) {
+    size_t count = 0;
+    for (const pb::WorkQueue& queue : list_queues(shards_.get_store(shard))) {
+      TaskReader(shards_.get_store(shard), queue).scan_tasks(0, [&](auto, auto&) {
+        return ++count > 0;
+      });
+    }
+    return count;
+  }
+
   struct PollSlot {
     bool is_pending = false;
     std::optional<pb::Claim> claim;
   };
   std::array<PollSlot, kShardCount> poll_slots_;
-  TestShards shards_{make_file_system_modules(), make_test_map(kShardCount)};
+  TestShards shards_;
   std::vector<SessionId> sessions_;
   uint64_t copied_bytes_ = 0;
 };

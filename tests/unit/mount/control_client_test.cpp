@@ -1,4 +1,4 @@
-#include "mount/control_client.h"
+#include "mount/control/control_client.h"
 
 #include <gmock/gmock.h>
 

@@ -1,4 +1,4 @@
-#include "mount/directory_nodes.h"
+#include "mount/cache/directory_nodes.h"
 
 #include <gtest/gtest.h>
 
@@ -34,6 +34,27 @@ TEST_F(DirectoryNodesTest, FinalLookupUnderAnotherParentGetsANewCurrentNode) {
   nodes_.forget_node(kDirectory, 1);
   EXPECT_EQ(nodes_.list_nodes(kDirectory).front(), node);
   EXPECT_TRUE(nodes_.is_current(node));
+}
+
+TEST_F(DirectoryNodesTest, FurtherNodeIdentifiesItsInodeAfterARestart) {
+  const NodeId node = look_up(kSecondParent, Lookup::kFinal);
+  EXPECT_EQ(DirectoryNodes().get_inode(node), kDirectory);
+}
+
+TEST_F(DirectoryNodesTest, GivesADirectoryMoreNodesThanThereAreNodeNumbers) {
+  for (NodeId parent = 100; parent < 140; ++parent)
+    EXPECT_EQ(nodes_.get_inode(look_up(parent, Lookup::kFinal)), kDirectory);
+  EXPECT_EQ(nodes_.list_nodes(kDirectory).size(), 41);
+}
+
+TEST_F(DirectoryNodesTest, NextLookupConnectsTheNodeOfAFileHandle) {
+  const NodeId node = look_up(kSecondParent, Lookup::kFinal);
+  nodes_.forget_node(node, 1);
+  nodes_.acquire_handle_node(node);
+  EXPECT_EQ(nodes_.acquire_parent_node(kDirectory), kDirectory);
+  EXPECT_EQ(look_up(kFirstParent, Lookup::kFinal), node);
+  EXPECT_TRUE(nodes_.is_current(node));
+  EXPECT_FALSE(nodes_.is_in_parent(kDirectory, kSecondParent));
 }
 
 TEST_F(DirectoryNodesTest, MoveCountsOnlyAfterASuccessfulProbe) {

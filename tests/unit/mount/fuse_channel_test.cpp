@@ -1,4 +1,4 @@
-#include "mount/fuse_channel.h"
+#include "mount/fuse/fuse_channel.h"
 
 #include <fcntl.h>
 #include <gtest/gtest.h>

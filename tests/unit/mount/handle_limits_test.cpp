@@ -1,8 +1,8 @@
 #include <gtest/gtest.h>
 
-#include "mount/directory_pages.h"
+#include "mount/cache/directory_pages.h"
+#include "mount/fuse/request_admission.h"
 #include "mount/handles.h"
-#include "mount/request_admission.h"
 
 namespace exnode::mount {
 namespace {

@@ -1,4 +1,4 @@
-#include "mount/kernel_features.h"
+#include "mount/fuse/kernel_features.h"
 
 #include <gmock/gmock.h>
 #include <linux/fuse.h>

@@ -1,4 +1,4 @@
-#include "mount/kernel_inodes.h"
+#include "mount/cache/kernel_inodes.h"
 
 #include <gtest/gtest.h>
 

@@ -1,4 +1,4 @@
-#include "mount/kernel_timeouts.h"
+#include "mount/cache/kernel_timeouts.h"
 
 #include <gtest/gtest.h>
 
@@ -36,6 +36,15 @@ TEST_F(KernelTimeoutsTest, RemembersADeadlineThatCoversTheTimeout) {
   EXPECT_EQ(timeouts_.grant_entry(entry_, 5), kMaxKernelTimeout);
   EXPECT_GE(timeouts_.get_deadline(entry_), start + kMaxKernelTimeout + kKernelTimeoutSlack);
   EXPECT_EQ(timeouts_.get_latest_deadline(), timeouts_.get_deadline(entry_));
+}
+
+TEST_F(KernelTimeoutsTest, PassesAnExtendedDeadlineToTheOtherNameOfARename) {
+  const LeaseKey target{2, "target"};
+  const TimePoint deadline = Clock::now() + 1h;
+  timeouts_.extend_deadline(entry_, deadline, 5);
+  const KernelTimeouts::CrossShardRename rename(timeouts_, entry_, target);
+  EXPECT_EQ(timeouts_.get_deadline(target), deadline);
+  EXPECT_EQ(timeouts_.get_granted_inode(entry_), 5);
 }
 
 TEST_F(KernelTimeoutsTest, GrantsNothingBeforeAPlannedChangeOfLeader) {

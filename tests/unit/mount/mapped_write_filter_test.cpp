@@ -1,4 +1,4 @@
-#include "mount/mapped_write_filter.h"
+#include "mount/cache/mapped_write_filter.h"
 
 #include <gmock/gmock.h>
 

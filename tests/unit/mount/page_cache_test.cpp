@@ -1,4 +1,4 @@
-#include "mount/page_cache.h"
+#include "mount/cache/page_cache.h"
 
 #include <gtest/gtest.h>
 #include <linux/fuse.h>
@@ -88,7 +88,7 @@ TEST_F(PageCacheTest, SkipsThePagesOfReadsThatAlreadyWait) {
         pages.run_repeatable_read(kInode, {0, 8192}, 0s, [&] { pages.drop_pages(kInode); }));
   }));
   EXPECT_EQ(dropped_ranges, (Ranges{{8192, 16384}, {20480, kEnd}}));
-  EXPECT_TRUE(pages.find_open_file(kInode).value_or(PageCache::OpenFile()).has_pages());
+  EXPECT_TRUE(pages.find_open_file(kInode).value_or(PageCache::CachedFile()).has_pages());
 }
 
 TEST_F(PageCacheTest, StopEndsTheWaitForAnotherReadValidation) {

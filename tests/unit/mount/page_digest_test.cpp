@@ -1,4 +1,4 @@
-#include "mount/page_digest.h"
+#include "mount/cache/page_digest.h"
 
 #include <gtest/gtest.h>
 

@@ -1,4 +1,4 @@
-#include "mount/page_revocations.h"
+#include "mount/cache/page_revocations.h"
 
 #include <gtest/gtest.h>
 

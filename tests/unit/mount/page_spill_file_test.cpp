@@ -1,10 +1,10 @@
-#include "mount/page_spill_file.h"
+#include "mount/cache/page_spill_file.h"
 
 #include <fcntl.h>
 #include <gtest/gtest.h>
 #include <sys/stat.h>
 
-#include "mount/page_digest.h"
+#include "mount/cache/page_digest.h"
 
 namespace exnode::mount {
 namespace {

@@ -1,4 +1,4 @@
-#include "mount/request_sequencer.h"
+#include "mount/fuse/request_sequencer.h"
 
 #include <gtest/gtest.h>
 

@@ -1,4 +1,4 @@
-#include "mount/thread_status.h"
+#include "mount/process/thread_status.h"
 
 #include <gtest/gtest.h>
 

@@ -195,6 +195,105 @@ TEST_P(BehaviorTest, LeaderWhoseDiskHangsIsReplaced) {
   EXPECT_TRUE(commit_command());
 }
 
+TEST_P(BehaviorTest, LeaderWhoseDiskAloneHangsIsReplacedWithin700Milliseconds) {
+  start_cluster();
+  simulator.conditions.additional_sync_delays[1] = 10000h;
+  cluster.propose_command(1, 0);
+  simulator.run_for(700ms);
+  EXPECT_GT(simulator.find_lease_holder(0), 1U);
+}
+
+class StutterTest : public BehaviorTest {
+ protected:
+  /// Pauses `nodes` for 180 of every 200 ms.
+  void run_stutter(const std::vector<NodeId>& nodes, Duration duration) {
+    for (; duration > 0s; duration -= 200ms) {
+      for (const NodeId node : nodes) simulator.pause_node(node, 180ms);
+      simulator.run_for(200ms);
+    }
+  }
+  size_t count_led_groups(NodeId node) {
+    return std::ranges::count_if(
+        std::array{0, 1, 2}, [&](GroupId group) { return get_replica(node, group).is_leader(); });
+  }
+};
+
+TEST_P(StutterTest, NodeLeadsNothingUntilItRecovers) {
+  start_cluster(3);
+  run_stutter({1}, 3s);
+  for (int second = 0; second < 20; ++second) {
+    ASSERT_EQ(count_led_groups(1), 0U);
+    run_stutter({1}, 1s);
+  }
+  simulator.run_for(10s);
+  EXPECT_EQ(count_led_groups(1), 1U);
+}
+
+TEST_P(StutterTest, StutterOfAllNodesCausesNoElection) {
+  start_cluster(3);
+  run_stutter({1, 2, 3}, 20s);
+  simulator.run_for(10s);
+  for (GroupId group = 0; group < 3; ++group)
+    EXPECT_EQ(cluster.histories[group].leaders.size(), 1U);
+}
+
+TEST_P(StutterTest, LeaderWithASlowDiskHandsOver) {
+  start_cluster();
+  simulator.conditions.additional_sync_delays[1] = 400ms;  // Each sync takes up to this long.
+  for (int count = 0; count < 25; ++count) {
+    if (wait_for_leader(1s)) cluster.propose_command(simulator.find_lease_holder(0), 0);
+    simulator.run_for(200ms);
+  }
+  EXPECT_GT(simulator.find_lease_holder(0), 1U);
+}
+
+TEST_P(StutterTest, NodeBehindASlowLinkLeadsNothingUntilItRecovers) {
+  start_cluster(3);
+  simulator.run_for(5s);
+  simulator.conditions.additional_send_delays[1] = 200ms;
+  simulator.run_for(3s);
+  for (int second = 0; second < 20; ++second) {
+    ASSERT_EQ(count_led_groups(1), 0U);
+    ASSERT_TRUE(simulator.get_nodes().at(1).engine->get_status(0).is_node_slow);
+    ASSERT_FALSE(simulator.get_nodes().at(2).engine->get_status(0).is_node_slow);
+    simulator.run_for(1s);
+  }
+  simulator.conditions.additional_send_delays.clear();
+  simulator.run_for(10s);
+  EXPECT_EQ(count_led_groups(1), 1U);
+}
+
+TEST_P(StutterTest, SlowLinkThatDeliversTooFewSamplesIsStillAnnounced) {
+  start_cluster();
+  simulator.conditions.additional_send_delays[3] = 200ms;
+  simulator.run_for(5s);
+  simulator.conditions.cut_links = {{1, 3}, {2, 3}};
+  simulator.run_for(5s);
+  EXPECT_GT(simulator.get_nodes().at(1).engine->get_peer_table().get_peers().at(3).round_trip_time,
+            30ms);
+}
+
+TEST_P(StutterTest, SlowLinksOfAllNodesCauseNoElection) {
+  start_cluster(3);
+  simulator.run_for(5s);
+  for (NodeId node = 1; node <= 3; ++node)
+    simulator.conditions.additional_send_delays[node] = 100ms;
+  simulator.run_for(60s);
+  for (GroupId group = 0; group < 3; ++group)
+    EXPECT_EQ(cluster.histories[group].leaders.size(), 1U);
+}
+
+TEST_P(StutterTest, LoadThatSlowsEachLeadersLinkCausesFewElections) {
+  start_cluster();
+  for (int step = 0; step < 500; ++step) {
+    simulator.conditions.additional_send_delays = {{simulator.find_lease_holder(0), 200ms}};
+    simulator.run_for(100ms);
+  }
+  EXPECT_LE(cluster.histories[0].leaders.size(), 5U);
+}
+
+INSTANTIATE_TEST_SUITE_P(Seed, StutterTest, testing::Range<uint64_t>(1, 6));
+
 TEST_P(BehaviorTest, RestartsWithOneNodeGoneForGood) {
   start_cluster();
   ASSERT_TRUE(commit_command());
@@ -284,7 +383,7 @@ TEST_P(RolledBackLeaderTest, WitnessStandsInForAnAbsentVoter) {
   std::optional<EntryId> witnessed_entry;
   for (const NodeId node : {1, 3}) {
     simulator.start_node(node);
-    simulator.get_nodes().at(node).engine->set_witness_lookup(
+    simulator.get_nodes().at(node).engine->set_seen_entry_lookup(
         [&](GroupId) { return witnessed_entry; });
   }
   EXPECT_FALSE(wait_for_leader(10s));

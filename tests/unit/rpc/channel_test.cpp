@@ -1,4 +1,5 @@
 #include <absl/cleanup/cleanup.h>
+#include <sys/resource.h>
 
 #include <latch>
 #include <numeric>
@@ -86,7 +87,7 @@ TEST_F(ChannelTest, FailsWhileTheServerIsDownAndThenReconnects) {
 
 TEST_F(ChannelTest, ReplacesTheConnectionToAPausedServerAndBoundsItsQueue) {
   start_server();
-  Channel channel = connect({.max_queued_bytes = kMiB, .silence_timeout = 500ms});
+  Channel channel = connect({.max_queued_bytes = kMiB, .liveness_timeout = 500ms});
   ASSERT_TRUE(channel.call(kEcho, {}, kLongTimeout));
   {
     std::promise<void> resume;
@@ -105,7 +106,7 @@ TEST_F(ChannelTest, ReplacesTheConnectionToAPausedServerAndBoundsItsQueue) {
 
 TEST_F(ChannelTest, BackpressureStopsDispatchButKeepsTheConnection) {
   start_server({.max_connection_bytes = 3 * kMiB});
-  Channel channel = connect({.silence_timeout = 1s});
+  Channel channel = connect({.liveness_timeout = 1s});
   pb::Extent request;
   request.set_length(kMiB);
   std::array<std::future<Result<pb::Extent>>, 6> calls;
@@ -153,6 +154,19 @@ TEST_F(ChannelTest, RejectsOversizedPayloadsUnknownMethodsAndInvalidAddresses) {
   EXPECT_EQ(channel.call(kUnknown, {}, kLongTimeout).error().code, ErrorCode::kUnsupportedVersion);
   Channel invalid(client_runtime_, issue_credentials(Role::kMount), "127.0.0.1:70000");
   EXPECT_EQ(invalid.call(kEcho, {}, kLongTimeout).error().code, ErrorCode::kInvalidArgument);
+}
+
+TEST_F(ChannelTest, ListenWithoutFreeDescriptorsNamesTheCause) {
+  start_server();  // Creates the loops' own descriptors.
+  Server server(server_runtime_, issue_credentials(Role::kDepot), {});
+  rlimit original{};
+  ASSERT_EQ(getrlimit(RLIMIT_NOFILE, &original), 0);
+  const rlimit exhausted{.rlim_cur = 0, .rlim_max = original.rlim_max};
+  ASSERT_EQ(setrlimit(RLIMIT_NOFILE, &exhausted), 0);
+  const Status status = server.listen("127.0.0.1:0");
+  ASSERT_EQ(setrlimit(RLIMIT_NOFILE, &original), 0);
+  ASSERT_FALSE(status);
+  EXPECT_EQ(status.error().message, "cannot listen on 127.0.0.1:0: Too many open files");
 }
 
 TEST(RuntimeTest, RunsAndCancelsTimers) {

@@ -28,7 +28,7 @@ struct Wire {
 };
 
 struct Host {
-  Link link{};
+  Link link{.shared_queue_end_time = TimePoint::max()};
   Wire egress;
   Wire ingress;
   Duration clock_offset{};

@@ -19,8 +19,9 @@ TEST_P(PacedChannelTest, EchoesConcurrentPayloadsOfAnySize) {
   // The client's address is 127.0.0.1, so the server counts as another host.
   start_server({.is_data_channel = is_plaintext, .max_connection_bytes = max_connection_bytes},
                "127.0.0.2:0");
-  Link::open(asio::ip::make_address("127.0.0.2")).foreground_end_time =
-      is_contended ? TimePoint::max() : TimePoint();
+  Link& link = Link::open(asio::ip::make_address("127.0.0.2"));
+  link.foreground_end_time = is_contended ? TimePoint::max() : TimePoint();
+  link.shared_queue_end_time = TimePoint::max();
   Channel channel = connect({.is_data_channel = is_plaintext, .is_background = true});
 
   constexpr size_t kCallCount = 60;

@@ -103,7 +103,7 @@ TEST_F(SecurityTest, ChannelsRefuseARevokedServer) {
   start_server();
   const Credentials credentials = issue_credentials(Role::kMount);
   Channel idle_channel(client_runtime_, credentials, server_->get_address(),
-                       {.silence_timeout = 500ms});
+                       {.liveness_timeout = 500ms});
   Channel busy_channel(client_runtime_, credentials, server_->get_address());
   ASSERT_TRUE(idle_channel.call(kEcho, {}, kLongTimeout));
   auto call = start_held_call(busy_channel);
@@ -226,7 +226,7 @@ TEST_F(SecurityTest, SilentConnectionsDoNotBlockHandshakes) {
   start_server({.handshake_timeout = 2 * kLongTimeout});
   std::vector<FileDescriptor> silent_sockets(64);
   for (FileDescriptor& silent_socket : silent_sockets) silent_socket = connect_socket();
-  EXPECT_TRUE(connect({.silence_timeout = kLongTimeout}).call(kEcho, {}, kLongTimeout));
+  EXPECT_TRUE(connect({.liveness_timeout = kLongTimeout}).call(kEcho, {}, kLongTimeout));
 }
 
 TEST_F(SecurityTest, FloodOfSlowRequestsDoesNotDelayOtherConnections) {

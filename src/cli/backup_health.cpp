@@ -1,0 +1,84 @@
+#include "cli/backup_health.h"
+
+#include "common/text.h"
+#include "common/units.h"
+#include "protocol/operations/backup.h"
+
+namespace exnode::cli {
+namespace {
+
+/// A running archiver keeps the age under about 1 s.
+constexpr Duration kMaxCurrentAge = 5s;
+
+std::string_view get_state_name(const BackupHealth& backup) {
+  if (backup.archiver_name.empty()) return backup.is_known ? "none" : "unknown";
+  if (!backup.has_restore_point) return "copying";
+  if (!backup.outdated_cause.empty()) return "outdated";
+  return backup.age > kMaxCurrentAge ? "lagging" : "current";
+}
+
+}  // namespace
+
+BackupHealth fetch_backup_health(mount::ControlClient& client, uint32_t shard_count,
+                                 const pb::MetadataHealth& metadata) {
+  BackupHealth backup{.is_known = metadata.unavailable_shards().empty()};
+  for (ShardId shard = 0; shard < shard_count; ++shard) {
+    if (std::ranges::binary_search(metadata.unavailable_shards(), shard)) continue;
+    const auto status = client.call(op::kGetBackupStatus, shard, {}, 2s);
+    if (!status) {  // Also if an older mount or shard lacks the operation.
+      backup.is_known = false;
+      break;
+    }
+    const pb::BackupState& state = status->state();
+    if (state.has_settings()) backup.archiver_name = escape_text(state.settings().archiver_name());
+    backup.has_restore_point &= state.restore_point_time_ns() != 0;
+    backup.age = std::max(backup.age, op::get_backup_age(state, status->time_ns()));
+    if (backup.outdated_cause.empty()) backup.outdated_cause = escape_text(state.outdated_cause());
+    backup.held_bytes += status->held_bytes();
+    backup.unarchived_bytes += status->unarchived_bytes();
+  }
+  return backup;
+}
+
+std::string describe_backup(const BackupHealth& backup) {
+  if (backup.archiver_name.empty())
+    return backup.is_known ? "none; run `exnode archiver` to back up the metadata" : "unknown";
+  return fmt::format(
+      "{}, {} on {}, {} held", get_state_name(backup),
+      backup.has_restore_point ? format_duration(backup.age) + " old" : "no restore point",
+      backup.archiver_name, format_byte_count(backup.held_bytes));
+}
+
+Json convert_backup(const BackupHealth& backup) {
+  const bool has_archiver = !backup.archiver_name.empty();
+  return {{"state", get_state_name(backup)},
+          {"archiver", has_archiver ? Json(backup.archiver_name) : Json()},
+          {"age_seconds",
+           has_archiver && backup.has_restore_point ? Json(get_seconds(backup.age)) : Json()},
+          {"held_bytes", backup.held_bytes},
+          {"unarchived_bytes", backup.unarchived_bytes}};
+}
+
+std::optional<Diagnosis> diagnose_backup(const BackupHealth& backup) {
+  if (backup.archiver_name.empty()) return std::nullopt;
+  const std::string action = fmt::format(
+      "Start {}, or read its log if it runs. To do without a backup, run `exnode archiver detach`.",
+      backup.archiver_name);
+  if (!backup.has_restore_point) {
+    return Diagnosis{
+        "the metadata backup has no intact restore point until the archiver has copied "
+        "every shard",
+        action};
+  }
+  if (!backup.outdated_cause.empty()) {
+    return Diagnosis{"the metadata backup is outdated, and restoring it would lose files: " +
+                         backup.outdated_cause,
+                     action};
+  }
+  if (backup.age <= kMaxCurrentAge) return std::nullopt;
+  return Diagnosis{fmt::format("the metadata backup is {} old, and depots hold {} for it",
+                               format_duration(backup.age), format_byte_count(backup.held_bytes)),
+                   action};
+}
+
+}  // namespace exnode::cli

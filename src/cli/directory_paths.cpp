@@ -1,0 +1,52 @@
+#include "cli/directory_paths.h"
+
+#include "common/text.h"
+#include "protocol/operations/namespace.h"
+
+namespace exnode::cli {
+
+void DirectoryPaths::add_removed_directory(InodeId directory, const pb::Inode::LinkName& name) {
+  names_[directory] = name;
+}
+
+Status DirectoryPaths::fetch_names(std::vector<InodeId> directories) {
+  while (!directories.empty()) {
+    std::erase_if(directories,
+                  [&](InodeId id) { return id == kRootInode || !names_.try_emplace(id).second; });
+    std::ranges::sort(directories);
+    std::vector<InodeId> parents;
+    for (auto next = directories.begin(); next != directories.end();) {
+      pb::GetInodesRequest request;
+      const ShardId shard = get_shard(*next);
+      while (next != directories.end() && get_shard(*next) == shard &&
+             request.inodes_size() < op::kMaxInodeBatch)
+        request.add_inodes(*next++);
+      const auto reply = TRY(client_.call(op::kGetInodes, shard, request));
+      for (const pb::Inode& inode : reply.inodes()) {
+        pb::Inode::LinkName& name = names_[inode.id()];
+        name.set_directory(parents.emplace_back(inode.parent()));
+        name.set_name(inode.link_name());
+      }
+    }
+    directories = std::move(parents);
+  }
+  return {};
+}
+
+const std::string* DirectoryPaths::find_path(InodeId directory) {
+  std::vector<InodeId> descendants;
+  auto path = paths_.find(directory);
+  for (; path == paths_.end(); path = paths_.find(directory)) {
+    const auto name = names_.find(directory);
+    // Names that were read at different times can form a cycle.
+    if (name == names_.end() || descendants.size() > names_.size()) return nullptr;
+    descendants.push_back(std::exchange(directory, name->second.directory()));
+  }
+  for (; !descendants.empty(); descendants.pop_back()) {
+    std::string child_path = path->second + "/" + escape_text(names_.at(descendants.back()).name());
+    path = paths_.emplace(descendants.back(), std::move(child_path)).first;
+  }
+  return &path->second;
+}
+
+}  // namespace exnode::cli

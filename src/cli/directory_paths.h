@@ -1,0 +1,30 @@
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+#include <absl/container/node_hash_map.h>
+
+#include "mount/control/control_client.h"
+#include "proto/namespace.pb.h"
+
+namespace exnode::cli {
+
+/// Finds the current paths of directories from their inodes. Requires an administrator.
+class DirectoryPaths {
+ public:
+  explicit DirectoryPaths(mount::ControlClient& client) : client_(client) {}
+
+  /// Reads the names of `directories` and of their ancestors, a batch for each shard and level.
+  Status fetch_names(std::vector<InodeId> directories);
+  /// Gives a deleted directory its last name. Call it before fetch_names.
+  void add_removed_directory(InodeId directory, const pb::Inode::LinkName& name);
+  /// Returns the escaped path from the root, which is empty for the root itself, or null if
+  /// `directory` or an ancestor is deleted and its name unknown.
+  const std::string* find_path(InodeId directory);
+
+ private:
+  mount::ControlClient& client_;
+  absl::flat_hash_map<InodeId, pb::Inode::LinkName> names_;  ///< Directory 0: unknown.
+  absl::node_hash_map<InodeId, std::string> paths_{{kRootInode, ""}};
+};
+
+}  // namespace exnode::cli

@@ -1,0 +1,22 @@
+#pragma once
+
+#include "cli/mount_path.h"
+#include "proto/snapshot.pb.h"
+
+namespace exnode::cli {
+
+struct CopyReport {
+  uint64_t file_count = 0;  ///< Includes directories.
+  uint64_t byte_count = 0;
+  uint64_t failed_count = 0;
+};
+
+/// Returns the record that `source` has in `snapshot`.
+Result<pb::Inode> fetch_snapshot_record(MountPath& source, uint64_t snapshot);
+
+/// Copies `source` as it is in `snapshot` to `target`, which must not exist, like `cp -a`. Prints
+/// each failure, and continues with the other files.
+Result<CopyReport> copy_from_snapshot(MountPath& source, uint64_t snapshot,
+                                      const std::filesystem::path& target);
+
+}  // namespace exnode::cli

@@ -1,0 +1,108 @@
+#include "client/meta/command_runner.h"
+
+#include <map>
+#include <set>
+#include <span>
+
+#include "protocol/lease_key_conversion.h"
+#include "protocol/operations/namespace.h"
+
+namespace exnode::client {
+namespace {
+
+/// Other mounts' lookups wait this long for the intent of a dead or paused mount.
+constexpr Duration kFirstIntentTimeout = 1s;
+constexpr Duration kMaxIntentTimeout = 32s;
+constexpr int64_t kFirstToleranceNs = 10'000'000;
+
+using ShardIntents = std::map<ShardId, pb::Intent>;
+
+Status declare_intents(MetaClient& meta, std::span<const LeaseKey> keys, Duration timeout,
+                       const std::stop_token& stop_token, ShardIntents& intents) {
+  std::map<ShardId, pb::DeclareIntentRequest> requests;
+  for (const LeaseKey& key : keys)
+    append_lease_key(key, *requests[get_shard(key.inode)].mutable_entries());
+  for (auto& [shard, request] : requests) {
+    request.set_timeout_ms(timeout / 1ms);
+    pb::Intent intent =
+        TRY(meta.call(op::kDeclareIntent, shard, request, {.stop_token = stop_token}));
+    intents.emplace(shard, std::move(intent));
+  }
+  return {};
+}
+
+Status send_with_intents(MetaClient& meta, const CommandSteps& steps, CommandScope& scope,
+                         Duration timeout, const std::stop_token& stop_token) {
+  CallOptions options{.stop_token = stop_token, .has_intents = true};
+  const ShardId first_shard = get_shard(scope.keys.front().inode);
+  const auto is_local = [&](const LeaseKey& key) { return get_shard(key.inode) == first_shard; };
+  if (std::ranges::all_of(scope.keys, is_local) && meta.can_claim_intents(first_shard)) {
+    append_lease_keys(scope.keys, *options.intent_claim.mutable_keys());
+    options.intent_claim.set_timeout_ms(timeout / 1ms);
+    return steps.send(scope.state, std::move(options));
+  }
+  ShardIntents intents;
+  Status status = declare_intents(meta, scope.keys, timeout, stop_token, intents);
+  for (const auto& [shard, intent] : intents) scope.state.add_intents(intent.id());
+  if (status) status = steps.send(scope.state, std::move(options));
+  if (status) return status;
+  // The command may have failed before it reached each shard.
+  for (const auto& [shard, intent] : intents)
+    meta.call_async(op::kCancelIntent, shard, intent, {.timeout = timeout}, [](const auto&) {});
+  return status;
+}
+
+}  // namespace
+
+Duration extend_intent_timeout(Duration timeout) {
+  return std::min(3 * timeout, kMaxIntentTimeout);
+}
+
+void CommandScope::add_observed_inode(const pb::Inode& record) {
+  pb::InodeVersion& observed = *state.add_inodes();
+  observed.set_inode(record.id());
+  observed.set_version(record.version());
+}
+
+CommandScope make_inode_scope(const pb::Inode& record) {
+  CommandScope scope{.keys = {{record.id()}}};
+  scope.add_observed_inode(record);
+  return scope;
+}
+
+Status add_leader_times(MetaClient& meta, pb::ObservedState& state,
+                        const std::stop_token& stop_token) {
+  std::set<ShardId> shards;
+  for (const auto& inode : state.inodes()) shards.insert(get_shard(inode.inode()));
+  for (const auto& entry : state.entries()) shards.insert(get_shard(entry.directory()));
+  for (const ShardId shard : shards) {
+    *state.add_leader_times() =
+        TRY(meta.call(op::kGetLeaderTime, shard, {}, {.stop_token = stop_token}));
+  }
+  return {};
+}
+
+Status run_command(MetaClient& meta, const CommandSteps& steps, const std::stop_token& stop_token) {
+  // These grow, so that neither a state that keeps changing nor a slow shard starves the command.
+  int64_t tolerance_ns = 0;
+  Duration intent_timeout = kFirstIntentTimeout;
+  TRY(steps.authorize());
+  for (;;) {
+    CommandScope scope = TRY(steps.observe(tolerance_ns > 0));
+    if (scope.keys.empty()) return {};
+    scope.state.set_tolerance_ns(tolerance_ns);
+    if (tolerance_ns > 0) TRY(add_leader_times(meta, scope.state, stop_token));
+    const TimePoint start_time = Clock::now();
+    Status status = send_with_intents(meta, steps, scope, intent_timeout, stop_token);
+    if (status || !is_outdated_command(status.error())) return status;
+    if (status.error().code == ErrorCode::kOutdatedPermissions) {
+      TRY(steps.authorize());
+    } else if (status.error().code == ErrorCode::kOutdatedState) {
+      tolerance_ns = 2 * std::min(tolerance_ns, INT64_MAX / 256) + kFirstToleranceNs;
+    } else if (Clock::now() - start_time >= intent_timeout) {
+      intent_timeout = extend_intent_timeout(intent_timeout);
+    }
+  }
+}
+
+}  // namespace exnode::client

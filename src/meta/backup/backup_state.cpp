@@ -1,0 +1,149 @@
+#include "meta/backup/backup_state.h"
+
+#include "common/hash.h"
+#include "common/text.h"
+#include "meta/backup/change_log.h"
+#include "meta/backup/keys.h"
+#include "meta/layout/release_holds.h"
+
+namespace exnode::meta {
+namespace {
+
+pb::Empty store_state(CommandContext& context, const pb::BackupState& state) {
+  context.store.store(backup_keys::make_state_key(), state);
+  return {};
+}
+
+void start_hold(CommandContext& context, pb::BackupState& state) {
+  if (state.hold_start_index() != 0) return;
+  state.set_hold_start_index(context.index);
+  set_release_hold(context.store, ReleaseHolder::kBackup, context.index);
+}
+
+void end_hold(CommandContext& context, pb::BackupState& state) {
+  state.clear_hold_start_index();
+  clear_release_hold(context.store, ReleaseHolder::kBackup);
+}
+
+/// Leaves the records for kTrimChangeLog.
+void stop_change_log(CommandContext& context, pb::BackupState& state) {
+  const auto head = find_change_log_head(context.store);
+  if (!head) return;
+  *state.mutable_obsolete_end() = head->end();
+  context.store.erase(backup_keys::make_head_key());
+}
+
+/// An archiver with an empty archive succeeds one of the same name, as after the loss of its disk.
+Status check_archiver(const pb::BackupSettings& current, const pb::AttachArchiverRequest& request) {
+  if (current.archive_id() == request.settings().archive_id()) return {};
+  if (current.archiver_name() == request.settings().archiver_name() &&
+      !request.has_archived_position()) {
+    return {};
+  }
+  return make_error(ErrorCode::kConflict,
+                    "the backup is kept by archiver '{}' in another data_dir; to replace that "
+                    "archiver, stop it and run `exnode archiver detach`",
+                    escape_text(current.archiver_name()));
+}
+
+Result<pb::ChangeCursor> start_backup(CommandContext& context,
+                                      const pb::AttachArchiverRequest& request) {
+  pb::BackupState state = load_backup_state(context.store);
+  if (state.has_settings()) TRY(check_archiver(state.settings(), request));
+  if (!state.has_settings() || !request.has_archived_position()) {
+    state.set_attach_time_ns(context.time_ns);
+    state.clear_restore_point_time_ns();
+  }
+  *state.mutable_settings() = request.settings();
+  start_hold(context, state);
+  store_state(context, state);
+  if (const auto head = find_change_log_head(context.store)) return head->end();
+  pb::ChangeLogHead head;
+  *head.mutable_end() = state.obsolete_end();
+  // No cursor from before the unlogged commands may match.
+  head.mutable_end()->set_fingerprint(mix_bits(mix_bits(context.index) + context.time_ns));
+  context.store.store(backup_keys::make_head_key(), head);
+  return head.end();
+}
+
+void acknowledge_restore_point(CommandContext& context, pb::BackupState& state,
+                               const pb::CutBackupRequest& request) {
+  const auto record = find_change_record(context.store, request.archived_end());
+  if (!record || record->start().sequence() < state.obsolete_end().sequence()) return;
+  *state.mutable_obsolete_end() = record->start();
+  state.set_restore_point_time_ns(request.restore_point_time_ns());
+  if (!is_state_restorable(state, record->command_index())) return;
+  state.clear_outdated_cause();
+  set_release_hold(context.store, ReleaseHolder::kBackup, record->command_index());
+}
+
+Result<pb::Empty> cut_backup(CommandContext& context, const pb::CutBackupRequest& request) {
+  pb::BackupState state = load_backup_state(context.store);
+  TRY(load_attached_head(context.store, state, request.archive_id()));
+  start_hold(context, state);
+  if (request.has_archived_end()) acknowledge_restore_point(context, state, request);
+  merge_cut_number(context, request.cut_number());
+  return store_state(context, state);
+}
+
+Result<pb::Empty> expire_backup(CommandContext& context, const pb::ExpireBackupRequest& request) {
+  pb::BackupState state = load_backup_state(context.store);
+  if (!state.has_settings()) return pb::Empty();
+  state.set_outdated_cause(request.cause());
+  end_hold(context, state);
+  return store_state(context, state);
+}
+
+Result<pb::Empty> trim_change_log(CommandContext& context,
+                                  const pb::TrimChangeLogRequest& request) {
+  pb::BackupState state = load_backup_state(context.store);
+  if (request.stops_log()) stop_change_log(context, state);
+  const uint64_t end_sequence =
+      std::min(state.obsolete_end().sequence(), state.first_sequence() + kTrimBatchSize);
+  for (uint64_t sequence = state.first_sequence(); sequence < end_sequence; ++sequence)
+    context.store.erase(backup_keys::make_record_key(sequence));
+  state.set_first_sequence(end_sequence);
+  return store_state(context, state);
+}
+
+Result<pb::BackupSettings> detach_archiver(CommandContext& context, const pb::Empty& /*request*/) {
+  pb::BackupState state = load_backup_state(context.store);
+  pb::BackupSettings settings = state.settings();
+  if (!state.has_settings()) return settings;
+  stop_change_log(context, state);
+  end_hold(context, state);
+  state.clear_settings();
+  state.clear_restore_point_time_ns();
+  state.clear_outdated_cause();
+  store_state(context, state);
+  return settings;
+}
+
+}  // namespace
+
+void register_backup_commands(Registry& registry) {
+  registry.add_command(op::kStartBackup, start_backup);
+  registry.add_command(op::kCutBackup, cut_backup);
+  registry.add_command(op::kExpireBackup, expire_backup);
+  registry.add_command(op::kTrimChangeLog, trim_change_log);
+  registry.add_command(op::kDetachArchiver, detach_archiver);
+}
+
+pb::BackupState load_backup_state(const Reader& store) {
+  return store.load<pb::BackupState>(backup_keys::make_state_key()).value_or(pb::BackupState());
+}
+
+Result<pb::ChangeLogHead> load_attached_head(const Reader& store, const pb::BackupState& state,
+                                             uint64_t archive_id) {
+  auto head = find_change_log_head(store);
+  if (head && state.settings().archive_id() == archive_id) return std::move(*head);
+  return make_error(ErrorCode::kNotFound, "the shard has no change log for archive {:016x}",
+                    archive_id);
+}
+
+uint64_t get_unarchived_bytes(const Reader& store, const pb::BackupState& state) {
+  const auto head = find_change_log_head(store);
+  return head ? head->end().byte_count() - state.obsolete_end().byte_count() : 0;
+}
+
+}  // namespace exnode::meta

@@ -1,0 +1,98 @@
+#include "meta/namespace/trash_stages.h"
+
+#include <sys/stat.h>
+
+#include "protocol/operations/trash.h"
+
+namespace exnode::meta {
+namespace {
+
+constexpr uint32_t kNoTrashUser = UINT32_MAX;
+
+uint32_t get_remover(const pb::NamespaceTransaction& transaction) {
+  return transaction.has_trash() ? transaction.trash().user() : transaction.trash_owner();
+}
+
+}  // namespace
+
+void forward_trash_use(const CommandContext& context, pb::NamespaceTransaction& transaction) {
+  if (get_shard(transaction.inode().id()) != context.shard && is_trash_in_use(context.store))
+    transaction.mutable_trash();
+}
+
+void adopt_trash_use(CommandContext& context, const pb::NamespaceTransaction& transaction) {
+  if (transaction.has_trash()) start_trash(context);
+}
+
+void decide_trash_expiry(pb::NamespaceTransaction& transaction, const pb::Inode* inode) {
+  if (inode == nullptr) return;
+  const uint64_t period_ms = transaction.has_trash() ? transaction.trash().period_ms()
+                                                     : transaction.found_trash_period_ms();
+  const Duration period =
+      std::chrono::milliseconds(std::min<uint64_t>(period_ms, op::kMaxTrashPeriod / 1ms));
+  const int64_t expiry_ns =
+      std::max(transaction.start_time_ns() + period / 1ns, inode->trash_expiry_ns());
+  if (expiry_ns <= transaction.start_time_ns()) return;
+  transaction.set_trash_expiry_ns(expiry_ns);
+  transaction.set_trash_owner(inode->uid());
+}
+
+void record_trash_entry(const pb::NamespaceTransaction& transaction, pb::Inode& directory) {
+  if (transaction.trash_expiry_ns() == 0) return;
+  const uint32_t remover = get_remover(transaction);
+  const uint32_t owner = transaction.trash_owner();
+  if (directory.trash_expiry_ns() <= transaction.start_time_ns()) {
+    // Of the users who are not root, only its owner can purge the directory.
+    directory.set_trash_user(owner == directory.uid() ? owner : remover);
+  } else if (directory.trash_user() != owner && directory.trash_user() != remover) {
+    directory.set_trash_user(kNoTrashUser);
+  }
+  directory.set_trash_expiry_ns(
+      std::max(directory.trash_expiry_ns(), transaction.trash_expiry_ns()));
+}
+
+void move_to_trash(CommandContext& context, const pb::NamespaceTransaction& transaction,
+                   const pb::TransactionEntry& entry, pb::Inode& inode) {
+  if (transaction.trash_expiry_ns() == 0) return;
+  start_trash(context);  // Expiry needs the stored time, which a rollback may have lost.
+  pb::TrashEntry kept;
+  kept.mutable_key()->set_expiry_ns(transaction.trash_expiry_ns());
+  kept.mutable_key()->set_index(context.index);
+  kept.set_inode(inode.id());
+  kept.set_directory(entry.directory());
+  kept.set_name(entry.name());
+  kept.set_owner(inode.uid());
+  kept.set_remover(get_remover(transaction));
+  kept.set_removal_time_ns(transaction.start_time_ns());
+  add_trash_entry(context, kept, inode);
+}
+
+Result<std::optional<pb::TrashEntry>> find_restored_entry(
+    const Reader& store, const pb::NamespaceTransaction& transaction, const pb::Inode* inode) {
+  const pb::TrashOptions& options = transaction.trash();
+  if (!options.has_restored_entry()) return std::nullopt;
+  auto entry = find_trash_entry(store, options.restored_entry());
+  if (!entry || inode == nullptr || entry->inode() != inode->id())
+    return make_posix_error(ENOENT, "the entry is no longer in the trash");
+  if (!options.has_file_override() && options.user() != entry->owner() &&
+      options.user() != entry->remover())
+    return make_posix_error(EPERM, "only the owner, the remover or root may restore an entry");
+  if (S_ISDIR(inode->mode()) && inode->link_count() != 0)
+    return make_posix_error(EBUSY, "a namespace repair has given the directory another name");
+  return entry;
+}
+
+void take_from_trash(CommandContext& context, const pb::NamespaceTransaction& transaction,
+                     const pb::TrashEntry& entry, pb::Inode& inode) {
+  erase_trash_entry(context.store, entry, inode);
+  if (inode.link_count() != 0) return;
+  inode.clear_other_link_names();
+  inode.set_is_link_name_removed(true);
+  inode.clear_link_time_ns();
+  if (!S_ISDIR(inode.mode())) return;
+  // The directory is empty, so it is no ancestor of the target, and needs no rename lock.
+  inode.set_parent(transaction.target().directory());
+  inode.set_link_count(1);
+}
+
+}  // namespace exnode::meta

@@ -1,0 +1,63 @@
+#pragma once
+
+#include "client/meta/meta_client.h"
+#include "common/task_pool.h"
+#include "mount/load/load_counters.h"
+#include "mount/load/user_throttle.h"
+#include "rpc/runtime.h"
+
+namespace exnode::mount {
+
+/// Returns SLURM_JOB_ID from the contents of /proc/PID/environ, or an empty string.
+std::string parse_job_id(std::string_view environment);
+
+/// Counts and throttles the mount's calls, and reports them to shard 0, whose reply has the users'
+/// limits. Thread-safe.
+class LoadMonitor {
+ public:
+  /// Spans one request on the thread that handles it.
+  class CallScope {
+   public:
+    /// Waits while the caller is over a limit. `header` precedes the request's arguments.
+    CallScope(LoadMonitor& monitor, const fuse_in_header& header);
+    CallScope(const CallScope&) = delete;
+    CallScope& operator=(const CallScope&) = delete;
+    ~CallScope();
+
+    /// Returns how many of the `length` bytes this thread's COPY_FILE_RANGE may copy.
+    static size_t limit_copy_length(size_t length);
+    static void record_copied_bytes(size_t byte_count);
+
+   private:
+    static inline thread_local CallScope* current_ = nullptr;
+
+    LoadMonitor& monitor_;
+    std::optional<Call> call_;
+    TimePoint start_time_;
+    size_t admitted_copy_length_ = 0;  ///< Nonzero for a copy under a bandwidth limit.
+  };
+
+  LoadMonitor(client::MetaClient& meta, rpc::Runtime& runtime, std::string_view version,
+              const std::filesystem::path& mount_point);
+
+ private:
+  /// Bounds the queue of `job_lookups_`.
+  static constexpr int kMaxPendingLookupCount = 4096;
+
+  void look_up_job(uid_t user, pid_t thread);
+  void send_report();
+
+  client::MetaClient& meta_;
+  pb::MountDescription description_;
+  LoadCounters counters_;
+  /// A reply to a report may outlive the monitor.
+  const std::shared_ptr<UserThrottle> throttle_ = std::make_shared<UserThrottle>();
+  TimePoint sample_time_ = Clock::now();
+  TimePoint idle_report_time_;  ///< Before it, a report without samples is not sent.
+  std::atomic<int> pending_lookup_count_ = 0;
+  /// Reading a thread's environment waits for its page fault or execve, and so for its request.
+  TaskPool job_lookups_{4, "job-lookup"};
+  rpc::Timer timer_;
+};
+
+}  // namespace exnode::mount

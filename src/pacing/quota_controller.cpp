@@ -1,0 +1,60 @@
+#include "pacing/quota_controller.h"
+
+#include <algorithm>
+
+#include "pacing/shared_tables.h"
+
+namespace exnode {
+namespace {
+
+constexpr uint32_t kBlockPieceCount = 32;
+constexpr Duration kMaxFastDuration = 2ms;
+/// One stall is no evidence of a quota.
+constexpr uint32_t kMinStalledBlockCount = 2;
+/// A quota shows only while it is exhausted, which delays the foreground, so it is remembered.
+constexpr Duration kQuotaLifetime = 2min;
+
+constexpr Duration kMinStallDuration = 30ms;
+/// Stalls this soon after another one are still due to the pieces before it.
+constexpr Duration kRefillDuration = 1s;
+/// The rate does not grow for this long after a stall.
+constexpr Duration kHoldDuration = 30s;
+constexpr uint64_t kDecreaseDivisor = 10;
+constexpr uint64_t kIncreaseDivisor = 2000;
+constexpr uint64_t kInitialRate = 128 * kMiB;
+constexpr uint64_t kMaxRate = 64 * kGiB;
+
+}  // namespace
+
+void QuotaController::record_piece(Duration duration, TimePoint now) {
+  if (!has_quota(now)) return detect_quota(duration, now);
+  const uint64_t rate = get_rate();
+  if (duration >= kMinStallDuration && !is_near(stall_time_, now, kRefillDuration)) {
+    rate_ = rate - rate / kDecreaseDivisor;
+    stall_time_ = now;
+  } else if (!is_near(stall_time_, now, kHoldDuration)) {
+    rate_ = rate + rate / kIncreaseDivisor;
+  }
+}
+
+void QuotaController::detect_quota(Duration duration, TimePoint now) {
+  block_sum_us_ += std::min<Duration>(duration, 1s) / 1us;
+  if (duration < kMaxFastDuration) ++block_fast_count_;
+  if (++piece_count_ % kBlockPieceCount != 0) return;
+  const Duration mean_duration = block_sum_us_.exchange(0) / kBlockPieceCount * 1us;
+  const bool is_stalled = block_fast_count_.exchange(0) >= kBlockPieceCount * 3 / 4 &&
+                          mean_duration >= kMaxFastDuration;
+  stalled_block_count_ = is_stalled ? stalled_block_count_ + 1 : 0;
+  if (stalled_block_count_ < kMinStalledBlockCount) return;
+  stalled_block_count_ = 0;
+  stall_time_ = now;
+  rate_ = kInitialRate;
+}
+
+bool QuotaController::has_quota(TimePoint now) const {
+  return is_near(stall_time_, now, kQuotaLifetime);
+}
+
+uint64_t QuotaController::get_rate() const { return std::clamp(rate_.load(), kMinRate, kMaxRate); }
+
+}  // namespace exnode

@@ -1,0 +1,30 @@
+#pragma once
+
+#include "common/clock.h"
+#include "proto/trash.pb.h"
+#include "protocol/operations/operation.h"
+
+// Every shard serves these. Removals and restores are namespace operations with pb::TrashOptions.
+namespace exnode::op {
+
+inline constexpr uint32_t kTrashFormatVersion = 4;
+inline constexpr Duration kMinTrashPeriod = 1s;
+inline constexpr Duration kMaxTrashPeriod = std::chrono::days(3650);
+/// Bounds PurgeTrashRequest, ExpireTrashRequest and TrashControl.Restore.
+inline constexpr int kMaxTrashBatch = 128;
+
+/// Must reach every shard before the first directory gets a trash period.
+inline constexpr Operation<pb::Empty, pb::Empty> kStartTrash{
+    {1350, "start_trash", Kind::kIdempotentCommand, kMount, kTrashFormatVersion}, kCacheNeutral};
+inline constexpr Operation<pb::Empty, pb::TrashState> kGetTrashState{
+    {1351, "get_trash_state", Kind::kQuery, kMount}};
+inline constexpr Operation<pb::ListTrashRequest, pb::ListTrashReply> kListTrash{
+    {1352, "list_trash", Kind::kQuery, kUser}, {.latency_class = LatencyClass::kIgnored}};
+/// Erases the entries that the caller owns. A key without an entry is ignored.
+inline constexpr Operation<pb::PurgeTrashRequest, pb::PurgeTrashReply> kPurgeTrash{
+    {1353, "purge_trash", Kind::kCommand, kUser, kTrashFormatVersion}};
+inline constexpr Operation<pb::ExpireTrashRequest, pb::Empty> kExpireTrash{
+    {1354, "expire_trash", Kind::kIdempotentCommand, kInternal, kTrashFormatVersion},
+    kCacheNeutral};
+
+}  // namespace exnode::op

@@ -1,0 +1,46 @@
+#pragma once
+
+#include <filesystem>
+#include <mutex>
+
+#include "proto/raft.pb.h"
+#include "raft/state_machine.h"
+
+// After a restart, a replica cannot know whether its last entries were committed. If a majority has
+// been restored from old disks, its leader replaces them although they were. So the replica first
+// saves a checkpoint of its store and the rest of its log, from which an operator can recover.
+namespace exnode::raft {
+
+/// The saved replicas of one Host, each in a directory of its own. Thread-safe.
+class SavedReplicas {
+ public:
+  static constexpr size_t kMaxCountPerGroup = 2;
+  static constexpr std::chrono::days kMaxAge{3};
+  /// A checkpoint keeps the files that compactions replace, so all are deleted below this much
+  /// free space.
+  static constexpr uint64_t kMinFreePercent = 5;
+
+  explicit SavedReplicas(const std::filesystem::path& host_directory)
+      : directory_(host_directory / "saved") {}
+
+  /// `log` continues from the applied state of `machine`. Call it on the group's apply thread.
+  Status save_replica(StateMachine& machine, const pb::RaftReplicaUpdate& log);
+  /// Deletes the replicas beyond the limits above and incomplete ones, and updates the listing.
+  void remove_expired_replicas();
+  /// Does no I/O.
+  std::vector<std::filesystem::path> list_directories() const;
+
+ private:
+  const std::filesystem::path directory_;
+  std::mutex file_mutex_;
+  mutable std::mutex listing_mutex_;
+  std::vector<std::filesystem::path> listing_;
+};
+
+/// Reads the log of the saved replica in `directory`.
+Result<pb::RaftReplicaUpdate> load_saved_log(const std::filesystem::path& directory);
+
+/// Returns a new, synced copy of the checkpoint of the saved replica in `directory`.
+Result<std::filesystem::path> copy_saved_checkpoint(const std::filesystem::path& directory);
+
+}  // namespace exnode::raft
