@@ -1,5 +1,7 @@
 # A rate instead of a window at the device
 
+[Priority](device-priority.md) has since replaced this design.
+
 **Problem.** The [window](pacing.md) aimed at the depot's p95, did not see scarce CPUs, and sent 256 KiB
 requests to disks that count IOPS. A destination had no baseline, so its window never moved.
 

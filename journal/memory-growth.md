@@ -45,6 +45,18 @@ An hour of faults after the changes, on the shared machine. Its load fell, so th
 The test retains some of its files, so the block cache had not levelled. The node's other
 growth was 5 MiB of thread caches and 6 MiB of partly used allocator pages, which had.
 
+A later run of 30 minutes failed the check of memory, because two restarted mounts grew by 170 MiB from their second quarter to their last. Other test
+suites had slowed its clients at first. These are the medians of each quarter, in MiB:
+
+| Mount | Read cache and unsaved writes | The rest |
+|---|---|---|
+| Restarted | 133, 185, 267, 316 | 104, 145, 168, 188 |
+| Restarted | 182, 255, 330, 292 | 124, 167, 187, 176 |
+| Never restarted | 358, 247, 289, 372 | 166, 178, 195, 206 |
+
+So most of that growth was the read cache, which follows the rate of reads. The check compares the sum, and so can fail when the machine's load falls. In three further runs of
+about 30 minutes it passed. The rest still rose by 40 MiB in each, mostly in the first half; that was not profiled.
+
 ## Returning free pages
 
 One mount wrote 1 GiB and another read it. Resident MB after 80 idle seconds:

@@ -115,3 +115,13 @@ again.
 
 Directories went to the shards in turn, so an added shard never caught up. Sending all to the smallest
 would make it the only busy one; a large shard now takes one turn in four.
+
+A mount now also compares its creations' median latency by shard. That needs no request and includes the load of other clients and of
+the node. Asking the shards for their load was rejected: 2,000 mounts and 64 shards make 13,000 requests a second at an interval of 10 s, which
+is already too slow for a job's start. It has unit tests only; 3 to 12 nodes were not measured again, and replicas do not move by load.
+
+## Everything together
+
+`bench.scale_combined` ran once, with 100,000 files; `docs/scaling.md` has the figures. Nothing failed, but a slow leader stalled jobs for 5 s, against
+1.1 s without the 2,000 clients, and the clients switched to relays 4,500 times. Neither was traced. What remains is that trace, a run with 100 million
+files, which needs a generator whose files have no allocations on the running depots, and rules in place of `exnode migrate`.

@@ -75,3 +75,26 @@ its metrics port was still in use. We infer that its killed predecessor was stuc
 table above, and had not exited yet after `umount -f`. The recorder then ran on the local directory under
 the mount point until the next power loss; those ten logs were left out of the check. A second run, which
 waited 3 s after `umount -f`, completed the fault on every machine.
+
+## Priorities beside jobs
+
+**Question.** On one machine, all hosts share a kernel, its run queues and its memory, and links and disks are emulated. Do the idle class,
+the link probes and the latency guard keep jobs within 1.25x when each host has its own kernel, network stack and disk, and nothing is
+capped? What share of the rate without jobs remains? The target is 70%. The smallest site that can answer has ten storage hosts, one more
+than 6+3 needs, three metadata hosts and two clients.
+
+**Answer: no.** Commit b00c6fa kept 27 and 35% of its rate, and 1fbb2f0 32%. `docs/performance.md` has the table. The runs used
+`bench.site.host --steps alone windows --load 0.4 --samples 2000 --window-seconds 5 --mebibytes 7000`, with data on the hosts' own disks.
+
+- A first run at the full load gave 299 MB/s at 3.27x, and says little. A create took about 22 ms there, so each client's 100 a second queued for
+  up to 25 s, even in the pauses. The load was then lowered.
+- The controls of the writes were 1.1 to 2.0, and up to 19 for creates. Only the reads were resolved, once for each version: 1.45 [1.32-1.90] with a
+  control of 1.04, and 1.72 [1.14-1.98] with 1.02 for the release.
+- In one run, synced writes rose from a p99 of 42 and 53 ms to 136 and 173. It was not traced. Here `ssd` and `capacity` share each host's disk,
+  which the emulation does not have, and the tunnels use the hosts' cores outside the idle class.
+- We had guessed that the emulated hosts' shared memory and caches set the ratio on one machine. These runs do not confirm that, as the ratio is no lower here.
+- Migrators resent 0 to 69 segments in a run without any fault. A GB cost 8.7 to 10.0 CPU seconds without jobs, against 7.9 for the release.
+- Three pairs were planned. The release's second run reached its time limit of 9 minutes while it verified, and the third pair was not run.
+  Writing and deleting data sets took most of each run.
+
+**Remains.** Longer runs with more samples, a disk for each tier, and a trace of the slow writes.

@@ -16,6 +16,6 @@ return to the old disks still works if the recovered node is restored or emptied
 **Attempts and cost:** At first, a recovery while no depot ran had no witness. By K7's second fix, a change on the
 recovered shard now returns only once a depot knows of it, or the other replicas have rejoined.
 
-**Given up:** An old majority serves if every witness of the recovery is down too. It then has exactly the state of a
-majority that has lost its third node and some depots, which must serve (P1). The expected failure
-`test_old_majority_does_not_serve_without_its_witnesses` shows this with both fixes in place.
+**Second fix:** An old majority still served if every depot that knew of the recovery was down. It now needs an answer from
+each of the shard's fixed witnesses (`journal/witnesses.md`). `test_old_majority_does_not_serve_without_its_witnesses`
+was the expected failure.

@@ -28,10 +28,9 @@ then. While a replica and all depots are down, such calls wait.
 An earlier attempt synced three depots after every change, of the first shard only, and went on after 0.4 s. It
 filled the reserve of a full disk with journal blocks (V2), and made two tests with 40,000 files 11% slower.
 
-**Given up:** The change is lost if the depots that stored its position are down too, with the third node and the
-mount. The running processes then have exactly the state that they would have if it had never happened and those
-machines were dead, and then the majority must serve (P1). Waiting for more depots only moves that bound. K6's
-expected failure shows the case.
+**Third fix:** The change was still lost if the depots that had stored its position were down too. Each shard now has a fixed
+set of witnesses, and an election waits for all of them (`journal/witnesses.md`). The tests are
+`test_one_restored_node_loses_no_change_of_depot_outage`, `test_witnesses.py` and the simulation of old disks.
 
 The first version read the rollback mark only from a store that a crash could leave without it, so two nodes then
 waited for the third. Applying or accepting a mark now flushes the store (`test_crash_during_rollback.py`).

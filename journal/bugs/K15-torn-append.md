@@ -10,12 +10,14 @@
 bytes. Holding the batch open instead was rejected by reasoning: after `EFAULT`, a synchronous write would
 return unsaved bytes.
 
-**Given up:** records over 4 MiB, and asynchronous or untraceable callers. Without the limit the test passed, but one
+**Given up at first:** records over 4 MiB, and asynchronous or untraceable callers. Without the limit the test passed, but one
 append of 256 MiB took 25 s on a loaded machine and raised the mount's memory to 802 MiB, so any user could exhaust it.
 A higher limit would only move the bug. For the other callers, `fuse_direct_io` gives no request the call's length.
 In a trial, an untraceable append of 2 MiB and two appends of 1 MiB sent requests with the same offsets, sizes, flags and lock owner.
 
-**Test.** `tests/regressions/mappings/test_two_mounts.py`, with one expected failure.
+**Second fix.** [long-appends.md](../long-appends.md) covers 16 MiB, changing buffers and asynchronous `O_APPEND` calls. Longer records and untraceable callers remain.
+
+**Test.** `tests/regressions/mappings/test_long_appends.py`; `test_two_mounts.py`, with one expected failure.
 
 **Cost.** One read of `/proc` for each append of 256 bytes or more. Measured in three alternating runs against
 17f7a9b, on tmpfs without throttling, on 32 shared cores at a load average near 200: 4 KiB took 43 to 60 µs

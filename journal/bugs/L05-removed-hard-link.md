@@ -22,8 +22,20 @@ shard after a later `link`: 2 or 3 files of 100. Such a name now joins the list 
 decide. The rule pass now collects the results that any name could have, and acts only if they agree; a possible exclusion
 also holds against watermarks. `test_unrecorded_hard_link_is_not_moved_against_an_exclusion` failed before.
 
-**Still open:** Such a file does not reach the policy of its real name (`test_unrecorded_hard_link_decides`), and a name that
-was removed before version 3 is not marked, so it still decides. An unbounded list would put 65,000 names into every
-reply about the inode, and a search for the name must read every shard's entries. Neither was built.
+**Third fix:** Such a file did not reach the policy of its real name. An unbounded list would put 65,000 names into every reply
+about the inode. From version 4, the names that do not fit go to a table on the inode's shard, and each removal from a full list takes
+one back. The list is thus never short while the table has names, and the rule pass reads no more than before. A file with up to nine
+names never touches the table. `test_unrecorded_hard_link_decides` and `test_last_of_many_renamed_hard_links_decides` failed before.
+
+**Fourth fix:** Names that earlier versions did not record stayed unknown, and a name that was removed before version 3 was not marked,
+so it still decided. Nothing in a record says that it is such a one, but each such file has an entry that its inode lacks. After the rise
+to version 4, each shard compares its entries with their inodes once and corrects them, and rules that match names wait for that.
+Checking the recorded name before each move would have been less code, but it cannot find the name that should decide.
+
+A rename can move an entry behind the cursor. The rename records its name, but a later one dropped it again if a removed name filled
+the list up to the link count. From version 4, a file from before version 3 keeps such a name; the removed one is then its oldest, and
+never decides. `test_names_that_an_earlier_format_version_did_not_record_decide` was the expected failure, and
+`tests/unit/meta_work/link_name_scan_test.cpp` races the scan against links, renames, removals, lost calls and new leaders. Until
+every metadata node is upgraded, rules behave as in the older release.
 
 **Cost:** Reasoned: up to 2 KiB in the record of a file with many links, and nothing for a file with one.

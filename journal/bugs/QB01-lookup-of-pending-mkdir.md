@@ -7,6 +7,6 @@ creates and lookups in the parent for 13 s.
 
 **Cause.** That fix made the lookup wait, and the kernel holds the parent's lock meanwhile.
 
-**Fix.** Undone: the name reads as absent again. That leaves a case of [RM5](RM05-late-inode-change.md).
+**Fix.** Undone: the name reads as absent again. That left a case of [RM5](RM05-late-inode-change.md), later fixed by aborting the `mkdir`.
 
 **Test.** `CrossShardTest.PendingMkdirBlocksRmdirButNotReaders`, whose assertion that fix had reversed.

@@ -27,7 +27,20 @@ removal, so it would repeat RR1.
 **Cost (reasoned):** About 100 bytes for each link that was renamed into another shard, and 10 in each renamed inode. The source
 never learns when its record is obsolete, so it keeps a ring of 262,144, about 26 MB. Each repair pass scans both.
 
-**Limits:** If the inode's shard has lost a rename that has left the ring, or that a clock dates before the file's previous
-one, only the first fix applies. So it does for renames from before metadata version 3.
-No fix of these was attempted. `test_rename_lost_after_clock_change_leaves_one_name` shows the clock's case, as an
-expected failure. The other two are reasoned.
+**Third fix, without clocks:** The repair used a ring's record only if it had started after the inode's last one, so a clock that
+was behind hid it. Rename counts could not replace the times, for two reasons. A link whose shard has lost renames repeats its
+counts. And the inode's shard erased a link's record at its removal, so a missing record could mean a lost rename or a removed link.
+From metadata version 4, each repair starts a generation of 2^40 counts, and the inode's shard keeps removals. That also stops
+a rename that reaches the shard after its link's removal from leaving a record that a later repair would restore
+(`RemovalSupersedesRenamesInAnyOrderOfArrival`; found by a model-run review).
+
+**Rejected by reasoning:** Keeping every removal would grow without bound for a file that `ln -f` links again and again. Stamping
+the generation on each shard separately could give one rename two generations after a cancelled repair, so the transaction carries it.
+
+**Fourth fix:** Past 256 recorded removals, times still decided. The inode now also stores the last transaction of each coordinator that has moved one of its links, in 8 bytes
+for each such shard. A ring's record with a later ID cannot have been applied, whatever the clocks said. Either that or a later time suffices, since each is a maximum of the applied moves.
+`test_rename_lost_after_clock_change_leaves_one_name` shows both cases.
+
+**Limits:** If the inode's shard has lost a rename that has left the ring, only the first fix applies, as it does for renames from
+before metadata version 3. Only an unbounded ring could close that, since a recovery can return to any age. Times still decide for
+renames from before version 4, whose records have nothing else.

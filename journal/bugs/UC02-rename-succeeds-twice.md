@@ -8,14 +8,14 @@
 `vfs_rename` then returns 0 without a request.
 
 **Fix.** A lookup that finds an inode which the kernel has recently had under another name reads the caller's system call. For
-a rename from that name, it [substitutes the target](../../docs/internals/mount.md#rename-targets), so that the shard decides.
+a rename from that name, it [substitutes the target](../../docs/internals/mount-names.md#rename-targets), so that the shard decides.
 
 **Failed attempt.** Answering only with `ESTALE` ended the double claims, but the kernel's one retry can meet the race again. With three
 mounts in a loop, 4% of exchanges and 0.3% of renames gave `ESTALE`.
 
 **Mistakes,** from an independent model-run retest. The renames of 32-bit programs were not recognized (WD1, fixed). An untraceable `mkdir` or
 `symlink` at the new name, just after a lookup of the old one, now gives `ESTALE` instead of `EEXIST` (WD2, open, with an expected failure
-in `tests/regressions/mount/test_pid_namespace.py`). No fix of WD2 was attempted: its lookups equal those of a rename.
+in `tests/regressions/mount/test_pid_namespace.py`). [Three attempts](WD02-estale-from-mkdir.md) at WD2 failed.
 
 **What remains.** `ESTALE`, for a caller that the mount cannot trace and for paths through `/proc` or `/dev/fd`. Reasoned: such a rename
 still succeeds falsely if its source came from the kernel's cache and it stalls until that entry has expired, or if its thread

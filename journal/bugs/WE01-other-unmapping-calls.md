@@ -13,3 +13,5 @@ and a commit for each took minutes, so that call is exempt. Telling the two apar
 
 **Tests:** `test_32_bit_unmapping_waits_for_its_stores` and the expected failure `test_replaced_mapping_waits_for_its_stores`, in
 `tests/regressions/mount/test_closed_mapping.py`.
+
+**Later:** the delay [no longer depends on the call](../store-merge.md), which fixed `MAP_FIXED`.

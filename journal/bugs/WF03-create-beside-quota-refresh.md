@@ -7,6 +7,6 @@
 
 **Cause.** A quota refresh shortens the wait for all of the mount's creates to 0.3 s, not only for the one that needs the deletions.
 
-**Open.** No fix was attempted. Ending the wait only for the refreshing create should suffice.
+**Fix.** The report of open files skips only a create that is itself waiting for the refresh. Its command was refused, so it has no file yet.
 
-**Test.** The expected failure `test_create_beside_quota_refresh_opens_its_removed_file` in `tests/regressions/names/test_job_claims.py`.
+**Test.** `test_create_beside_quota_refresh_opens_its_removed_file` in `tests/regressions/names/test_job_claims.py`.

@@ -1,5 +1,7 @@
 # YM5: the stores of a closed file can replace a later write (partly fixed)
 
+[The merge of stores](../store-merge.md) has since closed most of the open cases below, and lists what remains.
+
 **Found by.** An independent model-run test of the client. Its other case is [YC1](YC01-write-of-dead-job.md).
 
 **Symptom.** A program maps a file, closes it, stores and exits without `msync`. On a slow tier, those bytes replace what another mount

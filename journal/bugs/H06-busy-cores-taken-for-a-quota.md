@@ -1,0 +1,25 @@
+# H6: busy cores are taken for a volume with a quota
+
+**Found by:** the history check at 9108852, in a run of 30 minutes beside the test suites.
+
+**How it showed:** Two migrations took over 180 s, one with "depot stalled an append", and a repair of one segment took 140 s. In one
+period of 86 s a shard handed out 11 claims. The run's `pacing_state_file` showed that the depots had recognized a quota.
+
+**Cause:** A background piece was timed by the wall clock, on a thread in the idle class. On busy cores most pieces are fast and a few
+wait long for a core, which is how `QuotaController` recognizes a quota. On tmpfs, at a load average of 500, it did so within 20 s.
+The 34 depots of a local cluster then shared one slot and 12 to 19 syncs a second. By the code, each background request then waits up to
+700 ms, and a depot runs two at once. `SeekDetector` could take flash for a disk in the same way.
+
+**Fix:** `BlockedTimer` subtracts the thread's CPU time and its time in the run queue.
+
+**Test:** `tests/unit/depot/busy_cores_test.cpp`.
+
+**Cost:** Four system calls for each piece of a transfer of 128 KiB or more, while pieces are limited, and a descriptor for each such thread.
+
+**Second cause:** A stopped process, or another program on the same disk, still looks like a quota. With the quota forced in the state
+file, a migration of the history check took 90 s without any fault. Small requests now wait at most 40 ms for a quota, and syncs 160 ms.
+In one run of 100 s each, migrations took 4, 3, 4 and 90 s before that, and 2, 1, 1, 7, 33 and 46 s after it.
+That part has no test of its own, as it changes only durations.
+
+**Remains:** A wrongly recognized quota lasts for 2 minutes, and still makes migration ten times slower where many depots share a state file.
+Depots that share a volume with a real quota can now exceed its rate with small requests, by 50 a second each.
