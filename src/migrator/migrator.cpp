@@ -9,6 +9,7 @@
 #include "client/meta/remote_meta_client.h"
 #include "common/background_thread.h"
 #include "common/huge_page_pool.h"
+#include "common/metrics.h"
 #include "common/polling.h"
 #include "migrator/claim_pool.h"
 #include "migrator/copy.h"
@@ -88,6 +89,7 @@ class Migrator : public Daemon {
     const ClaimContext& context = assignment.context;
     pb::ClaimResult result;
     result.set_claim(assignment.claim.id());
+    const TimePoint start_time = Clock::now();
     if (const Status status = execute_claim(assignment, result); !status) {
       spdlog::warn("claim failed: shard={} claim={} error={}", context.shard, result.claim(),
                    status.error());
@@ -96,6 +98,7 @@ class Migrator : public Daemon {
       }
       *result.mutable_error() = rpc::encode_error(status.error());
     }
+    claim_seconds_.Observe(get_seconds(Clock::now() - start_time));
     set_background_thread(false);  // The heartbeats need the lock of `claims_`.
     claims_.finish_claim(context.shard, std::move(result));
   }
@@ -125,6 +128,8 @@ class Migrator : public Daemon {
   const std::string host_;
   MigrationRateLimiter pace_{*meta_, *runtime_};
   WaitLog waits_;
+  prometheus::Histogram& claim_seconds_ =
+      get_latency_histogram("exnode_migrator_claim_seconds", "Time to execute one order.");
   ClaimPool claims_;
   rpc::Timer trim_timer_ = runtime_->start_periodic_timer(
       HugePagePool::kTrimInterval,

@@ -1,8 +1,41 @@
 #include "migrator/wait_meter.h"
 
+#include "common/metrics.h"
 #include "migrator/core_load.h"
 
 namespace exnode::migrator {
+namespace {
+
+prometheus::Counter& get_activity_counter(const char* activity) {
+  return get_counter("exnode_migrator_copy_seconds_total", "The time of copies, by activity.",
+                     {{"activity", activity}});
+}
+
+/// Unlike the waits that shards receive, these do not depend on the load of the cores.
+struct ActivityCounters {
+  prometheus::Counter& compute = get_activity_counter("compute");
+  prometheus::Counter& read_service = get_activity_counter("read_service");
+  prometheus::Counter& read_transit = get_activity_counter("read_transit");
+  prometheus::Counter& write_service = get_activity_counter("write_service");
+  prometheus::Counter& write_transit = get_activity_counter("write_transit");
+  prometheus::Counter& metadata = get_activity_counter("metadata");
+  prometheus::Counter& job_latency = get_activity_counter("job_latency");
+  prometheus::Counter& bandwidth_limit = get_activity_counter("bandwidth_limit");
+};
+
+const ActivityCounters& get_counters() {
+  static const ActivityCounters counters;
+  return counters;
+}
+
+void count_depot_wait(client::Transfer transfer, double service_seconds, double transit_seconds) {
+  const ActivityCounters& counters = get_counters();
+  const bool is_read = transfer == client::Transfer::kRead;
+  (is_read ? counters.read_service : counters.write_service).Increment(service_seconds);
+  (is_read ? counters.read_transit : counters.write_transit).Increment(transit_seconds);
+}
+
+}  // namespace
 
 using Wait = pb::ResourceWait;
 
@@ -23,6 +56,7 @@ void WaitLog::fill_report(ShardId shard, pb::ReportClaimsRequest& request) {
 
 double WaitMeter::finish_wait(TimePoint start_time) {
   const double busy_seconds = get_seconds(start_time - std::exchange(last_end_time_, Clock::now()));
+  get_counters().compute.Increment(busy_seconds);
   log_.add_waits(shard_, queue_,
                  {make_wait(Wait::RESOURCE_MIGRATOR_CORES, host_, {}, busy_seconds)});
   return get_seconds(last_end_time_ - start_time);
@@ -43,6 +77,7 @@ void WaitMeter::record_depot_wait(client::Transfer transfer, std::span<const Dep
     const auto connection = depots_.get_connection(id);
     const double transit_seconds =
         seconds * connection->get_transit_share(transfer, pb::PRIORITY_MIGRATION);
+    count_depot_wait(transfer, seconds - transit_seconds, transit_seconds);
     waits.push_back(make_wait(resource, depot->name(), depot->tier(), seconds - transit_seconds));
     const bool is_local = depots_.is_local(id) || connection->get_address().starts_with("127.");
     if (!is_local) probe_.add_candidate(id, connection->get_address());
@@ -60,12 +95,15 @@ void WaitMeter::record_depot_wait(client::Transfer transfer, std::span<const Dep
 
 void WaitMeter::record_shard_wait(TimePoint start_time) {
   const double seconds = finish_wait(start_time);
+  get_counters().metadata.Increment(seconds);
   log_.add_waits(shard_, queue_,
                  {make_wait(Wait::RESOURCE_METADATA, std::to_string(shard_), {}, seconds)});
 }
 
 void WaitMeter::record_limit_wait(Resource resource, TimePoint start_time) {
   const double seconds = finish_wait(start_time);
+  const bool is_for_jobs = resource == Wait::RESOURCE_JOB_LATENCY;
+  (is_for_jobs ? get_counters().job_latency : get_counters().bandwidth_limit).Increment(seconds);
   log_.add_waits(shard_, queue_, {make_wait(resource, {}, {}, seconds)});
 }
 

@@ -1,5 +1,6 @@
 """Bandwidth limits, and the resource that `status` and `job` name as a job's limit."""
 
+import re
 import time
 
 from health_support import set_config
@@ -32,6 +33,26 @@ def test_limited_job_copies_a_stripe_at_a_time_and_names_its_limit(shared_cluste
     assert f"job {job_id} is limited by the job's bandwidth limit" in result.stderr
     assert (directories[1] / "file").read_bytes() == generate_bytes(96 * MIB, 1)
     assert run_exnode_json("status", "--mount", directories[0])["bottleneck"] is None
+
+
+def test_migrators_export_the_time_of_copies_by_activity(shared_cluster, directories):
+    def sum_seconds(activity):
+        sample = f'exnode_migrator_copy_seconds_total{{activity="{activity}"}}'
+        return shared_cluster.sum_metric(re.escape(sample), role="migrator")
+
+    def count_claims():
+        return shared_cluster.sum_metric("exnode_migrator_claim_seconds_count", role="migrator")
+
+    initial_seconds = {activity: sum_seconds(activity) for activity in
+                       ["compute", "write_service", "write_transit", "metadata", "bandwidth_limit"]}
+    initial_claim_count = count_claims()
+
+    job_id = start_job(directories[0] / "file", 12 * MIB, "--bandwidth-limit", "12MiB/s")
+    run_exnode("job", "watch", job_id, "--mount", directories[0])
+
+    assert [activity for activity, seconds in initial_seconds.items()
+            if sum_seconds(activity) <= seconds] == []
+    wait_until(lambda: count_claims() > initial_claim_count, 20, "an order is counted")
 
 
 def test_slow_destination_depots_are_named(cluster):
