@@ -6,7 +6,8 @@ import socket
 import statistics
 import threading
 import time
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 from harness.cluster import Json, fetch_metrics, sum_samples
@@ -29,15 +30,15 @@ def read_counters(interface: str, migrator_address: str | None) -> Json:
 
 
 @contextlib.contextmanager
-def record_samples(interface: str, migrator_address: str | None) -> Iterator[list[Json]]:
+def record_samples(read_sample: Callable[[], Json]) -> Iterator[list[Json]]:
     """Yield a list that receives this host's counters until the context ends."""
-    samples = [read_counters(interface, migrator_address)]
+    samples = [read_sample()]
     is_done = threading.Event()
 
     def append_samples() -> None:
         with contextlib.suppress(OSError):  # The migrator was killed.
             while not is_done.wait(SAMPLE_INTERVAL):
-                samples.append(read_counters(interface, migrator_address))
+                samples.append(read_sample())
 
     thread = threading.Thread(target=append_samples)
     thread.start()
@@ -80,7 +81,7 @@ def summarize_hosts(hosts: list[Json]) -> Json:
                for key, values in columns.items()}}
 
 
-def serve_sink(listener: socket.socket) -> None:
+def start_sink(host: str, port: int) -> tuple[str, int]:
     """Accept connections for good, and acknowledge each turn of each with one byte."""
     def discard_bytes(connection: socket.socket) -> None:
         buffer = bytearray(len(BLOCK))
@@ -89,8 +90,13 @@ def serve_sink(listener: socket.socket) -> None:
                       for _ in range(BLOCKS_PER_TURN)):
                 connection.sendall(b"\0")
 
-    while True:
-        threading.Thread(target=discard_bytes, args=[listener.accept()[0]], daemon=True).start()
+    def accept_connections() -> None:
+        while True:
+            threading.Thread(target=discard_bytes, args=[listener.accept()[0]], daemon=True).start()
+
+    listener = socket.create_server((host, port), backlog=1024)
+    threading.Thread(target=accept_connections, daemon=True).start()
+    return listener.getsockname()[0], port
 
 
 def send_turns(peers: list[tuple[str, int]], turn_count: int) -> None:
@@ -104,3 +110,14 @@ def send_turns(peers: list[tuple[str, int]], turn_count: int) -> None:
                 connection.sendall(BLOCK)
             if not connection.recv(1):
                 raise RuntimeError(f"peer {peers[turn % len(peers)]} closed the connection")
+
+
+def send_to_sinks(addresses: list[tuple[str, int]], own_index: int, mebibytes: int) -> int:
+    """Divide about `mebibytes` among all of `addresses` but this host's; return the byte count."""
+    peers = [(host, port) for host, port in addresses[own_index + 1:] + addresses[:own_index]]
+    stream_count = min(STREAM_COUNT, len(peers))
+    turn_count = mebibytes // BLOCKS_PER_TURN // stream_count
+    with ThreadPoolExecutor(stream_count) as executor:
+        list(executor.map(send_turns, [peers[index::stream_count] for index in range(stream_count)],
+                          [turn_count] * stream_count))
+    return stream_count * turn_count * BLOCKS_PER_TURN * len(BLOCK)

@@ -31,14 +31,15 @@ LATENCY_SECONDS = 20
 class Group:
     """The ranks of one run."""
 
-    def __init__(self, arguments: argparse.Namespace) -> None:
-        self.rank: int = arguments.rank
-        self.size: int = arguments.ranks
-        self.root: Path = arguments.directory / "data"
-        self.exchange_directory: Path = arguments.directory / "exchange"
+    def __init__(self, directory: Path, rank: int, size: int, interface: str,
+                 migrator_address: str | None = None) -> None:
+        self.rank = rank
+        self.size = size
+        self.root = directory / "data"
+        self.exchange_directory = directory / "exchange"
         self.exchange_count = 0
-        self.interface: str = arguments.interface
-        self.migrator_address: str | None = arguments.migrator_metrics
+        self.interface = interface
+        self.migrator_address = migrator_address
         self.root.mkdir(parents=True, exist_ok=True)
 
     def exchange_values(self, value: object = None) -> list[Any]:
@@ -62,7 +63,8 @@ class Group:
         """Call `run_phase` on every rank. Return the sums of the files and bytes that it reports,
         the rates until the slowest rank is done, and the hosts' load."""
         self.exchange_values()
-        with host_load.record_samples(self.interface, self.migrator_address) as samples:
+        with host_load.record_samples(
+                lambda: host_load.read_counters(self.interface, self.migrator_address)) as samples:
             part = run_phase()
             parts = [part for part in self.exchange_values(part and {**part, "end": time.time()})
                      if part]
@@ -108,21 +110,14 @@ def add_rates(result: Json) -> Json:
 
 def measure_network(group: Group, arguments: argparse.Namespace) -> None:
     """Send --mebibytes from each rank to all others over plain TCP: the limit of the network."""
-    listener = socket.create_server((arguments.host, arguments.port), backlog=1024)
-    threading.Thread(target=host_load.serve_sink, args=[listener], daemon=True).start()
-    addresses = [(host, port) for host, port in group.exchange_values(listener.getsockname())]
-    peers = addresses[group.rank + 1:] + addresses[:group.rank]
-    stream_count = min(host_load.STREAM_COUNT, len(peers))
-    turn_count = arguments.mebibytes // host_load.BLOCKS_PER_TURN // stream_count
+    addresses = group.exchange_values(host_load.start_sink(arguments.host, arguments.port))
 
-    def send_all() -> None:
-        with ThreadPoolExecutor(stream_count) as executor:
-            list(executor.map(host_load.send_turns,
-                              [peers[index::stream_count] for index in range(stream_count)],
-                              [turn_count] * stream_count))
+    def send_all() -> Json:
+        start_time = time.monotonic()
+        byte_count = host_load.send_to_sinks(addresses, group.rank, arguments.mebibytes)
+        return {"files": 0, "bytes": byte_count, "seconds": time.monotonic() - start_time}
 
-    byte_count = stream_count * turn_count * host_load.BLOCKS_PER_TURN * MIB
-    group.print_result("network", group.measure_phase(lambda: time_call(send_all, 0, byte_count)))
+    group.print_result("network", group.measure_phase(send_all))
 
 
 def time_rebuild(mount_path: Path) -> Json:
@@ -323,7 +318,9 @@ def main() -> None:
     parser.add_argument("--host", default=socket.gethostname(), help="for the network scenario")
     parser.add_argument("--port", type=int, default=7100, help="for the network scenario")
     arguments = parser.parse_args()
-    SCENARIOS[arguments.scenario](Group(arguments), arguments)
+    group = Group(arguments.directory, arguments.rank, arguments.ranks, arguments.interface,
+                  arguments.migrator_metrics)
+    SCENARIOS[arguments.scenario](group, arguments)
 
 
 if __name__ == "__main__":

@@ -1,0 +1,1 @@
+"""Where the time of live tiering goes on separate hosts, beside the limits of their hardware."""
