@@ -69,3 +69,10 @@ asynchronous and therefore not reported; timing whole operations in the mount wo
 - A drain, or the repair of single fragments, waits for a worker that a limited copy holds.
 - Streams' throughput is not a signal.
 - The simulation has 2,000 mounts, but one kind of request and no depots.
+
+## A test that depended on the disk
+
+`test_migrators_have_a_limit_only_while_jobs_run` failed once in CI, and its output was lost. We suspected the lower least limit, but the test
+accepts any limit. It had two unstated preconditions instead: a limit needs 20 requests a second, and every tier must have 10% free.
+On a file system that stalled for 0.25 s at a time, its job of synced writes stayed below that rate, and the test timed out after 120 s. Its
+cluster is now in memory and has a fixed capacity; the job and the assertions are unchanged.

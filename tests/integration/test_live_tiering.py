@@ -46,7 +46,11 @@ def test_open_file_needs_no_extra_request_after_a_move_or_a_policy_change(cluste
     assert other_path.read_bytes() == b"new" + content[3:]
 
 
-def test_migrators_have_a_limit_only_while_jobs_run(cluster):
+@pytest.mark.in_memory
+def test_migrators_have_a_limit_only_while_jobs_run(start_cluster):
+    # A limit needs 20 requests a second and 10% of free space. A shared disk guarantees neither.
+    cluster = start_cluster("--mounts", 2, "--lease-period", "5s", "--no-throttle",
+                            "--depot-capacity", "256MiB")
     path = cluster.mounts[0] / "cold"
     content = os.urandom(8 << 20)
     path.write_bytes(content)
