@@ -16,10 +16,22 @@ The 34 depots of a local cluster then shared one slot and 12 to 19 syncs a secon
 
 **Cost:** Four system calls for each piece of a transfer of 128 KiB or more, while pieces are limited, and a descriptor for each such thread.
 
-**Second cause:** A stopped process, or another program on the same disk, still looks like a quota. With the quota forced in the state
-file, a migration of the history check took 90 s without any fault. Small requests now wait at most 40 ms for a quota, and syncs 160 ms.
-In one run of 100 s each, migrations took 4, 3, 4 and 90 s before that, and 2, 1, 1, 7, 33 and 46 s after it.
-That part has no test of its own, as it changes only durations.
+**Second cause:** A stopped process, or another program on the same disk, also looked like a quota. With the quota forced in the state
+file, a migration of the history check took 90 s without any fault. Two fault runs failed on healing timeouts. There were three errors.
 
-**Remains:** A wrongly recognized quota lasts for 2 minutes, and still makes migration ten times slower where many depots share a state file.
-Depots that share a volume with a real quota can now exceed its rate with small requests, by 50 a second each.
+- All depots of a shared device fed one detector, so one stall of the disk appeared in several consecutive blocks. They then shared one
+  volume's rate of 100 requests a second.
+- On a private device too, the pieces in flight during one stall could fall into two blocks, which could also lie minutes apart.
+- Every later stall renewed the limit, although stalls at the least rate show that the limit does not prevent them.
+
+**First attempt:** Small requests waited at most 40 ms for a quota, and syncs 160 ms. In one run of 100 s each, migrations took 4, 3, 4 and 90 s
+before that, and 2, 1, 1, 7, 33 and 46 s after it. It treated the symptom, and is removed.
+
+**Second fix:** A shared device is not measured, as for seeks, and the controller has left the state file. On a private device, pieces that stall
+together count once, the two blocks must end within 2 s of each other, and five stalls in a row at the least rate suspend the limit.
+
+**Tests:** `DoesNotTakeTheStallsOfASharedDeviceForAQuota` and three cases of `QuotaControllerTest`, in `tests/unit/depot/device_scheduler_test.cpp`.
+
+**Cost:** Daemons that share a volume with a real quota have only the limit from jobs' latency, unless `background_bandwidth` is set.
+A short burst of frequent stalls on a private device cannot be told from a quota. It limits that one depot to 100 MiB/s or more for 2 minutes,
+and only while it serves jobs.

@@ -11,7 +11,6 @@
 #include "common/file.h"
 #include "common/metrics.h"
 #include "pacing/blocked_timer.h"
-#include "pacing/quota_controller.h"
 #include "pacing/shared_tables.h"
 
 namespace exnode {
@@ -48,10 +47,6 @@ constexpr Duration kQuotaContentionTimeout = 4s;
 constexpr Duration kMaxTransferDelay = 700ms;
 /// The time of about three transfers on a disk. Lease renewal and the health probe wait for it.
 constexpr Duration kMaxSmallOperationDelay = 400ms;
-/// Under a quota that other depots' work exhausts, every request waits until its deadline. A copy
-/// of small files makes hundreds of small requests and syncs, so those have shorter ones.
-constexpr Duration kMaxSmallQuotaDelay = 40ms;
-constexpr Duration kMaxQuotaStepDelay = 160ms;
 /// The sync of a new file writes its checksums, inode, directory and journal record, with flushes.
 constexpr uint64_t kQuotaStepCost = 8 * QuotaController::kRequestCost;
 
@@ -93,7 +88,6 @@ struct DeviceScheduler::SharedState {
   SlotTable stream_slots;
   MarkerTable small_requests;
   MarkerTable large_requests;
-  QuotaController quota;
 
   MarkerTable& get_markers(RequestClass request_class) {
     return request_class == RequestClass::kLarge ? large_requests : small_requests;
@@ -123,9 +117,9 @@ class DeviceScheduler::Transfer {
       device.wait_for_rate(size, rate, TimePoint::max());
     }
     limits_ = device.get_limits(size);
-    deadline_ = device.config_.state_file.empty() && !limits_.has_quota
+    deadline_ = !device.is_shared() && !limits_.has_quota
                     ? deadline
-                    : std::min(deadline, Clock::now() + get_max_delay());
+                    : std::min(deadline, Clock::now() + kMaxTransferDelay);
     if (limits_.slot_count != 0) wait_for_slot();
     start_time_ = Clock::now();
   }
@@ -153,7 +147,7 @@ class DeviceScheduler::Transfer {
       if (limits_.is_seeking) next_piece_time_ = start_time + kMinPieceInterval;
       lock.unlock();
       std::optional<BlockedTimer> timer;
-      if (!is_unlimited() && size_ >= kMinSampledSize) timer.emplace();
+      if (!is_unlimited() && size_ >= kMinSampledSize && !device_.is_shared()) timer.emplace();
       Status status = function(offset, size);
       if (status && timer) record_piece(offset, size, Clock::now() - timer->get_elapsed_time());
       lock.lock();
@@ -167,18 +161,12 @@ class DeviceScheduler::Transfer {
   void wait_for_step() {
     if (is_unlimited()) return;
     if (limits_.has_quota)
-      device_.wait_for_rate(kQuotaStepCost, state_.quota.get_rate(), deadline_);
+      device_.wait_for_rate(kQuotaStepCost, device_.quota_.get_rate(), deadline_);
     wait_for_foreground();
   }
 
  private:
   bool is_unlimited() const { return limits_.slot_count == 0 || device_.is_bypassed_; }
-
-  Duration get_max_delay() const {
-    if (!limits_.has_quota || class_ == BackgroundClass::kMaintenance || size_ >= kMinSampledSize)
-      return kMaxTransferDelay;
-    return size_ == 0 ? kMaxQuotaStepDelay : kMaxSmallQuotaDelay;
-  }
 
   /// Of this daemon's waiters, only the next one competes for the slots.
   void wait_for_slot() {
@@ -206,7 +194,7 @@ class DeviceScheduler::Transfer {
     if (is_unlimited()) return remaining_size;
     if (limits_.has_quota) {
       const size_t cost = get_piece_size(remaining_size, limits_.piece_size);
-      device_.wait_for_rate(std::max(cost, QuotaController::kRequestCost), state_.quota.get_rate(),
+      device_.wait_for_rate(std::max(cost, QuotaController::kRequestCost), device_.quota_.get_rate(),
                             deadline_);
     }
     const bool is_alone = wait_for_foreground();
@@ -251,7 +239,7 @@ class DeviceScheduler::Transfer {
     // A disk's sequential pieces are fast too, between its seeks.
     const bool may_seek =
         limits_.is_seeking || (device_.detects_seeks() && !device_.seek_detector_.has_decision());
-    if (!may_seek && now < deadline_) state_.quota.record_piece(now - start_time, now);
+    if (!may_seek && now < deadline_) device_.quota_.record_piece(now - start_time, now);
   }
 
   DeviceScheduler& device_;
@@ -313,7 +301,7 @@ DeviceScheduler::Limits DeviceScheduler::get_limits(size_t size) const {
   }
   const TimePoint now = Clock::now();
   const bool is_fixed = config_.fixed_window != 0 || config_.fixed_bandwidth != 0;
-  if (!is_fixed && state_->quota.has_quota(now)) {
+  if (!is_fixed && quota_.has_quota(now)) {
     if (!is_near(state_->last_foreground_time, now, kQuotaContentionTimeout)) return {};
     return {.slot_count = 1, .piece_size = kLargePieceSize, .has_quota = true};
   }

@@ -8,6 +8,7 @@
 
 #include "common/config.h"
 #include "pacing/background_queue.h"
+#include "pacing/quota_controller.h"
 #include "pacing/seek_detector.h"
 
 namespace exnode {
@@ -77,8 +78,9 @@ class DeviceScheduler {
   DeviceScheduler(PacingConfig config, SharedState* state)
       : config_(std::move(config)), state_(state) {}
 
-  /// Other daemons' I/O would pass for seeks, so a shared device is not measured.
-  bool detects_seeks() const { return !config_.is_seeking && config_.state_file.empty(); }
+  /// Other daemons' I/O would pass for seeks or a quota, so a shared device is not measured.
+  bool is_shared() const { return !config_.state_file.empty(); }
+  bool detects_seeks() const { return !config_.is_seeking && !is_shared(); }
   /// Returns the limits for work of `size` bytes that starts now.
   Limits get_limits(size_t size) const;
   /// Waits until `size` bytes may start at `rate` bytes a second, or until `deadline`.
@@ -87,6 +89,7 @@ class DeviceScheduler {
   const PacingConfig config_;
   SharedState* const state_;
   SeekDetector seek_detector_;
+  QuotaController quota_;
   std::atomic<bool> is_bypassed_ = false;
 
   std::mutex queue_mutex_;

@@ -197,6 +197,19 @@ TEST(DeviceSchedulerTest, DetectsSeeksUnlessTheDeviceIsSharedOrConfigured) {
   EXPECT_FALSE(detects_seeks({.state_file = directory.get_path() / "pacing"}));
 }
 
+TEST(DeviceSchedulerTest, DoesNotTakeTheStallsOfASharedDeviceForAQuota) {
+  const TemporaryDirectory directory;
+  const auto device = open_device({.state_file = directory.get_path() / "pacing"});
+  // Under a quota, the foreground request would make the transfer one piece.
+  const auto list_contended_sizes = [&](size_t size, Duration piece_duration) {
+    device->finish_request(device->start_request(RequestClass::kSmall));
+    return list_piece_sizes(*device, size, piece_duration);
+  };
+  for (int index = 0; index < 64; ++index)
+    list_contended_sizes(kPieceSize, index % 16 == 0 ? 40ms : 0ms);
+  EXPECT_EQ(list_contended_sizes(kMiB, 0ms), Sizes(4, kPieceSize));
+}
+
 TEST(DeviceSchedulerTest, RefusesANewerStateFile) {
   const TemporaryDirectory directory;
   const auto path = directory.get_path() / "pacing";
@@ -252,7 +265,7 @@ TEST(BackgroundQueueTest, SharesTimeByWeightAndSavesNoCreditWhileIdle) {
 class QuotaControllerTest : public testing::Test {
  protected:
   void record_pieces(int count, Duration duration) {
-    while (count-- > 0) controller_.record_piece(duration, now_);
+    while (count-- > 0) controller_.record_piece(duration, now_ += duration);
   }
 
   void exhaust_quota() {
@@ -270,6 +283,31 @@ TEST_F(QuotaControllerTest, IgnoresOneStallOfAFastDevice) {
   record_pieces(5, 50ms);
   record_pieces(500, 250us);
   EXPECT_FALSE(controller_.has_quota(now_));
+}
+
+TEST_F(QuotaControllerTest, CountsAStopOfTheProcessOnceForAllPiecesInFlight) {
+  record_pieces(31, 250us);
+  record_pieces(1, 500ms);
+  controller_.record_piece(500ms, now_);
+  record_pieces(500, 250us);
+  EXPECT_FALSE(controller_.has_quota(now_));
+}
+
+TEST_F(QuotaControllerTest, IgnoresStallsOfPiecesThatAreTooRareToExhaustAQuota) {
+  for (int index = 0; index < 500; ++index, now_ += 100ms) {
+    record_pieces(1, index % 20 == 0 ? 95ms : 250us);
+    ASSERT_FALSE(controller_.has_quota(now_)) << index;
+  }
+}
+
+TEST_F(QuotaControllerTest, SuspendsALimitThatDoesNotPreventStalls) {
+  exhaust_quota();
+  for (int count = 0; count < 10; ++count, now_ += 2s) record_pieces(1, 95ms);
+  exhaust_quota();
+  EXPECT_FALSE(controller_.has_quota(now_));
+  now_ += 2min;
+  exhaust_quota();
+  EXPECT_TRUE(controller_.has_quota(now_));
 }
 
 TEST_F(QuotaControllerTest, HasNoQuotaJustAfterABoot) {
@@ -296,7 +334,8 @@ TEST_F(QuotaControllerTest, AStallLowersTheRateAndSuspendsItsGrowth) {
   now_ += 2s;
   record_pieces(100, 250us);
   EXPECT_GT(controller_.get_rate(), rate);
-  for (int count = 0; count < 100; ++count, now_ += 2s) record_pieces(1, 95ms);
+  for (int count = 0; count < 100; ++count, now_ += 5s) record_pieces(1, 95ms);
+  EXPECT_TRUE(controller_.has_quota(now_));
   EXPECT_EQ(controller_.get_rate(), QuotaController::kMinRate);
 }
 
