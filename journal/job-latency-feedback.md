@@ -74,5 +74,6 @@ asynchronous and therefore not reported; timing whole operations in the mount wo
 
 `test_migrators_have_a_limit_only_while_jobs_run` failed once in CI, and its output was lost. We suspected the lower least limit, but the test
 accepts any limit. It had two unstated preconditions instead: a limit needs 20 requests a second, and every tier must have 10% free.
-On a file system that stalled for 0.25 s at a time, its job of synced writes stayed below that rate, and the test timed out after 120 s. Its
+On a file system that stalled for 0.25 s at a time, its job of synced writes stayed below that rate, and the test timed out after 120 s.
+It timed out in the same way on a file system that was 94% full. Its
 cluster is now in memory and has a fixed capacity; the job and the assertions are unchanged.
