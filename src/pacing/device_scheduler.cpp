@@ -194,8 +194,8 @@ class DeviceScheduler::Transfer {
     if (is_unlimited()) return remaining_size;
     if (limits_.has_quota) {
       const size_t cost = get_piece_size(remaining_size, limits_.piece_size);
-      device_.wait_for_rate(std::max(cost, QuotaController::kRequestCost), device_.quota_.get_rate(),
-                            deadline_);
+      device_.wait_for_rate(std::max(cost, QuotaController::kRequestCost),
+                            device_.quota_.get_rate(), deadline_);
     }
     const bool is_alone = wait_for_foreground();
     if (!limits_.is_seeking) return get_piece_size(remaining_size, limits_.piece_size);
