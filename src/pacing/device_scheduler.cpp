@@ -1,6 +1,7 @@
 #include "pacing/device_scheduler.h"
 
 #include <fcntl.h>
+#include <spdlog/spdlog.h>
 #include <sys/mman.h>
 
 #include <algorithm>
@@ -239,7 +240,12 @@ class DeviceScheduler::Transfer {
     // A disk's sequential pieces are fast too, between its seeks.
     const bool may_seek =
         limits_.is_seeking || (device_.detects_seeks() && !device_.seek_detector_.has_decision());
-    if (!may_seek && now < deadline_) device_.quota_.record_piece(now - start_time, now);
+    if (may_seek || now >= deadline_) return;
+    const bool had_quota = device_.quota_.has_quota(now);
+    device_.quota_.record_piece(now - start_time, now);
+    if (device_.quota_.has_quota(now) == had_quota) return;
+    spdlog::info(had_quota ? "the device also stalls at the minimum rate; removing the quota limit"
+                           : "the device stalls as if it had a quota; limiting background work");
   }
 
   DeviceScheduler& device_;
