@@ -23,19 +23,20 @@ def test_pending_changes_fail_instead_of_being_repeated(cluster):
     cluster.create("--no-throttle", make_depot_option(ssd=4))
     restart_with_source_address(cluster, "mount0")
     ports = list_ports(cluster, "meta")
+    files = [(name, cluster.mounts[0] / f"{name}{index}")
+             for name in CALLS for index in range(THREAD_COUNT)]
+    for _, path in files:
+        path.touch()
     is_running = True
 
-    def repeat_call(name, index):
-        path = cluster.mounts[0] / f"{name}{index}"
-        path.touch()
+    def repeat_call(name, path):
         error = None
         while is_running and not error:
             error = capture_error(CALLS[name], path)
         return name, error
 
-    with ThreadPoolExecutor(len(CALLS) * THREAD_COUNT) as executor:
-        results = [executor.submit(repeat_call, name, index)
-                   for name in CALLS for index in range(THREAD_COUNT)]
+    with ThreadPoolExecutor(len(files)) as executor:
+        results = [executor.submit(repeat_call, name, path) for name, path in files]
         time.sleep(2)
         start_partition("mount0", ports)
         time.sleep(EVICTION_SECONDS)
