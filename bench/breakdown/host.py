@@ -155,8 +155,9 @@ class Host:
             if runs_jobs:
                 workload.start_jobs({name: rate * self.options.load / self.client_count
                                      for name, rate in JOB_RATES.items()})
+            # Jobs warm up. Without jobs, links stay paced for about 20 s after the last write.
+            time.sleep(self.options.idle_seconds)
             if has_jobs:
-                time.sleep(self.options.idle_seconds)  # The jobs' warm-up.
                 self.record_idle_phase(f"{step}/before")
             self.record_phase(f"{step}/migrate",
                               None if self.group.rank else lambda: self.migrate_files(root.parent))
@@ -194,8 +195,8 @@ def main() -> None:
     parser.add_argument("--files", type=int, default=768, help="of each host")
     parser.add_argument("--load", type=parse_positive, default=1,
                         help="the default of 1 is 1,000 calls a second in all")
-    parser.add_argument("--idle-seconds", type=parse_positive, default=20,
-                        help="of the jobs' warm-up, and of their references before and after")
+    parser.add_argument("--idle-seconds", type=parse_positive, default=25,
+                        help="after the write, and of the jobs' references before and after")
     options = parser.parse_args()
     if options.host not in list_hosts(options.deployment):
         parser.error(f"{options.deployment} has no host '{options.host}'")

@@ -122,8 +122,12 @@ def divide_worker_time(phase: Phase) -> dict[str, str]:
 
 
 def summarize_requests(phase: Phase) -> dict[str, str]:
-    return {name: "; ".join(f"{estimate_quantile(buckets, quantile) * 1e3:,.1f}"
-                            for quantile in (0.5, 0.99))
+    def format_quantile(buckets: list[tuple[float, float]], quantile: float) -> str:
+        if buckets[-2][1] < quantile * buckets[-1][1]:
+            return f"over {buckets[-2][0] * 1e3:,.0f}"
+        return f"{estimate_quantile(buckets, quantile) * 1e3:,.1f}"
+
+    return {name: "; ".join(format_quantile(buckets, quantile) for quantile in (0.5, 0.99))
             for name, prefix in HISTOGRAMS.items() if (buckets := phase.sum_buckets(prefix))}
 
 
