@@ -74,11 +74,11 @@ void OpenInodes::wait_for_creations(ShardId shard, const std::stop_token& stop_t
     return awaited.empty() || stop_token.stop_requested();
   };
   for (Duration waited = 0s; waited < kCreationTimeout; waited += kQuotaPollInterval) {
-    if (creation_finished_.wait_for(lock, stop_token, kQuotaPollInterval, is_finished)) return;
     lock.unlock();
     std::erase_if(
         awaited, [&](const auto& creation) { return meta_.is_refreshing_quotas(creation.second); });
     lock.lock();
+    if (creation_finished_.wait_for(lock, stop_token, kQuotaPollInterval, is_finished)) return;
   }
   for (const auto& [creation, thread] : awaited) creations_.erase(creation);
 }

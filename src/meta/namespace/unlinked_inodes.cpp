@@ -11,6 +11,7 @@
 #include "meta/namespace/inode_table.h"
 #include "meta/namespace/keys.h"
 #include "meta/namespace/repair_steps.h"
+#include "meta/namespace/usage.h"
 #include "meta/namespace/xattrs.h"
 #include "protocol/operations/namespace.h"
 #include "protocol/operations/namespace_internal.h"
@@ -25,6 +26,8 @@ using google::protobuf::UInt64Value;
 constexpr int kMaxDeleteBatch = 128;
 constexpr int kMaxReplySize = 4096;
 constexpr size_t kMaxWindowSize = 65536;
+/// Bounds the reads with which a quota refresh tries to avoid a round of reports.
+constexpr size_t kMaxInspectedInodes = 64;
 /// Bounds the reports that a session sends to one shard, whatever the rate of unlinks.
 constexpr Duration kRoundInterval = 250ms;
 /// A session reports when it closes an inode; asking again repairs a lost or reordered report.
@@ -85,12 +88,18 @@ class UnlinkedInodeService : public LeaderService {
       reply.add_inodes(element->second.inode());
     }
     reports_[caller.session] = {std::move(request), context_.get_time()};
+    const bool is_last_report = reply.inodes().empty() &&
+                                awaited_sessions_.erase(caller.session) != 0 &&
+                                awaited_sessions_.empty();
     callback(std::move(reply));
+    // A refused create holds the kernel's lock of its directory while it waits (XC1).
+    if (is_last_report && !waiters_.empty()) tick();
   }
 
   void wait_for_deletions(const Caller&, pb::Empty, ReplyCallback<pb::Empty> callback) {
-    load_window(*context_.get_snapshot());
-    if (window_.empty()) return callback(pb::Empty());
+    const auto snapshot = context_.get_snapshot();
+    load_window(*snapshot);
+    if (!may_free_quota(*snapshot)) return callback(pb::Empty());
     waiters_.push_back({window_.rbegin()->first, context_.get_time(), std::move(callback)});
     tick();
   }
@@ -123,6 +132,18 @@ class UnlinkedInodeService : public LeaderService {
     ReplyCallback<pb::Empty> callback;
   };
 
+  /// Returns false if no inode of the window counts against a quota.
+  bool may_free_quota(const Reader& snapshot) const {
+    const auto has_limit = [&](QuotaSubject subject) {
+      return load_usage(snapshot, subject).shard_limit().ByteSizeLong() != 0;
+    };
+    return window_.size() > kMaxInspectedInodes ||
+           std::ranges::any_of(window_, [&](const auto& element) {
+             const auto inode = find_inode(snapshot, element.second.inode());
+             return inode && std::ranges::any_of(list_subjects(*inode), has_limit);
+           });
+  }
+
   void finish_waiters() {
     const auto is_finished = [&](const Waiter& waiter) {
       return window_.empty() || context_.get_time() >= waiter.start_time + kDeletionWaitTimeout ||
@@ -154,6 +175,7 @@ class UnlinkedInodeService : public LeaderService {
     const uint64_t last_index = window_.rbegin()->first;
     reported_index_ = last_index;
     holder_report_time_ = TimePoint::max();
+    awaited_sessions_.clear();
     const TimePoint poll_time =
         waiters_.empty() ? context_.get_time() - kHolderPollInterval : waiters_.back().start_time;
     absl::flat_hash_set<InodeId> held_inodes;
@@ -163,8 +185,9 @@ class UnlinkedInodeService : public LeaderService {
       const Report& report = open_reports[session] = std::move(reports_[session]);
       const auto& open_inodes = report.content.open_inodes();
       const uint64_t cursor = report.content.cursor();
-      if (const auto heartbeat_age = load_heartbeat_age(snapshot, session);
-          heartbeat_age.duration_ms() != 0) {
+      const auto heartbeat_age = load_heartbeat_age(snapshot, session);
+      const bool is_silent = heartbeat_age.duration_ms() != 0;
+      if (is_silent) {
         silent_mounts.emplace_back(cursor, heartbeat_age.seen_index());
       } else {
         reported_index_ = std::min(reported_index_, cursor);
@@ -173,6 +196,7 @@ class UnlinkedInodeService : public LeaderService {
       held_inodes.insert(open_inodes.begin(), open_inodes.end());
       if (cursor < last_index || (!open_inodes.empty() && report.time <= poll_time)) {
         context_.signal_session(session, op::Signal::kUnlinkedInodes);
+        if (!is_silent) awaited_sessions_.insert(session);
       }
     }
     reports_ = std::move(open_reports);
@@ -214,6 +238,8 @@ class UnlinkedInodeService : public LeaderService {
   bool has_unloaded_elements_ = true;
   size_t held_count_ = 0;
   absl::flat_hash_map<SessionId, Report> reports_;
+  /// Those that the last round signalled, without silent mounts, until they have reported.
+  absl::flat_hash_set<SessionId> awaited_sessions_;
   /// In descending order. A deletion is in flight unless it is empty.
   std::vector<uint64_t> deletable_;
   TimePoint next_round_time_;

@@ -1,4 +1,5 @@
 #include "namespace_fixture.h"
+#include "protocol/operations/quota.h"
 
 namespace exnode::meta {
 namespace {
@@ -13,6 +14,11 @@ class UnlinkedInodesTest : public NamespaceFixture {
   /// Reports as a mount does, until it has seen the whole list, and lets the shard act on it.
   void report(SessionId session, const std::vector<InodeId>& open_inodes = {}) {
     shards.advance_time(500ms);
+    send_reports(session, open_inodes);
+    shards.advance_time(500ms);
+  }
+
+  void send_reports(SessionId session, const std::vector<InodeId>& open_inodes = {}) {
     pb::ReportUnlinkedRequest request;
     request.mutable_open_inodes()->Add(open_inodes.begin(), open_inodes.end());
     while (true) {
@@ -20,7 +26,6 @@ class UnlinkedInodesTest : public NamespaceFixture {
       if (reply.inodes().empty()) break;
       request.set_cursor(reply.cursor());
     }
-    shards.advance_time(500ms);
   }
 
   InodeId create_unlinked_file() {
@@ -28,6 +33,23 @@ class UnlinkedInodesTest : public NamespaceFixture {
     EXPECT_EQ(remove(kRootInode, "file"), 0);
     return file;
   }
+
+  void set_user_quota(uint32_t user) {
+    pb::Quota quota;
+    quota.set_subject(make_user_subject(user));
+    quota.mutable_limits()->set_inodes(100);
+    ASSERT_TRUE(call(op::kSetQuota, kRootInode, quota));
+    shards.advance_time(1s);
+  }
+
+  /// Does not advance the time.
+  void start_quota_refresh() {
+    shards.call_async(op::kRefreshQuotas, 0, pb::Empty(), {},
+                      [this](const auto& reply) { is_refreshed_ = reply.has_value(); });
+    shards.run_until_idle();
+  }
+
+  bool is_refreshed_ = false;
 };
 
 TEST_F(UnlinkedInodesTest, WaitsForEveryMountButNoMigrator) {
@@ -58,6 +80,28 @@ TEST_F(UnlinkedInodesTest, KeepsOpenInodeThroughFailover) {
   shards.signals.clear();
   shards.advance_time(10s);
   EXPECT_THAT(shards.signals, IsEmpty());
+}
+
+TEST_F(UnlinkedInodesTest, QuotaRefreshWaitsForNoInodeWithoutAQuota) {
+  const InodeId file = create_unlinked_file();
+  set_user_quota(get_inode(file).uid() + 1);
+  start_quota_refresh();
+  EXPECT_TRUE(is_refreshed_);
+  EXPECT_TRUE(has_inode(file));
+}
+
+TEST_F(UnlinkedInodesTest, QuotaRefreshEndsWithTheLastReportAndWaitsForNoTick) {
+  const SessionId other_mount = shards.open_session(0);
+  const InodeId file = create_unlinked_file();
+  set_user_quota(get_inode(file).uid());
+  start_quota_refresh();
+  send_reports(sessions[0]);
+  shards.run_until_idle();
+  EXPECT_FALSE(is_refreshed_);
+  send_reports(other_mount);
+  shards.run_until_idle();
+  EXPECT_TRUE(is_refreshed_);
+  EXPECT_FALSE(has_inode(file));
 }
 
 TEST_F(UnlinkedInodesTest, DeletesListLongerThanItsWindow) {
