@@ -140,13 +140,14 @@ Status purge_entries(TrashOptions options) {
   MountPath path = TRY(MountPath::resolve(options.path));
   const TrashFilter filter = std::exchange(options.filter, {});
   const TrashListing listing = TRY(fetch_targets(options, path));
+  const bool has_file_override = TRY(can_access_foreign_trash(path));
   std::map<ShardId, std::vector<pb::PurgeTrashRequest>> requests;
   std::set<InodeId> kept_directories;  // The paths of entries that stay lead through these.
   uint64_t denied_count = 0;
   uint64_t kept_count = 0;
   for (const pb::TrashEntry& entry : std::views::reverse(listing.entries)) {
     const bool is_selected = filter.matches_age(entry);
-    const bool is_denied = is_selected && geteuid() != 0 && geteuid() != entry.owner();
+    const bool is_denied = is_selected && !has_file_override && geteuid() != entry.owner();
     denied_count += is_denied ? 1 : 0;
     if (!is_selected || is_denied || entry.may_have_hidden_entries() ||
         kept_directories.contains(entry.inode())) {

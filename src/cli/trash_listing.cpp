@@ -10,6 +10,16 @@ std::string format_trash_id(const pb::TrashEntry& entry) {
   return fmt::format("{}.{}", get_shard(entry.inode()), entry.key().index());
 }
 
+Result<bool> can_access_foreign_trash(MountPath& path) {
+  pb::ControlRequest request;
+  pb::TrashControl::List& list = *request.mutable_trash()->mutable_list();
+  list.set_root(TRY(path.client.resolve_inode(path.client.get_mount_point())));
+  list.mutable_page()->set_user(UINT32_MAX);  // No process has this ID.
+  const auto page = path.client.send<pb::ListTrashReply>(request);
+  if (page || page.error().code == ErrorCode::kPermissionDenied) return page.has_value();
+  return std::unexpected(page.error());
+}
+
 Result<TrashListing> fetch_trash(MountPath& path, const TrashFilter& filter) {
   pb::ControlRequest request;
   pb::TrashControl::List& list = *request.mutable_trash()->mutable_list();

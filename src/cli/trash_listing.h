@@ -26,6 +26,9 @@ struct TrashListing {
 /// Reads all of the user's trash, in time proportional to its size.
 Result<TrashListing> fetch_trash(MountPath& path, const TrashFilter& filter);
 
+/// Returns whether the cluster lets this process act on other users' entries.
+Result<bool> can_access_foreign_trash(MountPath& path);
+
 std::string format_trash_id(const pb::TrashEntry& entry);
 
 }  // namespace exnode::cli

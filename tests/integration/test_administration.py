@@ -12,6 +12,8 @@ from support import needs_root
 
 USER, GROUP = 4001, 4100
 WITHOUT_CAPABILITIES = ["--bounding-set=-all", "--inh-caps=-all"]
+WITH_FOWNER = ["--bounding-set=-all,+fowner", "--inh-caps=-all"]
+WITH_READ_SEARCH = ["--bounding-set=-all,+dac_read_search", "--inh-caps=-all"]
 WITHOUT_SYS_ADMIN = ["--bounding-set=-sys_admin", "--inh-caps=-all"]
 ADMINISTRATION_COMMANDS = [["depot", "drain", "ssd-0"], ["key", "rotate"],
                            ["quota", "set", "--user", USER, "--inodes", 1],
@@ -87,6 +89,68 @@ def test_root_without_capabilities_manages_only_its_own_files(small_cluster):
                    "--policy", "capacity", "--wait")
     assert get_exnode(tree / "own")["policy"] == "capacity"
     assert get_exnode(tree / "foreign")["policy"] == "mirror"
+
+
+def check_result(cluster, restrictions, arguments, expected_error=None):
+    """Run exnode as root under `restrictions`, and expect success or `expected_error`."""
+    result = run_restricted(cluster, 0, restrictions, *arguments.split())
+    assert result.returncode == (1 if expected_error else 0), (arguments, result.stderr)
+    assert (expected_error or "") in result.stderr.lower(), (arguments, result.stderr)
+
+
+def create_foreign_directory(path, mode):
+    path.mkdir()
+    path.chmod(mode)
+    os.chown(path, USER, USER)
+    return path
+
+
+def test_root_needs_cap_fowner_for_the_trash_of_other_users(small_cluster):
+    root = small_cluster.mounts[0]
+    directory = create_foreign_directory(root / "foreign", 0o755)
+    for arguments in "trash enable foreign --keep 1h", "trash disable foreign":
+        check_result(small_cluster, WITHOUT_CAPABILITIES, arguments, "cap_fowner")
+        check_result(small_cluster, WITH_FOWNER, arguments)
+    check_result(small_cluster, WITH_FOWNER, "trash enable foreign --keep 1h")
+
+    (directory / "own").touch()
+    (directory / "own").unlink()
+    check_result(small_cluster, WITHOUT_CAPABILITIES, "trash restore foreign/own",
+                 "permission denied")
+    assert not (directory / "own").exists()
+    check_result(small_cluster, WITH_FOWNER, "trash restore foreign/own")
+    assert (directory / "own").exists()
+
+    # The purge of root's directory would leave the other user's entry without a path.
+    (directory / "tree").mkdir()
+    (directory / "tree/file").touch()
+    os.chown(directory / "tree/file", USER, USER)
+    shutil.rmtree(directory / "tree")
+    check_result(small_cluster, WITHOUT_CAPABILITIES, "trash purge foreign/tree",
+                 "1 entries belong to other users")
+    check_result(small_cluster, [], "trash restore foreign/tree")
+    assert (directory / "tree/file").exists()
+
+
+def test_root_needs_a_capability_to_read_private_files(small_cluster):
+    root = small_cluster.mounts[0]
+    hidden_path = create_foreign_directory(root / "closed", 0o700) / "file"
+    for path, mode in (hidden_path, 0o644), (root / "private", 0o600):
+        path.write_bytes(b"secret")
+        path.chmod(mode)
+        os.chown(path, USER, USER)
+    small_cluster.run_exnode("snapshot", "create", "first")
+    check_result(small_cluster, WITHOUT_CAPABILITIES, "prefetch private", "permission denied")
+    check_result(small_cluster, WITH_READ_SEARCH, "prefetch private closed/file")
+    # From here on, only the modes in the snapshot can refuse the read.
+    (root / "closed").chmod(0o755)
+    (root / "private").chmod(0o644)
+    for index, name in enumerate(["private", "closed/file"]):
+        arguments = f"snapshot restore first {name} --to copy{index}"
+        check_result(small_cluster, WITHOUT_CAPABILITIES, arguments, "permission denied")
+        assert not (root / f"copy{index}").exists()
+        check_result(small_cluster, WITH_READ_SEARCH, arguments)
+        assert (root / f"copy{index}").read_bytes() == b"secret"
 
 
 def test_group_usage_and_quota_are_visible_only_to_members(small_cluster):

@@ -33,7 +33,8 @@ Status set_period(Request& request, InodeId directory, uint64_t period_ms) {
     if (!ownership && ownership.error().posix_errno == EPERM) {
       return make_error(
           ErrorCode::kPermissionDenied,
-          "permission denied: only the directory's owner or root may change its trash");
+          "permission denied: only the directory's owner or root with CAP_FOWNER may change its "
+          "trash");
     }
     return ownership;
   };

@@ -14,11 +14,15 @@ namespace {
 
 static_assert(kImmutableFlag == FS_IMMUTABLE_FL && kAppendOnlyFlag == FS_APPEND_FL);
 
+/// The capabilities of a caller outside the mount's PID namespace cannot be read.
+bool is_untraceable_root(const Request& request) {
+  return request.caller.uid == 0 && request.caller.pid == 0;
+}
+
 /// From Linux 5.13 on, the kernel has made the same check against the flags that it has read.
 Status check_flag_capability(Request& request) {
-  // The capabilities of a caller outside the mount's PID namespace cannot be read.
-  const bool is_untraceable_root = request.caller.uid == 0 && request.caller.pid == 0;
-  if (is_untraceable_root || has_effective_capability(request, CAP_LINUX_IMMUTABLE)) return {};
+  if (is_untraceable_root(request) || has_effective_capability(request, CAP_LINUX_IMMUTABLE))
+    return {};
   return make_posix_error(EPERM);
 }
 
@@ -42,8 +46,12 @@ Status set_flags(Request& request, InodeId inode, uint32_t flags) {
   const auto check_change = [&](PermissionCheck& check, const pb::SetAttributesRequest&) {
     return check.check_ownership(inode);
   };
-  TRY(mount.names.set_attributes(change, stop_token,
-                                 make_authorizer<pb::SetAttributesRequest>(request, check_change)));
+  // Before Linux 5.13, the kernel has not checked the ownership.
+  const auto kernel_state =
+      is_untraceable_root(request) ? std::nullopt : std::optional(pb::Preconditions());
+  TRY(mount.names.set_attributes(
+      change, stop_token,
+      make_authorizer<pb::SetAttributesRequest>(request, check_change, kernel_state)));
   mount.synchronizer.invalidate_attributes(inode);  // For the ctime.
   return {};
 }

@@ -21,14 +21,6 @@ Result<std::optional<std::string>> find_xattr(client::NamespaceClient& names,
   return xattr == xattrs->xattrs().end() ? std::nullopt : std::optional(xattr->value());
 }
 
-/// Returns true if the caller is root and needs no check of mode bits. Where the kernel has checked
-/// nothing, as for a control request, root can lack CAP_DAC_OVERRIDE.
-bool overrides_modes(Request& request, const std::optional<pb::Preconditions>& kernel_state) {
-  if (request.caller.uid != 0) return false;
-  return !kernel_state || !kernel_state->inodes().empty() || !can_read_credentials(request) ||
-         has_effective_capability(request, CAP_DAC_OVERRIDE);
-}
-
 }  // namespace
 
 int get_open_access(int flags) {
@@ -91,8 +83,13 @@ bool PermissionCheck::is_in_file_group(const pb::Inode& record) {
   return request_.is_in_group(record.gid());
 }
 
+bool PermissionCheck::is_privileged_root(int capability) const {
+  return request_.caller.uid == 0 &&
+         (repeats_kernel_check_ || has_effective_capability(request_, capability));
+}
+
 bool PermissionCheck::has_capability(const pb::Inode& record, int capability) {
-  if (is_root()) return true;
+  if (is_privileged_root(capability)) return true;
   if (!has_inode_capability(request_, record, capability)) return false;
   get_precondition(record).set_uid(record.uid());
   get_precondition(record).set_gid(record.gid());
@@ -129,14 +126,12 @@ Result<bool> PermissionCheck::is_access_granted(const pb::Inode& record, uint32_
 }
 
 Status PermissionCheck::check_access(InodeId inode, uint32_t access) {
-  if (overrides_modes(request_, kernel_state_)) return {};
+  if (is_privileged_root(CAP_DAC_OVERRIDE)) return {};
   const pb::Inode& record = *TRY(get_record(inode));
-  const auto is_capable = [&](int capability) {
-    return is_root() ? has_inode_capability(request_, record, capability)
-                     : has_capability(record, capability);
-  };
-  if (TRY(is_access_granted(record, access)) || is_capable(CAP_DAC_OVERRIDE) ||
-      (access == R_OK && is_capable(CAP_DAC_READ_SEARCH)) || relies_on_kernel(record)) {
+  const bool is_read_or_search = S_ISDIR(record.mode()) ? (access & W_OK) == 0 : access == R_OK;
+  if (TRY(is_access_granted(record, access)) || has_capability(record, CAP_DAC_OVERRIDE) ||
+      (is_read_or_search && has_capability(record, CAP_DAC_READ_SEARCH)) ||
+      relies_on_kernel(record)) {
     return {};
   }
   return make_posix_error(EACCES);
@@ -144,7 +139,7 @@ Status PermissionCheck::check_access(InodeId inode, uint32_t access) {
 
 Status PermissionCheck::check_ancestors(InodeId directory) {
   constexpr int kMaxDepth = 65536;
-  if (overrides_modes(request_, kernel_state_)) return {};
+  if (is_privileged_root(CAP_DAC_OVERRIDE)) return {};
   for (int depth = 0; directory != kRootInode; ++depth) {
     if (depth == kMaxDepth) return make_posix_error(ELOOP);
     directory = TRY(get_record(directory))->parent();
@@ -155,7 +150,7 @@ Status PermissionCheck::check_ancestors(InodeId directory) {
 }
 
 Status PermissionCheck::check_ownership(InodeId inode) {
-  if (is_root()) return {};
+  if (is_privileged_root(CAP_FOWNER)) return {};
   const pb::Inode& record = *TRY(get_record(inode));
   return is_owner(record) || has_capability(record, CAP_FOWNER) ? Status()
                                                                 : make_posix_error(EPERM);
@@ -180,7 +175,7 @@ Status PermissionCheck::repeat_ownership_check(InodeId inode, std::optional<uint
 }
 
 Status PermissionCheck::check_sticky_bit(InodeId directory) {
-  if (is_root()) return {};
+  if (is_privileged_root(CAP_FOWNER)) return {};
   const pb::Inode& record = *TRY(get_record(directory));
   if (!S_ISDIR(record.mode()) || get_mode_bits(record, S_ISVTX) == 0) return {};
   Status status = check_ownership(directory);
@@ -197,7 +192,7 @@ bool PermissionCheck::has_checked_sticky_bit(const pb::Inode& directory) {
 
 Status PermissionCheck::check_owner_change(InodeId inode, std::optional<uid_t> user,
                                            std::optional<gid_t> group) {
-  if (is_root()) return {};
+  if (is_privileged_root(CAP_CHOWN)) return {};
   const pb::Inode& record = *TRY(get_record(inode));
   get_precondition(record).set_gid(record.gid());
   const bool is_permitted = is_owner(record) && user.value_or(record.uid()) == record.uid() &&
@@ -209,13 +204,14 @@ Status PermissionCheck::check_owner_change(InodeId inode, std::optional<uid_t> u
 }
 
 Result<bool> PermissionCheck::can_set_setgid(InodeId inode) {
-  if (is_root()) return true;
+  if (is_privileged_root(CAP_FSETID)) return true;
   const pb::Inode& record = *TRY(get_record(inode));
   return is_in_file_group(record) || has_capability(record, CAP_FSETID) || relies_on_kernel(record);
 }
 
 Result<bool> PermissionCheck::can_create_setgid_file(InodeId directory) {
-  if (is_root() || get_mode_bits(*TRY(get_record(directory)), S_ISGID) == 0) return true;
+  if (is_privileged_root(CAP_FSETID) || get_mode_bits(*TRY(get_record(directory)), S_ISGID) == 0)
+    return true;
   return can_set_setgid(directory);
 }
 
@@ -226,7 +222,7 @@ Status PermissionCheck::check_addition(InodeId directory) {
 }
 
 Status PermissionCheck::check_removal(const LeaseKey& entry) {
-  if (is_root()) return {};
+  if (is_privileged_root(CAP_DAC_OVERRIDE) && is_privileged_root(CAP_FOWNER)) return {};
   TRY(check_addition(entry.inode));
   const pb::Inode& directory = *TRY(get_record(entry.inode));
   if (is_owner(directory) || get_mode_bits(directory, S_ISVTX) == 0) return {};
@@ -244,7 +240,7 @@ Status PermissionCheck::check_removal(const LeaseKey& entry) {
 }
 
 Status PermissionCheck::check_parent_change(const LeaseKey& entry) {
-  if (is_root()) return {};
+  if (is_privileged_root(CAP_DAC_OVERRIDE)) return {};
   const pb::Inode* child = TRY(find_child(entry));
   return child != nullptr && S_ISDIR(child->mode()) ? check_access(child->id(), W_OK) : Status();
 }

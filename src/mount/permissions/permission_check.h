@@ -10,14 +10,22 @@
 namespace exnode::mount {
 
 /// Linux's permission rules for one request's caller. Each records the state that it depends on as
-/// a precondition. Root passes them without a read, unless it is squashed.
+/// a precondition. Root passes them without a read, unless it is squashed, or the kernel has
+/// checked nothing and root lacks the rule's capability.
 class PermissionCheck {
  public:
-  /// `kernel_state` is what the kernel's check has seen, if the state may have changed since. It
-  /// must be empty, and not absent, if the kernel has checked nothing.
+  /// `kernel_state` must be empty, and not absent, if the kernel has checked nothing.
   explicit PermissionCheck(Request& request,
-                           std::optional<pb::Preconditions> kernel_state = std::nullopt)
-      : request_(request), names_(request.mount.names), kernel_state_(std::move(kernel_state)) {}
+                           const std::optional<pb::Preconditions>& kernel_state = std::nullopt)
+      : PermissionCheck(request, kernel_state, /*repeats_kernel_check=*/!kernel_state) {}
+  /// For a repeated command. `kernel_state` is what the first check has seen, which is nothing if
+  /// root has passed it.
+  PermissionCheck(Request& request, std::optional<pb::Preconditions> kernel_state,
+                  bool repeats_kernel_check)
+      : request_(request),
+        names_(request.mount.names),
+        kernel_state_(std::move(kernel_state)),
+        repeats_kernel_check_(repeats_kernel_check) {}
   /// For the files of a snapshot, of which the kernel knows nothing.
   PermissionCheck(Request& request, client::NamespaceClient& names)
       : request_(request), names_(names), kernel_state_(std::in_place) {}
@@ -58,7 +66,8 @@ class PermissionCheck {
   const pb::Preconditions& get_preconditions() const { return preconditions_; }
 
  private:
-  bool is_root() const { return request_.caller.uid == 0; }
+  /// Returns true if the caller is root, and has `capability` or has passed the kernel's check.
+  bool is_privileged_root(int capability) const;
   pb::InodePrecondition& get_precondition(const pb::Inode& record);
   uint32_t get_mode_bits(const pb::Inode& record, uint32_t mask);
   /// Returns true if the caller's capabilities cannot be read, and only one of them can have passed
@@ -75,6 +84,7 @@ class PermissionCheck {
   Request& request_;
   client::NamespaceClient& names_;
   const std::optional<pb::Preconditions> kernel_state_;
+  const bool repeats_kernel_check_ = false;
   std::map<InodeId, pb::Inode> records_;
   pb::Preconditions preconditions_;
 };
@@ -88,13 +98,14 @@ template <typename Command, typename CheckCommand>
 client::Authorizer<Command> make_authorizer(
     Request& request, CheckCommand check_command,
     std::optional<pb::Preconditions> kernel_state = std::nullopt) {
-  return [&request, check_command, kernel_state](Command& command) mutable -> Status {
+  const bool repeats_kernel_check = !kernel_state;
+  return [=, &request](Command& command) mutable -> Status {
     if (kernel_state) {
       if (request.get_stop_token().stop_requested())
         return make_error(ErrorCode::kCancelled, "the request was cancelled");
       erase_cached_state(request, command.preconditions());
     }
-    PermissionCheck check(request, kernel_state);
+    PermissionCheck check(request, kernel_state, repeats_kernel_check);
     TRY(check_command(check, command));
     *command.mutable_preconditions() = check.get_preconditions();
     if (!kernel_state) kernel_state = check.get_preconditions();

@@ -114,7 +114,8 @@ Status check_create_open(Request& request, InodeId directory, const pb::Inode& r
   PermissionCheck check(request, pb::Preconditions{});
   Status status = check.check_access(record.id(), access);
   if (status && (flags & O_NOATIME)) status = check.check_ownership(record.id());
-  return status || can_read_credentials(request) ? status : make_posix_error(EEXIST);
+  if (status || can_read_credentials(request)) return status;
+  return request.caller.uid == 0 ? Status() : make_posix_error(EEXIST);
 }
 
 Status check_open(Request& request, InodeId inode, int flags) {
