@@ -36,7 +36,8 @@ the clock, so that a restored shard 0 does not reuse one that other shards still
 ## Tier quotas
 
 They count the bytes of files by the tier of their *policy*, from the existing counters. Counting bytes where they are stored would make every swap update
-three usage records, and would let a quota block the migration that relieves it.
+three usage records, and would let a quota block the migration that relieves it. A file that leaves a limited tier
+[stays charged there](bugs/TQ1-tier-quota-after-cancelled-job.md) until its migration has finished.
 
 ## Quotas across shards
 
@@ -72,6 +73,5 @@ the unchanged scan makes 172,000 a second on 8 shards. That cluster has one meta
 
 - Time the scan with three replicas on disks.
 - A shard that was just added enforces no quota for up to 0.5 s.
-- [A cancelled job leaves bytes outside a tier's quota](bugs/TQ1-tier-quota-after-cancelled-job.md).
 - A rollback of some shards to the middle of a scan is not detected; the runbook says to create the project again.
 - `exnode usage` of a directory that is not a project's root walks the tree.

@@ -103,7 +103,7 @@ Result<std::map<QuotaSubject, pb::Usage>> fetch_usage(mount::ControlClient& clie
     while (true) {
       const auto page = TRY(client.call(op::kGetUsage, shard, request));
       for (const pb::Usage& usage : page.usages()) {
-        for (const auto& part : usage.policies()) add_usage(totals[usage.subject()], part);
+        if (!usage.policies().empty()) add_shard_usage(totals[usage.subject()], usage);
       }
       if (!page.has_next_start()) break;
       request.set_start(page.next_start());

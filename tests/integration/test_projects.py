@@ -1,11 +1,11 @@
 """Project spaces, tier quotas, `usage DIR` and `rules explain`."""
 
-import contextlib
 import errno
 import os
 import random
 import shutil
 import subprocess
+import time
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
@@ -155,23 +155,46 @@ def test_tier_quota_stops_users_but_not_cooling(shared_cluster, directories):
     (directory / "third").rename(directory.with_name(name))
 
 
-@pytest.mark.xfail(reason="TQ1: a tier's quota counts files by policy", strict=True,
-                   raises=AssertionError)
-def test_tier_quota_counts_the_bytes_of_a_cancelled_job(start_cluster):
-    cluster = start_cluster("--no-throttle", "--migrators", 0)
+@pytest.mark.parametrize("action", ["cancel", "pause"])
+def test_tier_quota_counts_bytes_until_they_have_moved(start_cluster, action):
+    """TQ1: no migrator runs until the last job, so the first file's bytes stay on `ssd`."""
+    cluster = start_cluster("--no-throttle", "--depots", "ssd=4,capacity=9,archive=0")
+    migrators = cluster.list_processes(role="migrator")
+    cluster.kill_processes(migrators)
     directory = cluster.mounts[0] / "lab"
     directory.mkdir()
-    create_project(cluster, directory, "--tier", "ssd", "--bytes", "3MiB")
+    first_path, content = directory / "first", bytes(2 * MIB)
+    name = create_project(cluster, directory, "--tier", "ssd", "--bytes", "3MiB")
+
+    def stop_migration(policy):
+        [job], = cluster.query_json("migrate", first_path, "-p", policy, user=MEMBER).values()
+        wait_until(lambda: cluster.query_json("show", first_path)["policy"] == policy, 30,
+                   "the job has changed the policy")
+        cluster.run_exnode("job", action, job, user=MEMBER)
+
+    def get_charged_bytes():
+        quota, = cluster.query_json("quota", "list", "--project", name)["quotas"]
+        return quota["tiers"]["ssd"]["bytes"]
+
     with act_as(MEMBER):
-        (directory / "first").write_bytes(bytes(2 * MIB))
-    [job], = cluster.query_json("migrate", directory / "first", "-p", "capacity",
-                                user=MEMBER).values()
-    wait_until(lambda: cluster.query_json("show", directory / "first")["policy"] == "capacity", 30,
-               "the job has changed the policy")
-    cluster.run_exnode("job", "cancel", job, user=MEMBER)
-    with act_as(MEMBER), contextlib.suppress(OSError):
-        (directory / "second").write_bytes(bytes(2 * MIB))
-    assert cluster.query_json("usage", directory)["tiers"]["ssd"]["bytes"] <= 3 * MIB
+        first_path.write_bytes(content)
+    stop_migration("capacity")
+    with act_as(MEMBER), expect_errno(errno.EDQUOT):
+        (directory / "second").write_bytes(content)
+    assert cluster.query_json("usage", directory)["tiers"]["ssd"]["bytes"] == 2 * MIB
+    assert os.statvfs(directory).f_bavail * 4096 == MIB
+
+    # The file may return to a tier on which it is still charged, and counts there once.
+    cluster.run_exnode("migrate", first_path, "-p", "mirror", "-w", user=MEMBER)
+    assert get_charged_bytes() == 2 * MIB
+    stop_migration("capacity")
+    assert get_charged_bytes() == 2 * MIB
+
+    cluster.start_processes(migrators)
+    cluster.run_exnode("migrate", first_path, "-p", "capacity", "-w", user=MEMBER)
+    assert get_charged_bytes() == 0
+    with act_as(MEMBER):
+        (directory / "second").write_bytes(content)
 
 
 def test_tree_from_the_trash_stays_in_its_project(shared_cluster, directories):
@@ -265,12 +288,16 @@ def test_refusals_name_the_cause(shared_cluster, arguments, user, exit_code, mes
 
 def test_rules_explain_predicts_a_move_and_status_shows_the_backlog(cluster):
     rules_path = cluster.directory / "rules.toml"
-    rules_path.write_text('scan_interval = "200ms"\n'
-                          '[[rule]]\nname = "keep"\npattern = "*.keep"\nexclude = true\n'
-                          '[[rule]]\nname = "cold"\ndirectory = "/lab"\nunmodified_for = "3s"\n'
-                          'policy = "capacity"\n')
+
+    def apply_rules(age):
+        rules_path.write_text('scan_interval = "200ms"\n'
+                              '[[rule]]\nname = "keep"\npattern = "*.keep"\nexclude = true\n'
+                              '[[rule]]\nname = "cold"\ndirectory = "/lab"\n'
+                              f'unmodified_for = "{age}"\npolicy = "capacity"\n')
+        cluster.run_exnode("rules", "apply", rules_path)
+
     assert cluster.query_json("status")["rule_backlog"] is None
-    cluster.run_exnode("rules", "apply", rules_path)
+    apply_rules("1h")
     cluster.run_exnode("project", "create", "all", ".")
     cluster.run_exnode("quota", "set", "--project", "all", "--tier", "capacity", "--bytes", 0)
     (cluster.mounts[0] / "lab").mkdir()
@@ -282,10 +309,13 @@ def test_rules_explain_predicts_a_move_and_status_shows_the_backlog(cluster):
         return cluster.query_json("rules", "explain", name)
 
     move = wait_until(lambda: explain_file("lab/cold")["next_move"], 10, "the rules apply")
-    assert (move["rule"], move["policy"]) == ("cold", "capacity") and move["due_in_seconds"] <= 3
+    assert (move["rule"], move["policy"]) == ("cold", "capacity")
+    age_seconds = time.time() - (cluster.mounts[0] / "lab/cold").stat().st_mtime
+    assert 3600 - age_seconds - 1 <= move["due_in_seconds"] <= 3600
     assert [(report["reason"], report["matching_rule"], report["next_move"])
             for report in map(explain_file, ("lab/a.keep", "lab/pinned", "outside"))] == [
         ("inherited", "keep", None), ("explicit", None, None), ("inherited", None, None)]
+    apply_rules("3s")
     wait_until(lambda: explain_file("lab/cold")["reason"] == "rule", 30, "the file has cooled")
     assert "a rule moved the file" in cluster.run_exnode("rules", "explain", "lab/cold").stdout
 

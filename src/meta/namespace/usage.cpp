@@ -12,22 +12,10 @@ namespace {
 
 Key make_usage_key(QuotaSubject subject) { return make_key(NamespaceTable::kUsage, subject); }
 
-void charge_policy(pb::Usage& usage, PolicyId policy, int64_t byte_count, int64_t inode_count) {
-  auto& policies = *usage.mutable_policies();
-  auto part = std::find_if(policies.begin(), policies.end(),
-                           [&](const auto& other) { return other.policy() == policy; });
-  if (part == policies.end()) {
-    policies.Add()->set_policy(policy);
-    part = policies.end() - 1;
-  }
-  part->set_bytes(part->bytes() + byte_count);
-  part->set_inodes(part->inodes() + inode_count);
-  if (part->inodes() == 0) policies.erase(part);
-}
-
 /// `sign` is 1 or -1.
 void charge_inode(pb::Usage& usage, const pb::Inode& inode, int64_t sign) {
-  charge_policy(usage, inode.policy(), sign * static_cast<int64_t>(inode.mapped_bytes()), sign);
+  charge_policy(*usage.mutable_policies(), inode.policy(),
+                sign * static_cast<int64_t>(inode.mapped_bytes()), sign);
 }
 
 void move_charge(Transaction& store, const pb::Inode* old_inode, const pb::Inode* new_inode,
@@ -149,8 +137,23 @@ pb::Usage load_usage(const Reader& store, QuotaSubject subject) {
 
 void store_usage(Transaction& store, const pb::Usage& usage) {
   const Key key = make_usage_key(usage.subject());
-  if (usage.policies().empty() && usage.shard_limit().ByteSizeLong() == 0) return store.erase(key);
+  if (usage.policies().empty() && usage.retained_policies().empty() &&
+      usage.shard_limit().ByteSizeLong() == 0)
+    return store.erase(key);
   store.store(key, usage);
+}
+
+void charge_policy(PolicyUsageList& parts, PolicyId policy, int64_t byte_count,
+                   int64_t inode_count) {
+  auto part = std::find_if(parts.begin(), parts.end(),
+                           [&](const auto& other) { return other.policy() == policy; });
+  if (part == parts.end()) {
+    parts.Add()->set_policy(policy);
+    part = parts.end() - 1;
+  }
+  part->set_bytes(part->bytes() + byte_count);
+  part->set_inodes(part->inodes() + inode_count);
+  if (part->inodes() == 0) parts.erase(part);
 }
 
 pb::PolicyUsage load_inode_count(const Reader& store) {
@@ -167,6 +170,7 @@ absl::InlinedVector<QuotaSubject, 3> list_subjects(const pb::Inode& inode) {
 
 void update_usage(Transaction& store, const pb::Inode* old_inode, const pb::Inode* new_inode) {
   if (!old_inode || !new_inode) add_to_inode_count(store, new_inode ? 1 : -1);
+  if (old_inode) update_retained_charge(store, *old_inode, new_inode);
   move_charge(store, old_inode, new_inode,
               [](const pb::Inode& inode) { return make_user_subject(inode.uid()); });
   move_charge(store, old_inode, new_inode,
@@ -175,10 +179,11 @@ void update_usage(Transaction& store, const pb::Inode* old_inode, const pb::Inod
               [](const pb::Inode& inode) { return make_project_subject(inode.project()); });
 }
 
-void PolicyUsageEditor::set_policy(pb::Inode& inode, PolicyId policy) {
+void PolicyUsageEditor::set_policy(CommandContext& context, pb::Inode& inode, PolicyId policy) {
+  retained_charges_.change_policy(context, inode, policy);
   for (const QuotaSubject subject : list_subjects(inode)) {
     for (const auto& [charged_policy, sign] : {std::pair(inode.policy(), -1), {policy, 1}}) {
-      Difference& difference = differences_[subject][charged_policy];
+      UsageDifference& difference = differences_[subject][charged_policy];
       difference.byte_count += sign * static_cast<int64_t>(inode.mapped_bytes());
       difference.inode_count += sign;
     }
@@ -194,8 +199,10 @@ Status PolicyUsageEditor::check_tier_quotas(CommandContext& context, const pb::I
     if (usage.shard_limit().tiers().empty()) continue;
     if (const auto pending = differences_.find(subject); pending != differences_.end()) {
       for (const auto& [changed_policy, difference] : pending->second)
-        charge_policy(usage, changed_policy, difference.byte_count, difference.inode_count);
+        charge_policy(*usage.mutable_policies(), changed_policy, difference.byte_count,
+                      difference.inode_count);
     }
+    retained_charges_.exclude_file(context.store, inode.id(), usage);
     TRY(check_tier_limit(usage, inode.policy(), policy, inode.mapped_bytes()));
     TRY(check_grant(context, usage, {inode.policy(), policy, inode.mapped_bytes()}));
   }
@@ -203,10 +210,12 @@ Status PolicyUsageEditor::check_tier_quotas(CommandContext& context, const pb::I
 }
 
 void PolicyUsageEditor::flush(Transaction& store) {
+  retained_charges_.flush(store);
   for (const auto& [subject, policies] : std::exchange(differences_, {})) {
     pb::Usage usage = load_usage(store, subject);
     for (const auto& [policy, difference] : policies) {
-      charge_policy(usage, policy, difference.byte_count, difference.inode_count);
+      charge_policy(*usage.mutable_policies(), policy, difference.byte_count,
+                    difference.inode_count);
     }
     store_usage(store, usage);
   }

@@ -4,6 +4,7 @@
 
 #include <map>
 
+#include "meta/namespace/retained_charges.h"
 #include "meta/registry.h"
 #include "protocol/operations/quota.h"
 
@@ -15,6 +16,9 @@ void register_usage(Registry& registry);
 pb::Usage load_usage(const Reader& store, QuotaSubject subject);
 /// Erases a record that has neither usage nor a shard limit.
 void store_usage(Transaction& store, const pb::Usage& usage);
+/// Adds to the element of `parts` for `policy`, and erases it once it has no inode.
+void charge_policy(PolicyUsageList& parts, PolicyId policy, int64_t byte_count,
+                   int64_t inode_count);
 pb::PolicyUsage load_inode_count(const Reader& store);
 
 /// Returns the user, the group and any project of `inode`.
@@ -27,18 +31,15 @@ void update_usage(Transaction& store, const pb::Inode* old_inode, const pb::Inod
 class PolicyUsageEditor {
  public:
   /// Changes `inode`, which the caller stores with store_inode_policy.
-  void set_policy(pb::Inode& inode, PolicyId policy);
+  void set_policy(CommandContext& context, pb::Inode& inode, PolicyId policy);
   /// Fails with EDQUOT if `inode` would exceed a tier's quota by moving there under `policy`,
   /// and with kBusy as check_subject_quota does.
   Status check_tier_quotas(CommandContext& context, const pb::Inode& inode, PolicyId policy) const;
   void flush(Transaction& store);
 
  private:
-  struct Difference {
-    int64_t byte_count = 0;
-    int64_t inode_count = 0;
-  };
-  std::map<QuotaSubject, std::map<PolicyId, Difference>> differences_;
+  std::map<QuotaSubject, std::map<PolicyId, UsageDifference>> differences_;
+  RetainedChargeEditor retained_charges_;
 };
 
 /// Fails with EDQUOT if `usage` may not grow by these amounts under `policy` on its shard.

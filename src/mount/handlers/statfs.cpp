@@ -73,7 +73,7 @@ Status apply_project_quota(client::MetaClient& meta, const pb::Inode& inode,
   pb::Usage usage;
   for (auto& future : replies) {
     const pb::GetUsageReply reply = TRY(future.get());
-    for (const pb::PolicyUsage& part : reply.usages(0).policies()) add_usage(usage, part);
+    add_shard_usage(usage, reply.usages(0));
   }
   const pb::PolicyUsage total = sum_usage(usage);
   if (limits.has_inodes()) {

@@ -31,15 +31,16 @@ constexpr const char* get_subject_type_name(QuotaSubject subject) {
   return std::array{"user", "group", "project"}[static_cast<size_t>(get_subject_type(subject))];
 }
 
-/// Returns the bytes of the policies that `is_selected` accepts.
+/// Returns the bytes of the policies that `is_selected` accepts, with their retained charges.
 inline uint64_t sum_policy_bytes(const pb::Usage& usage, const auto& is_selected) {
   uint64_t byte_count = 0;
-  for (const auto& part : usage.policies())
-    byte_count += is_selected(part.policy()) ? part.bytes() : 0;
+  for (const auto* parts : {&usage.policies(), &usage.retained_policies()}) {
+    for (const auto& part : *parts) byte_count += is_selected(part.policy()) ? part.bytes() : 0;
+  }
   return byte_count;
 }
 
-/// Returns the bytes of the files whose policy is on `tier`.
+/// Returns the bytes that count against a quota on `tier`.
 inline uint64_t sum_tier_bytes(const pb::Usage& usage, std::string_view tier,
                                const ClusterView& cluster) {
   return sum_policy_bytes(usage, [&](PolicyId id) {
@@ -57,6 +58,12 @@ inline void add_usage(pb::Usage& total, const pb::PolicyUsage& part) {
     return;
   }
   *total.add_policies() = part;
+}
+
+/// Adds the counters of one shard to `total`.
+inline void add_shard_usage(pb::Usage& total, const pb::Usage& usage) {
+  for (const pb::PolicyUsage& part : usage.policies()) add_usage(total, part);
+  total.mutable_retained_policies()->MergeFrom(usage.retained_policies());
 }
 
 /// Returns the sum over all policies.

@@ -53,8 +53,8 @@ TEST_F(QuotasTest, UsageFollowsWritesPolicyOwnerAndDeletion) {
   shards.run_command(0, [&](CommandContext& context) {
     pb::Inode inode = load_inode(context.store, file).value();
     PolicyUsageEditor usage;
-    usage.set_policy(inode, 3);
-    usage.set_policy(inode, 2);
+    usage.set_policy(context, inode, 3);
+    usage.set_policy(context, inode, 2);
     store_inode_policy(context, inode);
     usage.flush(context.store);
   });

@@ -171,8 +171,101 @@ TEST_F(ProjectQuotasTest, TierQuotaCountsOnlyThePoliciesOfItsTier) {
   };
   EXPECT_EQ(run_check(check_move), 0);
   pb::Inode first_inode = inode;
-  editor.set_policy(first_inode, 1);
+  shards.run_command(1,
+                     [&](CommandContext& context) { editor.set_policy(context, first_inode, 1); });
   EXPECT_EQ(run_check(check_move), EDQUOT);
+}
+
+/// A file of 600 bytes under policy 1, in a project with a quota of 1,000 bytes on that tier.
+class RetainedChargeTest : public ProjectQuotasTest {
+ protected:
+  RetainedChargeTest() {
+    set_size(600);
+    pb::QuotaLimits limits;
+    pb::TierLimit& limit = *limits.add_tiers();
+    limit.set_tier("ssd");
+    limit.set_bytes(1000);
+    set_limits(limits);
+  }
+
+  void set_size(uint64_t byte_count) {
+    edit_inode(file_, [&](pb::Inode& inode) { inode.set_mapped_bytes(byte_count); });
+  }
+  /// Returns the generation of the file's task.
+  uint64_t set_policy(PolicyId policy) {
+    uint64_t generation = 0;
+    shards.run_command(1, [&](CommandContext& context) {
+      pb::Inode inode = load_inode(context.store, file_).value();
+      PolicyUsageEditor editor;
+      editor.set_policy(context, inode, policy);
+      inode.set_policy_epoch(inode.policy_epoch() + 1);
+      store_inode_policy(context, inode);
+      editor.flush(context.store);
+      generation = context.index;
+    });
+    return generation;
+  }
+  void complete_task(uint64_t generation) {
+    shards.run_command(1, [&](CommandContext& context) {
+      RetainedChargeEditor editor;
+      editor.release_charge(context.store, file_, generation);
+      editor.flush(context.store);
+    });
+  }
+  uint64_t get_charged_bytes(QuotaSubject subject) const {
+    return sum_policy_bytes(load_usage(shards.get_store(1), subject),
+                            [](PolicyId policy) { return policy == 1; });
+  }
+  uint64_t get_charged_bytes() const { return get_charged_bytes(make_project_subject(project)); }
+
+  const InodeId file_ = create_file(directories[1], "file");
+};
+
+TEST_F(RetainedChargeTest, OnlyATaskOfTheLastPolicyChangeEndsIt) {
+  const uint64_t first_generation = set_policy(2);
+  EXPECT_EQ(get_charged_bytes(), 600);
+  set_policy(3);
+  const uint64_t last_generation = set_policy(2);
+  complete_task(first_generation);
+  EXPECT_EQ(get_charged_bytes(), 600);
+  complete_task(last_generation);
+  EXPECT_EQ(get_charged_bytes(), 0);
+}
+
+TEST_F(RetainedChargeTest, ReturningFileCountsOnce) {
+  for (const PolicyId policy : {2, 1, 3, 1}) {
+    set_policy(policy);
+    EXPECT_EQ(get_charged_bytes(), 600) << policy;
+  }
+}
+
+TEST_F(RetainedChargeTest, FallsWithATruncationAndDoesNotRiseWithAWrite) {
+  set_policy(2);
+  for (const auto& [size, expected_bytes] :
+       {std::pair(900, 600), {700, 600}, {100, 100}, {900, 100}, {0, 0}}) {
+    set_size(size);
+    EXPECT_EQ(get_charged_bytes(), expected_bytes) << size;
+  }
+}
+
+TEST_F(RetainedChargeTest, FollowsTheGroupAndTheProject) {
+  set_policy(2);
+  const QuotaSubject old_group = make_group_subject(get_inode(file_).gid());
+  edit_inode(file_, [](pb::Inode& inode) { inode.set_gid(77); });
+  EXPECT_EQ(get_charged_bytes(old_group), 0);
+  EXPECT_EQ(get_charged_bytes(make_group_subject(77)), 600);
+  const ProjectId inner_project = create_project("inner", directories[1]);
+  EXPECT_EQ(get_charged_bytes(), 0);
+  EXPECT_EQ(get_charged_bytes(make_project_subject(inner_project)), 600);
+}
+
+TEST_F(RetainedChargeTest, EndsWithTheDeletionOfTheFile) {
+  set_policy(2);
+  ASSERT_EQ(remove(directories[1], "file"), 0);
+  shards.close_session(sessions[1]);
+  shards.advance_time(1s);
+  ASSERT_FALSE(has_inode(file_));
+  EXPECT_EQ(get_charged_bytes(), 0);
 }
 
 TEST(ProjectQuotasProperty, HoldsThroughLostMessagesAndLeaderChanges) {

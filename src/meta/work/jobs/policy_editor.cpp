@@ -168,7 +168,7 @@ void PolicyEditor::change_policy(pb::Inode& inode, PolicyId policy, JobId policy
     }
   }
   if (policy != inode.policy()) add_layout_change(context_, {inode.id(), policy});
-  usage_.set_policy(inode, policy);
+  usage_.set_policy(context_, inode, policy);
   prepared_swaps_.cancel_conflicting_swaps(inode);
   advance_epoch(inode, policy_job_id, context_.format_version);
   bulk_editor_ ? bulk_editor_->store_policy(inode) : store_inode_policy(context_, inode);

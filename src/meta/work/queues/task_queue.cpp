@@ -5,6 +5,7 @@
 #include "meta/layout/swap.h"
 #include "meta/layout_changes.h"
 #include "meta/namespace/inode_table.h"
+#include "meta/namespace/retained_charges.h"
 #include "meta/work/queues/displaced_bytes.h"
 
 namespace exnode::meta {
@@ -122,6 +123,9 @@ Result<pb::InodeBatch> complete_tasks(CommandContext& context,
   pb::WorkQueue* queue = editor.edit_queue(request.queue());
   if (queue == nullptr) return changed;
   std::vector<std::pair<InodeId, uint64_t>> erased_generations;
+  const QueueKind kind = get_queue_kind(queue->id());
+  const bool covers_whole_files = kind == QueueKind::kJob || kind == QueueKind::kPolicy;
+  RetainedChargeEditor retained_charges;
   for (int index = 0; index < request.inodes_size(); ++index) {
     const InodeId inode = request.inodes(index);
     auto task = editor.get_tasks().find_task(*queue, inode);
@@ -139,10 +143,11 @@ Result<pb::InodeBatch> complete_tasks(CommandContext& context,
         continue;
       }
       erased_generations.emplace_back(inode, task->generation());
-      if (context.format_version >= 2 && queue->has_spec()) {
-        count_unfinished_file(context.store, *queue, inode,
-                              std::ranges::count(request.dropped_inodes(), inode) > 0);
-      }
+      const bool is_dropped = std::ranges::count(request.dropped_inodes(), inode) > 0;
+      if (context.format_version >= 2 && queue->has_spec())
+        count_unfinished_file(context.store, *queue, inode, is_dropped);
+      if (covers_whole_files && !is_dropped)
+        retained_charges.release_charge(context.store, inode, task->generation());
     } else {
       task->set_first_time_ns(context.time_ns);
       editor.get_tasks().store_task(*queue, inode, *task);
@@ -150,6 +155,7 @@ Result<pb::InodeBatch> complete_tasks(CommandContext& context,
     }
   }
   update_abandoned_files(context, *queue, erased_generations);
+  retained_charges.flush(context.store);
   editor.flush();
   return changed;
 }
