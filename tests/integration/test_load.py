@@ -22,6 +22,7 @@ from harness.cluster import migrate_paths, wait_until
 pytestmark = pytest.mark.skipif(os.geteuid() != 0, reason="acting as other users needs root")
 
 DASHBOARD_PATH = Path(__file__).resolve().parents[2] / "packaging/grafana-dashboard.json"
+LIMIT_DELAY_SECONDS = 3  # As documented, for a load that spreads to further mounts.
 # Each line on standard input gets the number of finished calls.
 LOAD_SCRIPT = """
 import os, sys, threading
@@ -49,15 +50,17 @@ def run_load(path, user, read_size=0, job=None):
         yield process
 
 
-def measure_call_rate(processes, seconds=2):
-    def count_calls():
-        for process in processes:
-            process.stdin.write(b"\n")
-        return sum(int(process.stdout.readline()) for process in processes)
+def count_calls(processes):
+    for process in processes:
+        process.stdin.write(b"\n")
+    return sum(int(process.stdout.readline()) for process in processes)
 
-    start_count, start_time = count_calls(), time.monotonic()
+
+def measure_call_rate(processes, seconds=2):
+    start_time = time.monotonic()
+    start_count = count_calls(processes)
     time.sleep(seconds)
-    return (count_calls() - start_count) / (time.monotonic() - start_time)
+    return (count_calls(processes) - start_count) / (time.monotonic() - start_time)
 
 
 def wait_for_load(cluster, predicate, *options):
@@ -89,14 +92,19 @@ def test_top_attributes_load_also_after_failover(cluster):
 
 
 def test_operation_limit_spans_mounts_and_survives_failover(cluster):
+    """The calls are reads of one byte, whose rate does not depend on the syncs of the metadata."""
     cluster.run_exnode("limit", "set", "--user", 6001, "--operations", 40)
     cluster.kill_processes([cluster.find_leader(0)])
-    with (run_load(cluster.mounts[0] / "a", 6001) as first,
-          run_load(cluster.mounts[1] / "b", 6001) as second,
-          run_load(cluster.mounts[0] / "c", 6002) as other):
+    with (run_load(cluster.mounts[0] / "a", 6001, read_size=1) as first,
+          run_load(cluster.mounts[1] / "b", 6001, read_size=1) as second,
+          run_load(cluster.mounts[0] / "c", 6002, read_size=1) as other):
+        wait_until(lambda: all(count_calls([process]) for process in (first, second, other)), 30,
+                   "every process makes calls")
         load = wait_for_load(cluster, lambda load: find_user(load, 6001).get("throttled")
                              and 30 < find_user(load, 6001)["operations_per_second"] < 45)
         assert not find_user(load, 6002)["throttled"]
+        # The average above can be in range while each mount still has the whole limit.
+        time.sleep(LIMIT_DELAY_SECONDS)
         assert 0 < measure_call_rate([first, second]) < 46 < measure_call_rate([other], 1)
         cluster.run_exnode("limit", "remove", "--user", 6001)
         wait_until(lambda: measure_call_rate([first, second], 0.5) > 60, 30, "the limit has ended")
