@@ -10,6 +10,7 @@
 #include "common/hash.h"
 #include "exnode/client_report.h"
 #include "exnode/policy.h"
+#include "exnode/room_spread.h"
 
 namespace exnode {
 namespace {
@@ -31,10 +32,12 @@ class Selection {
  public:
   Selection(const pb::Policy& policy, bool is_staged)
       : fragment_count_(get_fragment_count(policy, is_staged)),
+        parity_count_(policy.parity_count()),
         room_limit_(get_room_limit(policy, is_staged)) {}
 
   bool is_complete() const { return depots_.size() == fragment_count_; }
   uint32_t get_complete_size() const { return fragment_count_; }
+  uint32_t get_parity_count() const { return parity_count_; }
   const std::vector<DepotId>& get_depots() const { return depots_; }
 
   bool can_add(const pb::DepotInfo& depot) const {
@@ -65,6 +68,7 @@ class Selection {
 
  private:
   uint32_t fragment_count_;
+  uint32_t parity_count_;
   uint32_t room_limit_;
   std::vector<DepotId> depots_;
   absl::InlinedVector<std::string_view, 16> hosts_;
@@ -184,8 +188,8 @@ using DepotFilter = absl::FunctionRef<bool(const pb::DepotInfo&)>;
 
 class Tier {
  public:
-  Tier(std::vector<const pb::DepotInfo*> depots, CopysetOptions options)
-      : depots_(std::move(depots)), options_(options) {
+  Tier(std::vector<const pb::DepotInfo*> depots, RoomBalance room_balance, CopysetOptions options)
+      : depots_(std::move(depots)), room_balance_(room_balance), options_(options) {
     double total_free_bytes = 0;
     size_t usable_count = 0;
     absl::flat_hash_map<std::string_view, uint64_t> spare_bytes_by_host;
@@ -229,6 +233,13 @@ class Tier {
       if (is_aligned) start = start < depots_.size() ? start - start % width : 0;
       Selection selection = empty_selection;
       add_hosts(required_hosts, ring, start, selection, options);
+      if (room_balance_.allows_spread(width, selection.get_parity_count())) {
+        // Skipping fuller or excluded depots must not leave too many fragments in one room.
+        walk_ring(ring, start, selection, options, random, [&](const pb::DepotInfo& depot) {
+          return !is_impaired(depot) &&
+                 selection.count_fragments(depot.room()) < selection.get_parity_count();
+        });
+      }
       walk_ring(ring, start, selection, options, random);
       if (!selection.is_complete()) return {};
       start = is_aligned ? start + width : ring.positions.at(selection.get_depots().back()) + 1;
@@ -324,6 +335,7 @@ class Tier {
   }
 
   std::vector<const pb::DepotInfo*> depots_;
+  RoomBalance room_balance_;
   CopysetOptions options_;
   std::vector<double> cumulative_free_bytes_;
   double balanced_free_bytes_ = 0;
@@ -397,7 +409,7 @@ Placer::Placer(std::shared_ptr<const ClusterView> cluster, CopysetOptions option
   }
   auto tiers = std::make_unique<Tiers>();
   for (auto& [name, depots] : depots_by_tier) {
-    tiers->by_name.try_emplace(name, std::move(depots), options);
+    tiers->by_name.try_emplace(name, std::move(depots), RoomBalance(*cluster_, name), options);
   }
   tiers_ = std::move(tiers);
 }

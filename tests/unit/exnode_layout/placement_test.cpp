@@ -206,6 +206,23 @@ TEST_F(PlacementTest, PrefersDepotsWithMoreFreeSpace) {
   EXPECT_NEAR(counts[2], counts[3], 200);
 }
 
+TEST_F(PlacementTest, UsesBothRoomsAlthoughOneIsFullerOrPartlyExcluded) {
+  add_depots("ssd", 8);
+  for (const DepotId id : {1, 3, 5, 7}) get_depot(id).set_free_bytes(kCapacityBytes / 10);
+  const std::vector<DepotId> excluded{1, 3};
+  const auto is_in_first_room = [](DepotId id) { return id % 2 == 1; };
+  const Placer placer = make_placer();
+  for (int trial = 0; trial < 100; ++trial) {
+    EXPECT_THAT(placer.place_segment(mirror_, {.excluded_depots = excluded}, random_).value(),
+                testing::Contains(testing::Truly(is_in_first_room)));
+  }
+
+  for (const DepotId id : {5, 7})
+    get_depot(id).mutable_health()->set_condition(pb::DepotHealth::CONDITION_IMPAIRED);
+  EXPECT_THAT(make_placer().place_segment(mirror_, {.excluded_depots = excluded}, random_).value(),
+              testing::Not(testing::Contains(testing::Truly(is_in_first_room))));
+}
+
 TEST_F(PlacementTest, SpreadsTheSegmentsOfOneCallEvenly) {
   add_depots("capacity", 12);
   const Placer placer = make_placer();

@@ -80,6 +80,50 @@ TEST_F(RoomOutageTest, RestoresTheSpreadOfSegmentsThatWereRebuiltOrWrittenMeanwh
   EXPECT_EQ(count_by_copies_in_room_a(), (std::map<int, int>{{2, 20}}));
 }
 
+TEST_F(RoomOutageTest, SpreadsSegmentsIntoAFullerRoom) {
+  set_room_state(kRoomA, pb::DEPOT_STATE_DOWN);
+  create_segments(10);
+  set_fill_percent(kRoomA, 70);
+  set_fill_percent(kRoomB, 50);
+  set_room_state(kRoomA, pb::DEPOT_STATE_UP);
+  run_migrator_for(8s);
+  EXPECT_EQ(count_by_copies_in_room_a(), (std::map<int, int>{{1, 10}}));
+}
+
+TEST_F(RoomOutageTest, DoesNotSpreadSegmentsIntoAFullerRoomOfSmallDepots) {
+  set_room_state(kRoomA, pb::DEPOT_STATE_DOWN);
+  create_segments(10);
+  for (const DepotId id : kRoomA)
+    edit_depot(id, [](pb::DepotInfo& info) { info.set_capacity_bytes(info.capacity_bytes() / 4); });
+  set_fill_percent(kRoomA, 70);
+  set_fill_percent(kRoomB, 50);
+  set_room_state(kRoomA, pb::DEPOT_STATE_UP);
+  run_migrator_for(8s);
+  EXPECT_EQ(count_by_copies_in_room_a(), (std::map<int, int>{{0, 10}}));
+}
+
+TEST_F(RoomOutageTest, SpreadsASegmentThatWasReservedDuringTheOutageAndWrittenLater) {
+  set_room_state(kRoomB, pb::DEPOT_STATE_DOWN);
+  const pb::Segment segment = reserve_segment(0, kMirror);
+  set_room_state(kRoomB, pb::DEPOT_STATE_UP);
+  pb::KeepReservationsRequest heartbeat;
+  heartbeat.add_in_use(segment.id());
+  for (int second = 0; second < 7; ++second) {  // Past the first scan.
+    call(op::kKeepReservations, 0, heartbeat);
+    run_migrator_for(1s);
+  }
+  pb::CommitWriteRequest request;
+  request.set_inode(create_file(kRootInode, "late", 0));
+  *request.add_progress() = make_progress(segment, kMiB);
+  *request.add_extents() = to_proto(Extent{0, kMiB, segment.id(), 0});
+  call(op::kCommitWrite, 0, request);
+  close_reservation(segment.id());
+  segments_.push_back(segment.id());
+
+  run_migrator_for(8s);
+  EXPECT_EQ(count_by_copies_in_room_a(), (std::map<int, int>{{2, 1}}));
+}
+
 TEST_F(RoomOutageTest, RebalancesAnUnderfullRoomWithoutLosingTheSpread) {
   create_segments(20);
   set_fill_percent(kRoomA, 90);

@@ -1,5 +1,6 @@
 #include "meta/work/repair/spread_planner.h"
 
+#include "exnode/room_spread.h"
 #include "exnode/segment_geometry.h"
 #include "meta/layout/segment_table.h"
 #include "meta/work/repair/repair_planner.h"
@@ -13,15 +14,19 @@ constexpr size_t kMaxCandidateCount = 1024;
 /// delay that doubles from this one.
 constexpr Duration kMinScanDelay = 5s;
 constexpr Duration kMaxScanDelay = 1h;
-/// A target's used fraction may exceed the source's by this much, so a small room does not fill up.
+/// Unless the rooms' capacities allow every segment to be spread, a target's used fraction may
+/// exceed the source's by only this much, so that a small room does not fill up.
 constexpr double kMaxUtilizationExcess = 0.1;
 
-absl::flat_hash_map<std::string_view, uint32_t> count_fragments_by_room(
-    const pb::Segment& segment, const ClusterView& cluster) {
+/// With `is_open`, the empty fragments count too, as they may still receive bytes.
+absl::flat_hash_map<std::string_view, uint32_t> count_fragments_by_room(const pb::Segment& segment,
+                                                                        const ClusterView& cluster,
+                                                                        bool is_open = false) {
   absl::flat_hash_map<std::string_view, uint32_t> counts;
   for (int index = 0; index < segment.fragments_size(); ++index) {
     const pb::DepotInfo* depot = cluster.find_depot(segment.fragments(index).depot());
-    if (depot != nullptr && get_fragment_length(segment, index) != 0) ++counts[depot->room()];
+    if (depot != nullptr && (is_open || get_fragment_length(segment, index) != 0))
+      ++counts[depot->room()];
   }
   return counts;
 }
@@ -61,7 +66,7 @@ const SpreadPlanner::RoomCounts& SpreadPlanner::get_room_shares(const pb::Segmen
 
 std::optional<std::string_view> SpreadPlanner::find_overfull_room(const pb::SegmentRecord& record) {
   const pb::Segment& segment = record.segment();
-  if (record.live_bytes() == 0 || segment.is_staged() ||
+  if ((record.live_bytes() == 0 && !record.is_open()) || segment.is_staged() ||
       cluster_->find_policy(segment.policy()) == nullptr) {
     return std::nullopt;
   }
@@ -70,7 +75,7 @@ std::optional<std::string_view> SpreadPlanner::find_overfull_room(const pb::Segm
           shares, [&](const auto& entry) { return entry.second > segment.parity_count(); })) {
     return std::nullopt;
   }
-  for (const auto& [room, count] : count_fragments_by_room(segment, *cluster_)) {
+  for (const auto& [room, count] : count_fragments_by_room(segment, *cluster_, record.is_open())) {
     if (count > segment.parity_count()) return room;
   }
   return std::nullopt;
@@ -122,16 +127,19 @@ std::optional<pb::RepairOrder> SpreadPlanner::plan_move(const pb::SegmentRecord&
     allocation = segment.fragments(index).allocation();
   }
   RoomCounts counts = count_fragments_by_room(segment, *cluster_);
+  const bool allows_spread = RoomBalance(*cluster_, source->tier())
+                                 .allows_spread(segment.fragments_size(), segment.parity_count());
   pb::RepairOrder order;
   order.set_segment(segment.id());
   order.add_allocations(allocation);
   bool has_target = false;
   for (const pb::DepotInfo& depot : cluster_->get_map().depots()) {
     if (depot.tier() != source->tier() || depot.state() == pb::DEPOT_STATE_REPLACED) continue;
-    const bool is_target =
-        accepts_fragments(depot) && counts[depot.room()] < segment.parity_count() &&
-        has_space(depot, {.space_class = SpaceClass::kMigration}) &&
-        get_utilization(depot) <= get_utilization(*source) + kMaxUtilizationExcess;
+    const bool is_target = accepts_fragments(depot) &&
+                           counts[depot.room()] < segment.parity_count() &&
+                           has_space(depot, {.space_class = SpaceClass::kMigration}) &&
+                           (allows_spread || get_utilization(depot) <=
+                                                 get_utilization(*source) + kMaxUtilizationExcess);
     has_target |= is_target;
     if (!is_target) order.add_excluded_depots(depot.id());
   }
