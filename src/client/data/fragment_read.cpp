@@ -344,7 +344,10 @@ std::optional<Error> FragmentRead::find_final_error(Duration elapsed,
       (options.is_layout_cached || elapsed > options.retry_timeout / kStaleLayoutTimeoutDivisor)) {
     return describe_error(ErrorCode::kConflict, stale_error);
   }
-  if (elapsed > options.retry_timeout) return describe_error(ErrorCode::kUnavailable, last_error);
+  // `elapsed` is 0 while a depot may still answer. Otherwise a cached layout is fetched again at
+  // once, as the bytes may have left the unreachable depots.
+  if (elapsed > (options.is_layout_cached ? 0s : options.retry_timeout))
+    return describe_error(ErrorCode::kUnavailable, last_error);
   return std::nullopt;
 }
 

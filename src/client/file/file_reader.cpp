@@ -16,7 +16,7 @@ namespace {
 
 /// A sequential reader fetches the layout of this many bytes at once.
 constexpr uint64_t kMinLayoutFetchLength = 256 * kMiB;
-/// How long a read waits for unreachable depots before it checks whether the layout has changed.
+/// How long a read first waits for the unreachable depots of a layout that it has just fetched.
 constexpr Duration kFirstAttemptTimeout = 1s;
 /// A read that has waited this long for bytes that had moved is repeated ahead of the queues.
 constexpr Duration kMinUrgentDelay = 250ms;

@@ -146,6 +146,17 @@ TEST_P(PolicyTest, ReportsStaleLayoutWithoutWaitingForAKilledDepot) {
   EXPECT_EQ(result.error().code, ErrorCode::kConflict);
 }
 
+TEST_P(PolicyTest, DoesNotWaitForTheKilledDepotsOfACachedLayout) {
+  const pb::Segment segment = write_segment(GetParam(), generate_bytes(kTestStripeSize, 1));
+  for (const pb::Fragment& fragment : segment.fragments())
+    cluster.get_depot(fragment.depot()).kill();
+  const auto result =
+      read_segment(depots, std::make_shared<pb::Segment>(segment), 0, kTestStripeSize,
+                   {.retry_timeout = 1h, .is_layout_cached = true});
+  ASSERT_FALSE(result);
+  EXPECT_EQ(result.error().code, ErrorCode::kUnavailable);
+}
+
 TEST_P(PolicyTest, RecoversFromCorruptBlocksInEveryFragmentAtDifferentOffsets) {
   const std::string bytes = generate_bytes(8 * kTestStripeSize, 1);
   const pb::Segment segment = write_segment(GetParam(), bytes);
