@@ -31,6 +31,9 @@ constexpr uint32_t kMaxClosedReservationCount = 100;
 constexpr Duration kMaxDisconnectionDelay = 8s;
 /// After a conflict, a larger batch of pages is halved, so that most of its pages stay whole.
 constexpr uint64_t kMaxConflictBytes = 16 * kKiB;
+/// A shortage of space ends once no upload has waited for an eviction for this long.
+constexpr Duration kShortageDuration = 10s;
+constexpr uint64_t kShortageBatchBytes = kMiB;
 
 uint64_t get_size_after(const WriteBatch& batch, uint64_t size) {
   if (batch.get_conditions().keeps_size || batch.is_exclusive()) return size;
@@ -183,7 +186,7 @@ size_t WriteBack::count_uploadable_batches() const {
   size_t batch_count = 0;
   for (const ClosedBatch& batch : closed_batches_) {
     ++batch_count;
-    if (batch.quota_error) break;
+    if (batch.quota_error || shortage_time_) break;
   }
   return batch_count;
 }
@@ -209,6 +212,7 @@ std::optional<WriteBack::UploadTask> WriteBack::start_upload(TimePoint now) {
     return candidate.stage == Stage::kQueued && candidate.failures.retry_time <= now;
   });
   if (stream_index == kMaxStreamCount || batch == end) return std::nullopt;
+  if (shortage_time_) shorten_batch(*batch);
   busy_streams_ |= 1U << stream_index;
   batch->stage = Stage::kUploading;
   UploadTask task{&*batch, &batch->writes->get_bytes(), stream_index, get_owner()};
@@ -217,6 +221,24 @@ std::optional<WriteBack::UploadTask> WriteBack::start_upload(TimePoint now) {
   // Only the first attempt relies on the hint, so a stale one costs one upload and loses nothing.
   if (!batch->policy) task.policy = batch->policy = record_.policy();
   return task;
+}
+
+void WriteBack::shorten_batch(ClosedBatch& batch) {
+  // The bytes of an incomplete stripe would be staged.
+  if (batch.quota_error || batch.writes->is_exclusive() || find_coded_policy()) return;
+  if (const auto length = batch.writes->find_write_boundary(kShortageBatchBytes))
+    split_batch(batch, *length);
+}
+
+void WriteBack::discard_blocked_uploads() {
+  const auto blocker = std::ranges::find(closed_batches_, Stage::kQueued, &ClosedBatch::stage);
+  if (blocker == closed_batches_.end()) return;
+  for (ClosedBatch& batch : std::ranges::subrange(std::next(blocker), closed_batches_.end())) {
+    if (batch.stage != Stage::kUploaded && batch.stage != Stage::kQueued) continue;
+    batch.stage = Stage::kQueued;
+    batch.upload = {};
+    batch.failures = {};  // Its timeout starts with its next attempt.
+  }
 }
 
 Result<PolicyId> WriteBack::resolve_policy(const UploadTask& task, const pb::Inode& record) {
@@ -237,9 +259,11 @@ WriteBack::Effects WriteBack::finish_upload(const UploadTask& task, Result<Uploa
     if (!batch.quota_error) batch.upload = std::move(*upload);
     batch.failures = {};
     environment_.timeouts.record_success(*batch.policy);
+    if (shortage_time_ && now - *shortage_time_ >= kShortageDuration) shortage_time_.reset();
   } else if (upload.error().code != ErrorCode::kCancelled) {
     handle_upload_failure(batch, upload.error(), now, effects);
   }
+  if (shortage_time_) discard_blocked_uploads();
   return effects;
 }
 
@@ -255,7 +279,10 @@ void WriteBack::handle_upload_failure(ClosedBatch& batch, const Error& error, Ti
   if (error.code == ErrorCode::kUnavailable) {
     failures.busy_duration += std::max(now - failures.last_time - kMaxDisconnectionDelay, {});
   }
-  if (is_space_pending(error)) failures.busy_duration = now - failures.first_time;
+  if (is_space_pending(error)) {
+    failures.busy_duration = now - failures.first_time;
+    shortage_time_ = now;
+  }
   failures.last_time = now;
   const TimePoint start_time = failures.first_time + (is_busy ? 0s : failures.busy_duration);
   if (failures.count <= kImmediateRetryCount) return;

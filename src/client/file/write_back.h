@@ -195,6 +195,10 @@ class WriteBack {
   std::shared_ptr<const pb::Policy> find_coded_policy() const;
   void handle_upload_failure(ClosedBatch& batch, const Error& error, TimePoint now,
                              Effects& effects);
+  /// Discards the uploads that cannot commit until an earlier batch finds space.
+  void discard_blocked_uploads();
+  /// Splits the later writes off `batch`, if that changes neither their order nor their layout.
+  void shorten_batch(ClosedBatch& batch);
   void handle_commit_failure(ClosedBatch& batch, const Error& error, Effects& effects);
   /// Reduces a batch of pages whose conditions have failed.
   void handle_page_conflict(ClosedBatch& batch);
@@ -213,7 +217,8 @@ class WriteBack {
   /// Returns the file's size once all batches have committed.
   uint64_t get_unsaved_size() const;
   /// Returns how many of the first closed batches may start an upload. Those after a batch with a
-  /// `quota_error` wait, because its lost writes decide which of theirs are kept.
+  /// `quota_error` wait, because its lost writes decide which of theirs are kept. During a
+  /// shortage, only the first may.
   size_t count_uploadable_batches() const;
   /// Drops `batch` and the later writes, except for mapped stores. If `cause` is a quota, the later
   /// overwrites are left to drop_hole_writes.
@@ -234,6 +239,9 @@ class WriteBack {
   std::set<uint64_t> refused_end_offsets_;
   uint64_t next_sequence_ = 0;
   uint32_t busy_streams_ = 0;  ///< A bit for each stream index to which a batch is being sent.
+  /// Set during a shortage: when an upload last had to wait for an eviction. Uncommitted bytes
+  /// cannot be evicted, so the file then uploads one short batch at a time.
+  std::optional<TimePoint> shortage_time_;
   bool is_mutating_ = false;
   /// A commit has met another client's change, so later ones expect no data version.
   bool is_contended_ = false;

@@ -80,6 +80,18 @@ std::unique_ptr<WriteBatch> WriteBatch::split_for_commit(uint64_t length) {
   return split_after(head.get_byte_count() != 0 ? head.get_byte_count() : length);
 }
 
+std::optional<uint64_t> WriteBatch::find_write_boundary(uint64_t min_length) const {
+  const auto is_disordered = [](FileRange first, FileRange next) { return next.begin < first.end; };
+  if (std::ranges::adjacent_find(write_ranges_, is_disordered) != write_ranges_.end())
+    return std::nullopt;
+  uint64_t length = 0;
+  for (const FileRange range : write_ranges_) {
+    if (length >= min_length) return length;
+    length += range.end - range.begin;
+  }
+  return std::nullopt;
+}
+
 void WriteBatch::remove_refused_writes(std::set<uint64_t>& refused_end_offsets) {
   for (const FileRange range : std::exchange(write_ranges_, {})) {
     if (refused_end_offsets.contains(range.begin) || !bytes_.find_gaps(range).empty()) {

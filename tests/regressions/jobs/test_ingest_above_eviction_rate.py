@@ -47,6 +47,19 @@ def test_writer_waits_for_the_eviction(cluster, directory):
         assert (directory / str(index)).read_bytes() == make_content(index, FILE_SIZE)
 
 
+def test_writers_whose_unsaved_bytes_exceed_the_tier_succeed(cluster, directory):
+    """The first batches of the writers fill the tier before any byte is committed."""
+    contents = [make_content(index, 32 * MIB) for index in range(4)]
+
+    def write_file(index):
+        (directory / str(index)).write_bytes(contents[index])
+
+    with ThreadPoolExecutor(len(contents)) as executor:
+        list(executor.map(write_file, range(len(contents))))
+    for index, content in enumerate(contents):
+        assert (directory / str(index)).read_bytes() == content
+
+
 def test_writer_gets_enospc_if_no_file_may_be_evicted(cluster, directory):
     cluster.run_exnode("policy", "set", directory, "mirror")
     with pytest.raises(OSError) as failure:

@@ -2,6 +2,7 @@
 
 #include <gtest/gtest.h>
 
+#include "exnode/pending_space.h"
 #include "exnode/policy.h"
 
 namespace exnode::client {
@@ -111,6 +112,79 @@ TEST_F(WriteBackTest, OnlyAMonotonicEpochOrdersRecordsOfOneVersion) {
   record.set_policy_job_id(0);
   state.offer_record(record);
   EXPECT_EQ(state.get_policy(), 3);
+}
+
+/// The file's tier is full, and its watermark is evicting files.
+class ShortageTest : public WriteBackTest {
+ protected:
+  static constexpr uint64_t kWriteLength = 768 * kKiB;
+
+  /// Adds a batch with a write at each of `indexes` times kWriteLength.
+  void add_batch(std::initializer_list<uint64_t> indexes) {
+    const std::string bytes(kWriteLength, 'x');
+    for (const uint64_t index : indexes) state.add_write(index * kWriteLength, bytes, {}, {now});
+    state.close_batch();
+  }
+  WriteBack::UploadTask send_batch() {
+    const WriteBack::UploadTask task = state.start_upload(now).value();
+    state.finish_sending(task);
+    return task;
+  }
+  /// Returns the length of the task's batch.
+  uint64_t complete_upload(const WriteBack::UploadTask& task) {
+    Upload upload(1);
+    const uint64_t length = upload.front().length = task.bytes->get_byte_count();
+    upload.front().registration = upload_token;
+    EXPECT_TRUE(state.finish_upload(task, std::move(upload), now).losses.empty());
+    return length;
+  }
+  void refuse_upload(const WriteBack::UploadTask& task) {
+    EXPECT_TRUE(state.finish_upload(task, make_pending_space_error("full"), now).losses.empty());
+  }
+  /// Saves all batches, and returns their lengths. Expects one upload at a time.
+  std::vector<uint64_t> save_batches() {
+    std::vector<uint64_t> lengths;
+    while (state.has_dirty_bytes()) {
+      const WriteBack::UploadTask task = send_batch();
+      EXPECT_FALSE(state.start_upload(now));
+      lengths.push_back(complete_upload(task));
+      EXPECT_TRUE(state.start_commit());
+      EXPECT_TRUE(state.finish_commit(pb::CommitWriteReply()).losses.empty());
+    }
+    return lengths;
+  }
+
+  /// Has a reference from each upload that the file holds.
+  const std::shared_ptr<void> upload_token = std::make_shared<char>();
+};
+
+TEST_F(ShortageTest, UploadsBehindAWaitingBatchAreDiscarded) {
+  add_batch({1});
+  add_batch({2});
+  const WriteBack::UploadTask first_task = send_batch();
+  complete_upload(send_batch());
+  const WriteBack::UploadTask third_task = send_batch();
+  ASSERT_EQ(upload_token.use_count(), 2);
+  refuse_upload(first_task);
+  complete_upload(third_task);
+  EXPECT_EQ(upload_token.use_count(), 1);
+  EXPECT_EQ(save_batches(), (std::vector<uint64_t>{5, kWriteLength, kWriteLength}));
+}
+
+TEST_F(ShortageTest, OnlyAscendingWritesAreSplitIntoShortBatches) {
+  refuse_upload(send_batch());
+  add_batch({1, 2, 3, 5, 6});
+  add_batch({9, 10, 8});
+  EXPECT_EQ(save_batches(), (std::vector<uint64_t>{5, 2 * kWriteLength, 2 * kWriteLength,
+                                                   kWriteLength, 3 * kWriteLength}));
+}
+
+TEST_F(ShortageTest, ConcurrentUploadsResumeAfterTenSeconds) {
+  refuse_upload(send_batch());
+  add_batch({1, 2, 3});
+  now += 10s;
+  complete_upload(send_batch());
+  EXPECT_EQ(complete_upload(send_batch()), 3 * kWriteLength);
 }
 
 }  // namespace

@@ -3,6 +3,7 @@
 #include <random>
 
 #include "client/file/write_back.h"
+#include "exnode/pending_space.h"
 
 namespace exnode::client {
 namespace {
@@ -77,6 +78,7 @@ class SequentialWriterModel {
     part.length = task.bytes->get_byte_count();
     part.segment_offset = static_cast<uint8_t>(*task.bytes->get_pieces().begin()->second.data());
     if (part.segment_offset % 64 == failing_offset_) upload = make_error(ErrorCode::kIo, "timeout");
+    if (draw_one_in(100)) upload = make_pending_space_error("the tier is full");
     record_losses(state_.finish_upload(task, std::move(upload), now_));
   }
 
