@@ -390,7 +390,17 @@ Result<ReservationService::ReplacementPlan> ReservationService::plan_replacement
   pb::OpenReplacementRequest& command = plan.command;
   command.set_segment(request.segment());
   command.set_allocation(request.allocation());
-  command.set_depot(TRY(placer_->place_replacement(policy, options, locations, index, random_)));
+  Result<DepotId> target = std::unexpected(Error());
+  if (options.space_class == SpaceClass::kRecovery) {
+    // A few full depots can refuse all writes, so users' headroom is taken only where it must be.
+    PlacementOptions preferred_options = options;
+    preferred_options.space_class = SpaceClass::kMigration;
+    preferred_options.fragment_length = get_fragment_length(segment, index);
+    target = placer_->place_replacement(policy, preferred_options, locations, index, random_);
+    if (target) plan.reserve_access = pb::RESERVE_ACCESS_MIGRATION;
+  }
+  if (!target) target = placer_->place_replacement(policy, options, locations, index, random_);
+  command.set_depot(TRY(std::move(target)));
   command.set_depot_instance(placer_->get_cluster().find_depot(command.depot())->instance_id());
   command.set_placement_version(record->placement_version());
   return plan;

@@ -154,6 +154,31 @@ TEST_F(RoomOutageTest, OnlyAnEndangeredSegmentTakesTheHeadroomOfUsers) {
   EXPECT_TRUE(reserve_rebuild(segment, 0));
 }
 
+TEST_F(RoomOutageTest, EndangeredSegmentPrefersADepotThatKeepsTheHeadroomOfUsers) {
+  create_segments(20);
+  set_room_state(kRoomB, pb::DEPOT_STATE_LOST);
+  for (const DepotId depot : kRoomA) {
+    edit_depot(depot, [&](pb::DepotInfo& info) {
+      info.set_free_bytes(get_reserved_bytes(info, SpaceClass::kMigration) +
+                          (depot == 1 ? 0 : 2 * kMiB));
+    });
+  }
+  const auto is_in_room_b = [](const pb::Fragment& fragment) { return fragment.depot() % 2 == 0; };
+  int endangered_count = 0;
+  for (const SegmentId id : segments_) {
+    const pb::Segment segment = get_segment(id);
+    const auto& fragments = segment.fragments();
+    if (std::ranges::count_if(fragments, is_in_room_b) != 2) continue;
+    ++endangered_count;
+    const auto index = std::ranges::find_if(fragments, is_in_room_b) - fragments.begin();
+    const auto reply = reserve_rebuild(segment, static_cast<int>(index)).value();
+    EXPECT_NE(reply.replacement().depot(), 1);
+    // The cluster map lags, so the depot has to enforce the limit too.
+    EXPECT_EQ(reply.segment().reserve_access(), pb::RESERVE_ACCESS_MIGRATION);
+  }
+  EXPECT_GT(endangered_count, 0);
+}
+
 TEST_F(RoomOutageTest, ReturnOfADepotCancelsItsPlannedRebuild) {
   create_segments(1);
   const pb::Segment segment = get_segment(segments_[0]);
