@@ -40,10 +40,14 @@ Depots in maintenance still get new data while they are up. Avoiding them would 
 - That the absent fraction could apply to a depot's capacity. On a file system that other data had mostly filled, nothing was then rebuilt, although the depots were nearly empty
   (`test_depots_out_of_service_are_rebuilt_and_return`). It now applies to the depot's used and free bytes.
 - That checking the spread when a rebalancing move is planned suffices. Two moves of one segment each passed, and together emptied a room. The check is now repeated for each claim.
+- That a move's target must never be much fuller than its source. After an outage the surviving room is the fuller one, so segments that
+  were then written to the other room alone [stayed there](bugs/spread-into-fuller-room.md). The limit now applies only to rooms that are too small.
+- That the order of repairs suffices to protect users' space. Urgent rebuilds [filled two of four depots](bugs/rebuild-fills-some-depots.md).
 
 ## What remains
 
 - Endangered segments may still fill a tier: with mirrors in two rooms, they add a third to the remaining room's bytes.
+- A room's depots return one by one, and the absent fraction falls with each. Deferred rebuilds then start, for the seconds until the last one is back.
 - Shards do not compare their backlogs, so one shard can rebuild segments with two spare fragments while another has some with one.
 - The scan for spread reads all segments: 11 hours for 100 million in a shard (computed).
 - `maintenance start` counts for at most 20 s, so on a large cluster its figures are lower bounds.

@@ -24,8 +24,9 @@ They were compared by reasoning. `test_ingest_above_eviction_rate.py` checks the
 - That a full tier reaches the shard. The mount refused the upload from its own cluster map, so it now asks the shard if the tier has a watermark.
 - The test first set `write_timeout` to 2 s, and failed in 2 of 8 runs, whose logs were not kept. A full tier then has 0.5 s, and the
   cluster map takes a second or more to show it, which is the likely cause. The test now keeps the default and stops the migrators instead.
+- That a full tier always has something to evict. Large writers [filled a small one with uncommitted bytes](bugs/uncommitted-bytes-fill-tier.md).
 
 ## What remains
 
-- Writers are not slowed gradually. They run at full speed until the tier is full, and then all wait, small ones too.
+- Writers are not slowed before the tier is full. Then all wait, small ones too.
 - The backlog that the shards report is that of all rules, so another rule's migration can prolong a wait that will fail.
