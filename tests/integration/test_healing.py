@@ -6,6 +6,7 @@ import shutil
 import time
 from pathlib import Path
 
+from fault_support import keep_killed
 from harness.cluster import get_exnode, migrate_paths, run_exnode, wait_until
 from support import CODINGS, MIB, generate_bytes, get_codings, start_migration
 
@@ -162,9 +163,11 @@ def test_mostly_dead_packs_are_compacted(cluster):
     migrate_paths("capacity", directory)
     full_size = get_stored_bytes(cluster, "capacity")
 
-    for name in [name for name in contents if int(name) % 8]:
-        (directory / name).unlink()
-        del contents[name]
+    # The copy of a compaction during the deletion could stay half dead, as designed.
+    with keep_killed(cluster, cluster.list_processes(role="migrator")):
+        for name in [name for name in contents if int(name) % 8]:
+            (directory / name).unlink()
+            del contents[name]
 
     wait_until(lambda: get_stored_bytes(cluster, "capacity") < full_size / 4, 60,
                "the dead bytes are freed")
