@@ -22,7 +22,8 @@ several tiers are being emptied, no backlog holds up the pass.
 
 ## Test
 
-`tests/regressions/jobs/test_watermarks.py`, `test_watermark_siblings.py`.
+`tests/regressions/jobs/test_watermarks.py`, `test_watermark_siblings.py`. Their 40,000 files stopped filling the backlog when its limit
+rose to 262,144, so `tests/unit/meta_work/watermark_backlog_test.cpp` now covers the full backlog.
 
 ## Cost
 
