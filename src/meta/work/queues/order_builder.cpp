@@ -24,9 +24,10 @@ constexpr size_t kMinFragmentedRun = 8;
 constexpr uint64_t kMinFirstRunLength = 128 * kKiB;
 constexpr uint64_t kMinLaterRunLength = 2 * kMiB;
 /// After this many deferrals, an order ends if it has kMinLocalOrderBytes, or else takes any
-/// source.
+/// source up to kMaxMixedOrderBytes. No migrator can read such an order locally.
 constexpr int kMaxDeferralCount = 256;
 constexpr uint64_t kMinLocalOrderBytes = 8 * kMiB;
+constexpr uint64_t kMaxMixedOrderBytes = 16 * kMiB;
 
 }  // namespace
 
@@ -95,6 +96,7 @@ bool OrderBuilder::should_defer(const Extent& extent) {
   }
   if (++deferral_count_ <= kMaxDeferralCount) return true;
   is_full_ = byte_count_ >= kMinLocalOrderBytes;
+  max_bytes_ = std::min(max_bytes_, kMaxMixedOrderBytes);
   common_hosts_.reset();
   return false;
 }

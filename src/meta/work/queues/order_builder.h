@@ -91,7 +91,7 @@ class OrderBuilder {
   const Reader& store_;
   const ClusterView& cluster_;
   const QueueKind kind_;
-  const uint64_t max_bytes_;
+  uint64_t max_bytes_;
   const SegmentSet& unrepairable_segments_;
   const SourceSegments& claimed_sources_;
   SegmentPredicate awaits_segment_swap_;
