@@ -13,9 +13,9 @@ TICK_SECONDS = 1 / os.sysconf("SC_CLK_TCK")
 CORE_STATES = ["user", "nice", "system", "idle", "iowait", "irq", "softirq", "steal"]
 KERNEL_THREAD_FLAG = 0x200000
 SECTOR_SIZE = 512
+PACE_METRIC = "exnode_meta_migrator_limit_bytes_per_second"
 # Depots' metrics are too long to parse in every sample.
-SAMPLED_METRICS = {"migrator": r"exnode_(?:migrator|link)_\w+(?<!_bucket)",
-                   "meta": "exnode_meta_migrator_limit_bytes_per_second"}
+SAMPLED_METRICS = {"migrator": r"exnode_(?:migrator|link)_\w+(?<!_bucket)", "meta": PACE_METRIC}
 
 Counters = dict[str, float]
 

@@ -7,7 +7,7 @@ from collections import defaultdict
 from collections.abc import Iterator
 from pathlib import Path
 
-from bench.breakdown.counters import CORE_STATES
+from bench.breakdown.counters import CORE_STATES, PACE_METRIC
 from bench.breakdown.phases import (SWAPPED_BYTES, HostRecord, Phase, estimate_quantile,
                                     read_records)
 from bench.report import format_table
@@ -37,19 +37,14 @@ def list_host_rates(phase: Phase) -> dict[str, float]:
     return {host.name: host.record["bytes"] / host.seconds for host in phase.hosts if host.seconds}
 
 
-def measure_rate(phase: Phase, key: str) -> float:
-    """Return the storage hosts' total rate until the first one finishes, so without a tail."""
-    end_time = min(phase.list_finish_times().values())
-    return phase.sum_increases(end_time)[key] / end_time
-
-
 def compute_limits(hardware: dict[str, Phase]) -> dict[str, float]:
     """Return the bytes of files a second that each resource allows."""
-    disk_seconds = (WRITTEN_BYTES / measure_rate(hardware["disk write"], "disk_written")
-                    + READ_BYTES / measure_rate(hardware["disk read"], "disk_read"))
-    return {"network": measure_rate(hardware["network"], "sent") / NETWORK_BYTES,
-            "disks": 1 / disk_seconds,
-            "arithmetic": sum(list_host_rates(hardware["coding"]).values())}
+    rates = {name: sum(list_host_rates(phase).values()) for name, phase in hardware.items()}
+    # Senders share the receivers, so only the time in which all of them send counts.
+    seconds = min(hardware["network"].list_finish_times().values())
+    return {"network": hardware["network"].sum_increases(seconds)["sent"] / seconds / NETWORK_BYTES,
+            "disks": 1 / (WRITTEN_BYTES / rates["disk write"] + READ_BYTES / rates["disk read"]),
+            "arithmetic": rates["coding"]}
 
 
 def summarize_migration(phase: Phase, limits: dict[str, float]) -> dict[str, str]:
@@ -60,11 +55,14 @@ def summarize_migration(phase: Phase, limits: dict[str, float]) -> dict[str, str
     bounds = [phase.seconds * index / 10 for index in range(11)]
     rates = [sum(host.get_increase(SWAPPED_BYTES, end, start) for host in phase.select_hosts())
              / (end - start) for start, end in itertools.pairwise(bounds)]
+    paces = [sample[PACE_METRIC] / 1e6 for host in phase.hosts for sample in host.samples
+             if sample[PACE_METRIC] and 0 < sample["time"] < phase.seconds]
     return {"Depots": str(sum(host.record["depot_count"] for host in phase.hosts)),
             "Files; GB": f"{job['files']:,}; {byte_count / 1e9:.1f}",
             "Duration, s": f"{phase.seconds:.1f}",
             "GB/s": f"{byte_count / phase.seconds / 1e9:.2f}",
             "GB/s in each tenth": " ".join(f"{rate / 1e9:.1f}" for rate in rates),
+            "Migrators' median limit, MB/s": f"{statistics.median(paces):.0f}" if paces else "None",
             "Scan done within, s": f"{scan_times[0]:.1f}" if scan_times else "",
             **{f"Limit of the {name}, s": f"{byte_count / rate:.1f}"
                for name, rate in limits.items()},
@@ -101,7 +99,7 @@ def divide_core_time(phase: Phase, role: str = "storage") -> dict[str, str]:
                if value >= MIN_PROCESS_SHARE * core_seconds}
     seconds |= {"Stolen by the hypervisor": totals["core:steal"],
                 "Idle, waiting for the disk": totals["core:iowait"], "Idle": totals["core:idle"]}
-    seconds["Interrupts and small processes"] = core_seconds - sum(seconds.values())
+    seconds["Remainder"] = core_seconds - sum(seconds.values())
     return {**{name: f"{value / core_seconds:.0%}" for name, value in seconds.items()},
             "Disk: busy": f"{totals['disk_busy'] / host_seconds:.0%}",
             **{f"Each host: {name}, MB/s": f"{totals[key] / host_seconds / 1e6:.0f}"
