@@ -11,6 +11,7 @@
 #include "protocol/meta_protocol.h"
 #include "protocol/operations/namespace.h"
 #include "protocol/operations/quota.h"
+#include "protocol/operations/session.h"
 #include "rpc/error_conversion.h"
 
 namespace exnode::client {
@@ -47,6 +48,13 @@ InodeId find_followed_inode(const pb::MetaRequest& request) {
   return is_match ? query.inodes(0) : 0;
 }
 
+pb::LineagePosition get_reply_position(const pb::MetaRequest& request, const pb::MetaReply& reply) {
+  if (reply.has_position()) return reply.position();
+  pb::LineagePosition position = request.seen_position();
+  position.set_index(reply.index());
+  return position;
+}
+
 }  // namespace
 
 ShardClient::ShardClient(ClientContext& context, NodeMonitor& monitor, ShardId shard)
@@ -68,7 +76,7 @@ void ShardClient::start_call(const op::Descriptor& operation, std::string body,
   request.set_wants_leases(options.receipt != nullptr);
   request.set_requires_leases(options.requires_leases);
   request.set_allows_early_reply(options.allows_early_reply);
-  request.set_wants_confirmation(is_confirmed != nullptr);
+  request.set_wants_confirmation(is_confirmed != nullptr || operation.properties.changes_file_data);
   call->is_confirmed = std::move(is_confirmed);
   call->followed_inode = find_followed_inode(request);
   if (!options.intent_claim.keys().empty())
@@ -89,7 +97,17 @@ void ShardClient::start_call(const op::Descriptor& operation, std::string body,
         id, make_error(ErrorCode::kInvalidArgument, "{} requires intents; send it with run_command",
                        operation.name));
   }
+  if (is_redundant_confirmation(request)) return finish_call(id, request.body(), {});
   if (!try_answer_with_refresh(id, *calls_.at(id))) dispatch_call(id);
+}
+
+bool ShardClient::is_redundant_confirmation(const pb::MetaRequest& request) const {
+  pb::ConfirmedIndex query;
+  // Index 0 stands for all that the shard has applied.
+  return request.operation() == op::kConfirmIndex.id && query.ParseFromString(request.body()) &&
+         query.index() != 0 && query.index() == confirmed_position_.index() &&
+         position_.generation() == confirmed_position_.generation() &&
+         position_.epoch_first_id() == confirmed_position_.epoch_first_id();
 }
 
 bool ShardClient::try_answer_with_refresh(CallId id, Call& call) {
@@ -98,7 +116,7 @@ bool ShardClient::try_answer_with_refresh(CallId id, Call& call) {
   if (!refresh) return false;
   call.mark = refresh->mark;
   *call.request.mutable_seen_position() = position_;
-  record_position(call.request, refresh->reply);
+  advance_position(position_, get_reply_position(call.request, refresh->reply));
   // The callback must run on an I/O thread.
   context_.runtime.post(context_.make_locked([this, id, reply = std::move(refresh->reply)] {
     const auto entry = calls_.find(id);
@@ -214,7 +232,8 @@ void ShardClient::handle_reply(CallId id, uint64_t attempt, Result<pb::MetaReply
   if (reply->has_observation_mark()) record_mark(reply->observation_mark());
   if (reply->declared_intent() != 0) return use_declared_intent(id, call, *reply);
   if (call.request.has_intent_claim()) call.request.mutable_intent_claim()->clear_intent();
-  if (call.request.has_seen_position()) record_position(call.request, *reply);
+  if (call.request.has_seen_position())
+    advance_position(position_, get_reply_position(call.request, *reply));
   const bool is_command = call.operation.kind == op::Kind::kCommand;
   std::optional<Error> error;
   if (reply->has_error()) error = rpc::decode_error(reply->error());
@@ -234,6 +253,8 @@ void ShardClient::handle_reply(CallId id, uint64_t attempt, Result<pb::MetaReply
   }
   if (!error) {
     if (call.is_confirmed) *call.is_confirmed = reply->is_confirmed();
+    if (reply->is_confirmed() && call.operation.properties.changes_file_data)
+      advance_position(confirmed_position_, get_reply_position(call.request, *reply));
     if (call.followed_inode != 0 && reply->term() == call.mark.term)
       followed_inodes_.follow_inode(call.followed_inode, call.mark);
     finish_call(id, std::move(*reply->mutable_body()), *reply);
@@ -278,13 +299,6 @@ void ShardClient::use_declared_intent(CallId id, Call& call, const pb::MetaReply
   }
   claim.set_intent(reply.declared_intent());
   dispatch_call(id);
-}
-
-void ShardClient::record_position(const pb::MetaRequest& request, const pb::MetaReply& reply) {
-  if (reply.has_position()) return advance_position(position_, reply.position());
-  pb::LineagePosition position = request.seen_position();
-  position.set_index(reply.index());
-  advance_position(position_, position);
 }
 
 void ShardClient::retry_call(CallId id, Call& call, const Error& cause, int growth_percent) {

@@ -59,6 +59,8 @@ class ShardClient {
   };
 
   bool needs_session(const op::Descriptor& operation) const;
+  /// Returns whether `request` asks for the confirmation of `confirmed_position_`.
+  bool is_redundant_confirmation(const pb::MetaRequest& request) const;
   bool try_answer_with_refresh(CallId id, Call& call);
   void dispatch_call(CallId id);
   void dispatch_calls(bool includes_sent_calls);
@@ -66,7 +68,6 @@ class ShardClient {
   void release_sequence(Call& call);
   void send_call(CallId id, Call& call);
   void handle_reply(CallId id, uint64_t attempt, Result<pb::MetaReply> reply);
-  void record_position(const pb::MetaRequest& request, const pb::MetaReply& reply);
   void record_mark(const pb::ObservationMark& mark);
   /// Sends `call` again, after a reply that has only declared its intent.
   void use_declared_intent(CallId id, Call& call, const pb::MetaReply& reply);
@@ -101,6 +102,8 @@ class ShardClient {
 
   SessionId session_ = 0;
   pb::LineagePosition position_;
+  /// Of the latest change of a file's bytes whose reply was marked as confirmed.
+  pb::LineagePosition confirmed_position_;
   pb::ObservationMark observation_mark_;  ///< The newest that a reply has had.
   TimePoint mark_expiry_;
   bool is_opening_session_ = false;

@@ -9,28 +9,28 @@ constexpr Duration kMaxSuspension = 1s;
 
 }  // namespace
 
-PendingReply ReplyConfirmer::add_confirmation(PendingReply caller) {
-  auto hold = [this, caller = std::move(caller)](pb::MetaReply reply) mutable {
-    hold_reply(std::move(reply), std::move(caller));
+PendingReply ReplyConfirmer::add_confirmation(PendingReply caller, bool may_wait) {
+  auto hold = [this, caller = std::move(caller), may_wait](pb::MetaReply reply) mutable {
+    hold_reply(std::move(reply), std::move(caller), may_wait);
   };
   return {term_.shard, term_.make_locked(std::move(hold))};
 }
 
-void ReplyConfirmer::hold_reply(pb::MetaReply reply, PendingReply caller) {
+void ReplyConfirmer::hold_reply(pb::MetaReply reply, PendingReply caller, bool may_wait) {
   const TimePoint now = Clock::now();
   const uint64_t index = reply.index();
   if (reply.has_error() || index == 0 || term_.is_stopped)
     return term_.mutex.defer(bind_reply(std::move(caller), std::move(reply)));
   const uint64_t id = ++last_id_;
   held_replies_.emplace(id, HeldReply{now + kHoldTimeout, std::move(reply), std::move(caller)});
-  term_.mutex.defer([this, id, index, is_suspended = now < suspension_end_time_] {
+  term_.mutex.defer([this, id, index, is_held = may_wait && now >= suspension_end_time_] {
     auto release = [this, id](const Status& status) {
       // In a later term, `index` may belong to a history that a recovery has started.
       release_reply(id, status.has_value() && !term_.is_stopped);
     };
     term_.group->confirm_entry(index, /*writes_to_witnesses=*/false, term_.make_locked(release));
     const std::lock_guard lock(term_.mutex);
-    is_suspended ? release_reply(id, /*is_confirmed=*/false) : schedule_timeout();
+    is_held ? schedule_timeout() : release_reply(id, /*is_confirmed=*/false);
   });
 }
 

@@ -13,8 +13,9 @@ class ReplyConfirmer {
   explicit ReplyConfirmer(LeaderTerm& term) : term_(term) {}
 
   /// Returns a callback that passes a reply to `caller`: a successful one with `is_confirmed` once
-  /// its index is confirmed, or without it after a short timeout.
-  PendingReply add_confirmation(PendingReply caller);
+  /// its index is confirmed, or without it after a short timeout. Without `may_wait`, there is no
+  /// delay, so only an index that is already confirmed counts.
+  PendingReply add_confirmation(PendingReply caller, bool may_wait);
 
  private:
   struct HeldReply {
@@ -23,7 +24,7 @@ class ReplyConfirmer {
     PendingReply caller;
   };
 
-  void hold_reply(pb::MetaReply reply, PendingReply caller);
+  void hold_reply(pb::MetaReply reply, PendingReply caller, bool may_wait);
   void release_reply(uint64_t id, bool is_confirmed);
   void schedule_timeout();
   void release_overdue_replies();

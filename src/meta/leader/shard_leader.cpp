@@ -412,8 +412,10 @@ void ShardLeader::send_reply(CommandPointer command, CommandReply reply, uint64_
                        !std::ranges::all_of(reply.invalidated, [&](const LeaseKey& key) {
                          return leases.is_revocation_complete(key);
                        }));
+  // A writer can ask for the confirmation while it syncs its position on the depots.
+  const bool may_wait = properties.confirmation != op::Confirmation::kNone || request.has_user();
   PendingReply caller = request.wants_confirmation()
-                            ? confirmer_.add_confirmation(std::move(command->caller))
+                            ? confirmer_.add_confirmation(std::move(command->caller), may_wait)
                             : std::move(command->caller);
   auto respond = bind_reply(sessions_.track_reply(request.session(), index, std::move(caller)),
                             std::move(message));

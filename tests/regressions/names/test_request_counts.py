@@ -50,6 +50,16 @@ def test_change_is_confirmed_by_its_reply(cluster):
     assert wait_until(has_confirmed_replies, 60)
 
 
+def test_commit_is_confirmed_by_its_reply(cluster):
+    """The only replica of a shard has each entry when it replies."""
+    cluster.create("--no-throttle", make_depot_option(ssd=4), "--meta-nodes=1")
+    descriptor = os.open(cluster.mounts[0] / "file", os.O_WRONLY | os.O_CREAT | os.O_SYNC)
+    initial_count = count_requests(cluster, "confirm_index")
+    for _ in range(FILE_COUNT):
+        os.write(descriptor, b"record")
+    assert count_requests(cluster, "confirm_index") - initial_count < FILE_COUNT // 2
+
+
 def test_write_to_open_file_causes_no_request_of_other_mounts(cluster):
     cluster.create("--no-throttle", make_depot_option(ssd=4), mount_count=MOUNT_COUNT)
     writer, *readers = (os.open(mount / "file", os.O_RDWR | os.O_CREAT) for mount in cluster.mounts)
