@@ -22,17 +22,30 @@ MAP_FIXED = 0x10
 MAP_32BIT = 0x40
 
 
-def store_after_close(cluster, unmap_range=libc.munmap, flags=mmap.MAP_SHARED):
-    """Returns the file's paths, and a function that unmaps b"old" in every second page."""
+def map_closed_file(cluster, unmap_range=libc.munmap, flags=mmap.MAP_SHARED):
+    """Returns the file's paths, a function that stores b"old" in every second page, and one that
+    unmaps the file. The pages are present, so the stores need no server."""
     create_partitionable_cluster(cluster)
     paths = [mount / "file" for mount in cluster.mounts]
     size = PAGE_COUNT * mmap.PAGESIZE
     with open(create_file(paths[0], bytes(size), 0), "r+b") as file:
         libc.mmap.restype = ctypes.c_void_p  # The module mmap would keep a descriptor.
-        address = libc.mmap(None, size, mmap.PROT_WRITE, flags, file.fileno(), None)
-    for offset in range(0, size, 2 * mmap.PAGESIZE):
-        ctypes.memmove(address + offset, b"old", 3)
-    return paths, lambda: unmap_range(ctypes.c_void_p(address), size)
+        address = libc.mmap(None, size, mmap.PROT_READ | mmap.PROT_WRITE, flags, file.fileno(),
+                            None)
+    ctypes.string_at(address, size)
+
+    def store_bytes():
+        for offset in range(0, size, 2 * mmap.PAGESIZE):
+            ctypes.memmove(address + offset, b"old", 3)
+
+    return paths, store_bytes, lambda: unmap_range(ctypes.c_void_p(address), size)
+
+
+def store_after_close(cluster):
+    """Returns the file's paths, and a function that unmaps b"old" in every second page."""
+    paths, store_bytes, unmap_file = map_closed_file(cluster)
+    store_bytes()
+    return paths, unmap_file
 
 
 def write_at(path, offset, content):
@@ -43,7 +56,7 @@ def write_at(path, offset, content):
 @pytest.mark.xfail(RELEASE < (6, 16), reason="YM5: munmap waits for no reply", strict=False)
 @pytest.mark.parametrize("role", ["depot", "meta"])
 def test_unmapping_waits_for_its_stores(cluster, role):
-    check_unmapping(cluster, role, *store_after_close(cluster))
+    check_unmapping(cluster, role, *map_closed_file(cluster))
 
 
 @pytest.mark.xfail(RELEASE < (6, 16), reason="YM5: munmap waits for no reply", strict=False)
@@ -53,7 +66,7 @@ def test_32_bit_unmapping_waits_for_its_stores(cluster, tmp_path):
                 Path(__file__).with_name("munmap_i386.c"))
     unmap_range = ctypes.CDLL(str(tmp_path / "munmap.so")).munmap_i386
     check_unmapping(cluster, "depot",
-                    *store_after_close(cluster, unmap_range, mmap.MAP_SHARED | MAP_32BIT))
+                    *map_closed_file(cluster, unmap_range, mmap.MAP_SHARED | MAP_32BIT))
 
 
 @pytest.mark.xfail(RELEASE < (6, 16), reason="YM5: munmap waits for no reply", strict=False)
@@ -61,12 +74,15 @@ def test_replaced_mapping_waits_for_its_stores(cluster):
     def replace_range(address, size):
         libc.mmap(address, size, 0, mmap.MAP_PRIVATE | mmap.MAP_ANONYMOUS | MAP_FIXED, -1, None)
 
-    check_unmapping(cluster, "depot", *store_after_close(cluster, replace_range))
+    check_unmapping(cluster, "depot", *map_closed_file(cluster, replace_range))
 
 
-def check_unmapping(cluster, role, paths, unmap_file):
+def check_unmapping(cluster, role, paths, store_bytes, unmap_file):
+    """No command runs between the stores and the unmapping: a lapse of the lease there would take
+    the pages from the kernel, which is the open part of YM5."""
     start_partition("mount0", list_ports(cluster, role))
     schedule_end_of_partitions(3)
+    store_bytes()
     unmap_file()
     assert paths[1].read_bytes().count(b"old") == PAGE_COUNT // 2
 
