@@ -26,6 +26,5 @@ The medians rise by 4 to 25%.
 
 On an idle machine with a real disk, this and the claims together gave 16 callers 12 to 33% more than 1fbb2f0, and one caller between 3% less and 14% more.
 
-**What remains.** A commit of bytes still asks separately, in parallel with its sync of the position on the depots. Appends with `fsync` are 11 to 13%
-slower than at 1fbb2f0. That request, and the writes to the witnesses that it can cause, are the first suspect; this was not traced. The other shards of a
-transaction are asked one after the other.
+**What remains.** A commit of bytes asks separately unless its entry is confirmed when the leader replies; [call-regressions.md](call-regressions.md) has
+the figures. The other shards of a transaction are asked one after the other.
