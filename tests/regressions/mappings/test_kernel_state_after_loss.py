@@ -2,6 +2,7 @@
 
 import concurrent.futures
 import ctypes
+import errno
 import functools
 import mmap
 import os
@@ -68,7 +69,10 @@ def read_with_aio(descriptor, offset, _):
     if libc.syscall(SYS_IO_SUBMIT, context, ctypes.c_long(1), ctypes.byref(pointer)) != 1:
         raise OSError(ctypes.get_errno(), "io_submit")
     event = ctypes.create_string_buffer(32)
-    libc.syscall(SYS_IO_GETEVENTS, context, ctypes.c_long(1), ctypes.c_long(1), event, None)
+    while libc.syscall(SYS_IO_GETEVENTS, context, ctypes.c_long(1), ctypes.c_long(1), event,
+                       None) != 1:
+        # A stop or a freeze of this process interrupts the wait, but not the read.
+        check_precondition(ctypes.get_errno() == errno.EINTR, "io_getevents failed")
     result = struct.unpack("QQqq", event)[2]
     if result < 0:
         raise OSError(-result, "io_getevents")
