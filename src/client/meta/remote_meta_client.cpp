@@ -172,7 +172,10 @@ class RemoteMetaClient final : public MetaClient {
     const bool is_command = operation.kind == op::Kind::kCommand;
     if (!options.user && (is_command || operation.kind == op::Kind::kQuery) &&
         operation.properties.latency_class != op::LatencyClass::kIgnored) {
-      record_job_latency(is_command ? RequestKind::kCommand : RequestKind::kQuery, {},
+      // Listings get their own baseline, because a page takes as long as dozens of lookups. Against
+      // the lookups' p99, each would count as slow (journal/small-file-limits.md).
+      record_job_latency(is_command ? RequestKind::kCommand : RequestKind::kQuery,
+                         operation.id == op::kReadDirectory.id ? "listing" : "",
                          Clock::now() - start_time);
     }
     return reply;
