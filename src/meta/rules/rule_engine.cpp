@@ -118,6 +118,7 @@ void RuleEngine::propose_moves() {
     is_busy_ = !std::exchange(has_failed_command_, false);
     if (!is_busy_) return;
     moves_.clear();
+    admission_.refresh_state();  // A pass below the scan rate is busy at every tick.
     stored_cursor_ = cursor;
     checkpoint_time_ = context_.get_time();
     continue_pass();

@@ -45,6 +45,17 @@ class RulesTest : public WorkTest {
     });
   }
 
+  /// Overwrites the task count of the root shard's queue for kCapacity.
+  void set_backlog(uint64_t task_count) {
+    shards_.run_command(kRootShard, [&](CommandContext& context) {
+      const QueueId id = make_queue_id(QueueKind::kPolicy, kCapacity);
+      pb::WorkQueue queue = find_queue(context.store, id).value_or(pb::WorkQueue());
+      queue.set_id(id);
+      queue.set_task_count(task_count);
+      context.store.store(make_work_key(WorkTable::kQueues, {id}), queue);
+    });
+  }
+
   static constexpr InodeId kFirstInsertedInode = 1'000'000;
 };
 
@@ -142,13 +153,32 @@ TEST_F(RulesTest, NewLeaderResumesAtTheStoredCursorAndKeepsTheScanRate) {
   EXPECT_LT(get_rule_status().last_pass().file_count(), 700);
 }
 
+TEST_F(RulesTest, PassThatNeverPausesSeesItsBacklogShrink) {
+  constexpr int kFileCount = 4 * RulePass::kMaxStepInodeCount;
+  const InodeId work = create_directory(create_directory(kRootInode, "cold", 1), "work", 0);
+  for (int index = 0; index < kFileCount; ++index) create_file(work, std::to_string(index), 100);
+  // Each step reads the path from shard 1. That takes long, and migrators keep up meanwhile.
+  int delay_count = 0;
+  bool is_delaying = false;
+  shards_.call_filter = [&](const op::Descriptor& operation, ShardId, ShardId target) {
+    if (operation.id == op::kGetDirectoryNames.id && target == 1 && !is_delaying) {
+      is_delaying = true;
+      ++delay_count;
+      shards_.advance_time(MigrationAdmission::kStallTimeout);
+      set_backlog(MigrationAdmission::kMaxBacklogFiles - kFileCount / 2);
+      is_delaying = false;
+    }
+    return TestShards::Delivery::kDeliver;
+  };
+  apply_rules({make_rule(kCapacity, "/cold")});
+  ASSERT_TRUE(shards_.run_until([&] { return get_rule_status().pass_count() > 0; }));
+  EXPECT_GE(delay_count, 4);
+  EXPECT_EQ(get_rule_status().last_pass().delay_reason(), "");
+  EXPECT_EQ(get_rule_status().last_pass().selected(0).files(), kFileCount);
+}
+
 TEST_F(RulesTest, FullBacklogDefersOnePolicyButNotAnother) {
-  shards_.run_command(kRootShard, [](CommandContext& context) {
-    pb::WorkQueue queue;
-    queue.set_id(make_queue_id(QueueKind::kPolicy, kCapacity));
-    queue.set_task_count(MigrationAdmission::kMaxBacklogFiles);
-    context.store.store(make_work_key(WorkTable::kQueues, {queue.id()}), queue);
-  });
+  set_backlog(MigrationAdmission::kMaxBacklogFiles);
   insert_files(10'000);
   const InodeId other = create_file(kRootInode, "other", 100);
   std::vector rules{make_rule(kArchive), make_rule(kCapacity)};
