@@ -50,12 +50,24 @@ class Workload:
         return reply
 
     def write_files(self, file_count: int, total_bytes: int, is_heavy_tailed: bool = False,
-                    seed: int | None = None, max_file_bytes: int = 0) -> None:
+                    seed: int | None = None) -> None:
         """Write and sync the data set; without a seed its bytes are new on every run."""
         self.send_command("write", roots=[str(root) for root in self.roots], file_count=file_count,
                           total_bytes=total_bytes, is_heavy_tailed=is_heavy_tailed,
-                          max_file_bytes=max_file_bytes,
+                          max_file_bytes=0,
                           seed=secrets.randbits(48) if seed is None else seed)
+
+    def provide_small_files(self, file_count: int, max_file_bytes: int, directory: Path) -> None:
+        """Write the data set through all roots, unless an earlier call has left it in place.
+
+        `directory` keeps its seed and the files' attributes.
+        """
+        seed_path = directory / "seed"
+        if not seed_path.exists():
+            seed_path.write_text(str(secrets.randbits(48)))
+        self.send_command("write", roots=[str(root) for root in self.roots], file_count=file_count,
+                          total_bytes=0, is_heavy_tailed=False, max_file_bytes=max_file_bytes,
+                          seed=int(seed_path.read_text()), status_path=str(directory / "statuses"))
 
     def start_jobs(self, rates: dict[str, float] = DEFAULT_RATES) -> None:
         self.send_command("start", rates=rates)

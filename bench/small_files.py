@@ -9,8 +9,10 @@ import argparse
 import itertools
 import json
 import random
+import re
 import tempfile
 import time
+from collections import Counter
 from collections.abc import Callable, Iterator
 from contextlib import contextmanager
 from pathlib import Path
@@ -18,11 +20,12 @@ from pathlib import Path
 from bench.jobs import Workload, get_time
 from bench.measurement import get_cpu_seconds
 from bench.site.ratios import Window, compare_windows, group_calls
-from harness.cluster import BIN_DIRECTORY, Cluster, Json, wait_until
+from harness.cluster import BIN_DIRECTORY, Cluster, Json, fetch_metrics, wait_until
 
 MAX_FILE_BYTES = 16384
 # Calls a second. A `rename` is two renames, and a `list` is `ls -l` of 1,000 files.
 USER_RATES = {"stat": 200.0, "chmod": 200.0, "rename": 200.0, "create": 200.0, "list": 20.0}
+STEPS = ["measure", "verify"]
 DRAIN_SECONDS = 3  # Old copies have a grace period of 0.5 s, and a depot renews every second.
 MIGRATION_TIMEOUT_SECONDS = 3600
 SMALL_CACHE_BYTES_PER_FILE = 128  # Half of it caches blocks, of which a file takes about 200 bytes.
@@ -34,9 +37,12 @@ class Migrations:
     def __init__(self, cluster: Cluster, root: Path) -> None:
         self.cluster = cluster
         self.root = root
-        self.policies = itertools.cycle(["capacity", "archive"])
+        # A data set from an earlier run may have either policy.
+        exnode = cluster.query_json("show", root / "d0/f0")
+        self.policies = itertools.cycle(
+            sorted(["capacity", "archive"], key=lambda policy: policy == exnode["policy"]))
         self.digit_positions = itertools.cycle(range(3))
-        self.has_explicit_policies = False
+        self.has_explicit_policies = bool(exnode["explicit"])
 
     def run_job(self) -> int:
         result = self.cluster.query_json("migrate", self.root, "--policy", next(self.policies),
@@ -77,8 +83,19 @@ class Migrations:
 # `half-rule` is last, because it leaves segments that a rule no longer moves as a whole.
 CASES = {"age-rule": Migrations.run_age_rule, "job": Migrations.run_job,
          "alone": Migrations.run_job, "half-rule": Migrations.run_half_rule}
-# Changes the cluster's settings for all later cases, so it runs only on request.
+# Changes the cluster's settings for all later cases and runs, so it runs only on request.
 OPTIONAL_CASES = {"small-cache": Migrations.run_job}
+
+
+def count_copy_seconds(processes: list[Json]) -> Counter[str]:
+    """Return the time of the migrators' copies by activity; earlier releases report none."""
+    seconds: Counter[str] = Counter()
+    for process in processes:
+        if process["role"] == "migrator":
+            samples = re.findall(r'^exnode_migrator_copy_seconds_total{activity="(\w+)"} (\S+)$',
+                                 fetch_metrics(process["metrics_address"]), re.M)
+            seconds.update({activity: round(float(value)) for activity, value in samples})
+    return seconds
 
 
 class Recorder:
@@ -92,6 +109,7 @@ class Recorder:
         self.rates: list[int] = []
         self.file_count = 0
         self.cpu_seconds = 0.0
+        self.start_copy_seconds = count_copy_seconds(self.processes)
 
     @contextmanager
     def record_window(self, phase: str) -> Iterator[float]:
@@ -122,6 +140,7 @@ class Recorder:
                       if window.phase == "running")
         return {"files_per_s": round(self.file_count / seconds), "seconds": round(seconds, 1),
                 "window_rates": self.rates,
+                "copy_seconds": dict(count_copy_seconds(self.processes) - self.start_copy_seconds),
                 "cpu_us_per_file": round(self.cpu_seconds / self.file_count * 1e6, 1)}
 
 
@@ -148,8 +167,9 @@ def measure_case(cluster: Cluster, workload: Workload, migrations: Migrations, c
 def limit_store_cache(cluster: Cluster, file_count: int) -> None:
     """Restart the metadata nodes with a block cache that holds a part of their stores."""
     cache_mib = max(file_count * SMALL_CACHE_BYTES_PER_FILE >> 20, 16)
-    cluster.add_setting([node["name"] for node in cluster.list_processes(role="meta")],
-                        f'cache_size = "{cache_mib}MiB"')
+    names = [node["name"] for node in cluster.list_processes(role="meta")]
+    if "cache_size" not in cluster.get_config_path(names[0]).read_text():
+        cluster.add_setting(names, f'cache_size = "{cache_mib}MiB"')
 
 
 def start_users(workload: Workload, load: float) -> None:
@@ -158,7 +178,8 @@ def start_users(workload: Workload, load: float) -> None:
 
 def format_case(case: str, result: Json) -> str:
     lines = [f"{case}: {result['files_per_s']} files/s over {result['seconds']} s, "
-             f"windows {result['window_rates']}, {result['cpu_us_per_file']} CPU us a file"]
+             f"windows {result['window_rates']}, {result['cpu_us_per_file']} CPU us a file",
+             f"  copies' seconds: {result['copy_seconds']}"]
     for name, row in result.get("classes", {}).items():
         lines.append(f"  {name:7} p99 {row['paused_ms']:6.2f} -> {row['running_ms']:6.2f} ms = "
                      f"{row['ratio']:.2f}x ({row['interval'][0]:.2f} to {row['interval'][1]:.2f}), "
@@ -177,6 +198,10 @@ def parse_arguments() -> argparse.Namespace:
     parser.add_argument("--warmup-seconds", type=float, default=60, help="of the users alone")
     parser.add_argument("--load", type=float, default=1, help="multiplies the users' rates")
     parser.add_argument("--directory", type=Path, default=Path("/dev/shm"), help="for the cluster")
+    parser.add_argument("--data-set", type=Path,
+                        help="keeps the cluster in this directory, and reuses its files")
+    parser.add_argument("--steps", nargs="*", choices=STEPS, default=STEPS,
+                        help="what follows the writing; a later run may verify a --data-set")
     parser.add_argument("--program", type=Path, default=BIN_DIRECTORY / "exnode")
     parser.add_argument("--output", type=Path, help="writes all figures as JSON")
     arguments = parser.parse_args()
@@ -185,24 +210,38 @@ def parse_arguments() -> argparse.Namespace:
     return arguments
 
 
+def measure_cases(cluster: Cluster, workload: Workload, arguments: argparse.Namespace) -> Json:
+    # The users create their files under the same names in each run.
+    for directory in workload.roots[0].glob("new*"):
+        directory.rename(tempfile.mkdtemp(dir=cluster.mounts[0]))
+    # The last segments close, and users' latency settles as the mounts' caches fill.
+    start_users(workload, arguments.load)
+    time.sleep(max(arguments.warmup_seconds, DRAIN_SECONDS))
+    workload.stop_jobs()
+    migrations = Migrations(cluster, workload.roots[0])
+    results: Json = {}
+    for case in arguments.case or CASES:
+        results[case] = measure_case(cluster, workload, migrations, case, arguments)
+        print(format_case(case, results[case]), flush=True)
+    return results
+
+
 def main() -> None:
     arguments = parse_arguments()
     results: Json = {}
-    with tempfile.TemporaryDirectory(prefix="exnode-bench-", dir=arguments.directory) as path:
-        cluster = Cluster(Path(path), "--mounts", "2", "--lease-period", "5s", "--no-throttle")
+    with tempfile.TemporaryDirectory(prefix="exnode-bench-", dir=arguments.directory) as default:
+        path = Path(arguments.data_set or default)
+        cluster = Cluster(path / "cluster", "--mounts", "2", "--lease-period", "5s",
+                          "--no-throttle")
+        cluster.directory.mkdir(parents=True, exist_ok=True)
         cluster.binary = arguments.program.resolve()
         with cluster, Workload([mount / "data" for mount in cluster.mounts]) as workload:
-            workload.write_files(arguments.files, 0, max_file_bytes=MAX_FILE_BYTES)
-            # The last segments close, and users' latency settles as the mounts' caches fill.
-            start_users(workload, arguments.load)
-            time.sleep(max(arguments.warmup_seconds, DRAIN_SECONDS))
-            workload.stop_jobs()
-            migrations = Migrations(cluster, workload.roots[0])
-            for case in arguments.case or CASES:
-                results[case] = measure_case(cluster, workload, migrations, case, arguments)
-                print(format_case(case, results[case]), flush=True)
-            results["verified_bytes"] = workload.verify_files()
-    print(f"verified {results['verified_bytes']} bytes in {arguments.files} files")
+            workload.provide_small_files(arguments.files, MAX_FILE_BYTES, path)
+            if "measure" in arguments.steps:
+                results = measure_cases(cluster, workload, arguments)
+            if "verify" in arguments.steps:
+                results["verified_bytes"] = workload.verify_files()
+                print(f"verified {results['verified_bytes']} bytes in {arguments.files} files")
     if arguments.output:
         arguments.output.write_text(json.dumps(results, indent=1))
 

@@ -123,11 +123,12 @@ DataSet::DataSet(const DataSetOptions& options) : files_(options.file_count) {
   }
 }
 
-Status DataSet::write_files(const std::filesystem::path& root) {
+Status DataSet::write_files(std::span<const std::filesystem::path> roots) {
   for (size_t index = 0; index * kFilesPerDirectory < files_.size(); ++index) {
-    std::filesystem::create_directories(root / files_[index].relative_path.parent_path());
+    std::filesystem::create_directories(roots[0] / files_[index].relative_path.parent_path());
   }
   return process_files(files_, [&](FileModel& file, std::span<char> buffer) -> Status {
+    const auto& root = roots[hash_value(file.relative_path.parent_path()) % roots.size()];
     const FileDescriptor output =
         TRY(open_file(root / file.relative_path, O_WRONLY | O_CREAT | O_EXCL, 0640));
     for (uint64_t offset = 0; offset < file.size; offset += buffer.size()) {
@@ -140,6 +141,27 @@ Status DataSet::write_files(const std::filesystem::path& root) {
       return make_system_error("stat", "the file");
     return {};
   });
+}
+
+Status DataSet::save_statuses(const std::filesystem::path& path) const {
+  std::string bytes;
+  for (const FileModel& file : files_) {
+    bytes.append(reinterpret_cast<const char*>(&file.initial_status), sizeof(struct stat));
+  }
+  return replace_file(path, bytes);
+}
+
+Status DataSet::load_statuses(const std::filesystem::path& path) {
+  const std::string bytes = TRY(read_file(path));
+  if (bytes.size() != files_.size() * sizeof(struct stat)) {
+    return make_error(ErrorCode::kInvalidArgument, "{} describes {} files, expected {}",
+                      path.native(), bytes.size() / sizeof(struct stat), files_.size());
+  }
+  for (size_t index = 0; index < files_.size(); ++index) {
+    std::memcpy(&files_[index].initial_status, &bytes[index * sizeof(struct stat)],
+                sizeof(struct stat));
+  }
+  return {};
 }
 
 Result<uint64_t> DataSet::verify_files(const std::filesystem::path& root) {

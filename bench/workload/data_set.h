@@ -54,8 +54,12 @@ class DataSet {
  public:
   explicit DataSet(const DataSetOptions& options);
 
-  /// Writes and closes every file under `root`.
-  Status write_files(const std::filesystem::path& root);
+  /// Writes and closes every file. `roots` is one directory as seen through each writing mount.
+  Status write_files(std::span<const std::filesystem::path> roots);
+  /// Saves what write_files has observed. A later process with the same options may call
+  /// load_statuses instead of write_files, if no job has modified a file.
+  Status save_statuses(const std::filesystem::path& path) const;
+  Status load_statuses(const std::filesystem::path& path);
   /// Checks every byte, and each file's inode number, mode, owner, size and, unless a job modified
   /// it, mtime. Returns the number of bytes read.
   Result<uint64_t> verify_files(const std::filesystem::path& root);

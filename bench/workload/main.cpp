@@ -34,7 +34,15 @@ class Workload {
     seed_ = command.at("seed");
     data_set_.emplace(DataSetOptions{seed_, command.at("file_count"), command.at("total_bytes"),
                                      command.at("is_heavy_tailed"), command.at("max_file_bytes")});
-    TRY(data_set_->write_files(roots_.at(0)));
+    const std::string status_path = command.value("status_path", "");
+    if (status_path.empty()) {
+      TRY(data_set_->write_files({&roots_.at(0), 1}));
+    } else if (std::filesystem::exists(status_path)) {
+      TRY(data_set_->load_statuses(status_path));
+    } else {
+      TRY(data_set_->write_files(roots_));
+      TRY(data_set_->save_statuses(status_path));
+    }
     return json::object();
   }
 
