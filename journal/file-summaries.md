@@ -69,10 +69,4 @@ A query first runs on its I/O thread with RocksDB limited to memory, and is repe
 because handlers treat a missing record as a fact. RocksDB has had bugs in which such a read succeeds with an empty value (its issues 8453 and
 12443), so an empty value counts as a miss. The price is a thread hop for a block that only the kernel's page cache holds.
 
-## What remains
-
-- Record the migrators' rate in the benchmark, and find why `PaceController` stays near its floor while the p99 ratios are near 1. With a fixed rate and
-  a share of 1/8, a job reached 170,000 files a second at up to 1.36x.
-- A rule that selects a part of each segment still writes an extent page for each file, at the minimum share.
-- `ShareController` judges the 90th percentile, which any migration raises through the shared cores, so it seldom leaves its minimum.
-- The benchmark needs over ten minutes to create 2 million files, and has not run with that many.
+[small-file-limits.md](small-file-limits.md) continues from here.
