@@ -39,8 +39,9 @@ class Migrations:
         self.root = root
         # A data set from an earlier run may have either policy.
         exnode = cluster.query_json("show", root / "d0/f0")
-        self.policies = itertools.cycle(
-            sorted(["capacity", "archive"], key=lambda policy: policy == exnode["policy"]))
+        self.policies = itertools.cycle(["capacity", "archive"])
+        if exnode["policy"] == "capacity":
+            next(self.policies)
         self.digit_positions = itertools.cycle(range(3))
         self.has_explicit_policies = bool(exnode["explicit"])
 
