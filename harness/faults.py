@@ -24,7 +24,7 @@ from harness.cluster import BIN_DIRECTORY, Cluster, Json, wait_until
 CLONE_NEWNET = 0x40000000
 # The int64 fields of Control in fault_shim/shim.h.
 CONTROL_FIELDS = ("clock_offset_seconds", "is_sync_failing", "failed_sync_count", "is_power_lost",
-                  "awaits_data_sync", "sync_delay_ms")
+                  "awaits_data_sync", "sync_delay_ms", "is_sync_blocked")
 # The sets hold (client address, server port). Packets are dropped on input, so senders get no
 # error, as in a real partition.
 PACKET_FILTER = """
@@ -80,6 +80,22 @@ def pause_processes(processes: Iterable[Json]) -> Iterator[None]:
             os.kill(pid, signal.SIGCONT)
 
 
+def suspend_processes(pids: Iterable[int]) -> None:
+    """Send SIGSTOP, and wait until every thread has stopped, which kill() does not."""
+    def is_stopped(thread_directory: Path) -> bool:
+        try:
+            return "\nState:\tT" in (thread_directory / "status").read_text()
+        except (FileNotFoundError, ProcessLookupError):  # The thread has exited.
+            return True
+
+    pids = list(pids)
+    for pid in pids:
+        os.kill(pid, signal.SIGSTOP)
+    wait_until(lambda: all(is_stopped(path) for pid in pids
+                           for path in Path(f"/proc/{pid}/task").iterdir()),
+               30, f"all threads of {pids=} have stopped", interval=0.001)
+
+
 @contextmanager
 def stutter_processes(processes: Iterable[Json], period: float = 0.2) -> Iterator[None]:
     """Keep `processes` stopped for nine tenths of each `period`, in seconds."""
@@ -133,6 +149,31 @@ def restore_witness_records(copies: dict[Path, bytes]) -> None:
     """Make stopped depots forget what they have witnessed since copy_witness_records."""
     for path, contents in copies.items():
         path.write_bytes(contents)
+
+
+def get_control_path(cluster: Cluster, process: Json) -> Path:
+    """The file exists once `process` has started with fault_shim.so."""
+    return cluster.directory / "faults" / str(process["name"]) / "control"
+
+
+def set_control(cluster: Cluster, process: Json, field: str, value: int) -> None:
+    with open(get_control_path(cluster, process), "r+b", buffering=0) as file:
+        os.pwrite(file.fileno(), struct.pack("q", value), 8 * CONTROL_FIELDS.index(field))
+
+
+@contextmanager
+def override_control(cluster: Cluster, processes: Iterable[Json], field: str,
+                     value: int) -> Iterator[None]:
+    with ExitStack() as stack:
+        for process in processes:
+            set_control(cluster, process, field, value)
+            stack.callback(set_control, cluster, process, field, 0)
+        yield
+
+
+def block_syncs(cluster: Cluster, processes: Iterable[Json]) -> AbstractContextManager[None]:
+    """Make each new sync of `processes`, which must have loaded fault_shim.so, wait for the end."""
+    return override_control(cluster, processes, "is_sync_blocked", 1)
 
 
 class FaultyCluster(Cluster):
@@ -227,41 +268,26 @@ class FaultyCluster(Cluster):
                 stop.set()
                 result.result()
 
-    def get_control_path(self, process: Json) -> Path:
-        return self.directory / "faults" / str(process["name"]) / "control"
-
-    def set_control(self, process: Json, field: str, value: int) -> None:
-        with open(self.get_control_path(process), "r+b", buffering=0) as file:
-            os.pwrite(file.fileno(), struct.pack("q", value), 8 * CONTROL_FIELDS.index(field))
-
     def count_failed_syncs(self, process: Json) -> int:
-        values = memoryview(self.get_control_path(process).read_bytes()).cast("q")
+        values = memoryview(get_control_path(self, process).read_bytes()).cast("q")
         return int(values[CONTROL_FIELDS.index("failed_sync_count")])
-
-    @contextmanager
-    def override_control(self, processes: Iterable[Json], field: str, value: int) -> Iterator[None]:
-        with ExitStack() as stack:
-            for process in processes:
-                self.set_control(process, field, value)
-                stack.callback(self.set_control, process, field, 0)
-            yield
 
     def shift_clocks(self, processes: Iterable[Json], seconds: int) -> AbstractContextManager[None]:
         """Make the wall clock of `processes` jump by `seconds`, and back at the end."""
-        return self.override_control(processes, "clock_offset_seconds", seconds)
+        return override_control(self, processes, "clock_offset_seconds", seconds)
 
     def delay_syncs(self, processes: Iterable[Json], delay_ms: int) -> AbstractContextManager[None]:
-        return self.override_control(processes, "sync_delay_ms", delay_ms)
+        return override_control(self, processes, "sync_delay_ms", delay_ms)
 
     def fail_syncs(self, processes: Iterable[Json]) -> AbstractContextManager[None]:
         """Make each sync fail with EIO and lose its bytes. A metadata node exits on that."""
-        return self.override_control(processes, "is_sync_failing", 1)
+        return override_control(self, processes, "is_sync_failing", 1)
 
     @contextmanager
     def fail_data_syncs(self, processes: list[Json]) -> Iterator[None]:
         """Like fail_syncs, but a depot's first failure is of client data, not of its disk probe."""
         depots = [process for process in processes if process["role"] == "depot"]
-        with self.override_control(depots, "awaits_data_sync", 1), self.fail_syncs(processes):
+        with override_control(self, depots, "awaits_data_sync", 1), self.fail_syncs(processes):
             yield
 
     def cut_power(self, processes: Iterable[Json]) -> None:
@@ -269,7 +295,7 @@ class FaultyCluster(Cluster):
         processes = list(processes)
         self.kill_processes(processes)
         for process in processes:
-            self.set_control(process, "is_power_lost", 1)
+            set_control(self, process, "is_power_lost", 1)
 
     def move_to_own_disk(self, process: Json, size: str = "2G") -> None:
         """Restart `process` with a tmpfs as its data_dir, which fill_disk requires."""

@@ -155,8 +155,11 @@ int fail_with_io_error() {
 
 /// As on Linux, a failed sync loses the dirty pages, and the next one reports success.
 int sync_file(long system_call, int descriptor) {
-  if (current_process != nullptr)
-    std::this_thread::sleep_for(std::chrono::milliseconds(current_process->control.sync_delay_ms));
+  if (current_process != nullptr) {
+    const Control& control = current_process->control;
+    std::this_thread::sleep_for(std::chrono::milliseconds(control.sync_delay_ms));
+    while (control.is_sync_blocked != 0) std::this_thread::sleep_for(std::chrono::milliseconds(1));
+  }
   const TrackedFile file(descriptor);
   if (file && inject_sync_failure(file)) {
     file.revert_writes(/*keeps_size=*/true);

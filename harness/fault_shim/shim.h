@@ -17,6 +17,8 @@ struct Control {
   /// While set, only the sync of a depot's allocation or journal can fail, which clears it.
   std::atomic<int64_t> awaits_data_sync;
   std::atomic<int64_t> sync_delay_ms;
+  /// While set, no sync starts.
+  std::atomic<int64_t> is_sync_blocked;
 };
 
 struct Process {

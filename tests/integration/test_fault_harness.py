@@ -5,7 +5,7 @@ import sys
 import time
 
 from harness.cluster import wait_until
-from harness.faults import get_source_address
+from harness.faults import get_source_address, set_control
 
 SMALL_CLUSTER = ("--depots", "ssd=4,capacity=0,archive=0", "--migrators", 0, "--no-throttle")
 
@@ -44,7 +44,7 @@ os.fsync(os.open(os.path.abspath("unlisted"), os.O_CREAT | os.O_RDWR))
 """).stderr == ""
     describe = "print(open('synced').read(), os.path.exists('unlisted'))"
     assert run_as_daemon(cluster, depot, describe).stdout == "duroverwritten True\n"
-    cluster.set_control(depot, "is_power_lost", 1)
+    set_control(cluster, depot, "is_power_lost", 1)
     assert run_as_daemon(cluster, depot, describe).stdout == "durable False\n"
 
     with cluster.fail_syncs([depot]):

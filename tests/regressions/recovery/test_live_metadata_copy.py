@@ -9,6 +9,7 @@ from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
+from harness.faults import suspend_processes
 from support import (LEASE_SECONDS, MIB, find_read_error, make_content, make_depot_option,
                      run_command, wait_until)
 
@@ -47,7 +48,7 @@ def test_run_on_live_copy_deletes_no_saved_bytes(cluster, depot_fault):
                                   stdin=subprocess.PIPE, stdout=file)
     time.sleep(2)
 
-    signal_processes(meta_pids, signal.SIGSTOP)
+    suspend_processes(meta_pids)
     for directory in map(cluster.get_data_directory, META_NAMES):
         run_command("cp", "-a", directory, directory.with_suffix(".copy"))
     writer.stdin.write(content)
@@ -89,7 +90,7 @@ def test_commit_without_witness_fails_after_write_timeout(cluster):
     meta_pids = [processes[name]["pid"] for name in META_NAMES]
     descriptor = os.open(cluster.mounts[0] / "file", os.O_WRONLY | os.O_CREAT)
     os.pwrite(descriptor, b"content", 0)
-    signal_processes(meta_pids, signal.SIGSTOP)
+    suspend_processes(meta_pids)
     with ThreadPoolExecutor() as executor:
         saving = executor.submit(os.fsync, descriptor)
         time.sleep(0.4)

@@ -8,7 +8,8 @@ from concurrent.futures import ThreadPoolExecutor, wait
 
 import pytest
 
-from harness.faults import copy_witness_records, restore_witness_records, wait_for_witnesses
+from harness.faults import (block_syncs, copy_witness_records, restore_witness_records,
+                            suspend_processes, wait_for_witnesses)
 from support import (KIB, check_precondition, create_directory_on_shard, format_result,
                      make_depot_option, run_command, wait_until)
 
@@ -26,10 +27,21 @@ def start_processes(cluster, *names):
         cluster.run_exnode("cluster", "start", cluster.directory, name, timeout=10, check=False)
 
 
-def back_up_nodes(cluster, *names):
-    cluster.stop()
+def copy_nodes(cluster, *names):
     for directory in map(cluster.get_data_directory, names):
         run_command("cp", "-a", directory, directory.with_suffix(".backup"))
+
+
+def back_up_nodes(cluster, *names):
+    cluster.stop()
+    copy_nodes(cluster, *names)
+
+
+def back_up_running_node(cluster, name):
+    pid = cluster.get_processes()[name]["pid"]
+    suspend_processes([pid])
+    copy_nodes(cluster, name)
+    os.kill(pid, signal.SIGCONT)
 
 
 def restore_nodes(cluster, *names):
@@ -123,45 +135,49 @@ def test_restored_majority_does_not_overwrite_survivor(cluster, entry_count, is_
         f"after the recovery of meta2, a read gave {result.stdout!r}, {format_result(result)}")
 
 
-def run_copy_without_last_commit(cluster, directory_name):
-    """Kills all processes as soon as a mkdir returns, and runs a majority that lacks only that."""
+def commit_directory_after_copy(cluster, directory_name):
+    """Copies the majority's disks, and kills meta2 when it has logged a mkdir that then succeeds.
+
+    No entry commits between the copy and the kill. So the copy has every commit that meta2 has
+    recorded, and every sync count that a peer has seen. Returns the witness records of that time.
+    """
     processes = cluster.get_processes()
-    # Without this follower, the entry cannot commit before meta2 has it.
-    paused_name = next(name for name in MAJORITY_NAMES if not processes[name]["leader_of"])
-    witness_records = copy_witness_records(cluster)
-    for name in MAJORITY_NAMES:
-        directory = cluster.get_data_directory(name)
-        run_command("cp", "-a", directory, directory.with_suffix(".backup"))
-    os.kill(processes[paused_name]["pid"], signal.SIGSTOP)
-    (cluster.mounts[0] / directory_name).mkdir()
-    for name in ("meta2", *MAJORITY_NAMES, *CLIENT_NAMES):
-        os.kill(processes[name]["pid"], signal.SIGKILL)
-    run_restored_majority(cluster, 100, witness_records)
+    log_directory = cluster.get_data_directory("meta2") / "raft/log"
+
+    def is_logged():
+        return any(directory_name.encode() in path.read_bytes()
+                   for path in log_directory.glob("*.log"))
+
+    check_precondition(not is_logged(), f"the log already contains {directory_name=}")
+    with ThreadPoolExecutor() as executor:
+        with block_syncs(cluster, map(processes.get, MAJORITY_NAMES)):
+            copy_nodes(cluster, *MAJORITY_NAMES)
+            witness_records = copy_witness_records(cluster)
+            creation = executor.submit((cluster.mounts[0] / directory_name).mkdir)
+            check_precondition(wait_until(is_logged, 30, 0.02), "meta2 has not logged the mkdir")
+            cluster.kill_processes([processes["meta2"]])
+            assert not creation.done(), "the mkdir has returned before a majority had synced it"
+        creation.result()
+    cluster.kill_processes(map(processes.get, (*MAJORITY_NAMES, *CLIENT_NAMES)))
+    return witness_records
 
 
-def test_restored_majority_does_not_overwrite_last_commit(cluster):
+def test_restored_majority_does_not_overwrite_last_commit(cluster, monkeypatch):
     """The survivor has not recorded a commit and drops its entry, but saves it for the runbook."""
-    # A tick between the commit and the kill records it, and the survivor then drops nothing.
-    # Each attempt has a new cluster, since no attempt after a recovery has reached that state.
-    for _ in range(5):
-        create_cluster(cluster, lease_seconds=120)
-        (cluster.mounts[0] / "file").touch()
-        time.sleep(2)
-        run_copy_without_last_commit(cluster, "directory")
-        saved_replicas = []
-        if "saved this replica" in cluster.read_logs("meta2"):
-            cluster.start_all()
-            assert "directory" not in os.listdir(cluster.mounts[0])
-            saved_replicas = [entry.removeprefix("meta2:")
-                              for entry in cluster.query_json("status")["saved_replicas"]
-                              if entry.startswith("meta2:")]
-        recover_survivor(cluster, *(f"--saved-replica={path}" for path in saved_replicas))
-        assert set(os.listdir(cluster.mounts[0])) == {"file", "directory"}
-        if saved_replicas:
-            return
-        cluster.destroy()
-        cluster.directory.mkdir(0o755)
-    pytest.fail("meta2 has saved no replica in 5 attempts")
+    monkeypatch.setenv("LD_PRELOAD", str(cluster.binary.with_name("fault_shim.so")))
+    create_cluster(cluster, lease_seconds=120)
+    (cluster.mounts[0] / "file").touch()
+    witness_records = commit_directory_after_copy(cluster, "last_commit")
+    run_restored_majority(cluster, 100, witness_records)
+    assert wait_until(lambda: "saved this replica" in cluster.read_logs("meta2"), 60), (
+        "meta2 has saved no replica")
+    cluster.start_all()
+    assert os.listdir(cluster.mounts[0]) == ["file"]
+    [saved_replica] = [entry.removeprefix("meta2:")
+                       for entry in cluster.query_json("status")["saved_replicas"]
+                       if entry.startswith("meta2:")]
+    recover_survivor(cluster, f"--saved-replica={saved_replica}")
+    assert set(os.listdir(cluster.mounts[0])) == {"file", "last_commit"}
 
 
 def test_restored_majority_is_recoverable_without_third_node(cluster):
@@ -268,10 +284,7 @@ def test_one_restored_node_loses_no_recent_rename(cluster, target_shard):
     pids = {name: process["pid"] for name, process in cluster.get_processes().items()}
     cluster.stop_processes("meta2")
     time.sleep(3)
-    directory = cluster.get_data_directory("meta0")
-    os.kill(pids["meta0"], signal.SIGSTOP)
-    run_command("cp", "-a", directory, directory.with_suffix(".backup"))
-    os.kill(pids["meta0"], signal.SIGCONT)
+    back_up_running_node(cluster, "meta0")
     old_path.rename(new_path)
     for name in (*CLIENT_NAMES, *MAJORITY_NAMES):
         os.kill(pids[name], signal.SIGKILL)
@@ -301,11 +314,7 @@ def test_one_restored_node_loses_no_change_of_depot_outage(cluster):
     cluster.stop_processes(*CLIENT_NAMES[:3])
     run_command("mkdir", cluster.mounts[0] / "on_all_replicas", timeout=30)
     cluster.stop_processes("meta2")
-    directory = cluster.get_data_directory("meta0")
-    pid = cluster.get_processes()["meta0"]["pid"]
-    os.kill(pid, signal.SIGSTOP)
-    run_command("cp", "-a", directory, directory.with_suffix(".backup"))
-    os.kill(pid, signal.SIGCONT)
+    back_up_running_node(cluster, "meta0")
     create_directory_until_confirmed(cluster)
     cluster.stop()
     restore_nodes(cluster, "meta0")

@@ -4,6 +4,7 @@ import os
 import signal
 import time
 
+from harness.faults import suspend_processes
 from support import (LEASE_SECONDS, MIB, check_precondition, create_directory, find_read_error,
                      make_content, make_depot_option, run_command, wait_until)
 
@@ -23,8 +24,7 @@ def create_directory_on_shard(parent, shard):
 def create_snapshots(cluster):
     """Copies every metadata node's data_dir as of one instant, like a storage snapshot."""
     pids = [cluster.get_processes()[name]["pid"] for name in META_NAMES]
-    for pid in pids:
-        os.kill(pid, signal.SIGSTOP)
+    suspend_processes(pids)
     for name in META_NAMES:
         data_directory = cluster.get_data_directory(name)
         run_command("cp", "-a", data_directory, f"{data_directory}.backup")
