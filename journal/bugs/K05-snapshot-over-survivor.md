@@ -32,6 +32,26 @@ log, the log and `exnode status` name the directory, and `exnode meta recover --
 `test_restored_majority_does_not_overwrite_last_commit` shows the loss and the recovery. An operator must act within three
 days, and before the node saves two more replicas of that shard.
 
-**The test's precondition.** In 20 runs on a loaded machine, 16 reached a saved replica at once. Three never did in nine attempts on the same cluster,
-for an unknown reason; moving the leader did not help. Each attempt now has a new cluster. **The twentieth run saved no replica, and lacked the
-new directory after the recovery.** That was not traced, and may be a loss that the saved replica does not cover.
+**Fourth fix:** Only entries that a replica had at its own start were protected. A survivor that was cut off instead of killed,
+and kept running while the others were restored, dropped its entry without saving it. So did one that had led or appended since its
+start. This was found by reading, and `TruncationTest.RunningReplicaIsSavedAfterTheMajorityRestarts` failed on all five seeds.
+A restored node must probe the survivor before it can send it anything, so each new probe nonce now protects the log as it is then.
+Saving before every truncation was rejected: each failover would write a checkpoint, and evict the two that may matter. A jump of the
+term was rejected as the signal, because the survivor's own term may have jumped as far.
+
+**The first test had four races.** It copied the running nodes, paused one with SIGSTOP, ran `mkdir` and killed everything.
+
+| Race | Effect | Seen, at a load average of 70 to 260 |
+|---|---|---|
+| The two copies were of different times | A node had seen a later sync count of the other, which lost its vote. No leader | 1 of 40 new clusters; 5 of 6 clusters within four attempts |
+| A tick recorded the commit before the kill | The survivor refused the leader, and had nothing to save | 4 of 40; most attempts after a recovery, in which the survivor led and so knew of the commit at once |
+| `kill(SIGSTOP)` returns before the threads stop | The "paused" node can acknowledge the entry. If the survivor is slow too, it never gets the entry, and the test erases both copies | The paused node had the entry in 7 of 1,892 trials; the survivor never lacked it |
+| The log was searched once, 8 s after the start | A later save is missed, and the recovery omits `--saved-replica` | Never |
+
+One earlier run in about 50 had saved no replica and lacked the directory. Its logs are gone, and **57 further runs of that set-up
+did not repeat it, so its cause is inferred, not observed.** Each of the last two races gives exactly that result without a fault of the product, and so
+does a disk with less than 5% free, where the saved replica is deleted at once. The fourth fix does not explain it: that survivor had
+restarted, and could not be elected. `append_entries` and `handle_snapshot` are the only paths that drop entries, and both ask `prepare_truncation`.
+
+The test now blocks the syncs of the other two nodes with the fault shim, copies them, and kills the survivor once its log has the `mkdir`. Nothing
+can commit in between. It has no retry, always requires a saved replica, and passed 40 of 40 runs at a load average of 300 to 450.

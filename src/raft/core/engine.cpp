@@ -124,6 +124,11 @@ void Engine::handle_envelope(const pb::RaftEnvelope& envelope) {
     election_guard_.record_answer(envelope);
     record_later_configurations(envelope);
   }
+  // A peer that has started, perhaps on an old disk, sends no message before its probe is answered.
+  if (const uint64_t nonce = envelope.probe_nonce();
+      nonce != 0 && std::exchange(probe_nonces_[envelope.sender()], nonce) != nonce) {
+    for (auto& [group, slot] : slots_) slot.driver->get_replica().protect_entries();
+  }
   // A stopping node does not campaign, so a transfer to it would end in an election timeout.
   if (envelope.is_stopping()) {
     for (auto& [group, slot] : slots_) slot.driver->cancel_transfer_to(envelope.sender());

@@ -118,6 +118,7 @@ class Engine {
   std::map<GroupId, Slot> slots_;
   std::set<GroupId> missing_groups_;
   std::vector<GroupId> removed_groups_;
+  std::map<NodeId, uint64_t> probe_nonces_;  ///< Each identifies a peer's latest process.
   TimePoint start_time_;
   TimePoint last_tick_time_;
   TimePoint next_heartbeat_time_;

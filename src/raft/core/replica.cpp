@@ -35,6 +35,7 @@ Replica::Replica(Context& context, GroupId group, const StoredReplica& stored, I
     is_state_dirty_ = true;
     is_caught_up_ = true;  // This incarnation has acknowledged nothing.
   }
+  protect_entries();
   reset_witnesses();
   schedule_first_election();
 }
@@ -225,8 +226,14 @@ void Replica::handle_append(NodeId sender, const Message& message) {
 }
 
 bool Replica::prepare_truncation(Index first) {
-  is_save_due_ |= has_unsaved_entries_ && log_.has_commands(first);
+  is_save_due_ |= first <= protected_index_ && log_.has_commands(first);
+  if (!is_save_due_) protected_index_ = std::min(protected_index_, first - 1);
   return !is_save_due_;
+}
+
+void Replica::finish_save() {
+  is_save_due_ = false;
+  protected_index_ = 0;
 }
 
 pb::RaftReplicaUpdate Replica::make_saved_log() const {
@@ -250,7 +257,6 @@ bool Replica::append_entries(const Message& message) {
     if (!prepare_truncation(index)) return false;
     if (index <= log_.get_last_index()) log_.truncate_suffix(index);
     log_.append_entry(entry);
-    has_unsaved_entries_ = false;
   }
   return true;
 }

@@ -37,6 +37,9 @@ class Replica {
   /// Idles this replica until it restarts, because the leader lacks entries that are committed
   /// here.
   void mark_diverged();
+  /// Makes this replica save itself before it drops a command that is now in its log. It may be
+  /// committed without this replica's knowledge, and the other nodes may be on old disks.
+  void protect_entries() { protected_index_ = log_.get_last_index(); }
   /// Makes an empty replica the only voter of a new group.
   void start_new_group();
 
@@ -56,12 +59,11 @@ class Replica {
   const pb::RaftSnapshot* get_installable_snapshot() const;
   bool has_pending_snapshot() const { return pending_snapshot_.has_value(); }
   void finish_snapshot_install();
-  /// Returns whether the replica waits to be saved, before it drops entries that it had at its
-  /// start.
+  /// Returns whether the replica waits to be saved, before it drops protected entries.
   bool is_save_due() const { return is_save_due_ && applied_index_ == commit_index_; }
   /// Returns an update that recreates this replica's log for a store at the applied index.
   pb::RaftReplicaUpdate make_saved_log() const;
-  void finish_save() { is_save_due_ = has_unsaved_entries_ = false; }
+  void finish_save();
 
   // These require the role kLeader.
   Index append_command(Buffer command);
@@ -259,8 +261,8 @@ class Replica {
   bool is_caught_up_ = false;
   /// The leader's last index in its first message of this term; 0 before that.
   Index catch_up_index_ = 0;
-  /// The log ends as it did at the start, so its end may have been committed without a record.
-  bool has_unsaved_entries_ = true;
+  /// The last index at the latest start of this node or a peer, unless it is saved or dropped.
+  Index protected_index_ = 0;
   bool is_save_due_ = false;
 
   // Election.

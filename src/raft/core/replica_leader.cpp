@@ -21,7 +21,7 @@ void Replica::become_leader() {
   role_ = Role::kLeader;
   leader_ = context_.node;
   has_known_leader_ = is_caught_up_ = true;
-  has_unsaved_entries_ = is_save_due_ = false;
+  is_save_due_ = false;
   reset_witnesses();
   election_count_ = pre_vote_count_ = 0;
   term_start_time_ = context_.now;

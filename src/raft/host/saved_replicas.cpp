@@ -46,7 +46,7 @@ Status SavedReplicas::save_replica(StateMachine& machine, const pb::RaftReplicaU
   }
   spdlog::warn(
       "raft group {}: saved this replica in {}, because the leader replaces entries from before "
-      "the restart; they were never confirmed, unless a majority was restored from old disks",
+      "a restart; they were never confirmed, unless a majority was restored from old disks",
       log.group(), path.native());
   remove_expired_replicas();
   return {};

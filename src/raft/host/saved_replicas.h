@@ -6,9 +6,10 @@
 #include "proto/raft.pb.h"
 #include "raft/state_machine.h"
 
-// After a restart, a replica cannot know whether its last entries were committed. If a majority has
-// been restored from old disks, its leader replaces them although they were. So the replica first
-// saves a checkpoint of its store and the rest of its log, from which an operator can recover.
+// A replica that was killed or cut off cannot know whether its last entries were committed. If a
+// majority has been restored from old disks, its leader replaces them although they were. So the
+// replica first saves a checkpoint of its store and the rest of its log, from which an operator can
+// recover.
 namespace exnode::raft {
 
 /// The saved replicas of one Host, each in a directory of its own. Thread-safe.

@@ -88,6 +88,42 @@ TEST_P(BehaviorTest, IdleNodeStoresItsLastCommitIndex) {
   }
 }
 
+class TruncationTest : public BehaviorTest {
+ protected:
+  /// Returns whether node 1 saves its replica before a new leader replaces its last command.
+  bool is_saved_before_truncation(bool restarts_majority) {
+    start_cluster();
+    EXPECT_TRUE(commit_command());
+    isolate_node(1);
+    cluster.propose_command(1, 0);
+    const Index index = get_replica(1).get_log().get_last_index();
+    const Term term = get_replica(1).get_term();
+    simulator.run_for(3s);
+    if (restarts_majority) {
+      for (const NodeId node : {2, 3}) simulator.crash_node(node);
+      for (const NodeId node : {2, 3}) simulator.start_node(node);
+    }
+    EXPECT_TRUE(commit_command());
+    simulator.conditions.additional_apply_delays[1] = 100ms;
+    simulator.conditions.cut_links.clear();
+    bool is_saved = false;
+    const auto is_truncated = [&] {
+      is_saved |= get_replica(1).is_save_due();
+      return !get_replica(1).get_log().contains(index, term);
+    };
+    EXPECT_TRUE(simulator.run_until(is_truncated, 5s));
+    return is_saved;
+  }
+};
+
+TEST_P(TruncationTest, RunningReplicaIsSavedAfterTheMajorityRestarts) {
+  EXPECT_TRUE(is_saved_before_truncation(/*restarts_majority=*/true));
+}
+
+TEST_P(TruncationTest, FailoverSavesNoReplica) {
+  EXPECT_FALSE(is_saved_before_truncation(/*restarts_majority=*/false));
+}
+
 TEST_P(BehaviorTest, FailsOverWithinOneSecond) {
   start_cluster();
   simulator.run_for(simulator.draw_duration(1s));
@@ -293,6 +329,7 @@ TEST_P(StutterTest, LoadThatSlowsEachLeadersLinkCausesFewElections) {
 }
 
 INSTANTIATE_TEST_SUITE_P(Seed, StutterTest, testing::Range<uint64_t>(1, 6));
+INSTANTIATE_TEST_SUITE_P(Seed, TruncationTest, testing::Range<uint64_t>(1, 6));
 
 TEST_P(BehaviorTest, RestartsWithOneNodeGoneForGood) {
   start_cluster();
