@@ -11,17 +11,23 @@ import os
 import stat
 import subprocess
 import tempfile
+import time
 from pathlib import Path
 
+from harness.backup import wait_for_restore_point
 from harness.cluster import (Cluster, Json, get_exnode, migrate_paths, run_exnode, run_exnode_json,
                              wait_until)
+from harness.faults import erase_disk
 
 MIB = 1 << 20
 SHARD_SHIFT = 48
 QUOTA_USER = 4321
 STATE_FILE_NAME = "expected.json"
 CLUSTER_OPTIONS = ["--depots", "ssd=3,capacity=9,archive=14", "--migrators", 1, "--meta-shards", 2,
-                   "--lease-period", "5s", "--no-throttle"]
+                   "--lease-period", "5s", "--no-throttle", "--archiver"]
+PACKED_FILE_COUNT = 20
+# The longest periods that the commands accept.
+COPY_DAYS, TRASH_DAYS = 365, 3650
 # It has no age, so that it matches the same files on any date.
 RULES = 'scan_interval = "1s"\n[[rule]]\nname = "raw"\npattern = "*.h5"\npolicy = "archive"\n'
 
@@ -91,6 +97,44 @@ def add_version_3_records(root: Path) -> None:
     run_exnode("policy", "unset", root / "capacity/small3")
 
 
+def swap_segment(directory: Path, policy: str) -> None:
+    """Migrate the files in `directory`, which must fill a closed segment, as a whole."""
+    def list_segment_ids() -> set[int]:
+        return {segment["id"] for path in directory.iterdir()
+                for segment in get_exnode(path)["segments"]}
+
+    segment_ids = list_segment_ids()
+    migrate_paths(policy, directory)
+    if list_segment_ids() != segment_ids:
+        raise RuntimeError(f"the files in {directory} have not kept {segment_ids=}")
+
+
+def add_version_4_records(root: Path) -> Json:
+    """Create a project with a snapshot, trash, inode flags and a cached copy, named after `root`.
+
+    Return the files that only the snapshot or the trash has in that state.
+    """
+    (root / "removed/directory").mkdir(parents=True)
+    run_exnode("project", "create", root.name, root)
+    for options in ("--bytes", "100MiB", "--inodes", 100), ("--tier", "ssd", "--bytes", "2MiB"):
+        run_exnode("quota", "set", "--project", root.name, *options, cwd=root)
+    run_exnode("trash", "enable", root, "--keep", f"{TRASH_DAYS}d")
+    for name in "removed/directory/file", "overwritten", "cached", "immutable", "append-only":
+        write_file(root / name, 70_000)
+    os.link(root / "removed/directory/file", root / "removed/hard-link")
+    migrate_paths("capacity", root / "cached")
+    run_exnode("prefetch", root / "cached", "--for", f"{COPY_DAYS}d", "--wait")
+    run_exnode("snapshot", "create", root.name, cwd=root)
+    earlier_files = {"snapshot": describe_files(root), "trash": describe_files(root / "removed")}
+    write_file(root / "overwritten", 100, offset=5007)
+    os.truncate(root / "overwritten", 50_000)
+    write_file(root / "cached", 100, offset=5007)
+    subprocess.run(["rm", "-r", root / "removed"], check=True)
+    for flag, name in ("+i", "immutable"), ("+a", "append-only"):
+        subprocess.run(["chattr", flag, root / name], check=True)
+    return earlier_files
+
+
 def describe_file(path: Path) -> Json:
     status = path.lstat()
     description: Json = {field: getattr(status, f"st_{field}") for field in [
@@ -114,21 +158,58 @@ def describe_settings(mount: Path) -> Json:
             "quotas": run_exnode_json("quota", "list", cwd=mount)}
 
 
+def describe_version_4_settings(mount: Path) -> Json:
+    return {"projects": run_exnode_json("project", "list", cwd=mount),
+            "limits": run_exnode_json("limit", "list", cwd=mount),
+            "retention": run_exnode_json("changes", "retention", cwd=mount),
+            "flags": subprocess.check_output("lsattr -R projects | sort", shell=True, cwd=mount,
+                                             text=True)}
+
+
+def list_changes(mount: Path, cursor: str) -> list[Json]:
+    changes: list[Json] = run_exnode_json("changes", "--since", cursor, cwd=mount)["changes"]
+    return changes
+
+
 def populate_cluster(cluster: Cluster) -> None:
     """A clean stop puts one tree in RocksDB and the depots' indexes; the other stays in logs."""
     [mount] = cluster.mounts
+    cluster.add_setting([node["name"] for node in cluster.list_processes(role="meta")],
+                        f"segment_swap_min_files = {PACKED_FILE_COUNT}")
+    run_exnode("changes", "retention", "--keep", "36500d", cwd=mount)
+    cursor = run_exnode("changes", cwd=mount).stdout.strip()
+    (mount / "packed").mkdir()
+    for index in range(PACKED_FILE_COUNT):
+        write_file(mount / f"packed/{index}", 100 * (index + 1))
+    cluster.stop()  # Closes their segment.
+    cluster.start()
+    swap_segment(mount / "packed", "capacity")
     populate_tree(mount / "flushed")
     add_version_3_records(mount / "flushed")
+    earlier_files = {"flushed": add_version_4_records(mount / "projects/flushed")}
     run_exnode("rules", "apply", "/dev/stdin", input=RULES, cwd=mount)
     run_exnode("quota", "set", "--user", QUOTA_USER, "--bytes", "12MiB", cwd=mount)
+    run_exnode("limit", "set", "--user", QUOTA_USER, "--operations", 10_000, cwd=mount)
+    run_exnode("snapshot", "schedule", "scheduled", "--every", f"{TRASH_DAYS}d", "--keep", 2,
+               cwd=mount)
     cluster.stop()
+    # The archive then has a copy of each shard, and the changes after it.
+    erase_disk(*cluster.list_processes(role="archiver"))
     cluster.start()
+    wait_for_restore_point(cluster)
+    swap_segment(mount / "packed", "archive")
     populate_tree(mount / "unflushed")
     add_version_3_records(mount / "unflushed")
+    earlier_files["unflushed"] = add_version_4_records(mount / "projects/unflushed")
     wait_until(lambda: f'"bytes": {2 * (5 * MIB + 1)}' in json.dumps(
         run_exnode_json("quota", "list", cwd=mount)), 30, "the quota counts both trees")
-    state = {"files": describe_files(mount), "settings": describe_settings(mount)}
+    state = {"files": describe_files(mount), "settings": describe_settings(mount),
+             "version_4_settings": describe_version_4_settings(mount), "time": time.time(),
+             "earlier_files": earlier_files, "cursor": cursor,
+             "changes": list_changes(mount, cursor),
+             "snapshots": run_exnode_json("snapshot", "list", cwd=mount)}
     (cluster.directory / STATE_FILE_NAME).write_text(json.dumps(state, indent=1))
+    wait_for_restore_point(cluster)
 
 
 def create_fixture(archive_path: Path) -> None:
