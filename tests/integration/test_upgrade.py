@@ -231,3 +231,24 @@ def test_earlier_release_upgrades_only_with_the_cluster_stopped(released_version
         with run_checked_load(cluster.mounts[:2], ("capacity", "archive", "mirror")) as load:
             wait_for_migration(load)
         check_each_majority(cluster, expected_files)
+
+
+def test_migrator_waits_for_a_leader_before_it_refuses_an_earlier_release():
+    """Without a leader, the release is unknown, although a node serves the cluster map."""
+    with run_cluster(ROLLING_VERSION - 1, cluster_type=ReleasedCluster) as cluster:
+        [migrator] = cluster.list_processes(name="migrator0")
+        cluster.stop_processes("migrator0")
+        cluster.kill_by_name("meta1", "meta2")
+        wait_until(lambda: not cluster.get_processes()["meta0"]["leader_of"], 30,
+                   "meta0 leads no shard")
+        command = [cluster.binary, "migrator", "--config", migrator["config"]]
+        with subprocess.Popen(command, stderr=subprocess.PIPE, text=True) as process:
+            try:
+                wait_until(lambda: "cannot learn the release" in cluster.read_logs("migrator0"),
+                           60, "the release check has timed out")
+                for name in "meta1", "meta2":
+                    cluster.run_released("cluster", "start", cluster.directory, name)
+                error_text = process.communicate(timeout=60)[1]
+            finally:
+                process.kill()
+        assert process.returncode == 1 and "older than release 1fbb2f0" in error_text
