@@ -62,7 +62,9 @@ class RecoveryClient(CommandClient):
         self.trees.append(RemovedTree(name, files, removed_files))
 
     def finish_run(self) -> None:
-        self.trees.clear()
+        while self.trees:
+            with suppress(OSError):
+                self.restore_tree(self.trees.popleft())
         with suppress(OSError):
             self.delete_snapshots()
 
@@ -71,9 +73,9 @@ class RecoveryClient(CommandClient):
         if self.immutable_path is None:
             new_path = self.directory / f"immutable-{name}"
             new_path.write_bytes(IMMUTABLE_DATA)
-            if subprocess.run(["chattr", "+i", new_path], capture_output=True).returncode == 0:
-                self.immutable_path = new_path
-            return
+            if subprocess.run(["chattr", "+i", new_path], capture_output=True).returncode != 0:
+                return
+            self.immutable_path = new_path
         path = self.immutable_path
         changes: list[Callable[[], object]] = [path.unlink, partial(path.write_bytes, b""),
                                                partial(path.rename, self.options.root / name)]
