@@ -58,6 +58,18 @@ The build without the three lacks the call of `register_change_recorder` and the
 Only the small writes lose in every pair. Each makes two records of the feed and two checks of the quota. The run also includes each shard's wait for
 its first grant of bytes, which was not measured apart.
 
+A third comparison followed the retained charges of tier quotas, on 12 cores of a busy machine. Six pairs of `bench.project_cost` gave medians of 0.95 for small writes and 0.66 for reads
+(0.51-1.22); that row reads as many files as the previous one has written, so its two sides differ. With both clusters running and equal files, 25 pairs in alternating order gave:
+
+| Operation | Median ratio (quartiles) |
+|---|---|
+| create, write and close, 16 threads | 1.00 (0.93-1.06) |
+| open and read, 16 threads | 0.96 (0.84-1.08) |
+| create, 16 threads | 0.97 (0.91-1.03) |
+| create, 1 thread | 0.95 (0.84-1.10) |
+
+These agree with the idle runs, but are too noisy to confirm 5% by themselves.
+
 ## What remains
 
 - Small writes cost 4.6%, close to the target of 5%. The rows of one thread and of reads need more pairs to resolve 5%.

@@ -15,5 +15,7 @@ No release has tier quotas.
 | **A record for each file that leaves a limited tier, which any later finished task releases** | Chosen. [The internals](../../docs/internals/projects.md#quotas-on-one-tier) have its rules |
 
 **Limits.** The charge ends for the whole file at once, so a half-moved file counts in full. A file that left before the quota was set has no charge.
+An independent model-run test found no evasion in 225 random steps with failovers. It did find that a cancelled file stays charged after it is overwritten in place, until the next `migrate`.
+Ending the charge there would need each commit to look up the tier of the extents that it replaces, which was not tried.
 
 **Tests.** `test_tier_quota_counts_bytes_until_they_have_moved` in `tests/integration/test_projects.py`, and `RetainedChargeTest` in `tests/unit/meta_site/project_quotas_test.cpp`.

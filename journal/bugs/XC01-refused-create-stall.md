@@ -27,4 +27,5 @@ mount checks for a refused create before it waits. The third row has only the la
 | Without the wait for a tick | 3 | 0.08-0.17 | 0.24-0.65 |
 | With all three | 3 | 0.05-0.10 | 0.11-0.29 |
 
-The ranges of the first two rows overlap, so these runs show no clear slowdown by version 4, although only it passed 1 s. `UnlinkedInodesTest.QuotaRefresh*` checks the shard's two changes without a clock.
+On 12 quieter cores, three runs each had maxima of 0.33-0.44 s for the release, 0.32-0.33 s before the fix, and 0.01-0.09 s after it. So version 4 had not become slower, although only it passed 1 s.
+`UnlinkedInodesTest.QuotaRefresh*` checks the shard's two changes without a clock.

@@ -6,6 +6,7 @@ import math
 import os
 import shutil
 import socket
+import statistics
 import subprocess
 import time
 import urllib.parse
@@ -110,13 +111,23 @@ def test_operation_limit_spans_mounts_and_survives_failover(cluster):
         wait_until(lambda: measure_call_rate([first, second], 0.5) > 60, 30, "the limit has ended")
 
 
+def test_operation_limit_holds_metadata_changes(start_cluster):
+    cluster = start_cluster("--no-throttle", "--depots", "ssd=3,capacity=0,archive=0")
+    cluster.run_exnode("limit", "set", "--user", 6005, "--operations", 10)
+    with run_load(cluster.mounts[0] / "file", 6005) as process:
+        wait_for_load(cluster, lambda load: find_user(load, 6005).get("throttled"))
+        assert measure_call_rate([process], 4) < 11.5
+
+
 def test_bandwidth_limit_holds_reads(shared_cluster, directories):
     limits = shared_cluster.query_json("limit", "set", "--user", 6003, "--bandwidth", "4MiB/s")
     assert limits["limits"] == [{"uid": 6003, "name": "6003", "operations_per_second": None,
                                  "bytes_per_second": 4 * MIB}]
     with run_load(directories[0] / "file", 6003, read_size=MIB // 8) as reader:
         wait_for_load(shared_cluster, lambda load: find_user(load, 6003).get("throttled"))
-        assert 24 < measure_call_rate([reader]) < 37
+        assert measure_call_rate([reader]) < 37
+        # A limit returns no time that the reader has lost to the machine's load.
+        assert statistics.median(measure_call_rate([reader], 0.25) for _ in range(11)) > 24
 
 
 def test_copies_are_counted_and_limited(shared_cluster, directories):
