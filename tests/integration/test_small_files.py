@@ -11,6 +11,9 @@ from harness.cluster import get_exnode, migrate_paths, run_exnode, wait_until
 from support import (CODINGS, check_small_files, generate_bytes, get_codings, get_identity,
                      list_allocations, list_segment_ids, repeat_calls, write_small_files)
 
+# A stall of a shared disk would close the files' segment early, or end its wait for a rule's tasks.
+pytestmark = pytest.mark.in_memory
+
 
 @pytest.fixture
 def packed_cluster(start_cluster):
