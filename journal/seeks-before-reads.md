@@ -107,6 +107,30 @@ second row of the simulation's last table. Our expectation that a lower rate wou
 
 On cores, one run gave 340 MB/s at 1.19 with a control of 1.09. The release was not run there.
 
+## The least limit by itself
+
+The earlier comparison changed two constants at once, in single runs. This one changes only `kMinLimit`, at 8d6541b5, in three alternating runs on disks. Each has four
+windows of 6.5 s, 19,000 MiB and 5,100 samples a class.
+
+| Least limit, MB/s | MB/s at the worst ratio | Controls | Pooled: reads | Pooled: other classes | Pooled control |
+|---|---|---|---|---|--:|
+| **20** | 442 at 1.24; 422 at 1.26; 204 at 1.22 | 1.31; 1.14; 1.10 | 1.24 [1.21-1.29] | 1.14 to 1.17 | 1.15 |
+| 40 | 528 at 1.27; 366 at 1.23; 521 at 1.24 | 1.20; 1.24; 1.17 | 1.23 [1.18-1.31] | 1.10 to 1.15 | 1.16 |
+
+Only the run at 204 MB/s is valid. We expected 40 to give 690 MB/s again. It gains about 100 MB/s at no visible cost, but the ranges overlap. It was not adopted: the same constant limits
+scarce cores and small files, which hold 1.25x narrowly at 20 and were not measured at 40.
+
+Twenty migrators at the least limit would move 400 or 800 MB/s. Four of the six runs stayed well below that, so we infer that the guard often saw an overload, which alone goes lower. The
+signal behind that was not traced on disks. The reads' ratio is the same from 204 to 528 MB/s, so on disks the guard costs rate and buys little.
+
+A trace of the guard on 12 busy cores shows why it stays. There, 10 to 16% of the synced writes were slow even at 8 MB/s a migrator, and priority alone did not prevent that. Without a migration, 0.2 to 0.7%
+were slow, against the tolerated 0.8%. That margin is too small for heavy tails: a guard that compares with the slow share of its own baseline is the next thing to try.
+
+## Resent segments
+
+The six runs resent no segment during their windows. All resends fell into the 13 to 41 s in which four clients wrote the data set as fast as they could: 126 to 647 by the mounts, and 1 to 16 by the
+migrators. So they are false stalls of saturated depots, and mostly not the migrators'. They do not affect the measured rate. Which of `AppendWindow`'s conditions fires was not traced, and nothing was changed.
+
 ## Links
 
 | Links of 400 Mbit/s | MB/s | Reads | Worst class |
@@ -129,7 +153,7 @@ appends 5.2 between 4.8 and 4.3. One window was too little to halve the rate on,
 - The guard steps too coarsely, and its least limit is a constant for each migrator instead of a share of what the hardware allows.
 - By the simulation, disks with under about 8 reads a second exceed 1.25x at the full rate. The guard's lower limit did not cover that.
 - A source disk's seeks, the hedged background reads, and the step in `stat` are unexplained.
-- One run on FIFO links resent 5 segments during its windows, and the others none. Most runs resent 4 to 15 while the data set was being prepared, without any fault.
+- One run on FIFO links resent 5 segments during its windows. Saturated writers [resend hundreds](#resent-segments) without any fault.
 - No run with streaming jobs, moves by rules or several depots behind one link.
 - No run on disks has a valid control for synced writes. Use more and shorter cycles, and keep compaction out of the pauses.
 - While paused, synced writes are about 15% slower than in release 1fbb2f0, and the median of `stat` is twice as high. Neither was traced.

@@ -30,6 +30,10 @@ before that, and 2, 1, 1, 7, 33 and 46 s after it. It treated the symptom, and i
 **Second fix:** A shared device is not measured, as for seeks, and the controller has left the state file. On a private device, pieces that stall
 together count once, the two blocks must end within 2 s of each other, and five stalls in a row at the least rate suspend the limit.
 
+**Measured:** All depots of a local cluster were stopped for a mean of 60 ms after every 50 ms, beside one job, on a busy machine. Three migrations of 154 MB took
+8.9, 11.6 and 13.0 s before the second fix, and 4.4, 5.9 and 6.4 s after it; one cluster each. With stops of a mean of 0.7 s, single migrations took up to 44 s before it and 32 s after it,
+as claims failed and were repeated. All of them ended.
+
 **Tests:** `DoesNotTakeTheStallsOfASharedDeviceForAQuota` and three cases of `QuotaControllerTest`, in `tests/unit/depot/device_scheduler_test.cpp`.
 
 **Cost:** Daemons that share a volume with a real quota have only the limit from jobs' latency, unless `background_bandwidth` is set.
