@@ -7,6 +7,7 @@ import mmap
 import os
 import signal
 import struct
+import threading
 import time
 
 import pytest
@@ -107,13 +108,15 @@ def test_aio_writes_beside_mapping_complete(cluster, queue_depth):
         time.sleep(1.3)
         return old_value, mapping[0]
 
-    collect_results = start_workers(run_worker, 2)
+    collector = threading.Thread(target=start_workers(run_worker, 2), daemon=True)
+    collector.start()
     time.sleep(1)
     os.kill(mount_pid, signal.SIGSTOP)
     time.sleep(0.4)
     os.kill(mount_pid, signal.SIGCONT)
-    collect_results()  # The deadlock of N21 never ends, so the test's timeout detects it.
-    assert run_command(cluster.mounts[0] / "true", check=False).returncode == 0
+    collector.join(15)
+    result = run_command(cluster.mounts[0] / "true", timeout=3, check=False)
+    assert (collector.is_alive(), result.returncode) == (False, 0)
 
 
 @pytest.mark.parametrize("file_index", [0, 1], ids=["control", "direct_descriptor"])
