@@ -40,7 +40,7 @@ enum class ErrorCode : uint8_t {
 struct Error {
   ErrorCode code = ErrorCode::kIo;
   std::string message;
-  int posix_errno = 0;  ///< Set only for kPosix.
+  int posix_errno = 0;  ///< Set for kPosix, and marks a kNoSpace in exnode/pending_space.h.
 };
 
 /// Returns whether `error` asks a mount to prepare its command again.
