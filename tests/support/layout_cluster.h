@@ -58,7 +58,7 @@ class LayoutCluster {
     pb::Inode inode = get_inode(id);
     shards.run_command(kShard, [&](CommandContext& context) {
       PolicyUsageEditor usage;
-      usage.set_policy(inode, policy);
+      usage.set_policy(context, inode, policy);
       store_inode_policy(context, inode);
       usage.flush(context.store);
     });
