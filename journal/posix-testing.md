@@ -59,3 +59,18 @@ The outside suites found no fault in the new mount. On `a2bd70e` and again on `c
 on 8 shared cores; in one trace, 44% of its time was in `lseek` and `fstat`, which check the size after each step.
 On `755fb77`, `fsx` also passed 8,000 operations of up to 4 MB in a file of 20 MB, and 15,000 each with
 direct AIO, with buffered AIO and a comparison after every step, and with `O_DIRECT` in 512-byte units.
+
+## Stalls of the host
+
+To find tests that a stalled host would fail, we ran 363 regression tests of mappings, mounts and names in a cgroup that was frozen for 1.5 s
+about every 10 s, on an overloaded machine. Five failed.
+
+| Test | Cause | Change |
+|---|---|---|
+| `test_unmapping_waits_for_its_stores` | The lease lapsed between the stores and the unmapping, which is the open part of YM5 | The stores now directly precede it. All four cases still fail with 17f7a9b |
+| `test_aio_writes_beside_mapping_complete` | It took over 15 s | The test's timeout detects the deadlock. It no longer detects a mere delay |
+| Two in `test_growing_file.py` | The freeze interrupted `io_getevents`, and the test took the empty event for the end of the file | The wait is repeated |
+| One in `test_pid_namespace.py` | The machine ran out of process IDs | None |
+
+Of 12 further runs of `test_growing_file.py`, one got a short `sendfile`. That matches K18, a paused mount's old size, but was not traced. By reading,
+the even shares in `test_contended_lock_is_shared_evenly_without_refused_commits` would not survive a stall of one mount alone.
