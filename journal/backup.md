@@ -55,3 +55,14 @@ The target is at most 5%, and these long runs neither show nor exclude that. Sho
 
 - Unthrottled migration loses slightly over 5%. Look first at the hold, which rewrites each allocation's record and then releases it in a second command.
 - Migration beside jobs needs an idle machine.
+
+## The cost on an idle machine
+
+Three runs of `bench.backup_cost --cases migration --seconds 25` on 32 idle cores gave -4.1% ± 2.2%, -3.3% ± 1.9% and -4.2% ± 2.8%. The archiver's code
+is the same as in the run that gave -5.6%, so this is a different measurement, not a gain. Each interval includes the target of -5%.
+
+## The fixture of version 4
+
+A cached copy lasts at most a year, and trash ten, so the test stops checking those after that time. Opening the archive with clocks shifted to its creation was
+rejected: the certificates and every `exnode` command would need the same shift. The archive's `data_dir` has no merged table, which needs 128 MiB of changes, and
+the cluster has no maintenance window, which lasts at most 30 days.

@@ -75,3 +75,9 @@ The cause of the last row is read from `SegmentSwapPlanner`, not profiled: a ver
 - The deletion of a file that a snapshot holds passes all its extents in one command, so a file with a million extents delays its shard.
 - `snapshot restore` copies the bytes through the control ioctl. Sharing them instead would give a byte two references.
 - A forced recovery that loses a snapshot's cut on a shard other than 0 leaves it in the catalog. Only the loss on shard 0 has a test.
+
+## Small files beside jobs, on an idle machine
+
+Three runs of `bench.snapshot_cost --files 20000 --mebibytes 64 --cases both --seconds 25` on 32 idle cores gave -42% ± 49% (99 to 58 MB/s), +14% ± 43% (34 to 36 MB/s)
+and -42% ± 41% (108 to 54 MB/s). They had only 3 to 7 pairs each, and do not change the earlier miss. No fix was attempted: a whole-segment swap would have to move
+the bytes of snapshots that keep another policy.
