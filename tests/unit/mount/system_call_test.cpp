@@ -2,6 +2,7 @@
 
 #include <gtest/gtest.h>
 #include <linux/sched.h>
+#include <sys/socket.h>
 #include <sys/syscall.h>
 #include <sys/wait.h>
 #include <unistd.h>
@@ -15,36 +16,42 @@
 namespace exnode::mount {
 namespace {
 
-/// A process that reads from a pipe: first `first_length` bytes, and each time one more.
-class PipeReader {
+/// A process that echoes a socket. It reads first `first_length` bytes, and each time one more.
+class SocketReader {
  public:
   /// A nonzero `pid` is the ID that the process must get, which needs CAP_SYS_ADMIN.
-  explicit PipeReader(size_t first_length, pid_t pid = 0) {
+  explicit SocketReader(size_t first_length, pid_t pid = 0) {
     std::array<int, 2> ends{};
-    CHECK(pipe(ends.data()) == 0);
-    const FileDescriptor input(ends[0]);
-    output_ = FileDescriptor(ends[1]);
+    CHECK(socketpair(AF_UNIX, SOCK_STREAM, 0, ends.data()) == 0);
+    const FileDescriptor child_socket(ends[0]);
+    socket_ = FileDescriptor(ends[1]);
     clone_args arguments{
         .exit_signal = SIGCHLD, .set_tid = reinterpret_cast<uintptr_t>(&pid), .set_tid_size = 1};
     pid_ =
         pid == 0 ? fork() : static_cast<pid_t>(syscall(SYS_clone3, &arguments, sizeof arguments));
     if (pid_ != 0) return;
-    close(output_.get());
+    close(socket_.get());
     std::array<char, 256> buffer{};
-    while (read(input.get(), buffer.data(), first_length++) > 0) {
+    while (read(child_socket.get(), buffer.data(), first_length++) > 0 &&
+           write(child_socket.get(), buffer.data(), 1) == 1) {
     }
     _exit(0);
   }
-  PipeReader(const PipeReader&) = delete;
-  PipeReader& operator=(const PipeReader&) = delete;
-  ~PipeReader() {
+  SocketReader(const SocketReader&) = delete;
+  SocketReader& operator=(const SocketReader&) = delete;
+  ~SocketReader() {
     if (pid_ < 0) return;
     kill(pid_, SIGKILL);
     waitpid(pid_, nullptr, 0);
   }
 
   pid_t get_pid() const { return pid_; }
-  void finish_read() const { CHECK(write(output_.get(), "x", 1) == 1); }
+
+  /// Returns once the current read has ended. Until then, it can sleep again, as in a page fault.
+  void finish_read() const {
+    char byte = 'x';
+    CHECK(write(socket_.get(), &byte, 1) == 1 && read(socket_.get(), &byte, 1) == 1);
+  }
 
   /// Returns the length of the read in which the process sleeps next, or 0 if its call is unknown.
   uint64_t wait_for_read() const {
@@ -56,24 +63,24 @@ class PipeReader {
   }
 
  private:
-  FileDescriptor output_;
+  FileDescriptor socket_;
   pid_t pid_ = -1;
 };
 
 TEST(SystemCallTest, ReturnsCurrentCallOfEachThread) {
   constexpr size_t kReaderCount = 70;  // Exceeds the number of files that stay open.
-  std::list<PipeReader> readers;
+  std::list<SocketReader> readers;
   for (size_t length = 1; length <= kReaderCount; ++length) readers.emplace_back(length);
   size_t expected_length = 1;
-  for (const PipeReader& reader : readers) {
+  for (const SocketReader& reader : readers) {
     EXPECT_EQ(reader.wait_for_read(), expected_length);
-    reader.finish_read();  // The process is runnable before this returns.
+    reader.finish_read();
     EXPECT_EQ(reader.wait_for_read(), ++expected_length);
   }
 }
 
 TEST(SystemCallTest, ReturnsNoCallOfExitedThread) {
-  std::optional<PipeReader> reader(1);
+  std::optional<SocketReader> reader(1);
   const pid_t pid = reader->get_pid();
   EXPECT_EQ(reader->wait_for_read(), 1);
   reader.reset();
@@ -81,7 +88,7 @@ TEST(SystemCallTest, ReturnsNoCallOfExitedThread) {
 }
 
 TEST(SystemCallTest, ReturnsCallOfThreadWithReusedId) {
-  std::optional<PipeReader> reader(1);
+  std::optional<SocketReader> reader(1);
   const pid_t pid = reader->get_pid();
   EXPECT_EQ(reader->wait_for_read(), 1);
   reader.emplace(2, pid);
