@@ -9,7 +9,7 @@ from support import MIB, check_precondition, make_depot_option, wait_until
 
 
 def create_slow_file(cluster):
-    """Returns the content of `file`, whose only copy takes 8 s to read."""
+    """Returns the content of `file`, whose only copy takes 8 s to read, and its first order 3 s."""
     cluster.create("--meta-shards=1", "--depot-capacity=500MiB",
                    make_depot_option(ssd=3, capacity=1))
     cluster.run_exnode("policy", "create", "source", "--copies=1", "--tier=capacity")
@@ -22,6 +22,19 @@ def create_slow_file(cluster):
     cluster.start_all()
     check_precondition(wait_until(lambda: cluster.get_health() == "ok", 30), "health is not ok")
     return content
+
+
+def pause_after_first_read(cluster):
+    """Returns the ID of a paused job, and a function that counts the source depot's bytes."""
+    address = cluster.get_processes()["capacity-0"]["metrics_address"]
+
+    def count_served_bytes():
+        return sum_samples(fetch_metrics(address), "exnode_depot_bytes_total")
+
+    job_id, = cluster.query_json("migrate", "file", "--policy=mirror")["jobs"]
+    check_precondition(wait_until(count_served_bytes, 30, 0.05), "the job has read nothing")
+    cluster.run_exnode("job", "pause", job_id)
+    return job_id, count_served_bytes
 
 
 def test_lower_limit_ends_current_copies(cluster):
@@ -40,9 +53,7 @@ def test_pause_ends_current_copies(cluster):
     def get_job():
         return cluster.query_json("job", "list")["jobs"][0]
 
-    job_id, = cluster.query_json("migrate", "file", "--policy=mirror")["jobs"]
-    time.sleep(1)
-    cluster.run_exnode("job", "pause", job_id)
+    job_id, _ = pause_after_first_read(cluster)
     time.sleep(15)
     assert (get_job()["state"], get_job()["bytes"], get_job()["reason"]) == ("paused", 0, "")
 
@@ -54,14 +65,7 @@ def test_pause_ends_current_copies(cluster):
 def test_pause_ends_reads_on_source_depot(cluster):
     """The depot counts a read when it starts to serve it."""
     create_slow_file(cluster)
-    address = cluster.get_processes()["capacity-0"]["metrics_address"]
-
-    def count_served_bytes():
-        return sum_samples(fetch_metrics(address), "exnode_depot_bytes_total")
-
-    job_id, = cluster.query_json("migrate", "file", "--policy=mirror")["jobs"]
-    check_precondition(wait_until(count_served_bytes, 30, 0.05), "the job has read nothing")
-    cluster.run_exnode("job", "pause", job_id)
+    _, count_served_bytes = pause_after_first_read(cluster)
     time.sleep(1.5)
     byte_count = count_served_bytes()
     assert not wait_until(lambda: count_served_bytes() > byte_count, 8)
