@@ -92,7 +92,7 @@ against about 10 for reads of that size, so most of its reads are smaller or are
 
 ## Against release 1fbb2f0
 
-Three alternating runs with the lower limit and 45 s of warm-up; `docs/performance.md` has the classes.
+Three alternating runs with the lower limit and 45 s of warm-up.
 
 | Version | MB/s at the worst ratio | Reads' ratios | Seconds of steal |
 |---|---|---|---|
@@ -118,13 +118,16 @@ windows of 6.5 s, 19,000 MiB and 5,100 samples a class.
 | 40 | 528 at 1.27; 366 at 1.23; 521 at 1.24 | 1.20; 1.24; 1.17 | 1.23 [1.18-1.31] | 1.10 to 1.15 | 1.16 |
 
 Only the run at 204 MB/s is valid. We expected 40 to give 690 MB/s again. It gains about 100 MB/s at no visible cost, but the ranges overlap. It was not adopted: the same constant limits
-scarce cores and small files, which hold 1.25x narrowly at 20 and were not measured at 40.
+scarce cores and small files, which were near 1.25x at 20 and were not measured at 40.
 
 Twenty migrators at the least limit would move 400 or 800 MB/s. Four of the six runs stayed well below that, so we infer that the guard often saw an overload, which alone goes lower. The
 signal behind that was not traced on disks. The reads' ratio is the same from 204 to 528 MB/s, so on disks the guard costs rate and buys little.
 
 A trace of the guard on 12 busy cores shows why it stays. There, 10 to 16% of the synced writes were slow even at 8 MB/s a migrator, and priority alone did not prevent that. Without a migration, 0.2 to 0.7%
 were slow, against the tolerated 0.8%. That margin is too small for heavy tails: a guard that compares with the slow share of its own baseline is the next thing to try.
+
+At 0e35c06e, with the same least limit of 20 and the same method, disks gave 474, 459 and 384 MB/s at a pooled 1.18, and release 1fbb2f0 165, 179 and 173 at 1.77. No change to the pacing explains the
+difference from the first row; it may be noise. The valid run on cores, 340 MB/s at 1.19, did not repeat: two void runs gave 410 at 1.27 and 536 at 1.57.
 
 ## Resent segments
 
@@ -156,4 +159,4 @@ appends 5.2 between 4.8 and 4.3. One window was too little to halve the rate on,
 - One run on FIFO links resent 5 segments during its windows. Saturated writers [resend hundreds](#resent-segments) without any fault.
 - No run with streaming jobs, moves by rules or several depots behind one link.
 - No run on disks has a valid control for synced writes. Use more and shorter cycles, and keep compaction out of the pauses.
-- While paused, synced writes are about 15% slower than in release 1fbb2f0, and the median of `stat` is twice as high. Neither was traced.
+- While paused, synced writes are slower than in release 1fbb2f0; [the cause](call-regressions.md) is one more round trip. With equal data sets, the median of `stat` is equal.
