@@ -64,6 +64,21 @@ Listings now have their own baseline. One run of each version, with 412,000 file
 
 Raising the tolerated share by the baseline's own slow share would also have worked, and was not built: it would have loosened the guard for reads too.
 
+At 2 million files, the final code ran at 24,169, 58,743 and 73,417 a second ([figures](../docs/performance-small-files.md)). A job took 27 to 34 s,
+except for the one from mirrors, which took 138 s. Without users it took 4.4 to 4.7 s, so the limit above is too high: it came from the
+short ends of the traced runs.
+
+| Time of the copies, s | Run 1 | Run 2 | Run 3 |
+|---|--:|--:|--:|
+| Waiting for the migrators' rate | 2,112 | 683 | 588 |
+| Waiting for the metadata nodes | 195 | 183 | 95 |
+| Depots and transit | 26 | 20 | 81 |
+| Computing | 17 | 18 | 18 |
+
+**So the fix did not free the first migration**, and the rate is still what copies wait for most. That job's p99 ratios were below 1, so the controller
+was probably wrong again. My guess is that users' creates change when their directory gets a coded policy, which outdates a baseline of 20 s. It was not traced.
+The local pair above moved between two codings.
+
 ## The half rule
 
 Its 6,279 files a second were the same floor. A file counts as its 2.4 KB, the unselected 2.4 KB that are read with it and 2 KiB for its range, so two
