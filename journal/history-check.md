@@ -499,6 +499,21 @@ All on one shared machine of 32 cores, beside compilers and other tests.
 | c3c4b59 | Seeds 10411 and 10412, stopped after 14 minutes for a newer build | Passed |
 | 30251b0 | Seeds 10421 and 10422, 1 hour each, 281 and 282 faults | Passed |
 
+## Runs of version 4
+
+Both ran at 0e35c06e for an hour, on tmpfs, at a load average of 100 to 260 on 32 cores. Seed 41001 passed with 263 faults. Seed 41002, with the archiver, snapshots and segment swaps,
+had 307 faults and failed two checks. It was not repeated, and neither check was changed.
+
+| Violation | Evidence | Guess, not proven |
+|---|---|---|
+| A `sendfile` of bytes 4,096 to 16,384 gave `EIO` after 2.0 s | It began 10 ms after a truncation to 7,880 bytes, which took 1 s, and other clients then extended the file. Only the archiver was down. No mount logged it | R18, which has that trigger, that error and such stalls |
+| A metadata node grew from 182 to 277 MB (H7) | Apart from its write buffers, it had 64, 90, 109, 138, 175 and 206 MiB in six periods, and 54 to 119 with the other seed. Its store ended at 54 MB on disk | The block cache, whose limit is three times the uncompressed stores. The change feed and snapshots make those grow |
+
+The samples lack the block cache's size, so they cannot tell it from a leak. The next step is to record `exnode_meta_block_cache_limit_bytes`, and to take a heap profile.
+
+A separately written checker (a model's) recorded 431,000 calls and 136 faults on the same programs. It found K14 and K16, and 26 error returns, which its author traced to delayed
+reports of lost writes and to evictions. It found no other lost or wrong byte.
+
 ## Changed tests
 
 | Change | Independent verdict (a model) |
