@@ -60,7 +60,7 @@ quick-test: cluster-programs
 	$(ROOT_PYTHON) -m harness.quick_test $(AREA)
 
 # Builds the released programs from the git history.
-RELEASED_COMMITS := 6163211 17f7a9b 1fbb2f0
+RELEASED_COMMITS := 6163211 17f7a9b 1fbb2f0 cba6541
 releases: $(RELEASED_COMMITS:%=build/releases/%/build/release/bin/exnode)
 build/releases/%/build/release/bin/exnode:
 	git archive --prefix=build/releases/$*/ $* | tar -x

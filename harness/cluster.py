@@ -26,7 +26,7 @@ BIN_DIRECTORY = Path(
 RELEASES_DIRECTORY = Path(
     os.environ.get("EXNODE_RELEASES_DIR", Path(__file__).resolve().parents[1] / "build/releases"))
 # The released commit of each earlier metadata format version.
-RELEASED_COMMITS = {1: "6163211", 2: "17f7a9b", 3: "1fbb2f0"}
+RELEASED_COMMITS = {1: "6163211", 2: "17f7a9b", 3: "1fbb2f0", 4: "cba6541"}
 FS_IOC_SHUTDOWN, SHUTDOWN_NO_LOG_FLUSH = 0x8004587D, 2
 LEASE_SECONDS = 5
 

@@ -21,7 +21,9 @@ from harness.format_fixture import describe_files, populate_tree
 pytestmark = [needs_root, pytest.mark.upgrade]
 
 ROLLING_VERSION = 3  # The oldest that upgrades node by node.
-CURRENT_VERSION = 4
+CURRENT_VERSION = 5
+ROLLING_VERSIONS = [pytest.param(version, id=commit) for version, commit in RELEASED_COMMITS.items()
+                    if version >= ROLLING_VERSION]
 STOPPED_VERSIONS = [pytest.param(version, id=commit) for version, commit in RELEASED_COMMITS.items()
                     if version < ROLLING_VERSION]
 
@@ -102,8 +104,9 @@ def wait_for_migration(load):
 
 
 @pytest.mark.parametrize("roles", [("meta", "depot", "migrator"), ("migrator", "depot", "meta")])
-def test_released_cluster_upgrades_under_load(roles):
-    with run_cluster(ROLLING_VERSION, cluster_type=ReleasedCluster) as cluster:
+@pytest.mark.parametrize("released_version", ROLLING_VERSIONS)
+def test_released_cluster_upgrades_under_load(released_version, roles):
+    with run_cluster(released_version, cluster_type=ReleasedCluster) as cluster:
         old_mount, new_mount, _ = cluster.mounts
         populate_tree(old_mount / "tree")
         expected_files = describe_files(old_mount / "tree")
@@ -111,7 +114,7 @@ def test_released_cluster_upgrades_under_load(roles):
         with run_checked_load([old_mount, new_mount], ("capacity", "archive", "mirror")) as load:
             for role in roles:
                 for process in cluster.list_processes(role=role):
-                    assert role != "meta" or cluster.get_format_versions() == {ROLLING_VERSION}
+                    assert role != "meta" or cluster.get_format_versions() == {released_version}
                     cluster.upgrade_process(process)
                     if role != "depot":
                         wait_for_migration(load)
@@ -194,8 +197,9 @@ def test_small_files_of_the_release_migrate_by_whole_segments():
         assert cluster.run_fsck()["missing_allocations"] == 0
 
 
-def test_metadata_node_can_return_to_the_release_until_the_last_is_upgraded():
-    with run_cluster(ROLLING_VERSION, cluster_type=ReleasedCluster) as cluster:
+@pytest.mark.parametrize("released_version", ROLLING_VERSIONS)
+def test_metadata_node_can_return_to_the_release_until_the_last_is_upgraded(released_version):
+    with run_cluster(released_version, cluster_type=ReleasedCluster) as cluster:
         with run_checked_load(cluster.mounts[:2]) as load:
             for node in cluster.list_processes(role="meta")[:2]:
                 cluster.upgrade_process(node)
@@ -205,7 +209,7 @@ def test_metadata_node_can_return_to_the_release_until_the_last_is_upgraded():
                 cluster.run_released("cluster", "start", cluster.directory, node["name"])
                 cluster.wait_until_healthy()
                 wait_for_migration(load)
-        assert cluster.get_format_versions() == {ROLLING_VERSION}
+        assert cluster.get_format_versions() == {released_version}
 
 
 @pytest.mark.parametrize("released_version", STOPPED_VERSIONS)

@@ -7,7 +7,7 @@
 namespace exnode::op {
 
 /// The newest version of the shards' records and of their commands' effects (docs/formats.md).
-inline constexpr uint32_t kFormatVersion = 4;
+inline constexpr uint32_t kFormatVersion = 5;
 
 enum class Kind : uint8_t {
   kCommand,            ///< Replicated, and applied once per (session, sequence).
