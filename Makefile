@@ -30,7 +30,7 @@ demo: configure
 
 test: unit-test integration-test regression-test upgrade-test
 
-.PHONY: test-programs cluster-programs quick-test regression-test releases upgrade-test
+.PHONY: test-programs cluster-programs quick-test regression-test scale-test releases upgrade-test
 test-programs: configure
 	cmake --build $(BUILD) -j $(CORE_COUNT)
 
@@ -46,7 +46,12 @@ integration-test: cluster-programs
 	$(PYTEST) -n $(TEST_WORKER_COUNT) -m "not upgrade" $(PYTEST_ARGUMENTS)
 
 regression-test: cluster-programs
-	$(PYTEST) -n $(REGRESSION_WORKER_COUNT) -m "not upgrade" tests/regressions $(PYTEST_ARGUMENTS)
+	$(PYTEST) -n $(REGRESSION_WORKER_COUNT) -m "not upgrade and not scale" tests/regressions \
+	  $(PYTEST_ARGUMENTS)
+
+# One at a time, since 200 mounts have 7,000 threads.
+scale-test: cluster-programs
+	$(ROOT_PYTHON) -m pytest -m scale tests/regressions $(PYTEST_ARGUMENTS)
 
 # The tests of both suites that run a released program.
 upgrade-test: cluster-programs releases

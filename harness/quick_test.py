@@ -25,11 +25,12 @@ AREAS = {
                   "open_files posix posix_model sharing users write_back", "mount mappings names"),
     "client": Area("client exnode", "coherence namespace quota sharing write_back", "data names"),
     "meta": Area("meta raft", "leases metadata_faults metadata_recovery metadata_rollback "
-                 "namespace quota restart", "core names recovery"),
+                 "namespace quota restart", "core names recovery retention"),
     "depot": Area("depot rpc", "depot_health depot_identity disk_exhaustion leases", "core data"),
     "migrator": Area("migrator meta_work meta_layout", "healing job_outcomes live_tiering "
-                     "migration recursive_job rules space", "core jobs"),
-    "cli": Area("common", "administration cli invalid_input manuals operator_errors", "jobs"),
+                     "migration recursive_job rules space", "core jobs tiering"),
+    "cli": Area("common", "administration cli invalid_input manuals operator_errors",
+                "installation jobs operations"),
 }
 
 
@@ -39,7 +40,7 @@ def list_commands(area: Area | None) -> list[list[str]]:
     unit = ["ctest", "--test-dir", str(BIN_DIRECTORY.parent), "-j", str(worker_count),
             "--output-on-failure"]
     pytest = [sys.executable, "-m", "pytest", "-q", "-rfE", "--durations=3", "--dist=loadgroup",
-              f"-n{worker_count}", "-m", "not upgrade",
+              f"-n{worker_count}", "-m", "not upgrade and not scale",
               f"--time-budget={worker_count * WORKER_BUDGET_SECONDS}"]
     if area is None:
         return [unit, [*pytest, "tests/integration"], [*pytest, "tests/regressions"]]

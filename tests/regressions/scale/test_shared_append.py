@@ -1,0 +1,92 @@
+"""SC1: many mounts append to one file at the same instant. Each test runs about 7,000 threads."""
+
+import os
+import statistics
+import threading
+import time
+
+import pytest
+
+from many_mounts import (count_events, create_cluster, limit_cpu_share, list_role_processes,
+                         run_simultaneously)
+from support import check_precondition, known_bug, run_workers
+
+RECORD_SIZE = 256
+MAX_MESSAGES_PER_APPEND = 20
+
+
+def measure_appends(cluster, mount_count, file_count, is_shared):
+    """Appends one record from each mount to each file; returns event counts and call durations."""
+    directory_name = f"appends-{mount_count}"
+    (cluster.mounts[0] / directory_name).mkdir()
+
+    def list_paths(index):
+        return [cluster.mounts[index] / directory_name / f"{number}-{0 if is_shared else index}"
+                for number in range(file_count)]
+
+    def prepare_mount(index):
+        # This opens the sessions and the connections to depots.
+        (cluster.mounts[index] / directory_name / f"warm-{index}").write_bytes(b"x")
+        if index == 0 or not is_shared:
+            for path in list_paths(index):
+                path.touch()
+
+    def append_records(index):
+        durations = []
+
+        def append_record(path):
+            start_time = time.monotonic()
+            descriptor = os.open(path, os.O_WRONLY | os.O_APPEND)
+            os.write(descriptor, b"%0*d" % (RECORD_SIZE, index))
+            os.close(descriptor)
+            durations.append(time.monotonic() - start_time)
+
+        threads = [threading.Thread(target=append_record, args=[path])
+                   for path in list_paths(index)]
+        for thread in threads:
+            thread.start()
+        for thread in threads:
+            thread.join()
+        return durations
+
+    run_workers(prepare_mount, mount_count)
+    meta_processes = list_role_processes(cluster, "meta")
+    initial_counts = count_events(cluster, meta_processes)
+    durations = sum(run_simultaneously(append_records, mount_count), [])
+    counts = count_events(cluster, meta_processes) - initial_counts
+    check_precondition(len(durations) == mount_count * file_count, "an append failed")
+    expected_size = RECORD_SIZE * (mount_count if is_shared else 1)
+    assert [path.stat().st_size for path in list_paths(0)] == [expected_size] * file_count
+    message_count = counts["revocations"] + counts["get_inodes"] + counts["relayed"]
+    result = {"messages_per_append": round(message_count / len(durations), 1),
+              "median_seconds": round(statistics.median(durations), 2),
+              **{name: counts[name] for name in ("revocations", "get_inodes", "relayed",
+                                                 "elections", "depots_down")}}
+    print(f"{mount_count=}: {result}")
+    return result
+
+
+@pytest.mark.scale
+@known_bug("SC1", is_race=True)
+@pytest.mark.parametrize("is_shared", [pytest.param(True, id="shared_file"),
+                                       pytest.param(False, id="control_own_files")])
+def test_messages_per_append_do_not_grow_with_mounts(cluster, is_shared):
+    """An append costs a constant number of messages. The metadata nodes share one core."""
+    create_cluster(cluster, 200, "--meta-shards=1")
+    with limit_cpu_share(cluster, list_role_processes(cluster, "meta"), competitor_count=0):
+        results = {mount_count: measure_appends(cluster, mount_count, 1, is_shared)
+                   for mount_count in (25, 50, 100, 200)}
+    assert results[200]["messages_per_append"] <= MAX_MESSAGES_PER_APPEND, results
+
+
+@pytest.mark.scale
+@known_bug("SC1", is_race=True)
+@pytest.mark.parametrize("is_shared", [pytest.param(True, id="shared_files"),
+                                       pytest.param(False, id="control_own_files")])
+def test_overloaded_leader_causes_no_retry_storm(cluster, is_shared):
+    """A leader with a fifth of a core receives no more requests, and marks no depot down."""
+    create_cluster(cluster, 200, "--meta-shards=1")
+    with limit_cpu_share(cluster, list_role_processes(cluster, "meta"), competitor_count=4):
+        result = measure_appends(cluster, 200, 2, is_shared)
+    assert result["messages_per_append"] <= MAX_MESSAGES_PER_APPEND, result
+    assert result["depots_down"] == 0, result

@@ -1,0 +1,44 @@
+"""TG3: a watermark on a tier whose free space is on depots that no new segment can use."""
+
+import time
+
+import pytest
+
+from support import MIB, capture_error, known_bug, make_depot_option, write_files
+from tiers import apply_rules, list_depots, stop_depots_for_maintenance
+
+# The watermark of the example in docs/rules.md.
+RULES = """
+[[watermark]]
+tier = "ssd"
+high = "85%"
+low = "70%"
+policy = "capacity"
+"""
+
+
+@known_bug("TG3")
+@pytest.mark.parametrize("maintenance", [
+    pytest.param(("--host", "ssd-5"), id="one_host"),
+    pytest.param(("--room", "b"), id="one_room"),
+    pytest.param(None, id="control_no_outage"),
+])
+def test_watermark_evicts_before_writes_fail(cluster, maintenance):
+    """Writes succeed while the tier holds files that its watermark may evict."""
+    cluster.create("--no-throttle", "--depot-capacity=96MiB", "--meta-shards=1",
+                   make_depot_option(6, 18))
+    apply_rules(cluster, RULES)
+    # The tier is at 60% before a room's maintenance, and at 5% before a host's.
+    write_files(cluster.mounts[0] / "old", 10 if maintenance and "--host" in maintenance else 115,
+                MIB)
+    if maintenance:
+        stop_depots_for_maintenance(cluster, *maintenance)
+    for index in range(170):
+        error = capture_error(write_files, cluster.mounts[0] / f"new{index}-", 1, MIB)
+        if error:
+            break
+        time.sleep(0.03)
+    used_mib = {depot["name"]: depot["used_bytes"] // MIB
+                for depot in list_depots(cluster, tier="ssd")}
+    assert error is None, (f"file {index}: {error}; used_mib={used_mib}; "
+                           f"{cluster.run_exnode('rules', 'status').stdout}")
