@@ -6,6 +6,7 @@ import shutil
 import time
 from pathlib import Path
 
+import pytest
 from fault_support import keep_killed
 from harness.cluster import get_exnode, migrate_paths, run_exnode, wait_until
 from support import CODINGS, MIB, generate_bytes, get_codings, start_migration
@@ -154,7 +155,8 @@ def test_new_depots_receive_fragments(start_cluster):
     assert read_uncached(cluster, path) == data
 
 
-def test_mostly_dead_packs_are_compacted(cluster):
+@pytest.mark.parametrize("are_migrators_running", [False, True])
+def test_mostly_dead_packs_are_compacted(cluster, are_migrators_running):
     directory = cluster.mounts[0] / "packed"
     directory.mkdir()
     contents = {str(index): generate_bytes(64 * 1024, index) for index in range(640)}
@@ -163,13 +165,15 @@ def test_mostly_dead_packs_are_compacted(cluster):
     migrate_paths("capacity", directory)
     full_size = get_stored_bytes(cluster, "capacity")
 
-    # The copy of a compaction during the deletion could stay half dead, as designed.
-    with keep_killed(cluster, cluster.list_processes(role="migrator")):
+    migrators = [] if are_migrators_running else cluster.list_processes(role="migrator")
+    with keep_killed(cluster, migrators):
         for name in [name for name in contents if int(name) % 8]:
             (directory / name).unlink()
             del contents[name]
 
-    wait_until(lambda: get_stored_bytes(cluster, "capacity") < full_size / 4, 60,
+    # An eighth is live. The copy of a compaction during the deletion may stay half dead.
+    max_share = 0.28 if are_migrators_running else 0.25
+    wait_until(lambda: get_stored_bytes(cluster, "capacity") < full_size * max_share, 60,
                "the dead bytes are freed")
     for name, data in contents.items():
         assert (cluster.mounts[1] / "packed" / name).read_bytes() == data

@@ -2,14 +2,13 @@
 
 import ipaddress
 import mmap
-import multiprocessing
 import os
-import queue
 import time
 
 import pytest
 
-from support import KIB, MIB, check_precondition, libc, make_depot_option, run_command
+from support import (KIB, MIB, call_with_timeout, check_precondition, libc, make_depot_option,
+                     run_command)
 
 CLONE_NEWNET = 0x40000000
 PAGE_SIZE = 4 * KIB
@@ -42,16 +41,6 @@ def isolate_first_mount():
                 f"add rule ip faults input ip saddr {source_address} drop")
 
 
-def call_with_timeout(function, timeout):
-    """Returns the result of `function` in a child, or None if it fails or blocks for `timeout`."""
-    results = multiprocessing.Queue()
-    multiprocessing.Process(target=lambda: results.put(function()), daemon=True).start()
-    try:
-        return results.get(timeout=timeout)
-    except queue.Empty:
-        return None
-
-
 def write_and_sync(path, content, offset):
     descriptor = os.open(path, os.O_WRONLY)
     os.pwrite(descriptor, content, offset)
@@ -61,7 +50,7 @@ def write_and_sync(path, content, offset):
 @pytest.mark.parametrize("flags", [
     pytest.param(os.O_RDONLY, id="read_only"),
     pytest.param(os.O_RDWR, id="writable", marks=pytest.mark.xfail(
-        reason="K18: the kernel keeps the size of a file with a writable handle", strict=False))])
+        reason="K18: the kernel keeps the size of a file with a writable handle", strict=True))])
 def test_isolated_mount_gives_no_false_end_of_file(cluster, flags):
     """A copy that starts after another mount's fsync gets the new bytes, waits or fails."""
     paths = create_shared_file(cluster, b"A" * PAGE_SIZE)

@@ -6,12 +6,11 @@ import os
 import resource
 import signal
 import struct
-import time
 
 import pytest
 
-from support import (KIB, capture_error, check_precondition, libc, make_depot_option, run_command,
-                     run_workers)
+from support import (KIB, call_with_timeout, capture_error, check_precondition, libc,
+                     make_depot_option, run_command, run_workers)
 
 SYS_IO_SETUP, SYS_IO_GETEVENTS, SYS_IO_SUBMIT = 206, 208, 209
 IOCB_CMD_PWRITE = 1
@@ -39,19 +38,6 @@ def append_with_aio(descriptor, content):
     event = ctypes.create_string_buffer(32)
     libc.syscall(SYS_IO_GETEVENTS, context, ctypes.c_long(1), ctypes.c_long(1), event, None)
     return struct.unpack("QQqq", event)[2]
-
-
-def read_mapped_byte(mapping, timeout=3):
-    """Returns the first byte of `mapping`, or b"" if the load gives SIGBUS or blocks."""
-    read_end, write_end = os.pipe2(os.O_NONBLOCK)
-    if os.fork() == 0:
-        os.write(write_end, mapping[:1])
-        os._exit(0)
-    time.sleep(timeout)
-    try:
-        return os.read(read_end, 1)
-    except BlockingIOError:
-        return b""
 
 
 def test_mapped_store_keeps_other_bytes_of_page(cluster):
@@ -108,7 +94,7 @@ def test_mapping_on_paused_mount_is_not_stale(cluster):
         writer = os.open(paths[1], os.O_WRONLY)
         os.pwrite(writer, b"B", 0)
         os.fsync(writer)
-        assert read_mapped_byte(mapping) != b"A"
+        assert call_with_timeout(lambda: mapping[:1], 3) != b"A"
     finally:
         os.kill(pid, signal.SIGCONT)
 
@@ -161,9 +147,9 @@ def test_long_append_respects_the_file_size_limit(cluster):
 
 @pytest.mark.parametrize("signal_number", [
     pytest.param(signal.SIGKILL, id="killed", marks=pytest.mark.xfail(
-        reason="K20: no process is left to drop the pages", strict=False)),
+        reason="K20: no process is left to drop the pages", strict=True)),
     pytest.param(signal.SIGSTOP, id="frozen", marks=pytest.mark.xfail(
-        reason="K18, K21: a program can run before the mount and its watchdog", strict=False))])
+        reason="K18, K21: a program can run before the mount and its watchdog", strict=True))])
 def test_mapping_is_not_stale_without_watchdog(cluster, signal_number):
     paths = create_shared_file(cluster, b"A" * 4 * KIB)
     pid = cluster.get_processes()["mount0"]["pid"]
@@ -174,7 +160,7 @@ def test_mapping_is_not_stale_without_watchdog(cluster, signal_number):
         os.kill(target, signal_number)
     try:
         os.pwrite(os.open(paths[1], os.O_WRONLY | os.O_SYNC), b"B", 0)
-        assert read_mapped_byte(mapping) != b"A"
+        assert call_with_timeout(lambda: mapping[:1], 3) != b"A"
     finally:
         if signal_number == signal.SIGSTOP:
             for target in watchdog_pid, pid:
