@@ -135,7 +135,14 @@ class Cluster:
         self.set_mount_count(len(self.list_processes(role="mount")))
 
     def start_all(self, *options: object, check: bool = True) -> CommandResult:
-        """Start the cluster, or every dead process of an existing one."""
+        """Start the cluster, or every dead process of an existing one.
+
+        A new cluster has an archiver only with the option --archiver.
+        """
+        if (not (self.directory / "cluster.json").exists()
+                and not {"--archiver", "--no-archiver"} & set(options)
+                and "--no-archiver" in self.run_exnode("cluster", "up", "--help").stdout):
+            options += ("--no-archiver",)
         return self.run_exnode("cluster", "up", self.directory, *options, check=check,
                                timeout=self.start_timeout, environment=self.environment)
 

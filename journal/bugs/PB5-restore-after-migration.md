@@ -12,6 +12,11 @@ its own. `fsck` counted only released allocations as orphans, and not those that
 cluster that starts on an old copy cannot overwrite the archive, so `restore` still brings those files back. `fsck` reports
 `unreferenced_bytes`, and `resume-reclamation` prints them before it changes anything, or only prints them with `--dry-run`.
 
+The default was still unsafe (J16): no archiver ran unless an operator added one, and the health stayed `ok`. Now `cluster up` starts one for a
+new cluster, and a cluster without one has the health `warning` until `archiver detach` or `--no-archiver` declines a backup. Shard 0 stores that choice. A rolling upgrade
+waits for `ok` after each host, and version 3 has neither an archiver nor a way to decline one, so after a rise from 3 the warning begins an hour later.
+`tests/regressions/recovery/test_default_archiver.py` tests the default.
+
 **What remains:** A copy made by hand still loses migrated files if there is no archiver. The cluster cannot know that a copy exists, so it cannot keep the old
 bytes for it. Only the lost metadata said which bytes of the new segments belong to which file. A fix therefore needs a second, continuous record of every move outside the metadata
 nodes, and the archiver is that record.

@@ -30,7 +30,13 @@ Status detach_archiver(const std::string& mount_path) {
   for (ShardId shard = 0; shard < shard_count; ++shard)
     settings.MergeFrom(TRY(client.call(op::kDetachArchiver, shard, {})));
   if (settings.archiver_name().empty()) {
-    fmt::print("The cluster has no archiver; nothing has changed.\n");
+    if (!TRY(client.call(op::kGetBackupStatus, kRootShard, {})).is_declined()) {
+      return make_error(ErrorCode::kUnsupportedVersion,
+                        "the cluster has no archiver, and declining one needs metadata version {}; "
+                        "upgrade every metadata node",
+                        op::kBackupMarkFormatVersion);
+    }
+    fmt::print("The cluster has no archiver, and `exnode status` does not warn of that.\n");
   } else {
     fmt::print("Detached archiver '{}'. The cluster has no backup until an archiver runs.\n",
                escape_text(settings.archiver_name()));
@@ -55,7 +61,7 @@ void add_archiver_command(CLI::App& app) {
   set_action(verify, [options] { return verify_archive(options->archive_directory); });
 
   auto& detach = *command.add_subcommand(
-      "detach", "Give up the backup of a stopped archiver, and free its held space (root only)");
+      "detach", "Do without a backup, and free the space held for a stopped archiver (root only)");
   add_mount_option(detach, options->mount_path);
   set_action(detach, [options] { return detach_archiver(options->mount_path); });
 

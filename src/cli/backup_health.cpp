@@ -29,6 +29,10 @@ BackupHealth fetch_backup_health(mount::ControlClient& client, uint32_t shard_co
       backup.is_known = false;
       break;
     }
+    if (shard == kRootShard) {
+      backup.is_declined = status->is_declined();
+      backup.lacks_archiver = status->lacks_archiver();
+    }
     const pb::BackupState& state = status->state();
     if (state.has_settings()) backup.archiver_name = escape_text(state.settings().archiver_name());
     backup.has_restore_point &= state.restore_point_time_ns() != 0;
@@ -41,6 +45,7 @@ BackupHealth fetch_backup_health(mount::ControlClient& client, uint32_t shard_co
 }
 
 std::string describe_backup(const BackupHealth& backup) {
+  if (backup.archiver_name.empty() && backup.is_declined) return "none, as an operator has chosen";
   if (backup.archiver_name.empty())
     return backup.is_known ? "none; run `exnode archiver` to back up the metadata" : "unknown";
   return fmt::format(
@@ -60,7 +65,13 @@ Json convert_backup(const BackupHealth& backup) {
 }
 
 std::optional<Diagnosis> diagnose_backup(const BackupHealth& backup) {
-  if (backup.archiver_name.empty()) return std::nullopt;
+  if (backup.archiver_name.empty()) {
+    if (!backup.lacks_archiver) return std::nullopt;
+    return Diagnosis{
+        "the metadata has no backup, so the loss of its disks loses every file; a copy of a "
+        "data_dir is not a backup",
+        "Start `exnode archiver`. To do without a backup, run `exnode archiver detach`."};
+  }
   const std::string action = fmt::format(
       "Start {}, or read its log if it runs. To do without a backup, run `exnode archiver detach`.",
       backup.archiver_name);

@@ -12,6 +12,8 @@ namespace exnode::cli {
 struct BackupHealth {
   std::string archiver_name;  ///< Empty if no shard that answered has an archiver.
   bool is_known = true;       ///< Every shard has answered.
+  bool is_declined = false;
+  bool lacks_archiver = false;  ///< There is none, and no operator has declined one.
   bool has_restore_point = true;
   Duration age{};  ///< Of the restore point, or of the attempt to store the first.
   std::string outdated_cause;

@@ -12,6 +12,7 @@
 #include "client/meta/remote_meta_client.h"
 #include "common/file.h"
 #include "common/units.h"
+#include "protocol/operations/backup.h"
 #include "protocol/operations/namespace.h"
 #include "raft/core/configuration.h"
 
@@ -22,6 +23,7 @@ struct ClusterOptions : LocalClusterOptions {
   std::filesystem::path directory;
   std::vector<std::string> depot_arguments;
   std::string process_name;
+  bool declines_backup = false;
   bool is_json = false;
 };
 
@@ -128,10 +130,16 @@ Result<Manifest> prepare_cluster(ClusterOptions options, const CLI::App& command
   const bool is_existing = Manifest::exists(options.directory);
   if (is_existing) options.depot_counts.clear();
   TRY(parse_depot_counts(options));
+  options.has_archiver = is_existing ? command.count("--archiver") != 0 && options.has_archiver
+                                     : options.has_archiver && !options.declines_backup;
   if (!is_existing) return create_local_cluster(options.directory, options);
   if (command.count("--meta-nodes") == 0) options.meta_node_count = 0;
   if (command.count("--migrators") == 0) options.migrator_count = 0;
   Manifest manifest = TRY(Manifest::load(options.directory));
+  if (options.declines_backup && !manifest.select_processes({"archiver"}).empty()) {
+    return make_error(ErrorCode::kConflict, "--no-archiver: {} already has an archiver",
+                      manifest.directory.native());
+  }
   TRY(extend_local_cluster(manifest, options));
   return manifest;
 }
@@ -160,12 +168,36 @@ Status assign_root_directory(const Manifest& manifest) {
   return {};
 }
 
-Status start_all_processes(const Manifest& manifest) {
+/// Has no effect, and so repeats, until an upgraded cluster has raised its format version.
+Status decline_backup(const Manifest& manifest) {
+  DaemonConfig config{.name = kAdminName};
+  for (const Process& node : manifest.select_processes({"meta"}))
+    config.meta_addresses.push_back(node.address);
+  const rpc::Credentials credentials = TRY(load_admin_credentials(manifest));
+  rpc::Runtime runtime(1);
+  const auto meta = TRY(client::connect_meta_client(config, runtime, credentials));
+  for (const TimePoint deadline = Clock::now() + 30s; Clock::now() < deadline;) {
+    const pb::BackupStatus status = TRY(meta->call(op::kGetBackupStatus, kRootShard, {}));
+    if (status.state().has_settings()) {
+      return make_error(ErrorCode::kConflict,
+                        "--no-archiver: the cluster has an archiver; run `exnode archiver detach`");
+    }
+    if (status.is_declined()) return {};
+    TRY(meta->call(op::kDetachArchiver, kRootShard, {}));
+    std::this_thread::sleep_for(10ms);
+  }
+  return make_error(ErrorCode::kUnsupportedVersion,
+                    "--no-archiver needs metadata version {}; restart every metadata node",
+                    op::kBackupMarkFormatVersion);
+}
+
+Status start_all_processes(const Manifest& manifest, bool declines_backup) {
   TRY(start_processes(manifest, manifest.select_processes({"meta"})));
   // An election without one of the voters waits for the depots.
   TRY(start_processes(manifest, manifest.select_processes({"depot"})));
   TRY(LeaderProbe(manifest, TRY(load_admin_credentials(manifest))).wait_for_leaders());
   TRY(assign_root_directory(manifest));
+  if (declines_backup) TRY(decline_backup(manifest));
   return start_processes(manifest, manifest.select_processes({"archiver", "migrator", "mount"}));
 }
 
@@ -177,7 +209,7 @@ Status start_cluster(ClusterOptions options, const CLI::App& command) {
   const bool was_stopped = std::ranges::none_of(manifest.processes, [&](const Process& process) {
     return get_process_state(manifest, process).is_running;
   });
-  if (Status status = start_all_processes(manifest); !status) {
+  if (Status status = start_all_processes(manifest, options.declines_backup); !status) {
     if (was_stopped) TRY(stop_cluster(manifest));
     return status;
   }
@@ -281,7 +313,10 @@ void add_up_options(CLI::App& up, ClusterOptions& options) {
       ->delimiter(',')
       ->allow_extra_args(false)
       ->default_str("ssd=6,capacity=12,archive=16");
-  up.add_flag("--archiver", options.has_archiver, "Keep a continuous backup of the metadata");
+  auto* archiver = up.add_flag("--archiver", options.has_archiver,
+                               "Keep a continuous backup of the metadata, as a new cluster does");
+  up.add_flag("--no-archiver", options.declines_backup, "Do without a backup of the metadata")
+      ->excludes(archiver);
   up.add_flag("--no-throttle", options.is_unthrottled, "Run every tier at the disk's own speed");
   add_bytes_option(up, "--depot-capacity", options.depot_capacity_bytes, parse_byte_count,
                    "Capacity of each depot; default: that of the local file system");

@@ -91,7 +91,7 @@ Status restore_cluster(const RestoreOptions& options) {
   const std::vector<Process> archivers = manifest.select_processes({"archiver"});
   if (archivers.empty()) {
     return make_error(ErrorCode::kNotFound,
-                      "{} has no backup, because it was never started with --archiver",
+                      "{} has no backup, because it has no archiver; `exnode cluster up --archiver` adds one",
                       manifest.directory.native());
   }
   for (const Process& process : manifest.processes) {

@@ -48,8 +48,14 @@ class ReleasedCluster(Cluster):
                    f"{process['name']} has stopped")
 
     def wait_until_healthy(self):
-        wait_until(lambda: poll_status(self.mounts[2])["health"] == "ok", 60,
-                   "the cluster is healthy", interval=0.2)
+        """Declines a backup once the status asks, which is a step of the upgrade."""
+        def is_healthy():
+            status = poll_status(self.mounts[2])
+            if any("has no backup" in problem["summary"] for problem in status["problems"]):
+                run_exnode("archiver", "detach", "--mount", self.mounts[2])
+            return status["health"] == "ok"
+
+        wait_until(is_healthy, 60, "the cluster is healthy", interval=0.2)
 
     def upgrade_process(self, process):
         self.stop_process(process)

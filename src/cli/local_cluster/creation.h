@@ -15,7 +15,7 @@ struct LocalClusterOptions : BootstrapOptions {
   uint32_t meta_node_count = 3;
   uint32_t migrator_count = 2;
   std::map<std::string, uint32_t> depot_counts{{"ssd", 6}, {"capacity", 12}, {"archive", 16}};
-  bool has_archiver = false;
+  bool has_archiver = true;
   bool is_unthrottled = false;
   uint64_t depot_capacity_bytes = 0;
 };

@@ -80,6 +80,13 @@ Result<pb::BackupStatus> get_backup_status(QueryContext& context, const pb::Empt
     status.set_held_bytes(status.held_bytes() + byte_count);
   status.set_unarchived_bytes(get_unarchived_bytes(context.store, status.state()));
   status.set_time_ns(context.time_ns);
+  const pb::BackupState& state = status.state();
+  if (state.has_settings()) return status;
+  // Before version 5, only the time of its attachment remains of a detached archiver.
+  status.set_is_declined(state.is_declined() || state.attach_time_ns() != 0);
+  status.set_lacks_archiver(get_format_version(context.store) >= op::kBackupMarkFormatVersion &&
+                            !status.is_declined() &&
+                            context.time_ns >= state.grace_period_end_ns());
   return status;
 }
 

@@ -9,6 +9,8 @@
 namespace exnode::meta {
 namespace {
 
+constexpr Duration kUpgradeGracePeriod = 1h;
+
 pb::Empty store_state(CommandContext& context, const pb::BackupState& state) {
   context.store.store(backup_keys::make_state_key(), state);
   return {};
@@ -55,6 +57,7 @@ Result<pb::ChangeCursor> start_backup(CommandContext& context,
     state.clear_restore_point_time_ns();
   }
   *state.mutable_settings() = request.settings();
+  state.clear_is_declined();
   start_hold(context, state);
   store_state(context, state);
   if (const auto head = find_change_log_head(context.store)) return head->end();
@@ -109,6 +112,10 @@ Result<pb::Empty> trim_change_log(CommandContext& context,
 Result<pb::BackupSettings> detach_archiver(CommandContext& context, const pb::Empty& /*request*/) {
   pb::BackupState state = load_backup_state(context.store);
   pb::BackupSettings settings = state.settings();
+  if (context.format_version >= op::kBackupMarkFormatVersion) {
+    state.set_is_declined(true);
+    store_state(context, state);
+  }
   if (!state.has_settings()) return settings;
   stop_change_log(context, state);
   end_hold(context, state);
@@ -119,9 +126,19 @@ Result<pb::BackupSettings> detach_archiver(CommandContext& context, const pb::Em
   return settings;
 }
 
+/// A rolling upgrade waits for the health `ok`, and a cluster of version 3 can neither start an
+/// archiver nor decline one beforehand.
+void start_grace_period(CommandContext& context, uint32_t previous_version) {
+  if (previous_version != 3 || context.format_version < op::kBackupMarkFormatVersion) return;
+  pb::BackupState state;
+  state.set_grace_period_end_ns(context.time_ns + kUpgradeGracePeriod / 1ns);
+  store_state(context, state);
+}
+
 }  // namespace
 
 void register_backup_commands(Registry& registry) {
+  registry.hooks.on_format_raised.emplace_back(start_grace_period);
   registry.add_command(op::kStartBackup, start_backup);
   registry.add_command(op::kCutBackup, cut_backup);
   registry.add_command(op::kExpireBackup, expire_backup);

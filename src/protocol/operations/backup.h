@@ -10,6 +10,9 @@
 // The continuous metadata backup. Every shard serves these.
 namespace exnode::op {
 
+/// From this version, a shard records a declined backup and every outdated restore point.
+inline constexpr uint32_t kBackupMarkFormatVersion = 5;
+
 inline constexpr Properties kBackupProperties{.is_cache_neutral = true,
                                               .latency_class = LatencyClass::kIgnored};
 
@@ -33,7 +36,7 @@ inline constexpr Operation<pb::ExpireBackupRequest, pb::Empty> kExpireBackup{
     {1305, "expire_backup", Kind::kIdempotentCommand, kInternal, 4}, kBackupProperties};
 inline constexpr Operation<pb::TrimChangeLogRequest, pb::Empty> kTrimChangeLog{
     {1306, "trim_change_log", Kind::kIdempotentCommand, kInternal, 4}, kBackupProperties};
-/// Ends the change log and the hold. Replies with the earlier settings.
+/// Declines a backup, and ends the change log and the hold. Replies with the earlier settings.
 inline constexpr Operation<pb::Empty, pb::BackupSettings> kDetachArchiver{
     {1307, "detach_archiver", Kind::kCommand, kAdmin | kRootUser, 4}, kBackupProperties};
 inline constexpr Operation<pb::Empty, pb::BackupStatus> kGetBackupStatus{
