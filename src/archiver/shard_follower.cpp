@@ -105,6 +105,7 @@ Result<pb::ChangeCursor> ShardFollower::attach_to_shard() {
   if (is_intact_) {
     *request.mutable_archived_position() = committed_.cut_position();
     request.mutable_archived_position()->set_index(committed_.cut_position().index() - 1);
+    request.set_archived_command_index(committed_.cut_command_index());
   }
   auto end = meta_.call(op::kAttachArchiver, shard_, request, call_options_);
   is_attached_ = end.has_value();

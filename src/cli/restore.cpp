@@ -30,11 +30,11 @@ void add_outdated_flag(CLI::App& command, RestoreOptions& options) {
                    "rewritten since");
 }
 
-Status check_not_outdated(const pb::RestorePoint& point, std::span<const MetaConfig> nodes,
-                          const RestoreOptions& options) {
+Status check_not_outdated(const pb::RestorePoint& point, const std::set<ShardId>& shards,
+                          std::span<const MetaConfig> nodes, const RestoreOptions& options) {
   std::string cause = point.outdated_cause();
   for (const MetaConfig& node : nodes) {
-    if (cause.empty()) cause = TRY(meta::find_outdated_cause(node, point));
+    if (cause.empty()) cause = TRY(meta::find_outdated_cause(node, point, shards));
   }
   if (!cause.empty() && !options.may_use_outdated) {
     return make_error(ErrorCode::kConflict,
@@ -58,7 +58,7 @@ Status restore_node(const RestoreOptions& options) {
   const MetaConfig config = TRY(load_meta_config(options.config_path));
   const auto archive = TRY(archiver::LockedArchive::open(options.directory));
   const std::set<ShardId> selected_shards = TRY(archive.select_shards(options.shards));
-  TRY(check_not_outdated(archive.point, {&config, 1}, options));
+  TRY(check_not_outdated(archive.point, selected_shards, {&config, 1}, options));
   TRY(archiver::check_no_running_metadata(archive, config, selected_shards));
   const std::vector<ShardId> shards =
       TRY(archiver::restore_meta_node(archive, config, selected_shards));
@@ -90,9 +90,10 @@ Status restore_cluster(const RestoreOptions& options) {
   const FileDescriptor lock = TRY(lock_cluster_directory(manifest.directory));
   const std::vector<Process> archivers = manifest.select_processes({"archiver"});
   if (archivers.empty()) {
-    return make_error(ErrorCode::kNotFound,
-                      "{} has no backup, because it has no archiver; `exnode cluster up --archiver` adds one",
-                      manifest.directory.native());
+    return make_error(
+        ErrorCode::kNotFound,
+        "{} has no backup, because it has no archiver; `exnode cluster up --archiver` adds one",
+        manifest.directory.native());
   }
   for (const Process& process : manifest.processes) {
     if (!get_process_state(manifest, process).is_running) continue;
@@ -104,7 +105,8 @@ Status restore_cluster(const RestoreOptions& options) {
   std::vector<MetaConfig> nodes;
   for (const Process& process : manifest.select_processes({"meta"}))
     nodes.push_back(TRY(load_meta_config(manifest.get_config_path(process))));
-  TRY(check_not_outdated(archive.point, nodes, options));
+  const std::set<ShardId> all_shards = TRY(archive.select_shards({}));
+  TRY(check_not_outdated(archive.point, all_shards, nodes, options));
 
   const std::filesystem::path staging_directory = manifest.directory / "data" / "restoring";
   TRY(archiver::remove_tree(staging_directory));
@@ -113,7 +115,7 @@ Status restore_cluster(const RestoreOptions& options) {
   };
   for (MetaConfig node : nodes) {
     node.data_dir = staging_directory / node.name;
-    const auto shards = archiver::restore_meta_node(archive, node, TRY(archive.select_shards({})));
+    const auto shards = archiver::restore_meta_node(archive, node, all_shards);
     // A node that the archived map lacks starts empty.
     if (!shards && shards.error().code != ErrorCode::kInvalidArgument)
       return std::unexpected(shards.error());

@@ -48,6 +48,7 @@ struct Hooks {
   List<> on_shard_created;  ///< Runs once, before the shard's first command.
   /// (previous version): the shard has reached `format_version` of the context.
   List<uint32_t> on_format_raised;
+  List<> on_rollback_accepted;  ///< Runs after the lineage has its new generation.
   List<SessionId> on_session_opened;
   List<SessionId> on_session_closed;
   List<const Mutation&> on_mutation;  ///< See meta/mutation.h.

@@ -80,8 +80,11 @@ Result<pb::BackupStatus> get_backup_status(QueryContext& context, const pb::Empt
     status.set_held_bytes(status.held_bytes() + byte_count);
   status.set_unarchived_bytes(get_unarchived_bytes(context.store, status.state()));
   status.set_time_ns(context.time_ns);
-  const pb::BackupState& state = status.state();
-  if (state.has_settings()) return status;
+  pb::BackupState& state = *status.mutable_state();
+  if (state.has_settings()) {
+    state.set_outdated_cause(std::string(get_outdated_cause(state)));
+    return status;
+  }
   // Before version 5, only the time of its attachment remains of a detached archiver.
   status.set_is_declined(state.is_declined() || state.attach_time_ns() != 0);
   status.set_lacks_archiver(get_format_version(context.store) >= op::kBackupMarkFormatVersion &&

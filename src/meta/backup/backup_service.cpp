@@ -6,6 +6,7 @@
 #include "common/units.h"
 #include "exnode/capacity.h"
 #include "meta/backup/backup_state.h"
+#include "meta/backup/change_log.h"
 #include "meta/layout/lineage.h"
 #include "meta/layout/release_holds.h"
 
@@ -17,6 +18,8 @@ constexpr Duration kCheckInterval = 500ms;
 constexpr Duration kStallTimeout = 3s;
 /// After an outage of the cluster, the archiver has this long to return before its hold expires.
 constexpr Duration kReturnTimeout = 10min;
+/// So a long LossScan runs for a quarter of the ticks.
+constexpr Duration kScanTimePerStep = 4 * kTickInterval;
 
 prometheus::Gauge& get_shard_gauge(const char* name, const char* help, ShardId shard) {
   return get_gauge(name, help, {{"shard", std::to_string(shard)}});
@@ -43,6 +46,7 @@ BackupService::~BackupService() {
 
 void BackupService::tick() {
   const TimePoint now = context_.get_time();
+  continue_loss_scan();
   if (now < next_check_time_) return;
   next_check_time_ = now + kCheckInterval;
   trim_change_log();
@@ -54,9 +58,12 @@ void BackupService::tick() {
   uint64_t total_held_bytes = 0;
   for (const auto& [tier, byte_count] : held_bytes) total_held_bytes += byte_count;
   age_gauge_.Set(get_seconds(age));
-  outdated_gauge_.Set(state.outdated_cause().empty() ? 0 : 1);
+  outdated_gauge_.Set(!state.has_settings() || get_outdated_cause(state).empty() ? 0 : 1);
   held_bytes_gauge_.Set(static_cast<double>(total_held_bytes));
-  if (state.hold_start_index() == 0) return;
+  // A rolled-back shard frees nothing, and the archive may be newer than its restore point.
+  if (state.hold_start_index() == 0 || load_lineage(*context_.get_snapshot()).is_rolled_back())
+    return;
+  start_loss_scan(state);
   if (const auto cause = find_expiry_cause(state, age, held_bytes)) expire_backup(*cause);
 }
 
@@ -133,6 +140,43 @@ void BackupService::expire_backup(const std::string& cause) {
   pb::ExpireBackupRequest command;
   command.set_cause(cause);
   context_.propose(op::kExpireBackup, command, pb::PRIORITY_FOREGROUND, [](auto) {});
+}
+
+void BackupService::start_loss_scan(const pb::BackupState& state) {
+  const TimePoint now = context_.get_time();
+  const auto snapshot = context_.get_snapshot();
+  if (loss_scan_ || now < next_scan_time_ || now - progress_time_ < kStallTimeout ||
+      state.restore_point_time_ns() == 0 ||
+      get_format_version(*snapshot) < op::kSetBackupLoss.format_version)
+    return;
+  loss_scan_.emplace(*snapshot, *context_.get_cluster());
+  next_scan_time_ = now;
+  continue_loss_scan();
+}
+
+void BackupService::continue_loss_scan() {
+  if (!loss_scan_) return;
+  const auto snapshot = context_.get_snapshot();
+  next_scan_time_ += kScanTimePerStep;
+  if (loss_scan_->continue_scan(*snapshot, *context_.get_cluster())) return;
+  pb::SetBackupLossRequest command;
+  command.set_has_loss(loss_scan_->has_found_loss());
+  loss_scan_.reset();
+  const pb::BackupState state = load_backup_state(*snapshot);
+  const uint64_t cut_number =
+      find_change_log_head(*snapshot).value_or(pb::ChangeLogHead()).cut_number();
+  // Only depots that return withdraw the mark, and not the release of what they have lost.
+  if (state.hold_start_index() == 0 || (command.has_loss() == has_loss_mark(state) &&
+                                        (!command.has_loss() || marked_cut_number_ == cut_number)))
+    return;
+  if (command.has_loss()) {
+    spdlog::error("the backup of shard {} is outdated: too many of its fragments are lost",
+                  context_.get_shard_id());
+  }
+  context_.propose(op::kSetBackupLoss, command, pb::PRIORITY_FOREGROUND,
+                   [this, cut_number](const Result<pb::Empty>& reply) {
+                     if (reply) marked_cut_number_ = cut_number;
+                   });
 }
 
 void BackupService::trim_change_log() {

@@ -2,6 +2,7 @@
 
 #include <prometheus/gauge.h>
 
+#include "meta/backup/loss_scan.h"
 #include "meta/leader_service.h"
 #include "protocol/operations/backup.h"
 
@@ -27,6 +28,10 @@ class BackupService : public LeaderService {
                                                const HeldBytes& held_bytes) const;
   void expire_backup(const std::string& cause);
   void trim_change_log();
+  /// Starts a LossScan if one is due.
+  void start_loss_scan(const pb::BackupState& state);
+  /// Continues it, and updates the loss mark at its end.
+  void continue_loss_scan();
 
   LeaderContext& context_;
   TimePoint next_check_time_;
@@ -34,6 +39,10 @@ class BackupService : public LeaderService {
   /// When this leader started, saw a new restore point, or last ended the hold.
   TimePoint progress_time_;
   bool is_trimming_ = false;
+  std::optional<LossScan> loss_scan_;
+  TimePoint next_scan_time_;
+  /// The shard's cut number when this leader last logged a loss. A later cut needs a new mark.
+  std::optional<uint64_t> marked_cut_number_;
   prometheus::Gauge& age_gauge_;
   prometheus::Gauge& outdated_gauge_;
   prometheus::Gauge& held_bytes_gauge_;

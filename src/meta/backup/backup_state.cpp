@@ -4,6 +4,7 @@
 #include "common/text.h"
 #include "meta/backup/change_log.h"
 #include "meta/backup/keys.h"
+#include "meta/layout/lineage.h"
 #include "meta/layout/release_holds.h"
 
 namespace exnode::meta {
@@ -22,7 +23,24 @@ void start_hold(CommandContext& context, pb::BackupState& state) {
   set_release_hold(context.store, ReleaseHolder::kBackup, context.index);
 }
 
-void end_hold(CommandContext& context, pb::BackupState& state) {
+pb::OutdatedMark make_mark(const CommandContext& context, uint64_t last_index, std::string cause) {
+  pb::OutdatedMark mark;
+  mark.set_generation(load_lineage(context.store).generation());
+  mark.set_last_index(last_index);
+  mark.set_cause(std::move(cause));
+  return mark;
+}
+
+/// Precedes every release that the acknowledgment of a later restore point does not explain.
+void raise_release_mark(const CommandContext& context, pb::BackupState& state,
+                        pb::OutdatedMark mark) {
+  if (context.format_version >= op::kBackupMarkFormatVersion &&
+      get_mark_position(mark) > get_mark_position(state.release_mark()))
+    *state.mutable_release_mark() = std::move(mark);
+}
+
+void end_hold(CommandContext& context, pb::BackupState& state, std::string cause) {
+  raise_release_mark(context, state, make_mark(context, context.index, std::move(cause)));
   state.clear_hold_start_index();
   clear_release_hold(context.store, ReleaseHolder::kBackup);
 }
@@ -48,10 +66,23 @@ Status check_archiver(const pb::BackupSettings& current, const pb::AttachArchive
                     escape_text(current.archiver_name()));
 }
 
+/// Compares the archive of `request` with the one that the hold is for.
+void compare_archives(const CommandContext& context, pb::BackupState& state,
+                      const pb::AttachArchiverRequest& request) {
+  if (context.format_version < op::kBackupMarkFormatVersion || !state.has_settings()) return;
+  if (!request.has_archived_position()) return state.set_replaces_archive(true);
+  const uint64_t archived_index = request.archived_command_index();
+  if (archived_index == 0 || archived_index >= state.restore_point_index()) return;
+  state.set_outdated_cause("its archiver was started on an older copy of the archive");
+  raise_release_mark(context, state,
+                     make_mark(context, state.restore_point_index() - 1, state.outdated_cause()));
+}
+
 Result<pb::ChangeCursor> start_backup(CommandContext& context,
                                       const pb::AttachArchiverRequest& request) {
   pb::BackupState state = load_backup_state(context.store);
   if (state.has_settings()) TRY(check_archiver(state.settings(), request));
+  compare_archives(context, state, request);
   if (!state.has_settings() || !request.has_archived_position()) {
     state.set_attach_time_ns(context.time_ns);
     state.clear_restore_point_time_ns();
@@ -75,7 +106,15 @@ void acknowledge_restore_point(CommandContext& context, pb::BackupState& state,
   if (!record || record->start().sequence() < state.obsolete_end().sequence()) return;
   *state.mutable_obsolete_end() = record->start();
   state.set_restore_point_time_ns(request.restore_point_time_ns());
+  if (context.format_version >= op::kBackupMarkFormatVersion)
+    state.set_restore_point_index(record->command_index());
   if (!is_state_restorable(state, record->command_index())) return;
+  if (state.replaces_archive()) {
+    state.clear_replaces_archive();
+    raise_release_mark(
+        context, state,
+        make_mark(context, record->command_index() - 1, "a later archive has superseded it"));
+  }
   state.clear_outdated_cause();
   set_release_hold(context.store, ReleaseHolder::kBackup, record->command_index());
 }
@@ -93,8 +132,38 @@ Result<pb::Empty> expire_backup(CommandContext& context, const pb::ExpireBackupR
   pb::BackupState state = load_backup_state(context.store);
   if (!state.has_settings()) return pb::Empty();
   state.set_outdated_cause(request.cause());
-  end_hold(context, state);
+  end_hold(context, state, request.cause());
   return store_state(context, state);
+}
+
+Result<pb::Empty> set_backup_loss(CommandContext& context,
+                                  const pb::SetBackupLossRequest& request) {
+  if (load_lineage(context.store).is_rolled_back()) return pb::Empty();
+  pb::BackupState state = load_backup_state(context.store);
+  *state.mutable_loss_mark() = make_mark(
+      context, context.index,
+      request.has_loss() ? "lost or damaged disks had too many fragments of one of its segments"
+                         : "");
+  return store_state(context, state);
+}
+
+/// Depots now delete what only the lost metadata references, as its restore points may. Each
+/// rollback begins an epoch, so a restore point of the current epoch is not one of those.
+void outdate_lost_restore_points(CommandContext& context) {
+  if (context.format_version < op::kBackupMarkFormatVersion) return;
+  const pb::Lineage lineage = load_lineage(context.store);
+  pb::BackupState state = load_backup_state(context.store);
+  pb::OutdatedMark mark = make_mark(context, lineage.epoch().first_id(),
+                                    "an accepted rollback has freed the bytes of the lost changes");
+  mark.set_generation(lineage.generation() - 1);
+  if (is_state_restorable(state, state.restore_point_index()))
+    mark.set_intact_index(state.restore_point_index());
+  if (state.hold_start_index() != 0 && state.restore_point_index() <= mark.last_index()) {
+    state.set_outdated_cause(mark.cause());
+    state.set_hold_start_index(std::max(state.hold_start_index(), mark.last_index() + 1));
+  }
+  raise_release_mark(context, state, std::move(mark));
+  store_state(context, state);
 }
 
 Result<pb::Empty> trim_change_log(CommandContext& context,
@@ -118,7 +187,8 @@ Result<pb::BackupSettings> detach_archiver(CommandContext& context, const pb::Em
   }
   if (!state.has_settings()) return settings;
   stop_change_log(context, state);
-  end_hold(context, state);
+  end_hold(context, state, kDetachedCause);
+  state.clear_replaces_archive();
   state.clear_settings();
   state.clear_restore_point_time_ns();
   state.clear_outdated_cause();
@@ -139,6 +209,8 @@ void start_grace_period(CommandContext& context, uint32_t previous_version) {
 
 void register_backup_commands(Registry& registry) {
   registry.hooks.on_format_raised.emplace_back(start_grace_period);
+  registry.hooks.on_rollback_accepted.emplace_back(outdate_lost_restore_points);
+  registry.add_command(op::kSetBackupLoss, set_backup_loss);
   registry.add_command(op::kStartBackup, start_backup);
   registry.add_command(op::kCutBackup, cut_backup);
   registry.add_command(op::kExpireBackup, expire_backup);

@@ -9,6 +9,12 @@ namespace exnode::meta {
 /// The most records that one kTrimChangeLog erases.
 inline constexpr uint64_t kTrimBatchSize = 512;
 
+inline constexpr const char* kDetachedCause = "its archiver was detached";
+
+inline std::pair<uint64_t, uint64_t> get_mark_position(const pb::OutdatedMark& mark) {
+  return {mark.generation(), mark.last_index()};
+}
+
 void register_backup_commands(Registry& registry);
 
 pb::BackupState load_backup_state(const Reader& store);
@@ -20,6 +26,17 @@ Result<pb::ChangeLogHead> load_attached_head(const Reader& store, const pb::Back
 /// Returns whether the depots still store all that the state before `command_index` references.
 inline bool is_state_restorable(const pb::BackupState& state, uint64_t command_index) {
   return state.hold_start_index() != 0 && state.hold_start_index() <= command_index;
+}
+
+/// Returns whether the loss mark covers the acknowledged restore point.
+inline bool has_loss_mark(const pb::BackupState& state) {
+  return !state.loss_mark().cause().empty() &&
+         state.restore_point_index() <= state.loss_mark().last_index();
+}
+
+/// Returns why the acknowledged restore point would lose files, or an empty string.
+inline const std::string& get_outdated_cause(const pb::BackupState& state) {
+  return has_loss_mark(state) ? state.loss_mark().cause() : state.outdated_cause();
 }
 
 uint64_t get_unarchived_bytes(const Reader& store, const pb::BackupState& state);

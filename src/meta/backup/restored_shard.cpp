@@ -2,6 +2,7 @@
 
 #include "common/hash.h"
 #include "common/recovery_rank.h"
+#include "meta/backup/backup_state.h"
 #include "meta/backup/keys.h"
 #include "meta/layout/lineage.h"
 #include "meta/shard.h"
@@ -19,6 +20,11 @@ Result<raft::EntryId> prepare_restored_shard(const Registry& registry,
   *head.mutable_end() = shard.end();
   head.set_cut_number(point.cut_number());
   store.store(backup_keys::make_head_key(), head);
+  if (get_format_version(store) >= op::kBackupMarkFormatVersion) {
+    pb::BackupState state = load_backup_state(store);
+    state.set_restore_point_index(shard.cut_command_index());
+    store.store(backup_keys::make_state_key(), state);
+  }
 
   const uint64_t recovery_count =
       (load_lineage(store).epoch().term() >> raft::kRecoveryEpochShift) + 1;

@@ -1,11 +1,12 @@
 #include "meta/layout/allocation_table.h"
 
 #include "exnode/allocation_digest.h"
+#include "exnode/segment_geometry.h"
 #include "meta/layout/keys.h"
 #include "meta/layout/lineage.h"
 #include "meta/layout/number_record.h"
 #include "meta/layout/release_holds.h"
-#include "proto/backup.pb.h"
+#include "protocol/operations/backup.h"
 
 namespace exnode::meta {
 namespace {
@@ -56,6 +57,20 @@ void scan_allocations(const Reader& store, DepotId depot, AllocationId start,
              make_layout_key(LayoutTable::kAllocations, depot, start),
              [&](std::string_view key, std::string_view value) {
                return visitor(get_key_number(key, 1), parse_record<pb::AllocationRecord>(value));
+             });
+}
+
+void mark_held_allocation_damaged(CommandContext& context, DepotId depot, AllocationId allocation) {
+  if (context.format_version >= op::kBackupMarkFormatVersion)
+    context.store.put(make_layout_key(LayoutTable::kDamagedHeldAllocations, depot, allocation), {});
+}
+
+void scan_damaged_held_allocations(const Reader& store, DepotId start_depot, AllocationId start,
+                                   absl::FunctionRef<bool(DepotId, AllocationId)> visitor) {
+  store.scan(make_layout_key(LayoutTable::kDamagedHeldAllocations),
+             make_layout_key(LayoutTable::kDamagedHeldAllocations, start_depot, start),
+             [&](std::string_view key, std::string_view) {
+               return visitor(get_key_number(key, 0), get_key_number(key, 1));
              });
 }
 
@@ -137,14 +152,29 @@ void AllocationEditor::reassign(const pb::Fragment& fragment, SegmentId segment,
   context_.store.store(make_allocation_key(fragment), record);
 }
 
-void AllocationEditor::drop(const pb::Fragment& fragment, uint64_t length) {
-  if (length != 0) dropped_.push_back({fragment.depot(), fragment.allocation(), length});
+void AllocationEditor::drop(const pb::SegmentRecord& record, uint32_t index) {
+  const pb::Segment& segment = record.segment();
+  const pb::Fragment& fragment = segment.fragments(static_cast<int>(index));
+  const uint64_t length = get_fragment_length(segment, index);
+  if (length == 0) return;
+  dropped_.push_back({fragment.depot(), fragment.allocation(), length,
+                      record.former_segment() != 0 ? record.former_segment() : segment.id(),
+                      segment.parity_count(), (record.damaged_fragments() >> index & 1) != 0});
 }
 
 size_t AllocationEditor::release_held(uint64_t log_index, AllocationId first_allocation) {
   const Key key = make_layout_key(LayoutTable::kHeldAllocations, log_index, first_allocation);
   const auto held = context_.store.load<pb::HeldAllocations>(key).value_or(pb::HeldAllocations());
+  bool has_damage = false;
+  scan_damaged_held_allocations(context_.store, 0, 0, [&](DepotId, AllocationId) {
+    has_damage = true;
+    return false;
+  });
   for (const auto& entry : held.entries()) {
+    if (has_damage) {
+      context_.store.erase(
+          make_layout_key(LayoutTable::kDamagedHeldAllocations, entry.depot(), entry.allocation()));
+    }
     release({entry.depot(), entry.allocation(), entry.length()});
     held_byte_deltas_[entry.depot()] -= entry.length();
   }
@@ -176,9 +206,14 @@ void AllocationEditor::hold_dropped_allocations() {
     const auto group = remaining.first(std::min(remaining.size(), kHeldAllocationsPerRecord));
     remaining = remaining.subspan(group.size());
     pb::HeldAllocations held;
-    for (const auto& [depot, allocation, length] : group) {
+    for (const auto& [depot, allocation, length, segment, parity_count, is_damaged] : group) {
       pb::AllocationRecord record;
       record.set_length(length);
+      if (context_.format_version >= op::kBackupMarkFormatVersion) {
+        record.set_former_segment(segment);
+        record.set_parity_count(parity_count);
+      }
+      if (is_damaged) mark_held_allocation_damaged(context_, depot, allocation);
       context_.store.store(make_layout_key(LayoutTable::kAllocations, depot, allocation), record);
       held_byte_deltas_[depot] += length;
       pb::HeldAllocations::Entry& entry = *held.add_entries();
@@ -193,7 +228,8 @@ void AllocationEditor::hold_dropped_allocations() {
 }
 
 void AllocationEditor::release(const Dropped& dropped) {
-  const auto [depot, allocation, length] = dropped;
+  const auto [depot, allocation, length] =
+      std::tuple(dropped.depot, dropped.allocation, dropped.length);
   context_.store.erase(make_layout_key(LayoutTable::kAllocations, depot, allocation));
   if (length == 0) return;  // It is in no digest, and its depot asks about it in each renewal.
   add_to_digests(depot, allocation, -hash_allocation(allocation, length));

@@ -38,6 +38,12 @@ std::optional<pb::AllocationRecord> find_allocation(const Reader& store, DepotId
 void scan_allocations(const Reader& store, DepotId depot, AllocationId start,
                       absl::FunctionRef<bool(AllocationId, const pb::AllocationRecord&)> visitor);
 
+/// Records that a held allocation is damaged or missing, until its release.
+void mark_held_allocation_damaged(CommandContext& context, DepotId depot, AllocationId allocation);
+/// Visits those allocations from `start` of `start_depot` on, until `visitor` returns false.
+void scan_damaged_held_allocations(const Reader& store, DepotId start_depot, AllocationId start,
+                                   absl::FunctionRef<bool(DepotId, AllocationId)> visitor);
+
 /// Classifies `allocations` of `depot`. A release that any snapshot states is permanent (I6), as a
 /// record is created only together with its ID.
 pb::AllocationStatuses check_allocations(const Reader& store, ShardId shard, DepotId depot,
@@ -59,9 +65,9 @@ class AllocationEditor {
   void close(const pb::Fragment& fragment, SegmentId segment, uint64_t length);
   /// Records that `segment` now names an allocation that was closed at `length`.
   void reassign(const pb::Fragment& fragment, SegmentId segment, uint64_t length);
-  /// Records that no segment names an allocation that was closed at `length`. flush() releases it,
-  /// or queues it if a hold covers it.
-  void drop(const pb::Fragment& fragment, uint64_t length);
+  /// Records that no segment will name the closed allocation of fragment `index` of `record`.
+  /// flush() releases it, or queues it if a hold covers it.
+  void drop(const pb::SegmentRecord& record, uint32_t index);
   /// As drop(), for a cached copy. No restore needs it, so no hold covers it.
   void discard(const pb::Fragment& fragment, uint64_t length) {
     if (length != 0) release({fragment.depot(), fragment.allocation(), length});
@@ -75,6 +81,9 @@ class AllocationEditor {
     DepotId depot;
     AllocationId allocation;
     uint64_t length;
+    SegmentId former_segment = 0;
+    uint32_t parity_count = 0;
+    bool is_damaged = false;
   };
 
   void hold_dropped_allocations();

@@ -32,6 +32,7 @@ enum class LayoutTable : char {
   kReleaseHolds = '\xb3',     ///< (ReleaseHolder): the first held log index, as a number.
   kHeldBytes = '\xb4',        ///< (depot): a number; absent if 0.
   kHeldAllocations = '\xb5',  ///< (log index, first allocation): HeldAllocations.
+  kDamagedHeldAllocations = '\xb6',  ///< (depot, allocation).
 };
 
 template <typename... Fields>

@@ -153,6 +153,7 @@ Result<pb::RollbackState> accept_rollback(CommandContext& context, const pb::Emp
   lineage.set_accepted_high_water_mark(
       get_sequence(get_high_water_mark(context.store, context.shard)));
   store_lineage(context.store, lineage);
+  for (const auto& hook : context.hooks.on_rollback_accepted) hook(context);
   return earlier_state;
 }
 

@@ -85,7 +85,11 @@ Result<pb::Empty> report_damage(CommandContext& context, const pb::ReportDamageR
   SegmentEditor segments(context);
   for (const AllocationId allocation : request.allocations()) {
     const auto record = find_allocation(context.store, request.depot(), allocation);
-    if (!record || is_held(*record)) continue;
+    if (!record) continue;
+    if (is_held(*record)) {
+      mark_held_allocation_damaged(context, request.depot(), allocation);
+      continue;
+    }
     segments.close_reservation(get_reservation(allocation));
     // Closing drops an unfinished replacement and a fragment without a committed byte.
     const auto closed = find_allocation(context.store, request.depot(), allocation);

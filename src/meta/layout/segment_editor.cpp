@@ -7,6 +7,7 @@
 #include "meta/layout/keys.h"
 #include "meta/layout/number_record.h"
 #include "meta/layout/segment_table.h"
+#include "protocol/operations/backup.h"
 
 namespace exnode::meta {
 namespace {
@@ -166,7 +167,7 @@ void SegmentEditor::install_replacement(SegmentId id, uint32_t fragment_index) {
   CHECK(replacement);
   const uint64_t length = get_fragment_length(record.segment(), fragment_index);
   pb::Fragment& fragment = *record.mutable_segment()->mutable_fragments(int(fragment_index));
-  allocations_.drop(fragment, length);
+  allocations_.drop(record, fragment_index);
   fragment = *replacement;
   allocations_.close(fragment, id, length);
   record.set_damaged_fragments(record.damaged_fragments() & ~(uint64_t{1} << fragment_index));
@@ -194,6 +195,10 @@ void SegmentEditor::exchange_fragments(SegmentId id, SegmentId copy_id, uint64_t
                             get_fragment_length(*segment, index));
     }
   }
+  if (context_.format_version >= op::kBackupMarkFormatVersion) {
+    copy.set_former_segment(id);
+    copy.set_damaged_fragments(record.damaged_fragments());
+  }
   record.clear_damaged_fragments();
   record.clear_uncommitted_bytes();
   record.set_placement_version(record.placement_version() + 1);
@@ -211,11 +216,10 @@ void SegmentEditor::drop_segment(SegmentId id) {
   CHECK(get_membership(record).is_dead && record.replacements().empty());
   const pb::Segment& segment = record.segment();
   for (int index = 0; index < segment.fragments_size(); ++index) {
-    const uint64_t length = get_fragment_length(segment, index);
     if (holds_copies(segment)) {
-      allocations_.discard(segment.fragments(index), length);
+      allocations_.discard(segment.fragments(index), get_fragment_length(segment, index));
     } else {
-      allocations_.drop(segment.fragments(index), length);
+      allocations_.drop(record, index);
     }
   }
   for (uint32_t index = 0; index < record.inode_list_count(); ++index) {

@@ -4,10 +4,10 @@
 
 #include "common/metrics.h"
 #include "common/random.h"
+#include "meta/backup/keys.h"
 #include "meta/layout/lineage.h"
 #include "meta/namespace/repair_steps.h"
 #include "meta/store/system_keys.h"
-#include "protocol/operations/backup.h"
 #include "protocol/operations/security.h"
 #include "protocol/operations/session.h"
 #include "raft/core/configuration.h"
@@ -29,6 +29,7 @@ ShardReplica::ShardReplica(NodeContext& node, ShardId shard, std::shared_ptr<raf
       store_(std::move(store)),
       index_offset_(load_lineage(*store_->get_snapshot()).index_offset()) {
   publish_map();
+  record_outdated_backup(0, *store_->get_snapshot());
 }
 
 ShardReplica::~ShardReplica() { stop_leader(); }
@@ -79,6 +80,7 @@ size_t ShardReplica::apply_batch(std::span<raft::CommittedEntry> entries) {
   size_t entry_count = 0;
   bool has_foreground = false;
   bool changes_rollback_mark = false;
+  const Key backup_key = backup_keys::make_state_key();
   pb::LogEntry entry;
   while (entry_count < entries.size() && (!leader || time - start_time < kMaxLeaderBatchTime)) {
     raft::CommittedEntry& committed = entries[entry_count];
@@ -93,11 +95,8 @@ size_t ShardReplica::apply_batch(std::span<raft::CommittedEntry> entries) {
     const uint64_t epoch = committed.term >> raft::kRecoveryEpochShift;
     const uint64_t command_index = committed.index + (epoch << kEpochIndexShift) + index_offset_;
     CommandOutcome outcome = apply_command(node_.registry, shard_, overlay, command_index, entry);
-    if ((entry.operation() == op::kExpireBackup.id ||
-         entry.operation() == op::kDetachArchiver.id) &&
-        node_.record_outdated_backup) {
-      node_.record_outdated_backup(shard_, command_index, overlay);
-    }
+    if (overlay.get_changes(Family::kSystem).contains(backup_key.get_bytes()))
+      record_outdated_backup(command_index, overlay);
     if (entry.operation() == op::kBeginEpoch.id || entry.operation() == op::kRecordRollback.id) {
       index_offset_ = load_lineage(overlay).index_offset();
     }
@@ -136,6 +135,10 @@ void ShardReplica::publish_map() {
   if (map) node_.maps->offer_map(std::move(*map));
 }
 
+void ShardReplica::record_outdated_backup(uint64_t command_index, const Reader& store) const {
+  if (node_.record_outdated_backup) node_.record_outdated_backup(shard_, command_index, store);
+}
+
 Status ShardReplica::check_checkpoint_lineage(const std::filesystem::path& directory) {
   const auto checkpoint = TRY(store_->open_checkpoint(directory));
   const auto offered = make_lineage_position(load_lineage(*checkpoint), checkpoint->get_index());
@@ -160,6 +163,7 @@ Status ShardReplica::install_checkpoint(const std::filesystem::path& directory, 
   }
   index_offset_ = load_lineage(*store_->get_snapshot()).index_offset();
   publish_map();
+  record_outdated_backup(0, *store_->get_snapshot());
   return {};
 }
 

@@ -43,6 +43,7 @@ class ShardReplica final : public raft::StateMachine {
   /// Applies and writes a prefix of `entries`, and returns its length.
   size_t apply_batch(std::span<raft::CommittedEntry> entries);
   void publish_map();
+  void record_outdated_backup(uint64_t command_index, const Reader& store) const;
   bool needs_epoch(const Reader& snapshot, uint32_t format_version) const;
   void propose_entry(const op::Descriptor& operation, std::string body);
   /// Marks the shard as rolled back, so that this group frees nothing after a restart either.

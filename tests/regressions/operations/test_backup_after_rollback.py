@@ -7,7 +7,7 @@ import pytest
 from backups import (ARCHIVER, accept_rollback, destroy_metadata, get_status, list_names,
                      save_files, wait_for_restore_point)
 from small_cluster import add_setting
-from support import (KIB, MIB, check_precondition, find_read_error, format_result, known_bug,
+from support import (KIB, MIB, check_precondition, find_read_error, format_result,
                      make_depot_option, wait_until)
 
 OPTIONS = ("--no-throttle", "--depot-capacity=256MiB", make_depot_option(3), "--archiver")
@@ -44,7 +44,6 @@ def overwrite_first_block(files):
             file.write(bytes(4 * KIB))
 
 
-@known_bug("OP1")
 @pytest.mark.parametrize("is_rollback_accepted", [
     pytest.param(True, id="accepted"),
     pytest.param(False, id="control_not_accepted"),
@@ -78,7 +77,6 @@ def test_restore_refuses_backup_whose_bytes_an_accepted_rollback_has_freed(
     assert not any(errors), f"{errors=}, {backup_state=}, restore: {format_result(result)}"
 
 
-@known_bug("OP8")
 @pytest.mark.parametrize("hold_limit", [
     pytest.param("10s", id="copy_older_than_hold_limit"),
     pytest.param("24h", id="control_copy_within_hold_limit"),

@@ -37,7 +37,6 @@ def test_held_bytes_fail_no_write_to_empty_file_system(cluster, first_capacity):
     assert error is None, f"{error=}, backup={get_status(cluster)['backup']}"
 
 
-@known_bug("J60")
 @pytest.mark.parametrize("replaced_count", [
     pytest.param(3, id="three_disks"),
     pytest.param(2, id="control_two_disks"),

@@ -2,7 +2,7 @@
 
 import pytest
 
-from support import (MIB, check_precondition, find_read_error, known_bug, make_content,
+from support import (MIB, check_precondition, find_read_error, make_content,
                      make_depot_option, wait_until)
 
 ARCHIVER = "archiver0"
@@ -14,7 +14,6 @@ def wait_for_current_backup(cluster):
     check_precondition(is_current, "the backup is not current within 30 s")
 
 
-@known_bug("DR6")
 @pytest.mark.parametrize("is_detached", [pytest.param(False, id="superseded"),
                                          pytest.param(True, id="control_detached")])
 def test_restore_refuses_archive_without_hold(cluster, is_detached):

@@ -1,0 +1,30 @@
+#pragma once
+
+#include <absl/container/flat_hash_map.h>
+
+#include <set>
+
+#include "exnode/cluster_view.h"
+#include "meta/store/store.h"
+
+namespace exnode::meta {
+
+/// Searches the held allocations that are lost or damaged for a segment that a restore could not
+/// read. A repair cannot help a stopped archiver, whose restore point names the old fragments.
+class LossScan {
+ public:
+  LossScan(const Reader& store, const ClusterView& cluster);
+
+  /// Takes a bounded step. Returns false once the scan has ended.
+  bool continue_scan(const Reader& store, const ClusterView& cluster);
+  bool has_found_loss() const { return has_found_loss_; }
+
+ private:
+  std::set<DepotId> remaining_depots_;  ///< After them comes the index of damaged allocations.
+  std::pair<DepotId, AllocationId> cursor_;
+  /// Bit N is set if a held allocation of the segment's fragment N is lost or damaged.
+  absl::flat_hash_map<SegmentId, uint64_t> lost_masks_;
+  bool has_found_loss_ = false;
+};
+
+}  // namespace exnode::meta
