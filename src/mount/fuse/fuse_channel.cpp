@@ -119,6 +119,12 @@ KernelFeatures parse_init(const fuse_in_header& header) {
   return KernelFeatures::detect(init.flags | flags2 << kFlags2Shift, system.release);
 }
 
+/// Sets the flags that libfuse 3.14 omits from the INIT reply, even if `want` has them.
+void add_init_flags(fuse_init_out& reply) {
+  reply.flags |= kernel_features.init_flags & (FUSE_PARALLEL_DIROPS | FUSE_SETXATTR_EXT);
+  if (kernel_features.has_shared_mappings) reply.flags2 |= kDirectIoAllowMmap >> kFlags2Shift;
+}
+
 /// Removes the fields that libfuse does not know from a SETXATTR request, and returns its new size.
 ssize_t extract_setxattr_flags(fuse_in_header& header) {
   constexpr size_t kExtensionSize = sizeof(fuse_setxattr_in) - FUSE_COMPAT_SETXATTR_IN_SIZE;
@@ -266,12 +272,7 @@ ssize_t write_message(int descriptor, iovec* parts, int count, void* /*user_data
     page_write_sequencer.finish_request(request_position);
   if (!is_reply || count < 2) return writev(descriptor, parts, count);
   for (int index = 1; index < count; ++index) reply_size += parts[index].iov_len;
-  if (request_opcode == FUSE_INIT && has_extended_setxattr) {
-    static_cast<fuse_init_out*>(parts[1].iov_base)->flags |= FUSE_SETXATTR_EXT;
-  }
-  if (request_opcode == FUSE_INIT && kernel_features.has_shared_mappings) {
-    static_cast<fuse_init_out*>(parts[1].iov_base)->flags2 |= kDirectIoAllowMmap >> kFlags2Shift;
-  }
+  if (request_opcode == FUSE_INIT) add_init_flags(*static_cast<fuse_init_out*>(parts[1].iov_base));
   return deadline ? write_before(*deadline, descriptor, parts, count)
                   : writev(descriptor, parts, count);
 }

@@ -7,7 +7,7 @@ import time
 
 import pytest
 
-from support import (TIMEOUT_EXIT_CODE, USER_ID, check_precondition, create_directory, known_bug,
+from support import (TIMEOUT_EXIT_CODE, USER_ID, check_precondition, create_directory,
                      make_depot_option, measure_seconds, run_command, start_workers, switch_user,
                      wait_until)
 
@@ -40,7 +40,6 @@ def start_process(*arguments):
     return subprocess.Popen(arguments, stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL)
 
 
-@known_bug("CL1")
 @pytest.mark.parametrize("has_blocked_lookup", [pytest.param(True, id="blocked_lookup"),
                                                 pytest.param(False, id="control")])
 def test_file_on_available_shard_is_readable(cluster, has_blocked_lookup):
@@ -57,7 +56,6 @@ def test_file_on_available_shard_is_readable(cluster, has_blocked_lookup):
     assert result.stdout == "content"
 
 
-@known_bug("CL1")
 @pytest.mark.parametrize("process_count", [pytest.param(2, id="second_caller"),
                                            pytest.param(1, id="control")])
 def test_sigkill_ends_waiting_lookup(cluster, process_count):
@@ -77,7 +75,6 @@ def test_sigkill_ends_waiting_lookup(cluster, process_count):
                         + open(f"/proc/{process.pid}/wchan").read())
 
 
-@known_bug("CL1")
 @pytest.mark.parametrize("limited_directory", [pytest.param("software", id="same_directory"),
                                                pytest.param("scratch", id="control")])
 def test_limit_delays_no_other_user(cluster, limited_directory):
