@@ -139,7 +139,7 @@ void measure_renewal(size_t allocation_count) {
       for (size_t index = 0; index < kReleaseCount; ++index) {
         fragment.set_allocation(allocations.back());
         allocations.pop_back();
-        editor.drop(fragment, kFileSize);
+        editor.discard(fragment, kFileSize);
       }
     });
     if (is_leader_new) cluster.shards.restart_leader(LayoutCluster::kShard);
