@@ -16,7 +16,7 @@ Only the chosen options were built. The others were rejected by reasoning, and h
 | What is kept | Each name, so that hard links return | Only the last name of an inode |
 | The index | By user and expiry time; the command builds paths from parent links | By directory and name: a listing would have to walk the live tree, and could not reach a user's file in another user's removed directory |
 | Restore | One ordinary `link` transaction for each name, 32 at a time | A job on the shards: it would need its own permission checks, intents and recovery |
-| Expiry | The leader's clock, bounded by a stored time and the monotonic clock | The wall clock alone: one wrong clock would empty the trash |
+| Expiry | The leader's clock, bounded by a stored time and the monotonic clock; since replaced by [the shard's clock](shard-clock.md) | The wall clock alone: one wrong clock would empty the trash |
 
 The price of the index is that `list`, `restore` and `purge` read all of the caller's trash, and for root everyone's unless `--user` is given.
 

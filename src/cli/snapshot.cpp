@@ -33,6 +33,10 @@ Result<pb::SnapshotCatalog> fetch_catalog(ControlClient& client) {
                     op::kSnapshotFormatVersion);
 }
 
+Result<uint64_t> find_snapshot_id(ControlClient& client, std::string_view name) {
+  return TRY(client::find_snapshot(TRY(fetch_catalog(client)), name)).id();
+}
+
 Json describe_snapshot(const pb::SnapshotInfo& snapshot) {
   return {{"name", snapshot.name()},
           {"created_at", get_seconds(Duration(snapshot.time_ns()))},
@@ -71,12 +75,20 @@ Status delete_snapshot(const SnapshotOptions& options) {
 }
 
 Status list_versions(const SnapshotOptions& options) {
-  MountPath path = TRY(MountPath::resolve(options.path));
-  const pb::SnapshotCatalog catalog = TRY(fetch_catalog(path.client));
+  const auto mount_point = TRY(ControlClient::find_first_mount_point(options.path));
+  MountPath root =
+      TRY(MountPath::open_lexically(mount_point, std::filesystem::absolute(options.path)));
+  const pb::SnapshotCatalog catalog = TRY(fetch_catalog(root.client));
   Json documents = Json::array();
   std::vector<Row> rows{{"NAME", "CREATED", "MODIFIED", "SIZE"}};
   for (const pb::SnapshotInfo& snapshot : catalog.snapshots()) {
-    const auto record = fetch_snapshot_record(path, snapshot.id());
+    const auto find_snapshot = [&](ControlClient& client) -> Result<uint64_t> {
+      if (client.get_mount_point() == mount_point) return snapshot.id();
+      return find_snapshot_id(client, snapshot.name());
+    };
+    auto path = resolve_snapshot_path(options.path, find_snapshot);
+    const auto record = path ? fetch_snapshot_record(*path, TRY(find_snapshot(path->client)))
+                             : std::unexpected(path.error());
     if (!record && record.error().code == ErrorCode::kPosix) continue;
     TRY(Result<pb::Inode>(record));
     documents.push_back(describe_snapshot(snapshot));
@@ -115,10 +127,17 @@ Status list_snapshots(const SnapshotOptions& options) {
 }
 
 Status restore_files(const SnapshotOptions& options) {
-  MountPath source = TRY(MountPath::resolve(options.path));
-  const auto snapshot = TRY(client::find_snapshot(TRY(fetch_catalog(source.client)), options.name));
+  const auto find_snapshot = [&](ControlClient& client) {
+    return find_snapshot_id(client, options.name);
+  };
+  auto resolved = resolve_snapshot_path(options.path, find_snapshot);
+  if (!resolved && resolved.error().code == ErrorCode::kPosix) {
+    return make_error(ErrorCode::kNotFound, "cannot find {} in the snapshot: {}",
+                      escape_text(options.path), resolved.error());
+  }
+  MountPath source = TRY(std::move(resolved));
   const CopyReport report = TRY(copy_from_snapshot(
-      source, snapshot.id(),
+      source, TRY(find_snapshot(source.client)),
       options.target_path.empty() ? source.get_absolute_path().native() : options.target_path));
   if (options.is_json) {
     print_json({{"files", report.file_count},

@@ -2,18 +2,19 @@
 
 #include <fcntl.h>
 #include <sys/stat.h>
-#include <sys/xattr.h>
 #include <unistd.h>
 
 #include <condition_variable>
+#include <deque>
 #include <map>
 #include <thread>
 
+#include "cli/copied_attributes.h"
 #include "common/paths.h"
+#include "common/random.h"
 #include "common/text.h"
-#include "common/timespec.h"
-#include "exnode/posix_acl.h"
 #include "proto/control.pb.h"
+#include "protocol/operations/trash.h"
 
 namespace exnode::cli {
 namespace {
@@ -33,47 +34,21 @@ Result<pb::ControlRequest> make_request(MountPath& source, uint64_t snapshot) {
   return request;
 }
 
-Status check_call(long result, const char* action) {
-  return result >= 0 ? Status() : make_system_error(action, "the copy");
+std::string make_partial_name() {
+  return fmt::format("{}{:016x}", op::kPartialCopyPrefix, generate_random_id());
 }
 
-/// Only root may keep another user as the owner. The setuid and setgid bits stay only with theirs.
-Result<mode_t> copy_owner(int directory, const char* name, int flags, const pb::Inode& record) {
-  if (fchownat(directory, name, record.uid(), record.gid(), flags) == 0)
-    return record.mode() & ALLPERMS;
-  if (errno != EPERM && errno != EINVAL) return make_system_error("set the owner of", "the copy");
-  const bool keeps_group =
-      fchownat(directory, name, static_cast<uid_t>(-1), record.gid(), flags) == 0;
-  return record.mode() & ALLPERMS & ~(S_ISUID | (keeps_group ? 0 : S_ISGID));
-}
-
-std::array<timespec, 2> get_times(const pb::Inode& record) {
-  return {make_timespec(record.atime_ns()), make_timespec(record.mtime_ns())};
-}
-
-Status copy_attributes(int descriptor, const pb::SnapshotFile& file) {
-  const mode_t mode = TRY(copy_owner(descriptor, "", AT_EMPTY_PATH, file.inode()));
-  // The target's directory may have had a default ACL.
-  for (const std::string_view name : {kAccessAclName, kDefaultAclName}) {
-    if (fgetxattr(descriptor, std::string(name).c_str(), nullptr, 0) > 0)
-      TRY(check_call(fremovexattr(descriptor, std::string(name).c_str()), "remove the ACL of"));
-  }
-  // A `user.` attribute needs write permission, which the ACL may remove.
-  for (const bool is_acl : {false, true}) {
-    for (const pb::Xattr& xattr : file.xattrs()) {
-      if (xattr.name().starts_with("system.") != is_acl) continue;
-      const int result = fsetxattr(descriptor, xattr.name().c_str(), xattr.value().data(),
-                                   xattr.value().size(), 0);
-      if (result != 0 && errno == EPERM && xattr.name().starts_with("security.")) continue;
-      TRY(check_call(result, "set an extended attribute of"));
-    }
-  }
-  TRY(check_call(fchmod(descriptor, mode), "set the mode of"));
-  return check_call(futimens(descriptor, get_times(file.inode()).data()), "set the times of");
+/// Gives a complete copy its name.
+Status publish_copy(int directory, const char* partial_name, const char* name) {
+  int result = renameat2(directory, partial_name, directory, name, RENAME_NOREPLACE);
+  // NFS has no RENAME_NOREPLACE.
+  if (result != 0 && errno == EINVAL) result = renameat(directory, partial_name, directory, name);
+  return check_call(result, "name");
 }
 
 /// All calls are relative to a descriptor, and a new directory is private until it is complete. So
-/// no other user can redirect the copy through a symbolic link.
+/// no other user can redirect the copy through a symbolic link. The top of the tree and each file
+/// get their names only once they are complete.
 class TreeCopier {
  public:
   TreeCopier(pb::ControlRequest request, FileDescriptor parent, fs::path parent_path)
@@ -82,11 +57,18 @@ class TreeCopier {
         parent_path_(std::move(parent_path)) {}
 
   CopyReport run(std::vector<ControlClient>& clients, const std::string& name) {
-    tasks_.push_back({nullptr, request_.snapshot().path(), name});
+    const Task top{nullptr, request_.snapshot().path(), ""};
+    top_path_ = parent_path_ / name;
+    tasks_.push_back(top);
     std::vector<std::jthread> threads;
     threads.reserve(clients.size());
     for (ControlClient& client : clients) threads.emplace_back([&] { run_tasks(client); });
     threads.clear();
+    // A tree of which only some files have failed is kept.
+    Status status;
+    if (file_count_ != 0) status = publish_copy(parent_.get(), top_name_.c_str(), name.c_str());
+    if (!status) status.error().message += fmt::format("; it is {}", top_name_);
+    report_failure(top, status);
     return {file_count_, byte_count_, failed_count_};
   }
 
@@ -95,7 +77,7 @@ class TreeCopier {
   struct Task {
     std::shared_ptr<Directory> directory;  ///< Null for the top of the tree.
     std::string source_path;
-    std::string target_path;  ///< Relative to `parent_`.
+    std::string target_path;  ///< Relative to the top of the tree.
   };
 
   /// Gets its attributes once the tasks of all names below it have ended.
@@ -105,7 +87,9 @@ class TreeCopier {
           task(std::move(own_task)),
           descriptor(std::move(opened)),
           file(std::move(first_page)) {}
-    ~Directory() { copier.report_failure(task, copy_attributes(descriptor.get(), file)); }
+    ~Directory() {
+      copier.report_failure(task, copy_attributes(descriptor.get(), file.inode(), file.xattrs()));
+    }
 
     TreeCopier& copier;
     Task task;
@@ -116,7 +100,7 @@ class TreeCopier {
   void report_failure(const Task& task, const Status& status) {
     if (status) return;
     fmt::print(stderr, "exnode: cannot restore {}: {}\n",
-               escape_text((parent_path_ / task.target_path).native()), status.error());
+               escape_text(join_path(top_path_.native(), task.target_path)), status.error());
     ++failed_count_;
   }
 
@@ -149,7 +133,8 @@ class TreeCopier {
   Status copy_entry(ControlClient& client, const Task& task) {
     pb::SnapshotFile file = TRY(read_source(client, task, 0));
     const int directory = task.directory ? task.directory->descriptor.get() : parent_.get();
-    const std::string name = fs::path(task.target_path).filename();
+    const std::string name =
+        task.directory ? fs::path(task.target_path).filename().native() : top_name_;
     if (S_ISDIR(file.inode().mode()))
       return copy_directory(client, task, directory, name.c_str(), std::move(file));
     // A link is made only to a complete copy.
@@ -161,8 +146,8 @@ class TreeCopier {
                         "link");
     }
     TRY(S_ISREG(file.inode().mode()) ? copy_file(client, task, directory, name.c_str(), file)
-                                     : copy_special_file(directory, name.c_str(), file.inode()));
-    if (lock) linked_paths_[file.inode().id()] = task.target_path;
+                                     : copy_special_file(directory, name.c_str(), file));
+    if (lock) linked_paths_[file.inode().id()] = join_path(top_name_, task.target_path);
     return {};
   }
 
@@ -187,10 +172,10 @@ class TreeCopier {
   }
 
   Status write_contents(ControlClient& client, const Task& task, int descriptor,
-                        const pb::SnapshotFile& file) {
+                        const pb::SnapshotFile& file, uint64_t& byte_count) {
     pb::SnapshotFile later_part;
     for (const pb::SnapshotFile* part = &file;; part = &later_part) {
-      TRY(write_data(descriptor, *part));
+      TRY(write_data(descriptor, *part, byte_count));
       if (part->has_next_position()) {
         later_part = TRY(read_source(client, task, part->next_position()));
         continue;
@@ -202,7 +187,7 @@ class TreeCopier {
   }
 
   /// Leaves the zero blocks of a sparse file as holes.
-  Status write_data(int descriptor, const pb::SnapshotFile& part) {
+  static Status write_data(int descriptor, const pb::SnapshotFile& part, uint64_t& byte_count) {
     constexpr size_t kBlockSize = 4096;
     const std::string_view data = part.data();
     const bool is_sparse = part.inode().mapped_bytes() < part.inode().size();
@@ -211,38 +196,45 @@ class TreeCopier {
       const std::string_view block = data.substr(offset, step);
       if (is_sparse && block.find_first_not_of('\0') == std::string_view::npos) continue;
       TRY(write_at(descriptor, block, part.data_offset() + offset));
-      byte_count_ += block.size();
+      byte_count += block.size();
     }
     return {};
   }
 
   Status copy_file(ControlClient& client, const Task& task, int directory, const char* name,
                    const pb::SnapshotFile& file) {
-    const FileDescriptor descriptor(
-        openat(directory, name, O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC, S_IRUSR | S_IWUSR));
+    const std::string partial_name = task.directory ? make_partial_name() : name;
+    const FileDescriptor descriptor(openat(directory, partial_name.c_str(),
+                                           O_WRONLY | O_CREAT | O_EXCL | O_CLOEXEC,
+                                           S_IRUSR | S_IWUSR));
     TRY(check_call(descriptor.get(), "create"));
-    if (Status status = write_contents(client, task, descriptor.get(), file); !status) {
-      unlinkat(directory, name, 0);  // A partial copy must not pass for the file.
-      return status;
-    }
-    return copy_attributes(descriptor.get(), file);
+    uint64_t byte_count = 0;
+    Status status = write_contents(client, task, descriptor.get(), file, byte_count);
+    if (status) status = copy_attributes(descriptor.get(), file.inode(), file.xattrs());
+    if (status && task.directory) status = publish_copy(directory, partial_name.c_str(), name);
+    if (status) byte_count_ += byte_count;
+    if (!status) unlinkat(directory, partial_name.c_str(), 0);
+    return status;
   }
 
-  static Status copy_special_file(int directory, const char* name, const pb::Inode& record) {
-    const bool is_link = S_ISLNK(record.mode());
-    TRY(check_call(is_link ? symlinkat(record.symlink_target().c_str(), directory, name)
-                           : mknodat(directory, name, record.mode() & S_IFMT, record.device()),
+  static Status copy_special_file(int directory, const char* name, const pb::SnapshotFile& file) {
+    const pb::Inode& record = file.inode();
+    TRY(check_call(S_ISLNK(record.mode())
+                       ? symlinkat(record.symlink_target().c_str(), directory, name)
+                       : mknodat(directory, name, record.mode() & S_IFMT, record.device()),
                    "create"));
-    const mode_t mode = TRY(copy_owner(directory, name, AT_SYMLINK_NOFOLLOW, record));
-    if (!is_link)
-      TRY(check_call(fchmodat(directory, name, mode, AT_SYMLINK_NOFOLLOW), "set the mode of"));
-    return check_call(utimensat(directory, name, get_times(record).data(), AT_SYMLINK_NOFOLLOW),
-                      "set the times of");
+    const FileDescriptor descriptor(openat(directory, name, O_PATH | O_NOFOLLOW | O_CLOEXEC));
+    Status status = check_call(descriptor.get(), "open");
+    if (status) status = copy_attributes(descriptor.get(), record, file.xattrs());
+    if (!status) unlinkat(directory, name, 0);
+    return status;
   }
 
   const pb::ControlRequest request_;
   const FileDescriptor parent_;
   const fs::path parent_path_;
+  const std::string top_name_ = make_partial_name();
+  fs::path top_path_;
   std::mutex mutex_;
   std::condition_variable tasks_changed_;
   std::vector<Task> tasks_;
@@ -260,6 +252,42 @@ Result<pb::Inode> fetch_snapshot_record(MountPath& source, uint64_t snapshot) {
   return TRY(source.client.send<pb::SnapshotFile>(TRY(make_request(source, snapshot)))).inode();
 }
 
+Result<MountPath> resolve_snapshot_path(const fs::path& path, SnapshotFinder find_snapshot) {
+  constexpr int kMaxLinkCount = 40;  // As in Linux.
+  if (path.empty()) return make_error(ErrorCode::kInvalidArgument, "the path is empty");
+  std::error_code error;
+  const fs::path absolute_path = fs::absolute(path, error);
+  errno = error.value();
+  if (error) return make_system_error("resolve", path.native());
+  std::deque<fs::path> names(absolute_path.begin(), absolute_path.end());
+  fs::path resolved;
+  // Returns an empty path unless `resolved` is a symbolic link.
+  const auto read_link = [&]() -> Result<fs::path> {
+    if (!ControlClient::find_enclosing_mount_point(resolved))
+      return fs::read_symlink(resolved, error);
+    fs::path live_path = resolved;
+    for (const fs::path& name : names) live_path /= name;
+    MountPath prefix = TRY(MountPath::open_lexically(resolved, live_path));
+    const pb::Inode record = TRY(fetch_snapshot_record(prefix, TRY(find_snapshot(prefix.client))));
+    if (!S_ISLNK(record.mode()) && !S_ISDIR(record.mode())) return make_posix_error(ENOTDIR);
+    return fs::path(record.symlink_target());
+  };
+  for (int link_count = 0; !names.empty();) {
+    const fs::path name = std::move(names.front());
+    names.pop_front();
+    if (name.empty() || name == ".") continue;
+    resolved = name == ".." ? resolved.parent_path() : resolved / name;
+    // The last component is not followed, as the path may name a symbolic link.
+    if (name == ".." || names.empty()) continue;
+    const fs::path target = TRY(read_link());
+    if (target.empty()) continue;
+    if (++link_count > kMaxLinkCount) return make_posix_error(ELOOP);
+    resolved = resolved.parent_path();
+    names.insert(names.begin(), target.begin(), target.end());
+  }
+  return MountPath::open_lexically(resolved, resolved);
+}
+
 Result<CopyReport> copy_from_snapshot(MountPath& source, uint64_t snapshot,
                                       const fs::path& target) {
   const auto record = fetch_snapshot_record(source, snapshot);
@@ -271,6 +299,7 @@ Result<CopyReport> copy_from_snapshot(MountPath& source, uint64_t snapshot,
     return make_error(ErrorCode::kConflict, "{} exists; name another path with --to",
                       escape_text(target.native()));
   }
+  TRY(check_target_type(target, record->mode()));
   const fs::path path = target.has_filename() ? target : target.parent_path();
   auto parent =
       TRY(open_file(path.has_parent_path() ? path.parent_path() : ".", O_PATH | O_DIRECTORY));

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <absl/functional/function_ref.h>
+
 #include "cli/mount_path.h"
 #include "proto/snapshot.pb.h"
 
@@ -18,5 +20,13 @@ Result<pb::Inode> fetch_snapshot_record(MountPath& source, uint64_t snapshot);
 /// each failure, and continues with the other files.
 Result<CopyReport> copy_from_snapshot(MountPath& source, uint64_t snapshot,
                                       const std::filesystem::path& target);
+
+/// Returns the ID that a snapshot has on the cluster of a mount.
+using SnapshotFinder = absl::FunctionRef<Result<uint64_t>(mount::ControlClient&)>;
+
+/// Resolves `path` with the symbolic links and permissions of a snapshot, wherever it is on a
+/// mount.
+Result<MountPath> resolve_snapshot_path(const std::filesystem::path& path,
+                                        SnapshotFinder find_snapshot);
 
 }  // namespace exnode::cli

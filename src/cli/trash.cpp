@@ -61,20 +61,9 @@ Status enable_trash(const TrashOptions& options) {
   return configure_trash(options, options.period);
 }
 
-Result<TrashListing> fetch_selection(const TrashOptions& options, MountPath& path) {
-  TrashFilter filter = options.filter;
-  if (const auto subject = TRY(resolve_subject(path.client, options.subject)))
-    filter.user = get_subject_id(*subject);
-  return fetch_trash(path, filter);
-}
-
-/// As fetch_selection, for a command that changes the entries.
-Result<TrashListing> fetch_targets(const TrashOptions& options, MountPath& path) {
-  TRY(path.client.resolve_writable_inode(path.existing_directory));
-  TrashListing listing = TRY(fetch_selection(options, path));
-  if (!listing.entries.empty()) return listing;
-  return make_error(ErrorCode::kNotFound, "your trash has nothing at or below {}",
-                    escape_text(path.get_absolute_path().native()));
+Result<std::optional<uint32_t>> resolve_user(const TrashOptions& options, MountPath& path) {
+  const auto subject = TRY(resolve_subject(path.client, options.subject));
+  return subject ? std::optional(get_subject_id(*subject)) : std::nullopt;
 }
 
 const char* get_type_name(uint32_t mode) {
@@ -85,15 +74,19 @@ Status list_trash(const TrashOptions& options) {
   MountPath path = TRY(MountPath::resolve(
       options.path.empty() ? TRY(mount::ControlClient::connect()).get_mount_point().native()
                            : options.path));
-  const TrashListing listing = TRY(fetch_selection(options, path));
+  const TrashListing listing = TRY(fetch_trash(path, TRY(resolve_user(options, path))));
   Json documents = Json::array();
-  std::vector<Row> rows{{"REMOVED", "EXPIRES", "ID", "SIZE", "PATH"}};
+  std::vector<Row> rows{{"REMOVED", "EXPIRES", "ID", "REMOVAL", "SIZE", "PATH"}};
   for (const pb::TrashEntry& entry : listing.entries) {
+    if (!options.filter.matches_age(entry)) continue;
+    const int64_t expiry_ns =
+        entry.wall_expiry_ns() != 0 ? entry.wall_expiry_ns() : entry.key().expiry_ns();
     const std::string entry_path = escape_text(path.get_absolute_path(entry.path()).native());
     const bool is_directory = S_ISDIR(entry.mode());
     if (!options.is_json) {
-      rows.push_back({format_time(entry.removal_time_ns()), format_time(entry.key().expiry_ns()),
-                      format_trash_id(entry), is_directory ? "-" : format_byte_count(entry.size()),
+      rows.push_back({format_time(entry.removal_time_ns()), format_time(expiry_ns),
+                      format_trash_id(entry), format_removal_id(entry),
+                      is_directory ? "-" : format_byte_count(entry.size()),
                       entry_path + (is_directory ? "/" : "")});
       continue;
     }
@@ -104,8 +97,10 @@ Status list_trash(const TrashOptions& options) {
                          {"size", entry.size()},
                          {"uid", entry.owner()},
                          {"removed_by", entry.remover()},
+                         {"removal", format_removal_id(entry)},
+                         {"program", escape_text(entry.removal().program())},
                          {"removed_at", get_seconds(Duration(entry.removal_time_ns()))},
-                         {"expires_at", get_seconds(Duration(entry.key().expiry_ns()))}});
+                         {"expires_at", get_seconds(Duration(expiry_ns))}});
   }
   options.is_json ? print_json({{"entries", std::move(documents)}}) : print_table(rows);
   return {};
@@ -113,17 +108,18 @@ Status list_trash(const TrashOptions& options) {
 
 Status restore_entries(const TrashOptions& options) {
   MountPath source = TRY(MountPath::resolve(options.path));
-  std::optional<MountPath> target;
-  if (!options.target_path.empty()) target = TRY(MountPath::resolve(options.target_path));
-  if (target) TRY(target->client.resolve_writable_inode(target->existing_directory));
-  const TrashListing listing = TRY(fetch_targets(options, source));
-  const RestoreReport report = TRY(restore_trash(source, target ? &*target : nullptr, listing));
+  const RestoreReport report = TRY(restore_trash(source, options.target_path, options.filter,
+                                                 TRY(resolve_user(options, source))));
   if (options.is_json) {
     print_json({{"restored", report.restored_count},
                 {"existing", report.existing_count},
                 {"failed", report.failed_count}});
   } else {
     fmt::print("Restored {} files and directories\n", report.restored_count);
+  }
+  if (report.other_count != 0) {
+    fmt::print(stderr, "exnode: {} other entries stay in the trash:{}\n", report.other_count,
+               report.other_removals);
   }
   if (report.existing_count != 0) {
     const std::string message = fmt::format(
@@ -132,21 +128,27 @@ Status restore_entries(const TrashOptions& options) {
     if (report.restored_count == 0) return make_error(ErrorCode::kConflict, "{}", message);
     fmt::print(stderr, "exnode: {}\n", message);
   }
+  if (report.failed_count == 0 && report.restored_count == 0)
+    return make_error(ErrorCode::kConflict, "that removal has left nothing to restore");
   if (report.failed_count == 0) return {};
   return make_error(ErrorCode::kIo, "{} entries could not be restored", report.failed_count);
 }
 
-Status purge_entries(TrashOptions options) {
+Status purge_entries(const TrashOptions& options) {
   MountPath path = TRY(MountPath::resolve(options.path));
-  const TrashFilter filter = std::exchange(options.filter, {});
-  const TrashListing listing = TRY(fetch_targets(options, path));
+  TRY(path.client.resolve_writable_inode(path.existing_directory));
+  const TrashListing listing = TRY(fetch_trash(path, TRY(resolve_user(options, path))));
+  if (listing.entries.empty()) {
+    return make_error(ErrorCode::kNotFound, "your trash has nothing at or below {}",
+                      escape_text(path.get_absolute_path().native()));
+  }
   const bool has_file_override = TRY(can_access_foreign_trash(path));
   std::map<ShardId, std::vector<pb::PurgeTrashRequest>> requests;
   std::set<InodeId> kept_directories;  // The paths of entries that stay lead through these.
   uint64_t denied_count = 0;
   uint64_t kept_count = 0;
   for (const pb::TrashEntry& entry : std::views::reverse(listing.entries)) {
-    const bool is_selected = filter.matches_age(entry);
+    const bool is_selected = options.filter.matches_age(entry);
     const bool is_denied = is_selected && !has_file_override && geteuid() != entry.owner();
     denied_count += is_denied ? 1 : 0;
     if (!is_selected || is_denied || entry.may_have_hidden_entries() ||
@@ -217,10 +219,17 @@ void add_trash_command(CLI::App& app) {
 
   set_action(add_selection("list", "List what you own or have removed; root sees all entries"),
              [options] { return list_trash(*options); });
-  auto& restore = add_selection("restore", "Restore the newest version of each removed name");
+  auto& restore =
+      add_selection("restore", "Undo the last removal of PATH, or the only one below it");
   restore.add_option("--to", options->target_path, "Restore to this path instead")
       ->type_name("TARGET");
   restore.add_option("--id", options->filter.id, "The version of PATH, as `trash list` shows it");
+  restore
+      .add_option("--removal", options->filter.removals,
+                  "Undo this removal, as `trash list` shows it; may be repeated. `all` takes the "
+                  "newest version of every name")
+      ->type_name("ID")
+      ->allow_extra_args(false);
   set_action(restore, [options] { return restore_entries(*options); });
   set_action(add_selection("purge", "Delete all versions at or below PATH for good"),
              [options] { return purge_entries(*options); });

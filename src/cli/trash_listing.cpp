@@ -1,13 +1,36 @@
 #include "cli/trash_listing.h"
 
+#include <absl/container/flat_hash_map.h>
+#include <sys/stat.h>
+
 #include "common/paths.h"
-#include "common/text.h"
 #include "proto/control.pb.h"
 
 namespace exnode::cli {
 
+std::string format_trash_id(InodeId inode, uint64_t index) {
+  return fmt::format("{}.{}", get_shard(inode), index);
+}
+
 std::string format_trash_id(const pb::TrashEntry& entry) {
-  return fmt::format("{}.{}", get_shard(entry.inode()), entry.key().index());
+  return format_trash_id(entry.inode(), entry.key().index());
+}
+
+std::string format_removal_id(const pb::TrashEntry& entry) {
+  return entry.removal().id() == 0 ? "unknown" : fmt::format("{:012x}", entry.removal().id());
+}
+
+bool is_removed_later(const pb::TrashEntry& entry, const pb::TrashEntry& other) {
+  if (entry.directory() == other.directory() &&
+      entry.directory_version() != other.directory_version())
+    return entry.directory_version() > other.directory_version();
+  return entry.removal_time_ns() > other.removal_time_ns();
+}
+
+Result<pb::TrashDirectory> fetch_trash_directory(mount::ControlClient& client, InodeId directory) {
+  pb::ControlRequest request;
+  request.mutable_trash()->set_describe_directory(directory);
+  return client.send<pb::TrashDirectory>(request);
 }
 
 Result<bool> can_access_foreign_trash(MountPath& path) {
@@ -20,22 +43,16 @@ Result<bool> can_access_foreign_trash(MountPath& path) {
   return std::unexpected(page.error());
 }
 
-Result<TrashListing> fetch_trash(MountPath& path, const TrashFilter& filter) {
+Result<TrashListing> fetch_trash(MountPath& path, std::optional<uint32_t> user) {
   pb::ControlRequest request;
   pb::TrashControl::List& list = *request.mutable_trash()->mutable_list();
   list.set_root(TRY(path.client.resolve_inode(path.client.get_mount_point())));
   list.set_path(path.relative_path);
-  if (filter.user) list.mutable_page()->set_user(*filter.user);
+  if (user) list.mutable_page()->set_user(*user);
   TrashListing listing;
-  bool has_selected_id = false;
   const auto add_entry = [&](pb::TrashEntry& entry) {
-    if (!is_path_within(entry.path(), path.relative_path))
-      return listing.ancestors.push_back(std::move(entry));
-    if (!filter.id.empty() && entry.path() == path.relative_path) {
-      if (format_trash_id(entry) != filter.id) return;
-      has_selected_id = true;
-    }
-    if (filter.matches_age(entry)) listing.entries.push_back(std::move(entry));
+    (is_path_within(entry.path(), path.relative_path) ? listing.entries : listing.ancestors)
+        .push_back(std::move(entry));
   };
   const uint32_t shard_count = TRY(path.client.fetch_cluster())->get_shard_count();
   for (ShardId shard = 0; shard < shard_count; ++shard) {
@@ -48,16 +65,22 @@ Result<TrashListing> fetch_trash(MountPath& path, const TrashFilter& filter) {
       *list.mutable_page()->mutable_start() = page.next_start();
     }
   }
-  if (!filter.id.empty() && !has_selected_id) {
-    return make_error(ErrorCode::kNotFound, "the trash has no entry with ID '{}' for {}",
-                      escape_text(filter.id), escape_text(path.get_absolute_path().native()));
-  }
   const auto is_before = [](const pb::TrashEntry& left, const pb::TrashEntry& right) {
     const auto order = left.path() <=> right.path();
     return order != 0 ? order < 0 : left.removal_time_ns() > right.removal_time_ns();
   };
   std::ranges::sort(listing.entries, is_before);
   std::ranges::sort(listing.ancestors, is_before);
+  // A directory's contents belong to its removal, also if that has got an ID of its own.
+  absl::flat_hash_map<InodeId, uint64_t> removal_ids;
+  for (auto* entries : {&listing.ancestors, &listing.entries}) {
+    for (pb::TrashEntry& entry : *entries) {
+      if (entry.relation() == pb::TrashEntry::RELATION_CONTENT &&
+          removal_ids.contains(entry.directory()))
+        entry.mutable_removal()->set_id(removal_ids[entry.directory()]);
+      if (S_ISDIR(entry.mode())) removal_ids[entry.inode()] = entry.removal().id();
+    }
+  }
   return listing;
 }
 

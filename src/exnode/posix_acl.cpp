@@ -2,6 +2,7 @@
 
 #include <linux/posix_acl.h>
 
+#include <algorithm>
 #include <bit>
 #include <cerrno>
 #include <cstring>
@@ -87,6 +88,18 @@ bool PosixAcl::grants_access(uint32_t access, uint32_t user, uint32_t file_group
     has_group_entry = true;
   }
   return !has_group_entry && (entries_.back().e_perm & access) == access;
+}
+
+bool PosixAcl::always_grants_access(uint32_t access, uint32_t user, uint32_t file_group,
+                                    uint32_t group) const {
+  // Once one group has an entry, further groups can only add rights.
+  return std::ranges::all_of(entries_, [&](const auto& entry) {
+    const uint32_t other_group = entry.e_tag == ACL_GROUP       ? entry.e_id
+                                 : entry.e_tag == ACL_GROUP_OBJ ? file_group
+                                                                : group;
+    return grants_access(access, user, file_group,
+                         [&](uint32_t id) { return id == group || id == other_group; });
+  });
 }
 
 void PosixAcl::set_permissions(uint32_t mode) {

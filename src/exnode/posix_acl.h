@@ -30,6 +30,9 @@ class PosixAcl {
   /// `file_group` is the file's group, and `is_member` tells whether `user` is in a group.
   bool grants_access(uint32_t access, uint32_t user, uint32_t file_group,
                      const std::function<bool(uint32_t)>& is_member) const;
+  /// As grants_access, for a user in `group` and in any number of unknown other groups.
+  bool always_grants_access(uint32_t access, uint32_t user, uint32_t file_group,
+                            uint32_t group) const;
   /// Changes a non-empty list as chmod does.
   void set_permissions(uint32_t mode);
 

@@ -76,12 +76,14 @@ struct CommandContext {
   uint64_t sequence = 0;
   /// The shard's. The effect of a command under a released version must never change.
   uint32_t format_version = op::kFormatVersion;
+  int64_t shard_time_ns = 0;  ///< Read it with use_shard_time; see meta/shard_clock.h.
 
   // Effects.
   std::vector<LeaseKey> invalidated;   ///< Revoked from other sessions before the reply is sent.
   std::vector<LeaseKey> lease_offers;  ///< Values that the reply states, which may be cached.
   std::vector<std::any> events;        ///< Hints for LeaderService::handle_event.
   bool is_reply_deferred = false;
+  bool has_used_shard_time = false;
   std::vector<std::pair<DeferredReply, Result<std::string>>> completed_replies;
 
   /// Keeps this kCommand's writes but withholds its reply, also from retries, until complete_reply.

@@ -5,6 +5,7 @@
 
 #include "meta/backup/change_log.h"
 #include "meta/refusal_event.h"
+#include "meta/shard_clock.h"
 #include "meta/snapshots/snapshot_pause.h"
 #include "meta/store/system_keys.h"
 #include "protocol/lease_key_conversion.h"
@@ -269,6 +270,8 @@ CommandOutcome run_command_once(const Registry& registry, ShardId shard, Overlay
   if (entry.has_user_rights() && context.format_version >= 2) {
     context.caller.rights = entry.user_rights();
   }
+  pb::ShardClock clock;
+  read_shard_clock(context, entry, clock);
   store.set_savepoint();
   const Status pause = check_snapshot_pause(context, handler.descriptor);
   CommandOutcome outcome{
@@ -283,6 +286,7 @@ CommandOutcome run_command_once(const Registry& registry, ShardId shard, Overlay
     std::erase_if(context.events,
                   [](const std::any& event) { return event.type() != typeid(RefusalEvent); });
   }
+  store_shard_clock(context, entry, clock);
   outcome.events = std::move(context.events);
   if (has_slot) store_outcome(store, entry, outcome);
   complete_deferred_replies(context, outcome);

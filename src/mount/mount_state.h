@@ -23,6 +23,7 @@
 #include "mount/fuse/superblock_pin.h"
 #include "mount/handlers/append_buffer.h"
 #include "mount/handlers/deferred_write_limit.h"
+#include "mount/handlers/removal_tracker.h"
 #include "mount/handles.h"
 #include "mount/permissions/former_modes.h"
 #include "rpc/credentials.h"
@@ -50,6 +51,7 @@ struct MountState {
   rpc::Runtime timers{1, "timers"};
   client::NamespaceClient names;
   client::TrashPeriods trash_periods{meta, names};
+  RemovalTracker removals;
   std::unique_ptr<client::FileIo> file_io;
   client::SnapshotViews snapshot_views{meta, config, runtime, credentials};
   client::OpenInodes open_inodes;

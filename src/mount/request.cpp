@@ -86,6 +86,10 @@ bool Request::is_in_group(gid_t group) const {
   return group == caller.gid || std::ranges::count(get_supplementary_groups(), group) > 0;
 }
 
+bool Request::has_known_groups() const {
+  return is_squashed || fuse_req_getgroups(request_, 0, nullptr) >= 0;
+}
+
 bool Request::is_caller_waiting() const {
   return inspector.is_waiting_for_reply(id_, [&] { return fuse_req_interrupted(request_) != 0; });
 }

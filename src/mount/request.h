@@ -25,6 +25,8 @@ class Request {
   /// Makes `id` the request's node, and returns its inode.
   InodeId resolve_node(NodeId id) { return mount.directory_nodes.get_inode(node = id); }
   bool is_in_group(gid_t group) const;
+  /// Returns false if the caller's supplementary groups cannot be read.
+  bool has_known_groups() const;
   /// Returns whether the caller is this mount's SelfClient.
   bool is_internal() const { return mount.self_client.is_own_thread(caller.pid); }
   /// See CallerInspector::is_waiting_for_reply. Call it after `inspector` has found a call.

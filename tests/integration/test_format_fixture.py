@@ -123,7 +123,9 @@ def test_archived_cluster_keeps_the_records_of_version_4(cluster_type, tmp_path)
             assert select_fields(describe_files(tmp_path / name), *fields) == select_fields(
                 files["snapshot"], *fields)
             if age_days < TRASH_DAYS:
-                run_exnode("trash", "restore", root / "removed")
+                assert "--removal unknown" in run_exnode("trash", "restore", root / "removed",
+                                                         check=False).stderr
+                run_exnode("trash", "restore", root / "removed", "--removal", "unknown")
                 fields = "ino", "mode", "nlink", "sha256"
                 assert select_fields(describe_files(root / "removed"), *fields) == select_fields(
                     files["trash"], *fields)

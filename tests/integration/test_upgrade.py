@@ -163,7 +163,7 @@ def test_mount_of_the_release_honors_the_trash_and_inode_flags():
         shutil.rmtree(old_mount / "home/tree")
         (old_mount / "outside").touch()
         (old_mount / "outside").unlink()
-        run_exnode("trash", "restore", new_mount / "home/tree")
+        run_exnode("trash", "restore", new_mount / "home/tree", "--removal", "unknown")
         assert describe_tree(old_mount / "home/tree") == expected_tree
         assert run_exnode_json("trash", "list", new_mount)["entries"] == []
 

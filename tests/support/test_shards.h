@@ -179,7 +179,7 @@ class TestShards {
 
   TimePoint get_time() const { return time_; }
   int64_t get_wall_time_ns() const {
-    return 1'700'000'000'000'000'000 + std::chrono::nanoseconds(time_.time_since_epoch()).count();
+    return 1'700'000'000'000'000'000 + (time_.time_since_epoch() + wall_clock_error) / 1ns;
   }
   /// The reference is valid until the shard's next command.
   const MemoryStore& get_store(ShardId shard) const { return *shards_.at(shard).store; }
@@ -194,6 +194,7 @@ class TestShards {
 
   /// Decides the outcome of each LeaderContext::call_shard. A drop fails it with kUnavailable.
   std::function<Delivery(const op::Descriptor&, ShardId source, ShardId target)> call_filter;
+  Duration wall_clock_error{};
   // Effects since the test last cleared them.
   std::vector<LeaseKey> invalidated;
   std::vector<LeaseKey> lease_offers;
@@ -297,6 +298,8 @@ class TestShards {
     entry.set_operation(operation.id);
     entry.set_body(body);
     entry.set_time_ns(get_wall_time_ns());
+    entry.set_monotonic_clock_id(1);
+    entry.set_monotonic_time_ns(time_.time_since_epoch() / 1ns);
     return entry;
   }
 

@@ -14,6 +14,8 @@ namespace {
 constexpr Duration kFirstIntentTimeout = 1s;
 constexpr Duration kMaxIntentTimeout = 32s;
 constexpr int64_t kFirstToleranceNs = 10'000'000;
+/// A leader draws the IDs of its intents at random.
+constexpr uint64_t kAbsentIntent = 1;
 
 using ShardIntents = std::map<ShardId, pb::Intent>;
 
@@ -31,18 +33,36 @@ Status declare_intents(MetaClient& meta, std::span<const LeaseKey> keys, Duratio
   return {};
 }
 
+Status send_with_claim(MetaClient& meta, const CommandSteps& steps, const CommandScope& scope,
+                       Duration timeout, CallOptions options) {
+  append_lease_keys(scope.keys, *options.intent_claim.mutable_keys());
+  options.intent_claim.set_timeout_ms(timeout / 1ms);
+  if (!steps.read_dependencies) return steps.send(scope.state, std::move(options));
+  *options.intent_claim.mutable_mark() =
+      meta.get_observation_mark(get_shard(scope.keys.front().inode));
+  TRY(steps.read_dependencies(scope.state));
+  pb::ObservedState state = scope.state;
+  state.add_intents(kAbsentIntent);
+  return steps.send(state, std::move(options));
+}
+
 Status send_with_intents(MetaClient& meta, const CommandSteps& steps, CommandScope& scope,
-                         Duration timeout, const std::stop_token& stop_token) {
-  CallOptions options{.stop_token = stop_token, .has_intents = true};
+                         Duration timeout, const std::stop_token& stop_token,
+                         CommandProgress& progress) {
+  CallOptions options{.stop_token = stop_token, .has_intents = true, .progress = &progress};
   const ShardId first_shard = get_shard(scope.keys.front().inode);
   const auto is_local = [&](const LeaseKey& key) { return get_shard(key.inode) == first_shard; };
-  if (std::ranges::all_of(scope.keys, is_local) && meta.can_claim_intents(first_shard)) {
-    append_lease_keys(scope.keys, *options.intent_claim.mutable_keys());
-    options.intent_claim.set_timeout_ms(timeout / 1ms);
-    return steps.send(scope.state, std::move(options));
-  }
   ShardIntents intents;
-  Status status = declare_intents(meta, scope.keys, timeout, stop_token, intents);
+  Status status;
+  if (std::ranges::all_of(scope.keys, is_local) && meta.can_claim_intents(first_shard)) {
+    status = send_with_claim(meta, steps, scope, timeout, options);
+    if (progress.declared_intent == 0) return status;
+    intents[first_shard].set_id(std::exchange(progress.declared_intent, 0));
+    status = {};
+  } else {
+    status = declare_intents(meta, scope.keys, timeout, stop_token, intents);
+  }
+  if (status && steps.read_dependencies) status = steps.read_dependencies(scope.state);
   for (const auto& [shard, intent] : intents) scope.state.add_intents(intent.id());
   if (status) status = steps.send(scope.state, std::move(options));
   if (status) return status;
@@ -86,6 +106,7 @@ Status run_command(MetaClient& meta, const CommandSteps& steps, const std::stop_
   // These grow, so that neither a state that keeps changing nor a slow shard starves the command.
   int64_t tolerance_ns = 0;
   Duration intent_timeout = kFirstIntentTimeout;
+  CommandProgress progress;
   TRY(steps.authorize());
   for (;;) {
     CommandScope scope = TRY(steps.observe(tolerance_ns > 0));
@@ -93,7 +114,7 @@ Status run_command(MetaClient& meta, const CommandSteps& steps, const std::stop_
     scope.state.set_tolerance_ns(tolerance_ns);
     if (tolerance_ns > 0) TRY(add_leader_times(meta, scope.state, stop_token));
     const TimePoint start_time = Clock::now();
-    Status status = send_with_intents(meta, steps, scope, intent_timeout, stop_token);
+    Status status = send_with_intents(meta, steps, scope, intent_timeout, stop_token, progress);
     if (status || !is_outdated_command(status.error())) return status;
     if (status.error().code == ErrorCode::kOutdatedPermissions) {
       TRY(steps.authorize());

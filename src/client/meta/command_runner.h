@@ -30,6 +30,9 @@ struct CommandSteps {
   absl::FunctionRef<Result<CommandScope>(bool bypasses_cache)> observe;
   /// Sends the command with `state`. May add to `options`.
   absl::FunctionRef<Status(const pb::ObservedState& state, CallOptions options)> send;
+  /// If set, reads what the command depends on and no shard of it can verify. Runs before each
+  /// `send`, at a time after which no other mount sees the old state of the command's keys.
+  std::function<Status(const pb::ObservedState& state)> read_dependencies;
 };
 
 /// Runs a command whose operation has op::Intent::kRequired, and repeats it while its error

@@ -18,6 +18,14 @@ namespace exnode::client {
 
 inline constexpr Duration kDefaultCallTimeout = 5min;
 
+/// What run_command and the calls of its attempts tell each other.
+struct CommandProgress {
+  bool has_refreshed_quotas = false;
+  /// Set when a call whose claim has a mark fails with kExpiredIntent, because the leader has
+  /// declared this intent instead.
+  uint64_t declared_intent = 0;
+};
+
 struct CallOptions {
   pb::Priority priority = pb::PRIORITY_FOREGROUND;
   /// Bounds all retries. A command that ends in kTimeout or kCancelled may still have been applied,
@@ -34,7 +42,10 @@ struct CallOptions {
   bool requires_leases = false;     ///< With `receipt`: grants even contended keys.
   bool allows_early_reply = false;  ///< With `receipt`: see LeaseReceipt::is_early.
   bool has_intents = false;         ///< Set by run_command.
-  pb::IntentClaim intent_claim;     ///< Likewise; sent if it has keys.
+  /// Likewise; sent if it has keys. With a mark, the command is valid only under a claim that the
+  /// leader grants for that mark, and must name an intent that does not exist.
+  pb::IntentClaim intent_claim;
+  CommandProgress* progress = nullptr;  ///< Likewise.
 };
 
 /// Sends operations to shard leaders, retrying through failover and kBusy, with each kCommand
@@ -92,6 +103,8 @@ class MetaClient {
   /// Returns whether a command to `shard` should carry a pb::IntentClaim. Unlike a declaration, it
   /// may be impossible to cancel, so this is true only just after a reply of the shard's leader.
   virtual bool can_claim_intents(ShardId /*shard*/) { return false; }
+  /// Returns the newest mark that the leader of `shard` has sent.
+  virtual pb::ObservationMark get_observation_mark(ShardId /*shard*/) { return {}; }
   /// Returns whether a command of `thread` was refused with EDQUOT, and waits for the quota refresh
   /// that precedes its retry.
   virtual bool is_refreshing_quotas(std::thread::id /*thread*/) { return false; }

@@ -247,6 +247,12 @@ class RemoteMetaClient final : public MetaClient {
     return client != core_->shards.end() && client->second->has_recent_mark();
   }
 
+  pb::ObservationMark get_observation_mark(ShardId shard) override {
+    const std::lock_guard lock(context_.mutex);
+    const auto client = core_->shards.find(shard);
+    return client == core_->shards.end() ? pb::ObservationMark() : client->second->get_mark();
+  }
+
   pb::LineagePosition get_seen_position(ShardId shard) override {
     const std::lock_guard lock(context_.mutex);
     const auto client = core_->shards.find(shard);

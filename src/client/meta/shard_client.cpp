@@ -79,6 +79,8 @@ void ShardClient::start_call(const op::Descriptor& operation, std::string body,
   request.set_wants_confirmation(is_confirmed != nullptr || operation.properties.changes_file_data);
   call->is_confirmed = std::move(is_confirmed);
   call->followed_inode = find_followed_inode(request);
+  call->has_refreshed_quotas = options.progress && options.progress->has_refreshed_quotas;
+  call->has_fixed_mark = options.intent_claim.has_mark();
   if (!options.intent_claim.keys().empty())
     request.mutable_intent_claim()->Swap(&call->options.intent_claim);
   if (options.user) {
@@ -200,7 +202,7 @@ void ShardClient::send_call(CallId id, Call& call) {
       role == rpc::Role::kMount || role == rpc::Role::kMigrator) {
     *call.request.mutable_seen_position() = position_;
   }
-  if (call.request.has_intent_claim())
+  if (call.request.has_intent_claim() && !call.has_fixed_mark)
     *call.request.mutable_intent_claim()->mutable_mark() = observation_mark_;
   if (call.request.session() != 0) window_.list_abandoned_sequences(call.request);
   if (call.operation.kind == op::Kind::kCommand) ++call.unresolved_attempt_count;
@@ -292,6 +294,21 @@ void ShardClient::use_declared_intent(CallId id, Call& call, const pb::MetaReply
     fail_call(id, make_error(ErrorCode::kCancelled, "{} was cancelled", call.operation.name));
     return dispatch_slot_waiters();
   }
+  if (call.has_fixed_mark && call.unresolved_attempt_count == 0) {
+    call.options.progress->declared_intent = reply.declared_intent();
+    release_sequence(call);
+    fail_call(id, make_error(ErrorCode::kExpiredIntent, "the leader has refused the claim"));
+    return dispatch_slot_waiters();
+  }
+  if (call.has_fixed_mark) {
+    // Without an intent, the command yields an earlier attempt's outcome or kExpiredIntent.
+    call.request.clear_intent_claim();
+    pb::Intent intent;
+    intent.set_id(reply.declared_intent());
+    start_call(op::kCancelIntent, intent.SerializeAsString(), {.timeout = kCloseTimeout},
+               [](const auto&) {});
+    return dispatch_call(id);
+  }
   pb::IntentClaim& claim = *call.request.mutable_intent_claim();
   if (claim.intent() != 0 && claim.mark().table_nonce() == reply.observation_mark().table_nonce()) {
     claim.set_timeout_ms(extend_intent_timeout(std::chrono::milliseconds(claim.timeout_ms())) /
@@ -320,6 +337,9 @@ void ShardClient::retry_after_quota_refresh(CallId id, Call& call) {
                    const auto entry = calls_.find(id);
                    if (entry == calls_.end() || entry->second->attempt != attempt) return;
                    entry->second->has_refreshed_quotas = true;
+                   // The refusal may have ended the command's intents, and a new call follows.
+                   if (CommandProgress* progress = entry->second->options.progress)
+                     progress->has_refreshed_quotas = true;
                    dispatch_call(id);
                  }));
 }

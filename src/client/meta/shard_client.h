@@ -36,6 +36,7 @@ class ShardClient {
   const pb::LineagePosition& get_position() const { return position_; }
   /// See MetaClient::can_claim_intents.
   bool has_recent_mark() const;
+  const pb::ObservationMark& get_mark() const { return observation_mark_; }
   const HeldLeases& get_leases() const { return *leases_; }
 
  private:
@@ -54,6 +55,7 @@ class ShardClient {
     Duration backoff = 1ms;
     std::string last_failure;
     bool has_refreshed_quotas = false;
+    bool has_fixed_mark = false;  ///< See CallOptions::intent_claim.
     std::shared_ptr<bool> is_confirmed;
     InodeId followed_inode = 0;  ///< Nonzero if a refresh of that inode can answer the call.
   };

@@ -262,7 +262,7 @@ template <typename Request>
 Result<pb::MutationReply> NamespaceClient::mutate_entries(
     const op::Operation<Request, pb::MutationReply>& operation,
     const std::vector<LeaseKey>& entries, Request& request, const Authorizer<Request>& authorizer,
-    const std::stop_token& stop_token, Receipt& receipt) {
+    const std::stop_token& stop_token, Receipt& receipt, const DependencyReader<Request>& reader) {
   const auto observe = [&](bool bypasses_cache) -> Result<CommandScope> {
     CommandScope scope{.keys = entries};
     for (const LeaseKey& entry : entries) {
@@ -288,8 +288,11 @@ Result<pb::MutationReply> NamespaceClient::mutate_entries(
     reply = TRY(std::move(result));
     return {};
   };
+  std::function<Status(const pb::ObservedState&)> read_dependencies;
+  if (reader) read_dependencies = std::bind_front(std::cref(reader), std::ref(request));
   TRY(convert_session_error(
-      run_command(meta_, {bind_authorizer(authorizer, request), observe, send}, stop_token)));
+      run_command(meta_, {bind_authorizer(authorizer, request), observe, send, read_dependencies},
+                  stop_token)));
   return reply;
 }
 
@@ -420,25 +423,27 @@ Result<pb::Inode> NamespaceClient::link(pb::LinkRequest request, const std::stop
   return std::move(*reply.mutable_inode());
 }
 
-Result<pb::MutationReply> NamespaceClient::remove(pb::RemoveRequest request,
-                                                  const std::stop_token& stop_token,
-                                                  const Authorizer<pb::RemoveRequest>& authorizer) {
+Result<pb::MutationReply> NamespaceClient::remove(
+    pb::RemoveRequest request, const std::stop_token& stop_token,
+    const Authorizer<pb::RemoveRequest>& authorizer,
+    const DependencyReader<pb::RemoveRequest>& reader) {
   Receipt receipt;
   auto reply = TRY(mutate_entries(op::kRemove, {{request.directory(), request.name()}}, request,
-                                  authorizer, stop_token, receipt));
+                                  authorizer, stop_token, receipt, reader));
   cache_.store_entry({request.directory(), request.name()}, 0, *receipt);
   return reply;
 }
 
-Result<pb::MutationReply> NamespaceClient::rename(pb::RenameRequest request,
-                                                  const std::stop_token& stop_token,
-                                                  const Authorizer<pb::RenameRequest>& authorizer) {
+Result<pb::MutationReply> NamespaceClient::rename(
+    pb::RenameRequest request, const std::stop_token& stop_token,
+    const Authorizer<pb::RenameRequest>& authorizer,
+    const DependencyReader<pb::RenameRequest>& reader) {
   TRY(check_name(request.target_name()));
   Receipt receipt;
   auto reply = TRY(mutate_entries(op::kRename,
                                   {{request.source_directory(), request.source_name()},
                                    {request.target_directory(), request.target_name()}},
-                                  request, authorizer, stop_token, receipt));
+                                  request, authorizer, stop_token, receipt, reader));
   if (reply.has_inode()) {
     cache_.store_entry({request.target_directory(), request.target_name()}, reply.inode().id(),
                        *receipt);

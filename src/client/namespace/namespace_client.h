@@ -25,6 +25,10 @@ bool is_redundant(const pb::SetXattrRequest& change, const pb::Inode& record, in
 template <typename Request>
 using Authorizer = std::function<Status(Request&)>;
 
+/// Completes a command before each attempt; see CommandSteps::read_dependencies. May be empty.
+template <typename Request>
+using DependencyReader = std::function<Status(Request&, const pb::ObservedState&)>;
+
 /// Namespace operations through a coherent cache. Its owner must pass every revoked key to
 /// `get_cache().erase`. Thread-safe and blocking. A deleted inode gives ESTALE.
 class NamespaceClient final : public InodeSource {
@@ -64,9 +68,11 @@ class NamespaceClient final : public InodeSource {
   Result<pb::Inode> link(pb::LinkRequest request, const std::stop_token& stop_token,
                          const Authorizer<pb::LinkRequest>& authorizer = {});
   Result<pb::MutationReply> remove(pb::RemoveRequest request, const std::stop_token& stop_token,
-                                   const Authorizer<pb::RemoveRequest>& authorizer = {});
+                                   const Authorizer<pb::RemoveRequest>& authorizer = {},
+                                   const DependencyReader<pb::RemoveRequest>& reader = {});
   Result<pb::MutationReply> rename(pb::RenameRequest request, const std::stop_token& stop_token,
-                                   const Authorizer<pb::RenameRequest>& authorizer = {});
+                                   const Authorizer<pb::RenameRequest>& authorizer = {},
+                                   const DependencyReader<pb::RenameRequest>& reader = {});
   Result<pb::Inode> set_attributes(pb::SetAttributesRequest request,
                                    const std::stop_token& stop_token,
                                    const Authorizer<pb::SetAttributesRequest>& authorizer = {});
@@ -90,7 +96,8 @@ class NamespaceClient final : public InodeSource {
   Result<pb::MutationReply> mutate_entries(
       const op::Operation<Request, pb::MutationReply>& operation,
       const std::vector<LeaseKey>& entries, Request& request, const Authorizer<Request>& authorizer,
-      const std::stop_token& stop_token, Receipt& receipt);
+      const std::stop_token& stop_token, Receipt& receipt,
+      const DependencyReader<Request>& reader = {});
   /// Runs a command that changes `request.inode`, unless it is redundant. Returns the new record.
   template <typename Request>
   Result<pb::Inode> mutate_inode(const op::Operation<Request, pb::MutationReply>& operation,

@@ -1,42 +1,50 @@
 #include "client/namespace/path_resolver.h"
 
+#include <absl/container/flat_hash_set.h>
+
 #include <ranges>
 
-#include "client/fsck/namespace_scanner.h"
 #include "common/paths.h"
 
 namespace exnode::client {
 
-Result<absl::flat_hash_map<InodeId, std::string>> resolve_directory_paths(
-    MetaClient& meta, InodeId root, std::span<const InodeId> directories,
-    const CallOptions& options) {
+Result<InodeMap> fetch_ancestors(MetaClient& meta, InodeId root,
+                                 std::span<const InodeId> directories, const CallOptions& options) {
   NamespaceScanner scanner(meta, options);
   InodeMap records;
-  absl::flat_hash_map<InodeId, std::string> paths{{root, ""}};
+  absl::flat_hash_set<InodeId> requested_ids;
   for (std::vector<InodeId> level(directories.begin(), directories.end()); !level.empty();) {
-    std::erase_if(level, [&](InodeId id) { return paths.contains(id) || records.contains(id); });
-    std::ranges::sort(level);
-    level.erase(std::ranges::unique(level).begin(), level.end());
-    InodeMap found = TRY(scanner.get_inodes(level));
-    for (const InodeId id : std::exchange(level, {})) {
-      if (!found.contains(id)) {
-        paths[id] = fmt::format("<inode {}>", id);
-        continue;
-      }
-      level.push_back(found[id].parent());
-      records[id] = std::move(found[id]);
+    std::erase_if(level, [&](InodeId id) { return !requested_ids.insert(id).second; });
+    InodeMap found = TRY(scanner.get_inodes(std::exchange(level, {})));
+    for (auto& [id, record] : found) {
+      if (id != root) level.push_back(record.parent());
+      records[id] = std::move(record);
     }
   }
+  return records;
+}
+
+Result<absl::flat_hash_map<InodeId, std::string>> resolve_directory_paths(
+    const InodeMap& records, InodeId root, std::span<const InodeId> directories,
+    absl::FunctionRef<Result<bool>(const pb::Inode&)> is_visible) {
+  const auto format_id = [](InodeId id) { return fmt::format("<inode {}>", id); };
+  absl::flat_hash_map<InodeId, std::string> paths{{root, ""}};
+  absl::flat_hash_set<InodeId> hidden_ids;
   for (InodeId id : directories) {
     std::vector<const pb::Inode*> chain;
     // Records from different times can form a cycle.
-    for (; !paths.contains(id) && id != kRootInode && chain.size() <= records.size();
+    for (; !paths.contains(id) && id != kRootInode && records.contains(id) &&
+           chain.size() <= records.size();
          id = chain.back()->parent()) {
       chain.push_back(&records.at(id));
     }
+    if (id != kRootInode && !records.contains(id)) paths.try_emplace(id, format_id(id));
     if (!paths.contains(id)) continue;
     for (const pb::Inode* record : std::views::reverse(chain)) {
-      std::string path = join_path(paths.at(record->parent()), record->link_name());
+      const bool is_hidden = hidden_ids.contains(record->parent()) || !TRY(is_visible(*record));
+      if (is_hidden) hidden_ids.insert(record->id());
+      std::string path = is_hidden ? format_id(record->id())
+                                   : join_path(paths.at(record->parent()), record->link_name());
       paths[record->id()] = std::move(path);
     }
   }

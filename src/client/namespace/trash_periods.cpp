@@ -36,14 +36,12 @@ Result<pb::TrashPeriod> TrashPeriods::find_period(InodeId directory,
   }
 }
 
-Status TrashPeriods::prepare_removal(pb::TrashOptions& options, bool is_repetition, ShardId shard,
-                                     InodeId directory, const std::stop_token& stop_token) {
-  if (!is_trash_in_use_ && is_repetition &&
+Status TrashPeriods::refresh_trash_use(ShardId shard, const std::stop_token& stop_token) {
+  if (!is_trash_in_use_ &&
       meta_.get_cluster()->get_map().format_version() >= op::kTrashFormatVersion &&
       TRY(meta_.call(op::kGetTrashState, shard, {}, {.stop_token = stop_token})).time_ns() != 0) {
     is_trash_in_use_ = true;
   }
-  if (is_trash_in_use_) options.set_period_ms(TRY(find_period(directory, stop_token)).period_ms());
   return {};
 }
 

@@ -15,11 +15,10 @@ class TrashPeriods {
 
   Result<pb::TrashPeriod> find_period(InodeId directory, const std::stop_token& stop_token);
 
-  /// Prepares `options` for a command on `shard` that may remove a name of `directory`. Until a
-  /// shard refuses options without a period, no directory has one, and this reads nothing.
-  /// `is_repetition` is true after kOutdatedPermissions.
-  Status prepare_removal(pb::TrashOptions& options, bool is_repetition, ShardId shard,
-                         InodeId directory, const std::stop_token& stop_token);
+  /// Until a shard refuses a removal without a period, no directory has one, and none is read.
+  bool is_trash_in_use() const { return is_trash_in_use_; }
+  /// Asks `shard`, after it has failed a removal with kOutdatedPermissions.
+  Status refresh_trash_use(ShardId shard, const std::stop_token& stop_token);
 
   /// Makes all shards require a period in each removal. Must precede the change of a period.
   Status start_trash(const std::stop_token& stop_token);

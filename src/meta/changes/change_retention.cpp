@@ -1,6 +1,7 @@
 #include "meta/changes/change_retention.h"
 
 #include "meta/changes/change_table.h"
+#include "meta/shard_clock.h"
 
 namespace exnode::meta {
 namespace {
@@ -38,7 +39,9 @@ Result<pb::ChangeRetention> get_retention(QueryContext& context, const pb::Empty
 class ChangeTrimmer final : public LeaderService {
  public:
   explicit ChangeTrimmer(LeaderContext& context)
-      : context_(context), next_trim_time_(context.get_time() + kTrimInterval) {}
+      : context_(context), next_trim_time_(context.get_time() + kTrimInterval) {
+    clock_.get_shard_time_ns();
+  }
 
   void tick() override {
     if (is_busy_ || context_.get_time() < next_trim_time_) return;
@@ -53,14 +56,18 @@ class ChangeTrimmer final : public LeaderService {
   }
 
  private:
-  uint64_t find_trim_end(const pb::ChangeRetention& retention) const {
+  uint64_t find_trim_end(const pb::ChangeRetention& retention) {
     const auto snapshot = context_.get_snapshot();
     const pb::ChangeFeedState state = load_change_feed_state(*snapshot);
     uint64_t low = state.next_sequence() - std::min(state.next_sequence() - state.first_sequence(),
                                                     retention.max_change_count());
+    const pb::ShardClock clock = load_shard_clock(*snapshot);
+    const int64_t now_ns = clock_.get_time_ns(clock.time_ns());
+    // A change that precedes the shard's clock ages from the start of that.
     const auto is_expired = [&](uint64_t sequence) {
-      return load_change(*snapshot, sequence).time_ns() <
-             context_.get_wall_time_ns() - retention.duration_ns();
+      return now_ns -
+                 std::max(load_change(*snapshot, sequence).shard_time_ns(), clock.start_time_ns()) >
+             retention.duration_ns();
     };
     if (low == state.next_sequence() || !is_expired(low)) return low;
     for (uint64_t high = state.next_sequence(); low < high;) {
@@ -82,6 +89,7 @@ class ChangeTrimmer final : public LeaderService {
   }
 
   LeaderContext& context_;
+  ClockEstimate clock_{context_};
   TimePoint next_trim_time_;
   bool is_busy_ = false;
 };

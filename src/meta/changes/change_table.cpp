@@ -4,6 +4,7 @@
 #include "common/recovery_rank.h"
 #include "meta/layout/lineage.h"
 #include "meta/namespace/usage.h"
+#include "meta/shard_clock.h"
 
 namespace exnode::meta {
 namespace {
@@ -112,6 +113,8 @@ pb::FileChange load_change(const Reader& store, uint64_t sequence) {
 void append_change(CommandContext& context, pb::FileChange& change) {
   pb::ChangeFeedState state = load_change_feed_state(context.store);
   change.set_time_ns(context.time_ns);
+  if (context.format_version >= kShardClockFormatVersion)
+    change.set_shard_time_ns(use_shard_time(context));
   context.store.store(make_change_key(state.next_sequence()), change);
   state.set_next_sequence(state.next_sequence() + 1);
   context.store.store(make_state_key(), state);

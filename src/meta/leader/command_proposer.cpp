@@ -1,11 +1,12 @@
 #include "meta/leader/command_proposer.h"
 
 #include "meta/leader/intent_requests.h"
+#include "meta/shard_clock.h"
 
 namespace exnode::meta {
 namespace {
 
-Buffer encode_log_entry(pb::MetaRequest& request) {
+Buffer encode_log_entry(pb::MetaRequest& request, uint64_t term) {
   pb::LogEntry entry;
   entry.set_operation(request.operation());
   entry.set_body(std::move(*request.mutable_body()));
@@ -13,6 +14,7 @@ Buffer encode_log_entry(pb::MetaRequest& request) {
   entry.set_sequence(request.sequence());
   entry.mutable_abandoned_sequences()->Swap(request.mutable_abandoned_sequences());
   entry.set_time_ns(get_wall_time_ns());
+  add_monotonic_time(entry, term);
   if (request.has_user()) entry.set_user(request.user());
   if (request.has_user_rights()) {
     request.mutable_user_rights()->clear_groups();
@@ -100,7 +102,7 @@ void CommandProposer::schedule_round(TimePoint now) {
 }
 
 void CommandProposer::propose_command(CommandPointer command) {
-  Buffer entry = encode_log_entry(command->request);
+  Buffer entry = encode_log_entry(command->request, term_.number);
   term_.group->propose(std::move(entry), std::move(command), term_.number);
 }
 

@@ -8,6 +8,7 @@
 #include "exnode/privilege_bits.h"
 #include "meta/namespace/inode_table.h"
 #include "meta/namespace/preconditions.h"
+#include "meta/namespace/trash_table.h"
 #include "meta/namespace/usage.h"
 #include "meta/namespace/xattrs.h"
 #include "protocol/operations/namespace.h"
@@ -72,6 +73,7 @@ Result<pb::MutationReply> set_attributes(CommandContext& context,
     TRY(check_subject_quota(context, make_user_subject(request.uid()), inode.policy(),
                             inode.mapped_bytes(), 1));
     inode.set_uid(request.uid());
+    update_trash_owner(context.store, inode);
   }
   if (request.has_gid() && request.gid() != inode.gid()) {
     TRY(check_subject_quota(context, make_group_subject(request.gid()), inode.policy(),

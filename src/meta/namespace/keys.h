@@ -19,6 +19,7 @@ enum class NamespaceTable : char {
   kTrashState = '\xb8',         ///< ()
   kTrashEntries = '\xb9',       ///< (expiry time, log index)
   kTrashUsers = '\xba',         ///< (user, expiry time, log index)
+  kTrashInodes = '\xbc',        ///< (inode, expiry time, log index)
   kShardSnapshots = '\xc0',     ///< ()
   kOldRecords = '\xc1',         ///< (snapshot, the record's key)
   kFileVersions = '\xc2',       ///< (snapshot, inode)

@@ -21,6 +21,7 @@
 #include "meta/namespace/usage.h"
 #include "meta/namespace/xattrs.h"
 #include "protocol/operations/namespace.h"
+#include "protocol/operations/trash.h"
 #include "rpc/error_conversion.h"
 
 namespace exnode::meta {
@@ -200,6 +201,8 @@ class StageRunner {
       record_.set_min_rename_count(
           std::max(record_.min_rename_count(), get_min_rename_count(context_)));
     entry.set_project(directory->project());
+    if (context_.format_version >= op::kTrashRemovalFormatVersion && record_.has_source())
+      entry.set_directory_version(directory->version());
     entry.set_is_resolved(true);
     return {};
   }
@@ -292,7 +295,7 @@ class StageRunner {
       return std::unexpected(rpc::decode_error(record_.lookup_error()));
     TRY(check_flags());
     const auto* removed = find_removed_entry(record_);
-    if (removed) decide_trash_expiry(record_, editor_.find_inode(removed->inode()));
+    if (removed) decide_trash_expiry(context_, record_, editor_.find_inode(removed->inode()));
     return removed && S_ISDIR(removed->type()) ? check_empty(removed->inode()) : Status();
   }
 
@@ -323,7 +326,7 @@ class StageRunner {
 
   Status add_link() {
     const pb::Inode* inode = editor_.find_inode(record_.inode().id());
-    const auto trash_entry = TRY(find_restored_entry(context_.store, record_, inode));
+    const auto trash_entry = TRY(find_restored_entry(context_, record_, inode));
     if (!inode) return make_posix_error(ESTALE);
     if (!trash_entry && S_ISDIR(inode->mode())) return make_posix_error(EPERM);
     if (!trash_entry && inode->link_count() == 0) return make_posix_error(ENOENT);
@@ -469,7 +472,7 @@ class StageRunner {
     pb::Inode& directory = editor_.edit_inode(entry.directory(), true);
     directory.set_link_count(directory.link_count() + added_links);
     directory.set_entry_count(directory.entry_count() + (inode != 0) - (entry.inode() != 0));
-    if (&entry == find_removed_entry(record_)) record_trash_entry(record_, directory);
+    if (&entry == find_removed_entry(record_)) record_trash_entry(context_, record_, directory);
     directory.set_mtime_ns(context_.time_ns);
     directory.set_ctime_ns(context_.time_ns);
   }

@@ -230,7 +230,12 @@ Status admit_create(const ClusterView& cluster, const pb::CreateRequest& request
   return check_shard_exists(cluster, S_ISDIR(request.mode()) ? request.target_shard() : kRootShard);
 }
 
-Status admit_link(const ClusterView& cluster, const pb::LinkRequest& request) {
+Status admit_link(const Reader& store, const ClusterView& cluster, const pb::LinkRequest& request) {
+  // An earlier version would ignore the entry, and link the inode without its check.
+  if (request.trash().has_restored_entry() && get_format_version(store) < op::kTrashFormatVersion) {
+    return make_error(ErrorCode::kUnsupportedVersion, "a restore needs format version {}",
+                      op::kTrashFormatVersion);
+  }
   return check_shard_exists(cluster, get_shard(request.inode()));
 }
 

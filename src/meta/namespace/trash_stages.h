@@ -14,10 +14,12 @@ void adopt_trash_use(CommandContext& context, const pb::NamespaceTransaction& tr
 /// Decides until when the removed name of `inode`, which may be null, is kept. A directory stays
 /// for at least as long as the entries that were removed from it, since their paths lead through
 /// it.
-void decide_trash_expiry(pb::NamespaceTransaction& transaction, const pb::Inode* inode);
+void decide_trash_expiry(CommandContext& context, pb::NamespaceTransaction& transaction,
+                         const pb::Inode* inode);
 
 /// Records in the removed name's `directory` how long the trash keeps that, and who can see it.
-void record_trash_entry(const pb::NamespaceTransaction& transaction, pb::Inode& directory);
+void record_trash_entry(CommandContext& context, const pb::NamespaceTransaction& transaction,
+                        pb::Inode& directory);
 
 /// Keeps the removed `entry` of the local `inode`, if the decision says so.
 void move_to_trash(CommandContext& context, const pb::NamespaceTransaction& transaction,
@@ -25,7 +27,8 @@ void move_to_trash(CommandContext& context, const pb::NamespaceTransaction& tran
 
 /// Returns the entry that a link of `inode`, which may be null, restores; nothing for a plain link.
 Result<std::optional<pb::TrashEntry>> find_restored_entry(
-    const Reader& store, const pb::NamespaceTransaction& transaction, const pb::Inode* inode);
+    const CommandContext& context, const pb::NamespaceTransaction& transaction,
+    const pb::Inode* inode);
 
 /// Erases `entry`, and prepares `inode` for the increment of its link count.
 void take_from_trash(CommandContext& context, const pb::NamespaceTransaction& transaction,

@@ -25,6 +25,12 @@ void scan_trash_entries(const Reader& store, std::optional<uint32_t> user,
                         const pb::TrashKey& start,
                         absl::FunctionRef<bool(const pb::TrashEntry&)> visitor);
 
+/// Returns the user who may purge `entry`, which names `inode`.
+uint32_t get_trash_owner(const CommandContext& context, const pb::TrashEntry& entry,
+                         const pb::Inode& inode);
+/// Gives the entries of `inode` its current owner.
+void update_trash_owner(Transaction& store, const pb::Inode& inode);
+
 /// Both count the entry in `inode`, which the caller stores. A command adds at most one entry.
 void add_trash_entry(CommandContext& context, const pb::TrashEntry& entry, pb::Inode& inode);
 void erase_trash_entry(Transaction& store, const pb::TrashEntry& entry, pb::Inode& inode);

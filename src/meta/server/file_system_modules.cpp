@@ -9,6 +9,7 @@
 #include "meta/pace/module.h"
 #include "meta/projects/module.h"
 #include "meta/rules/module.h"
+#include "meta/shard_clock.h"
 #include "meta/snapshots/module.h"
 #include "meta/trash/module.h"
 #include "meta/work/module.h"
@@ -18,6 +19,7 @@ namespace exnode::meta {
 Registry make_file_system_modules() {
   Registry registry;
   register_namespace(registry);
+  register_shard_clock(registry);
   register_trash(registry);
   register_snapshots(registry);
   register_layout(registry);

@@ -7,6 +7,7 @@
 #include "meta/backup/keys.h"
 #include "meta/layout/lineage.h"
 #include "meta/namespace/repair_steps.h"
+#include "meta/shard_clock.h"
 #include "meta/store/system_keys.h"
 #include "protocol/operations/security.h"
 #include "protocol/operations/session.h"
@@ -195,6 +196,7 @@ void ShardReplica::propose_entry(const op::Descriptor& operation, std::string bo
   pb::LogEntry entry;
   entry.set_operation(operation.id);
   entry.set_time_ns(get_wall_time_ns());
+  add_monotonic_time(entry, waiting_term_);
   entry.set_body(std::move(body));
   group_->propose(Buffer::copy_from(entry.SerializeAsString()), nullptr, waiting_term_);
 }

@@ -5,6 +5,7 @@
 #include "common/text.h"
 #include "common/units.h"
 #include "meta/namespace/keys.h"
+#include "meta/shard_clock.h"
 #include "meta/store/system_keys.h"
 #include "protocol/operations/snapshots.h"
 
@@ -86,6 +87,8 @@ Result<pb::SnapshotInfo> finish_snapshot(CommandContext& context,
   for (pb::SnapshotSchedule& schedule : *catalog.mutable_schedules()) {
     if (schedule.name() != snapshot.schedule()) continue;
     schedule.set_last_time_ns(snapshot.time_ns());
+    if (context.format_version >= kShardClockFormatVersion)
+      schedule.set_last_shard_time_ns(use_shard_time(context));
     apply_retention(catalog, schedule);
   }
   store_catalog(context, catalog);

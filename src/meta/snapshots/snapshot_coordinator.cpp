@@ -250,14 +250,26 @@ void SnapshotCoordinator::finish_creation(Result<pb::SnapshotInfo> result) {
 void SnapshotCoordinator::queue_scheduled_snapshot() {
   if (context_.get_time() < next_schedule_time_) return;
   const int64_t now_ns = context_.get_wall_time_ns();
+  if (catalog_->schedules().empty()) return;
+  const int64_t shard_time_ns = clock_.get_shard_time_ns();
   // The most overdue goes first, so that a short interval cannot starve a long one.
   const pb::SnapshotSchedule* due = nullptr;
+  Duration due_age{};
   for (const pb::SnapshotSchedule& schedule : catalog_->schedules()) {
-    // A clock that was ahead must not suspend the schedule.
-    const Duration age(std::abs(now_ns - schedule.last_time_ns()));
-    if (age >= std::chrono::milliseconds(schedule.interval_ms()) &&
-        (due == nullptr || schedule.last_time_ns() < due->last_time_ns()))
+    // Each snapshot deletes the oldest, so a wall clock that jumps must not cause one. Without a
+    // shard time, a clock that was ahead must not suspend the schedule.
+    const Duration age(schedule.last_shard_time_ns() != 0
+                           ? shard_time_ns - schedule.last_shard_time_ns()
+                           : std::abs(now_ns - schedule.last_time_ns()));
+    const Duration interval = std::chrono::milliseconds(schedule.interval_ms());
+    if (context_.get_time() >= clock_store_time_ + get_clock_store_interval(interval)) {
+      clock_store_time_ = context_.get_time();
+      propose_clock_store(context_);
+    }
+    if (age >= interval && age > due_age) {
       due = &schedule;
+      due_age = age;
+    }
   }
   if (due == nullptr) return;
   pb::SnapshotInfo snapshot;

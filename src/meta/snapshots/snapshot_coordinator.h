@@ -3,7 +3,7 @@
 #include <deque>
 #include <set>
 
-#include "meta/leader_service.h"
+#include "meta/shard_clock.h"
 #include "proto/snapshot.pb.h"
 
 namespace exnode::meta {
@@ -55,6 +55,8 @@ class SnapshotCoordinator : public LeaderService {
   void send_retained_snapshots();
 
   LeaderContext& context_;
+  ClockEstimate clock_{context_};
+  TimePoint clock_store_time_ = context_.get_time();
   std::optional<pb::SnapshotCatalog> catalog_;  ///< Empty if it has to be read again.
   std::deque<Creation> creations_;              ///< The first may be in progress.
   bool is_creating_ = false;

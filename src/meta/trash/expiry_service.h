@@ -1,6 +1,6 @@
 #pragma once
 
-#include "meta/trash/checked_clock.h"
+#include "meta/shard_clock.h"
 
 namespace exnode::meta {
 
@@ -13,11 +13,15 @@ class TrashExpiryService : public LeaderService {
   void handle_event(const std::any& event) override;
 
  private:
+  /// Returns the time to which the entries' keys refer, or 0 until the trash is in use.
+  int64_t get_time_ns();
+
   LeaderContext& context_;
-  std::optional<CheckedClock> clock_;  ///< Empty until the trash is in use.
-  int64_t next_expiry_ns_ = 0;         ///< No entry outside the current proposal expires earlier.
-  /// Not at once, since each term may add a CheckedClock::kMaxJump to the stored time.
-  TimePoint next_store_time_ = context_.get_time() + CheckedClock::kStoreInterval;
+  ClockEstimate clock_{context_};
+  bool has_shard_clock_ = false;
+  bool is_in_use_ = false;
+  int64_t next_expiry_ns_ = 0;  ///< No entry outside the current proposal expires earlier.
+  TimePoint store_time_ = context_.get_time();
   bool is_proposing_ = false;
 };
 

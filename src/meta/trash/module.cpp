@@ -9,7 +9,7 @@
 namespace exnode::meta {
 namespace {
 
-constexpr int kMaxPageSize = 2048;
+constexpr uint32_t kMaxPageSize = 2048;
 
 Result<pb::Empty> start_shard_trash(CommandContext& context, const pb::Empty& /*request*/) {
   start_trash(context);
@@ -28,17 +28,23 @@ Result<pb::ListTrashReply> list_trash(QueryContext& context, const pb::ListTrash
     return make_error(ErrorCode::kPermissionDenied, "only root may see the trash of user {}",
                       *user);
   }
+  const uint32_t page_size =
+      request.limit() == 0 ? kMaxPageSize : std::min(request.limit(), kMaxPageSize);
+  const int64_t shard_time_ns = load_shard_clock(context.store).time_ns();
+  const int64_t time_ns = shard_time_ns != 0 ? shard_time_ns : context.time_ns;
   pb::ListTrashReply reply;
   scan_trash_entries(context.store, user, request.start(), [&](const pb::TrashEntry& stored) {
-    if (reply.entries_size() == kMaxPageSize) {
+    if (std::cmp_equal(reply.entries_size(), page_size)) {
       *reply.mutable_next_start() = stored.key();
       return false;
     }
     const pb::Inode inode = find_inode(context.store, stored.inode()).value();
+    if (user && user != inode.uid() && user != stored.remover()) return true;
     pb::TrashEntry& entry = *reply.add_entries() = stored;
+    entry.set_owner(inode.uid());
     entry.set_mode(inode.mode());
     entry.set_size(inode.size());
-    entry.set_may_have_hidden_entries(user && inode.trash_expiry_ns() > context.time_ns &&
+    entry.set_may_have_hidden_entries(user && inode.trash_expiry_ns() > time_ns &&
                                       inode.trash_user() != *user);
     return true;
   });
@@ -64,7 +70,8 @@ Result<pb::PurgeTrashReply> purge_trash(CommandContext& context,
   for (const pb::TrashKey& key : request.keys()) {
     const auto entry = find_trash_entry(context.store, key);
     if (!entry) continue;
-    if (context.caller.can_access(entry->owner())) {
+    const pb::Inode inode = find_inode(context.store, entry->inode()).value();
+    if (context.caller.can_access(get_trash_owner(context, *entry, inode))) {
       discard_entry(context, *entry);
       reply.set_purged_count(reply.purged_count() + 1);
     } else {
@@ -75,12 +82,21 @@ Result<pb::PurgeTrashReply> purge_trash(CommandContext& context,
 }
 
 Result<pb::Empty> expire_trash(CommandContext& context, const pb::ExpireTrashRequest& request) {
+  use_shard_time(context);
   store_trash_time(context.store, request.time_ns());
   for (const pb::TrashKey& key : request.keys()) {
     const auto entry = find_trash_entry(context.store, key);
     if (entry && key.expiry_ns() <= request.time_ns()) discard_entry(context, *entry);
   }
   return pb::Empty();
+}
+
+/// The keys of the existing entries refer to the wall clock, so the shard's clock continues that.
+void continue_trash_time(CommandContext& context, uint32_t previous_version) {
+  const int64_t stored_time_ns = load_trash_state(context.store).time_ns();
+  if (previous_version >= kShardClockFormatVersion || stored_time_ns == 0) return;
+  context.shard_time_ns =
+      std::clamp(context.time_ns, stored_time_ns, stored_time_ns + kShardClockStoreInterval / 1ns);
 }
 
 }  // namespace
@@ -92,6 +108,7 @@ void register_trash(Registry& registry) {
   registry.add_command(op::kPurgeTrash, purge_trash);
   registry.add_command(op::kExpireTrash, expire_trash);
   registry.add_service<TrashExpiryService, TrashEntryAdded>();
+  registry.hooks.on_format_raised.emplace_back(continue_trash_time);
 }
 
 }  // namespace exnode::meta

@@ -100,6 +100,11 @@ Result<std::filesystem::path> ControlClient::find_first_mount_point(
   return resolve_to_mount_point(absolute_path, kMaxLinkCount);
 }
 
+Result<std::filesystem::path> ControlClient::find_enclosing_mount_point(
+    const std::filesystem::path& path) {
+  return find_mount_point(path);
+}
+
 Result<pb::MetadataHealth> ControlClient::probe_metadata(const std::filesystem::path& path) {
   const std::filesystem::path mount_point = TRY(find_first_mount_point(path));
   std::string value(XATTR_SIZE_MAX, '\0');

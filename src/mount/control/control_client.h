@@ -32,6 +32,9 @@ class ControlClient {
 
   /// Returns the first exnode mount point on the way to `path`. Needs no shard.
   static Result<std::filesystem::path> find_first_mount_point(const std::filesystem::path& path);
+  /// Returns the mount point above the canonical `path`, which need not exist, if it is exnode's.
+  static Result<std::filesystem::path> find_enclosing_mount_point(
+      const std::filesystem::path& path);
   /// Returns the state of the shards, as the mount that holds `path` sees it. Needs no shard, and
   /// takes at most about 2.5 s.
   static Result<pb::MetadataHealth> probe_metadata(const std::filesystem::path& path);

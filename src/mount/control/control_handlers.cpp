@@ -9,6 +9,7 @@
 #include "mount/control/trash_control.h"
 #include "mount/control/user_operations.h"
 #include "mount/handlers/flag_ioctls.h"
+#include "mount/load/load_monitor.h"
 #include "mount/permissions/user_rights.h"
 #include "mount/request.h"
 #include "proto/control.pb.h"
@@ -63,10 +64,6 @@ Result<std::string> forward_operation(Request& request, const pb::ControlRequest
                       rpc::format_serial(revocation.serial()));
   }
   client::MetaClient& meta = request.mount.meta;
-  if (call.shard() >= meta.get_cluster()->get_shard_count() &&
-      call.shard() >= TRY(meta.refresh_cluster(kClusterMapTimeout))->get_shard_count()) {
-    return make_error(ErrorCode::kInvalidArgument, "shard {} does not exist", call.shard());
-  }
   if (call.timeout_ms() <= kMaxForwardTimeoutMs)
     options.timeout = std::chrono::milliseconds(call.timeout_ms());
   if (pb::SetPolicyRequest change;
@@ -96,15 +93,68 @@ Result<std::string> run_fsck(Request& request) {
       .SerializeAsString();
 }
 
+/// The rules that the kernel and the FUSE handlers apply to a file's calls, for a control request.
+struct RequestRules {
+  const char* feature = nullptr;  ///< That needs `format_version`.
+  uint32_t format_version = 1;
+  bool is_change = false;
+  CallClass call_class = CallClass::kQuery;
+  int call_count = 0;  ///< Against the caller's limit.
+  ShardId shard = kRootShard;
+};
+
+RequestRules get_request_rules(const pb::ControlRequest& control) {
+  if (const pb::TrashControl& trash = control.trash(); control.has_trash()) {
+    if (!trash.has_restore() && !trash.configure().has_new_period_ms())
+      return {.call_count = 1, .shard = trash.list().shard()};
+    return {"the trash", op::kTrashFormatVersion, true, CallClass::kChange,
+            std::clamp(trash.restore().entries_size(), 1, op::kMaxTrashBatch)};
+  }
+  // The reply's bytes count too, once they are known.
+  if (control.has_snapshot()) return {"a snapshot", op::kSnapshotFormatVersion};
+  // A forwarded operation has its version and its callers in its descriptor.
+  return {.call_count = control.has_copies() ? 1 : 0, .shard = control.forward().shard()};
+}
+
+Status admit_request(Request& request, const RequestRules& rules) {
+  client::MetaClient& meta = request.mount.meta;
+  const auto is_supported = [&](const ClusterView& cluster) {
+    return cluster.get_map().format_version() >= rules.format_version;
+  };
+  if (rules.feature != nullptr && !is_supported(*meta.get_cluster()) &&
+      !is_supported(*TRY(meta.refresh_cluster(kClusterMapTimeout)))) {
+    return make_error(ErrorCode::kUnsupportedVersion,
+                      "{} needs format version {}; upgrade every metadata node", rules.feature,
+                      rules.format_version);
+  }
+  if (rules.shard >= meta.get_cluster()->get_shard_count() &&
+      rules.shard >= TRY(meta.refresh_cluster(kClusterMapTimeout))->get_shard_count()) {
+    return make_error(ErrorCode::kInvalidArgument, "shard {} does not exist", rules.shard);
+  }
+  if (rules.is_change) TRY(check_writable_mount(request));
+  for (int count = 0; count < rules.call_count && !request.get_stop_token().stop_requested();
+       ++count)
+    LoadMonitor::CallScope::add_control_call(rules.call_class, 0);
+  return {};
+}
+
+Result<std::string> read_snapshot(Request& request, const pb::SnapshotControl& control) {
+  const auto file = read_snapshot_file(request, control);
+  const size_t byte_count = file ? file->data().size() : 0;
+  LoadMonitor::CallScope::add_control_call(byte_count > 0 ? CallClass::kRead : CallClass::kQuery,
+                                           byte_count);
+  if (!file) return std::unexpected(file.error());
+  return file->SerializeAsString();
+}
+
 Result<std::string> execute_request(Request& request, const std::string& encoded_request) {
   pb::ControlRequest control;
   if (!control.ParseFromString(encoded_request)) {
     return make_error(ErrorCode::kInvalidArgument, "cannot parse the control request");
   }
-  if (is_trash_change(control.trash())) TRY(check_writable_mount(request));
+  TRY(admit_request(request, get_request_rules(control)));
   if (control.has_trash()) return run_trash_request(request, control.trash());
-  if (control.has_snapshot())
-    return TRY(read_snapshot_file(request, control.snapshot())).SerializeAsString();
+  if (control.has_snapshot()) return read_snapshot(request, control.snapshot());
   if (control.has_copies()) return run_copy_request(request, control.copies());
   if (control.has_forward()) return forward_operation(request, control.forward());
   if (control.has_get_cluster_map()) return get_cluster_map(request.mount.meta);

@@ -1,9 +1,13 @@
 #include "mount/control/trash_control.h"
 
+#include <unistd.h>
+
 #include <latch>
 
 #include "client/namespace/path_resolver.h"
+#include "common/hash.h"
 #include "common/paths.h"
+#include "exnode/posix_acl.h"
 #include "mount/permissions/permission_check.h"
 #include "mount/permissions/user_rights.h"
 #include "protocol/operations/trash.h"
@@ -23,11 +27,6 @@ void revoke_own_changes(MountState& mount, std::vector<LeaseKey> keys) {
 
 Status set_period(Request& request, InodeId directory, uint64_t period_ms) {
   MountState& mount = request.mount;
-  if (mount.meta.get_cluster()->get_map().format_version() < op::kTrashFormatVersion) {
-    return make_error(ErrorCode::kUnsupportedVersion,
-                      "the trash needs format version {}; upgrade every metadata node",
-                      op::kTrashFormatVersion);
-  }
   const auto check_change = [&](PermissionCheck& check, const pb::SetAttributesRequest&) -> Status {
     Status ownership = check.check_ownership(directory);
     if (!ownership && ownership.error().posix_errno == EPERM) {
@@ -58,6 +57,24 @@ Result<pb::TrashPeriod> configure_trash(Request& request,
   return request.mount.trash_periods.find_period(configure.directory(), request.get_stop_token());
 }
 
+bool has_file_override(Request& request) {
+  const client::CallOptions caller = make_user_call_options(request, op::kPurgeTrash);
+  return caller.user == 0 && !caller.user_rights.lacks_file_override();
+}
+
+/// Relates `entry` to the last removal of its `directory`.
+void set_relation(pb::TrashEntry& entry, const pb::Inode& directory) {
+  const pb::DirectoryRemoval& last = directory.last_removal();
+  pb::Removal& removal = *entry.mutable_removal();
+  if (entry.directory_version() >= last.version() && directory.link_count() != 0) return;
+  const bool has_same_process = removal.id() != 0 && removal.id() == last.removal_id();
+  const bool is_content = has_same_process && removal.pass() != 0 && removal.pass() == last.pass();
+  entry.set_relation(is_content ? pb::TrashEntry::RELATION_CONTENT
+                                : pb::TrashEntry::RELATION_EARLIER);
+  // What that process had removed before is a removal of its own.
+  if (has_same_process && !is_content) removal.set_id(mix_bits(removal.id()) >> 16 | 1);
+}
+
 Result<pb::ListTrashReply> list_entries(Request& request, const pb::TrashControl::List& list) {
   client::MetaClient& meta = request.mount.meta;
   if (meta.get_cluster()->get_map().format_version() < op::kTrashFormatVersion) return {};
@@ -65,13 +82,27 @@ Result<pb::ListTrashReply> list_entries(Request& request, const pb::TrashControl
                                           make_user_call_options(request, op::kListTrash)));
   std::vector<InodeId> directories;
   for (const pb::TrashEntry& entry : page.entries()) directories.push_back(entry.directory());
-  const auto paths = TRY(client::resolve_directory_paths(meta, list.root(), directories,
-                                                         {.stop_token = request.get_stop_token()}));
+  const client::InodeMap records = TRY(client::fetch_ancestors(
+      meta, list.root(), directories, {.stop_token = request.get_stop_token()}));
+  PermissionCheck check(request, pb::Preconditions());
+  for (const auto& [id, record] : records) check.add_record(record);
+  const bool sees_all = has_file_override(request);
+  // The owner of a directory could change its mode.
+  const auto is_visible = [&](const pb::Inode& record) -> Result<bool> {
+    const auto parent = records.find(record.parent());
+    if (sees_all || parent == records.end() || check.is_owner(parent->second)) return true;
+    const Status access = check.check_access(record.parent(), X_OK);
+    if (access || access.error().posix_errno == EACCES) return access.has_value();
+    return std::unexpected(access.error());
+  };
+  const auto paths =
+      TRY(client::resolve_directory_paths(records, list.root(), directories, is_visible));
   google::protobuf::RepeatedPtrField<pb::TrashEntry> selected_entries;
   for (pb::TrashEntry& entry : *page.mutable_entries()) {
     const auto directory = paths.find(entry.directory());
     if (directory == paths.end()) continue;
     entry.set_path(join_path(directory->second, entry.name()));
+    if (records.contains(entry.directory())) set_relation(entry, records.at(entry.directory()));
     if (is_path_within(entry.path(), list.path()) ||
         (S_ISDIR(entry.mode()) && is_path_within(list.path(), entry.path()))) {
       *selected_entries.Add() = std::move(entry);
@@ -79,6 +110,42 @@ Result<pb::ListTrashReply> list_entries(Request& request, const pb::TrashControl
   }
   page.mutable_entries()->Swap(&selected_entries);
   return page;
+}
+
+Result<pb::TrashDirectory> describe_directory(Request& request, InodeId directory) {
+  PermissionCheck check(request, pb::Preconditions());
+  const pb::Inode record =
+      TRY(request.mount.names.fetch_inode(directory, request.get_stop_token()));
+  if (!S_ISDIR(record.mode())) return make_posix_error(ENOTDIR);
+  if (!has_file_override(request) && !check.is_owner(record)) TRY(check.check_ancestors(directory));
+  pb::TrashDirectory description;
+  description.set_mode(record.mode());
+  description.set_uid(record.uid());
+  description.set_gid(record.gid());
+  *description.mutable_last_removal() = record.last_removal();
+  for (const std::string_view name : {kAccessAclName, kDefaultAclName}) {
+    const auto value = TRY(find_xattr(request, record, name));
+    if (!value) continue;
+    description.add_acls()->set_name(std::string(name));
+    description.mutable_acls()->rbegin()->set_value(*value);
+  }
+  return description;
+}
+
+/// Whoever has removed another user's file may restore it only while they can reach its directory.
+Status check_restore_source(Request& request, PermissionCheck& check, const pb::TrashEntry& entry) {
+  const auto record = check.get_record(entry.inode());
+  if (!record && record.error().posix_errno != ESTALE) return std::unexpected(record.error());
+  if (record && check.is_owner(**record)) return {};
+  pb::ListTrashRequest query;
+  *query.mutable_start() = entry.key();
+  query.set_limit(1);
+  const auto page = TRY(request.mount.meta.call(op::kListTrash, get_shard(entry.inode()), query,
+                                                make_user_call_options(request, op::kListTrash)));
+  if (page.entries().empty() || page.entries(0).key().index() != entry.key().index())
+    return make_posix_error(ENOENT, "the entry is no longer in your trash");
+  TRY(check.check_ancestors(page.entries(0).directory()));
+  return check.check_access(page.entries(0).directory(), X_OK);
 }
 
 Status restore_entry(Request& request, const pb::TrashEntry& entry, bool has_file_override) {
@@ -91,7 +158,8 @@ Status restore_entry(Request& request, const pb::TrashEntry& entry, bool has_fil
   link.mutable_trash()->set_has_file_override(has_file_override);
   *link.mutable_trash()->mutable_restored_entry() = entry.key();
   // The owner of a read-only directory could change its mode, and a restore must keep that mode.
-  const auto check_change = [&](PermissionCheck& check, const pb::LinkRequest&) {
+  const auto check_change = [&](PermissionCheck& check, const pb::LinkRequest&) -> Status {
+    if (!has_file_override) TRY(check_restore_source(request, check, entry));
     return check.check_ownership(entry.directory()) ? Status()
                                                     : check.check_addition(entry.directory());
   };
@@ -109,8 +177,7 @@ Result<pb::TrashRestoreReply> restore_entries(Request& request,
     return make_error(ErrorCode::kInvalidArgument, "a restore has {} entries; the limit is {}",
                       restore.entries_size(), op::kMaxTrashBatch);
   }
-  const client::CallOptions caller = make_user_call_options(request, op::kPurgeTrash);
-  const bool has_file_override = caller.user == 0 && !caller.user_rights.lacks_file_override();
+  const bool restores_all = has_file_override(request);
   pb::TrashRestoreReply reply;
   std::map<InodeId, Status> directories;
   std::vector<LeaseKey> changed_keys;
@@ -124,7 +191,7 @@ Result<pb::TrashRestoreReply> restore_entries(Request& request,
       changed_keys.push_back(client::make_listing_key(entry.directory()));
     }
     Status status = directory->second;
-    if (status) status = restore_entry(request, entry, has_file_override);
+    if (status) status = restore_entry(request, entry, restores_all);
     if (!status) (*reply.mutable_errors())[index] = rpc::encode_error(status.error());
     changed_keys.push_back({entry.directory(), entry.name()});
     changed_keys.push_back({entry.inode()});
@@ -139,7 +206,11 @@ Result<std::string> run_trash_request(Request& request, const pb::TrashControl& 
   if (control.has_configure())
     return TRY(configure_trash(request, control.configure())).SerializeAsString();
   if (control.has_list()) return TRY(list_entries(request, control.list())).SerializeAsString();
-  return TRY(restore_entries(request, control.restore())).SerializeAsString();
+  if (control.has_restore())
+    return TRY(restore_entries(request, control.restore())).SerializeAsString();
+  if (control.has_describe_directory())
+    return TRY(describe_directory(request, control.describe_directory())).SerializeAsString();
+  return make_error(ErrorCode::kUnsupportedVersion, "the mount does not know this trash request");
 }
 
 }  // namespace exnode::mount

@@ -10,4 +10,7 @@ Result<pb::Inode> send_link(Request& request, pb::LinkRequest command);
 Result<pb::MutationReply> send_removal(Request& request, pb::RemoveRequest command);
 Result<pb::MutationReply> send_rename(Request& request, pb::RenameRequest command);
 
+/// Identifies the caller's process. The result has no pass.
+pb::Removal describe_removal(const Request& request);
+
 }  // namespace exnode::mount

@@ -35,13 +35,12 @@ std::string parse_job_id(std::string_view environment) {
 }
 
 LoadMonitor::CallScope::CallScope(LoadMonitor& monitor, const fuse_in_header& header)
-    : monitor_(monitor) {
+    : monitor_(monitor), user_(header.uid), thread_(static_cast<pid_t>(header.pid)) {
   current_ = this;
   const auto call_class = classify_call(header.opcode);
   if (!call_class) return;
   start_time_ = Clock::now();
-  Call& call = call_.emplace(
-      Call{*call_class, header.uid, static_cast<pid_t>(header.pid), get_requested_bytes(header)});
+  Call& call = call_.emplace(Call{*call_class, user_, thread_, get_requested_bytes(header)});
   if (monitor.counters_.add_thread(call.user, call.thread))
     monitor.look_up_job(call.user, call.thread);
   // Other users may be waiting for the lock that such a call releases.
@@ -51,8 +50,11 @@ LoadMonitor::CallScope::CallScope(LoadMonitor& monitor, const fuse_in_header& he
     admitted_copy_length_ = std::min(copy.len, kMaxLimitedCopyLength);
   }
   // A copied byte is read and written.
-  const auto delay = monitor.throttle_->acquire_tokens(
-      call.user, call.byte_count + 2 * admitted_copy_length_, start_time_);
+  admit_call(call, call.byte_count + 2 * admitted_copy_length_);
+}
+
+void LoadMonitor::CallScope::admit_call(Call& call, uint64_t byte_count) {
+  const auto delay = monitor_.throttle_->acquire_tokens(call.user, byte_count, start_time_);
   call.exceeds_operation_limit = delay.for_operations > Duration::zero();
   call.exceeds_byte_limit = delay.for_bytes > Duration::zero();
   std::this_thread::sleep_for(std::max(delay.for_operations, delay.for_bytes));
@@ -82,6 +84,17 @@ size_t LoadMonitor::CallScope::limit_copy_length(size_t length) {
 
 void LoadMonitor::CallScope::record_copied_bytes(size_t byte_count) {
   if (current_ != nullptr && current_->call_) current_->call_->copied_byte_count = byte_count;
+}
+
+void LoadMonitor::CallScope::add_control_call(CallClass call_class, uint64_t byte_count) {
+  CallScope& scope = *current_;
+  Call call{call_class, scope.user_, scope.thread_, byte_count};
+  if (scope.monitor_.counters_.add_thread(call.user, call.thread))
+    scope.monitor_.look_up_job(call.user, call.thread);
+  scope.start_time_ = Clock::now();
+  scope.admit_call(call, byte_count);
+  call.latency = Clock::now() - scope.start_time_;
+  scope.monitor_.counters_.add_call(call);
 }
 
 LoadMonitor::LoadMonitor(client::MetaClient& meta, rpc::Runtime& runtime, std::string_view version,

@@ -27,11 +27,18 @@ class LoadMonitor {
     /// Returns how many of the `length` bytes this thread's COPY_FILE_RANGE may copy.
     static size_t limit_copy_length(size_t length);
     static void record_copied_bytes(size_t byte_count);
+    /// Counts a call that this thread's control request makes, and waits while its caller is over
+    /// a limit.
+    static void add_control_call(CallClass call_class, uint64_t byte_count);
 
    private:
     static inline thread_local CallScope* current_ = nullptr;
 
+    void admit_call(Call& call, uint64_t byte_count);
+
     LoadMonitor& monitor_;
+    const uid_t user_;
+    const pid_t thread_;
     std::optional<Call> call_;
     TimePoint start_time_;
     size_t admitted_copy_length_ = 0;  ///< Nonzero for a copy under a bandwidth limit.

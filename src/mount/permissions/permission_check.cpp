@@ -108,6 +108,10 @@ bool PermissionCheck::relies_on_kernel(const pb::Inode& record) {
          !can_read_credentials(request_);
 }
 
+bool PermissionCheck::lacks_groups() const {
+  return !repeats_kernel_check_ && !request_.has_known_groups();
+}
+
 Result<bool> PermissionCheck::is_access_granted(const pb::Inode& record, uint32_t access) {
   const auto grants = [&](int shift) {
     return get_mode_bits(record, access << shift) == access << shift;
@@ -117,12 +121,16 @@ Result<bool> PermissionCheck::is_access_granted(const pb::Inode& record, uint32_
   get_precondition(record).set_access_acl(acl.value_or(""));
   // With an ACL, the group bits are its mask.
   if (!acl || get_mode_bits(record, S_IRWXG) == 0) {
-    return grants(grants(3) != grants(0) && is_in_file_group(record) ? 3 : 0);
+    if (grants(3) == grants(0)) return grants(0);
+    return is_in_file_group(record) ? grants(3) : grants(0) && !lacks_groups();
   }
   get_precondition(record).set_gid(record.gid());
-  return TRY(PosixAcl::parse(*acl))
-      .grants_access(access, request_.caller.uid, record.gid(),
-                     std::bind_front(&Request::is_in_group, &request_));
+  const PosixAcl list = TRY(PosixAcl::parse(*acl));
+  if (lacks_groups())
+    return list.always_grants_access(access, request_.caller.uid, record.gid(),
+                                     request_.caller.gid);
+  return list.grants_access(access, request_.caller.uid, record.gid(),
+                            std::bind_front(&Request::is_in_group, &request_));
 }
 
 Status PermissionCheck::check_access(InodeId inode, uint32_t access) {
@@ -134,7 +142,9 @@ Status PermissionCheck::check_access(InodeId inode, uint32_t access) {
       relies_on_kernel(record)) {
     return {};
   }
-  return make_posix_error(EACCES);
+  if (!lacks_groups()) return make_posix_error(EACCES);
+  return make_posix_error(EACCES,
+                          "the mount cannot read the groups of a caller outside its PID namespace");
 }
 
 Status PermissionCheck::check_ancestors(InodeId directory) {

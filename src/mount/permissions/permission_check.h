@@ -32,6 +32,8 @@ class PermissionCheck {
 
   /// Returns the same record for the lifetime of this object.
   Result<const pb::Inode*> get_record(InodeId inode);
+  /// Spares get_record the read of `record`.
+  void add_record(const pb::Inode& record) { records_.emplace(record.id(), record); }
   bool is_owner(const pb::Inode& record);
   bool has_capability(const pb::Inode& record, int capability);
   /// Returns true if the caller's groups and capabilities cannot be read, and nothing shows that
@@ -77,6 +79,8 @@ class PermissionCheck {
   /// Returns true if the kernel's check has certainly found `directory` sticky, and another user's.
   bool has_checked_sticky_bit(const pb::Inode& directory);
   bool is_in_file_group(const pb::Inode& record);
+  /// Returns true if the kernel has checked nothing, and the caller's groups cannot be read.
+  bool lacks_groups() const;
   Result<bool> is_access_granted(const pb::Inode& record, uint32_t access);
   /// Returns null if `entry` is absent.
   Result<const pb::Inode*> find_child(const LeaseKey& entry);

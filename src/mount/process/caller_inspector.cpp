@@ -214,6 +214,19 @@ pid_t CallerInspector::get_process_id() const {
   return id.empty() ? 0 : std::stoi(id);
 }
 
+std::optional<CallerInspector::Process> CallerInspector::find_process() const {
+  constexpr size_t kStartTimeIndex = 19;  // Field 22 of proc_pid_stat(5), counted from field 3.
+  Process process{get_process_id()};
+  const std::string text = CallerInspector(process.id).read_entry("stat");
+  const size_t name_start = text.find('(') + 1;
+  const size_t name_end = text.rfind(") ");
+  if (process.id == 0 || name_end == std::string::npos) return std::nullopt;
+  const std::vector<std::string> fields = absl::StrSplit(text.substr(name_end + 2), ' ');
+  process.start_ticks = std::stoull(fields.at(kStartTimeIndex));
+  process.name = text.substr(name_start, name_end - name_start);
+  return process;
+}
+
 bool CallerInspector::has_file_system_user(uid_t user) const {
   // It is the last of the four IDs.
   return get_field(read_entry("status"), "Uid:").ends_with(fmt::format("\t{}", user));

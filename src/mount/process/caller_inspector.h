@@ -84,6 +84,13 @@ class CallerInspector {
   bool shares_process_with(pid_t thread) const;
   /// Returns the ID of the first thread of the process, which outlasts the others, or 0.
   pid_t get_process_id() const;
+  struct Process {
+    pid_t id;
+    uint64_t start_ticks;  ///< Tells processes with the same ID apart.
+    std::string name;
+  };
+  /// Returns nullopt for a thread outside the mount's PID namespace.
+  std::optional<Process> find_process() const;
   /// Returns whether `user` is the thread's user ID for file systems.
   bool has_file_system_user(uid_t user) const;
   /// Returns whether `size` is within the RLIMIT_FSIZE of the process.

@@ -8,8 +8,12 @@
 namespace exnode::op {
 
 inline constexpr uint32_t kTrashFormatVersion = 4;
+/// Entries record their removal, and follow the owner of their inode.
+inline constexpr uint32_t kTrashRemovalFormatVersion = 5;
 inline constexpr Duration kMinTrashPeriod = 1s;
 inline constexpr Duration kMaxTrashPeriod = std::chrono::days(3650);
+/// Begins the name of a copy that is still being written. The trash does not keep such a name.
+inline constexpr std::string_view kPartialCopyPrefix = ".exnode-partial-";
 /// Bounds PurgeTrashRequest, ExpireTrashRequest and TrashControl.Restore.
 inline constexpr int kMaxTrashBatch = 128;
 

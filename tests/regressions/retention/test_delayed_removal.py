@@ -8,7 +8,7 @@ import time
 
 import pytest
 
-from support import create_directory, known_bug, make_depot_option
+from support import create_directory, make_depot_option
 
 ROUND_COUNT = 12
 FILE_COUNT = 200
@@ -19,7 +19,6 @@ def remove_files(directory):
         (directory / str(index)).unlink()
 
 
-@known_bug("RT14", is_race=True)
 @pytest.mark.parametrize("enables_in_pause", [pytest.param(True, id="enabled_in_pause"),
                                               pytest.param(False, id="control")])
 def test_file_that_exists_after_enable_reaches_trash(cluster, enables_in_pause):

@@ -15,7 +15,6 @@ def create_cluster(cluster):
     return cluster.mounts[0]
 
 
-@known_bug("RT10")
 @pytest.mark.parametrize("removes_before_chown", [pytest.param(True, id="removal_before_chown"),
                                                   pytest.param(False, id="control")])
 def test_former_owner_cannot_restore_file(cluster, removes_before_chown):
@@ -72,3 +71,20 @@ def test_file_without_name_in_project_is_not_charged(cluster, unlinks_first):
                capture_error(os.link, path, root / "cache/link"),
                capture_error(path.write_bytes, bytes(3 * MIB)))
     assert outcome == (0, None, None), f"(project_bytes, link_error, write_error)={outcome}"
+
+
+def test_entry_follows_the_owner_and_needs_the_access_of_its_remover(cluster):
+    """RT10: the new owner lists and purges the entry, and its remover has lost the directory."""
+    root = create_cluster(cluster)
+    cluster.run_exnode("trash", "enable", ".")
+    home = create_directory(root / "home", USER_ID)
+    lab = create_directory(root / "lab", USER_ID)
+    run_command("sh", "-ec", "touch notes; ln notes link; rm link", user=USER_ID, cwd=lab)
+    run_command("chown", "-R", NEW_OWNER_ID, lab)
+    lab.chmod(0o700)
+    result = cluster.run_exnode("trash", "restore", lab, "--to", home / "copy", user=USER_ID,
+                                check=False)
+    assert result.returncode == 1 and not (home / "copy/link").exists(), result.stderr
+    for user, purged_count in ((USER_ID, 0), (NEW_OWNER_ID, 1)):
+        output = cluster.run_exnode("trash", "purge", root, user=user, check=False).stdout
+        assert output.startswith(f"Purged {purged_count} "), output

@@ -5,7 +5,7 @@ import time
 
 import pytest
 
-from support import (MIB, USER_ID, create_directory, create_file, known_bug, make_depot_option,
+from support import (MIB, USER_ID, create_directory, create_file, make_depot_option,
                      measure_seconds, run_command)
 
 
@@ -14,7 +14,6 @@ def create_cluster(cluster):
     return cluster.mounts[0]
 
 
-@known_bug("DR8")
 @pytest.mark.parametrize("uses_snapshot", [pytest.param(True, id="snapshot_restore"),
                                            pytest.param(False, id="control")])
 def test_bandwidth_limit_covers_restore(cluster, uses_snapshot):

@@ -6,7 +6,6 @@ from support import (MIB, USER_ID, capture_error, check_precondition, create_dir
                      format_result, known_bug, make_depot_option, run_command)
 
 
-@known_bug("SU6")
 @pytest.mark.parametrize("path, later_script", [
     pytest.param("current/output", "ln -sfn run2 current", id="link_changed"),
     pytest.param("run1/output", "rm -r run1; ln -s run2 run1", id="replaced_by_link"),

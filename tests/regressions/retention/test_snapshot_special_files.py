@@ -2,7 +2,7 @@
 
 import pytest
 
-from support import USER_ID, create_directory, known_bug, make_depot_option, run_command
+from support import USER_ID, create_directory, make_depot_option, run_command
 
 OTHER_USER_ID = 1002
 
@@ -16,7 +16,6 @@ def run_shell(directory, script):
     return run_command("sh", "-ec", script, user=USER_ID, cwd=directory)
 
 
-@known_bug("RT7")
 @pytest.mark.parametrize("program", [pytest.param("mkfifo", id="fifo"),
                                      pytest.param("touch", id="control")])
 def test_restore_keeps_acl(cluster, program):

@@ -6,8 +6,7 @@ import time
 import pytest
 
 from support import (MIB, TIMEOUT_EXIT_CODE, USER_ID, check_precondition, create_directory,
-                     create_file, format_result, known_bug, make_content, make_depot_option,
-                     run_command)
+                     create_file, format_result, make_content, make_depot_option, run_command)
 
 COLLABORATOR_ID, LAB_MEMBER_ID = 1002, 1003
 
@@ -39,7 +38,6 @@ def remove_and_restore_study(cluster, script, is_trash_enabled_first):
     return study
 
 
-@known_bug("SU1")
 @pytest.mark.parametrize("is_trash_enabled_first", [True, False], ids=["journal_kept", "control"])
 def test_restored_database_keeps_its_commits(cluster, is_trash_enabled_first):
     """SU1: a restore does not bring back a journal that SQLite had removed to commit."""
@@ -51,7 +49,6 @@ def test_restored_database_keeps_its_commits(cluster, is_trash_enabled_first):
     assert row_count == 3, f"restored names: {names}"
 
 
-@known_bug("SU1")
 @pytest.mark.parametrize("is_trash_enabled_first", [True, False], ids=["locks_kept", "control"])
 def test_restored_repository_accepts_a_commit(cluster, is_trash_enabled_first):
     """SU1: a restore does not bring back lock files that git had removed."""
@@ -62,7 +59,6 @@ def test_restored_repository_accepts_a_commit(cluster, is_trash_enabled_first):
     assert result.returncode == 0, result.stderr
 
 
-@known_bug("SU2")
 @pytest.mark.parametrize("removal", ["rm private/file", "rm -r private"],
                          ids=["directory_exists", "control_directory_removed"])
 def test_restore_to_other_path_keeps_directory_acl(cluster, removal):
@@ -82,7 +78,6 @@ def test_restore_to_other_path_keeps_directory_acl(cluster, removal):
     assert not read_as_member(home / "copy/file"), run_command("getfacl", home / "copy").stdout
 
 
-@known_bug("SU2")
 @pytest.mark.parametrize("removal", ["rm private/file", "rm -r private"],
                          ids=["directory_exists", "control_directory_removed"])
 def test_restore_by_root_keeps_directory_owner(cluster, removal):
@@ -93,7 +88,6 @@ def test_restore_by_root_keeps_directory_owner(cluster, removal):
     assert (home / "copy").stat().st_uid == USER_ID
 
 
-@known_bug("SU3")
 @pytest.mark.parametrize("tries_snapshot", [True, False], ids=["failed_snapshot_copy", "control"])
 def test_failed_snapshot_restore_leaves_no_version_in_trash(cluster, tries_snapshot):
     """SU3: the partial copy of a failed snapshot restore does not pass for the removed file."""
@@ -111,7 +105,6 @@ def test_failed_snapshot_restore_leaves_no_version_in_trash(cluster, tries_snaps
     assert is_intact, f"size={path.stat().st_size}, expected_size={len(expected)}"
 
 
-@known_bug("SU4")
 @pytest.mark.parametrize("is_other_shard", [True, False], ids=["other_shard", "control"])
 def test_restore_past_project_quota_fails(cluster, is_other_shard):
     """SU4: a restore that would exceed the target's project quota ends, and names the quota."""
@@ -129,7 +122,6 @@ def test_restore_past_project_quota_fails(cluster, is_other_shard):
         format_result(result)
 
 
-@known_bug("SU5")
 @pytest.mark.parametrize("later_script", [
     pytest.param("mkdir out; touch out/job.lock; rm out/job.lock", id="later_removal"),
     pytest.param("mkdir out; rmdir out", id="removed_again"),
@@ -145,7 +137,6 @@ def test_restore_does_not_skip_a_tree_silently(cluster, later_script):
     assert is_restored or result.stderr, f"exit_code={result.returncode}, stdout={result.stdout!r}"
 
 
-@known_bug("SU11")
 @pytest.mark.parametrize("age", ["0s", pytest.param("1s", id="control")])
 def test_purge_spares_entries_older_than_since(cluster, age):
     """SU11: `--since 0s` is refused or selects nothing."""
@@ -156,7 +147,6 @@ def test_purge_spares_entries_older_than_since(cluster, age):
     assert len(cluster.query_json("trash", "list", home)["entries"]) == 1
 
 
-@known_bug("SU12")
 @pytest.mark.parametrize("suffix", ["/", pytest.param("/.", id="control")])
 def test_trailing_slash_follows_symbolic_link(cluster, suffix):
     """SU12: `link/`, as the shell completes it, names the directory, as it does for `usage`."""
@@ -166,7 +156,6 @@ def test_trailing_slash_follows_symbolic_link(cluster, suffix):
     assert len(entries) == 1
 
 
-@known_bug("SU12")
 @pytest.mark.parametrize("command", ["trash restore", "snapshot restore daily"],
                          ids=["trash", "snapshot"])
 @pytest.mark.parametrize("target", ["recovered/", pytest.param("recovered/file", id="control")],
@@ -180,3 +169,18 @@ def test_target_with_trailing_slash_is_no_file(cluster, command, target):
     cluster.run_exnode(*command.split(), home / "file", "--to", f"{home}/{target}", user=USER_ID,
                        check=False)
     assert not (home / "recovered").is_file()
+
+
+def test_failed_copy_of_a_tree_leaves_no_partial_file(cluster):
+    """SU3: a file that exceeds the quota is neither in the copy nor in the trash."""
+    home = create_home(cluster)
+    tree = create_directory(home / "tree", USER_ID)
+    create_file(tree / "large", bytes(24 * MIB), USER_ID)
+    create_file(tree / "empty", b"", USER_ID)
+    cluster.run_exnode("quota", "set", "--user", USER_ID, "--bytes", "40MiB")
+    cluster.run_exnode("snapshot", "create", "daily")
+    result = cluster.run_exnode("snapshot", "restore", "daily", tree, "--to", home / "copy",
+                                user=USER_ID, check=False)
+    assert result.returncode == 1 and "copy/large" in result.stderr, format_result(result)
+    assert (sorted(os.listdir(home)), os.listdir(home / "copy")) == (["copy", "tree"], ["empty"])
+    assert cluster.query_json("trash", "list", home)["entries"] == []

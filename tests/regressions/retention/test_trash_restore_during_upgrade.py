@@ -4,8 +4,8 @@ import pytest
 
 from control_requests import TRASH_FIELD, encode_field, send_control_request
 from harness.cluster import get_released_program
-from support import (USER_ID, check_precondition, create_directory, known_bug, make_depot_option,
-                     run_command, run_workers, switch_user, wait_until)
+from support import (USER_ID, check_precondition, create_directory, make_depot_option, run_command,
+                     run_workers, switch_user, wait_until)
 
 
 def encode_restore_request(inode, directory_inode, name):
@@ -19,7 +19,6 @@ def supports_snapshots(cluster):
 
 
 @pytest.mark.upgrade
-@known_bug("DR1")
 @pytest.mark.parametrize("upgraded_node_count", [pytest.param(2, id="format_version_3"),
                                                  pytest.param(3, id="control_format_version_4")])
 def test_restore_request_links_no_live_file(cluster, upgraded_node_count):

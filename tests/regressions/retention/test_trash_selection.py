@@ -7,8 +7,8 @@ import subprocess
 
 import pytest
 
-from support import (USER_ID, check_precondition, create_directory, known_bug, make_depot_option,
-                     run_command, wait_until)
+from support import (USER_ID, check_precondition, create_directory, make_depot_option, run_command,
+                     wait_until)
 
 OTHER_USER_ID = 1002
 LAB_GROUP_ID = 2000
@@ -30,7 +30,6 @@ def read_tree(root):
             for path in root.rglob("*") if path.is_file()}
 
 
-@known_bug("SU5")
 @pytest.mark.parametrize("later_script", [
     pytest.param("touch results/lock; rm results/lock", id="removed_file"),
     pytest.param("echo 1 > results/log; sed -i s/1/2/ results/log", id="replaced_file"),
@@ -47,7 +46,6 @@ def test_restore_into_recreated_directory(cluster, later_script):
         f"files={files}, exit_code={result.returncode}, output={result.stdout + result.stderr!r}")
 
 
-@known_bug("SU5")
 @pytest.mark.parametrize("has_directory", [pytest.param(True, id="existing_directory"),
                                            pytest.param(False, id="control")])
 def test_restore_by_id_selects_that_version(cluster, has_directory):
@@ -67,7 +65,6 @@ def test_restore_by_id_selects_that_version(cluster, has_directory):
         f"files={files}, exit_code={result.returncode}, output={result.stdout!r}")
 
 
-@known_bug("SU5")
 @pytest.mark.parametrize("has_later_directory", [pytest.param(True, id="later_directory"),
                                                  pytest.param(False, id="control")])
 def test_restore_of_one_file_brings_back_its_own_directory(cluster, has_later_directory):
@@ -82,7 +79,6 @@ def test_restore_of_one_file_brings_back_its_own_directory(cluster, has_later_di
         f"user {OTHER_USER_ID} read {result.stdout!r}; mode={(home / 'notes').stat().st_mode:o}")
 
 
-@known_bug("RT6")
 @pytest.mark.parametrize("options", [pytest.param(("--to", "copy"), id="other_target"),
                                      pytest.param((), id="control")])
 def test_interrupted_restore_can_be_repeated(cluster, options):
@@ -104,7 +100,6 @@ def test_interrupted_restore_can_be_repeated(cluster, options):
     assert restored_path.exists(), f"exit_code={result.returncode}, stderr={result.stderr!r}"
 
 
-@known_bug("RT6")
 @pytest.mark.parametrize("removal", [pytest.param("rm lab/file", id="existing_directory"),
                                      pytest.param("rm -r lab", id="control")])
 def test_restore_to_other_path_keeps_group_of_directory(cluster, removal):

@@ -5,8 +5,8 @@ import subprocess
 
 import pytest
 
-from support import (USER_ID, check_precondition, create_directory, create_file, known_bug,
-                     make_depot_option, run_command)
+from support import (USER_ID, check_precondition, create_directory, create_file, make_depot_option,
+                     run_command)
 
 STUDENT_ID = 1002
 STUDENT_GROUP_ID = 2000
@@ -34,7 +34,6 @@ def run_as_student(*arguments):
                        STUDENT_GROUP_ID, *arguments, check=False)
 
 
-@known_bug("RT9")
 @pytest.mark.parametrize("has_pid_namespace", NAMESPACE_CASES)
 @pytest.mark.parametrize("denial", [f"setfacl -m g:{STUDENT_GROUP_ID}:--- exam",
                                     f"chgrp {STUDENT_GROUP_ID} exam; chmod 705 exam"],
@@ -53,7 +52,6 @@ def test_snapshot_restore_refuses_denied_group(cluster, has_pid_namespace, denia
     assert not (copy / "answers").exists(), f"the student read {(copy / 'answers').read_bytes()}"
 
 
-@known_bug("RT9")
 @pytest.mark.parametrize("has_pid_namespace", NAMESPACE_CASES)
 def test_trash_restore_refuses_denied_group(cluster, has_pid_namespace):
     """A member of a group that may not write a directory cannot restore a file into it."""
@@ -71,10 +69,9 @@ def test_trash_restore_refuses_denied_group(cluster, has_pid_namespace):
     assert os.listdir(directory) == [], f"names={os.listdir(directory)}"
 
 
-@known_bug("RT9")
 @pytest.mark.parametrize("has_pid_namespace", NAMESPACE_CASES)
 def test_snapshot_restore_accepts_granted_group(cluster, has_pid_namespace):
-    """A member of a supplementary group can restore what that group may read."""
+    """A member of a supplementary group restores what that may read, or learns why it cannot."""
     root = start_mount(cluster, has_pid_namespace)
     path = create_file(cluster.mounts[0] / "notes", b"content", USER_ID)
     os.chown(path, USER_ID, STUDENT_GROUP_ID)
@@ -85,4 +82,11 @@ def test_snapshot_restore_accepts_granted_group(cluster, has_pid_namespace):
     copy = create_directory(cluster.directory / "student", STUDENT_ID) / "copy"
     result = run_as_student(cluster.binary, "snapshot", "restore", "daily", root / "notes", "--to",
                             copy)
+    assert (result.returncode, copy.exists()) == ((1, False) if has_pid_namespace else (0, True))
+    assert ("cannot read the groups" in result.stderr) == has_pid_namespace, result.stderr
+    # No group can lose a right that the group and all others have.
+    path.chmod(0o644)
+    cluster.run_exnode("snapshot", "create", "later")
+    result = run_as_student(cluster.binary, "snapshot", "restore", "later", root / "notes", "--to",
+                            copy.with_name("later"))
     assert result.returncode == 0, result.stderr

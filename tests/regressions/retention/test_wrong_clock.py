@@ -5,8 +5,7 @@ import time
 
 import pytest
 
-from support import (check_precondition, known_bug, make_content, make_depot_option, run_command,
-                     wait_until)
+from support import check_precondition, make_content, make_depot_option, run_command, wait_until
 
 DAY_SECONDS = 86400
 DIRECTORY_COUNT = 8
@@ -63,7 +62,6 @@ def list_lost_paths(cluster, contents):
             if not path.exists() or path.read_bytes() != content]
 
 
-@known_bug("RT1")
 @pytest.mark.parametrize("offset_days", [pytest.param(-8, id="behind"),
                                          pytest.param(0, id="control")])
 def test_moved_file_stays_in_trash(cluster, offset_days):
@@ -86,7 +84,6 @@ def test_moved_file_stays_in_trash(cluster, offset_days):
     assert not lost_paths, f"{len(lost_paths)} of {len(contents)} files are lost: {lost_paths[:4]}"
 
 
-@known_bug("RT1")
 @pytest.mark.parametrize("offset_days", [pytest.param(-8, id="behind"),
                                          pytest.param(0, id="control")])
 def test_file_stays_in_trash_through_failover(cluster, offset_days):
@@ -106,7 +103,6 @@ def test_file_stays_in_trash_through_failover(cluster, offset_days):
     assert not lost_paths, f"{len(lost_paths)} of {len(contents)} files are lost: {lost_paths}"
 
 
-@known_bug("RT1")
 @pytest.mark.parametrize("offset_days", [pytest.param(-365, id="behind"),
                                          pytest.param(0, id="control")])
 def test_trash_expires_after_clock_is_corrected(cluster, offset_days):
@@ -126,7 +122,6 @@ def test_trash_expires_after_clock_is_corrected(cluster, offset_days):
     assert wait_until(lambda: count_entries() == 0, 20), f"entry_count={count_entries()} after 20 s"
 
 
-@known_bug("RT1")
 @pytest.mark.parametrize("offset_days", [pytest.param(8, id="ahead"),
                                          pytest.param(0, id="control")])
 def test_change_feed_outlasts_wrong_clock(cluster, offset_days):
@@ -140,3 +135,32 @@ def test_change_feed_outlasts_wrong_clock(cluster, offset_days):
     set_clock_offset(cluster, name, 0)
     result = cluster.run_exnode("changes", "--since", cursor, check=False)
     assert result.returncode == 0, result.stderr
+
+
+def test_clock_that_is_ahead_ends_no_period(cluster):
+    """J59: the entries outlast a jump that is longer than their period."""
+    directories, name = create_directories(cluster)
+    cluster.run_exnode("trash", "enable", ".", "--keep", "30m")
+    contents = {directory / "file": make_content(directory, 1000) for directory in directories}
+    for path, content in contents.items():
+        path.write_bytes(content)
+        path.unlink()
+    set_clock_offset(cluster, name, DAY_SECONDS)
+    time.sleep(2)
+    assert not list_lost_paths(cluster, contents)
+
+
+def test_clock_jumps_delete_no_scheduled_snapshot(cluster):
+    start_cluster(cluster)
+    cluster.run_exnode("snapshot", "schedule", "daily", "--every", "1d", "--keep", "2")
+
+    def list_names():
+        return [entry["name"] for entry in cluster.query_json("snapshot", "list")["snapshots"]]
+
+    check_precondition(wait_until(list_names, 30), "the schedule has created no snapshot")
+    names = list_names()
+    for offset_days in (2, -2):
+        for name in NODE_NAMES:
+            set_clock_offset(cluster, name, offset_days * DAY_SECONDS)
+        time.sleep(1)
+    assert list_names() == names

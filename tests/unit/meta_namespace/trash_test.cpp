@@ -199,25 +199,42 @@ TEST_F(TrashTest, MarksADirectoryWhoseEntriesItsOwnerCannotAllSee) {
   }
 }
 
-TEST_F(TrashTest, DoesNotFollowAClockThatJumpsAhead) {
+TEST_F(TrashTest, KeepsThePeriodWhateverTheWallClockShows) {
   constexpr Duration kYear = std::chrono::days(365);
+  for (const Duration error : {kYear, -kYear}) {
+    for (const bool is_wrong_at_removal : {false, true}) {
+      create_file(kRootInode, "file");
+      shards.wall_clock_error = is_wrong_at_removal ? error : 0s;
+      ASSERT_EQ(remove_to_trash(kRootInode, "file", 1min), 0);
+      shards.wall_clock_error = is_wrong_at_removal ? 0s : error;
+      shards.restart_leader(0);
+      shards.advance_time(59s);
+      EXPECT_THAT(list_entries(0), SizeIs(1));
+      shards.advance_time(2s);
+      EXPECT_THAT(list_entries(0), IsEmpty());
+    }
+  }
+}
+
+TEST_F(TrashTest, GivesAnEntryToTheNewOwnerOfItsFile) {
   const InodeId file = create_file(kRootInode, "file");
-  // As if the leader's clock had been a year behind at the removal, and were right now.
-  shards.run_command(0, [&](CommandContext& context) {
-    context.time_ns -= kYear / 1ns;
-    store_trash_time(context.store, context.time_ns);
-    pb::TrashEntry entry;
-    entry.set_inode(file);
-    entry.mutable_key()->set_expiry_ns(context.time_ns + 2h / 1ns);
-    pb::Inode inode = get_inode(file);
-    add_trash_entry(context, entry, inode);
-    store_inode(context, inode);
-  });
-  shards.restart_leader(0);
-  shards.advance_time(29min);
-  EXPECT_THAT(list_entries(0), SizeIs(1));
-  shards.advance_time(2min);
-  EXPECT_THAT(list_entries(0), IsEmpty());
+  ASSERT_EQ(link(kRootInode, "link", file), 0);
+  pb::SetAttributesRequest change;
+  change.set_inode(file);
+  change.set_uid(kOwner);
+  ASSERT_EQ(get_outcome(call(op::kSetAttributes, file, change)), 0);
+  ASSERT_EQ(remove_to_trash(kRootInode, "link", 1h), 0);
+  for (const uint32_t owner : {kRemover, kOtherUser}) {
+    change.set_uid(owner);
+    ASSERT_EQ(get_outcome(call(op::kSetAttributes, file, change)), 0);
+  }
+  EXPECT_THAT(list_entries(0, kOwner), IsEmpty());
+  EXPECT_THAT(list_entries(0, kRemover), SizeIs(1));
+  const pb::TrashEntry entry = list_entries(0, kOtherUser).at(0);
+  EXPECT_EQ(restore(entry, kOwner), EPERM);
+  EXPECT_EQ(purge(entry, kOwner).denied_count(), 1);
+  EXPECT_EQ(purge(entry, kOtherUser).purged_count(), 1);
+  EXPECT_THAT(list_entries(0, kRemover), IsEmpty());
 }
 
 class InodeFlagsTest : public NamespaceFixture {
