@@ -14,7 +14,8 @@ install(FILES exnode-meta.service exnode-depot@.service exnode-migrator.service 
 install(FILES exnode.bash DESTINATION share/bash-completion/completions RENAME exnode)
 install(FILES ${CMAKE_CURRENT_BINARY_DIR}/exnode.1.gz DESTINATION share/man/man1)
 install(FILES exnode.logrotate DESTINATION /etc/logrotate.d RENAME exnode)
-install(FILES alerts.yml grafana-dashboard.json incremental-rsync ../README.md DESTINATION share/doc/exnode)
+install(FILES alerts.yml grafana-dashboard.json ../README.md DESTINATION share/doc/exnode)
+install(PROGRAMS incremental-rsync DESTINATION share/doc/exnode)
 install(DIRECTORY ../docs DESTINATION share/doc/exnode)
 
 set(CPACK_GENERATOR DEB)

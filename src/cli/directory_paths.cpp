@@ -6,7 +6,7 @@
 namespace exnode::cli {
 
 void DirectoryPaths::add_removed_directory(InodeId directory, const pb::Inode::LinkName& name) {
-  names_[directory] = name;
+  removed_names_[directory] = name;
 }
 
 Status DirectoryPaths::fetch_names(std::vector<InodeId> directories) {
@@ -26,6 +26,12 @@ Status DirectoryPaths::fetch_names(std::vector<InodeId> directories) {
         pb::Inode::LinkName& name = names_[inode.id()];
         name.set_directory(parents.emplace_back(inode.parent()));
         name.set_name(inode.link_name());
+      }
+      for (const InodeId id : request.inodes()) {
+        const auto removed = removed_names_.find(id);
+        if (removed == removed_names_.end() || names_[id].directory() != 0) continue;
+        names_[id] = removed->second;
+        parents.push_back(removed->second.directory());
       }
     }
     directories = std::move(parents);

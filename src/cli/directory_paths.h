@@ -15,7 +15,7 @@ class DirectoryPaths {
 
   /// Reads the names of `directories` and of their ancestors, a batch for each shard and level.
   Status fetch_names(std::vector<InodeId> directories);
-  /// Gives a deleted directory its last name. Call it before fetch_names.
+  /// Gives `directory` a name for the case that it has been deleted. Call it before fetch_names.
   void add_removed_directory(InodeId directory, const pb::Inode::LinkName& name);
   /// Returns the escaped path from the root, which is empty for the root itself, or null if
   /// `directory` or an ancestor is deleted and its name unknown.
@@ -24,6 +24,7 @@ class DirectoryPaths {
  private:
   mount::ControlClient& client_;
   absl::flat_hash_map<InodeId, pb::Inode::LinkName> names_;  ///< Directory 0: unknown.
+  absl::flat_hash_map<InodeId, pb::Inode::LinkName> removed_names_;
   absl::node_hash_map<InodeId, std::string> paths_{{kRootInode, ""}};
 };
 

@@ -327,7 +327,9 @@ void check_depots(ClusterStatus& status) {
     }
     status.problems.push_back(
         {fmt::format("tier '{}' has only {} free", name, format_byte_count(tier.free_bytes)),
-         "Add depots, delete files, or move data to another tier with `exnode migrate`."});
+         "Add depots, delete files, or move data to another tier with `exnode migrate`. Only "
+         "`exnode snapshot delete` frees the bytes of snapshots, which `exnode usage` lists, and "
+         "`exnode trash purge` those in the trash."});
   }
 }
 

@@ -332,8 +332,11 @@ class StageRunner {
     if (!trash_entry && inode->link_count() == 0) return make_posix_error(ENOENT);
     if (inode->link_count() >= op::kMaxLinkCount) return make_posix_error(EMLINK);
     TRY(check_inode_flags(*inode));
+    if (!trash_entry) TRY(abort_if_busy(check_trash_entry_count(context_, *inode)));
     const ProjectId project =
-        TRY(abort_if_busy(select_link_project(context_, *inode, record_.target().project())));
+        trash_entry && restores_link_in_place(context_, record_, *trash_entry, *inode)
+            ? inode->project()
+            : TRY(abort_if_busy(select_link_project(context_, *inode, record_.target().project())));
     pb::Inode& linked = touch_inode(inode->id());
     set_inode_project(context_.store, linked, project);
     if (trash_entry) take_from_trash(context_, record_, *trash_entry, linked);

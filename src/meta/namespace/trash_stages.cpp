@@ -3,7 +3,9 @@
 #include <sys/stat.h>
 
 #include "common/crc32c.h"
+#include "meta/namespace/usage.h"
 #include "meta/shard_clock.h"
+#include "protocol/operations/namespace.h"
 #include "protocol/operations/trash.h"
 
 namespace exnode::meta {
@@ -114,6 +116,21 @@ Result<std::optional<pb::TrashEntry>> find_restored_entry(
   if (S_ISDIR(inode->mode()) && inode->link_count() != 0)
     return make_posix_error(EBUSY, "a namespace repair has given the directory another name");
   return entry;
+}
+
+bool restores_link_in_place(const CommandContext& context,
+                            const pb::NamespaceTransaction& transaction,
+                            const pb::TrashEntry& entry, const pb::Inode& inode) {
+  return context.format_version >= op::kTrashRemovalFormatVersion && inode.link_count() != 0 &&
+         entry.directory() == transaction.target().directory();
+}
+
+Status check_trash_entry_count(CommandContext& context, const pb::Inode& inode) {
+  if (context.format_version < op::kTrashRemovalFormatVersion || inode.trash_entry_count() == 0)
+    return {};
+  if (inode.link_count() + inode.trash_entry_count() >= op::kMaxLinkCount)
+    return make_posix_error(EMLINK, "the file has too many names, with those in the trash");
+  return check_quota(context, inode, 0, inode.trash_entry_count());
 }
 
 void take_from_trash(CommandContext& context, const pb::NamespaceTransaction& transaction,

@@ -30,6 +30,16 @@ Result<std::optional<pb::TrashEntry>> find_restored_entry(
     const CommandContext& context, const pb::NamespaceTransaction& transaction,
     const pb::Inode* inode);
 
+/// Returns true if a file that has other names gets `entry` back in its former directory. That name
+/// may have been outside the file's project.
+bool restores_link_in_place(const CommandContext& context,
+                            const pb::NamespaceTransaction& transaction,
+                            const pb::TrashEntry& entry, const pb::Inode& inode);
+
+/// Checks a new link of `inode`, whose removal would add an entry. Its entries count against its
+/// limit of links, and here against its inode quotas.
+Status check_trash_entry_count(CommandContext& context, const pb::Inode& inode);
+
 /// Erases `entry`, and prepares `inode` for the increment of its link count.
 void take_from_trash(CommandContext& context, const pb::NamespaceTransaction& transaction,
                      const pb::TrashEntry& entry, pb::Inode& inode);

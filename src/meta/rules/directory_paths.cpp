@@ -5,6 +5,7 @@
 #include <set>
 
 #include "meta/namespace/inode_table.h"
+#include "meta/snapshots/snapshot_reader.h"
 #include "protocol/operations/rules.h"
 
 namespace exnode::meta {
@@ -67,6 +68,7 @@ void DirectoryPaths::fetch_missing_names() {
   for (auto next = missing_ids.begin(); next != missing_ids.end();) {
     const ShardId shard = get_shard(*next);
     pb::InodeBatch request;
+    request.set_snapshot(snapshot_);
     while (next != missing_ids.end() && get_shard(*next) == shard &&
            request.inodes_size() < op::kMaxDirectoryBatch) {
       request.add_inodes(*next++);
@@ -97,10 +99,13 @@ Result<pb::DirectoryNames> get_directory_names(QueryContext& context,
                       request.inodes_size(), op::kMaxDirectoryBatch);
   }
   pb::DirectoryNames reply;
+  const auto snapshot = SnapshotReader::open(context.store, request.snapshot());
+  if (request.snapshot() != 0 && !snapshot) return reply;
+  const Reader& store = snapshot ? *snapshot : context.store;
   std::vector<InodeId> ids(request.inodes().begin(), request.inodes().end());
   absl::flat_hash_set<InodeId> seen_ids(ids.begin(), ids.end());
   for (size_t index = 0; index < ids.size(); ++index) {
-    const auto inode = find_inode(context.store, ids[index]);
+    const auto inode = find_inode(store, ids[index]);
     if (!inode) continue;
     pb::DirectoryNames::Directory& directory = *reply.add_directories();
     directory.set_id(inode->id());

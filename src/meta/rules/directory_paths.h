@@ -16,8 +16,9 @@ class DirectoryPaths {
     DirectoryMask mask = 0;
   };
 
-  DirectoryPaths(LeaderContext& context, const pb::RuleSet& rules)
-      : context_(context), rules_(rules) {}
+  /// Reads the paths in `snapshot` unless that is 0.
+  DirectoryPaths(LeaderContext& context, const pb::RuleSet& rules, uint64_t snapshot = 0)
+      : context_(context), rules_(rules), snapshot_(snapshot) {}
 
   /// Returns null unless `id` is cached.
   const Directory* find_directory(InodeId id) const;
@@ -34,6 +35,7 @@ class DirectoryPaths {
 
   LeaderContext& context_;
   const pb::RuleSet& rules_;
+  const uint64_t snapshot_;
   absl::node_hash_map<InodeId, Directory> directories_;
   size_t cached_bytes_ = 0;
 

@@ -3,6 +3,7 @@
 #include <sys/stat.h>
 
 #include <cmath>
+#include <ranges>
 #include <thread>
 
 #include "exnode/file_ages.h"
@@ -11,6 +12,8 @@
 #include "exnode/rule_choice.h"
 #include "meta/namespace/inode_table.h"
 #include "meta/rules/link_name_scan.h"
+#include "meta/snapshots/snapshot_reader.h"
+#include "meta/snapshots/version_editor.h"
 
 namespace exnode::meta {
 namespace {
@@ -78,13 +81,13 @@ void RulePass::run_step(int inode_limit, std::move_only_function<void(Status)> d
 void RulePass::resolve_files(std::move_only_function<void(Status)> done) {
   has_current_paths_ = std::exchange(needs_current_paths_, false);
   if (has_current_paths_) paths_.clear_cache();
-  std::vector<InodeId> directories;
+  DirectoryLists lists{{0, {}}};
   for (const pb::Inode& file : unresolved_files_) {
+    std::vector<InodeId>& directories = lists[get_snapshot_id(file)];
     if (!directories.empty() && directories.back() == file.link_directory()) continue;
     directories.push_back(file.link_directory());
   }
-  paths_.resolve_directories(std::move(directories), [this, done = std::move(done)](
-                                                         Status status) mutable {
+  resolve_directories(std::move(lists), [this, done = std::move(done)](Status status) mutable {
     std::erase_if(unresolved_files_, [&](const pb::Inode& file) { return evaluate_file(file); });
     if (status && needs_current_paths_) return resolve_files(std::move(done));
     if (!status) status.error().message.insert(0, "cannot read a directory's name: ");
@@ -92,13 +95,50 @@ void RulePass::resolve_files(std::move_only_function<void(Status)> done) {
   });
 }
 
+void RulePass::resolve_directories(DirectoryLists lists,
+                                   std::move_only_function<void(Status)> done) {
+  // The live paths go last, since `done` may start the next step, which drops the others.
+  auto list = lists.extract(std::prev(lists.end()));
+  if (list.key() == 0) return paths_.resolve_directories(std::move(list.mapped()), std::move(done));
+  DirectoryPaths& paths =
+      snapshot_paths_.try_emplace(list.key(), context_, rules_, list.key()).first->second;
+  paths.resolve_directories(
+      std::move(list.mapped()),
+      [this, lists = std::move(lists), done = std::move(done)](Status status) mutable {
+        if (status) return resolve_directories(std::move(lists), std::move(done));
+        paths_.resolve_directories({}, [status = std::move(status), done = std::move(done)](
+                                           const Status&) mutable { done(std::move(status)); });
+      });
+}
+
+bool RulePass::load_origin(const Reader& store, const pb::Inode& version) {
+  const pb::ShardSnapshots state = load_shard_snapshots(store);
+  for (const ShardSnapshot& snapshot : std::views::reverse(state.snapshots())) {
+    if (snapshot.first_new_inode() > version.id() ||
+        find_version(store, snapshot.id(), version.snapshot_file()) != version.id())
+      continue;
+    const auto reader = SnapshotReader::open(store, snapshot.id());
+    const auto file = reader ? find_inode(*reader, version.snapshot_file()) : std::nullopt;
+    if (file) origins_[version.id()] = {snapshot.id(), file->uid(), file->gid()};
+    return file.has_value();
+  }
+  return false;
+}
+
+uint64_t RulePass::get_snapshot_id(const pb::Inode& file) const {
+  return file.snapshot_file() == 0 ? 0 : origins_.at(file.id()).snapshot;
+}
+
 void RulePass::scan_inodes(int inode_limit) {
+  snapshot_paths_.clear();
+  origins_.clear();
   has_reached_end_ = true;
   read_index_ = context_.get_applied_index();
-  scan_inodes_uncached(*context_.get_snapshot(), options_.cursor, [&](pb::Inode& inode) {
+  const auto store = context_.get_snapshot();
+  scan_inodes_uncached(*store, options_.cursor, [&](pb::Inode& inode) {
     options_.cursor = inode.id() + 1;
-    if (S_ISREG(inode.mode()) &&
-        (inode.link_count() > 0 || inode.trash_entry_count() > 0 || inode.snapshot_file() != 0)) {
+    if (S_ISREG(inode.mode()) && (inode.link_count() > 0 || inode.trash_entry_count() > 0 ||
+                                  (inode.snapshot_file() != 0 && load_origin(*store, inode)))) {
       result_.set_file_count(result_.file_count() + 1);
       select_existing_name(inode);
       if (!evaluate_file(inode)) unresolved_files_.push_back(std::move(inode));
@@ -125,7 +165,12 @@ bool RulePass::evaluate_file(const pb::Inode& file) {
     count_file(file, file.policy(), /*is_evictable=*/false);
     return true;
   }
-  const auto choice = choose_rule(rules_, file, now_ns_, find_mask);
+  std::optional<pb::Inode> original;
+  if (file.snapshot_file() != 0) {
+    original.emplace(file).set_uid(origins_.at(file.id()).uid);
+    original->set_gid(origins_.at(file.id()).gid);
+  }
+  const auto choice = choose_rule(rules_, original ? *original : file, now_ns_, find_mask);
   if (!choice) return false;
   auto [index, policy, depends_on_path] = *choice;
   // A watermark evicts other files instead of held ones.
@@ -133,6 +178,8 @@ bool RulePass::evaluate_file(const pb::Inode& file) {
   const bool has_rule_move = is_move_due(rules_, file, policy, now_ns_,
                                          [&](PolicyId id) { return get_facts(id).watermark; });
   const bool has_eviction = is_evictable && is_eviction_due(file);
+  // Another shard may have deleted the snapshot, whose bytes can still pass to an earlier one.
+  if (original && depends_on_path && find_directory(file)->path.starts_with('?')) return true;
   if (depends_on_path && (has_rule_move || has_eviction) && !require_current_paths()) return false;
   const bool can_move = update_copy(file, index, has_rule_move ? policy : file.policy());
   if (has_rule_move && can_move) {
@@ -169,7 +216,10 @@ bool RulePass::require_current_paths() {
 }
 
 const DirectoryPaths::Directory* RulePass::find_directory(const pb::Inode& file) {
-  return paths_.find_directory(file.link_directory());
+  if (file.snapshot_file() == 0) return paths_.find_directory(file.link_directory());
+  const auto paths = snapshot_paths_.find(get_snapshot_id(file));
+  return paths == snapshot_paths_.end() ? nullptr
+                                        : paths->second.find_directory(file.link_directory());
 }
 
 JobId RulePass::find_held_job(const pb::Inode& file) const {

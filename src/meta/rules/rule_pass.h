@@ -1,5 +1,7 @@
 #pragma once
 
+#include <map>
+
 #include "meta/rules/directory_paths.h"
 #include "meta/work/jobs/policy_editor.h"
 
@@ -57,7 +59,20 @@ class RulePass {
     std::vector<AgeBucket> buckets;
   };
 
+  /// What a version inode lacks of its file's state in the snapshot.
+  struct VersionOrigin {
+    uint64_t snapshot = 0;
+    uint32_t uid = 0;
+    uint32_t gid = 0;
+  };
+  /// Directories by snapshot, which is 0 for the live state.
+  using DirectoryLists = std::map<uint64_t, std::vector<InodeId>>;
+
   void scan_inodes(int inode_limit);
+  /// Returns false if the snapshot of `version` is deleted.
+  bool load_origin(const Reader& store, const pb::Inode& version);
+  uint64_t get_snapshot_id(const pb::Inode& file) const;
+  void resolve_directories(DirectoryLists lists, std::move_only_function<void(Status)> done);
   /// Reads the paths that `unresolved_files_` need, and evaluates those files.
   void resolve_files(std::move_only_function<void(Status)> done);
   /// Returns false, with no effect, if it needs a directory that is not cached, or if it would
@@ -78,6 +93,8 @@ class RulePass {
   const pb::RuleSet rules_;
   Options options_;
   DirectoryPaths paths_;
+  std::map<uint64_t, DirectoryPaths> snapshot_paths_;    ///< Of one step.
+  absl::flat_hash_map<InodeId, VersionOrigin> origins_;  ///< Likewise.
   absl::flat_hash_map<PolicyId, PolicyFacts> facts_;
   std::vector<Histogram> histograms_;  ///< For each watermark.
   std::vector<pb::Inode> unresolved_files_;

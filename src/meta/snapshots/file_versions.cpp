@@ -165,16 +165,18 @@ void scan_snapshot_extents(const Reader& live, const SnapshotReader& snapshot, I
                 });
 }
 
-bool sweep_file_versions(CommandContext& context, uint64_t snapshot) {
+bool sweep_file_versions(CommandContext& context, uint64_t snapshot, InodeId& start_file) {
   std::vector<InodeId> files;
   const Key prefix = make_key(NamespaceTable::kFileVersions, snapshot);
-  context.store.scan(prefix, prefix, [&](std::string_view key, std::string_view) {
+  const Key start = make_key(NamespaceTable::kFileVersions, snapshot, start_file);
+  context.store.scan(prefix, start, [&](std::string_view key, std::string_view) {
     files.push_back(get_key_number(key, 1));
     return files.size() < kVersionsPerSweep;
   });
   const pb::ShardSnapshots state = load_shard_snapshots(context.store);
   int extent_budget = kExtentsPerSweep;
   for (const InodeId file : files) {
+    start_file = file;
     if (!sweep_version(context, state, snapshot, file, extent_budget)) break;
   }
   return !files.empty();

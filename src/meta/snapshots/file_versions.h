@@ -21,6 +21,7 @@ void scan_snapshot_extents(const Reader& live, const SnapshotReader& snapshot, I
 
 /// Passes a bounded part of the versions of the deleted `snapshot` to the earlier snapshots that
 /// need them, and frees the rest. All earlier snapshots must be live. Returns false if it had none.
-bool sweep_file_versions(CommandContext& context, uint64_t snapshot);
+/// Begins at `start_file`, and advances that.
+bool sweep_file_versions(CommandContext& context, uint64_t snapshot, InodeId& start_file);
 
 }  // namespace exnode::meta

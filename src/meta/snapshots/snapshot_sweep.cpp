@@ -7,6 +7,7 @@
 namespace exnode::meta {
 namespace {
 
+constexpr uint32_t kSweepPositionFormatVersion = 5;
 constexpr size_t kRecordsPerSweep = 256;
 /// Attribute lists can be large.
 constexpr size_t kBytesPerSweep = 1 << 20;
@@ -29,22 +30,25 @@ Result<pb::Empty> retain_snapshots(CommandContext& context,
 }
 
 /// Passes some old records of `snapshot` to `previous`, which may be null, unless that has its own.
-/// Returns false if it had none.
-bool sweep_old_records(Transaction& store, uint64_t snapshot, const ShardSnapshot* previous) {
+/// Begins at `start_key`, and advances that. Returns false if it had none.
+bool sweep_old_records(Transaction& store, uint64_t snapshot, const ShardSnapshot* previous,
+                       std::string& start_key) {
   std::vector<std::pair<std::string, std::string>> records;
   size_t byte_count = 0;
   const Key prefix = make_old_record_key(snapshot, {});
-  store.scan(prefix, prefix, [&](std::string_view key, std::string_view value) {
-    records.emplace_back(get_original_key(key), value);
-    byte_count += value.size();
-    return records.size() < kRecordsPerSweep && byte_count < kBytesPerSweep;
-  });
+  store.scan(prefix, make_old_record_key(snapshot, start_key),
+             [&](std::string_view key, std::string_view value) {
+               records.emplace_back(get_original_key(key), value);
+               byte_count += value.size();
+               return records.size() < kRecordsPerSweep && byte_count < kBytesPerSweep;
+             });
   for (auto& [key, value] : records) {
     store.erase(make_old_record_key(snapshot, key));
     if (previous == nullptr || get_key_number(key, 0) >= previous->first_new_inode()) continue;
     const Key previous_key = make_old_record_key(previous->id(), key);
     if (!store.get(previous_key)) store.put(previous_key, std::move(value));
   }
+  if (!records.empty()) start_key = records.back().first;
   return !records.empty();
 }
 
@@ -53,11 +57,23 @@ Result<pb::Empty> sweep_snapshot(CommandContext& context, const pb::Empty& /*req
   pb::ShardSnapshots state = load_shard_snapshots(context.store);
   auto& snapshots = *state.mutable_snapshots();
   const auto deleted = std::ranges::find_if(snapshots, &ShardSnapshot::is_deleted);
-  if (deleted == snapshots.end() || sweep_file_versions(context, deleted->id()) ||
-      sweep_old_records(context.store, deleted->id(),
-                        deleted == snapshots.begin() ? nullptr : &*std::prev(deleted)))
+  if (deleted == snapshots.end()) return pb::Empty();
+  const ShardSnapshot* previous = deleted == snapshots.begin() ? nullptr : &*std::prev(deleted);
+  const auto sweep_from = [&](InodeId file, std::string key) {
+    const bool has_swept = sweep_file_versions(context, deleted->id(), file) ||
+                           sweep_old_records(context.store, deleted->id(), previous, key);
+    deleted->set_sweep_file(file);
+    deleted->set_sweep_key(std::move(key));
+    return has_swept;
+  };
+  // The last pass finds any record that was added before the position.
+  const bool has_position = deleted->sweep_file() != 0 || !deleted->sweep_key().empty();
+  if (!(has_position && sweep_from(deleted->sweep_file(), deleted->sweep_key())) &&
+      !sweep_from(0, {})) {
+    snapshots.erase(deleted);
+  } else if (context.format_version < kSweepPositionFormatVersion) {
     return pb::Empty();
-  snapshots.erase(deleted);
+  }
   store_shard_snapshots(context.store, state);
   return pb::Empty();
 }

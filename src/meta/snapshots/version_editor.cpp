@@ -16,6 +16,8 @@
 namespace exnode::meta {
 namespace {
 
+constexpr uint32_t kVersionProtectionFormatVersion = 5;
+
 Key make_version_key(uint64_t snapshot, InodeId file) {
   return make_key(NamespaceTable::kFileVersions, snapshot, file);
 }
@@ -59,11 +61,34 @@ pb::Inode create_version(CommandContext& context, uint64_t snapshot, pb::Inode f
   return version;
 }
 
-/// Gives the stored `version` the policy of `source`, unless a rule has chosen its own. The new
+/// Returns how many lost fragments the policy of `file` tolerates, if its first extent at or after
+/// `offset` shows that. A command cannot read the cluster map.
+std::optional<uint32_t> find_parity_count(const Reader& store, SegmentEditor& segments,
+                                          const pb::Inode& file, uint64_t offset) {
+  std::optional<uint32_t> parity_count;
+  scan_extents(store, file.id(), offset, kEndOfOffsets, [&](const Extent& extent) {
+    const pb::Segment& segment = segments.find(extent.segment)->segment();
+    if (segment.policy() == file.policy()) parity_count = segment.parity_count();
+    return false;
+  });
+  return parity_count;
+}
+
+/// Returns whether the bytes that `version` holds keep their protection under the policy of
+/// `source`, which has an extent at `offset`.
+bool keeps_protection(const Reader& store, SegmentEditor& segments, const pb::Inode& version,
+                      const pb::Inode& source, uint64_t offset) {
+  if (version.mapped_bytes() == 0) return true;
+  const auto old_count = find_parity_count(store, segments, version, 0);
+  const auto new_count = find_parity_count(store, segments, source, offset);
+  return old_count && new_count && *new_count >= *old_count;
+}
+
+/// Gives the stored `version` the policy of `source` if `adopts_policy` is set. The new
 /// `extents` have left the tasks of `source`, so those outside the policy get one here.
 void apply_policy(CommandContext& context, SegmentEditor& segments, pb::Inode& version,
-                  const pb::Inode& source, std::span<const Extent> extents) {
-  if (version.policy() != source.policy() && version.rule_time_ns() == 0) {
+                  const pb::Inode& source, std::span<const Extent> extents, bool adopts_policy) {
+  if (adopts_policy) {
     PolicyEditor policies(context);
     policies.set_policy(version, source.policy(), /*is_explicit=*/false);
     return policies.flush();
@@ -106,6 +131,12 @@ void add_to_version(CommandContext& context, SegmentEditor& segments, uint64_t s
       return true;
     });
   }
+  // A rule's choice stays.
+  const bool adopts_policy =
+      !extents.empty() && version.policy() != source_record.policy() &&
+      version.rule_time_ns() == 0 &&
+      (context.format_version < kVersionProtectionFormatVersion ||
+       keeps_protection(context.store, segments, version, source_record, extents[0].offset));
   PreparedSwapEditor prepared_swaps(context);
   for (const Extent& extent : extents) {
     prepared_swaps.cancel_segment(extent.segment);
@@ -116,7 +147,8 @@ void add_to_version(CommandContext& context, SegmentEditor& segments, uint64_t s
   coverage.flush();
   exnode.flush();
   store_version(context.store, version);
-  if (!extents.empty()) apply_policy(context, segments, version, source_record, extents);
+  if (!extents.empty())
+    apply_policy(context, segments, version, source_record, extents, adopts_policy);
 }
 
 void remove_from_version(CommandContext& context, SegmentEditor& segments, InodeId version,

@@ -101,19 +101,27 @@ struct RequestRules {
   CallClass call_class = CallClass::kQuery;
   int call_count = 0;  ///< Against the caller's limit.
   ShardId shard = kRootShard;
+  bool reads_live_files = false;  ///< So a snapshot's mount would mix two states.
 };
 
 RequestRules get_request_rules(const pb::ControlRequest& control) {
   if (const pb::TrashControl& trash = control.trash(); control.has_trash()) {
     if (!trash.has_restore() && !trash.configure().has_new_period_ms())
-      return {.call_count = 1, .shard = trash.list().shard()};
+      return {.call_count = 1, .shard = trash.list().shard(), .reads_live_files = true};
     return {"the trash", op::kTrashFormatVersion, true, CallClass::kChange,
             std::clamp(trash.restore().entries_size(), 1, op::kMaxTrashBatch)};
   }
   // The reply's bytes count too, once they are known.
   if (control.has_snapshot()) return {"a snapshot", op::kSnapshotFormatVersion};
+  constexpr std::array kLiveFileQueries{op::kReadChangeFeed.id,    op::kGetUsage.id,
+                                        op::kGetDisplacedBytes.id, op::kGetAncestors.id,
+                                        op::kScanInodes.id,        op::kScanEntries.id};
   // A forwarded operation has its version and its callers in its descriptor.
-  return {.call_count = control.has_copies() ? 1 : 0, .shard = control.forward().shard()};
+  return {
+      .call_count = control.has_copies() ? 1 : 0,
+      .shard = control.forward().shard(),
+      .reads_live_files = control.has_run_fsck() ||
+                          std::ranges::count(kLiveFileQueries, control.forward().operation()) != 0};
 }
 
 Status admit_request(Request& request, const RequestRules& rules) {
@@ -130,6 +138,10 @@ Status admit_request(Request& request, const RequestRules& rules) {
   if (rules.shard >= meta.get_cluster()->get_shard_count() &&
       rules.shard >= TRY(meta.refresh_cluster(kClusterMapTimeout))->get_shard_count()) {
     return make_error(ErrorCode::kInvalidArgument, "shard {} does not exist", rules.shard);
+  }
+  if (rules.reads_live_files && request.mount.is_snapshot) {
+    return make_error(ErrorCode::kInvalidArgument,
+                      "this mount shows a snapshot, which cannot answer that; use a live mount");
   }
   if (rules.is_change) TRY(check_writable_mount(request));
   for (int count = 0; count < rules.call_count && !request.get_stop_token().stop_requested();

@@ -6,8 +6,8 @@ from pathlib import Path
 
 import pytest
 
-from support import (SOURCE_DIRECTORY, check_precondition, create_directory, known_bug,
-                     make_depot_option, run_command)
+from support import (SOURCE_DIRECTORY, check_precondition, create_directory, make_depot_option,
+                     run_command)
 
 
 def mount_snapshot(cluster, mount_point, snapshot_name):
@@ -18,7 +18,6 @@ def mount_snapshot(cluster, mount_point, snapshot_name):
                        "-o", f"snapshot={snapshot_name}", check=False)
 
 
-@known_bug("DR5")
 @pytest.mark.parametrize("is_occupied", [pytest.param(True, id="earlier_snapshot"),
                                          pytest.param(False, id="control")])
 def test_successful_mount_shows_named_snapshot(cluster, is_occupied):

@@ -2,7 +2,7 @@
 
 import pytest
 
-from support import known_bug, make_depot_option, run_command
+from support import make_depot_option, run_command
 
 
 def create_cluster(cluster):
@@ -15,7 +15,6 @@ def list_written_paths(cluster, cursor, *options):
     return [change["path"] for change in changes if change["kind"] == "write"]
 
 
-@known_bug("DR4")
 @pytest.mark.parametrize("script", [
     pytest.param("rm -r old; {exnode} trash restore old --to new", id="restored_to_other_path"),
     pytest.param("rm -r old; {exnode} trash restore old; mv old new", id="restored_and_renamed"),

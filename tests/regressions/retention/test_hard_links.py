@@ -37,7 +37,6 @@ def test_former_owner_cannot_restore_file(cluster, removes_before_chown):
     assert result.returncode != 0, f"the former owner read {result.stdout!r}"
 
 
-@known_bug("RT11")
 @pytest.mark.parametrize("has_project", [pytest.param(True, id="project"),
                                          pytest.param(False, id="control")])
 def test_link_outside_project_can_be_restored(cluster, has_project):

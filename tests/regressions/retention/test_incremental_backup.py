@@ -7,8 +7,8 @@ import time
 
 import pytest
 
-from support import (MIB, SOURCE_DIRECTORY, check_precondition, create_directory, known_bug,
-                     make_depot_option, run_command, wait_until)
+from support import (MIB, SOURCE_DIRECTORY, check_precondition, create_directory, make_depot_option,
+                     run_command, wait_until)
 
 SCRIPT = SOURCE_DIRECTORY / "packaging/incremental-rsync"
 
@@ -40,7 +40,6 @@ def mount_snapshot(cluster, name):
             process.terminate()
 
 
-@known_bug("SU8")
 @pytest.mark.parametrize("is_written_after_snapshot", [True, False], ids=["late_write", "control"])
 def test_backup_of_snapshot_mounts_misses_no_file(cluster, is_written_after_snapshot):
     """SU8: a snapshot's mount gives the cursor of that snapshot, or refuses to give one."""
@@ -59,7 +58,6 @@ def test_backup_of_snapshot_mounts_misses_no_file(cluster, is_written_after_snap
         assert not list_differences(cluster, snapshot)
 
 
-@known_bug("SU8")
 @pytest.mark.parametrize("later_size", [4 * MIB, 0], ids=["later_write", "control"])
 def test_usage_on_snapshot_mount_is_that_of_the_snapshot(cluster, later_size):
     """SU8: `usage` of a project's root on a snapshot's mount leaves out later files, or fails."""
@@ -73,7 +71,6 @@ def test_usage_on_snapshot_mount_is_that_of_the_snapshot(cluster, later_size):
     assert result.returncode != 0 or f'"bytes":{MIB},' in result.stdout, result.stdout
 
 
-@known_bug("SU9")
 @pytest.mark.parametrize("runs_backup", [True, False], ids=["backup", "control"])
 def test_backup_does_not_reheat_cold_files(cluster, runs_backup):
     """SU9: the script reads with O_NOATIME, as docs/rules.md advises for a backup."""

@@ -4,8 +4,8 @@ import os
 
 import pytest
 
-from support import (USER_ID, capture_error, create_directory, create_file, known_bug,
-                     make_depot_option, run_workers, switch_user)
+from support import (USER_ID, capture_error, create_directory, create_file, make_depot_option,
+                     run_workers, switch_user)
 
 INODE_QUOTA, REMOVAL_COUNT = 20, 1000
 
@@ -18,7 +18,6 @@ def create_home(cluster):
     return home
 
 
-@known_bug("DR9")
 @pytest.mark.parametrize("uses_links", [pytest.param(True, id="hard_links"),
                                         pytest.param(False, id="control_new_files")])
 def test_quota_bounds_trash_entries(cluster, uses_links):

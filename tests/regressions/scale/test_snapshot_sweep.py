@@ -7,7 +7,7 @@ from pathlib import Path
 import pytest
 
 from many_mounts import create_cluster, list_role_processes, list_threads
-from support import check_precondition, known_bug, run_workers, wait_until
+from support import check_precondition, run_workers, wait_until
 
 WORKER_COUNT, BASELINE_FILE_COUNT = 8, 8000
 MAX_COST_RATIO = 2.5
@@ -54,7 +54,6 @@ def measure_sweep(cluster, name, file_count):
 
 
 @pytest.mark.scale
-@known_bug("SC7", is_race=True)
 @pytest.mark.parametrize("file_count", [pytest.param(80000, id="ten_times_the_files"),
                                         pytest.param(BASELINE_FILE_COUNT, id="control_same_count")])
 def test_sweep_time_is_linear(cluster, file_count):

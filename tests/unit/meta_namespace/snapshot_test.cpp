@@ -2,6 +2,7 @@
 #include "meta/layout/keys.h"
 #include "meta/layout/segment_table.h"
 #include "meta/namespace/keys.h"
+#include "meta/namespace/old_records.h"
 #include "meta/namespace/trash_table.h"
 #include "namespace_fixture.h"
 #include "protocol/operations/layout.h"
@@ -444,6 +445,28 @@ TEST_F(SnapshotTest, KeepsTheLatestSnapshotsOfAScheduleThroughAFailover) {
   for (const pb::SnapshotInfo& snapshot : catalog.snapshots()) ids.push_back(snapshot.id());
   EXPECT_THAT(ids, testing::ElementsAre(1, 4, 5));
   EXPECT_EQ(call(op::kGetShardSnapshots, make_id(1, 0), {}).value().snapshots_size(), 3);
+}
+
+TEST(SnapshotModelTest, SweepContinuesFromItsPosition) {
+  SnapshotCluster cluster;
+  ASSERT_TRUE(cluster.create_snapshot("old"));
+  for (int index = 0; index < 600; ++index)
+    cluster.create(kRootInode, std::to_string(index), S_IFREG);
+  // Without an event, the leader does not sweep.
+  cluster.shards.run_command(0, [](CommandContext& context) {
+    pb::ShardSnapshots state = load_shard_snapshots(context.store);
+    state.mutable_snapshots(0)->set_is_deleted(true);
+    store_shard_snapshots(context.store, state);
+  });
+  std::string position;
+  for (int count = 0; count < 3; ++count) {
+    ASSERT_TRUE(cluster.shards.call(op::kSweepSnapshot, 0, {}));
+    const pb::ShardSnapshots state = load_shard_snapshots(cluster.shards.get_store(0));
+    const std::string previous_position = std::exchange(position, state.snapshots(0).sweep_key());
+    EXPECT_GT(position, previous_position);
+  }
+  ASSERT_TRUE(cluster.shards.call(op::kSweepSnapshot, 0, {}));
+  EXPECT_EQ(cluster.count_records(NamespaceTable::kOldRecords), 0);
 }
 
 }  // namespace
