@@ -8,6 +8,18 @@
 namespace exnode::meta {
 namespace {
 
+/// From this version on, the map names each new shard's group, and remembers cancelled moves.
+constexpr uint32_t kGroupTrackingFormatVersion = 5;
+
+bool tracks_groups(const pb::ClusterMap& map) {
+  return map.format_version() >= kGroupTrackingFormatVersion;
+}
+
+template <typename Predicate>
+void erase_nodes_if(google::protobuf::RepeatedField<NodeId>& nodes, Predicate predicate) {
+  nodes.erase(std::remove_if(nodes.begin(), nodes.end(), predicate), nodes.end());
+}
+
 class Planner {
  public:
   explicit Planner(pb::ClusterMap& map) : map_(map) {
@@ -18,6 +30,7 @@ class Planner {
     }
     for (pb::ShardInfo& shard : *map.mutable_shards()) {
       if (is_draining(map, shard.joining_node()) || down_nodes_.contains(shard.joining_node())) {
+        if (tracks_groups(map)) shard.add_cancelled_nodes(shard.joining_node());
         shard.clear_joining_node();
         shard.clear_leaving_node();
       }
@@ -41,8 +54,10 @@ class Planner {
     if (!map_.has_new_shard() && map_.target_shard_count() <= uint32_t(map_.shards_size())) return;
     pb::ShardInfo& shard = *map_.mutable_new_shard();
     shard.set_id(map_.shards_size());
-    if (shard.leaving_node() != 0 ||
-        (!shard.nodes().empty() && is_draining(map_, shard.nodes(0)))) {
+    const auto is_removed = [&](NodeId node) {
+      return is_draining(map_, node) && (tracks_groups(map_) || node == shard.nodes(0));
+    };
+    if (shard.leaving_node() != 0 || std::ranges::any_of(shard.nodes(), is_removed)) {
       plan_discarding_step(shard);
       if (shard.leaving_node() != 0) return;
     }
@@ -58,10 +73,11 @@ class Planner {
   /// Names the next node that must delete its replica; after the last, the shard is founded again.
   void plan_discarding_step(pb::ShardInfo& shard) {
     auto& nodes = *shard.mutable_nodes();
-    const auto is_removed = [&](NodeId node) { return is_draining(map_, node); };
-    nodes.erase(std::remove_if(nodes.begin(), nodes.end(), is_removed), nodes.end());
+    erase_nodes_if(nodes, [&](NodeId node) { return is_draining(map_, node); });
     shard.set_leaving_node(nodes.empty() ? 0 : nodes[0]);
-    if (nodes.empty()) map_.set_is_new_shard_bootstrapped(false);
+    if (!nodes.empty()) return;
+    map_.set_is_new_shard_bootstrapped(false);
+    shard.clear_bootstrap_id();
   }
 
   void add_replicas(NodeId node, int count) {
@@ -89,6 +105,7 @@ class Planner {
 
   void start_move(pb::ShardInfo& shard, NodeId joining, NodeId leaving) {
     if (down_nodes_.contains(joining) || !receiving_nodes_.insert(joining).second) return;
+    erase_nodes_if(*shard.mutable_cancelled_nodes(), [&](NodeId node) { return node == joining; });
     shard.set_joining_node(joining);
     shard.set_leaving_node(leaving);
     add_replicas(joining, 1);
@@ -148,11 +165,24 @@ class Planner {
 void remove_drained_nodes(pb::ClusterMap& map) {
   auto& nodes = *map.mutable_meta_nodes();
   const auto is_drained = [&](const pb::MetaNodeInfo& node) {
-    const auto has_replica = [&](const auto& shard) { return is_assigned(shard, node.id()); };
+    const auto has_replica = [&](const pb::ShardInfo& shard) {
+      return is_assigned(shard, node.id()) ||
+             std::ranges::count(shard.cancelled_nodes(), node.id()) != 0;
+    };
     return node.is_draining() && !has_replica(map.new_shard()) &&
            std::ranges::none_of(map.shards(), has_replica);
   };
   nodes.erase(std::remove_if(nodes.begin(), nodes.end(), is_drained), nodes.end());
+}
+
+/// Returns whether `confirmed` describes the step that `current` is in.
+bool is_current_step(const pb::ClusterMap& map, const pb::ShardInfo& current,
+                     pb::ShardInfo confirmed) {
+  if (tracks_groups(map)) {
+    *confirmed.mutable_cancelled_nodes() = current.cancelled_nodes();
+    if (!current.has_bootstrap_id()) confirmed.clear_bootstrap_id();
+  }
+  return current.SerializeAsString() == confirmed.SerializeAsString();
 }
 
 }  // namespace
@@ -179,6 +209,17 @@ bool is_draining(const pb::ClusterMap& map, NodeId node) {
   });
 }
 
+bool is_other_founding(const pb::ShardInfo& shard, const raft::GroupStatus& status) {
+  // An operator has chosen a recovered or restored group, and a restore gives it a new ID.
+  return shard.has_bootstrap_id() && status.last_index != 0 &&
+         status.bootstrap_id != shard.bootstrap_id() &&
+         raft::get_recovery_rank(status.last_term) == 0;
+}
+
+void set_bootstrap_id(const pb::ClusterMap& map, uint64_t bootstrap_id, pb::ShardInfo& shard) {
+  if (tracks_groups(map) && !shard.has_bootstrap_id()) shard.set_bootstrap_id(bootstrap_id);
+}
+
 void plan_shard_placement(pb::ClusterMap& map) {
   Planner planner(map);
   planner.plan_moves();
@@ -197,15 +238,16 @@ bool start_discarding_new_shard(pb::ClusterMap& map, const pb::ShardInfo& shard)
 
 bool complete_placement_step(pb::ClusterMap& map, const pb::ShardInfo& confirmed) {
   const pb::ShardInfo* current = find_shard(map, confirmed.id());
-  if (current == nullptr || current->SerializeAsString() != confirmed.SerializeAsString()) {
-    return false;
-  }
+  if (current == nullptr || !is_current_step(map, *current, confirmed)) return false;
   if (current != &map.new_shard()) {
     const std::vector<NodeId> nodes = list_target_nodes(confirmed);
     pb::ShardInfo& shard = *map.mutable_shards(static_cast<int>(confirmed.id()));
     shard.mutable_nodes()->Assign(nodes.begin(), nodes.end());
     shard.clear_joining_node();
     shard.clear_leaving_node();
+    erase_nodes_if(*shard.mutable_cancelled_nodes(), [&](NodeId node) {
+      return std::ranges::count(confirmed.cancelled_nodes(), node) != 0;
+    });
   } else if (confirmed.leaving_node() != 0) {
     const std::vector<NodeId> nodes = list_target_nodes(confirmed);
     map.mutable_new_shard()->mutable_nodes()->Assign(nodes.begin(), nodes.end());
@@ -214,6 +256,7 @@ bool complete_placement_step(pb::ClusterMap& map, const pb::ShardInfo& confirmed
     map.clear_new_shard();
     map.set_is_new_shard_bootstrapped(false);
   } else {
+    *map.mutable_new_shard() = confirmed;
     map.set_is_new_shard_bootstrapped(true);
   }
   return true;

@@ -23,6 +23,18 @@ constexpr Duration kPeerTimeout = 500ms;
 /// A new shard without a leader for this long is discarded and founded again.
 constexpr Duration kNewShardLeaderTimeout = 5s;
 
+bool has_node(const pb::ClusterMap& map, NodeId node) {
+  return std::ranges::count(map.meta_nodes(), node, &pb::MetaNodeInfo::id) != 0;
+}
+
+/// Clients reach only the nodes of the map, so a leader that it lacks can serve none of them.
+void transfer_to_listed_node(const pb::ClusterMap& map, raft::Group& group) {
+  for (const raft::MemberStatus& member : group.get_status().members) {
+    if (member.is_voter && member.is_reachable && has_node(map, member.node))
+      group.transfer_leadership(member.node, [](auto) {});
+  }
+}
+
 }  // namespace
 
 MapFollower::MapFollower(NodeId node_id, std::filesystem::path data_directory, NodeContext& node,
@@ -62,8 +74,7 @@ void MapFollower::run(const std::stop_token& stop_token) {
       const auto group = host_.find_group(id);
       const pb::ShardInfo* shard = find_shard(map, id);
       if (!group || shard == nullptr || stop_token.stop_requested()) continue;
-      log_failure(is_assigned(*shard, node_id_) ? update_members(map, *shard, *group)
-                                                : handle_unassigned_replica(id, *group));
+      log_failure(follow_shard(map, *shard, *group));
     }
   }
 }
@@ -122,28 +133,50 @@ Status MapFollower::found_new_shard(const pb::ClusterMap& map) {
   // An old map could name a shard that has other replicas by now.
   const auto current = TRY(node_.client->refresh_cluster(kRootShardTimeout));
   if (!is_founder(current->get_map())) return {};
-  const pb::ShardInfo& shard = current->get_map().new_shard();
+  pb::ShardInfo shard = current->get_map().new_shard();
   // The leader of a shard in use adds the nodes that the map assigns.
-  if (!TRY(is_shard_in_use(current->get_map(), shard.id()))) TRY(host_.create_group(shard.id()));
+  std::optional<uint64_t> bootstrap_id = TRY(find_group_in_use(current->get_map(), shard.id()));
+  if (!bootstrap_id) bootstrap_id = TRY(create_group(shard.id()));
+  set_bootstrap_id(current->get_map(), *bootstrap_id, shard);
   return confirm_members(shard);
 }
 
-Result<bool> MapFollower::is_shard_in_use(const pb::ClusterMap& map, ShardId shard) const {
-  int voter_count = 0;
-  int member_count = 0;
+Result<uint64_t> MapFollower::create_group(ShardId id) {
+  // A discarded group may have given this node a replica.
+  if (const auto group = host_.find_group(id)) {
+    const std::vector<raft::MemberStatus> members = group->get_status().members;
+    const bool is_own = members.size() == 1 && members[0].node == node_id_ && members[0].is_voter;
+    if (replicas_.has_inodes(id))
+      return make_error(ErrorCode::kConflict, "the replica of the new shard {} has inodes", id);
+    if (!is_own) TRY(host_.remove_group(id));
+  }
+  TRY(host_.create_group(id));
+  const auto group = host_.find_group(id);
+  const raft::GroupStatus status = group ? group->get_status() : raft::GroupStatus();
+  if (status.members.size() == 1 && status.members[0].node == node_id_) return status.bootstrap_id;
+  return make_error(ErrorCode::kBusy, "this node has joined another group of shard {}", id);
+}
+
+Result<std::optional<uint64_t>> MapFollower::find_group_in_use(const pb::ClusterMap& map,
+                                                               ShardId shard) const {
+  std::map<uint64_t, std::pair<int, int>> groups;  // Counts of voters and members, by bootstrap ID.
   for (const pb::MetaNodeInfo& node : map.meta_nodes()) {
     const auto replica = fetch_replica(node, shard);
     if (!replica) continue;
-    if (replica->has_inodes()) return true;
+    if (replica->has_inodes()) return replica->bootstrap_id();
+    auto& [voter_count, member_count] = groups[replica->bootstrap_id()];
     if (replica->is_voter()) ++voter_count;
     member_count = std::max(member_count, replica->members_size());
   }
   // A map that was rolled back may lack every node of the shard.
   const Status status = check_not_rolled_back(kRootShard);
-  if (!status && status.error().code == ErrorCode::kConflict && 2 * voter_count > member_count)
-    return true;
+  if (!status && status.error().code == ErrorCode::kConflict) {
+    for (const auto& [bootstrap_id, counts] : groups) {
+      if (2 * counts.first > counts.second) return bootstrap_id;
+    }
+  }
   TRY(status);
-  return false;
+  return std::nullopt;
 }
 
 Status MapFollower::check_new_shard_leader(const pb::ClusterMap& map) {
@@ -151,7 +184,8 @@ Status MapFollower::check_new_shard_leader(const pb::ClusterMap& map) {
   const bool is_founder =
       map.is_new_shard_bootstrapped() && shard.leaving_node() == 0 && shard.nodes(0) == node_id_;
   const auto group = is_founder ? host_.find_group(shard.id()) : nullptr;
-  if (!is_founder || (group && group->get_leader_hint() != 0)) {
+  if (!is_founder ||
+      (group && group->get_leader_hint() != 0 && !is_other_founding(shard, group->get_status()))) {
     new_shard_deadline_.reset();
     return {};
   }
@@ -173,17 +207,38 @@ Status MapFollower::discard_new_replica(const pb::ClusterMap& map) {
   return confirm_members(shard);
 }
 
+Status MapFollower::follow_shard(const pb::ClusterMap& map, const pb::ShardInfo& shard,
+                                 raft::Group& group) {
+  if (shard.has_bootstrap_id() && is_other_founding(shard, group.get_status()) &&
+      !replicas_.has_inodes(shard.id()))
+    return delete_other_founding(shard.id(), group);
+  if (is_assigned(shard, node_id_)) return update_members(map, shard, group);
+  if (group.get_leader_hint() == node_id_ && !has_node(map, node_id_))
+    transfer_to_listed_node(map, group);
+  return handle_unassigned_replica(shard.id(), group);
+}
+
+Status MapFollower::delete_other_founding(ShardId id, raft::Group& group) {
+  // An old map could name a founding that was discarded since.
+  const auto current = TRY(node_.client->refresh_cluster(kRootShardTimeout));
+  const pb::ShardInfo* shard = find_shard(current->get_map(), id);
+  TRY(check_map_is_confirmed(current->get_map()));
+  TRY(check_not_rolled_back(kRootShard));
+  if (shard == nullptr || !is_other_founding(*shard, group.get_status()) ||
+      replicas_.has_inodes(id))
+    return {};
+  spdlog::info("deleting the replica of shard {}, whose founding was discarded", id);
+  return host_.remove_group(id);
+}
+
 Status MapFollower::update_members(const pb::ClusterMap& map, const pb::ShardInfo& shard,
                                    raft::Group& group) {
-  if (&shard == &map.new_shard() && shard.leaving_node() != 0) return {};  // Being discarded.
+  // The new shard has no group yet, or that is being discarded.
+  if (&shard == &map.new_shard() && (!map.is_new_shard_bootstrapped() || shard.leaving_node() != 0))
+    return {};
   if (group.get_leader_hint() != node_id_) return {};
   const raft::GroupStatus status = group.get_status();
-  if (status.role != raft::Role::kLeader) return {};
-  const auto change_membership = [&](raft::MembershipChange change, NodeId node) {
-    // A refused change is repeated in the next pass.
-    group.change_membership(change, node, [](auto) {});
-    return Status();
-  };
+  if (status.role != raft::Role::kLeader || is_other_founding(shard, status)) return {};
 
   const std::vector<NodeId> targets = list_target_nodes(shard);
   bool are_targets_voters = true;
@@ -191,33 +246,59 @@ Status MapFollower::update_members(const pb::ClusterMap& map, const pb::ShardInf
     const auto member = std::ranges::find(status.members, node, &raft::MemberStatus::node);
     const bool is_member = member != status.members.end();
     if ((is_member && member->is_voter) || is_draining(map, node)) continue;
-    if (!is_member || !member->awaits_promotion) {
-      return change_membership(raft::MembershipChange::kAddVoter, node);
-    }
+    if (!is_member || !member->awaits_promotion)
+      return change_membership(shard, group, raft::MembershipChange::kAddVoter, node);
     are_targets_voters = false;
   }
   // Members leave only now, so that even an old map never lowers the number of voters.
   if (!are_targets_voters) return {};
+  // The voter from a cancelled move stands in for a draining node without a vote.
+  const bool has_spare_voter =
+      std::ranges::count(status.members, true, &raft::MemberStatus::is_voter) > std::ssize(targets);
   for (const raft::MemberStatus& member : status.members) {
-    if (std::ranges::count(targets, member.node) == 0) {
-      return change_membership(raft::MembershipChange::kRemove, member.node);
-    }
+    if (std::ranges::count(targets, member.node) == 0 &&
+        (has_spare_voter || !member.is_voter || member.node == shard.leaving_node()))
+      return change_membership(shard, group, raft::MembershipChange::kRemove, member.node);
   }
-  const bool is_new = &shard == &map.new_shard() && map.is_new_shard_bootstrapped();
-  if (!is_new && shard.joining_node() == 0 && shard.leaving_node() == 0) return {};
+  return confirm_step(map, shard, group, status);
+}
+
+Status MapFollower::change_membership(const pb::ShardInfo& shard, raft::Group& group,
+                                      raft::MembershipChange change, NodeId node) {
+  // An old map could undo a step that an earlier leader has confirmed.
+  const auto current = TRY(node_.client->refresh_cluster(kRootShardTimeout));
+  const pb::ShardInfo* current_shard = find_shard(current->get_map(), shard.id());
+  if (current_shard != nullptr && current_shard->SerializeAsString() == shard.SerializeAsString())
+    group.change_membership(change, node, [](auto) {});
+  return {};
+}
+
+Status MapFollower::confirm_step(const pb::ClusterMap& map, const pb::ShardInfo& shard,
+                                 raft::Group& group, const raft::GroupStatus& status) {
+  pb::ShardInfo confirmed = shard;
+  confirmed.clear_cancelled_nodes();
+  for (const NodeId node : shard.cancelled_nodes()) {
+    if (std::ranges::count(status.members, node, &raft::MemberStatus::node) == 0)
+      confirmed.add_cancelled_nodes(node);
+  }
+  const bool is_new = &shard == &map.new_shard();
+  if (!is_new && shard.joining_node() == 0 && shard.leaving_node() == 0 &&
+      confirmed.cancelled_nodes().empty())
+    return {};
+  if (is_new) set_bootstrap_id(map, status.bootstrap_id, confirmed);
   // The map had lost this shard, so its links may disagree with those of the others.
   if (is_new && replicas_.has_inodes(shard.id()) && !replicas_.try_freeze_links(shard.id()))
     return {};
   // The status shows changes that are not yet committed; a repeated change succeeds once they are.
   auto committed = std::make_shared<std::promise<Status>>();
   auto result = committed->get_future();
-  const bool is_removal = shard.leaving_node() != 0;
   group.change_membership(
-      is_removal ? raft::MembershipChange::kRemove : raft::MembershipChange::kAddVoter,
-      is_removal ? shard.leaving_node() : node_id_,
+      raft::MembershipChange::kAddVoter, node_id_,
       [committed](Status change_status) { committed->set_value(std::move(change_status)); });
-  if (result.wait_for(kRootShardTimeout) != std::future_status::ready || !result.get()) return {};
-  return confirm_members(shard);
+  if (result.wait_for(kRootShardTimeout) != std::future_status::ready || !result.get() ||
+      group.get_status().term != status.term)
+    return {};
+  return confirm_members(confirmed);
 }
 
 Status MapFollower::confirm_members(const pb::ShardInfo& shard) {

@@ -31,7 +31,15 @@ class MapFollower {
   Status found_new_shard(const pb::ClusterMap& map);
   Status check_new_shard_leader(const pb::ClusterMap& map);
   Status discard_new_replica(const pb::ClusterMap& map);
+  Status delete_other_founding(ShardId id, raft::Group& group);
+  Status follow_shard(const pb::ClusterMap& map, const pb::ShardInfo& shard, raft::Group& group);
   Status update_members(const pb::ClusterMap& map, const pb::ShardInfo& shard, raft::Group& group);
+  /// Does nothing if `shard` is outdated. A refused change is repeated in the next pass.
+  Status change_membership(const pb::ShardInfo& shard, raft::Group& group,
+                           raft::MembershipChange change, NodeId node);
+  /// Ends the step of `shard`, if it is in one, once the members in `status` are committed.
+  Status confirm_step(const pb::ClusterMap& map, const pb::ShardInfo& shard, raft::Group& group,
+                      const raft::GroupStatus& status);
   Status handle_unassigned_replica(ShardId id, raft::Group& group);
   /// Fails unless the group of `shard` has removed this node and holds all that it has committed.
   Status check_replica_is_obsolete(const pb::ClusterMap& map, const pb::ShardInfo& shard,
@@ -42,9 +50,11 @@ class MapFollower {
   Result<pb::NodeStatus> fetch_status(const pb::MetaNodeInfo& node) const;
   /// Returns an empty message if `node` has no replica of `shard`.
   Result<pb::NodeStatus::Replica> fetch_replica(const pb::MetaNodeInfo& node, ShardId shard) const;
-  /// Returns whether `shard` exists already, because only the lost part of the map's history
-  /// knew it: it has inodes or, while shard 0 is marked, a majority of its voters.
-  Result<bool> is_shard_in_use(const pb::ClusterMap& map, ShardId shard) const;
+  /// Returns the bootstrap ID of `shard` if it exists already, because only the lost part of the
+  /// map's history knew it: it has inodes or, while shard 0 is marked, a majority of its voters.
+  Result<std::optional<uint64_t>> find_group_in_use(const pb::ClusterMap& map, ShardId shard) const;
+  /// Makes this node the only member of a group of shard `id`, and returns its bootstrap ID.
+  Result<uint64_t> create_group(ShardId id);
   Status confirm_members(const pb::ShardInfo& shard);
 
   NodeId node_id_;

@@ -5,6 +5,7 @@
 #include "common/metrics.h"
 #include "common/random.h"
 #include "meta/backup/keys.h"
+#include "meta/cluster/shard_placement.h"
 #include "meta/layout/lineage.h"
 #include "meta/namespace/repair_steps.h"
 #include "meta/shard_clock.h"
@@ -273,7 +274,9 @@ void ShardReplica::start_leader_if_ready() {
     if (is_superseded) return propose_rollback_mark(*snapshot);
     return propose_first_entries(*snapshot, cluster->get_map());
   }
-  if (shard_ >= cluster->get_shard_count()) return;
+  if (shard_ >= cluster->get_shard_count() ||
+      is_other_founding(*find_shard(cluster->get_map(), shard_), group_->get_status()))
+    return;
   const raft::Term term = waiting_term_.exchange(0);
   auto leader = ShardLeader::start(node_, shard_, term, group_, store_);
   {

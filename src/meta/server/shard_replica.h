@@ -61,7 +61,7 @@ class ShardReplica final : public raft::StateMachine {
 
   std::mutex apply_mutex_;  // Orders the start of a leader with the application of entries.
   /// A term that this replica leads, while it waits for the shard's initialization, for the term's
-  /// epoch or for a map that lists the shard, or because the term is superseded.
+  /// epoch or for a map that lists its group, or because the term is superseded.
   std::atomic<raft::Term> waiting_term_ = 0;
   std::atomic<uint64_t> reported_rank_ = 0;
   raft::Term logged_superseded_term_ = 0;

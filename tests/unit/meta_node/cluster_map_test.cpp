@@ -78,7 +78,8 @@ class ClusterMapTest : public testing::Test {
       const pb::ClusterMap map = get_map();
       version = map.version();
       for (const pb::ShardInfo& shard : map.shards()) {
-        if (shard.joining_node() != 0) CHECK(shards_.call(op::kConfirmShardMembers, 0, shard));
+        if (shard.joining_node() != 0 || !shard.cancelled_nodes().empty())
+          CHECK(shards_.call(op::kConfirmShardMembers, 0, shard));
       }
       if (map.has_new_shard()) CHECK(shards_.call(op::kConfirmShardMembers, 0, map.new_shard()));
     }
@@ -176,11 +177,36 @@ TEST_F(ClusterMapTest, RemovesNodeOnlyOnceItHasReplacement) {
   EXPECT_EQ(get_map().meta_nodes_size(), 3);
 }
 
-TEST_F(ClusterMapTest, RemovingJoiningNodeCancelsItsMove) {
+TEST_F(ClusterMapTest, RemovedJoiningNodeStaysUntilItsGroupConfirms) {
   ASSERT_TRUE(add_node(4));
+  const pb::ClusterMap moving_map = get_map();
+  const auto move = std::ranges::find(moving_map.shards(), 4, &pb::ShardInfo::joining_node);
   ASSERT_TRUE(remove_node(4));
-  EXPECT_EQ(get_map().meta_nodes_size(), 3);
+  ASSERT_TRUE(shards_.call(op::kConfirmShardMembers, 0, *move));
+  pb::ShardInfo with_member = get_map().shards(static_cast<int>(move->id()));
+  EXPECT_EQ(with_member.joining_node(), 0);
+  with_member.clear_cancelled_nodes();
+  ASSERT_TRUE(shards_.call(op::kConfirmShardMembers, 0, with_member));
+  EXPECT_EQ(get_map().meta_nodes_size(), 4);
   EXPECT_EQ(complete_placement(), (std::map<NodeId, int>{{1, 8}, {2, 8}, {3, 8}}));
+  EXPECT_EQ(get_map().meta_nodes_size(), 3);
+}
+
+TEST_F(ClusterMapTest, OnlyNamedFoundingCompletesNewShard) {
+  pb::SetShardCountRequest request;
+  request.set_shard_count(kShardCount + 1);
+  ASSERT_TRUE(shards_.call(op::kSetShardCount, 0, request));
+  const auto confirm_founding = [&](uint64_t bootstrap_id) {
+    pb::ShardInfo shard = get_map().new_shard();
+    shard.set_bootstrap_id(bootstrap_id);
+    CHECK(shards_.call(op::kConfirmShardMembers, 0, shard));
+  };
+  confirm_founding(7);
+  confirm_founding(8);
+  EXPECT_EQ(get_map().shards_size(), kShardCount);
+  confirm_founding(7);
+  ASSERT_EQ(get_map().shards_size(), kShardCount + 1);
+  EXPECT_EQ(get_map().shards(kShardCount).bootstrap_id(), 7);
 }
 
 TEST_F(ClusterMapTest, SilentNodeIsDownAndReceivesNoReplicaUntilItReturns) {
