@@ -19,6 +19,9 @@ using WitnessId = DepotId;
 using Term = uint64_t;
 using Index = uint64_t;  ///< A position in a group's log; the first entry has index 1.
 
+/// With this many voters or fewer, one of them and a new member can form the next majority.
+inline constexpr int kMaxBypassableVoterCount = 2;
+
 /// Orders logs by their last entries, as an election does.
 struct EntryId {
   Term term = 0;

@@ -23,6 +23,13 @@ class WitnessProvider {
   /// elects a leader by any majority, as that program did. Runs under the Raft lock.
   virtual bool is_upgrade_pending() const = 0;
 
+  /// Returns all nodes that may be members of a group, also according to what the node keeps
+  /// outside its disk. Runs under the Raft lock.
+  virtual std::vector<NodeId> list_known_nodes() const = 0;
+
+  /// Returns whether this run of the node began with a forced recovery of `group`.
+  virtual bool is_just_recovered(GroupId group) const = 0;
+
   /// Runs `callback` once, within seconds, and never inside the call.
   virtual void send_request(const pb::WitnessRequest& request, Callback callback) = 0;
 };

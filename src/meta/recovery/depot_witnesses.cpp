@@ -37,6 +37,20 @@ bool DepotWitnesses::is_upgrade_pending() const {
   return cluster && cluster->get_map().format_version() < kWitnessFormatVersion;
 }
 
+std::vector<NodeId> DepotWitnesses::list_known_nodes() const {
+  std::vector<NodeId> nodes;
+  nodes.reserve(saved_nodes_.size());
+  for (const pb::MetaNodeInfo& node : saved_nodes_) nodes.push_back(node.id());
+  if (const auto cluster = maps_.get_view()) {
+    for (const pb::MetaNodeInfo& node : cluster->get_map().meta_nodes()) nodes.push_back(node.id());
+  }
+  return nodes;
+}
+
+bool DepotWitnesses::is_just_recovered(ShardId shard) const {
+  return std::ranges::count(recovered_shards_, shard) != 0;
+}
+
 std::shared_ptr<rpc::Channel> DepotWitnesses::get_channel(DepotId id) {
   const auto cluster = maps_.get_view();
   const pb::DepotInfo* depot = cluster ? cluster->find_depot(id) : nullptr;

@@ -18,8 +18,16 @@ class DepotWitnesses final : public raft::WitnessProvider {
   std::vector<DepotId> select_witnesses(ShardId shard, const std::vector<DepotId>& current,
                                         const std::set<DepotId>& excluded) override;
   bool is_upgrade_pending() const override;
+  std::vector<NodeId> list_known_nodes() const override;
+  bool is_just_recovered(ShardId shard) const override;
   void send_request(const pb::WitnessRequest& request, Callback callback) override;
 
+  /// Call it before the Raft host opens. See load_saved_nodes() and complete_forced_recovery().
+  void set_start_state(std::vector<pb::MetaNodeInfo> saved_nodes,
+                       std::vector<ShardId> recovered_shards) {
+    saved_nodes_ = std::move(saved_nodes);
+    recovered_shards_ = std::move(recovered_shards);
+  }
   /// If `status` shows that `shard` waits because of its witnesses, logs the cause every 10 s.
   void log_wait(ShardId shard, const raft::GroupStatus& status);
 
@@ -36,6 +44,8 @@ class DepotWitnesses final : public raft::WitnessProvider {
   const client::MapCache& maps_;
   rpc::Runtime& runtime_;
   const rpc::Credentials credentials_;
+  std::vector<pb::MetaNodeInfo> saved_nodes_;
+  std::vector<ShardId> recovered_shards_;
   std::mutex mutex_;
   std::map<DepotId, std::shared_ptr<rpc::Channel>> channels_;
   std::map<ShardId, Selection> selections_;

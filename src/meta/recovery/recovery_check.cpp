@@ -189,7 +189,13 @@ Status check_recovery(const RecoverySurvey& survey, ShardId shard) {
     });
   }
   if (2 * vote_count <= voters.size()) return result;
-  if (living_voters.size() < voters.size() && lacks_witness_approval(candidates)) return result;
+  // So few voters elect a leader without their witnesses only if every node answers.
+  const bool awaits_node =
+      voters.size() <= raft::kMaxBypassableVoterCount &&
+      std::ranges::any_of(survey.map.meta_nodes(), is_absent, &pb::MetaNodeInfo::id);
+  if (awaits_node && voters.size() == 1) return result;  // No running voter can report on them.
+  if ((awaits_node || living_voters.size() < voters.size()) && lacks_witness_approval(candidates))
+    return result;
   return make_error(ErrorCode::kConflict,
                     "shard {} has not lost its majority: {} of its {} voters have their replicas "
                     "({}), and elect a leader once they all run",

@@ -4,6 +4,7 @@
 
 #include "client/restrictions.h"
 #include "meta/cluster/map_settings.h"
+#include "meta/recovery/saved_nodes.h"
 #include "meta/server/map_file.h"
 #include "protocol/operations/security.h"
 
@@ -25,6 +26,8 @@ SettingsWitness::SettingsWitness(const std::filesystem::path& directory, NodeId 
 }
 
 Status SettingsWitness::follow_map(const pb::ClusterMap& map, client::MetaClient& client) {
+  if (std::exchange(saved_nodes_version_, map.version()) != map.version())
+    TRY(save_nodes(path_.parent_path(), node_id_, map));
   if (map.version() <= followed_version_ ||
       map.format_version() < op::kRestoreSettings.format_version) {
     return {};

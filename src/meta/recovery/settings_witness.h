@@ -25,7 +25,8 @@ class SettingsWitness {
   const std::filesystem::path path_;
   const NodeId node_id_;
   uint64_t followed_version_ = 0;
-  mutable std::mutex mutex_;  ///< Guards `settings_` against follow_map().
+  uint64_t saved_nodes_version_ = 0;  ///< Of the last map that was passed to save_nodes().
+  mutable std::mutex mutex_;          ///< Guards `settings_` against follow_map().
   pb::ClusterMap settings_;
 };
 

@@ -11,6 +11,7 @@
 #include "client/meta/remote_meta_client.h"
 #include "common/data_directory.h"
 #include "meta/recovery/recovery_check.h"
+#include "meta/recovery/saved_nodes.h"
 #include "meta/server/map_file.h"
 #include "meta/store/rocks_store.h"
 #include "protocol/meta_protocol.h"
@@ -27,12 +28,36 @@ constexpr Duration kPeerStatusTimeout = 2s;
 constexpr Duration kPeerStartTimeout = 3s;
 constexpr Duration kPollInterval = 100ms;
 
+/// This empty file says that the last request was carried out, so that a copy of the data_dir with
+/// that request does not repeat it.
+std::filesystem::path make_completion_path(const MetaConfig& config) {
+  return config.credentials_dir / fmt::format("completed_recovery.{}", config.node_id);
+}
+
+Status remove_durably(const std::filesystem::path& path) {
+  if (unlink(path.c_str()) == 0) return sync_directory(path.parent_path());
+  return errno == ENOENT ? Status() : make_system_error("unlink", path.native());
+}
+
+/// Deletes a request that was already carried out.
+Status remove_completed_request(const MetaConfig& config) {
+  const std::filesystem::path path = config.data_dir / kRequestFileName;
+  std::error_code error;
+  if (!std::filesystem::exists(make_completion_path(config), error) ||
+      !std::filesystem::exists(path, error))
+    return {};
+  spdlog::warn("ignoring {}, as this node has already completed its last recovery", path.native());
+  return remove_durably(path);
+}
+
 /// Returns a survey without peers. Changes no file.
 Result<RecoverySurvey> load_survey(const MetaConfig& config) {
   auto map = TRY(load_map_file(config.data_dir / kMapFileName, config.node_id));
   RecoverySurvey survey{config.node_id};
   if (map) {
     survey.map = std::move(*map);
+    for (const auto& node : load_saved_nodes(config.credentials_dir, config.node_id, survey.map))
+      *survey.map.add_meta_nodes() = node;
     survey.replicas = TRY(raft::Host::read_groups(config.data_dir / kRaftDirectory));
   }
   if (!survey.replicas.empty()) return survey;
@@ -150,6 +175,9 @@ Result<std::vector<ShardId>> request_forced_recovery(const MetaConfig& config,
   }
 
   TRY(restore_saved_replicas(config, overrides.saved_replicas, shards));
+  TRY(remove_completed_request(config));
+  if (std::error_code error; std::filesystem::exists(make_completion_path(config), error))
+    TRY(remove_durably(make_completion_path(config)));
   const std::filesystem::path path = config.data_dir / kRequestFileName;
   std::set<ShardId> requested_shards(shards.begin(), shards.end());
   for (const ShardId shard : TRY(load_request(path))) requested_shards.insert(shard);
@@ -157,13 +185,14 @@ Result<std::vector<ShardId>> request_forced_recovery(const MetaConfig& config,
   return std::vector(requested_shards.begin(), requested_shards.end());
 }
 
-Status complete_forced_recovery(const MetaConfig& config, const rpc::Credentials& credentials) {
+Result<std::vector<ShardId>> complete_forced_recovery(const MetaConfig& config,
+                                                      const rpc::Credentials& credentials) {
+  TRY(remove_completed_request(config));
   const std::filesystem::path path = config.data_dir / kRequestFileName;
   std::vector<ShardId> shards = TRY(load_request(path));
-  if (shards.empty()) return {};
+  if (shards.empty()) return shards;
   RecoverySurvey survey = TRY(load_survey(config));
   TRY(exchange_status(config, credentials, shards, survey));
-  // After a crash before the unlink below, this drops the shards that have one voter already.
   std::erase_if(shards, [&](ShardId shard) {
     const Status status = check_recovery(survey, shard);
     if (!status) spdlog::error("cancelled the recovery of shard {}: {}", shard, status.error());
@@ -173,8 +202,10 @@ Status complete_forced_recovery(const MetaConfig& config, const rpc::Credentials
     TRY(raft::Host::force_single_voter(config.data_dir / kRaftDirectory, config.node_id, shards));
     spdlog::warn("recovered shards {} by force", fmt::join(shards, ","));
   }
-  if (unlink(path.c_str()) != 0) return make_system_error("unlink", path.native());
-  return sync_directory(config.data_dir);
+  if (const Status status = replace_file(make_completion_path(config), ""); !status)
+    spdlog::error("a copy of this data_dir would repeat the recovery: {}", status.error());
+  TRY(remove_durably(path));
+  return shards;
 }
 
 }  // namespace exnode::meta

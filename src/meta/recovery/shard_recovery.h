@@ -23,8 +23,9 @@ Result<std::vector<ShardId>> request_forced_recovery(const MetaConfig& config,
                                                      const RecoveryOverrides& overrides);
 
 /// Makes this node the only voter of each requested shard that still passes check_recovery(), and
-/// logs an error for each other one. Call it with `config.data_dir` locked, before the node
-/// listens.
-Status complete_forced_recovery(const MetaConfig& config, const rpc::Credentials& credentials);
+/// returns those. Logs an error for each other one. Call it with `config.data_dir` locked, before
+/// the node listens.
+Result<std::vector<ShardId>> complete_forced_recovery(const MetaConfig& config,
+                                                      const rpc::Credentials& credentials);
 
 }  // namespace exnode::meta

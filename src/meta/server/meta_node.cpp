@@ -10,6 +10,7 @@
 #include "meta/cluster/shard_placement.h"
 #include "meta/recovery/depot_witnesses.h"
 #include "meta/recovery/namespace_repairer.h"
+#include "meta/recovery/saved_nodes.h"
 #include "meta/recovery/shard_recovery.h"
 #include "meta/server/file_system_modules.h"
 #include "meta/server/map_file.h"
@@ -93,9 +94,9 @@ class MetaNode final : public Daemon {
     replicas_.close_replicas();
   }
 
-  Status start() {
+  Status start(std::vector<ShardId> recovered_shards) {
     runtime_.enable_polling();
-    TRY(load_state());
+    TRY(load_state(std::move(recovered_shards)));
     client_ =
         client::create_meta_client(list_seed_addresses(), runtime_, credentials_, context_.maps);
     context_.client = client_.get();
@@ -158,9 +159,12 @@ class MetaNode final : public Daemon {
     return addresses;
   }
 
-  Status load_state() {
+  Status load_state(std::vector<ShardId> recovered_shards) {
     TRY(address_changes_.load_file());
     std::optional<pb::ClusterMap> map = TRY(load_own_map(config_));
+    depot_witnesses_.set_start_state(
+        load_saved_nodes(config_.credentials_dir, config_.node_id, map.value_or(pb::ClusterMap())),
+        std::move(recovered_shards));
     std::vector<ShardId> shards;
     if (map) {
       shards = list_assigned_shards(*map, config_.node_id);
@@ -225,10 +229,10 @@ Result<std::unique_ptr<Daemon>> start_meta_node(const MetaConfig& config, Regist
                       rpc::get_role_name(credentials.get_identity().role));
   }
   FileDescriptor directory_lock = TRY(lock_data_directory(config.data_dir));
-  TRY(complete_forced_recovery(config, credentials));
+  std::vector<ShardId> recovered_shards = TRY(complete_forced_recovery(config, credentials));
   auto node = std::make_unique<MetaNode>(config, std::move(credentials), std::move(registry),
                                          std::move(directory_lock));
-  TRY(node->start());
+  TRY(node->start(std::move(recovered_shards)));
   return node;
 }
 

@@ -66,6 +66,7 @@ struct Context {
   bool is_stopping = false;  ///< The node no longer campaigns.
   // See ElectionGuard.
   std::function<bool(GroupId, EntryId)> is_electable = [](GroupId, EntryId) { return true; };
+  std::function<bool(NodeId)> has_answered = [](NodeId) { return true; };  ///< See PeerTable.
   /// If null, any majority elects a leader and every committed entry is confirmed.
   WitnessProvider* witness_provider = nullptr;
   std::vector<pb::WitnessRequest> witness_requests;  ///< To be sent.

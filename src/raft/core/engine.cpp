@@ -28,6 +28,7 @@ Engine::Engine(Context context, const StoredNode& stored, const std::string& add
   context_.is_electable = [this](GroupId group, EntryId last_entry) {
     return election_guard_.is_electable(group, find_driver(group)->get_replica(), last_entry);
   };
+  context_.has_answered = [this](NodeId node) { return peers_.has_answered(node); };
 }
 
 void Engine::start() {

@@ -188,6 +188,11 @@ class Replica {
   void count_vote(NodeId voter, uint64_t incarnation, bool is_caught_up);
   /// Returns whether the votes alone prove that this log holds every confirmed entry.
   bool has_conclusive_votes() const;
+  /// Returns whether the log is one that a bootstrap, restore or recovery has just created.
+  bool is_first_election() const;
+  /// Returns whether nodes that have not answered this one may have continued the group without the
+  /// other voters of this log.
+  bool may_have_unknown_voters() const;
   void evaluate_votes();
   void send_durable_votes();
 

@@ -134,18 +134,35 @@ void Replica::count_vote(NodeId voter, uint64_t incarnation, bool is_caught_up) 
 }
 
 bool Replica::has_conclusive_votes() const {
-  // The log of a new or restored group has never had a leader, so it names no witness yet.
-  const Term last_term = log_.get_last_term();
-  if (last_term == 1 || last_term == get_recovery_rank(last_term) << kRecoveryNodeShift)
-    return true;
   const Configuration& configuration = log_.get_configuration();
   const auto is_caught_up = [&](const pb::RaftMember& member) {
     return votes_.contains(member.node()) && votes_.at(member.node());
   };
-  return get_quorum_value(configuration, is_caught_up) ||
-         std::ranges::all_of(configuration.members(), [&](const pb::RaftMember& member) {
-           return !is_voter(member) || votes_.contains(member.node());
-         });
+  const auto lacks_vote = [&](const pb::RaftMember& member) {
+    return is_voter(member) && !votes_.contains(member.node());
+  };
+  return context_.witness_provider == nullptr || get_quorum_value(configuration, is_caught_up) ||
+         is_first_election() ||
+         (std::ranges::none_of(configuration.members(), lacks_vote) && !may_have_unknown_voters());
+}
+
+bool Replica::is_first_election() const {
+  const Term last_term = log_.get_last_term();
+  if (last_term != 1 && last_term != get_recovery_rank(last_term) << kRecoveryNodeShift)
+    return false;
+  // The log of a founder or of a recovered node may be a copy from before the others joined.
+  return std::ranges::count_if(log_.get_configuration().members(), is_voter) > 1 ||
+         context_.witness_provider->is_just_recovered(group_);
+}
+
+bool Replica::may_have_unknown_voters() const {
+  // From three voters on, every later majority includes one of them besides the restored node.
+  const auto& members = log_.get_configuration().members();
+  if (std::ranges::count_if(members, is_voter) > kMaxBypassableVoterCount) return false;
+  std::vector<NodeId> nodes = context_.witness_provider->list_known_nodes();
+  for (const pb::RaftMember& member : members) nodes.push_back(member.node());
+  return std::ranges::any_of(
+      nodes, [&](NodeId node) { return node != context_.node && !context_.has_answered(node); });
 }
 
 void Replica::evaluate_votes() {

@@ -32,6 +32,10 @@ class FaultyWitnesses final : public raft::WitnessProvider {
   }
 
   bool is_upgrade_pending() const override { return provider_.is_upgrade_pending(); }
+  std::vector<NodeId> list_known_nodes() const override { return provider_.list_known_nodes(); }
+  bool is_just_recovered(ShardId shard) const override {
+    return provider_.is_just_recovered(shard);
+  }
 
   void send_request(const pb::WitnessRequest& request, Callback callback) override {
     const bool ignores_failure =
