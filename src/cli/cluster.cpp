@@ -252,7 +252,7 @@ void print_shard_warnings(const ShardRoles& roles) {
     fmt::print(stderr,
                "WARNING: `exnode meta recover` has fenced the replicas of shards {} on {}; {}\n",
                fmt::join(shards, ","), name,
-               have_leaders ? "restart it on an emptied data_dir"
+               have_leaders ? "stop it, run `exnode meta discard-fenced CONFIG` and start it"
                             : "keep its data_dir until the recovered shards have leaders");
   }
 }

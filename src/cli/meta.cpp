@@ -131,7 +131,7 @@ void add_recover_command(CLI::App& command) {
       "Stop all mounts and migrators first, and run it on one survivor of each shard. It refuses "
       "a\n"
       "shard that has a majority or a newer replica on a running node, and the node checks that\n"
-      "again when it starts. Then start the other nodes of the shards on emptied directories, and\n"
+      "again when it starts. Then start the other nodes of the shards, and\n"
       "run `exnode status` and `exnode fsck`.\n\n"
       "Example:\n  exnode meta recover /etc/exnode/meta.toml --shards 0,3 --accept-data-loss");
   set_action(recover, [options]() -> Status {
@@ -143,6 +143,24 @@ void add_recover_command(CLI::App& command) {
         "have "
         "a majority or a newer replica. Start it with all surviving nodes, and read its log.\n",
         config.name, fmt::join(shards, ","));
+    return {};
+  });
+}
+
+void add_discard_command(CLI::App& command) {
+  auto config_path = std::make_shared<std::string>();
+  auto& discard = *command.add_subcommand(
+      "discard-fenced", "Let a stopped node rejoin the shards that were recovered without it");
+  discard.add_option("CONFIG", *config_path, "The fenced node's TOML file")->required();
+  discard.footer(
+      "It discards a replica only if the recovered shard has a leader, and keeps all others.\n"
+      "Copy the data_dir first if you need the changes that the recovery lost.\n\n"
+      "Example:\n  exnode meta discard-fenced /etc/exnode/meta.toml");
+  set_action(discard, [config_path]() -> Status {
+    const MetaConfig config = TRY(load_meta_config(*config_path));
+    const auto shards = TRY(meta::discard_fenced_replicas(config));
+    fmt::print("{} copies shards {} from their leaders when it starts.\n", config.name,
+               fmt::join(shards, ","));
     return {};
   });
 }
@@ -308,6 +326,7 @@ void add_meta_command(CLI::App& app) {
   add_growth_commands(command);
   add_move_command(command);
   add_recover_command(command);
+  add_discard_command(command);
   add_meta_restore_command(command);
   add_resume_command(command);
   command

@@ -62,6 +62,7 @@ struct ClusterStatus {
   std::map<NodeId, std::vector<ShardId>> fenced_shards;
   std::map<NodeId, std::vector<ShardId>> corrupt_shards;
   std::set<NodeId> slow_nodes;
+  std::set<ShardId> answering_shards;
   bool is_repairing_namespace = false;
   BackupHealth backup;
   std::vector<Problem> problems;
@@ -145,6 +146,7 @@ void check_shards(mount::ControlClient& client, ClusterStatus& status) {
                                  true});
       continue;
     }
+    status.answering_shards.insert(shard.id());
     for (const NodeId node : lagging->nodes()) status.lagging_shards[node].push_back(shard.id());
     status.slow_nodes.insert(lagging->slow_nodes().begin(), lagging->slow_nodes().end());
     status.is_repairing_namespace |= lagging->is_repairing_namespace();
@@ -244,6 +246,41 @@ void check_shard_changes(ClusterStatus& status) {
   }
 }
 
+bool has_shard(const std::map<NodeId, std::vector<ShardId>>& shards_by_node, NodeId node,
+               ShardId shard) {
+  return shards_by_node.contains(node) && std::ranges::count(shards_by_node.at(node), shard) != 0;
+}
+
+/// Returns the shards that would lose their majority or their last intact replica with the data_dir
+/// of `node`, or that do not answer and so may.
+std::vector<ShardId> list_dependent_shards(const ClusterStatus& status, NodeId node) {
+  std::vector<ShardId> shards;
+  for (const pb::ShardInfo& shard : status.cluster->get_map().shards()) {
+    if (std::ranges::count(shard.nodes(), node) == 0 && shard.joining_node() != node) continue;
+    int voter_count = 0;
+    bool has_intact_replica = false;
+    for (const NodeId other : shard.nodes()) {
+      if (other == node || has_shard(status.lagging_shards, other, shard.id())) continue;
+      ++voter_count;
+      has_intact_replica |= !has_shard(status.corrupt_shards, other, shard.id());
+    }
+    const bool has_majority = has_shard(status.fenced_shards, node, shard.id()) ||
+                              2 * voter_count > shard.nodes_size() + int{shard.joining_node() != 0};
+    if (!status.answering_shards.contains(shard.id()) || !has_majority || !has_intact_replica)
+      shards.push_back(shard.id());
+  }
+  return shards;
+}
+
+/// Returns `action`, which empties the data_dir of `node`, or `alternative` if a shard needs that.
+std::string select_remedy(const ClusterStatus& status, NodeId node, std::string action,
+                          std::string_view alternative) {
+  const std::vector<ShardId> shards = list_dependent_shards(status, node);
+  if (shards.empty()) return action;
+  return fmt::format("Keep its data_dir, which shards {} depend on. {}", fmt::join(shards, ", "),
+                     alternative);
+}
+
 void check_meta_nodes(ClusterStatus& status) {
   check_shard_changes(status);
   check_meta_rooms(status);
@@ -266,8 +303,11 @@ void check_meta_nodes(ClusterStatus& status) {
       status.problems.push_back(
           {fmt::format("metadata node {} has a corrupt store of shards {}", node.name(),
                        fmt::join(status.corrupt_shards.at(node.id()), ", ")),
-           "While the other metadata nodes are up, stop it, move its data_dir away and start it on "
-           "an empty one."});
+           select_remedy(status, node.id(),
+                         "While the other metadata nodes are up, stop it, move its data_dir away "
+                         "and start it on an empty one.",
+                         "Bring back their other nodes first. If no intact replica of a shard "
+                         "remains, restore it with `exnode meta restore --shards`.")});
     }
     if (node.is_down()) {
       status.problems.push_back(
@@ -279,9 +319,12 @@ void check_meta_nodes(ClusterStatus& status) {
           {fmt::format("metadata node {} is fenced on shards {}: a forced recovery left these "
                        "replicas out, and they never catch up",
                        node.name(), fmt::join(status.fenced_shards.at(node.id()), ", ")),
-           "Stop the node, move its data_dir away (it may hold changes that the recovery lost), "
-           "and "
-           "start it on an empty one. Do so for one node at a time."});
+           select_remedy(status, node.id(),
+                         "Stop the node, move its data_dir away (it may hold changes that the "
+                         "recovery lost), and start it on an empty one. Do so for one node at a "
+                         "time.",
+                         "Stop the node, run `exnode meta discard-fenced CONFIG` and start it "
+                         "again. Do so for one node at a time.")});
     } else if (status.slow_nodes.contains(node.id())) {
       status.problems.push_back(
           {fmt::format("metadata node {} is slow: it answers much later than its peers",

@@ -121,6 +121,11 @@ class Host {
   static Status force_single_voter(const std::filesystem::path& directory, NodeId node_id,
                                    const std::vector<GroupId>& groups = {});
 
+  /// On a stopped node: forgets the replicas of `groups`. Their stores stay until a leader's
+  /// message creates new replicas.
+  static Status remove_stored_groups(const std::filesystem::path& directory,
+                                     const std::vector<GroupId>& groups);
+
   /// On a stopped node: replaces a replica's log with `saved_log`; see raft/host/saved_replicas.h.
   static Status restore_saved_log(const std::filesystem::path& directory,
                                   const pb::RaftReplicaUpdate& saved_log);

@@ -53,7 +53,7 @@ Status check_peer_replica(const RecoverySurvey& survey, const Replica& own, Node
   if (raft::get_recovery_rank(peer.term()) > raft::get_recovery_rank(own.term())) {
     return make_error(ErrorCode::kConflict,
                       "shard {} was already recovered, and node {} has the result; to rejoin, "
-                      "empty this node's data_dir",
+                      "run `exnode meta discard-fenced`",
                       own.shard(), name);
   }
   if (peer.is_leader()) {
@@ -201,6 +201,19 @@ Status check_recovery(const RecoverySurvey& survey, ShardId shard) {
                     "({}), and elect a leader once they all run",
                     shard, living_voters.size(), voters.size(),
                     format_nodes(survey, living_voters));
+}
+
+std::vector<ShardId> list_replaced_shards(const RecoverySurvey& survey) {
+  std::set<ShardId> shards;
+  for (const auto& [id, peer] : survey.peers) {
+    for (const Replica& replica : peer.replicas()) {
+      const auto own = survey.replicas.find(replica.shard());
+      if (own != survey.replicas.end() && replica.is_leader() &&
+          raft::get_recovery_rank(replica.term()) > raft::get_recovery_rank(own->second.term))
+        shards.insert(replica.shard());
+    }
+  }
+  return {shards.begin(), shards.end()};
 }
 
 }  // namespace exnode::meta

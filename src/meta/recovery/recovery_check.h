@@ -34,4 +34,7 @@ Status check_own_vote(const RecoverySurvey& survey, ShardId shard);
 /// another node has a newer replica of it or takes precedence in recovering it.
 Status check_recovery(const RecoverySurvey& survey, ShardId shard);
 
+/// Returns the node's shards that a peer leads after a recovery without this node's replica.
+std::vector<ShardId> list_replaced_shards(const RecoverySurvey& survey);
+
 }  // namespace exnode::meta

@@ -87,6 +87,15 @@ void poll_peers(const MetaConfig& config, rpc::Runtime& runtime,
   }
 }
 
+/// Returns a survey with the peers that answer at once.
+Result<RecoverySurvey> take_survey(const MetaConfig& config) {
+  RecoverySurvey survey = TRY(load_survey(config));
+  const rpc::Credentials credentials = TRY(rpc::Credentials::load(config.credentials_dir));
+  rpc::Runtime runtime;
+  poll_peers(config, runtime, credentials, survey);
+  return survey;
+}
+
 /// Polls the peers for kPeerStartTimeout, and meanwhile answers those that do the same.
 Status exchange_status(const MetaConfig& config, const rpc::Credentials& credentials,
                        const std::vector<ShardId>& requested_shards, RecoverySurvey& survey) {
@@ -158,11 +167,8 @@ Result<std::vector<ShardId>> request_forced_recovery(const MetaConfig& config,
                                                      std::vector<ShardId> shards,
                                                      const RecoveryOverrides& overrides) {
   const FileDescriptor directory_lock = TRY(lock_data_directory(config.data_dir));
-  RecoverySurvey survey = TRY(load_survey(config));
+  const RecoverySurvey survey = TRY(take_survey(config));
   if (shards.empty()) shards = TRY(select_default_shards(survey));
-  const rpc::Credentials credentials = TRY(rpc::Credentials::load(config.credentials_dir));
-  rpc::Runtime runtime;
-  poll_peers(config, runtime, credentials, survey);
   for (const ShardId shard : shards) {
     if (!overrides.may_use_outdated) TRY(check_own_vote(survey, shard));
     TRY(check_recovery(survey, shard));
@@ -205,6 +211,20 @@ Result<std::vector<ShardId>> complete_forced_recovery(const MetaConfig& config,
   if (const Status status = replace_file(make_completion_path(config), ""); !status)
     spdlog::error("a copy of this data_dir would repeat the recovery: {}", status.error());
   TRY(remove_durably(path));
+  return shards;
+}
+
+Result<std::vector<ShardId>> discard_fenced_replicas(const MetaConfig& config) {
+  const FileDescriptor directory_lock = TRY(lock_data_directory(config.data_dir));
+  const RecoverySurvey survey = TRY(take_survey(config));
+  std::vector<ShardId> shards = list_replaced_shards(survey);
+  if (shards.empty()) {
+    return make_error(ErrorCode::kConflict,
+                      "no running node leads a shard of node {} after a later recovery; start the "
+                      "recovered nodes first",
+                      config.name);
+  }
+  TRY(raft::Host::remove_stored_groups(config.data_dir / kRaftDirectory, shards));
   return shards;
 }
 

@@ -28,4 +28,8 @@ Result<std::vector<ShardId>> request_forced_recovery(const MetaConfig& config,
 Result<std::vector<ShardId>> complete_forced_recovery(const MetaConfig& config,
                                                       const rpc::Credentials& credentials);
 
+/// Makes a stopped node forget its replica of each shard that a running node leads after a later
+/// recovery, and returns those shards. Changes nothing, and fails, if there is none.
+Result<std::vector<ShardId>> discard_fenced_replicas(const MetaConfig& config);
+
 }  // namespace exnode::meta

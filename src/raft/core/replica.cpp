@@ -111,7 +111,7 @@ void Replica::check_recovery(NodeId sender, Term term) {
   if (log_.get_last_index() == 0 && !pending_snapshot_) return;
   spdlog::error(
       "raft group {}: this replica is fenced, because node {} reports a forced recovery without "
-      "it; empty this node's data directory to rejoin",
+      "it; `exnode status` says how to rejoin",
       group_, sender);
   become_follower(term_, 0);
   unsent_vote_ = 0;

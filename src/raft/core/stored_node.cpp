@@ -167,22 +167,25 @@ Result<pb::RaftLogBatch> make_recovery_batch(const StoredNode& stored,
   return batch;
 }
 
-pb::RaftLogBatch make_replacement_batch(const StoredNode& stored,
-                                        const pb::RaftReplicaUpdate& saved_log) {
+pb::RaftLogBatch make_removal_batch(const StoredNode& stored, const std::vector<GroupId>& groups) {
   pb::RaftLogBatch batch = make_next_batch(stored);
-  pb::RaftReplicaUpdate& removal = *batch.add_updates();
-  removal.set_group(saved_log.group());
-  removal.set_is_removed(true);
   for (const auto& [group, replica] : stored.replicas) {
     pb::RaftReplicaUpdate& update = *batch.add_updates();
-    if (group == saved_log.group()) update = saved_log;
     update.set_group(group);
-    *update.mutable_state() = replica.state;
-    if (group != saved_log.group()) continue;
-    update.mutable_state()->set_incarnation(saved_log.state().incarnation());
-    update.mutable_state()->clear_pending_snapshot();
-    *update.mutable_state()->mutable_base() = saved_log.state().base();
+    update.set_is_removed(std::ranges::count(groups, group) != 0);
+    if (!update.is_removed()) *update.mutable_state() = replica.state;
   }
+  return batch;
+}
+
+pb::RaftLogBatch make_replacement_batch(const StoredNode& stored,
+                                        const pb::RaftReplicaUpdate& saved_log) {
+  pb::RaftLogBatch batch = make_removal_batch(stored, {saved_log.group()});
+  pb::RaftReplicaUpdate& update = *batch.add_updates() = saved_log;
+  *update.mutable_state() = stored.replicas.at(saved_log.group()).state;
+  update.mutable_state()->set_incarnation(saved_log.state().incarnation());
+  update.mutable_state()->clear_pending_snapshot();
+  *update.mutable_state()->mutable_base() = saved_log.state().base();
   return batch;
 }
 

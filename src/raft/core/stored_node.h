@@ -41,6 +41,9 @@ pb::RaftLogBatch make_bootstrap_batch(NodeId node, const AddressBook& peers,
 Result<pb::RaftLogBatch> make_recovery_batch(const StoredNode& stored,
                                              const std::vector<GroupId>& groups);
 
+/// Returns a batch with all durable state of `stored` that removes the replicas of `groups`.
+pb::RaftLogBatch make_removal_batch(const StoredNode& stored, const std::vector<GroupId>& groups);
+
 /// Returns a batch with all durable state of `stored`, in which `saved_log` replaces the log of its
 /// group; see Replica::make_saved_log().
 pb::RaftLogBatch make_replacement_batch(const StoredNode& stored,

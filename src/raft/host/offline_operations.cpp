@@ -68,6 +68,12 @@ Status Host::force_single_voter(const std::filesystem::path& directory, NodeId n
   });
 }
 
+Status Host::remove_stored_groups(const std::filesystem::path& directory,
+                                  const std::vector<GroupId>& groups) {
+  return append_to_log(
+      directory, [&](const StoredNode& stored) { return make_removal_batch(stored, groups); });
+}
+
 Status Host::restore_saved_log(const std::filesystem::path& directory,
                                const pb::RaftReplicaUpdate& saved_log) {
   return append_to_log(directory, [&](const StoredNode& stored) {
