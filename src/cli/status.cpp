@@ -92,6 +92,13 @@ std::vector<Problem> list_metadata_problems(const pb::MetadataHealth& metadata) 
   if (!metadata.unavailable_shards().empty()) add_problem(diagnose_unavailable_shards(metadata));
   if (!metadata.unconfirmed_shards().empty()) add_problem(diagnose_unconfirmed_shards(metadata));
   if (!metadata.rolled_back_shards().empty()) add_problem(diagnose_rolled_back_shards(metadata));
+  for (const std::string& marker : metadata.deleted_replicas()) {
+    problems.push_back(
+        {fmt::format("a saved replica was deleted before its three days had passed: {}",
+                     escape_text(marker)),
+         "It held unconfirmed changes, unless a majority was restored from old disks. Check that "
+         "disk's free space, and remove this empty directory."});
+  }
   return problems;
 }
 

@@ -8,6 +8,7 @@
 #include "protocol/meta_protocol.h"
 #include "protocol/operations/cluster.h"
 #include "protocol/operations/layout.h"
+#include "raft/host/saved_replicas.h"
 
 namespace exnode::meta {
 namespace {
@@ -175,7 +176,10 @@ pb::NodeStatus RequestHandler::get_node_status() const {
   status.set_node(node_id_);
   status.set_map_version(node_.maps->get_version());
   status.set_is_map_unconfirmed(is_map_unconfirmed_);
-  for (const auto& path : host_.list_saved_replicas()) status.add_saved_replicas(path.native());
+  for (const auto& path : host_.list_saved_replicas()) {
+    raft::is_deletion_marker(path) ? status.add_deleted_replicas(path.native())
+                                   : status.add_saved_replicas(path.native());
+  }
   for (const ShardId shard : host_.list_groups()) {
     const auto group = host_.find_group(shard);
     if (!group) continue;

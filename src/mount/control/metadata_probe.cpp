@@ -84,6 +84,14 @@ void add_witnesses(ShardId shard, const std::map<NodeId, pb::NodeStatus>& status
   }
 }
 
+void add_node_paths(const pb::MetaNodeInfo& node,
+                    const google::protobuf::RepeatedPtrField<std::string>& paths,
+                    google::protobuf::RepeatedPtrField<std::string>& output) {
+  for (const std::string& path : paths) {
+    if (output.size() < kMaxSavedReplicaCount) output.Add(node.name() + ":" + path);
+  }
+}
+
 }  // namespace
 
 pb::MetadataHealth probe_metadata(client::MetaClient& meta, rpc::Runtime& runtime,
@@ -107,10 +115,8 @@ pb::MetadataHealth probe_metadata(client::MetaClient& meta, rpc::Runtime& runtim
       fetch_node_statuses(cluster->get_map(), suspected_nodes, runtime, credentials);
   for (const pb::MetaNodeInfo& node : cluster->get_map().meta_nodes()) {
     if (const auto status = statuses.find(node.id()); status != statuses.end()) {
-      for (const std::string& directory : status->second.saved_replicas()) {
-        if (health.saved_replicas_size() < kMaxSavedReplicaCount)
-          health.add_saved_replicas(node.name() + ":" + directory);
-      }
+      add_node_paths(node, status->second.saved_replicas(), *health.mutable_saved_replicas());
+      add_node_paths(node, status->second.deleted_replicas(), *health.mutable_deleted_replicas());
     } else if (suspected_nodes.contains(node.id())) {
       health.add_unreachable_nodes(node.name());
     }

@@ -2,6 +2,7 @@
 
 #include <fcntl.h>
 #include <spdlog/spdlog.h>
+#include <sys/stat.h>
 #include <unistd.h>
 
 #include <sstream>
@@ -33,6 +34,38 @@ Result<std::vector<fs::path>> list_paths(const fs::path& directory) {
   return make_error(ErrorCode::kIo, "cannot list {}: {}", directory.native(), error.message());
 }
 
+/// Returns the size of the files that have no link outside `replicas`.
+uint64_t count_exclusive_bytes(const std::vector<fs::path>& replicas) {
+  std::map<ino_t, nlink_t> link_counts;
+  uint64_t byte_count = 0;
+  for (const fs::path& replica : replicas) {
+    auto paths = list_paths(replica / kCheckpointName).value_or(std::vector<fs::path>());
+    paths.push_back(replica / kLogName);
+    for (const fs::path& path : paths) {
+      struct stat status{};
+      if (stat(path.c_str(), &status) == 0 && ++link_counts[status.st_ino] == status.st_nlink)
+        byte_count += status.st_size;
+    }
+  }
+  return byte_count;
+}
+
+bool lacks_space(const fs::path& directory, const std::vector<fs::path>& replicas) {
+  std::error_code error;
+  const fs::space_info space = fs::space(directory, error);
+  return !error && space.available < space.capacity / 100 * SavedReplicas::kMinFreePercent &&
+         space.available < count_exclusive_bytes(replicas);
+}
+
+/// Needs no free space. `path` becomes that of the marker.
+void replace_with_marker(fs::path& path, std::string_view cause) {
+  spdlog::error("raft: deleting the saved replica {}, because {}", path.native(), cause);
+  const fs::path marker = fs::path(path).replace_extension(kDeletionMarkerExtension);
+  if (::rename(path.c_str(), marker.c_str()) == 0) path = marker;
+  remove_directory(path / kLogName);
+  remove_directory(path / kCheckpointName);
+}
+
 }  // namespace
 
 Status SavedReplicas::save_replica(StateMachine& machine, const pb::RaftReplicaUpdate& log) {
@@ -62,21 +95,30 @@ void SavedReplicas::remove_expired_replicas() {
     if (std::istringstream(path.filename().native()) >> group >> separator >> time_ns)
       replicas.emplace(time_ns, std::pair(group, path));
   }
-  std::error_code error;
-  const fs::space_info space = fs::space(directory_, error);
-  const bool lacks_space = !error && space.available < space.capacity / 100 * kMinFreePercent;
-  std::map<GroupId, size_t> counts;
-  std::vector<fs::path> listing;
+  std::vector<fs::path> listing;  // The newest first.
+  std::map<GroupId, std::vector<size_t>> indexes_by_group;
   for (const auto& [time_ns, replica] : replicas) {
     const auto& [group, path] = replica;
-    const bool is_incomplete = !fs::exists(path / kLogName, error) && !error;
-    if (is_incomplete || lacks_space || ++counts[group] > kMaxCountPerGroup ||
-        std::chrono::nanoseconds(get_wall_time_ns() - time_ns) > kMaxAge) {
+    std::error_code error;
+    const bool is_marker = is_deletion_marker(path);
+    const bool is_incomplete = !is_marker && !fs::exists(path / kLogName, error) && !error;
+    if (is_incomplete || std::chrono::nanoseconds(get_wall_time_ns() - time_ns) > kMaxAge) {
       spdlog::info("raft group {}: deleting the saved replica {}", group, path.native());
       remove_directory(path);
-    } else {
-      listing.push_back(path);
+      continue;
     }
+    // A crash may have interrupted the deletion.
+    if (is_marker) remove_directory(path / kCheckpointName);
+    if (!is_marker) indexes_by_group[group].push_back(listing.size());
+    listing.push_back(path);
+  }
+  for (const auto& [group, indexes] : indexes_by_group) {
+    if (indexes.size() > kMaxCountPerGroup)
+      replace_with_marker(listing[indexes[1]], "its group has too many");
+  }
+  for (fs::path& path : listing) {
+    if (!lacks_space(directory_, listing)) break;
+    if (!is_deletion_marker(path)) replace_with_marker(path, "the disk is nearly full");
   }
   const std::lock_guard listing_lock(listing_mutex_);
   listing_ = std::move(listing);

@@ -15,10 +15,11 @@ namespace exnode::raft {
 /// The saved replicas of one Host, each in a directory of its own. Thread-safe.
 class SavedReplicas {
  public:
-  static constexpr size_t kMaxCountPerGroup = 2;
+  /// Beyond this count the newest but one is deleted. Most are left by ordinary crashes.
+  static constexpr size_t kMaxCountPerGroup = 64;
   static constexpr std::chrono::days kMaxAge{3};
-  /// A checkpoint keeps the files that compactions replace, so all are deleted below this much
-  /// free space.
+  /// A checkpoint keeps the files that compactions replace. Below this much free space, the newest
+  /// replicas are deleted while the replicas alone hold more bytes than are free.
   static constexpr uint64_t kMinFreePercent = 5;
 
   explicit SavedReplicas(const std::filesystem::path& host_directory)
@@ -27,8 +28,9 @@ class SavedReplicas {
   /// `log` continues from the applied state of `machine`. Call it on the group's apply thread.
   Status save_replica(StateMachine& machine, const pb::RaftReplicaUpdate& log);
   /// Deletes the replicas beyond the limits above and incomplete ones, and updates the listing.
+  /// One that is deleted before kMaxAge leaves a marker until then; see is_deletion_marker().
   void remove_expired_replicas();
-  /// Does no I/O.
+  /// Includes the markers. Does no I/O.
   std::vector<std::filesystem::path> list_directories() const;
 
  private:
@@ -37,6 +39,13 @@ class SavedReplicas {
   mutable std::mutex listing_mutex_;
   std::vector<std::filesystem::path> listing_;
 };
+
+inline constexpr const char* kDeletionMarkerExtension = ".deleted";
+
+/// Returns whether `path` is the empty directory that stands for a deleted replica.
+inline bool is_deletion_marker(const std::filesystem::path& path) {
+  return path.extension() == kDeletionMarkerExtension;
+}
 
 /// Reads the log of the saved replica in `directory`.
 Result<pb::RaftReplicaUpdate> load_saved_log(const std::filesystem::path& directory);
