@@ -178,11 +178,16 @@ void DiskStore::add_position_record(ShardId shard, const pb::LineagePosition& po
 
 void DiskStore::sync_position(ShardId shard, const pb::LineagePosition& position,
                               SyncCallback callback) {
+  auto finish = [this, shard, position,
+                 callback = std::move(callback)](const Status& status) mutable {
+    const bool is_full = !status && status.error().code == ErrorCode::kNoSpace;
+    callback(is_full ? writer_positions_.store_in_slot(shard, position) : status);
+  };
   if (const Status status = check_recovered(); !status) {
-    writer_positions_.add_position(shard, position);  // A full depot counts as a witness.
-    return callback(status);
+    writer_positions_.add_position(shard, position);
+    return finish(status);
   }
-  add_position_record(shard, position, std::move(callback));
+  add_position_record(shard, position, std::move(finish));
 }
 
 Result<JournalRecord> DiskStore::sync_file(AllocationId id) {
@@ -206,6 +211,7 @@ void DiskStore::add_sync_record(Result<JournalRecord> record, SyncCallback callb
   if (!record) return callback(std::unexpected(record.error()));
   const AllocationId id = record->state.id;
   if (writer_position.index() != 0) {
+    writer_positions_.reserve_slot(get_shard(id));  // The disk may be full by the commit.
     add_position_record(get_shard(id), writer_position, [](const Status&) {});
   }
   journal_.add_record(std::move(*record),

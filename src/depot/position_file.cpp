@@ -15,17 +15,17 @@ namespace exnode::depot {
 namespace {
 
 constexpr uint32_t kFormatVersion = 1;
-constexpr const char* kFileName = "shard_positions";
 
 template <typename Value>
 std::string_view get_bytes(const Value& value) {
   return {reinterpret_cast<const char*>(&value), sizeof value};
 }
 
-std::optional<std::pair<ShardId, pb::LineagePosition>> parse_marker_name(const std::string& name) {
+std::optional<std::pair<ShardId, pb::LineagePosition>> parse_marker_name(
+    const std::string& name, const std::string& file_name) {
   const std::vector<std::string> parts = absl::StrSplit(name, '.');
   std::array<uint64_t, 5> numbers{};
-  if (parts.size() != numbers.size() + 1 || parts[0] != kFileName) return std::nullopt;
+  if (parts.size() != numbers.size() + 1 || parts[0] != file_name) return std::nullopt;
   for (size_t index = 0; index < numbers.size(); ++index) {
     if (!absl::SimpleAtoi(parts[index + 1], &numbers[index])) return std::nullopt;
   }
@@ -44,9 +44,10 @@ uint32_t PositionFile::Record::compute_checksum() const {
   return compute_crc32c(get_bytes(*this).substr(offsetof(Record, generation)));
 }
 
-Result<PositionFile> PositionFile::open(const std::filesystem::path& data_directory) {
+Result<PositionFile> PositionFile::open(const std::filesystem::path& data_directory,
+                                        const char* file_name) {
   PositionFile file;
-  file.path_ = data_directory / kFileName;
+  file.path_ = data_directory / file_name;
   TRY(file.load_markers());
   Result<std::string> stored = read_file(file.path_);
   if (!stored && stored.error().code == ErrorCode::kNotFound) return file;
@@ -108,12 +109,21 @@ Status PositionFile::write_position(ShardId shard, const pb::LineagePosition& po
   return write_record(shard, record);
 }
 
+Status PositionFile::reserve_record(ShardId shard) {
+  if (shard < records_.size()) return {};
+  while (records_.size() <= shard) TRY(write_record(records_.size(), Record()));
+  return sync();
+}
+
+Status PositionFile::store_position(ShardId shard, const pb::LineagePosition& position) {
+  // Rewrites even an unchanged record, as a failed sync may have dropped the earlier write.
+  TRY(write_record(shard, make_record(position)));
+  return sync();
+}
+
 Status PositionFile::commit_position(ShardId shard, const pb::LineagePosition& position,
                                      const std::filesystem::path& released_file) {
-  // Rewrites even an unchanged record, as a failed sync may have dropped the earlier write.
-  Status status = write_record(shard, make_record(position));
-  if (status) status = sync();
-  if (!status) {
+  if (Status status = store_position(shard, position); !status) {
     if (status.error().code != ErrorCode::kNoSpace) return status;
     return write_marker(shard, position, released_file);
   }
@@ -149,7 +159,7 @@ Status PositionFile::load_markers() {
   std::error_code error;
   for (std::filesystem::directory_iterator entry(path_.parent_path(), error), end;
        !error && entry != end; entry.increment(error)) {
-    const auto marker = parse_marker_name(entry->path().filename());
+    const auto marker = parse_marker_name(entry->path().filename(), path_.filename());
     if (!marker) continue;
     advance_position(markers_.insert(*marker).first->second, marker->second);
     // A crash may have preceded the truncation. The position is valid even if this one fails.

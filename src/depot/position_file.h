@@ -16,7 +16,15 @@ class PositionFile {
  public:
   /// Reads the file in `data_directory`, if it exists. A corrupt record is logged and ignored. The
   /// first write creates the file, so that a full disk does not prevent the renewal that frees it.
-  static Result<PositionFile> open(const std::filesystem::path& data_directory);
+  static Result<PositionFile> open(const std::filesystem::path& data_directory,
+                                   const char* file_name = "shard_positions");
+
+  /// Returns the number of shards up to the last one that has a record or the space for one.
+  size_t get_record_count() const { return records_.size(); }
+  /// Allocates the blocks of all records up to that of `shard`.
+  Status reserve_record(ShardId shard);
+  /// Makes the position durable, in the record that reserve_record() has allocated.
+  Status store_position(ShardId shard, const pb::LineagePosition& position);
 
   /// Returns the position that every shard descends from if none is stored.
   pb::LineagePosition get_position(ShardId shard) const;

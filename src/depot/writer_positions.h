@@ -8,6 +8,7 @@
 
 #include "common/error.h"
 #include "common/ids.h"
+#include "depot/position_file.h"
 #include "proto/lineage.pb.h"
 
 namespace exnode::depot {
@@ -26,6 +27,11 @@ class WriterPositions {
   Status load_file(const std::filesystem::path& data_directory);
   /// Writes nothing if there is no position. One thread at a time.
   Status save_file(const std::filesystem::path& data_directory) const;
+  /// Allocates the slot of `shard` for store_in_slot(), if the disk has the space.
+  void reserve_slot(ShardId shard);
+  /// Makes an added position durable without any free space. Fails while the shard's only slot
+  /// holds an unconfirmed position of another epoch.
+  Status store_in_slot(ShardId shard, const pb::LineagePosition& position);
 
  private:
   using EpochKey = std::tuple<uint64_t, uint64_t, uint64_t>;
@@ -34,6 +40,8 @@ class WriterPositions {
     return {position.generation(), position.epoch_first_id(), position.epoch_nonce()};
   }
 
+  std::mutex slot_mutex_;  ///< Is locked before `mutex_`, and held during I/O.
+  PositionFile slots_;
   mutable std::mutex mutex_;
   std::map<ShardId, std::map<EpochKey, pb::LineagePosition>> shards_;
 };

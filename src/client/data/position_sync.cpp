@@ -41,17 +41,11 @@ struct PositionSync::Attempt {
     std::unique_lock lock(mutex);
     if (status) {
       count_depot(depot);
-    } else if (status.error().code == ErrorCode::kNoSpace) {
-      full_depots.push_back(depot);
     } else {
       failure = make_error(ErrorCode::kUnavailable, "depot {} has not stored the position: {}",
                            depot, status.error());
     }
-    // Deleting must work on full disks. Such a depot keeps the position in memory, so it counts if
-    // no other has stored it.
-    if (--pending_count == 0) {
-      for (const DepotId full_depot : full_depots) count_depot(full_depot);
-    }
+    --pending_count;
     if ((pending_count != 0 && !quorums.empty()) || !done) return;
     const Status outcome = quorums.empty() ? Status() : failure;
     Callback callback = std::exchange(done, {});
@@ -63,7 +57,6 @@ struct PositionSync::Attempt {
   size_t pending_count = 0;
   Callback done;
   Status failure;
-  std::vector<DepotId> full_depots;
   std::mutex mutex;
 };
 
