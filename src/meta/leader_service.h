@@ -53,6 +53,14 @@ class LeaderContext {
                                     std::move_only_function<void()> function) {
     post(std::move(function));
   }
+  /// Runs `callback` once all that this shard has applied is confirmed; see
+  /// raft::Group::confirm_entry. The default is for a context without replicas.
+  virtual void confirm_applied_entries(std::move_only_function<void(Status)> callback) {
+    post([callback = std::move(callback)]() mutable { callback({}); });
+  }
+  /// Returns false unless `depot` has had the time to show this node, since its start, that the
+  /// shard runs on an old copy.
+  virtual bool has_depot_reported(const pb::DepotInfo& /*depot*/) const { return true; }
 
   /// Replicates a command on this shard. `callback` runs after it is applied and the leases that it
   /// invalidated are revoked. Background priorities pass through admission control.

@@ -16,6 +16,27 @@ PendingReply ReplyConfirmer::add_confirmation(PendingReply caller, bool may_wait
   return {term_.shard, term_.make_locked(std::move(hold))};
 }
 
+void ReplyConfirmer::send_confirmed_reply(pb::MetaReply reply, MetaCallback callback) {
+  if (reply.has_error()) return callback(std::move(reply));
+  auto ask_witnesses =
+      [this, owner = term_.owner,
+       caller = PendingReply(term_.shard, std::move(callback))](pb::MetaReply held) mutable {
+        if (held.has_error() || held.is_confirmed()) return caller(std::move(held));
+        auto self = owner.lock();
+        if (!self) return;
+        const uint64_t index = held.index();
+        term_.group->confirm_entry(
+            index, /*writes_to_witnesses=*/true,
+            [this, self = std::move(self), held = std::move(held),
+             caller = std::move(caller)](Status status) mutable {
+              // In a later term, `index` may belong to another history.
+              if (term_.is_stopped) status = make_not_leader_error(term_.shard);
+              caller(status ? std::move(held) : make_reply(std::unexpected(status.error())));
+            });
+      };
+  add_confirmation({term_.shard, std::move(ask_witnesses)}, /*may_wait=*/true)(std::move(reply));
+}
+
 void ReplyConfirmer::hold_reply(pb::MetaReply reply, PendingReply caller, bool may_wait) {
   const TimePoint now = Clock::now();
   const uint64_t index = reply.index();

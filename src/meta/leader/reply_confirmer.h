@@ -16,6 +16,9 @@ class ReplyConfirmer {
   /// its index is confirmed, or without it after a short timeout. Without `may_wait`, there is no
   /// delay, so only an index that is already confirmed counts.
   PendingReply add_confirmation(PendingReply caller, bool may_wait);
+  /// Passes `reply` on once its index is confirmed, with the witnesses' help if the hold does not
+  /// suffice. Passes an error if that fails. Call it without the term's mutex.
+  void send_confirmed_reply(pb::MetaReply reply, MetaCallback callback);
 
  private:
   struct HeldReply {

@@ -144,6 +144,22 @@ void ServiceRunner::wait_for_revocations(const LeaseKey& key,
                                });
 }
 
+void ServiceRunner::confirm_applied_entries(std::move_only_function<void(Status)> callback) {
+  const auto leader = leader_.lock();
+  if (!leader) return;
+  pb::MetaReply reply;
+  reply.set_index(get_applied_index());
+  auto done = bind_to_strand([callback = std::move(callback)](Result<std::string> body) mutable {
+    callback(body ? Status() : std::unexpected(std::move(body.error())));
+  });
+  leader->send_confirmed_reply(std::move(reply),
+                               [done = std::move(done)](const pb::MetaReply& outcome) mutable {
+                                 if (outcome.has_error())
+                                   return done(std::unexpected(rpc::decode_error(outcome.error())));
+                                 done(std::string());
+                               });
+}
+
 ReplyCallback<std::string> ServiceRunner::bind_to_strand(ReplyCallback<std::string> callback) {
   return
       [weak = weak_from_this(), callback = std::move(callback)](Result<std::string> body) mutable {

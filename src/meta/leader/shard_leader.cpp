@@ -12,6 +12,7 @@
 #include "protocol/operations/data_changes.h"
 #include "protocol/operations/layout.h"
 #include "protocol/operations/namespace.h"
+#include "protocol/operations/namespace_internal.h"
 #include "protocol/operations/session.h"
 
 namespace exnode::meta {
@@ -101,6 +102,14 @@ void ShardLeader::execute_request(const Registry::Handler& handler, pb::MetaRequ
     Status status =
         handler.admit(*term_.store->get_snapshot(), *term_.node.maps->get_view(), request.body());
     if (!status) return callback(make_reply(std::unexpected(std::move(status.error()))));
+  }
+  if (request.operation() == op::kAdvanceTransaction.id) {
+    // The coordinator builds on this hop, so no old disk may take it back.
+    callback = [weak = weak_from_this(), caller = PendingReply(term_.shard, std::move(callback))](
+                   pb::MetaReply reply) mutable {
+      if (const auto self = weak.lock())
+        self->send_confirmed_reply(std::move(reply), std::move(caller));
+    };
   }
   if (handler.apply) return submit_command(std::move(request), std::move(callback));
   Caller caller{.session = request.session(), .name = caller_name};

@@ -43,6 +43,10 @@ class ShardLeader : public std::enable_shared_from_this<ShardLeader> {
   void execute_request(const Registry::Handler& handler, pb::MetaRequest request,
                        const std::string& caller_name, MetaCallback callback);
   void submit_command(pb::MetaRequest request, MetaCallback callback);
+  /// See ReplyConfirmer::send_confirmed_reply.
+  void send_confirmed_reply(pb::MetaReply reply, MetaCallback callback) {
+    confirmer_.send_confirmed_reply(std::move(reply), std::move(callback));
+  }
   /// `proposal` must be one that a ShardLeader has made.
   static bool is_background_proposal(const raft::Proposal& proposal);
   /// Precedes the write of a batch that ends at `index`; handle_applied() must follow.

@@ -44,6 +44,7 @@ class TransactionDriver : public LeaderService {
   struct Progress {
     Record record;
     int busy_count = 0;
+    bool is_confirmed = false;  ///< The last hop on this shard is.
   };
 
   /// A search for `moved` among `position` and its ancestors.
@@ -117,8 +118,14 @@ class TransactionDriver : public LeaderService {
     const ShardId shard = get_next_shard(progress.record);
     if (shard == context_.get_shard_id()) {
       context_.propose(op::kAdvanceTransaction, request, pb::PRIORITY_FOREGROUND, callback);
-    } else {
+    } else if (progress.is_confirmed) {
       context_.call_shard(op::kAdvanceTransaction, shard, request, callback);
+    } else {
+      // Otherwise an old disk could take this shard's part back, and leave that of `shard`.
+      context_.confirm_applied_entries([this, &progress, cycle_errno](const Status& status) {
+        progress.is_confirmed = status.has_value();
+        status ? send(progress, cycle_errno) : delayed_.push_back(&progress);
+      });
     }
   }
 
@@ -126,7 +133,8 @@ class TransactionDriver : public LeaderService {
     if (reply ? reply->stage() == Record::STAGE_DONE : reply.error().code == ErrorCode::kConflict) {
       transactions_.erase(progress.record.id());
     } else if (reply) {
-      progress = {std::move(*reply)};
+      const bool was_remote = get_next_shard(progress.record) != context_.get_shard_id();
+      progress = {.record = std::move(*reply), .is_confirmed = was_remote};
       advance(progress);
     } else if (reply.error().code == ErrorCode::kBusy &&
                ++progress.busy_count <= kImmediateRetryCount) {
