@@ -10,6 +10,7 @@
 #include "meta/layout/capabilities.h"
 #include "meta/layout/internal_operations.h"
 #include "meta/layout/keys.h"
+#include "meta/layout/lineage.h"
 #include "meta/layout/repair.h"
 #include "meta/layout/segment_editor.h"
 #include "meta/layout/segment_table.h"
@@ -103,6 +104,7 @@ ReservationService::ReservationService(LeaderContext& context)
   });
   const auto snapshot = context_.get_snapshot();
   for (auto& [id, reservation] : open_reservations_) {
+    reservation.is_inherited = true;
     reservation.heartbeat_time -=
         std::chrono::milliseconds(load_heartbeat_age(*snapshot, reservation.session).duration_ms());
   }
@@ -116,7 +118,8 @@ void ReservationService::tick() {
     const Duration lease_period = context_.get_cluster()->get_lease_period();
     next_expiry_check_time_ = now + lease_period / 32;
     for (const auto& [id, reservation] : open_reservations_) {
-      if (now - reservation.heartbeat_time >= lease_period / 3) closing_queue_.insert(id);
+      if (now - reservation.heartbeat_time >= lease_period / 3 || postponed_closings_.contains(id))
+        request_closing(id);
     }
   }
   propose_closing();
@@ -133,7 +136,7 @@ void ReservationService::check_depot_changes() {
     const auto record = find_segment(*snapshot, id);
     if (record && (has_failed_depot(*snapshot, record->segment(), *checked_cluster_) ||
                    is_placement_outdated(record->segment(), *checked_cluster_))) {
-      closing_queue_.insert(id);
+      request_closing(id);
     }
   }
 }
@@ -146,7 +149,7 @@ void ReservationService::handle_event(const std::any& event) {
   } else if (const auto* ended = std::any_cast<WriterSessionClosed>(&event)) {
     if (!session_reservation_counts_.contains(ended->session)) return;
     for (const auto& [id, reservation] : open_reservations_) {
-      if (reservation.session == ended->session) closing_queue_.insert(id);
+      if (reservation.session == ended->session) request_closing(id);
     }
   }
 }
@@ -222,6 +225,8 @@ void ReservationService::keep_reservations(const Caller& /*caller*/,
   for (const ReservationId id : request.in_use()) {
     if (const auto entry = open_reservations_.find(id); entry != open_reservations_.end()) {
       entry->second.heartbeat_time = now;
+      entry->second.is_inherited = false;
+      if (postponed_closings_.contains(id)) request_closing(id);
     } else if (!context_.get_snapshot()->get(make_layout_key(LayoutTable::kReservations, id))) {
       reply.add_closed(id);
     }
@@ -430,6 +435,28 @@ void ReservationService::forget_reservation(ReservationId reservation) {
   if (--session_reservation_counts_[session] == 0) session_reservation_counts_.erase(session);
   open_reservations_.erase(entry);
   closing_queue_.erase(reservation);
+  postponed_closings_.erase(reservation);
+}
+
+bool ReservationService::may_lack_commit(ReservationId id) const {
+  if (!open_reservations_.at(id).is_inherited) return false;
+  const auto snapshot = context_.get_snapshot();
+  const auto record = find_segment(*snapshot, id);
+  if (!record || load_lineage(*snapshot).is_rolled_back()) return false;
+  const auto cluster = context_.get_cluster();
+  const auto is_awaited = [&](const pb::Fragment& fragment) {
+    const pb::DepotInfo* depot = cluster->find_depot(fragment.depot());
+    return depot != nullptr && depot->state() != pb::DEPOT_STATE_REPLACED &&
+           !(depot->is_draining() && depot->state() != pb::DEPOT_STATE_UP) &&
+           !context_.has_depot_reported(*depot);
+  };
+  // An acknowledged commit has left its position on `data_count` depots.
+  return std::cmp_greater_equal(std::ranges::count_if(record->segment().fragments(), is_awaited),
+                                record->segment().data_count());
+}
+
+void ReservationService::request_closing(ReservationId id) {
+  (may_lack_commit(id) ? postponed_closings_ : closing_queue_).insert(id);
 }
 
 void ReservationService::propose_closing() {

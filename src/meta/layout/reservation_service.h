@@ -45,6 +45,7 @@ class ReservationService : public LeaderService {
     SessionId session = 0;
     TimePoint heartbeat_time;
     uint64_t written_length = 0;  ///< Known once the writer has finished.
+    bool is_inherited = false;    ///< From an earlier term, and no writer has listed it since.
   };
 
   struct Plan {
@@ -80,6 +81,11 @@ class ReservationService : public LeaderService {
   /// Closes the open segments that a depot's failure or new labels leave unprotected, so that their
   /// writers' commits fail and are repeated elsewhere.
   void check_depot_changes();
+  /// Returns whether this shard may be an old copy that lacks a commit to the reservation `id`, of
+  /// which only depots that have not reported would know.
+  bool may_lack_commit(ReservationId id) const;
+  /// Closes a reservation that its writer has not finished, once may_lack_commit() is false.
+  void request_closing(ReservationId id);
   void propose_closing();
 
   LeaderContext& context_;
@@ -89,6 +95,7 @@ class ReservationService : public LeaderService {
   absl::btree_map<ReservationId, Reservation> open_reservations_;
   absl::flat_hash_map<SessionId, uint32_t> session_reservation_counts_;
   absl::btree_set<ReservationId> closing_queue_;
+  absl::btree_set<ReservationId> postponed_closings_;
   /// By policy and is_staged.
   absl::flat_hash_map<std::pair<PolicyId, bool>, CompactionStall> compaction_stalls_;
   StagingLimit staging_limit_{context_};

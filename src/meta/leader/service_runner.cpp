@@ -130,6 +130,13 @@ bool ServiceRunner::has_unlogged_rollback() const {
   return leader && leader->has_unlogged_rollback();
 }
 
+bool ServiceRunner::has_depot_reported(const pb::DepotInfo& depot) const {
+  if (!node_.find_depot_report_time) return true;
+  const std::optional<TimePoint> report_time = node_.find_depot_report_time(depot.name());
+  // A depot renews at least this often.
+  return report_time && Clock::now() >= *report_time + get_cluster()->get_lease_period() / 4;
+}
+
 void ServiceRunner::signal_session(SessionId session, op::Signal signal) {
   if (const auto leader = leader_.lock()) leader->signal_session(session, signal);
 }

@@ -45,6 +45,7 @@ class ServiceRunner final : public LeaderContext,
   void post(std::move_only_function<void()> function) override;
   void wait_for_revocations(const LeaseKey& key, std::move_only_function<void()> function) override;
   void confirm_applied_entries(std::move_only_function<void(Status)> callback) override;
+  bool has_depot_reported(const pb::DepotInfo& depot) const override;
   void propose_raw(const op::Descriptor& operation, std::string body, pb::Priority priority,
                    ReplyCallback<std::string> callback) override;
   void call_shard_raw(const op::Descriptor& operation, ShardId shard, std::string body,

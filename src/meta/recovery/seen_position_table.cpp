@@ -24,7 +24,7 @@ void SeenPositionTable::add_report(const rpc::Identity& client,
   if (positions.shards().empty() ? !is_depot : positions.cluster_id() != maps_.get_cluster_id())
     return;
   const std::lock_guard lock(mutex_);
-  if (is_depot) depot_names_.insert(client.name);
+  if (is_depot) depot_report_times_.try_emplace(client.name, Clock::now());
   if (!first_report_time_) first_report_time_ = Clock::now();
   for (const auto& entry : positions.shards()) {
     const ShardId shard = entry.shard();
@@ -42,11 +42,17 @@ void SeenPositionTable::add_map_version(uint64_t version) {
     highest_map_version_ = std::max(highest_map_version_.load(), version);
 }
 
+std::optional<TimePoint> SeenPositionTable::find_report_time(const std::string& depot_name) {
+  const std::lock_guard lock(mutex_);
+  const auto entry = depot_report_times_.find(depot_name);
+  return entry == depot_report_times_.end() ? std::nullopt : std::optional(entry->second);
+}
+
 bool SeenPositionTable::has_enough_reports() const {
   if (first_report_time_ && Clock::now() >= *first_report_time_ + kReportTimeout) return true;
   const auto view = maps_.get_view();
   return view && std::ranges::all_of(view->get_map().depots(), [&](const pb::DepotInfo& depot) {
-           return depot_names_.contains(depot.name()) ||
+           return depot_report_times_.contains(depot.name()) ||
                   (first_report_time_ && depot.state() > pb::DEPOT_STATE_DOWN);
          });
 }
@@ -68,7 +74,7 @@ std::optional<raft::EntryId> SeenPositionTable::find_seen_entry(ShardId shard) {
 
 bool SeenPositionTable::confirms_state(ShardId shard, const StoreSnapshot& snapshot) {
   std::unique_lock lock(mutex_);
-  if (depot_names_.empty() || !has_enough_reports()) return false;
+  if (depot_report_times_.empty() || !has_enough_reports()) return false;
   const pb::LineagePosition seen = positions_[shard];
   lock.unlock();
   return descends_from(snapshot,

@@ -22,6 +22,8 @@ class SeenPositionTable {
   /// Returns whether the depots have reported, and `snapshot` of `shard` has passed through the
   /// latest reported position.
   bool confirms_state(ShardId shard, const StoreSnapshot& snapshot);
+  /// Returns the time of the depot's first report.
+  std::optional<TimePoint> find_report_time(const std::string& depot_name);
 
  private:
   bool has_enough_reports() const;
@@ -30,7 +32,7 @@ class SeenPositionTable {
   const ReplicaSet& replicas_;
   std::atomic<uint64_t> highest_map_version_ = 0;
   std::mutex mutex_;
-  std::set<std::string> depot_names_;
+  std::map<std::string, TimePoint> depot_report_times_;
   std::optional<TimePoint> first_report_time_;
   std::map<ShardId, pb::LineagePosition> positions_;
 };

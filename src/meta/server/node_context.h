@@ -26,6 +26,8 @@ struct NodeContext {
   rpc::Runtime* runtime = nullptr;
   /// Called with the term when a replica starts to serve as leader, and with 0 when it stops.
   std::function<void(ShardId, uint64_t)> announce_leadership;
+  /// See SeenPositionTable::find_report_time(). If empty, every depot counts as having reported.
+  std::function<std::optional<TimePoint>(const std::string& name)> find_depot_report_time;
   /// See save_outdated_marker(). Runs on the apply thread, before the command's writes are visible.
   std::function<void(ShardId, uint64_t command_index, const Reader&)> record_outdated_backup;
 };
