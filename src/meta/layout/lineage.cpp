@@ -24,6 +24,8 @@ constexpr uint64_t kMaxRandomJump = uint64_t{1} << 30;
 constexpr uint64_t kRollbackIdMargin = uint64_t{1} << 32;
 /// The IDs of 268 million inodes. A skip is less than twice this.
 constexpr uint64_t kMinInodeIdSkip = uint64_t{1} << 34;
+/// The IDs of 17 million inodes.
+constexpr uint64_t kMinShortInodeIdSkip = uint64_t{1} << 30;
 
 /// The `previous_last_index` of a rollback mark's epoch. The leader keeps giving its clients
 /// positions in the previous epoch, so that one ends only with the term.
@@ -129,9 +131,11 @@ Result<pb::Empty> record_rollback(CommandContext& context,
 
 /// The random part separates two copies of one state that both skip.
 Result<pb::Empty> skip_inode_ids(CommandContext& context, const pb::SkipInodeIdsRequest& request) {
+  const bool is_short = request.is_short() && context.format_version >= kShortSkipFormatVersion;
+  const uint64_t min_skip = is_short ? kMinShortInodeIdSkip : kMinInodeIdSkip;
   const uint64_t target =
-      std::max(context.index, get_inode_high_water_mark(context.store, context.shard)) +
-      kMinInodeIdSkip + request.nonce() % kMinInodeIdSkip;
+      std::max(context.index, get_inode_high_water_mark(context.store, context.shard)) + min_skip +
+      request.nonce() % min_skip;
   raise_inode_high_water_mark(context, std::min(target, kMaxJumpTarget));
   return pb::Empty();
 }

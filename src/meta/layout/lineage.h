@@ -8,6 +8,9 @@
 // wall clock at each epoch, so that a restored copy does not issue those of its lost future (I1).
 namespace exnode::meta {
 
+/// See pb::SkipInodeIdsRequest.is_short.
+inline constexpr uint32_t kShortSkipFormatVersion = 5;
+
 void register_lineage(Registry& registry);
 
 pb::Lineage load_lineage(const Reader& store);

@@ -3,6 +3,7 @@
 #include <spdlog/spdlog.h>
 
 #include "common/random.h"
+#include "meta/layout/lineage.h"
 #include "protocol/operations/lineage.h"
 #include "protocol/operations/namespace.h"
 #include "protocol/operations/namespace_internal.h"
@@ -17,15 +18,18 @@ Status InodeIdGuard::check_request(const pb::MetaRequest& request, ShardLeader& 
   if (state == State::kChecked) return {};
   const auto snapshot = replicas_.find_snapshot(shard);
   if (!snapshot || get_format_version(*snapshot) < op::kSkipInodeIds.format_version) return {};
-  if (seen_positions_.confirms_state(shard, *snapshot)) {
+  const bool is_confirmed = seen_positions_.confirms_state(shard, *snapshot);
+  if (is_confirmed && get_format_version(*snapshot) < kShortSkipFormatVersion) {
     state = State::kChecked;
     return {};
   }
   if (State expected = State::kUnchecked;
       state.compare_exchange_strong(expected, State::kSkipping)) {
-    spdlog::info("shard {} skips inode IDs, as the depots have not confirmed its state", shard);
+    if (!is_confirmed)
+      spdlog::info("shard {} skips inode IDs, as the depots have not confirmed its state", shard);
     pb::SkipInodeIdsRequest skip;
     skip.set_nonce(generate_random_id());
+    skip.set_is_short(is_confirmed);
     pb::MetaRequest command;
     command.set_operation(op::kSkipInodeIds.id);
     command.set_body(skip.SerializeAsString());
@@ -33,6 +37,9 @@ Status InodeIdGuard::check_request(const pb::MetaRequest& request, ShardLeader& 
         std::move(command), [states = states_, shard](const pb::MetaReply& reply) {
           states->at(shard) = reply.has_error() ? State::kUnchecked : State::kChecked;
         });
+    // Later commands follow the skip in the log, unless that has been refused.
+    expected = State::kSkipping;
+    if (is_confirmed && state.compare_exchange_strong(expected, State::kChecked)) return {};
   }
   return make_error(ErrorCode::kBusy, "shard {} is skipping inode IDs", shard);
 }

@@ -6,8 +6,8 @@
 namespace exnode::meta {
 
 /// A burst of creates issues inode IDs ahead of the clock, which a restored copy would repeat (I1).
-/// So before a shard's first create on this node, it skips IDs unless the depots confirm its state.
-/// Thread-safe.
+/// So before a shard's first create on this node, it skips IDs. It skips fewer if the depots
+/// confirm its state; they may still have been down during a burst. Thread-safe.
 class InodeIdGuard {
  public:
   InodeIdGuard(const ReplicaSet& replicas, SeenPositionTable& seen_positions)
