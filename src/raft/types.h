@@ -81,7 +81,8 @@ struct GroupStatus {
   bool is_superseded = false;
   uint64_t bootstrap_id = 0;  ///< See pb::RaftConfiguration.
   pb::WitnessStatus witnesses;
-  bool is_node_slow = false;  ///< The node stalls much more than a peer.
+  bool has_corrupt_store = false;  ///< A checkpoint for a follower has failed its verification.
+  bool is_node_slow = false;       ///< The node stalls much more than a peer.
 };
 
 }  // namespace exnode::raft

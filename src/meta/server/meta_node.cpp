@@ -129,16 +129,17 @@ class MetaNode final : public Daemon {
       pb::MetaNodeHeartbeatRequest request;
       request.set_node(config_.node_id);
       request.set_format_version(op::kFormatVersion);
+      const std::vector<ShardId> corrupt_shards = scrubber_->list_corrupt_shards();
       for (const ShardId shard : host_->list_groups()) {
         const auto group = host_->find_group(shard);
         if (!group) continue;
         const raft::GroupStatus status = group->get_status();
         if (replicas_.is_fenced(shard, status)) request.add_fenced_shards(shard);
+        if (status.has_corrupt_store || std::ranges::count(corrupt_shards, shard) != 0)
+          request.add_corrupt_shards(shard);
         if (status.is_node_slow) request.set_is_slow(true);
         depot_witnesses_.log_wait(shard, status);
       }
-      for (const ShardId shard : scrubber_->list_corrupt_shards())
-        request.add_corrupt_shards(shard);
       client_->call_async(op::kMetaNodeHeartbeat, kRootShard, request,
                           {.timeout = MetaNodeMonitor::kHeartbeatInterval}, [](auto) {});
     });

@@ -304,6 +304,7 @@ void Replica::finish_snapshot_install() {
   log_.reset(*pending_snapshot_);
   commit_index_ = applied_index_ = pending_snapshot_->index();
   pending_snapshot_.reset();
+  corruption_time_.reset();
   is_state_dirty_ = true;
 }
 
@@ -392,6 +393,7 @@ GroupStatus Replica::get_status() const {
   status.last_term = log_.get_last_term();
   status.is_superseded = superseding_term_ != 0;
   status.bootstrap_id = log_.get_configuration().bootstrap_id();
+  status.has_corrupt_store = corruption_time_.has_value();
   status.witnesses = get_witness_status();
   for (const pb::RaftMember& member : log_.get_configuration().members()) {
     MemberStatus entry{member.node(), is_voter(member), member.state() == pb::RaftMember::JOINING};

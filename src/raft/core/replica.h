@@ -102,6 +102,8 @@ class Replica {
   /// Returns the message that follows a checkpoint of the applied state.
   pb::RaftMessage make_snapshot_message() const;
   void finish_snapshot_send(NodeId follower, Term term);
+  /// Records that a checkpoint of the store is corrupt, and postpones the next one.
+  void report_corrupt_store();
   /// Returns the highest index that can be dropped without forcing a follower that is catching up
   /// from a snapshot to start again.
   Index get_retention_limit() const;
@@ -300,6 +302,7 @@ class Replica {
   bool is_read_round_due_ = false;
   NodeId transfer_target_ = 0;
   std::vector<NodeId> snapshot_requests_;
+  std::optional<TimePoint> corruption_time_;  ///< Of the last report_corrupt_store().
 };
 
 }  // namespace exnode::raft

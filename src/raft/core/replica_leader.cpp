@@ -4,6 +4,12 @@
 #include "raft/core/replica.h"
 
 namespace exnode::raft {
+namespace {
+
+/// Each attempt reads the whole store. A read error may be transient.
+constexpr Duration kCorruptStoreRetryInterval = 10s;
+
+}  // namespace
 
 template <typename Value>
 Value Replica::get_quorum_progress(Value Progress::* field, Value own_value) const {
@@ -162,7 +168,9 @@ void Replica::handle_rejection(NodeId sender, Progress& progress, const Message&
   progress.next_index = std::max(candidate, log_.get_base_index()) + 1;
   if (candidate >= log_.get_base_index()) {
     progress.is_append_due = true;
-  } else if (context_.now >= progress.next_snapshot_time) {
+  } else if (context_.now >= progress.next_snapshot_time &&
+             (!corruption_time_ ||
+              context_.now >= *corruption_time_ + kCorruptStoreRetryInterval)) {
     progress.mode = Progress::Mode::kSnapshot;
     progress.snapshot_index = applied_index_;
     snapshot_requests_.push_back(sender);
@@ -230,6 +238,8 @@ void Replica::finish_snapshot_send(NodeId follower, Term term) {
   progress.is_append_due = true;
   progress.next_snapshot_time = context_.now + context_.options.election_timeout;
 }
+
+void Replica::report_corrupt_store() { corruption_time_ = context_.now; }
 
 Index Replica::get_retention_limit() const {
   Index limit = UINT64_MAX;

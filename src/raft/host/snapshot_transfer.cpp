@@ -99,16 +99,6 @@ Status write_chunk(const fs::path& directory, const pb::RaftSnapshotChunk& chunk
   return {};
 }
 
-/// Stops the process if the store is corrupt, so that an intact replica leads.
-Status verify_own_checkpoint(const std::shared_ptr<StateMachine>& machine,
-                             const fs::path& directory) {
-  if (!machine) return make_error(ErrorCode::kCancelled, "the replica is closed");
-  Status status = machine->verify_checkpoint(directory);
-  if (!status && status.error().code == ErrorCode::kCorrupt)
-    exit_on_error(status, "send a snapshot");
-  return status;
-}
-
 }  // namespace
 
 void remove_directory(const fs::path& directory) {
@@ -148,11 +138,28 @@ void SnapshotTransfer::start_send(const std::shared_ptr<StateMachine>& machine,
   Status created = machine->create_checkpoint(directory);
   sender_.post([this, directory, weak_machine = std::weak_ptr(machine),
                 request = std::move(request), created = std::move(created)] {
-    Status status = created ? verify_own_checkpoint(weak_machine.lock(), directory) : created;
+    Status status =
+        created ? verify_own_checkpoint(request.message.group(), weak_machine.lock(), directory)
+                : created;
     if (status) status = send_checkpoint(directory, request);
     remove_directory(directory);
     finish_send(request, status);
   });
+}
+
+Status SnapshotTransfer::verify_own_checkpoint(GroupId group,
+                                               const std::shared_ptr<StateMachine>& machine,
+                                               const fs::path& directory) {
+  if (!machine) return make_error(ErrorCode::kCancelled, "the replica is closed");
+  Status status = machine->verify_checkpoint(directory);
+  if (status || status.error().code != ErrorCode::kCorrupt) return status;
+  const EngineRunner::Lock lock = runner_->lock_engine();
+  GroupSignals* signals = runner_->find_signals(group);
+  if (signals == nullptr) return status;
+  Replica& replica = signals->driver->get_replica();
+  if (!replica.list_transfer_candidates().empty()) exit_on_error(status, "send a snapshot");
+  replica.report_corrupt_store();
+  return status;
 }
 
 Status SnapshotTransfer::send_checkpoint(const fs::path& directory, const SnapshotSend& request) {

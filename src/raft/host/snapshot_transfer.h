@@ -33,6 +33,10 @@ class SnapshotTransfer {
 
   std::filesystem::path make_directory_name() const;
   bool is_leading(const pb::RaftMessage& message);
+  /// If the store is corrupt, stops the process so that an intact replica leads. Without a voter
+  /// that could, the replica keeps serving its intact records.
+  Status verify_own_checkpoint(GroupId group, const std::shared_ptr<StateMachine>& machine,
+                               const std::filesystem::path& directory);
   Status send_checkpoint(const std::filesystem::path& directory, const SnapshotSend& request);
   void finish_send(const SnapshotSend& request, const Status& status);
   Status receive_chunk(const pb::RaftSnapshotChunk& chunk, const Buffer& payload);
