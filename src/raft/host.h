@@ -51,8 +51,8 @@ class Group {
 
   virtual GroupStatus get_status() const = 0;
 
-  /// Returns the last index up to `limit` whose entry has at most `term`. If the log no longer
-  /// holds that entry, returns the highest index that it can have.
+  /// Returns the last index up to `limit` whose entry has at most `term`. If the log has dropped
+  /// that entry and the ends of 16 later terms, returns the highest index that it can have.
   virtual Index find_term_end(Term term, Index limit) const = 0;
 
   /// Succeeds once the change is committed, or if it is already in effect; a later promotion shows

@@ -6,6 +6,7 @@ namespace exnode::raft {
 namespace {
 
 constexpr size_t kEntryOverheadBytes = 64;
+constexpr int kMaxTermEndCount = 16;
 
 }  // namespace
 
@@ -14,6 +15,7 @@ ReplicaLog::ReplicaLog(Context& context, GroupId group, const StoredReplica& sto
       group_(group),
       base_index_(stored.state.base().index()),
       base_term_(stored.state.base().term()),
+      base_term_ends_(stored.state.base().term_ends()),
       configurations_(stored.configurations),
       term_nonces_(stored.term_nonces) {
   term_nonces_[base_index_] = stored.state.base().term_nonce();
@@ -43,7 +45,14 @@ bool ReplicaLog::contains(Index index, Term term, uint64_t term_nonce) const {
 }
 
 Index ReplicaLog::find_possible_match(Index limit, Term term) const {
-  if (base_term_ > term) return std::min(limit, base_index_ - 1);
+  if (base_term_ > term) {
+    Index index = base_index_ - 1;
+    for (const pb::RaftEntryId& end : base_term_ends_) {
+      if (end.term() <= term) return std::min(limit, end.index());
+      index = end.index() - 1;
+    }
+    return std::min(limit, index);
+  }
   auto end = std::ranges::upper_bound(entries_, term, {}, &Entry::term);
   return std::min<Index>(limit, base_index_ + (end - entries_.begin()));
 }
@@ -110,7 +119,23 @@ pb::RaftSnapshot ReplicaLog::describe_prefix(Index index) const {
   snapshot.set_term(get_term(index));
   snapshot.set_term_nonce(get_term_nonce(index));
   *snapshot.mutable_configuration() = get_configuration_at(index);
+  *snapshot.mutable_term_ends() = list_term_ends(index);
   return snapshot;
+}
+
+ReplicaLog::TermEnds ReplicaLog::list_term_ends(Index index) const {
+  TermEnds ends;
+  while (get_term(index) > base_term_ && ends.size() < kMaxTermEndCount) {
+    index = find_possible_match(index, get_term(index) - 1);
+    if (index == 0) break;
+    pb::RaftEntryId& end = *ends.Add();
+    end.set_term(get_term(index));
+    end.set_index(index);
+  }
+  for (const pb::RaftEntryId& end : base_term_ends_) {
+    if (ends.size() < kMaxTermEndCount) *ends.Add() = end;
+  }
+  return ends;
 }
 
 void ReplicaLog::push_entry(Term term, size_t command_size, LogPosition position) {
@@ -158,6 +183,7 @@ void ReplicaLog::truncate_suffix(Index first) {
 
 void ReplicaLog::truncate_prefix(Index index) {
   CHECK(index > base_index_ && index <= durable_index_);
+  base_term_ends_ = list_term_ends(index);
   Configuration configuration = get_configuration_at(index);
   configurations_.erase(configurations_.begin(), configurations_.upper_bound(index));
   configurations_[index] = std::move(configuration);
@@ -177,6 +203,7 @@ void ReplicaLog::reset(const pb::RaftSnapshot& snapshot) {
   configurations_ = {{snapshot.index(), snapshot.configuration()}};
   term_nonces_ = {{snapshot.index(), snapshot.term_nonce()}};
   base_term_ = snapshot.term();
+  base_term_ends_ = snapshot.term_ends();
   // The pending snapshot and the store are both durable, so recovery repeats this reset.
   base_index_ = evicted_index_ = durable_index_ = snapshot.index();
   next_write_ = base_index_ + 1;

@@ -47,8 +47,8 @@ class ReplicaLog {
   /// Returns pb::RaftEntry.term_nonce for the term of `index`, or 0 if that is unknown.
   uint64_t get_term_nonce(Index index) const;
   bool contains(Index index, Term term, uint64_t term_nonce = 0) const;
-  /// Returns the highest index up to `limit` whose term is at most `term`, or a lower index than
-  /// the base index if the log has none.
+  /// Returns the highest index up to `limit` whose term is at most `term`. Below the base index it
+  /// is exact only for the latest terms, and otherwise too high.
   Index find_possible_match(Index limit, Term term) const;
   /// Returns the size of the entries in (`after`, `last`], with a fixed overhead for each.
   size_t count_bytes(Index after, Index last) const;
@@ -102,6 +102,10 @@ class ReplicaLog {
     LogPosition position;
   };
 
+  using TermEnds = google::protobuf::RepeatedPtrField<pb::RaftEntryId>;
+
+  /// Returns pb::RaftSnapshot.term_ends for the prefix up to `index`.
+  TermEnds list_term_ends(Index index) const;
   const Entry& get_entry(Index index) const { return entries_[index - base_index_ - 1]; }
   Entry& get_entry(Index index) { return entries_[index - base_index_ - 1]; }
   uint64_t get_end_bytes(Index index) const;
@@ -112,6 +116,7 @@ class ReplicaLog {
   GroupId group_;
   Index base_index_;
   Term base_term_;
+  TermEnds base_term_ends_;
   uint64_t base_bytes_ = 0;
   std::deque<Entry> entries_;
   std::map<Index, Configuration> configurations_;  ///< The first is the one at the base index.
