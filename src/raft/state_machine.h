@@ -53,7 +53,8 @@ class StateMachine {
   /// thread.
   virtual Status verify_checkpoint(const std::filesystem::path& /*directory*/) { return {}; }
 
-  /// Fails if a peer's checkpoint lacks changes that are applied here. Runs on another thread.
+  /// Fails if a peer's checkpoint lacks confirmed changes that are applied here. Runs on another
+  /// thread.
   virtual Status check_checkpoint_lineage(const std::filesystem::path& /*directory*/) { return {}; }
 
   /// Replaces all state, atomically and durably, with a peer's checkpoint taken at `index`. The

@@ -81,6 +81,7 @@ struct GroupStatus {
   bool is_superseded = false;
   uint64_t bootstrap_id = 0;  ///< See pb::RaftConfiguration.
   pb::WitnessStatus witnesses;
+  Index confirmed_index = 0;  ///< As far as this replica has learned; see Group::confirm_entry.
   bool has_corrupt_store = false;  ///< A checkpoint for a follower has failed its verification.
   bool is_node_slow = false;       ///< The node stalls much more than a peer.
 };

@@ -147,8 +147,10 @@ Status ShardReplica::check_checkpoint_lineage(const std::filesystem::path& direc
   const auto snapshot = store_->get_snapshot();
   const pb::Lineage lineage = load_lineage(*snapshot);
   // The entries between the start of a term and its epoch belong to no epoch.
-  const bool is_index_in_epoch = group_->get_status().last_term == lineage.epoch().term();
-  auto own = make_lineage_position(lineage, is_index_in_epoch ? snapshot->get_index() : 0);
+  const raft::GroupStatus status = group_->get_status();
+  const bool is_index_in_epoch = status.last_term == lineage.epoch().term();
+  auto own = make_lineage_position(
+      lineage, is_index_in_epoch ? std::min(snapshot->get_index(), status.confirmed_index) : 0);
   own.set_generation(offered.generation());  // Accepting a rollback does not discard a replica.
   if (snapshot->get_index() >= offered.index() || descends_from(*checkpoint, offered, own))
     return {};

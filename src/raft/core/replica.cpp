@@ -30,6 +30,10 @@ Replica::Replica(Context& context, GroupId group, const StoredReplica& stored, I
     commit_index_ = std::clamp(stored.commit_index, applied_index, log_.get_last_index());
   }
   written_commit_index_ = commit_index_;
+  written_confirmed_index_ = known_confirmed_index_ =
+      stored.unconfirmed_count == 0 ? commit_index_
+                                    : std::clamp(stored.commit_index - stored.unconfirmed_count,
+                                                 log_.get_base_index(), commit_index_);
   if (incarnation_ == 0) {
     incarnation_ = context_.draw_identity();
     is_state_dirty_ = true;
@@ -42,8 +46,9 @@ Replica::Replica(Context& context, GroupId group, const StoredReplica& stored, I
 
 bool Replica::matches_store(const StoredReplica& stored, Index applied_index) {
   const pb::RaftReplicaState& state = stored.state;
+  // If the snapshot replaces committed entries, a store at its index may be of either history.
   if (state.has_pending_snapshot() && state.pending_snapshot().index() == applied_index)
-    return true;
+    return applied_index > stored.commit_index;
   return applied_index >= state.base().index() && applied_index <= stored.get_last_index();
 }
 
@@ -151,6 +156,7 @@ void Replica::become_follower(Term term, NodeId leader) {
     is_state_dirty_ = true;
     unsent_vote_ = 0;
     verified_index_ = acknowledged_index_ = catch_up_index_ = 0;
+    needs_snapshot_ = false;
     leader_sent_time_ = 0;
     leader_read_round_ = 0;
   }
@@ -167,22 +173,22 @@ void Replica::follow_leader(NodeId sender) {
   vote_block_expiry_ = context_.now + context_.options.election_timeout;
   postpone_election();
   reset_witnesses();
-  // The leader of this term holds every entry that is committed here.
-  verified_index_ = std::max(verified_index_, commit_index_);
+  // The leader of this term holds every confirmed entry.
+  verified_index_ = std::max(verified_index_, known_confirmed_index_);
 }
 
-bool Replica::contradicts_committed_entry(const Message& message) const {
+Index Replica::find_contradiction(const Message& message) const {
   const auto contradicts_log = [&](Index index, Term term, uint64_t term_nonce) {
     return index >= log_.get_base_index() && index <= commit_index_ &&
            !log_.contains(index, term, term_nonce);
   };
   Index index = message.index();
-  if (contradicts_log(index, message.log_term(), message.log_term_nonce())) return true;
+  if (contradicts_log(index, message.log_term(), message.log_term_nonce())) return index;
   for (const pb::RaftEntry& entry : message.entries()) {
     if (++index > commit_index_) break;
-    if (contradicts_log(index, entry.term(), entry.term_nonce())) return true;
+    if (contradicts_log(index, entry.term(), entry.term_nonce())) return index;
   }
-  return false;
+  return 0;
 }
 
 void Replica::mark_diverged() {
@@ -195,34 +201,50 @@ void Replica::mark_diverged() {
 }
 
 void Replica::handle_append(NodeId sender, const Message& message) {
-  if (contradicts_committed_entry(message)) return mark_diverged();
+  const Index contradiction = find_contradiction(message);
+  if (contradiction != 0 && contradiction <= known_confirmed_index_) return mark_diverged();
   follow_leader(sender);
   leader_sent_time_ = std::max(leader_sent_time_, message.sent_time());
   leader_read_round_ = std::max(leader_read_round_, message.read_round());
   if (catch_up_index_ == 0)
     catch_up_index_ = std::max(message.leader_last_index(), message.commit_index());
   // A rejection would make the leader probe and resend at once, for as long as the replica waits.
-  if (pending_snapshot_ || is_save_due_) return send_acceptance();
+  if (pending_snapshot_ || is_save_due_ || needs_snapshot_) return send_acceptance();
+  if (contradiction > message.index()) {
+    spdlog::warn(
+        "raft group {}: the leader lacks the committed entries from index {} on, which were not "
+        "confirmed; replacing this replica by a snapshot",
+        group_, contradiction);
+    needs_snapshot_ = true;
+    return send_acceptance();
+  }
+  // The leader must first show that it has all confirmed entries.
+  if (contradiction != 0) return reject_append(message, known_confirmed_index_);
   if (message.index() > commit_index_ &&
       !log_.contains(message.index(), message.log_term(), message.log_term_nonce())) {
     // If only the nonce differs, no entry of that term matches.
     const Term max_term =
         message.log_term() - Term{log_.contains(message.index(), message.log_term())};
-    const Index hint =
-        std::max(log_.find_possible_match(message.index() - 1, max_term), commit_index_);
-    Message& response = send_append_response(Message::APPEND_REJECTED);
-    response.set_rejected_index(message.index());
-    response.set_index(hint);
-    response.set_log_term(log_.get_term(hint));
-    return;
+    return reject_append(
+        message, std::max(log_.find_possible_match(message.index() - 1, max_term), commit_index_));
   }
   if (!append_entries(message)) return send_acceptance();
   verified_index_ = std::max(verified_index_, message.index() + message.entries_size());
   // Entries beyond verified_index_ may be an old leader's.
   commit_index_ = std::max(commit_index_, std::min(message.commit_index(), verified_index_));
+  known_confirmed_index_ = std::max(known_confirmed_index_,
+                                    std::min({message.commit_index() - message.unconfirmed_count(),
+                                              verified_index_, commit_index_}));
   update_catch_up();
   // finish_write() acknowledges new entries. A heartbeat never waits for the disk.
   if (message.entries().empty() || verified_index_ <= log_.get_durable_index()) send_acceptance();
+}
+
+void Replica::reject_append(const Message& message, Index hint) {
+  Message& response = send_append_response(Message::APPEND_REJECTED);
+  response.set_rejected_index(message.index());
+  response.set_index(hint);
+  response.set_log_term(log_.get_term(hint));
 }
 
 bool Replica::prepare_truncation(Index first) {
@@ -281,17 +303,24 @@ void Replica::send_acceptance() {
   response.set_index(verified_index_);
   response.set_durable_index(acknowledged_index_);
   response.set_applied_index(applied_index_);
+  response.set_needs_snapshot(needs_snapshot_ && !pending_snapshot_);
+}
+
+bool Replica::can_use_snapshot(Index index) const {
+  return needs_snapshot_ ? index >= verified_index_ : index > commit_index_;
 }
 
 void Replica::handle_snapshot(NodeId sender, const pb::RaftSnapshot& snapshot) {
   follow_leader(sender);
-  if (pending_snapshot_ || snapshot.index() <= commit_index_) return;
-  if (log_.contains(snapshot.index(), snapshot.term(), snapshot.term_nonce())) {
+  if (pending_snapshot_ || !can_use_snapshot(snapshot.index())) return;
+  if (needs_snapshot_) {
+    protect_entries();
+  } else if (log_.contains(snapshot.index(), snapshot.term(), snapshot.term_nonce())) {
     // Later entries may be acknowledged already, so the log must stay.
     commit_index_ = snapshot.index();
     return;
   }
-  prepare_truncation(commit_index_ + 1);
+  prepare_truncation(known_confirmed_index_ + 1);
   pending_snapshot_ = snapshot;
   is_state_dirty_ = true;
 }
@@ -302,7 +331,8 @@ const pb::RaftSnapshot* Replica::get_installable_snapshot() const {
 
 void Replica::finish_snapshot_install() {
   log_.reset(*pending_snapshot_);
-  commit_index_ = applied_index_ = pending_snapshot_->index();
+  known_confirmed_index_ = commit_index_ = applied_index_ = pending_snapshot_->index();
+  needs_snapshot_ = false;
   pending_snapshot_.reset();
   corruption_time_.reset();
   is_state_dirty_ = true;
@@ -351,6 +381,8 @@ void Replica::start_write(pb::RaftReplicaUpdate& update, bool include_state) {
   update.set_group(group_);
   log_.start_write(update);
   update.set_commit_index(written_commit_index_ = commit_index_);
+  written_confirmed_index_ = known_confirmed_index_;
+  update.set_unconfirmed_count(commit_index_ - known_confirmed_index_);
   is_state_writing_ = std::exchange(is_state_dirty_, false);
   writing_term_ = term_;
   if (!is_state_writing_ && !include_state) return;
@@ -379,6 +411,8 @@ void Replica::finish_write(LogPosition position) {
 void Replica::truncate_prefix(Index index) {
   CHECK(index <= applied_index_);
   log_.truncate_prefix(index);
+  known_confirmed_index_ =
+      std::max(known_confirmed_index_, index);  // It cannot be compared any more.
   is_state_dirty_ = true;
 }
 
@@ -393,6 +427,7 @@ GroupStatus Replica::get_status() const {
   status.last_term = log_.get_last_term();
   status.is_superseded = superseding_term_ != 0;
   status.bootstrap_id = log_.get_configuration().bootstrap_id();
+  status.confirmed_index = known_confirmed_index_;
   status.has_corrupt_store = corruption_time_.has_value();
   status.witnesses = get_witness_status();
   for (const pb::RaftMember& member : log_.get_configuration().members()) {

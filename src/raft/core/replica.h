@@ -34,8 +34,7 @@ class Replica {
   void renew_incarnation();
   /// Fences this replica for good if `term` of `sender` follows a forced recovery without it.
   void check_recovery(NodeId sender, Term term);
-  /// Idles this replica until it restarts, because the leader lacks entries that are committed
-  /// here.
+  /// Idles this replica until it restarts, because the leader lacks entries that are confirmed.
   void mark_diverged();
   /// Makes this replica save itself before it drops a command that is now in its log. It may be
   /// committed without this replica's knowledge, and the other nodes may be on old disks.
@@ -45,7 +44,10 @@ class Replica {
 
   // Storage. One write is in progress at a time.
   bool has_unwritten_changes() const { return is_state_dirty_ || log_.has_unwritten_changes(); }
-  bool has_unwritten_commit_index() const { return commit_index_ > written_commit_index_; }
+  bool has_unwritten_commit_index() const {
+    return commit_index_ > written_commit_index_ ||
+           known_confirmed_index_ > written_confirmed_index_;
+  }
   void start_write(pb::RaftReplicaUpdate& update, bool include_state);
   void finish_write(LogPosition position);
   /// Drops the entries up to `index`, which the state machine has made durable.
@@ -58,6 +60,10 @@ class Replica {
   /// Returns the snapshot that the state machine may now install, if any.
   const pb::RaftSnapshot* get_installable_snapshot() const;
   bool has_pending_snapshot() const { return pending_snapshot_.has_value(); }
+  /// Returns whether a snapshot at `index` may replace the store.
+  bool can_use_snapshot(Index index) const;
+  /// Returns whether the store has unconfirmed entries that the leader lacks.
+  bool needs_snapshot() const { return needs_snapshot_; }
   void finish_snapshot_install();
   /// Returns whether the replica waits to be saved, before it drops protected entries.
   bool is_save_due() const { return is_save_due_ && applied_index_ == commit_index_; }
@@ -164,7 +170,9 @@ class Replica {
   void become_follower(Term term, NodeId leader);
   void follow_leader(NodeId sender);
   void handle_append(NodeId sender, const Message& message);
-  bool contradicts_committed_entry(const Message& message) const;
+  /// Returns the first index in `message` at which another entry is committed here, or 0.
+  Index find_contradiction(const Message& message) const;
+  void reject_append(const Message& message, Index hint);
   /// Returns false, and appends nothing, if the replica must be saved first.
   bool append_entries(const Message& message);
   /// Returns whether the entries from `first` on may be dropped now. If not, requests the save.
@@ -206,6 +214,7 @@ class Replica {
   void handle_append_response(NodeId sender, const Message& response);
   void handle_acceptance(Progress& progress, const Message& response);
   void handle_rejection(NodeId sender, Progress& progress, const Message& response);
+  void request_snapshot(NodeId follower, Progress& progress);
   void send_appends(NodeId follower, Progress& progress);
   void send_append(NodeId follower, Progress& progress, Index last_index);
   void advance_commit_index();
@@ -245,7 +254,7 @@ class Replica {
   bool has_voted_;  ///< A vote is granted once and never repeated, so its recipient is not stored.
   std::optional<pb::RaftSnapshot> pending_snapshot_;
   Term superseding_term_;
-  /// A leader lacks a committed entry. The replica keeps its data and is idle until it restarts.
+  /// A leader lacks a confirmed entry. The replica keeps its data and is idle until it restarts.
   bool has_diverged_ = false;
   bool has_logged_other_bootstrap_ = false;
   bool is_state_dirty_ = false;
@@ -253,11 +262,14 @@ class Replica {
   Term writing_term_;
   Term durable_term_;
   Index written_commit_index_ = 0;
+  Index written_confirmed_index_ = 0;
 
   Role role_ = Role::kFollower;
   NodeId leader_ = 0;
   Index commit_index_;
   Index applied_index_;
+  /// A minority of old disks can take back the later entries, even if they are committed.
+  Index known_confirmed_index_ = 0;
 
   // Follower.
   Index verified_index_ = 0;  ///< The log is known to equal the current leader's up to here.
@@ -271,6 +283,7 @@ class Replica {
   /// The last index at the latest start of this node or a peer, unless it is saved or dropped.
   Index protected_index_ = 0;
   bool is_save_due_ = false;
+  bool needs_snapshot_ = false;
 
   // Election.
   TimePoint election_deadline_;

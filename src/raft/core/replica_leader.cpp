@@ -27,7 +27,7 @@ void Replica::become_leader() {
   role_ = Role::kLeader;
   leader_ = context_.node;
   has_known_leader_ = is_caught_up_ = true;
-  is_save_due_ = false;
+  is_save_due_ = needs_snapshot_ = false;
   reset_witnesses();
   election_count_ = pre_vote_count_ = 0;
   term_start_time_ = context_.now;
@@ -59,6 +59,7 @@ void Replica::handle_leader_tick(bool is_heartbeat_due) {
 
 void Replica::flush_appends() {
   if (!is_leader()) return;
+  known_confirmed_index_ = std::max(known_confirmed_index_, get_confirmed_index());
   // One round at a time serves all reads that arrived during the previous one.
   const bool starts_round = is_read_round_due_ && get_confirmed_read_round() >= read_round_;
   if (starts_round) {
@@ -106,6 +107,7 @@ void Replica::send_append(NodeId follower, Progress& progress, Index last_index)
   message.set_log_term(log_.get_term(previous));
   message.set_log_term_nonce(log_.get_term_nonce(previous));
   message.set_commit_index(commit_index_);
+  message.set_unconfirmed_count(commit_index_ - known_confirmed_index_);
   message.set_leader_last_index(log_.get_last_index());
   message.set_sent_time(context_.now.time_since_epoch().count());
   message.set_read_round(read_round_);
@@ -132,6 +134,7 @@ void Replica::handle_append_response(NodeId sender, const Message& response) {
   progress.acknowledged_round = std::max(progress.acknowledged_round, response.read_round());
   if (response.type() == Message::APPEND_ACCEPTED) {
     handle_acceptance(progress, response);
+    if (response.needs_snapshot()) request_snapshot(sender, progress);
   } else {
     handle_rejection(sender, progress, response);
   }
@@ -168,13 +171,18 @@ void Replica::handle_rejection(NodeId sender, Progress& progress, const Message&
   progress.next_index = std::max(candidate, log_.get_base_index()) + 1;
   if (candidate >= log_.get_base_index()) {
     progress.is_append_due = true;
-  } else if (context_.now >= progress.next_snapshot_time &&
-             (!corruption_time_ ||
-              context_.now >= *corruption_time_ + kCorruptStoreRetryInterval)) {
-    progress.mode = Progress::Mode::kSnapshot;
-    progress.snapshot_index = applied_index_;
-    snapshot_requests_.push_back(sender);
+  } else {
+    request_snapshot(sender, progress);
   }
+}
+
+void Replica::request_snapshot(NodeId follower, Progress& progress) {
+  if (progress.mode == Progress::Mode::kSnapshot || context_.now < progress.next_snapshot_time ||
+      (corruption_time_ && context_.now < *corruption_time_ + kCorruptStoreRetryInterval))
+    return;
+  progress.mode = Progress::Mode::kSnapshot;
+  progress.snapshot_index = applied_index_;
+  snapshot_requests_.push_back(follower);
 }
 
 void Replica::advance_commit_index() {

@@ -21,7 +21,8 @@ struct StoredReplica {
   std::deque<StoredEntry> entries;  ///< From state.base().index() + 1.
   std::map<Index, Configuration> configurations;
   std::map<Index, uint64_t> term_nonces;
-  Index commit_index = 0;  ///< As of the last write.
+  Index commit_index = 0;       ///< As of the last write.
+  Index unconfirmed_count = 0;  ///< Of the entries up to `commit_index`.
 
   Index get_last_index() const { return state.base().index() + entries.size(); }
   const Configuration& get_configuration() const {

@@ -20,7 +20,10 @@ void LogReplayer::replay_update(const pb::RaftReplicaUpdate& update, LogPosition
   StoredReplica& replica = stored_.replicas[update.group()];
   Index& first_index = first_indexes_[update.group()];
   if (update.has_state()) replica.state = update.state();
-  replica.commit_index = std::max(replica.commit_index, update.commit_index());
+  if (update.commit_index() >= replica.commit_index || update.discards_entries()) {
+    replica.commit_index = update.commit_index();
+    replica.unconfirmed_count = update.unconfirmed_count();
+  }
   if (update.entries().empty() && !update.discards_entries()) return;
   Index index = update.first_index();
   // The oldest files are gone, so entries may start anywhere; finish() checks the outcome.

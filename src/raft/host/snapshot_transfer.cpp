@@ -232,12 +232,14 @@ Status SnapshotTransfer::verify_reception(GroupId group, Index index) {
   if (signals == nullptr)
     return make_error(ErrorCode::kNotFound, "group {} has no replica here", group);
   // A repeated or delayed snapshot is not installed.
-  if (index <= signals->driver->get_replica().get_commit_index()) return {};
+  const Replica& replica = signals->driver->get_replica();
+  if (!replica.can_use_snapshot(index)) return {};
+  const bool has_compared_logs = replica.needs_snapshot();
   const std::shared_ptr<StateMachine> machine = signals->machine.lock();
   lock.unlock();
   const fs::path& directory = receptions_.at(group).directory;
   Status status = machine->verify_checkpoint(directory);
-  if (status) status = machine->check_checkpoint_lineage(directory);
+  if (status && !has_compared_logs) status = machine->check_checkpoint_lineage(directory);
   if (status) return {};
   spdlog::error("raft group {}: refusing a snapshot: {}", group, status.error());
   if (status.error().code == ErrorCode::kConflict) {

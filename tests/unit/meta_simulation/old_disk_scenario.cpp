@@ -303,8 +303,7 @@ class OldDiskScenario final : public raft::SimulatedStores {
   }
 
   /// Returns whether the runbook calls for an operator. That takes a restored node without its
-  /// vote, and a second fault: a lost record, no witness yet, or a replica with a lost, unconfirmed
-  /// entry.
+  /// vote, and a second fault: a lost record, or no witness yet.
   bool needs_operator() {
     bool has_second_fault = false;
     bool has_lost_vote = false;
@@ -312,7 +311,7 @@ class OldDiskScenario final : public raft::SimulatedStores {
         simulator_.find_driver(restored_node_, kRootShard)->get_replica().get_incarnation();
     for (NodeId node = 1; node <= kNodeCount; ++node) {
       const raft::Replica& replica = simulator_.find_driver(node, kRootShard)->get_replica();
-      has_second_fault |= replica.is_excluded() || replica.get_status().witnesses.lacks_quorum();
+      has_second_fault |= replica.get_status().witnesses.lacks_quorum();
       has_lost_vote |=
           !raft::has_voter(replica.get_log().get_configuration(), restored_node_, incarnation);
     }
