@@ -39,7 +39,9 @@ void StoreScrubber::scrub_stores(const std::stop_token& stop_token) {
   for (const auto& [shard, paths] : replicas_.list_table_files()) {
     for (const std::filesystem::path& path : paths) {
       const TimePoint start_time = Clock::now();
-      if (const Status status = RocksStore::verify_table_file(path); !status) {
+      Status status = RocksStore::verify_table_file(path);
+      if (status && path == paths.front()) status = RocksStore::verify_manifest(path.parent_path());
+      if (!status) {
         spdlog::error("the store of shard {} is corrupt; run `exnode status`: {}", shard,
                       status.error());
         corrupt_shards.push_back(shard);

@@ -6,9 +6,9 @@
 
 namespace exnode::meta {
 
-/// A thread that verifies the table files of all stores after the start and then daily, so that
-/// corruption of cold records is found while other replicas are intact. It does not stop the node,
-/// which may be needed for a majority.
+/// A thread that verifies the table files and manifests of all stores after the start and then
+/// daily, so that corruption of cold records is found while other replicas are intact. It does not
+/// stop the node, which may be needed for a majority.
 class StoreScrubber {
  public:
   explicit StoreScrubber(const ReplicaSet& replicas);

@@ -188,18 +188,22 @@ rocksdb::DBOptions make_database_options() {
   return options;
 }
 
-rocksdb::ColumnFamilyOptions make_family_options(const StoreMemory& memory) {
+rocksdb::BlockBasedTableOptions make_table_options(std::shared_ptr<rocksdb::Cache> block_cache) {
   // Partitioned indexes and filters in the block cache keep memory independent of the inode count.
   rocksdb::BlockBasedTableOptions table;
-  table.block_cache = memory.get_block_cache();
+  table.block_cache = std::move(block_cache);
   table.filter_policy.reset(rocksdb::NewBloomFilterPolicy(10));
   table.index_type = rocksdb::BlockBasedTableOptions::kTwoLevelIndexSearch;
   table.partition_filters = true;
   table.cache_index_and_filter_blocks = true;
   table.pin_l0_filter_and_index_blocks_in_cache = true;
+  return table;
+}
 
+rocksdb::ColumnFamilyOptions make_family_options(const StoreMemory& memory) {
   rocksdb::ColumnFamilyOptions options;
-  options.table_factory.reset(rocksdb::NewBlockBasedTableFactory(table));
+  options.table_factory.reset(
+      rocksdb::NewBlockBasedTableFactory(make_table_options(memory.get_block_cache())));
   options.arena_block_size = 256 * kKiB;
   options.level_compaction_dynamic_level_bytes = true;
   options.compression = rocksdb::kLZ4Compression;
@@ -232,6 +236,15 @@ Result<std::shared_ptr<Database>> open_read_only(const std::filesystem::path& di
       "open store", directory));
   database->rocks.reset(rocks);
   return database;
+}
+
+std::vector<std::filesystem::path> list_live_tables(const Database& database) {
+  std::vector<rocksdb::LiveFileMetaData> files;
+  database.rocks->GetLiveFilesMetaData(&files);
+  std::vector<std::filesystem::path> paths;
+  paths.reserve(files.size());
+  for (const auto& file : files) paths.push_back(database.directory / file.relative_filename);
+  return paths;
 }
 
 /// Opens only the first column family, read-only, so that a newer store is refused unmodified.
@@ -438,8 +451,9 @@ Status RocksStore::create_checkpoint(const std::filesystem::path& directory) {
 
 Status RocksStore::verify_checkpoint(const std::filesystem::path& directory) const {
   const auto database = TRY(open_read_only(directory, *memory_, kFamilyCount));
-  return convert_status(database->rocks->VerifyChecksum(), "verify a checkpoint of store",
-                        directory_);
+  for (const std::filesystem::path& path : list_live_tables(*database))
+    TRY(verify_table_file(path));
+  return {};
 }
 
 Result<std::shared_ptr<const StoreSnapshot>> RocksStore::open_checkpoint(
@@ -453,12 +467,18 @@ std::vector<std::filesystem::path> RocksStore::list_table_files() const {
   std::unique_lock lock(snapshot_mutex_);
   const std::shared_ptr<Database> database = database_;
   lock.unlock();
-  std::vector<rocksdb::LiveFileMetaData> files;
-  database->rocks->GetLiveFilesMetaData(&files);
-  std::vector<std::filesystem::path> paths;
-  paths.reserve(files.size());
-  for (const auto& file : files) paths.push_back(database->directory / file.relative_filename);
-  return paths;
+  return list_live_tables(*database);
+}
+
+Status RocksStore::verify_manifest(const std::filesystem::path& directory) {
+  const std::string current = read_file(directory / "CURRENT").value_or("");
+  if (const auto file = open_file(directory / current.substr(0, current.find('\n')), O_RDONLY))
+    posix_fadvise(file->get(), 0, 0, POSIX_FADV_DONTNEED);
+  std::vector<std::string> families;
+  const rocksdb::Status status = rocksdb::DB::ListColumnFamilies({}, directory, &families);
+  // A snapshot may have replaced the store, or RocksDB its manifest.
+  return status.IsPathNotFound() ? Status()
+                                 : convert_status(status, "verify the manifest of", directory);
 }
 
 Status RocksStore::verify_table_file(const std::filesystem::path& path) {
@@ -467,7 +487,14 @@ Status RocksStore::verify_table_file(const std::filesystem::path& path) {
   options.use_direct_reads = open_file(path, O_RDONLY | O_DIRECT).has_value();
   if (const auto file = open_file(path, O_RDONLY); file && !options.use_direct_reads)
     posix_fadvise(file->get(), 0, 0, POSIX_FADV_DONTNEED);
-  const rocksdb::Status status = rocksdb::VerifySstFileChecksum({}, options, path);
+  // Only pinning reads the partitions of a filter. All copies of a file have the same cache keys,
+  // so the node's cache would hide their corruption.
+  auto table = make_table_options(rocksdb::NewLRUCache(kMiB, /*num_shard_bits=*/0));
+  table.metadata_cache_options.top_level_index_pinning = rocksdb::PinningTier::kAll;
+  table.metadata_cache_options.partition_pinning = rocksdb::PinningTier::kAll;
+  rocksdb::Options table_options;
+  table_options.table_factory.reset(rocksdb::NewBlockBasedTableFactory(table));
+  const rocksdb::Status status = rocksdb::VerifySstFileChecksum(table_options, options, path);
   if (!status.ok() && access(path.c_str(), F_OK) != 0 && errno == ENOENT) return {};
   return convert_status(status, "verify", path);
 }

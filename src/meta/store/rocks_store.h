@@ -58,6 +58,8 @@ class RocksStore {
   std::vector<std::filesystem::path> list_table_files() const;
   /// Checks every block of a table file, unless a compaction has deleted it.
   static Status verify_table_file(const std::filesystem::path& path);
+  /// Checks the manifest in `directory`, which holds a store's table files, unless that is gone.
+  static Status verify_manifest(const std::filesystem::path& directory);
   /// Replaces all state by renaming `directory`, a synced checkpoint.
   Status install_checkpoint(const std::filesystem::path& directory);
   /// Expires once the store and all its snapshots are destroyed and the database has closed.
