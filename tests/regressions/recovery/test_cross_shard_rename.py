@@ -10,7 +10,7 @@ import pytest
 from small_cluster import (DEPOT_NAMES, copy_data_directories, create_small_cluster, find_leader,
                            get_pids, restore_data_directories, resume_processes, suspend_processes,
                            try_start_processes, wait_for_exit, wait_for_witnesses)
-from support import (capture_error, check_precondition, create_directory_on_shard, known_bug,
+from support import (capture_error, check_precondition, create_directory_on_shard,
                      wait_until, write_synced_file)
 
 RESTORED_NAME, ABSENT_NAME, LAGGING_NAME = "meta0", "meta1", "meta2"
@@ -20,11 +20,10 @@ def read_witness_records(cluster):
     return [path.read_bytes() for path in cluster.directory.glob("data/*/witness_records")]
 
 
-@known_bug("J1", is_race=True)
 @pytest.mark.parametrize("pauses_mount", [pytest.param(True, id="paused_mount"),
                                           pytest.param(False, id="control")])
 def test_successful_rename_keeps_file(cluster, pauses_mount):
-    """After `rename` has succeeded, the new name exists, or its shard waits for the intact node."""
+    """After `rename` has succeeded, the new name exists, or a shard waits for the intact node."""
     [mount] = create_small_cluster(cluster, mount_count=1, shard_count=2)
     wait_for_witnesses(cluster)
     target_directory = create_directory_on_shard(mount, "directory1", 1)
@@ -59,7 +58,7 @@ def test_successful_rename_keeps_file(cluster, pauses_mount):
     resume_processes(*depot_pids)
     restore_data_directories(cluster, RESTORED_NAME)
     try_start_processes(cluster, RESTORED_NAME, LAGGING_NAME)
-    has_leader = wait_until(lambda: find_leader(cluster, 1), 10)
+    has_leader = wait_until(lambda: find_leader(cluster, 0) and find_leader(cluster, 1), 10)
     resume_processes(pids["mount0"])
     if not has_leader:
         try_start_processes(cluster, ABSENT_NAME)
@@ -69,3 +68,4 @@ def test_successful_rename_keeps_file(cluster, pauses_mount):
     error = capture_error(lambda: os.stat("new", dir_fd=target_descriptor))
     assert renamer.exitcode != 0 or error is None, (
         f"rename succeeded, but stat of the new name gave {error}; {has_leader=}")
+    assert (error is None) != (mount / "old").exists(), "the file does not have exactly one name"

@@ -10,7 +10,7 @@ import pytest
 
 from backups import (erase_data_directory, get_status, list_names, list_problems, save_files,
                      wait_until_healthy)
-from support import KIB, check_precondition, known_bug, make_depot_option, run_command, wait_until
+from support import KIB, check_precondition, make_depot_option, run_command, wait_until
 
 SHARD_COUNT = 4
 SURVIVORS = ("meta0", "meta1")
@@ -38,14 +38,13 @@ def list_led_shards(cluster):
                   for shard in process["leader_of"])
 
 
-@known_bug("OP12")
 @pytest.mark.parametrize("shards_by_survivor", [
     pytest.param({"meta0": [0, 2], "meta1": [1, 3]}, id="two_survivors"),
     pytest.param({"meta0": [0, 1, 2, 3]}, id="control_one_survivor"),
 ])
 def test_remedy_for_fenced_node_keeps_every_shard(cluster, shards_by_survivor):
     """After a power loss, meta2 and two depots stay dead. The test follows the runbook's "A shard
-    waits for its witnesses", and then empties the first node for which `status` says so."""
+    waits for its witnesses", and then each remedy that `status` gives for a fenced node."""
     cluster.create("--no-throttle", "--depot-capacity=128MiB", make_depot_option(5),
                    "--meta-shards", SHARD_COUNT)
     files = save_files(cluster.mounts[0], file_count=40, size=KIB)
@@ -81,3 +80,23 @@ def test_remedy_for_fenced_node_keeps_every_shard(cluster, shards_by_survivor):
     wait_until(lambda: len(list_led_shards(cluster)) == SHARD_COUNT, 20)
     assert len(list_led_shards(cluster)) == SHARD_COUNT, (
         f"led_shards={list_led_shards(cluster)}, {remedies=}")
+
+    def list_fenced_nodes():
+        return [node["name"] for node in get_status(cluster)["meta_nodes"]
+                if node["state"] == "fenced"]
+
+    for name in [] if remedies else list_fenced_nodes():
+        [action] = [problem["action"] for problem in get_status(cluster)["problems"]
+                    if problem["summary"].startswith(f"metadata node {name} is fenced")]
+        assert "`exnode meta discard-fenced CONFIG`" in action
+        cluster.stop_processes(name)
+        cluster.run_exnode("meta", "discard-fenced", cluster.get_config_path(name))
+        cluster.start_process(name)
+        assert wait_until(lambda: len(list_led_shards(cluster)) == SHARD_COUNT, 30)
+    assert wait_until(lambda: all(len(cluster.get_processes()[name]["voter_of"]) == SHARD_COUNT
+                                  for name in SURVIVORS), 30), cluster.get_processes()
+    assert all(path.read_bytes() == content for path, content in files.items())
+    cluster.stop_processes("meta0")
+    refusal = cluster.run_exnode("meta", "discard-fenced", cluster.get_config_path("meta0"),
+                                 check=False)
+    assert refusal.returncode == 1 and "after a later recovery" in refusal.stderr

@@ -7,7 +7,7 @@ import time
 
 import pytest
 
-from support import (KIB, check_precondition, create_directory, format_result, known_bug,
+from support import (KIB, check_precondition, create_directory, format_result,
                      make_content, make_depot_option, run_workers, wait_until)
 
 FILE_COUNT = 400
@@ -89,7 +89,6 @@ def list_log_lines(cluster, name, text):
     return [line for line in cluster.read_logs(name).splitlines() if text in line]
 
 
-@known_bug("AS3")
 @pytest.mark.parametrize("target", ["filter", "manifest", pytest.param("data", id="control")])
 def test_scrub_finds_flipped_bit(cluster, target):
     """After a scrub, `status` names the node. The message also gives the result of a restart."""
@@ -104,7 +103,6 @@ def test_scrub_finds_flipped_bit(cluster, target):
     assert "meta2" in str(problems), f"problems={problems}, restart: {format_result(restart)}"
 
 
-@known_bug("AS2")
 @pytest.mark.parametrize("target", ["filter", pytest.param("data", id="control")])
 def test_replaced_node_catches_up_beside_a_corrupt_leader(cluster, target):
     """A leader with a corrupt checkpoint exits, so that the intact replica sends the snapshot."""
@@ -126,7 +124,6 @@ def test_replaced_node_catches_up_beside_a_corrupt_leader(cluster, target):
                           f"problems={cluster.query_json('status')['problems']}, {refusals[-1:]}")
 
 
-@known_bug("AS2")
 @pytest.mark.parametrize("target", ["filter", pytest.param("data", id="control")])
 def test_second_snapshot_does_not_spread_corruption(cluster, target):
     """A node that has an intact copy of a table file from an earlier snapshot keeps it intact."""

@@ -129,7 +129,6 @@ def flip_table_bit(cluster, name):
         os.pwrite(file.fileno(), bytes([os.pread(file.fileno(), 1, offset)[0] ^ 1]), offset)
 
 
-@known_bug("J34")
 @pytest.mark.parametrize("is_corrupt", [pytest.param(True, id="corrupt_block"),
                                         pytest.param(False, id="control")])
 def test_sole_survivor_serves_while_emptied_nodes_run(cluster, is_corrupt):
@@ -159,3 +158,6 @@ def test_sole_survivor_serves_while_emptied_nodes_run(cluster, is_corrupt):
             try_start_processes(cluster, "meta2")
     assert exit_count == 0, (
         f"the survivor exited {exit_count} times: {cluster.read_logs('meta2')[-400:]}")
+    actions = [problem["action"] for problem in cluster.query_json("status")["problems"]
+               if "meta2 has a corrupt store of shards 0" in problem["summary"]]
+    assert [action.startswith("Keep its data_dir") for action in actions] == [True] * is_corrupt

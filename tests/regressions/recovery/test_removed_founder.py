@@ -11,7 +11,7 @@ import time
 import pytest
 
 from membership import SMALL_CLUSTER_OPTIONS, list_node_names, run_meta_command, wait_for_founder
-from support import (check_precondition, find_read_error, get_shard, known_bug, make_content,
+from support import (check_precondition, find_read_error, get_shard, make_content,
                      wait_until, write_synced_file)
 
 LAST_ROUND_START_SECONDS = 70
@@ -89,7 +89,6 @@ def assert_files_are_intact(cluster, writer):
         f"health={status['health']}, rolled_back_shards={status['rolled_back_shards']}")
 
 
-@known_bug("CN1", is_race=True)
 @pytest.mark.parametrize("removes_founder", [
     pytest.param(True, id="remove_paused_founder"),
     pytest.param(False, id="control_remove_after_founding"),
@@ -116,7 +115,6 @@ def test_paused_founder_loses_no_synced_file(cluster, removes_founder):
     assert_files_are_intact(cluster, writer)
 
 
-@known_bug("CN1", is_race=True)
 @pytest.mark.parametrize("removes_founder", [
     pytest.param(True, id="remove_during_founding"),
     pytest.param(False, id="control_remove_after_founding"),
@@ -141,7 +139,6 @@ def test_added_shard_loses_no_synced_file(cluster, removes_founder):
     assert_files_are_intact(cluster, writer)
 
 
-@known_bug("CN1", is_race=True)
 @pytest.mark.parametrize("resumes_founder", [
     pytest.param(True, id="founder_resumes"),
     pytest.param(False, id="control_founder_is_killed"),

@@ -5,11 +5,10 @@ import time
 
 import pytest
 
-from membership import SMALL_CLUSTER_OPTIONS, run_meta_command
-from support import check_precondition, known_bug, run_command, wait_until
+from membership import SMALL_CLUSTER_OPTIONS, list_node_names, run_meta_command
+from support import check_precondition, run_command, wait_until
 
 
-@known_bug("CN4", is_race=True)
 @pytest.mark.parametrize("delay_seconds", [
     pytest.param(0, id="remove_during_move"),
     pytest.param(3, id="control_remove_after_move"),
@@ -36,3 +35,7 @@ def test_removal_of_added_node_keeps_shard_available(cluster, delay_seconds):
     status = cluster.run_exnode("status", check=False)
     assert result.returncode == 0, (
         f"mkdir has exit_code={result.returncode}; status: {status.stdout}{status.stderr}")
+    assert wait_until(lambda: "meta3" not in list_node_names(cluster), 30)
+    shard_count = cluster.query_json("status")["shards"]
+    processes = cluster.get_processes()
+    assert [len(processes[f"meta{index}"]["voter_of"]) for index in range(3)] == [shard_count] * 3

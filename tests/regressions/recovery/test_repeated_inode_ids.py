@@ -6,10 +6,9 @@ import pytest
 
 from small_cluster import (DEPOT_NAMES, copy_data_directories, create_small_cluster,
                            restore_data_directories, resume_processes, suspend_processes)
-from support import create_directory, known_bug, run_workers
+from support import create_directory, run_workers
 
 
-@known_bug("J13")
 @pytest.mark.parametrize("are_depots_down", [pytest.param(True, id="depots_down"),
                                              pytest.param(False, id="control")])
 def test_restore_repeats_no_inode_number(cluster, are_depots_down):

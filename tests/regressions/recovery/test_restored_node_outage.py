@@ -9,12 +9,11 @@ import pytest
 from small_cluster import (DEPOT_NAMES, copy_data_directories, create_small_cluster, find_leader,
                            get_pids, restore_data_directories, resume_processes, suspend_processes,
                            try_start_processes, wait_for_exit, wait_for_witnesses)
-from support import check_precondition, known_bug, wait_until, write_synced_file
+from support import check_precondition, wait_until, write_synced_file
 
 RESTORED_NAME, INTACT_NAME, LAGGING_NAME = "meta0", "meta1", "meta2"
 
 
-@known_bug("SP2", is_race=True)
 @pytest.mark.parametrize("has_unconfirmed_entry", [pytest.param(True, id="unconfirmed_entry"),
                                                    pytest.param(False, id="control")])
 def test_shard_serves_once_all_nodes_run(cluster, has_unconfirmed_entry):

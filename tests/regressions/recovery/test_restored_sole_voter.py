@@ -6,8 +6,8 @@ import time
 
 import pytest
 
-from membership import SMALL_CLUSTER_OPTIONS
-from support import (capture_error, check_precondition, find_read_error, known_bug, run_command,
+from membership import SMALL_CLUSTER_OPTIONS, run_meta_command
+from support import (capture_error, check_precondition, find_read_error, run_command,
                      wait_until, write_synced_file)
 
 SHARD_COUNT = 2
@@ -29,7 +29,7 @@ def wait_for_three_voters(cluster):
     check_precondition(wait_until(has_three_voters, 30), "the shards lack three voters")
 
 
-def recover_first_node(cluster):
+def recover_first_node(cluster, request_copy_path):
     """Follows the runbook for a lost majority, up to the start of the emptied nodes."""
     cluster.stop_processes("mount0", "migrator0")
     cluster.stop_processes("meta0", *OTHER_NODES)
@@ -37,30 +37,42 @@ def recover_first_node(cluster):
         shutil.rmtree(cluster.get_data_directory(name))
         cluster.get_data_directory(name).mkdir(mode=0o700)
     cluster.run_exnode("meta", "recover", cluster.get_config_path("meta0"), "--accept-data-loss")
+    if request_copy_path:
+        run_command("cp", "-a", cluster.get_data_directory("meta0"), request_copy_path)
     cluster.start_process("meta0")
     check_precondition(
         wait_until(lambda: len(cluster.get_processes()["meta0"]["leader_of"]) == SHARD_COUNT, 20),
         "meta0 does not lead the recovered shards")
 
 
-@known_bug("CN3")
-@pytest.mark.parametrize("copies_sole_voter", [
-    pytest.param(True, id="copy_of_sole_voter"),
-    pytest.param(False, id="control_copy_of_one_of_three_voters"),
-])
-def test_restored_node_serves_nothing_alone(cluster, copies_sole_voter):
-    """One of three disks is an old copy, and its host boots first. Nothing is stale or lost."""
-    cluster.create(*SMALL_CLUSTER_OPTIONS, f"--meta-shards={SHARD_COUNT}")
-    mount, copy_path = cluster.mounts[0], cluster.directory / "copy"
+def grow_cluster(cluster, copy_path):
+    cluster.create(*SMALL_CLUSTER_OPTIONS, f"--meta-shards={SHARD_COUNT}", "--meta-nodes=1")
     time.sleep(1)
-    recover_first_node(cluster)
-    if copies_sole_voter:
-        copy_first_node(cluster, copy_path)
-    cluster.start_all()
+    copy_first_node(cluster, copy_path)
+    cluster.start_all("--meta-nodes=3")
+    for name in OTHER_NODES:
+        run_meta_command(cluster, "add", cluster.get_config_path(name))
+
+
+@pytest.mark.parametrize("copy_kind", ["copy_of_sole_voter", "copy_with_recovery_request",
+                                       "copy_before_growth", "control_copy_of_one_of_three_voters"])
+def test_restored_node_serves_nothing_alone(cluster, copy_kind):
+    """One of three disks is an old copy, and its host boots first. Nothing is stale or lost."""
+    copy_path = cluster.directory / "copy"
+    if copy_kind == "copy_before_growth":
+        grow_cluster(cluster, copy_path)
+    else:
+        cluster.create(*SMALL_CLUSTER_OPTIONS, f"--meta-shards={SHARD_COUNT}")
+        time.sleep(1)
+        recover_first_node(cluster, copy_kind == "copy_with_recovery_request" and copy_path)
+        if copy_kind == "copy_of_sole_voter":
+            copy_first_node(cluster, copy_path)
+        cluster.start_all()
     wait_for_three_voters(cluster)
-    if not copies_sole_voter:
+    if not copy_path.exists():
         copy_first_node(cluster, copy_path)
         wait_for_three_voters(cluster)
+    mount = cluster.mounts[0]
     write_synced_file(mount / "earlier", b"earlier")
     time.sleep(3)  # The leaders write their position to the witnesses every 2 s.
 

@@ -11,7 +11,7 @@ from small_cluster import (DEPOT_NAMES, copy_data_directories, create_small_clus
                            enable_fault_shim, find_leader, get_pids, restore_data_directories,
                            set_control_field, try_start_processes, wait_for_exit,
                            wait_for_witnesses)
-from support import KIB, MIB, check_precondition, known_bug, run_command, wait_until
+from support import KIB, MIB, check_precondition, run_command, wait_until
 
 MAJORITY_NAMES = ("meta0", "meta1")
 SURVIVOR_NAME = "meta2"
@@ -75,7 +75,7 @@ def count_saves(cluster):
 
 
 def list_saved_replicas(cluster):
-    return sorted((cluster.get_data_directory(SURVIVOR_NAME) / "raft/saved").glob("*"))
+    return sorted((cluster.get_data_directory(SURVIVOR_NAME) / "raft/saved").glob("*[0-9]"))
 
 
 def fill_disk(directory, free_percent):
@@ -85,7 +85,6 @@ def fill_disk(directory, free_percent):
                 directory / "filler")
 
 
-@known_bug("J3")
 @pytest.mark.parametrize("free_percent", [pytest.param(4, id="4_percent_free"),
                                           pytest.param(8, id="control")])
 def test_saved_replica_is_kept_on_nearly_full_disk(cluster, free_percent):
@@ -103,6 +102,25 @@ def test_saved_replica_is_kept_on_nearly_full_disk(cluster, free_percent):
     time.sleep(2)
     assert "last_commit" in os.listdir(cluster.mounts[0]) or list_saved_replicas(cluster), (
         f"no node has the confirmed mkdir; problems={cluster.query_json('status')['problems']}")
+
+
+def test_deletion_for_space_is_reported(cluster):
+    """A saved replica that alone holds most of a full disk's space goes, and `status` says so."""
+    create_small_cluster(cluster, mount_count=1)
+    cluster.stop_processes(SURVIVOR_NAME)
+    data_directory = cluster.get_data_directory(SURVIVOR_NAME)
+    copy_data_directories(cluster, SURVIVOR_NAME)
+    run_command("mount", "-t", "tmpfs", "-o", f"size={1024 * MIB}", "tmpfs", data_directory)
+    restore_data_directories(cluster, SURVIVOR_NAME)
+    older, newer = (data_directory / f"raft/saved/0-{time.time_ns() + index}" for index in (0, 1))
+    for replica, table_bytes in (older, MIB), (newer, 64 * MIB):
+        (replica / "store").mkdir(parents=True)
+        (replica / "store/1.sst").write_bytes(bytes(table_bytes))
+        (replica / "log").touch()
+    fill_disk(data_directory, 4)
+    cluster.start_process(SURVIVOR_NAME)
+    assert wait_until(lambda: f"{newer.name}.deleted" in str(cluster.query_json("status")), 20)
+    assert list_saved_replicas(cluster) == [older]
 
 
 def crash_survivor_as_leader(cluster, round_index):
@@ -132,7 +150,6 @@ def crash_survivor_as_leader(cluster, round_index):
                        "the crash has saved no replica")
 
 
-@known_bug("J3")
 @pytest.mark.parametrize("crash_count", [pytest.param(2, id="two_crashes"),
                                          pytest.param(1, id="control")])
 def test_saved_replica_outlasts_later_crashes(cluster, crash_count):

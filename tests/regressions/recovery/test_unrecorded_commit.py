@@ -11,7 +11,7 @@ from small_cluster import (DEPOT_NAMES, copy_data_directories, create_small_clus
                            get_pids, restore_data_directories, resume_processes, suspend_processes,
                            try_start_processes, wait_for_exit, wait_for_witnesses)
 from support import (KIB, LEASE_SECONDS, check_precondition, create_directory, find_read_error,
-                     known_bug, make_content, run_command, write_synced_file)
+                     make_content, run_command, write_synced_file)
 
 CONTENT = make_content("saved", 64 * KIB)
 BLOCK_SIZE = 4096
@@ -98,7 +98,6 @@ def upload_and_pause_mount(pids, path, mount_name):
     return writer
 
 
-@known_bug("J4")
 @pytest.mark.parametrize("are_disks_full", [pytest.param(True, id="full_disks"),
                                             pytest.param(False, id="control")])
 def test_old_copy_frees_no_synced_bytes(cluster, are_disks_full):
@@ -135,7 +134,6 @@ def test_old_copy_frees_no_synced_bytes(cluster, are_disks_full):
     assert error is None, f"the synced file gave {error}; {is_detected=}"
 
 
-@known_bug("J8")
 @pytest.mark.parametrize("depot_names", [pytest.param(DEPOT_NAMES[1:], id="one_depot_down"),
                                          pytest.param(DEPOT_NAMES, id="control")])
 def test_old_copy_frees_no_fragment(cluster, depot_names):

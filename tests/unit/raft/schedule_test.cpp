@@ -385,5 +385,62 @@ TEST_F(MembershipTest, SurvivorRefusesAGroupThatWasRecoveredWithoutIt) {
   EXPECT_EQ(get_log(2).get_term(2), 2U);
 }
 
+using TermEndTest = ScriptedGroup;
+
+TEST_F(TermEndTest, SnapshotKeepsTheEndsOfEarlierTerms) {
+  create_led_group();
+  get_replica(2).handle_message(1, make_append(9, 2, 2, {2, 5, 5, 9, 9, 9}, 8));
+  sync_node(2);
+  get_replica(2).set_applied_index(8);
+  get_replica(2).truncate_prefix(5);
+  Message message = make_snapshot(9, 8, 9);
+  *message.mutable_snapshot() = get_log(2).describe_prefix(8);
+  get_replica(3).handle_message(2, message);
+  sync_node(3);
+  get_replica(3).finish_snapshot_install();
+  sync_node(3);
+  restart_node(3, 8);
+  EXPECT_EQ(get_log(3).find_possible_match(8, 2), 3U);
+  EXPECT_EQ(get_log(3).find_possible_match(8, 8), 5U);
+}
+
+/// Node 2 restarts with the committed entries 3 and 4, of which only entry 3 is confirmed.
+class UnconfirmedEntryTest : public ScriptedGroup {
+ protected:
+  void SetUp() override {
+    create_led_group();
+    Message append = make_append(2, 2, 2, {2, 2}, 4);
+    append.set_unconfirmed_count(1);
+    get_replica(2).handle_message(1, append);
+    sync_node(2);
+    restart_node(2, 4);
+  }
+
+  Message send_append(const Message& append) {
+    get_replica(2).handle_message(3, append);
+    return take_messages(2, 3).at(0);
+  }
+};
+
+TEST_F(UnconfirmedEntryTest, ReplicaKeepsItsVoteAndTakesTheLeadersSnapshot) {
+  EXPECT_EQ(send_append(make_append(7, 4, 7, {})).index(), 3U);
+  const Message response = send_append(make_append(7, 3, 2, {7}));
+  EXPECT_TRUE(response.needs_snapshot());
+  EXPECT_EQ(response.index(), 3U);
+  get_replica(2).handle_message(3, make_snapshot(7, 4, 7));
+  sync_node(2);
+  ASSERT_NE(get_replica(2).get_installable_snapshot(), nullptr);
+  get_replica(2).finish_snapshot_install();
+  sync_node(2);
+  restart_node(2, 4);
+  EXPECT_EQ(get_log(2).get_last_entry(), (EntryId{7, 4}));
+  EXPECT_TRUE(get_replica(2).is_own_voter());
+}
+
+TEST_F(UnconfirmedEntryTest, ReplicaRefusesALeaderWithoutTheConfirmedEntry) {
+  get_replica(2).handle_message(3, make_append(7, 2, 2, {7}));
+  EXPECT_TRUE(get_replica(2).is_excluded());
+}
+
 }  // namespace
 }  // namespace exnode::raft
