@@ -82,6 +82,8 @@ struct GroupStatus {
   uint64_t bootstrap_id = 0;  ///< See pb::RaftConfiguration.
   pb::WitnessStatus witnesses;
   Index confirmed_index = 0;  ///< As far as this replica has learned; see Group::confirm_entry.
+  /// This replica leads, and no other log can replace `members`.
+  bool is_configuration_committed = false;
   bool has_corrupt_store = false;  ///< A checkpoint for a follower has failed its verification.
   bool is_node_slow = false;       ///< The node stalls much more than a peer.
 };

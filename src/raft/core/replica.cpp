@@ -428,6 +428,7 @@ GroupStatus Replica::get_status() const {
   status.is_superseded = superseding_term_ != 0;
   status.bootstrap_id = log_.get_configuration().bootstrap_id();
   status.confirmed_index = known_confirmed_index_;
+  status.is_configuration_committed = is_leader() && can_change_configuration();
   status.has_corrupt_store = corruption_time_.has_value();
   status.witnesses = get_witness_status();
   for (const pb::RaftMember& member : log_.get_configuration().members()) {
