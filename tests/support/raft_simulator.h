@@ -17,6 +17,8 @@ class SimulatedStores {
   /// Opens what is durable. A crash destroys the StateMachine, which must then lose the rest.
   virtual std::unique_ptr<StateMachine> open_store(NodeId node, GroupId group) = 0;
   virtual void destroy_store(NodeId node, GroupId group) = 0;
+  /// Returns whether a crash may leave a store that its log cannot continue; the node drops it.
+  virtual bool may_mismatch_log() const { return false; }
   /// Returns that of the node's new process. Without one, the groups have no witnesses.
   virtual WitnessProvider* get_witness_provider(NodeId /*node*/) { return nullptr; }
 };
@@ -53,6 +55,7 @@ class Simulator {
     uint64_t boot_count = 0;  ///< Invalidates the events of an earlier process.
     int64_t clock_permille = 1000;
     TimePoint resume_time;
+    std::map<GroupId, TimePoint> next_join_times;
     WitnessProvider* witness_provider = nullptr;
   };
 
@@ -90,8 +93,15 @@ class Simulator {
         Context{id, options_, load_batch, std::mt19937_64(random_()), get_node_time(id)}, stored,
         std::to_string(id), node.log->get_last_file());
     for (const auto& [group, replica] : stored.replicas) {
-      node.machines[group] = stores_.open_store(id, group);
-      node.engine->restore_replica(group, replica, node.machines[group]->get_durable_index());
+      const Index applied_index =
+          (node.machines[group] = stores_.open_store(id, group))->get_durable_index();
+      if (Replica::matches_store(replica, applied_index)) {
+        node.engine->restore_replica(group, replica, applied_index);
+      } else {
+        CHECK(stores_.may_mismatch_log());
+        node.machines.erase(group);
+        node.engine->remove_replica(group);
+      }
     }
     node.witness_provider = stores_.get_witness_provider(id);
     node.engine->set_witness_provider(node.witness_provider);
@@ -109,6 +119,29 @@ class Simulator {
     node = {.disk = std::move(node.disk),
             .boot_count = node.boot_count + 1,
             .clock_permille = node.clock_permille};
+  }
+
+  /// Adds a replica with an empty store to a running node; see Engine::create_replica().
+  void create_replica(NodeId id, GroupId group, bool is_only_voter) {
+    Node& node = nodes_.at(id);
+    stores_.destroy_store(id, group);
+    node.machines[group] = stores_.open_store(id, group);
+    node.engine->create_replica(group, is_only_voter);
+  }
+
+  /// Like Host::remove_group(), but leaves the store. Returns false while a task is in progress.
+  bool try_remove_replica(NodeId id, GroupId group) {
+    Node& node = nodes_.at(id);
+    ReplicaDriver* driver = find_driver(id, group);
+    if (driver == nullptr || node.applying_groups.contains(group)) return driver == nullptr;
+    node.applying_groups.insert(group);
+    for (driver->close(); driver->has_task();)
+      driver->take_task().run(*node.machines.at(group), [](uint64_t) {});
+    node.applying_groups.erase(group);
+    node.machines.erase(group);
+    node.engine->remove_replica(group);
+    node.next_join_times[group] = now_ + 1s;
+    return true;
   }
 
   /// Like SIGSTOP: the node's events wait, while its clock runs on.
@@ -167,6 +200,7 @@ class Simulator {
     return TimePoint(now_.time_since_epoch() / 1000 * nodes_.at(id).clock_permille);
   }
   std::map<NodeId, Node>& get_nodes() { return nodes_; }
+  const std::map<NodeId, Node>& get_nodes() const { return nodes_; }
   uint64_t draw_number(uint64_t limit) { return random_() % limit; }
   bool draw_percent(int percent) { return static_cast<int>(draw_number(100)) < percent; }
   Duration draw_duration(Duration limit) { return Duration(draw_number(limit.count() + 1)); }
@@ -211,9 +245,7 @@ class Simulator {
   void dispatch(NodeId id) {
     Node& node = nodes_.at(id);
     for (const GroupId group : node.engine->take_missing_groups()) {
-      stores_.destroy_store(id, group);
-      node.machines[group] = stores_.open_store(id, group);
-      node.engine->create_replica(group, /*is_only_voter=*/false);
+      if (now_ >= node.next_join_times[group]) create_replica(id, group, /*is_only_voter=*/false);
     }
     if (!node.write && node.engine->has_log_write()) start_write(id);
     for (pb::RaftEnvelope& envelope : node.engine->flush()) send_envelope(std::move(envelope));
@@ -282,7 +314,8 @@ class Simulator {
                      if (task->snapshot_send) send_snapshot(id, machine, *task->snapshot_send);
                      task->run(machine, [this, id, group](uint64_t transfer_id) {
                        schedule_input(id, {}, [group, transfer_id](Engine& target) {
-                         target.find_driver(group)->start_prepared_transfer(transfer_id);
+                         if (ReplicaDriver* driver = target.find_driver(group))
+                           driver->start_prepared_transfer(transfer_id);
                        });
                      });
                      engine.find_driver(group)->finish_task(*task);
@@ -303,8 +336,8 @@ class Simulator {
       });
     }
     schedule_input(id, delay, [group, request](Engine& engine) {
-      engine.find_driver(group)->get_replica().finish_snapshot_send(request.follower,
-                                                                    request.message.term());
+      if (ReplicaDriver* driver = engine.find_driver(group))
+        driver->get_replica().finish_snapshot_send(request.follower, request.message.term());
     });
   }
 

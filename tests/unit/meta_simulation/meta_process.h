@@ -2,6 +2,7 @@
 
 #include "meta/recovery/depot_witnesses.h"
 #include "meta/server/request_handler.h"
+#include "unit/meta_simulation/fiber.h"
 #include "unit/meta_simulation/oracle.h"
 #include "unit/meta_simulation/world.h"
 
@@ -17,8 +18,15 @@ class MetaProcess {
   /// Starts the node's own client and timers; all metadata hosts must have a process by then.
   void start(const std::vector<std::string>& meta_addresses, uint32_t format_version);
   std::unique_ptr<raft::StateMachine> open_replica(ShardId shard);
+  /// Makes the node follow the map's changes of membership. Call it once its Raft engine runs.
+  void start_membership_follower();
+  /// Leaves the durable state of the store, as the removal from the log may not be durable yet.
+  void close_replica(ShardId shard);
+  void destroy_replica(ShardId shard);
+  bool is_serving(ShardId shard) const { return replicas_.find_leader(shard) != nullptr; }
+  std::shared_ptr<const ClusterView> get_cluster() const { return context_.maps->get_view(); }
   void set_min_packed_file_count(size_t count) { context_.min_packed_file_count = count; }
-  raft::WitnessProvider& get_witness_provider() { return depot_witnesses_; }
+  meta::DepotWitnesses& get_witness_provider() { return depot_witnesses_; }
   std::shared_ptr<const meta::StoreSnapshot> find_snapshot(ShardId shard) const {
     return replicas_.find_snapshot(shard);
   }
@@ -44,6 +52,7 @@ class MetaProcess {
   std::unique_ptr<client::MetaClient> client_;
   rpc::Timer timer_;
   rpc::Timer heartbeat_timer_;
+  std::optional<Fiber> follower_;
 };
 
 }  // namespace exnode::simulation

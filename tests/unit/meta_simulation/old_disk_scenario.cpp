@@ -3,10 +3,10 @@
 #include <spdlog/spdlog.h>
 #include <sys/stat.h>
 
-#include "client/meta/remote_meta_client.h"
 #include "meta/namespace/directory_table.h"
 #include "protocol/operations/cluster.h"
 #include "protocol/operations/namespace.h"
+#include "unit/meta_simulation/client_process.h"
 #include "unit/meta_simulation/meta_process.h"
 #include "unit/meta_simulation/model_client.h"
 #include "unit/meta_simulation/simulated_store.h"
@@ -54,23 +54,6 @@ class FaultyWitnesses final : public raft::WitnessProvider {
   const TimePoint start_time_ = Clock::now();
 };
 
-/// One run of a depot or of the mount, with the real metadata client.
-struct ClientProcess {
-  ClientProcess(World& world, NodeId host, rpc::Role role, const pb::ClusterMap& map)
-      : process(world.start_process(host, role)) {
-    const auto maps = std::make_shared<client::MapCache>();
-    maps->offer_map(map);
-    meta = client::create_meta_client({}, runtime, process.credentials, maps);
-  }
-
-  Process& process;
-  rpc::Runtime runtime;
-  rpc::Server server{runtime, process.credentials};
-  std::unique_ptr<client::MetaClient> meta;
-  rpc::Timer timer;
-  int open_call_count = 0;
-};
-
 class OldDiskScenario final : public raft::SimulatedStores {
  public:
   OldDiskScenario(uint64_t seed, WitnessBug bug)
@@ -111,7 +94,10 @@ class OldDiskScenario final : public raft::SimulatedStores {
   std::unique_ptr<raft::StateMachine> open_store(NodeId node, raft::GroupId group) override {
     return nodes_.at(node)->open_replica(group);
   }
-  void destroy_store(NodeId, raft::GroupId) override { CHECK(!"no node loses its log"); }
+  void destroy_store(NodeId node, raft::GroupId group) override {
+    nodes_.at(node)->destroy_replica(group);
+  }
+  bool may_mismatch_log() const override { return true; }
   raft::WitnessProvider* get_witness_provider(NodeId node) override {
     return &providers_.emplace_back(nodes_.at(node)->get_witness_provider(), bug_);
   }
@@ -180,6 +166,7 @@ class OldDiskScenario final : public raft::SimulatedStores {
 
   /// A node that may answer reads must have every confirmed file.
   void check_leader(NodeId node) {
+    if (simulator_.find_driver(node, kRootShard) == nullptr) return;
     const raft::ReplicaDriver& driver = *simulator_.find_driver(node, kRootShard);
     if (result_.violation || driver.get_lease_expiry() <= simulator_.get_node_time(node)) return;
     const raft::Replica& replica = driver.get_replica();
@@ -305,6 +292,10 @@ class OldDiskScenario final : public raft::SimulatedStores {
   /// Returns whether the runbook calls for an operator. That takes a restored node without its
   /// vote, and a second fault: a lost record, or no witness yet.
   bool needs_operator() {
+    for (NodeId node = 1; node <= kNodeCount; ++node) {
+      // A crash has interrupted the replacement of unconfirmed entries.
+      if (simulator_.find_driver(node, kRootShard) == nullptr) return true;
+    }
     bool has_second_fault = false;
     bool has_lost_vote = false;
     const uint64_t incarnation =

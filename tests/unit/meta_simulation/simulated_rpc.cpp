@@ -128,6 +128,7 @@ void Channel::call_raw(const MethodInfo& method, const google::protobuf::Message
         [&client, &server, call, id = method.id, body = request.SerializeAsString()] {
           get_world().add_to_trace(body);
           Identity identity = client.credentials.get_identity();
+          if (!client.name.empty()) identity.name = client.name;
           identity.can_administer = true;  // Model mounts set rules.
           server.handlers.at(id)(identity, body, {}, {call, 0, 0});
         });

@@ -144,7 +144,7 @@ Status RocksStore::install_checkpoint(const std::filesystem::path& directory) {
   return {};
 }
 
-std::weak_ptr<const void> RocksStore::get_database_lifetime() const { return snapshot_; }
+std::weak_ptr<const void> RocksStore::get_database_lifetime() const { return {}; }
 
 }  // namespace exnode::meta
 
@@ -174,8 +174,10 @@ uint64_t get_store_digest(const std::filesystem::path& directory) {
 }
 
 void copy_store(const std::filesystem::path& source, const std::filesystem::path& target) {
-  meta::directories[target].durable = meta::directories.at(source).durable.clone_database();
+  meta::directories[target].durable = meta::directories[source].durable.clone_database();
 }
+
+void erase_store(const std::filesystem::path& directory) { meta::directories[directory] = {}; }
 
 void erase_stores() { meta::directories.clear(); }
 

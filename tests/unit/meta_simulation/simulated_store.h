@@ -20,5 +20,7 @@ void copy_store(const std::filesystem::path& source, const std::filesystem::path
 
 /// Deletes all stores and checkpoints.
 void erase_stores();
+/// Makes the store in `directory` empty.
+void erase_store(const std::filesystem::path& directory);
 
 }  // namespace exnode::simulation

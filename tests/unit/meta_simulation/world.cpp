@@ -86,7 +86,8 @@ void World::schedule(Process& process, Duration delay, rpc::Task task) {
 
 void World::pause_process(Process& process, Duration duration) {
   if (std::exchange(process.is_paused, true)) return;
-  if (process.host <= kMetaNodeCount) simulator_->pause_node(process.host, duration);
+  if (simulator_->get_nodes().contains(process.host))
+    simulator_->pause_node(process.host, duration);
   simulator_->schedule(duration, [this, &process] {
     process.is_paused = false;
     for (rpc::Task& task : std::exchange(process.delayed_tasks, {})) {
@@ -108,7 +109,8 @@ std::vector<Duration> World::draw_deliveries(const Process& sender, NodeId recip
 TimePoint World::get_process_time() const {
   if (current_process_ == nullptr || !current_process_->is_alive) return {};
   const NodeId host = current_process_->host;
-  return host <= kMetaNodeCount ? simulator_->get_node_time(host) : simulator_->get_time();
+  return simulator_->get_nodes().contains(host) ? simulator_->get_node_time(host)
+                                                : simulator_->get_time();
 }
 
 void World::add_to_trace(std::string_view bytes) {

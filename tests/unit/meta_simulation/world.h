@@ -16,6 +16,7 @@ namespace exnode::simulation {
 struct Process {
   NodeId host;  ///< Its RPC address is this number.
   rpc::Credentials credentials;
+  std::string name;  ///< If set, it replaces the one in `credentials`.
   bool is_alive = true;
   bool is_paused = false;
   std::vector<rpc::Task> delayed_tasks;  ///< Became due during the pause.
@@ -26,7 +27,7 @@ struct Process {
 /// Simulated time, processes and network, on one thread. A run is determined by its seed.
 class World {
  public:
-  /// Hosts 1 to kMetaNodeCount run the metadata nodes.
+  /// Hosts 1 to kMetaNodeCount run the first metadata nodes.
   static constexpr NodeId kMetaNodeCount = 3;
 
   World(uint64_t seed, const raft::Options& options, raft::SimulatedStores& stores);
