@@ -32,6 +32,7 @@ class Request {
   /// See CallerInspector::is_waiting_for_reply. Call it after `inspector` has found a call.
   bool is_caller_waiting() const;
   bool has_later_request() const { return inspector.has_sent_request_after(id_); }
+  uint64_t get_id() const { return id_; }
   fuse_req_t get_fuse_request() const { return request_; }
   /// Returns the argument for a fuse_reply function, which the handler must then call.
   fuse_req_t prepare_reply();

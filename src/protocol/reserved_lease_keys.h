@@ -23,6 +23,10 @@ inline LeaseKey make_intent_key(InodeId inode) { return {inode, "/intent"}; }
 /// revocation asks the record's holders to drop their pages, which programs read without a call.
 inline LeaseKey make_truncation_key(InodeId inode) { return {inode, "/truncation"}; }
 
+/// Never leased. One session at a time has an intent with this key, and the commits and resizes of
+/// `inode` by other sessions wait for its end.
+inline LeaseKey make_commit_key(InodeId inode) { return {inode, "/commit"}; }
+
 /// The mode, owner, group and extended attributes of the regular file `inode`. Writes do not change
 /// it, so the mounts that only append to one file need not revoke each other's leases.
 inline LeaseKey make_permissions_key(InodeId inode) { return {inode, "/permissions"}; }

@@ -66,6 +66,7 @@ struct FileContext {
   // See FileIo::finish_write_back.
   std::atomic<bool> accepts_writes = true;
   std::atomic<bool> allows_commits = true;
+  std::function<bool()> is_disconnected = [] { return false; };  ///< See create_file_io.
   WriteBackScheduler scheduler;
 };
 

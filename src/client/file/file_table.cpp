@@ -1,5 +1,6 @@
 #include "client/file/file_table.h"
 
+#include <absl/container/flat_hash_set.h>
 #include <spdlog/spdlog.h>
 
 #include <ranges>
@@ -180,9 +181,10 @@ class FileTableEntry final : public FileHandle {
 class FileTable final : public FileIo {
  public:
   FileTable(MetaClient& meta, InodeSource& inodes, const MountConfig& config, rpc::Runtime& runtime,
-            const rpc::Credentials& credentials)
+            const rpc::Credentials& credentials, std::function<bool()> is_disconnected)
       : context_(meta, inodes, config, runtime, credentials),
         timer_(runtime.start_periodic_timer(kMaintenanceInterval, [this] { run_maintenance(); })) {
+    if (is_disconnected) context_.is_disconnected = std::move(is_disconnected);
     meta.set_layout_handler([this](const LayoutChange& change) { handle_change(change); });
     get_loss_counter();  // An alert needs a sample from before the first event.
   }
@@ -193,10 +195,6 @@ class FileTable final : public FileIo {
     if (context_.dirty_memory.get_total_usage() > 0) {
       spdlog::error("discarding {} bytes of dirty memory at shutdown",
                     context_.dirty_memory.get_total_usage());
-      for (const auto& writer : context_.scheduler.list_files()) {
-        if (!writer->has_dirty_bytes()) continue;
-        context_.unreported_losses.add_file(writer->get_inode(), Error{ErrorCode::kIo});
-      }
     }
     timer_.cancel();  // Only now, since it starts the retries.
     context_.scheduler.stop();
@@ -217,10 +215,13 @@ class FileTable final : public FileIo {
 
   void finish_write_back() override {
     context_.accepts_writes = false;
-    if (!context_.allows_commits) return;
-    context_.scheduler.start_write_back(true);
-    context_.dirty_memory.wait_until_unused(context_.outage_timeout);
-    stop_commits();
+    if (context_.allows_commits) {
+      for (const auto& writer : context_.scheduler.list_files()) writer->check_connection();
+      context_.scheduler.start_write_back(true);
+      context_.dirty_memory.wait_until_unused(context_.outage_timeout);
+      stop_commits();
+    }
+    record_discarded_files();  // Before the unmount lets a successor start.
   }
 
   void stop_commits() override { context_.allows_commits = false; }
@@ -308,6 +309,14 @@ class FileTable final : public FileIo {
   }
 
  private:
+  /// Requires that commits have stopped. Records each file once, since a successor may report it.
+  void record_discarded_files() {
+    for (const auto& writer : context_.scheduler.list_files()) {
+      if (writer->has_dirty_bytes() && discarded_inodes_.insert(writer->get_inode()).second)
+        context_.unreported_losses.add_file(writer->get_inode(), Error{ErrorCode::kIo});
+    }
+  }
+
   /// Returns the writer of the latest session that has one.
   std::shared_ptr<FileWriter> find_writer(InodeId inode) {
     const std::lock_guard lock(mutex_);
@@ -378,6 +387,7 @@ class FileTable final : public FileIo {
   std::condition_variable writer_destroyed_;
   absl::flat_hash_map<InodeId, std::vector<std::weak_ptr<FileWriter>>> writers_;  ///< Oldest first.
   size_t writer_count_ = 0;
+  absl::flat_hash_set<InodeId> discarded_inodes_;
   rpc::Timer timer_;
 };
 
@@ -385,8 +395,10 @@ class FileTable final : public FileIo {
 
 std::unique_ptr<FileIo> create_file_io(MetaClient& meta, InodeSource& inodes,
                                        const MountConfig& config, rpc::Runtime& runtime,
-                                       const rpc::Credentials& credentials) {
-  return std::make_unique<FileTable>(meta, inodes, config, runtime, credentials);
+                                       const rpc::Credentials& credentials,
+                                       std::function<bool()> is_disconnected) {
+  return std::make_unique<FileTable>(meta, inodes, config, runtime, credentials,
+                                     std::move(is_disconnected));
 }
 
 }  // namespace exnode::client

@@ -40,6 +40,9 @@ FileWriter::FileWriter(FileContext& context, InodeId inode, SessionId session,
       inode_(inode),
       session_(session),
       predecessors_(std::move(predecessors)),
+      commit_retry_(
+          context.meta, inode,
+          {.stop_token = context.scheduler.get_stop_token(), .required_session = session}),
       state_(inode, context.write_back),
       memory_charge_(context.dirty_memory) {}
 
@@ -147,6 +150,11 @@ void FileWriter::reclaim_memory(PolicyId policy) {
   schedule_upload();
 }
 
+void FileWriter::check_connection() {
+  Lock lock(mutex_);
+  advance_pipeline(lock, {});
+}
+
 void FileWriter::start_write_back(bool is_urgent) {
   const Lock lock(mutex_);
   if (is_urgent) {
@@ -236,9 +244,9 @@ void FileWriter::upload_batch(Lock& lock, const std::stop_token& stop_token) {
     failure_counter.Increment();
   }
   lock.lock();
-  const WriteBack::Effects effects = state_.finish_upload(*task, std::move(upload), Clock::now());
+  WriteBack::Effects effects = state_.finish_upload(*task, std::move(upload), Clock::now());
   if (effects.is_first_failure) spdlog::warn("retrying a write to inode {}: {}", inode_, error);
-  advance_pipeline(lock, effects);
+  advance_pipeline(lock, std::move(effects));
   lock.lock();
 }
 
@@ -294,7 +302,11 @@ Result<Upload> FileWriter::send_batch(const WriteBack::UploadTask& task,
                                         *task.bytes, stop_token);
 }
 
-void FileWriter::advance_pipeline(Lock& lock, const WriteBack::Effects& effects) {
+void FileWriter::advance_pipeline(Lock& lock, WriteBack::Effects effects) {
+  // The next commit expects a data version that was read before this check, and so before any
+  // change by a writer's successor.
+  if (state_.has_dirty_bytes() && context_.is_disconnected())
+    state_.drop_writes({ErrorCode::kIo, "the connection to the kernel has ended"}, effects);
   for (const Upload& upload : effects.refused_uploads) context_.uploader.abandon_segments(upload);
   // Under the lock, so that whoever misses the bytes finds the loss.
   for (const LostWrite& loss : effects.losses) {
@@ -325,6 +337,11 @@ void FileWriter::send_commit(WriteBack::CommitTask task) {
                             .allows_early_reply = true};
   auto handle_reply = [this, self = shared_from_this(),
                        call = std::move(call)](const Result<pb::CommitWriteReply>& reply) mutable {
+    if (!reply && reply.error().code == ErrorCode::kOutdatedState) {
+      call.reset();
+      return retry_commit(reply.error());
+    }
+    commit_retry_.finish_commit();
     std::vector<std::shared_ptr<const pb::Segment>> segments;
     if (reply) {
       context_.inodes.update_changed_inode(reply->inode(), *call->receipt);
@@ -348,6 +365,17 @@ void FileWriter::send_commit(WriteBack::CommitTask task) {
   };
   context_.meta.call_async(op::kCommitWrite, get_shard(inode_), task.request, options,
                            std::move(handle_reply));
+}
+
+void FileWriter::retry_commit(const Error& refusal) {
+  commit_retry_.prepare_attempt(
+      [this, self = shared_from_this(), refusal](const Result<pb::Inode>& record) {
+        if (!record) commit_retry_.finish_commit();
+        Lock lock(mutex_);
+        if (record) state_.offer_record(*record);
+        advance_pipeline(lock,
+                         state_.finish_commit(std::unexpected(record ? refusal : record.error())));
+      });
 }
 
 void FileWriter::track_visibility(const LeaseReceipt& receipt) {

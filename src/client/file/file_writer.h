@@ -6,6 +6,7 @@
 #include <optional>
 #include <vector>
 
+#include "client/file/commit_retry.h"
 #include "client/file/file_context.h"
 #include "client/file/write_back.h"
 #include "common/polling.h"
@@ -50,6 +51,8 @@ class FileWriter : public std::enable_shared_from_this<FileWriter> {
   /// Hands a worker the retries that are due, and the open batch if it is due or `is_urgent`. Does
   /// not block.
   void start_write_back(bool is_urgent);
+  /// Drops the unsaved writes if FileContext::is_disconnected holds. Does not block.
+  void check_connection();
   /// Starts an upload that frees memory, if the file has `policy`. Does not block.
   void reclaim_memory(PolicyId policy);
 
@@ -91,6 +94,7 @@ class FileWriter : public std::enable_shared_from_this<FileWriter> {
   void merge_stores(Lock& lock, const WriteBack::UploadTask& task,
                     const std::stop_token& stop_token);
   void send_commit(WriteBack::CommitTask task);
+  void retry_commit(const Error& refusal);
   /// For the reply to each commit and resize.
   void track_visibility(const LeaseReceipt& receipt);
   /// Asks the shard when the first `count` early replies have become visible.
@@ -107,13 +111,14 @@ class FileWriter : public std::enable_shared_from_this<FileWriter> {
   void upload_batch(Lock& lock, const std::stop_token& stop_token);
   /// Executes `effects`, wakes waiters, and starts the upload and the commit that are possible.
   /// Releases `lock`.
-  void advance_pipeline(Lock& lock, const WriteBack::Effects& effects);
+  void advance_pipeline(Lock& lock, WriteBack::Effects effects);
 
   FileContext& context_;
   const InodeId inode_;
   const SessionId session_;
   const std::vector<std::weak_ptr<FileWriter>> predecessors_;
   LossHistory losses_;
+  CommitRetry commit_retry_;  ///< Used only for the commit in flight.
 
   std::mutex mutex_;
   PollableCondition<std::condition_variable_any> changed_;

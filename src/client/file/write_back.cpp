@@ -319,8 +319,11 @@ std::optional<WriteBack::CommitTask> WriteBack::start_commit() {
   task.request = task.builder.make_request(inode_);
   if (supports_conditions()) task.builder.add_conditions(task.request);
   // A commit that outlives this process must not replace what another client has saved since.
-  if (supports_conditions() && !is_contended_)
+  // Mapped stores have such a condition already.
+  if (supports_conditions() && !task.request.has_base_data_version()) {
     task.request.set_expected_data_version(record_.data_version());
+    task.request.set_allows_disjoint_changes(is_contended_);
+  }
   task.request.set_seen_version(seen_version);
   return task;
 }
@@ -328,7 +331,10 @@ std::optional<WriteBack::CommitTask> WriteBack::start_commit() {
 WriteBack::Effects WriteBack::finish_commit(const Result<pb::CommitWriteReply>& reply) {
   Effects effects;
   is_mutating_ = false;
-  if (reply) record_own_change(reply->inode());
+  if (reply) {
+    record_own_change(reply->inode());
+    is_contended_ = reply->inode().data_version() > base_data_version_ + 1;
+  }
   // A quota refuses a whole commit, but never applies to the overwrites in it.
   const bool should_separate =
       !reply && reply.error().posix_errno == EDQUOT &&
@@ -351,6 +357,15 @@ WriteBack::Effects WriteBack::finish_commit(const Result<pb::CommitWriteReply>& 
     }
   }
   return effects;
+}
+
+void WriteBack::drop_writes(const Error& cause, Effects& effects) {
+  close_batch();
+  for (auto next = closed_batches_.begin(); next != closed_batches_.end();) {
+    ClosedBatch& batch = *next++;
+    if (batch.stage != Stage::kCommitting && !batch.writes->get_conditions().base_data_version)
+      drop_batch(batch, cause, effects);
+  }
 }
 
 void WriteBack::handle_commit_failure(ClosedBatch& batch, const Error& error, Effects& effects) {

@@ -118,7 +118,10 @@ class WriteBack {
   [[nodiscard]] Effects finish_merge(const UploadTask& task, const OverwrittenStores& stores);
 
   std::optional<CommitTask> start_commit();
+  /// After kOutdatedState, the caller must first pass the shard's current record to offer_record.
   [[nodiscard]] Effects finish_commit(const Result<pb::CommitWriteReply>& reply);
+  /// Drops all but the commit in flight and the mapped stores, which replace no later change.
+  void drop_writes(const Error& cause, Effects& effects);
 
   /// Holds commits back until finish_resize. Returns false while another mutation is in flight.
   bool try_start_resize() { return !std::exchange(is_mutating_, true); }
@@ -243,7 +246,7 @@ class WriteBack {
   /// cannot be evicted, so the file then uploads one short batch at a time.
   std::optional<TimePoint> shortage_time_;
   bool is_mutating_ = false;
-  /// A commit has met another client's change, so later ones expect no data version.
+  /// The last commit has met another client's change, so the next one allows disjoint changes.
   bool is_contended_ = false;
   uint32_t size_hold_count_ = 0;
   uint64_t held_size_ = 0;

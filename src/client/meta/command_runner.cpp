@@ -10,8 +10,6 @@
 namespace exnode::client {
 namespace {
 
-/// Other mounts' lookups wait this long for the intent of a dead or paused mount.
-constexpr Duration kFirstIntentTimeout = 1s;
 constexpr Duration kMaxIntentTimeout = 32s;
 constexpr int64_t kFirstToleranceNs = 10'000'000;
 /// A leader draws the IDs of its intents at random.

@@ -10,6 +10,9 @@
 
 namespace exnode::client {
 
+/// Other mounts wait this long for the intent of a dead or paused mount.
+inline constexpr Duration kFirstIntentTimeout = 1s;
+
 /// What one attempt of a command changes, as its mount has read it.
 struct CommandScope {
   /// Makes the command depend on the version of `record`.

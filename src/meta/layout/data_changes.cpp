@@ -14,6 +14,8 @@ constexpr uint64_t kSlotCount = uint64_t{1} << 18;
 /// Bounds one traversal. A range costs 1.
 constexpr size_t kMaxTraversalCost = size_t{1} << 18;
 constexpr size_t kRecordCost = 64;
+/// A commit that follows more changes is refused without a traversal.
+constexpr uint64_t kMaxDisjointChangeCount = 1024;
 /// Files that share a slot replace each other's marks, which their clients then repeat.
 constexpr uint64_t kSharedRangeSlotCount = 4093;
 /// A mark lasts for this many changes of its file.
@@ -49,17 +51,18 @@ void record_change(CommandContext& context, pb::Inode& inode, SessionId session,
 }
 
 /// Visits the ranges of the changes after `data_version`, except the commits of `session`. Returns
-/// false if `visitor` does, or if some changes are unknown.
+/// false if `visitor` does, if some changes are unknown, or at a resize without `allows_resizes`.
 bool visit_changes(const Reader& store, const pb::Inode& inode, uint64_t data_version,
                    SessionId session,
-                   absl::FunctionRef<bool(uint64_t begin, uint64_t end, bool is_exact)> visitor) {
+                   absl::FunctionRef<bool(uint64_t begin, uint64_t end, bool is_exact)> visitor,
+                   bool allows_resizes = true) {
   uint32_t slot = inode.change_slot();
   size_t cost = 0;
   for (uint64_t version = inode.data_version(); version > data_version; --version) {
     const auto change = store.load<pb::DataChange>(make_change_key(slot));
     if (!change || change->inode() != inode.id() || change->data_version() != version) return false;
     cost += kRecordCost + change->ranges_size() / 2;
-    if (cost > kMaxTraversalCost) return false;
+    if (cost > kMaxTraversalCost || (change->session() == 0 && !allows_resizes)) return false;
     slot = change->previous_slot();
     if (change->session() == session) continue;
     uint64_t end = 0;
@@ -163,8 +166,19 @@ void record_removal(CommandContext& context, pb::Inode& inode, uint64_t begin, u
 Status check_commit_conditions(CommandContext& context, const pb::Inode& inode,
                                const pb::CommitWriteRequest& request,
                                std::span<const Extent> extents) {
+  const auto is_disjoint = [&](uint64_t begin, uint64_t end, bool /*is_exact*/) {
+    return find_overlaps(extents, begin, end).empty();
+  };
+  const auto has_only_disjoint_changes = [&](uint64_t data_version) {
+    return context.format_version >= op::kLateCommitFormatVersion &&
+           inode.data_version() - data_version <= kMaxDisjointChangeCount &&
+           visit_changes(context.store, inode, data_version, context.caller.session, is_disjoint,
+                         /*allows_resizes=*/false);
+  };
   if (request.has_expected_data_version() &&
-      request.expected_data_version() != inode.data_version()) {
+      request.expected_data_version() != inode.data_version() &&
+      !(request.allows_disjoint_changes() &&
+        has_only_disjoint_changes(request.expected_data_version()))) {
     return make_error(ErrorCode::kOutdatedState, "inode {} no longer has data version {}",
                       inode.id(), request.expected_data_version());
   }
@@ -174,9 +188,7 @@ Status check_commit_conditions(CommandContext& context, const pb::Inode& inode,
   }
   if (request.has_base_data_version() &&
       !visit_changes(context.store, inode, request.base_data_version(), context.caller.session,
-                     [&](uint64_t begin, uint64_t end, bool /*is_exact*/) {
-                       return find_overlaps(extents, begin, end).empty();
-                     })) {
+                     is_disjoint)) {
     return make_error(ErrorCode::kConflict, "inode {} has changed since data version {}",
                       inode.id(), request.base_data_version());
   }

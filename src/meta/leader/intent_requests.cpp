@@ -1,6 +1,7 @@
 #include "meta/leader/intent_requests.h"
 
 #include "meta/namespace/transaction_stages.h"
+#include "protocol/operations/layout.h"
 #include "protocol/operations/namespace.h"
 #include "protocol/operations/namespace_internal.h"
 #include "protocol/reserved_lease_keys.h"
@@ -42,6 +43,18 @@ std::optional<LeaseKey> find_read_entries(const pb::MetaRequest& request) {
   if (pb::ReadDirectoryRequest listing;
       request.operation() == op::kReadDirectory.id && listing.ParseFromString(request.body())) {
     return client::make_all_entries_key(listing.directory());
+  }
+  return std::nullopt;
+}
+
+std::optional<InodeId> find_changed_file(const pb::MetaRequest& request) {
+  if (pb::CommitWriteRequest commit;
+      request.operation() == op::kCommitWrite.id && commit.ParseFromString(request.body())) {
+    return commit.inode();
+  }
+  if (pb::ResizeRequest resize;
+      request.operation() == op::kResize.id && resize.ParseFromString(request.body())) {
+    return resize.inode();
   }
   return std::nullopt;
 }

@@ -1,6 +1,7 @@
 #include "meta/leader/lease_manager.h"
 
 #include "common/random.h"
+#include "meta/leader/intent_requests.h"
 #include "proto/namespace.pb.h"
 #include "protocol/lease_key_conversion.h"
 #include "protocol/operations/namespace.h"
@@ -33,12 +34,49 @@ void LeaseManager::declare_intent(const pb::MetaRequest& request, PendingReply c
     auto error = make_error(ErrorCode::kInvalidArgument, "cannot parse a DeclareIntentRequest");
     return term_.mutex.defer(bind_reply(std::move(caller), make_reply(std::move(error))));
   }
+  std::vector<LeaseKey> keys = client::decode_lease_keys(declaration.entries());
+  const Duration timeout = std::chrono::milliseconds(declaration.timeout_ms());
+  if (keys.size() == 1 && keys[0] == client::make_commit_key(keys[0].inode))
+    return declare_commit_intent(request.session(), keys[0], timeout, std::move(caller));
   pb::Intent intent;
   intent.set_id(generate_random_id());
-  start_declaration(intent.id(), request.session(),
-                    client::decode_lease_keys(declaration.entries()),
-                    std::chrono::milliseconds(declaration.timeout_ms()),
+  start_declaration(intent.id(), request.session(), std::move(keys), timeout,
                     make_reply(intent.SerializeAsString()), std::move(caller));
+}
+
+void LeaseManager::declare_commit_intent(SessionId session, LeaseKey key, Duration timeout,
+                                         PendingReply caller) {
+  if (term_.is_stopped) return term_.mutex.defer([unanswered = std::move(caller)] {});
+  if (intents_.has_conflict(key, session)) {
+    auto declare = [this, session, key, timeout, caller = std::move(caller)]() mutable {
+      declare_commit_intent(session, key, timeout, std::move(caller));
+    };
+    return intents_.wait_for_intents(key, session, term_.make_locked(std::move(declare)));
+  }
+  pb::Intent intent;
+  intent.set_id(generate_random_id());
+  const TimePoint expiry = Clock::now() + timeout;
+  commit_intent_expiry_ = std::max(commit_intent_expiry_.load(), expiry);
+  intents_.add_intent(intent.id(), session, {std::move(key)});
+  intents_.activate_intent(intent.id(), expiry);
+  term_.mutex.defer(bind_reply(std::move(caller), make_reply(intent.SerializeAsString())));
+}
+
+bool LeaseManager::try_defer_change(pb::MetaRequest& request, PendingReply& caller) {
+  if (Clock::now() >= commit_intent_expiry_.load()) return false;
+  const std::optional<InodeId> inode = find_changed_file(request);
+  if (!inode) return false;
+  const LeaseKey key = client::make_commit_key(*inode);
+  const SessionId session = request.session();
+  const std::lock_guard lock(term_.mutex);
+  if (!intents_.has_conflict(key, session)) return false;
+  auto submit = [this, weak = term_.owner, request = std::move(request),
+                 caller = std::move(caller)]() mutable {
+    if (const auto strong = weak.lock())
+      term_.submit_command(std::move(request), std::move(caller));
+  };
+  intents_.wait_for_intents(key, session, std::move(submit));
+  return true;
 }
 
 bool LeaseManager::serve_claim(pb::MetaRequest& request, PendingReply& caller) {

@@ -7,8 +7,8 @@
 namespace exnode::meta {
 
 /// Keeps clients' caches coherent for one term: grants leases, registers intents, and withholds
-/// each reply until no client can contradict it. All functions but announce_batch require the
-/// term's mutex.
+/// each reply until no client can contradict it. All functions but announce_batch and
+/// try_defer_change require the term's mutex.
 class LeaseManager {
  public:
   using Task = LeaseTable::Task;
@@ -28,6 +28,9 @@ class LeaseManager {
   bool serve_claim(pb::MetaRequest& request, PendingReply& caller);
   /// Serves op::kCancelIntent.
   void cancel_intent(const pb::MetaRequest& request);
+  /// If `request` changes the bytes of a file whose make_commit_key has another session's intent,
+  /// takes both arguments, submits the command again after that intent, and returns true.
+  bool try_defer_change(pb::MetaRequest& request, PendingReply& caller);
 
   /// Adds to `reply` those of `offers` that the session of `request` may cache.
   void grant_leases(const pb::MetaRequest& request, std::span<const LeaseKey> offers, TimePoint now,
@@ -52,6 +55,9 @@ class LeaseManager {
   /// Adds the intent `id`, and sends `reply` once the other sessions have dropped `keys`.
   void start_declaration(uint64_t id, SessionId session, std::vector<LeaseKey> keys,
                          Duration timeout, pb::MetaReply reply, PendingReply caller);
+  /// Adds an intent for the make_commit_key `key`, once no other session has one.
+  void declare_commit_intent(SessionId session, LeaseKey key, Duration timeout,
+                             PendingReply caller);
   /// Runs `task` under the mutex: in finish_batch if `is_early`, and otherwise at once.
   void run_after_batch(bool is_early, Task task);
 
@@ -59,6 +65,7 @@ class LeaseManager {
   LeaseTable leases_;
   IntentTable intents_;
   std::atomic<uint64_t> publishing_index_ = kNoIndex;
+  std::atomic<TimePoint> commit_intent_expiry_;  ///< The latest of any such intent.
   std::vector<Task> early_tasks_;
 };
 

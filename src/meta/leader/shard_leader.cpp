@@ -296,6 +296,7 @@ void ShardLeader::submit_command(pb::MetaRequest request, MetaCallback callback)
   }
   request.set_shard(term_.shard);
   PendingReply caller(term_.shard, std::move(callback));
+  if (operation.properties.changes_file_data && leases_.try_defer_change(request, caller)) return;
   if (operation.id == op::kCommitWrite.id) {
     if (request.body().size() >= LargeCommitQueue::kMinRequestBytes) {
       return queue_large_commit(

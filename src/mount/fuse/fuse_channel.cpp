@@ -21,8 +21,9 @@ namespace {
 
 constexpr int kFlags2Shift = 32;
 
-RequestSequencer append_sequencer;      // By offset.
-RequestSequencer page_write_sequencer;  // By request ID.
+RequestSequencer append_sequencer;        // By offset.
+RequestSequencer page_write_sequencer;    // By request ID.
+RequestSequencer direct_write_sequencer;  // By request ID.
 
 std::atomic<bool> has_extended_setxattr = false;
 std::atomic<int> device_descriptor = -1;
@@ -208,6 +209,11 @@ bool has_received_all_requests() {
   return true;
 }
 
+bool is_connection_aborted() {
+  pollfd device{.fd = device_descriptor};
+  return poll(&device, 1, 0) > 0;  // fuse_dev_poll (fs/fuse/dev.c) then gives POLLERR.
+}
+
 void set_reply_deadline(TimePoint deadline) {
   if (!reply_deadline) reply_deadline = deadline;
 }
@@ -222,6 +228,11 @@ bool is_write_pending(InodeId inode, uint64_t offset) {
 
 void wait_for_earlier_page_writes() {
   page_write_sequencer.wait_for_predecessors(request_position);
+}
+
+bool wait_for_earlier_direct_writes(InodeId inode, uint64_t request_id, Duration timeout) {
+  return direct_write_sequencer.wait_for_predecessors_until({inode, request_id},
+                                                            Clock::now() + timeout);
 }
 
 WritePosition detach_write() {
@@ -243,9 +254,13 @@ ssize_t read_request(int descriptor, void* buffer, size_t size, void* /*user_dat
     record_request_id(header);
     return writes_pages(header) ? std::optional(request_position) : std::nullopt;
   };
-  request_append = append_sequencer.receive_request([&] {
+  const auto receive_append = [&] {
     is_page_write = page_write_sequencer.receive_request(receive_page_write).has_value();
     return result > 0 ? parse_append(header) : std::nullopt;
+  };
+  direct_write_sequencer.receive_request([&] {
+    request_append = append_sequencer.receive_request(receive_append);
+    return request_append ? std::optional(request_position) : std::nullopt;
   });
   if (result > 0 && header.opcode == FUSE_SYNCFS) {
     static_assert(sizeof(fuse_syncfs_in) == sizeof(fuse_access_in));
@@ -266,8 +281,10 @@ ssize_t write_message(int descriptor, iovec* parts, int count, void* /*user_data
   const uint64_t request_id = static_cast<const fuse_out_header*>(parts[0].iov_base)->unique;
   const bool is_reply = request_id != 0 && request_id == request_position.second;
   const auto deadline = is_reply ? std::exchange(reply_deadline, std::nullopt) : std::nullopt;
-  if (is_reply && request_append)
+  if (is_reply && request_append) {
     append_sequencer.finish_request(*std::exchange(request_append, {}));
+    direct_write_sequencer.finish_request(request_position);
+  }
   if (is_reply && std::exchange(is_page_write, false))
     page_write_sequencer.finish_request(request_position);
   if (!is_reply || count < 2) return writev(descriptor, parts, count);

@@ -42,6 +42,9 @@ bool is_last_request_of(pid_t thread, uint64_t request_id);
 /// Returns true only if is_last_request_of knows every request that was queued before this call.
 bool has_received_all_requests();
 
+/// Returns true after an unmount or an abort, from before the calls in progress fail.
+bool is_connection_aborted();
+
 /// The kernel starts a timeout when it gets the reply, which a paused process may send long after
 /// its lease has ended. So this thread's next reply loses its timeouts unless its write starts by
 /// `deadline`. Of several calls before one reply, the first counts.
@@ -56,6 +59,9 @@ bool is_write_pending(InodeId inode, uint64_t offset);
 /// Waits for the page writes to the inode of this thread's request that the kernel queued before
 /// it. Some kernels count a page as clean once its WRITE is queued, so that munmap does not wait.
 void wait_for_earlier_page_writes();
+/// Waits for the direct writes to `inode` that the kernel queued before request `request_id`.
+/// Returns false if some remain unanswered after `timeout`.
+bool wait_for_earlier_direct_writes(InodeId inode, uint64_t request_id, Duration timeout);
 
 /// Identifies a direct write, for which wait_for_earlier_appends waits until its reply.
 struct WritePosition {

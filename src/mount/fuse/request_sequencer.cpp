@@ -30,12 +30,19 @@ bool RequestSequencer::wait_for_predecessors(Position position) {
   // A thread may have taken a predecessor from the queue without having registered it yet.
   wait_for_receivers();
   std::unique_lock lock(mutex_);
-  const auto is_first = [&] {
-    return positions_.lower_bound({position.first, 0}) == positions_.lower_bound(position);
-  };
-  if (is_first()) return false;
-  finished_.wait(lock, is_first);
+  if (is_first(position)) return false;
+  finished_.wait(lock, [&] { return is_first(position); });
   return true;
+}
+
+bool RequestSequencer::wait_for_predecessors_until(Position position, TimePoint deadline) {
+  wait_for_receivers();
+  std::unique_lock lock(mutex_);
+  return finished_.wait_until(lock, deadline, [&] { return is_first(position); });
+}
+
+bool RequestSequencer::is_first(Position position) const {
+  return positions_.lower_bound({position.first, 0}) == positions_.lower_bound(position);
 }
 
 bool RequestSequencer::is_pending(Position position) {

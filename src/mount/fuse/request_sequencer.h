@@ -9,6 +9,7 @@
 #include <mutex>
 #include <optional>
 
+#include "common/clock.h"
 #include "common/ids.h"
 
 namespace exnode::mount {
@@ -28,10 +29,15 @@ class RequestSequencer {
   /// Waits until the requests that the kernel queued before `position` have finished. Returns false
   /// if they already had.
   bool wait_for_predecessors(Position position);
+  /// The same, but returns false if some have not finished at `deadline`.
+  bool wait_for_predecessors_until(Position position, TimePoint deadline);
   bool is_pending(Position position);
   void finish_request(Position position);
 
  private:
+  /// Requires `mutex_`.
+  bool is_first(Position position) const;
+
   /// The calls of receive_request in progress. New ones use the counter that no thread waits for.
   std::array<std::atomic<int>, 2> receiver_counts_{};
   std::atomic<size_t> counter_index_ = 0;

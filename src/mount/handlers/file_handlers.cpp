@@ -26,6 +26,8 @@ using client::FlushCause;
 
 /// A longer fill through a cached handle is the kernel's read-ahead, and stays only in its pages.
 constexpr size_t kMaxTwiceCachedLength = 128 * kKiB;
+/// A FLUSH then waits for the earlier writes without a thread.
+constexpr Duration kEarlierWriteTimeout = 100ms;
 constexpr int kMaxCreateAttempts = 64;
 constexpr size_t kCopyChunkSize = 4 * kMiB;
 constexpr size_t kMaxCopySize = 256 * kMiB;
@@ -238,7 +240,7 @@ Status flush_file(Request& request, const OpenFile& file, FlushCause cause = Flu
     return (cause == FlushCause::kClose &&
             (request.inspector.is_implicit_close() ||
              !request.inspector.shares_process_with(file.opening_thread))) ||
-           request.inspector.is_terminating();
+           request.inspector.is_terminating() || is_connection_aborted();
   };
   // A killed process waits too, since its successor may start on another mount once it has exited.
   const std::stop_token stop_token =
@@ -341,6 +343,16 @@ Status handle_fsync(Request& request, fuse_ino_t inode, int /*is_data_only*/,
   return {};
 }
 
+/// An exit does not wait for the writes of an io_uring, so they may not have been accepted yet.
+/// Fails with EAGAIN if they take long.
+Status wait_for_unanswered_writes(const Request& request, const OpenFile& file) {
+  if (wait_for_earlier_direct_writes(file.identity.inode, request.get_id(), kEarlierWriteTimeout) ||
+      request.inspector.is_in_execve()) {
+    return {};
+  }
+  return make_posix_error(request.mount.shutdown.stop_requested() ? ENOTCONN : EAGAIN);
+}
+
 Status handle_flush(Request& request, fuse_ino_t /*inode*/, fuse_file_info* info) {
   auto& file = get_handle<OpenFile>(info);
   if (request.is_internal()) {
@@ -348,16 +360,16 @@ Status handle_flush(Request& request, fuse_ino_t /*inode*/, fuse_file_info* info
     return {};
   }
   file.has_closed_descriptor = true;
-  Status status = file.access.can_write ? flush_file(request, file, FlushCause::kClose) : Status();
-  // serve_deferrable repeats the request, and the locks must outlast the unsaved bytes.
-  if (!status && status.error().posix_errno == EAGAIN) return status;
   pb::FileLock unlock;
   unlock.set_owner(info->lock_owner);
   unlock.set_type(F_UNLCK);
-  if (request.mount.pages.may_have_dirty_pages(file.identity.inode) &&
-      request.mount.locks.is_release(file.identity, unlock)) {
+  const bool releases_lock = request.mount.locks.is_release(file.identity, unlock);
+  if (file.access.can_write || releases_lock) TRY(wait_for_unanswered_writes(request, file));
+  Status status = file.access.can_write ? flush_file(request, file, FlushCause::kClose) : Status();
+  // serve_deferrable repeats the request, and the locks must outlast the unsaved bytes.
+  if (!status && status.error().posix_errno == EAGAIN) return status;
+  if (releases_lock && request.mount.pages.may_have_dirty_pages(file.identity.inode))
     save_related_files(request, file.identity.inode);
-  }
   Status released =
       request.mount.locks.release_owner(file.identity, info->lock_owner, request.get_stop_token());
   if (file.access.can_write) update_kernel_size(request, file.identity.inode);

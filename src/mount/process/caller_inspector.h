@@ -77,6 +77,8 @@ class CallerInspector {
 
   // These need no right to trace the thread.
 
+  /// For a FLUSH. Until that call ends, any inspection of the thread's call blocks.
+  bool is_in_execve() const;
   /// Returns whether a signal will end the thread before it can see a reply.
   bool is_terminating() const;
   /// Returns whether the thread has exited or stopped, or sleeps interruptibly.

@@ -10,6 +10,8 @@ namespace exnode::op {
 inline constexpr uint32_t kDataChangesFormatVersion = 3;
 /// From this version on, shards tell exact changes from commits of whole pages.
 inline constexpr uint32_t kExactChangesFormatVersion = 4;
+/// From this version on, shards honor a commit's `allows_disjoint_changes` and `clears_privileges`.
+inline constexpr uint32_t kLateCommitFormatVersion = 5;
 
 inline constexpr Operation<pb::ListDataChangesRequest, pb::ListDataChangesReply> kListDataChanges{
     {230, "list_data_changes", Kind::kQuery, kMount}};

@@ -61,7 +61,15 @@ void ModelWriteBack::start_tasks(File& file) {
   }
   if (const auto commit = file.state.start_commit()) {
     send_commit(commit->request, [this, &file, commit](const auto& reply) {
-      finish_commit(file, commit->request, reply);
+      if (reply || reply.error().code != ErrorCode::kOutdatedState)
+        return finish_commit(file, commit->request, reply);
+      const auto retry_commit = [this, &file, commit,
+                                 reply](const Result<pb::GetLayoutReply>& layout) {
+        if (layout) file.state.offer_record(filter_record(file, layout->inode()));
+        finish_commit(file, commit->request, reply);
+      };
+      call_shard(op::kGetLayout, get_shard(file.inode), client::make_record_request(file.inode),
+                 retry_commit, {});
     });
   }
   const TimePoint retry_time = file.state.get_next_upload_time();
