@@ -41,6 +41,11 @@ struct OpenFile final : Handle {
   bool uses_page_cache = false;  ///< The handle has no FOPEN_DIRECT_IO.
   std::atomic<bool> has_closed_descriptor = false;
   std::atomic<bool> may_close_without_flush = false;  ///< So each write is saved before it returns.
+  /// Opened by open_by_handle_at, as a file server does. Its clients share the handle, but only one
+  /// would receive the report of a loss. So each write is saved before it returns.
+  bool is_exported = false;
+  /// The loss count up to which the user needs no report by syncfs. Guarded by the HandleTable.
+  mutable uint64_t syncfs_loss_count = 0;
   bool is_synchronous =
       false;  ///< O_SYNC or O_DSYNC, which a COPY_FILE_RANGE request does not state.
 };
@@ -122,11 +127,15 @@ class HandleTable {
   /// Includes the initialized `file` in list_openings until remove_opening.
   void add_opening(const OpenFile& file) {
     const std::lock_guard lock(mutex_);
+    file.syncfs_loss_count = file.contents->get_loss_count();
     files_.emplace(file.identity.inode, &file);
   }
   void remove_opening(const OpenFile& file) {
     const std::lock_guard lock(mutex_);
     files_.erase({file.identity.inode, &file});
+    if (!file.access.can_write) return;
+    if (Status status = file.contents->check_losses(file.syncfs_loss_count); !status)
+      closed_losses_[file.user] = std::move(status);
   }
   std::vector<Opening> list_openings(InodeId inode) {
     std::vector<Opening> openings;
@@ -178,12 +187,32 @@ class HandleTable {
     }
     return nullptr;
   }
-  /// Fails if a writable handle of `user` was open at a loss, and has received no error since.
-  Status check_pending_losses(uid_t user) {
+  /// For syncfs. Fails if a writable handle of `user` was open at a loss: once, and for as long as
+  /// that handle is open and has received no error.
+  Status report_user_losses(uid_t user) {
     const std::lock_guard lock(mutex_);
+    const auto closed_loss = closed_losses_.extract(user);
+    Status status = closed_loss ? closed_loss.mapped() : Status();
     for (const auto& [inode, file] : files_) {
-      if (file->user == user && file->access.can_write && file->contents->has_pending_loss()) {
-        return file->contents->check_losses(0);
+      if (file->user != user || !file->access.can_write) continue;
+      const uint64_t known_count =
+          std::exchange(file->syncfs_loss_count, file->contents->get_loss_count());
+      if (status)
+        status = file->contents->check_losses(file->contents->has_pending_loss() ? 0 : known_count);
+    }
+    return status;
+  }
+  /// Fails if a writable handle of the same inode and process as `file` was open at a loss, and has
+  /// received no error since.
+  Status check_process_losses(const OpenFile& file) {
+    const InodeId inode = file.identity.inode;
+    const std::lock_guard lock(mutex_);
+    for (auto entry = files_.lower_bound({inode, nullptr});
+         entry != files_.end() && entry->first == inode; ++entry) {
+      const OpenFile& other = *entry->second;
+      if (other.opening_thread == file.opening_thread && other.access.can_write &&
+          other.contents->has_pending_loss()) {
+        return other.contents->check_losses(0);
       }
     }
     return {};
@@ -194,6 +223,7 @@ class HandleTable {
   std::mutex mutex_;
   absl::flat_hash_map<uint64_t, std::unique_ptr<Handle>> handles_;
   absl::btree_set<std::pair<InodeId, const OpenFile*>> files_;
+  absl::flat_hash_map<uid_t, Status> closed_losses_;  ///< For report_user_losses.
 };
 
 template <typename Type>

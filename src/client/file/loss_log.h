@@ -11,7 +11,8 @@ namespace exnode::client {
 
 /// The local file through which a mount passes its unreported losses to its successor. It exists
 /// only while there are some. Writes are not synced: a machine's crash loses unsaved bytes without
-/// a report in any case. Not thread-safe.
+/// a report in any case. The successor can start before its predecessor exits, so several processes
+/// may append to it. Not thread-safe.
 class LossLog {
  public:
   enum class Event : uint16_t {
@@ -33,15 +34,23 @@ class LossLog {
   /// Keeps `directory` open, so that a mount may cover it afterwards.
   static Result<LossLog> open(const std::filesystem::path& directory, uint64_t cluster_id);
 
-  /// Omits a partial last record. Fails if the file belongs to another user.
-  Result<std::vector<Record>> read_records() const;
+  /// Returns whether another object has opened the directory, or this is unknown.
+  bool is_shared() const;
+  /// Returns the records since the last call, which can include those of append_record. If another
+  /// object has replaced the file, all of the new one follow. Fails if it belongs to another user.
+  Result<std::vector<Record>> read_new_records();
+  /// Erases what another object has appended since read_new_records.
   Status replace_records(std::span<const Record> records);
-  /// Requires that get_record_count is not 0.
+  /// After a failure, only replace_records repairs the file.
   Status append_record(const Record& record);
-  /// Counts the records that this object has written to the present file; 0 after a failure.
+  /// Counts the records of the present file that this object has read or written.
   size_t get_record_count() const { return record_count_; }
 
  private:
+  /// Leaves `file_` closed if the file is absent and `flags` lacks O_CREAT.
+  Status open_log_file(int flags);
+  Status read_remaining_records(std::vector<Record>& records);
+
   FileDescriptor directory_;
   std::string name_;
   FileDescriptor file_;

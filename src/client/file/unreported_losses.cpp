@@ -16,16 +16,22 @@ constexpr std::array kReportEvents{Event::kLoss, Event::kEmptyCloseReport, Event
 
 void UnreportedLosses::attach_log(const std::filesystem::path& directory, uint64_t cluster_id) {
   const std::lock_guard lock(mutex_);
-  const auto load_log = [&]() -> Status {
-    log_ = TRY(LossLog::open(directory, cluster_id));
-    const std::vector<LossLog::Record> records = TRY(log_->read_records());
-    for (const LossLog::Record& record : records) apply_record(record);
-    return {};
-  };
-  if (const Status status = load_log(); !status) {
-    spdlog::warn("cannot read the lost writes of an earlier mount in {}: {}", directory.native(),
-                 status.error());
+  auto log = LossLog::open(directory, cluster_id);
+  if (!log) return spdlog::warn("cannot record lost writes below mount_point: {}", log.error());
+  log_ = std::move(*log);
+  read_log();
+}
+
+void UnreportedLosses::read_log() {
+  if (!log_) return;
+  // In this order, the last read follows the other process's last record.
+  const bool is_shared = log_->is_shared();
+  if (const auto records = log_->read_new_records()) {
+    for (const LossLog::Record& record : *records) apply_record(record);
+  } else if (!std::exchange(is_log_incomplete_, true)) {
+    spdlog::warn("cannot read the lost writes of an earlier mount: {}", records.error());
   }
+  is_log_shared_ = is_shared;
 }
 
 void UnreportedLosses::add_file(InodeId inode, const Error& cause) {
@@ -34,14 +40,16 @@ void UnreportedLosses::add_file(InodeId inode, const Error& cause) {
 }
 
 void UnreportedLosses::remove_file(InodeId inode) {
-  if (is_empty_) return;
+  if (!is_log_shared_ && is_empty_) return;
   const std::lock_guard lock(mutex_);
+  if (is_log_shared_) read_log();
   if (find_range(inode) != nullptr) commit_record(make_record(Event::kRemoval, {}, inode, inode));
 }
 
 Status UnreportedLosses::check_file(InodeId inode, ReportLevel level) {
-  if (is_empty_) return {};
+  if (!is_log_shared_ && is_empty_) return {};
   const std::lock_guard lock(mutex_);
+  if (is_log_shared_) read_log();
   const Range* range = find_range(inode);
   if (range == nullptr || range->report_level >= level) return {};
   return std::unexpected(Error{range->cause.code,
@@ -60,6 +68,7 @@ void UnreportedLosses::record_report(InodeId inode, ReportLevel level) {
 Status UnreportedLosses::check_all_files(uint64_t known_count,
                                          absl::FunctionRef<bool()> is_result_ignored) {
   std::unique_lock lock(mutex_);
+  if (is_log_shared_) read_log();
   if (loss_count_ == known_count) return {};
   lock.unlock();
   const bool is_report = !is_result_ignored();
@@ -81,7 +90,11 @@ void UnreportedLosses::apply_record(const LossLog::Record& record) {
   }
   const Cause cause{static_cast<ErrorCode>(record.error_code), record.posix_errno};
   if (record.event != Event::kLoss) limit_range_count();
-  exclude_inode(record.last_inode);  // Only a snapshot has longer ranges, which are disjoint.
+  exclude_inode(record.last_inode);
+  if (record.first_inode < record.last_inode) {
+    exclude_inode(record.first_inode);
+    ranges_.erase(ranges_.lower_bound(record.first_inode), ranges_.lower_bound(record.last_inode));
+  }
   const auto level = static_cast<ReportLevel>(std::ranges::find(kReportEvents, record.event) -
                                               kReportEvents.begin());
   if (level < ReportLevel::kSync) {
@@ -98,13 +111,19 @@ void UnreportedLosses::apply_record(const LossLog::Record& record) {
 }
 
 void UnreportedLosses::commit_record(const LossLog::Record& record) {
+  read_log();
   apply_record(record);
-  if (!log_ || Clock::now() < log_retry_time_) return;
-  const size_t record_count = log_->get_record_count();
-  const bool can_append =
-      !ranges_.empty() && record_count > 0 && record_count < 2 * max_range_count_;
-  const Status status =
-      can_append ? log_->append_record(record) : log_->replace_records(make_snapshot());
+  if (!log_) return;
+  if (!is_log_incomplete_) is_log_incomplete_ = !log_->append_record(record);
+  compact_log();
+}
+
+void UnreportedLosses::compact_log() {
+  const bool is_too_long = ranges_.empty() || log_->get_record_count() >= 2 * max_range_count_;
+  if (!(is_log_incomplete_ || (is_too_long && !is_log_shared_)) || Clock::now() < log_retry_time_)
+    return;
+  const Status status = log_->replace_records(make_snapshot());
+  is_log_incomplete_ = !status;
   if (status) return;
   log_retry_time_ = Clock::now() + 1s;  // Each attempt takes a snapshot.
   spdlog::warn("cannot record lost writes below mount_point, so a restart forgets them: {}",

@@ -37,8 +37,8 @@ class UnreportedLosses {
   explicit UnreportedLosses(size_t max_range_count = kMaxRangeCount)
       : max_range_count_(max_range_count) {}
 
-  /// Continues from the LossLog in `directory`, and records all later changes there. Failures are
-  /// logged, and affect only the successor.
+  /// Continues from the LossLog in `directory`, and records all later changes there. Follows the
+  /// changes of a predecessor that still runs. Failures are logged, and affect only the successor.
   void attach_log(const std::filesystem::path& directory, uint64_t cluster_id);
 
   void add_file(InodeId inode, const Error& cause);
@@ -76,6 +76,10 @@ class UnreportedLosses {
                                      InodeId last_inode);
 
   // These require `mutex_`.
+  /// Applies the records that other processes have added.
+  void read_log();
+  /// Replaces the log by a snapshot if it is incomplete, or too long and not shared.
+  void compact_log();
   void apply_record(const LossLog::Record& record);
   /// Applies `record`, and adds it to the log.
   void commit_record(const LossLog::Record& record);
@@ -87,11 +91,13 @@ class UnreportedLosses {
 
   const size_t max_range_count_;
   std::atomic<bool> is_empty_ = true;
+  std::atomic<bool> is_log_shared_ = false;  ///< At the last read_log.
   std::atomic<uint64_t> syncfs_report_count_ = 0;
   std::mutex mutex_;
   uint64_t loss_count_ = 0;
   Cause last_cause_{};
   std::optional<LossLog> log_;
+  bool is_log_incomplete_ = false;
   TimePoint log_retry_time_;
   absl::btree_map<InodeId, Range> ranges_;  ///< Disjoint, by their last ID.
   BloomFilter joined_inodes_{kFilterBitsPerRange * max_range_count_};

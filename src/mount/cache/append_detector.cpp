@@ -1,5 +1,7 @@
 #include "mount/cache/append_detector.h"
 
+#include <fcntl.h>
+
 #include <algorithm>
 
 #include "mount/request.h"
@@ -31,6 +33,11 @@ bool is_awaited_write(const Request& request, const Transfer& write) {
   return write.offset + write.length > std::ranges::max(sizes) || request.is_caller_waiting();
 }
 
+void AppendDetector::record_flags(int flags) {
+  // Otherwise io_write (io_uring/rw.c) passes the write to a worker thread.
+  if ((flags & O_DIRECT) != 0 && (flags & O_NONBLOCK) != 0) allows_inline_writes_ = true;
+}
+
 AppendDetector::Placement AppendDetector::find_placement(const Request& request,
                                                          const Transfer& write) {
   using enum Placement;
@@ -51,14 +58,11 @@ AppendDetector::Placement AppendDetector::find_placement(const Request& request,
     return match_count > 0 || (call && is_awaited_write(request, write)) ? kAppend : kUnsupported;
   }
 
-  // `sizes` is bounded, so it can lack the offset of an append after many changes of the size.
-  if (match_count == 0 && !(has_overridden_flag_ && sizes.size() > 1)) return kAtOffset;
+  if (match_count == 0 && !kernel_inodes.may_be_forgotten_size(write.inode, write.offset))
+    return kAtOffset;
   if (const auto call = request.inspector.find_transfer(write, timeout)) {
     if (!call->is_append(/*has_append_flag=*/false)) return kAtOffset;
-    if (is_awaited_write(request, write)) {
-      has_overridden_flag_ = true;
-      return kAppend;
-    }
+    if (!allows_inline_writes_ && is_awaited_write(request, write)) return kAppend;
   } else if (const auto is_append = is_aio_append(request, write, sizes)) {
     return *is_append ? kAppend : kAtOffset;
   }

@@ -31,10 +31,16 @@ class AppendDetector {
     kUnsupported,
   };
 
+  /// Takes the handle's status flags at its opening and at each write, since fcntl changes them.
+  void record_flags(int flags);
+  /// Returns whether io_uring may issue a write on the return path of any call of its thread. /proc
+  /// then still shows that call.
+  bool allows_inline_writes() const { return allows_inline_writes_; }
   Placement find_placement(const Request& request, const Transfer& write);
 
  private:
   std::atomic<bool> has_overridden_flag_ = false;
+  std::atomic<bool> allows_inline_writes_ = false;
 };
 
 }  // namespace exnode::mount

@@ -53,8 +53,27 @@ void KernelInodes::State::offer_size(uint64_t size, uint64_t size_version) {
   newest_size = size;
 }
 
+KernelInodes::Sizes KernelInodes::State::list_possible_sizes() const {
+  Sizes sizes = former_sizes;
+  if (forgotten_sizes)
+    sizes.insert(sizes.begin(), {forgotten_sizes->all.min_size, forgotten_sizes->all.max_size});
+  sizes.push_back(attributes.size);
+  return sizes;
+}
+
+void KernelInodes::State::clear_former_sizes() {
+  former_sizes.clear();
+  forgotten_sizes.reset();
+}
+
 void KernelInodes::State::add_former_size(uint64_t size) {
-  if (former_sizes.size() == kMaxFormerSizeCount) former_sizes.erase(former_sizes.begin());
+  if (former_sizes.size() == kMaxFormerSizeCount) {
+    if (!forgotten_sizes) forgotten_sizes = std::make_unique<ForgottenSizes>();
+    forgotten_sizes->all.add_size(former_sizes.front());
+    if (recent_size_count >= former_sizes.size())
+      forgotten_sizes->recent.add_size(former_sizes.front());
+    former_sizes.erase(former_sizes.begin());
+  }
   former_sizes.push_back(size);
   recent_size_count = std::min<size_t>(recent_size_count + 1, former_sizes.size());
 }
@@ -95,7 +114,7 @@ void KernelInodes::record_reply(const struct stat& status, uint64_t version, Rep
   if (reply == Reply::kEntry) ++state.reference_count;
   if (reply != Reply::kForced) return;
   state.has_unapplied_resize = !std::exchange(state.is_certain, true);
-  state.former_sizes.clear();
+  state.clear_former_sizes();
   state.truncated_write = {};
   state.forced_reply_time = Clock::now();
   state.min_size = state.raised_size = attributes.size;
@@ -170,9 +189,7 @@ void KernelInodes::limit_raises(InodeId inode, uint64_t size, uint64_t version) 
 bool KernelInodes::may_be_longer(InodeId inode, uint64_t size) {
   return access_state(inode, [&](const State& state) {
     return state.attributes.size > size || state.has_unapplied_resize ||
-           (!state.is_certain && std::ranges::any_of(state.former_sizes, [&](uint64_t former) {
-             return former > size;
-           }));
+           (!state.is_certain && std::ranges::max(state.list_possible_sizes()) > size);
   });
 }
 
@@ -283,10 +300,14 @@ void KernelInodes::record_write(InodeId inode, uint64_t end_offset) {
   State& state = stripe.inodes[inode];
   if (end_offset > 0) state.last_write_end = end_offset;
   // Only an extending write is certain to hold the inode's lock, and so to follow all appends.
-  if (state.is_certain && end_offset > state.attributes.size) state.former_sizes.clear();
+  if (state.is_certain && end_offset > state.attributes.size) state.clear_former_sizes();
   state.min_size = std::max(state.min_size, end_offset);
   state.written_size = std::max(state.written_size, end_offset);
   for (uint64_t& size : state.former_sizes) size = std::max(size, end_offset);
+  if (state.forgotten_sizes) {
+    SizeRange& sizes = state.forgotten_sizes->all;
+    sizes = {std::max(sizes.min_size, end_offset), std::max(sizes.max_size, end_offset)};
+  }
   if (end_offset <= state.attributes.size) return;
   state.attributes.size = end_offset;
   state.has_unapplied_write = true;
@@ -421,10 +442,12 @@ void KernelInodes::finish_copy(InodeId inode) {
 }
 
 KernelInodes::Sizes KernelInodes::list_possible_sizes(InodeId inode) {
-  return access_state(inode, [](const State& state) {
-    Sizes sizes = state.former_sizes;
-    sizes.push_back(state.attributes.size);
-    return sizes;
+  return access_state(inode, [](const State& state) { return state.list_possible_sizes(); });
+}
+
+bool KernelInodes::may_be_forgotten_size(InodeId inode, uint64_t offset) {
+  return access_state(inode, [&](const State& state) {
+    return state.forgotten_sizes && state.forgotten_sizes->all.contains(offset);
   });
 }
 
@@ -433,7 +456,8 @@ bool KernelInodes::is_recent_size(InodeId inode, uint64_t offset) {
     const auto sizes = state.list_recent_sizes();
     state.has_unknown_flags = true;
     if (offset < state.written_size) return false;  // The kernel has ignored such a reply.
-    return offset == state.attributes.size || std::ranges::count(sizes, offset) > 0;
+    return offset == state.attributes.size || std::ranges::count(sizes, offset) > 0 ||
+           (state.forgotten_sizes && state.forgotten_sizes->recent.contains(offset));
   });
 }
 
@@ -454,7 +478,8 @@ uint64_t KernelInodes::get_min_recent_size(InodeId inode) {
   return access_state(inode, [](const State& state) {
     uint64_t min_size = state.attributes.size;
     for (const uint64_t size : state.list_recent_sizes()) min_size = std::min(min_size, size);
-    return min_size;
+    return state.forgotten_sizes ? std::min(min_size, state.forgotten_sizes->recent.min_size)
+                                 : min_size;
   });
 }
 
@@ -482,6 +507,8 @@ bool KernelInodes::expire_recent_sizes(InodeId inode, uint64_t change_count) {
       return false;
     }
     // Each later change has added at most one size.
+    if (state.forgotten_sizes && state.change_count - change_count <= state.former_sizes.size())
+      state.forgotten_sizes->recent = {};
     if (state.recent_size_count > state.change_count - change_count)
       state.recent_size_count = state.change_count - change_count;
     return true;

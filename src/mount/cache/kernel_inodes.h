@@ -8,6 +8,7 @@
 #include <condition_variable>
 #include <functional>
 #include <list>
+#include <memory>
 #include <mutex>
 #include <optional>
 #include <span>
@@ -121,9 +122,12 @@ class KernelInodes {
   void finish_copy(InodeId inode);
 
   /// Returns the sizes that the kernel may have held since the last write; the last is the latest.
+  /// Of the oldest in a long history, it has only the lowest and the highest.
   Sizes list_possible_sizes(InodeId inode);
-  /// For a write whose flags are unknown. Returns whether `offset` is the kernel's size, or has
-  /// been since the last expire_recent_sizes.
+  /// Returns whether `offset` is between those two.
+  bool may_be_forgotten_size(InodeId inode, uint64_t offset);
+  /// For a write whose flags are unknown. Returns whether `offset` is the kernel's size, or may
+  /// have been since the last expire_recent_sizes.
   bool is_recent_size(InodeId inode, uint64_t offset);
   uint64_t get_min_recent_size(InodeId inode);
   /// is_recent_size ignores the sizes below the end of this mount's writes. If that may affect
@@ -156,6 +160,18 @@ class KernelInodes {
     uint64_t end_offset = 0;
     uint64_t change_count = 0;  ///< Of that fall.
   };
+  struct SizeRange {
+    uint64_t min_size = UINT64_MAX;
+    uint64_t max_size = 0;
+
+    bool contains(uint64_t size) const { return min_size <= size && size <= max_size; }
+    void add_size(uint64_t size) { *this = {std::min(min_size, size), std::max(max_size, size)}; }
+  };
+  /// Covers the sizes that have left State::former_sizes for lack of space.
+  struct ForgottenSizes {
+    SizeRange all;
+    SizeRange recent;  ///< Those that were recent then, and may still be.
+  };
   struct State {
     KernelAttributes attributes;  ///< Of the last reply, and the writes since.
     uint64_t version = 0;         ///< Of the record behind `attributes`.
@@ -168,7 +184,8 @@ class KernelInodes {
     uint64_t newest_version = 0;  ///< Unlike `version`, a late reply does not lower it.
     uint64_t newest_size = 0;     ///< At `newest_version`.
     TimePoint forced_reply_time;
-    Sizes former_sizes;               ///< Those that a write in progress may have read.
+    Sizes former_sizes;  ///< Those that a write in progress may have read.
+    std::unique_ptr<ForgottenSizes> forgotten_sizes;
     std::optional<int64_t> mtime_ns;  ///< See update_mtime.
     std::optional<uint64_t> acl_version;
     uint64_t acl_count = 0;          ///< The calls of record_acl.
@@ -183,7 +200,9 @@ class KernelInodes {
     TruncatedWrite truncated_write;
 
     std::span<const uint64_t> list_recent_sizes() const;
+    Sizes list_possible_sizes() const;
     void add_former_size(uint64_t size);
+    void clear_former_sizes();
     void offer_size(uint64_t size, uint64_t size_version);
     void set_attributes(const KernelAttributes& new_attributes, uint64_t new_version);
   };

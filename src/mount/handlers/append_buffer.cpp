@@ -37,6 +37,7 @@ struct AppendBuffer::Record {
   pid_t process = 0;
   /// Of a blocking call. An asynchronous one fails as a whole, and so never returns kept bytes.
   std::optional<uint64_t> call_length;
+  std::vector<iovec> buffers;  ///< Of that call.
   uint64_t write_count = 0;  ///< CallerInspector::count_returned_writes during that blocking call.
   Reservation reservation;
 
@@ -64,7 +65,9 @@ Result<bool> AppendBuffer::append_part(const Request& request, const OpenFile& f
   }
   const uint64_t length = write.offset + write.length - record->start_offset;
   const bool has_successor = record->call_length
-                                 ? length < *record->call_length
+                                 ? length < *record->call_length &&
+                                       !request.inspector.is_cut_short(record->buffers, length,
+                                                                       write.offset + write.length)
                                  : length < kMaxRecordSize && has_queued_successor(request, write);
   std::unique_lock lock(record->mutex);
   if (record->bytes.size() + bytes.size() < length) {
@@ -109,6 +112,7 @@ Result<std::shared_ptr<AppendBuffer::Record>> AppendBuffer::start_record(const R
     TRY(file.contents->check_session(request.get_stop_token()));
     TRY(file.contents->append({}, request.get_stop_token()));
     record->call_length = call->length;
+    record->buffers = call->buffers;
     record->write_count = *write_count;
     record->process = request.inspector.get_process_id();
     record->reservation = TRY(reserve_memory(write.inode, call->length));

@@ -21,8 +21,9 @@ struct OpenFile;
 /// last. This keeps the parts of such an append until the last one, so that one commit stores the
 /// whole record and no other mount's append lands inside it. No read sees the kept bytes.
 ///
-/// A call can end between two parts, such as at an unreadable buffer. It has then returned the kept
-/// bytes, so the next request on the file stores them first. Thread-safe.
+/// A part before an unreadable buffer or RLIMIT_FSIZE is the last. If a call still ends between two
+/// parts, it has returned the kept bytes, so the next request on the file stores them first.
+/// Thread-safe.
 class AppendBuffer {
  public:
   /// A request that another follows has 256 pages, of at least one byte each.

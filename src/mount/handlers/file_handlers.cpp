@@ -2,6 +2,7 @@
 #include <absl/cleanup/cleanup.h>
 #include <linux/falloc.h>
 #include <spdlog/spdlog.h>
+#include <sys/syscall.h>
 
 #include <climits>
 
@@ -37,7 +38,8 @@ std::optional<FlushCause> find_flush_cause(const MountState& mount, const OpenFi
                                            bool has_sync_flag) {
   if (has_sync_flag) return FlushCause::kWrite;
   const bool can_buffer = mount.receives_syncfs || mount.config.buffer_without_syncfs;
-  if (file.may_close_without_flush || !can_buffer) return FlushCause::kPlainWrite;
+  if (file.may_close_without_flush || file.is_exported || !can_buffer)
+    return FlushCause::kPlainWrite;
   return std::nullopt;
 }
 
@@ -76,6 +78,9 @@ Result<pb::Inode> open_handle(Request& request, InodeId inode, fuse_file_info& i
   file.opening_thread = access.can_write ? request.inspector.get_process_id() : request.caller.pid;
   file.updates_atime = access.can_read && (info.flags & O_NOATIME) == 0;
   file.may_close_without_flush = access.can_write && may_be_opened_by_ring(request);
+  file.is_exported =
+      access.can_write && request.inspector.get_call_number() == SYS_open_by_handle_at;
+  file.appends.record_flags(info.flags);
   file.is_synchronous = (info.flags & O_DSYNC) != 0;
   mount.handles.add_opening(file);
   if (access.can_write) mount.superblock_pin.add_writer();
@@ -290,7 +295,8 @@ Status write_directly(Request& request, OpenFile& file, const Transfer& write,
     // An untraceable call may be a plain write(2), which a truncation must not fail.
     const auto& call = request.inspector.get_current_call(100ms);
     exclusive_write->allows_hole =
-        !call || (call->number != SystemCall::kRunning && !call->submits_asynchronous_io());
+        !call || (call->number != SystemCall::kRunning && !call->submits_asynchronous_io() &&
+                  !file.appends.allows_inline_writes());
   }
   const auto store = [&](std::string_view record) -> Status {
     TRY(prepare_write(request, file));
@@ -328,6 +334,7 @@ Status handle_write(Request& request, fuse_ino_t inode, const char* data, size_t
   if (info->writepage) {
     TRY(write_pages(request, file, offset, {data, size}));
   } else {
+    file.appends.record_flags(info->flags);
     TRY(write_directly(request, file, make_write_transfer(inode, offset, size, *info), {data, size},
                        (info->flags & O_DSYNC) != 0));
   }
@@ -338,7 +345,10 @@ Status handle_write(Request& request, fuse_ino_t inode, const char* data, size_t
 Status handle_fsync(Request& request, fuse_ino_t inode, int /*is_data_only*/,
                     fuse_file_info* info) {
   request.mount.kernel_inodes.finish_forced_reply(inode);
-  TRY(flush_file(request, get_handle<OpenFile>(info)));
+  const auto& file = get_handle<OpenFile>(info);
+  TRY(flush_file(request, file));
+  // A file server writes through the handle with which it has created a file, and syncs another.
+  if (file.is_exported) TRY(request.mount.handles.check_process_losses(file));
   update_kernel_size(request, inode);
   return {};
 }

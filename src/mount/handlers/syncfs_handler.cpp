@@ -31,10 +31,12 @@ Status handle_syncfs(Request& request, fuse_ino_t /*root*/, int /*padding*/) {
   };
   request.mount.append_buffer.store_returned_records();
   TRY(write_back_stores(request.mount, request.get_stop_token()));
-  TRY(request.mount.file_io->flush_all(request.get_stop_token(),
-                                       {.is_result_ignored = is_result_ignored}));
+  Status status = request.mount.file_io->flush_all(request.get_stop_token(),
+                                                   {.is_result_ignored = is_result_ignored});
+  if (is_result_ignored()) return status;
   // Linux tells each descriptor that was open at a loss, but this request names none.
-  return request.mount.handles.check_pending_losses(request.caller.uid);
+  Status user_status = request.mount.handles.report_user_losses(request.caller.uid);
+  return status ? user_status : status;
 }
 
 /// The last unmount of a fuseblk mount sends no SYNCFS, and waits for DESTROY instead.

@@ -117,6 +117,11 @@ std::optional<std::string> CallerInspector::read_source(const TransferCall& call
   return read_buffers(thread_, call.buffers);
 }
 
+bool CallerInspector::is_cut_short(std::span<const iovec> buffers, uint64_t length,
+                                   uint64_t end_offset) const {
+  return !allows_file_size(end_offset + 1) || is_unreadable(thread_, buffers, length);
+}
+
 std::vector<MappedPart> CallerInspector::list_mapped_parts(const TransferCall& call) const {
   return find_mapped_parts(thread_, call.buffers, device_);
 }

@@ -51,6 +51,9 @@ class CallerInspector {
   std::optional<uint64_t> count_returned_writes() const;
   /// Returns the bytes in the buffers of `call`, if all are readable.
   std::optional<std::string> read_source(const TransferCall& call) const;
+  /// Returns whether the kernel will end the write of `buffers` after its first `length` bytes,
+  /// which end at `end_offset`: at an unreadable buffer, or at RLIMIT_FSIZE.
+  bool is_cut_short(std::span<const iovec> buffers, uint64_t length, uint64_t end_offset) const;
   /// Returns the parts of the buffers of `call` that map files of the mount.
   std::vector<MappedPart> list_mapped_parts(const TransferCall& call) const;
 

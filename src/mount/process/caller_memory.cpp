@@ -102,6 +102,19 @@ std::optional<std::string> read_buffers(pid_t thread, std::span<const iovec> buf
   return bytes;
 }
 
+bool is_unreadable(pid_t thread, std::span<const iovec> buffers, uint64_t position) {
+  for (const iovec& buffer : buffers) {
+    if (position < buffer.iov_len) {
+      char byte = 0;
+      const iovec target{&byte, 1};
+      const iovec source{static_cast<char*>(buffer.iov_base) + position, 1};
+      return process_vm_readv(thread, &target, 1, &source, 1, 0) < 0 && errno == EFAULT;
+    }
+    position -= buffer.iov_len;
+  }
+  return false;
+}
+
 std::optional<std::string> read_memory(pid_t thread, uint64_t address, size_t length) {
   const iovec buffer = make_buffer(address, length);
   return read_buffers(thread, {&buffer, 1});

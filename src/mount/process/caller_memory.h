@@ -17,6 +17,8 @@ iovec make_buffer(uint64_t address, uint64_t length);
 uint64_t get_total_length(std::span<const iovec> buffers);
 /// Returns nullopt unless all of `buffers` is readable.
 std::optional<std::string> read_buffers(pid_t thread, std::span<const iovec> buffers);
+/// Returns whether reading the byte at `position` in the concatenation of `buffers` gives EFAULT.
+bool is_unreadable(pid_t thread, std::span<const iovec> buffers, uint64_t position);
 std::optional<std::string> read_memory(pid_t thread, uint64_t address, size_t length);
 /// Returns `count` integers of 4 or 8 bytes each, or none.
 std::vector<uint64_t> read_words(pid_t thread, uint64_t address, size_t count, bool is_32_bit);
