@@ -3,8 +3,11 @@
 #include <sys/stat.h>
 
 #include <cstdint>
+#include <string_view>
 
 namespace exnode {
+
+inline constexpr std::string_view kCapabilityXattr = "security.capability";
 
 /// Returns the setuid and setgid bits of `mode` that take effect at execution. A change of owner
 /// clears them, whoever makes it.

@@ -41,6 +41,12 @@ struct OpenFile final : Handle {
   bool uses_page_cache = false;  ///< The handle has no FOPEN_DIRECT_IO.
   std::atomic<bool> has_closed_descriptor = false;
   std::atomic<bool> may_close_without_flush = false;  ///< So each write is saved before it returns.
+  /// The last result of watch_submitter.
+  struct {
+    std::mutex mutex;
+    pid_t process = 0;
+    client::CancellationCheck::weak_type has_exited;
+  } submitter;
   /// Opened by open_by_handle_at, as a file server does. Its clients share the handle, but only one
   /// would receive the report of a loss. So each write is saved before it returns.
   bool is_exported = false;

@@ -33,8 +33,8 @@ void configure_connection(void* state, fuse_conn_info* connection) {
   const KernelFeatures features = get_kernel_features();
   if (!features.can_cache_entries) mount.timeouts.disable_entry_grants();
   mount.kernel_features.set_value(features);
-  // Omitted: WRITEBACK_CACHE breaks P2 and O_APPEND; with ATOMIC_O_TRUNC or HANDLE_KILLPRIV the
-  // kernel would not clear setuid bits.
+  // Omitted: WRITEBACK_CACHE breaks P2 and O_APPEND; with ATOMIC_O_TRUNC, a truncation would
+  // not be a SETATTR.
   connection->want =
       connection->capable &
       (FUSE_CAP_ASYNC_READ | FUSE_CAP_POSIX_LOCKS | FUSE_CAP_FLOCK_LOCKS | FUSE_CAP_DONT_MASK |

@@ -29,6 +29,7 @@ bool CommitBuilder::try_add_batch(const WriteBatch& batch, const Upload& upload)
   }
   conditions_.set_is_exclusive(batch.is_exclusive());
   if (batch.is_exclusive()) conditions_.set_allows_hole(conditions.exclusive_write->allows_hole);
+  if (conditions.clears_privileges) conditions_.set_clears_privileges(true);
   is_append_ = batch.is_append();
   mtime_ns_ = batch.get_mtime_ns();
 

@@ -96,6 +96,12 @@ class FileHandle {
   virtual Status write_exclusive(uint64_t offset, std::string_view bytes,
                                  std::stop_token stop_token,
                                  const std::shared_ptr<ExclusiveWrite>& exclusive_write) = 0;
+  /// As write, but no commit of the bytes starts once `is_cancelled` returns true. That is no loss,
+  /// so the caller must flush, and then fail if `is_cancelled` does return true.
+  virtual Status write_cancellable(uint64_t offset, std::string_view bytes,
+                                   std::stop_token stop_token, CancellationCheck is_cancelled) = 0;
+  /// Sets CommitWriteRequest.clears_privileges for the later writes, other than mapped ones.
+  virtual void set_clears_privileges(bool clears_privileges) = 0;
   /// As FileIo::resize.
   virtual Result<pb::Inode> resize(const pb::ResizeRequest& request,
                                    std::stop_token stop_token) = 0;

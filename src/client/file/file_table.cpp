@@ -73,7 +73,14 @@ class FileTableEntry final : public FileHandle {
                         "a write that may have RWF_APPEND follows the lost bytes before offset {}",
                         offset);
     }
-    return write_bytes(offset, bytes, stop_token, exclusive_write);
+    return write_bytes(offset, bytes, stop_token, {.exclusive_write = exclusive_write});
+  }
+  Status write_cancellable(uint64_t offset, std::string_view bytes, std::stop_token stop_token,
+                           CancellationCheck is_cancelled) override {
+    return write_bytes(offset, bytes, stop_token, {.cancellation_check = std::move(is_cancelled)});
+  }
+  void set_clears_privileges(bool clears_privileges) override {
+    clears_privileges_.store(clears_privileges, std::memory_order_relaxed);
   }
   Result<pb::Inode> resize(const pb::ResizeRequest& request, std::stop_token stop_token) override {
     // An extension would put zeros where this handle expects lost bytes, as in `cp --sparse`.
@@ -130,15 +137,15 @@ class FileTableEntry final : public FileHandle {
 
  private:
   Status write_bytes(std::optional<uint64_t> offset, std::string_view bytes,
-                     const std::stop_token& stop_token,
-                     const std::shared_ptr<ExclusiveWrite>& exclusive_write = {}) {
+                     const std::stop_token& stop_token, CommitConditions conditions = {}) {
     const auto check_handle = [this] {
       return deliver_status(check_losses(exposure_.get_initial_count()));
     };
     TRY(check_handle());
     TRY(writer_->check_waiter_limit(/*needs_only_memory=*/true));
     has_written_.store(true, std::memory_order_relaxed);
-    return writer_->write(offset, bytes, stop_token, exclusive_write, check_handle);
+    conditions.clears_privileges = clears_privileges_.load(std::memory_order_relaxed);
+    return writer_->write(offset, bytes, stop_token, conditions, check_handle);
   }
 
   /// Returns `status`, which the application is about to receive.
@@ -172,6 +179,7 @@ class FileTableEntry final : public FileHandle {
   UnreportedLosses& unreported_losses_;
   LossHistory::Exposure exposure_;
   std::atomic<bool> has_written_ = false;
+  std::atomic<bool> clears_privileges_ = false;
   std::mutex mutex_;
   Status next_sync_status_;  ///< A loss that only a close has reported.
   FileReader reader_;

@@ -59,8 +59,7 @@ std::vector<std::shared_ptr<FileWriter>> FileWriter::list_predecessors() const {
 }
 
 Status FileWriter::write(std::optional<uint64_t> offset, std::string_view bytes,
-                         const std::stop_token& stop_token,
-                         const std::shared_ptr<ExclusiveWrite>& exclusive_write,
+                         const std::stop_token& stop_token, const CommitConditions& conditions,
                          const std::function<Status()>& check_losses) {
   if (offset.value_or(0) > kMaxFileSize - bytes.size()) return make_posix_error(EFBIG);
   if (bytes.empty()) return {};
@@ -70,7 +69,7 @@ Status FileWriter::write(std::optional<uint64_t> offset, std::string_view bytes,
   TRY(wait_for_memory(lock, stop_token));
   TRY(check_losses());
   if (!std::exchange(is_registered_, true)) context_.scheduler.add_file(shared_from_this());
-  state_.add_write(offset, bytes, std::move(copy), get_time(), exclusive_write);
+  state_.add_write(offset, bytes, std::move(copy), get_time(), conditions);
   update_charge();
   schedule_upload();
   return {};
@@ -303,8 +302,9 @@ Result<Upload> FileWriter::send_batch(const WriteBack::UploadTask& task,
 }
 
 void FileWriter::advance_pipeline(Lock& lock, WriteBack::Effects effects) {
-  // The next commit expects a data version that was read before this check, and so before any
+  // The next commit expects a data version that was read before these checks, and so before any
   // change by a writer's successor.
+  state_.remove_cancelled_writes();
   if (state_.has_dirty_bytes() && context_.is_disconnected())
     state_.drop_writes({ErrorCode::kIo, "the connection to the kernel has ended"}, effects);
   for (const Upload& upload : effects.refused_uploads) context_.uploader.abandon_segments(upload);

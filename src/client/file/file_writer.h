@@ -25,8 +25,7 @@ class FileWriter : public std::enable_shared_from_this<FileWriter> {
   /// Appends if `offset` is absent. Blocks while this file or its account has too many dirty bytes.
   /// Fails if `check_losses` does. No loss can occur between that call and the queuing of `bytes`.
   Status write(std::optional<uint64_t> offset, std::string_view bytes,
-               const std::stop_token& stop_token,
-               const std::shared_ptr<ExclusiveWrite>& exclusive_write,
+               const std::stop_token& stop_token, const CommitConditions& conditions,
                const std::function<Status()>& check_losses);
   /// As write, for WriteBack::add_page.
   Status write_page(uint64_t offset, std::string_view bytes, const PageBase& base,

@@ -61,6 +61,7 @@ WriteBatch& WriteBack::prepare_batch(bool is_append, const CommitConditions& con
     const CommitConditions& current = open_batch_->get_conditions();
     if (open_batch_->is_append() != is_append || current.keeps_size != conditions.keeps_size ||
         current.exclusive_write != conditions.exclusive_write ||
+        current.cancellation_check != conditions.cancellation_check ||
         current.base_data_version.has_value() != conditions.base_data_version.has_value() ||
         current.has_whole_pages != conditions.has_whole_pages) {
       close_batch();
@@ -117,8 +118,9 @@ void WriteBack::add_page(uint64_t offset, std::string_view bytes, const PageBase
 }
 
 void WriteBack::add_write(std::optional<uint64_t> offset, std::string_view bytes, Buffer copy,
-                          Time now, const std::shared_ptr<ExclusiveWrite>& exclusive_write) {
-  prepare_batch(!offset, {.exclusive_write = exclusive_write}, now.monotonic);
+                          Time now, const CommitConditions& conditions) {
+  prepare_batch(!offset, conditions, now.monotonic).get_conditions().clears_privileges |=
+      conditions.clears_privileges;
   const uint64_t position = offset.value_or(open_batch_->get_bytes().get_byte_count());
   if (copy.empty()) {
     open_batch_->add_bytes(position, bytes, now.wall_ns);
@@ -365,6 +367,14 @@ void WriteBack::drop_writes(const Error& cause, Effects& effects) {
     ClosedBatch& batch = *next++;
     if (batch.stage != Stage::kCommitting && !batch.writes->get_conditions().base_data_version)
       drop_batch(batch, cause, effects);
+  }
+}
+
+void WriteBack::remove_cancelled_writes() {
+  for (auto next = closed_batches_.begin(); next != closed_batches_.end();) {
+    const ClosedBatch& batch = *next++;
+    const CancellationCheck& is_cancelled = batch.writes->get_conditions().cancellation_check;
+    if (batch.stage != Stage::kCommitting && is_cancelled && (*is_cancelled)()) remove_batch(batch);
   }
 }
 

@@ -83,9 +83,8 @@ class WriteBack {
   WriteBack(InodeId inode, Environment& environment) : inode_(inode), environment_(environment) {}
 
   /// Appends if `offset` is absent. `copy` is empty, or holds `bytes` and is used in their place.
-  /// `exclusive_write` makes the write exclusive; see FileHandle::write_exclusive.
   void add_write(std::optional<uint64_t> offset, std::string_view bytes, Buffer copy, Time now,
-                 const std::shared_ptr<ExclusiveWrite>& exclusive_write = {});
+                 const CommitConditions& conditions = {});
   /// Adds the stores in a page of a mapping, up to the file's size. With a data version in `base`,
   /// it commits the whole page, which needs fewer extents, unless another client has changed it.
   void add_page(uint64_t offset, std::string_view bytes, const PageBase& base, Time now);
@@ -122,6 +121,8 @@ class WriteBack {
   [[nodiscard]] Effects finish_commit(const Result<pb::CommitWriteReply>& reply);
   /// Drops all but the commit in flight and the mapped stores, which replace no later change.
   void drop_writes(const Error& cause, Effects& effects);
+  /// Removes the closed batches whose CancellationCheck returns true. That is no loss.
+  void remove_cancelled_writes();
 
   /// Holds commits back until finish_resize. Returns false while another mutation is in flight.
   bool try_start_resize() { return !std::exchange(is_mutating_, true); }

@@ -1,6 +1,7 @@
 #pragma once
 
 #include <atomic>
+#include <functional>
 #include <memory>
 #include <optional>
 #include <set>
@@ -17,6 +18,9 @@ struct ExclusiveWrite {
   std::atomic<bool> is_refused = false;
 };
 
+/// See FileHandle::write_cancellable. Returns true once the write must no longer take effect.
+using CancellationCheck = std::shared_ptr<const std::function<bool()>>;
+
 /// What the shard checks before it commits a batch; see CommitWriteRequest.
 struct CommitConditions {
   bool keeps_size = false;
@@ -24,6 +28,8 @@ struct CommitConditions {
   bool has_whole_pages = false;
   std::shared_ptr<ExclusiveWrite>
       exclusive_write;  ///< Set for an exclusive write, which has a batch of its own.
+  CancellationCheck cancellation_check;  ///< The same for all writes of a batch.
+  bool clears_privileges = false;
 };
 
 /// Writes to one file that commit together. Bytes are never overwritten in memory, so readers and

@@ -17,6 +17,8 @@
 #include "meta/namespace/inode_table.h"
 #include "meta/namespace/preconditions.h"
 #include "meta/namespace/usage.h"
+#include "meta/namespace/xattrs.h"
+#include "protocol/operations/data_changes.h"
 #include "protocol/operations/layout.h"
 
 namespace exnode::meta {
@@ -202,6 +204,8 @@ Result<pb::CommitWriteReply> commit_write(CommandContext& context,
   segments.flush();
   record_commit(context, inode, request, extents);
   set_commit_times(context, request, inode);
+  if (context.format_version >= op::kLateCommitFormatVersion && request.clears_privileges())
+    remove_privileges(context, inode);
   store_data_change(context, inode);
   announce_staged_bytes(context, inode, extents, segments);
   return reply;

@@ -9,6 +9,7 @@
 
 #include "exnode/inode_flags.h"
 #include "exnode/posix_acl.h"
+#include "exnode/privilege_bits.h"
 #include "meta/namespace/inode_table.h"
 #include "meta/namespace/keys.h"
 #include "meta/namespace/old_records.h"
@@ -163,6 +164,18 @@ std::string load_access_acl(const Reader& store, const pb::Inode& inode) {
   XattrList xattrs = load_xattrs(store, inode);
   const auto access_acl = find_xattr(xattrs, kAccessAclName);
   return access_acl == xattrs.end() ? std::string() : access_acl->value();
+}
+
+void remove_privileges(CommandContext& context, pb::Inode& inode) {
+  XattrList xattrs = load_xattrs(context.store, inode);
+  const auto capability = find_xattr(xattrs, kCapabilityXattr);
+  if (capability == xattrs.end() && get_privilege_bits(inode.mode()) == 0) return;
+  inode.set_mode(inode.mode() & ~get_privilege_bits(inode.mode()));
+  if (capability != xattrs.end()) {
+    xattrs.erase(capability);
+    store_xattrs(context.store, inode, std::move(xattrs));
+  }
+  context.invalidated.push_back(client::make_permissions_key(inode.id()));
 }
 
 void update_access_acl(Transaction& store, pb::Inode& inode) {

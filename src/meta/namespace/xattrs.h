@@ -21,6 +21,10 @@ void store_xattrs(Transaction& store, pb::Inode& inode, XattrList xattrs);
 XattrList inherit_acls(const Reader& store, const pb::Inode& directory, uint32_t umask,
                        pb::Inode& inode);
 
+/// Removes the privilege bits and the capabilities of the regular file `inode`, which the caller
+/// stores.
+void remove_privileges(CommandContext& context, pb::Inode& inode);
+
 /// Makes the access ACL of `inode`, if it has one, agree with its mode.
 void update_access_acl(Transaction& store, pb::Inode& inode);
 

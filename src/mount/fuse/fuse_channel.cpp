@@ -123,6 +123,8 @@ KernelFeatures parse_init(const fuse_in_header& header) {
 /// Sets the flags that libfuse 3.14 omits from the INIT reply, even if `want` has them.
 void add_init_flags(fuse_init_out& reply) {
   reply.flags |= kernel_features.init_flags & (FUSE_PARALLEL_DIROPS | FUSE_SETXATTR_EXT);
+  // Otherwise the kernel clears setuid bits with a mode that may predate another mount's chmod.
+  reply.flags |= FUSE_HANDLE_KILLPRIV;
   if (kernel_features.has_shared_mappings) reply.flags2 |= kDirectIoAllowMmap >> kFlags2Shift;
 }
 

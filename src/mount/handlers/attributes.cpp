@@ -281,8 +281,6 @@ Result<pb::Inode> change_attributes(Request& request, InodeId inode, const struc
   MountState& mount = request.mount;
   const std::stop_token stop_token = request.get_stop_token();
   const bool changes_size = fields & FUSE_SET_ATTR_SIZE;
-  // The kernel clears setuid bits by sending a whole mode, which may predate another mount's chmod.
-  if (changes_size) fields &= ~FUSE_SET_ATTR_MODE;
   if (changes_size && info == nullptr) TRY(check_squashed_access(request, inode, W_OK));
   // A truncation sets mtime by itself.
   if (changes_size && (fields & FUSE_SET_ATTR_MTIME_NOW)) fields &= ~FUSE_SET_ATTR_MTIME;
@@ -312,6 +310,7 @@ Result<pb::Inode> change_attributes(Request& request, InodeId inode, const struc
       if (!changes_size && mount.pages.may_have_dirty_pages(inode)) mount.pages.drop_pages(inode);
       TRY(mount.file_io->flush_inode(inode, stop_token));
     }
+    if ((change.mode() & (S_ISUID | S_ISGID)) != 0) TRY(save_before_privileges(request, inode));
     if (change.has_atime_ns()) TRY(mount.access_times.cancel_update(inode, stop_token));
     return {};
   };

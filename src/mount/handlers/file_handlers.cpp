@@ -231,6 +231,8 @@ Status prepare_write(Request& request, const OpenFile& file) {
   client::NamespaceClient& names = request.mount.names;
   const auto prepare_record = [&](const pb::Inode& record) -> Status {
     TRY(check_inode_flags(record, /*is_append=*/true));  // The shard checks the offset.
+    // Another mount can add privileges before the commit.
+    file.contents->set_clears_privileges(!may_keep_privileges(request, record));
     return clear_privileges(request, record);
   };
   if (const auto cached = names.get_cache().find_inode(inode))
@@ -287,6 +289,11 @@ Status write_directly(Request& request, OpenFile& file, const Transfer& write,
                              ? kAppend
                              : file.appends.find_placement(request, write);
   if (placement == kUnsupported) return make_posix_error(EOPNOTSUPP);
+  const bool had_closed_descriptor = file.has_closed_descriptor;
+  if (had_closed_descriptor) detect_ring_registration(request, file, write);
+  const client::CancellationCheck has_exited =
+      placement == kAtOffset && file.may_close_without_flush ? watch_submitter(request, file)
+                                                             : nullptr;
   auto flush_cause = find_flush_cause(mount, file, has_sync_flag);
   std::shared_ptr<client::ExclusiveWrite> exclusive_write;
   if (placement == kUndetermined) {
@@ -305,6 +312,8 @@ Status write_directly(Request& request, OpenFile& file, const Transfer& write,
                                   placement == kAppend ? INT64_MAX : write.offset + record.size()};
     return change_bytes(mount, inode, *file.contents, range, [&] {
       if (placement == kAppend) return file.contents->append(record, stop_token);
+      if (has_exited)
+        return file.contents->write_cancellable(write.offset, record, stop_token, has_exited);
       return placement == kAtOffset ? file.contents->write(write.offset, record, stop_token)
                                     : file.contents->write_exclusive(write.offset, record,
                                                                      stop_token, exclusive_write);
@@ -319,9 +328,13 @@ Status write_directly(Request& request, OpenFile& file, const Transfer& write,
     TRY(store(bytes));
   }
   // In this order, a concurrent FLUSH either saves the bytes or is detected.
-  detect_ring_registration(request, file, write);
+  if (!had_closed_descriptor) detect_ring_registration(request, file, write);
   if (!flush_cause) flush_cause = find_flush_cause(mount, file, has_sync_flag);
   if (flush_cause) TRY(flush_file(request, file, *flush_cause));
+  if (has_exited && (*has_exited)()) {
+    mount.pages.mark_outdated(inode);  // The pages may hold its bytes.
+    return make_posix_error(ECANCELED);
+  }
   if (exclusive_write)
     TRY(file.undetermined_writes.finish_write(request, write, exclusive_write->is_refused));
   record_new_size(request, write, flush_cause.has_value());

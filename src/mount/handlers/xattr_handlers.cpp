@@ -45,13 +45,18 @@ Status reply_with_value(Request& request, std::string_view value, size_t capacit
 /// may be too wide, the reply is the ACL that equals the current mode.
 Status reply_for_absent_acl(Request& request, InodeId inode, size_t capacity) {
   MountState& mount = request.mount;
-  if (request.caller.uid == 0 || !mount.former_modes.may_have_had_acl(inode))
-    return make_posix_error(ENODATA);
+  if (!mount.former_modes.may_have_had_acl(inode)) return make_posix_error(ENODATA);
   const auto [record, acl] = TRY(get_access_state(request, inode));
   if (acl) return reply_with_value(request, *acl, capacity);
-  // The check of the owner reads no ACL.
-  if (record.uid() == request.caller.uid || !mount.former_modes.has_wider_mode(record))
+  if (!mount.former_modes.has_wider_mode(record)) return make_posix_error(ENODATA);
+  // The kernel would cache this reply for all users, unless an invalidation overlaps its request
+  // (__get_acl in fs/posix_acl.c).
+  mount.pages.invalidate_attributes(inode);
+  // No ACL restricts these.
+  if (record.uid() == request.caller.uid ||
+      (request.caller.uid == 0 && has_effective_capability(request, CAP_DAC_OVERRIDE))) {
     return make_posix_error(ENODATA);
+  }
   return reply_with_value(request, PosixAcl::create_minimal(record.mode()).serialize(), capacity);
 }
 
@@ -149,6 +154,7 @@ Status handle_setxattr(Request& request, fuse_ino_t inode, const char* name, con
   TRY(check_squashed_xattr(request, inode, name, W_OK));
   TRY(check_name(name));
   if (name == kPolicyXattr) return set_policy(request, inode, {value, size});
+  if (name == kCapabilityXattr) TRY(save_before_privileges(request, inode));
   pb::SetXattrRequest change;
   change.set_inode(inode);
   change.set_name(name);

@@ -166,22 +166,18 @@ Status PermissionCheck::check_ownership(InodeId inode) {
                                                                 : make_posix_error(EPERM);
 }
 
-bool PermissionCheck::has_implied_capability(const pb::Inode& record,
-                                             std::optional<uint32_t> new_mode) {
+bool PermissionCheck::has_implied_capability(const pb::Inode& record) {
   const auto is_inconclusive = [&](const KernelAttributes& seen) {
-    // Any writer makes the kernel request a mode that only lacks setuid and setgid bits.
-    const uint32_t changed_bits = (seen.mode ^ new_mode.value_or(seen.mode)) & ALLPERMS;
-    return seen.uid == request_.caller.uid || seen.uid != record.uid() ||
-           (changed_bits != 0 && (changed_bits & ~(seen.mode & (S_ISUID | S_ISGID))) == 0);
+    return seen.uid == request_.caller.uid || seen.uid != record.uid();
   };
   return relies_on_kernel(record) &&
          !request_.mount.kernel_inodes.may_have_checked(record.id(), is_inconclusive);
 }
 
-Status PermissionCheck::repeat_ownership_check(InodeId inode, std::optional<uint32_t> new_mode) {
+Status PermissionCheck::repeat_ownership_check(InodeId inode) {
   Status status = check_ownership(inode);
   if (status || status.error().posix_errno != EPERM) return status;
-  return has_implied_capability(*TRY(get_record(inode)), new_mode) ? Status() : status;
+  return has_implied_capability(*TRY(get_record(inode))) ? Status() : status;
 }
 
 Status PermissionCheck::check_sticky_bit(InodeId directory) {

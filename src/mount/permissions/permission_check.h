@@ -47,8 +47,8 @@ class PermissionCheck {
   /// Fails with EPERM unless the caller owns `inode` or has CAP_FOWNER.
   Status check_ownership(InodeId inode);
   /// As check_ownership, for a change that the kernel has subjected to the same rule under the lock
-  /// of `inode`. `new_mode` is set for a change of mode.
-  Status repeat_ownership_check(InodeId inode, std::optional<uint32_t> new_mode = std::nullopt);
+  /// of `inode`.
+  Status repeat_ownership_check(InodeId inode);
   /// Fails with EPERM if `directory` is sticky and check_ownership fails.
   Status check_sticky_bit(InodeId directory);
   Status check_owner_change(InodeId inode, std::optional<uid_t> user, std::optional<gid_t> group);
@@ -74,8 +74,7 @@ class PermissionCheck {
   uint32_t get_mode_bits(const pb::Inode& record, uint32_t mask);
   /// Returns true if the caller's capabilities cannot be read, and only one of them can have passed
   /// the kernel's ownership check.
-  bool has_implied_capability(const pb::Inode& record,
-                              std::optional<uint32_t> new_mode = std::nullopt);
+  bool has_implied_capability(const pb::Inode& record);
   /// Returns true if the kernel's check has certainly found `directory` sticky, and another user's.
   bool has_checked_sticky_bit(const pb::Inode& directory);
   bool is_in_file_group(const pb::Inode& record);

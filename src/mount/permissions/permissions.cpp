@@ -7,7 +7,6 @@
 #include <fstream>
 
 #include "exnode/posix_acl.h"
-#include "exnode/privilege_bits.h"
 #include "mount/permissions/root_squash.h"
 #include "mount/permissions/user_rights.h"
 
@@ -15,19 +14,11 @@ namespace exnode::mount {
 namespace {
 
 constexpr uint32_t kSetIdBits = S_ISUID | S_ISGID;
-constexpr int kFchmodat2 = 452;
-constexpr std::array kChmodCalls{
-#ifdef SYS_chmod
-    SYS_chmod,
+constexpr std::array kChownCalls{
+#ifdef SYS_chown
+    SYS_chown, SYS_lchown,
 #endif
-    SYS_fchmod, SYS_fchmodat, kFchmodat2};
-
-/// Returns true also if the caller cannot be traced.
-bool may_be_in_chmod(const Request& request) {
-  const auto& call = request.inspector.get_current_call();
-  return !call || call->number == SystemCall::kRunning ||
-         std::ranges::count(kChmodCalls, call->number) > 0;
-}
+    SYS_fchown, SYS_fchownat};
 
 /// Returns the setuid and setgid bits that a write by the caller clears.
 uint32_t get_cleared_bits(const Request& request, const pb::Inode& record) {
@@ -48,20 +39,28 @@ void set_cleared_bits(pb::SetAttributesRequest& change, const pb::Inode& record,
   change.set_mode(record.mode() & ALLPERMS & ~bits);  // For a shard below format version 3.
 }
 
-Status check_mode_change(Request& request, PermissionCheck& check,
-                         pb::SetAttributesRequest& change) {
-  const pb::Inode& record = *TRY(check.get_record(change.inode()));
-  // The kernel clears setuid bits by such a request, under the identity of any writer but root.
-  const uint32_t changed_bits = (record.mode() & ALLPERMS) ^ change.mode();
-  Status ownership = check.repeat_ownership_check(record.id(), change.mode());
-  if (changed_bits != 0 && (changed_bits & ~(record.mode() & kSetIdBits)) == 0 &&
-      (ownership ? !may_be_in_chmod(request) : !request.is_squashed)) {
-    set_cleared_bits(change, record, changed_bits);
-    return {};
-  }
-  TRY(std::move(ownership));
-  if ((change.mode() & S_ISGID) && !TRY(check.can_set_setgid(record.id()))) {
+Status check_mode_change(PermissionCheck& check, pb::SetAttributesRequest& change) {
+  TRY(check.repeat_ownership_check(change.inode()));
+  if ((change.mode() & S_ISGID) && !TRY(check.can_set_setgid(change.inode()))) {
     change.set_mode(change.mode() & ~S_ISGID);
+  }
+  return {};
+}
+
+/// The kernel sends a SETATTR without fields for chown(-1, -1), and before a fallocate or a copy.
+/// Those two clear the bits in their own requests.
+Status check_empty_change(Request& request, PermissionCheck& check,
+                          pb::SetAttributesRequest& change) {
+  const pb::Inode& record = *TRY(check.get_record(change.inode()));
+  const uint32_t write_bits = get_cleared_bits(request, record);
+  const uint32_t chown_bits = get_privilege_bits(record.mode()) | write_bits;
+  if (chown_bits == 0) return {};
+  if (const auto call = request.inspector.get_call_number();
+      call && std::ranges::count(kChownCalls, *call) > 0) {
+    TRY(check.check_ownership(record.id()));
+    set_cleared_bits(change, record, chown_bits);
+  } else if (check.is_owner(record)) {
+    set_cleared_bits(change, record, write_bits);  // All three calls clear these.
   }
   return {};
 }
@@ -93,7 +92,9 @@ Result<pb::SetAttributesRequest> check_attribute_change(Request& request, Permis
     set_cleared_bits(change, record,
                      get_privilege_bits(record.mode()) | get_cleared_bits(request, record));
   } else if (change.has_mode()) {
-    TRY(check_mode_change(request, check, change));
+    TRY(check_mode_change(check, change));
+  } else if (fields == 0) {
+    TRY(check_empty_change(request, check, change));
   }
   if (change.has_atime_ns() || change.has_mtime_ns()) {
     constexpr int kTouchFields = FUSE_SET_ATTR_ATIME_NOW | FUSE_SET_ATTR_MTIME_NOW;
@@ -145,6 +146,17 @@ Result<AccessState> get_access_state(Request& request, InodeId inode) {
     if (later_record.mode() == record.mode()) return AccessState{std::move(record), std::move(acl)};
     record = std::move(later_record);
   }
+}
+
+bool may_keep_privileges(const Request& request, const pb::Inode& record) {
+  return request.caller.uid == 0 ||
+         (get_privilege_bits(record.mode()) != 0 && has_effective_capability(request, CAP_FSETID));
+}
+
+Status save_before_privileges(Request& request, InodeId inode) {
+  Status status = request.mount.file_io->flush_inode(inode, request.get_stop_token());
+  // The next fsync or close reports a loss.
+  return request.get_stop_token().stop_requested() ? status : Status();
 }
 
 Status clear_privileges(Request& request, const pb::Inode& record) {

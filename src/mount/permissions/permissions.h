@@ -1,14 +1,13 @@
-// What the kernel leaves to the mount: it clears no setuid bit on a direct handle, and checks
+// What the kernel leaves to the mount: it clears no setuid bit, and checks
 // nothing after CREATE.
 #pragma once
 
 #include <sys/stat.h>
 
+#include "exnode/privilege_bits.h"
 #include "mount/permissions/permission_check.h"
 
 namespace exnode::mount {
-
-inline constexpr std::string_view kCapabilityXattr = "security.capability";
 
 /// Checks `change`, which sets the FUSE_SET_ATTR_* `fields`, and returns the command for it.
 Result<pb::SetAttributesRequest> check_attribute_change(Request& request, PermissionCheck& check,
@@ -29,6 +28,13 @@ struct AccessState {
 };
 /// Returns a record of `inode` and the access ACL that it has had with that mode.
 Result<AccessState> get_access_state(Request& request, InodeId inode);
+
+/// Returns whether a write by the caller keeps the setuid bit. Only for a `record` with such bits
+/// is a user other than root found to have that right.
+bool may_keep_privileges(const Request& request, const pb::Inode& record);
+
+/// Must precede a change that adds privileges, which the commit of an earlier write would clear.
+Status save_before_privileges(Request& request, InodeId inode);
 
 /// Clears the setuid bit, setgid bit and file capabilities, as a change of the contents must.
 Status clear_privileges(Request& request, const pb::Inode& record);

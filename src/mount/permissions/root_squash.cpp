@@ -1,5 +1,7 @@
 #include "mount/permissions/root_squash.h"
 
+#include <sys/syscall.h>
+
 #include "client/restrictions.h"
 #include "mount/permissions/permission_check.h"
 
@@ -22,6 +24,9 @@ Status check_squashed_access(Request& request, InodeId inode, int access) {
 }
 
 Status check_squashed_open(Request& request, InodeId inode, int flags) {
+  // For an inode that it holds, the kernel sends no request for handle_export_lookup to refuse.
+  if (request.is_squashed && request.inspector.get_call_number() == SYS_open_by_handle_at)
+    return make_posix_error(EPERM);
   if (request.is_squashed && (flags & O_NOATIME))
     TRY(PermissionCheck(request).check_ownership(inode));
   return check_squashed_access(request, inode, get_open_access(flags));
