@@ -8,12 +8,11 @@ import time
 
 import pytest
 
-from support import check_precondition, known_bug, make_depot_option, start_workers
+from support import check_precondition, make_depot_option, start_workers
 
 OTHER_RECORD, OWN_RECORD = b"o" * 16, b"m" * 16
 
 
-@known_bug("CL6")
 @pytest.mark.parametrize("append_count", [pytest.param(300, id="300_appends"),
                                           pytest.param(100, id="control")])
 def test_append_from_slow_mapping_keeps_synced_records(cluster, append_count):

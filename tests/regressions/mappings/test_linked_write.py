@@ -10,7 +10,7 @@ import time
 import pytest
 
 from small_cluster import create_small_cluster, get_pids, suspend_processes
-from support import check_precondition, known_bug, libc
+from support import check_precondition, libc
 
 SYS_IO_URING_SETUP, SYS_IO_URING_ENTER = 425, 426
 IORING_OFF_SQES = 0x10000000
@@ -46,7 +46,6 @@ def submit_delayed_write(descriptor, buffer, offset, delay_seconds):
     return wait_for_result
 
 
-@known_bug("J6", is_race=True)
 @pytest.mark.parametrize("delay_seconds", [pytest.param(PAUSE_SECONDS / 2, id="during_append"),
                                            pytest.param(PAUSE_SECONDS * 1.5, id="control")])
 def test_linked_write_lands_at_its_offset(cluster, delay_seconds):

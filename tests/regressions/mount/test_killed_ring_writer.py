@@ -7,24 +7,18 @@ from pathlib import Path
 
 import pytest
 
-from support import MIB, check_precondition, known_bug, make_depot_option, run_command
+from small_cluster import add_setting
+from support import MIB, check_precondition, make_depot_option, run_command
 
 BLOCK_COUNT = 96
 MARKER = b"successor"
 
 
-def add_setting(cluster, name, setting):
-    cluster.stop_processes(name)
-    with cluster.get_config_path(name).open("a") as config_file:
-        config_file.write(f"\n{setting}\n")
-    cluster.start_process(name)
+def run_writer(cluster, interface):
+    """The writer is faster than its tier, so its WRITE requests wait for dirty memory.
 
-
-@known_bug("CL7", is_race=True)
-@pytest.mark.parametrize("interface", [pytest.param("ring", id="io_uring"),
-                                       pytest.param("aio", id="control")])
-def test_successor_keeps_synced_bytes(cluster, interface):
-    """The writer is faster than its tier, so its WRITE requests wait for dirty memory."""
+    Returns its exit code, and a descriptor of the file on another mount.
+    """
     cluster.create("--no-throttle", "--depot-capacity=256MiB", make_depot_option(ssd=3),
                    mount_count=2)
     add_setting(cluster, "mount0", "dirty_limit = '32MiB'")
@@ -35,7 +29,19 @@ def test_successor_keeps_synced_bytes(cluster, interface):
     descriptor = os.open(cluster.mounts[1] / "file", os.O_RDWR | os.O_CREAT)
     os.ftruncate(descriptor, (BLOCK_COUNT + 1) * MIB)
     result = run_command(program, cluster.mounts[0] / "file", interface, check=False)
-    check_precondition(result.returncode == -signal.SIGKILL, f"exit_code={result.returncode}")
+    return result.returncode, descriptor
+
+
+def test_execve_with_queued_writes_returns(cluster):
+    """Its FLUSH must not wait for a write whose handler inspects the thread, and so waits too."""
+    assert run_writer(cluster, "execve")[0] == 0
+
+
+@pytest.mark.parametrize("interface", [pytest.param("ring", id="io_uring"), "registered",
+                                       pytest.param("aio", id="control")])
+def test_successor_keeps_synced_bytes(cluster, interface):
+    exit_code, descriptor = run_writer(cluster, interface)
+    check_precondition(exit_code == -signal.SIGKILL, f"{exit_code=}")
 
     os.lockf(descriptor, os.F_LOCK, 0)
     offsets = range(0, BLOCK_COUNT * MIB, MIB)

@@ -1,5 +1,7 @@
 """J12 and J28: a clearing of setid bits beside `chmod`, and a kill after a short append."""
 
+import ctypes
+import mmap
 import multiprocessing
 import os
 import resource
@@ -9,8 +11,8 @@ import time
 
 import pytest
 
-from support import (MIB, USER_ID, check_precondition, create_file, known_bug, make_depot_option,
-                     start_workers, switch_user)
+from support import (MIB, USER_ID, capture_error, check_precondition, create_file, libc,
+                     make_depot_option, run_workers, start_workers, switch_user)
 
 CHMOD_DELAYS_SECONDS = (0.25, 0.75, 1.25, 1.75)
 
@@ -21,7 +23,6 @@ def start_cluster(cluster):
     return cluster.mounts
 
 
-@known_bug("J12", is_race=True)
 @pytest.mark.parametrize("setid_bits", [pytest.param(stat.S_ISGID, id="setgid"),
                                         pytest.param(0, id="control")])
 def test_fallocate_does_not_undo_chmod(cluster, setid_bits):
@@ -58,7 +59,6 @@ def test_fallocate_does_not_undo_chmod(cluster, setid_bits):
     assert set(modes) == {"710"}, f"the modes after chmod 710 were {modes}"
 
 
-@known_bug("J28", is_race=True)
 @pytest.mark.parametrize("delay_seconds", [pytest.param(0, id="immediate_kill"),
                                            pytest.param(1, id="control")])
 def test_short_append_survives_kill(cluster, delay_seconds):
@@ -80,3 +80,52 @@ def test_short_append_survives_kill(cluster, delay_seconds):
     time.sleep(1)
     size = (other_mount / "file").stat().st_size
     assert size == written_count.value, f"size={size} after write returned {written_count.value}"
+
+
+def test_append_up_to_unreadable_buffer_survives_kill(cluster):
+    """The buffer becomes unreadable exactly where a request of 256 pages ends."""
+    mount, other_mount = start_cluster(cluster)
+    written_count = multiprocessing.Value("q", lock=False)
+
+    def append_and_kill_process():
+        buffer = mmap.mmap(-1, 4 * MIB)
+        address = ctypes.addressof(ctypes.c_char.from_buffer(buffer))
+        libc.mprotect(ctypes.c_void_p(address + 2 * MIB), mmap.PAGESIZE, 0)
+        descriptor = os.open(mount / "file", os.O_WRONLY | os.O_CREAT | os.O_APPEND)
+        written_count.value = os.write(descriptor, buffer)
+        os.kill(os.getpid(), signal.SIGKILL)
+
+    process = multiprocessing.Process(target=append_and_kill_process)
+    process.start()
+    process.join()
+    check_precondition(written_count.value == 2 * MIB, f"write returned {written_count.value}")
+    assert (other_mount / "file").stat().st_size == written_count.value
+
+
+def test_setid_bits_are_cleared_as_on_local_file_system(cluster):
+    """The kernel leaves this to the mount. Each call runs as root, the owner and another user."""
+    calls = {
+        "write": lambda descriptor: os.write(descriptor, b"x"),
+        "fallocate": lambda descriptor: os.posix_fallocate(descriptor, 0, 100),
+        "ftruncate": lambda descriptor: os.ftruncate(descriptor, 1),
+        "copy": lambda descriptor: os.copy_file_range(descriptor, descriptor, 2, 0, 4),
+        "chown_to_same": lambda descriptor: os.fchown(descriptor, -1, -1),
+        "chgrp": lambda descriptor: os.fchown(descriptor, -1, USER_ID),
+        "chmod": lambda descriptor: os.fchmod(descriptor, 0o777),
+    }
+
+    def list_outcomes(directory):
+        outcomes = {}
+        for name, call in calls.items():
+            for user in 0, USER_ID, USER_ID + 1:
+                path = create_file(directory / f"{name}-{user}", b"content", USER_ID)
+                path.chmod(0o6777)
+                descriptor = os.open(path, os.O_RDWR)
+                [error] = run_workers(
+                    lambda _: switch_user(user) or capture_error(call, descriptor), 1)
+                os.close(descriptor)
+                outcomes[path.name] = error, f"{path.stat().st_mode:o}"
+        return outcomes
+
+    mount, _ = start_cluster(cluster)
+    assert list_outcomes(mount) == list_outcomes(cluster.directory)

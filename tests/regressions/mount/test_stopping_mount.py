@@ -16,8 +16,8 @@ from partitions import enter_network_namespace, get_source_address
 from small_cluster import (add_setting, create_small_cluster, enable_fault_shim, get_pids,
                            resume_processes, start_successor_mount, suspend_processes,
                            wait_for_exit)
-from support import (capture_error, check_precondition, known_bug, run_command, wait_until,
-                     write_synced_file)
+from support import (call_with_timeout, capture_error, check_precondition, run_command,
+                     start_workers, wait_until, write_synced_file)
 
 
 def wait_for_unmount(mount_point):
@@ -42,7 +42,6 @@ def start_writer(path):
     return writer
 
 
-@known_bug("J10")
 @pytest.mark.parametrize("stop_method, waits_for_exit", [
     pytest.param("umount_force", False, id="umount_force"),
     pytest.param("umount_lazy", False, id="umount_lazy"),
@@ -87,7 +86,6 @@ def test_successor_reports_write_that_predecessor_lost(cluster, stop_method, wai
     assert result.returncode != 0 or content == b"line\n", f"sync succeeded, but {content=}"
 
 
-@known_bug("SP1")
 @pytest.mark.parametrize("stop_method", ["umount_force", "control_sigterm"])
 def test_unmounted_process_does_not_replace_rerun(cluster, stop_method):
     """SP1: once a job has failed, its bytes never replace what its rerun has synced."""
@@ -119,18 +117,19 @@ def test_unmounted_process_does_not_replace_rerun(cluster, stop_method):
     assert content == b"new", f"{content=} after the job had ended with exit code {job.exitcode}"
 
 
-def start_delaying_proxy(addresses, is_open):
+def start_delaying_proxy(addresses, is_open, delay_seconds):
     """Returns a listening port for each address. Requests are queued while `is_open` is clear."""
     def receive_bytes(source, chunks):
         with contextlib.suppress(OSError):
             while chunk := source.recv(1 << 20):
-                chunks.put(chunk)
-        chunks.put(b"")
+                chunks.put((time.monotonic() + delay_seconds, chunk))
+        chunks.put(None)
 
     def send_bytes(target, chunks, is_request):
         with contextlib.suppress(OSError):
-            while chunk := chunks.get():
+            for send_time, chunk in iter(chunks.get, None):
                 if is_request:
+                    time.sleep(max(send_time - time.monotonic(), 0))
                     is_open.wait()
                 target.sendall(chunk)
             time.sleep(0.01)
@@ -155,7 +154,26 @@ def start_delaying_proxy(addresses, is_open):
     return [listener.getsockname()[1] for listener in listeners]
 
 
-@known_bug("J14", is_race=True)
+def create_proxied_cluster(cluster, delay_seconds=0):
+    """Routes mount0's metadata requests through a proxy, and returns its `is_open` event."""
+    enter_network_namespace()
+    create_small_cluster(cluster)
+    addresses = [tuple(process["address"].split(":"))
+                 for process in cluster.get_processes().values() if process["role"] == "meta"]
+    is_open = multiprocessing.Event()
+    is_open.set()
+    run_command("nft", "add table ip proxy; "
+                "add chain ip proxy output { type nat hook output priority 0; }")
+    proxy_ports = start_delaying_proxy(addresses, is_open, delay_seconds)
+    for (_, port), proxy_port in zip(addresses, proxy_ports):
+        run_command("nft", f"add rule ip proxy output ip saddr {get_source_address('mount0')} "
+                    f"tcp dport {port} redirect to :{proxy_port}")
+    enable_fault_shim(cluster)
+    add_setting(cluster, "mount0", "write_timeout = '2s'")
+    del os.environ["LD_PRELOAD"]
+    return is_open
+
+
 @pytest.mark.parametrize("signal_number, is_contended", [
     pytest.param(signal.SIGTERM, True, id="sigterm"),
     pytest.param(signal.SIGKILL, True, id="sigkill"),
@@ -163,20 +181,8 @@ def start_delaying_proxy(addresses, is_open):
 ])
 def test_delayed_commit_does_not_replace_rerun(cluster, signal_number, is_contended):
     """J14: a commit that the network delays past its mount's exit replaces no later write."""
-    enter_network_namespace()
-    mount, other_mount = create_small_cluster(cluster)
-    addresses = [tuple(process["address"].split(":"))
-                 for process in cluster.get_processes().values() if process["role"] == "meta"]
-    is_open = multiprocessing.Event()
-    is_open.set()
-    run_command("nft", "add table ip proxy; "
-                "add chain ip proxy output { type nat hook output priority 0; }")
-    for (_, port), proxy_port in zip(addresses, start_delaying_proxy(addresses, is_open)):
-        run_command("nft", f"add rule ip proxy output ip saddr {get_source_address('mount0')} "
-                    f"tcp dport {port} redirect to :{proxy_port}")
-    enable_fault_shim(cluster)
-    add_setting(cluster, "mount0", "write_timeout = '2s'")
-    del os.environ["LD_PRELOAD"]
+    is_open = create_proxied_cluster(cluster)
+    mount, other_mount = cluster.mounts
     write_synced_file(mount / "file", b"first")
     mount_pid = get_pids(cluster)["mount0"]
     has_written = multiprocessing.Event()
@@ -214,3 +220,69 @@ def test_delayed_commit_does_not_replace_rerun(cluster, signal_number, is_conten
     wait_until(lambda: (other_mount / "file").read_bytes() != b"new", 3)
     content = (other_mount / "file").read_bytes()
     assert content == b"new", f"{content=} after the job had ended with exit code {job.exitcode}"
+
+
+@pytest.mark.parametrize("truncates", [True, False], ids=["truncation", "overwrite"])
+def test_delayed_commit_directly_after_contention_is_refused(cluster, truncates):
+    """The previous commit has followed another mount's, so this one allows disjoint changes."""
+    is_open = create_proxied_cluster(cluster)
+    mount, other_mount = cluster.mounts
+    write_synced_file(mount / "file", b"first")
+    descriptor = os.open(mount / "file", os.O_WRONLY)
+    other_descriptor = os.open(other_mount / "file", os.O_WRONLY)
+    for _ in range(10):
+        os.pwrite(descriptor, b"one", 0)
+        os.pwrite(other_descriptor, b"T", 4)
+        os.fsync(other_descriptor)
+        os.fsync(descriptor)
+    mount_pid = get_pids(cluster)["mount0"]
+    os.pwrite(descriptor, b"stale", 8 if truncates else 0)
+    is_open.clear()
+    threading.Timer(0.3, os.kill, [mount_pid, signal.SIGKILL]).start()
+    check_precondition(capture_error(os.fsync, descriptor), "fsync succeeded without the shard")
+    if truncates:
+        os.ftruncate(other_descriptor, 5)
+    os.pwrite(other_descriptor, b"rerun", 0)
+    os.fsync(other_descriptor)
+    is_open.set()
+    wait_until(lambda: (other_mount / "file").read_bytes() != b"rerun", 3)
+    assert (other_mount / "file").read_bytes() == b"rerun"
+
+
+def test_distant_mount_is_not_starved_by_overwrites(cluster):
+    """Another mount changes the same bytes many times within each round trip of mount0."""
+    create_proxied_cluster(cluster, delay_seconds=0.05)
+    mount, other_mount = cluster.mounts
+    write_synced_file(other_mount / "file", b"first")
+    is_stopped = multiprocessing.Event()
+
+    def overwrite_bytes(_):
+        descriptor = os.open(other_mount / "file", os.O_WRONLY | os.O_DSYNC)
+        while not is_stopped.is_set():
+            os.pwrite(descriptor, b"other", 0)
+
+    def append_and_overwrite():
+        descriptor = os.open(mount / "file", os.O_WRONLY | os.O_DSYNC)
+        return [os.pwrite(descriptor, b"x" * length, 0) for length in range(6, 11)]
+
+    wait_for_writer = start_workers(overwrite_bytes, 1)
+    lengths = call_with_timeout(append_and_overwrite, 40)
+    is_stopped.set()
+    wait_for_writer()
+    assert lengths == [6, 7, 8, 9, 10]
+    assert (other_mount / "file").read_bytes()[5:] == b"x" * 5
+
+
+def test_aborted_mount_does_not_extend_file_after_job_has_failed(cluster):
+    """A resumed transfer reads the size before it changes anything."""
+    mount, other_mount = create_small_cluster(cluster)
+    write_synced_file(mount / "file", b"first")
+    pids = get_pids(cluster)
+    descriptor = os.open(mount / "file", os.O_WRONLY | os.O_APPEND)
+    suspend_processes(pids["ssd-0"])
+    os.write(descriptor, b"stale")
+    run_command("umount", "--force", "--lazy", mount)
+    check_precondition(capture_error(os.fsync, descriptor), "fsync succeeded after the abort")
+    resume_processes(pids["ssd-0"])
+    wait_for_exit(pids["mount0"], 40)
+    assert (other_mount / "file").read_bytes() == b"first"

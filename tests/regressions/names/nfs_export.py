@@ -25,6 +25,7 @@ NFS_KRB5 {{ Active_krb5 = false; }}
 EXPORT {{ Export_Id = 1; Path = "{mount}"; Pseudo = /export; Access_Type = RW; SecType = sys;
           Squash = No_Root_Squash; Protocols = 4; Transports = TCP; Attr_Expiration_Time = 0;
           FSAL {{ Name = VFS; fsid_type = Major64; }} }}
+MDCACHE {{ Dir_Chunk = 0; }}
 {extra_config}
 """
 

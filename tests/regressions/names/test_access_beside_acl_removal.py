@@ -7,14 +7,13 @@ import time
 import pytest
 
 from small_cluster import create_small_cluster
-from support import (USER_ID, capture_error, create_directory, known_bug, run_command,
-                     start_workers, switch_user)
+from support import (USER_ID, capture_error, create_directory, run_command, start_workers,
+                     switch_user)
 
 ROUND_COUNT = 80
 OWNER_ID = USER_ID + 1
 
 
-@known_bug("J11", is_race=True)
 @pytest.mark.parametrize("reader_id", [pytest.param(0, id="root"),
                                        pytest.param(OWNER_ID, id="owner"),
                                        pytest.param(USER_ID + 2, id="control_other_user")])

@@ -27,7 +27,6 @@ def evict_inodes(mount):
     check_precondition(libc.mount(None, bytes(mount), None, flags, None) == 0, "remount failed")
 
 
-@known_bug("CL2")
 @pytest.mark.parametrize("rsync_options", [
     pytest.param(["-a"], id="rsync_archive"),
     pytest.param(["-a", "--omit-dir-times"], id="control"),
@@ -90,7 +89,6 @@ def test_directory_handle_is_valid_during_renames(cluster, renaming_mount_index)
     assert list(outcomes) == ["ok"], f"GETATTR results: {dict(outcomes)}"
 
 
-@known_bug("CL9")
 @pytest.mark.parametrize("pause_seconds", [pytest.param(26, id="eviction"),
                                            pytest.param(5, id="control")])
 def test_commit_confirms_no_lost_write(cluster, pause_seconds):

@@ -1,5 +1,6 @@
 #include <gtest/gtest.h>
 
+#include <deque>
 #include <random>
 #include <set>
 
@@ -39,6 +40,28 @@ TEST(LossLogTest, SuccessorHasTheSameLossesAfterEveryChange) {
   UnreportedLosses other_cluster_losses;
   other_cluster_losses.attach_log(directory.get_path(), /*cluster_id=*/2);
   EXPECT_TRUE(other_cluster_losses.check_file(1));
+}
+
+TEST(LossLogTest, OverlappingProcessesKeepEachOthersLosses) {
+  constexpr InodeId kInodeCount = 6;
+  const TemporaryDirectory directory;
+  std::minstd_rand random(1);
+  std::deque<UnreportedLosses> processes;  // The newest is the last.
+  std::set<InodeId> expected_inodes;
+  for (int step = 0; step < 2000; ++step) {
+    if (processes.empty() || (processes.size() < 3 && random() % 20 == 0))
+      processes.emplace_back(/*max_range_count=*/8).attach_log(directory.get_path(), 1);
+    if (const InodeId inode = 1 + random() % kInodeCount; random() % 3 == 0) {
+      processes[random() % processes.size()].add_file(inode, make_posix_error(EIO).error());
+      expected_inodes.insert(inode);
+    } else {
+      processes.back().remove_file(inode);
+      expected_inodes.erase(inode);
+    }
+    if (random() % 10 == 0) processes.pop_front();
+    for (InodeId inode = 1; inode <= kInodeCount && !processes.empty(); ++inode)
+      ASSERT_EQ(!processes.back().check_file(inode), expected_inodes.contains(inode)) << step;
+  }
 }
 
 TEST(LossLogTest, SuccessorsForgetNoJoinedFile) {

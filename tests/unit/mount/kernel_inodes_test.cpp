@@ -41,6 +41,22 @@ TEST_F(KernelInodesTest, SizeBelowAWriteIsRecentOnlyAfterATruncation) {
   EXPECT_TRUE(inodes_.is_recent_size(kInode, 50));
 }
 
+TEST_F(KernelInodesTest, SizesBeyondTheHistoryStayPossibleAndRecent) {
+  for (uint64_t size = 200; size <= 100'000; size += 100) record_reply(size);
+  for (uint64_t size = 100; size <= 100'000; size += 100) {
+    EXPECT_TRUE(inodes_.may_be_forgotten_size(kInode, size) ||
+                std::ranges::count(inodes_.list_possible_sizes(kInode), size) > 0);
+    EXPECT_TRUE(inodes_.is_recent_size(kInode, size)) << "size=" << size;
+  }
+  EXPECT_FALSE(inodes_.may_be_forgotten_size(kInode, 99));
+  EXPECT_EQ(inodes_.get_min_recent_size(kInode), 100);
+
+  ASSERT_TRUE(inodes_.expire_recent_sizes(kInode, inodes_.find_recent_change(kInode).value_or(0)));
+  record_reply(100'100);
+  EXPECT_TRUE(inodes_.may_be_forgotten_size(kInode, 100));
+  EXPECT_EQ(inodes_.get_min_recent_size(kInode), 100'000);
+}
+
 TEST_F(KernelInodesTest, SweepsReturnIdleInodesAtDoublingIntervals) {
   constexpr size_t kStripeCount = 61;
   constexpr size_t kIdleCount = 10000;
