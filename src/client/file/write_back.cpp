@@ -335,7 +335,8 @@ WriteBack::Effects WriteBack::finish_commit(const Result<pb::CommitWriteReply>& 
   is_mutating_ = false;
   if (reply) {
     record_own_change(reply->inode());
-    is_contended_ = reply->inode().data_version() > base_data_version_ + 1;
+    is_contended_ = std::exchange(was_outdated_, false) ||
+                    reply->inode().data_version() > base_data_version_ + 1;
   }
   // A quota refuses a whole commit, but never applies to the overwrites in it.
   const bool should_separate =
@@ -355,7 +356,7 @@ WriteBack::Effects WriteBack::finish_commit(const Result<pb::CommitWriteReply>& 
       handle_commit_failure(*batch, reply.error(), effects);
     } else {
       batch->stage = Stage::kUploaded;
-      is_contended_ = true;
+      is_contended_ = was_outdated_ = true;
     }
   }
   return effects;

@@ -249,6 +249,7 @@ class WriteBack {
   bool is_mutating_ = false;
   /// The last commit has met another client's change, so the next one allows disjoint changes.
   bool is_contended_ = false;
+  bool was_outdated_ = false;  ///< The shard has refused an attempt of the next commit for that.
   uint32_t size_hold_count_ = 0;
   uint64_t held_size_ = 0;
   // Of record_ when the commit in flight started.

@@ -16,8 +16,8 @@ from partitions import enter_network_namespace, get_source_address
 from small_cluster import (add_setting, create_small_cluster, enable_fault_shim, get_pids,
                            resume_processes, start_successor_mount, suspend_processes,
                            wait_for_exit)
-from support import (call_with_timeout, capture_error, check_precondition, run_command,
-                     start_workers, wait_until, write_synced_file)
+from support import (MNT_DETACH, MNT_FORCE, call_with_timeout, capture_error, check_precondition,
+                     libc, run_command, start_workers, wait_until, write_synced_file)
 
 
 def wait_for_unmount(mount_point):
@@ -230,11 +230,13 @@ def test_delayed_commit_directly_after_contention_is_refused(cluster, truncates)
     write_synced_file(mount / "file", b"first")
     descriptor = os.open(mount / "file", os.O_WRONLY)
     other_descriptor = os.open(other_mount / "file", os.O_WRONLY)
-    for _ in range(10):
-        os.pwrite(descriptor, b"one", 0)
-        os.pwrite(other_descriptor, b"T", 4)
-        os.fsync(other_descriptor)
-        os.fsync(descriptor)
+    os.pwrite(descriptor, b"one", 0)
+    os.pwrite(other_descriptor, b"T", 4)
+    is_open.clear()
+    threading.Timer(0.3, os.fsync, [other_descriptor]).start()
+    threading.Timer(0.6, is_open.set).start()
+    os.fsync(descriptor)
+    os.fsync(other_descriptor)
     mount_pid = get_pids(cluster)["mount0"]
     os.pwrite(descriptor, b"stale", 8 if truncates else 0)
     is_open.clear()
@@ -261,12 +263,12 @@ def test_distant_mount_is_not_starved_by_overwrites(cluster):
         while not is_stopped.is_set():
             os.pwrite(descriptor, b"other", 0)
 
-    def append_and_overwrite():
+    def write_records():
         descriptor = os.open(mount / "file", os.O_WRONLY | os.O_DSYNC)
         return [os.pwrite(descriptor, b"x" * length, 0) for length in range(6, 11)]
 
     wait_for_writer = start_workers(overwrite_bytes, 1)
-    lengths = call_with_timeout(append_and_overwrite, 40)
+    lengths = call_with_timeout(write_records, 40)
     is_stopped.set()
     wait_for_writer()
     assert lengths == [6, 7, 8, 9, 10]
@@ -281,7 +283,7 @@ def test_aborted_mount_does_not_extend_file_after_job_has_failed(cluster):
     descriptor = os.open(mount / "file", os.O_WRONLY | os.O_APPEND)
     suspend_processes(pids["ssd-0"])
     os.write(descriptor, b"stale")
-    run_command("umount", "--force", "--lazy", mount)
+    libc.umount2(bytes(mount), MNT_FORCE | MNT_DETACH)  # A child's close would save the bytes.
     check_precondition(capture_error(os.fsync, descriptor), "fsync succeeded after the abort")
     resume_processes(pids["ssd-0"])
     wait_for_exit(pids["mount0"], 40)

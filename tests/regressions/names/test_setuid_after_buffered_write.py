@@ -7,8 +7,8 @@ import struct
 
 import pytest
 
-from support import (USER_ID, check_precondition, create_file, make_depot_option, run_workers,
-                     start_workers, switch_user)
+from support import (USER_ID, check_precondition, create_file, make_depot_option, start_workers,
+                     switch_user)
 
 OLD_CONTENT, NEW_CONTENT = b"reviewed", b"replaced"
 
@@ -54,7 +54,9 @@ def test_capability_lasts_only_if_it_follows_write(cluster, root_mount_index):
                    mount_count=2)
     path = create_file(cluster.mounts[root_mount_index] / "program", OLD_CONTENT, USER_ID)
     descriptor = os.open(cluster.mounts[0] / "program", os.O_WRONLY)
-    run_workers(lambda _: switch_user(USER_ID) or os.write(descriptor, NEW_CONTENT), 1)
+    os.seteuid(USER_ID)
+    os.write(descriptor, NEW_CONTENT)
+    os.seteuid(0)
     os.setxattr(path, "security.capability", struct.pack("<5I", 0x02000001, 1 << 7, 0, 0, 0))
     checked_content = path.read_bytes()
     os.close(descriptor)
