@@ -7,6 +7,7 @@
 #include <atomic>
 #include <memory>
 #include <mutex>
+#include <ranges>
 #include <string>
 #include <vector>
 
@@ -52,6 +53,8 @@ struct OpenFile final : Handle {
   bool is_exported = false;
   /// The loss count up to which the user needs no report by syncfs. Guarded by the HandleTable.
   mutable uint64_t syncfs_loss_count = 0;
+  bool was_append_only = false;                          ///< The file, at the opening.
+  mutable std::atomic<bool> has_refused_stores = false;  ///< Until an fsync or msync reports that.
   bool is_synchronous =
       false;  ///< O_SYNC or O_DSYNC, which a COPY_FILE_RANGE request does not state.
 };
@@ -177,6 +180,19 @@ class HandleTable {
                          return file.access.can_read && file.access.can_write &&
                                 file.has_closed_descriptor;
                        });
+  }
+  /// If `inode` was append-only at the opening of each handle that allows a writable mapping, sets
+  /// their `has_refused_stores` and returns true.
+  bool mark_refused_stores(InodeId inode) {
+    const std::lock_guard lock(mutex_);
+    auto mappers = std::ranges::subrange(files_.lower_bound({inode, nullptr}),
+                                         files_.lower_bound({inode + 1, nullptr})) |
+                   std::views::values | std::views::filter([](const OpenFile* file) {
+                     return file->access.can_read && file->access.can_write;
+                   });
+    if (!std::ranges::all_of(mappers, &OpenFile::was_append_only)) return false;
+    for (const OpenFile* file : mappers) file->has_refused_stores = true;
+    return true;
   }
   /// Returns a handle of an ended session that may share writable pages with `file`, or null.
   std::shared_ptr<client::FileHandle> find_evicted_mapper(const OpenFile& file) {

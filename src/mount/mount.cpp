@@ -161,7 +161,8 @@ class Mount final : public Daemon {
                         config_.mount_point.native());
     }
     TRY(install_channel(session_.get()));
-    load_monitor_.emplace(*meta_, runtime_, version, config_.mount_point);
+    load_monitor_.emplace(*meta_, runtime_, version, config_.mount_point,
+                          std::bind_front(&Mount::keep_delayed_inode, this));
     workers_ = std::make_unique<FuseWorkerPool>(session_.get(), *load_monitor_, [] {
       spdlog::info("the file system was unmounted");
       kill(getpid(), SIGTERM);
@@ -209,6 +210,14 @@ class Mount final : public Daemon {
     live_meta_ = std::move(meta_);
     meta_ = client::create_snapshot_client(*live_meta_, snapshot);
     return {};
+  }
+
+  /// A call that has looked a file up must still find it after the delays of its later requests.
+  void keep_delayed_inode(NodeId node, Duration delay) {
+    constexpr Duration kNextRequestDelay = 1s;
+    if (!state_->open_inodes.add_reference(node)) return;
+    state_->timers.post_after(delay + kNextRequestDelay,
+                              [this, node] { state_->open_inodes.release(node); });
   }
 
   /// A bind mount keeps the session alive after an unmount, and a successor may have the path.

@@ -149,6 +149,9 @@ class FileIo {
   /// Saves the dirty bytes, except during a FileHandle::hold_size: their commit would show that
   /// size.
   virtual Status flush_for_stat(InodeId inode, std::stop_token stop_token) = 0;
+  /// overlay_attributes hides no saved size. If a commit has raised the size during a
+  /// FileHandle::hold_size, this waits up to `timeout` for its release.
+  virtual void wait_for_held_size(InodeId inode, Duration timeout) = 0;
   /// Truncates, extends or punches a hole, ordered after earlier writes. Returns the new record.
   virtual Result<pb::Inode> resize(const pb::ResizeRequest& request,
                                    std::stop_token stop_token) = 0;

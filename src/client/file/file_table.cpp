@@ -241,6 +241,10 @@ class FileTable final : public FileIo {
     return writer->wait_for_visibility(stop_token);
   }
 
+  void wait_for_held_size(InodeId inode, Duration timeout) override {
+    if (const auto writer = find_writer(inode)) writer->wait_for_held_size(timeout);
+  }
+
   Status flush_inode(InodeId inode, std::stop_token stop_token) override {
     const auto writer = find_writer(inode);
     if (!writer) return {};

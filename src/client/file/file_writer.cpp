@@ -537,7 +537,13 @@ void FileWriter::hold_size() {
 
 void FileWriter::release_size() {
   const Lock lock(mutex_);
+  if (state_.is_held_size_saved()) changed_.notify_all();
   state_.release_size();
+}
+
+void FileWriter::wait_for_held_size(Duration timeout) {
+  Lock lock(mutex_);
+  changed_.wait_for(lock, timeout, [&] { return !state_.is_held_size_saved(); });
 }
 
 bool FileWriter::has_dirty_bytes() {

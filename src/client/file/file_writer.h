@@ -63,6 +63,8 @@ class FileWriter : public std::enable_shared_from_this<FileWriter> {
   uint64_t overlay_attributes(pb::Inode& inode);
 
   /// See FileIo.
+  void wait_for_held_size(Duration timeout);
+  /// See FileIo.
   uint64_t get_unsaved_size(uint64_t readable_size);
 
   // See WriteBack.

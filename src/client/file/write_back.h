@@ -152,6 +152,8 @@ class WriteBack {
   uint64_t get_saved_size() const { return record_.size(); }
   bool has_dirty_bytes() const { return open_batch_ || !closed_batches_.empty(); }
   bool is_size_held() const { return size_hold_count_ > 0; }
+  /// Returns whether a commit has already raised the size that hold_size hides.
+  bool is_held_size_saved() const { return is_size_held() && record_.size() > held_size_; }
   bool has_closed_batches() const { return !closed_batches_.empty(); }
   bool is_committing() const {
     return has_closed_batches() && closed_batches_.front().stage == Stage::kCommitting;

@@ -166,6 +166,13 @@ bool LockClient::is_release(const File& file, const pb::FileLock& lock) {
          });
 }
 
+bool LockClient::has_description_locks(const File& file) {
+  const std::lock_guard guard(mutex_);
+  return std::ranges::any_of(list_holders(file.inode), [&](const HolderPointer& holder) {
+    return holder->handle_id == file.handle_id && !holder->locks.empty();
+  });
+}
+
 bool LockClient::has_write_lock(const File& file, FileRange range) {
   const auto is_match = [&](const pb::FileLock& lock) {
     return lock.type() == F_WRLCK && lock.start() < range.end && range.begin <= lock.end();

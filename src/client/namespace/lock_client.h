@@ -45,6 +45,8 @@ class LockClient {
                                                 std::stop_token stop_token);
   /// Returns whether `lock` may release or downgrade a lock, so that set_lock saves the file.
   bool is_release(const File& file, const pb::FileLock& lock);
+  /// Returns whether release_handle would release a lock.
+  bool has_description_locks(const File& file);
   /// Returns whether any owner holds a write lock on a part of `range`, under the session of
   /// `file`.
   bool has_write_lock(const File& file, FileRange range);

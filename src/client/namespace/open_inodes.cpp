@@ -32,12 +32,15 @@ OpenInodes::OpenInodes(MetaClient& meta, NamespaceClient& names, FileIo& file_io
 
 OpenInodes::~OpenInodes() { meta_.set_signal_handler({}); }
 
+Status OpenInodes::add_reference(InodeId inode) {
+  const std::lock_guard lock(mutex_);
+  if (released_inodes_.find(inode) != nullptr) return make_posix_error(ESTALE);
+  ++references_[inode].count;
+  return {};
+}
+
 Result<pb::Inode> OpenInodes::acquire(InodeId inode, std::stop_token stop_token) {
-  {
-    const std::lock_guard lock(mutex_);
-    if (released_inodes_.find(inode) != nullptr) return make_posix_error(ESTALE);
-    ++references_[inode].count;
-  }
+  TRY(add_reference(inode));
   auto record = names_.get_inode(inode, std::move(stop_token));
   if (!record) release(inode);
   return record;

@@ -23,6 +23,8 @@ class OpenInodes {
   /// Keeps `inode` from deletion until the matching release, and returns its record. Fails with
   /// ESTALE if this client has allowed its deletion.
   Result<pb::Inode> acquire(InodeId inode, std::stop_token stop_token);
+  /// As acquire, without the record.
+  Status add_reference(InodeId inode);
   void release(InodeId inode);
   /// Must span a command that creates a file on `shard`, and its acquire, on this thread. Until the
   /// result is destroyed, reports to that shard wait briefly, as another client may have unlinked

@@ -45,10 +45,11 @@ void CommandProposer::stop() {
 
 void CommandProposer::submit_command(const Registry::Handler& handler, CommandPointer command) {
   command->proposer = std::shared_ptr<CommandProposer>(term_.owner.lock(), this);
-  command->intent = claim_intent(handler, command->request, [this](uint64_t id) {
+  const uint64_t intent = claim_intent(handler, command->request, [this](uint64_t id) {
     const std::lock_guard lock(term_.mutex);
     return intents_.start_proposal(id);
   });
+  if (intent != 0) command->intent = intent;
   if (!command->is_background()) return propose_command(std::move(command));
 
   const std::lock_guard lock(term_.mutex);

@@ -122,6 +122,14 @@ void LeaseManager::start_declaration(uint64_t id, SessionId session, std::vector
   leases_.wait_for_revocations(keys, term_.make_locked(std::move(activate)));
 }
 
+uint64_t LeaseManager::start_proposal_with_intent(SessionId session, LeaseKey key) {
+  const uint64_t id = generate_random_id();
+  intents_.add_intent(id, session, {std::move(key)});
+  intents_.start_proposal(id);
+  intents_.expire_intent(id);
+  return id;
+}
+
 void LeaseManager::cancel_intent(const pb::MetaRequest& request) {
   if (pb::Intent intent; intent.ParseFromString(request.body()))
     intents_.expire_intent(intent.id());

@@ -26,6 +26,8 @@ class LeaseManager {
   /// Serves the IntentClaim of a command. Returns true if the claim now names an active intent.
   /// Otherwise takes `caller`, and answers it with a declared one.
   bool serve_claim(pb::MetaRequest& request, PendingReply& caller);
+  /// Returns a new intent for `key`, which ends with IntentTable::finish_proposal.
+  uint64_t start_proposal_with_intent(SessionId session, LeaseKey key);
   /// Serves op::kCancelIntent.
   void cancel_intent(const pb::MetaRequest& request);
   /// If `request` changes the bytes of a file whose make_commit_key has another session's intent,

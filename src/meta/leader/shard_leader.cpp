@@ -247,7 +247,8 @@ void ShardLeader::wait_for_revocations(LeaseKey key, LeaseTable::Task task) {
   leases_.wait_for_revocations(std::move(key), std::move(task));
 }
 
-void ShardLeader::annotate_commit(pb::MetaRequest& request) {
+void ShardLeader::annotate_commit(PendingCommand& command) {
+  pb::MetaRequest& request = command.request;
   pb::CommitWriteRequest commit;
   if (!commit.ParseFromString(request.body()) || !commit.has_seen_version()) return;
   const bool predates_term =
@@ -255,6 +256,9 @@ void ShardLeader::annotate_commit(pb::MetaRequest& request) {
   std::unique_lock lock(term_.mutex);
   commit.set_has_other_reader(leases_.get_leases().has_other_reader(
       commit.inode(), predates_term, request.session(), Clock::now()));
+  // A first reader must not get the old bytes while the commit is in the log.
+  if (!commit.has_other_reader() && !term_.is_stopped)
+    command.intent = leases_.start_proposal_with_intent(request.session(), {commit.inode()});
   lock.unlock();
   if (commit.has_other_reader()) request.set_body(commit.SerializeAsString());
 }
@@ -273,7 +277,7 @@ void ShardLeader::queue_large_commit(CommandPointer command) {
     runtime->post([weak, command = std::move(command)]() mutable {
       const auto self = weak.lock();
       if (!self) return;
-      self->annotate_commit(command->request);
+      self->annotate_commit(*command);
       const Registry::Handler& handler = self->get_handler(command->request);
       self->proposer_.submit_command(handler, std::move(command));
     });
@@ -298,11 +302,11 @@ void ShardLeader::submit_command(pb::MetaRequest request, MetaCallback callback)
   PendingReply caller(term_.shard, std::move(callback));
   if (operation.properties.changes_file_data && leases_.try_defer_change(request, caller)) return;
   if (operation.id == op::kCommitWrite.id) {
-    if (request.body().size() >= LargeCommitQueue::kMinRequestBytes) {
-      return queue_large_commit(
-          std::make_unique<PendingCommand>(std::move(request), std::move(caller)));
-    }
-    annotate_commit(request);
+    auto command = std::make_unique<PendingCommand>(std::move(request), std::move(caller));
+    if (command->request.body().size() >= LargeCommitQueue::kMinRequestBytes)
+      return queue_large_commit(std::move(command));
+    annotate_commit(*command);
+    return proposer_.submit_command(handler, std::move(command));
   }
   if (request.has_intent_claim()) {
     const std::lock_guard lock(term_.mutex);

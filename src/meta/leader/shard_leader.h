@@ -71,8 +71,9 @@ class ShardLeader : public std::enable_shared_from_this<ShardLeader> {
   /// Unless `may_block`, a query that needs a table file is repeated on a worker.
   void run_query(const Registry::Handler& handler, const pb::MetaRequest& request, Caller caller,
                  MetaCallback callback, bool may_block);
-  /// Sets CommitWriteRequest.has_other_reader, which the replicas cannot know.
-  void annotate_commit(pb::MetaRequest& request);
+  /// Sets CommitWriteRequest.has_other_reader, which the replicas cannot know. Without it,
+  /// gives `command` an intent.
+  void annotate_commit(PendingCommand& command);
   void queue_large_commit(CommandPointer command);
 
   // These require the mutex.

@@ -70,11 +70,12 @@ void send_notification(int channel, fuse_notify_code code, Body body, size_t dat
   std::ignore = writev(channel, parts.data(), parts.size());
 }
 
-[[noreturn]] void drop_remaining_files(int channel, SharedInodeList& files, bool raises_sizes) {
+/// Raises only the sizes of the files that have had no SEEK_END since `seek_limit`.
+[[noreturn]] void drop_remaining_files(int channel, SharedInodeList& files, TimePoint seek_limit) {
   while (const auto inode = files.take_next_inode()) {
     // The kernel reports the end of a file from its own size. With this size, every read
     // sends a request instead, and fails.
-    if (raises_sizes) {
+    if (files.get_last_seek_time(*inode) < seek_limit) {
       send_notification(
           channel, FUSE_NOTIFY_STORE,
           fuse_notify_store_out{.nodeid = *inode, .offset = kUnreachableSize, .size = 1}, 1);
@@ -95,7 +96,7 @@ void refuse_request(int channel, const Buffer& buffer) {
 }
 
 /// Dropping a page can wait for a request, so other processes drop while this one replies.
-void drop_files(int channel, SharedInodeList& files, const Buffer& buffer, bool raises_sizes) {
+void drop_files(int channel, SharedInodeList& files, const Buffer& buffer, TimePoint seek_limit) {
   files.rewind_cursor();
   size_t remaining_count = files.get_remaining_count();
   TimePoint progress_time = Clock::now();
@@ -103,7 +104,7 @@ void drop_files(int channel, SharedInodeList& files, const Buffer& buffer, bool 
   while ((remaining_count > 0 || waitpid(-1, nullptr, WNOHANG) >= 0) &&
          Clock::now() < progress_time + kDropTimeout) {
     if (remaining_count > 0 && Clock::now() >= fork_time) {
-      if (fork() == 0) drop_remaining_files(channel, files, raises_sizes);
+      if (fork() == 0) drop_remaining_files(channel, files, seek_limit);
       fork_time = Clock::now() + kStallTimeout;
     }
     refuse_request(channel, buffer);
@@ -181,10 +182,10 @@ void drop_pages_of_stopped_parent(int channel, const SharedInodeList& files) {
     signal = sigtimedwait(&signals, nullptr, &kStatusCheckInterval);
   }
   if (const TimePoint now = Clock::now(); now - files.get_last_seek_time() < kSeekReturnDelay) {
-    drop_files(channel, files, buffer, /*raises_sizes=*/false);
+    drop_files(channel, files, buffer, now - kSeekReturnDelay);
     while (Clock::now() < now + kSeekReturnDelay) refuse_request(channel, buffer);
   }
-  drop_files(channel, files, buffer, /*raises_sizes=*/true);
+  drop_files(channel, files, buffer, TimePoint::max());
   // libfuse does not unmount an aborted connection.
   _exit(signal == kStopSignal || write(abort_file, "1", 1) == 1 ? 0 : 1);
 }

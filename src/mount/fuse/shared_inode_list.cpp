@@ -14,6 +14,7 @@ struct SharedInodeList::Memory {
   std::atomic<size_t> slot_count;
   std::atomic<size_t> cursor;
   std::atomic<TimePoint> last_seek_time;
+  std::array<std::atomic<TimePoint>, 8191> seek_times;  ///< By inode ID, modulo the size.
   std::array<std::atomic<InodeId>, kCapacity> slots;
 };
 
@@ -41,7 +42,13 @@ SharedInodeList::Entry SharedInodeList::add_inode(InodeId inode) {
   return entry;
 }
 
-void SharedInodeList::record_seek() { memory_->last_seek_time = Clock::now(); }
+void SharedInodeList::record_seek(InodeId inode) {
+  memory_->last_seek_time = memory_->seek_times[inode % memory_->seek_times.size()] = Clock::now();
+}
+
+TimePoint SharedInodeList::get_last_seek_time(InodeId inode) const {
+  return memory_->seek_times[inode % memory_->seek_times.size()];
+}
 
 TimePoint SharedInodeList::get_last_seek_time() const { return memory_->last_seek_time; }
 

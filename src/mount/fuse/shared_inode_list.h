@@ -28,8 +28,10 @@ class SharedInodeList {
 
   /// Must precede a reply after which the caller reads the kernel's size of a file, as for
   /// SEEK_END.
-  void record_seek();
+  void record_seek(InodeId inode);
   TimePoint get_last_seek_time() const;
+  /// May return the time of another inode's later seek.
+  TimePoint get_last_seek_time(InodeId inode) const;
 
   void rewind_cursor();
   /// Advances one cursor that all processes share. Returns nullopt at the end. Takes no lock.

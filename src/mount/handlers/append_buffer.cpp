@@ -58,7 +58,7 @@ Result<bool> AppendBuffer::append_part(const Request& request, const OpenFile& f
                                        const Transfer& write, std::string_view bytes, Store store) {
   std::shared_ptr<Record> record =
       is_continuation(request, file, write) ? find_record(write.inode) : nullptr;
-  if (!record) record = TRY(start_record(request, file, write));
+  if (!record) record = TRY(start_record(request, file, write, store));
   if (!record) {
     TRY(store(bytes));
     return true;
@@ -96,7 +96,8 @@ Result<bool> AppendBuffer::append_part(const Request& request, const OpenFile& f
 
 Result<std::shared_ptr<AppendBuffer::Record>> AppendBuffer::start_record(const Request& request,
                                                                          const OpenFile& file,
-                                                                         const Transfer& write) {
+                                                                         const Transfer& write,
+                                                                         Store store) {
   if (write.length < kMinSplitSize) return nullptr;
   const auto call = request.inspector.find_transfer(write, kExtendingWriteTimeout);
   if (call ? call->length == write.length || call->length > kMaxRecordSize
@@ -108,9 +109,8 @@ Result<std::shared_ptr<AppendBuffer::Record>> AppendBuffer::start_record(const R
   if (call) {
     const auto write_count = request.inspector.count_returned_writes();
     if (!write_count) return nullptr;
-    // A handle that can store nothing must fail the call, and not only shorten it.
-    TRY(file.contents->check_session(request.get_stop_token()));
-    TRY(file.contents->append({}, request.get_stop_token()));
+    // The checks of a write and its clearing of privileges must precede any returned byte.
+    TRY(store({}));
     record->call_length = call->length;
     record->buffers = call->buffers;
     record->write_count = *write_count;

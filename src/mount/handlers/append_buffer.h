@@ -59,7 +59,7 @@ class AppendBuffer {
   std::shared_ptr<Record> find_record(InodeId inode);
   /// Returns null if `write` is not known to start a record of several parts.
   Result<std::shared_ptr<Record>> start_record(const Request& request, const OpenFile& file,
-                                               const Transfer& write);
+                                               const Transfer& write, Store store);
   void remove_record(const Record& record);
   /// Calls store_returned_record periodically, for as long as `record` exists.
   void watch_record(InodeId inode, std::weak_ptr<Record> record);

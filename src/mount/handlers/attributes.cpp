@@ -24,6 +24,8 @@ constexpr uint64_t kBlockSize = 4096;
 /// Programs size their buffers by st_blksize, and a request costs far more than a copy.
 constexpr blksize_t kPreferredIoSize = 128 * kKiB;
 constexpr Duration kMaxDropDelay = 100ms;
+/// Only a write that waits for memory or for a page fill takes this long to drop its page.
+constexpr Duration kMaxHeldSizeDelay = 1s;
 constexpr Duration kWakeUpDelay = 1ms;
 constexpr std::array kStatCalls{
 #ifdef SYS_stat
@@ -138,8 +140,10 @@ void synchronize_mappings(Request& request, const pb::Inode& record) {
   MountState& mount = request.mount;
   if (!S_ISREG(record.mode()) || request.is_internal()) return;
   const auto file = mount.pages.find_open_file(record.id());
-  if (file && file->last_fill > 0 && !mount.kernel_inodes.is_preparing_forced_reply(record.id()))
-    mount.synchronizer.synchronize_inode(record, request.get_stop_token());
+  if (!file || file->last_fill == 0 || mount.kernel_inodes.is_preparing_forced_reply(record.id()))
+    return;
+  mount.synchronizer.synchronize_inode(record, request.get_stop_token());
+  mount.file_io->wait_for_held_size(record.id(), kMaxHeldSizeDelay);
 }
 
 /// Returns the attributes that the kernel holds, if the caller is in an fstat of `inode`.
@@ -251,7 +255,7 @@ Status handle_getattr(Request& request, fuse_ino_t inode, fuse_file_info* info) 
     mount.pages.invalidate_attributes(inode);
     attributes.st_size = static_cast<off_t>(size);
   }
-  if (info != nullptr) mount.readable_files.record_seek();
+  if (info != nullptr) mount.readable_files.record_seek(inode);
   fuse_reply_attr(request.prepare_reply(), &attributes,
                   track_attribute_reply(request, record, timeout));
   return {};

@@ -81,6 +81,7 @@ Result<pb::Inode> open_handle(Request& request, InodeId inode, fuse_file_info& i
   file.is_exported =
       access.can_write && request.inspector.get_call_number() == SYS_open_by_handle_at;
   file.appends.record_flags(info.flags);
+  file.was_append_only = (record.flags() & kAppendOnlyFlag) != 0;
   file.is_synchronous = (info.flags & O_DSYNC) != 0;
   mount.handles.add_opening(file);
   if (access.can_write) mount.superblock_pin.add_writer();
@@ -222,15 +223,22 @@ Status handle_read(Request& request, fuse_ino_t inode, size_t size, off_t offset
   return {};
 }
 
-/// Clears what a write must clear. On a direct handle, the kernel does not even try.
-Status prepare_write(Request& request, const OpenFile& file) {
+/// Clears what a write must clear. `offset` is that of a write which is not an append.
+Status prepare_write(Request& request, const OpenFile& file,
+                     std::optional<uint64_t> offset = std::nullopt) {
   const InodeId inode = file.identity.inode;
   TRY(file.contents->check_session(request.get_stop_token()));
   request.mount.pages.activate_file(inode);
   request.mount.kernel_inodes.finish_forced_reply(inode);
   client::NamespaceClient& names = request.mount.names;
   const auto prepare_record = [&](const pb::Inode& record) -> Status {
-    TRY(check_inode_flags(record, /*is_append=*/true));  // The shard checks the offset.
+    TRY(check_inode_flags(record, /*is_append=*/true));
+    // The shard's refusal would be a lost write, which also fails the file's other handles.
+    if (offset && (record.flags() & kAppendOnlyFlag) != 0) {
+      pb::Inode current = TRY(names.get_inode(inode, request.get_stop_token()));
+      TRY(check_inode_flags(current,
+                            *offset >= request.mount.file_io->overlay_attributes(current)));
+    }
     // Another mount can add privileges before the commit.
     file.contents->set_clears_privileges(!may_keep_privileges(request, record));
     return clear_privileges(request, record);
@@ -256,6 +264,8 @@ Status flush_file(Request& request, const OpenFile& file, FlushCause cause = Flu
   Status status = file.contents->flush(stop_token, {cause, is_result_ignored});
   // The pages may hold bytes that were lost.
   if (!status) request.mount.pages.mark_outdated(file.identity.inode);
+  if (status && cause == FlushCause::kSync && file.has_refused_stores.exchange(false))
+    return make_posix_error(EPERM);
   return status;
 }
 
@@ -306,7 +316,8 @@ Status write_directly(Request& request, OpenFile& file, const Transfer& write,
                   !file.appends.allows_inline_writes());
   }
   const auto store = [&](std::string_view record) -> Status {
-    TRY(prepare_write(request, file));
+    TRY(prepare_write(request, file,
+                      placement == kAtOffset ? std::optional(write.offset) : std::nullopt));
     if (flush_cause) TRY(file.contents->check_waiter_limit());
     const client::FileRange range{write.offset,
                                   placement == kAppend ? INT64_MAX : write.offset + record.size()};
@@ -341,11 +352,22 @@ Status write_directly(Request& request, OpenFile& file, const Transfer& write,
   return {};
 }
 
+/// Linux refuses to map an append-only file for writing, but does not know this file's flags.
+/// Returns true if it discards the stores of such a mapping, which are then no lost write.
+bool refuse_stores(MountState& mount, InodeId inode) {
+  const auto cached = mount.names.get_cache().find_inode(inode);
+  const uint32_t flags =
+      cached ? cached->record->flags() : mount.synchronizer.get_known_record(inode).flags();
+  if ((flags & kAppendOnlyFlag) == 0 || !mount.handles.mark_refused_stores(inode)) return false;
+  mount.pages.mark_outdated(inode);
+  return true;
+}
+
 Status handle_write(Request& request, fuse_ino_t inode, const char* data, size_t size, off_t offset,
                     fuse_file_info* info) {
   auto& file = get_handle<OpenFile>(info);
   if (info->writepage) {
-    TRY(write_pages(request, file, offset, {data, size}));
+    if (!refuse_stores(request.mount, inode)) TRY(write_pages(request, file, offset, {data, size}));
   } else {
     file.appends.record_flags(info->flags);
     TRY(write_directly(request, file, make_write_transfer(inode, offset, size, *info), {data, size},
@@ -392,7 +414,7 @@ Status handle_flush(Request& request, fuse_ino_t /*inode*/, fuse_file_info* info
   // serve_deferrable repeats the request, and the locks must outlast the unsaved bytes.
   if (!status && status.error().posix_errno == EAGAIN) return status;
   if (releases_lock && request.mount.pages.may_have_dirty_pages(file.identity.inode))
-    save_related_files(request, file.identity.inode);
+    save_related_files(request.mount, request.inspector, file.identity.inode);
   Status released =
       request.mount.locks.release_owner(file.identity, info->lock_owner, request.get_stop_token());
   if (file.access.can_write) update_kernel_size(request, file.identity.inode);
@@ -401,6 +423,11 @@ Status handle_flush(Request& request, fuse_ino_t /*inode*/, fuse_file_info* info
 
 Status handle_release(Request& request, fuse_ino_t inode, fuse_file_info* info) {
   const auto& file = get_handle<OpenFile>(info);
+  // The request names no caller.
+  if (request.mount.locks.has_description_locks(file.identity) &&
+      request.mount.pages.may_have_dirty_pages(inode)) {
+    save_related_files(request.mount, CallerInspector(file.opening_thread), inode);
+  }
   Status status = request.mount.locks.release_handle(file.identity, request.get_stop_token());
   // A mapping outlives close, so its pages arrive after the last FLUSH. No caller sees an error.
   if (const Status saved =
@@ -489,7 +516,7 @@ Status handle_copy_file_range(Request& request, fuse_ino_t /*source_inode*/, off
   // After a copy, the kernel discards whole pages with their stores. After EOPNOTSUPP, it copies.
   if (mount.pages.find_open_file(inode).value_or(PageCache::CachedFile()).read_write_count > 0)
     return make_posix_error(EOPNOTSUPP);
-  TRY(prepare_write(request, target));
+  TRY(prepare_write(request, target, target_offset));
   const PageCache::Hold resize = mount.pages.start_resize(inode);
   const absl::Cleanup end_copy = [&] { mount.kernel_inodes.finish_copy(inode); };
   mount.synchronizer.start_copy(inode, stop_token);

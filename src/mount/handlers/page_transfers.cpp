@@ -277,7 +277,11 @@ Result<BufferList> read_pages(Request& request, const OpenFile& file, FileRange 
       deadline = Clock::now() + kLowerSizeTimeout;
     } else if (delay == kMaxPollInterval && Clock::now() > deadline) {
       // The kernel keeps its size until a truncation has locked these pages.
-      if (is_lowered.has_value() && is_splicing(request)) return make_posix_error(EIO);
+      if (is_lowered.has_value() && is_splicing(request)) {
+        return make_error(ErrorCode::kIo,
+                          "inode {} ends at offset {}, but the kernel keeps a larger size", inode,
+                          end);
+      }
       break;
     }
     mount.pages.run_repeatable_read(inode, range, 0s, [&] { std::this_thread::sleep_for(delay); });
@@ -407,13 +411,12 @@ Result<pb::Inode> finish_resize(Request& request, InodeId inode, Result<pb::Inod
   return record;
 }
 
-void save_related_files(Request& request, InodeId inode) {
-  MountState& mount = request.mount;
+void save_related_files(MountState& mount, const CallerInspector& holder, InodeId inode) {
   for (const InodeId other : mount.file_io->list_dirty_inodes()) {
     const bool is_related =
         other != inode &&
         std::ranges::any_of(mount.handles.list_openings(other), [&](const auto& opening) {
-          return request.inspector.shares_process_with(opening.thread);
+          return holder.shares_process_with(opening.thread);
         });
     // That file's own handles report a loss.
     if (is_related) std::ignore = mount.file_io->flush_inode(other, mount.shutdown.get_token());
@@ -423,7 +426,7 @@ void save_related_files(Request& request, InodeId inode) {
 Status prepare_unlock(Request& request, InodeId inode) {
   MountState& mount = request.mount;
   if (!mount.pages.may_have_dirty_pages(inode)) return {};
-  save_related_files(request, inode);
+  save_related_files(mount, request.inspector, inode);
   const std::optional<Status> status = mount.self_client.write_back_pages(inode);
   if (!status) mount.pages.drop_pages(inode);
   wait_for_earlier_page_writes();

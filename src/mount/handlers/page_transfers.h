@@ -34,7 +34,7 @@ Result<pb::Inode> finish_resize(Request& request, InodeId inode, Result<pb::Inod
 
 /// Saves the other files that the caller's process has open, to which its stores may refer. SQLite
 /// locks its mapped index, and not the database or its log. No signal ends this wait.
-void save_related_files(Request& request, InodeId inode);
+void save_related_files(MountState& mount, const CallerInspector& holder, InodeId inode);
 /// Makes the kernel write the dirty pages of `inode` back, which it does not for a lock request.
 Status prepare_unlock(Request& request, InodeId inode);
 

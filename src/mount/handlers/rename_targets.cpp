@@ -31,7 +31,7 @@ constexpr NodeId kPlaceholderNode = SelfClient::kIndexInode - 1;
 struct Rename {
   LeaseKey source;
   bool is_exchange = false;
-  bool passes_target_name = false;  ///< A directory in one of its paths has that name too.
+  bool passes_target_name = false;  ///< An earlier component of either path has that name too.
 };
 
 /// Returns the caller's rename to `target_name`, an empty one if it is in another call, and nullopt
@@ -100,9 +100,7 @@ Result<std::optional<fuse_entry_param>> find_substitute_target(Request& request,
     const auto linked = TRY(mount.names.look_up(*source, request.get_stop_token()));
     if (linked && linked->id() == record.id()) return std::nullopt;
   }
-  const bool is_walkable = S_ISDIR(record.mode()) || S_ISLNK(record.mode());
-  if (rename && !(is_walkable && rename->passes_target_name))
-    return make_substitute(request, *rename);
+  if (rename && !rename->passes_target_name) return make_substitute(request, *rename);
   mount.recent_lookups.record_restart(thread, record.id());
   mount.directory_moves.record_refusal(thread, {request.node, entry.name});
   return make_posix_error(ESTALE);

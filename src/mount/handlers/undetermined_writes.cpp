@@ -42,14 +42,18 @@ Status UndeterminedWrites::finish_write(Request& request, const Transfer& write,
   const std::stop_token stop_token = request.get_stop_token();
   // After a lazy unmount the kernel's size cannot be lowered, so every repetition would fail too.
   if (!mount.self_client.walk_path(mount.self_client.get_index_path(write.inode), stop_token))
-    return make_posix_error(EIO);
+    return make_error(ErrorCode::kIo, "cannot update the kernel's size of inode {}", write.inode);
   const pb::Inode record = TRY(mount.names.get_inode(write.inode, stop_token));
   if (mount.synchronizer.synchronize_attributes(record, stop_token,
                                                 /*waits_for_forced_reply=*/false))
     mount.synchronizer.expire_recent_sizes(write.inode, /*waits_for_lock=*/false);
   // A repetition would append the saved parts again.
-  if (previous_part.end_offset == write.offset && previous_part.may_continue)
-    return make_posix_error(EIO);
+  if (previous_part.end_offset == write.offset && previous_part.may_continue) {
+    return make_error(
+        ErrorCode::kIo,
+        "another mount has changed the end of inode {} during a write that may append",
+        write.inode);
+  }
   return make_posix_error(EINTR);
 }
 

@@ -35,7 +35,10 @@ std::string parse_job_id(std::string_view environment) {
 }
 
 LoadMonitor::CallScope::CallScope(LoadMonitor& monitor, const fuse_in_header& header)
-    : monitor_(monitor), user_(header.uid), thread_(static_cast<pid_t>(header.pid)) {
+    : monitor_(monitor),
+      user_(header.uid),
+      thread_(static_cast<pid_t>(header.pid)),
+      node_(header.nodeid) {
   current_ = this;
   const auto call_class = classify_call(header.opcode);
   if (!call_class) return;
@@ -57,7 +60,10 @@ void LoadMonitor::CallScope::admit_call(Call& call, uint64_t byte_count) {
   const auto delay = monitor_.throttle_->acquire_tokens(call.user, byte_count, start_time_);
   call.exceeds_operation_limit = delay.for_operations > Duration::zero();
   call.exceeds_byte_limit = delay.for_bytes > Duration::zero();
-  std::this_thread::sleep_for(std::max(delay.for_operations, delay.for_bytes));
+  const Duration duration = std::max(delay.for_operations, delay.for_bytes);
+  if (duration <= Duration::zero()) return;
+  monitor_.observe_delay_(node_, duration);
+  std::this_thread::sleep_for(duration);
 }
 
 LoadMonitor::CallScope::~CallScope() {
@@ -98,8 +104,8 @@ void LoadMonitor::CallScope::add_control_call(CallClass call_class, uint64_t byt
 }
 
 LoadMonitor::LoadMonitor(client::MetaClient& meta, rpc::Runtime& runtime, std::string_view version,
-                         const std::filesystem::path& mount_point)
-    : meta_(meta) {
+                         const std::filesystem::path& mount_point, DelayObserver observe_delay)
+    : meta_(meta), observe_delay_(std::move(observe_delay)) {
   utsname system{};
   CHECK(uname(&system) == 0);
   description_.set_version(std::string(version));

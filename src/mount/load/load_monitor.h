@@ -39,13 +39,17 @@ class LoadMonitor {
     LoadMonitor& monitor_;
     const uid_t user_;
     const pid_t thread_;
+    const uint64_t node_;
     std::optional<Call> call_;
     TimePoint start_time_;
     size_t admitted_copy_length_ = 0;  ///< Nonzero for a copy under a bandwidth limit.
   };
 
+  /// Called with the node of a request before it waits for the given time.
+  using DelayObserver = std::function<void(uint64_t, Duration)>;
+
   LoadMonitor(client::MetaClient& meta, rpc::Runtime& runtime, std::string_view version,
-              const std::filesystem::path& mount_point);
+              const std::filesystem::path& mount_point, DelayObserver observe_delay);
 
  private:
   /// Bounds the queue of `job_lookups_`.
@@ -55,6 +59,7 @@ class LoadMonitor {
   void send_report();
 
   client::MetaClient& meta_;
+  const DelayObserver observe_delay_;
   pb::MountDescription description_;
   LoadCounters counters_;
   /// A reply to a report may outlive the monitor.

@@ -10,7 +10,7 @@ import time
 import pytest
 
 from small_cluster import create_small_cluster
-from support import MIB, known_bug, libc, run_workers
+from support import MIB, libc, run_workers
 
 RUN_SECONDS, ROUND_SECONDS = 90, 1
 CORE_COUNT = 2
@@ -27,7 +27,6 @@ def map_file(descriptor):
     return (ctypes.c_ubyte * MAPPING_SIZE).from_address(address)
 
 
-@known_bug("J25", is_race=True)
 @pytest.mark.parametrize("has_closer", [pytest.param(True, id="concurrent_close"),
                                         pytest.param(False, id="control")])
 def test_mapping_has_no_zero_below_size(cluster, has_closer):

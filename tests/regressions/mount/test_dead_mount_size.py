@@ -8,7 +8,7 @@ import time
 
 import pytest
 
-from support import MNT_DETACH, MNT_FORCE, known_bug, libc, make_depot_option
+from support import MNT_DETACH, MNT_FORCE, libc, make_depot_option
 
 SYS_IO_SETUP, SYS_IO_GETEVENTS, SYS_IO_SUBMIT = 206, 208, 209
 ROUND_COUNT = 3
@@ -26,7 +26,6 @@ def read_by_aio(descriptor, offset, length):
     return struct.unpack("QQqq", event.raw)[2]
 
 
-@known_bug("RC6", is_race=True)
 @pytest.mark.parametrize("seeks_end, restart_delay_seconds", [
     pytest.param(True, 0.1, id="restart_after_seek_end"),
     pytest.param(False, 0.1, id="control_no_seek_end"),

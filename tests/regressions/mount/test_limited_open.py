@@ -7,12 +7,11 @@ import time
 import pytest
 
 from credentials import SMALL_CLUSTER
-from support import USER_ID, capture_error, known_bug, run_workers, switch_user
+from support import USER_ID, capture_error, run_workers, switch_user
 
 DURATION_SECONDS = 40
 
 
-@known_bug("PM6", is_race=True)
 @pytest.mark.parametrize("operation_limit", [10, pytest.param(0, id="control")])
 def test_limit_fails_no_open(cluster, operation_limit):
     """A limit "delays calls instead of failing them", and a replaced name can always be opened."""

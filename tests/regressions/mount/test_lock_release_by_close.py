@@ -10,7 +10,7 @@ import time
 import pytest
 
 from small_cluster import create_small_cluster
-from support import check_precondition, create_file, known_bug
+from support import check_precondition, create_file
 
 ROUND_COUNT = 5
 
@@ -24,7 +24,6 @@ def set_lock(descriptor, kind, is_unlock=False):
         fcntl.fcntl(descriptor, command, struct.pack("hhqqi4x", lock_type, 0, 0, 0, 0))
 
 
-@known_bug("J29")
 @pytest.mark.parametrize("kind, has_unlock", [
     pytest.param("flock", False, id="flock"),
     pytest.param("ofd", False, id="ofd"),

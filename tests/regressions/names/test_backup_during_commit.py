@@ -7,13 +7,12 @@ import time
 import pytest
 
 from small_cluster import create_small_cluster, enable_fault_shim, set_control_field
-from support import check_precondition, create_directory, known_bug, run_command
+from support import check_precondition, create_directory, run_command
 
 NODE_NAMES = ("meta0", "meta1", "meta2")
 SYNC_DELAY_MS = 150
 
 
-@known_bug("J27", is_race=True)
 @pytest.mark.parametrize("delay_seconds", [pytest.param(0.04, id="during_commit"),
                                            pytest.param(1, id="control")])
 def test_incremental_tar_contains_synced_write(cluster, delay_seconds):

@@ -5,10 +5,9 @@ import os
 import pytest
 
 from membership import SMALL_CLUSTER_OPTIONS
-from support import capture_error, known_bug
+from support import capture_error
 
 
-@known_bug("CN5")
 @pytest.mark.parametrize("target", [
     pytest.param("name/name", id="repeated_component"),
     pytest.param("name/other", id="control"),
