@@ -8,5 +8,5 @@ of a file with a POSIX lock, as SQLite uses, all save the log first.
 
 **Cause:** The kernel ends those locks with RELEASE, which names no caller, so the mount does not look for its other files.
 
-**Fix:** None was attempted, and there is no test. It breaks no promise: a lock hands over the bytes of its own file, and
+**Fix:** [J29](J29-release-saves-related-files.md), later. It breaks no promise: a lock hands over the bytes of its own file, and
 another file's are visible after its `fsync` or `close`.

@@ -32,7 +32,7 @@ void prepare_resize(Request& request, InodeId inode);
 /// Takes the result of a resize, and returns it once the other mounts see the change.
 Result<pb::Inode> finish_resize(Request& request, InodeId inode, Result<pb::Inode> record);
 
-/// Saves the other files that the caller's process has open, to which its stores may refer. SQLite
+/// Saves the other files that the process of `holder` has open, to which its stores may refer. SQLite
 /// locks its mapped index, and not the database or its log. No signal ends this wait.
 void save_related_files(MountState& mount, const CallerInspector& holder, InodeId inode);
 /// Makes the kernel write the dirty pages of `inode` back, which it does not for a lock request.
