@@ -372,7 +372,7 @@ void FileWriter::retry_commit(const Error& refusal) {
       [this, self = shared_from_this(), refusal](const Result<pb::Inode>& record) {
         if (!record) commit_retry_.finish_commit();
         Lock lock(mutex_);
-        if (record) state_.offer_record(*record);
+        if (record) state_.prepare_retry(*record);
         advance_pipeline(lock,
                          state_.finish_commit(std::unexpected(record ? refusal : record.error())));
       });

@@ -323,7 +323,7 @@ std::optional<WriteBack::CommitTask> WriteBack::start_commit() {
   // A commit that outlives this process must not replace what another client has saved since.
   // Mapped stores have such a condition already.
   if (supports_conditions() && !task.request.has_base_data_version()) {
-    task.request.set_expected_data_version(record_.data_version());
+    task.request.set_expected_data_version(retry_data_version_.value_or(record_.data_version()));
     task.request.set_allows_disjoint_changes(is_contended_);
   }
   task.request.set_seen_version(seen_version);
@@ -335,7 +335,7 @@ WriteBack::Effects WriteBack::finish_commit(const Result<pb::CommitWriteReply>& 
   is_mutating_ = false;
   if (reply) {
     record_own_change(reply->inode());
-    is_contended_ = std::exchange(was_outdated_, false) ||
+    is_contended_ = std::exchange(retry_data_version_, std::nullopt).has_value() ||
                     reply->inode().data_version() > base_data_version_ + 1;
   }
   // A quota refuses a whole commit, but never applies to the overwrites in it.
@@ -356,10 +356,15 @@ WriteBack::Effects WriteBack::finish_commit(const Result<pb::CommitWriteReply>& 
       handle_commit_failure(*batch, reply.error(), effects);
     } else {
       batch->stage = Stage::kUploaded;
-      is_contended_ = was_outdated_ = true;
+      is_contended_ = true;
     }
   }
   return effects;
+}
+
+void WriteBack::prepare_retry(const pb::Inode& record) {
+  offer_record(record);
+  retry_data_version_ = record.data_version();
 }
 
 void WriteBack::drop_writes(const Error& cause, Effects& effects) {

@@ -117,7 +117,8 @@ class WriteBack {
   [[nodiscard]] Effects finish_merge(const UploadTask& task, const OverwrittenStores& stores);
 
   std::optional<CommitTask> start_commit();
-  /// After kOutdatedState, the caller must first pass the shard's current record to offer_record.
+  /// Takes the shard's current record. Must precede finish_commit with kOutdatedState.
+  void prepare_retry(const pb::Inode& record);
   [[nodiscard]] Effects finish_commit(const Result<pb::CommitWriteReply>& reply);
   /// Drops all but the commit in flight and the mapped stores, which replace no later change.
   void drop_writes(const Error& cause, Effects& effects);
@@ -251,7 +252,8 @@ class WriteBack {
   bool is_mutating_ = false;
   /// The last commit has met another client's change, so the next one allows disjoint changes.
   bool is_contended_ = false;
-  bool was_outdated_ = false;  ///< The shard has refused an attempt of the next commit for that.
+  /// From prepare_retry until a commit. After a shard's rollback, that of `record_` is too high.
+  std::optional<uint64_t> retry_data_version_;
   uint32_t size_hold_count_ = 0;
   uint64_t held_size_ = 0;
   // Of record_ when the commit in flight started.

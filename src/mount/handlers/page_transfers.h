@@ -32,8 +32,8 @@ void prepare_resize(Request& request, InodeId inode);
 /// Takes the result of a resize, and returns it once the other mounts see the change.
 Result<pb::Inode> finish_resize(Request& request, InodeId inode, Result<pb::Inode> record);
 
-/// Saves the other files that the process of `holder` has open, to which its stores may refer. SQLite
-/// locks its mapped index, and not the database or its log. No signal ends this wait.
+/// Saves the other files that the process of `holder` has open, to which its stores may refer.
+/// SQLite locks its mapped index, and not the database or its log. No signal ends this wait.
 void save_related_files(MountState& mount, const CallerInspector& holder, InodeId inode);
 /// Makes the kernel write the dirty pages of `inode` back, which it does not for a lock request.
 Status prepare_unlock(Request& request, InodeId inode);

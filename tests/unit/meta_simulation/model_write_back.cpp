@@ -65,7 +65,7 @@ void ModelWriteBack::start_tasks(File& file) {
         return finish_commit(file, commit->request, reply);
       const auto retry_commit = [this, &file, commit,
                                  reply](const Result<pb::GetLayoutReply>& layout) {
-        if (layout) file.state.offer_record(filter_record(file, layout->inode()));
+        if (layout) file.state.prepare_retry(filter_record(file, layout->inode()));
         finish_commit(file, commit->request, reply);
       };
       call_shard(op::kGetLayout, get_shard(file.inode), client::make_record_request(file.inode),
