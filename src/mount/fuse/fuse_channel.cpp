@@ -23,7 +23,7 @@ constexpr int kFlags2Shift = 32;
 
 RequestSequencer append_sequencer;        // By offset.
 RequestSequencer page_write_sequencer;    // By request ID.
-RequestSequencer direct_write_sequencer;  // By request ID.
+RequestSequencer direct_write_sequencer;  // By make_owner_position.
 
 std::atomic<bool> has_extended_setxattr = false;
 std::atomic<int> device_descriptor = -1;
@@ -36,6 +36,7 @@ thread_local uint32_t setxattr_flags = 0;
 thread_local KernelFeatures kernel_features;
 thread_local std::optional<RequestSequencer::Position> request_append;
 thread_local RequestSequencer::Position request_position;
+thread_local RequestSequencer::Position request_owner_position;
 thread_local bool is_page_write = false;
 thread_local bool is_query = false;
 thread_local std::optional<TimePoint> reply_deadline;
@@ -161,6 +162,11 @@ std::optional<RequestSequencer::Position> parse_append(const fuse_in_header& hea
   return RequestSequencer::Position(header.nodeid, get_write(header).offset);
 }
 
+/// A collision of two files and owners only adds a wait.
+RequestSequencer::Position make_owner_position(InodeId inode, uint64_t owner, uint64_t request_id) {
+  return {inode ^ owner, request_id};
+}
+
 void record_request_id(const fuse_in_header& header) {
   if (header.pid == 0 || header.pid >= last_request_ids.size()) return;
   std::atomic<uint64_t>& last_id = last_request_ids[header.pid];
@@ -232,18 +238,21 @@ void wait_for_earlier_page_writes() {
   page_write_sequencer.wait_for_predecessors(request_position);
 }
 
-bool wait_for_earlier_direct_writes(InodeId inode, uint64_t request_id, Duration timeout) {
-  return direct_write_sequencer.wait_for_predecessors_until({inode, request_id},
-                                                            Clock::now() + timeout);
+bool wait_for_earlier_direct_writes(InodeId inode, uint64_t owner, uint64_t request_id,
+                                    Duration timeout) {
+  return direct_write_sequencer.wait_for_predecessors_until(
+      make_owner_position(inode, owner, request_id), Clock::now() + timeout);
 }
 
 WritePosition detach_write() {
-  return {std::exchange(request_append, {}).value(), std::exchange(request_position, {})};
+  return {std::exchange(request_append, {}).value(), std::exchange(request_position, {}),
+          request_owner_position};
 }
 
 void attach_write(const WritePosition& position) {
   request_append = position.by_offset;
   request_position = position.by_request_id;
+  request_owner_position = position.by_owner;
 }
 
 ssize_t read_request(int descriptor, void* buffer, size_t size, void* /*user_data*/) {
@@ -262,7 +271,10 @@ ssize_t read_request(int descriptor, void* buffer, size_t size, void* /*user_dat
   };
   direct_write_sequencer.receive_request([&] {
     request_append = append_sequencer.receive_request(receive_append);
-    return request_append ? std::optional(request_position) : std::nullopt;
+    if (!request_append) return std::optional<RequestSequencer::Position>();
+    request_owner_position =
+        make_owner_position(header.nodeid, get_write(header).lock_owner, header.unique);
+    return std::optional(request_owner_position);
   });
   if (result > 0 && header.opcode == FUSE_SYNCFS) {
     static_assert(sizeof(fuse_syncfs_in) == sizeof(fuse_access_in));
@@ -285,7 +297,7 @@ ssize_t write_message(int descriptor, iovec* parts, int count, void* /*user_data
   const auto deadline = is_reply ? std::exchange(reply_deadline, std::nullopt) : std::nullopt;
   if (is_reply && request_append) {
     append_sequencer.finish_request(*std::exchange(request_append, {}));
-    direct_write_sequencer.finish_request(request_position);
+    direct_write_sequencer.finish_request(request_owner_position);
   }
   if (is_reply && std::exchange(is_page_write, false))
     page_write_sequencer.finish_request(request_position);

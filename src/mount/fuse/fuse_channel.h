@@ -59,14 +59,17 @@ bool is_write_pending(InodeId inode, uint64_t offset);
 /// Waits for the page writes to the inode of this thread's request that the kernel queued before
 /// it. Some kernels count a page as clean once its WRITE is queued, so that munmap does not wait.
 void wait_for_earlier_page_writes();
-/// Waits for the direct writes to `inode` that the kernel queued before request `request_id`.
-/// Returns false if some remain unanswered after `timeout`.
-bool wait_for_earlier_direct_writes(InodeId inode, uint64_t request_id, Duration timeout);
+/// Waits for the direct writes to `inode` that the kernel queued before request `request_id`, and
+/// that have the lock owner `owner`, which stands for a table of descriptors. Returns false if some
+/// remain unanswered after `timeout`.
+bool wait_for_earlier_direct_writes(InodeId inode, uint64_t owner, uint64_t request_id,
+                                    Duration timeout);
 
 /// Identifies a direct write, for which wait_for_earlier_appends waits until its reply.
 struct WritePosition {
   RequestSequencer::Position by_offset;
   RequestSequencer::Position by_request_id;
+  RequestSequencer::Position by_owner;
 };
 /// Requires that this thread's request is a direct write, and leaves the thread without a request.
 WritePosition detach_write();

@@ -390,8 +390,8 @@ Status handle_fsync(Request& request, fuse_ino_t inode, int /*is_data_only*/,
 
 /// An exit does not wait for the writes of an io_uring, so they may not have been accepted yet.
 /// Fails with EAGAIN if they take long.
-Status wait_for_unanswered_writes(const Request& request, const OpenFile& file) {
-  if (wait_for_earlier_direct_writes(file.identity.inode, request.get_id(), kEarlierWriteTimeout) ||
+Status wait_for_unanswered_writes(const Request& request, InodeId inode, uint64_t owner) {
+  if (wait_for_earlier_direct_writes(inode, owner, request.get_id(), kEarlierWriteTimeout) ||
       request.inspector.is_in_execve()) {
     return {};
   }
@@ -409,7 +409,8 @@ Status handle_flush(Request& request, fuse_ino_t /*inode*/, fuse_file_info* info
   unlock.set_owner(info->lock_owner);
   unlock.set_type(F_UNLCK);
   const bool releases_lock = request.mount.locks.is_release(file.identity, unlock);
-  if (file.access.can_write || releases_lock) TRY(wait_for_unanswered_writes(request, file));
+  if (file.access.can_write || releases_lock)
+    TRY(wait_for_unanswered_writes(request, file.identity.inode, info->lock_owner));
   Status status = file.access.can_write ? flush_file(request, file, FlushCause::kClose) : Status();
   // serve_deferrable repeats the request, and the locks must outlast the unsaved bytes.
   if (!status && status.error().posix_errno == EAGAIN) return status;
