@@ -39,12 +39,17 @@ def test_commit_confirms_no_write_that_quota_refused(cluster, quota):
         clients = [NfsClient(USER_ID), NfsClient(USER_ID)]
         state_ids = [open_for_writing(client, b"client%d" % index, directory, handle)
                      for index, client in enumerate(clients)]
-        verifiers = [
-            client._send_compound(handle, encode_words(WRITE) + state_ids[index] + struct.pack(
-                ">QI", index * len(RECORD), 0) + encode_bytes(RECORD))[-8:]
-            for index, client in enumerate(clients)]
+
+        def write_record(index):
+            return clients[index]._send_compound(
+                handle, encode_words(WRITE) + state_ids[index]
+                + struct.pack(">QI", index * len(RECORD), 0) + encode_bytes(RECORD))[-8:]
+
+        write_results = [capture_result(write_record, index) for index in range(len(clients))]
         time.sleep(3)  # The background write-back starts after 0.8 s.
         results = [capture_result(client.commit_file, handle) for client in clients]
     content = (other_mount / "file").read_bytes()
-    assert results[1] != verifiers[1] or content[len(RECORD):] == RECORD, (
-        f"the second COMMIT succeeded with {len(content)=}; the first gave {results[0]}")
+    is_confirmed = write_results[1] != "NFS4ERR_DQUOT" and results[1] == write_results[1]
+    is_saved = content[len(RECORD):] == RECORD
+    assert is_confirmed == is_saved == (quota == "1MiB"), (
+        f"{write_results=}, {results=}, {len(content)=}")
