@@ -29,6 +29,7 @@ class DataService {
 
   Status listen(const std::string& address) { return server_.listen(address); }
   const std::string& get_address() const { return server_.get_address(); }
+  bool has_connection_backlog() const { return server_.has_connection_backlog(); }
 
   /// Sets the ID and capability keys. Until the first call, requests fail with kUnavailable.
   void set_membership(DepotId depot_id, const pb::ClusterMap& map);

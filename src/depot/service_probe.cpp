@@ -4,6 +4,7 @@
 
 #include "exnode/client_report.h"
 #include "protocol/depot_protocol.h"
+#include "rpc/host_resolver.h"
 
 namespace exnode::depot {
 namespace {
@@ -91,6 +92,13 @@ void ServiceProbe::finish_ping(const Result<pb::PingDepotReply>& reply, TimePoin
     has_ping_succeeded_ = true;
     ping_failure_time_.reset();
     return;
+  }
+  // The connection still waits for its turn or its address, and another would only wait longer.
+  if (!reply && reply.error().code == ErrorCode::kTimeout &&
+      (service_.has_connection_backlog() || rpc::is_first_lookup_pending(address_))) {
+    next_ping_time_ = now;
+    reconnection_time_ = now + kReconnectionInterval;
+    return ping_failure_time_.reset();
   }
   if (!ping_failure_time_) ping_failure_time_ = now;
   const bool has_clients = now - request_time_ < kRequestEvidenceLifetime;

@@ -8,6 +8,8 @@ namespace exnode::rpc {
 struct Activity {
   TimePoint contact_time;  ///< When a byte last arrived, also of a pong.
   TimePoint payload_time;  ///< When an incomplete frame last advanced, in either direction.
+  /// When the peer's kernel last acknowledged bytes; the current time if none are outstanding.
+  TimePoint acknowledgment_time;
 };
 
 }  // namespace exnode::rpc

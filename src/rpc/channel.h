@@ -28,11 +28,16 @@ struct ChannelOptions {
   /// Marks traffic to another host as background, and paces it if the network ignores the mark. No
   /// call times out while a payload advances.
   bool is_background = false;
+  /// Asks a server that has a ServerOptions::control_runtime to serve this channel there.
+  bool is_control_channel = false;
   /// While more bytes than this await transmission, calls fail with kBusy and send() drops.
   size_t max_queued_bytes = 256 * kMiB;
   /// A connection with outstanding requests is pinged when it is silent, and closed (its calls fail
-  /// with kUnavailable) once the peer has been silent for this long. Also bounds the handshake.
+  /// with kUnavailable) once the peer has been silent for this long. Also bounds the TCP connect.
   Duration liveness_timeout = 5s;
+  /// Bounds the name lookup, and the handshake with a server whose kernel keeps acknowledging. That
+  /// includes the time in the server's queue.
+  Duration handshake_timeout = 60s;
 };
 
 /// A thread-safe, multiplexed connection to one server. It connects on first use and again after a

@@ -10,6 +10,13 @@ using asio::ip::tcp;
 
 constexpr Duration kMinSweepInterval = 10ms;
 constexpr int kLivenessChecksPerTimeout = 5;
+/// A slower lookup continues in the background, while the connection uses the previous result.
+constexpr Duration kMaxRepeatedLookupDelay = 200ms;
+
+ConnectionClass select_connection_class(const ChannelOptions& options, bool is_remote) {
+  if (options.is_control_channel) return ConnectionClass::kControl;
+  return options.is_background && is_remote ? ConnectionClass::kPaced : ConnectionClass::kDefault;
+}
 
 }  // namespace
 
@@ -17,7 +24,7 @@ ClientConnection::ClientConnection(std::shared_ptr<EventLoop> loop,
                                    std::shared_ptr<const ChannelTarget> target)
     : Connection(std::move(loop)),
       target_(std::move(target)),
-      resolver_(get_loop().get_context()),
+      lookup_timer_(get_loop().get_context()),
       connecting_socket_(get_loop().get_context()) {}
 
 bool ClientConnection::start(Duration delay) {
@@ -27,19 +34,38 @@ bool ClientConnection::start(Duration delay) {
   });
 }
 
+void ClientConnection::start_phase(Phase phase) {
+  phase_ = phase;
+  phase_start_time_ = Clock::now();
+}
+
 void ClientConnection::resolve_address() {
+  start_phase(Phase::kResolving);
   const Result<Address> address = parse_address(target_->address);
   if (!address) return close(address.error());
   std::error_code parse_error;
   const auto numeric_address = asio::ip::make_address(address->host, parse_error);
   // The resolver would start a thread.
-  if (!parse_error) return connect_to({{numeric_address, address->port}});
-  resolver_.async_resolve(
-      address->host, std::to_string(address->port),
-      [self = share(this)](std::error_code error, const tcp::resolver::results_type& results) {
-        if (error) self->close({ErrorCode::kUnavailable, error.message()});
-        if (!self->is_closed()) self->connect_to({results.begin(), results.end()});
-      });
+  if (!parse_error) return finish_resolution(HostAddresses{numeric_address}, address->port);
+  resolve_host(address->host, [weak = std::weak_ptr(share(this)),
+                               port = address->port](const Result<HostAddresses>& addresses) {
+    if (const auto self = weak.lock())
+      self->get_loop().post([self, addresses, port] { self->finish_resolution(addresses, port); });
+  });
+  lookup_timer_.expires_after(kMaxRepeatedLookupDelay);
+  lookup_timer_.async_wait([self = share(this), address = *address](std::error_code) {
+    if (const HostAddresses addresses = get_last_addresses(address.host); !addresses.empty())
+      self->finish_resolution(addresses, address.port);
+  });
+}
+
+void ClientConnection::finish_resolution(const Result<HostAddresses>& addresses, uint16_t port) {
+  if (is_closed() || phase_ != Phase::kResolving) return;
+  if (!addresses) return close(addresses.error());
+  start_phase(Phase::kConnecting);
+  std::vector<tcp::endpoint> endpoints;
+  for (const asio::ip::address& address : *addresses) endpoints.emplace_back(address, port);
+  connect_to(std::move(endpoints));
 }
 
 void ClientConnection::connect_to(std::vector<tcp::endpoint> endpoints) {
@@ -59,6 +85,7 @@ void ClientConnection::connect_to(std::vector<tcp::endpoint> endpoints) {
         if (self->is_closed()) return;
         if (error && !endpoints.empty()) return self->connect_to(endpoints);
         if (error) return self->close({ErrorCode::kUnavailable, error.message()});
+        self->start_phase(Phase::kConnected);
         const ChannelOptions& options = self->target_->options;
         const bool is_remote =
             self->connecting_socket_.local_endpoint(error).address() != endpoint.address();
@@ -66,7 +93,7 @@ void ClientConnection::connect_to(std::vector<tcp::endpoint> endpoints) {
                               self->target_->credentials, false,
                               allows_plaintext(options.is_data_channel, options.encrypt_remote_data,
                                                endpoint.address(), !is_remote),
-                              options.is_background && is_remote);
+                              select_connection_class(options, is_remote));
       });
 }
 
@@ -139,10 +166,7 @@ void ClientConnection::handle_bytes_received(size_t /*size*/) {
 
 void ClientConnection::handle_timer() {
   const TimePoint now = Clock::now();
-  if (!connect_time_) {
-    connect_time_ = now;
-    resolve_address();
-  }
+  if (phase_ == Phase::kDelayed) resolve_address();
   expire_calls(now);
   if (now >= liveness_check_time_) {
     liveness_check_time_ = now + target_->options.liveness_timeout / kLivenessChecksPerTimeout;
@@ -173,8 +197,15 @@ void ClientConnection::expire_calls(TimePoint now) {
 Status ClientConnection::check_liveness(TimePoint now) {
   const Duration timeout = target_->options.liveness_timeout;
   if (!is_established()) {
-    if (now - *connect_time_ < timeout) return {};
-    return make_error(ErrorCode::kUnavailable, "no handshake within {} s", get_seconds(timeout));
+    // Another attempt would only return to the end of the server's queue.
+    const Duration phase_timeout =
+        phase_ == Phase::kConnecting ? timeout : target_->options.handshake_timeout;
+    if (now - phase_start_time_ < phase_timeout) return {};
+    return make_error(ErrorCode::kUnavailable, "no {} within {} s",
+                      phase_ == Phase::kResolving    ? "address"
+                      : phase_ == Phase::kConnecting ? "TCP connection"
+                                                     : "handshake",
+                      get_seconds(phase_timeout));
   }
   TRY(check_peer(get_peer()));
   if (std::exchange(has_received_since_sweep_, false)) return {};
@@ -209,7 +240,7 @@ void ClientConnection::schedule_sweep() {
 }
 
 void ClientConnection::handle_close(const Error& cause) {
-  resolver_.cancel();
+  lookup_timer_.cancel();
   connecting_socket_ = tcp::socket(get_loop().get_context());
   std::unique_lock lock(calls_mutex_);
   auto calls = std::exchange(calls_, {});

@@ -6,6 +6,7 @@
 
 #include "rpc/channel.h"
 #include "rpc/connection.h"
+#include "rpc/host_resolver.h"
 
 namespace exnode::rpc {
 
@@ -34,7 +35,12 @@ class ClientConnection final : public Connection {
   bool send_request(uint64_t call_id, OutgoingFrame& frame, PendingCall* call);
 
  private:
+  enum class Phase : uint8_t { kDelayed, kResolving, kConnecting, kConnected };
+
+  void start_phase(Phase phase);
   void resolve_address();
+  /// Ignores all but the first result.
+  void finish_resolution(const Result<HostAddresses>& addresses, uint16_t port);
   void connect_to(std::vector<asio::ip::tcp::endpoint> endpoints);
   void expire_calls(TimePoint now);
   Status check_liveness(TimePoint now);
@@ -47,9 +53,10 @@ class ClientConnection final : public Connection {
   void handle_close(const Error& cause) override;
 
   std::shared_ptr<const ChannelTarget> target_;
-  asio::ip::tcp::resolver resolver_;
+  asio::basic_waitable_timer<Clock> lookup_timer_;
   asio::ip::tcp::socket connecting_socket_;
-  std::optional<TimePoint> connect_time_;
+  Phase phase_ = Phase::kDelayed;
+  TimePoint phase_start_time_;
   std::optional<TimePoint> ping_time_;  // Of the ping that no byte has followed yet.
   bool has_received_since_sweep_ = false;
   TimePoint liveness_check_time_;

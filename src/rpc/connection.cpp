@@ -164,12 +164,13 @@ void Connection::wait_until_readable(void (Connection::*handler)()) {
 }
 
 void Connection::start_handshake(FileDescriptor socket, const Credentials& credentials,
-                                 bool is_server, bool allows_plaintext, bool requests_pacing) {
+                                 bool is_server, bool allows_plaintext,
+                                 ConnectionClass requested_class) {
   is_server_ = is_server;
   if (!is_server) decoder_.enable_page_population();
   allows_plaintext_ = allows_plaintext;
   if (attach_transport(std::make_shared<Transport>(std::move(socket), credentials, is_server))) {
-    if (requests_pacing) transport_->request_pacing();
+    transport_->request_class(requested_class);
     continue_handshake();
   }
 }
@@ -252,7 +253,8 @@ Activity Connection::sample_activity() {
     return activity_;
   }
   const TimePoint now = Clock::now();
-  auto& [contact_time, payload_time] = activity_;
+  auto& [contact_time, payload_time, acknowledgment_time] = activity_;
+  acknowledgment_time = outgoing_size == 0 ? now : now - info.tcpi_last_ack_recv * 1ms;
   payload_time = std::max(payload_time, paced_time);
   if (has_received_bytes_) contact_time = now - info.tcpi_last_data_recv * 1ms;
   if (has_incomplete_frame_) payload_time = std::max(payload_time, contact_time);

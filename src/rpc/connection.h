@@ -56,7 +56,8 @@ class Connection : public LoopResource, public std::enable_shared_from_this<Conn
  protected:
   /// Starts the handshake on `socket`, which is connected.
   void start_handshake(FileDescriptor socket, const Credentials& credentials, bool is_server,
-                       bool allows_plaintext, bool requests_pacing = false);
+                       bool allows_plaintext,
+                       ConnectionClass requested_class = ConnectionClass::kDefault);
   /// Starts exchanging frames over the transport of a connection whose handshake is complete.
   void adopt_transport(std::shared_ptr<Transport> transport, Identity peer);
   void resume_reading();
@@ -65,6 +66,7 @@ class Connection : public LoopResource, public std::enable_shared_from_this<Conn
   /// Returns whether the peer keeps a payload until this end sends any frame.
   bool has_unacknowledged_payload() const { return acknowledged_count_ != received_count_; }
   bool is_established() const { return is_established_; }
+  bool has_client_hello() const { return transport_->has_client_hello(); }
   const Identity& get_peer() const { return *peer_; }
 
   template <typename Derived>

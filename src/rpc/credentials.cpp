@@ -99,10 +99,8 @@ Status check_own_chain(SSL_CTX* context) {
 
 int select_protocol(SSL* /*tls*/, const unsigned char** selected, unsigned char* selected_size,
                     const unsigned char* offered, unsigned offered_size, void* /*argument*/) {
-  if (std::string_view(reinterpret_cast<const char*>(offered), offered_size) !=
-      kPacedProtocolList) {
-    return SSL_TLSEXT_ERR_NOACK;
-  }
+  const std::string_view list(reinterpret_cast<const char*>(offered), offered_size);
+  if (list != kPacedProtocolList && list != kControlProtocolList) return SSL_TLSEXT_ERR_NOACK;
   *selected = offered + 1;
   *selected_size = offered[0];
   return SSL_TLSEXT_ERR_OK;

@@ -12,6 +12,7 @@ namespace exnode::rpc {
 
 /// In ALPN's wire format: the name follows its length.
 inline constexpr std::string_view kPacedProtocolList = "\016exnode-paced/1";
+inline constexpr std::string_view kControlProtocolList = "\020exnode-control/1";
 
 template <auto kFree>
 struct OpensslDeleter {

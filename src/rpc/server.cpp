@@ -4,6 +4,7 @@
 #include <spdlog/spdlog.h>
 
 #include <asio/ip/tcp.hpp>
+#include <deque>
 
 #include "rpc/address.h"
 #include "rpc/server_connection.h"
@@ -13,11 +14,12 @@ namespace {
 
 using asio::ip::tcp;
 
-// Further connections wait in the listen queue. If thousands shared the CPU, all would time out.
-constexpr long kMaxHandshakeCount = 32;
+/// The handshakes whose first step awaits an I/O thread. Further connections wait in a queue, so
+/// that thousands do not delay the established ones. A peer that is silent or slow does not count.
+constexpr long kMaxHandshakeCount = 8;
 constexpr Duration kHandshakePollInterval = 1ms;
-/// One connection is accepted this often even at the limit, so silent peers cannot block others.
-constexpr Duration kMaxAcceptInterval = 10ms;
+constexpr int kMaxAcceptCountPerTurn = 64;
+constexpr size_t kMinBacklogSize = 24;
 constexpr Duration kBacklogWindow = 2s;
 constexpr Duration kAcceptRetryDelay = 500ms;
 
@@ -48,6 +50,7 @@ class ServerCore final : public LoopResource, public std::enable_shared_from_thi
         loop_(runtime.select_loop()),
         readiness_(loop_->get_context()),
         retry_timer_(loop_->get_context()),
+        queue_timer_(loop_->get_context()),
         state_(new ServerState{std::move(credentials), std::move(options)}) {}
 
   void add_handler(const MethodInfo& method, Server::RawHandler handler) {
@@ -98,6 +101,8 @@ class ServerCore final : public LoopResource, public std::enable_shared_from_thi
   void shut_down() override {
     if (readiness_.is_open()) readiness_.release();
     retry_timer_.cancel();
+    queue_timer_.cancel();
+    queued_connections_.clear();
     listener_ = FileDescriptor();
     loop_->remove_resource(this);
   }
@@ -111,35 +116,51 @@ class ServerCore final : public LoopResource, public std::enable_shared_from_thi
   void accept_connections() {
     if (!readiness_.is_open()) return;
     const auto retry = [self = shared_from_this()](std::error_code) { self->accept_connections(); };
-    const TimePoint now = Clock::now();
-    if (handshake_token_.use_count() > kMaxHandshakeCount &&
-        now < accept_time_ + kMaxAcceptInterval) {
-      backlog_time_ = now;
-      retry_timer_.expires_after(kHandshakePollInterval);
-      return retry_timer_.async_wait(retry);
-    }
-    accept_time_ = now;
-    tcp::endpoint peer;
-    socklen_t size = peer.capacity();
-    FileDescriptor socket(
-        accept4(listener_.get(), peer.data(), &size, SOCK_NONBLOCK | SOCK_CLOEXEC));
-    if (socket.get() >= 0) {
-      start_connection(std::move(socket), peer);
-    } else if (errno != EAGAIN && errno != ECONNABORTED) {
-      spdlog::warn("{}", make_system_error("accept a connection on", address_).error());
-      retry_timer_.expires_after(kAcceptRetryDelay);
-      return retry_timer_.async_wait(retry);
+    for (int count = 0; count < kMaxAcceptCountPerTurn; ++count) {
+      tcp::endpoint peer;
+      socklen_t size = peer.capacity();
+      FileDescriptor socket(
+          accept4(listener_.get(), peer.data(), &size, SOCK_NONBLOCK | SOCK_CLOEXEC));
+      if (socket.get() >= 0) {
+        queue_connection(std::move(socket), peer);
+      } else if (errno == EAGAIN || errno == ECONNABORTED) {
+        break;
+      } else {
+        spdlog::warn("{}", make_system_error("accept a connection on", address_).error());
+        retry_timer_.expires_after(kAcceptRetryDelay);
+        return retry_timer_.async_wait(retry);
+      }
     }
     readiness_.async_wait(asio::posix::stream_descriptor::wait_read, retry);
   }
 
+  /// Unlike the kernel's listen queue, this one holds as many connections as the server does.
+  void queue_connection(FileDescriptor socket, const tcp::endpoint& peer) {
+    std::unique_lock lock(state_->mutex);
+    if (state_->connections.size() + queued_connections_.size() >= state_->options.max_connections)
+      return;
+    lock.unlock();
+    queued_connections_.emplace_back(std::move(socket), peer);
+    if (queued_connections_.size() == 1) start_queued_connections();
+  }
+
+  void start_queued_connections() {
+    if (queued_connections_.size() >= kMinBacklogSize) backlog_time_ = Clock::now();
+    for (; !queued_connections_.empty() && handshake_token_.use_count() <= kMaxHandshakeCount;
+         queued_connections_.pop_front()) {
+      auto& [socket, peer] = queued_connections_.front();
+      start_connection(std::move(socket), peer);
+    }
+    if (queued_connections_.empty()) return;
+    queue_timer_.expires_after(kHandshakePollInterval);
+    queue_timer_.async_wait(
+        [self = shared_from_this()](std::error_code) { self->start_queued_connections(); });
+  }
+
   void start_connection(FileDescriptor socket, const tcp::endpoint& peer) {
     pollfd hangup{.fd = socket.get(), .events = POLLRDHUP};
-    if (poll(&hangup, 1, 0) == 1) return;  // The peer gave up while it was in the listen queue.
+    if (poll(&hangup, 1, 0) == 1) return;  // The peer gave up while it was queued.
     const ServerOptions& options = state_->options;
-    std::unique_lock lock(state_->mutex);
-    if (state_->connections.size() >= options.max_connections) return;
-    lock.unlock();
     const bool is_own_address = get_socket_address(socket.get(), getsockname) == peer.address();
     std::make_shared<ServerConnection>(runtime_.select_loop(), state_, format_endpoint(peer))
         ->start(std::move(socket), handshake_token_,
@@ -152,10 +173,11 @@ class ServerCore final : public LoopResource, public std::enable_shared_from_thi
   FileDescriptor listener_;
   asio::posix::stream_descriptor readiness_;  // Borrows listener_.
   asio::steady_timer retry_timer_;
+  asio::steady_timer queue_timer_;  // Runs while a connection is queued.
+  std::deque<std::pair<FileDescriptor, tcp::endpoint>> queued_connections_;
   std::shared_ptr<ServerState> state_;
   std::string address_;
   std::shared_ptr<void> handshake_token_ = std::make_shared<char>();  // One copy a handshake.
-  TimePoint accept_time_;
   std::atomic<TimePoint> backlog_time_ = TimePoint::min();
 };
 

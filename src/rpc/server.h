@@ -76,12 +76,17 @@ struct ServerOptions {
   std::function<bool(const Identity&)> is_revoked;
   /// If set, it serves the connections of migrators, so that their transfers delay no other peer.
   Runtime* migrator_runtime = nullptr;
+  /// If set, these serve the control channels of metadata nodes and the connections of depots, so
+  /// that no other peer's traffic delays them.
+  Runtime* control_runtime = nullptr;
+  Runtime* depot_runtime = nullptr;
   /// A connection is not read while its unanswered requests and unsent replies exceed either limit.
   size_t max_connection_bytes = 64 * kMiB;
   size_t max_connection_requests = 16384;
   /// While all connections together exceed this, only those with nothing outstanding are read.
   size_t max_total_bytes = kGiB;
   size_t max_connections = 16384;
+  /// For a peer that has sent no ClientHello. The others get 12 times as long.
   Duration handshake_timeout = 5s;
 };
 

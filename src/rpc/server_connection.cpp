@@ -13,6 +13,8 @@ namespace {
 constexpr Duration kPongInterval = 100ms;
 constexpr size_t kBulkDataSize = 256 * kKiB;
 constexpr Duration kRevocationCheckInterval = 1s;
+/// Once a peer has sent its ClientHello, the load of either end may delay the rest.
+constexpr int kStartedHandshakeTimeoutFactor = 12;
 
 /// Logs at most one refusal a second, because a peer can cause any number of them.
 void report_refusal(std::string_view peer_address, const Error& cause) {
@@ -49,19 +51,29 @@ void ServerConnection::register_and_run(Task task) {
 
 void ServerConnection::start(FileDescriptor socket, std::shared_ptr<void> handshake_token,
                              bool allows_plaintext) {
-  handshake_token_ = std::move(handshake_token);
-  register_and_run([this, socket = std::move(socket), allows_plaintext]() mutable {
+  register_and_run([this, socket = std::move(socket), token = std::move(handshake_token),
+                    allows_plaintext]() mutable {
     timer_deadline_ = Clock::now() + server_->options.handshake_timeout;
     set_timer(timer_deadline_);
     start_handshake(std::move(socket), server_->credentials, true, allows_plaintext);
   });
 }
 
-bool ServerConnection::hand_over(const std::shared_ptr<Transport>& transport) {
-  Runtime* runtime = server_->options.migrator_runtime;
-  if (runtime == nullptr || get_peer().role != Role::kMigrator) return false;
+Runtime* ServerConnection::select_runtime(const Transport& transport) const {
+  const ServerOptions& options = server_->options;
+  const Role role = get_peer().role;
+  if (role == Role::kDepot) return options.depot_runtime;
+  if (role == Role::kMeta && transport.get_class() == ConnectionClass::kControl)
+    return options.control_runtime;
+  if (role != Role::kMigrator) return nullptr;
   // Such a connection carries probes, which must be answered as promptly as jobs.
-  if (!transport->is_paced() && has_remote_peer(transport->get_descriptor())) return false;
+  if (!transport.is_paced() && has_remote_peer(transport.get_descriptor())) return nullptr;
+  return options.migrator_runtime;
+}
+
+bool ServerConnection::hand_over(const std::shared_ptr<Transport>& transport) {
+  Runtime* runtime = select_runtime(*transport);
+  if (runtime == nullptr) return false;
   const auto successor =
       std::make_shared<ServerConnection>(runtime->select_loop(), server_, peer_address_);
   successor->register_and_run([successor, transport, peer = get_peer()] {
@@ -72,7 +84,6 @@ bool ServerConnection::hand_over(const std::shared_ptr<Transport>& transport) {
 }
 
 Status ServerConnection::check_peer(const Identity& peer) {
-  handshake_token_.reset();
   if (server_->options.is_revoked && server_->options.is_revoked(peer)) {
     return make_error(ErrorCode::kPermissionDenied, "certificate {:x} of '{}' is revoked",
                       peer.serial, peer.name);
@@ -126,9 +137,13 @@ void ServerConnection::send_pong() {
 
 void ServerConnection::handle_timer() {
   if (!is_established()) {
+    const Duration first_timeout = server_->options.handshake_timeout;
+    const Duration timeout =
+        first_timeout * (has_client_hello() ? kStartedHandshakeTimeoutFactor : 1);
+    if (timeout > first_timeout && !std::exchange(is_handshake_extended_, true))
+      return set_timer(timer_deadline_ += timeout - first_timeout);
     return close(
-        {ErrorCode::kTimeout,
-         fmt::format("no handshake within {} s", get_seconds(server_->options.handshake_timeout))});
+        {ErrorCode::kTimeout, fmt::format("no handshake within {} s", get_seconds(timeout))});
   }
   timer_deadline_ = TimePoint::max();
   if (const Status status = check_peer(get_peer()); !status) return close(status.error());

@@ -32,7 +32,7 @@ class ServerConnection final : public Connection {
                    std::string peer_address);
 
   // Thread-safe.
-  /// Keeps `handshake_token` until the peer is authenticated or the connection is destroyed.
+  /// Keeps `handshake_token` until the loop has run the handshake's first step.
   void start(FileDescriptor socket, std::shared_ptr<void> handshake_token, bool allows_plaintext);
   void charge_bytes(size_t size);
   /// Ends a request that was charged `charged_size` bytes, and sends its reply, if any.
@@ -41,6 +41,8 @@ class ServerConnection final : public Connection {
  private:
   void register_and_run(Task task);
   void send_charged_frame(OutgoingFrame frame);
+  /// Returns null if this connection stays on its loop.
+  Runtime* select_runtime(const Transport& transport) const;
   void send_pong();
   bool exceeds_limits() const;
   void resume_if_within_limits();
@@ -60,7 +62,7 @@ class ServerConnection final : public Connection {
   std::string peer_address_;
   size_t bytes_since_pong_ = 0;
   TimePoint pong_time_;
-  std::shared_ptr<void> handshake_token_;
+  bool is_handshake_extended_ = false;
   TimePoint timer_deadline_ = TimePoint::max();
   std::atomic<size_t> charged_bytes_ = 0;
   std::atomic<size_t> request_count_ = 0;

@@ -11,6 +11,8 @@
 #include <csignal>
 #include <system_error>
 
+#include "common/clock.h"
+
 namespace exnode::rpc {
 namespace {
 
@@ -62,6 +64,13 @@ void set_socket_option(int socket, int level, int option, int value) {
   setsockopt(socket, level, option, &value, sizeof value);
 }
 
+void set_keepalive(int socket, Duration idle_time, Duration interval, Duration timeout) {
+  set_socket_option(socket, SOL_SOCKET, SO_KEEPALIVE, 1);
+  set_socket_option(socket, IPPROTO_TCP, TCP_KEEPIDLE, static_cast<int>(idle_time / 1s));
+  set_socket_option(socket, IPPROTO_TCP, TCP_KEEPINTVL, static_cast<int>(interval / 1s));
+  set_socket_option(socket, IPPROTO_TCP, TCP_USER_TIMEOUT, static_cast<int>(timeout / 1ms));
+}
+
 }  // namespace
 
 Transport::Transport(FileDescriptor socket, const Credentials& credentials, bool is_server,
@@ -71,11 +80,8 @@ Transport::Transport(FileDescriptor socket, const Credentials& credentials, bool
       tls_(SSL_new(credentials.get_tls_context().get())) {
   CHECK(tls_ != nullptr);
   set_socket_option(socket_.get(), IPPROTO_TCP, TCP_NODELAY, 1);
-  // The kernel drops a connection whose peer has vanished or stopped reading for a minute.
-  set_socket_option(socket_.get(), SOL_SOCKET, SO_KEEPALIVE, 1);
-  set_socket_option(socket_.get(), IPPROTO_TCP, TCP_KEEPIDLE, 30);
-  set_socket_option(socket_.get(), IPPROTO_TCP, TCP_KEEPINTVL, 10);
-  set_socket_option(socket_.get(), IPPROTO_TCP, TCP_USER_TIMEOUT, 60'000);
+  // A handshake may wait in a queue, where only the peer's kernel shows that the path works.
+  set_keepalive(socket_.get(), 1s, 1s, 5s);
   // Otherwise the kernel would keep sending a dead mount's commands, over later changes by others.
   if (credentials.get_identity().role == Role::kMount) {
     const linger reset_on_close{.l_onoff = 1};
@@ -87,10 +93,12 @@ Transport::Transport(FileDescriptor socket, const Credentials& credentials, bool
   is_server ? SSL_set_accept_state(tls_.get()) : SSL_set_connect_state(tls_.get());
 }
 
-void Transport::request_pacing() {
-  CHECK(SSL_set_alpn_protos(tls_.get(),
-                            reinterpret_cast<const unsigned char*>(kPacedProtocolList.data()),
-                            kPacedProtocolList.size()) == 0);
+void Transport::request_class(ConnectionClass connection_class) {
+  if (connection_class == ConnectionClass::kDefault) return;
+  const std::string_view list =
+      connection_class == ConnectionClass::kPaced ? kPacedProtocolList : kControlProtocolList;
+  CHECK(SSL_set_alpn_protos(tls_.get(), reinterpret_cast<const unsigned char*>(list.data()),
+                            list.size()) == 0);
 }
 
 void Transport::mark_as_background() {
@@ -134,7 +142,9 @@ Result<std::optional<Identity>> Transport::continue_handshake() {
   const unsigned char* protocol = nullptr;
   unsigned protocol_size = 0;
   SSL_get0_alpn_selected(tls_.get(), &protocol, &protocol_size);
-  is_paced_ = protocol_size != 0;
+  const std::string_view name(reinterpret_cast<const char*>(protocol), protocol_size);
+  if (name == kPacedProtocolList.substr(1)) class_ = ConnectionClass::kPaced;
+  if (name == kControlProtocolList.substr(1)) class_ = ConnectionClass::kControl;
   return parse_identity(SSL_get0_peer_certificate(tls_.get()));
 }
 
@@ -162,6 +172,8 @@ Result<std::optional<Hello>> Transport::receive_hello() {
 }
 
 void Transport::start_stream(bool is_plaintext) {
+  // The kernel drops a connection whose peer has vanished or stopped reading for a minute.
+  set_keepalive(socket_.get(), 30s, 10s, 60s);
   if (is_plaintext) return tls_.reset();
   SSL_set_read_ahead(tls_.get(), 1);
   SSL_set_default_read_buffer_len(tls_.get(), kTlsReadAheadSize);

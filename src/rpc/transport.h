@@ -14,6 +14,13 @@
 
 namespace exnode::rpc {
 
+/// What a client requests by ALPN. A server that does not know the class ignores the request.
+enum class ConnectionClass : uint8_t {
+  kDefault,
+  kPaced,    ///< Uses a PacedStream.
+  kControl,  ///< See ChannelOptions::is_control_channel.
+};
+
 /// A non-blocking byte stream over a connected socket. It starts with TLS and may continue in
 /// plaintext. After the handshake, one reader and one writer may use it concurrently.
 class Transport {
@@ -27,14 +34,16 @@ class Transport {
 
   int get_descriptor() const { return socket_.get(); }
 
-  /// Asks the server, by ALPN, for a PacedStream. One that predates pacing ignores that.
-  void request_pacing();
-  bool is_paced() const { return is_paced_; }
+  void request_class(ConnectionClass connection_class);
+  ConnectionClass get_class() const { return class_; }
+  bool is_paced() const { return class_ == ConnectionClass::kPaced; }
   /// Asks the network to serve this connection's packets last, and bounds its unsent bytes.
   void mark_as_background();
 
   /// Advances the TLS handshake. Returns the peer's identity once it is complete.
   Result<std::optional<Identity>> continue_handshake();
+  /// On a server, before start_stream: whether the handshake has processed a ClientHello.
+  bool has_client_hello() const { return SSL_in_before(tls_.get()) == 0; }
   Status send_hello(const Hello& hello);
   Result<std::optional<Hello>> receive_hello();
   /// Ends the handshake phase, keeping or dropping encryption.
@@ -73,7 +82,7 @@ class Transport {
   FileDescriptor socket_;
   const uint64_t records_per_key_;
   uint64_t record_count_ = 0;
-  bool is_paced_ = false;
+  ConnectionClass class_ = ConnectionClass::kDefault;
   std::mutex tls_mutex_;        // An SSL object does not allow a concurrent read and write.
   std::string new_ciphertext_;  // The output of tls_.
   OpensslPointer<SSL, SSL_free> tls_;

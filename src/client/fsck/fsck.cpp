@@ -148,8 +148,10 @@ class Checker {
         unreachable_depots_.insert(depot.id());
         report_.add_unreachable_depots(depot.name());
       } else {
-        channels_.try_emplace(depot.id(), runtime, credentials, depot.address(),
-                              make_depot_channel_options(options.encrypt_remote_data));
+        auto channel_options = make_depot_channel_options(options.encrypt_remote_data);
+        if (depot.state() != pb::DEPOT_STATE_UP)
+          channel_options.handshake_timeout = channel_options.liveness_timeout;
+        channels_.try_emplace(depot.id(), runtime, credentials, depot.address(), channel_options);
       }
     }
   }

@@ -5,7 +5,7 @@ import socket
 import pytest
 
 from host_settings import DOMAIN, advertise_host_names, enter_private_namespaces, start_name_servers
-from support import (MIB, check_precondition, format_result, known_bug, make_content,
+from support import (MIB, check_precondition, format_result, make_content,
                      make_depot_option, run_command, wait_until)
 
 DEPOT_NAMES = [f"ssd-{index}" for index in range(4)]
@@ -30,7 +30,6 @@ def stop_name_server(name_server):
     check_precondition(socket.getaddrinfo(f"ssd-0.{DOMAIN}", 1), "the name does not resolve")
 
 
-@known_bug("AS1")
 @pytest.mark.parametrize("server_index", CASES)
 def test_mount_connects_to_depots_without_one_name_server(cluster, server_index):
     """A mount that has no connection to the depots yet reads a file, since the names resolve."""

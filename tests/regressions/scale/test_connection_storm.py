@@ -7,14 +7,13 @@ from pathlib import Path
 import pytest
 
 from many_mounts import count_events, limit_cpu_share, list_role_processes, run_simultaneously
-from support import KIB, capture_error, known_bug, make_content, run_workers
+from support import KIB, capture_error, make_content, run_workers
 
 MOUNT_COUNT = 200
 CONTENT = make_content("library", 16 * KIB)
 
 
 @pytest.mark.scale
-@known_bug("SC2", is_race=True)
 @pytest.mark.parametrize("is_connected", [pytest.param(False, id="first_connection"),
                                           pytest.param(True, id="control_already_connected")])
 def test_read_waits_for_busy_depots(cluster, is_connected):

@@ -1,6 +1,7 @@
 #include <absl/cleanup/cleanup.h>
 #include <sys/resource.h>
 
+#include <deque>
 #include <latch>
 #include <numeric>
 #include <random>
@@ -102,6 +103,58 @@ TEST_F(ChannelTest, ReplacesTheConnectionToAPausedServerAndBoundsItsQueue) {
     EXPECT_EQ(call.get().error().code, ErrorCode::kUnavailable);
   }
   EXPECT_TRUE(channel.call(kEcho, {}, kLongTimeout));
+}
+
+TEST_F(ChannelTest, WaitsForAHandshakeThatIsQueuedAtABusyServer) {
+  start_server();
+  server_runtime_.post([] { std::this_thread::sleep_for(3s); });
+  std::deque<Channel> channels;
+  std::vector<std::future<Result<pb::Extent>>> calls;
+  const Credentials credentials = issue_credentials(Role::kMount);
+  for (int count = 0; count < 100; ++count) {
+    calls.push_back(
+        start_held_call(channels.emplace_back(client_runtime_, credentials, server_->get_address(),
+                                              ChannelOptions{.liveness_timeout = 2s})));
+  }
+  ASSERT_TRUE(wait_until([&] { return get_held_count() == calls.size(); }));
+  answer_held_requests();
+  for (auto& call : calls) EXPECT_TRUE(call.get());
+}
+
+TEST_F(ChannelTest, HandshakeTimeoutEndsTheWaitForAPausedServer) {
+  start_server();
+  std::promise<void> resume;
+  server_runtime_.post([resumed = resume.get_future()] { resumed.wait(); });
+  const absl::Cleanup resume_server = [&] { resume.set_value(); };
+  const auto reply =
+      connect({.liveness_timeout = 1s, .handshake_timeout = 200ms}).call(kEcho, {}, kLongTimeout);
+  EXPECT_EQ(reply.error().code, ErrorCode::kUnavailable);
+}
+
+TEST_F(ChannelTest, BusyThreadsDelayNoControlChannelAndNoDepot) {
+  Runtime own_runtime;
+  start_server({.control_runtime = &own_runtime, .depot_runtime = &own_runtime});
+  const absl::Cleanup stop_server = [&] { server_.reset(); };
+  Channel control = connect({.is_control_channel = true}, Role::kMeta);
+  Channel depot = connect({}, Role::kDepot);
+  Channel mount = connect({.is_control_channel = true}, Role::kMount);
+  const auto is_answered = [](Channel& channel, Duration timeout) {
+    const auto reply = channel.call(kEcho, {}, timeout);
+    return reply || reply.error().code == ErrorCode::kPermissionDenied;
+  };
+  for (Channel* channel : {&control, &depot, &mount})
+    ASSERT_TRUE(is_answered(*channel, kLongTimeout));
+  std::promise<void> resume;
+  std::latch is_blocked(1);
+  server_runtime_.post([&, resumed = resume.get_future()] {
+    is_blocked.count_down();
+    resumed.wait();
+  });
+  const absl::Cleanup resume_server = [&] { resume.set_value(); };
+  is_blocked.wait();
+  EXPECT_TRUE(is_answered(control, kLongTimeout));
+  EXPECT_TRUE(is_answered(depot, kLongTimeout));
+  EXPECT_FALSE(is_answered(mount, 100ms));
 }
 
 TEST_F(ChannelTest, BackpressureStopsDispatchButKeepsTheConnection) {
