@@ -138,10 +138,19 @@ Result<pb::ReadChangesReply> ShardFollower::read_changes(uint64_t cut_number) {
   pb::ReadChangesRequest request;
   request.set_archive_id(settings_.archive_id());
   request.set_cut_number(cut_number);
+  std::string partial_record;  // The buffer must end at `files_.end()`, also after a failure.
   while (true) {
     TRY(flush_buffer(kMaxBufferSize));
     *request.mutable_start() = files_.end();
+    request.set_record_offset(partial_record.size());
     pb::ReadChangesReply reply = TRY(meta_.call(op::kReadChanges, shard_, request, call_options_));
+    if (reply.next_record_offset() != 0) {
+      partial_record.append(reply.changes());
+      continue;
+    }
+    // A node of an earlier release may have become the leader, and have sent the whole record.
+    if (reply.is_continuation()) buffer_.append(partial_record);
+    partial_record = std::string();
     buffer_.append(reply.changes());
     *files_.mutable_end() = reply.end();
     cut_number_ = reply.cut_number();

@@ -11,6 +11,8 @@ namespace exnode::meta {
 namespace {
 
 constexpr size_t kPageSize = kMiB;
+/// Far below the limit of an RPC message. Each part costs a read of the whole record.
+constexpr size_t kMaxRecordPartSize = 16 * kMiB;
 constexpr size_t kTablesPerFamily = 256;
 
 Result<pb::ReadRecordsReply> read_records(QueryContext& context,
@@ -54,16 +56,26 @@ Result<pb::ReadChangesReply> read_changes(QueryContext& context,
   }
   const auto add_record = [&](std::string_view /*key*/, std::string_view value) {
     const auto record = parse_record<pb::ChangeRecord>(value);
+    const bool is_large =
+        request.has_record_offset() && record.changes().size() > kMaxRecordPartSize;
     if (request.cut_number() != 0 && record.cut().number() >= request.cut_number()) {
       *reply.mutable_cut_position() = record.cut().position();
       reply.set_cut_command_index(record.command_index());
       if (!is_state_restorable(state, record.command_index()))
         reply.set_outdated_cause(state.outdated_cause());
-    } else if (reply.changes().size() >= kPageSize) {
+    } else if (reply.changes().size() >= kPageSize ||
+               (is_large && !is_same_cursor(record.start(), request.start()))) {
       reply.set_has_more(true);
-    } else {
+    } else if (!is_large) {
       reply.mutable_changes()->append(record.changes());
       return true;
+    } else {
+      const size_t offset = std::min(request.record_offset(), record.changes().size());
+      reply.set_is_continuation(true);
+      reply.mutable_changes()->append(record.changes(), offset, kMaxRecordPartSize);
+      if (offset + kMaxRecordPartSize >= record.changes().size()) return true;
+      reply.set_next_record_offset(offset + kMaxRecordPartSize);
+      reply.set_has_more(true);
     }
     *reply.mutable_end() = record.start();
     return false;

@@ -5,14 +5,13 @@ import os
 import pytest
 
 from backups import ARCHIVER, get_status, list_names, wait_for_restore_point
-from support import KIB, known_bug, make_depot_option, run_workers, wait_until
+from support import KIB, make_depot_option, run_workers, wait_until
 
 WORKER_COUNT = 4
 EXTENT_COUNT = 1_150_000
 
 
 @pytest.mark.scale
-@known_bug("DR2")
 @pytest.mark.hard_timeout(400)
 @pytest.mark.parametrize("has_snapshot", [
     pytest.param(True, id="snapshot"),
