@@ -22,9 +22,10 @@ std::string_view get_state_name(const BackupHealth& backup) {
 BackupHealth fetch_backup_health(mount::ControlClient& client, uint32_t shard_count,
                                  const pb::MetadataHealth& metadata) {
   BackupHealth backup{.is_known = metadata.unavailable_shards().empty()};
-  for (ShardId shard = 0; shard < shard_count; ++shard) {
-    if (std::ranges::binary_search(metadata.unavailable_shards(), shard)) continue;
-    const auto status = client.call(op::kGetBackupStatus, shard, {}, 2s);
+  const std::vector<ShardId> shards = list_available_shards(shard_count, metadata);
+  const auto replies = client.call_shards(op::kGetBackupStatus, shards, {}, 2s);
+  for (auto reply = replies.begin(); [[maybe_unused]] const ShardId shard : shards) {
+    const auto& status = *reply++;
     if (!status) {  // Also if an older mount or shard lacks the operation.
       backup.is_known = false;
       break;

@@ -74,4 +74,13 @@ Diagnosis diagnose_rolled_back_shards(const pb::MetadataHealth& health) {
           "resume-reclamation --accept-data-loss`."};
 }
 
+std::vector<ShardId> list_available_shards(uint32_t shard_count,
+                                           const pb::MetadataHealth& metadata) {
+  std::vector<ShardId> shards;
+  for (ShardId shard = 0; shard < shard_count; ++shard) {
+    if (!std::ranges::binary_search(metadata.unavailable_shards(), shard)) shards.push_back(shard);
+  }
+  return shards;
+}
+
 }  // namespace exnode::cli

@@ -2,6 +2,7 @@
 
 #include <sys/stat.h>
 
+#include "cli/metadata_health.h"
 #include "cli/mount_access.h"
 #include "common/text.h"
 #include "common/units.h"
@@ -145,8 +146,10 @@ void add_explain_command(CLI::App& rules_command) {
 RuleBacklogReport fetch_rule_backlog(mount::ControlClient& client, const ClusterView& cluster) {
   if (!has_rules(cluster.get_map().rule_set())) return {};
   pb::RuleBacklog total;
-  for (ShardId shard = 0; shard < cluster.get_shard_count(); ++shard) {
-    const auto backlog = client.call(op::kGetRuleBacklog, shard, {}, kBacklogTimeout);
+  const std::vector<ShardId> shards = list_available_shards(cluster.get_shard_count(), {});
+  const auto backlogs = client.call_shards(op::kGetRuleBacklog, shards, {}, kBacklogTimeout);
+  for (const ShardId shard : shards) {
+    const auto& backlog = backlogs[shard];
     if (!backlog) return {fmt::format("unknown: shard {} does not answer", shard)};
     add_count(*total.mutable_current(), backlog->current().files(), backlog->current().bytes());
     add_count(*total.mutable_earlier(), backlog->earlier().files(), backlog->earlier().bytes());

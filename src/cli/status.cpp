@@ -29,6 +29,8 @@ namespace {
 constexpr double kNearlyFullFraction = 0.9;
 constexpr Duration kUnfinishedCountTimeout = 1s;
 constexpr Duration kDepotCheckTimeout = 4s;
+constexpr int kLagSampleCount = 3;
+constexpr Duration kLagSampleInterval = 200ms;
 
 struct StatusOptions {
   std::string mount_path;
@@ -137,16 +139,48 @@ bool has_uncounted_outage(const pb::WorkStatus& work, const pb::ClusterMap& map)
   });
 }
 
+/// Keeps only the replicas that lag in each of several samples, as a burst of entries or one late
+/// reply makes a healthy replica lag for a moment.
+std::vector<Result<pb::LaggingReplicas>> fetch_lagging_replicas(
+    mount::ControlClient& client, const ClusterView& cluster, const std::vector<ShardId>& shards) {
+  const auto is_up = [&](NodeId id) {
+    return std::ranges::any_of(cluster.get_map().meta_nodes(), [&](const pb::MetaNodeInfo& node) {
+      return node.id() == id && !node.is_down();
+    });
+  };
+  const auto has_doubt = [&](const Result<pb::LaggingReplicas>& reply) {
+    return reply && std::ranges::any_of(reply->nodes(), is_up);
+  };
+  auto replies = client.call_shards(op::kListLaggingReplicas, shards, {}, 2s);
+  for (int count = 1; count < kLagSampleCount && std::ranges::any_of(replies, has_doubt); ++count) {
+    std::this_thread::sleep_for(kLagSampleInterval);
+    const auto samples = client.call_shards(op::kListLaggingReplicas, shards, {}, 2s);
+    for (size_t index = 0; index < shards.size(); ++index) {
+      if (!replies[index] || !samples[index]) continue;
+      auto& nodes = *replies[index]->mutable_nodes();
+      const auto recovered = std::ranges::remove_if(nodes, [&](NodeId node) {
+        return std::ranges::count(samples[index]->nodes(), node) == 0;
+      });
+      nodes.erase(recovered.begin(), recovered.end());
+    }
+  }
+  return replies;
+}
+
 void check_shards(mount::ControlClient& client, ClusterStatus& status) {
   std::set<std::string> delay_reasons;
   WaitProfile bottlenecks;
   pb::WorkStatus& total = status.work;
-  for (const auto& shard : status.cluster->get_map().shards()) {
-    if (std::ranges::binary_search(status.metadata.unavailable_shards(), shard.id())) continue;
-    const auto work = client.call(op::kGetWorkStatus, shard.id(), {}, 2s);
-    const auto lagging = work ? client.call(op::kListLaggingReplicas, shard.id(), {}, 2s)
-                              : std::unexpected(work.error());
-    if (!lagging) {
+  const std::vector<ShardId> shards =
+      list_available_shards(status.cluster->get_shard_count(), status.metadata);
+  const auto work_replies = client.call_shards(op::kGetWorkStatus, shards, {}, 2s);
+  const auto lagging_replies = fetch_lagging_replicas(client, *status.cluster, shards);
+  for (size_t index = 0; index < shards.size(); ++index) {
+    const pb::ShardInfo& shard =
+        *std::ranges::find(status.cluster->get_map().shards(), shards[index], &pb::ShardInfo::id);
+    const auto& work = work_replies[index];
+    const auto& lagging = lagging_replies[index];
+    if (!work || !lagging) {
       status.problems.push_back({fmt::format("metadata shard {} does not answer", shard.id()),
                                  fmt::format("Start or reconnect a majority of nodes {}.",
                                              fmt::join(shard.nodes(), ", ")),
@@ -194,17 +228,19 @@ void check_shards(mount::ControlClient& client, ClusterStatus& status) {
 void count_unfinished_files(mount::ControlClient& client, ClusterStatus& status) {
   const TimePoint deadline = Clock::now() + kUnfinishedCountTimeout;
   bool is_exact = status.metadata.unavailable_shards().empty();
-  for (const auto& shard : status.cluster->get_map().shards()) {
-    if (std::ranges::binary_search(status.metadata.unavailable_shards(), shard.id())) continue;
-    pb::UnfinishedFileCount page;
-    do {
-      const auto reply = client.call(op::kCountUnfinishedFiles, shard.id(), page.next(), 2s);
-      if (!reply) return;  // The count stays inexact.
-      page = *reply;
-      status.unfinished_file_count += page.file_count();
-      status.underprotected_file_count += page.underprotected_count();
-    } while (page.has_next() && Clock::now() < deadline);
-    is_exact &= !page.has_next();
+  const std::vector<ShardId> shards =
+      list_available_shards(status.cluster->get_shard_count(), status.metadata);
+  auto first_pages = client.call_shards(op::kCountUnfinishedFiles, shards, {}, 2s);
+  for (size_t index = 0; index < shards.size(); ++index) {
+    for (auto& page = first_pages[index];;
+         page = client.call(op::kCountUnfinishedFiles, shards[index], page->next(), 2s)) {
+      if (!page) return;  // The count stays inexact.
+      status.unfinished_file_count += page->file_count();
+      status.underprotected_file_count += page->underprotected_count();
+      if (page->has_next() && Clock::now() < deadline) continue;
+      is_exact &= !page->has_next();
+      break;
+    }
   }
   status.is_unfinished_count_exact = is_exact;
 }

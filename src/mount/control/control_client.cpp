@@ -7,8 +7,10 @@
 #include <sys/xattr.h>
 
 #include <array>
+#include <atomic>
 #include <cstring>
 
+#include "common/task_pool.h"
 #include "proto/control.pb.h"
 #include "protocol/control_protocol.h"
 #include "rpc/error_conversion.h"
@@ -173,6 +175,27 @@ Result<InodeId> ControlClient::resolve_writable_inode(const std::filesystem::pat
   TRY(find_mount_point(canonical.get(), &is_read_only));
   if (!is_read_only) return inode;
   return make_error(ErrorCode::kPermissionDenied, "{} is on a read-only mount", path.native());
+}
+
+void ControlClient::run_concurrently(size_t count,
+                                     const std::function<void(ControlClient&, size_t)>& task) {
+  constexpr size_t kMaxThreadCount = 32;
+  std::atomic<size_t> next_index = 0;
+  const auto run_tasks = [&](ControlClient& client) {
+    for (size_t index = next_index++; index < count; index = next_index++) task(client, index);
+  };
+  TaskPool threads(kMaxThreadCount, "control");
+  for (size_t number = 0; count > 1 && number < std::min(count, kMaxThreadCount); ++number) {
+    threads.post([&] {
+      // A handle carries one request at a time. Without another, the other threads do the work.
+      FileDescriptor directory(openat(directory_.get(), ".", O_RDONLY | O_DIRECTORY | O_CLOEXEC));
+      if (directory.get() < 0) return;
+      ControlClient client(std::move(directory), mount_point_, device_);
+      run_tasks(client);
+    });
+  }
+  threads.stop();
+  run_tasks(*this);
 }
 
 Result<std::string> ControlClient::send_request(const pb::ControlRequest& request) {

@@ -4,6 +4,7 @@
 #include <functional>
 #include <memory>
 #include <string>
+#include <vector>
 
 #include "common/clock.h"
 #include "common/file.h"
@@ -47,6 +48,17 @@ class ControlClient {
   }
   Result<std::string> call_raw(const op::Descriptor& operation, ShardId shard, std::string body,
                                Duration timeout);
+  /// As call(), for each of `shards` concurrently. The replies are in the order of `shards`.
+  template <typename Request, typename Reply>
+  std::vector<Result<Reply>> call_shards(const op::Operation<Request, Reply>& operation,
+                                         const std::vector<ShardId>& shards, const Request& request,
+                                         Duration timeout) {
+    std::vector<Result<Reply>> replies(shards.size());
+    run_concurrently(shards.size(), [&](ControlClient& client, size_t index) {
+      replies[index] = client.call(operation, shards[index], request, timeout);
+    });
+    return replies;
+  }
 
   /// Sends a request that the mount runs itself; see proto/control.proto for its `Reply`.
   template <typename Reply>
@@ -78,6 +90,8 @@ class ControlClient {
     return make_error(ErrorCode::kCorrupt, "cannot parse a {}", reply.GetTypeName());
   }
 
+  /// Runs `task` for each index below `count`, on threads that each have a client of their own.
+  void run_concurrently(size_t count, const std::function<void(ControlClient&, size_t)>& task);
   Result<std::string> send_request(const pb::ControlRequest& request);
 
   FileDescriptor directory_;

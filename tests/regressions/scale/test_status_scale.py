@@ -5,13 +5,11 @@ import re
 import pytest
 
 from many_mounts import create_cluster
-from support import check_precondition, known_bug, run_command, wait_until
+from support import check_precondition, run_command, wait_until
 
 MAX_SUCCESSIVE_CALL_COUNT = 60
 
 
-@pytest.mark.scale
-@known_bug("SC5")
 @pytest.mark.parametrize("shard_count", [pytest.param(24, id="24_shards"),
                                          pytest.param(1, id="control_1_shard")])
 def test_status_queries_shards_concurrently(cluster, shard_count):
