@@ -5,14 +5,13 @@ import time
 import pytest
 
 from many_mounts import count_events, create_cluster, list_role_processes, read_cpu_seconds
-from support import USER_ID, create_directory, create_file, known_bug, measure_seconds
+from support import USER_ID, create_directory, create_file, measure_seconds
 
 JOB_COUNT, SHARD_COUNT, SAMPLE_SECONDS = 64, 24, 5
 MAX_REQUESTS_PER_SECOND = 1000
 
 
 @pytest.mark.scale
-@known_bug("SC6")
 @pytest.mark.parametrize("action", [pytest.param("pause", id="paused_jobs"),
                                     pytest.param("cancel", id="control_cancelled_jobs")])
 def test_paused_jobs_cause_no_polling(cluster, action):

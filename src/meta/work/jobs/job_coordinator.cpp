@@ -9,6 +9,9 @@ namespace {
 
 constexpr Duration kMaxWait = 1s;
 constexpr size_t kMaxWaiterCount = 4096;
+/// With more jobs than this, those without progress poll less often, which bounds the total rate.
+constexpr ptrdiff_t kMaxPromptJobCount = 16;
+constexpr Duration kWaitIntervalPerJob = 20ms;
 
 }  // namespace
 
@@ -25,7 +28,12 @@ void JobCoordinator::tick() {
   if (context_.get_shard_id() != kRootShard) return reconcile_shard_jobs();
   if (!std::exchange(has_resumed_, true)) resume_jobs();
   end_lost_jobs();
-  for (const auto& [id, run] : runs_) run->advance(/*is_tick=*/true);
+  const Duration max_wait_interval =
+      std::max<ptrdiff_t>(std::ssize(runs_) - kMaxPromptJobCount, 0) * kWaitIntervalPerJob;
+  for (const auto& [id, run] : runs_) {
+    run->set_max_wait_interval(max_wait_interval);
+    run->advance(/*is_tick=*/true);
+  }
   std::erase_if(runs_, [](const auto& entry) { return entry.second->is_finished(); });
   answer_waiters(0);
   has_counters_ =
@@ -140,6 +148,8 @@ void JobCoordinator::get_job(const Caller& caller, pb::GetJobRequest request,
     });
   }
   Result<pb::Job> job = describe_job(caller, request.job());
+  if (const auto run = runs_.find(static_cast<JobId>(request.job())); job && run != runs_.end())
+    run->second->record_interest();
   if (!job || has_ended(*job) || request.wait_ms() == 0 || waiters_.size() >= kMaxWaiterCount) {
     return callback(std::move(job));
   }

@@ -14,6 +14,8 @@ constexpr int kMaxLateOpenWaves = 4;
 constexpr int kMaxOpenWaves = 32;
 /// A sealed job follows new directories for this many waves, each of which descends about a level.
 constexpr int kMaxLateSealedWaves = 32;
+/// For a paused job, and for a shard that has done its part.
+constexpr Duration kMaxIdlePollInterval = 60s;
 
 }  // namespace
 
@@ -34,6 +36,7 @@ void JobRun::add_parts() {
 }
 
 void JobRun::announce_change() {
+  change_time_ = context_.get_time();
   for (auto& [shard, part] : parts_) {
     if (std::exchange(part.is_table_stale, true) || !part.is_call_pending) continue;
     // A pause must not wait for the end of a long poll. send_table confirms the delivery later.
@@ -83,12 +86,21 @@ void JobRun::advance_part(ShardId shard, Part& part, bool is_tick) {
   if (phase_ < Phase::kWave || phase_ > Phase::kFinalize) part.is_done = true;
   // A part that waits for the others keeps its counters current.
   if (part.is_done && (!is_tick || phase_ >= Phase::kFinalize)) return;
+  if ((part.is_done || part.wait_condition) && !is_poll_due(part)) return;
   if (part.wait_condition) return wait_for_part(shard, part);
   query_part(shard);
 }
 
+bool JobRun::is_poll_due(const Part& part) const {
+  const bool is_idle = part.is_done || (part.queue.spec().is_paused() && phase_ < Phase::kFinalize);
+  const Duration max_interval = is_idle ? kMaxIdlePollInterval : max_wait_interval_;
+  return context_.get_time() >=
+         part.query_time + std::min(part.query_time - change_time_, max_interval);
+}
+
 void JobRun::start_phase(Phase phase) {
   phase_ = phase;
+  change_time_ = context_.get_time();
   ++round_;
   for (auto& [shard, part] : parts_) {
     part.is_done = false;
@@ -232,6 +244,9 @@ void JobRun::query_part(ShardId shard) {
             [this, round = round_](Part& part, const pb::JobProgress& progress) {
               // A restored shard can answer before a depot has reported its rollback.
               part.has_rolled_back |= progress.queue().found_files() < part.queue.found_files();
+              part.query_time = context_.get_time();
+              if (part.queue.SerializeAsString() != progress.queue().SerializeAsString())
+                change_time_ = part.query_time;
               part.queue = progress.queue();
               if (part.queue.task_count() == 0) part.delay_reason.clear();
               if (round != round_ || part.is_done) return;

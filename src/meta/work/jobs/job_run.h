@@ -22,6 +22,10 @@ class JobRun : public std::enable_shared_from_this<JobRun> {
 
   /// Issues the calls that are due. With `is_tick`, also retries failures and refreshes counters.
   void advance(bool is_tick = false);
+  /// Makes the counters current again, as someone reads them.
+  void record_interest() { change_time_ = context_.get_time(); }
+  /// Sets the longest interval at which a running job polls a shard on which its tasks wait.
+  void set_max_wait_interval(Duration interval) { max_wait_interval_ = interval; }
   /// Sends the current job table to the job's shards.
   void announce_change();
   /// Follows a failed or cancelled job until it has no task, and then replicates its counters.
@@ -54,6 +58,7 @@ class JobRun : public std::enable_shared_from_this<JobRun> {
   struct Part {
     std::vector<InodeId> unsent_roots;
     pb::WorkQueue queue;  ///< As last reported.
+    TimePoint query_time;
     std::string delay_reason;
     pb::ResourceWait bottleneck;
     bool is_call_pending = false;
@@ -72,6 +77,8 @@ class JobRun : public std::enable_shared_from_this<JobRun> {
 
   void add_parts();
   void advance_part(ShardId shard, Part& part, bool is_tick);
+  /// The interval between a part's polls doubles while nothing in the job changes.
+  bool is_poll_due(const Part& part) const;
   void start_phase(Phase phase);
   void finish_phase();
   void finish_wave();
@@ -97,6 +104,8 @@ class JobRun : public std::enable_shared_from_this<JobRun> {
   const pb::JobSpec spec_;
   std::map<ShardId, Part> parts_;
   Phase phase_ = Phase::kAnnounce;
+  TimePoint change_time_ = context_.get_time();  ///< Of the phase, the table or any part's queue.
+  Duration max_wait_interval_{};
   uint64_t round_ = 0;  ///< Counts phases and waves; a reply counts only for its own round.
   std::vector<uint64_t> discovery_counts_;  ///< At the ends of the last waves.
   pb::JobSpec::Stage stage_ = spec_.stage();

@@ -1,0 +1,17 @@
+# SC6: paused and waiting jobs polled every shard
+
+**Found by.** An independent, model-run test.
+
+**Symptom.** 64 paused jobs caused 15,500 requests a second on 24 shards, and 256 waiting ones saturated shard 0.
+
+**Cause.** Each tick of 100 ms asked every shard for every job's counters.
+
+**Fix.** A part of a job is polled again after as long as the job has been unchanged, so the interval doubles. The limit is a minute for a paused job and for a shard
+that has done its part. For a waiting job it is 20 ms for each job beyond 16, which bounds the total rate. Any change, and a question about the job, resets it. One long
+poll for each shard would cost nothing at all, but needs a new operation beside the old one for the upgrade.
+
+**Test.** `tests/regressions/scale/test_many_jobs.py`.
+
+**Cost.** `job list` can show a paused job's counters up to a minute late. With over 16 jobs, the end of one that has waited is noticed later by up to that limit.
+
+**Remaining.** Each start of a job still sends the whole job table to each of its shards.
