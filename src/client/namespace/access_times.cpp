@@ -14,12 +14,14 @@ constexpr Duration kFinalSaveTimeout = 500ms;
 constexpr int64_t kRelatimeIntervalNs = std::chrono::nanoseconds(24h).count();
 constexpr size_t kMaxPendingUpdates = size_t{1} << 18;
 constexpr int kMaxBatchSize = 256;
+constexpr size_t kMaxSaveThreadCount = 256;
 
 }  // namespace
 
 AccessTimes::AccessTimes(NamespaceClient& names, const MetaClient& meta)
     : names_(names),
       meta_(meta),
+      saves_(kMaxSaveThreadCount, "access-times"),
       thread_([this](std::stop_token stop_token) { run(stop_token); }) {}
 
 AccessTimes::~AccessTimes() {
@@ -107,20 +109,32 @@ void AccessTimes::run(std::stop_token stop_token) {
   while (!stop_token.stop_requested()) {
     rule_interval_ns_ = meta_.get_cluster()->get_map().rule_set().atime_interval_ns();
     changed_.wait_for(lock, stop_token, kSaveInterval,
-                      [&] { return is_closing_ && !updates_.empty(); });
+                      [&] { return is_closing_ && !updates_.empty() && saving_shards_.empty(); });
     record_page_reads();
-    save_updates(lock, stop_token);
+    start_saves(stop_token);
   }
 }
 
-void AccessTimes::save_updates(std::unique_lock<std::mutex>& lock, std::stop_token stop_token) {
-  std::vector<InodeId> inodes;
-  for (const auto& [inode, update] : updates_) inodes.push_back(inode);
-  std::ranges::sort(inodes);
+void AccessTimes::start_saves(const std::stop_token& stop_token) {
+  absl::flat_hash_map<ShardId, std::vector<InodeId>> shard_inodes;
+  for (const auto& [inode, update] : updates_) {
+    if (!saving_shards_.contains(get_shard(inode))) shard_inodes[get_shard(inode)].push_back(inode);
+  }
+  for (auto& [shard, inodes] : shard_inodes) {
+    std::ranges::sort(inodes);
+    saving_shards_.insert(shard);
+    saves_.post([this, shard, inodes = std::move(inodes), stop_token] {
+      save_updates(shard, inodes, stop_token);
+    });
+  }
+}
+
+void AccessTimes::save_updates(ShardId shard, const std::vector<InodeId>& inodes,
+                               const std::stop_token& stop_token) {
+  std::unique_lock lock(mutex_);
   for (auto next = inodes.begin(); next != inodes.end();) {
-    const ShardId shard = get_shard(*next);
     pb::UpdateAccessTimesRequest request;
-    for (; next != inodes.end() && get_shard(*next) == shard; ++next) {
+    for (; next != inodes.end(); ++next) {
       if (request.inodes_size() == kMaxBatchSize) break;
       const auto entry = updates_.find(*next);
       if (entry == updates_.end()) continue;
@@ -143,6 +157,8 @@ void AccessTimes::save_updates(std::unique_lock<std::mutex>& lock, std::stop_tok
     has_updates_ = !updates_.empty();
     changed_.notify_all();
   }
+  saving_shards_.erase(shard);
+  changed_.notify_all();
 }
 
 }  // namespace exnode::client

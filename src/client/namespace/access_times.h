@@ -8,6 +8,7 @@
 #include <thread>
 
 #include "client/namespace/namespace_client.h"
+#include "common/task_pool.h"
 
 namespace exnode::client {
 
@@ -48,7 +49,10 @@ class AccessTimes {
 
   void run(std::stop_token stop_token);
   void record_page_reads();
-  void save_updates(std::unique_lock<std::mutex>& lock, std::stop_token stop_token);
+  /// Starts a save for each shard that has updates and no save in progress. Requires `mutex_`.
+  void start_saves(const std::stop_token& stop_token);
+  void save_updates(ShardId shard, const std::vector<InodeId>& inodes,
+                    const std::stop_token& stop_token);
 
   NamespaceClient& names_;
   const MetaClient& meta_;
@@ -60,6 +64,8 @@ class AccessTimes {
   TimePoint page_read_time_;  ///< Of the last updates for `open_files_`.
   std::atomic<bool> has_updates_ = false;
   bool is_closing_ = false;
+  absl::flat_hash_set<ShardId> saving_shards_;
+  TaskPool saves_;  ///< One for each shard, as a save waits while its shard is unavailable.
   std::jthread thread_;
 };
 

@@ -6,13 +6,12 @@ import time
 
 import pytest
 
-from support import check_precondition, create_directory, known_bug, make_depot_option, wait_until
+from support import check_precondition, create_directory, make_depot_option, wait_until
 
 SHARD_SHIFT = 48
 OLD_TIME = 1000
 
 
-@known_bug("CL8")
 @pytest.mark.parametrize("has_pending_update", [pytest.param(True, id="pending_update"),
                                                 pytest.param(False, id="control")])
 def test_access_time_is_saved_on_available_shard(cluster, has_pending_update):
