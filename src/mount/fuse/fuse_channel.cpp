@@ -255,6 +255,13 @@ void attach_write(const WritePosition& position) {
   request_owner_position = position.by_owner;
 }
 
+void attach_request(const fuse_in_header& header) {
+  request_position = {header.nodeid, header.unique};
+  request_opcode = header.opcode;
+  reply_size = 0;
+  is_query = only_reads_state(header);
+}
+
 ssize_t read_request(int descriptor, void* buffer, size_t size, void* /*user_data*/) {
   const auto& header = *static_cast<const fuse_in_header*>(buffer);
   ssize_t result = 0;

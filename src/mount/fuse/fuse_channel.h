@@ -10,6 +10,8 @@
 #include "mount/fuse/kernel_features.h"
 #include "mount/fuse/request_sequencer.h"
 
+struct fuse_in_header;
+
 namespace exnode::mount {
 
 /// Call it after fuse_session_mount and before the first request is received.
@@ -75,6 +77,9 @@ struct WritePosition {
 WritePosition detach_write();
 /// Makes that write the request of this thread, which must have none.
 void attach_write(const WritePosition& position);
+
+/// Makes `header`, which another thread has received and which is no write, this thread's request.
+void attach_request(const fuse_in_header& header);
 
 /// Receives one request, as read(2) does. SYNCFS, which libfuse lacks, becomes ACCESS, which the
 /// kernel never sends under default_permissions.

@@ -5,6 +5,7 @@
 #include <sys/eventfd.h>
 
 #include <array>
+#include <csignal>
 
 #include "common/polling.h"
 #include "mount/fuse/fuse_channel.h"
@@ -27,6 +28,14 @@ bool may_wait_for_lock(const fuse_in_header& header) {
   return header.opcode == FUSE_SETLKW &&
          reinterpret_cast<const fuse_lk_in*>(&header + 1)->lk.type != F_UNLCK;
 }
+
+/// An unlock or a close writes mapped pages back by opening and closing the file on this mount.
+bool may_nest_requests(const fuse_in_header& header) {
+  return header.opcode == FUSE_FLUSH || header.opcode == FUSE_SETLK ||
+         (header.opcode == FUSE_SETLKW && !may_wait_for_lock(header));
+}
+
+bool is_own_thread(pid_t thread) { return thread > 0 && tgkill(getpid(), thread, 0) == 0; }
 
 }  // namespace
 
@@ -60,10 +69,43 @@ void FuseWorkerPool::run() {
   while (receive_request(buffer)) {
     if (--receiver_count_ == 0) add_receiver();
     record_application_request();
-    handle_request(buffer);
+    if (may_nest_requests(*static_cast<const fuse_in_header*>(buffer.mem))) {
+      handle_nesting_request(buffer);
+    } else {
+      handle_request(buffer);
+    }
     ++receiver_count_;
   }
   free(buffer.mem);
+}
+
+size_t FuseWorkerPool::get_required_worker_count() const {
+  return lock_wait_count_ + nesting_count_ + kReservedWorkerCount;
+}
+
+void FuseWorkerPool::handle_nesting_request(const fuse_buf& buffer) {
+  const auto& header = *static_cast<const fuse_in_header*>(buffer.mem);
+  std::unique_lock lock(mutex_);
+  // The first takes a reserved worker, so that an unlock can always end the lock waits.
+  if (nesting_count_ > 0 && !start_workers(get_required_worker_count())) {
+    if (!is_own_thread(static_cast<pid_t>(header.pid))) {
+      queued_requests_.emplace_back(static_cast<const char*>(buffer.mem), header.len);
+      return;
+    }
+    lock.unlock();
+    return handle_request(buffer);
+  }
+  ++nesting_count_;
+  lock.unlock();
+  handle_request(buffer);
+  for (lock.lock(); !queued_requests_.empty(); lock.lock()) {
+    std::string request = std::move(queued_requests_.front());
+    queued_requests_.pop_front();
+    lock.unlock();
+    attach_request(*reinterpret_cast<const fuse_in_header*>(request.data()));
+    handle_request({.size = request.size(), .mem = request.data()});
+  }
+  --nesting_count_;
 }
 
 void FuseWorkerPool::handle_request(const fuse_buf& buffer) {
@@ -85,10 +127,9 @@ void FuseWorkerPool::handle_request(const fuse_buf& buffer) {
 }
 
 bool FuseWorkerPool::admit_lock_wait() {
-  const size_t required_count = ++lock_wait_count_ + kReservedWorkerCount;
-  if (required_count <= kMinWorkerCount) return true;
   const std::lock_guard lock(mutex_);
-  return start_workers(required_count);
+  ++lock_wait_count_;
+  return start_workers(get_required_worker_count() - std::min<size_t>(nesting_count_, 1));
 }
 
 bool FuseWorkerPool::receive_request(fuse_buf& buffer) {
@@ -129,7 +170,7 @@ FuseWorkerPool::ParkResult FuseWorkerPool::park_worker() {
   const auto should_resume = [&] { return worker->is_resumed || is_stopping_; };
   do {
     if (worker->resumed.wait_for(lock, kParkTimeout, should_resume)) return ParkResult::kResumed;
-  } while (worker_count_ <= std::max(kMinWorkerCount, lock_wait_count_ + kReservedWorkerCount));
+  } while (worker_count_ <= std::max(kMinWorkerCount, get_required_worker_count()));
   std::erase(parked_workers_, worker);
   --worker_count_;
   return ParkResult::kTimedOut;

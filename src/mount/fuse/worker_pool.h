@@ -4,6 +4,7 @@
 
 #include <atomic>
 #include <condition_variable>
+#include <deque>
 #include <functional>
 #include <mutex>
 #include <thread>
@@ -43,7 +44,12 @@ class FuseWorkerPool {
   enum class ParkResult : uint8_t { kOnlyReceiver, kResumed, kTimedOut };
 
   void run();
+  /// For a request that may wait for further requests of this process. Queues it without a thread
+  /// if those could find no worker.
+  void handle_nesting_request(const fuse_buf& buffer);
   void handle_request(const fuse_buf& buffer);
+  /// Returns the number of workers that the waiting requests and their reserve need.
+  size_t get_required_worker_count() const;
   /// Returns false if this worker is no longer needed, the pool stops or the session ends.
   bool receive_request(fuse_buf& buffer);
   /// Sleeps until add_receiver selects this worker, unless it is the only receiver.
@@ -68,6 +74,9 @@ class FuseWorkerPool {
   std::mutex mutex_;
   std::vector<std::shared_ptr<ParkedWorker>> parked_workers_;
   size_t worker_count_ = 0;
+  size_t nesting_count_ = 0;  ///< The workers in handle_nesting_request.
+  /// Those workers take these next.
+  std::deque<std::string> queued_requests_;
   TaskPool threads_{kMaxThreadCount, "fuse", /*idle_timeout=*/1s};
 };
 

@@ -10,7 +10,7 @@ import pytest
 
 from small_cluster import create_small_cluster
 from support import (MNT_DETACH, MNT_FORCE, check_precondition, create_directory, format_result,
-                     known_bug, libc, run_command)
+                     libc, run_command)
 
 CLONE_NEWNS = 0x20000
 MOUNT_USER_ID = 65534  # fusermount3 needs a user that has a name.
@@ -54,7 +54,6 @@ def start_user_mount(cluster):
     return process
 
 
-@known_bug("J24", is_race=True)
 @pytest.mark.parametrize("has_limit", [pytest.param(True, id="thread_limit"),
                                        pytest.param(False, id="control")])
 def test_unlocks_of_mapped_files_finish_at_thread_limit(cluster, has_limit):
